@@ -84,7 +84,7 @@ func (n *network) findBook(wanted func(*v1.Book) bool) *v1.Book {
 	return nil
 }
 
-func TestALodgedWinIsPaidThoughEveryNodeIsKilledAndOnlyTheLedgerReturns(t *testing.T) {
+func TestARegisteredWinIsPaidThoughEveryNodeIsKilledAndOnlyTheLedgerReturns(t *testing.T) {
 	t.Parallel()
 	rules := quickRules()
 	rules.BookJobs = 1 // Every segment wins.

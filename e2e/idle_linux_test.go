@@ -39,7 +39,7 @@ func TestAWorkerSaysWhyItIsIdle(t *testing.T) {
 	require.Contains(t, n.tombola(append(join, "250")...).ok(), terms)
 	require.False(t, awaitIdleCause(t, tombola, config, "not running").Running)
 
-	dear := background(t, exec.Command(binary, "worker", "--config", config))
+	expensive := background(t, exec.Command(binary, "worker", "--config", config))
 	require.True(t, awaitIdleCause(t, tombola, config, "rate of 250 is above every broadcaster's cap, of which the highest is 200").Running)
 	require.Regexp(t, `Idle because:? +its rate of 250`, tombola(t, "worker", "status", "--config", config).ok())
 	n.tombola(append(join, "100")...).ok()
@@ -56,9 +56,9 @@ func TestAWorkerSaysWhyItIsIdle(t *testing.T) {
 	awaitIdleCause(t, tombola, cloned, `duplicate: another process, on the machine "`+host)
 	awaitIdleCause(t, tombola, config, "no channel is on air")
 
-	dear.Signal(syscall.SIGSTOP)
+	expensive.Signal(syscall.SIGSTOP)
 	awaitIdleCause(t, tombola, config, "stopped responding")
-	dear.Kill()
+	expensive.Kill()
 	awaitIdleCause(t, tombola, config, "not running")
 	status := awaitIdleCause(t, tombola, cloned, "no channel is on air")
 	n.tombola("engine", "approve", "builtin-0123456789abcdef", "--description", "another").ok()

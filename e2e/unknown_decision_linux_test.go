@@ -56,9 +56,9 @@ func (l *losingLink) Next() (transport.Frame, error) {
 func TestResultIsAskedForOnceThePlaylistShowsADecisionThatItsGatewayNeverHeard(t *testing.T) {
 	t.Parallel()
 	const (
-		// The gateway waits a second for the answer to its cancel. By half of that, it has the other copies and has lodged their tickets.
-		untilLodged = 600 * time.Millisecond
-		outage      = deadline + 4*time.Second
+		// The gateway waits a second for the answer to its cancel. By half of that, it has the other copies and has registered their tickets.
+		untilRegistered = 600 * time.Millisecond
+		outage          = deadline + 4*time.Second
 		// A gateway that learns nothing asks 30 s after the segment's end.
 		askedBy = 28 * time.Second
 	)
@@ -82,7 +82,7 @@ func TestResultIsAskedForOnceThePlaylistShowsADecisionThatItsGatewayNeverHeard(t
 	case <-tooLate:
 		t.Fatal("the silent worker's tasks were never cancelled")
 	}
-	time.Sleep(untilLodged)
+	time.Sleep(untilRegistered)
 	n.Ledgers[0].Pause()
 	time.Sleep(outage)
 	n.Ledgers[0].Resume()

@@ -1,4 +1,4 @@
-# Each of three homes of playlists is frozen, killed or cut off, and then the leader dies. No channel enters at a home. It fits four cores.
+# Each of three playlist relays is frozen, killed or cut off, and then the leader dies. No channel enters at a relay. It fits four cores.
 warmup_s: 5
 duration_s: 40
 settle_s: 0

@@ -58,8 +58,8 @@ var brokenBuilds = []brokenBuild{{
 		{File: "internal/deadlines/deadlines.go", Old: "Gap = 3 * SegmentLength", New: "Gap = 9 * time.Second"},
 		{File: "internal/gateway/scheduler/payroll.go", Old: "p.payer.Void(pay, 0, cause)", New: "_ = pay"},
 		// Or the lab's own publishers would declare the gaps on time.
-		{File: "internal/gateway/pipeline/note.go", Old: "if in.Overdue > 0 &&", New: "if false &&"},
-		{File: "internal/gateway/notes/table.go", Old: "err == nil && n.overdue > 0 {", New: "false {"},
+		{File: "internal/gateway/pipeline/gapreport.go", Old: "if in.Overdue > 0 &&", New: "if false &&"},
+		{File: "internal/gateway/gapreports/table.go", Old: "err == nil && n.overdue > 0 {", New: "false {"},
 	},
 }, {
 	"P3 any second result passes for a match", "cheats",
@@ -208,7 +208,7 @@ var brokenBuilds = []brokenBuild{{
 		"P11, a recording has the bytes, gaps and times that were listed", "P11, a recording's manifest and proofs verify",
 	},
 	[]mutant.Edit{
-		{File: "internal/ledger/roster/feed.go", Old: "return pb.ChannelFeed_DUTY_BACKUP", New: "return pb.ChannelFeed_DUTY_NONE"},
+		{File: "internal/ledger/roster/feed.go", Old: "return pb.ChannelFeed_RECORDER_ROLE_BACKUP", New: "return pb.ChannelFeed_RECORDER_ROLE_NONE"},
 		{File: "internal/recorder/plan.go", Old: "p.steps = append(p.steps, s)", New: "if s.entry.Gap != proof.GapLost { p.steps = append(p.steps, s) }"},
 		{File: "internal/recording/draft.go", Old: "locate(r.Hash))", New: "locate(cmp.Or(e.Listing.Renditions[0].Hash, r.Hash)))"},
 	},

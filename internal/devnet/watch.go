@@ -16,12 +16,12 @@ const winsShown = 5
 // watch tells of wins and of nodes that end, until ctx ends. A node is not
 // restarted: killing one is how a user sees the others carry on.
 func watch(ctx context.Context, c *cluster.Cluster, tell func(Event)) {
-	mourned, wins := map[*cluster.Node]bool{}, 0
+	exitLogged, wins := map[*cluster.Node]bool{}, 0
 	var before map[proof.Key]*tombolav1.Worker
 	for {
 		for _, n := range c.Nodes() {
-			if !n.Running() && !mourned[n] && ctx.Err() == nil {
-				mourned[n] = true
+			if !n.Running() && !exitLogged[n] && ctx.Err() == nil {
+				exitLogged[n] = true
 				tell(notice("%s ended (%s). To start it again: %s %s --config %s", n.Name, n.Process().State(), shellWord(c.Binary), n.Role, shellWord(n.ConfigFile())))
 			}
 		}

@@ -10,7 +10,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/gateway/budget"
 	"github.com/tombola-live/tombola/internal/ledger/client"
-	"github.com/tombola-live/tombola/internal/ledger/docket"
+	"github.com/tombola-live/tombola/internal/ledger/disputes"
 	"github.com/tombola-live/tombola/internal/process/durable"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -23,21 +23,21 @@ func defaultDir(key string) string {
 	return filepath.Join(cmp.Or(state, filepath.Dir(key)), strings.TrimSuffix(filepath.Base(key), ".key")+"-data")
 }
 
-// openDocket takes up the disputes that an earlier run could not file.
-func openDocket(config Config, network proof.Key, ledger *client.Client, memory *budget.Budget) (*docket.Docket, error) {
+// openDisputeTracker takes up the disputes that an earlier run could not file.
+func openDisputeTracker(config Config, network proof.Key, ledger *client.Client, memory *budget.Budget) (*disputes.Tracker, error) {
 	dir := filepath.Join(config.dir(), "disputes")
-	var outbox *docket.Store
+	var outbox *disputes.Store
 	err := durable.MakeFolder(dir)
 	if err == nil {
-		outbox, err = docket.OpenStore(dir, network, func(uint64) bool { return true })
+		outbox, err = disputes.OpenStore(dir, network, func(uint64) bool { return true })
 	}
 	if err != nil && config.Dir != "" {
 		return nil, fmt.Errorf("gateway.dir: name a folder that the gateway can write: %w", err)
 	} else if err != nil { // A config that names no folder may be on a machine that has none.
 		slog.Warn("this gateway has no folder, so a crash loses the disputes that the ledger does not have yet; set gateway.dir to one that it can write", "error", err)
 	}
-	return docket.New(docket.Config{
-		Network: network, Nodes: docket.Nodes{Addresses: ledger.Nodes, Client: ledger.Dockets()},
-		Outbox: outbox, Holds: memory.Hold("the docket").Count, MaxBytes: memory.Limit(),
+	return disputes.New(disputes.Config{
+		Network: network, Nodes: disputes.Nodes{Addresses: ledger.Nodes, Client: ledger.DisputeStores()},
+		Outbox: outbox, Holds: memory.Hold("the dispute tracker").Count, MaxBytes: memory.Limit(),
 	}), nil
 }

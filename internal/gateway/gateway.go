@@ -29,7 +29,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ingest/ports"
 	"github.com/tombola-live/tombola/internal/ingest/upload"
 	"github.com/tombola-live/tombola/internal/ledger/client"
-	"github.com/tombola-live/tombola/internal/ledger/docket"
+	"github.com/tombola-live/tombola/internal/ledger/disputes"
 	"github.com/tombola-live/tombola/internal/ledger/lifeline"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
@@ -41,15 +41,15 @@ import (
 
 type gateway struct {
 	pipeline.Pipeline
-	config  Config
-	id      *identity.Identity
-	ledger  *client.Client
-	docket  *docket.Docket
-	readers *readers.Queue
-	homes   *playlink.Homes
-	live    *hls.Handler
-	cores   cores.Governor
-	memory  *budget.Budget
+	config         Config
+	id             *identity.Identity
+	ledger         *client.Client
+	disputes       *disputes.Tracker
+	readers        *readers.Queue
+	playlistRelays *playlink.Relays
+	live           *hls.Handler
+	cores          cores.Governor
+	memory         *budget.Budget
 	// intake feeds the pipeline. encoders holds those of this gateway's own ports, and sends their segments through gateways.
 	intake, encoders *ingest.Server
 	gateways         *gatelink.Client
@@ -88,13 +88,13 @@ func open(config Config) (*gateway, error) {
 		LimitBytes: int64(sharesOf(config.MemoryMB).store), Window: config.Window, Clock: g.Playlists.Clock, Awake: g.cores.Awake,
 		Receiving: g.Link.Receiving, Recorded: g.mayBeRecorded, Unfetched: g.unfetched,
 	})
-	g.homes = playlink.NewHomes(g.Playlists, g.near)
+	g.playlistRelays = playlink.NewRelays(g.Playlists, g.near)
 	g.Admission = admission.New(g.Store.Keeps())
-	g.docket, err = openDocket(config, network.Key, g.ledger, g.memory)
+	g.disputes, err = openDisputeTracker(config, network.Key, g.ledger, g.memory)
 	return g, err
 }
 
-// near returns the gateways that may be this one's homes of playlists.
+// near returns the gateways that may be this one's playlist relays.
 func (g *gateway) near() (near []playlink.Gateway) {
 	for _, p := range g.Store.Near() {
 		near = append(near, playlink.Gateway{Name: p.Name, Address: p.Address})
@@ -125,7 +125,7 @@ func (g *gateway) join(ctx context.Context) error {
 	g.Playlists.Join(uint64(max(first.GetRestoredUnixMs(), 0)))
 	g.Fleet = fleet.New(fleet.Config{
 		Network: g.Network.Key, Name: g.id.Certificate.Name, Incarnation: g.Incarnation, Rules: first.GetRules(),
-		Registry: g.Registry, Ledger: g.ledger, Events: g.Events, Docket: g.docket, Memory: g.memory, OnVerdict: g.WithdrawRefuted,
+		Registry: g.Registry, Ledger: g.ledger, Events: g.Events, DisputeTracker: g.disputes, Memory: g.memory, OnVerdict: g.WithdrawRefuted,
 	})
 	g.Fleet.KeepDebtsIn(filepath.Join(g.config.dir(), "debts.v1"))
 	g.Peers = peers.New(peers.Config{

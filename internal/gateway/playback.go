@@ -16,7 +16,7 @@ import (
 
 func (g *gateway) newLiveRoute() *hls.Handler {
 	return &hls.Handler{
-		Playlists: g.homes, Bytes: liveBytes{g.Store, &g.Pipeline}, Known: g.Registry.MayExist, SeenElsewhere: peers.NewSearch(g.Peers).Seen, Clock: g.Playlists.Clock,
+		Playlists: g.playlistRelays, Bytes: liveBytes{g.Store, &g.Pipeline}, Known: g.Registry.MayExist, SeenElsewhere: peers.NewSearch(g.Peers).Seen, Clock: g.Playlists.Clock,
 		HasSuccessor: g.Registry.HasSuccessor,
 		// Each held request has a slot. Half are left for recordings, the channels of other playlist groups, and senders.
 		AwaitGroup: g.Peers.AwaitGroup, MaxHeld: connectionLimit(g.config.MemoryMB, fileLimit()) / 2,

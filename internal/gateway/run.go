@@ -67,7 +67,7 @@ func Run(ctx context.Context, config Config) error {
 	} {
 		core.Go(func() error { loop(life); return nil })
 	}
-	for _, loop := range []func(context.Context) error{g.Playlists.Run, g.homes.Run, g.cores.Run, g.Store.Run, g.readers.Run} {
+	for _, loop := range []func(context.Context) error{g.Playlists.Run, g.playlistRelays.Run, g.cores.Run, g.Store.Run, g.readers.Run} {
 		core.Go(func() error { return loop(life) })
 	}
 	for number := 0; config.EventWebhook != "" && number < g.Playlists.Groups(); number++ {
@@ -79,7 +79,7 @@ func Run(ctx context.Context, config Config) error {
 		vitals := peers.WithForwarded(status.Handler(life, g.Incarnation.Key(), g.Peers, g.Fleet, port, g.Channels, g.Awake), g.uploads.Forwarded)
 		vitals = peers.WithSeen(vitals, g.Playlists.RestoreEpoch(), g.live.LastSeen)
 		links := g.judgingFrames(g.Fleet.Protocol(work.Protocol), g.Fleet.Protocol(work.ProtocolWithoutParts),
-			fleet.Outdated(1), fleet.Outdated(2), g.Store.Protocol(), g.homes.Protocol())
+			fleet.Outdated(1), fleet.Outdated(2), g.Store.Protocol(), g.playlistRelays.Protocol())
 		return port.Serve(life, bound.link, g.id.ServerTLS(g.Network.Key), g.judgingRequests(g.withIngestLink(vitals)), links...)
 	})
 

@@ -61,11 +61,11 @@ type Broadcast struct {
 	held *budget.Hold
 
 	// pace limits the speed. A segment that left before its end is counted with the next, as unpacedMs, since only then is its length known.
-	pace      *rate.Limiter
-	unpacedMs int
-	excuse    excuse
-	slots     chan struct{}
-	flights   sync.WaitGroup
+	pace           *rate.Limiter
+	unpacedMs      int
+	burstAllowance burstAllowance
+	slots          chan struct{}
+	flights        sync.WaitGroup
 	// last is the newest of the launched flights. growing is the same, until its stream ends, and has written bytes.
 	last, growing     *Flight
 	launched, written int
@@ -146,7 +146,7 @@ func (s *Server) begin(ctx context.Context, r Request, prepare func(*Broadcast) 
 		return nil, err
 	}
 	b.ctx, b.stop = context.WithCancelCause(ctx)
-	b.excuse.slept = r.Came.slept
+	b.burstAllowance.slept = r.Came.slept
 	if err := prepare(b); err != nil {
 		b.stop(err)
 		b.held.Release()

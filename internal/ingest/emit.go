@@ -48,8 +48,8 @@ func (b *Broadcast) Advance(pictureBegun bool) error {
 	return b.cutter.Advance(pictureBegun)
 }
 
-// Leisure returns how long input may lie unread, because it would not be sent on sooner. It is 0 near the end of a segment.
-func (b *Broadcast) Leisure() time.Duration {
+// ReadDelay returns how long input may lie unread, because it would not be sent on sooner. It is 0 near the end of a segment.
+func (b *Broadcast) ReadDelay() time.Duration {
 	f := b.growing
 	if f == nil || !b.realTime {
 		return 0
@@ -136,7 +136,7 @@ func (b *Broadcast) paceAndDate(c segmenter.Chunk) datedChunk {
 
 func (b *Broadcast) keepPace() {
 	defer b.holdBack()()
-	cost := b.excuse.discount(b.unpacedMs, b.server.present(), b.realTime)
+	cost := b.burstAllowance.discount(b.unpacedMs, b.server.present(), b.realTime)
 	b.unpacedMs = 0
 	// A file or a pipe is simply read more slowly. An encoder at the end of a connection may not expect that.
 	if p := b.request.Protocol; b.onAir && (p == ProtocolRTMP || p == ProtocolSRT) && b.pace.Tokens() < float64(cost) {
@@ -175,7 +175,7 @@ func (b *Broadcast) launch(c datedChunk) error {
 	b.launched++
 	ctx, timeOut := context.WithCancelCause(context.WithoutCancel(b.ctx))
 	f := &Flight{Done: make(chan struct{}), ended: make(chan struct{}), timeOut: timeOut, number: b.launched, header: *c.Header}
-	f.part, f.noted, f.overlaps = b.upload.newPart(), b.upload.resumed, c.overlaps
+	f.part, f.gapReported, f.overlaps = b.upload.newPart(), b.upload.resumed, c.overlaps
 	if c.Last {
 		f.memory = b.held.Split(len(c.Data))
 		b.place(f)

@@ -38,8 +38,8 @@ type Flight struct {
 	timeOut context.CancelCauseFunc
 	// accepted says that the position has been opened, and refused that the latest try was turned down.
 	accepted, refused atomic.Bool
-	// noted says that a try may have started its position's deadline.
-	noted bool
+	// gapReported says that a try may have started its position's deadline.
+	gapReported bool
 	// overlaps is that of its datedChunk.
 	overlaps bool
 
@@ -123,7 +123,7 @@ func (b *Broadcast) offer(ctx context.Context, f *Flight) (Result, error) {
 		arriving := !closed(f.ended)
 		overdue := !arriving && time.Since(f.ingested) >= deadlines.Gap
 		result, err := b.submit(ctx, f)
-		f.noted = f.noted || MayBeNoted(err)
+		f.gapReported = f.gapReported || MayBeGapReported(err)
 		pause := retryPause
 		switch {
 		case err != nil && ctx.Err() != nil:
@@ -166,17 +166,17 @@ func Curable(err error) bool {
 	return errors.Is(err, ErrNoFunds) || errors.Is(err, ErrOverloaded) || errors.Is(err, ErrNoWorkers)
 }
 
-// A notedError is a refusal that followed one for which the playlist group is told of the position.
-type notedError struct{ error }
+// A gapReportedError is a refusal that followed one for which the playlist group is told of the position.
+type gapReportedError struct{ error }
 
-func (e notedError) Unwrap() error { return e.error }
+func (e gapReportedError) Unwrap() error { return e.error }
 
-// AfterNote marks the refusal of a segment that some gateway had been unavailable for. Its words stay the same.
-func AfterNote(refusal error) error { return notedError{refusal} }
+// AfterGapReport marks the refusal of a segment that some gateway had been unavailable for. Its words stay the same.
+func AfterGapReport(refusal error) error { return gapReportedError{refusal} }
 
-// MayBeNoted reports whether a refused segment's position may become a gap by itself, so that no later segment can take it.
-func MayBeNoted(err error) bool {
-	return errors.Is(err, ErrUnavailable) || errors.As(err, new(notedError))
+// MayBeGapReported reports whether a refused segment's position may become a gap by itself, so that no later segment can take it.
+func MayBeGapReported(err error) bool {
+	return errors.Is(err, ErrUnavailable) || errors.As(err, new(gapReportedError))
 }
 
 // fatal reports whether a refusal ends the broadcast.
@@ -239,7 +239,7 @@ func (b *Broadcast) settle(f *Flight, err error) (goesOn bool) {
 		b.refuse(src.Broadcast, err)
 		return false
 	case f.Opened:
-	case !f.noted && src.Position+1 == b.current.Next && (errors.Is(err, ErrNoFunds) || errors.Is(err, ErrOverloaded)):
+	case !f.gapReported && src.Position+1 == b.current.Next && (errors.Is(err, ErrNoFunds) || errors.Is(err, ErrOverloaded)):
 		// Players get over one discontinuity far better than over a run of gaps.
 		b.current.Next, b.broken, f.GaveBack = src.Position, true, true
 	default:

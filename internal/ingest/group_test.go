@@ -59,7 +59,7 @@ func (m member) apply(cmd *pb.Command, at time.Time) (playlist.Result, error) {
 	switch {
 	case r.Refusal != 0:
 		return r, r.Refusal
-	case cmd.GetStart() != nil, cmd.GetBar() != nil:
+	case cmd.GetStart() != nil, cmd.GetChannelControl() != nil:
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		m.current = r.Broadcast
@@ -68,21 +68,21 @@ func (m member) apply(cmd *pb.Command, at time.Time) (playlist.Result, error) {
 }
 
 // order does what "tombola channel end" does.
-func (g *group) order() { g.bar(1, false) }
+func (g *group) order() { g.control(1, false) }
 
 // suspendFor suspends the channel, and resumes it.
 func (g *group) suspendFor(d time.Duration) {
-	g.bar(1, true)
+	g.control(1, true)
 	time.Sleep(d)
-	g.bar(0, false)
+	g.control(0, false)
 }
 
-func (g *group) bar(newEnds uint64, suspended bool) {
+func (g *group) control(newEnds uint64, suspended bool) {
 	g.lock.Lock()
 	g.orders += newEnds
-	bar := playlist.Bar{Ends: g.orders, Suspended: suspended, Fresh: true}
+	control := playlist.ChannelControl{Ends: g.orders, Suspended: suspended, Fresh: true}
 	g.lock.Unlock()
-	_, _ = member{group: g}.apply(&pb.Command{Op: &pb.Command_Bar{Bar: bar.Proto()}}, time.Now())
+	_, _ = member{group: g}.apply(&pb.Command{Op: &pb.Command_ChannelControl{ChannelControl: control.Proto()}}, time.Now())
 }
 
 func (m member) Start(ctx context.Context, s ingest.Start) (playlist.Broadcast, error) {

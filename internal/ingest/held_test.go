@@ -12,7 +12,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/tombola-live/tombola/internal/gateway/notes"
+	"github.com/tombola-live/tombola/internal/gateway/gapreports"
 )
 
 // This file has uploads that a gateway holds, since it cannot get them to their channel's owner.
@@ -63,7 +63,7 @@ func TestARetryThatOvertakesItsFirstTryHasThatOnesDeadline(t *testing.T) {
 // loseAPosition has gateway 0 list file 0, and then take two more while it is cut off. Only the newest is reported, so position 1 has no file.
 func (n *simNetwork) loseAPosition(background *sync.WaitGroup) {
 	n.callPatience = time.Millisecond
-	n.losesNote = func(note *notes.Note) bool { return note.Header.Position == 1 }
+	n.losesGapReport = func(report *gapreports.Report) bool { return report.Header.Position == 1 }
 	n.expectStatus(http.StatusOK, 0, 0)
 	time.Sleep(2 * time.Second)
 	background.Go(func() { n.inflict(outage, 0, 2300*time.Millisecond) })

@@ -72,9 +72,9 @@ func (l *Limits) AllowStart(channel string, now time.Time) error {
 
 // setAsideUnauthenticated sets aside up to an eighth of the memory for connections that have not shown a stream key.
 func (l *Limits) setAsideUnauthenticated(memory *budget.Budget) {
-	seats := min(max(memory.Limit()/8/ConnectionBytes, 1), maxUnauthenticated)
-	memory.SetAside("/unauthenticated", seats*ConnectionBytes) // No channel's name has a slash.
-	l.unauthenticated = connlimit.New("encoders", seats)
+	slots := min(max(memory.Limit()/8/ConnectionBytes, 1), maxUnauthenticated)
+	memory.SetAside("/unauthenticated", slots*ConnectionBytes) // No channel's name has a slash.
+	l.unauthenticated = connlimit.New("encoders", slots)
 }
 
 // Encoders counts the connections that have shown a stream key.
@@ -86,7 +86,7 @@ func (l *Limits) Connections() int { return int(l.connections.Load()) }
 // A Peer is a connection that counts against the limits.
 type Peer struct {
 	limits  *Limits
-	seat    *connlimit.Slot
+	slot    *connlimit.Slot
 	trusted bool
 }
 
@@ -96,12 +96,12 @@ func (l *Limits) Enter(remote net.Addr, evict func()) (*Peer, error) {
 		return nil, fmt.Errorf("%w: this server has its limit of %d encoders", ErrOverloaded, maxEncoders)
 	}
 	l.connections.Add(1)
-	return &Peer{limits: l, seat: l.unauthenticated.Acquire(connlimit.Origin(remote), evict)}, nil
+	return &Peer{limits: l, slot: l.unauthenticated.Acquire(connlimit.Origin(remote), evict)}, nil
 }
 
 // Trust records that the peer has shown a stream key.
 func (p *Peer) Trust() {
-	p.seat.Release()
+	p.slot.Release()
 	p.trusted = true
 	p.limits.encoders.Add(1)
 }
@@ -109,7 +109,7 @@ func (p *Peer) Trust() {
 // Leave ends the connection's count.
 func (p *Peer) Leave() {
 	p.limits.connections.Add(-1)
-	if p.seat.Release(); p.trusted {
+	if p.slot.Release(); p.trusted {
 		p.limits.encoders.Add(-1)
 	}
 }

@@ -83,8 +83,8 @@ type Start struct {
 	First  *segmenter.Chunk `json:"-"`
 	// Switch says why the encoder goes on air.
 	Switch playlist.Switch
-	// BarEnds, if set, is the count of ends that the playlist group showed when a publisher's standby came. Nobody has admitted that one.
-	BarEnds *uint64 `json:"-"`
+	// ControlEnds, if set, is the count of ends that the playlist group showed when a publisher's standby came. Nobody has admitted that one.
+	ControlEnds *uint64 `json:"-"`
 }
 
 // A Segment is a source on its way to a playlist.
@@ -215,8 +215,8 @@ type Gateway interface {
 	CheckRoom(h *proof.Header) error
 	// CheckOrder refuses an order that the channel's account has not signed. A nil order is a request with no signature.
 	CheckOrder(ctx context.Context, channel string, order proof.Statement) error
-	// Note starts the deadline of a segment without taking it, and does not block. The segment becomes a gap on time, unless it is submitted somewhere.
-	Note(ctx context.Context, s *Segment)
+	// ReportGap starts the deadline of a segment without taking it, and does not block. The segment becomes a gap on time, unless it is submitted somewhere.
+	ReportGap(ctx context.Context, s *Segment)
 	// Grace is how much longer than usual a sender should bear the gateway's silence.
 	Grace() time.Duration
 	// InTouch reports whether a segment that has yet to get its position is only waiting its turn.

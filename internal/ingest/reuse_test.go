@@ -15,13 +15,13 @@ import (
 
 // A gateway that is unavailable for a segment has its position made a gap 6 s later, whatever it is told next.
 func TestNoSegmentTakesAPositionThatAnOutageHasMadeAGap(t *testing.T) {
-	for name, first := range map[string]error{"here": ingest.ErrUnavailable, "at another gateway": ingest.AfterNote(ingest.ErrNoFunds)} {
+	for name, first := range map[string]error{"here": ingest.ErrUnavailable, "at another gateway": ingest.AfterGapReport(ingest.ErrNoFunds)} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				const noted proof.Position = 2
+				const gapReported proof.Position = 2
 				began, tried := time.Now(), false
 				p := &pipeline{submit: func(s submitted) error {
-					if s.Source.Position == noted && !tried {
+					if s.Source.Position == gapReported && !tried {
 						tried = true
 						return first
 					} else if tried && time.Since(began) < 20*time.Second {
@@ -30,8 +30,8 @@ func TestNoSegmentTakesAPositionThatAnOutageHasMadeAGap(t *testing.T) {
 					return nil
 				}}
 				require.ErrorIs(t, play(t, p, 12, 2*time.Second), ingest.ErrNoFunds)
-				require.Equal(t, noted+1, p.listed()[noted].Source.Position)
-				require.True(t, p.listed()[noted].Source.Discontinuity)
+				require.Equal(t, gapReported+1, p.listed()[gapReported].Source.Position)
+				require.True(t, p.listed()[gapReported].Source.Discontinuity)
 			})
 		})
 	}

@@ -18,7 +18,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
-	"github.com/tombola-live/tombola/internal/gateway/notes"
+	"github.com/tombola-live/tombola/internal/gateway/gapreports"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ingest/httppush"
 	"github.com/tombola-live/tombola/internal/ingest/ingesttest"
@@ -29,7 +29,7 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-// This file is a network of three gateways on a simulated clock. Each runs the real upload and push servers, broadcast, segmenter and notes, and
+// This file is a network of three gateways on a simulated clock. Each runs the real upload and push servers, broadcast, segmenter and gap reports, and
 // they share a real playlist machine. The links, the workers and the pipeline between those are modelled.
 
 const (
@@ -70,8 +70,8 @@ type firstPosition struct {
 type simNetwork struct {
 	// hasHeirs says that gateways know which others have room.
 	hasHeirs bool
-	// losesNote says which notes no other gateway passes on.
-	losesNote func(*notes.Note) bool
+	// losesGapReport says which gap reports no other gateway passes on.
+	losesGapReport func(*gapreports.Report) bool
 
 	t         *testing.T
 	born      time.Time
@@ -107,7 +107,7 @@ func newSimNetwork(t *testing.T, seed uint64) *simNetwork {
 	n := &simNetwork{
 		t: t, born: time.Now().Add(-time.Hour), delays: rand.New(rand.NewPCG(seed, 2)), machine: playlist.NewMachine(), view: new(playlist.View),
 		offers: map[proof.Hash]*simPosition{}, firstPositions: map[int64]firstPosition{}, callPatience: 2500 * time.Millisecond,
-		losesNote: func(*notes.Note) bool { return false },
+		losesGapReport: func(*gapreports.Report) bool { return false },
 	}
 	n.life, n.end = context.WithCancel(context.Background())
 	for i := range n.gateways {
@@ -306,11 +306,11 @@ func (n *simNetwork) wasCalm(from, until time.Time) bool {
 type simGateway struct {
 	ingesttest.Lenient
 	*simNetwork
-	name    string
-	clock   uint64
-	intake  *ingest.Server
-	uploads *upload.Server
-	notes   *notes.Table
+	name       string
+	clock      uint64
+	intake     *ingest.Server
+	uploads    *upload.Server
+	gapReports *gapreports.Table
 	// pushes takes signed segments, and delegated those of ingest processes.
 	pushes, delegated http.Handler
 	alive             context.Context
@@ -326,9 +326,9 @@ func (n *simNetwork) startGateway(index int) {
 	g.alive, g.die = context.WithCancel(n.life)
 	g.intake = ingest.NewServer(g)
 	g.intake.Slept = g.sleptFor
-	g.uploads, g.notes = upload.New(g.intake, g, g.name, g), notes.NewTable(simGroups{g})
+	g.uploads, g.gapReports = upload.New(g.intake, g, g.name, g), gapreports.NewTable(simGroups{g})
 	g.pushes, g.delegated = httppush.New(g.intake, g), httppush.NewDelegated(g.intake, g, g)
-	n.background.Go(g.relayNotes)
+	n.background.Go(g.relayGapReports)
 	n.gateways[index], n.started = g, append(n.started, g)
 }
 

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
-	"github.com/tombola-live/tombola/internal/gateway/notes"
+	"github.com/tombola-live/tombola/internal/gateway/gapreports"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
@@ -27,25 +27,27 @@ func (g *simGateway) Identify(*http.Request) (encoder ingest.Request, local bool
 
 func (g *simGateway) Recheck(context.Context, ingest.Request) error { return nil }
 
-func (g *simGateway) Note(_ context.Context, s *ingest.Segment) { g.notes.Add(notes.Of(s)) }
+func (g *simGateway) ReportGap(_ context.Context, s *ingest.Segment) {
+	g.gapReports.Add(gapreports.Of(s))
+}
 
-func (g *simGateway) noteOverdue(s *ingest.Segment) {
+func (g *simGateway) gapReportOverdue(s *ingest.Segment) {
 	if s.Overdue > 0 {
-		g.notes.Add(notes.Before(&s.Header, s.Overdue))
+		g.gapReports.Add(gapreports.Before(&s.Header, s.Overdue))
 	}
 }
 
 func (g *simGateway) Submit(ctx context.Context, s ingest.Segment) (ingest.Result, error) {
 	if !s.Pinned {
-		g.noteOverdue(&s)
-		g.expectPosition(g, s.Header.Position, notes.Of(&s).End)
+		g.gapReportOverdue(&s)
+		g.expectPosition(g, s.Header.Position, gapreports.Of(&s).End)
 	}
 	entry, err := g.process(ctx, &s)
 	if err != nil {
 		g.log("%s: position %d: %.60v", g.name, s.Header.Position, err)
 	}
 	if errors.Is(err, ingest.ErrUnavailable) {
-		if g.Note(ctx, &s); s.Pinned {
+		if g.ReportGap(ctx, &s); s.Pinned {
 			err = cmp.Or(g.sentAway(), err)
 		}
 	}
@@ -64,8 +66,8 @@ func (g *simGateway) digestOf(h *proof.Header, part *playlist.UploadPart, whole 
 	return digest[:]
 }
 
-// about returns a segment as a Lease or a Note has it, and when it began.
-func (g *simGateway) about(n *notes.Note) (*pb.Segment, time.Time) {
+// about returns a segment as a Lease or a GapReport has it, and when it began.
+func (g *simGateway) about(n *gapreports.Report) (*pb.Segment, time.Time) {
 	h := &n.Header
 	seg := &pb.Segment{Broadcast: h.Broadcast, Position: uint64(h.Position), Digest: g.digestOf(h, n.Upload, false), DurationMs: max(h.NominalMs, 1), Part: n.Upload.Proto()}
 	return seg, n.End.Add(-time.Duration(seg.DurationMs) * time.Millisecond)
@@ -75,16 +77,16 @@ func (g *simGateway) process(ctx context.Context, s *ingest.Segment) (*playlist.
 	if g.isAlone() {
 		return nil, ingest.ErrUnavailable
 	}
-	stopWatch := g.notes.Watch(func() *ingest.Segment { return s }, g.Note)
+	stopWatch := g.gapReports.Watch(func() *ingest.Segment { return s }, g.ReportGap)
 	defer stopWatch()
 	if s.Stream.Snapshot().Trailer == nil {
-		seg, began := g.about(new(notes.Of(s)))
+		seg, began := g.about(new(gapreports.Of(s)))
 		if _, err := g.call(&pb.Command{Op: &pb.Command_Lease{Lease: &pb.Lease{Segment: seg}}}, began, nil); err != nil {
 			return nil, err
 		}
 		stopWatch()
 		s.Opened()
-		g.noteOverdue(s)
+		g.gapReportOverdue(s)
 	}
 	whole, err := s.Await(ctx)
 	if err != nil {
@@ -103,7 +105,7 @@ func (g *simGateway) process(ctx context.Context, s *ingest.Segment) (*playlist.
 		return nil, err
 	}
 	stopWatch()
-	if g.noteOverdue(s); opened.Entry != nil {
+	if g.gapReportOverdue(s); opened.Entry != nil {
 		return opened.Entry, nil
 	}
 	s.Opened()
@@ -126,37 +128,37 @@ func (n *simNetwork) framesOf(whole ingest.Whole) (frames []int64) {
 	return frames
 }
 
-func (g *simGateway) noteCommand(n *notes.Note) (*pb.Command, time.Time) {
+func (g *simGateway) gapReportCommand(n *gapreports.Report) (*pb.Command, time.Time) {
 	seg, began := g.about(n)
-	return &pb.Command{Clock: g.clock, ClockMs: g.ms(began), Op: &pb.Command_Note{Note: &pb.Note{Segment: seg}}}, began
+	return &pb.Command{Clock: g.clock, ClockMs: g.ms(began), Op: &pb.Command_GapReport{GapReport: &pb.GapReport{Segment: seg}}}, began
 }
 
-// simGroups is the notes.Groups of a gateway.
+// simGroups is the gapreports.Groups of a gateway.
 type simGroups struct{ *simGateway }
 
 func (g simGroups) Hears(string) bool { return g.reachesLedger() }
 
 func (g simGroups) AwaitReturn(string) bool { return g.sleep(20*time.Millisecond) && g.run() }
 
-func (g simGroups) Note(_ context.Context, h *proof.Header, part *playlist.UploadPart, end time.Time) error {
-	cmd, began := g.noteCommand(&notes.Note{Header: *h, Upload: part, End: end})
+func (g simGroups) ReportGap(_ context.Context, h *proof.Header, part *playlist.UploadPart, end time.Time) error {
+	cmd, began := g.gapReportCommand(&gapreports.Report{Header: *h, Upload: part, End: end})
 	_, err := g.call(cmd, began, nil)
 	if errors.Is(err, ingest.ErrUnavailable) {
 		return playlink.ErrUnavailable
 	}
-	g.log("%s notes %d: %v", g.name, h.Position, err)
+	g.log("%s reports %d: %v", g.name, h.Position, err)
 	return err
 }
 
-// relayNotes sends them through another gateway, while only this one is cut off from the ledger.
-func (g *simGateway) relayNotes() {
+// relayGapReports sends them through another gateway, while only this one is cut off from the ledger.
+func (g *simGateway) relayGapReports() {
 	for g.sleep(250*time.Millisecond) && g.run() {
-		for _, n := range g.notes.Untold(100, func(*notes.Note) bool { return true }) {
-			cmd, _ := g.noteCommand(n)
+		for _, n := range g.gapReports.Unacknowledged(100, func(*gapreports.Report) bool { return true }) {
+			cmd, _ := g.gapReportCommand(n)
 			g.mu.Lock()
-			if g.down == 0 && g.fault != nil && g.fault.kind == cutFromLedger && !g.losesNote(n) {
+			if g.down == 0 && g.fault != nil && g.fault.kind == cutFromLedger && !g.losesGapReport(n) {
 				g.logLocked("%s relays %d: refusal %d", g.name, n.Header.Position, g.apply(cmd).Refusal)
-				g.notes.Told(n)
+				g.gapReports.Acknowledge(n)
 			}
 			g.mu.Unlock()
 		}

@@ -130,7 +130,7 @@ func (b *Broadcast) startWith(first datedChunk, why func() (playlist.Switch, err
 	}
 	start.Switch.Backup, start.Switch.Reports = b.request.Backup, b.reported != nil && !b.server.Publisher
 	if b.standby.active.Load() {
-		start.BarEnds = b.reported.ends.Load()
+		start.ControlEnds = b.reported.ends.Load()
 	}
 	return b.goOnAir(start)
 }

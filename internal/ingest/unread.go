@@ -92,8 +92,8 @@ func (b *Broadcast) heldSince(cut Arrival, c datedChunk) {
 	}
 }
 
-// An excuse is how much media a sender may bring at once without being ahead of real time, because this process kept it waiting.
-type excuse struct {
+// A burstAllowance exempts media that queued while this process stalled. A sender may bring that much at once, and not count as ahead of real time.
+type burstAllowance struct {
 	// slept is how long the process had slept when the last segment began, and woke says that it had only just woken then.
 	slept time.Duration
 	woke  bool
@@ -101,15 +101,15 @@ type excuse struct {
 }
 
 // discount returns what a segment costs against the limit on speed. realTime says that the last one took its own length to come.
-func (e *excuse) discount(costMs int, now Arrival, realTime bool) int {
+func (e *burstAllowance) discount(costMs int, now Arrival, realTime bool) int {
 	if realTime && !e.woke {
 		e.ms = 0 // The sender has caught up.
 	}
 	asleep := now.slept - e.slept
 	e.slept, e.woke, e.ms = now.slept, asleep > playlist.UnreadLimit, e.ms+int(asleep.Milliseconds())
-	excused := min(e.ms, costMs)
-	e.ms -= excused
-	return costMs - excused
+	exempt := min(e.ms, costMs)
+	e.ms -= exempt
+	return costMs - exempt
 }
 
 const causeUnread = "this gateway was paused or short of CPU, or was waiting to start the broadcast, and read it too late; the encoder is not at fault"

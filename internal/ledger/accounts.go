@@ -40,7 +40,7 @@ func (s *service) GetAccount(ctx context.Context, r *pb.GetAccountRequest) (*pb.
 func (s *service) UpdateAccount(ctx context.Context, r *pb.UpdateAccountRequest) (*pb.Account, error) {
 	a, err := change[*pb.Account](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_UpdateAccount{UpdateAccount: r}})
 	if err == nil && r.Suspended != nil {
-		err = cmp.Or(s.bars.await(ctx, ""), s.awaitGateways(ctx))
+		err = cmp.Or(s.controls.await(ctx, ""), s.awaitGateways(ctx))
 	}
 	return a, err
 }
@@ -68,7 +68,7 @@ func (s *service) CreateChannel(ctx context.Context, r *pb.CreateChannelRequest)
 	}
 	created, err := change[*pb.Channel](ctx, s, &moneyv1.Command{Caller: &moneyv1.Caller{Tenant: r.AsTenant}, Change: &moneyv1.Command_CreateChannel{CreateChannel: channel}})
 	if err == nil && money.ConcernsPlaylist(created) {
-		err = s.bars.await(ctx, r.Name)
+		err = s.controls.await(ctx, r.Name)
 	}
 	if err != nil {
 		return nil, err
@@ -80,7 +80,7 @@ func (s *service) UpdateChannel(ctx context.Context, r *pb.UpdateChannelRequest)
 	r.End = r.End || len(r.StreamKeyHash) > 0 // So the playlist group closes the old key's playlist, whatever becomes of its gateway.
 	c, err := change[*pb.Channel](ctx, s, &moneyv1.Command{Caller: &moneyv1.Caller{Tenant: r.AsTenant}, Change: &moneyv1.Command_UpdateChannel{UpdateChannel: r}})
 	if err == nil && (r.Suspended != nil || r.End || r.Delete || money.ConcernsPlaylist(c)) {
-		err = s.bars.await(ctx, r.Name)
+		err = s.controls.await(ctx, r.Name)
 	}
 	if err == nil && changesWhatIsAllowed(r) {
 		err = s.awaitGateways(ctx)
@@ -107,7 +107,7 @@ func (s *service) awaitDeletion(ctx context.Context, r *pb.ListChannelsRequest) 
 	if withDeleted == nil {
 		return nil
 	}
-	return cmp.Or(s.bars.await(ctx, r.Name), s.awaitGateways(ctx))
+	return cmp.Or(s.controls.await(ctx, r.Name), s.awaitGateways(ctx))
 }
 
 func (s *service) ListChannels(ctx context.Context, r *pb.ListChannelsRequest) (*pb.ListChannelsResponse, error) {

@@ -78,7 +78,7 @@ func (s *service) recentUsage() (all []*moneyv1.Batch_Usage) {
 	return all
 }
 
-func (s *service) archiveDelivered(t playlist.Told) {
+func (s *service) archiveDelivered(t playlist.DeliveredEvent) {
 	event := &moneyv1.Batch_Delivered{Channel: t.Channel, Broadcast: t.Broadcast, Resumes: t.Times, OnAir: t.OnAir, Convicted: t.Convicted}
 	s.archive.AppendNews(&moneyv1.Batch{Delivered: []*moneyv1.Batch_Delivered{event}})
 }

@@ -124,7 +124,7 @@ func Restore(dir, self string, members []raft.Member, file []byte) error {
 	if err := raft.Restore(logDir(dir), self, members, restored.Backup, money.RestoreCommand(restored.Backup)); err != nil {
 		return err
 	}
-	return restoreExhibits(dir, restored)
+	return restoreEvidenceRecords(dir, restored)
 }
 
 func foundingRules(dir string) (*pb.Rules, error) {

@@ -90,7 +90,7 @@ func (s *service) KeepEvidence(ctx context.Context, e *pb.Evidence) (*pb.KeepEvi
 		return nil, money.Refuse(money.Invalid, "%v", err)
 	}
 	if peerOf(ctx).Role == proof.RoleReferee { // It is about to delete its own copy.
-		defer s.awaitExhibits(ctx)
+		defer s.awaitEvidenceRecords(ctx)
 	}
 	f := &s.evidence
 	f.mu.Lock()
@@ -193,7 +193,7 @@ func (s *service) copyEvidence(ctx context.Context, peers *client.Client) {
 			if !known {
 				r.at = time.Now().Add(depositTime)
 			} else if time.Now().After(r.at) {
-				s.docket.TakeIn(func() (bytes int64) {
+				s.disputes.TakeIn(func() (bytes int64) {
 					r.pause = min(max(2*r.pause, copyEvery), longestCopyPause)
 					r.at = time.Now().Add(r.pause)
 					before := s.evidence.size(c.Id)

@@ -45,7 +45,7 @@ func (s *service) Sync(ctx context.Context, r *pb.SyncRequest) (*pb.SyncResponse
 		reply.Convictions = s.heldConvictions(reply.Workers)
 	}
 	if r.Disputes != nil {
-		reply.Disputes = s.docket.News(r.Disputes)
+		reply.Disputes = s.disputes.News(r.Disputes)
 		reply.Disputes.SilentNodes = s.node.SilentMembers()
 	}
 	return reply, nil
@@ -71,9 +71,9 @@ func (s *service) BuyBooks(ctx context.Context, r *pb.BuyBooksRequest) (*pb.BuyB
 
 // Lodge commits even when no stub is left, or its speed would tell that none will win.
 func (s *service) Lodge(ctx context.Context, r *pb.LodgeRequest) (*pb.LodgeResponse, error) {
-	lodging := &moneyv1.Lodging{Request: r, Entropy: make([]byte, len(ticket.Seed{}))}
-	rand.Read(lodging.Entropy)
-	cmd := &moneyv1.Command{Change: &moneyv1.Command_Lodge{Lodge: lodging}}
+	registration := &moneyv1.TicketRegistration{Request: r, Entropy: make([]byte, len(ticket.Seed{}))}
+	rand.Read(registration.Entropy)
+	cmd := &moneyv1.Command{Change: &moneyv1.Command_Lodge{Lodge: registration}}
 	if err := s.permit(ctx, cmd); err != nil {
 		return nil, err
 	}

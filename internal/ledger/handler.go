@@ -123,7 +123,7 @@ func (s *service) handler() http.Handler {
 	methods.Handle(api.NewPlaybackServiceHandler(s, options))
 	methods.Handle(api.NewRecorderServiceHandler(s, options))
 	methods.Handle(api.NewLibraryServiceHandler(s, options))
-	methods.Handle(api.NewDocketServiceHandler(s.docket, options))
+	methods.Handle(api.NewDocketServiceHandler(s.disputes, options))
 	reads := &turns{queues: map[proof.Key]*turnQueue{}}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		peer, limit, timeout := transport.PeerOf(r.Context()), int64(maxRequestBytes), requestTimeout

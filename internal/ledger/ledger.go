@@ -18,7 +18,7 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/cores"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/client"
-	"github.com/tombola-live/tombola/internal/ledger/docket"
+	"github.com/tombola-live/tombola/internal/ledger/disputes"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
@@ -69,18 +69,18 @@ func run(ctx context.Context, cfg Config) error {
 		return fmt.Errorf("ledger.dir: %w", err)
 	}
 	machine, playlists := money.New(), playlink.NewServer(network)
-	bars := &bars{bar: playlists.Bar, pending: map[string]playlist.Bar{}}
-	s := &service{dir: cfg.Dir, name: id.Certificate.Name, network: network, secret: secret, machine: machine, playlists: playlists, bars: bars, leadershipBase: rand.Uint64()}
+	controls := &controlForwarder{control: playlists.Control, pending: map[string]playlist.ChannelControl{}}
+	s := &service{dir: cfg.Dir, name: id.Certificate.Name, network: network, secret: secret, machine: machine, playlists: playlists, controls: controls, leadershipBase: rand.Uint64()}
 	if err := s.openArchive(cfg); err != nil {
 		return fmt.Errorf("ledger.archive: %w", err)
 	}
-	machine.Hook(money.Hooks{Applied: s.archive.Append, Unlocked: logUnlocked, Order: bars.add, Ending: bars.ending, Access: bars.setAccess})
-	playlists.Told, playlists.ActiveVersion = s.archiveDelivered, machine.ActiveVersion
+	machine.Hook(money.Hooks{Applied: s.archive.Append, Unlocked: logUnlocked, Order: controls.add, Ending: controls.ending, Access: controls.setAccess})
+	playlists.OnDelivered, playlists.ActiveVersion = s.archiveDelivered, machine.ActiveVersion
 	playlists.Started, playlists.SessionShown, playlists.LastRestore = s.archiveStart, s.archiveSession, s.lastRestore()
 	if cfg.Wall != nil {
 		playlists.Wall = cfg.Wall
 	}
-	disputes, err := docket.OpenStore(disputesDir(cfg.Dir), network.Key, s.spares)
+	store, err := disputes.OpenStore(disputesDir(cfg.Dir), network.Key, s.spares)
 	if err != nil {
 		return fmt.Errorf("ledger.dir: %w", err)
 	}
@@ -93,8 +93,8 @@ func run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	playlists.Attach(node)
-	s.node, s.evidence.dir, s.docket = node, evidenceDir(cfg.Dir), disputes
-	s.exhibitsDue = make(chan chan struct{})
+	s.node, s.evidence.dir, s.disputes = node, evidenceDir(cfg.Dir), store
+	s.evidenceRecordsDue = make(chan chan struct{})
 	s.edits.paidUntil = map[string]time.Time{}
 	s.roster = roster.New()
 	s.leader, s.revocations.List = client.New(network, id), s.listRevokedAtLeader
@@ -113,7 +113,7 @@ func run(ctx context.Context, cfg Config) error {
 	})
 	tasks.Go(func() error { return playlists.Run(ctx) })
 	tasks.Go(func() error {
-		bars.run(ctx)
+		controls.run(ctx)
 		return nil
 	})
 	tasks.Go(func() error { return s.archive.Run(port) })
@@ -130,7 +130,7 @@ func run(ctx context.Context, cfg Config) error {
 	})
 	go s.watchEvidence(ctx)
 	tasks.Go(func() error {
-		s.runExhibits(ctx)
+		s.runEvidenceRecords(ctx)
 		return nil
 	})
 	go s.forgetChannels(ctx)
@@ -138,8 +138,8 @@ func run(ctx context.Context, cfg Config) error {
 	go pace.Repeat(ctx, roster.CallEvery, s.trimFeeds)
 	peers := client.New(network, id)
 	go s.copyEvidence(ctx, peers)
-	go disputes.Copy(ctx, docket.Nodes{Addresses: s.peers, Client: peers.Dockets()})
-	go disputes.Run(ctx, machine.EngineRetired)
+	go store.Copy(ctx, disputes.Nodes{Addresses: s.peers, Client: peers.DisputeStores()})
+	go store.Run(ctx, machine.EngineRetired)
 	tasks.Go(func() error {
 		return s.port.Serve(port, listener, id.ServerTLS(network.Key), s.handler(),
 			node.Protocol(), playlists.Protocol(), s.withKeyCheck(playlists.InspectProtocol()))
@@ -210,9 +210,9 @@ func (s *service) serving() error {
 	return nil
 }
 
-// hasDisputes reports whether this node has caught up with the others' dockets, so that the next can be replaced.
+// hasDisputes reports whether this node has caught up with the others' dispute stores, so that the next can be replaced.
 // It is for a node whose groups serve, since only that knows its peers.
-func (s *service) hasDisputes() bool { return s.docket.HasCopied(s.peers()) }
+func (s *service) hasDisputes() bool { return s.disputes.HasCopied(s.peers()) }
 
 // hasCopied is hasDisputes, for the evidence of convictions too.
 func (s *service) hasCopied() bool { return s.hasDisputes() && s.evidence.copied.Load() }

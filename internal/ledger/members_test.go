@@ -135,10 +135,10 @@ func TestMembersChangeOnlyOnceDisputesAreCopied(t *testing.T) {
 		Evidence: &pb.Evidence{SourceStatement: canon.Marshal(statement), Source: []byte("source"), WorkerOutput: []byte("wrong")},
 	}
 	for _, m := range n.members {
-		must(n.gateway.Dockets()(m.Address).FileDispute(n.ctx, dispute))
+		must(n.gateway.DisputeStores()(m.Address).FileDispute(n.ctx, dispute))
 	}
 	n.replaceSlowly("*/disputes/*.evidence.v1", func() {}, func(added raft.Member) {
-		got := must(n.referee.Dockets()(added.Address).GetDispute(n.ctx, &pb.GetDisputeRequest{Receipt: dispute.Receipt}))
+		got := must(n.referee.DisputeStores()(added.Address).GetDispute(n.ctx, &pb.GetDisputeRequest{Receipt: dispute.Receipt}))
 		require.Equal(t, "wrong", string(got.Evidence.WorkerOutput))
 	})
 }

@@ -64,7 +64,7 @@ func (s *service) proposeRound(ctx context.Context, draw *pb.Draw) {
 	}
 	// A node can lead before it has copied the disputes that it lost, and then anybody may be accused.
 	known := s.hasDisputes()
-	accused := s.docket.Accused()
+	accused := s.disputes.Accused()
 	draw.Accused = s.machine.Retiring(func(worker proof.Key) bool { return !known || accused[worker] })
 	cmd := &moneyv1.Command{UnarchivedFrom: s.archive.Status().Saved + 1, Change: &moneyv1.Command_Draw{Draw: draw}}
 	if _, err := s.propose(ctx, cmd); err != nil {

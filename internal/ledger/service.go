@@ -13,7 +13,7 @@ import (
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/archive"
 	"github.com/tombola-live/tombola/internal/ledger/client"
-	"github.com/tombola-live/tombola/internal/ledger/docket"
+	"github.com/tombola-live/tombola/internal/ledger/disputes"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/ledger/roster"
@@ -36,17 +36,17 @@ type service struct {
 	playlists *playlink.Server
 	roster    *roster.Roster
 	evidence  evidenceFolder
-	// exhibitsDue takes a channel, which is closed once the archive has been brought up to date.
-	exhibitsDue chan chan struct{}
-	docket      *docket.Store
-	archive     *archive.Writer
-	bars        *bars
-	port        *transport.Server
-	voids       voidWait
-	leaderWatch leaderWatch
-	edits       editPace
-	copies      gatewayCopies
-	revocations client.Revocations
+	// evidenceRecordsDue takes a channel, which is closed once the archive has been brought up to date.
+	evidenceRecordsDue chan chan struct{}
+	disputes           *disputes.Store
+	archive            *archive.Writer
+	controls           *controlForwarder
+	port               *transport.Server
+	voids              voidWait
+	leaderWatch        leaderWatch
+	edits              editPace
+	copies             gatewayCopies
+	revocations        client.Revocations
 	// reviewers has the key under which each review was first proposed here, until the upgrade is final.
 	reviewers sync.Map
 	// leader is only for revocations, so that they never wait behind evidence.

@@ -147,7 +147,7 @@ func TestAdminsWhoEnterOneInvoiceAtOncePayItOnce(t *testing.T) {
 	}
 }
 
-func TestALodgedWinOutlivesEveryNode(t *testing.T) {
+func TestARegisteredWinOutlivesEveryNode(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t)
 	incarnation := bytesOf(n.incarnation.Key())

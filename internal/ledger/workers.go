@@ -75,7 +75,7 @@ func (s *service) Redeem(ctx context.Context, r *pb.RedeemRequest) (*pb.Payment,
 		return nil, money.Refuse(money.Invalid, "the ticket is not signed by the gateway that bought book %s", t.Book)
 	}
 	claim := money.Claim(&t, incarnation)
-	// Nearly every win was lodged, and paid at its draw.
+	// Nearly every win was registered, and paid at its draw.
 	if payment := s.machine.Paid(claim); payment != nil {
 		return payment, nil
 	}

@@ -25,8 +25,8 @@ type outgoing struct {
 	name   proof.Source
 	opened func()
 
-	// noted says that a gateway has been unavailable for it, and so may have started the deadline of its position.
-	noted atomic.Bool
+	// gapReported says that a gateway has been unavailable for it, and so may have started the deadline of its position.
+	gapReported atomic.Bool
 
 	signing sync.Once
 	source  proof.Source

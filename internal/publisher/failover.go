@@ -235,7 +235,7 @@ func (r *race) hear(i int, s sign) {
 func (r *race) fail(ctx context.Context, i int, err error) error {
 	dropped, hadOpened, broke := r.lanes[i].dropped, r.lanes[i].openedIn > 0, errors.As(err, new(*url.Error))
 	if o := r.request.segment; o != nil && errors.Is(err, ingest.ErrUnavailable) && (!broke || r.lanes[i].spoke) {
-		o.noted.Store(true)
+		o.gapReported.Store(true)
 	}
 	r.running--
 	r.lanes[i] = lane{restUntil: time.Now().Add(retryPause), refused: !broke}

@@ -13,10 +13,10 @@ func TestARefusalSaysWhetherAGatewayWasUnavailableBeforeIt(t *testing.T) {
 		f.gateways[0].set(behaviour{refusal: ingest.ErrUnavailable})
 		f.gateways[1].set(behaviour{refusal: ingest.ErrNoFunds})
 		s := f.sender("show.secret")
-		for _, noted := range []bool{true, false} { // The second goes straight to the gateway that answered.
+		for _, gapReported := range []bool{true, false} { // The second goes straight to the gateway that answered.
 			_, _, err := f.send(s, 100)
 			require.ErrorIs(f.t, err, ingest.ErrNoFunds)
-			require.Equal(f.t, noted, ingest.MayBeNoted(err))
+			require.Equal(f.t, gapReported, ingest.MayBeGapReported(err))
 		}
 	})
 }

@@ -125,7 +125,7 @@ func (s *Sender) start(ctx context.Context, start ingest.Start) (playlist.Broadc
 	order := push.StartOrder{Channel: s.channel, Nonce: start.Nonce}
 	s.cfg.Signer.Sign(s.cfg.Network, &order)
 	asked := push.Start{Nonce: order.Nonce[:], Signature: order.Signature[:], Follows: start.Follows, NoKeyframe: errors.Is(start.Flaw, ingest.ErrNoKeyframe), Gone: start.Gone}
-	asked.Reason, asked.Replaces, asked.Backup, asked.Ends = uint8(start.Switch.Reason), start.Switch.Replaces, start.Switch.Backup, start.BarEnds
+	asked.Reason, asked.Replaces, asked.Backup, asked.Ends = uint8(start.Switch.Reason), start.Switch.Replaces, start.Switch.Backup, start.ControlEnds
 	if !start.Came.At.IsZero() {
 		asked.AgeMs = uint32(min(time.Since(start.Came.At).Milliseconds(), math.MaxUint32))
 	}
@@ -165,8 +165,8 @@ func (s *Sender) stream(ctx context.Context, header proof.Header, stream *segmen
 	got, err := s.callIfRoom(ctx, &request{path: push.PathSegment, segment: out, authorization: authorization})
 	if err == nil {
 		s.unanswered.Answered(&out.name, began)
-	} else if out.noted.Load() {
-		err = ingest.AfterNote(err)
+	} else if out.gapReported.Load() {
+		err = ingest.AfterGapReport(err)
 	}
 	return got, err
 }

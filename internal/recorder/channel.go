@@ -91,7 +91,7 @@ func (c *channel) apply(whole *v1.Feed, feed *v1.ChannelFeed) (added []*segment,
 		c.view = view{next: recording.Cursor{RestoreEpoch: epoch}, epochSeen: playlist.Time(feed.Clock)}
 		c.lastListed = c.epochSeen
 	}
-	c.owned, c.backedUp = feed.Duty == v1.ChannelFeed_DUTY_OWNER, feed.Duty == v1.ChannelFeed_DUTY_BACKUP
+	c.owned, c.backedUp = feed.RecorderRole == v1.ChannelFeed_RECORDER_ROLE_OWNER, feed.RecorderRole == v1.ChannelFeed_RECORDER_ROLE_BACKUP
 	c.clock, c.othersHeld = playlist.Time(feed.Clock), nil
 	if feed.OthersHeld != nil {
 		c.othersHeld = new(recording.CursorFromProto(feed.OthersHeld))

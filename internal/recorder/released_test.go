@@ -66,7 +66,7 @@ func continueReleased(t *testing.T, location string) {
 		Spool: filepath.Join(disk.disk, "spool"), Index: filepath.Join(disk.disk, "index"), Withdrawn: filepath.Join(disk.disk, "withdrawn"), MemoryBytes: memoryBytes,
 	})
 	require.NoError(t, err)
-	feed := &v1.Feed{Channels: []*v1.ChannelFeed{{Channel: refOf("a", 0).Channel.Proto(), Duty: v1.ChannelFeed_DUTY_OWNER, Clock: 1}}}
+	feed := &v1.Feed{Channels: []*v1.ChannelFeed{{Channel: refOf("a", 0).Channel.Proto(), RecorderRole: v1.ChannelFeed_RECORDER_ROLE_OWNER, Clock: 1}}}
 	require.NoError(t, r.Apply(feed, time.Now()))
 	ctx, stop := context.WithCancel(t.Context())
 	var running sync.WaitGroup

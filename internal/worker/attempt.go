@@ -84,7 +84,7 @@ func (l *link) newAttempt(assign *work.Assign) *attempt {
 		offered := &assign.Tasks[i]
 		t := &task{
 			Offer:   Offer{Gateway: l.gateway, Header: a.header, Task: offered, Job: work.JobOf(a.header, digest, offered.Profile, l.engine.ID), Basis: assign.Basis()},
-			attempt: a, cost: min(max(offered.Cost, leastCost), dearestCost),
+			attempt: a, cost: min(max(offered.Cost, leastCost), mostExpensiveCost),
 		}
 		t.ctx, t.cancel = context.WithCancel(t.into(context.Background()))
 		a.tasks[i] = t

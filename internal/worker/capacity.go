@@ -18,7 +18,7 @@ const (
 	heaviestSample = 2.5
 	// An attempt counts once it has made this much. Less would be mostly the engine's start.
 	leastMeasured = 500 * time.Millisecond
-	// An attempt counts as at most outlierFactor dearer or cheaper than the median one.
+	// An attempt counts as at most outlierFactor more expensive or cheaper than the median one.
 	outlierFactor = 3.0
 	// The ratio of used to stated CPU stays within this factor of 1, so even an engine that costs nothing has a capacity.
 	ratioLimit = 32.0

@@ -8,8 +8,8 @@ import (
 const (
 	// overbooking is how far past its capacity a worker goes when gateways spend the same credit at once.
 	overbooking = 1.25
-	// A task holds at least leastCost, and at most dearestCost, whatever its gateway says.
-	leastCost, dearestCost = work.Core / 100, 400 * work.Core
+	// A task holds at least leastCost, and at most mostExpensiveCost, whatever its gateway says.
+	leastCost, mostExpensiveCost = work.Core / 100, 400 * work.Core
 	// bytesPerCore bounds the sources in hand, and with them the outputs.
 	bytesPerCore = 4 * proof.MaxSourceBytes
 )

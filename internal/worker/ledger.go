@@ -78,7 +78,7 @@ func (w *worker) poll(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if isNews := w.life.Swap(reply.LifeUnixMs) != reply.LifeUnixMs; isNews && w.docket != nil {
+	if isNews := w.life.Swap(reply.LifeUnixMs) != reply.LifeUnixMs; isNews && w.disputes != nil {
 		w.background.Go(w.refileWithdrawals)
 	}
 	standing, heldUntil := reply.GetWorker().GetStanding(), reply.GetWorker().GetHeldUntil()

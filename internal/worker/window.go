@@ -20,7 +20,7 @@ const (
 type window struct {
 	// limit is 0 until the link backs up, and again once it has grown to the worker's capacity.
 	limit work.CPU
-	// unit is the cost of the link's dearest attempt. Room comes in whole units, or the gateway would split ladders to fill it.
+	// unit is the cost of the link's most expensive attempt. Room comes in whole units, or the gateway would split ladders to fill it.
 	unit work.CPU
 
 	// The last back-up ended at clearedAt, and the last wait of slowAfter at slowAt.

@@ -16,7 +16,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/client"
-	"github.com/tombola-live/tombola/internal/ledger/docket"
+	"github.com/tombola-live/tombola/internal/ledger/disputes"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/internal/worker/wallet"
@@ -31,9 +31,9 @@ type worker struct {
 	ledger  Ledger
 	// wallet is nil for a referee.
 	wallet *wallet.Wallet
-	// docket is nil for a worker.
-	docket *docket.Docket
-	ready  func()
+	// disputes is nil for a worker.
+	disputes *disputes.Tracker
+	ready    func()
 
 	// alive ends when the drain does. Until then, background counts the links and disputes.
 	alive      context.Context
@@ -124,7 +124,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 		w.ledger = cfg.WrapLedger(ledger)
 	}
 	if w.wallet == nil {
-		w.docket = docket.New(docket.Config{Network: w.network.Key, Nodes: docket.Nodes{Addresses: ledger.Nodes, Client: ledger.Dockets()}, Polls: true})
+		w.disputes = disputes.New(disputes.Config{Network: w.network.Key, Nodes: disputes.Nodes{Addresses: ledger.Nodes, Client: ledger.DisputeStores()}, Polls: true})
 	}
 	return w.serve(ctx)
 }
@@ -147,9 +147,9 @@ func (w *worker) serve(ctx context.Context) error {
 	if w.network.Engine == engine.FFmpeg {
 		w.background.Go(func() { w.watchCores(watching) })
 	}
-	if w.docket != nil {
+	if w.disputes != nil {
 		w.announceKept()
-		w.background.Go(func() { w.workDocket(watching) })
+		w.background.Go(func() { w.hearDisputes(watching) })
 	}
 	err := w.follow(ctx)
 	stopWatching()

@@ -21,54 +21,54 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type ChannelFeed_Duty int32
+type ChannelFeed_RecorderRole int32
 
 const (
-	ChannelFeed_DUTY_NONE ChannelFeed_Duty = 0
+	ChannelFeed_RECORDER_ROLE_NONE ChannelFeed_RecorderRole = 0
 	// It stores the channel.
-	ChannelFeed_DUTY_OWNER ChannelFeed_Duty = 1
+	ChannelFeed_RECORDER_ROLE_OWNER ChannelFeed_RecorderRole = 1
 	// It keeps what the owner is late with.
-	ChannelFeed_DUTY_BACKUP ChannelFeed_Duty = 2
+	ChannelFeed_RECORDER_ROLE_BACKUP ChannelFeed_RecorderRole = 2
 )
 
-// Enum value maps for ChannelFeed_Duty.
+// Enum value maps for ChannelFeed_RecorderRole.
 var (
-	ChannelFeed_Duty_name = map[int32]string{
-		0: "DUTY_NONE",
-		1: "DUTY_OWNER",
-		2: "DUTY_BACKUP",
+	ChannelFeed_RecorderRole_name = map[int32]string{
+		0: "RECORDER_ROLE_NONE",
+		1: "RECORDER_ROLE_OWNER",
+		2: "RECORDER_ROLE_BACKUP",
 	}
-	ChannelFeed_Duty_value = map[string]int32{
-		"DUTY_NONE":   0,
-		"DUTY_OWNER":  1,
-		"DUTY_BACKUP": 2,
+	ChannelFeed_RecorderRole_value = map[string]int32{
+		"RECORDER_ROLE_NONE":   0,
+		"RECORDER_ROLE_OWNER":  1,
+		"RECORDER_ROLE_BACKUP": 2,
 	}
 )
 
-func (x ChannelFeed_Duty) Enum() *ChannelFeed_Duty {
-	p := new(ChannelFeed_Duty)
+func (x ChannelFeed_RecorderRole) Enum() *ChannelFeed_RecorderRole {
+	p := new(ChannelFeed_RecorderRole)
 	*p = x
 	return p
 }
 
-func (x ChannelFeed_Duty) String() string {
+func (x ChannelFeed_RecorderRole) String() string {
 	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
 }
 
-func (ChannelFeed_Duty) Descriptor() protoreflect.EnumDescriptor {
+func (ChannelFeed_RecorderRole) Descriptor() protoreflect.EnumDescriptor {
 	return file_tombola_v1_recorder_proto_enumTypes[0].Descriptor()
 }
 
-func (ChannelFeed_Duty) Type() protoreflect.EnumType {
+func (ChannelFeed_RecorderRole) Type() protoreflect.EnumType {
 	return &file_tombola_v1_recorder_proto_enumTypes[0]
 }
 
-func (x ChannelFeed_Duty) Number() protoreflect.EnumNumber {
+func (x ChannelFeed_RecorderRole) Number() protoreflect.EnumNumber {
 	return protoreflect.EnumNumber(x)
 }
 
-// Deprecated: Use ChannelFeed_Duty.Descriptor instead.
-func (ChannelFeed_Duty) EnumDescriptor() ([]byte, []int) {
+// Deprecated: Use ChannelFeed_RecorderRole.Descriptor instead.
+func (ChannelFeed_RecorderRole) EnumDescriptor() ([]byte, []int) {
 	return file_tombola_v1_recorder_proto_rawDescGZIP(), []int{7, 0}
 }
 
@@ -707,10 +707,10 @@ func (x *Feed) GetEarlierEpochs() []uint64 {
 
 // Times are ms on the clock of the channel's playlist group.
 type ChannelFeed struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Channel *RecordedChannel       `protobuf:"bytes,1,opt,name=channel,proto3" json:"channel,omitempty"`
-	Duty    ChannelFeed_Duty       `protobuf:"varint,2,opt,name=duty,proto3,enum=tombola.v1.ChannelFeed_Duty" json:"duty,omitempty"`
-	Clock   uint64                 `protobuf:"varint,3,opt,name=clock,proto3" json:"clock,omitempty"`
+	state        protoimpl.MessageState   `protogen:"open.v1"`
+	Channel      *RecordedChannel         `protobuf:"bytes,1,opt,name=channel,proto3" json:"channel,omitempty"`
+	RecorderRole ChannelFeed_RecorderRole `protobuf:"varint,2,opt,name=recorderRole,proto3,enum=tombola.v1.ChannelFeed_RecorderRole" json:"recorderRole,omitempty"`
+	Clock        uint64                   `protobuf:"varint,3,opt,name=clock,proto3" json:"clock,omitempty"`
 	// A playlist Change from the request's next on. Empty if the channel has never been recorded, is deleted, or is no longer this recorder's.
 	Change []byte `protobuf:"bytes,4,opt,name=change,proto3" json:"change,omitempty"`
 	// How long before its until an entry was listed.
@@ -769,11 +769,11 @@ func (x *ChannelFeed) GetChannel() *RecordedChannel {
 	return nil
 }
 
-func (x *ChannelFeed) GetDuty() ChannelFeed_Duty {
+func (x *ChannelFeed) GetRecorderRole() ChannelFeed_RecorderRole {
 	if x != nil {
-		return x.Duty
+		return x.RecorderRole
 	}
-	return ChannelFeed_DUTY_NONE
+	return ChannelFeed_RECORDER_ROLE_NONE
 }
 
 func (x *ChannelFeed) GetClock() uint64 {
@@ -1013,10 +1013,10 @@ const file_tombola_v1_recorder_proto_rawDesc = "" +
 	"\trecorders\x18\x04 \x03(\v2\x14.tombola.v1.RecorderR\trecorders\x123\n" +
 	"\bchannels\x18\x05 \x03(\v2\x17.tombola.v1.ChannelFeedR\bchannels\x12\x17\n" +
 	"\aunix_ms\x18\x06 \x01(\x03R\x06unixMs\x12%\n" +
-	"\x0eearlier_epochs\x18\a \x03(\x04R\rearlierEpochs\"\xb6\x04\n" +
+	"\x0eearlier_epochs\x18\a \x03(\x04R\rearlierEpochs\"\xf1\x04\n" +
 	"\vChannelFeed\x125\n" +
-	"\achannel\x18\x01 \x01(\v2\x1b.tombola.v1.RecordedChannelR\achannel\x120\n" +
-	"\x04duty\x18\x02 \x01(\x0e2\x1c.tombola.v1.ChannelFeed.DutyR\x04duty\x12\x14\n" +
+	"\achannel\x18\x01 \x01(\v2\x1b.tombola.v1.RecordedChannelR\achannel\x12H\n" +
+	"\frecorderRole\x18\x02 \x01(\x0e2$.tombola.v1.ChannelFeed.RecorderRoleR\frecorderRole\x12\x14\n" +
 	"\x05clock\x18\x03 \x01(\x04R\x05clock\x12\x16\n" +
 	"\x06change\x18\x04 \x01(\fR\x06change\x12\x1a\n" +
 	"\blifetime\x18\x05 \x01(\x04R\blifetime\x12'\n" +
@@ -1031,12 +1031,11 @@ const file_tombola_v1_recorder_proto_rawDesc = "" +
 	"\rothers_stored\x18\t \x01(\v2\x12.tombola.v1.CursorR\fothersStored\x123\n" +
 	"\vothers_held\x18\n" +
 	" \x01(\v2\x12.tombola.v1.CursorR\n" +
-	"othersHeld\"6\n" +
-	"\x04Duty\x12\r\n" +
-	"\tDUTY_NONE\x10\x00\x12\x0e\n" +
-	"\n" +
-	"DUTY_OWNER\x10\x01\x12\x0f\n" +
-	"\vDUTY_BACKUP\x10\x02\"\x16\n" +
+	"othersHeld\"Y\n" +
+	"\fRecorderRole\x12\x16\n" +
+	"\x12RECORDER_ROLE_NONE\x10\x00\x12\x17\n" +
+	"\x13RECORDER_ROLE_OWNER\x10\x01\x12\x18\n" +
+	"\x14RECORDER_ROLE_BACKUP\x10\x02\"\x16\n" +
 	"\x14ListRecordersRequest\"\x92\x01\n" +
 	"\x15ListRecordersResponse\x122\n" +
 	"\trecorders\x18\x01 \x03(\v2\x14.tombola.v1.RecorderR\trecorders\x12+\n" +
@@ -1062,7 +1061,7 @@ func file_tombola_v1_recorder_proto_rawDescGZIP() []byte {
 var file_tombola_v1_recorder_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_tombola_v1_recorder_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_tombola_v1_recorder_proto_goTypes = []any{
-	(ChannelFeed_Duty)(0),         // 0: tombola.v1.ChannelFeed.Duty
+	(ChannelFeed_RecorderRole)(0), // 0: tombola.v1.ChannelFeed.RecorderRole
 	(*Recorder)(nil),              // 1: tombola.v1.Recorder
 	(*Cursor)(nil),                // 2: tombola.v1.Cursor
 	(*RecordedChannel)(nil),       // 3: tombola.v1.RecordedChannel
@@ -1094,7 +1093,7 @@ var file_tombola_v1_recorder_proto_depIdxs = []int32{
 	1,  // 13: tombola.v1.Feed.recorders:type_name -> tombola.v1.Recorder
 	8,  // 14: tombola.v1.Feed.channels:type_name -> tombola.v1.ChannelFeed
 	3,  // 15: tombola.v1.ChannelFeed.channel:type_name -> tombola.v1.RecordedChannel
-	0,  // 16: tombola.v1.ChannelFeed.duty:type_name -> tombola.v1.ChannelFeed.Duty
+	0,  // 16: tombola.v1.ChannelFeed.recorderRole:type_name -> tombola.v1.ChannelFeed.RecorderRole
 	2,  // 17: tombola.v1.ChannelFeed.others_stored:type_name -> tombola.v1.Cursor
 	2,  // 18: tombola.v1.ChannelFeed.others_held:type_name -> tombola.v1.Cursor
 	1,  // 19: tombola.v1.ListRecordersResponse.recorders:type_name -> tombola.v1.Recorder

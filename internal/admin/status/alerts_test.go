@@ -64,11 +64,11 @@ func (a *answers) trouble(kind string, ageMs int64) {
 }
 
 func (a *answers) silentFor(ms int64) {
-	a.playlist.OnAir, a.reports["g0"].Feeds = false, map[string]vitals.Pulse{"news": {Next: 1, AgeMs: ms}}
+	a.playlist.OnAir, a.reports["g0"].Feeds = false, map[string]vitals.FeedSummary{"news": {Next: 1, AgeMs: ms}}
 }
 
 func (a *answers) pause(resumed bool) {
-	a.reports["g0"].Feeds = map[string]vitals.Pulse{"news": {Next: 1, PausedMs: 12_000, Resumed: resumed}}
+	a.reports["g0"].Feeds = map[string]vitals.FeedSummary{"news": {Next: 1, PausedMs: 12_000, Resumed: resumed}}
 }
 
 // addWorkers connects more to g0 alone, and puts them first in its list.
@@ -93,9 +93,9 @@ func TestAChannelsPageBlamesWhoeverFailed(t *testing.T) {
 	a.playlist.Next, a.playlist.OnAir = 20, false
 	delete(a.reports, "g2")
 	require.Regexp(t, `^\[{degraded The gateway that had its encoder has failed: g2 [^{]*$`, blame(a, nil))
-	a.reports["g0"].Feeds = map[string]vitals.Pulse{"news": {Next: 10}}
+	a.reports["g0"].Feeds = map[string]vitals.FeedSummary{"news": {Next: 10}}
 	require.Contains(t, blame(a, &vitals.Feed{AgeMs: 32_000}), "has failed: g2", "it had moved there from g0")
-	a.reports["g0"].Feeds = map[string]vitals.Pulse{"news": {Next: 19}}
+	a.reports["g0"].Feeds = map[string]vitals.FeedSummary{"news": {Next: 19}}
 	require.Regexp(t, `^\[{degraded Its encoder has stopped sending[^{]*$`, blame(a, &vitals.Feed{AgeMs: 13_000}))
 	a.reports["g0"].Feeds = nil
 	a.trouble("gap", 300_000)
@@ -103,7 +103,7 @@ func TestAChannelsPageBlamesWhoeverFailed(t *testing.T) {
 
 	a = healthy()
 	a.playlist.Next, a.playlist.OnAir, a.reports["g2"].Total.Seconds = 20, false, 50
-	a.reports["g0"].Feeds = map[string]vitals.Pulse{"news": {Next: 10}}
+	a.reports["g0"].Feeds = map[string]vitals.FeedSummary{"news": {Next: 10}}
 	a.trouble("gap", 1000)
 	require.Equal(t, noVideo, a.summary().Channels[0].Condition, "g0 has had it throughout an outage of the ledger")
 
@@ -122,8 +122,8 @@ func TestTheAccountThatSpendsFastestRunsDryFirst(t *testing.T) {
 	a := healthy()
 	a.state.Accounts[0].Deposit, a.state.Accounts[1].Deposit, a.state.Channels[1].Deleted = 6000, 9000, false
 	s := Summarize(a.state, []playlist.Summary{a.playlist, {Channel: "gone", Live: true, OnAir: true, Ladder: proof.DefaultLadder()}})
-	a.reports["g0"].Feeds = map[string]vitals.Pulse{"news": {Next: 5, Price: 1000, Ms: 10_000}, "gone": {Next: 5, Price: 250, Ms: 10_000}}
-	a.reports["g1"].Feeds = map[string]vitals.Pulse{"news": {Next: 9, Price: 800, Ms: 8000}}
+	a.reports["g0"].Feeds = map[string]vitals.FeedSummary{"news": {Next: 5, Price: 1000, Ms: 10_000}, "gone": {Next: 5, Price: 250, Ms: 10_000}}
+	a.reports["g1"].Feeds = map[string]vitals.FeedSummary{"news": {Next: 9, Price: 800, Ms: 8000}}
 	s.addReports(a.reports)
 	require.Equal(t, "z", s.Accounts[0].Name)
 	require.EqualValues(t, 108*3600, s.Accounts[0].PerHour)
@@ -140,7 +140,7 @@ func TestTheAccountThatSpendsFastestRunsDryFirst(t *testing.T) {
 func TestOnlyTheUnspentPartOfTheEscrowLasts(t *testing.T) {
 	a := healthy()
 	a.state.Accounts[1].Deposit, a.state.Accounts[1].Escrow = 1080, 50_000
-	a.reports["g0"].Feeds = map[string]vitals.Pulse{"news": {Next: 5, Price: 1000, Ms: 10_000}}
+	a.reports["g0"].Feeds = map[string]vitals.FeedSummary{"news": {Next: 5, Price: 1000, Ms: 10_000}}
 	a.reports["g0"].Unspent, a.reports["g1"].Unspent = map[string]uint64{"z": 1090}, map[string]uint64{"z": 1090}
 	require.EqualValues(t, 30, *a.summary().Accounts[0].LastsSeconds)
 }
@@ -152,7 +152,7 @@ func TestEachTroubleHasOneAlert(t *testing.T) {
 		what, condition string
 	}{
 		{func(*answers) {}, Healthy, "", ""},
-		{func(a *answers) { a.reports["g1"].Feeds = map[string]vitals.Pulse{"news": {StallMs: 1500}} }, Healthy, "", stalls},
+		{func(a *answers) { a.reports["g1"].Feeds = map[string]vitals.FeedSummary{"news": {StallMs: 1500}} }, Healthy, "", stalls},
 		{func(a *answers) { a.reports["g1"].Troubles = map[string]vitals.Trouble{"news": {Kind: "damage"}} }, Healthy, "", damaged},
 		{func(a *answers) { a.playlist.OnAir = false }, Healthy, "", noVideo},
 		{func(a *answers) { a.loseLedgerNodes(1) }, AtRisk, "In the ledger, l0 is not serving.", ""},
@@ -166,7 +166,7 @@ func TestEachTroubleHasOneAlert(t *testing.T) {
 		{func(a *answers) { a.reports["g0"].Referees = 0 }, AtRisk, "No referee is connected to g0.", ""},
 		{func(a *answers) { a.state.Accounts[1].RateCap = 99 }, Customer, "The account z has a rate cap below", pricedOut},
 		{func(a *answers) {
-			a.state.Accounts[1].Deposit, a.reports["g0"].Feeds = 50_000, map[string]vitals.Pulse{"news": {Price: 500, Ms: 2000}}
+			a.state.Accounts[1].Deposit, a.reports["g0"].Feeds = 50_000, map[string]vitals.FeedSummary{"news": {Price: 500, Ms: 2000}}
 		}, Customer, "The account z runs dry within an hour.", ""},
 		{func(a *answers) { a.state.Accounts[1].Deposit = 50_000 }, Healthy, "", ""},
 		{func(a *answers) {

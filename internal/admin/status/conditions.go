@@ -85,13 +85,13 @@ func (s *Summary) lowestRate() (lowest uint32) {
 // so a refusal that came with the last segment, or later, stands for as long as the silence.
 func (c *Channel) troubled() bool {
 	t := c.Trouble
-	switch flowing := c.Gaps == 0 && c.pulse.Next > 0 && c.pulse.AgeMs < silentMs; {
+	switch flowing := c.Gaps == 0 && c.feedSummary.Next > 0 && c.feedSummary.AgeMs < silentMs; {
 	case t == nil, t.Kind == "unavailable" && flowing: // Another gateway took the segment.
 		return false
 	case t.AgeMs < currentMs:
 		return true
 	}
-	return c.Silent && t.AgeMs < c.pulse.AgeMs+silentMs && !slices.Contains([]string{"gap", "damage", "broke-off", "no-funds"}, t.Kind)
+	return c.Silent && t.AgeMs < c.feedSummary.AgeMs+silentMs && !slices.Contains([]string{"gap", "damage", "broke-off", "no-funds"}, t.Kind)
 }
 
 // condition names the cause where it is known, and otherwise the symptom.
@@ -102,14 +102,14 @@ func (c *Channel) condition(a *Account, gatewayFailed bool) string {
 		kind = c.Trouble.Kind
 	}
 	refusedForFunds := (c.Silent || kind == "gap") && a.cannotPay() && a.refused
-	notRecovered := !c.pulse.Resumed && (c.Silent || c.Gaps > 0)
-	hurtByPause := c.pulse.PausedMs > 0 && (kind == "gap" || notRecovered)
+	notRecovered := !c.feedSummary.Resumed && (c.Silent || c.Gaps > 0)
+	hurtByPause := c.feedSummary.PausedMs > 0 && (kind == "gap" || notRecovered)
 	switch {
 	case kind == "no-funds" || refusedForFunds:
 		return noFunds
 	case a.PricedOut && (c.Live || kind == "gap" || kind == "no-workers"):
 		return pricedOut
-	case c.Live && (kind == "ingest-paused" || hurtByPause && c.pulse.PausedIngest != ""):
+	case c.Live && (kind == "ingest-paused" || hurtByPause && c.feedSummary.PausedIngest != ""):
 		return either(c.lostIngest == "", ingestPaused, ingestLost)
 	case c.Live && (kind == "paused" || hurtByPause):
 		return paused
@@ -146,7 +146,7 @@ func (c *Channel) condition(a *Account, gatewayFailed bool) string {
 // explainedGaps reports whether a gateway had a cause for gaps within the time that the playlist covers.
 func (c *Channel) explainedGaps() bool {
 	t, coveredMs := c.Trouble, int64(c.Listed)*2000+deadlines.Gap.Milliseconds()
-	return c.pulse.PausedMs > 0 || t != nil && t.Kind != "broke-off" && t.Kind != "damage" && t.AgeMs < coveredMs
+	return c.feedSummary.PausedMs > 0 || t != nil && t.Kind != "broke-off" && t.Kind != "damage" && t.AgeMs < coveredMs
 }
 
 // Explain says why a channel's viewers may not be seeing it whole. The feed is nil if no gateway has had a segment in the last minute.
@@ -199,9 +199,9 @@ func (s *Summary) Explain(c Channel, feed *vitals.Feed) []Alert {
 // blameNode adds an alert if the process that had the channel's encoder was paused, or has failed.
 func (s *Summary) blameNode(c Channel, quiet bool, add func(what, effect, action string)) {
 	switch {
-	case c.pulse.PausedMs > 0 && (c.Condition == paused || c.Condition == ingestPaused || quiet && !c.pulse.Resumed && c.Condition != ingestLost):
-		role := either(c.pulse.PausedIngest == "", "gateway", "ingest process")
-		add(fmt.Sprintf("Its %s, %s, was paused or had no CPU for %.0f s.", role, cmp.Or(c.pulse.PausedIngest, c.pausedAt), float64(c.pulse.PausedMs)/1000),
+	case c.feedSummary.PausedMs > 0 && (c.Condition == paused || c.Condition == ingestPaused || quiet && !c.feedSummary.Resumed && c.Condition != ingestLost):
+		role := either(c.feedSummary.PausedIngest == "", "gateway", "ingest process")
+		add(fmt.Sprintf("Its %s, %s, was paused or had no CPU for %.0f s.", role, cmp.Or(c.feedSummary.PausedIngest, c.pausedAt), float64(c.feedSummary.PausedMs)/1000),
 			"Viewers have lost video.", "Check that "+role+"'s machine. If the encoder gave up meanwhile, connect it again.")
 	case c.lostIngest != "":
 		add(fmt.Sprintf("The ingest process that had its encoder, %s, has stopped, hangs or is cut off.", c.lostIngest),

@@ -19,7 +19,7 @@ func TestAChannelIsLostWithItsIngestProcessUntilEitherIsBack(t *testing.T) {
 		"it timed out much later":   {channel: Channel{lostMs: 61_000}},
 		"its encoder left first":    {channel: Channel{Live: true, Trouble: &vitals.Trouble{Kind: "broke-off", AgeMs: 90_500}}},
 		"it was ended":              {},
-		"its encoder is back":       {channel: Channel{Live: true, pulse: vitals.Pulse{Next: 9, AgeMs: 500}}},
+		"its encoder is back":       {channel: Channel{Live: true, feedSummary: vitals.FeedSummary{Next: 9, AgeMs: 500}}},
 		"another gateway hears it":  {channel: Channel{Live: true}, alsoHeard: vitals.Ingest{Name: "ingest-1", Run: "a"}},
 		"the process runs again":    {channel: Channel{lostMs: 91_000}, alsoHeard: vitals.Ingest{Name: "ingest-1", Run: "b"}},
 		"and viewers wait still":    {channel: Channel{Live: true}, alsoHeard: vitals.Ingest{Name: "ingest-1", Run: "b"}, lost: true},
@@ -36,7 +36,7 @@ func TestAChannelIsLostWithItsIngestProcessUntilEitherIsBack(t *testing.T) {
 }
 
 func TestADeadIngestProcessIsNoLongerCalledPaused(t *testing.T) {
-	c := Channel{Live: true, Silent: true, pulse: vitals.Pulse{PausedMs: 6000, PausedIngest: "ingest-1"}}
+	c := Channel{Live: true, Silent: true, feedSummary: vitals.FeedSummary{PausedMs: 6000, PausedIngest: "ingest-1"}}
 	require.Equal(t, ingestPaused, c.condition(new(Account), false))
 	c.lostIngest = "ingest-1"
 	require.Equal(t, ingestLost, c.condition(new(Account), false))

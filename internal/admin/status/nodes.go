@@ -157,8 +157,8 @@ func (s *Summary) findStranded() {
 		}
 		troubledWithin := func(ms int64) bool { return c.Trouble != nil && c.Trouble.AgeMs < ms }
 		// A gateway that still refuses it, or makes its gaps, has it, though the ledger decided its last positions alone.
-		moved := c.pulse.Next > 0 && c.pulse.Next+undecided < c.Next && (!troubledWithin(currentMs) || c.Trouble.Kind == "broke-off")
-		c.stranded = c.Next > 0 && (moved || c.pulse.Next == 0 && !troubledWithin(playlist.Silence.Milliseconds()))
+		moved := c.feedSummary.Next > 0 && c.feedSummary.Next+undecided < c.Next && (!troubledWithin(currentMs) || c.Trouble.Kind == "broke-off")
+		c.stranded = c.Next > 0 && (moved || c.feedSummary.Next == 0 && !troubledWithin(playlist.Silence.Milliseconds()))
 	}
 }
 
@@ -181,13 +181,13 @@ func (s *Summary) addFeeds(gateway string, r *vitals.Report) {
 		p := r.Feeds[c.Name]
 		c.StallMs, c.stoppedAt = max(c.StallMs, p.StallMs), max(c.stoppedAt, p.Next, r.Stopped[c.Name])
 		if p.PausedMs > 0 {
-			c.pausedAt, c.pulse.PausedMs, c.pulse.PausedIngest = gateway, p.PausedMs, p.PausedIngest
+			c.pausedAt, c.feedSummary.PausedMs, c.feedSummary.PausedIngest = gateway, p.PausedMs, p.PausedIngest
 		}
-		if p.Next > c.pulse.Next {
-			c.pulse.Next, c.pulse.AgeMs = p.Next, p.AgeMs
-			c.pulse.Resumed = p.Resumed || p.PausedMs == 0 // It may have moved to a gateway that was not paused.
+		if p.Next > c.feedSummary.Next {
+			c.feedSummary.Next, c.feedSummary.AgeMs = p.Next, p.AgeMs
+			c.feedSummary.Resumed = p.Resumed || p.PausedMs == 0 // It may have moved to a gateway that was not paused.
 		}
-		c.pulse.Price, c.pulse.Ms = c.pulse.Price+p.Price, c.pulse.Ms+p.Ms
+		c.feedSummary.Price, c.feedSummary.Ms = c.feedSummary.Price+p.Price, c.feedSummary.Ms+p.Ms
 		if t, ok := r.Troubles[c.Name]; ok && (c.Trouble == nil || t.AgeMs < c.Trouble.AgeMs) {
 			c.Trouble = &t
 		}

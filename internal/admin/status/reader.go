@@ -36,7 +36,7 @@ type Reader struct {
 	state     *tombolav1.InspectResponse
 	versions  *tombolav1.Versions
 	playlists []playlist.Summary
-	costs     map[string]vitals.Pulse
+	costs     map[string]vitals.FeedSummary
 }
 
 // NewReader returns a reader that calls as admin.

@@ -42,7 +42,7 @@ type Summary struct {
 	frozen  []string
 	roundMs uint64
 	// costs has the last that was measured of each live channel's. It may be nil, or kept from one summary to the next.
-	costs map[string]vitals.Pulse
+	costs map[string]vitals.FeedSummary
 }
 
 // Totals are counts over the whole network.
@@ -80,16 +80,16 @@ type Channel struct {
 	// Condition says in a few words what is wrong with it now, if anything is.
 	Condition string `json:"condition"`
 
-	// order is what it buys, and pulse the sum of what the gateways that answered say of it.
-	order order
-	pulse vitals.Pulse
+	// order is what it buys, and feedSummary the sum of what the gateways that answered say of it.
+	order       order
+	feedSummary vitals.FeedSummary
 	// stoppedAt follows its newest position that a gateway which answered has decided, however long ago.
 	stoppedAt proof.Position
 	// stranded says that its newest segments were at a gateway that has failed since.
 	stranded bool
 	// lostMs is how long it has been silent, if its broadcast timed out.
 	lostMs uint64
-	// pausedAt names the gateway whose pause is in pulse.
+	// pausedAt names the gateway whose pause is in feedSummary.
 	pausedAt string
 	// lostIngest names the process that had its encoder, if that has failed since.
 	lostIngest string

@@ -46,8 +46,8 @@ func TestDepositLastsByLiveChannelsAndAffordableWorkers(t *testing.T) {
 	require.Equal(t, "short", s.Accounts[2].Name)
 	require.InDelta(t, perSecond, s.Accounts[2].needs, 0.001)
 	require.Nil(t, s.Accounts[2].LastsSeconds, "a guess is not shown")
-	pulse := vitals.Pulse{Price: uint64(segment), Ms: 2000}
-	s.addFeeds("g", &vitals.Report{Feeds: map[string]vitals.Pulse{"b": pulse, "c": pulse}})
+	feedSummary := vitals.FeedSummary{Price: uint64(segment), Ms: 2000}
+	s.addFeeds("g", &vitals.Report{Feeds: map[string]vitals.FeedSummary{"b": feedSummary, "c": feedSummary}})
 	s.Accounts[2].unspent = 6300
 	s.assess()
 	require.Equal(t, "short", s.Accounts[0].Name)

@@ -108,10 +108,10 @@ func (s *Summary) addSpending(accounts map[string]*Account) {
 	for _, c := range s.Channels {
 		switch a := accounts[c.Account]; {
 		case a == nil || !c.Live:
-		case c.pulse.Ms == 0:
+		case c.feedSummary.Ms == 0:
 			a.Live, a.Unmeasured, a.needs = a.Live+1, a.Unmeasured+1, a.needs+c.order.perSecond(a.rate)
 		default:
-			cost := c.order.factor * 1000 * float64(c.pulse.Price) / float64(c.pulse.Ms)
+			cost := c.order.factor * 1000 * float64(c.feedSummary.Price) / float64(c.feedSummary.Ms)
 			a.Live, a.perSecond, a.needs = a.Live+1, a.perSecond+cost, a.needs+cost
 		}
 	}
@@ -133,14 +133,14 @@ func (a *Account) funds() float64 { return float64(a.Deposit) + float64(min(a.un
 // recallCosts gives a live channel that has listed nothing lately the cost that it last had.
 func (s *Summary) recallCosts() {
 	last := s.costs
-	s.costs = map[string]vitals.Pulse{}
+	s.costs = map[string]vitals.FeedSummary{}
 	for i := range s.Channels {
 		c := &s.Channels[i]
-		if c.pulse.Ms == 0 {
-			c.pulse.Price, c.pulse.Ms = last[c.Name].Price, last[c.Name].Ms
+		if c.feedSummary.Ms == 0 {
+			c.feedSummary.Price, c.feedSummary.Ms = last[c.Name].Price, last[c.Name].Ms
 		}
 		if c.Live {
-			s.costs[c.Name] = c.pulse
+			s.costs[c.Name] = c.feedSummary
 		}
 	}
 }

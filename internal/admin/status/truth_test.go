@@ -60,7 +60,7 @@ func TestAChannelWhoseLastGatewayAnswersIsNotLostWithAnother(t *testing.T) {
 func TestASegmentThatAnotherGatewayTookIsNoTrouble(t *testing.T) {
 	a := healthy()
 	a.trouble("unavailable", 500)
-	a.playlist.Next, a.reports["g1"].Feeds = 30, map[string]vitals.Pulse{"news": {Next: 30, AgeMs: 1500}}
+	a.playlist.Next, a.reports["g1"].Feeds = 30, map[string]vitals.FeedSummary{"news": {Next: 30, AgeMs: 1500}}
 	require.Equal(t, Healthy, a.summary().State)
 	a.playlist.Gaps = 1
 	require.Equal(t, notServed, a.summary().Channels[0].Condition)

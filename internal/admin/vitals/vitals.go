@@ -39,7 +39,7 @@ type Report struct {
 	// Troubles has the channels that had a gap or a refusal here in the last 10 minutes.
 	Troubles map[string]Trouble `json:"troubles,omitempty"`
 	// Feeds has the channels that had a segment decided here in the last minute.
-	Feeds map[string]Pulse `json:"feeds,omitempty"`
+	Feeds map[string]FeedSummary `json:"feeds,omitempty"`
 	// Stopped has the other channels that had one in the last day, each with the position after its newest.
 	Stopped map[string]proof.Position `json:"stopped,omitempty"`
 	// Unspent has the part of each account's escrow that is in this gateway's books, and in no ticket.
@@ -48,8 +48,8 @@ type Report struct {
 	Ingests []Ingest `json:"ingests,omitempty"`
 }
 
-// A Pulse is as much of a Feed as a summary of every channel needs.
-type Pulse struct {
+// A FeedSummary is as much of a Feed as a summary of every channel needs.
+type FeedSummary struct {
 	// Next is the position after the newest that was decided here.
 	Next    proof.Position `json:"next"`
 	StallMs int64          `json:"stall_ms,omitempty"`

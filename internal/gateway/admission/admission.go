@@ -71,16 +71,16 @@ type Controller struct {
 
 	mu     sync.Mutex
 	gauges [Resources]gauge
-	seats  map[string]*seat
-	// order has the seats that were on air at the last reading, highest priority and oldest first.
-	order []*seat
+	slots  map[string]*admissionSlot
+	// order has the slots that were on air at the last reading, highest priority and oldest first.
+	order []*admissionSlot
 	// demand is what the channels on air cost with their whole ladders, and least with their lowest renditions.
 	// waiting is the cost of the established ones that were sent away, and still ask.
 	demand, least, waiting Load
-	// The fleet's gauge is of the workers up to the watched rate. dear is what channels cost the dearer ones, and is no part of demand.
+	// The fleet's gauge is of the workers up to the watched rate. expensive is what channels cost the more expensive ones, and is no part of demand.
 	watched          ticket.Rate
-	dearer           []scheduler.Tier
-	dear             map[ticket.Rate]dearCost
+	moreExpensive    []scheduler.Tier
+	expensive        map[ticket.Rate]expensiveCost
 	evictedElsewhere []string
 	// typical is the mean cost of a channel, and stands in for one that is not known yet.
 	typical Load
@@ -90,7 +90,7 @@ type Controller struct {
 
 // New returns a controller for a gateway whose listed bytes stay in memory for so long, summed over their holders.
 func New(keep time.Duration) *Controller {
-	c := &Controller{pauses: pause.NewClock(longestGap), keep: keep, seats: map[string]*seat{}, dear: map[ticket.Rate]dearCost{}, typical: Load{Link: usualChannel}, status: Status{Headroom: math.Inf(1)}}
+	c := &Controller{pauses: pause.NewClock(longestGap), keep: keep, slots: map[string]*admissionSlot{}, expensive: map[ticket.Rate]expensiveCost{}, typical: Load{Link: usualChannel}, status: Status{Headroom: math.Inf(1)}}
 	for r := range c.gauges {
 		c.gauges[r] = gauge{tuning: tunings[r], Reading: Reading{Estimate: math.Inf(1)}, pace: math.Inf(1), limit: math.Inf(1)}
 		c.status.Capacity[r] = math.Inf(1)
@@ -102,7 +102,7 @@ func New(keep time.Duration) *Controller {
 func (c *Controller) Check(now time.Time, ch Channel) (known bool, refusal *Refusal) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	s := c.seats[ch.Name]
+	s := c.slots[ch.Name]
 	if s == nil || !s.refused && !s.onAir(now) {
 		return false, nil
 	}
@@ -116,10 +116,10 @@ func (c *Controller) Check(now time.Time, ch Channel) (known bool, refusal *Refu
 func (c *Controller) Enter(now time.Time, ch Channel, onAir bool) *Refusal {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	s := c.seats[ch.Name]
+	s := c.slots[ch.Name]
 	if s == nil {
-		s = &seat{ratio: 1}
-		c.seats[ch.Name] = s
+		s = &admissionSlot{ratio: 1}
+		c.slots[ch.Name] = s
 	} else if !s.refused && s.onAir(now) {
 		return nil
 	}
@@ -130,7 +130,7 @@ func (c *Controller) Enter(now time.Time, ch Channel, onAir bool) *Refusal {
 	return c.enter(now, s)
 }
 
-func (c *Controller) enter(now time.Time, s *seat) *Refusal {
+func (c *Controller) enter(now time.Time, s *admissionSlot) *Refusal {
 	c.count(s, false)
 	short, fits := s.short, now.Sub(s.sentAwayAt) >= dwell
 	if fits {
@@ -148,20 +148,20 @@ func (c *Controller) enter(now time.Time, s *seat) *Refusal {
 }
 
 // full reports whether a limit is known, the link is past its estimate, or a channel's workers would be nearlyFull with so much more.
-func (c *Controller) full(s *seat, work float64) bool {
+func (c *Controller) full(s *admissionSlot, work float64) bool {
 	if link := c.gauges[Link].Estimate; c.limited(s) || link > 0 && c.demand[Link] > link {
 		return true
 	} else if c.tierOf(s.RateCap) >= 0 {
-		return c.overfilled(s, dearCost{whole: work}, nearlyFull)
+		return c.overfilled(s, expensiveCost{whole: work}, nearlyFull)
 	}
 	return c.demand[Fleet]+work > nearlyFull*c.gauges[Fleet].Estimate
 }
 
 // limited reports whether something that the channel needs has proven short.
-func (c *Controller) limited(s *seat) bool {
+func (c *Controller) limited(s *admissionSlot) bool {
 	for r := range Resources {
 		if tier := c.tierOf(s.RateCap); r == Fleet && tier >= 0 {
-			if c.dearer[tier].Overfull {
+			if c.moreExpensive[tier].Overfull {
 				return true
 			}
 		} else if !math.IsInf(c.gauges[r].proof(), 1) {
@@ -172,11 +172,11 @@ func (c *Controller) limited(s *seat) bool {
 }
 
 // judge says whether there is room for a channel. Only those of its priority or higher count against it, and one always fits.
-func (c *Controller) judge(s *seat) (short Resource, fits bool) {
+func (c *Controller) judge(s *admissionSlot) (short Resource, fits bool) {
 	whole, least := c.cost(s)
 	outranks := false
 	for r := range Resources {
-		if r == Fleet && c.tierOf(s.RateCap) >= 0 && !c.overfilled(s, dearCost{whole[r], least[r]}, 1) {
+		if r == Fleet && c.tierOf(s.RateCap) >= 0 && !c.overfilled(s, expensiveCost{whole[r], least[r]}, 1) {
 			continue
 		}
 		if c.gauges[r].Full && !s.established() {
@@ -200,7 +200,7 @@ func (c *Controller) judge(s *seat) (short Resource, fits bool) {
 type balance struct{ demand, cost, capacity float64 }
 
 // balanceFor takes the costs of the channel's whole ladder, and of its lowest rendition.
-func (c *Controller) balanceFor(s *seat, r Resource, whole, least float64) balance {
+func (c *Controller) balanceFor(s *admissionSlot, r Resource, whole, least float64) balance {
 	g := &c.gauges[r]
 	if s.established() {
 		// It brings the network no new load, and would lose segments. Only a proven shortage keeps it out.
@@ -211,7 +211,7 @@ func (c *Controller) balanceFor(s *seat, r Resource, whole, least float64) balan
 		return balance{demand: c.least[r], cost: least, capacity: capacity}
 	}
 	capacity := g.most()
-	// A dear channel is one step of the pace like any other, and takes no second one when it is weighed.
+	// An expensive channel is one step of the pace like any other, and takes no second one when it is weighed.
 	if s.Work == 0 || s.refused {
 		capacity = min(capacity, g.pace+max(whole-c.typical[r], 0))
 	}
@@ -219,7 +219,7 @@ func (c *Controller) balanceFor(s *seat, r Resource, whole, least float64) balan
 }
 
 // discountOutranked takes channels of lower priority out of the demand until s fits, and reports whether it took any.
-func (c *Controller) discountOutranked(s *seat, r Resource, b *balance) (some bool) {
+func (c *Controller) discountOutranked(s *admissionSlot, r Resource, b *balance) (some bool) {
 	for _, other := range slices.Backward(c.order) {
 		if b.demand+b.cost <= b.capacity || other.Priority >= s.Priority {
 			break
@@ -245,8 +245,8 @@ type Segment struct {
 func (c *Controller) Weigh(now time.Time, name string, seg Segment) *Refusal {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	s := c.seats[name]
-	if s == nil || s.refused || s.established() || s.Work > 0 || seg.Work <= over*(s.whole[Fleet]+s.dear.whole) {
+	s := c.slots[name]
+	if s == nil || s.refused || s.established() || s.Work > 0 || seg.Work <= over*(s.whole[Fleet]+s.expensive.whole) {
 		return nil
 	}
 	s.Segment = seg
@@ -255,7 +255,7 @@ func (c *Controller) Weigh(now time.Time, name string, seg Segment) *Refusal {
 
 // Segment counts a channel's next segment, and reports whether the channel is new.
 func (c *Controller) Segment(now time.Time, name string, seg Segment) (newcomer bool) {
-	c.update(name, func(s *seat) {
+	c.update(name, func(s *admissionSlot) {
 		// A shorter segment is a broadcast's first or last, and says little about its cost.
 		if seg.Duration >= fullSegment || s.Work == 0 {
 			s.Segment = seg
@@ -268,7 +268,7 @@ func (c *Controller) Segment(now time.Time, name string, seg Segment) (newcomer 
 
 // Size takes a segment's size once all of it has come: its source's bytes, and a bound on its renditions'.
 func (c *Controller) Size(now time.Time, name string, duration time.Duration, source, bound int) {
-	c.update(name, func(s *seat) {
+	c.update(name, func(s *admissionSlot) {
 		seconds, outputs := max(duration, fullSegment).Seconds(), min(float64(source)*s.ratio, float64(bound))
 		s.stored = s.stored*math.Exp(-now.Sub(s.storedAt).Seconds()/c.keep.Seconds()) + outputs
 		if s.storedAt = now; s.outputRate > 0 && max(outputs/seconds, s.stored/c.keep.Seconds()) > growth*s.outputRate {
@@ -280,7 +280,7 @@ func (c *Controller) Size(now time.Time, name string, duration time.Duration, so
 
 // Listed takes how a segment was listed. The sizes count only if it was whole.
 func (c *Controller) Listed(name string, level Level, source, outputs int) {
-	c.update(name, func(s *seat) {
+	c.update(name, func(s *admissionSlot) {
 		if level > s.level {
 			c.status.Steps[level]++
 		}
@@ -290,10 +290,10 @@ func (c *Controller) Listed(name string, level Level, source, outputs int) {
 	})
 }
 
-func (c *Controller) update(name string, change func(*seat)) {
+func (c *Controller) update(name string, change func(*admissionSlot)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if s := c.seats[name]; s != nil && !s.refused {
+	if s := c.slots[name]; s != nil && !s.refused {
 		change(s)
 		c.count(s, true)
 	}
@@ -303,8 +303,8 @@ func (c *Controller) update(name string, change func(*seat)) {
 func (c *Controller) End(name string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if s := c.seats[name]; s != nil {
+	if s := c.slots[name]; s != nil {
 		c.count(s, false)
-		delete(c.seats, name)
+		delete(c.slots, name)
 	}
 }

@@ -10,46 +10,46 @@ import (
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 )
 
-// The fleet's reading may be of its cheaper workers only. A channel whose account pays for dearer ones costs those instead.
+// The fleet's reading may be of its cheaper workers only. A channel whose account pays for more expensive ones costs those instead.
 
 // Cover comes before a reading of the fleet. It takes the highest rate among the workers that it covers, and the credit of the others.
-func (c *Controller) Cover(rate ticket.Rate, dearer []scheduler.Tier) {
+func (c *Controller) Cover(rate ticket.Rate, moreExpensive []scheduler.Tier) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if g := &c.gauges[Fleet]; rate != c.watched && len(dearer) != len(c.dearer) { // What was learned is of other workers.
+	if g := &c.gauges[Fleet]; rate != c.watched && len(moreExpensive) != len(c.moreExpensive) { // What was learned is of other workers.
 		g.limit, g.hold, g.cutDelay, g.harmfulFor = math.Inf(1), 0, 0, 0
 		clear(g.delays[:])
 	}
-	c.watched, c.dearer = rate, dearer
+	c.watched, c.moreExpensive = rate, moreExpensive
 }
 
-// tierOf returns the dearest tier that a channel with this cap can pay for, or -1.
+// tierOf returns the most expensive tier that a channel with this cap can pay for, or -1.
 func (c *Controller) tierOf(limit ticket.Rate) int {
-	return sort.Search(len(c.dearer), func(i int) bool { return c.dearer[i].Rate > limit }) - 1
+	return sort.Search(len(c.moreExpensive), func(i int) bool { return c.moreExpensive[i].Rate > limit }) - 1
 }
 
-// A dearCost is what some channels cost the dearer workers, with whole ladders and with their lowest renditions.
-type dearCost struct{ whole, least float64 }
+// An expensiveCost is what some channels cost the higher-priced workers, with whole ladders and with their lowest renditions.
+type expensiveCost struct{ whole, least float64 }
 
-// addDear keeps costs by rate cap, since the tiers change.
-func (c *Controller) addDear(limit ticket.Rate, cost dearCost, times float64) {
-	if sum := c.dear[limit]; cost.whole > 0 {
-		c.dear[limit] = dearCost{sum.whole + times*cost.whole, sum.least + times*cost.least}
+// addExpensive keeps costs by rate cap, since the tiers change.
+func (c *Controller) addExpensive(limit ticket.Rate, cost expensiveCost, times float64) {
+	if sum := c.expensive[limit]; cost.whole > 0 {
+		c.expensive[limit] = expensiveCost{sum.whole + times*cost.whole, sum.least + times*cost.least}
 	}
 }
 
 // overfilled reports whether a channel would overfill that share of a tier, from its own up. A tier carries all channels that can pay
-// for no dearer one. For an established channel only lowest renditions count, and only a tier that has proven too small. One always fits.
-func (c *Controller) overfilled(s *seat, more dearCost, share float64) bool {
-	sums := make([]dearCost, len(c.dearer))
-	for limit, cost := range c.dear {
+// for none that costs more. For an established channel only lowest renditions count, and only a tier that has proven too small. One always fits.
+func (c *Controller) overfilled(s *admissionSlot, more expensiveCost, share float64) bool {
+	sums := make([]expensiveCost, len(c.moreExpensive))
+	for limit, cost := range c.expensive {
 		if i := c.tierOf(limit); i >= 0 {
-			sums[i] = dearCost{sums[i].whole + cost.whole, sums[i].least + cost.least}
+			sums[i] = expensiveCost{sums[i].whole + cost.whole, sums[i].least + cost.least}
 		}
 	}
-	var sum dearCost
-	for i, tier := range c.dearer {
-		sum = dearCost{sum.whole + sums[i].whole, sum.least + sums[i].least}
+	var sum expensiveCost
+	for i, tier := range c.moreExpensive {
+		sum = expensiveCost{sum.whole + sums[i].whole, sum.least + sums[i].least}
 		taken, cost, counts := sum.whole, more.whole, true
 		if s.established() {
 			taken, cost, counts = sum.least, more.least, tier.Overfull || !s.sentAwayAt.IsZero() && s.refused
@@ -61,17 +61,17 @@ func (c *Controller) overfilled(s *seat, more dearCost, share float64) bool {
 	return false
 }
 
-// relieveDear sends channels away from dearer workers that are short: the newcomers, and where trimming has not been enough, the newest others.
-func (c *Controller) relieveDear(now time.Time) {
-	if !slices.ContainsFunc(c.dearer, func(tier scheduler.Tier) bool { return tier.Trimmed || tier.Overfull }) {
+// relieveExpensive sends channels away from higher-priced workers that are short: the newcomers, and where trimming has not been enough, the newest others.
+func (c *Controller) relieveExpensive(now time.Time) {
+	if !slices.ContainsFunc(c.moreExpensive, func(tier scheduler.Tier) bool { return tier.Trimmed || tier.Overfull }) {
 		return
 	}
 	for _, established := range []bool{false, true} {
 		for i, s := range slices.Backward(c.order) {
-			if s.dear.whole == 0 || s.established() != established {
+			if s.expensive.whole == 0 || s.established() != established {
 				continue
 			}
-			cost := s.dear
+			cost := s.expensive
 			c.count(s, false)
 			if c.overfilled(s, cost, 1) {
 				c.refuse(now, Fleet, i)

@@ -12,7 +12,7 @@ import (
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 )
 
-func TestChannelsThatFillTheCheapWorkersKeepNobodyFromTheDearOnes(t *testing.T) {
+func TestChannelsThatFillTheCheapWorkersKeepNobodyFromTheExpensiveOnes(t *testing.T) {
 	w := newWorld(admission.Fleet, 10)
 	w.Cover(50, []scheduler.Tier{{Rate: 100, Credit: 3.5}, {Rate: 300, Credit: 50}})
 	thrifty := w.settled(20, 0)
@@ -58,7 +58,7 @@ func TestGenerousChannelsKeepNobodyFromWorkersThatTheyDoNotNeed(t *testing.T) {
 	require.Equal(t, 2, levels(start(5, 100))[admission.Refused])
 }
 
-func TestDearWorkersThatAreOverfullSendChannelsAwayWhileCheapOnesAreFullToo(t *testing.T) {
+func TestExpensiveWorkersThatAreOverfullSendChannelsAwayWhileCheapOnesAreFullToo(t *testing.T) {
 	w, start := fullOfThrifty(scheduler.Tier{Rate: 100, Credit: 50})
 	rich := start(40, 100)
 	w.resize(1)
@@ -73,7 +73,7 @@ func TestDearWorkersThatAreOverfullSendChannelsAwayWhileCheapOnesAreFullToo(t *t
 	require.Equal(t, 20, levels(rich)[admission.Refused], "the lowest renditions of 20 fit")
 }
 
-func TestNewcomersThatDearWorkersCannotCarryWholeAreSentAway(t *testing.T) {
+func TestNewcomersThatExpensiveWorkersCannotCarryWholeAreSentAway(t *testing.T) {
 	w, _ := fullOfThrifty(scheduler.Tier{Rate: 100, Credit: 50})
 	rich := w.add(10, time.Second, 0)
 	for _, c := range rich {
@@ -87,7 +87,7 @@ func TestNewcomersThatDearWorkersCannotCarryWholeAreSentAway(t *testing.T) {
 	require.Equal(t, 4, levels(rich)[admission.Refused])
 }
 
-func TestFullCheapWorkersKeepNoChannelOfTheDearOnesNew(t *testing.T) {
+func TestFullCheapWorkersKeepNoChannelOfTheExpensiveOnesNew(t *testing.T) {
 	for credit, want := range map[float64]bool{50: false, 2.4: true} {
 		w, _ := fullOfThrifty(scheduler.Tier{Rate: 100, Credit: credit})
 		w.resize(7) // The cheap ones are short, too.

@@ -15,7 +15,7 @@ const mostEvicted = 64
 func (c *Controller) Evicted() (names []string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for name, s := range c.seats {
+	for name, s := range c.slots {
 		if s.refused && s.short == Fleet && !s.sentAwayAt.IsZero() && !s.established() && len(names) < mostEvicted {
 			names = append(names, name)
 		}
@@ -28,7 +28,7 @@ func (c *Controller) EvictedElsewhere(now time.Time, names []string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, name := range names {
-		if s := c.seats[name]; s != nil && !s.refused && now.Sub(s.since) < dwell && s.established() {
+		if s := c.slots[name]; s != nil && !s.refused && now.Sub(s.since) < dwell && s.established() {
 			s.calm, s.onTrial = 0, true
 		}
 	}
@@ -36,7 +36,7 @@ func (c *Controller) EvictedElsewhere(now time.Time, names []string) {
 }
 
 // wasEvicted reports whether another gateway has sent a channel away. This one then remembers it too.
-func (c *Controller) wasEvicted(now time.Time, s *seat) bool {
+func (c *Controller) wasEvicted(now time.Time, s *admissionSlot) bool {
 	if !slices.Contains(c.evictedElsewhere, s.Name) {
 		return false
 	}

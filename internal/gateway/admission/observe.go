@@ -30,7 +30,7 @@ func (c *Controller) Observe(now time.Time, readings [Resources]Reading) (share 
 		c.relieve(now, r)
 		short[r] = c.isShort(r)
 	}
-	c.relieveDear(now)
+	c.relieveExpensive(now)
 	c.addCalmTime(span, short, slowed)
 	share = min(c.affordable(now, Link, c.gauges[Link].proof()), c.affordable(now, Memory, readings[Memory].Estimate))
 	c.report(now, share)
@@ -38,8 +38,8 @@ func (c *Controller) Observe(now time.Time, readings [Resources]Reading) (share 
 }
 
 // onTrialWhileFull returns the channels whose calm time counts for less.
-func (c *Controller) onTrialWhileFull() map[*seat]bool {
-	slowed := map[*seat]bool{}
+func (c *Controller) onTrialWhileFull() map[*admissionSlot]bool {
+	slowed := map[*admissionSlot]bool{}
 	for _, s := range c.order {
 		if !s.established() && s.onTrial && c.full(s, 0) {
 			slowed[s] = true
@@ -59,11 +59,11 @@ func (c *Controller) isShort(r Resource) bool {
 }
 
 // addCalmTime brings each channel that is short of nothing nearer to being established.
-func (c *Controller) addCalmTime(span pause.Span, short [Resources]bool, slowed map[*seat]bool) {
+func (c *Controller) addCalmTime(span pause.Span, short [Resources]bool, slowed map[*admissionSlot]bool) {
 	for _, s := range c.order {
 		short := short
 		if tier := c.tierOf(s.RateCap); tier >= 0 {
-			short[Fleet] = c.dearer[tier].Trimmed
+			short[Fleet] = c.moreExpensive[tier].Trimmed
 		}
 		switch {
 		case slices.Contains(short[:], true):
@@ -83,14 +83,14 @@ func (c *Controller) taken(r Resource) float64 {
 	return c.demand[r]
 }
 
-// review brings the seats and their sums up to date.
+// review brings the slots and their sums up to date.
 // It reports whether most segments are being held up, as by a pause or an outage of the ledger, so that a backlog will come.
 func (c *Controller) review(now time.Time, span pause.Span) (stalled bool) {
 	overdue := c.countOverdue(now)
 	if span.Paused() {
 		c.excusePause(now, span.Total())
 	}
-	c.sortSeats(now)
+	c.sortSlots(now)
 	c.findTypical()
 	c.recount()
 	return span.Paused() || overdue > len(c.order)
@@ -98,7 +98,7 @@ func (c *Controller) review(now time.Time, span pause.Span) (stalled bool) {
 
 // countOverdue counts the admitted channels whose next segment should have begun.
 func (c *Controller) countOverdue(now time.Time) (overdue int) {
-	for _, s := range c.seats {
+	for _, s := range c.slots {
 		if !s.refused && s.Duration > 0 && now.Sub(s.due) > longestGap {
 			overdue++
 		}
@@ -108,17 +108,17 @@ func (c *Controller) countOverdue(now time.Time) (overdue int) {
 
 // excusePause gives overdue channels more time after a pause of the gateway's own, since their segments are waiting to be read.
 func (c *Controller) excusePause(now time.Time, paused time.Duration) {
-	for _, s := range c.seats {
+	for _, s := range c.slots {
 		if overdueBy := now.Sub(s.due); overdueBy > 0 {
 			s.due = s.due.Add(min(paused, overdueBy))
 		}
 	}
 }
 
-// sortSeats puts the channels on air in order, sums up the established ones that wait to return, and forgets those that have left.
-func (c *Controller) sortSeats(now time.Time) {
+// sortSlots puts the channels on air in order, sums up the established ones that wait to return, and forgets those that have left.
+func (c *Controller) sortSlots(now time.Time) {
 	c.order, c.waiting = c.order[:0], Load{}
-	for name, s := range c.seats {
+	for name, s := range c.slots {
 		switch {
 		case s.counted() && s.onAir(now):
 			c.order = append(c.order, s)
@@ -126,10 +126,10 @@ func (c *Controller) sortSeats(now time.Time) {
 			whole, _ := c.cost(s)
 			c.waiting.add(whole, 1)
 		case now.Sub(s.due) > forgetAfter:
-			delete(c.seats, name)
+			delete(c.slots, name)
 		}
 	}
-	slices.SortFunc(c.order, func(a, b *seat) int {
+	slices.SortFunc(c.order, func(a, b *admissionSlot) int {
 		sending := cmp.Compare(min(b.Duration, 1), min(a.Duration, 1)) // One that has sent nothing is only a guess, and loses least.
 		return cmp.Or(cmp.Compare(b.Priority, a.Priority), sending, a.since.Compare(b.since), cmp.Compare(a.Name, b.Name))
 	})
@@ -157,9 +157,9 @@ func (c *Controller) findTypical() {
 // recount sums up the costs of the channels on air afresh.
 func (c *Controller) recount() {
 	c.demand, c.least = Load{}, Load{}
-	clear(c.dear)
-	for _, s := range c.seats {
-		s.whole, s.least, s.dear = Load{}, Load{}, dearCost{}
+	clear(c.expensive)
+	for _, s := range c.slots {
+		s.whole, s.least, s.expensive = Load{}, Load{}, expensiveCost{}
 	}
 	for _, s := range c.order {
 		c.count(s, true)

@@ -78,7 +78,7 @@ func (c *Controller) report(now time.Time, share float64) {
 			status.Headroom = min(status.Headroom, math.Floor(max(status.Capacity[r]-c.demand[r]-c.waiting[r], 0)/cost))
 		}
 	}
-	for _, s := range c.seats {
+	for _, s := range c.slots {
 		if s.counted() {
 			status.Channels[s.level]++
 		} else if s.refused && s.onAir(now) {

@@ -56,7 +56,7 @@ func Watch(ctx context.Context, c *Controller, workers *fleet.Fleet, cpu *cores.
 			Memory: {Estimate: storeShare * float64(size), Full: float64(spare) < (1-storeShare)*float64(size)},
 		}
 		last = time.Now()
-		c.Cover(load.Watched, load.Dearer)
+		c.Cover(load.Watched, load.MoreExpensive)
 		workers.Afford(c.Observe(last, readings))
 
 		now := c.Status()

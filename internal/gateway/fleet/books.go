@@ -13,7 +13,7 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-// need prices a segment at the dearest worker that the account would use.
+// need prices a segment at the most expensive worker that the account would use.
 func (f *Fleet) need(account string, ladder []proof.Profile, basis work.Basis) payments.Need {
 	rate := f.config.Registry.RateCap(account)
 	if top := f.Load().TopRate; top > 0 {

@@ -26,7 +26,7 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/webhook"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/client"
-	"github.com/tombola-live/tombola/internal/ledger/docket"
+	"github.com/tombola-live/tombola/internal/ledger/disputes"
 	"github.com/tombola-live/tombola/internal/process/crash"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
@@ -40,13 +40,13 @@ const publishEvery = pace.Beat - scheduler.TickEvery/2
 type Config struct {
 	Network proof.Key
 	// Name is the gateway's, and Incarnation signs its tickets.
-	Name        string
-	Incarnation *identity.Identity
-	Rules       *v1.Rules
-	Registry    *registry.Registry
-	Ledger      *client.Client
-	Events      *webhook.Events
-	Docket      *docket.Docket
+	Name           string
+	Incarnation    *identity.Identity
+	Rules          *v1.Rules
+	Registry       *registry.Registry
+	Ledger         *client.Client
+	Events         *webhook.Events
+	DisputeTracker *disputes.Tracker
 	// Memory, if set, counts what is kept for results that may be handed in late.
 	Memory *budget.Budget
 	// OnVerdict, if set, is given each receipt that a referee has ruled wrong. It must not block.
@@ -56,12 +56,12 @@ type Config struct {
 // A Fleet is safe for concurrent use.
 type Fleet struct {
 	*payments.Payer
-	config  Config
-	docket  *docket.Docket
-	mailbox chan event
-	wake    chan struct{}
-	stopped chan struct{}
-	load    atomic.Pointer[Load]
+	config   Config
+	disputes *disputes.Tracker
+	mailbox  chan event
+	wake     chan struct{}
+	stopped  chan struct{}
+	load     atomic.Pointer[Load]
 	// reach is how many gateways the ledger now gives each worker.
 	reach atomic.Uint32
 	// filings has the verdict that is being filed against each cheat.
@@ -99,7 +99,7 @@ func (l Load) LinkIsClear() bool { return l.clearLead > 0 }
 // New returns a fleet with no links. It takes posts at once, and acts on them while Run runs.
 func New(config Config) *Fleet {
 	f := &Fleet{
-		config: config, docket: config.Docket, mailbox: make(chan event, mailboxEvents), wake: make(chan struct{}, 1), stopped: make(chan struct{}),
+		config: config, disputes: config.DisputeTracker, mailbox: make(chan event, mailboxEvents), wake: make(chan struct{}, 1), stopped: make(chan struct{}),
 		Payer: payments.New(config.Ledger, config.Incarnation.Key(), config.Rules, secretRandom(), config.Events.LowFunds),
 		links: map[proof.Key]*link{}, verdicts: map[proof.Key]int{},
 	}
@@ -123,7 +123,7 @@ func (f *Fleet) Run(ctx context.Context) {
 	var books sync.WaitGroup
 	defer books.Wait()
 	books.Go(func() { f.Payer.Run(ctx) })
-	books.Go(func() { f.keepDocket(ctx) })
+	books.Go(func() { f.trackDisputes(ctx) })
 	books.Go(func() { f.sendNotices(ctx) })
 	books.Go(func() {
 		pace.Repeat(ctx, time.Duration(f.config.Rules.GetRoundMs())*time.Millisecond, func() {
@@ -230,7 +230,7 @@ func (f *Fleet) Apply(update registry.Update) {
 	if len(update.GetGateways()) > 0 {
 		f.SetGateways(len(f.config.Registry.Gateways()))
 	}
-	f.docket.Hear(update.GetDisputes())
+	f.disputes.Hear(update.GetDisputes())
 	f.reach.Store(update.GetRules().GetGatewaysPerWorker())
 	f.Advance(ticket.Round(update.GetRound()), update.GetAccounts())
 	topCap := f.config.Registry.TopRateCap()

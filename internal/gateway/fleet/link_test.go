@@ -16,7 +16,7 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/scheduler"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/client"
-	"github.com/tombola-live/tombola/internal/ledger/docket"
+	"github.com/tombola-live/tombola/internal/ledger/disputes"
 	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/protocol/work"
@@ -45,8 +45,8 @@ type rig struct {
 func newRig(t testing.TB) *rig {
 	network := proof.NewSigner()
 	ledger := client.New(&identity.Network{Key: network.Key()}, identity.New())
-	disputes := docket.New(docket.Config{Network: network.Key(), Nodes: docket.Nodes{Addresses: ledger.Nodes}})
-	r := &rig{Fleet: New(Config{Network: network.Key(), Incarnation: identity.New(), Ledger: ledger, Docket: disputes}), linked: make(chan *link)}
+	tracker := disputes.New(disputes.Config{Network: network.Key(), Nodes: disputes.Nodes{Addresses: ledger.Nodes}})
+	r := &rig{Fleet: New(Config{Network: network.Key(), Incarnation: identity.New(), Ledger: ledger, DisputeTracker: tracker}), linked: make(chan *link)}
 	r.scheduler = scheduler.New(freePayer{}, secretRandom())
 	r.scheduler.Fresh(time.Now().Add(time.Hour))
 	listener, err := transport.Listen("127.0.0.1:0")

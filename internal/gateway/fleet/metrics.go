@@ -35,7 +35,7 @@ func (f *Fleet) Collect(metrics chan<- prometheus.Metric) {
 	count("part_reruns_total", "Outputs that were given to a referee because their parts could have shown the sample.", counts.PartReruns)
 	count("issued_total", "Value of the tickets issued.", uint64(issued))
 	count("voided_total", "Value of the tickets made void.", uint64(voided))
-	emit(prometheus.GaugeValue, "open_disputes", "Outputs that failed a check at any gateway, and await a referee.", nil, uint64(len(f.docket.View().Open)))
+	emit(prometheus.GaugeValue, "open_disputes", "Outputs that failed a check at any gateway, and await a referee.", nil, uint64(len(f.disputes.View().Open)))
 	emit(prometheus.GaugeValue, "worker_links", linksHelp, nil, uint64(links))
 	emit(prometheus.GaugeValue, "workers", "Workers that are connected and answering.", nil, uint64(len(workers)))
 	emit(prometheus.GaugeValue, "referees", "Referees that are connected and answering.", nil, uint64(len(referees)))

@@ -55,7 +55,7 @@ func (seg *Segment) maxBytes(profile proof.Profile) int {
 
 // Start begins a segment's jobs on what has come of it. The source is nil unless that is all of it.
 func (f *Fleet) Start(seg *Segment, input segment.Prefix, src *Source) {
-	seg.Owner, seg.Docket, seg.done = seg, disputes{f, seg}, make(chan struct{})
+	seg.Owner, seg.DisputeTracker, seg.done = seg, segmentDisputes{f, seg}, make(chan struct{})
 	seg.input.Store(&input)
 	var trailer *segment.Trailer
 	if seg.source.Store(src); src != nil {

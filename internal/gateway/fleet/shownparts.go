@@ -35,5 +35,5 @@ func (f *Fleet) AccuseShownPart(accused *proof.PartProof, media, source []byte, 
 	if mark := accused.Part.Mark; mark != nil {
 		source = source[:min(int(mark.Bytes), len(source))]
 	}
-	f.docket.Accuse(accused.Receipt, rival, beside, &v1.Evidence{SourceStatement: canon.Marshal(&accused.Part), Source: source, WorkerOutput: media})
+	f.disputes.Accuse(accused.Receipt, rival, beside, &v1.Evidence{SourceStatement: canon.Marshal(&accused.Part), Source: source, WorkerOutput: media})
 }

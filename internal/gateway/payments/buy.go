@@ -34,17 +34,17 @@ const (
 
 var errNoTickets = fmt.Errorf("%w: it could not buy tickets from the ledger", ingest.ErrUnavailable)
 
-// A Need is what one segment may cost: all of its jobs, and the dearest one.
+// A Need is what one segment may cost: all of its jobs, and the most expensive one.
 type Need struct {
 	All, One ticket.Amount
 	Jobs     int
-	// Spare is kept until its end, in case it turns out dearer or a job must start again.
+	// Spare is kept until its end, in case it turns out more expensive or a job must start again.
 	Spare ticket.Amount
 }
 
 type account struct {
 	first, rerun pool
-	// need is that of its dearest recent segment, so that a cheap channel does not shrink the books of the others.
+	// need is that of its most expensive recent segment, so that a cheap channel does not shrink the books of the others.
 	need     Need
 	neededAt time.Time
 	// promised is for tickets that are about to be issued, and spare is the sum of the Spare of its segments.

@@ -39,7 +39,7 @@ func TestOnlyWhatStandsOfATicketIsCharged(t *testing.T) {
 	require.Equal(t, []*v1.Stub{stub(tickets[3], 100)}, s.flagged)
 }
 
-func TestAGatewayThatStopsLodgesAllOfItsCharges(t *testing.T) {
+func TestAGatewayThatStopsRegistersAllOfItsCharges(t *testing.T) {
 	s := newShop(1e9)
 	tickets := s.issueSome(3 * money.MaxStubs / 2)
 	s.Charge(tickets, v1.Book_CHARGE_CHARGED)

@@ -79,7 +79,7 @@ func (p *Payer) Repay(d work.Debt) *work.Pay {
 	delete(p.covers, d)
 	slice, _ := c.books[0].cut(d.Price, p.random) // It is the whole book.
 	pay := p.ticket(c.books[0], slice, d.First.Worker, d.First.Job)
-	p.unlodged[len(p.unlodged)-1].pays = c.kept
+	p.unregistered[len(p.unregistered)-1].pays = c.kept
 	return pay
 }
 

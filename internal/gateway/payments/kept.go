@@ -118,7 +118,7 @@ func (p *Payer) keptDebts() []*v1.EarnedDebt {
 			debts = append(debts, c.kept)
 		}
 	}
-	for _, s := range p.unlodged {
+	for _, s := range p.unregistered {
 		if s.pays != nil {
 			debts = append(debts, s.pays)
 		}

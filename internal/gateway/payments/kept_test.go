@@ -56,7 +56,7 @@ func newDebtorAt(t *testing.T, spare uint64, active uint32) *debtor {
 	d.Expect("acme", Need{All: price, One: price, Jobs: 1})
 	d.do(d.buy)
 	d.first = d.Issue("acme", true, price, proof.Key(worker), proof.Hash{})
-	d.do(d.lodge)
+	d.do(d.registerTickets)
 	clear(d.accounts)
 	if d.debt = (work.Debt{First: d.first.Ticket, Account: "acme", Price: price + 1}); spare > 0 {
 		d.fund("spare", spare)
@@ -135,7 +135,7 @@ func (l debtorsLedger) BuyBooks(_ context.Context, r *v1.BuyBooksRequest) (*v1.B
 }
 
 func (l debtorsLedger) Lodge(_ context.Context, r *v1.LodgeRequest) (*v1.LodgeResponse, error) {
-	return call[*v1.LodgeResponse](l.d, &moneyv1.Command{Change: &moneyv1.Command_Lodge{Lodge: &moneyv1.Lodging{Request: r}}})
+	return call[*v1.LodgeResponse](l.d, &moneyv1.Command{Change: &moneyv1.Command_Lodge{Lodge: &moneyv1.TicketRegistration{Request: r}}})
 }
 
 func (l debtorsLedger) Report(_ context.Context, r *v1.ReportRequest) (*v1.ReportResponse, error) {
@@ -148,18 +148,18 @@ func TestAnEarnedDebtIsPaidOnceWheneverItsGatewayDies(t *testing.T) {
 		until       func(*debtor)
 		firstStands bool
 	}{
-		"it has no cover":            {until: func(d *debtor) { d.report(); d.earn() }},
-		"its cover's answer is lost": {until: func(d *debtor) { d.report(); d.earn(); d.deaf = true; d.do(d.buy) }},
-		"it had its cover before":    {until: func(d *debtor) { d.report(); d.SetAside([]work.Debt{d.debt}); d.do(d.buy); d.earn() }},
-		"its cover is drawn":         {until: func(d *debtor) { d.report(); d.earn(); d.do(d.buy); d.draw(100) }},
-		"its ticket is not lodged":   {until: func(d *debtor) { d.report(); d.earn(); d.do(d.buy); d.Repay(d.debt); d.do(d.writeDebts) }},
-		"its ticket is lodged":       {until: func(d *debtor) { d.report(); d.earn(); d.do(d.buy); d.Repay(d.debt); d.do(d.lodge) }},
-		"it is ordered as arrears":   {until: func(d *debtor) { d.report(); d.earn(); d.PutInArrears(d.debt, v1.Book_CHARGE_CHARGED); d.do(d.buy) }},
-		"its void's answer is lost":  {until: func(d *debtor) { d.deaf = true; d.report(); d.earn() }},
-		"its void is sent after":     {until: func(d *debtor) { d.earn(); d.report(); d.report() }},
-		"its void is not sent":       {until: func(d *debtor) { d.earn() }, firstStands: true},
-		"its void is lost":           {until: func(d *debtor) { d.cutOff = true; d.report(); d.earn() }, firstStands: true},
-		"its void is too late":       {until: func(d *debtor) { d.earn(); d.draw(100); d.deaf = true; d.report() }, firstStands: true},
+		"it has no cover":              {until: func(d *debtor) { d.report(); d.earn() }},
+		"its cover's answer is lost":   {until: func(d *debtor) { d.report(); d.earn(); d.deaf = true; d.do(d.buy) }},
+		"it had its cover before":      {until: func(d *debtor) { d.report(); d.SetAside([]work.Debt{d.debt}); d.do(d.buy); d.earn() }},
+		"its cover is drawn":           {until: func(d *debtor) { d.report(); d.earn(); d.do(d.buy); d.draw(100) }},
+		"its ticket is not registered": {until: func(d *debtor) { d.report(); d.earn(); d.do(d.buy); d.Repay(d.debt); d.do(d.writeDebts) }},
+		"its ticket is registered":     {until: func(d *debtor) { d.report(); d.earn(); d.do(d.buy); d.Repay(d.debt); d.do(d.registerTickets) }},
+		"it is ordered as arrears":     {until: func(d *debtor) { d.report(); d.earn(); d.PutInArrears(d.debt, v1.Book_CHARGE_CHARGED); d.do(d.buy) }},
+		"its void's answer is lost":    {until: func(d *debtor) { d.deaf = true; d.report(); d.earn() }},
+		"its void is sent after":       {until: func(d *debtor) { d.earn(); d.report(); d.report() }},
+		"its void is not sent":         {until: func(d *debtor) { d.earn() }, firstStands: true},
+		"its void is lost":             {until: func(d *debtor) { d.cutOff = true; d.report(); d.earn() }, firstStands: true},
+		"its void is too late":         {until: func(d *debtor) { d.earn(); d.draw(100); d.deaf = true; d.report() }, firstStands: true},
 		"it stops for good": {until: func(d *debtor) {
 			d.earn()
 			require.NoError(d, d.Close(d.Context(), blank))

@@ -75,7 +75,7 @@ func TestADebtIsPaidOnceFromAnyFileAtAnyTime(t *testing.T) {
 				d.draw([]uint64{0, 1, 1, 1, 40, 100, d.rules.ClaimRounds + 100, d.rules.ClaimRounds + d.rules.ReceiptRounds + 100}[random.IntN(8)])
 			}
 			steps := []func(){
-				d.report, d.buyNow, wait, func() { d.do(d.lodge) }, func() { d.do(d.writeDebts) }, func() { over = over || d.tryToPay() },
+				d.report, d.buyNow, wait, func() { d.do(d.registerTickets) }, func() { d.do(d.writeDebts) }, func() { over = over || d.tryToPay() },
 			}
 			copyFile()
 			for range random.IntN(60) {
@@ -128,7 +128,7 @@ func TestArrearsWhoseAnswerIsLostArePaidOnceAfterALongCut(t *testing.T) {
 	d.deaf = false
 	d.buyNow()
 	require.True(t, d.tryToPay())
-	d.do(d.lodge)
+	d.do(d.registerTickets)
 	require.Equal(t, price+1, d.restartAndWin())
 }
 

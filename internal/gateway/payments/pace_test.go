@@ -11,12 +11,12 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-func TestAGatewayAmongManyLodgesSeldomButAtOnceForAListing(t *testing.T) {
+func TestAGatewayAmongManyRegistersSeldomButAtOnceForAListing(t *testing.T) {
 	for gateways, perSecond := range map[int]int{1: 10, 39: 10, 40: 5, 100: 2, 1000: 2} {
 		synctest.Test(t, func(t *testing.T) {
 			s := newShop(1e9)
-			var lodgings atomic.Int64
-			s.meanwhile = func() { lodgings.Add(1) }
+			var registrations atomic.Int64
+			s.meanwhile = func() { registrations.Add(1) }
 			s.SetGateways(gateways)
 			s.issueSome(1)
 			go s.Run(t.Context())
@@ -24,12 +24,12 @@ func TestAGatewayAmongManyLodgesSeldomButAtOnceForAListing(t *testing.T) {
 				s.Issue("acme", false, 1, proof.Key{}, proof.Hash{})
 				time.Sleep(50 * time.Millisecond)
 			}
-			require.InDelta(t, 10*perSecond, lodgings.Load(), 1, "%d gateways", gateways)
+			require.InDelta(t, 10*perSecond, registrations.Load(), 1, "%d gateways", gateways)
 
 			time.Sleep(time.Millisecond)
 			job, began := proof.Hash{1}, time.Now()
 			require.NotNil(t, s.Issue("acme", false, 1, proof.Key{}, job))
-			require.NoError(t, s.AwaitLodged(t.Context(), []proof.Hash{job}))
+			require.NoError(t, s.AwaitRegistered(t.Context(), []proof.Hash{job}))
 			require.Zero(t, time.Since(began))
 		})
 	}

@@ -1,4 +1,4 @@
-// Package payments holds one gateway incarnation's books: it buys them, issues their tickets, lodges and charges those with the ledger, and reports the void ones.
+// Package payments holds one gateway incarnation's books: it buys them, issues their tickets, registers and charges those with the ledger, and reports the void ones.
 package payments
 
 import (
@@ -18,10 +18,10 @@ import (
 )
 
 const (
-	// Books that are wanted ahead of need are bought together this often, and tickets lodged, unless a segment waits for either.
+	// Books that are wanted ahead of need are bought together this often, and tickets registered, unless a segment waits for either.
 	batchEvery = 100 * time.Millisecond
-	// For each gatewaysPerBatch gateways in the network, lodging waits one batchEvery, up to mostBatches. So all of them together lodge about
-	// 200 times a second. A segment's tickets are issued as it begins, so they are still lodged long before it is listed.
+	// For each gatewaysPerBatch gateways in the network, a registration waits one batchEvery, up to mostBatches. So all of them together register about
+	// 200 times a second. A segment's tickets are issued as it begins, so they are still registered long before it is listed.
 	gatewaysPerBatch, mostBatches = 20, 5
 	// patience rides out an election, and leaves time to try another gateway.
 	patience = 2 * time.Second
@@ -43,7 +43,7 @@ type Payer struct {
 	rules       *v1.Rules
 	lowFunds    func(account string, none bool)
 
-	buying, lodging, keeping errand
+	buying, registration, keeping errand
 
 	mu       sync.Mutex
 	random   *rand.Rand
@@ -62,9 +62,9 @@ type Payer struct {
 	standing []lateVoids
 	// The ledger has been told that no more voids will come for draws before settled. ordering is the first draw of the books being bought, or 0.
 	settled, ordering ticket.Round
-	// unlodged holds the tickets that the ledger has not acknowledged, oldest first. lodged counts the others.
-	unlodged []stub
-	lodged   int
+	// unregistered holds the tickets that the ledger has not acknowledged, oldest first. registered counts the others.
+	unregistered []stub
+	registered   int
 	// charges and charged are the same for charges.
 	charges []charge
 	charged int
@@ -77,7 +77,7 @@ type Payer struct {
 func New(ledger Ledger, incarnation proof.Key, rules *v1.Rules, random rand.Source, lowFunds func(account string, none bool)) *Payer {
 	return &Payer{
 		ledger: ledger, incarnation: incarnation, rules: rules, random: rand.New(random), lowFunds: lowFunds,
-		buying: errand{now: make(chan struct{}, 1), ran: make(chan struct{})}, lodging: errand{now: make(chan struct{}, 1), ran: make(chan struct{})},
+		buying: errand{now: make(chan struct{}, 1), ran: make(chan struct{})}, registration: errand{now: make(chan struct{}, 1), ran: make(chan struct{})},
 		keeping: errand{now: make(chan struct{}, 1), ran: make(chan struct{})}, covers: map[work.Debt]*cover{},
 		accounts: map[string]*account{}, books: map[ticket.BookID]*book{}, unsaid: map[*book][]*v1.Slice{}, tallies: map[proof.Key]*v1.Tally{},
 	}
@@ -101,17 +101,17 @@ func (e *errand) hurry() {
 
 // SetGateways says how many the network has.
 func (p *Payer) SetGateways(count int) {
-	p.lodging.batches.Store(int64(min(count/gatewaysPerBatch, mostBatches)))
+	p.registration.batches.Store(int64(min(count/gatewaysPerBatch, mostBatches)))
 }
 
-// Run buys books, lodges tickets and keeps debts until ctx ends.
+// Run buys books, registers tickets and keeps debts until ctx ends.
 func (p *Payer) Run(ctx context.Context) {
 	// A disk that hangs must not keep the process from ending.
 	go p.repeat(ctx, &p.keeping, p.writeDebts, "could not write to gateway.dir, so only memory has what this gateway owes its workers", time.Second)
 	var errands sync.WaitGroup
 	errands.Go(func() { p.handOverInherited(ctx) })
 	errands.Go(func() { p.repeat(ctx, &p.buying, p.buy, "the ledger refused to sell books", batchEvery) })
-	p.repeat(ctx, &p.lodging, p.lodge, "the ledger refused to take tickets, so nothing can be listed", time.Second)
+	p.repeat(ctx, &p.registration, p.registerTickets, "the ledger refused to take tickets, so nothing can be listed", time.Second)
 	errands.Wait()
 }
 
@@ -165,7 +165,7 @@ func (p *Payer) issue(name string, rerun bool, price ticket.Amount, worker proof
 	if a == nil {
 		p.expect(name, Need{All: price, One: price, Jobs: 1}) // A result can be handed in after its account has gone idle.
 	}
-	if a == nil || len(p.unlodged) >= maxUnlodged {
+	if a == nil || len(p.unregistered) >= maxUnregistered {
 		return nil
 	}
 	b, slice := p.cut(a, a.pool(rerun), price, rerun)
@@ -180,7 +180,7 @@ func (p *Payer) issue(name string, rerun bool, price ticket.Amount, worker proof
 
 func (p *Payer) ticket(b *book, slice ticket.Slice, worker proof.Key, job proof.Hash) *work.Pay {
 	pay := &work.Pay{Book: b.Book, Ticket: ticket.Ticket{Book: b.ID, Slice: slice, Worker: worker, Job: job}}
-	p.unlodged = append(p.unlodged, stub{Ticket: &pay.Ticket})
+	p.unregistered = append(p.unregistered, stub{Ticket: &pay.Ticket})
 	tally := p.tallyOf(worker)
 	p.issued, tally.Tickets, tally.Value = p.issued+slice.Size, tally.Tickets+1, tally.Value+uint64(slice.Size)
 	return pay

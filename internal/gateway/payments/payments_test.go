@@ -50,7 +50,7 @@ type shop struct {
 	unsettled       uint64
 	// tallied holds the value of tickets in each report, by its sequence.
 	tallied map[uint64]uint64
-	// meanwhile, if set, runs while a lodging is on its way.
+	// meanwhile, if set, runs while a registration is on its way.
 	meanwhile func()
 }
 
@@ -149,9 +149,9 @@ var over = func() context.Context {
 	return ctx
 }()
 
-func (s *shop) safe(jobs ...proof.Hash) bool { return s.AwaitLodged(over, jobs) == nil }
+func (s *shop) safe(jobs ...proof.Hash) bool { return s.AwaitRegistered(over, jobs) == nil }
 
-// Valid tickets and voids tile each book exactly, and a job is safe exactly when its ticket is lodged.
+// Valid tickets and voids tile each book exactly, and a job is safe exactly when its ticket is registered.
 func TestTicketsNeverOverlapAndVoidsCoverTheRest(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		s := newShop(rapid.SampledFrom([]ticket.Amount{3000, 1e9}).Draw(t, "funds"))
@@ -184,7 +184,7 @@ func TestTicketsNeverOverlapAndVoidsCoverTheRest(t *testing.T) {
 			"round": func(*rapid.T) { s.nextRound() },
 			"lodge": func(t *rapid.T) {
 				s.meanwhile = func() { issue(t) }
-				s.run(s.lodge)
+				s.run(s.registerTickets)
 				s.meanwhile = nil
 			},
 			"": func(t *rapid.T) {
@@ -195,13 +195,13 @@ func TestTicketsNeverOverlapAndVoidsCoverTheRest(t *testing.T) {
 		})
 		for range s.rules.GetBookRounds() + 1 {
 			s.nextRound()
-			s.run(s.lodge)
+			s.run(s.registerTickets)
 		}
 		for _, pay := range valid {
 			s.voids[pay.Book.ID] = append(s.voids[pay.Book.ID], pay.Ticket.Slice)
 			require.True(t, s.stubs[stubOf(pay)])
 		}
-		require.Empty(t, s.unlodged)
+		require.Empty(t, s.unregistered)
 		for id, book := range s.sold {
 			parts := s.voids[id]
 			slices.SortFunc(parts, func(a, b ticket.Slice) int { return int(a.Offset) - int(b.Offset) })
@@ -235,7 +235,7 @@ func steadyUse(t *testing.T) {
 				}
 			}
 			s.nextRound()
-			s.run(s.lodge)
+			s.run(s.registerTickets)
 		}
 		require.Less(t, len(s.sold), 10+700*channels*need.Jobs/500, "books cover hundreds of jobs")
 	}
@@ -257,15 +257,15 @@ func refusesWhenDry(t *testing.T) {
 	require.NoError(t, err)
 }
 
-// Its dearest job is dearer than any of the account's dearest segment.
-func TestSegmentOfOneDearJobGetsABookForItsCheck(t *testing.T) {
+// Its most expensive job is more expensive than any of the account's most expensive segment.
+func TestSegmentOfOneExpensiveJobGetsABookForItsCheck(t *testing.T) {
 	s := newShop(1e12)
 	s.Expect("a", Need{All: 100_000, One: 10, Jobs: 10_000})
 	s.sell()
-	dear := Need{All: 50_000, One: 50_000, Jobs: 1}
-	s.Expect("a", dear)
+	expensive := Need{All: 50_000, One: 50_000, Jobs: 1}
+	s.Expect("a", expensive)
 	s.sell()
-	_, err := s.Admit(over, "a", dear)
+	_, err := s.Admit(over, "a", expensive)
 	require.NoError(t, err)
 }
 
@@ -308,18 +308,18 @@ func TestStoppingGatewayBuysNoMoreBooks(t *testing.T) {
 	require.Len(t, s.sold, 2)
 }
 
-func TestNoTicketIsIssuedWhileTooManyAreUnlodged(t *testing.T) {
+func TestNoTicketIsIssuedWhileTooManyAreUnregistered(t *testing.T) {
 	s := newShop(1e12)
 	issue := func() *work.Pay {
 		s.Expect("a", need)
 		s.sell()
 		return s.Issue("a", false, 1, proof.Key{}, proof.Hash{})
 	}
-	for range maxUnlodged {
+	for range maxUnregistered {
 		require.NotNil(t, issue())
 	}
 	require.Nil(t, issue())
-	s.run(s.lodge)
+	s.run(s.registerTickets)
 	require.Len(t, s.stubs, money.MaxStubs)
 	require.NotNil(t, issue())
 }

@@ -32,7 +32,7 @@ func TestFirstJobUsesTheDepositsBookForRerunsWhenItsOwnIsFull(t *testing.T) {
 	require.NotNil(t, s.Issue("a", false, need.One, proof.Key{}, proof.Hash{}))
 }
 
-// Three channels run one account dry, and each segment turns out dearer than its header said.
+// Three channels run one account dry, and each segment turns out more expensive than its header said.
 func TestSegmentThatIsAdmittedCanPayForItsEnd(t *testing.T) {
 	for funds := ticket.Amount(5000); funds < 9000; funds += 137 {
 		synctest.Test(t, func(t *testing.T) {

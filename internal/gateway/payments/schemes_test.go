@@ -70,7 +70,7 @@ func (r *lateResult) step(kind int) {
 	case 0:
 		r.do(r.buy)
 	case 1:
-		r.do(r.lodge)
+		r.do(r.registerTickets)
 	case 2:
 		_ = r.Report(r.Context(), r.beginReport) // Its call may be lost.
 	default:

@@ -36,8 +36,8 @@ func (p *Payer) Void(pay *work.Pay, stands ticket.Amount, cause v1.Tally_Cause) 
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	t, b := &pay.Ticket, p.books[pay.Book.ID]
-	if i := slices.Index(p.unlodged, stub{Ticket: t}); i >= 0 {
-		p.unlodged[i].void = stands == 0
+	if i := slices.Index(p.unregistered, stub{Ticket: t}); i >= 0 {
+		p.unregistered[i].void = stands == 0
 	}
 	if b != nil && stands < t.Size-b.voided[t.Offset] {
 		value := t.Size - b.voided[t.Offset] - stands
@@ -196,5 +196,5 @@ func (p *Payer) Close(ctx context.Context, begin func() *v1.ReportRequest) error
 	}
 	var err error
 	p.unlocked(func() { err = p.Report(ctx, begin) })
-	return errors.Join(err, p.lodgeAll(ctx), p.handOver(ctx, p.keptDebts()))
+	return errors.Join(err, p.registerAll(ctx), p.handOver(ctx, p.keptDebts()))
 }

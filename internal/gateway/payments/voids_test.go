@@ -49,7 +49,7 @@ func TestNoBookHasMoreVoidsThanTheLedgerKeeps(t *testing.T) {
 		pay := s.Issue("acme", false, 2, proof.Key{}, proof.Hash{})
 		require.NotNil(t, pay)
 		s.Void(pay, 1, 0)
-		s.run(s.lodge)
+		s.run(s.registerTickets)
 	}
 	require.NoError(t, s.Close(t.Context(), blank))
 	for _, voids := range s.voids {

@@ -17,7 +17,7 @@ import (
 )
 
 // See journal/bugs/ledger/read-overtakes-notes-at-a-busy-ledger.md.
-func TestNoReadOvertakesTheNotesThatABusyLedgerIsSlowToTake(t *testing.T) {
+func TestNoReadOvertakesTheGapReportsThatABusyLedgerIsSlowToTake(t *testing.T) {
 	const symptom = "reads lacked a gap that was due"
 	const leastRun, inTransit = 40 * time.Second, 500 * time.Millisecond
 	slog.SetDefault(slog.New(slog.DiscardHandler))
@@ -25,10 +25,10 @@ func TestNoReadOvertakesTheNotesThatABusyLedgerIsSlowToTake(t *testing.T) {
 		simnet.Run(t, fmt.Sprint(*firstOutageSeed+i), func(t *testing.T) {
 			var answered, early atomic.Int32
 			playOutage(t, *firstOutageSeed+i, *ledgerBusy, func(g *modelGateway, channel string, began time.Time) {
-				homes := playlink.NewHomes(g.Client, nil)
+				relays := playlink.NewRelays(g.Client, nil)
 				for strings.HasSuffix(channel, "0") && time.Since(began) < leastRun && pace.Sleep(t.Context(), askEvery) {
 					sent := time.Since(began)
-					if view, err := homes.Read(t.Context(), channel, nil); err == nil {
+					if view, err := relays.Read(t.Context(), channel, nil); err == nil {
 						if answered.Add(1); sent > time.Duration(view.Next()+1)*deadlines.SegmentLength+deadlines.Gap+inTransit {
 							early.Add(1)
 						}

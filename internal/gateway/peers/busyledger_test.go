@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/deadlines"
-	"github.com/tombola-live/tombola/internal/gateway/notes"
+	"github.com/tombola-live/tombola/internal/gateway/gapreports"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
@@ -32,10 +32,10 @@ var (
 	ledgerBusy      = flag.Float64("ledger-busy", 0.85, "the share of its CPU that their ledger uses in calm")
 )
 
-// A modelGateway has the real link, notes and backlog. Its segments make the calls that the pipeline's do, and are sent again as a publisher's are.
+// A modelGateway has the real link, gap reports and backlog. Its segments make the calls that the pipeline's do, and are sent again as a publisher's are.
 type modelGateway struct {
 	*playlink.Client
-	notes      *notes.Table
+	gapReports *gapreports.Table
 	backlogs   [2]backlog
 	moneyHeard atomic.Pointer[time.Time]
 }
@@ -43,7 +43,7 @@ type modelGateway struct {
 func newModelGateway(t *testing.T, l *modelLedger, name string) *modelGateway {
 	g := &modelGateway{Client: playlink.NewClient(l.network, identity.Issue(l.signer, proof.RoleGateway, name))}
 	g.Join(0)
-	g.notes = notes.NewTable(g.Client)
+	g.gapReports = gapreports.NewTable(g.Client)
 	g.moneyHeard.Store(new(time.Now()))
 	go func() { _ = g.Run(t.Context()) }()
 	go pace.Repeat(t.Context(), askEvery, func() {
@@ -54,19 +54,21 @@ func newModelGateway(t *testing.T, l *modelLedger, name string) *modelGateway {
 	return g
 }
 
-func (g *modelGateway) note(_ context.Context, in *ingest.Segment) { g.notes.Add(notes.Of(in)) }
+func (g *modelGateway) reportGap(_ context.Context, in *ingest.Segment) {
+	g.gapReports.Add(gapreports.Of(in))
+}
 
 func (g *modelGateway) awaitTurn(ctx context.Context, in *ingest.Segment, end time.Time) error {
 	channel := in.Header.Channel
-	for noted := false; time.Since(end) < deadlines.Gap; {
+	for gapReported := false; time.Since(end) < deadlines.Gap; {
 		down := g.Down(channel) || time.Since(*g.moneyHeard.Load()) > moneyQuiet
 		wait := g.backlogs[g.Group(channel)].wait(time.Now(), end, down)
 		if wait <= 0 {
 			break
 		}
-		if !noted && !g.Down(channel) {
-			g.note(ctx, in)
-			noted = true
+		if !gapReported && !g.Down(channel) {
+			g.reportGap(ctx, in)
+			gapReported = true
 		}
 		time.Sleep(wait)
 	}
@@ -75,12 +77,12 @@ func (g *modelGateway) awaitTurn(ctx context.Context, in *ingest.Segment, end ti
 
 // process reports whether the segment was listed.
 func (g *modelGateway) process(ctx context.Context, in *ingest.Segment, end time.Time) (bool, error) {
-	stopWatch := g.notes.Watch(func() *ingest.Segment { return in }, g.note)
+	stopWatch := g.gapReports.Watch(func() *ingest.Segment { return in }, g.reportGap)
 	defer stopWatch()
 	if err := g.awaitTurn(ctx, in, end); err != nil {
 		return false, err
 	}
-	claim := g.Claim(ctx, &in.Header, notes.ExpectedEnd(in, in.Stream.Snapshot()), nil)
+	claim := g.Claim(ctx, &in.Header, gapreports.ExpectedEnd(in, in.Stream.Snapshot()), nil)
 	defer claim.Close()
 	taking, whole := ctx, in.Stream.Snapshot().Trailer
 	if whole != nil {
@@ -142,7 +144,7 @@ func (g *modelGateway) publish(ctx context.Context, src proof.Source) (end time.
 		if cancel(); !errors.Is(err, playlink.ErrUnavailable) {
 			return end, listed
 		}
-		if g.note(ctx, in); !pace.Sleep(ctx, 250*time.Millisecond) || time.Since(end) >= deadlines.Gap {
+		if g.reportGap(ctx, in); !pace.Sleep(ctx, 250*time.Millisecond) || time.Since(end) >= deadlines.Gap {
 			return end, false
 		}
 	}

@@ -13,7 +13,7 @@ import (
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/admin/vitals"
-	"github.com/tombola-live/tombola/internal/gateway/notes"
+	"github.com/tombola-live/tombola/internal/gateway/gapreports"
 	"github.com/tombola-live/tombola/internal/gateway/ration"
 	"github.com/tombola-live/tombola/internal/gateway/registry"
 	"github.com/tombola-live/tombola/internal/gateway/segmentstore"
@@ -69,8 +69,8 @@ type Config struct {
 // A Watch may be used by any goroutine.
 type Watch struct {
 	Config
-	// Notes go to their playlist groups directly, or through a gateway that reaches those.
-	Notes *notes.Table
+	// GapReports go to their playlist groups directly, or through a gateway that reaches those.
+	GapReports *gapreports.Table
 
 	startedAt time.Time
 	survey    *survey
@@ -97,7 +97,7 @@ type Watch struct {
 
 // New returns a watch, which asks nobody until it is run.
 func New(config Config) *Watch {
-	w := &Watch{Config: config, Notes: notes.NewTable(config.Playlists), startedAt: time.Now(), survey: newSurvey(), backlogs: make([]backlog, config.Playlists.Groups())}
+	w := &Watch{Config: config, GapReports: gapreports.NewTable(config.Playlists), startedAt: time.Now(), survey: newSurvey(), backlogs: make([]backlog, config.Playlists.Groups())}
 	w.standings.Store(new(make(standings, len(w.backlogs))))
 	w.lastAnswer.Store(new(moment))
 	w.settled = make([]atomic.Pointer[chan struct{}], len(w.backlogs))

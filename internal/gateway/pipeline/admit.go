@@ -16,7 +16,7 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-// This file asks admission for a channel's seat, and the store for a segment's memory.
+// This file asks admission for a channel's slot, and the store for a segment's memory.
 
 // A channel is on air, and so not new to any gateway, once its playlist shows this many listed segments.
 const onAirAfter = 4
@@ -27,8 +27,8 @@ func (p *Pipeline) ranked(c *registry.Channel) admission.Channel {
 	return admission.Channel{Name: c.Certificate.Name, Priority: c.Settings.GetPriority(), RateCap: p.Registry.RateCap(c.Account)}
 }
 
-// seat keeps room for a channel, or refuses it. It reads the playlist of one that is not known here, unless that is given.
-func (p *Pipeline) seat(ctx context.Context, c *registry.Channel, view *playlist.View) (refusal *admission.Refusal, err error) {
+// reserveAdmissionSlot keeps room for a channel, or refuses it. It reads the playlist of one that is not known here, unless that is given.
+func (p *Pipeline) reserveAdmissionSlot(ctx context.Context, c *registry.Channel, view *playlist.View) (refusal *admission.Refusal, err error) {
 	defer func() {
 		if refusal == nil && err == nil {
 			p.Registry.KeepOnAir(c.Certificate.Name)

@@ -28,7 +28,7 @@ func (anyChannel) Sync(_ context.Context, r *v1.SyncRequest) (*v1.SyncResponse, 
 	return changes, nil
 }
 
-func TestAChannelThatHasASeatStaysInTheRegistry(t *testing.T) {
+func TestAChannelThatHasAnAdmissionSlotStaysInTheRegistry(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := &Pipeline{Registry: registry.New(anyChannel{}, 16<<10), Admission: admission.New(time.Minute)}
 		showKey := func(name string) {
@@ -38,7 +38,7 @@ func TestAChannelThatHasASeatStaysInTheRegistry(t *testing.T) {
 			p.Registry.Keep(name)
 		}
 		showKey("news")
-		refusal, err := p.seat(t.Context(), p.Registry.Channel("news"), new(playlist.View))
+		refusal, err := p.reserveAdmissionSlot(t.Context(), p.Registry.Channel("news"), new(playlist.View))
 		require.NoError(t, err)
 		require.Nil(t, refusal)
 		for i := range 100 {

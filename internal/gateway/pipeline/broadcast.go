@@ -159,7 +159,7 @@ func (p *Pipeline) Admit(ctx context.Context, s ingest.Start) (ends uint64, err 
 	if err := p.askAuthWebhook(ctx, s, c.Account); err != nil {
 		return 0, err
 	}
-	refusal, err := p.seat(ctx, c, nil)
+	refusal, err := p.reserveAdmissionSlot(ctx, c, nil)
 	return s.Ends, cmp.Or(err, p.refuseStart(s.Channel, refusal))
 }
 
@@ -235,7 +235,7 @@ func (p *Pipeline) Start(ctx context.Context, s ingest.Start) (_ playlist.Broadc
 		return playlist.Broadcast{}, err
 	}
 	// Every order since the sender came holds for it. A restore may have taken the count back.
-	ends := min(s.Ends, p.Registry.Ends(s.Channel), *cmp.Or(s.BarEnds, &s.Ends))
+	ends := min(s.Ends, p.Registry.Ends(s.Channel), *cmp.Or(s.ControlEnds, &s.Ends))
 	c, err := p.channel(s.Channel, s.Delegated)
 	if err != nil {
 		return playlist.Broadcast{}, err

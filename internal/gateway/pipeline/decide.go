@@ -79,17 +79,17 @@ func (t *transcoding) decide(ctx context.Context, offer playlink.Offer) (playlis
 	return t.claim.Decide(ctx, offer)
 }
 
-// offer makes a listing of renditions once their tickets are lodged and a second gateway holds their bytes. It is a gap if ctx ends first.
+// offer makes a listing of renditions once their tickets are registered and a second gateway holds their bytes. It is a gap if ctx ends first.
 func (p *Pipeline) offer(ctx context.Context, t *transcoding, renditions []rendition) playlink.Offer {
 	var offer playlink.Offer
 	if len(renditions) == 0 {
 		return offer
 	}
 	defer t.timeListing(time.Now())
-	if p.Fleet.AwaitLodged(ctx, t.Tickets) != nil {
+	if p.Fleet.AwaitRegistered(ctx, t.Tickets) != nil {
 		return offer
 	}
-	t.times.Lodged, offer.Price = time.Now(), price(renditions)
+	t.times.Registered, offer.Price = time.Now(), price(renditions)
 	if !t.delegated {
 		offer.UnstatedMs = t.source.Expect.UnstatedMs()
 	}

@@ -58,6 +58,6 @@ func (p *Pipeline) Welcome(ctx context.Context, channel string) error {
 	if err != nil {
 		return err
 	}
-	refusal, err := p.seat(ctx, c, nil)
+	refusal, err := p.reserveAdmissionSlot(ctx, c, nil)
 	return cmp.Or(err, p.refuseStart(channel, refusal))
 }

@@ -108,7 +108,7 @@ func (p *Pipeline) takePart(ctx, wanted context.Context, t *transcoding, e partE
 	if !e.released || alreadyShown {
 		return nil
 	}
-	if err := p.Fleet.AwaitLodged(wanted, t.ticketsOf(e.outputs)); err != nil {
+	if err := p.Fleet.AwaitRegistered(wanted, t.ticketsOf(e.outputs)); err != nil {
 		return err
 	}
 	return p.commitPart(ctx, wanted, t, sealed, e.outputs)

@@ -26,7 +26,7 @@ import (
 
 // This simulation runs the gateways' sealing of parts against a real playlist group. Gateways take segments from each other, their workers'
 // outputs differ from any part on, commands are delayed, repeated and unanswered, leaders change, and broadcasts end or turn private.
-// A viewer reads through a home, and checks all that it sees.
+// A viewer reads through a relay, and checks all that it sees.
 
 var partSeeds = flag.Int("part-seeds", 20, "seeds of the simulation of parts")
 
@@ -46,9 +46,9 @@ type partSim struct {
 	passes         []*simPass
 	delayed        []*pb.Command
 	// stored has what the store would serve for each key.
-	stored       map[proof.Hash][]byte
-	home, viewer *playlist.View
-	seen         map[proof.Position][]playlist.Part
+	stored        map[proof.Hash][]byte
+	relay, viewer *playlist.View
+	seen          map[proof.Position][]playlist.Part
 }
 
 // A simPass is one gateway's work on one segment.
@@ -105,7 +105,7 @@ func (s *partSim) step() {
 		s.startBroadcast()
 	default:
 		s.access.Version, s.access.Private = s.access.Version+1, !s.access.Private
-		s.apply(&pb.Command{Op: &pb.Command_Bar{Bar: playlist.Bar{Access: s.access}.Proto()}})
+		s.apply(&pb.Command{Op: &pb.Command_ChannelControl{ChannelControl: playlist.ChannelControl{Access: s.access}.Proto()}})
 	}
 }
 
@@ -135,7 +135,7 @@ func (s *partSim) changeLeader() {
 		s.push()
 	}
 	if whole, _ := s.machine.Since("news", playlist.Cursor{}); whole != nil {
-		require.Equal(s.t, s.merge(nil, whole), s.home, "the changes add up to the whole view")
+		require.Equal(s.t, s.merge(nil, whole), s.relay, "the changes add up to the whole view")
 	}
 }
 
@@ -299,19 +299,19 @@ func endOf(view *playlist.View) (end playlist.Cursor) {
 }
 
 func (s *partSim) push() {
-	change, _ := s.machine.Since("news", endOf(s.home))
-	s.home = s.merge(s.home, change)
+	change, _ := s.machine.Since("news", endOf(s.relay))
+	s.relay = s.merge(s.relay, change)
 }
 
 // read is the viewer's, which misses some views.
 func (s *partSim) read() {
-	if s.IntN(3) == 0 || s.viewer != nil && s.viewer.Revision == s.home.Revision {
+	if s.IntN(3) == 0 || s.viewer != nil && s.viewer.Revision == s.relay.Revision {
 		return
 	}
 	before := endOf(s.viewer)
-	s.viewer = s.merge(s.viewer, s.home.Since(before))
+	s.viewer = s.merge(s.viewer, s.relay.Since(before))
 	v := s.viewer
-	require.Equal(s.t, s.home.Parts, v.Parts)
+	require.Equal(s.t, s.relay.Parts, v.Parts)
 	require.Empty(s.t, v.PartsAt(v.Next()+1), "only the first undecided position shows parts")
 	require.False(s.t, v.Ended && v.End().Parts > 0)
 	if public := v.Public().Parts; len(public) < len(v.Parts) {

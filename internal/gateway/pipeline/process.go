@@ -26,7 +26,7 @@ var errNoWorkers = fmt.Errorf("%w: it has no workers", ingest.ErrUnavailable)
 // run processes a segment, and once more at its end if it could not be followed. arriving ends the wait for that end.
 func (p *Pipeline) run(ctx, arriving context.Context, a *arrival) (ingest.Result, error) {
 	if in := a.request(); !in.Pinned {
-		p.noteOverdue(in)
+		p.reportOverdue(in)
 	}
 	r, err := p.processOrRepeat(ctx, arriving, a)
 	in := a.request()
@@ -39,7 +39,7 @@ func (p *Pipeline) run(ctx, arriving context.Context, a *arrival) (ingest.Result
 		}
 	}
 	if errors.Is(err, ingest.ErrUnavailable) {
-		p.Note(ctx, in)
+		p.ReportGap(ctx, in)
 	}
 	if err != nil && in.Pinned && in.Stream.Snapshot().Err != nil && arriving.Err() == nil {
 		_ = p.Playlists.Abort(ctx, &in.Header) // If this fails, the lease runs out.
@@ -50,7 +50,7 @@ func (p *Pipeline) run(ctx, arriving context.Context, a *arrival) (ingest.Result
 // process is a segment's whole path through the gateway, from its first frame or from its end.
 func (p *Pipeline) process(ctx, arriving context.Context, a *arrival) (ingest.Result, error) {
 	in, freshCopy := a.request(), p.Registry.Fresh()
-	stopWatch := p.Peers.Notes.Watch(a.request, p.Note)
+	stopWatch := p.Peers.GapReports.Watch(a.request, p.ReportGap)
 	defer stopWatch()
 	t, err := p.accept(arriving, in)
 	if err != nil {
@@ -74,7 +74,7 @@ func (p *Pipeline) process(ctx, arriving context.Context, a *arrival) (ingest.Re
 		return ingest.Result{}, p.explain(ctx, t.Header.Channel, err)
 	}
 	stopWatch()
-	if p.noteOverdue(in); opened.Entry != nil {
+	if p.reportOverdue(in); opened.Entry != nil {
 		return p.alreadyDecided(t, opened.Entry), nil
 	}
 	if err := p.takeOverParts(t); err != nil {
@@ -156,7 +156,7 @@ func (p *Pipeline) accept(ctx context.Context, in *ingest.Segment) (*transcoding
 	if err := p.approveReopening(ctx, in, channel.Account); err != nil {
 		return nil, err
 	}
-	refusal, err := p.seat(ctx, channel, view)
+	refusal, err := p.reserveAdmissionSlot(ctx, channel, view)
 	if err == nil && refusal == nil {
 		refusal = p.Admission.Weigh(time.Now(), in.Header.Channel, t.cost())
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/fleet"
 	"github.com/tombola-live/tombola/internal/gateway/status"
 
-	"github.com/tombola-live/tombola/internal/gateway/notes"
+	"github.com/tombola-live/tombola/internal/gateway/gapreports"
 	"github.com/tombola-live/tombola/internal/gateway/registry"
 	"github.com/tombola-live/tombola/internal/gateway/scheduler"
 	"github.com/tombola-live/tombola/internal/ingest"
@@ -58,7 +58,7 @@ type transcoding struct {
 
 // newTranscoding checks what has come of a segment, and works out its jobs.
 func (p *Pipeline) newTranscoding(channel *registry.Channel, in *ingest.Segment, first segment.Snapshot) (t *transcoding, err error) {
-	t = &transcoding{in: in, channel: channel, state: p.state(in.Header.Channel), end: notes.ExpectedEnd(in, first), input: first.Prefix, delegated: in.Delegated, firstMark: first.Mark}
+	t = &transcoding{in: in, channel: channel, state: p.state(in.Header.Channel), end: gapreports.ExpectedEnd(in, first), input: first.Prefix, delegated: in.Delegated, firstMark: first.Mark}
 	t.Disputed = func() { p.recordDispute(t) }
 	header := &in.Header
 	if first.Trailer == nil {

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tombola-live/tombola/internal/gateway/notes"
+	"github.com/tombola-live/tombola/internal/gateway/gapreports"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/process/pace"
@@ -22,9 +22,9 @@ func (p *Pipeline) awaitTurn(ctx context.Context, in *ingest.Segment) (segment.S
 	}
 	p.waiting.Add(1)
 	defer p.waiting.Add(-1)
-	for noted := false; ; {
+	for gapReported := false; ; {
 		first := in.Stream.Snapshot()
-		end := notes.ExpectedEnd(in, first)
+		end := gapreports.ExpectedEnd(in, first)
 		switch {
 		case first.Err != nil:
 			return first, first.Err
@@ -44,9 +44,9 @@ func (p *Pipeline) awaitTurn(ctx context.Context, in *ingest.Segment) (segment.S
 				return first, nil
 			}
 		}
-		if !noted && !p.Playlists.Down(in.Header.Channel) {
-			p.Note(ctx, in) // Its gap must not wait for the money group, or for other gateways.
-			noted = true
+		if !gapReported && !p.Playlists.Down(in.Header.Channel) {
+			p.ReportGap(ctx, in) // Its gap must not wait for the money group, or for other gateways.
+			gapReported = true
 		}
 		if !pace.Sleep(ctx, wait) {
 			return first, fmt.Errorf("%w: %w", ingest.ErrUnavailable, context.Cause(ctx))

@@ -5,12 +5,12 @@ import (
 	"time"
 )
 
-// This file tells the door how many viewers the queue can answer in time.
+// This file tells the accept queue how many viewers the queue can answer in time.
 
 const (
 	// While answers are late, one viewer is let in for every answersEach. So few of those who are answered can have given up, and yet nobody is shut out.
 	answersEach = 8
-	// mostSaved is enough answers for the time between two of the door's looks.
+	// mostSaved is enough answers for the time between two of the accept queue's looks.
 	mostSaved = 32 * answersEach
 )
 
@@ -52,11 +52,11 @@ func (s *lastSeen) lately() bool {
 	return at != nil && time.Since(*at) < hangsUpAfter
 }
 
-// noteGivingUp counts a caller that left, or was turned away, while it waited for CPU. pastDoor says that the door had let it in, or would have for its patience.
-func (q *Queue) noteGivingUp(pastDoor bool) {
+// noteGivingUp counts a caller that left, or was turned away, while it waited for CPU. afterAccept says that the accept queue had let it in, or would have for its patience.
+func (q *Queue) noteGivingUp(afterAccept bool) {
 	shed.Inc()
-	if q.gaveUp.note(); pastDoor {
-		q.gaveUpPastDoor.note()
+	if q.gaveUp.note(); afterAccept {
+		q.gaveUpAfterAccept.note()
 	}
 }
 

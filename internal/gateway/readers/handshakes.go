@@ -16,7 +16,7 @@ import (
 
 const (
 	// A handshake counts this many times while those who have had theirs are about to hang up, which would waste it.
-	dearer = 4
+	costFactor = 4
 	// Each caller that gives up earns the newest this many handshakes, and all of them at most a few seconds' worth.
 	hurryEach, mostHurry = 8, 2000
 )
@@ -111,7 +111,7 @@ func (s *lobby) lose(place *list.Element) {
 
 func (s *lobby) Accept() (net.Conn, error) {
 	if s.queue.overdue() {
-		s.queue.accept(dearer * s.cost)
+		s.queue.accept(costFactor * s.cost)
 	} else {
 		s.queue.accept(s.cost)
 	}

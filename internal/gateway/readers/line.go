@@ -49,7 +49,7 @@ func liveChannel(path string) string {
 	return ""
 }
 
-// A line has the connections of one purpose that wait at the door, oldest first. Only a crowd's has a channel.
+// A line has the connections of one purpose that wait in the accept queue, oldest first. Only a crowd's has a channel.
 type line struct {
 	purpose
 	waiting []newcomer

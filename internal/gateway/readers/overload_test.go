@@ -93,7 +93,7 @@ func TestOfferedTwiceItsCapacityAGatewayAnswersNearlyThatAndTakesEachUploadAtOnc
 
 func TestAnUploadThatBeginsAfterItsConnectionWasAcceptedIsKeptThoughItsSenderHangsUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		_, dial, accept := doorOf(t, 4)
+		_, dial, accept := newAcceptQueue(t, 4)
 		const upload = "PUT /live/key/1.ts" + restOfHead
 		sender := dial("")
 		_, err := io.WriteString(sender, upload)

@@ -41,7 +41,7 @@ type Queue struct {
 	connections atomic.Uint64
 	impatient   impatience
 
-	gaveUp, gaveUpPastDoor lastSeen
+	gaveUp, gaveUpAfterAccept lastSeen
 
 	mu sync.Mutex
 	// credit is what is left of this round's batch. New connections may take most of it, since any may be a publisher's.
@@ -106,7 +106,7 @@ func (q *Queue) round(now time.Time, batch time.Duration) {
 	}
 }
 
-// forAccepts is generous because any connection may be a sender's. The door holds viewers back when their answers fall behind.
+// forAccepts is generous because any connection may be a sender's. The accept queue holds viewers back when their answers fall behind.
 func forAccepts(batch time.Duration) time.Duration { return batch * 3 / 4 }
 
 func (q *Queue) spend(credit *time.Duration, cost time.Duration) {

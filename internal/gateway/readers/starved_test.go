@@ -11,7 +11,7 @@ import (
 func TestAStarvedGatewayServesAViewerWhoWaitsBeforeThoseWhoHaveLeft(t *testing.T) {
 	const symptom = "its CPU went to viewers who had left"
 	synctest.Test(t, func(t *testing.T) {
-		_, dial, accept := doorOf(t, 100)
+		_, dial, accept := newAcceptQueue(t, 100)
 		const left, waits = "GET /hls/quiet/left" + restOfHead, "GET /hls/quiet/waits" + restOfHead
 		for range 50 {
 			require.NoError(t, dial(left).Close())

@@ -45,7 +45,7 @@ type heldChannel struct {
 	*Channel
 	place *list.Element
 	slot  *connlimit.Slot
-	// shown is when its key last was, and admitted when it last had a seat.
+	// shown is when its key last was, and admitted when it last had an admission slot.
 	shown, admitted time.Time
 }
 

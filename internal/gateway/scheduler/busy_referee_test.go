@@ -9,9 +9,9 @@ import (
 
 func TestADoubtOutlastsABusyReferee(t *testing.T) {
 	for busy, want := range map[time.Duration]struct{ heard, filed int }{disputeFor / 2: {heard: 1}, 2 * disputeFor: {filed: 1}} {
-		w, docket := alone(t), new(countingDocket)
+		w, tracker := alone(t), new(countingTracker)
 		referee := w.fleet[1]
-		o := w.whole(0, func(o *outcome) { o.Docket = docket })
+		o := w.whole(0, func(o *outcome) { o.DisputeTracker = tracker })
 		w.until(t, func() bool { return o.done })
 		referee.heldByOthers = referee.capacity
 		w.run(segmentTime)
@@ -20,18 +20,18 @@ func TestADoubtOutlastsABusyReferee(t *testing.T) {
 		referee.heldByOthers, referee.history = 0, nil
 		w.run(disputeFor)
 		require.Len(t, referee.history, want.heard, busy)
-		require.Equal(t, countingDocket{doubted: want.filed}, *docket, busy)
+		require.Equal(t, countingTracker{doubted: want.filed}, *tracker, busy)
 		require.Zero(t, w.checker.disputes)
 	}
 }
 
 func TestDoubtsThatAreTooManyToHoldOutlastABusyReferee(t *testing.T) {
 	const extra = 10
-	w, docket := alone(t), new(countingDocket)
+	w, tracker := alone(t), new(countingTracker)
 	referee := w.fleet[1]
 	var all []*outcome
 	for range maxDisputes/2 + extra {
-		o := w.whole(0, func(o *outcome) { o.Docket = docket })
+		o := w.whole(0, func(o *outcome) { o.DisputeTracker = tracker })
 		w.until(t, func() bool { return o.done })
 		all = append(all, o)
 	}
@@ -44,7 +44,7 @@ func TestDoubtsThatAreTooManyToHoldOutlastABusyReferee(t *testing.T) {
 	}
 	w.run(segmentTime)
 	require.Equal(t, maxDisputes/2, w.checker.disputes)
-	require.Equal(t, countingDocket{doubted: extra}, *docket)
+	require.Equal(t, countingTracker{doubted: extra}, *tracker)
 }
 
 func TestSourcesThatAreTooHardForARefereeCostNoOtherAccountARendition(t *testing.T) {

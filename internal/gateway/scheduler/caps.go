@@ -9,15 +9,15 @@ import (
 	"github.com/tombola-live/tombola/internal/protocol/work"
 )
 
-// A channel can use only the workers within its account's rate cap, so the cheap ones can be full while dear ones idle.
+// A channel can use only the workers within its account's rate cap, so the cheap ones can be full while expensive ones idle.
 // The fleet is therefore split by rate, at each cap whose channels nearly fill their workers, and fill them more than
-// the next channels fill theirs. Each part is trimmed by itself. A channel belongs to the dearest part that it can pay for.
+// the next channels fill theirs. Each part is trimmed by itself. A channel belongs to the most expensive part that it can pay for.
 
 // A part splits off when its channels' whole ladders take tightAt of its credit, and fullerBy times the share that the next part's take.
 // It stays apart until they take less than looseAt, or no greater share.
 const tightAt, looseAt, fullerBy = 0.8, 0.6, 1.05
 
-// A Tier is the credit, in nominal cores, of the workers that are dearer than the first part, up to a rate.
+// A Tier is the credit, in nominal cores, of the workers that are more expensive than the first part, up to a rate.
 type Tier struct {
 	Rate   ticket.Rate
 	Credit float64
@@ -25,7 +25,7 @@ type Tier struct {
 	Trimmed, Overfull bool
 }
 
-// A part is some workers, and the channels that can pay for no dearer ones.
+// A part is some workers, and the channels that can pay for none that cost more.
 type part struct {
 	// Its workers ask more than those of the part before, and at most top. The cheapest that offers anything asks from.
 	from, top ticket.Rate
@@ -35,9 +35,9 @@ type part struct {
 }
 
 type caps struct {
-	// parts rises by rate, and the last has no top. dearer does too, and is never changed.
-	parts  []*part
-	dearer []Tier
+	// parts rises by rate, and the last has no top. moreExpensive does too, and is never changed.
+	parts         []*part
+	moreExpensive []Tier
 	// noRoomCap is the rate up to which noRoomFor holds.
 	noRoomCap ticket.Rate
 }
@@ -129,7 +129,7 @@ func (s *Scheduler) split(demand, credit map[ticket.Rate]float64) {
 		if rate > blocks[0].top {
 			offered += credit[rate]
 			p := next.partOf(rate)
-			next.dearer = append(next.dearer, Tier{rate, offered, p.trims, p.overfull(s.now)})
+			next.moreExpensive = append(next.moreExpensive, Tier{rate, offered, p.trims, p.overfull(s.now)})
 		}
 	}
 	s.caps = next

@@ -45,14 +45,14 @@ func TestChannelsUnderEveryCapAreTrimmedBeforeTheyHaveGaps(t *testing.T) {
 		channels map[ticket.Rate]int
 		whole    ticket.Rate
 	}{
-		"the dear ones are nearly full":    {[]ticket.Rate{1, 4, 4, 4}, map[ticket.Rate]int{1: 20, 4: 24}, 4},
-		"the dear ones are short too":      {[]ticket.Rate{1, 4, 4, 4}, map[ticket.Rate]int{1: 25, 4: 50}, 0},
-		"the dear ones are shorter":        {[]ticket.Rate{1, 4, 4, 4}, map[ticket.Rate]int{1: 16, 4: 80}, 0},
-		"all are as short":                 {[]ticket.Rate{1, 4, 4, 4}, map[ticket.Rate]int{1: 24, 4: 72}, 0},
-		"the cheap ones have few channels": {[]ticket.Rate{1, 4, 4, 4}, map[ticket.Rate]int{1: 3, 4: 80}, 0},
-		"three parts":                      {[]ticket.Rate{1, 2, 2, 4, 4}, map[ticket.Rate]int{1: 28, 2: 36, 4: 12}, 4},
-		"the middle one is short":          {[]ticket.Rate{1, 2, 4, 4, 4}, map[ticket.Rate]int{1: 6, 2: 40, 4: 22}, 4},
-		"two caps share their workers":     {[]ticket.Rate{1, 4, 4}, map[ticket.Rate]int{1: 12, 2: 12, 4: 14}, 4},
+		"the expensive ones are nearly full": {[]ticket.Rate{1, 4, 4, 4}, map[ticket.Rate]int{1: 20, 4: 24}, 4},
+		"the expensive ones are short too":   {[]ticket.Rate{1, 4, 4, 4}, map[ticket.Rate]int{1: 25, 4: 50}, 0},
+		"the expensive ones are shorter":     {[]ticket.Rate{1, 4, 4, 4}, map[ticket.Rate]int{1: 16, 4: 80}, 0},
+		"all are as short":                   {[]ticket.Rate{1, 4, 4, 4}, map[ticket.Rate]int{1: 24, 4: 72}, 0},
+		"the cheap ones have few channels":   {[]ticket.Rate{1, 4, 4, 4}, map[ticket.Rate]int{1: 3, 4: 80}, 0},
+		"three parts":                        {[]ticket.Rate{1, 2, 2, 4, 4}, map[ticket.Rate]int{1: 28, 2: 36, 4: 12}, 4},
+		"the middle one is short":            {[]ticket.Rate{1, 2, 4, 4, 4}, map[ticket.Rate]int{1: 6, 2: 40, 4: 22}, 4},
+		"two caps share their workers":       {[]ticket.Rate{1, 4, 4}, map[ticket.Rate]int{1: 12, 2: 12, 4: 14}, 4},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -73,20 +73,20 @@ func TestChannelsUnderEveryCapAreTrimmedBeforeTheyHaveGaps(t *testing.T) {
 // mixedCaps has one worker at the usual rate and three at four times that. Twenty channels can pay only for the first, and some others for all.
 func mixedCaps(t *testing.T, richChannels int) (w *world, poor, rich []*outcome) {
 	t.Helper()
-	const dear = 4 * ticket.DefaultRate
+	const expensive = 4 * ticket.DefaultRate
 	w = warm(t, 1)
 	for _, operator := range []string{"a", "b", "c"} {
-		w.join(Member{Operator: operator, Rate: dear}, false)
+		w.join(Member{Operator: operator, Rate: expensive}, false)
 	}
 	channels := 20 + richChannels
 	for range 15 {
 		poor, rich = nil, nil
 		w.offer(channels, segmentTime, func(channel int, _ ...func(*outcome)) *outcome {
-			w.Survey(dear)
+			w.Survey(expensive)
 			if channel*richChannels/channels == (channel+1)*richChannels/channels {
 				poor = append(poor, w.stream(channel))
 			} else {
-				rich = append(rich, w.stream(channel, func(o *outcome) { o.RateCap = dear }))
+				rich = append(rich, w.stream(channel, func(o *outcome) { o.RateCap = expensive }))
 			}
 			return nil
 		})
@@ -98,8 +98,8 @@ func TestAPartIsOverfullOnlyIfItsLowestRenditionsDoNotFit(t *testing.T) {
 	t.Parallel()
 	for rich, overfull := range map[int]bool{30: false, 60: true} {
 		w, _ := underCaps(t, 1, []ticket.Rate{1, 4}, map[ticket.Rate]int{1: 80, 4: rich})
-		require.Equal(t, overfull, w.Fleet().Dearer[0].Overfull, rich)
-		require.True(t, w.Fleet().Dearer[0].Trimmed)
+		require.Equal(t, overfull, w.Fleet().MoreExpensive[0].Overfull, rich)
+		require.True(t, w.Fleet().MoreExpensive[0].Trimmed)
 	}
 }
 
@@ -119,11 +119,11 @@ func TestANetworkWithNoAccountShowsItsWholeFleet(t *testing.T) {
 	require.InDelta(t, 2*cores(w.fleet[0].capacity), w.Fleet().Credit, 0.001)
 }
 
-func TestAnAccountThatPaysDearWorkersHidesNoShortageOfCheapOnes(t *testing.T) {
+func TestAnAccountThatPaysExpensiveWorkersHidesNoShortageOfCheapOnes(t *testing.T) {
 	w, poor, rich := mixedCaps(t, 4)
 	fleet := w.Fleet()
 	require.InDelta(t, cores(w.fleet[0].capacity), fleet.Credit, 0.001)
-	require.InDelta(t, 3*cores(w.fleet[0].capacity), fleet.Dearer[0].Credit, 0.001)
+	require.InDelta(t, 3*cores(w.fleet[0].capacity), fleet.MoreExpensive[0].Credit, 0.001)
 	w.run(segmentTime + deadlines.Gap)
 	requireComplete(t, rich...)
 	for _, o := range poor {
@@ -131,7 +131,7 @@ func TestAnAccountThatPaysDearWorkersHidesNoShortageOfCheapOnes(t *testing.T) {
 	}
 }
 
-func TestAShortageOfCheapWorkersIsSeenThoughDearOnesAreNearlyFullToo(t *testing.T) {
+func TestAShortageOfCheapWorkersIsSeenThoughExpensiveOnesAreNearlyFullToo(t *testing.T) {
 	w, _, _ := mixedCaps(t, 20)
 	fleet := w.Fleet()
 	require.True(t, len(fleet.Cuts) > 0 || fleet.Waiting > 0, "nothing is trimmed or refused for the cheap workers")

@@ -18,7 +18,7 @@ func (s *cheatSim) publish(r *segmentRecord, outputs ...*Output) {
 }
 
 func (s *cheatSim) awaitsRuling(r *segmentRecord, out *Output) bool {
-	for filed := range s.docket {
+	for filed := range s.tracker {
 		if sameBytes(filed, out) {
 			return true
 		}

@@ -15,7 +15,7 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-// This file plays cheats against the real scheduler, with a pretend pipeline and docket. cheatsim_rules_test.go judges the record.
+// This file plays cheats against the real scheduler, with a pretend pipeline and dispute tracker. cheatsim_rules_test.go judges the record.
 
 var cheatSeeds = flag.Uint64("cheat-seeds", 24, "seeds for the simulation of cheats")
 
@@ -94,8 +94,8 @@ type cheatSim struct {
 	records map[proof.Position]*segmentRecord
 	// undecided holds the segments that are done, until their listings stand.
 	undecided []*segmentRecord
-	// docket has when each open dispute was filed, and accusedReceipts all that were ever accused.
-	docket          map[*Output]time.Time
+	// tracker has when each open dispute was filed, and accusedReceipts all that were ever accused.
+	tracker         map[*Output]time.Time
 	accusedReceipts map[proof.Receipt]bool
 	wrong           map[proof.Hash]bool
 	refutedCount    int
@@ -107,7 +107,7 @@ const damagedChannel = "channel0"
 func playCheats(seed uint64) *cheatSim {
 	s := &cheatSim{
 		world: seeded(seed, 10, 1), cheats: map[proof.Key]bool{}, records: map[proof.Position]*segmentRecord{},
-		docket: map[*Output]time.Time{}, accusedReceipts: map[proof.Receipt]bool{}, wrong: map[proof.Hash]bool{}, broken: map[string]int{},
+		tracker: map[*Output]time.Time{}, accusedReceipts: map[proof.Receipt]bool{}, wrong: map[proof.Hash]bool{}, broken: map[string]int{},
 	}
 	s.judge = s.fleet[10]
 	withParts := []float64{1, 0.5, 0}[seed%3] // The others lag a release.
@@ -118,7 +118,7 @@ func playCheats(seed uint64) *cheatSim {
 	s.everyTick = func() {
 		s.undecided = slices.DeleteFunc(s.undecided, s.tryToList)
 		s.act()
-		s.hearDocket()
+		s.hearTracker()
 	}
 	for range 12 {
 		s.recruitCheats()
@@ -194,7 +194,7 @@ type segmentRecord struct {
 func (s *cheatSim) send(channel int, _ ...func(*outcome)) *outcome {
 	return s.stream(channel, func(o *outcome) {
 		r := &segmentRecord{outcome: o}
-		s.records[o.Header.Position], o.Docket, o.InParts = r, s, channel%2 == 1
+		s.records[o.Header.Position], o.DisputeTracker, o.InParts = r, s, channel%2 == 1
 		o.OnPart = func([]*Output) {}
 		o.OnRelease = func(outputs []*Output) { s.publish(r, outputs...) }
 		o.OnWrong = func(outputs []*Output) { r.withdrawn = append(r.withdrawn, outputs...) }
@@ -224,20 +224,20 @@ func (s *cheatSim) tryToList(r *segmentRecord) bool {
 }
 
 func (s *cheatSim) Accuse(out *Output, _ proof.Key, _ []proof.Profile) {
-	s.docket[out], s.accusedReceipts[out.Receipt] = s.clock, true
+	s.tracker[out], s.accusedReceipts[out.Receipt] = s.clock, true
 }
 
-func (s *cheatSim) Doubt(out *Output, _ []proof.Profile) { s.docket[out] = s.clock }
-func (s *cheatSim) Rule(out *Output, _ bool)             { delete(s.docket, out) }
+func (s *cheatSim) Doubt(out *Output, _ []proof.Profile) { s.tracker[out] = s.clock }
+func (s *cheatSim) Rule(out *Output, _ bool)             { delete(s.tracker, out) }
 func (*cheatSim) Failed(proof.Hash) bool                 { return false }
 
-// hearDocket has the referee rule on the disputes that their gateway has left open.
-func (s *cheatSim) hearDocket() {
+// hearTracker has the referee rule on the disputes that their gateway has left open.
+func (s *cheatSim) hearTracker() {
 	const adoptAfter = 4 * time.Second
 	guilty := map[proof.Key]bool{}
-	for out, filed := range s.docket {
+	for out, filed := range s.tracker {
 		if !s.judge.frozen && s.clock.Sub(filed) >= adoptAfter {
-			delete(s.docket, out)
+			delete(s.tracker, out)
 			if s.wrong[out.Receipt.Output] && out.Receipt.Job.Channel != damagedChannel {
 				guilty[out.Receipt.Worker] = true
 			}

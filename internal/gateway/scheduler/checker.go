@@ -53,7 +53,7 @@ type taskChecks struct {
 	passed bool
 	// doubted says that its output awaits a referee's ruling, and accused that there is evidence against it.
 	doubted, accused bool
-	// filed says that the docket was given its doubt.
+	// filed says that the dispute tracker was given its doubt.
 	filed bool
 	// claims are the tasks that a dispute rules on.
 	claims []*task
@@ -66,7 +66,7 @@ type workerChecks struct {
 	accusations       int
 }
 
-// Suspect takes the workers that the docket has disputes against. All of their work is checked. The map is never changed.
+// Suspect takes the workers that the dispute tracker has disputes against. All of their work is checked. The map is never changed.
 func (s *Scheduler) Suspect(accused map[proof.Key]bool) { s.checker.setAccused(accused) }
 
 func (c *checker) setAccused(accused map[proof.Key]bool) {

@@ -145,7 +145,7 @@ func (s *Scheduler) capAt(d *delivery, seen float64) {
 	}
 	d.ceiling, d.cappedAt = (1-catchUpShare)*seen, s.now
 	if d.mayBeStarved = d.mayBeStarved && seen < honestShare*cores(s.usualCapacity); !d.mayBeStarved {
-		s.boastSeenAt = s.now
+		s.overstatementSeenAt = s.now
 	}
 }
 

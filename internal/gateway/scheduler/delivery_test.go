@@ -10,12 +10,12 @@ import (
 	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
-// gapsBesideABoaster loses four of twelve workers that some gateways share. One of the rest states four times its capacity.
-func gapsBesideABoaster(gateways int) (gaps int) {
+// gapsBesideAnOverstatingWorker loses four of twelve workers that some gateways share. One of the rest states four times its capacity.
+func gapsBesideAnOverstatingWorker(gateways int) (gaps int) {
 	n := newNetwork(gateways, 12)
 	for _, w := range n.gateways {
-		boaster := w.fleet[0]
-		boaster.capacity, boaster.overstated = 4*boaster.capacity, 3
+		overstatingWorker := w.fleet[0]
+		overstatingWorker.capacity, overstatingWorker.overstated = 4*overstatingWorker.capacity, 3
 	}
 	for channel := range 125 {
 		n.start(1, channel%gateways)
@@ -35,25 +35,25 @@ func gapsBesideABoaster(gateways int) (gaps int) {
 	return gaps
 }
 
-func TestABoasterThatSomeGatewaysShareCostsNoSegment(t *testing.T) {
+func TestAnOverstatingWorkerThatSomeGatewaysShareCostsNoSegment(t *testing.T) {
 	t.Parallel()
-	require.Zero(t, gapsBesideABoaster(4))
-	require.Zero(t, gapsBesideABoaster(12))
+	require.Zero(t, gapsBesideAnOverstatingWorker(4))
+	require.Zero(t, gapsBesideAnOverstatingWorker(12))
 }
 
-func TestABoasterThatManyGatewaysShareCostsNoSegment(t *testing.T) {
+func TestAnOverstatingWorkerThatManyGatewaysShareCostsNoSegment(t *testing.T) {
 	t.Parallel()
 	if knownbug.Fails(t, "segments became gaps") {
 		return
 	}
-	require.Zero(t, gapsBesideABoaster(30), "segments became gaps")
+	require.Zero(t, gapsBesideAnOverstatingWorker(30), "segments became gaps")
 }
 
-func TestTheBacklogThatBoastersLeaveIsSoonCleared(t *testing.T) {
+func TestTheBacklogThatOverstatingWorkersLeaveIsSoonCleared(t *testing.T) {
 	t.Parallel()
 	w := seeded(13, 24, 1)
 	w.load(48, 20*time.Second)
-	requireTimelyTrimBesideBoasters(t, w)
+	requireTimelyTrimBesideOverstatingWorkers(t, w)
 }
 
 func TestAWorkerCountsForWhatItDeliversUntilItDeliversMore(t *testing.T) {

@@ -8,13 +8,13 @@ import (
 )
 
 const (
-	// Evidence holds its source in memory, so it waits here only so long for a referee, and only so much of it. Referees then take it from the docket.
+	// Evidence holds its source in memory, so it waits here only so long for a referee, and only so much of it. Referees then take it from the dispute tracker.
 	disputeFor  = 30 * time.Second
 	maxDisputes = 256
 )
 
-// A Docket keeps a segment's disputes where every gateway and referee finds them. No call may wait.
-type Docket interface {
+// A DisputeTracker keeps a segment's disputes where every gateway and referee finds them. No call may wait.
+type DisputeTracker interface {
 	// Accuse takes an output that has failed a check, the maker of one that differs if there is any, and the other renditions of its attempt.
 	Accuse(out *Output, rival proof.Key, beside []proof.Profile)
 	// Doubt takes one that nothing speaks against, and that no referee has judged here.
@@ -41,30 +41,30 @@ func (c *checker) accuse(t *task) {
 	t.accused = true
 	t.worker.accusations++
 	c.recheck(t.worker.Key)
-	if docket := t.seg.Docket; docket != nil {
+	if tracker := t.seg.DisputeTracker; tracker != nil {
 		var rival proof.Key
 		if i := slices.IndexFunc(t.job.tasks, func(o *task) bool { return o.output != nil && !o.agrees(t) }); i >= 0 {
 			rival = t.job.tasks[i].worker.Key
 		}
-		docket.Accuse(t.output, rival, t.beside())
+		tracker.Accuse(t.output, rival, t.beside())
 	}
 }
 
-// fileDoubt leaves a doubt to the docket, which has every accusation already.
+// fileDoubt leaves a doubt to the dispute tracker, which has every accusation already.
 func (t *task) fileDoubt() {
-	if t.doubted && !t.accused && !t.filed && t.seg.Docket != nil {
+	if t.doubted && !t.accused && !t.filed && t.seg.DisputeTracker != nil {
 		t.filed = true
-		t.seg.Docket.Doubt(t.output, t.beside())
+		t.seg.DisputeTracker.Doubt(t.output, t.beside())
 	}
 }
 
 // beside returns the other renditions of its attempt.
 func (t *task) beside() []proof.Profile { return remove(slices.Clone(t.profiles), t.job.profile) }
 
-// endDispute acquits a task here, and ends its dispute on the docket too.
+// endDispute acquits a task here, and ends its dispute in the dispute tracker too.
 func (c *checker) endDispute(t *task, cleared bool) {
-	if docket := t.seg.Docket; docket != nil && (t.accused || t.doubted && (t.filed || !cleared)) {
-		docket.Rule(t.output, cleared)
+	if tracker := t.seg.DisputeTracker; tracker != nil && (t.accused || t.doubted && (t.filed || !cleared)) {
+		tracker.Rule(t.output, cleared)
 	}
 	c.acquit(t)
 }

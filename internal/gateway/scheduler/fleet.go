@@ -12,9 +12,9 @@ import (
 
 // A Fleet sums up the workers that could be given jobs, in nominal cores.
 type Fleet struct {
-	// The sums are of the workers that ask at most Watched, if that is set. Dearer has the others.
-	Watched ticket.Rate
-	Dearer  []Tier
+	// The sums are of the workers that ask at most Watched, if that is set. MoreExpensive has the others.
+	Watched       ticket.Rate
+	MoreExpensive []Tier
 	// Credit is the part of their Capacity that other gateways do not hold, and Free the part that nobody does.
 	Capacity, Credit, Free float64
 	// held is what this gateway's tasks hold.
@@ -33,7 +33,7 @@ type Fleet struct {
 	Workers int
 	Heard   bool
 	// Largest is the capacity of the largest, or 0 with none. It is at least what its cores are nominally worth:
-	// a final refusal rests on it, and a capacity that one dear source has lowered rises only with more work.
+	// a final refusal rests on it, and a capacity that one expensive source has lowered rises only with more work.
 	Largest             work.CPU
 	LowestRate, TopRate ticket.Rate
 	PartFallback
@@ -44,7 +44,7 @@ func (s *Scheduler) Fleet() Fleet { return s.fleetOf(s.parts[0]) }
 
 func (s *Scheduler) fleetOf(p *part) (f Fleet) {
 	f.PartFallback = s.checker.fallback
-	if f.Cuts, f.Dearer = s.cuts, s.dearer; p.top != noTop {
+	if f.Cuts, f.MoreExpensive = s.cuts, s.moreExpensive; p.top != noTop {
 		f.Watched = p.top
 	}
 	f.Admissible, f.Surplus, f.Ration = p.admissible, p.surplus, p.report

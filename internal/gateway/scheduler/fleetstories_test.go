@@ -19,7 +19,7 @@ type fleetStory struct {
 	gateways, workers, channels int
 	lost, starved               int
 	// Its first workers state four times what they have, and its last really have three times the usual.
-	boasters, large int
+	overstatingWorkers, large int
 }
 
 // A fleetOutcome counts the segments of the next 35 s. Those that waited for a second or more are late.
@@ -30,7 +30,7 @@ func (s fleetStory) network(seed uint64) *network {
 	for i := range uint64(s.gateways) {
 		w := seeded(100*seed+i, s.workers, 1)
 		w.everyWorker(func(f *fakeWorker) { f.finite = true })
-		for _, f := range w.fleet[:s.boasters] {
+		for _, f := range w.fleet[:s.overstatingWorkers] {
 			f.capacity, f.overstated = 4*f.capacity, 3
 		}
 		n.gateways = append(n.gateways, w)
@@ -76,18 +76,18 @@ func (s fleetStory) play(seed uint64, sum *fleetOutcome) {
 }
 
 // Each story has the most that its mean may be. See journal/decisions/scheduling/delivered-capacity.md.
-func TestAShortageCostsLittleWhetherOrNotWorkersBoast(t *testing.T) {
+func TestAShortageCostsLittleWhetherOrNotWorkersOverstate(t *testing.T) {
 	for name, c := range map[string]struct {
 		fleetStory
 		most fleetOutcome
 	}{
-		"lost":                  {fleetStory{gateways: 4, workers: 12, channels: 125, lost: 4}, fleetOutcome{0, 900, 200}},
-		"lost with 12 gateways": {fleetStory{gateways: 12, workers: 12, channels: 125, lost: 4}, fleetOutcome{1, 1000, 900}},
-		"one starved":           {fleetStory{gateways: 1, workers: 10, channels: 110, starved: 1}, fleetOutcome{0, 8, 100}},
-		"four starved":          {fleetStory{gateways: 1, workers: 10, channels: 100, starved: 4}, fleetOutcome{2, 220, 400}},
-		"a large one starved":   {fleetStory{gateways: 1, workers: 10, channels: 125, starved: 1, large: 1}, fleetOutcome{2, 450, 400}},
-		"boast":                 {fleetStory{gateways: 4, workers: 12, channels: 125, lost: 4, boasters: 1}, fleetOutcome{0, 900, 300}},
-		"boast to 12 gateways":  {fleetStory{gateways: 12, workers: 12, channels: 125, lost: 4, boasters: 1}, fleetOutcome{1, 1000, 1200}},
+		"lost":                      {fleetStory{gateways: 4, workers: 12, channels: 125, lost: 4}, fleetOutcome{0, 900, 200}},
+		"lost with 12 gateways":     {fleetStory{gateways: 12, workers: 12, channels: 125, lost: 4}, fleetOutcome{1, 1000, 900}},
+		"one starved":               {fleetStory{gateways: 1, workers: 10, channels: 110, starved: 1}, fleetOutcome{0, 8, 100}},
+		"four starved":              {fleetStory{gateways: 1, workers: 10, channels: 100, starved: 4}, fleetOutcome{2, 220, 400}},
+		"a large one starved":       {fleetStory{gateways: 1, workers: 10, channels: 125, starved: 1, large: 1}, fleetOutcome{2, 450, 400}},
+		"boast":                     {fleetStory{gateways: 4, workers: 12, channels: 125, lost: 4, overstatingWorkers: 1}, fleetOutcome{0, 900, 300}},
+		"overstated to 12 gateways": {fleetStory{gateways: 12, workers: 12, channels: 125, lost: 4, overstatingWorkers: 1}, fleetOutcome{1, 1000, 1200}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

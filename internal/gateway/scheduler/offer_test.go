@@ -31,7 +31,7 @@ func TestAWorkerThatOffersNothingTakesNoRoomFromTheFleet(t *testing.T) {
 	}
 }
 
-func TestABoastAddsLittleToTheFleet(t *testing.T) {
+func TestAnOverstatementAddsLittleToTheFleet(t *testing.T) {
 	w := warm(t, 5)
 	before := w.Fleet().Credit
 	w.join(Member{Operator: "boast"}, false).capacity = maxCapacity

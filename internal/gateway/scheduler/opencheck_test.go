@@ -80,5 +80,5 @@ func TestTheSignerOfPartsThatAWholeContradictsIsAccused(t *testing.T) {
 	require.Same(t, cheat.parts[2], cheat.accusedPart)
 	require.Len(t, log.wrong, 3)
 	require.Equal(t, w.fleet[3].Key, o.Outputs[0].Receipt.Worker)
-	require.Equal(t, countingDocket{accused: 2, cleared: 1}, log.countingDocket)
+	require.Equal(t, countingTracker{accused: 2, cleared: 1}, log.countingTracker)
 }

@@ -6,7 +6,7 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-// A job's one coin covers its parts too. A part that differs is disputed on the docket, and not over a referee's link,
+// A job's one coin covers its parts too. A part that differs is disputed in the dispute tracker, and not over a referee's link,
 // so its worker is judged whether or not it ever signs for the segment, and whether or not the segment ends.
 
 // jobParts is what a job knows of its parts.
@@ -25,7 +25,7 @@ type jobParts struct {
 // taskParts is what a task knows of its parts.
 type taskParts struct {
 	parts []*Output
-	// accusedPart is the one that the docket has. One is enough to convict.
+	// accusedPart is the one that the dispute tracker has. One is enough to convict.
 	accusedPart *Output
 	// pastHold says that one came after the end of its hold.
 	pastHold bool
@@ -117,7 +117,7 @@ func (j *job) refereeMade(t *task, part *Output) bool {
 func (c *checker) accusePart(t *task, part *Output, rival proof.Key) {
 	if t.accusedPart == nil && !t.worker.Banned {
 		t.accusedPart = part
-		t.seg.Docket.Accuse(part, rival, t.beside())
+		t.seg.DisputeTracker.Accuse(part, rival, t.beside())
 		c.recheck(t.worker.Key)
 	}
 }
@@ -125,7 +125,7 @@ func (c *checker) accusePart(t *task, part *Output, rival proof.Key) {
 func (t *task) clearPart(part *Output) {
 	if t.accusedPart == part {
 		t.accusedPart = nil
-		t.seg.Docket.Rule(part, true)
+		t.seg.DisputeTracker.Rule(part, true)
 	}
 }
 
@@ -181,7 +181,7 @@ func (c *checker) trustsPart(t *task, index int) bool {
 	switch {
 	case t.worker.Referee:
 		return true
-	case j.disputed || j.seg.Docket.Failed(out.Receipt.Output):
+	case j.disputed || j.seg.DisputeTracker.Failed(out.Receipt.Output):
 		return false
 	case t.unsampled && !j.check && !c.suspects(t.worker):
 		return true

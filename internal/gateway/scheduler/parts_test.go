@@ -15,7 +15,7 @@ import (
 
 // A partLog is what became of a segment's parts.
 type partLog struct {
-	countingDocket
+	countingTracker
 	outcome  *outcome
 	released [][]*Output
 	// madeAfter has the time from each part's end until it was made, and releasedAfter that from its mark until its release.
@@ -24,7 +24,7 @@ type partLog struct {
 }
 
 func (log *partLog) follow(o *outcome) {
-	o.InParts, o.Docket, log.outcome = true, log, o
+	o.InParts, o.DisputeTracker, log.outcome = true, log, o
 	o.OnPart = func([]*Output) {
 		end := o.first.Add(time.Duration(validate.PartEndMs(len(log.madeAfter))) * time.Millisecond)
 		log.madeAfter = append(log.madeAfter, o.world.clock.Sub(end))
@@ -163,7 +163,7 @@ func TestPartsPassInOrderWhileTheirSegmentArrivesAndCostNoMoreTickets(t *testing
 			log.requireRight(t, 6)
 			require.Less(t, slices.Max(log.madeAfter), 100*time.Millisecond)
 			require.Len(t, w.tickets, before+tickets)
-			require.Zero(t, log.countingDocket)
+			require.Zero(t, log.countingTracker)
 		}
 	})
 }
@@ -192,7 +192,7 @@ func TestAWrongPartIsDisputedAndARefereeGoesOn(t *testing.T) {
 		w.until(t, func() bool { return o.done })
 		requireComplete(t, o)
 		log.requireRight(t, 6)
-		require.Equal(t, countingDocket{accused: 2, cleared: 1}, log.countingDocket)
+		require.Equal(t, countingTracker{accused: 2, cleared: 1}, log.countingTracker)
 		for _, outputs := range log.shown()[2:] {
 			require.Equal(t, w.fleet[3].Key, outputs[0].Receipt.Worker)
 		}
@@ -219,7 +219,7 @@ func TestAMalformedPartIsDisputedThoughItsJobIsNotSampled(t *testing.T) {
 	first.spoilPart = func(out *Output) { out.Malformed, out.Receipt.Output = true, proof.Hash{} }
 	w.until(t, func() bool { return o.done })
 	log.requireRight(t, 6)
-	require.Equal(t, countingDocket{accused: 1}, log.countingDocket)
+	require.Equal(t, countingTracker{accused: 1}, log.countingTracker)
 }
 
 func TestAReplayGoesOnFromThePartsThatPassedOnlyIfItMakesThemToo(t *testing.T) {

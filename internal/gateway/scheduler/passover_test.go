@@ -7,45 +7,45 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/deadlines"
-	"github.com/tombola-live/tombola/internal/ledger/docket"
+	"github.com/tombola-live/tombola/internal/ledger/disputes"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/proof"
 )
 
-// An unheardDocket counts the disputes of each worker and rival. None is ever ruled on.
-type unheardDocket struct {
-	countingDocket
+// An unheardTracker counts the disputes of each worker and rival. None is ever ruled on.
+type unheardTracker struct {
+	countingTracker
 	pairs map[[2]proof.Key]int
 }
 
-func (d *unheardDocket) Accuse(out *Output, rival proof.Key, _ []proof.Profile) {
+func (d *unheardTracker) Accuse(out *Output, rival proof.Key, _ []proof.Profile) {
 	d.pairs[[2]proof.Key{out.Receipt.Worker, rival}]++
 }
 
-// loseReferee returns a docket whose disputes the scheduler is told of.
-func (w *world) loseReferee() *unheardDocket {
+// loseReferee returns a dispute tracker whose disputes the scheduler is told of.
+func (w *world) loseReferee() *unheardTracker {
 	w.Disconnect(w.referees[0])
-	d, told := &unheardDocket{pairs: map[[2]proof.Key]int{}}, 0
+	d, told := &unheardTracker{pairs: map[[2]proof.Key]int{}}, 0
 	w.everyTick = func() {
 		if told == len(d.pairs) {
 			return
 		}
 		told = len(d.pairs)
-		accused, open := map[proof.Key]bool{}, []docket.Claim(nil)
+		accused, open := map[proof.Key]bool{}, []disputes.Claim(nil)
 		for pair := range d.pairs {
 			accused[pair[0]] = true
-			open = append(open, docket.Claim{Receipt: proof.Receipt{Worker: pair[0]}, Rival: pair[1]})
+			open = append(open, disputes.Claim{Receipt: proof.Receipt{Worker: pair[0]}, Rival: pair[1]})
 		}
 		w.Suspect(accused)
-		w.PassOver(docket.LikelyCheats(open))
+		w.PassOver(disputes.LikelyCheats(open))
 	}
 	return d
 }
 
-func (w *world) offerWithDocket(d Docket, channels int, length time.Duration) []*outcome {
+func (w *world) offerWithTracker(d DisputeTracker, channels int, length time.Duration) []*outcome {
 	return w.offer(channels, length, func(channel int, _ ...func(*outcome)) *outcome {
-		return w.stream(channel, func(o *outcome) { o.Docket = d })
+		return w.stream(channel, func(o *outcome) { o.DisputeTracker = d })
 	})
 }
 
@@ -56,12 +56,12 @@ func TestWithNoRefereeACheatGetsNoWorkTenSecondsAfterItsCheckWhileOthersHaveRoom
 			d, cheat := w.loseReferee(), w.fleet[0]
 			cheat.answer = func(task *fakeTask) { task.wrong = goesOn || len(d.pairs) == 0 }
 			for len(d.pairs) == 0 {
-				w.offerWithDocket(d, 24, segmentTime)
+				w.offerWithTracker(d, 24, segmentTime)
 			}
-			w.offerWithDocket(d, 24, 10*time.Second-segmentTime)
+			w.offerWithTracker(d, 24, 10*time.Second-segmentTime)
 
 			cheat.history = nil
-			later := w.offerWithDocket(d, 24, time.Minute)
+			later := w.offerWithTracker(d, 24, time.Minute)
 			w.run(segmentTime + deadlines.Gap)
 			require.Zero(t, len(cheat.history)) //nolint:testifylint // Empty would print every task.
 			requireComplete(t, later...)

@@ -48,8 +48,8 @@ type planner struct {
 	// Ladders are trimmed to the affordable share of their bytes.
 	affordable float64
 	wokeAt     time.Time
-	// boastSeenAt is when a worker was last found to state far more than it has.
-	boastSeenAt time.Time
+	// overstatementSeenAt is when a worker was last found to state far more than it has.
+	overstatementSeenAt time.Time
 	// otherGateways have reported on the first part of their fleets.
 	otherGateways []ration.Report
 }
@@ -237,8 +237,8 @@ func (s *Scheduler) bearableWait(p *part, load float64) time.Duration {
 	switch {
 	case load > deepOverload:
 		return 0
-	case s.now.Sub(s.boastSeenAt) < trimWorksAfter:
-		return harmlessWait / 3 // The boast has hidden the shortage, so the backlog is long.
+	case s.now.Sub(s.overstatementSeenAt) < trimWorksAfter:
+		return harmlessWait / 3 // The overstated capacity has hidden the shortage, so the backlog is long.
 	case load > plainOverload && s.now.Sub(p.safeAt) < trimWorksAfter:
 		return 2 * harmlessWait // The backlog is from before the trim took effect.
 	}

@@ -162,12 +162,12 @@ func TestAFleetThatOverstatesItsCapacityLosesNoSegment(t *testing.T) {
 	}
 }
 
-func TestWorkersThatBoastDoNotDelayATrim(t *testing.T) {
+func TestOverstatingWorkersDoNotDelayATrim(t *testing.T) {
 	t.Parallel()
-	requireTimelyTrimBesideBoasters(t, warm(t, 24))
+	requireTimelyTrimBesideOverstatingWorkers(t, warm(t, 24))
 }
 
-func requireTimelyTrimBesideBoasters(t *testing.T, w *world) {
+func requireTimelyTrimBesideOverstatingWorkers(t *testing.T, w *world) {
 	w.everyWorker(func(f *fakeWorker) { f.finite = true })
 	for _, f := range w.fleet[:2] {
 		f.capacity, f.overstated = believedTimes*f.capacity, believedTimes-1

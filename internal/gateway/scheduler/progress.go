@@ -30,7 +30,7 @@ const (
 // A pace is how long a channel's segments take to transcode, over their duration. Until one has been timed it is 1.
 type pace struct {
 	ratio float64
-	// speed is that of the workers on which it was timed, or 0. It is at most the usual one, or a boast would make all others look too slow.
+	// speed is that of the workers on which it was timed, or 0. It is at most the usual one, or an overstated speed would make all others look too slow.
 	speed float64
 	timed bool
 }

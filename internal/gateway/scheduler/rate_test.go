@@ -41,8 +41,8 @@ func TestOnlyTheDifferenceOfAPriceIsIssued(t *testing.T) {
 		for _, pay := range w.tickets[from:] {
 			issued += pay.Ticket.Size
 		}
-		dearer, _ := work.Reference.Lasting(max(ms, 2000)).Prices(ticket.DefaultRate, o.Ladder)
-		require.Equal(t, dearer, issued, "%d ms", ms)
+		moreExpensive, _ := work.Reference.Lasting(max(ms, 2000)).Prices(ticket.DefaultRate, o.Ladder)
+		require.Equal(t, moreExpensive, issued, "%d ms", ms)
 	}
 }
 

@@ -49,11 +49,11 @@ func (s *Scheduler) Review(seg *Segment, standard Standard) (takenBack bool) {
 
 // review reports whether a job's accepted output may still be listed. If not, the job notes the check that it lacks.
 func (c *checker) review(j *job, standard Standard) bool {
-	t, docket := j.accepted, j.seg.Docket
+	t, tracker := j.accepted, j.seg.DisputeTracker
 	if standard >= Checked || c.suspects(t.worker) {
 		j.requireCheck()
 	}
-	j.disputed = j.disputed || standard == Refereed || docket != nil && docket.Failed(t.output.Receipt.Output)
+	j.disputed = j.disputed || standard == Refereed || tracker != nil && tracker.Failed(t.output.Receipt.Output)
 	unheard := j.hasUnanswered(func(*task) bool { return true }) || j.stranded > 0 && (!j.noReferee || !j.confirms(t))
 	lacksCheck := j.listable() == nil
 	inDoubt := j.disputed || t.worker.Banned || lacksCheck || unheard

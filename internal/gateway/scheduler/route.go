@@ -316,7 +316,7 @@ func (s *Scheduler) best(pool []*Worker, jobs []*job, why purpose, needed work.C
 			score += handicap
 		case used+added > 1: // Its score says so, and it uses up no choice.
 		case s.looksSlow(w, seg, why):
-			// Others' boasts can make a worker look slow.
+			// Overstated speeds make honest workers look slow.
 			if slowChecks++; why == purposeCheck && slowChecks > fewChoices {
 				return w, some
 			}

@@ -64,9 +64,9 @@ func TestLadderIsSplitOnlyIfNoWorkerCanCarryIt(t *testing.T) {
 
 func TestWorkerOverTheCapGetsNothing(t *testing.T) {
 	w := newWorld(1, 1)
-	dear := w.join(Member{Operator: "dear", Rate: ticket.DefaultRateCap + 1}, false)
+	expensive := w.join(Member{Operator: "dear", Rate: ticket.DefaultRateCap + 1}, false)
 	requireComplete(t, w.load(2, time.Minute)...)
-	require.Empty(t, dear.history)
+	require.Empty(t, expensive.history)
 	require.Greater(t, w.Counts.Tasks[purposeReferee], uint64(3), "the checks still ran")
 }
 

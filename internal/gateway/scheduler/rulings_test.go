@@ -143,7 +143,7 @@ func TestAMereDoubtWaitsUntilItsOutputIsListed(t *testing.T) {
 	require.True(t, cheat.Banned)
 }
 
-func TestWorkersThatBoastDoNotAttractChecks(t *testing.T) {
+func TestOverstatingWorkersDoNotAttractChecks(t *testing.T) {
 	for name, idlers := range map[string]int{"a pair": 0, "with idle keys that move the median": 40} {
 		w := newWorld(30, 1)
 		var pair []*Worker

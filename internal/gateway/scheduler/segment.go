@@ -65,9 +65,9 @@ type Segment struct {
 	// While it says no, the segment waits.
 	MayBuy func() bool
 	Owner  Owner
-	// Docket, if set, keeps its disputes beyond this gateway.
-	Docket Docket
-	// InParts has workers sign for each part too, and needs a Docket. Parts are handed over in order, with one output for each
+	// DisputeTracker, if set, keeps its disputes beyond this gateway.
+	DisputeTracker DisputeTracker
+	// InParts has workers sign for each part too, and needs a DisputeTracker. Parts are handed over in order, with one output for each
 	// job whose parts go on. OnPart has each as soon as it is made, unchecked, and must let no worker see any effect.
 	// OnRelease has each but the last once it may be shown. The rest come with Outputs. OnWrong has the released
 	// parts, and the Outputs and their parts, that a referee has found wrong, even long after the listing. None may wait.

@@ -14,11 +14,11 @@ func TestJobThatNobodyCouldCheckIsNotBought(t *testing.T) {
 		segment func(*outcome)
 		fleet   []Member
 	}{
-		"its channel checks all":      {func(o *outcome) { o.CheckPercent = 100 }, []Member{{Operator: "a"}, {Operator: "a"}}},
-		"it was sent again":           {func(o *outcome) { o.Resent = true }, []Member{{Operator: "a"}}},
-		"its worker is on probation":  {func(*outcome) {}, []Member{{Operator: "a", Probation: 20}}},
-		"the other operator is dear":  {func(o *outcome) { o.Resent = true }, []Member{{Operator: "a"}, {Operator: "b", Rate: ticket.DefaultRateCap + 1}}},
-		"the other has another build": {func(o *outcome) { o.Resent = true }, []Member{{Operator: "a"}, {Operator: "b", Engine: "other"}}},
+		"its channel checks all":          {func(o *outcome) { o.CheckPercent = 100 }, []Member{{Operator: "a"}, {Operator: "a"}}},
+		"it was sent again":               {func(o *outcome) { o.Resent = true }, []Member{{Operator: "a"}}},
+		"its worker is on probation":      {func(*outcome) {}, []Member{{Operator: "a", Probation: 20}}},
+		"the other operator is expensive": {func(o *outcome) { o.Resent = true }, []Member{{Operator: "a"}, {Operator: "b", Rate: ticket.DefaultRateCap + 1}}},
+		"the other has another build":     {func(o *outcome) { o.Resent = true }, []Member{{Operator: "a"}, {Operator: "b", Engine: "other"}}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(0, 0)

@@ -55,8 +55,8 @@ type Decision struct {
 type Times struct {
 	Leased time.Time
 	// Confirmed is when the ledger let the last byte of a segment that was leased before its end go to the workers.
-	Confirmed                     time.Time
-	Made, Lodged, Copied, Decided time.Time
+	Confirmed                         time.Time
+	Made, Registered, Copied, Decided time.Time
 }
 
 // Cleared returns when the segment's work stopped waiting for the ledger.
@@ -130,8 +130,8 @@ func (c *Channels) Note(d *Decision) {
 		frames: src.Frames, duration: time.Duration(src.DurationMs) * time.Millisecond,
 	}
 	s.Source, s.Result.Renditions = nil, nil
-	if d.Price == 0 && s.Lodged.IsZero() {
-		s.Lodged, s.Copied = s.Made, s.Made // It had nothing to lodge or to copy.
+	if d.Price == 0 && s.Registered.IsZero() {
+		s.Registered, s.Copied = s.Made, s.Made // It had nothing to register or to copy.
 	}
 	s.count()
 	incident := c.keep(s, d.Source)

@@ -35,9 +35,9 @@ func (c *Channels) health(name string, now time.Time) (health vitals.Channel) {
 	return health
 }
 
-// describeAll adds each channel's newest trouble and its pulse to a report.
+// describeAll adds each channel's newest trouble and its feed's summary to a report.
 func (c *Channels) describeAll(report *vitals.Report, now time.Time) {
-	report.Troubles, report.Feeds = map[string]vitals.Trouble{}, map[string]vitals.Pulse{}
+	report.Troubles, report.Feeds = map[string]vitals.Trouble{}, map[string]vitals.FeedSummary{}
 	own := c.longPauses()
 	for name, t := range c.Troubles.Recent() {
 		report.Troubles[name] = describeTrouble(t, own.with(c.Ingests.napsOf(name)))
@@ -48,7 +48,7 @@ func (c *Channels) describeAll(report *vitals.Report, now time.Time) {
 	for _, name := range names {
 		recent, _ := c.of(name, now)
 		paused := own.with(c.Ingests.napsOf(name))
-		var p vitals.Pulse
+		var p vitals.FeedSummary
 		for _, s := range recent {
 			if s.position >= p.Next {
 				p.Next, p.AgeMs = s.position+1, now.Sub(s.ingested).Milliseconds()

@@ -42,7 +42,7 @@ func (s *segment) stages() (stages [len(steps)]time.Duration) {
 		}
 	}
 	at := s.ingested
-	for i, end := range [...]time.Time{s.Cleared(), began, s.Made, s.Lodged, s.Copied, s.Decided} {
+	for i, end := range [...]time.Time{s.Cleared(), began, s.Made, s.Registered, s.Copied, s.Decided} {
 		if end.IsZero() {
 			end = s.Decided
 		}

@@ -23,13 +23,13 @@ func run(purpose, outcome string, from, to int) scheduler.Trace {
 }
 
 // decision ends its steps at these times.
-func decision(position proof.Position, ingested, made, lodged, copied, decided int, runs ...scheduler.Trace) *Decision {
+func decision(position proof.Position, ingested, made, registered, copied, decided int, runs ...scheduler.Trace) *Decision {
 	source := &fleet.Source{Expect: new(validate.Expectation)}
 	source.Ingested = at(ingested)
 	source.Source.Channel, source.Source.Broadcast, source.Source.Position, source.Source.DurationMs = "news", 1, position, 2000
 	return &Decision{
 		Source: source, Price: 1, Attempts: runs, Awake: at(decided).Sub(noon),
-		Times: Times{Leased: at(ingested - 1990), Made: at(made), Lodged: at(lodged), Copied: at(copied), Decided: at(decided)},
+		Times: Times{Leased: at(ingested - 1990), Made: at(made), Registered: at(registered), Copied: at(copied), Decided: at(decided)},
 	}
 }
 

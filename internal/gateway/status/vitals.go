@@ -46,7 +46,7 @@ func Handler(ctx context.Context, incarnation proof.Key, watch *peers.Watch, wor
 		report.Ingests = channels.Ingests.describe()
 		return report
 	}
-	forPeers := vitals.WithNotes(vitals.WithReadiness(vitals.Handler(report), watch.Readiness, watch.Registry.Revocations), watch.PassNotes)
+	forPeers := vitals.WithGapReports(vitals.WithReadiness(vitals.Handler(report), watch.Readiness, watch.Registry.Revocations), watch.PassGapReports)
 	forPeers = vitals.WithVerdicts(forPeers, func(verdict *work.Verdict) { workforce.TakeVerdict(ctx, verdict) })
 	return vitals.WithChannels(forPeers, func(name string) vitals.Channel {
 		observe()

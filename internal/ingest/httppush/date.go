@@ -25,7 +25,7 @@ func (b *body) date(r *http.Request, seg *ingest.Segment) error {
 	if err == nil && waited <= staleAfter {
 		return nil
 	}
-	b.gateway.Note(r.Context(), seg)
+	b.gateway.ReportGap(r.Context(), seg)
 	for err == nil && !b.whole {
 		err = b.next()
 	}

@@ -18,12 +18,14 @@ import (
 	"github.com/tombola-live/tombola/internal/transport/connlimit"
 )
 
-type notingGateway struct {
+type gapReportingGateway struct {
 	gateway
 	firstFrames chan time.Time
 }
 
-func (g *notingGateway) Note(_ context.Context, s *ingest.Segment) { g.firstFrames <- s.Began }
+func (g *gapReportingGateway) ReportGap(_ context.Context, s *ingest.Segment) {
+	g.firstFrames <- s.Began
+}
 
 // The publisher sends one chunk and is gone, and the gateway reads that only after a stall.
 func TestAHeaderWithoutOurClockIsDatedByTheKernel(t *testing.T) {
@@ -31,7 +33,7 @@ func TestAHeaderWithoutOurClockIsDatedByTheKernel(t *testing.T) {
 	for name, clock := range map[string]string{"no date": "", "another process's": "earlier:5000"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			g := &notingGateway{firstFrames: make(chan time.Time, 1)}
+			g := &gapReportingGateway{firstFrames: make(chan time.Time, 1)}
 			handler := httppush.New(ingest.NewServer(g), g)
 			server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 				for waited := time.Duration(0); waited < stall; waited, _ = connlimit.SinceLastByte(r) {

@@ -101,7 +101,7 @@ func (s *server) startSigned(w http.ResponseWriter, r *http.Request, content *pr
 	if err := request.RefuseFailback(why.Reason); err != nil {
 		return push.Broadcast{}, err
 	}
-	b, err := s.Pipeline.Start(r.Context(), ingest.Start{Request: request, Channel: channel, Nonce: order.Nonce, Unread: s.Unread(came), Switch: why, BarEnds: body.Ends})
+	b, err := s.Pipeline.Start(r.Context(), ingest.Start{Request: request, Channel: channel, Nonce: order.Nonce, Unread: s.Unread(came), Switch: why, ControlEnds: body.Ends})
 	if errors.Is(err, playlist.ErrStale) {
 		err = fmt.Errorf("%w: it has only just woken from a pause, and cannot tell how old the request is", ingest.ErrUnavailable)
 	} else if errors.Is(err, playlist.ErrReplayed) && len(body.Signature) == 0 {

@@ -33,8 +33,8 @@ func (Lenient) CheckRoom(*proof.Header) error { return nil }
 // CheckOrder passes all.
 func (Lenient) CheckOrder(context.Context, string, proof.Statement) error { return nil }
 
-// Note does nothing.
-func (Lenient) Note(context.Context, *ingest.Segment) {}
+// ReportGap does nothing.
+func (Lenient) ReportGap(context.Context, *ingest.Segment) {}
 
 // Grace asks for none.
 func (Lenient) Grace() time.Duration { return 0 }

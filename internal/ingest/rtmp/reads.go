@@ -38,10 +38,10 @@ func (c *broadcastConn) Read(p []byte) (n int, err error) {
 	if err := c.broadcast.Advance(c.pictureBegun()); err != nil {
 		c.broadcast.Stop(ingest.Malformed(err))
 	}
-	leisure := c.broadcast.Leisure()
+	readDelay := c.broadcast.ReadDelay()
 	c.broadcast.Await(func() {
 		// The second try takes what has gathered. If nothing comes even then, the encoder has paused, and its next byte counts.
-		for _, wait := range [...]time.Duration{leisure, leisure, 0} {
+		for _, wait := range [...]time.Duration{readDelay, readDelay, 0} {
 			if n, err = c.read(p, wait); n > 0 || wait == 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
 				return
 			}

@@ -124,7 +124,7 @@ func (w *Watch) ObserveUpload(now time.Time, f HeldFile, s *pb.AirStatus) (_ *Cu
 	if s.Incomplete { // The backup's process may not have found a new leader yet.
 		patience = publisherLostAfter
 	}
-	failed := s.Over || ms(s.SincePulseMs) >= patience || ms(s.SilentMs) >= max(SilentAfter, even.excusedBreak(s)+Pause)
+	failed := s.Over || ms(s.SinceKeepaliveMs) >= patience || ms(s.SilentMs) >= max(SilentAfter, even.excusedBreak(s)+Pause)
 	c, lastCall := w.cue(playlist.Failover, &even, s, end), now.Sub(f.End) >= longestHold
 	switch {
 	case !c.From.Before(f.End):

@@ -288,7 +288,7 @@ func TestAStandbyThatMissedAnAnswerStillGoesOnAir(t *testing.T) {
 func TestAnOrderHoldsForAStandbyThatIsStarting(t *testing.T) {
 	for _, k := range backupKinds {
 		withPair(t, stream, k, 0, func(s *story) {
-			s.backup.beforeStart.Store(new(func() { s.bar(false) }))
+			s.backup.beforeStart.Store(new(func() { s.control(false) }))
 			s.primary.end(io.ErrUnexpectedEOF)
 			time.Sleep(15 * time.Second)
 			s.requireStarts("primary")

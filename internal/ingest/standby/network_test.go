@@ -99,11 +99,11 @@ func (n *network) apply(commands ...*pb.Command) []playlist.Result {
 	return n.machine.Apply(&pb.Batch{Version: version.Newest, Epoch: n.epoch, Elapsed: uint64(time.Since(n.epochBegan).Milliseconds()), Commands: commands}).Results
 }
 
-func (n *network) bar(suspended bool) {
+func (n *network) control(suspended bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.ends++
-	n.apply(&pb.Command{Op: &pb.Command_Bar{Bar: &pb.Bar{Ends: n.ends, Suspended: suspended}}})
+	n.apply(&pb.Command{Op: &pb.Command_ChannelControl{ChannelControl: &pb.ChannelControl{Ends: n.ends, Suspended: suspended}}})
 }
 
 func (n *network) endsSoFar() uint64 {
@@ -211,7 +211,7 @@ func (e *encoder) Start(_ context.Context, s ingest.Start) (playlist.Broadcast, 
 	}
 	sender := playlist.Sender{Follows: s.Follows, Gone: s.Gone, Ends: s.Ends, Switch: s.Switch}
 	if e.publisher { // It is admitted only now.
-		sender.Ends = *cmp.Or(s.BarEnds, new(e.endsSoFar()))
+		sender.Ends = *cmp.Or(s.ControlEnds, new(e.endsSoFar()))
 	}
 	start := &pb.Start{Nonce: s.Nonce[:], Ladder: playlist.LadderProto(proof.DefaultLadder()), Sender: sender.Proto(), UploadEpoch: s.UploadEpoch}
 	result, err := e.call(&pb.Command{Op: &pb.Command_Start{Start: start}})

@@ -21,8 +21,8 @@ const (
 	SilentAfter = 3 * time.Second
 	// LostAfter is how long its process may send no report. It is shorter, because up to 2 s of video are lost with a process.
 	LostAfter = 1500 * time.Millisecond
-	// PublisherReportEvery is how often a publisher reports an encoder that has no standby, if at all. It may show no pulse for publisherLostAfter,
-	// as may any sender whose pulses are its segments. After a longer wait, the standby's copy of the next could not be listed.
+	// PublisherReportEvery is how often a publisher reports an encoder that has no standby, if at all. It may show no keepalive for publisherLostAfter,
+	// as may any sender whose keepalives are its segments. After a longer wait, the standby's copy of the next could not be listed.
 	PublisherReportEvery = 2 * time.Second
 	publisherLostAfter   = 5 * time.Second
 	// HoldFor is how long after a takeover newcomers become standbys.
@@ -116,7 +116,7 @@ func (f *Flow) excusedBreak(s *pb.AirStatus) time.Duration {
 
 func ms(n uint32) time.Duration { return time.Duration(n) * time.Millisecond }
 
-// lostAfter is how long the sender on air may show no pulse.
+// lostAfter is how long the sender on air may show no keepalive.
 func lostAfter(s *pb.AirStatus) time.Duration {
 	switch {
 	case s.Moving, s.Frequent:
@@ -132,7 +132,7 @@ func lostAfter(s *pb.AirStatus) time.Duration {
 // Arrive decides whether an encoder that has just come by a primary URL becomes a standby, and if not why it goes on air.
 func Arrive(s *pb.AirStatus) (_ playlist.Reason, standsBy bool) {
 	betweenBursts := s.Backup && ms(s.SilentMs) < ms(s.BurstMs)+Pause
-	if s.Over || s.Moving || ms(s.SilentMs) >= Pause && !betweenBursts || ms(s.SincePulseMs) >= lostAfter(s) {
+	if s.Over || s.Moving || ms(s.SilentMs) >= Pause && !betweenBursts || ms(s.SinceKeepaliveMs) >= lostAfter(s) {
 		return playlist.Vacant, false
 	}
 	return playlist.Newest, s.Backup || ms(s.SinceTakeoverMs) < HoldFor
@@ -143,13 +143,13 @@ func Stays(e Encoder, broadcast uint64, s *pb.AirStatus) bool {
 	return s.Broadcast > broadcast && (e.Backup || playlist.Reason(s.Reason) != playlist.Newest)
 }
 
-// MayRelieve reports whether a standby may yet go on from a sender that has finished. That sender's last pulse is its word that it has.
+// MayRelieve reports whether a standby may yet go on from a sender that has finished. That sender's last keepalive is its word that it has.
 func MayRelieve(s *pb.AirStatus) bool {
 	sends := func(e *pb.EncoderReport) bool {
 		// One that has just been replaced may not know that it is a standby.
 		return (e.Broadcast == 0 || Stays(Encoder{Backup: e.Backup}, e.Broadcast, s)) && ms(e.SilentMs) < ReliefWithin
 	}
-	waited, untilLost := ms(s.SincePulseMs), playlist.OffAir-ms(s.SinceSegmentMs)
+	waited, untilLost := ms(s.SinceKeepaliveMs), playlist.OffAir-ms(s.SinceSegmentMs)
 	if waited > playlist.RosterFillsIn && untilLost > 0 && untilLost < Pause {
 		return false // A later end would be announced as a loss.
 	}
@@ -173,8 +173,8 @@ type Cue struct {
 
 // A Watch is one standby's view of the sender on air. Its zero value is ready.
 type Watch struct {
-	broadcast, pulse uint64
-	// answered is when the last status came, and changed when one last had a new pulse.
+	broadcast, keepalive uint64
+	// answered is when the last status came, and changed when one last had a new keepalive.
 	answered, changed time.Time
 	// inTouch is since when they have come without a Pause, and graceUntil the end of the outageGrace.
 	inTouch, graceUntil time.Time
@@ -197,7 +197,7 @@ func (w *Watch) Surplus(now time.Time, id uint64, s *pb.AirStatus) bool {
 }
 
 // Observe takes each status as it comes, and returns nil while the standby should stay one.
-// A lack of pulses counts only while statuses keep coming, so an outage that both processes share is no silence.
+// A lack of keepalives counts only while statuses keep coming, so an outage that both processes share is no silence.
 func (w *Watch) Observe(now time.Time, e Encoder, s *pb.AirStatus) *Cue {
 	first := w.answered.IsZero()
 	if first {
@@ -205,8 +205,8 @@ func (w *Watch) Observe(now time.Time, e Encoder, s *pb.AirStatus) *Cue {
 	} else if now.Sub(w.answered) >= Pause {
 		w.inTouch, w.graceUntil = now, now.Add(outageGrace)
 	}
-	if first || s.Broadcast != w.broadcast || s.Pulse != w.pulse {
-		w.broadcast, w.pulse, w.changed = s.Broadcast, s.Pulse, now
+	if first || s.Broadcast != w.broadcast || s.Keepalive != w.keepalive {
+		w.broadcast, w.keepalive, w.changed = s.Broadcast, s.Keepalive, now
 	}
 	w.answered = now
 	end := w.videoEnd.observe(now, e.Latency, s)
@@ -217,7 +217,7 @@ func (w *Watch) Observe(now time.Time, e Encoder, s *pb.AirStatus) *Cue {
 		patience = max(patience, e.stall+Pause)
 	} else if !s.Reports {
 		patience += e.stall
-		if cutLate := now.Sub(end) - ms(s.SinceSegmentMs); !s.Uploaded && s.SincePulseMs == s.SinceSegmentMs {
+		if cutLate := now.Sub(end) - ms(s.SinceSegmentMs); !s.Uploaded && s.SinceKeepaliveMs == s.SinceSegmentMs {
 			patience -= min(cutLate, publisherLostAfter-SilentAfter) // Its silence began before it ended that segment.
 		}
 	}

@@ -169,8 +169,8 @@ func TestOfSeveralStandbysOneGoesOnAir(t *testing.T) {
 func TestOrdersDropEveryStandby(t *testing.T) {
 	for name, order := range map[string]func(*network){
 		"a new key":    func(n *network) { n.rotated.Store(true) },
-		"an end":       func(n *network) { n.bar(false) },
-		"a suspension": func(n *network) { n.bar(true) },
+		"an end":       func(n *network) { n.control(false) },
+		"a suspension": func(n *network) { n.control(true) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(t *testing.T, n *network) {

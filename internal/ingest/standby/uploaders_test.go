@@ -49,7 +49,7 @@ func TestAReplacedUploaderGoesOnFromABackupThatFinishes(t *testing.T) {
 
 func TestAnEndHoldsForAReplacedUploader(t *testing.T) {
 	withLateUploader(t, func(s *story) {
-		s.bar(false)
+		s.control(false)
 		time.Sleep(time.Minute)
 		s.requireStarts(s.want...)
 	})

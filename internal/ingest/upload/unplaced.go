@@ -22,7 +22,7 @@ const (
 	placeAt = deadlines.Gap - 200*time.Millisecond
 	// maxUnplaced is for one channel. The newest make gaps of any that were let go.
 	maxUnplaced = 128
-	// maxPlaceTries outlasts a channel's notes after an outage, and a few changes of owner.
+	// maxPlaceTries outlasts a channel's gap reports after an outage, and a few changes of owner.
 	maxPlaceTries = 12
 )
 
@@ -136,7 +136,7 @@ func (c *channel) tendUnplaced() {
 	}
 }
 
-// placeIfLacking keeps a file until the group's record shows it, so a note that another owner has fenced is made again.
+// placeIfLacking keeps a file until the group's record shows it, so a gap report that another owner has fenced is made again.
 func (c *channel) placeIfLacking(files []*unplacedFile) {
 	uploads, err := c.claim(playlist.UploadClaim{})
 	if err != nil {
@@ -152,7 +152,7 @@ func (c *channel) placeIfLacking(files []*unplacedFile) {
 	for _, f := range files {
 		f.tries++
 	}
-	// The note of one that was cut in this epoch is on its way.
+	// The gap report of one that was cut in this epoch is on its way.
 	if !slices.ContainsFunc(files, func(f *unplacedFile) bool { return f.cutIn != uploads.Epoch }) {
 		return
 	}
@@ -162,7 +162,7 @@ func (c *channel) placeIfLacking(files []*unplacedFile) {
 	}
 }
 
-// place notes the next free positions for the files that the record lacks, and for any that are missing before them.
+// place reports the next free positions for the files that the record lacks, and for any that are missing before them.
 func (c *channel) place(files []*unplacedFile, uploads *playlist.Uploads) {
 	h, position := historyOf(uploads), uploads.Broadcast.Next
 	for _, f := range files {
@@ -173,17 +173,17 @@ func (c *channel) place(files []*unplacedFile, uploads *playlist.Uploads) {
 		missing := h.missing(&f.UploadFile, f.arrived)
 		position += proof.Position(missing)
 		gap := c.overdueAt(h.broadcast, position)
-		gap.Upload, gap.Header.Time = func() *playlist.UploadPart { return part }, uint64(time.Now().UnixMilli()) // It repeats no earlier note.
+		gap.Upload, gap.Header.Time = func() *playlist.UploadPart { return part }, uint64(time.Now().UnixMilli()) // It repeats no earlier gap report.
 		if missing > 0 {
 			gap.Overdue = position
 		}
-		c.server.gateway.Note(context.Background(), gap)
+		c.server.gateway.ReportGap(context.Background(), gap)
 		h.add(&entry{UploadRecord: playlist.UploadRecord{Serial: part.Serial, Broadcast: h.broadcast, File: f.UploadFile}, arrived: f.arrived}, time.Now())
 		position++
 	}
 }
 
-// overdueAt returns a segment whose note makes a gap at once, unless another has that position.
+// overdueAt returns a segment whose gap report makes a gap at once, unless another has that position.
 func (c *channel) overdueAt(broadcast uint64, position proof.Position) *ingest.Segment {
 	return &ingest.Segment{
 		Header: proof.Header{Channel: c.name, Broadcast: broadcast, Position: position, NominalMs: uint32(deadlines.SegmentLength.Milliseconds())},

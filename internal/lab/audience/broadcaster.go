@@ -127,7 +127,7 @@ func (b *broadcaster) offer(ctx context.Context, due record.Time, refusal error)
 		if errors.Is(err, playlist.ErrTooFarAhead) || errors.Is(err, playlist.ErrFenced) {
 			b.lost.Store(e.Source.Broadcast)
 		}
-		if b.finish(e, outcome, err); !t.opened && !ingest.MayBeNoted(err) && (e.Outcome == record.NoFunds || e.Outcome == record.Overloaded) {
+		if b.finish(e, outcome, err); !t.opened && !ingest.MayBeGapReported(err) && (e.Outcome == record.NoFunds || e.Outcome == record.Overloaded) {
 			b.refused.Store(&e.Source)
 		}
 		resend(t)

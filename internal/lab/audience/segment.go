@@ -124,7 +124,7 @@ func (t *take) publish(ctx context.Context, header proof.Header, stream *segment
 	for {
 		arriving := stream.Snapshot().Trailer == nil
 		outcome, err := t.sender.Stream(ctx, header, stream, func() { t.opened = true })
-		if t.opened = t.opened || ingest.MayBeNoted(err); !arriving || !ingest.Curable(err) {
+		if t.opened = t.opened || ingest.MayBeGapReported(err); !arriving || !ingest.Curable(err) {
 			return outcome, err
 		}
 		select {

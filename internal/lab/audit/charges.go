@@ -21,7 +21,7 @@ type use uint8
 const (
 	// listedJob covers the job's checks and hedges too.
 	listedJob use = iota
-	// listedAtFailure is a listed job whose gateway failed before it could have lodged the charge.
+	// listedAtFailure is a listed job whose gateway failed before it could have registered the charge.
 	listedAtFailure
 	// networksWaste had no result or was not listed by its gateway, and was not lost by its sender.
 	networksWaste
@@ -84,7 +84,7 @@ func (c *channel) mayBeSurplus(s *slot, r *attempt) bool {
 	return mayBeLate(r) && earlier >= 2
 }
 
-// mayLoseCharge reports whether a gateway failed while it held a charge, which it would have lodged between two times.
+// mayLoseCharge reports whether a gateway failed while it held a charge, which it would have registered between two times.
 // One that lives keeps its charges through a fault of the ledger, so that alone explains nothing.
 func (a *audit) mayLoseCharge(gateway string, from, to record.Time) bool {
 	for limit := to + a.bookLife(); to < limit && a.outOfTouch(gateway, to-chargeWithin, to); {

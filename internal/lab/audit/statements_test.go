@@ -140,7 +140,7 @@ func TestPayEndsAtTheFramesThatWereSent(t *testing.T) {
 			task.Slice.Size, w.ledger.Books[1].Voids = 100, []*tombolav1.Slice{void}
 			return func() { void.Offset, void.Size = 25, 75 }
 		}},
-		{"the second ticket is too dear", []rule{rightPrice}, func(w *world) mend {
+		{"the second ticket is too expensive", []rule{rightPrice}, func(w *world) mend {
 			_, _, repay := closed(w)
 			repay.Slice.Size = 25
 			return func() { repay.Slice.Size = 24 }

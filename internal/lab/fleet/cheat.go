@@ -31,7 +31,7 @@ func (a *agent) cheat(source *validate.Expectation, c *plot, right []byte) ([]by
 		if a.gang.looksSecond(offer) {
 			output = falsify(right, a.index+1)
 		}
-	case scenario.Collude, scenario.Boast:
+	case scenario.Collude, scenario.Overstate:
 		if a.gang.copies(offer) > 1 {
 			output = falsify(right, a.gang.mark)
 		}

@@ -29,7 +29,7 @@ type gang struct {
 }
 
 func openGang(p Part) (*gang, error) {
-	if !slices.Contains([]scenario.Strategy{scenario.Collude, scenario.Boast, scenario.Guess, scenario.SecondCopy, scenario.Probe, scenario.Timing}, p.Strategy) {
+	if !slices.Contains([]scenario.Strategy{scenario.Collude, scenario.Overstate, scenario.Guess, scenario.SecondCopy, scenario.Probe, scenario.Timing}, p.Strategy) {
 		return nil, nil
 	}
 	mark := crc32.ChecksumIEEE([]byte(p.Group)) | 1<<27

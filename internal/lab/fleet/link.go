@@ -226,7 +226,7 @@ func (l *link) delay(m message) error {
 // overstate changes the load in a message, for the strategies that lie about it.
 func (l *link) overstate(head canon.Value) {
 	claim := work.Load{Capacity: 1000 * work.Core}
-	if l.agent.Strategy == scenario.Boast {
+	if l.agent.Strategy == scenario.Overstate {
 		claim.Credit = claim.Capacity
 	} else if l.agent.Strategy != scenario.Squat {
 		return

@@ -149,7 +149,7 @@ const (
 	Bluff      Strategy = "bluff"
 	Probe      Strategy = "probe"
 	Timing     Strategy = "timing"
-	Boast      Strategy = "boast"
+	Overstate  Strategy = "boast"
 	Squat      Strategy = "squat"
 	Drain      Strategy = "drain"
 	Watch      Strategy = "watch"
@@ -158,7 +158,7 @@ const (
 )
 
 var strategies = []Strategy{
-	Honest, Garbage, Wrong, Instant, Replay, Idle, SecondCopy, Collude, Guess, Oversized, Endless, Bluff, Probe, Timing, Boast, Squat, Drain,
+	Honest, Garbage, Wrong, Instant, Replay, Idle, SecondCopy, Collude, Guess, Oversized, Endless, Bluff, Probe, Timing, Overstate, Squat, Drain,
 	Watch, Delay, Bait,
 }
 

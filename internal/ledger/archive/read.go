@@ -82,7 +82,7 @@ const (
 	Own
 	Renamed
 	OfAnotherNetwork
-	Exhibit
+	EvidenceRecord
 )
 
 // KindOf takes a draft for Unrelated.
@@ -94,9 +94,9 @@ func (k Key) KindOf(name string) Kind {
 		return Own
 	case ok:
 		return OfAnotherNetwork
-	case strings.HasPrefix(name, k.network+"-") && strings.HasSuffix(name, exhibitSuffix):
-		return Exhibit
-	case strings.HasSuffix(name, exhibitSuffix+draftSuffix):
+	case strings.HasPrefix(name, k.network+"-") && strings.HasSuffix(name, evidenceRecordSuffix):
+		return EvidenceRecord
+	case strings.HasSuffix(name, evidenceRecordSuffix+draftSuffix):
 		return Unrelated
 	case strings.Contains(strings.ToLower(name), k.network+"-"):
 		return Renamed

@@ -48,7 +48,7 @@ func (p *Plan) StopAtHole() (after []*pb.Change) {
 
 // Read returns the plan for the files of any of a network's nodes, given what its ledger says to a redo of nothing.
 // It gives told each event that the webhook has taken.
-func Read(network proof.Key, ledger *pb.RedoResponse, told func(playlist.Told), paths ...string) (*Plan, error) {
+func Read(network proof.Key, ledger *pb.RedoResponse, delivered func(playlist.DeliveredEvent), paths ...string) (*Plan, error) {
 	lives, heirs := map[int64]*pb.Life{}, heirs{map[int64]bool{}, map[int64]int64{}}
 	for _, life := range ledger.Lives {
 		lives[money.Name(life)] = life
@@ -61,7 +61,7 @@ func Read(network proof.Key, ledger *pb.RedoResponse, told func(playlist.Told), 
 	ended := map[int64]*pb.LastChange{}
 	maps.Copy(ended, ledger.LastChanges)
 	for _, path := range paths {
-		err := scan(path, networkOf(network), told, func(c *pb.Change) error {
+		err := scan(path, networkOf(network), delivered, func(c *pb.Change) error {
 			if c.GetFollows().GetUpgrade() {
 				upgraded = max(upgraded, c.LifeUnixMs)
 			} else if money.IsRelease(c) {
@@ -84,7 +84,7 @@ func Read(network proof.Key, ledger *pb.RedoResponse, told func(playlist.Told), 
 	releases = slices.DeleteFunc(append(releases, ledger.Release), func(c *pb.Change) bool { return c == nil || wentBack(c) || forks.abandoned(c) })
 	past := pastOf(ledger, releases, ended, heirs)
 	for _, path := range paths {
-		err := scan(path, networkOf(network), func(playlist.Told) {}, func(c *pb.Change) error {
+		err := scan(path, networkOf(network), func(playlist.DeliveredEvent) {}, func(c *pb.Change) error {
 			switch id := idOf(c); {
 			case forks.abandoned(c), money.Has(lives[id.life], id.serial):
 				if why := forks.lacks(c, ledger.LastChanges[id.life]); why != "" && id.life >= ledger.ClosedBeforeUnixMs {
@@ -117,7 +117,7 @@ func Read(network proof.Key, ledger *pb.RedoResponse, told func(playlist.Told), 
 }
 
 // scan passes over the lines of another network, as when a trial has left its log in the same place.
-func scan(path, network string, told func(playlist.Told), each func(*pb.Change) error) error {
+func scan(path, network string, delivered func(playlist.DeliveredEvent), each func(*pb.Change) error) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return err
@@ -130,9 +130,9 @@ func scan(path, network string, told func(playlist.Told), each func(*pb.Change) 
 		if line, err = lines.ReadBytes('\n'); len(line) > 0 && (err == nil || line[0] != '{') {
 			other++
 		}
-		if t := parseTold(line, network); t != nil {
+		if t := parseDeliveredEvent(line, network); t != nil {
 			own++
-			told(*t)
+			delivered(*t)
 		} else if c := parse(line); c != nil && cmp.Or(c.Network, network) != network {
 			foreign++
 		} else if c != nil {

@@ -76,11 +76,11 @@ func (c *Client) depositAt(ctx context.Context, addresses []string, evidence *pb
 
 // deposit waits for its turn for as long as the node answers. It gives up a node that fails for EvidenceTimeout.
 func (c *Client) deposit(ctx context.Context, address string, evidence *pb.Evidence) error {
-	docket, size := c.docket(address), proto.Size(evidence)
+	disputeStore, size := c.disputeStore(address), proto.Size(evidence)
 	offer := &pb.OfferEvidenceRequest{Offers: []*pb.Dispute{{EvidenceBytes: uint64(size)}}}
 	for deadline := time.Now().Add(EvidenceTimeout(size)); ; {
 		call, cancel := context.WithDeadline(ctx, deadline)
-		turn, err := docket.OfferEvidence(call, offer)
+		turn, err := disputeStore.OfferEvidence(call, offer)
 		waiting := err == nil && !slices.Contains(turn.Answers, pb.OfferEvidenceResponse_ANSWER_SEND)
 		if err == nil && !waiting {
 			_, err = c.Node(address).KeepEvidence(call, evidence)

@@ -109,7 +109,7 @@ func (r *router) Do(request *http.Request) (*http.Response, error) {
 		timer:  time.NewTimer(hedgeDelay), ended: make(chan attempt), open: map[string]bool{}, silent: map[string]bool{},
 	}
 	defer c.timer.Stop()
-	// The node that told of a draw has applied it, and so has the receipts of its lodged wins.
+	// The node that told of a draw has applied it, and so has the receipts of its registered wins.
 	if c.isPoll() || request.URL.Path == tombolav1connect.LedgerServiceRedeemProcedure {
 		c.preferred, c.wait, c.pause = &r.reader, workerHedgeDelay, workerPause
 	}

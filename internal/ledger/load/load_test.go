@@ -75,8 +75,8 @@ type traffic struct {
 	clients []*playlink.Client
 	began   time.Time
 	// late is the generator's own delay, which the others include.
-	late, opens, seen, reads, lodged, parts samples
-	failed                                  atomic.Int64
+	late, opens, seen, reads, registered, parts samples
+	failed                                      atomic.Int64
 }
 
 func (t *traffic) ok(err error) bool {
@@ -211,7 +211,7 @@ func BenchmarkLedger(b *testing.B) {
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	time.Sleep(*period)
 
-	waits := map[string]*samples{"late": &t.late, "open": &t.opens, "seen": &t.seen, "read": &t.reads, "lodge": &t.lodged, "part": &t.parts}
+	waits := map[string]*samples{"late": &t.late, "open": &t.opens, "seen": &t.seen, "read": &t.reads, "lodge": &t.registered, "part": &t.parts}
 	for _, s := range waits {
 		s.take()
 	}

@@ -24,10 +24,10 @@ const (
 	round = 2 * time.Second
 	// Books are short, so that they are being drawn by the time that the measuring starts.
 	bookRounds = 8
-	// A gateway of 600 channels buys about a book and lodges 120 stubs in each of these.
-	lodgeEvery = 100 * time.Millisecond
-	stubs      = 120
-	accounts   = 1000
+	// A gateway of 600 channels buys about a book and registers 120 stubs in each of these.
+	registerEvery = 100 * time.Millisecond
+	stubs         = 120
+	accounts      = 1000
 )
 
 // A payee is a worker, with the tickets that will win.
@@ -103,7 +103,7 @@ func (t *traffic) pay(ledger *client.Client, network proof.Key, incarnation *pro
 	}()
 	now, report := <-rounds, &pb.ReportRequest{Run: key[:], Sequence: 1}
 	var last ticket.BookID
-	for turn, tick := 1, time.Tick(lodgeEvery); t.ctx.Err() == nil; turn++ {
+	for turn, tick := 1, time.Tick(registerEvery); t.ctx.Err() == nil; turn++ {
 		<-tick
 		select {
 		case now = <-rounds:
@@ -116,16 +116,16 @@ func (t *traffic) pay(ledger *client.Client, network proof.Key, incarnation *pro
 			continue
 		}
 		p := payees[mathrand.IntN(len(payees))]
-		worker, lodge := p.id.Key(), &pb.LodgeRequest{Run: key[:]}
+		worker, register := p.id.Key(), &pb.LodgeRequest{Run: key[:]}
 		// The first stub is the whole book, so that the winner is known. The others stand for the losers.
-		lodge.Stubs = append(lodge.Stubs, &pb.Stub{Book: id[:], Size: stubs, Worker: worker[:]})
+		register.Stubs = append(register.Stubs, &pb.Stub{Book: id[:], Size: stubs, Worker: worker[:]})
 		for offset := range uint64(stubs - 1) {
-			lodge.Stubs = append(lodge.Stubs, &pb.Stub{Book: last[:], Offset: offset, Size: 1, Worker: worker[:]})
+			register.Stubs = append(register.Stubs, &pb.Stub{Book: last[:], Offset: offset, Size: 1, Worker: worker[:]})
 		}
 		last = id
 		began := time.Now()
-		if _, err := ledger.Lodge(t.ctx, lodge); t.ok(err) {
-			t.lodged.since(began)
+		if _, err := ledger.Lodge(t.ctx, register); t.ok(err) {
+			t.registered.since(began)
 		}
 		if turn%2 == 0 {
 			report.Voids = append(report.Voids, &pb.ReportRequest_Voids{Book: id[:], Slices: []*pb.Slice{{Size: stubs}}})
@@ -134,7 +134,7 @@ func (t *traffic) pay(ledger *client.Client, network proof.Key, incarnation *pro
 			incarnation.Sign(network, winner)
 			p.wins <- win{order.Draw, canon.Marshal(winner)}
 		}
-		if turn%int(round/lodgeEvery) == 0 {
+		if turn%int(round/registerEvery) == 0 {
 			_, err := ledger.Report(t.ctx, report)
 			t.ok(err)
 			report = &pb.ReportRequest{Run: key[:], Sequence: report.Sequence + 1}

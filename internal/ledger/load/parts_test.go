@@ -33,9 +33,9 @@ func (t *traffic) addParts(claim *playlink.Claim, end time.Time, l playlist.List
 }
 
 func (t *traffic) readParts(viewer *playlink.Client, channel string, position proof.Position, end time.Time) {
-	homes := playlink.NewHomes(viewer, nil) // It asks the leader, since it is not run.
+	relays := playlink.NewRelays(viewer, nil) // It asks the leader, since it is not run.
 	for index := range segmentParts - 1 {
-		if _, err := homes.ReadPart(t.ctx, channel, position, index); t.ok(err) {
+		if _, err := relays.ReadPart(t.ctx, channel, position, index); t.ok(err) {
 			t.parts.since(partDue(end, index))
 		}
 	}

@@ -26,7 +26,7 @@ func dryWorld(t *testing.T, prize uint64) (*world, *ticket.Book) {
 // earn gives worker w0 a charged ticket for a book from an offset to its end.
 func (w *world) earn(book *ticket.Book, offset uint64) {
 	if size := uint64(book.Prize) - offset; size > 0 {
-		w.lodge(stub(book, "w0", offset, size))
+		w.registerTickets(stub(book, "w0", offset, size))
 		w.mark(pb.Book_CHARGE_CHARGED, stub(book, "w0", offset, size))
 	}
 }

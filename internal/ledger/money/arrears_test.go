@@ -157,7 +157,7 @@ func TestMalformedDebtsAreIgnored(t *testing.T) {
 	for _, order := range []*pb.BuyBooksRequest_Order{stranger, shortID, others, w.lateOrder("nobody", 240), w.lateOrder("acme", 0)} {
 		debts = append(debts, &pb.EarnedDebt{Run: key("g0"), Order: order, Report: 1})
 	}
-	w.must(gateway("g0"), &moneyv1.Lodging{Request: &pb.LodgeRequest{Run: key("g0"), Debts: debts}})
+	w.must(gateway("g0"), &moneyv1.TicketRegistration{Request: &pb.LodgeRequest{Run: key("g0"), Debts: debts}})
 	w.advance(3)
 	require.Zero(t, w.account("acme").Paid)
 }

@@ -50,7 +50,7 @@ func busyWorld(b *testing.B, rounds int) (w *world, step func()) {
 				order.Draw = w.round() + w.rules.BookRounds
 				book := w.buy(name, order)
 				waiting[order.Draw] = append(waiting[order.Draw], book)
-				l := w.lodging(stub(book, workerOf(book), 0, uint64(book.Prize)))
+				l := w.registration(stub(book, workerOf(book), 0, uint64(book.Prize)))
 				l.Request.Run = key(name)
 				w.must(gateway(name), l)
 			}
@@ -125,7 +125,7 @@ func BenchmarkBusyLedger(b *testing.B) {
 }
 
 // A gateway's 100 ms at 1,200 jobs a second are 120 stubs of 30 books. Each book covers 1,000 jobs.
-func BenchmarkLodging(b *testing.B) {
+func BenchmarkRegistration(b *testing.B) {
 	w, _ := busyWorld(b, 0)
 	var requests [][]byte
 	for range 100 {
@@ -134,7 +134,7 @@ func BenchmarkLodging(b *testing.B) {
 			order := w.order("acme", 125_000, 125_000)
 			order.Draw += w.random.Uint64() % (w.rules.BookRounds - 1)
 			books[i] = w.buy("g0", order)
-			w.lodge(stub(books[i], "w0", 0, 125))
+			w.registerTickets(stub(books[i], "w0", 0, 125))
 		}
 		request := &pb.LodgeRequest{Run: key("g0")}
 		for i := range 120 {
@@ -146,7 +146,7 @@ func BenchmarkLodging(b *testing.B) {
 	}
 	entries := make([][]byte, len(requests))
 	lead := func(i int) {
-		l := w.lodging()
+		l := w.registration()
 		cmd := &moneyv1.Command{Caller: gateway("g0"), Change: &moneyv1.Command_Lodge{Lodge: l}}
 		require.NoError(b, errors.Join(proto.Unmarshal(requests[i], l.Request), w.m.Permit(cmd)))
 		w.m.DropLosers(l.Request)

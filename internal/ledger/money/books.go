@@ -29,7 +29,7 @@ type book struct {
 	// It is state.due[dueRound][dueIndex].
 	dueRound uint64
 	dueIndex int
-	// winner is the lodged ticket that the draw will pick. It is as secret as the seed.
+	// winner is the registered ticket that the draw will pick. It is as secret as the seed.
 	winner *pb.Stub
 }
 

@@ -275,7 +275,7 @@ func TestStaleArchivesSellNoBookForARoundWhoseSeedIsPublic(t *testing.T) {
 	inSaga(t, func(s *saga) {
 		order := s.order("acme", 900, 900)
 		order.Draw += 5
-		s.lodge(stub(s.buy("g0", order), "w0", 0, 900))
+		s.registerTickets(stub(s.buy("g0", order), "w0", 0, 900))
 		s.hole(func() { s.advance(6) })
 		require.False(t, s.restore("").Paused)
 		require.GreaterOrEqual(t, s.round(), order.Draw)

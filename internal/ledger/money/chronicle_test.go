@@ -164,7 +164,7 @@ func (c *chronicle) work() {
 		case 5:
 			c.do(nil, claim(book, worker, 0, book.Prize))
 		default:
-			c.lodge(stub(book, worker, 0, uint64(book.Prize)))
+			c.registerTickets(stub(book, worker, 0, uint64(book.Prize)))
 		}
 	case n < 13:
 		c.unixMs += 1000

@@ -11,16 +11,16 @@ import (
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 )
 
-// drawnInSilence has a book of one lodged ticket drawn, though its gateway's last report left it open.
-func drawnInSilence(t *testing.T, lodged bool) (*world, *ticket.Book) {
+// drawnInSilence has a book of one registered ticket drawn, though its gateway's last report left it open.
+func drawnInSilence(t *testing.T, registered bool) (*world, *ticket.Book) {
 	t.Helper()
 	w := newWorld(t, shortRules())
 	book := w.buy("g0", w.order("acme", 100, 100))
 	w.must(gateway("g0"), &pb.ReportRequest{Run: key("g0"), Sequence: 1, Unsettled: uint64(book.Draw)})
 	w.advance(1)
-	if lodged {
+	if registered {
 		stubs := []*pb.Stub{{Book: book.ID[:], Size: 100, Worker: key("w0")}}
-		w.must(gateway("g0"), &moneyv1.Lodging{Request: &pb.LodgeRequest{Run: key("g0"), Stubs: stubs}, Entropy: key("entropy")})
+		w.must(gateway("g0"), &moneyv1.TicketRegistration{Request: &pb.LodgeRequest{Run: key("g0"), Stubs: stubs}, Entropy: key("entropy")})
 	}
 	w.advance(2)
 	w.refused(money.Early, nil, claim(book, "w0", 0, 100))
@@ -61,12 +61,12 @@ func TestAWinWaitsForItsGatewayOnlyWhileThatMayHaveVoids(t *testing.T) {
 		"an old report comes":  {report(1, 0), longest},
 		"it never returns":     {func(*world) {}, longest},
 	} {
-		for _, lodged := range []bool{true, false} {
-			w, book := drawnInSilence(t, lodged)
+		for _, registered := range []bool{true, false} {
+			w, book := drawnInSilence(t, registered)
 			test.event(w)
 			w.advance(test.rounds - 1)
 			w.refused(money.Early, nil, claim(book, "w0", 0, 100))
-			if w.advance(1); !lodged {
+			if w.advance(1); !registered {
 				w.must(nil, claim(book, "w0", 0, 100))
 			}
 			require.EqualValues(t, 100, w.worker("w0").Won, name)

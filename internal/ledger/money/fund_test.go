@@ -28,9 +28,9 @@ func (w *world) limit(limits *pb.FundLimits) {
 	w.must(admin, &pb.UpdateFundRequest{RequestId: w.id(), Limits: limits})
 }
 
-// mark lodges charges or flags, and returns how many reached the log.
+// mark registers charges or flags, and returns how many reached the log.
 func (w *world) mark(charge pb.Book_Charge, stubs ...*pb.Stub) int {
-	l := w.lodging()
+	l := w.registration()
 	if charge == pb.Book_CHARGE_CHARGED {
 		l.Request.Charges = stubs
 	} else {
@@ -44,7 +44,7 @@ func (w *world) mark(charge pb.Book_Charge, stubs ...*pb.Stub) int {
 // win has worker w0 win a book of one ticket, which it returns.
 func (w *world) win(account string, prize uint64) *pb.Stub {
 	only := stub(w.buy("g0", w.order(account, prize, prize)), "w0", 0, prize)
-	w.lodge(only)
+	w.registerTickets(only)
 	w.advance(1)
 	return only
 }
@@ -113,7 +113,7 @@ func TestAnAccountBearsOnlyThePrizesWhoseTicketsAreCharged(t *testing.T) {
 	for range 40 {
 		book := w.buy("g0", w.order("acme", 1000, 1000))
 		listed, lost := stub(book, "w0", 0, 500), stub(book, "w1", 500, 500)
-		w.lodge(listed, lost)
+		w.registerTickets(listed, lost)
 		logged := w.mark(pb.Book_CHARGE_CHARGED, listed)
 		w.advance(1)
 		if w.point(book) >= 500 {
@@ -158,7 +158,7 @@ func TestAChargeCountsForAPrizeThatIsHeld(t *testing.T) {
 func TestNoReadShowsAChargeBeforeItsDraw(t *testing.T) {
 	w := newWorld(t, fundRules())
 	only := stub(w.buy("g0", w.order("acme", 1000, 1000)), "w0", 0, 1000)
-	w.lodge(only)
+	w.registerTickets(only)
 	before := w.inspect()
 	w.mark(pb.Book_CHARGE_CHARGED, only)
 	require.True(t, proto.Equal(before, w.inspect()))
@@ -169,7 +169,7 @@ func TestNoReadShowsAChargeBeforeItsDraw(t *testing.T) {
 func TestOnlyABooksOwnRunCanChargeIt(t *testing.T) {
 	w := newWorld(t, fundRules())
 	w.must(gateway("g1"), start("g1"))
-	l := w.lodging()
+	l := w.registration()
 	l.Request.Run, l.Request.Charges = key("g1"), []*pb.Stub{w.win("acme", 1000)}
 	w.refused(money.Invalid, gateway("g1"), l)
 }
@@ -198,7 +198,7 @@ func TestARefundGoesToTheBalanceThatPaid(t *testing.T) {
 	w.win("poor", 300)
 	order := w.order("poor", 1000, 1000)
 	order.Rerun = true
-	w.lodge(stub(w.buy("g0", order), "w0", 0, 1000))
+	w.registerTickets(stub(w.buy("g0", order), "w0", 0, 1000))
 	w.advance(1)
 	w.awaitRefunds()
 	w.fill(funds)
@@ -225,7 +225,7 @@ func TestAFlaggedPrizeWaitsForStaff(t *testing.T) {
 	w.requireRefunds(1300, 600, 600)
 }
 
-func TestADearWorkersPrizeIsRepaidAtTheFundsRateThoughItHasSinceAskedLess(t *testing.T) {
+func TestAnExpensiveWorkersPrizeIsRepaidAtTheFundsRateThoughItHasSinceAskedLess(t *testing.T) {
 	w := newWorld(t, fundRules())
 	w.fill(funds)
 	w.must(as("op"), w.join("op", "w0", 800))
@@ -334,7 +334,7 @@ func TestARefundThatWaitsForStaffDrawsNoOtherToTheReserve(t *testing.T) {
 		order := w.order("poor", 80, 80)
 		order.Rerun = true
 		check := stub(w.buy("g0", order), "w0", 0, 80)
-		w.lodge(check)
+		w.registerTickets(check)
 		w.mark(pb.Book_CHARGE_FLAGGED, check)
 		w.must(admin, &pb.UpdateFundRequest{RequestId: w.id(), Withdraw: funds})
 		w.advance(1)

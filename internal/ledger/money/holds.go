@@ -103,7 +103,7 @@ func (s *state) acquit(held *pb.Conviction) *pb.Conviction {
 	}
 	for _, b := range s.heldWins(held) {
 		s.today(s.operators[w.Operator]).Released += b.Prize
-		s.payLodged(b, b.winner)
+		s.payRegistered(b, b.winner)
 	}
 	s.feed.touch(w.Worker)
 	return c

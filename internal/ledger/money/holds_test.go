@@ -15,7 +15,7 @@ func (w *world) overturn(c *pb.Conviction) *pb.Conviction {
 	return w.must(admin, &pb.OverturnRequest{Id: c.Id}).(*pb.Conviction)
 }
 
-// convictAWinner convicts "w0" after it was paid 1. It then wins 10 that is lodged, 100 that it redeems, and 1000 that is lodged late.
+// convictAWinner convicts "w0" after it was paid 1. It then wins 10 that is registered, 100 that it redeems, and 1000 that is registered late.
 func convictAWinner(t *testing.T) (*world, *pb.Conviction, []*ticket.Book) {
 	w := newWorld(t, shortRules())
 	w.pay("acme", "w0", 1)
@@ -23,11 +23,11 @@ func convictAWinner(t *testing.T) (*world, *pb.Conviction, []*ticket.Book) {
 	for _, prize := range []uint64{10, 100, 1000} {
 		books = append(books, w.buy("g0", w.order("acme", prize, prize)))
 	}
-	w.lodge(stub(books[0], "w0", 0, 10))
+	w.registerTickets(stub(books[0], "w0", 0, 10))
 	conviction := w.convict("w0")
 	w.advance(1)
 	w.refused(money.Unmet, nil, claim(books[1], "w0", 0, 100))
-	w.lodge(stub(books[2], "w0", 0, 1000))
+	w.registerTickets(stub(books[2], "w0", 0, 1000))
 	w.advance(w.rules.HoldRounds - 2)
 	require.NoError(t, w.m.Restore(w.m.Snapshot()))
 
@@ -63,7 +63,7 @@ func TestHeldWinsGoBackWithTheRefundsWhenTheHoldEnds(t *testing.T) {
 func TestAHeldWinGoesToNobodyElse(t *testing.T) {
 	w, conviction, books := convictAWinner(t)
 	w.refused(money.Taken, nil, claim(books[0], "w1", 0, 10))
-	w.must(gateway("g0"), w.lodging(stub(books[1], "w1", 0, 100)))
+	w.must(gateway("g0"), w.registration(stub(books[1], "w1", 0, 100)))
 	w.overturn(w.convict("w1"))
 	require.Equal(t, []uint64{1, 0}, []uint64{w.worker("w0").Won, w.worker("w1").Won})
 	w.overturn(conviction)

@@ -295,7 +295,7 @@ func (s *state) apply(cmd *moneyv1.Command) (proto.Message, error) {
 	case *moneyv1.Command_BuyBooks:
 		return s.buyBooks(c.BuyBooks)
 	case *moneyv1.Command_Lodge:
-		return s.lodge(c.Lodge), nil
+		return s.registerTickets(c.Lodge), nil
 	case *moneyv1.Command_Report:
 		return s.report(cmd.Caller.GetGateway(), c.Report), nil
 	}

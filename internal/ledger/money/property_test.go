@@ -49,10 +49,10 @@ func (s *story) buyOne(t *rapid.T) {
 	}
 }
 
-func (s *story) lodgeOne(t *rapid.T) {
+func (s *story) registerOne(t *rapid.T) {
 	book := s.someBook(t)
 	offset := rapid.Uint64Range(0, uint64(book.Prize)/2).Draw(t, "offset")
-	s.lodge(stub(book, workerNames.Draw(t, "worker"), offset, uint64(book.Prize)-offset))
+	s.registerTickets(stub(book, workerNames.Draw(t, "worker"), offset, uint64(book.Prize)-offset))
 }
 
 // freeze checks that what came since the last call has changed neither its snapshot nor its inspection.
@@ -167,7 +167,7 @@ func (s *story) check(t *rapid.T) {
 			possible[b.Account] += b.Prize
 		}
 		if id := ticket.BookID(b.Id); b.Payment != nil && s.payments[id] == nil {
-			s.payments[id] = b.Payment // It was lodged.
+			s.payments[id] = b.Payment // It was registered.
 		}
 	}
 	var paid, won, receipts uint64
@@ -215,7 +215,7 @@ func TestRandomCommandsKeepEveryInvariant(t *testing.T) {
 			t.Repeat(map[string]func(*rapid.T){
 				"":        s.check,
 				"buy":     s.buyOne,
-				"lodge":   s.lodgeOne,
+				"lodge":   s.registerOne,
 				"freeze":  s.freeze,
 				"redeem":  s.redeemOne,
 				"restore": restore,
@@ -250,7 +250,7 @@ func TestAMachineRestoredAfterAnyCommandGoesOnLikeTheOthers(t *testing.T) {
 		t.Repeat(map[string]func(*rapid.T){
 			"":        func(t *rapid.T) { twins = append(twins, twinOf(t, s.m)) },
 			"buy":     s.buyOne,
-			"lodge":   s.lodgeOne,
+			"lodge":   s.registerOne,
 			"redeem":  s.redeemOne,
 			"judge":   s.judge,
 			"fund":    s.useFund,

@@ -15,7 +15,7 @@ import (
 )
 
 // Commit 19020d4 applied these commands of versions 1 and 2, and then wrote this snapshot. They have
-// convictions with refunds, a convict's wins, a retired convict, and a lodged win of 77 for "w0" still to be drawn.
+// convictions with refunds, a convict's wins, a retired convict, and a registered win of 77 for "w0" still to be drawn.
 func TestReleasedCommandsGiveTheReleasedState(t *testing.T) {
 	commands, err := os.ReadFile("testdata/released-19020d4.commands")
 	require.NoError(t, err)

@@ -22,7 +22,7 @@ import (
 )
 
 // The worst restore has a whole hour after its backup. This is one of busyWorld, which has ten times Kestrel's channels
-// and workers, with what gateways add each second: ten lodgings, and a report with 500 voids and the tallies of 240 workers.
+// and workers, with what gateways add each second: ten registrations, and a report with 500 voids and the tallies of 240 workers.
 func BenchmarkRestoringAnHour(b *testing.B) {
 	w, step := busyWorld(b, 300)
 	network, dir := proof.NewSigner(), b.TempDir()
@@ -80,7 +80,7 @@ func (w *world) gatewaysSecond(sequence uint64) {
 	for i := range 10 {
 		name := fmt.Sprint("g", i)
 		for range 10 {
-			l := w.lodging()
+			l := w.registration()
 			l.Request.Run = key(name)
 			w.must(gateway(name), l)
 		}

@@ -42,7 +42,7 @@ func (s *saga) lose() (before string) { return s.hole(func() { s.advance(1) }) }
 func TestAWholeArchiveHoldsOnlyMoneyThatLeavesForGood(t *testing.T) {
 	inSaga(t, func(s *saga) {
 		book := s.buy("g0", s.order("acme", 900, 900))
-		s.lodge(stub(book, "w0", 0, 900))
+		s.registerTickets(stub(book, "w0", 0, 900))
 		s.withdraw("waiting", 1000, 0)
 		s.must(as("op"), &pb.RetireWorkerRequest{Worker: key("w1")})
 		out := s.restore("")
@@ -66,7 +66,7 @@ func TestAWholeArchiveHoldsOnlyMoneyThatLeavesForGood(t *testing.T) {
 func TestABackupAloneSellsNoBookBeforeTheRelease(t *testing.T) {
 	inSaga(t, func(s *saga) {
 		book := s.buy("g0", s.order("acme", 900, 900))
-		s.lodge(stub(book, "w0", 0, 900))
+		s.registerTickets(stub(book, "w0", 0, 900))
 		s.load(s.backup())
 		require.True(t, s.sync(0).Paused)
 		s.refused(money.Early, gateway("g0"), &pb.BuyBooksRequest{Run: key("g0"), Orders: []*pb.BuyBooksRequest_Order{s.order("acme", 1, 1)}})
@@ -81,7 +81,7 @@ func TestNoBookIsSoldForARoundWhoseSeedWasDrawnInLostEntries(t *testing.T) {
 	inSaga(t, func(s *saga) {
 		order := s.order("acme", 900, 900)
 		order.Draw += 5
-		s.lodge(stub(s.buy("g0", order), "w0", 0, 900))
+		s.registerTickets(stub(s.buy("g0", order), "w0", 0, 900))
 		before := s.hole(func() { s.advance(6) })
 		s.advance(1)
 		s.restore(before)
@@ -484,7 +484,7 @@ func TestNoHoldEndsBeforeTheRelease(t *testing.T) {
 	inSaga(t, func(s *saga) {
 		overturned, stands := s.convict("w0"), s.convict("w1")
 		book := s.buy("g0", s.order("acme", 900, 900))
-		s.lodge(stub(book, "w0", 0, 900))
+		s.registerTickets(stub(book, "w0", 0, 900))
 		s.advance(s.rules.HoldRounds - 2)
 		s.load(s.backup())
 		s.advance(10)

@@ -97,9 +97,9 @@ func (s *state) visit(b *book) {
 	case b.isHeld() || b.Draw < b.dueRound && b.winner == nil && !b.AwaitsVoids || b.isVoid(s.point(b)):
 		s.giveBack(b)
 	case b.winner != nil:
-		s.payLodged(b, b.winner)
+		s.payRegistered(b, b.winner)
 	default:
-		// A worker may hold a ticket that its gateway did not live to lodge.
+		// A worker may hold a ticket that its gateway did not live to register.
 		b.edit()
 		b.Voids, b.AwaitsVoids = nil, false
 		s.refile(b, b.Draw+s.rules.ClaimRounds+1)

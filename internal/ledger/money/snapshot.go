@@ -103,7 +103,7 @@ func (m *Machine) freeze() func(io.Writer) error {
 	}
 }
 
-// dueBooks returns every book and lodged winner, in an order that every node agrees on.
+// dueBooks returns every book and registered winner, in an order that every node agrees on.
 func (s *state) dueBooks() (all []*moneyv1.DueBooks, winners []*pb.Stub) {
 	for _, round := range keys(s.due) {
 		due := &moneyv1.DueBooks{Round: round, Books: make([]*pb.Book, len(s.due[round]))}

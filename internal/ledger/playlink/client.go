@@ -94,7 +94,7 @@ func (c *Client) Run(ctx context.Context) error {
 	}()
 	defer crash.OnPanic()
 	running.Go(func() { c.writeBatcher.run(ctx) })
-	running.Go(func() { c.pulse(ctx) })
+	running.Go(func() { c.sendKeepalives(ctx) })
 	connectListed := func() {
 		for _, address := range c.network.Nodes() {
 			c.connect(ctx, &running, address)
@@ -212,7 +212,7 @@ func (c *Client) End(ctx context.Context, channel string, broadcast uint64, next
 
 // Read returns a view that is no older than any that a gateway had when Read was called.
 // With wait, it blocks until that position has been listed, or the broadcast has ended.
-// It asks the leader, so viewers' reads go through Homes.
+// It asks the leader, so viewers' reads go through Relays.
 func (c *Client) Read(ctx context.Context, channel string, wait *proof.Position) (*playlist.View, error) {
 	return c.group(channel).readTo(ctx, channel, reachFor(wait))
 }

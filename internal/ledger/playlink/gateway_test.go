@@ -28,8 +28,8 @@ type gateway struct {
 	lag     atomic.Int64
 	mute    atomic.Bool // freezes only what the gateway sends
 	// These are nil for a gateway that always reads from the leader.
-	homes *Homes
-	port  *homePort
+	relays *Relays
+	port   *relayPort
 }
 
 func (c *cluster) gateway(name string) *gateway {

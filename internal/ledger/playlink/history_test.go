@@ -105,9 +105,9 @@ func TestReadersWhoAlternateNeverSeeLessOrDiffer(t *testing.T) {
 			alternate(t, c, []*gateway{a, b, c.gateway("c")})
 		})
 	}
-	simnet.Run(t, "through homes", func(t *testing.T) {
+	simnet.Run(t, "through relays", func(t *testing.T) {
 		c := newCluster(t, 3, 2)
-		alternate(t, c, c.gatewaysWithHomes(homesPerGroup+2))
+		alternate(t, c, c.gatewaysWithRelays(relaysPerGroup+2))
 	})
 }
 
@@ -154,11 +154,11 @@ func alternate(t *testing.T, c *cluster, gateways []*gateway) {
 		},
 		func(h *host) { h.stop(); h.start() },
 		func(*host) {
-			// Each home in turn holds its answers up, for less or more than its guests will wait.
+			// Each relay in turn holds its answers up, for less or more than its guests will wait.
 			for i, g := range gateways {
 				if g.port != nil {
 					g.port.frozen.Store(true)
-					time.Sleep(time.Duration(1+i%3) * homePatience / 2)
+					time.Sleep(time.Duration(1+i%3) * relayPatience / 2)
 					g.port.frozen.Store(false)
 				}
 			}

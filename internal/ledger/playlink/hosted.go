@@ -79,8 +79,8 @@ func (g *hosted) Apply(entry []byte) any {
 	if outcome.ShowedGap {
 		g.noteGap()
 	}
-	for _, told := range outcome.Told {
-		g.server.Told(told)
+	for _, delivered := range outcome.Delivered {
+		g.server.OnDelivered(delivered)
 	}
 	for _, channel := range outcome.Started {
 		g.server.Started(channel)

@@ -26,7 +26,7 @@ func TestASenderThatIsFarAheadGoesOnUnlessARestoreMadeItSo(t *testing.T) {
 
 		a.LeastBroadcast = 0
 		require.True(t, a.list(source("c", 1, 1000), time.Now()))
-		require.NoError(t, a.Note(a.ctx(), new(source("c", 1, 999).Header()), nil, time.Now().Add(-deadlines.Gap)))
+		require.NoError(t, a.ReportGap(a.ctx(), new(source("c", 1, 999).Header()), nil, time.Now().Add(-deadlines.Gap)))
 		view, err := b.Read(b.ctx(), "c", nil)
 		require.NoError(t, err)
 		require.EqualValues(t, 1, view.Broadcast)
@@ -88,12 +88,12 @@ func TestEverySegmentOfABroadcastThatEndsInALongOutageIsAGap(t *testing.T) {
 	}
 }
 
-// keepNoting notes a position of channel c whose segment ended a minute ago, and closes its result when that is over.
-func (g *gateway) keepNoting(p proof.Position) <-chan struct{} {
+// keepReportingGap reports a position of channel c whose segment ended a minute ago, and closes its result when that is over.
+func (g *gateway) keepReportingGap(p proof.Position) <-chan struct{} {
 	over := make(chan struct{})
 	go func() {
 		defer close(over)
-		g.noteThroughOutage(p, time.Now().Add(-playlist.Silence))
+		g.reportGapThroughOutage(p, time.Now().Add(-playlist.Silence))
 	}()
 	return over
 }
@@ -105,12 +105,12 @@ func TestABroadcastThatEndsLongBeforeAnOutageDoesGetsItsGaps(t *testing.T) {
 		for _, h := range c.hosts {
 			h.stop()
 		}
-		noted := a.keepNoting(last)
+		gapReported := a.keepReportingGap(last)
 		time.Sleep(2 * timeout)
 		for _, h := range c.hosts {
 			h.start()
 		}
-		<-noted
+		<-gapReported
 		require.Equal(t, fromOneTo(last), a.gapEvents())
 	})
 }
@@ -119,10 +119,10 @@ func TestAGatewayThatWasCutOffForLongReopensNoPlaylist(t *testing.T) {
 	simnet.Test(t, func(t *testing.T) {
 		c, a := onAirWithEvents(t)
 		a.freeze(true, c.hosts...)
-		noted := a.keepNoting(3)
+		gapReported := a.keepReportingGap(3)
 		time.Sleep(playlist.Silence + time.Second)
 		a.freeze(false, c.hosts...)
-		<-noted
+		<-gapReported
 		require.Equal(t, "END", a.playlist(nil))
 	})
 }

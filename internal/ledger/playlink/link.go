@@ -26,9 +26,9 @@ const (
 
 // A link is the client's continuing attempt to reach one address. Client.mu guards it.
 type link struct {
-	*pulser // nil between connections
-	heard   time.Time
-	silent  time.Duration
+	*keepaliveSender // nil between connections
+	heard            time.Time
+	silent           time.Duration
 	// name is that of the node that it last led to.
 	name string
 }
@@ -67,12 +67,12 @@ func (c *Client) listed(name string) bool {
 	return slices.ContainsFunc(c.network.Nodes(), func(address string) bool { return c.links[address] != nil && c.links[address].name == name })
 }
 
-func (c *Client) pulsers(into []*pulser) []*pulser {
+func (c *Client) keepaliveSenders(into []*keepaliveSender) []*keepaliveSender {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, l := range c.links {
-		if l.pulser != nil {
-			into = append(into, l.pulser)
+		if l.keepaliveSender != nil {
+			into = append(into, l.keepaliveSender)
 		}
 	}
 	return into
@@ -82,7 +82,7 @@ func (c *Client) tickLinks(elapsed time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, l := range c.links {
-		if l.pulser == nil {
+		if l.keepaliveSender == nil {
 			continue
 		}
 		if heard := l.conn.Heard(); !heard.Equal(l.heard) {
@@ -95,9 +95,9 @@ func (c *Client) tickLinks(elapsed time.Duration) {
 
 // use reads a connection until it fails.
 func (c *Client) use(ctx context.Context, l *link, conn *transport.Conn) error {
-	r := receiver{client: c, pulser: &pulser{conn: conn}}
+	r := receiver{client: c, keepaliveSender: &keepaliveSender{conn: conn}}
 	c.mu.Lock()
-	*l = link{pulser: r.pulser, name: conn.Peer().Name}
+	*l = link{keepaliveSender: r.keepaliveSender, name: conn.Peer().Name}
 	c.mu.Unlock()
 	defer func() {
 		conn.Close()
@@ -122,7 +122,7 @@ func (c *Client) use(ctx context.Context, l *link, conn *transport.Conn) error {
 // A receiver handles the frames of one connection.
 type receiver struct {
 	client *Client
-	*pulser
+	*keepaliveSender
 	payload []byte
 }
 
@@ -142,7 +142,7 @@ func (r *receiver) wanted(frame transport.Frame) error {
 	var at place
 	err := frame.Decode(&at)
 	// A release must go by the link that carries the commands, or it could arrive after a later one.
-	if g := r.client.group(at.channel); err == nil && g.follows(r.pulser) {
+	if g := r.client.group(at.channel); err == nil && g.follows(r.keepaliveSender) {
 		g.letsGo(at, func() { r.client.writeBatcher.send(r.conn, kindRelease, &at) })
 	}
 	return err
@@ -206,7 +206,7 @@ func (r *receiver) heartbeat(frame transport.Frame) error {
 	// The first echo goes before any command, so the node can always tell a command's age.
 	r.client.writeBatcher.send(r.conn, kindEcho, &echo{Sent: b.Sent, Received: r.client.reading(time.Now()), UnixMs: r.client.calendar.verdict(len(r.client.network.Nodes()))})
 	for i, g := range r.client.groups {
-		g.observe(r.pulser, &b.Groups[i])
+		g.observe(r.keepaliveSender, &b.Groups[i])
 	}
 	return nil
 }

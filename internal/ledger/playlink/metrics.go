@@ -43,10 +43,10 @@ var (
 		Name: "tombola_playlist_outages_total", Help: "Times that this gateway gave up waiting for a playlist group's leader.",
 	})
 	fetchesSent = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "tombola_playlist_home_fetches_total", Help: "Requests for a playlist that this gateway sent to another, which is its home.",
+		Name: "tombola_playlist_home_fetches_total", Help: "Requests for a playlist that this gateway sent to another, which is its relay.",
 	})
-	homesBypassed = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "tombola_playlist_home_bypasses_total", Help: "Reads that this gateway took to the leader, because no home answered.",
+	relaysBypassed = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "tombola_playlist_home_bypasses_total", Help: "Reads that this gateway took to the leader, because no relay answered.",
 	})
 	watchedChannels = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "tombola_playlist_watched_channels", Help: "Playlists of which this gateway keeps a current copy.",

@@ -22,7 +22,7 @@ func TestAPausedGatewayLosesItsPositionWithinASecond(t *testing.T) {
 				opened, err := b.Lease(b.ctx(), new(src.Header()), end)
 				require.NoError(t, err)
 				require.True(t, opened.Reopened)
-				require.WithinRange(t, time.Now(), frozen.Add(leastPatience-pulseEvery), frozen.Add(time.Second))
+				require.WithinRange(t, time.Now(), frozen.Add(leastPatience-keepaliveEvery), frozen.Add(time.Second))
 				require.True(t, claim.Lapsed())
 			})
 		})

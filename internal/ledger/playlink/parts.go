@@ -62,6 +62,6 @@ func (c *Client) Withdraw(ctx context.Context, channel string, position proof.Po
 }
 
 // ReadPart is a Read that blocks until a part is shown, or its position has been listed, or the broadcast has ended.
-func (h *Homes) ReadPart(ctx context.Context, channel string, position proof.Position, index int) (*playlist.View, error) {
+func (h *Relays) ReadPart(ctx context.Context, channel string, position proof.Position, index int) (*playlist.View, error) {
 	return h.readTo(ctx, channel, playlist.Cursor{Position: position, Parts: uint8(min(index, proof.MaxParts) + 1)})
 }

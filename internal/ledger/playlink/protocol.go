@@ -37,7 +37,7 @@ const (
 	kindWatch                               // watchRequest
 	kindUnwatch                             // watchRequest
 	kindLeave                               // ref without an id: forget all watches in the group
-	kindPulse                               // pulse
+	kindKeepalive                           // keepalive
 	kindRelease                             // place that the gateway does not work on
 	kindEncoders                            // ref, and pb.EncoderReports as the payload
 )
@@ -100,10 +100,10 @@ func (p *place) Fields(c *canon.Codec) {
 	canon.U64(c, &p.position)
 }
 
-// A pulse says that a gateway is alive, and for how much longer than usual it may be silent before it should be taken for gone.
-type pulse struct{ Grace time.Duration }
+// A keepalive says that a gateway is alive, and for how much longer than usual it may be silent before it should be taken for gone.
+type keepalive struct{ Grace time.Duration }
 
-func (p *pulse) Fields(c *canon.Codec) {
+func (p *keepalive) Fields(c *canon.Codec) {
 	canon.U64(c, &p.Grace)
 	c.Require(p.Grace >= 0 && p.Grace <= mostGrace)
 }

@@ -74,7 +74,7 @@ func reachFor(wait *proof.Position) playlist.Cursor {
 func (c *Client) readFor(ctx context.Context, channel string, reach playlist.Cursor) (*playlist.View, error) {
 	ctx, cancel := context.WithTimeout(ctx, fetchLimit)
 	defer cancel()
-	return c.group(channel).readAfterNotes(ctx, channel, reach)
+	return c.group(channel).readAfterGapReports(ctx, channel, reach)
 }
 
 // readTo waits until the playlist has all that is behind reach.
@@ -154,7 +154,7 @@ func (g *remote) prove(id uint64) {
 	}
 	if g.readIndex != 0 && id >= g.readIndex {
 		g.readIndex = 0
-		g.notesWait.hearAnswer(time.Now(), g.readIndexSent)
+		g.gapReportWait.hearAnswer(time.Now(), g.readIndexSent)
 	}
 	if id > g.wanted {
 		g.wanted = 0

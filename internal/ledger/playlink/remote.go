@@ -43,11 +43,11 @@ type remote struct {
 	// answerTook is how long the leader took over the last command.
 	answerTook time.Duration
 	// copiesTerm is that of the last leader to be followed, which outlasts an outage.
-	copiesTerm uint64
-	notesWait  notesWait
-	ticks      int
-	lastID     uint64
-	calls      map[uint64]*call
+	copiesTerm    uint64
+	gapReportWait gapReportWait
+	ticks         int
+	lastID        uint64
+	calls         map[uint64]*call
 	copies
 
 	claimsMu sync.Mutex
@@ -181,7 +181,7 @@ func (g *remote) bounced(conn *transport.Conn, id uint64) {
 
 // observe takes a node's status. The leader with the highest term wins, so a dead
 // or paused leader is left as soon as its successor speaks.
-func (g *remote) observe(from *pulser, s *groupStatus) {
+func (g *remote) observe(from *keepaliveSender, s *groupStatus) {
 	conn := from.conn
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -208,20 +208,20 @@ func (g *remote) observe(from *pulser, s *groupStatus) {
 	if g.silent = 0; g.down {
 		g.askForAnswer()
 	} else {
-		g.notesWait.hearLeader(time.Now())
+		g.gapReportWait.hearLeader(time.Now())
 		g.ready.Store(true)
 	}
 }
 
 // A following is this gateway's time with one leader.
 type following struct {
-	*pulser
+	*keepaliveSender
 	since time.Time
 }
 
-func (g *remote) follows(p *pulser) bool {
+func (g *remote) follows(p *keepaliveSender) bool {
 	f := g.following.Load()
-	return f != nil && f.pulser == p
+	return f != nil && f.keepaliveSender == p
 }
 
 // heardSince reports whether the leader that answered a request which was sent then still leads, and has had no cause to take this gateway for gone.
@@ -240,7 +240,7 @@ func (g *remote) lost(conn *transport.Conn) {
 
 // follow moves everything to a new leader, or to none. Watches go first, so that
 // every answer from the new leader covers them.
-func (g *remote) follow(leader *pulser) {
+func (g *remote) follow(leader *keepaliveSender) {
 	g.send(kindLeave, &ref{Group: g.index})
 	if g.leader = nil; leader == nil {
 		g.following.Store(nil)
@@ -297,7 +297,7 @@ func (g *remote) beginOutage() {
 func (g *remote) endOutage() {
 	close(g.returned)
 	g.down, g.returned = false, nil
-	g.notesWait.hearLeader(time.Now())
+	g.gapReportWait.hearLeader(time.Now())
 	g.ready.Store(true)
 }
 

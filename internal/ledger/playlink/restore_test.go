@@ -64,15 +64,15 @@ func TestAGatewayOfTheLostLedgerNeitherReadsFromTheRestoredOneNorChangesIt(t *te
 	})
 }
 
-func TestAHomeAnswersNoGatewayOfAnotherLedger(t *testing.T) {
+func TestARelayAnswersNoGatewayOfAnotherLedger(t *testing.T) {
 	simnet.Test(t, func(t *testing.T) {
-		guest, _ := guestAndHomes(newCluster(t, 1, 1).gatewaysWithHomes(homesPerGroup + 1))
+		guest, _ := guestAndRelays(newCluster(t, 1, 1).gatewaysWithRelays(relaysPerGroup + 1))
 		guest.start("c", 1)
-		home := guest.homes.homesOf("c")[0]
+		relay := guest.relays.relaysOf("c")[0]
 		for _, want := range []error{nil, ErrUnavailable} {
-			_, err := home.fetch(0, fetchRequest{Channel: "c"})
+			_, err := relay.fetch(0, fetchRequest{Channel: "c"})
 			require.Equal(t, want, err)
-			home.joined.epoch++
+			relay.joined.epoch++
 		}
 	})
 }

@@ -172,16 +172,16 @@ func TestAListingThatWaitedForTheLedgerIsRefusedUntilItIsReviewed(t *testing.T) 
 	})
 }
 
-func TestABarEndsABroadcastWhoseGatewayIsGone(t *testing.T) {
+func TestAControlEndsABroadcastWhoseGatewayIsGone(t *testing.T) {
 	simnet.Test(t, func(t *testing.T) {
 		c, a, b := twoGateways(t)
 		a.start("c", 1)
 		require.True(t, a.list(source("c", 1, 0), time.Now()))
 		a.stop()
-		c.until("every node has the bar", func() (all bool) {
+		c.until("every node has the channel control", func() (all bool) {
 			all = true
 			for _, h := range c.hosts {
-				all = h.run.Load().server.Bar("c", playlist.Bar{Ends: 1, Suspended: true}) && all
+				all = h.run.Load().server.Control("c", playlist.ChannelControl{Ends: 1, Suspended: true}) && all
 			}
 			return all
 		})
@@ -234,7 +234,9 @@ func TestAClaimLearnsThatAnOrderHasMadeItsPositionAGap(t *testing.T) {
 			}
 		}
 		require.False(t, lostAfterRecheck(), "the order was for an earlier broadcast")
-		c.until("the order is applied", func() bool { return c.leader("c").run.Load().server.Bar("c", playlist.Bar{Ends: 1, Suspended: true}) })
+		c.until("the order is applied", func() bool {
+			return c.leader("c").run.Load().server.Control("c", playlist.ChannelControl{Ends: 1, Suspended: true})
+		})
 		require.True(t, lostAfterRecheck())
 		require.Less(t, time.Since(began), deadlines.Gap)
 	})

@@ -44,9 +44,9 @@ type Node interface {
 
 // A Server is a ledger node's side: it holds the playlist groups' machines, and drives those that the node leads.
 type Server struct {
-	// Told is given each start and end that the webhook has taken, and after a restart may be given it again. It must be quick.
+	// OnDelivered is given each start and end that the webhook has taken, and after a restart may be given it again. It must be quick.
 	// Set it before any machine is used.
-	Told func(playlist.Told)
+	OnDelivered func(playlist.DeliveredEvent)
 	// Started is given each channel that begins a broadcast, on the same terms.
 	Started func(channel string)
 	// SessionShown is given each session that a channel takes, on the same terms.
@@ -78,7 +78,7 @@ type Server struct {
 // NewServer returns a server with empty machines. Attach it before it runs or serves.
 func NewServer(network *identity.Network) *Server {
 	s := &Server{
-		Told: func(playlist.Told) {}, Started: func(string) {}, SessionShown: func(playlist.Session) {}, LastRestore: func() *Restore { return new(Restore) },
+		OnDelivered: func(playlist.DeliveredEvent) {}, Started: func(string) {}, SessionShown: func(playlist.Session) {}, LastRestore: func() *Restore { return new(Restore) },
 		born: time.Now(), pauses: pause.NewClock(pollInterval + ownPause), clocks: clocks{known: map[uint64]timedEcho{}}, calendar: newCalendar(true), writeBatcher: newWriteBatcher(),
 		links: map[*transport.Conn]*gatewayLink{}, byClock: map[uint64][]*gatewayLink{}, rounds: rounds{asking: map[*transport.Conn]struct{}{}},
 	}
@@ -102,15 +102,15 @@ func (s *Server) Machines() []raft.Machine {
 // Attach gives the server the node that replicates its machines.
 func (s *Server) Attach(node Node) { s.node = node }
 
-// Bar reports whether this node's replica has applied the money group's word on a channel, or a later one.
+// Control reports whether this node's replica has applied the money group's word on a channel, or a later one.
 // If not, and the node leads the channel's group, it proposes that. It does not block, so call it until it is true.
-func (s *Server) Bar(channel string, bar playlist.Bar) (applied bool) {
+func (s *Server) Control(channel string, control playlist.ChannelControl) (applied bool) {
 	g := s.groups[groupOf(channel, len(s.groups))]
 	g.mu.Lock()
-	applied = g.machine.Barred(channel, bar)
+	applied = g.machine.HasControl(channel, control)
 	g.mu.Unlock()
 	if !applied && leadingTerm(s.node.Status(g.id)) != 0 {
-		g.proposer.submit(caller{}, &pb.Command{Channel: channel, Op: &pb.Command_Bar{Bar: bar.Proto()}})
+		g.proposer.submit(caller{}, &pb.Command{Channel: channel, Op: &pb.Command_ChannelControl{ChannelControl: control.Proto()}})
 	}
 	return applied
 }
@@ -257,8 +257,8 @@ func (s *Server) serve(_ context.Context, conn *transport.Conn) error {
 
 func (s *Server) handle(l *gatewayLink, frame transport.Frame) error {
 	switch conn := l.conn; frame.Kind {
-	case kindPulse:
-		var p pulse
+	case kindKeepalive:
+		var p keepalive
 		if err := frame.Decode(&p); err != nil {
 			return err
 		}
@@ -330,11 +330,11 @@ func (s *Server) command(l *gatewayLink, g *hosted, r ref) error {
 	}
 	from := caller{s.writeBatcher, l.conn, r}
 	switch {
-	case cmd.GetBar() != nil || cmd.GetForget() != nil:
-		return errors.New("only a ledger node may bar or forget a channel")
+	case cmd.GetChannelControl() != nil || cmd.GetForget() != nil:
+		return errors.New("only a ledger node may control or forget a channel")
 	case cmd.GetConfirmWithdrawal() != nil || cmd.GetWithdraw().GetEarlierBroadcast() != 0:
 		return errors.New("only a ledger node may confirm a withdrawal, or make one from before a restore")
-	case cmd.GetTold() != nil:
+	case cmd.GetDeliveredEvent() != nil:
 		return errors.New("only a restore may say what the webhook was told")
 	case cmd.Channel != "" && groupOf(cmd.Channel, len(s.groups)) != int(r.Group):
 		return fmt.Errorf("channel %q is not in playlist group %d; check the gateway's network file", cmd.Channel, g.id)

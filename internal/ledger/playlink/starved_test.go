@@ -10,7 +10,7 @@ import (
 	"github.com/tombola-live/tombola/internal/testutil/simnet"
 )
 
-// Each end of an outage has a gateway send all its notes and watches again. See journal/decisions/ledger/recovery-from-overload.md.
+// Each end of an outage has a gateway send all its gap reports and watches again. See journal/decisions/ledger/recovery-from-overload.md.
 func TestOnlyAnAnswerEndsAnOutage(t *testing.T) {
 	simnet.Test(t, func(t *testing.T) {
 		c, a := onAirWithEvents(t)

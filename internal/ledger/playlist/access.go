@@ -35,15 +35,15 @@ func (a Access) IsOfNamesake(creationID uint64, recreated bool) bool {
 
 // setAccess notes where the channel's own video begins, if it is a new one.
 func (ch *channel) setAccess(access Access) {
-	last := ch.bar.Access
+	last := ch.control.Access
 	access.FirstOwn = last.FirstOwn
 	if last.IsOfNamesake(access.CreationID, access.Recreated) {
 		access.FirstOwn = ch.next()
-		if log := ch.bar.recordingLog; log != nil {
-			ch.bar.recordingLog = &pb.RecordingLog{ChangedUnixMs: log.ChangedUnixMs}
+		if log := ch.control.recordingLog; log != nil {
+			ch.control.recordingLog = &pb.RecordingLog{ChangedUnixMs: log.ChangedUnixMs}
 		}
 	}
-	ch.bar.Access = access
+	ch.control.Access = access
 }
 
 func (a Access) proto() *pb.Access {
@@ -107,6 +107,6 @@ func (m *Machine) ResetAccess(name string, access Access) {
 	}
 	if ch, refusal := m.channel(name, true); refusal == 0 {
 		ch.setAccess(access)
-		ch.shown.access = ch.bar.Access
+		ch.shown.access = ch.control.Access
 	}
 }

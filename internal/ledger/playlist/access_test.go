@@ -8,17 +8,17 @@ import (
 )
 
 func TestAPublicChannelsNamesakeHasNoneOfItsVideoAndAllOfItsOwn(t *testing.T) {
-	deletion := Bar{Ends: 1, Access: Access{Version: 5, CreationID: 1, Deleted: true}}
-	creation := Bar{Ends: 1, Access: Access{Version: 6, CreationID: 2, Recreated: true}}
-	for name, bars := range map[string][]Bar{"in turn": {deletion, creation}, "as one bar": {creation}} {
+	deletion := ChannelControl{Ends: 1, Access: Access{Version: 5, CreationID: 1, Deleted: true}}
+	creation := ChannelControl{Ends: 1, Access: Access{Version: 6, CreationID: 2, Recreated: true}}
+	for name, controls := range map[string][]ChannelControl{"in turn": {deletion, creation}, "as one channel control": {creation}} {
 		t.Run(name, func(t *testing.T) {
 			l := newLeader()
 			for _, step := range []string{"start a", "list 1 0 a", "list 1 1 b", "lease 1 2 c"} {
 				l.play(t, strings.Fields(step))
 			}
 			require.True(t, l.machine.Feed("c", 0).Access.IsOfNamesake(2, true), "recorders wait until the group is told")
-			for _, bar := range bars {
-				l.apply(newBar("c", bar))
+			for _, control := range controls {
+				l.apply(newControl("c", control))
 				l.restart(t)
 				require.True(t, l.machine.View("c").IsInherited())
 				require.Empty(t, l.machine.View("c").Own().Entries)

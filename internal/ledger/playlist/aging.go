@@ -132,7 +132,7 @@ func (ch *channel) advance(now Time, version uint32, shown func(*Entry)) bool {
 	if moved || len(s.listed()) == 0 {
 		s.sweep(now, version)
 	}
-	s.ladder, s.broadcast, s.access = ch.ladder, ch.broadcast.Number, ch.bar.Access
+	s.ladder, s.broadcast, s.access = ch.ladder, ch.broadcast.Number, ch.control.Access
 	s.undated = min(s.undated, ch.next()) // An order may have freed that position.
 	sameEntries := !moved && !newParts && s.oldest() == oldest && s.undated == old.undated
 	sameHeader := s.ended == old.ended && s.broadcast == old.broadcast && s.access == old.access && slices.Equal(s.ladder, old.ladder)
@@ -165,7 +165,7 @@ func (ch *channel) show(version uint32, shown func(*Entry)) {
 	n := 0
 	for ; n < len(ch.pending) && ch.pending[n].decided; n++ {
 		s := &ch.pending[n]
-		s.entry.Time, s.entry.Private = ch.shown.date(&s.entry, version), ch.bar.Access.Private
+		s.entry.Time, s.entry.Private = ch.shown.date(&s.entry, version), ch.control.Access.Private
 		ch.showLastParts(s, version)
 		ch.shown.add(&s.entry, s.source)
 		ch.recordShown(s, version)

@@ -44,9 +44,9 @@ type channel struct {
 	usage         History
 	unseen        unseenUsage
 	startedUnixMs uint64 // when it last came on air, or 0 if that was before version 6
-	// beganUnderBar is false for a broadcast from before there were bars, which any old order would otherwise end.
-	bar           Bar
-	beganUnderBar bool
+	// beganUnderControl is false for a broadcast from before there were channel controls, which any old order would otherwise end.
+	control           ChannelControl
+	beganUnderControl bool
 
 	shown     window
 	pending   []slot // the positions from shown.next() on
@@ -131,7 +131,7 @@ func (ch *channel) screen(cmd *start) (r Result, answered bool) {
 		return Result{Refusal: ErrFenced}, true
 	case i >= 0:
 		return Result{Broadcast: ch.broadcast}, true
-	case ch.bar.Suspended:
+	case ch.control.Suspended:
 		return Result{Refusal: ErrSuspended}, true
 	case ch.isReplay(session(cmd.Session), cmd.Sender.Connection):
 		return Result{Refusal: ErrReplayed}, true
@@ -154,7 +154,7 @@ func (ch *channel) begin(now Time, cmd *start) {
 		}
 	}
 	ch.broadcast = Broadcast{Number: max(ch.broadcast.Number+1, cmd.LeastNumber), Next: ch.next()}
-	ch.ladder, ch.phase, ch.heard, ch.beganUnderBar = cmd.Ladder, onAir, now, true
+	ch.ladder, ch.phase, ch.heard, ch.beganUnderControl = cmd.Ladder, onAir, now, true
 }
 
 // lastShouldHaveEnded reports whether the last position is leased, and its segment is past its nominal end.

@@ -97,8 +97,8 @@ func SegmentOf(cmd *pb.Command) *pb.Segment {
 		return op.Open.Segment
 	case *pb.Command_Decide:
 		return op.Decide.Segment
-	case *pb.Command_Note:
-		return op.Note.Segment
+	case *pb.Command_GapReport:
+		return op.GapReport.Segment
 	case *pb.Command_Dispute:
 		return op.Dispute.Segment
 	case *pb.Command_Abort:
@@ -118,7 +118,7 @@ func Valid(cmd *pb.Command) bool {
 		return false
 	}
 	switch op := cmd.Op.(type) {
-	case *pb.Command_Lease, *pb.Command_Open, *pb.Command_Note:
+	case *pb.Command_Lease, *pb.Command_Open, *pb.Command_GapReport:
 		return validSegment(SegmentOf(cmd))
 	case *pb.Command_Decide:
 		return validSegment(op.Decide.Segment) && validListing(op.Decide.Listing) && validLastParts(op.Decide)

@@ -100,13 +100,13 @@ func (r Reading) Proto() *pb.Reading { return &pb.Reading{Clock: r.Clock, Ms: r.
 
 func readingOf(m *pb.Reading) Reading { return Reading{m.GetClock(), m.GetMs()} }
 
-// Proto returns the bar's message.
-func (b Bar) Proto() *pb.Bar {
-	return &pb.Bar{Ends: b.Ends, Suspended: b.Suspended, Fresh: b.Fresh, Access: b.Access.proto(), Recording: b.Recording.proto(), RecordingLog: b.recordingLog}
+// Proto returns the channel control's message.
+func (b ChannelControl) Proto() *pb.ChannelControl {
+	return &pb.ChannelControl{Ends: b.Ends, Suspended: b.Suspended, Fresh: b.Fresh, Access: b.Access.proto(), Recording: b.Recording.proto(), RecordingLog: b.recordingLog}
 }
 
-func barOf(m *pb.Bar) Bar {
-	return Bar{m.GetEnds(), m.GetSuspended(), m.GetFresh(), accessOf(m.GetAccess()), recordingOrderOf(m.GetRecording()), m.GetRecordingLog()}
+func controlOf(m *pb.ChannelControl) ChannelControl {
+	return ChannelControl{m.GetEnds(), m.GetSuspended(), m.GetFresh(), accessOf(m.GetAccess()), recordingOrderOf(m.GetRecording()), m.GetRecordingLog()}
 }
 
 // Proto returns the report's message.

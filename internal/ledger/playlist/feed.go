@@ -56,11 +56,11 @@ func (m *Machine) Feed(channel string, next proof.Position) Feed {
 	if !ch.hasBroadcast() && m.withWrongOutputs[channel] == nil {
 		return Feed{Now: m.now}
 	}
-	shown, access := ch.shown, ch.bar.Access
+	shown, access := ch.shown, ch.control.Access
 	shown.withdrawals = nil
 	next = max(next, access.FirstOwn)
 	change := shown.withForgottenFrom(next, shown.encode(Cursor{Position: next}, nil))
-	log := ch.bar.recordingLog
+	log := ch.control.recordingLog
 	change = appendMessage(change, &pb.Change{Withdrawals: convert(ch.wrongOutputs, WrongOutput.Proto), RecordingLog: log})
 	recorded := slices.ContainsFunc(log.GetSteps(), func(s *pb.RecordingLog_Step) bool { return s.On && s.From < uint64(shown.next()) })
 	return Feed{m.now, change, ch.lifetime, max(ch.broadcast.Next, access.FirstOwn), ch.heard, len(ch.wrongOutputs) > 0, access, recorded}

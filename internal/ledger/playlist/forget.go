@@ -1,9 +1,9 @@
 package playlist
 
-// Remembers reports whether the group has a channel of this name whose bar has fewer ends than below.
+// Remembers reports whether the group has a channel of this name whose channel control has fewer ends than below.
 func (m *Machine) Remembers(channel string, below uint64) bool {
 	ch := m.channels[channel]
-	return ch != nil && ch.bar.Ends < below
+	return ch != nil && ch.control.Ends < below
 }
 
 // forget drops a deleted channel with its numbers and its usage, once nothing of it waits for the clock.

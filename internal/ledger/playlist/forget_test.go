@@ -13,14 +13,14 @@ func TestADeletedChannelIsForgottenOnceItIsQuietAndItsSuccessorNever(t *testing.
 	forget := &pb.Command{Channel: "c", Op: &pb.Command_Forget{Forget: &pb.Forget{Ends: 2}}}
 	l.apply(newStart("c", "first"))
 	l.list("c", 30_000)
-	l.apply(newBar("c", Bar{Ends: 1, Suspended: true}), forget)
+	l.apply(newControl("c", ChannelControl{Ends: 1, Suspended: true}), forget)
 	require.True(t, l.machine.Remembers("c", 2), "it still lists a segment")
 	l.wait(3_600_000)
 	l.apply(forget)
 	require.Empty(t, l.machine.channels)
 	l.restart(t)
 
-	l.apply(newBar("c", Bar{Ends: 2}))
+	l.apply(newControl("c", ChannelControl{Ends: 2}))
 	require.Zero(t, l.apply(newStart("c", "second")).Results[0].Refusal)
 	require.Empty(t, l.machine.channels["c"].usage.ByHour())
 	l.wait(3_600_000)

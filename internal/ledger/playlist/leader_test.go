@@ -130,8 +130,8 @@ func newLeap(channel string, broadcast uint64, to proof.Position) *pb.Command {
 	return &pb.Command{Channel: channel, Op: &pb.Command_Leap{Leap: &pb.Leap{Broadcast: broadcast, Position: uint64(to)}}}
 }
 
-func newBar(channel string, bar Bar) *pb.Command {
-	return &pb.Command{Channel: channel, Op: &pb.Command_Bar{Bar: bar.Proto()}}
+func newControl(channel string, control ChannelControl) *pb.Command {
+	return &pb.Command{Channel: channel, Op: &pb.Command_ChannelControl{ChannelControl: control.Proto()}}
 }
 
 func newCollect(gateway uint64, answers []Answer) *pb.Command {
@@ -156,7 +156,7 @@ func as(op string, open *pb.Command) *pb.Command {
 	case "lease":
 		cmd.Op = &pb.Command_Lease{Lease: &pb.Lease{Segment: seg}}
 	case "note":
-		cmd.Op = &pb.Command_Note{Note: &pb.Note{Segment: seg}}
+		cmd.Op = &pb.Command_GapReport{GapReport: &pb.GapReport{Segment: seg}}
 	case "dispute":
 		cmd.Op = &pb.Command_Dispute{Dispute: &pb.Dispute{Segment: seg}}
 	case "abort":

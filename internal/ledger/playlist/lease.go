@@ -137,8 +137,8 @@ func (ch *channel) lease(now Time, seg *segment, waits bool) Result {
 	return ch.giveUp(now, s)
 }
 
-// note starts the deadline of a position that a gateway has refused, so that it becomes a gap on time if no other takes it.
-func (ch *channel) note(now Time, seg *segment) Result {
+// reportGap starts the deadline of a position that a gateway has refused, so that it becomes a gap on time if no other takes it.
+func (ch *channel) reportGap(now Time, seg *segment) Result {
 	if seg.Broadcast != ch.broadcast.Number {
 		return Result{Refusal: ErrFenced}
 	}

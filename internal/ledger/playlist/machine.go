@@ -46,8 +46,8 @@ type Outcome struct {
 	Started []string
 	// Sessions has those that no other connection may now show.
 	Sessions []Session
-	// Told has the starts and ends that the webhook's service has now taken.
-	Told []Told
+	// Delivered has the starts and ends that the webhook's service has now taken.
+	Delivered []DeliveredEvent
 }
 
 // Now returns the group's clock.
@@ -151,10 +151,10 @@ func (m *Machine) run(cmd *pb.Command, hour uint32, out *Outcome) (r Result) {
 		r = m.lookUp(cmd.Channel, op.LookUp)
 	case *pb.Command_Report:
 		m.report(cmd.Channel, reportOf(op.Report))
-	case *pb.Command_Told:
-		m.catchUp(toldOf(cmd.Channel, op.Told.Broadcast, Turn(op.Told.Turn), op.Told.Times), out)
+	case *pb.Command_DeliveredEvent:
+		m.catchUp(deliveredEventOf(cmd.Channel, op.DeliveredEvent.Broadcast, Turn(op.DeliveredEvent.Turn), op.DeliveredEvent.Times), out)
 	default:
-		mayBeNew := cmd.GetStart() != nil || cmd.GetBar() != nil || cmd.GetUploadClaim() != nil || cmd.GetWithdraw().GetEarlierBroadcast() != 0
+		mayBeNew := cmd.GetStart() != nil || cmd.GetChannelControl() != nil || cmd.GetUploadClaim() != nil || cmd.GetWithdraw().GetEarlierBroadcast() != 0
 		ch, refusal := m.channel(cmd.Channel, mayBeNew)
 		if refusal != 0 {
 			return Result{Refusal: refusal}
@@ -232,8 +232,8 @@ func (m *Machine) runOn(ch *channel, cmd *pb.Command, hour uint32, out *Outcome)
 		return ch.skip(m.now, op.Skip)
 	case *pb.Command_Leap:
 		return m.leapAndUncount(ch, op.Leap.Broadcast, proof.Position(op.Leap.Position), out)
-	case *pb.Command_Bar:
-		return m.bar(ch, barOf(op.Bar))
+	case *pb.Command_ChannelControl:
+		return m.applyControl(ch, controlOf(op.ChannelControl))
 	case *pb.Command_Withdraw:
 		return ch.withdraw(op.Withdraw, m.version, out)
 	case *pb.Command_UploadClaim:
@@ -254,8 +254,8 @@ func (m *Machine) runOnSegment(ch *channel, hour uint32, cmd *pb.Command, seg *s
 		return ch.abort(now, seg)
 	case *pb.Command_AddPart:
 		return ch.addPart(hour, seg, op.AddPart, m.version)
-	case *pb.Command_Note:
-		r = ch.note(now, seg)
+	case *pb.Command_GapReport:
+		r = ch.reportGap(now, seg)
 	case *pb.Command_Decide:
 		r = m.decide(ch, hour, seg, op.Decide)
 	case *pb.Command_Lease:
@@ -268,7 +268,7 @@ func (m *Machine) runOnSegment(ch *channel, hour uint32, cmd *pb.Command, seg *s
 	return r
 }
 
-// hasBroadcast is false for a channel that is unknown, or has only a bar, an owner of its uploads or wrong outputs.
+// hasBroadcast is false for a channel that is unknown, or has only a channel control, an owner of its uploads or wrong outputs.
 func (ch *channel) hasBroadcast() bool { return ch != nil && ch.broadcast.Number > 0 }
 
 // settle brings a channel up to date with the clock, and puts it back on the timer heap.

@@ -8,7 +8,7 @@ import (
 
 // This file decodes the entries of log versions 1 to 5. It is frozen.
 //
-// Version 2 added Skip. Version 3 added leases, holders, uploads and the details of a listing, 4 bars,
+// Version 2 added Skip. Version 3 added leases, holders, uploads and the details of a listing, 4 channel controls,
 // doubted uploads and sessions, and 5 senders, the fates of uploads, and lanes of notices.
 
 type oldOp uint8
@@ -24,13 +24,13 @@ const (
 	opYield
 	opAbort
 	opCollect
-	opBar
-	opNote
+	opControl
+	opGapReport
 	opUploaded
 	_
 	opFinish
 	opReport
-	opTold
+	opDeliveredEvent
 	opAnnounce
 	opForget
 	opAttribute
@@ -38,7 +38,7 @@ const (
 )
 
 // lastOp is the highest operation of each version. Any above it was refused as invalid.
-var lastOp = [...]oldOp{1: opSkip, 2: opSkip, 3: opCollect, 4: opNote, 5: opLeap}
+var lastOp = [...]oldOp{1: opSkip, 2: opSkip, 3: opCollect, 4: opGapReport, 5: opLeap}
 
 // An oldCommand has the fields of every operation. They mean what those of the messages in command.proto do.
 type oldCommand struct {
@@ -59,9 +59,9 @@ type oldCommand struct {
 	Marks      Marks
 	Closing    bool
 
-	Bar    Bar
-	Round  *oldRound
-	Report *oldReport
+	ChannelControl ChannelControl
+	Round          *oldRound
+	Report         *oldReport
 
 	Listing                        Listing
 	Until                          Time
@@ -140,19 +140,19 @@ func (cmd *oldCommand) fieldsV5(c *canon.Codec) {
 		canon.U64(c, &cmd.UploadHash)
 		cmd.Marks.Fields(c)
 		c.Bool(&cmd.Closing)
-	case opLease, opNote, opFinish:
+	case opLease, opGapReport, opFinish:
 		cmd.Upload.Fields(c)
 	case opUploaded:
 		cmd.Upload.Fields(c)
 		canon.U64(c, &cmd.UploadHash)
 		canon.U32(c, &cmd.Segments)
-	case opBar:
-		c.Bool(&cmd.Bar.Fresh)
+	case opControl:
+		c.Bool(&cmd.ChannelControl.Fresh)
 	case opForget:
-		cmd.Bar.fields(c)
+		cmd.ChannelControl.fields(c)
 	case opCollect:
 		canon.Optional(c, &cmd.Round)
-	case opReport, opTold:
+	case opReport, opDeliveredEvent:
 		canon.Optional(c, &cmd.Report)
 	}
 }
@@ -161,8 +161,8 @@ func (cmd *oldCommand) fieldsV4(c *canon.Codec) {
 	switch cmd.fieldsV3(c); cmd.Op {
 	case opStart:
 		canon.U64(c, &cmd.Session)
-	case opBar:
-		cmd.Bar.fields(c)
+	case opControl:
+		cmd.ChannelControl.fields(c)
 	case opLease:
 		canon.U64(c, &cmd.Displaces)
 	case opOpen:

@@ -98,16 +98,16 @@ func (cmd *oldCommand) valid(version uint32) bool {
 		return validLadder(LadderProto(cmd.Ladder))
 	case opReport:
 		return cmd.Report != nil && (*Report)(cmd.Report).valid()
-	case opTold:
+	case opDeliveredEvent:
 		return cmd.Report != nil
 	case opUploaded, opAttribute:
 		return cmd.Upload.Sum != 0
 	case opDispute, opYield, opAbort:
 		return cmd.Source != proof.Hash{}
-	case opLease, opNote, opOpen, opDecide:
+	case opLease, opGapReport, opOpen, opDecide:
 		return validSegment(&pb.Segment{Digest: cmd.Source[:], DurationMs: cmd.DurationMs})
 	}
-	return slices.Contains([]oldOp{opEnd, opSkip, opLeap, opBar, opForget, opFinish}, cmd.Op)
+	return slices.Contains([]oldOp{opEnd, opSkip, opLeap, opControl, opForget, opFinish}, cmd.Op)
 }
 
 func (m *Machine) runOld(cmd *oldCommand, hour uint32, out *Outcome) {
@@ -119,14 +119,14 @@ func (m *Machine) runOld(cmd *oldCommand, hour uint32, out *Outcome) {
 	case cmd.Op == opAnnounce:
 		m.announceAll(out)
 	case cmd.Op == opForget:
-		m.forget(cmd.Channel, cmd.Bar.Ends)
+		m.forget(cmd.Channel, cmd.ChannelControl.Ends)
 	case cmd.Op == opReport:
 		m.report(cmd.Channel, (*Report)(cmd.Report))
-	case cmd.Op == opTold:
-		m.catchUp(toldOf(cmd.Channel, cmd.Broadcast, cmd.Report.Turn, cmd.Report.Times), out)
+	case cmd.Op == opDeliveredEvent:
+		m.catchUp(deliveredEventOf(cmd.Channel, cmd.Broadcast, cmd.Report.Turn, cmd.Report.Times), out)
 	default:
 		isNew := m.channels[cmd.Channel] == nil
-		ch, refusal := m.channel(cmd.Channel, cmd.Op == opStart || cmd.Op == opBar || cmd.Op == opAttribute)
+		ch, refusal := m.channel(cmd.Channel, cmd.Op == opStart || cmd.Op == opControl || cmd.Op == opAttribute)
 		if refusal != 0 {
 			return
 		}
@@ -151,8 +151,8 @@ func (m *Machine) runOldOn(ch *channel, cmd *oldCommand, hour uint32, out *Outco
 		ch.skip(m.now, &pb.Skip{Broadcast: cmd.Broadcast, Next: uint64(cmd.Position)})
 	case opLeap:
 		m.leap(ch, cmd.Broadcast, cmd.Position, out)
-	case opBar:
-		m.bar(ch, cmd.Bar)
+	case opControl:
+		m.applyControl(ch, cmd.ChannelControl)
 	case opUploaded:
 		ch.noteWhole(cmd.Broadcast, cmd.Upload, cmd.UploadHash, cmd.Segments)
 	case opAttribute:
@@ -170,8 +170,8 @@ func (m *Machine) runOldOn(ch *channel, cmd *oldCommand, hour uint32, out *Outco
 			ch.abort(m.now, &cmd.segment)
 		}
 	default:
-		if cmd.Op == opNote {
-			ch.note(m.now, &cmd.segment)
+		if cmd.Op == opGapReport {
+			ch.reportGap(m.now, &cmd.segment)
 		} else {
 			m.takeOld(ch, cmd, hour)
 		}
@@ -193,7 +193,7 @@ func (m *Machine) startOld(ch *channel, cmd *oldCommand) {
 		ch.announcesGaps, ch.debuts = false, nil
 	}
 	if ch.broadcast.Number != last {
-		ch.old.firstUpload, ch.beganUnderBar = cmd.Upload, !cmd.beforeV4
+		ch.old.firstUpload, ch.beganUnderControl = cmd.Upload, !cmd.beforeV4
 	}
 }
 

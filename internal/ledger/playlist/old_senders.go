@@ -87,7 +87,7 @@ func (ch *channel) admitV5(now Time, cmd *oldStart) oldResult {
 	}
 	if !goesOn {
 		// One whose broadcast was ended for it may well be alive.
-		s.seat(u, ch.phase == ended && cmd.Sender.Ends <= s.ends)
+		s.putOnAir(u, ch.phase == ended && cmd.Sender.Ends <= s.ends)
 	}
 	return ch.succeed(now, cmd, goesOn)
 }

@@ -95,8 +95,8 @@ func (ch *channel) fields(c *canon.Codec, version uint8) {
 		ch.usage.fields(c)
 	}
 	if version >= 3 {
-		ch.bar.fields(c)
-		c.Bool(&ch.beganUnderBar)
+		ch.control.fields(c)
+		c.Bool(&ch.beganUnderControl)
 		canon.List(c, &ch.old.doubts, maxDoubts)
 		list(c, &ch.sessions, rememberedSessions, func(s *session, c *canon.Codec) { canon.U64(c, s) })
 	}
@@ -192,7 +192,7 @@ func (l *Listing) details(c *canon.Codec) {
 	}
 }
 
-func (b *Bar) fields(c *canon.Codec) {
+func (b *ChannelControl) fields(c *canon.Codec) {
 	canon.U64(c, &b.Ends)
 	c.Bool(&b.Suspended)
 }

@@ -115,17 +115,17 @@ func TestALaterLogIsRefused(t *testing.T) {
 	}
 }
 
-func TestABroadcastFromBeforeThereWereBarsOutlivesTheOrdersOfThatTimeAndEndsAtANewOne(t *testing.T) {
+func TestABroadcastFromBeforeThereWereControlsOutlivesTheOrdersOfThatTimeAndEndsAtANewOne(t *testing.T) {
 	snapshot, err := os.ReadFile("testdata/released-19020d4.snapshot")
 	require.NoError(t, err)
 	l := &leader{machine: NewMachine(), real: 1500}
 	require.NoError(t, l.machine.Restore(snapshot))
 	l.elect(0, 0)
-	l.apply(newBar("c", Bar{Ends: 2}))
+	l.apply(newControl("c", ChannelControl{Ends: 2}))
 	l.restart(t)
 	require.Equal(t, "listed gw1", l.play(t, strings.Fields("list 1 2 c age=1500")))
 	require.False(t, l.machine.View("c").Ended)
-	l.apply(newBar("c", Bar{Ends: 3, Fresh: true}))
+	l.apply(newControl("c", ChannelControl{Ends: 3, Fresh: true}))
 	require.True(t, l.machine.View("c").Ended)
 }
 

@@ -147,8 +147,8 @@ func count(holds bool) int {
 	return 0
 }
 
-// seat makes outsiders of all uploaders but one, which may be nil, and which goes on air. One that has finished is forgotten.
-func (s *senders) seat(next *uploader, finished bool) {
+// putOnAir makes outsiders of all uploaders but one, which may be nil, and which goes on air. One that has finished is forgotten.
+func (s *senders) putOnAir(next *uploader, finished bool) {
 	var kept []uploader
 	for i := range s.uploaders {
 		u := &s.uploaders[i]

@@ -186,7 +186,7 @@ func (o *outbox) settle(now Time, gateway uint64, answer Answer, out *Outcome) {
 		case !found:
 		case answer.Taken:
 			if q == broadcastQueue || q == convictionQueue {
-				out.Told = append(out.Told, queue[i].told())
+				out.Delivered = append(out.Delivered, queue[i].delivered())
 			}
 			o.letters[q] = withoutEvent(now, queue, i)
 		case (q == fundsQueue || q == gapQueue || queue[i].Turn == RecordingGapped) && queue[i].At.Add(patience) <= now:

@@ -102,7 +102,7 @@ func (ch *channel) showParts(s *slot, version uint32) {
 		} else {
 			p.Discontinuity, p.Private, p.Time = parts[i-1].Discontinuity, parts[i-1].Private, parts[i-1].Time
 		}
-		p.Position, p.DurationMs, p.Private = s.entry.Position, s.partMs(p), p.Private || ch.bar.Access.Private
+		p.Position, p.DurationMs, p.Private = s.entry.Position, s.partMs(p), p.Private || ch.control.Access.Private
 		ch.shown.addPart(p)
 	}
 	s.committed.Parts, s.partsShown = parts, len(parts)

@@ -47,9 +47,9 @@ func (m *Machine) isNewOrder(log *pb.RecordingLog, o RecordingOrder) bool {
 }
 
 func (m *Machine) orderRecording(ch *channel, o RecordingOrder) {
-	if m.isNewOrder(ch.bar.recordingLog, o) {
+	if m.isNewOrder(ch.control.recordingLog, o) {
 		o.First = o.First && uint64(o.ChangedUnixMs) > m.restored.Epoch // A restore empties the log, so an old order can come again.
-		ch.bar.recordingLog = o.AddTo(ch.bar.recordingLog, max(ch.shown.next(), ch.bar.Access.FirstOwn), m.now)
+		ch.control.recordingLog = o.AddTo(ch.control.recordingLog, max(ch.shown.next(), ch.control.Access.FirstOwn), m.now)
 	}
 }
 

@@ -23,19 +23,21 @@ func (l *leader) fedAsRecorded(t *testing.T, until proof.Position) (recorded []p
 
 func TestAFeedSaysWhichPositionsWereListedWhileRecordingWasOn(t *testing.T) {
 	l := onAirWithNotices(t)
-	give := func(bar Bar) { l.apply(&pb.Command{Channel: "news", Op: &pb.Command_Bar{Bar: bar.Proto()}}) }
-	first := Bar{Recording: RecordingOrder{ChangedUnixMs: 1, On: true, First: true}}
-	for i, bar := range []Bar{first, {Recording: RecordingOrder{ChangedUnixMs: 2}}, first, {Recording: RecordingOrder{ChangedUnixMs: 3, On: true}}} {
-		give(bar)
-		require.True(t, l.machine.Barred("news", bar))
+	give := func(control ChannelControl) {
+		l.apply(&pb.Command{Channel: "news", Op: &pb.Command_ChannelControl{ChannelControl: control.Proto()}})
+	}
+	first := ChannelControl{Recording: RecordingOrder{ChangedUnixMs: 1, On: true, First: true}}
+	for i, control := range []ChannelControl{first, {Recording: RecordingOrder{ChangedUnixMs: 2}}, first, {Recording: RecordingOrder{ChangedUnixMs: 3, On: true}}} {
+		give(control)
+		require.True(t, l.machine.HasControl("news", control))
 		l.listAt(t, proof.Position(i+1))
 	}
 	require.Equal(t, []proof.Position{1, 4}, l.fedAsRecorded(t, 5), "a late copy of an order changes nothing")
 	saved, err := channelOf(l.machine.channels["news"].proto())
 	require.NoError(t, err)
-	require.Len(t, Stretches(saved.bar.recordingLog), 2)
+	require.Len(t, Stretches(saved.control.recordingLog), 2)
 
-	give(Bar{Access: Access{Version: 1, CreationID: 2, Recreated: true}})
+	give(ChannelControl{Access: Access{Version: 1, CreationID: 2, Recreated: true}})
 	require.Empty(t, l.fedAsRecorded(t, 9), "a namesake is not recorded")
 
 	first.Recording.ChangedUnixMs = 4

@@ -12,7 +12,7 @@ import (
 // They are not commands, so they are only for a machine that no node is running.
 
 // CatchUp tells the group what the webhook has last taken of a channel, or that it has taken a conviction.
-func (m *Machine) CatchUp(t Told) {
+func (m *Machine) CatchUp(t DeliveredEvent) {
 	// A broadcast that has ended since is marked as silent for OffAir, and a new group's clock may not reach back so far.
 	m.now = max(m.now, Time(0).Add(OffAir))
 	m.catchUp(t, &Outcome{})

@@ -97,7 +97,7 @@ func (m *Machine) leapPast(ch *channel, r Restored) {
 	// The second is higher for a channel that had run ahead of the floor.
 	to := max(r.floor(), ch.next()+r.usedSince(max(m.date, m.restored.Epoch, r.Founded)))
 	m.loseBroadcast(ch)
-	ch.bar.recordingLog = nil // The restored money group may lack its last order, and no position of the leap is to be recorded.
+	ch.control.recordingLog = nil // The restored money group may lack its last order, and no position of the leap is to be recorded.
 	if ch.shown.leap(to); ch.shown.forgotten != nil {
 		*ch.shown.forgotten = nil // Recorders would take them for this ledger's.
 	}

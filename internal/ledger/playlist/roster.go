@@ -147,9 +147,9 @@ func (r *Roster) sweep(now time.Time) {
 func (r *Roster) addSender(now time.Time, m *Machine, s *pb.AirStatus) {
 	for _, report := range r.channels[s.Channel] {
 		if report.Broadcast == s.Broadcast && s.Broadcast != 0 {
-			s.Pulse, s.SilentMs, s.Moving = s.Pulse+report.Sequence, max(s.SilentMs, report.SilentMs), s.Moving || report.Moving
+			s.Keepalive, s.SilentMs, s.Moving = s.Keepalive+report.Sequence, max(s.SilentMs, report.SilentMs), s.Moving || report.Moving
 			s.Over, s.Frequent = s.Over || report.Gone && !report.Moving, s.Frequent || report.Frequent
-			s.SincePulseMs = min(s.SincePulseMs, uint32(now.Sub(report.at).Milliseconds()))
+			s.SinceKeepaliveMs = min(s.SinceKeepaliveMs, uint32(now.Sub(report.at).Milliseconds()))
 			s.BurstMs = max(s.BurstMs, report.BurstMs)
 			if report.CutBefore != 0 {
 				s.CutBefore, s.SinceCutDueMs = report.CutBefore, report.SinceCutDueMs+uint32(now.Sub(report.at).Milliseconds())
@@ -183,10 +183,10 @@ func (m *Machine) airStatus(channel string) *pb.AirStatus {
 	}
 	since := func(t Time) uint32 { return uint32(min(m.now-t, math.MaxUint32)) }
 	newest := ch.senders.newest
-	s.Broadcast, s.Over, s.Ends = ch.broadcast.Number, !ch.hasBroadcast() || ch.phase == ended, ch.bar.Ends
+	s.Broadcast, s.Over, s.Ends = ch.broadcast.Number, !ch.hasBroadcast() || ch.phase == ended, ch.control.Ends
 	s.Backup, s.Reports, s.Reason = newest.Backup, newest.Reports, uint32(newest.Reason)
 	s.Uploaded = ch.uploadLog.broadcast == ch.broadcast.Number
-	s.Pulse, s.SincePulseMs, s.SinceSegmentMs = uint64(ch.heard), since(ch.heard), since(ch.heard)
+	s.Keepalive, s.SinceKeepaliveMs, s.SinceSegmentMs = uint64(ch.heard), since(ch.heard), since(ch.heard)
 	if s.Uploaded && len(ch.uploadLog.records) > 0 {
 		addUploads(s, ch.uploadLog.records, since)
 	}

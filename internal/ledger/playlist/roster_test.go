@@ -21,7 +21,7 @@ func TestTheRosterKeepsEachEncodersNewestReportForAWhile(t *testing.T) {
 	newest := ask(&pb.EncoderReport{Channel: "news", Id: 1, Sequence: 5, Broadcast: 1})
 	late := ask(&pb.EncoderReport{Channel: "news", Id: 1, Sequence: 4, Broadcast: 1, SilentMs: 9000})
 	require.Zero(t, late.SilentMs)
-	require.Equal(t, newest.Pulse, late.Pulse, "a report that a frozen gateway held up is no sign of life")
+	require.Equal(t, newest.Keepalive, late.Keepalive, "a report that a frozen gateway held up is no sign of life")
 
 	now = now.Add(2 * forgottenAfter)
 	require.Empty(t, ask().Encoders)

@@ -25,7 +25,7 @@ type Sender struct {
 	Follows uint64
 	// Yields says that its first segment does not show that it can stay on air. Gone says that its connection has broken since.
 	Yields, Gone bool
-	// Ends is that of the channel's Bar, as its gateway has just read it in the money group.
+	// Ends is that of the channel's ChannelControl, as its gateway has just read it in the money group.
 	Ends uint64
 	// Connection is that of its session's handshake, or 0.
 	Connection uint64

@@ -38,7 +38,7 @@ func EncoderRole(backup bool) string {
 
 // admitStandby is admit for a standby. Of several that saw the same failure, the first wins.
 func (ch *channel) admitStandby(now Time, cmd *start) Refusal {
-	if cmd.Sender.Replaces != ch.broadcast.Number || cmd.Sender.Ends < ch.bar.Ends {
+	if cmd.Sender.Replaces != ch.broadcast.Number || cmd.Sender.Ends < ch.control.Ends {
 		return ErrFenced
 	}
 	ch.senders.setNewest(now, cmd)

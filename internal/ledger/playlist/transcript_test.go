@@ -97,7 +97,7 @@ func (l *leader) play(t require.TestingT, words []string) string {
 	case "ask":
 		cmd.Op = &pb.Command_UploadClaim{UploadClaim: new(pb.UploadClaim)}
 	case "bar":
-		cmd = newBar("c", Bar{Ends: uint64(number(words[1])), Suspended: option["suspended"] == 1, Fresh: option["fresh"] == 1})
+		cmd = newControl("c", ChannelControl{Ends: uint64(number(words[1])), Suspended: option["suspended"] == 1, Fresh: option["fresh"] == 1})
 	case "end":
 		cmd = newEnd("c", uint64(number(words[1])), proof.Position(number(words[2])))
 	case "skip":

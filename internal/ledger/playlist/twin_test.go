@@ -31,9 +31,9 @@ func (l *leader) twin(t require.TestingT) *leader {
 	return &twin
 }
 
-func TestAChannelThatWasBarredBeforeItEverBroadcastSurvivesASnapshot(t *testing.T) {
+func TestAChannelThatWasSuspendedBeforeItEverBroadcastSurvivesASnapshot(t *testing.T) {
 	l := newLeader()
-	l.apply(newBar("unused", Bar{Ends: 1, Suspended: true}))
+	l.apply(newControl("unused", ChannelControl{Ends: 1, Suspended: true}))
 	twin := l.twin(t)
 	twin.wait(2 * Silence.Milliseconds())
 	require.Equal(t, ErrSuspended, twin.apply(newStart("unused", "nonce")).Results[0].Refusal)
@@ -70,7 +70,7 @@ func (l *leader) anyCommand(t *rapid.T) *pb.Command {
 		File: UploadFile{Sender: 1, Host: 2, Stem: 3, Pattern: 4, Number: uint64(p), Opening: 5, Hash: rapid.Uint64Range(0, 1).Draw(t, "hash"), Begin: 6, End: 7, Counters: 8, NextCounters: 9},
 	}
 	SegmentOf(cmd).Part = part.Proto()
-	bar := Bar{Ends: rapid.Uint64Range(0, 3).Draw(t, "ends"), Suspended: rapid.Bool().Draw(t, "suspended")}
+	control := ChannelControl{Ends: rapid.Uint64Range(0, 3).Draw(t, "ends"), Suspended: rapid.Bool().Draw(t, "suspended")}
 	turn := uint32(rapid.SampledFrom([]Turn{FundsLow, FundsEmpty, Convicted}).Draw(t, "turn"))
 	rare := strings.Fields("start list claim open lease note dispute abort end skip leap bar forget collect announce report told none")
 	switch op := rapid.OneOf(rapid.SampledFrom(rare[:3]), rapid.SampledFrom(rare)).Draw(t, "op"); op {
@@ -94,9 +94,9 @@ func (l *leader) anyCommand(t *rapid.T) *pb.Command {
 	case "leap":
 		return newLeap(name, broadcast, p)
 	case "bar":
-		return newBar(name, bar)
+		return newControl(name, control)
 	case "forget":
-		cmd.Op = &pb.Command_Forget{Forget: &pb.Forget{Ends: bar.Ends}}
+		cmd.Op = &pb.Command_Forget{Forget: &pb.Forget{Ends: control.Ends}}
 	case "collect":
 		answer := rapid.Custom(func(t *rapid.T) Answer {
 			return Answer{rapid.Uint64Range(0, l.machine.outbox.next).Draw(t, "number"), rapid.Bool().Draw(t, "taken"), rapid.Uint32Range(0, 3000).Draw(t, "wait")}
@@ -107,7 +107,7 @@ func (l *leader) anyCommand(t *rapid.T) *pb.Command {
 	case "report":
 		cmd.Op = &pb.Command_Report{Report: &pb.Report{Turn: turn}}
 	case "told":
-		cmd.Op = &pb.Command_Told{Told: &pb.Told{Broadcast: broadcast, Turn: turn}}
+		cmd.Op = &pb.Command_DeliveredEvent{DeliveredEvent: &pb.DeliveredEvent{Broadcast: broadcast, Turn: turn}}
 	case "none":
 		cmd.Op = nil
 	default:

@@ -194,9 +194,9 @@ func (u *uploadLog) noteStart(broadcast uint64, cmd *start) {
 // noteOrder takes the end of a broadcast by `channel end`.
 func (u *uploadLog) noteOrder(broadcast uint64) { u.ordered = u.broadcast == broadcast }
 
-// takeUploadPart runs a Lease, an Open, a Decide or a Note for a part of an upload, and binds the position to that.
+// takeUploadPart runs a Lease, an Open, a Decide or a GapReport for a part of an upload, and binds the position to that.
 func (ch *channel) takeUploadPart(now Time, cmd *pb.Command, seg *segment, run func() Result) Result {
-	if refusal := ch.admitUploadPart(seg, cmd.GetNote() == nil); refusal != 0 {
+	if refusal := ch.admitUploadPart(seg, cmd.GetGapReport() == nil); refusal != 0 {
 		return Result{Refusal: refusal}
 	}
 	result := run()
@@ -204,7 +204,7 @@ func (ch *channel) takeUploadPart(now Time, cmd *pb.Command, seg *segment, run f
 		return result
 	}
 	age := Time(seg.AgeMs)
-	if cmd.GetLease() != nil || cmd.GetNote() != nil { // These are dated by the segment's beginning.
+	if cmd.GetLease() != nil || cmd.GetGapReport() != nil { // These are dated by the segment's beginning.
 		age -= min(age, Time(seg.DurationMs))
 	}
 	ch.slot(seg.Position).binding = seg.Part.binding()

@@ -14,11 +14,11 @@ import (
 
 // files is a request's paths, by kind.
 type files struct {
-	archives, renamed, exhibits []string
+	archives, renamed, evidenceRecords []string
 	// backups are those that staff took with `ledger backup`.
 	backups []*archive.Backup
-	// restoredExhibits are in the outcomes of earlier restores.
-	restoredExhibits []*moneyv1.Exhibit
+	// restoredEvidenceRecords are in the outcomes of earlier restores.
+	restoredEvidenceRecords []*moneyv1.EvidenceRecord
 	// These are from before there were archives.
 	oldBackups []*ledger
 	changeLogs []string
@@ -44,7 +44,7 @@ func (f *files) add(r Request, path string) error {
 		return err
 	}
 	f.archives, f.renamed = append(f.archives, found[archive.Own]...), append(f.renamed, found[archive.Renamed]...)
-	f.exhibits = append(f.exhibits, found[archive.Exhibit]...)
+	f.evidenceRecords = append(f.evidenceRecords, found[archive.EvidenceRecord]...)
 	switch {
 	case len(found[archive.Own])+len(found[archive.Renamed]) > 0:
 		return nil
@@ -89,7 +89,7 @@ func (f *files) addOther(r Request, path string) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
-	f.restoredExhibits = append(f.restoredExhibits, restored.Exhibits...)
+	f.restoredEvidenceRecords = append(f.restoredEvidenceRecords, restored.EvidenceRecords...)
 	l := &ledger{network: r.Network.Key()}
 	if err := raft.ReplayBackup(restored.Backup, l.network, l.reset); err != nil {
 		if start := strings.TrimLeft(string(data[:min(len(data), 64)]), "\ufeff \r\n"); start != "" && start[0] != '{' {

@@ -83,7 +83,7 @@ func replay(network proof.Key, set *archive.Set, end *archive.End) (*ledger, err
 			l.started[channel] = true
 		}
 		for _, d := range b.Delivered {
-			delivered.add(playlist.Told{Channel: d.Channel, Broadcast: d.Broadcast, Times: d.Resumes, OnAir: d.OnAir, Convicted: d.Convicted})
+			delivered.add(playlist.DeliveredEvent{Channel: d.Channel, Broadcast: d.Broadcast, Times: d.Resumes, OnAir: d.OnAir, Convicted: d.Convicted})
 		}
 	})
 	err = cmp.Or(err, l.repost(settled))
@@ -158,10 +158,10 @@ func (l *ledger) noteSessions(channel string) {
 }
 
 // deliveries has what the webhook has taken: each channel's last start or end, and every conviction.
-type deliveries map[playlist.Told]playlist.Told
+type deliveries map[playlist.DeliveredEvent]playlist.DeliveredEvent
 
-func (d deliveries) add(t playlist.Told) {
-	of := playlist.Told{Channel: t.Channel}
+func (d deliveries) add(t playlist.DeliveredEvent) {
+	of := playlist.DeliveredEvent{Channel: t.Channel}
 	if t.Convicted {
 		of = t
 	}
@@ -171,7 +171,7 @@ func (d deliveries) add(t playlist.Told) {
 }
 
 func (l *ledger) catchUp(delivered deliveries) {
-	for _, t := range slices.SortedFunc(maps.Values(delivered), func(a, b playlist.Told) int { return cmp.Or(cmp.Compare(a.Channel, b.Channel), a.Compare(b)) }) {
+	for _, t := range slices.SortedFunc(maps.Values(delivered), func(a, b playlist.DeliveredEvent) int { return cmp.Or(cmp.Compare(a.Channel, b.Channel), a.Compare(b)) }) {
 		l.playlists.MachineOf(t.Channel).CatchUp(t)
 	}
 }

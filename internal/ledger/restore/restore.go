@@ -131,7 +131,7 @@ func replayArchives(r Request, set *archive.Set, files *files) (*Outcome, error)
 	if err := out.finish(ledger, found, leftOutOf(set, end, ledger.money, left.Decisions)); err != nil {
 		return nil, err
 	}
-	return out, out.addExhibits(r, files, ledger.money)
+	return out, out.addEvidenceRecords(r, files, ledger.money)
 }
 
 // doubts says why the files may lack entries that the ledger had confirmed.

@@ -46,12 +46,12 @@ func (r *Roster) Feed(recorder string, money Money, playlists Playlists) (*pb.Fe
 		channels[channel] = true
 	}
 	for _, channel := range r.unwatched.due(money, playlists) {
-		if r.duty(recorder, channel.Name, feed.Recorders) != pb.ChannelFeed_DUTY_NONE {
+		if r.recorderRole(recorder, channel.Name, feed.Recorders) != pb.ChannelFeed_RECORDER_ROLE_NONE {
 			channels[channel] = true
 		}
 	}
 	for _, name := range active {
-		if r.duty(recorder, name, feed.Recorders) == pb.ChannelFeed_DUTY_NONE {
+		if r.recorderRole(recorder, name, feed.Recorders) == pb.ChannelFeed_RECORDER_ROLE_NONE {
 			continue
 		}
 		if record := money.RecordedChannel(name); recordedLately(record, date) || mayHaveRecordedWrongVideo(record, playlists) {
@@ -64,11 +64,11 @@ func (r *Roster) Feed(recorder string, money Money, playlists Playlists) (*pb.Fe
 			next = proof.Position(cursor.GetPosition())
 		}
 		listed := playlists.Feed(channel.Name, next)
-		one := &pb.ChannelFeed{Channel: channel.Proto(), Clock: uint64(listed.Now), Duty: r.duty(recorder, channel.Name, feed.Recorders)}
+		one := &pb.ChannelFeed{Channel: channel.Proto(), Clock: uint64(listed.Now), RecorderRole: r.recorderRole(recorder, channel.Name, feed.Recorders)}
 		record := money.RecordedChannel(channel.Name)
 		// The two groups hear of a name's next channel at different times.
 		isCurrent := channelOf(record) == channel && !listed.Access.IsOfNamesake(channel.CreationID, record.GetRecreated())
-		if isCurrent && one.Duty != pb.ChannelFeed_DUTY_NONE {
+		if isCurrent && one.RecorderRole != pb.ChannelFeed_RECORDER_ROLE_NONE {
 			addListings(one, listed, record.Settings.GetRecording(), date)
 		}
 		one.OthersStored, one.OthersHeld = r.othersProgress(caller, channel)
@@ -87,7 +87,7 @@ func (r *Roster) spooledChannels(recorder string, recorders []*pb.Recorder) map[
 		}
 		for channel, progress := range m.progress {
 			waits := progress.OnDiskUntil != nil || progress.HasWithdrawals
-			if waits && r.duty(recorder, channel.Name, recorders) != pb.ChannelFeed_DUTY_NONE {
+			if waits && r.recorderRole(recorder, channel.Name, recorders) != pb.ChannelFeed_RECORDER_ROLE_NONE {
 				channels[channel] = true
 			}
 		}
@@ -140,7 +140,7 @@ func (r *Roster) dropStalePairs(recorders []*pb.Recorder, active int) {
 	}
 }
 
-func (r *Roster) duty(recorder, channel string, recorders []*pb.Recorder) pb.ChannelFeed_Duty {
+func (r *Roster) recorderRole(recorder, channel string, recorders []*pb.Recorder) pb.ChannelFeed_RecorderRole {
 	pair, known := r.pairs[channel]
 	if !known {
 		order := recording.Order(recorders, channel)
@@ -151,11 +151,11 @@ func (r *Roster) duty(recorder, channel string, recorders []*pb.Recorder) pb.Cha
 	}
 	switch recorder {
 	case pair[0]:
-		return pb.ChannelFeed_DUTY_OWNER
+		return pb.ChannelFeed_RECORDER_ROLE_OWNER
 	case pair[1]:
-		return pb.ChannelFeed_DUTY_BACKUP
+		return pb.ChannelFeed_RECORDER_ROLE_BACKUP
 	}
-	return pb.ChannelFeed_DUTY_NONE
+	return pb.ChannelFeed_RECORDER_ROLE_NONE
 }
 
 // othersProgress returns how far any recorder knows the channel to be stored, and the first segment that another may yet store.

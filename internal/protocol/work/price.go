@@ -77,11 +77,11 @@ func (b Basis) Price(rate ticket.Rate, profile proof.Profile) ticket.Amount {
 	return max(1, ticket.Amount(price))
 }
 
-// Prices returns the price of all of a ladder's jobs, and that of the dearest.
-func (b Basis) Prices(rate ticket.Rate, ladder []proof.Profile) (all, dearest ticket.Amount) {
+// Prices returns the price of all of a ladder's jobs, and that of the most expensive.
+func (b Basis) Prices(rate ticket.Rate, ladder []proof.Profile) (all, mostExpensive ticket.Amount) {
 	for _, profile := range ladder {
 		price := b.Price(rate, profile)
-		all, dearest = all+price, max(dearest, price)
+		all, mostExpensive = all+price, max(mostExpensive, price)
 	}
-	return all, dearest
+	return all, mostExpensive
 }

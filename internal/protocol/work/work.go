@@ -242,7 +242,7 @@ func (m *Chunk) Fields(c *canon.Codec) {
 type Trailer struct {
 	Attempt TaskID
 	Source  proof.Source
-	// Repays has a second ticket for each task that has turned out dearer than its first. Of one that is cheaper, the ticket's end is void.
+	// Repays has a second ticket for each task that has turned out more expensive than its first. Of one that is cheaper, the ticket's end is void.
 	Repays []Repay
 	// Parts is how many the segment has in all, or 0 if no more are wanted.
 	Parts uint8

@@ -20,7 +20,7 @@ import (
 type bank struct {
 	world *world
 	seeds []ticket.Seed
-	// sealed holds the seeds that lodgings have fixed ahead of their rounds.
+	// sealed holds the seeds that registrations have fixed ahead of their rounds.
 	sealed map[ticket.Round]ticket.Seed
 	books  []*book
 	// fundings holds the request ids that have brought money in.
@@ -28,9 +28,9 @@ type bank struct {
 	funded, paid uint64
 	// wins holds the payments that clients were told of.
 	wins []*pb.Payment
-	// lodged holds the stubs whose lodging clients were told of.
-	lodged []*pb.Stub
-	ban    ban
+	// registered holds the stubs whose registration clients were told of.
+	registered []*pb.Stub
+	ban        ban
 	// evidence holds all that has been filed against the suspect.
 	evidence map[string]bool
 }
@@ -39,7 +39,7 @@ type book struct {
 	ticket.Book
 	// voids holds the tickets that were voided before the draw, by offset.
 	voids map[uint64]bool
-	// stubs holds the first that was lodged of each ticket, by offset. The machine keeps only the winner.
+	// stubs holds the first that was registered of each ticket, by offset. The machine keeps only the winner.
 	stubs   map[uint64]*pb.Stub
 	payment *pb.Payment
 	// held is the suspect's winner while its bond is held. forfeited says that such a win went back.
@@ -91,15 +91,15 @@ func (k *bank) audit(entry []byte, result money.Result, m *money.Machine) {
 		if result.Err == nil {
 			k.seeds = append(k.seeds, cmp.Or(k.sealed[ticket.Round(c.Draw.Round)], ticket.Seed(c.Draw.Seed)))
 			k.forfeitIfDue()
-			k.payLodged()
+			k.payRegistered()
 		}
 	case *moneyv1.Command_Convict:
 		k.convict(c.Convict.Id, result)
 	case *moneyv1.Command_Overturn:
 		k.overturn(c.Overturn.Id, result)
 	case *moneyv1.Command_Lodge:
-		require(result.Err == nil, "a lodging was refused: %v", result.Err)
-		k.lodge(c.Lodge)
+		require(result.Err == nil, "a registration was refused: %v", result.Err)
+		k.registerTickets(c.Lodge)
 	case *moneyv1.Command_BuyBooks:
 		b := &book{voids: map[uint64]bool{}, stubs: map[uint64]*pb.Stub{}}
 		if sold := canon.Unmarshal(result.Reply.(*pb.BuyBooksResponse).Sales[0].Book, &b.Book) == nil; sold && k.book(b.ID[:]) == nil {
@@ -113,7 +113,7 @@ func (k *bank) audit(entry []byte, result money.Result, m *money.Machine) {
 	k.auditTotals(m)
 }
 
-func (k *bank) lodge(l *moneyv1.Lodging) {
+func (k *bank) registerTickets(l *moneyv1.TicketRegistration) {
 	for _, stub := range l.Request.Stubs {
 		b := k.book(stub.Book)
 		if _, sealed := k.sealed[b.Draw]; !sealed {
@@ -121,15 +121,15 @@ func (k *bank) lodge(l *moneyv1.Lodging) {
 		}
 		b.stubs[stub.Offset] = cmp.Or(b.stubs[stub.Offset], stub)
 	}
-	k.payLodged()
+	k.payRegistered()
 }
 
-// payLodged counts the wins that are owed with nobody asking.
-func (k *bank) payLodged() {
+// payRegistered counts the wins that are owed with nobody asking.
+func (k *bank) payRegistered() {
 	for _, b := range k.books {
 		point, drawn := k.point(b)
 		if stub := b.stubs[point-point%ticketSize]; drawn && stub != nil && k.claimable(b) && !k.withhold(b, stub) {
-			k.world.counts["lodged win"]++
+			k.world.counts["registered win"]++
 			k.pay(b, stub)
 		}
 	}
@@ -199,7 +199,7 @@ func (k *bank) auditTotals(m *money.Machine) {
 			liable += uint64(b.Prize)
 		}
 	}
-	require(won >= k.paid, "a lodged win was not paid: workers have won %d, and are owed %d", won, k.paid)
+	require(won >= k.paid, "a registered win was not paid: workers have won %d, and are owed %d", won, k.paid)
 	require(won == k.paid, "a book paid twice: workers have won %d, from books worth %d", won, k.paid)
 	k.auditBan(state)
 	held += state.Burnt
@@ -212,14 +212,14 @@ func (k *bank) checkWins(m *money.Machine) {
 		return
 	}
 	// The stubs as they were sent, before any leader dropped some.
-	for _, stub := range k.lodged {
+	for _, stub := range k.registered {
 		b := k.book(stub.Book)
 		if point, drawn := k.point(b); drawn && point-point%ticketSize == stub.Offset && !b.voids[stub.Offset] && b.held == nil && !b.forfeited {
-			require(b.payment != nil, "a lodged win was not paid: book %s", b.ID)
+			require(b.payment != nil, "a registered win was not paid: book %s", b.ID)
 			k.wins = append(k.wins, b.payment)
 		}
 	}
-	k.lodged = nil
+	k.registered = nil
 	state, err := m.Inspect(&pb.InspectRequest{Books: true})
 	require(err == nil, "the ledger cannot be read: %v", err)
 	for _, win := range k.wins {

@@ -73,7 +73,7 @@ func (w *world) work() {
 				next = max(next, step+1)
 			})
 		} else {
-			pick(w, w.draw, w.draw, w.buy, w.lodge, w.void, w.redeem, w.redeem, w.redeem, w.moveFunds)()
+			pick(w, w.draw, w.draw, w.buy, w.registerTickets, w.void, w.redeem, w.redeem, w.redeem, w.moveFunds)()
 		}
 		return !w.idle
 	})
@@ -140,8 +140,8 @@ func (w *world) void() {
 	}
 }
 
-// lodge sends some tickets of a book, before or after its draw. Any node may drop the losers, however far behind it is.
-func (w *world) lodge() {
+// registerTickets sends some tickets of a book, before or after its draw. Any node may drop the losers, however far behind it is.
+func (w *world) registerTickets() {
 	b, _ := w.ticket()
 	if b == nil {
 		return
@@ -157,9 +157,9 @@ func (w *world) lodge() {
 		h.machines[0].money.DropLosers(request)
 		w.counts["loser dropped"] += len(stubs) - len(request.Stubs)
 	}
-	w.command(&moneyv1.Command{Change: &moneyv1.Command_Lodge{Lodge: &moneyv1.Lodging{Request: request, Entropy: w.random(32)}}}, func(money.Result) {
+	w.command(&moneyv1.Command{Change: &moneyv1.Command_Lodge{Lodge: &moneyv1.TicketRegistration{Request: request, Entropy: w.random(32)}}}, func(money.Result) {
 		if w.bank.round() <= uint64(b.Draw)+rules().ClaimRounds {
-			w.bank.lodged = append(w.bank.lodged, stubs...)
+			w.bank.registered = append(w.bank.registered, stubs...)
 		}
 	})
 }

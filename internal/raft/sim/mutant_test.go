@@ -47,14 +47,14 @@ func TestDeliberateFaultsAreCaught(t *testing.T) {
 		"paying a book twice": {"TestSeeds", "paid twice|overspent", []mutant.Edit{{
 			File: "internal/ledger/money/redeem.go", Old: "if b.State == pb.Book_STATE_PAID {", New: "if false {",
 		}}},
-		"leaving lodged winners out of a snapshot": {"TestSeeds", "different money|lodged win was not paid|win of book .* is gone|wrong holder of its winner|paid a convict's win|paid twice", []mutant.Edit{{
+		"leaving registered winners out of a snapshot": {"TestSeeds", "different money|registered win was not paid|win of book .* is gone|wrong holder of its winner|paid a convict's win|paid twice", []mutant.Edit{{
 			File: "internal/ledger/money/snapshot.go", Old: "s.book(winner.Book).winner = winner", New: "_ = winner",
 		}}},
-		"dropping stubs before their seed is sealed": {"TestSeeds", "lodged win was not paid", []mutant.Edit{{
-			File: "internal/ledger/money/lodge.go", Old: "return sealed && !", New: "return !sealed || !",
+		"dropping stubs before their seed is sealed": {"TestSeeds", "registered win was not paid", []mutant.Edit{{
+			File: "internal/ledger/money/registertickets.go", Old: "return sealed && !", New: "return !sealed || !",
 		}}},
-		"keeping held wins after an overturn": {"TestSeeds", "lodged win was not paid", []mutant.Edit{{
-			File: "internal/ledger/money/holds.go", Old: "s.payLodged(b, b.winner)", New: "",
+		"keeping held wins after an overturn": {"TestSeeds", "registered win was not paid", []mutant.Edit{{
+			File: "internal/ledger/money/holds.go", Old: "s.payRegistered(b, b.winner)", New: "",
 		}}},
 		"accepting a void after the draw": {"TestSeeds", "accepted after its draw", []mutant.Edit{{
 			File: "internal/ledger/money/voids.go", Old: "b == nil || b.Draw <= s.round", New: "b == nil",

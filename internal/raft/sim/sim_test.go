@@ -21,7 +21,7 @@ func TestSeeds(t *testing.T) {
 	playSeeds(t, Usual,
 		"lost write", "empty disk", "old disk", "power loss", "partition", "one-way cut", "pause", "bad network", "wrong clock",
 		"snapshot sent", "members changed", "down for good", "read", "win", "repeated claim", "late void",
-		"lodged win", "loser dropped", "held win paid", "held win forfeited", "overturned evidence")
+		"registered win", "loser dropped", "held win paid", "held win forfeited", "overturned evidence")
 }
 
 func TestSmallClusters(t *testing.T) {

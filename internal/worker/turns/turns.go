@@ -13,11 +13,11 @@ import (
 )
 
 const (
-	// A gateway buys a segment again if it lags in its second half. So a job that is due later than leisure is paused
+	// A gateway buys a segment again if it lags in its second half. So a job that is due later than slack is paused
 	// for at most patience in all, until it has caught up. A worker that is behind pauses nothing.
-	leisure, patience = 1250 * time.Millisecond, 100 * time.Millisecond
-	// One that is due later than briefLeisure is paused for at most briefPatience. A job in parts is always due sooner.
-	briefLeisure, briefPatience = 350 * time.Millisecond, 30 * time.Millisecond
+	slack, patience = 1250 * time.Millisecond, 100 * time.Millisecond
+	// One that is due later than briefSlack is paused for at most briefPatience. A job in parts is always due sooner.
+	briefSlack, briefPatience = 350 * time.Millisecond, 30 * time.Millisecond
 	// A job is urgent once it has its whole source, or is due within urgentWithin.
 	urgentWithin = 150 * time.Millisecond
 	// A job is starved if it has not caught up for starvedAfter.
@@ -46,9 +46,9 @@ type Job struct {
 // patience is how long in all the job may be paused.
 func (j *Job) patience(now time.Time) time.Duration {
 	switch dueIn := j.due.Sub(now); {
-	case dueIn > leisure:
+	case dueIn > slack:
 		return patience
-	case dueIn > briefLeisure && !j.whole:
+	case dueIn > briefSlack && !j.whole:
 		return briefPatience
 	}
 	return 0

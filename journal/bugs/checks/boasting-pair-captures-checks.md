@@ -24,7 +24,7 @@ The run that showed it gives the pair 2% of the jobs.
 
 ## Tests
 
-`TestWorkersThatBoastDoNotAttractChecks` in `internal/gateway/scheduler`.
+`TestOverstatingWorkersDoNotAttractChecks` in `internal/gateway/scheduler`.
 
 ## Cost
 

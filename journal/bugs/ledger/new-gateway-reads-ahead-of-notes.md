@@ -9,7 +9,7 @@
 A first fix held them only if that leader had taken over 1 s to come, and so missed a gateway that starts as the outage ends.
 The leader could say whether a wait is needed. But after a cut it would have to remember who is still to come, and a new leader cannot, so we kept the one rule.
 
-**Test.** `TestAGatewayThatStartsAsAnOutageEndsWaitsForTheOthersNotes`, with a ledger that was down and with gateways that were cut off.
+**Test.** `TestAGatewayThatStartsAsAnOutageEndsWaitsForTheOthersGapReports`, with a ledger that was down and with gateways that were cut off.
 
 **On the way.** `TestEveryGatewayRestartsInTurnAndNothingIsLost` then failed. Each gateway said that it was ready while it held reads, so the next was stopped, and for a moment none answered. `/readyz` now waits too.
 

@@ -17,4 +17,4 @@ The builds ran in turn, and differed by a few other commits. In 28 earlier runs 
 
 **Cost.** All waiting notes now leave together, and not over 200 ms. That was not measured at scale.
 
-**Test.** `TestANoteThatWaitedOutAnOutageLeavesAsSoonAsTheGroupIsBack`.
+**Test.** `TestAGapReportThatWaitedOutAnOutageLeavesAsSoonAsTheGroupIsBack`.

@@ -9,6 +9,6 @@
 The plan was for the leader to wait until each linked gateway had sent its notes. But a node that has restarted does not know who is still to come, so it needs the fixed time anyway.
 And any answer proves a read, so it would have to hold back the answers to leases too.
 
-**Test.** `TestAViewersReadWaitsForOtherGatewaysNotesOnlyAfterALongOutage`.
+**Test.** `TestAViewersReadWaitsForOtherGatewaysGapReportsOnlyAfterALongOutage`.
 
 **Cost.** After such an outage, cut or pause, playlists come 1 s later. Segments do not wait. A gateway that takes over 1 s longer than the others is still overtaken, which [a slow dial](gap-waits-for-a-slow-dial.md) could bring about.

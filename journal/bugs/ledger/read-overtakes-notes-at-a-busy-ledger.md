@@ -11,8 +11,8 @@
 | 85% busy | 18 | 0 |
 | 97% busy | 23 | 0 |
 
-**Test.** `TestNoReadOvertakesTheNotesThatABusyLedgerIsSlowToTake`. The real runs were not repeated.
+**Test.** `TestNoReadOvertakesTheGapReportsThatABusyLedgerIsSlowToTake`. The real runs were not repeated.
 
-**What is left.** A ledger that is still seconds behind after those 10 s can answer a read ahead of a note, as in the eighth finding. To go on waiting would keep all that it does list from every viewer. `TestReadsWaitForNotesAtALeaderThatStaysBehind` is marked. It shows the wait ending, and not a read.
+**What is left.** A ledger that is still seconds behind after those 10 s can answer a read ahead of a note, as in the eighth finding. To go on waiting would keep all that it does list from every viewer. `TestReadsWaitForGapReportsAtALeaderThatStaysBehind` is marked. It shows the wait ending, and not a read.
 
 **Cost.** After an outage, playlists can come up to 10 s later, from a ledger that is slow or over 400 ms away.

@@ -22,7 +22,7 @@ three minutes past the last. It compares their timers, outcomes and snapshots.
 
 ## Tests
 
-`TestAChannelThatWasBarredBeforeItEverBroadcastSurvivesASnapshot` and `TestAReplicaRestoredAtAnyMomentGoesOnLikeTheOthers`, in `internal/ledger/playlist`.
+`TestAChannelThatWasSuspendedBeforeItEverBroadcastSurvivesASnapshot` and `TestAReplicaRestoredAtAnyMomentGoesOnLikeTheOthers`, in `internal/ledger/playlist`.
 
 ## Cost
 

@@ -19,7 +19,7 @@ Bounding a worker by its own deliveries alone was dropped: a gateway that has ju
 
 ## Tests
 
-`TestAWorkerThatOffersNothingTakesNoRoomFromTheFleet` and `TestABoastAddsLittleToTheFleet` in `internal/gateway/scheduler`. The lab has the strategies `squat` and `boast`, and `cheats` plays both.
+`TestAWorkerThatOffersNothingTakesNoRoomFromTheFleet` and `TestAnOverstatementAddsLittleToTheFleet` in `internal/gateway/scheduler`. The lab has the strategies `squat` and `boast`, and `cheats` plays both.
 
 ## Cost
 

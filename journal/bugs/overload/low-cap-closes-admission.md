@@ -8,6 +8,6 @@
 
 **Fix.** Admission knows each channel's cap, and the credit of the workers that are dearer than those being watched. A channel that can pay for some of those is judged against them.
 
-**Test.** `TestChannelsThatFillTheCheapWorkersKeepNobodyFromTheDearOnes`, in `internal/gateway/admission`.
+**Test.** `TestChannelsThatFillTheCheapWorkersKeepNobodyFromTheExpensiveOnes`, in `internal/gateway/admission`.
 
 **Cost.** None.

@@ -21,7 +21,7 @@ Ending a place with its broadcast was not tried, since a gateway is not told whe
 
 ## Tests
 
-`TestSendersThatHaveGoneKeepNoPlaceFromThoseOnAir` and `TestSendersThatOnlyShowTheirKeysPushNoChannelOnAirOut`, in `internal/gateway/registry`, and `TestAChannelThatHasASeatStaysInTheRegistry` in `internal/gateway/pipeline`.
+`TestSendersThatHaveGoneKeepNoPlaceFromThoseOnAir` and `TestSendersThatOnlyShowTheirKeysPushNoChannelOnAirOut`, in `internal/gateway/registry`, and `TestAChannelThatHasAnAdmissionSlotStaysInTheRegistry` in `internal/gateway/pipeline`.
 
 ## Cost
 

@@ -8,6 +8,6 @@
 
 **Fix.** Whether workers are full, short or have proven too few is judged by those that the channel is admitted against.
 
-**Test.** `TestFullCheapWorkersKeepNoChannelOfTheDearOnesNew` in `internal/gateway/admission`.
+**Test.** `TestFullCheapWorkersKeepNoChannelOfTheExpensiveOnesNew` in `internal/gateway/admission`.
 
 **Cost.** None.

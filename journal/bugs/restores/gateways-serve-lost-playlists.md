@@ -16,7 +16,7 @@ Heartbeats name the restore epoch, and a gateway ignores a node with another tha
 
 ## Tests
 
-`TestAGatewayOfTheLostLedgerNeitherReadsFromTheRestoredOneNorChangesIt` and `TestAHomeAnswersNoGatewayOfAnotherLedger` in `internal/ledger/playlink`, and `TestASearchTakesNoViewOfAnotherLedger` in `internal/gateway/peers`.
+`TestAGatewayOfTheLostLedgerNeitherReadsFromTheRestoredOneNorChangesIt` and `TestARelayAnswersNoGatewayOfAnotherLedger` in `internal/ledger/playlink`, and `TestASearchTakesNoViewOfAnotherLedger` in `internal/gateway/peers`.
 
 ## Cost
 

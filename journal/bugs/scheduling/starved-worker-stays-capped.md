@@ -6,6 +6,6 @@
 
 **The fix.** A first deep shortfall is forgiven quickly. After any other, the plan clears its backlog sooner.
 
-**The tests.** `TestAShortageCostsLittleWhetherOrNotWorkersBoast` and `TestTheBacklogThatBoastersLeaveIsSoonCleared`.
+**The tests.** `TestAShortageCostsLittleWhetherOrNotWorkersOverstate` and `TestTheBacklogThatOverstatingWorkersLeaveIsSoonCleared`.
 
 **What it costs.** About 5% more segments are trimmed in a lasting shortage, and 13% more when a large worker is starved. A small worker that boasts gets one more try.

@@ -27,7 +27,7 @@ It now takes a second gateway that has no referee with room. [The rule that clos
 It was proposed to keep one dispute against each of a pair. The docket does that already: each difference accuses both. But the second worker was right in all those that are kept.
 Its one offence looks like the others until a referee runs it, so a bounded docket can drop it, [whatever the rule](../../bugs/checks/full-docket-frees-second-cheat.md). Nothing wrong is listed, and it now takes a fleet that cannot do without the two.
 
-`TestTwoWorkersThatFillTheDocketAndSwapPartsAreBothHeard`
+`TestTwoWorkersThatFillTheDisputeStoreAndSwapPartsAreBothHeard`
 
 A second reading agrees. The test's last dispute could be kept by keeping the newest, but the cheats choose the order.
 

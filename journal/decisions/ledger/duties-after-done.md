@@ -31,7 +31,7 @@ Each test ends the node between the answer and the duty. Most kill its process. 
 | **A worker** | | | |
 | signs a result | Claim its ticket | Its disk | `TestRedeemsWinnersAcrossARestart`* |
 | **A ledger node** | | | |
-| takes a ticket | Pay it at its draw | The log | `TestALodgedWinIsPaidThoughEveryNodeIsKilledAndOnlyTheLedgerReturns` |
+| takes a ticket | Pay it at its draw | The log | `TestARegisteredWinIsPaidThoughEveryNodeIsKilledAndOnlyTheLedgerReturns` |
 | takes arrears | Pay them from the next money | The log | `TestArrearsOutliveTheKillOfEveryLedgerNode` |
 | takes a withdrawal | Unlock it | The log | `TestWithdrawalsWaitAndSpareEscrowThroughCrashes` |
 | changes a stream key | End the broadcast | The log, from which every node orders it | `TestANewKeyStopsABroadcastWhoseGatewayDies` |

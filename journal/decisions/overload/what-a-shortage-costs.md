@@ -20,4 +20,4 @@ Each of these was looked at again for a fix. Those with no link are arguments, w
 | A busy ledger makes gaps after an outage | [Mended in a model, and in part on real processes](../ledger/recovery-from-overload.md) |
 | `kestrel-peak` has a p99.9 of 2 to 4 s, and incomplete segments | Not tried: it needs 155 machines. [Its traced losses](../gateways/slowed-gateway.md) were at hosts that lost cores to other tenants |
 | A frozen gateway made 361 stalls | Not tried again. [Runs of that scenario](../measurements/three-versions.md) on eight cores had from 0 to 942 with no trend among builds, and one on 14 cores had 1. So it is probably the other gateways' lack of CPU for half of all channels at once |
-| One dear ladder sets the capacity of a worker whose other channels have one rendition | Shown, and marked: `TestOneDearLadderAmongSingleRenditionsDoesNotSetTheCapacity`. The worker sees just the same in a fleet whose ladders are trimmed, where that bound keeps gateways from giving renditions back too soon. A fix needs each job to say whether its ladder was trimmed. It errs towards refusing channels, and has nothing to do with the gateways' ceilings |
+| One dear ladder sets the capacity of a worker whose other channels have one rendition | Shown, and marked: `TestOneExpensiveLadderAmongSingleRenditionsDoesNotSetTheCapacity`. The worker sees just the same in a fleet whose ladders are trimmed, where that bound keeps gateways from giving renditions back too soon. A fix needs each job to say whether its ladder was trimmed. It errs towards refusing channels, and has nothing to do with the gateways' ceilings |

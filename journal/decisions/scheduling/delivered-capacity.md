@@ -48,7 +48,7 @@ With several gateways on 12 workers, of which 4 are lost, these are the gaps. Se
 
 An honest fleet that is full, and loses nobody, keeps every segment whole with each number of gateways, before and after.
 
-**Waits gain less than gaps.** `TestWorkersThatBoastDoNotDelayATrim` allows 125 of 1,250 segments to wait over 1 s, from 6 to 16 s after the loss. It passes unchanged, but its seed was among those that the design was tuned on.
+**Waits gain less than gaps.** `TestOverstatingWorkersDoNotDelayATrim` allows 125 of 1,250 segments to wait over 1 s, from 6 to 16 s after the loss. It passes unchanged, but its seed was among those that the design was tuned on.
 Of 24 fresh seeds, none had a gap, and 14 had at most 47 late segments. **The other 10 had 255 to 1,057.** An honest fleet had 0 to 191. The plan bears a wait of 1.2 s on purpose, so a backlog that a boaster leaves is cleared slowly.
 
 **What honest workers pay.** When four of ten are starved to an eighth for 4 s, some get ceilings, and the fleet has its whole capacity again after 32 s. 123 of 2,000 segments are trimmed, where 35 were.
@@ -89,7 +89,7 @@ Over 12 seeds of that test, the median of late segments was then 183. It was 44 
 
 ## Side by side
 
-The single runs above suggested that ceilings harm honest fleets. `TestAShortageCostsLittleWhetherOrNotWorkersBoast` settles that in the simulation. Workers are lost for good, or starved to an eighth for 4 s.
+The single runs above suggested that ceilings harm honest fleets. `TestAShortageCostsLittleWhetherOrNotWorkersOverstate` settles that in the simulation. Workers are lost for good, or starved to an eighth for 4 s.
 Each cell has the gaps, the trimmed and the late among about 2,000 segments, as means of seeds 1001 to 1020. Tuning used only seeds under 104.
 
 | | No ceilings | As above | Now |
@@ -107,7 +107,7 @@ Each cell has the gaps, the trimmed and the late among about 2,000 segments, as 
 - A worker's first shortfall in a minute, if it is far under what is usual, is taken for starvation. While it keeps up, its ceiling more than doubles each second, to what is usual or what it has carried.
 - Any other is taken for a boast. For the next 9 s the plan bears a wait of 0.4 s, and not 1.2 s, so the backlog is cleared.
 
-With them, the case of `TestWorkersThatBoastDoNotDelayATrim` passes on all of 24 fresh seeds, 2001 to 2024, where 10 of 24 had missed.
+With them, the case of `TestOverstatingWorkersDoNotDelayATrim` passes on all of 24 fresh seeds, 2001 to 2024, where 10 of 24 had missed.
 
 | Tried, on four seeds | Result |
 |---|---|
@@ -122,5 +122,5 @@ Ceilings had also been suspected of a fall from 100% to 94% in the admitted chan
 ## Open
 
 A large honest worker that is starved still costs three times the renditions that it did without ceilings, in place of its gaps. It looks like a boaster until it is loaded again.
-With 30 gateways, each has too few attempts on a boaster to judge it soon. `TestABoasterThatManyGatewaysShareCostsNoSegment` is marked.
+With 30 gateways, each has too few attempts on a boaster to judge it soon. `TestAnOverstatingWorkerThatManyGatewaysShareCostsNoSegment` is marked.
 A boast of 1.5 times is mostly believed. It made no gap.

@@ -4,7 +4,7 @@
 // 	protoc        (unknown)
 // source: tombola/money/v1/archive.proto
 
-// The files of a ledger node's archive. Each of their frames holds one Batch, BackupPart or Exhibit.
+// The files of a ledger node's archive. Each of their frames holds one Batch, BackupPart or EvidenceRecord.
 
 package moneyv1
 
@@ -286,8 +286,8 @@ func (x *BackupPart) GetLast() bool {
 	return false
 }
 
-// An Exhibit is a dispute, or a part of a conviction's evidence. No log has these.
-type Exhibit struct {
+// An EvidenceRecord is a dispute, or a part of a conviction's evidence. No log has these.
+type EvidenceRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Dispute       *v1.Dispute            `protobuf:"bytes,1,opt,name=dispute,proto3" json:"dispute,omitempty"`
 	FiledUnixMs   int64                  `protobuf:"varint,2,opt,name=filed_unix_ms,json=filedUnixMs,proto3" json:"filed_unix_ms,omitempty"`
@@ -296,20 +296,20 @@ type Exhibit struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Exhibit) Reset() {
-	*x = Exhibit{}
+func (x *EvidenceRecord) Reset() {
+	*x = EvidenceRecord{}
 	mi := &file_tombola_money_v1_archive_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Exhibit) String() string {
+func (x *EvidenceRecord) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Exhibit) ProtoMessage() {}
+func (*EvidenceRecord) ProtoMessage() {}
 
-func (x *Exhibit) ProtoReflect() protoreflect.Message {
+func (x *EvidenceRecord) ProtoReflect() protoreflect.Message {
 	mi := &file_tombola_money_v1_archive_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -321,37 +321,37 @@ func (x *Exhibit) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Exhibit.ProtoReflect.Descriptor instead.
-func (*Exhibit) Descriptor() ([]byte, []int) {
+// Deprecated: Use EvidenceRecord.ProtoReflect.Descriptor instead.
+func (*EvidenceRecord) Descriptor() ([]byte, []int) {
 	return file_tombola_money_v1_archive_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *Exhibit) GetDispute() *v1.Dispute {
+func (x *EvidenceRecord) GetDispute() *v1.Dispute {
 	if x != nil {
 		return x.Dispute
 	}
 	return nil
 }
 
-func (x *Exhibit) GetFiledUnixMs() int64 {
+func (x *EvidenceRecord) GetFiledUnixMs() int64 {
 	if x != nil {
 		return x.FiledUnixMs
 	}
 	return 0
 }
 
-func (x *Exhibit) GetEvidence() *v1.Evidence {
+func (x *EvidenceRecord) GetEvidence() *v1.Evidence {
 	if x != nil {
 		return x.Evidence
 	}
 	return nil
 }
 
-// A Restored is what `ledger restore` writes, after a line that names it, if it has found exhibits.
+// A Restored is what `ledger restore` writes, after a line that names it, if it has found evidence records.
 type Restored struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Network  []byte                 `protobuf:"bytes,1,opt,name=network,proto3" json:"network,omitempty"`
-	Exhibits []*Exhibit             `protobuf:"bytes,2,rep,name=exhibits,proto3" json:"exhibits,omitempty"`
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Network         []byte                 `protobuf:"bytes,1,opt,name=network,proto3" json:"network,omitempty"`
+	EvidenceRecords []*EvidenceRecord      `protobuf:"bytes,2,rep,name=evidenceRecords,proto3" json:"evidenceRecords,omitempty"`
 	// It is last, so a file that is cut short lacks it.
 	Backup        []byte `protobuf:"bytes,3,opt,name=backup,proto3" json:"backup,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -395,9 +395,9 @@ func (x *Restored) GetNetwork() []byte {
 	return nil
 }
 
-func (x *Restored) GetExhibits() []*Exhibit {
+func (x *Restored) GetEvidenceRecords() []*EvidenceRecord {
 	if x != nil {
-		return x.Exhibits
+		return x.EvidenceRecords
 	}
 	return nil
 }
@@ -793,14 +793,14 @@ const file_tombola_money_v1_archive_proto_rawDesc = "" +
 	"\x04Head\x120\n" +
 	"\x06moment\x18\x01 \x01(\v2\x18.tombola.money.v1.MomentR\x06moment\x123\n" +
 	"\ahistory\x18\x02 \x01(\v2\x19.tombola.money.v1.HistoryR\ahistory\x12'\n" +
-	"\x0fplaylist_groups\x18\x03 \x01(\rR\x0eplaylistGroups\"\x8e\x01\n" +
-	"\aExhibit\x12-\n" +
+	"\x0fplaylist_groups\x18\x03 \x01(\rR\x0eplaylistGroups\"\x95\x01\n" +
+	"\x0eEvidenceRecord\x12-\n" +
 	"\adispute\x18\x01 \x01(\v2\x13.tombola.v1.DisputeR\adispute\x12\"\n" +
 	"\rfiled_unix_ms\x18\x02 \x01(\x03R\vfiledUnixMs\x120\n" +
-	"\bevidence\x18\x03 \x01(\v2\x14.tombola.v1.EvidenceR\bevidence\"s\n" +
+	"\bevidence\x18\x03 \x01(\v2\x14.tombola.v1.EvidenceR\bevidence\"\x88\x01\n" +
 	"\bRestored\x12\x18\n" +
-	"\anetwork\x18\x01 \x01(\fR\anetwork\x125\n" +
-	"\bexhibits\x18\x02 \x03(\v2\x19.tombola.money.v1.ExhibitR\bexhibits\x12\x16\n" +
+	"\anetwork\x18\x01 \x01(\fR\anetwork\x12J\n" +
+	"\x0fevidenceRecords\x18\x02 \x03(\v2 .tombola.money.v1.EvidenceRecordR\x0fevidenceRecords\x12\x16\n" +
 	"\x06backup\x18\x03 \x01(\fR\x06backupB>Z<github.com/tombola-live/tombola/api/tombola/money/v1;moneyv1b\x06proto3"
 
 var (
@@ -820,7 +820,7 @@ var file_tombola_money_v1_archive_proto_goTypes = []any{
 	(*Batch)(nil),           // 0: tombola.money.v1.Batch
 	(*Moment)(nil),          // 1: tombola.money.v1.Moment
 	(*BackupPart)(nil),      // 2: tombola.money.v1.BackupPart
-	(*Exhibit)(nil),         // 3: tombola.money.v1.Exhibit
+	(*EvidenceRecord)(nil),  // 3: tombola.money.v1.EvidenceRecord
 	(*Restored)(nil),        // 4: tombola.money.v1.Restored
 	(*Batch_Entry)(nil),     // 5: tombola.money.v1.Batch.Entry
 	(*Batch_Delivered)(nil), // 6: tombola.money.v1.Batch.Delivered
@@ -842,9 +842,9 @@ var file_tombola_money_v1_archive_proto_depIdxs = []int32{
 	8,  // 5: tombola.money.v1.Batch.sessions:type_name -> tombola.money.v1.Batch.Session
 	10, // 6: tombola.money.v1.Moment.mark:type_name -> tombola.money.v1.Mark
 	9,  // 7: tombola.money.v1.BackupPart.head:type_name -> tombola.money.v1.BackupPart.Head
-	11, // 8: tombola.money.v1.Exhibit.dispute:type_name -> tombola.v1.Dispute
-	12, // 9: tombola.money.v1.Exhibit.evidence:type_name -> tombola.v1.Evidence
-	3,  // 10: tombola.money.v1.Restored.exhibits:type_name -> tombola.money.v1.Exhibit
+	11, // 8: tombola.money.v1.EvidenceRecord.dispute:type_name -> tombola.v1.Dispute
+	12, // 9: tombola.money.v1.EvidenceRecord.evidence:type_name -> tombola.v1.Evidence
+	3,  // 10: tombola.money.v1.Restored.evidenceRecords:type_name -> tombola.money.v1.EvidenceRecord
 	13, // 11: tombola.money.v1.Batch.Entry.decision:type_name -> tombola.money.v1.Decision
 	1,  // 12: tombola.money.v1.BackupPart.Head.moment:type_name -> tombola.money.v1.Moment
 	14, // 13: tombola.money.v1.BackupPart.Head.history:type_name -> tombola.money.v1.History

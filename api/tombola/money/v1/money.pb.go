@@ -312,7 +312,7 @@ func (x *Command) GetReport() *v1.ReportRequest {
 	return nil
 }
 
-func (x *Command) GetLodge() *Lodging {
+func (x *Command) GetLodge() *TicketRegistration {
 	if x != nil {
 		if x, ok := x.Change.(*Command_Lodge); ok {
 			return x.Lodge
@@ -555,7 +555,7 @@ type Command_Report struct {
 
 type Command_Lodge struct {
 	// Since version 2.
-	Lodge *Lodging `protobuf:"bytes,21,opt,name=lodge,proto3,oneof"`
+	Lodge *TicketRegistration `protobuf:"bytes,21,opt,name=lodge,proto3,oneof"`
 }
 
 type Command_Revoke struct {
@@ -1114,7 +1114,7 @@ func (x *Claim) GetRun() []byte {
 	return nil
 }
 
-type Lodging struct {
+type TicketRegistration struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Without the stubs that the leader knew to be losers.
 	Request *v1.LodgeRequest `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
@@ -1124,20 +1124,20 @@ type Lodging struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Lodging) Reset() {
-	*x = Lodging{}
+func (x *TicketRegistration) Reset() {
+	*x = TicketRegistration{}
 	mi := &file_tombola_money_v1_money_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Lodging) String() string {
+func (x *TicketRegistration) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Lodging) ProtoMessage() {}
+func (*TicketRegistration) ProtoMessage() {}
 
-func (x *Lodging) ProtoReflect() protoreflect.Message {
+func (x *TicketRegistration) ProtoReflect() protoreflect.Message {
 	mi := &file_tombola_money_v1_money_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1149,19 +1149,19 @@ func (x *Lodging) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Lodging.ProtoReflect.Descriptor instead.
-func (*Lodging) Descriptor() ([]byte, []int) {
+// Deprecated: Use TicketRegistration.ProtoReflect.Descriptor instead.
+func (*TicketRegistration) Descriptor() ([]byte, []int) {
 	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *Lodging) GetRequest() *v1.LodgeRequest {
+func (x *TicketRegistration) GetRequest() *v1.LodgeRequest {
 	if x != nil {
 		return x.Request
 	}
 	return nil
 }
 
-func (x *Lodging) GetEntropy() []byte {
+func (x *TicketRegistration) GetEntropy() []byte {
 	if x != nil {
 		return x.Entropy
 	}
@@ -1186,7 +1186,7 @@ type Snapshot struct {
 	Unlocks     []*Unlock        `protobuf:"bytes,11,rep,name=unlocks,proto3" json:"unlocks,omitempty"`
 	Convictions []*v1.Conviction `protobuf:"bytes,12,rep,name=convictions,proto3" json:"convictions,omitempty"`
 	Requests    []*Requests      `protobuf:"bytes,13,rep,name=requests,proto3" json:"requests,omitempty"`
-	// The secret seeds of rounds to come, and the lodged tickets that they will pick.
+	// The secret seeds of rounds to come, and the registered tickets that they will pick.
 	Sealed   []*v1.Draw `protobuf:"bytes,14,rep,name=sealed,proto3" json:"sealed,omitempty"`
 	Winners  []*v1.Stub `protobuf:"bytes,15,rep,name=winners,proto3" json:"winners,omitempty"`
 	Convicts []*Convict `protobuf:"bytes,16,rep,name=convicts,proto3" json:"convicts,omitempty"`
@@ -2543,7 +2543,7 @@ var File_tombola_money_v1_money_proto protoreflect.FileDescriptor
 
 const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctombola/money/v1/money.proto\x12\x10tombola.money.v1\x1a\x1etombola/money/v1/history.proto\x1a\x15tombola/v1/fund.proto\x1a\x17tombola/v1/ingest.proto\x1a\x17tombola/v1/ledger.proto\x1a\x19tombola/v1/playback.proto\x1a\x18tombola/v1/records.proto\"\xeb\x13\n" +
+	"\x1ctombola/money/v1/money.proto\x12\x10tombola.money.v1\x1a\x1etombola/money/v1/history.proto\x1a\x15tombola/v1/fund.proto\x1a\x17tombola/v1/ingest.proto\x1a\x17tombola/v1/ledger.proto\x1a\x19tombola/v1/playback.proto\x1a\x18tombola/v1/records.proto\"\xf6\x13\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x120\n" +
 	"\x06caller\x18\x02 \x01(\v2\x18.tombola.money.v1.CallerR\x06caller\x12\x17\n" +
@@ -2572,8 +2572,8 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\aconvict\x18\x11 \x01(\v2\x16.tombola.v1.ConvictionH\x00R\aconvict\x12:\n" +
 	"\tstart_run\x18\x12 \x01(\v2\x1b.tombola.v1.StartRunRequestH\x00R\bstartRun\x12:\n" +
 	"\tbuy_books\x18\x13 \x01(\v2\x1b.tombola.v1.BuyBooksRequestH\x00R\bbuyBooks\x123\n" +
-	"\x06report\x18\x14 \x01(\v2\x19.tombola.v1.ReportRequestH\x00R\x06report\x121\n" +
-	"\x05lodge\x18\x15 \x01(\v2\x19.tombola.money.v1.LodgingH\x00R\x05lodge\x12,\n" +
+	"\x06report\x18\x14 \x01(\v2\x19.tombola.v1.ReportRequestH\x00R\x06report\x12<\n" +
+	"\x05lodge\x18\x15 \x01(\v2$.tombola.money.v1.TicketRegistrationH\x00R\x05lodge\x12,\n" +
 	"\x06revoke\x18( \x01(\v2\x12.tombola.v1.HolderH\x00R\x06revoke\x12I\n" +
 	"\x0eapprove_engine\x18\x16 \x01(\v2 .tombola.v1.ApproveEngineRequestH\x00R\rapproveEngine\x12F\n" +
 	"\rretire_engine\x18\x17 \x01(\v2\x1f.tombola.v1.RetireEngineRequestH\x00R\fretireEngine\x129\n" +
@@ -2620,8 +2620,8 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\x04book\x18\x01 \x01(\fR\x04book\x12'\n" +
 	"\x05slice\x18\x02 \x01(\v2\x11.tombola.v1.SliceR\x05slice\x12\x16\n" +
 	"\x06worker\x18\x03 \x01(\fR\x06worker\x12\x10\n" +
-	"\x03run\x18\x04 \x01(\fR\x03run\"W\n" +
-	"\aLodging\x122\n" +
+	"\x03run\x18\x04 \x01(\fR\x03run\"b\n" +
+	"\x12TicketRegistration\x122\n" +
 	"\arequest\x18\x01 \x01(\v2\x18.tombola.v1.LodgeRequestR\arequest\x12\x18\n" +
 	"\aentropy\x18\x02 \x01(\fR\aentropy\"\xd9\n" +
 	"\n" +
@@ -2770,7 +2770,7 @@ var file_tombola_money_v1_money_proto_goTypes = []any{
 	(*RecordingStore)(nil),               // 5: tombola.money.v1.RecordingStore
 	(*Join)(nil),                         // 6: tombola.money.v1.Join
 	(*Claim)(nil),                        // 7: tombola.money.v1.Claim
-	(*Lodging)(nil),                      // 8: tombola.money.v1.Lodging
+	(*TicketRegistration)(nil),           // 8: tombola.money.v1.TicketRegistration
 	(*Snapshot)(nil),                     // 9: tombola.money.v1.Snapshot
 	(*Lineage)(nil),                      // 10: tombola.money.v1.Lineage
 	(*Convict)(nil),                      // 11: tombola.money.v1.Convict
@@ -2860,7 +2860,7 @@ var file_tombola_money_v1_money_proto_depIdxs = []int32{
 	38, // 16: tombola.money.v1.Command.start_run:type_name -> tombola.v1.StartRunRequest
 	39, // 17: tombola.money.v1.Command.buy_books:type_name -> tombola.v1.BuyBooksRequest
 	40, // 18: tombola.money.v1.Command.report:type_name -> tombola.v1.ReportRequest
-	8,  // 19: tombola.money.v1.Command.lodge:type_name -> tombola.money.v1.Lodging
+	8,  // 19: tombola.money.v1.Command.lodge:type_name -> tombola.money.v1.TicketRegistration
 	41, // 20: tombola.money.v1.Command.revoke:type_name -> tombola.v1.Holder
 	42, // 21: tombola.money.v1.Command.approve_engine:type_name -> tombola.v1.ApproveEngineRequest
 	43, // 22: tombola.money.v1.Command.retire_engine:type_name -> tombola.v1.RetireEngineRequest
@@ -2883,7 +2883,7 @@ var file_tombola_money_v1_money_proto_depIdxs = []int32{
 	55, // 39: tombola.money.v1.Restore.replay:type_name -> tombola.money.v1.Replay
 	56, // 40: tombola.money.v1.Join.request:type_name -> tombola.v1.JoinWorkerRequest
 	57, // 41: tombola.money.v1.Claim.slice:type_name -> tombola.v1.Slice
-	58, // 42: tombola.money.v1.Lodging.request:type_name -> tombola.v1.LodgeRequest
+	58, // 42: tombola.money.v1.TicketRegistration.request:type_name -> tombola.v1.LodgeRequest
 	25, // 43: tombola.money.v1.Snapshot.rules:type_name -> tombola.v1.Rules
 	12, // 44: tombola.money.v1.Snapshot.records:type_name -> tombola.money.v1.Record
 	13, // 45: tombola.money.v1.Snapshot.operators:type_name -> tombola.money.v1.OperatorState

@@ -161,19 +161,19 @@ type Command struct {
 	//	*Command_Lease
 	//	*Command_Open
 	//	*Command_Decide
-	//	*Command_Note
+	//	*Command_GapReport
 	//	*Command_Dispute
 	//	*Command_Abort
 	//	*Command_Start
 	//	*Command_End
 	//	*Command_Skip
 	//	*Command_Leap
-	//	*Command_Bar
+	//	*Command_ChannelControl
 	//	*Command_Forget
 	//	*Command_Collect
 	//	*Command_Announce
 	//	*Command_Report
-	//	*Command_Told
+	//	*Command_DeliveredEvent
 	//	*Command_UploadClaim
 	//	*Command_AddPart
 	//	*Command_Withdraw
@@ -284,10 +284,10 @@ func (x *Command) GetDecide() *Decide {
 	return nil
 }
 
-func (x *Command) GetNote() *Note {
+func (x *Command) GetGapReport() *GapReport {
 	if x != nil {
-		if x, ok := x.Op.(*Command_Note); ok {
-			return x.Note
+		if x, ok := x.Op.(*Command_GapReport); ok {
+			return x.GapReport
 		}
 	}
 	return nil
@@ -347,10 +347,10 @@ func (x *Command) GetLeap() *Leap {
 	return nil
 }
 
-func (x *Command) GetBar() *Bar {
+func (x *Command) GetChannelControl() *ChannelControl {
 	if x != nil {
-		if x, ok := x.Op.(*Command_Bar); ok {
-			return x.Bar
+		if x, ok := x.Op.(*Command_ChannelControl); ok {
+			return x.ChannelControl
 		}
 	}
 	return nil
@@ -392,10 +392,10 @@ func (x *Command) GetReport() *Report {
 	return nil
 }
 
-func (x *Command) GetTold() *Told {
+func (x *Command) GetDeliveredEvent() *DeliveredEvent {
 	if x != nil {
-		if x, ok := x.Op.(*Command_Told); ok {
-			return x.Told
+		if x, ok := x.Op.(*Command_DeliveredEvent); ok {
+			return x.DeliveredEvent
 		}
 	}
 	return nil
@@ -471,8 +471,8 @@ type Command_Decide struct {
 	Decide *Decide `protobuf:"bytes,12,opt,name=decide,oneof"`
 }
 
-type Command_Note struct {
-	Note *Note `protobuf:"bytes,13,opt,name=note,oneof"`
+type Command_GapReport struct {
+	GapReport *GapReport `protobuf:"bytes,13,opt,name=gap_report,json=gapReport,oneof"`
 }
 
 type Command_Dispute struct {
@@ -499,8 +499,8 @@ type Command_Leap struct {
 	Leap *Leap `protobuf:"bytes,19,opt,name=leap,oneof"`
 }
 
-type Command_Bar struct {
-	Bar *Bar `protobuf:"bytes,20,opt,name=bar,oneof"`
+type Command_ChannelControl struct {
+	ChannelControl *ChannelControl `protobuf:"bytes,20,opt,name=channel_control,json=channelControl,oneof"`
 }
 
 type Command_Forget struct {
@@ -519,8 +519,8 @@ type Command_Report struct {
 	Report *Report `protobuf:"bytes,24,opt,name=report,oneof"`
 }
 
-type Command_Told struct {
-	Told *Told `protobuf:"bytes,25,opt,name=told,oneof"`
+type Command_DeliveredEvent struct {
+	DeliveredEvent *DeliveredEvent `protobuf:"bytes,25,opt,name=delivered_event,json=deliveredEvent,oneof"`
 }
 
 type Command_UploadClaim struct {
@@ -554,7 +554,7 @@ func (*Command_Open) isCommand_Op() {}
 
 func (*Command_Decide) isCommand_Op() {}
 
-func (*Command_Note) isCommand_Op() {}
+func (*Command_GapReport) isCommand_Op() {}
 
 func (*Command_Dispute) isCommand_Op() {}
 
@@ -568,7 +568,7 @@ func (*Command_Skip) isCommand_Op() {}
 
 func (*Command_Leap) isCommand_Op() {}
 
-func (*Command_Bar) isCommand_Op() {}
+func (*Command_ChannelControl) isCommand_Op() {}
 
 func (*Command_Forget) isCommand_Op() {}
 
@@ -578,7 +578,7 @@ func (*Command_Announce) isCommand_Op() {}
 
 func (*Command_Report) isCommand_Op() {}
 
-func (*Command_Told) isCommand_Op() {}
+func (*Command_DeliveredEvent) isCommand_Op() {}
 
 func (*Command_UploadClaim) isCommand_Op() {}
 
@@ -1140,28 +1140,28 @@ func (x *Withdraw) GetRightPartHashes() [][]byte {
 	return nil
 }
 
-// Note is a Lease by a gateway that refuses the segment. It starts the deadline, and takes nothing.
-type Note struct {
+// GapReport is a Lease by a gateway that refuses the segment. It starts the deadline, and takes nothing.
+type GapReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Segment       *Segment               `protobuf:"bytes,1,opt,name=segment" json:"segment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Note) Reset() {
-	*x = Note{}
+func (x *GapReport) Reset() {
+	*x = GapReport{}
 	mi := &file_tombola_playlist_v1_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Note) String() string {
+func (x *GapReport) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Note) ProtoMessage() {}
+func (*GapReport) ProtoMessage() {}
 
-func (x *Note) ProtoReflect() protoreflect.Message {
+func (x *GapReport) ProtoReflect() protoreflect.Message {
 	mi := &file_tombola_playlist_v1_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1173,12 +1173,12 @@ func (x *Note) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Note.ProtoReflect.Descriptor instead.
-func (*Note) Descriptor() ([]byte, []int) {
+// Deprecated: Use GapReport.ProtoReflect.Descriptor instead.
+func (*GapReport) Descriptor() ([]byte, []int) {
 	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *Note) GetSegment() *Segment {
+func (x *GapReport) GetSegment() *Segment {
 	if x != nil {
 		return x.Segment
 	}
@@ -1811,9 +1811,9 @@ func (x *Leap) GetPosition() uint64 {
 	return 0
 }
 
-// Bar passes on the money group's word that a channel's broadcast must end, or that the channel is suspended or no longer is.
+// ChannelControl passes on the money group's word that a channel's broadcast must end, or that the channel is suspended or no longer is.
 // Only a ledger node sends it.
-type Bar struct {
+type ChannelControl struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Ends      uint64                 `protobuf:"varint,1,opt,name=ends" json:"ends,omitempty"`
 	Suspended bool                   `protobuf:"varint,2,opt,name=suspended" json:"suspended,omitempty"`
@@ -1826,20 +1826,20 @@ type Bar struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Bar) Reset() {
-	*x = Bar{}
+func (x *ChannelControl) Reset() {
+	*x = ChannelControl{}
 	mi := &file_tombola_playlist_v1_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Bar) String() string {
+func (x *ChannelControl) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Bar) ProtoMessage() {}
+func (*ChannelControl) ProtoMessage() {}
 
-func (x *Bar) ProtoReflect() protoreflect.Message {
+func (x *ChannelControl) ProtoReflect() protoreflect.Message {
 	mi := &file_tombola_playlist_v1_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1851,54 +1851,54 @@ func (x *Bar) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Bar.ProtoReflect.Descriptor instead.
-func (*Bar) Descriptor() ([]byte, []int) {
+// Deprecated: Use ChannelControl.ProtoReflect.Descriptor instead.
+func (*ChannelControl) Descriptor() ([]byte, []int) {
 	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{20}
 }
 
-func (x *Bar) GetEnds() uint64 {
+func (x *ChannelControl) GetEnds() uint64 {
 	if x != nil {
 		return x.Ends
 	}
 	return 0
 }
 
-func (x *Bar) GetSuspended() bool {
+func (x *ChannelControl) GetSuspended() bool {
 	if x != nil {
 		return x.Suspended
 	}
 	return false
 }
 
-func (x *Bar) GetFresh() bool {
+func (x *ChannelControl) GetFresh() bool {
 	if x != nil {
 		return x.Fresh
 	}
 	return false
 }
 
-func (x *Bar) GetAccess() *Access {
+func (x *ChannelControl) GetAccess() *Access {
 	if x != nil {
 		return x.Access
 	}
 	return nil
 }
 
-func (x *Bar) GetRecording() *RecordingOrder {
+func (x *ChannelControl) GetRecording() *RecordingOrder {
 	if x != nil {
 		return x.Recording
 	}
 	return nil
 }
 
-func (x *Bar) GetRecordingLog() *RecordingLog {
+func (x *ChannelControl) GetRecordingLog() *RecordingLog {
 	if x != nil {
 		return x.RecordingLog
 	}
 	return nil
 }
 
-// Forget passes on the money group's word that it has dropped a deleted channel, whose bar had fewer ends than this.
+// Forget passes on the money group's word that it has dropped a deleted channel, whose channel control had fewer ends than this.
 // Only a ledger node sends it.
 type Forget struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2095,8 +2095,8 @@ func (x *Report) GetLost() uint32 {
 	return 0
 }
 
-// Told says, after a restore, what the webhook's service has last heard of the channel. Only an admin sends it.
-type Told struct {
+// DeliveredEvent says, after a restore, what the webhook's service has last heard of the channel. Only an admin sends it.
+type DeliveredEvent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Broadcast     uint64                 `protobuf:"varint,1,opt,name=broadcast" json:"broadcast,omitempty"`
 	Turn          uint32                 `protobuf:"varint,2,opt,name=turn" json:"turn,omitempty"`
@@ -2105,20 +2105,20 @@ type Told struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Told) Reset() {
-	*x = Told{}
+func (x *DeliveredEvent) Reset() {
+	*x = DeliveredEvent{}
 	mi := &file_tombola_playlist_v1_command_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Told) String() string {
+func (x *DeliveredEvent) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Told) ProtoMessage() {}
+func (*DeliveredEvent) ProtoMessage() {}
 
-func (x *Told) ProtoReflect() protoreflect.Message {
+func (x *DeliveredEvent) ProtoReflect() protoreflect.Message {
 	mi := &file_tombola_playlist_v1_command_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -2130,26 +2130,26 @@ func (x *Told) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Told.ProtoReflect.Descriptor instead.
-func (*Told) Descriptor() ([]byte, []int) {
+// Deprecated: Use DeliveredEvent.ProtoReflect.Descriptor instead.
+func (*DeliveredEvent) Descriptor() ([]byte, []int) {
 	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{25}
 }
 
-func (x *Told) GetBroadcast() uint64 {
+func (x *DeliveredEvent) GetBroadcast() uint64 {
 	if x != nil {
 		return x.Broadcast
 	}
 	return 0
 }
 
-func (x *Told) GetTurn() uint32 {
+func (x *DeliveredEvent) GetTurn() uint32 {
 	if x != nil {
 		return x.Turn
 	}
 	return 0
 }
 
-func (x *Told) GetTimes() uint32 {
+func (x *DeliveredEvent) GetTimes() uint32 {
 	if x != nil {
 		return x.Times
 	}
@@ -2355,8 +2355,7 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\x04hour\x18\x06 \x01(\rR\x04hour\x12\x17\n" +
 	"\aunix_ms\x18\a \x01(\x04R\x06unixMs\x128\n" +
 	"\bcommands\x18\b \x03(\v2\x1c.tombola.playlist.v1.CommandR\bcommands\x129\n" +
-	"\brestored\x18\t \x01(\v2\x1d.tombola.playlist.v1.RestoredR\brestored\"\xdb\n" +
-	"\n" +
+	"\brestored\x18\t \x01(\v2\x1d.tombola.playlist.v1.RestoredR\brestored\"\xac\v\n" +
 	"\aCommand\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x06R\x05clock\x12\x19\n" +
@@ -2366,20 +2365,21 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\x05lease\x18\n" +
 	" \x01(\v2\x1a.tombola.playlist.v1.LeaseH\x00R\x05lease\x12/\n" +
 	"\x04open\x18\v \x01(\v2\x19.tombola.playlist.v1.OpenH\x00R\x04open\x125\n" +
-	"\x06decide\x18\f \x01(\v2\x1b.tombola.playlist.v1.DecideH\x00R\x06decide\x12/\n" +
-	"\x04note\x18\r \x01(\v2\x19.tombola.playlist.v1.NoteH\x00R\x04note\x128\n" +
+	"\x06decide\x18\f \x01(\v2\x1b.tombola.playlist.v1.DecideH\x00R\x06decide\x12?\n" +
+	"\n" +
+	"gap_report\x18\r \x01(\v2\x1e.tombola.playlist.v1.GapReportH\x00R\tgapReport\x128\n" +
 	"\adispute\x18\x0e \x01(\v2\x1c.tombola.playlist.v1.DisputeH\x00R\adispute\x122\n" +
 	"\x05abort\x18\x0f \x01(\v2\x1a.tombola.playlist.v1.AbortH\x00R\x05abort\x122\n" +
 	"\x05start\x18\x10 \x01(\v2\x1a.tombola.playlist.v1.StartH\x00R\x05start\x12,\n" +
 	"\x03end\x18\x11 \x01(\v2\x18.tombola.playlist.v1.EndH\x00R\x03end\x12/\n" +
 	"\x04skip\x18\x12 \x01(\v2\x19.tombola.playlist.v1.SkipH\x00R\x04skip\x12/\n" +
-	"\x04leap\x18\x13 \x01(\v2\x19.tombola.playlist.v1.LeapH\x00R\x04leap\x12,\n" +
-	"\x03bar\x18\x14 \x01(\v2\x18.tombola.playlist.v1.BarH\x00R\x03bar\x125\n" +
+	"\x04leap\x18\x13 \x01(\v2\x19.tombola.playlist.v1.LeapH\x00R\x04leap\x12N\n" +
+	"\x0fchannel_control\x18\x14 \x01(\v2#.tombola.playlist.v1.ChannelControlH\x00R\x0echannelControl\x125\n" +
 	"\x06forget\x18\x15 \x01(\v2\x1b.tombola.playlist.v1.ForgetH\x00R\x06forget\x128\n" +
 	"\acollect\x18\x16 \x01(\v2\x1c.tombola.playlist.v1.CollectH\x00R\acollect\x12;\n" +
 	"\bannounce\x18\x17 \x01(\v2\x1d.tombola.playlist.v1.AnnounceH\x00R\bannounce\x125\n" +
-	"\x06report\x18\x18 \x01(\v2\x1b.tombola.playlist.v1.ReportH\x00R\x06report\x12/\n" +
-	"\x04told\x18\x19 \x01(\v2\x19.tombola.playlist.v1.ToldH\x00R\x04told\x12E\n" +
+	"\x06report\x18\x18 \x01(\v2\x1b.tombola.playlist.v1.ReportH\x00R\x06report\x12N\n" +
+	"\x0fdelivered_event\x18\x19 \x01(\v2#.tombola.playlist.v1.DeliveredEventH\x00R\x0edeliveredEvent\x12E\n" +
 	"\fupload_claim\x18\x1a \x01(\v2 .tombola.playlist.v1.UploadClaimH\x00R\vuploadClaim\x129\n" +
 	"\badd_part\x18\x1b \x01(\v2\x1c.tombola.playlist.v1.AddPartH\x00R\aaddPart\x12;\n" +
 	"\bwithdraw\x18\x1c \x01(\v2\x1d.tombola.playlist.v1.WithdrawH\x00R\bwithdraw\x12P\n" +
@@ -2432,8 +2432,8 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\n" +
 	"result_ids\x18\x02 \x03(\fR\tresultIds\x12+\n" +
 	"\x11earlier_broadcast\x18\x03 \x01(\x04R\x10earlierBroadcast\x12*\n" +
-	"\x11right_part_hashes\x18\x04 \x03(\fR\x0frightPartHashes\">\n" +
-	"\x04Note\x126\n" +
+	"\x11right_part_hashes\x18\x04 \x03(\fR\x0frightPartHashes\"C\n" +
+	"\tGapReport\x126\n" +
 	"\asegment\x18\x01 \x01(\v2\x1c.tombola.playlist.v1.SegmentR\asegment\"A\n" +
 	"\aDispute\x126\n" +
 	"\asegment\x18\x01 \x01(\v2\x1c.tombola.playlist.v1.SegmentR\asegment\"<\n" +
@@ -2479,8 +2479,8 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\"@\n" +
 	"\x04Leap\x12\x1c\n" +
 	"\tbroadcast\x18\x01 \x01(\x04R\tbroadcast\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\"\x8d\x02\n" +
-	"\x03Bar\x12\x12\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"\x98\x02\n" +
+	"\x0eChannelControl\x12\x12\n" +
 	"\x04ends\x18\x01 \x01(\x04R\x04ends\x12\x1c\n" +
 	"\tsuspended\x18\x02 \x01(\bR\tsuspended\x12\x14\n" +
 	"\x05fresh\x18\x03 \x01(\bR\x05fresh\x123\n" +
@@ -2501,8 +2501,8 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\x04turn\x18\x01 \x01(\rR\x04turn\x12\x14\n" +
 	"\x05times\x18\x02 \x01(\rR\x05times\x12\x1a\n" +
 	"\boperator\x18\x03 \x01(\tR\boperator\x12\x12\n" +
-	"\x04lost\x18( \x01(\rR\x04lost\"N\n" +
-	"\x04Told\x12\x1c\n" +
+	"\x04lost\x18( \x01(\rR\x04lost\"X\n" +
+	"\x0eDeliveredEvent\x12\x1c\n" +
 	"\tbroadcast\x18\x01 \x01(\x04R\tbroadcast\x12\x12\n" +
 	"\x04turn\x18\x02 \x01(\rR\x04turn\x12\x14\n" +
 	"\x05times\x18\x03 \x01(\rR\x05times\"\xa4\x03\n" +
@@ -2543,7 +2543,7 @@ var file_tombola_playlist_v1_command_proto_goTypes = []any{
 	(*Decide)(nil),         // 6: tombola.playlist.v1.Decide
 	(*AddPart)(nil),        // 7: tombola.playlist.v1.AddPart
 	(*Withdraw)(nil),       // 8: tombola.playlist.v1.Withdraw
-	(*Note)(nil),           // 9: tombola.playlist.v1.Note
+	(*GapReport)(nil),      // 9: tombola.playlist.v1.GapReport
 	(*Dispute)(nil),        // 10: tombola.playlist.v1.Dispute
 	(*LookUp)(nil),         // 11: tombola.playlist.v1.LookUp
 	(*Abort)(nil),          // 12: tombola.playlist.v1.Abort
@@ -2554,12 +2554,12 @@ var file_tombola_playlist_v1_command_proto_goTypes = []any{
 	(*End)(nil),            // 17: tombola.playlist.v1.End
 	(*Skip)(nil),           // 18: tombola.playlist.v1.Skip
 	(*Leap)(nil),           // 19: tombola.playlist.v1.Leap
-	(*Bar)(nil),            // 20: tombola.playlist.v1.Bar
+	(*ChannelControl)(nil), // 20: tombola.playlist.v1.ChannelControl
 	(*Forget)(nil),         // 21: tombola.playlist.v1.Forget
 	(*Collect)(nil),        // 22: tombola.playlist.v1.Collect
 	(*Announce)(nil),       // 23: tombola.playlist.v1.Announce
 	(*Report)(nil),         // 24: tombola.playlist.v1.Report
-	(*Told)(nil),           // 25: tombola.playlist.v1.Told
+	(*DeliveredEvent)(nil), // 25: tombola.playlist.v1.DeliveredEvent
 	(*Result)(nil),         // 26: tombola.playlist.v1.Result
 	(*Collect_Answer)(nil), // 27: tombola.playlist.v1.Collect.Answer
 	(*Reading)(nil),        // 28: tombola.playlist.v1.Reading
@@ -2585,19 +2585,19 @@ var file_tombola_playlist_v1_command_proto_depIdxs = []int32{
 	4,  // 3: tombola.playlist.v1.Command.lease:type_name -> tombola.playlist.v1.Lease
 	5,  // 4: tombola.playlist.v1.Command.open:type_name -> tombola.playlist.v1.Open
 	6,  // 5: tombola.playlist.v1.Command.decide:type_name -> tombola.playlist.v1.Decide
-	9,  // 6: tombola.playlist.v1.Command.note:type_name -> tombola.playlist.v1.Note
+	9,  // 6: tombola.playlist.v1.Command.gap_report:type_name -> tombola.playlist.v1.GapReport
 	10, // 7: tombola.playlist.v1.Command.dispute:type_name -> tombola.playlist.v1.Dispute
 	12, // 8: tombola.playlist.v1.Command.abort:type_name -> tombola.playlist.v1.Abort
 	13, // 9: tombola.playlist.v1.Command.start:type_name -> tombola.playlist.v1.Start
 	17, // 10: tombola.playlist.v1.Command.end:type_name -> tombola.playlist.v1.End
 	18, // 11: tombola.playlist.v1.Command.skip:type_name -> tombola.playlist.v1.Skip
 	19, // 12: tombola.playlist.v1.Command.leap:type_name -> tombola.playlist.v1.Leap
-	20, // 13: tombola.playlist.v1.Command.bar:type_name -> tombola.playlist.v1.Bar
+	20, // 13: tombola.playlist.v1.Command.channel_control:type_name -> tombola.playlist.v1.ChannelControl
 	21, // 14: tombola.playlist.v1.Command.forget:type_name -> tombola.playlist.v1.Forget
 	22, // 15: tombola.playlist.v1.Command.collect:type_name -> tombola.playlist.v1.Collect
 	23, // 16: tombola.playlist.v1.Command.announce:type_name -> tombola.playlist.v1.Announce
 	24, // 17: tombola.playlist.v1.Command.report:type_name -> tombola.playlist.v1.Report
-	25, // 18: tombola.playlist.v1.Command.told:type_name -> tombola.playlist.v1.Told
+	25, // 18: tombola.playlist.v1.Command.delivered_event:type_name -> tombola.playlist.v1.DeliveredEvent
 	29, // 19: tombola.playlist.v1.Command.upload_claim:type_name -> tombola.playlist.v1.UploadClaim
 	7,  // 20: tombola.playlist.v1.Command.add_part:type_name -> tombola.playlist.v1.AddPart
 	8,  // 21: tombola.playlist.v1.Command.withdraw:type_name -> tombola.playlist.v1.Withdraw
@@ -2613,15 +2613,15 @@ var file_tombola_playlist_v1_command_proto_depIdxs = []int32{
 	3,  // 31: tombola.playlist.v1.AddPart.segment:type_name -> tombola.playlist.v1.Segment
 	33, // 32: tombola.playlist.v1.AddPart.part:type_name -> tombola.playlist.v1.Part
 	34, // 33: tombola.playlist.v1.AddPart.input:type_name -> tombola.playlist.v1.PartInput
-	3,  // 34: tombola.playlist.v1.Note.segment:type_name -> tombola.playlist.v1.Segment
+	3,  // 34: tombola.playlist.v1.GapReport.segment:type_name -> tombola.playlist.v1.Segment
 	3,  // 35: tombola.playlist.v1.Dispute.segment:type_name -> tombola.playlist.v1.Segment
 	3,  // 36: tombola.playlist.v1.Abort.segment:type_name -> tombola.playlist.v1.Segment
 	35, // 37: tombola.playlist.v1.Start.ladder:type_name -> tombola.playlist.v1.Rung
 	15, // 38: tombola.playlist.v1.Start.sender:type_name -> tombola.playlist.v1.Sender
 	16, // 39: tombola.playlist.v1.Sender.switch:type_name -> tombola.playlist.v1.Switch
-	36, // 40: tombola.playlist.v1.Bar.access:type_name -> tombola.playlist.v1.Access
-	37, // 41: tombola.playlist.v1.Bar.recording:type_name -> tombola.playlist.v1.RecordingOrder
-	38, // 42: tombola.playlist.v1.Bar.recording_log:type_name -> tombola.playlist.v1.RecordingLog
+	36, // 40: tombola.playlist.v1.ChannelControl.access:type_name -> tombola.playlist.v1.Access
+	37, // 41: tombola.playlist.v1.ChannelControl.recording:type_name -> tombola.playlist.v1.RecordingOrder
+	38, // 42: tombola.playlist.v1.ChannelControl.recording_log:type_name -> tombola.playlist.v1.RecordingLog
 	27, // 43: tombola.playlist.v1.Collect.answers:type_name -> tombola.playlist.v1.Collect.Answer
 	39, // 44: tombola.playlist.v1.Result.entry:type_name -> tombola.playlist.v1.Entry
 	40, // 45: tombola.playlist.v1.Result.notices:type_name -> tombola.playlist.v1.Notice
@@ -2646,19 +2646,19 @@ func file_tombola_playlist_v1_command_proto_init() {
 		(*Command_Lease)(nil),
 		(*Command_Open)(nil),
 		(*Command_Decide)(nil),
-		(*Command_Note)(nil),
+		(*Command_GapReport)(nil),
 		(*Command_Dispute)(nil),
 		(*Command_Abort)(nil),
 		(*Command_Start)(nil),
 		(*Command_End)(nil),
 		(*Command_Skip)(nil),
 		(*Command_Leap)(nil),
-		(*Command_Bar)(nil),
+		(*Command_ChannelControl)(nil),
 		(*Command_Forget)(nil),
 		(*Command_Collect)(nil),
 		(*Command_Announce)(nil),
 		(*Command_Report)(nil),
-		(*Command_Told)(nil),
+		(*Command_DeliveredEvent)(nil),
 		(*Command_UploadClaim)(nil),
 		(*Command_AddPart)(nil),
 		(*Command_Withdraw)(nil),

@@ -267,14 +267,14 @@ type AirStatus struct {
 	// It comes by HTTP uploads.
 	Uploaded bool `protobuf:"varint,7,opt,name=uploaded" json:"uploaded,omitempty"`
 	// Changes whenever its sender's process reports, or a segment of it ends.
-	Pulse          uint64 `protobuf:"varint,8,opt,name=pulse" json:"pulse,omitempty"`
-	SincePulseMs   uint32 `protobuf:"varint,9,opt,name=since_pulse_ms,json=sincePulseMs" json:"since_pulse_ms,omitempty"`
-	SinceSegmentMs uint32 `protobuf:"varint,10,opt,name=since_segment_ms,json=sinceSegmentMs" json:"since_segment_ms,omitempty"`
+	Keepalive        uint64 `protobuf:"varint,8,opt,name=keepalive" json:"keepalive,omitempty"`
+	SinceKeepaliveMs uint32 `protobuf:"varint,9,opt,name=since_keepalive_ms,json=sinceKeepaliveMs" json:"since_keepalive_ms,omitempty"`
+	SinceSegmentMs   uint32 `protobuf:"varint,10,opt,name=since_segment_ms,json=sinceSegmentMs" json:"since_segment_ms,omitempty"`
 	// From its sender's newest report.
 	SilentMs uint32 `protobuf:"varint,11,opt,name=silent_ms,json=silentMs" json:"silent_ms,omitempty"`
 	// Since a newcomer last took the channel from a sender that was on air. The largest value stands for never.
 	SinceTakeoverMs uint32 `protobuf:"varint,12,opt,name=since_takeover_ms,json=sinceTakeoverMs" json:"since_takeover_ms,omitempty"`
-	// That of the channel's Bar.
+	// That of the channel's ChannelControl.
 	Ends uint64 `protobuf:"varint,13,opt,name=ends" json:"ends,omitempty"`
 	// The newest report of each encoder that is connected, if they were asked for.
 	Encoders []*EncoderReport `protobuf:"bytes,14,rep,name=encoders" json:"encoders,omitempty"`
@@ -386,16 +386,16 @@ func (x *AirStatus) GetUploaded() bool {
 	return false
 }
 
-func (x *AirStatus) GetPulse() uint64 {
+func (x *AirStatus) GetKeepalive() uint64 {
 	if x != nil {
-		return x.Pulse
+		return x.Keepalive
 	}
 	return 0
 }
 
-func (x *AirStatus) GetSincePulseMs() uint32 {
+func (x *AirStatus) GetSinceKeepaliveMs() uint32 {
 	if x != nil {
-		return x.SincePulseMs
+		return x.SinceKeepaliveMs
 	}
 	return 0
 }
@@ -605,7 +605,7 @@ const file_tombola_playlist_v1_encoders_proto_rawDesc = "" +
 	"\fcut_early_ms\x18\x11 \x01(\rR\n" +
 	"cutEarlyMs\"N\n" +
 	"\x0eEncoderReports\x12<\n" +
-	"\areports\x18\x01 \x03(\v2\".tombola.playlist.v1.EncoderReportR\areports\"\x96\a\n" +
+	"\areports\x18\x01 \x03(\v2\".tombola.playlist.v1.EncoderReportR\areports\"\xa6\a\n" +
 	"\tAirStatus\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x1c\n" +
 	"\tbroadcast\x18\x02 \x01(\x04R\tbroadcast\x12\x12\n" +
@@ -613,9 +613,9 @@ const file_tombola_playlist_v1_encoders_proto_rawDesc = "" +
 	"\x06backup\x18\x04 \x01(\bR\x06backup\x12\x18\n" +
 	"\areports\x18\x05 \x01(\bR\areports\x12\x16\n" +
 	"\x06reason\x18\x06 \x01(\rR\x06reason\x12\x1a\n" +
-	"\buploaded\x18\a \x01(\bR\buploaded\x12\x14\n" +
-	"\x05pulse\x18\b \x01(\x04R\x05pulse\x12$\n" +
-	"\x0esince_pulse_ms\x18\t \x01(\rR\fsincePulseMs\x12(\n" +
+	"\buploaded\x18\a \x01(\bR\buploaded\x12\x1c\n" +
+	"\tkeepalive\x18\b \x01(\x04R\tkeepalive\x12,\n" +
+	"\x12since_keepalive_ms\x18\t \x01(\rR\x10sinceKeepaliveMs\x12(\n" +
 	"\x10since_segment_ms\x18\n" +
 	" \x01(\rR\x0esinceSegmentMs\x12\x1b\n" +
 	"\tsilent_ms\x18\v \x01(\rR\bsilentMs\x12*\n" +

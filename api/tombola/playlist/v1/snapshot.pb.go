@@ -195,23 +195,23 @@ func (x *Outbox) GetMentions() []*Outbox_Mention {
 }
 
 type Channel struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name" json:"name,omitempty"`
-	Nonces        [][]byte               `protobuf:"bytes,2,rep,name=nonces" json:"nonces,omitempty"`
-	Sessions      []uint64               `protobuf:"fixed64,3,rep,packed,name=sessions" json:"sessions,omitempty"`
-	Broadcast     uint64                 `protobuf:"varint,4,opt,name=broadcast" json:"broadcast,omitempty"`
-	BroadcastNext uint64                 `protobuf:"varint,5,opt,name=broadcast_next,json=broadcastNext" json:"broadcast_next,omitempty"`
-	Ladder        []*Rung                `protobuf:"bytes,6,rep,name=ladder" json:"ladder,omitempty"`
-	Phase         uint32                 `protobuf:"varint,7,opt,name=phase" json:"phase,omitempty"`
-	Heard         uint64                 `protobuf:"varint,8,opt,name=heard" json:"heard,omitempty"`
-	Lifetime      uint64                 `protobuf:"varint,9,opt,name=lifetime" json:"lifetime,omitempty"`
-	Announced     uint32                 `protobuf:"varint,10,opt,name=announced" json:"announced,omitempty"`
-	Resumes       uint32                 `protobuf:"varint,11,opt,name=resumes" json:"resumes,omitempty"`
-	AnnouncesGaps bool                   `protobuf:"varint,12,opt,name=announces_gaps,json=announcesGaps" json:"announces_gaps,omitempty"`
-	Debuts        []*Debut               `protobuf:"bytes,13,rep,name=debuts" json:"debuts,omitempty"`
-	Usage         *History               `protobuf:"bytes,14,opt,name=usage" json:"usage,omitempty"`
-	Bar           *Bar                   `protobuf:"bytes,15,opt,name=bar" json:"bar,omitempty"`
-	BeganUnderBar bool                   `protobuf:"varint,16,opt,name=began_under_bar,json=beganUnderBar" json:"began_under_bar,omitempty"`
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Name              string                 `protobuf:"bytes,1,opt,name=name" json:"name,omitempty"`
+	Nonces            [][]byte               `protobuf:"bytes,2,rep,name=nonces" json:"nonces,omitempty"`
+	Sessions          []uint64               `protobuf:"fixed64,3,rep,packed,name=sessions" json:"sessions,omitempty"`
+	Broadcast         uint64                 `protobuf:"varint,4,opt,name=broadcast" json:"broadcast,omitempty"`
+	BroadcastNext     uint64                 `protobuf:"varint,5,opt,name=broadcast_next,json=broadcastNext" json:"broadcast_next,omitempty"`
+	Ladder            []*Rung                `protobuf:"bytes,6,rep,name=ladder" json:"ladder,omitempty"`
+	Phase             uint32                 `protobuf:"varint,7,opt,name=phase" json:"phase,omitempty"`
+	Heard             uint64                 `protobuf:"varint,8,opt,name=heard" json:"heard,omitempty"`
+	Lifetime          uint64                 `protobuf:"varint,9,opt,name=lifetime" json:"lifetime,omitempty"`
+	Announced         uint32                 `protobuf:"varint,10,opt,name=announced" json:"announced,omitempty"`
+	Resumes           uint32                 `protobuf:"varint,11,opt,name=resumes" json:"resumes,omitempty"`
+	AnnouncesGaps     bool                   `protobuf:"varint,12,opt,name=announces_gaps,json=announcesGaps" json:"announces_gaps,omitempty"`
+	Debuts            []*Debut               `protobuf:"bytes,13,rep,name=debuts" json:"debuts,omitempty"`
+	Usage             *History               `protobuf:"bytes,14,opt,name=usage" json:"usage,omitempty"`
+	ChannelControl    *ChannelControl        `protobuf:"bytes,15,opt,name=channel_control,json=channelControl" json:"channel_control,omitempty"`
+	BeganUnderControl bool                   `protobuf:"varint,16,opt,name=began_under_control,json=beganUnderControl" json:"began_under_control,omitempty"`
 	// An encoded Change with every entry, and the 32 bytes of each listed entry's source.
 	Shown           []byte         `protobuf:"bytes,17,opt,name=shown" json:"shown,omitempty"`
 	Sources         []byte         `protobuf:"bytes,18,opt,name=sources" json:"sources,omitempty"`
@@ -362,16 +362,16 @@ func (x *Channel) GetUsage() *History {
 	return nil
 }
 
-func (x *Channel) GetBar() *Bar {
+func (x *Channel) GetChannelControl() *ChannelControl {
 	if x != nil {
-		return x.Bar
+		return x.ChannelControl
 	}
 	return nil
 }
 
-func (x *Channel) GetBeganUnderBar() bool {
+func (x *Channel) GetBeganUnderControl() bool {
 	if x != nil {
-		return x.BeganUnderBar
+		return x.BeganUnderControl
 	}
 	return false
 }
@@ -1095,7 +1095,8 @@ const file_tombola_playlist_v1_snapshot_proto_rawDesc = "" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x12\n" +
 	"\x04turn\x18\x02 \x01(\rR\x04turn\x12\x14\n" +
 	"\x05times\x18\x03 \x01(\rR\x05times\x12\x14\n" +
-	"\x05until\x18\x04 \x01(\x04R\x05until\"\xe3\t\n" +
+	"\x05until\x18\x04 \x01(\x04R\x05until\"\x8d\n" +
+	"\n" +
 	"\aChannel\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06nonces\x18\x02 \x03(\fR\x06nonces\x12\x1a\n" +
@@ -1111,9 +1112,9 @@ const file_tombola_playlist_v1_snapshot_proto_rawDesc = "" +
 	"\aresumes\x18\v \x01(\rR\aresumes\x12%\n" +
 	"\x0eannounces_gaps\x18\f \x01(\bR\rannouncesGaps\x122\n" +
 	"\x06debuts\x18\r \x03(\v2\x1a.tombola.playlist.v1.DebutR\x06debuts\x122\n" +
-	"\x05usage\x18\x0e \x01(\v2\x1c.tombola.playlist.v1.HistoryR\x05usage\x12*\n" +
-	"\x03bar\x18\x0f \x01(\v2\x18.tombola.playlist.v1.BarR\x03bar\x12&\n" +
-	"\x0fbegan_under_bar\x18\x10 \x01(\bR\rbeganUnderBar\x12\x14\n" +
+	"\x05usage\x18\x0e \x01(\v2\x1c.tombola.playlist.v1.HistoryR\x05usage\x12L\n" +
+	"\x0fchannel_control\x18\x0f \x01(\v2#.tombola.playlist.v1.ChannelControlR\x0echannelControl\x12.\n" +
+	"\x13began_under_control\x18\x10 \x01(\bR\x11beganUnderControl\x12\x14\n" +
 	"\x05shown\x18\x11 \x01(\fR\x05shown\x12\x18\n" +
 	"\asources\x18\x12 \x01(\fR\asources\x123\n" +
 	"\apending\x18\x13 \x03(\v2\x19.tombola.playlist.v1.SlotR\apending\x12G\n" +
@@ -1204,7 +1205,7 @@ var file_tombola_playlist_v1_snapshot_proto_goTypes = []any{
 	(*Outbox_Mention)(nil), // 9: tombola.playlist.v1.Outbox.Mention
 	(*Restored)(nil),       // 10: tombola.playlist.v1.Restored
 	(*Rung)(nil),           // 11: tombola.playlist.v1.Rung
-	(*Bar)(nil),            // 12: tombola.playlist.v1.Bar
+	(*ChannelControl)(nil), // 12: tombola.playlist.v1.ChannelControl
 	(*Reading)(nil),        // 13: tombola.playlist.v1.Reading
 	(*UploadLog)(nil),      // 14: tombola.playlist.v1.UploadLog
 	(*Switch)(nil),         // 15: tombola.playlist.v1.Switch
@@ -1223,7 +1224,7 @@ var file_tombola_playlist_v1_snapshot_proto_depIdxs = []int32{
 	11, // 5: tombola.playlist.v1.Channel.ladder:type_name -> tombola.playlist.v1.Rung
 	6,  // 6: tombola.playlist.v1.Channel.debuts:type_name -> tombola.playlist.v1.Debut
 	7,  // 7: tombola.playlist.v1.Channel.usage:type_name -> tombola.playlist.v1.History
-	12, // 8: tombola.playlist.v1.Channel.bar:type_name -> tombola.playlist.v1.Bar
+	12, // 8: tombola.playlist.v1.Channel.channel_control:type_name -> tombola.playlist.v1.ChannelControl
 	5,  // 9: tombola.playlist.v1.Channel.pending:type_name -> tombola.playlist.v1.Slot
 	13, // 10: tombola.playlist.v1.Channel.sender_connected:type_name -> tombola.playlist.v1.Reading
 	14, // 11: tombola.playlist.v1.Channel.uploads:type_name -> tombola.playlist.v1.UploadLog

@@ -222,7 +222,7 @@ type LedgerServiceClient interface {
 	Sync(context.Context, *v1.SyncRequest) (*v1.SyncResponse, error)
 	// Gateway.
 	BuyBooks(context.Context, *v1.BuyBooksRequest) (*v1.BuyBooksResponse, error)
-	// Gateway. The ledger pays a lodged ticket that wins at its draw, unasked, unless it is void.
+	// Gateway. The ledger pays a registered ticket that wins at its draw, unasked, unless it is void.
 	// The answer says nothing of which will win.
 	Lodge(context.Context, *v1.LodgeRequest) (*v1.LodgeResponse, error)
 	// Gateway, once a round even with nothing to say.
@@ -1063,7 +1063,7 @@ type LedgerServiceHandler interface {
 	Sync(context.Context, *v1.SyncRequest) (*v1.SyncResponse, error)
 	// Gateway.
 	BuyBooks(context.Context, *v1.BuyBooksRequest) (*v1.BuyBooksResponse, error)
-	// Gateway. The ledger pays a lodged ticket that wins at its draw, unasked, unless it is void.
+	// Gateway. The ledger pays a registered ticket that wins at its draw, unasked, unless it is void.
 	// The answer says nothing of which will win.
 	Lodge(context.Context, *v1.LodgeRequest) (*v1.LodgeResponse, error)
 	// Gateway, once a round even with nothing to say.

@@ -1,0 +1,139 @@
+package gapreports
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/deadlines"
+	"github.com/tombola-live/tombola/internal/ledger/playlink"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/proof"
+)
+
+const (
+	// maxPerChannel is more than 6 s of the shortest segments, each noted at its start and its end.
+	maxPerChannel = 64
+	// A gap report is tried for tryFor. No leap is longer than that.
+	tryFor = 24 * time.Hour
+)
+
+// Groups are the playlist groups, as a playlink.Client reaches them.
+type Groups interface {
+	ReportGap(ctx context.Context, h *proof.Header, part *playlist.UploadPart, end time.Time) error
+	Hears(channel string) bool
+	AwaitReturn(channel string) (running bool)
+}
+
+// A Table keeps each channel's gap reports until its group has answered them: those under 6 s old, and the newest that is overdue.
+// It is safe for concurrent use.
+type Table struct {
+	groups Groups
+
+	mu       sync.Mutex
+	channels map[string]*channel
+}
+
+// A channel's gap reports are in the order of their positions. A goroutine sends them for as long as some are unacknowledged.
+type channel struct {
+	unacknowledged []*Report
+	// acknowledged has those of the last 6 s, since a sender repeats a refused segment several times a second.
+	acknowledged []*Report
+	sending      bool
+}
+
+// NewTable returns an empty one.
+func NewTable(groups Groups) *Table { return &Table{groups: groups, channels: map[string]*channel{}} }
+
+// Add has a gap report sent as soon as its group can be reached. It does not block.
+func (t *Table) Add(n Report) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	c := t.channels[n.Header.Channel]
+	if c == nil {
+		c = new(channel)
+		t.channels[n.Header.Channel] = c
+	}
+	if slices.ContainsFunc(c.unacknowledged, n.repeats) || slices.ContainsFunc(c.acknowledged, n.repeats) {
+		return
+	}
+	if c.add(&n); !c.sending {
+		c.sending = true
+		go t.send(n.Header.Channel, c)
+	}
+}
+
+func (c *channel) add(n *Report) {
+	all := append(slices.Clone(c.unacknowledged), n)
+	slices.SortStableFunc(all, func(a, b *Report) int { return cmp.Compare(a.Header.Position, b.Header.Position) })
+	c.unacknowledged = c.unacknowledged[:0]
+	for _, kept := range all[max(len(all)-maxPerChannel, 0):] {
+		if !slices.ContainsFunc(all, func(later *Report) bool { return later.covers(kept) }) {
+			c.unacknowledged = append(c.unacknowledged, kept)
+		}
+	}
+}
+
+func (t *Table) send(name string, c *channel) {
+	for n := t.next(name, c); n != nil; n = t.next(name, c) {
+		err := t.groups.ReportGap(context.Background(), &n.Header, n.Upload, n.End)
+		if errors.Is(err, playlink.ErrUnavailable) && time.Since(n.End) < tryFor && t.groups.AwaitReturn(name) {
+			continue
+		}
+		if t.Acknowledge(n); err == nil && n.overdue > 0 {
+			t.Add(Before(&n.Header, n.overdue))
+		}
+	}
+}
+
+// next returns nil once the channel's goroutine must end.
+func (t *Table) next(name string, c *channel) *Report {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if c.sending = len(c.unacknowledged) > 0; c.sending {
+		return c.unacknowledged[0]
+	}
+	t.dropIfIdle(name, c)
+	return nil
+}
+
+func (t *Table) dropIfIdle(name string, c *channel) {
+	if !c.sending && len(c.acknowledged) == 0 {
+		delete(t.channels, name)
+	}
+}
+
+// Unacknowledged returns up to most of the gap reports that wait, for another gateway to pass on.
+func (t *Table) Unacknowledged(most int, wanted func(*Report) bool) (found []*Report) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, c := range t.channels {
+		for _, n := range c.unacknowledged {
+			if len(found) < most && wanted(n) {
+				found = append(found, n)
+			}
+		}
+	}
+	return found
+}
+
+// Acknowledge says that its group has answered one of the table's gap reports.
+func (t *Table) Acknowledge(n *Report) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	c := t.channels[n.Header.Channel]
+	if c == nil || !slices.Contains(c.unacknowledged, n) {
+		return
+	}
+	is := func(other *Report) bool { return other == n }
+	c.unacknowledged, c.acknowledged = slices.DeleteFunc(c.unacknowledged, is), append(c.acknowledged, n)
+	time.AfterFunc(deadlines.Gap, func() {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		c.acknowledged = slices.DeleteFunc(c.acknowledged, is)
+		t.dropIfIdle(n.Header.Channel, c)
+	})
+}

@@ -1,0 +1,84 @@
+package gapreports
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/deadlines"
+	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ledger/playlink"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/media/segment"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// A group is down until back.
+type group struct {
+	back  time.Time
+	mu    sync.Mutex
+	heard []proof.Position
+}
+
+func (g *group) ReportGap(_ context.Context, h *proof.Header, _ *playlist.UploadPart, _ time.Time) error {
+	if !g.Hears("") {
+		return playlink.ErrUnavailable
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.heard = append(g.heard, h.Position)
+	return nil
+}
+
+func (g *group) Hears(string) bool { return !time.Now().Before(g.back) }
+
+func (g *group) AwaitReturn(string) bool {
+	time.Sleep(time.Until(g.back))
+	return true
+}
+
+func (g *group) after(d time.Duration) []proof.Position {
+	time.Sleep(d)
+	synctest.Wait()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.heard
+}
+
+func segmentAt(p proof.Position, age time.Duration) *ingest.Segment {
+	return &ingest.Segment{
+		Header: proof.Header{Channel: "c", Broadcast: 1, Position: p, NominalMs: 2000},
+		Stream: segment.Whole([]byte("media"), segment.Trailer{Ingested: time.Now().Add(-age)}),
+	}
+}
+
+func TestAfterAnOutageTheGroupHearsOnceOfEachYoungPositionAndOfTheNewestOverdue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := &group{back: time.Now().Add(time.Second)}
+		table := NewTable(g)
+		for _, p := range []proof.Position{1, 4, 5, 2, 5, 3, 0} { // An older one must not cancel a newer.
+			table.Add(Of(segmentAt(p, time.Duration(5-p)*deadlines.SegmentLength)))
+		}
+		require.Len(t, table.Unacknowledged(10, func(*Report) bool { return true }), 4)
+		require.Equal(t, []proof.Position{2, 3, 4, 5}, g.after(time.Second))
+
+		table.Add(Of(segmentAt(5, time.Second)))
+		require.Len(t, g.after(deadlines.Gap), 4)
+		require.Empty(t, table.channels)
+	})
+}
+
+func TestASegmentThatWaitsForItsPositionIsNotedBeforeItsDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, in := new(group), segmentAt(7, 0)
+		table := NewTable(g)
+		stop := table.Watch(func() *ingest.Segment { return in }, func(_ context.Context, in *ingest.Segment) { table.Add(Of(in)) })
+		defer stop()
+		require.Empty(t, g.after(4*time.Second))
+		require.Equal(t, []proof.Position{7}, g.after(1500*time.Millisecond))
+	})
+}

@@ -1,0 +1,137 @@
+package payments
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	v1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/protocol/ticket"
+	"github.com/tombola-live/tombola/internal/protocol/work"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// maxUnregistered stops the issuing of tickets while the ledger takes none.
+const maxUnregistered = 2 * money.MaxStubs
+
+var registerWaits = promauto.NewCounter(prometheus.CounterOpts{
+	Name: "tombola_gateway_lodge_waits_total", Help: "Segments that were ready before the ledger had their tickets.",
+})
+
+var billed = promauto.NewCounterVec(prometheus.CounterOpts{
+	Name: "tombola_gateway_billed_total", Help: "The value of tickets, by who bears them: charged to their accounts, refunded, or flagged for staff's approval.",
+}, []string{"charge"})
+
+var billedAs = map[v1.Book_Charge]prometheus.Counter{
+	v1.Book_CHARGE_CHARGED: billed.WithLabelValues("charged"),
+	v1.Book_CHARGE_FLAGGED: billed.WithLabelValues("flagged"),
+	v1.Book_CHARGE_OPEN:    billed.WithLabelValues("refunded"),
+}
+
+type stub struct {
+	*ticket.Ticket
+	// A void ticket is neither registered nor waited for.
+	void bool
+	// pays is set if the ticket is for a debt that is kept.
+	pays *v1.EarnedDebt
+}
+
+// A charge says who bears the part of a ticket that is not void.
+type charge struct {
+	*v1.Stub
+	kind v1.Book_Charge
+}
+
+// Round is the ledger's, as last heard.
+func (p *Payer) Round() ticket.Round {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.round
+}
+
+// ChargeBy returns the round by which a ticket that is not settled yet must be charged, for the ledger to hear of it before a refund.
+func (p *Payer) ChargeBy() ticket.Round {
+	return p.Round() + ticket.Round(money.ChargeRounds(p.rules)*4/5)
+}
+
+// Charge implements scheduler.Payer. The ledger refunds a ticket of which it hears nothing, so only charges and flags are sent.
+func (p *Payer) Charge(tickets []*work.Pay, kind v1.Book_Charge) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, pay := range tickets {
+		t, stands := &pay.Ticket, pay.Ticket.Size
+		if b := p.books[t.Book]; b != nil {
+			stands -= b.voided[t.Offset]
+		}
+		billedAs[kind].Add(float64(stands))
+		if stands > 0 && kind != v1.Book_CHARGE_OPEN {
+			p.charges = append(p.charges, charge{&v1.Stub{Book: t.Book[:], Offset: uint64(t.Offset), Size: uint64(stands)}, kind})
+		}
+	}
+}
+
+// registerTickets gives the ledger a stub of each new ticket, so that a win outlives this process and its worker's disk.
+// Charges ride along. Listings wait for the stubs and not for the charges, so the stubs go first.
+func (p *Payer) registerTickets(ctx context.Context) (err error) {
+	batch := p.unregistered[:min(len(p.unregistered), money.MaxStubs)]
+	request, end := &v1.LodgeRequest{Run: p.incarnation[:]}, p.registered+len(batch)
+	for _, s := range batch {
+		if !s.void {
+			request.Stubs = append(request.Stubs, &v1.Stub{Book: s.Book[:], Offset: uint64(s.Offset), Size: uint64(s.Size), Worker: s.Worker[:]})
+		}
+		if s.pays != nil {
+			request.Debts = append(request.Debts, s.pays) // Its book may have gone back unclaimed, while this gateway was cut off.
+		}
+	}
+	charges := p.charges[:min(len(p.charges), money.MaxStubs-len(request.Stubs))]
+	chargesEnd := p.charged + len(charges)
+	for _, c := range charges {
+		if c.kind == v1.Book_CHARGE_CHARGED {
+			request.Charges = append(request.Charges, c.Stub)
+		} else {
+			request.Flagged = append(request.Flagged, c.Stub)
+		}
+	}
+	if len(request.Stubs)+len(charges) > 0 {
+		p.unlocked(func() { _, err = p.ledger.Lodge(ctx, request) })
+	}
+	if err != nil {
+		return err
+	}
+	// A gateway that stops may have registered these meanwhile.
+	if end > p.registered {
+		p.unregistered, p.registered = slices.Delete(p.unregistered, 0, end-p.registered), end
+	}
+	if chargesEnd > p.charged {
+		p.charges, p.charged = slices.Delete(p.charges, 0, chargesEnd-p.charged), chargesEnd
+	}
+	return nil
+}
+
+// registerAll is for a gateway that stops.
+func (p *Payer) registerAll(ctx context.Context) (err error) {
+	for err == nil && len(p.unregistered)+len(p.charges) > 0 {
+		err = p.registerTickets(ctx)
+	}
+	return err
+}
+
+// AwaitRegistered returns once the ledger has every valid ticket of these jobs. Their outputs are not used before.
+func (p *Payer) AwaitRegistered(ctx context.Context, jobs []proof.Hash) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for first := true; slices.ContainsFunc(p.unregistered, func(s stub) bool { return !s.void && slices.Contains(jobs, s.Job) }); first = false {
+		if first {
+			registerWaits.Inc()
+		}
+		if !p.await(ctx, &p.registration) {
+			return fmt.Errorf("%w: it could not register its tickets with the ledger", ingest.ErrUnavailable)
+		}
+	}
+	return nil
+}
