@@ -16,7 +16,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/ingest"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/protocol/push"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -176,7 +176,7 @@ func TestAPlatformRunsOnTheAPI(t *testing.T) {
 		root.call(200, "POST /v1/channels/loud/end")
 		require.Equal(t, "stopped", h.await("broadcast.ended/loud/1")["reason"])
 		root.awaitState("loud", "idle")
-		require.ErrorIs(t, b.push(b.next()).err, playlist.ErrFenced)
+		require.ErrorIs(t, b.push(b.next()).err, playview.ErrFenced)
 
 		b = n.broadcasterOf(b.account, n.Gateways...)
 		require.Equal(t, push.Listed, b.push(b.next()).outcome)

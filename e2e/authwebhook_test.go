@@ -13,7 +13,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/ingest"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 )
 
 func TestAnEndHoldsForAStartThatWaitsForTheAuthWebhook(t *testing.T) {
@@ -35,7 +35,7 @@ func TestAnEndHoldsForAStartThatWaitsForTheAuthWebhook(t *testing.T) {
 		_, refusal = sender.Start(bounded(t))
 		return <-took < time.Second/2
 	})
-	require.ErrorIs(t, refusal, playlist.ErrFenced)
+	require.ErrorIs(t, refusal, playview.ErrFenced)
 }
 
 func TestAnUploadThatMovesIsNotPutToTheAuthWebhookAgain(t *testing.T) {
@@ -66,7 +66,7 @@ func TestAPushReopensNoClosedPlaylistThatTheAuthWebhookRefuses(t *testing.T) {
 	welcome, b := n.broadcaster("sport", n.Gateways...), n.broadcaster("news", n.Gateways...)
 	n.requireListed(welcome.push(welcome.next()))
 	n.requireListed(b.push(b.next()))
-	time.Sleep(playlist.Silence)
+	time.Sleep(playview.Silence)
 	eventually(t, "the playlist to close", func() bool {
 		_, text := httpGet(t, beside(n.Gateways[0].PlaylistURL("news"), "240p.m3u8"))
 		return bytes.Contains(text, []byte("#EXT-X-ENDLIST"))

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/protocol/push"
 	"github.com/tombola-live/tombola/internal/publisher"
 	"github.com/tombola-live/tombola/internal/worker/engine/filler"
@@ -35,7 +35,7 @@ type broadcaster struct {
 	sender  *publisher.Sender
 
 	mu        sync.Mutex
-	broadcast playlist.Broadcast
+	broadcast playview.Broadcast
 	answered  []*segment
 }
 

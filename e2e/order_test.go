@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/protocol/push"
 	"github.com/tombola-live/tombola/internal/publisher"
 	"github.com/tombola-live/tombola/proof"
@@ -43,7 +43,7 @@ func TestSegmentPushedToTwoGatewaysAtOnceIsListedOnce(t *testing.T) {
 			slices.Reverse(answers)
 		}
 		require.Equal(t, push.Listed, answers[0].outcome, "%s", answers[0])
-		require.ErrorIs(t, answers[1].err, playlist.ErrConflict)
+		require.ErrorIs(t, answers[1].err, playview.ErrConflict)
 		told = append(told, answers[0])
 	}
 	require.Len(t, v.confirm(told...), 40)
@@ -61,7 +61,7 @@ func TestOfTwoPublishersThatClaimAChannelAtOnceOneIsFenced(t *testing.T) {
 			slices.Reverse(answers)
 		}
 		require.Equal(t, push.Listed, answers[0].outcome, "%s", answers[0])
-		require.ErrorIs(t, answers[1].err, playlist.ErrFenced)
+		require.ErrorIs(t, answers[1].err, playview.ErrFenced)
 		told = append(told, answers[0])
 	}
 	require.Len(t, v.confirm(told...), 8)
@@ -80,9 +80,9 @@ func TestReplayOfAnOldBroadcastChangesNothing(t *testing.T) {
 	for _, g := range n.Gateways {
 		way := old.via(g)
 		for _, s := range recorded {
-			require.ErrorIs(t, s.pushTo(t, way).err, playlist.ErrFenced, "position %d at %s", s.Position, g.Name)
+			require.ErrorIs(t, s.pushTo(t, way).err, playview.ErrFenced, "position %d at %s", s.Position, g.Name)
 		}
-		require.ErrorIs(t, way.End(t.Context(), old.broadcast.Number, old.broadcast.Next), playlist.ErrFenced)
+		require.ErrorIs(t, way.End(t.Context(), old.broadcast.Number, old.broadcast.Next), playview.ErrFenced)
 	}
 
 	current.push(current.next())

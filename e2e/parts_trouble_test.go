@@ -10,7 +10,7 @@ import (
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/protocol/push"
 	"github.com/tombola-live/tombola/internal/publisher"
@@ -98,7 +98,7 @@ func TestASegmentThatIsResentWholeMustBeginAsItsShownPartsDid(t *testing.T) {
 	changed := *begun[1].segment
 	changed.data, changed.Frames = filler.Source(1, 0, streamedBytes, 2000)
 	other.sender.Sign(&changed.Source, changed.data)
-	require.ErrorIs(t, changed.pushTo(t, other.via(g)).err, playlist.ErrConflict)
+	require.ErrorIs(t, changed.pushTo(t, other.via(g)).err, playview.ErrConflict)
 
 	n.requireListed(begun[0].pushTo(t, honest.via(g)))
 	n.viewer("news").requireWholeInParts(g, begun[0].Position)

@@ -19,7 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/testutil/samples"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -200,7 +200,7 @@ func awaitDrained(t *testing.T, c channel) (next proof.Position) {
 		if now := first + proof.Position(len(entries)); now != next {
 			next, grewAt = now, time.Now()
 		}
-		return len(entries) <= playlist.MinEntries && time.Since(grewAt) > 8*time.Second
+		return len(entries) <= playview.MinEntries && time.Since(grewAt) > 8*time.Second
 	})
 	return next
 }

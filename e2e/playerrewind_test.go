@@ -21,7 +21,7 @@ import (
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/identity"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/recording"
 	"github.com/tombola-live/tombola/internal/testutil/prooftest"
 	"github.com/tombola-live/tombola/internal/testutil/samples"
@@ -138,14 +138,14 @@ func (n *network) storePastBroadcast(name string, segments int, gapsAt ...int) (
 	ref := recording.Ref{Channel: recording.Channel{Account: "demo", Name: name, CreationID: listed.Channels[0].CreationId}, Number: 1}
 	draft := recording.Begin(ref, false).Draft()
 	draft.AddRungs(proof.DefaultLadder()[:1])
-	rendition := playlist.Rendition{Name: "720p", Hash: proof.Sum(video), Bytes: uint32(len(video)), Width: 320, Height: 180, Codecs: "avc1.64001f"}
+	rendition := playview.Rendition{Name: "720p", Hash: proof.Sum(video), Bytes: uint32(len(video)), Width: 320, Height: 180, Codecs: "avc1.64001f"}
 	for i := range segments {
 		e := recording.Entry{Cursor: recording.Cursor{Position: proof.Position(1000 + i)}, DurationMs: 2000, Discontinuity: true}
 		if slices.Contains(gapsAt, i) {
 			e.Gap = proof.GapListed
 		}
 		proved := canon.Marshal(signers.Prove(name, e.Position, false, video))
-		e.Listing = playlist.Listing{Renditions: []playlist.Rendition{rendition}, Proof: proof.Sum(proved), Time: prooftest.Time + 2000*uint64(i)}
+		e.Listing = playview.Listing{Renditions: []playview.Rendition{rendition}, Proof: proof.Sum(proved), Time: prooftest.Time + 2000*uint64(i)}
 		draft.Add(e, 0, map[proof.Hash][]byte{rendition.Hash: video, e.Listing.Proof: proved})
 	}
 	pack := draft.Sign(n.Network.Key, recorder, true)

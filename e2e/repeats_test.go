@@ -15,7 +15,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/ingest"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/media/clip"
 	"github.com/tombola-live/tombola/internal/protocol/push"
 	"github.com/tombola-live/tombola/proof"
@@ -49,7 +49,7 @@ func TestAPushForABroadcastThatHasNotBegunDoesNotFixItsLadder(t *testing.T) {
 	n := startNetwork(t, cluster.Spec{})
 	b := n.broadcaster("early", n.Gateways[0])
 	b.broadcast.Number++
-	require.ErrorIs(t, b.push(b.next()).err, playlist.ErrFenced)
+	require.ErrorIs(t, b.push(b.next()).err, playview.ErrFenced)
 
 	n.tombola("channel", "ladder", "early", "144p:144:80").ok()
 	var err error

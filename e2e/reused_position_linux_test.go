@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/protocol/push"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -29,7 +29,7 @@ func TestASegmentIsNotLostInTheGapOfTheOneThatItReplaces(t *testing.T) {
 		b.sender.Sign(&a.Source, a.data)
 		return a
 	}
-	require.ErrorIs(t, replacement(first.Position).pushTo(t, b.sender).err, playlist.ErrConflict, "whole")
-	require.ErrorIs(t, (<-replacement(first.Position).sendBy(b.sender)).err, playlist.ErrConflict, "at its first frame")
+	require.ErrorIs(t, replacement(first.Position).pushTo(t, b.sender).err, playview.ErrConflict, "whole")
+	require.ErrorIs(t, (<-replacement(first.Position).sendBy(b.sender)).err, playview.ErrConflict, "at its first frame")
 	require.Equal(t, push.Listed, replacement(first.Position+1).pushTo(t, b.sender).outcome)
 }

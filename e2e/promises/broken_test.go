@@ -44,9 +44,9 @@ var brokenBuilds = []brokenBuild{{
 	[]mutant.Edit{
 		{File: "internal/ledger/money/books.go", Old: "*funds -= b.Prize", New: ""},
 		{File: "internal/ledger/money/redeem.go", Old: "Amount: b.Prize, Round:", New: "Amount: b.Prize - 1, Round:"},
-		{File: "internal/ledger/playlink/read.go", Old: "type watch struct {", New: "type watch struct {\nstale *playlist.View"},
+		{File: "internal/ledger/playlink/read.go", Old: "type watch struct {", New: "type watch struct {\nstale *playview.View"},
 		{File: "internal/ledger/playlink/read.go", Old: "w.view = view", New: "w.stale, w.view = w.view, view"},
-		{File: "internal/ledger/playlink/read.go", Old: "r.view = r.watch.view", New: "if r.view = r.watch.view; r.reach == (playlist.Cursor{}) && r.watch.stale != nil { r.view = r.watch.stale }"},
+		{File: "internal/ledger/playlink/read.go", Old: "r.view = r.watch.view", New: "if r.view = r.watch.view; r.reach == (playview.Cursor{}) && r.watch.stale != nil { r.view = r.watch.stale }"},
 	},
 }, {
 	"P2 the deadline is 9 s; P10 a gateway voids no ticket", "slow",

@@ -10,7 +10,7 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/segmentstore"
 	"github.com/tombola-live/tombola/internal/gateway/viewers"
 	"github.com/tombola-live/tombola/internal/gateway/vod"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/recording/library"
 )
 
@@ -32,7 +32,7 @@ type liveBytes struct {
 // withoutRefuted keeps thumbnails from being made of video that only this gateway knows to be wrong.
 type withoutRefuted struct{ *hls.Handler }
 
-func (w withoutRefuted) Current(ctx context.Context, channel string) (*playlist.View, error) {
+func (w withoutRefuted) Current(ctx context.Context, channel string) (*playview.View, error) {
 	view, err := w.Handler.Current(ctx, channel)
 	if view == nil {
 		return nil, err

@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/ingest"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/publisher"
 	"github.com/tombola-live/tombola/internal/testutil/knownbug"
@@ -169,7 +169,7 @@ func TestAnEncoderThatReconnectsDoesNotWaitForItsSilentConnection(t *testing.T) 
 		defer hangUp.Close()
 		var encoders sync.WaitGroup
 		encoders.Go(func() {
-			assert.ErrorIs(t, publisher.ServePipe(t.Context(), server, key, io.MultiReader(captured(piece(0, 3000), nil), silent)), playlist.ErrFenced)
+			assert.ErrorIs(t, publisher.ServePipe(t.Context(), server, key, io.MultiReader(captured(piece(0, 3000), nil), silent)), playview.ErrFenced)
 		})
 		time.Sleep(3100 * time.Millisecond)
 		encoders.Go(func() {

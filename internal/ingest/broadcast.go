@@ -17,7 +17,7 @@ import (
 	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/gateway/budget"
 	"github.com/tombola-live/tombola/internal/ingest/segmenter"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/process/crash"
 	"github.com/tombola-live/tombola/internal/process/pace"
@@ -104,7 +104,7 @@ type Broadcast struct {
 	restarting sync.Mutex
 
 	mu      sync.Mutex
-	current playlist.Broadcast
+	current playview.Broadcast
 	// endedFlights is oldest first, and may still have some that are over.
 	endedFlights []endedFlight
 	// placed is the number of the last segment that was given a position in current.

@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/ingest"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/publisher"
 	"github.com/tombola-live/tombola/internal/worker/engine/filler"
@@ -129,13 +129,13 @@ func TestABroadcastThatIsTooFarAheadStartsAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := &pipeline{submit: func(s submitted) error {
 			if s.Source.Broadcast == 1 && s.Source.Position >= 2 {
-				return playlist.ErrTooFarAhead
+				return playview.ErrTooFarAhead
 			}
 			return nil
 		}}
 		require.NoError(t, play(t, p, 5, 2*time.Second))
 		assert.Equal(t, 5*60, p.frames())
-		assert.Equal(t, playlist.Broadcast{Number: 2, Next: 5}, p.current)
+		assert.Equal(t, playview.Broadcast{Number: 2, Next: 5}, p.current)
 		assert.Equal(t, []proof.Position{5}, p.ends)
 	})
 }
@@ -144,7 +144,7 @@ func TestABroadcastThatARestoreHasForgottenStartsAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := &pipeline{submit: func(s submitted) error {
 			if s.Source.Broadcast == 1 && s.Source.Position >= 2 {
-				return playlist.ErrUnknownChannel
+				return playview.ErrUnknownChannel
 			}
 			return nil
 		}}
@@ -155,7 +155,7 @@ func TestABroadcastThatARestoreHasForgottenStartsAgain(t *testing.T) {
 
 func TestARefusalThatTimeCannotCureStopsTheBroadcast(t *testing.T) {
 	for want, change := range map[error]func(*pipeline){
-		playlist.ErrFenced:     func(p *pipeline) { p.current.Number++ },
+		playview.ErrFenced:     func(p *pipeline) { p.current.Number++ },
 		ingest.ErrUnauthorized: func(p *pipeline) { p.revoked = true },
 		ingest.ErrMalformed:    func(p *pipeline) { p.refusal = ingest.ErrMalformed },
 	} {

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/ingest/segmenter"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -89,7 +89,7 @@ func (b *Broadcast) emit(c segmenter.Chunk) (err error) {
 	b.upload.describe(false)
 	switch cause := context.Cause(b.ctx); {
 	// A segment that has its position may still be ended. The playlist says whether that has gone to the next broadcast.
-	case errors.Is(cause, playlist.ErrFenced) && c.Header != nil, errors.Is(cause, ErrUnauthorized):
+	case errors.Is(cause, playview.ErrFenced) && c.Header != nil, errors.Is(cause, ErrUnauthorized):
 		err = cause
 	case b.startRefused != nil:
 		err = b.startRefused

@@ -8,7 +8,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/gateway/budget"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -90,11 +90,11 @@ func (b *Broadcast) fly(ctx context.Context, f *Flight) {
 	f.Result, f.Err = b.offer(ctx, f)
 	switch {
 	case f.part != nil: // An upload never moves to another position.
-	case errors.Is(f.Err, playlist.ErrTooFarAhead), errors.Is(f.Err, playlist.ErrUnknownChannel):
+	case errors.Is(f.Err, playview.ErrTooFarAhead), errors.Is(f.Err, playview.ErrUnknownChannel):
 		f.Err = b.restart(ctx, f)
-	case errors.Is(f.Err, playlist.ErrFenced) && !f.accepted.Load() && b.leftBehind(f):
+	case errors.Is(f.Err, playview.ErrFenced) && !f.accepted.Load() && b.leftBehind(f):
 		f.Err = errMoved
-	case errors.Is(f.Err, playlist.ErrConflict), errors.Is(f.Err, playlist.ErrTooLate):
+	case errors.Is(f.Err, playview.ErrConflict), errors.Is(f.Err, playview.ErrTooLate):
 		f.Err = errMoved // The position was used again, but a gateway had opened it after all.
 	}
 	if errors.Is(f.Err, errMoved) && b.place(f) {
@@ -184,7 +184,7 @@ func (f *Flight) fatal(err error) bool {
 	if f.part != nil && LostPosition(err) {
 		return true
 	}
-	return errors.Is(err, playlist.ErrFenced) || errors.Is(err, ErrUnauthorized) || errors.Is(err, ErrMalformed) || errors.Is(err, ErrSentAway)
+	return errors.Is(err, playview.ErrFenced) || errors.Is(err, ErrUnauthorized) || errors.Is(err, ErrMalformed) || errors.Is(err, ErrSentAway)
 }
 
 // errMoved says that a segment needs another position.

@@ -15,6 +15,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ingest/upload"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -85,7 +86,7 @@ func (g *group) control(newEnds uint64, suspended bool) {
 	_, _ = member{group: g}.apply(&pb.Command{Op: &pb.Command_ChannelControl{ChannelControl: control.Proto()}}, time.Now())
 }
 
-func (m member) Start(ctx context.Context, s ingest.Start) (playlist.Broadcast, error) {
+func (m member) Start(ctx context.Context, s ingest.Start) (playview.Broadcast, error) {
 	if s.Protocol != ingest.ProtocolHTTP {
 		return m.pipeline.Start(ctx, s)
 	}
@@ -96,7 +97,7 @@ func (m member) Start(ctx context.Context, s ingest.Start) (playlist.Broadcast, 
 
 func startCommand(s ingest.Start) *pb.Command {
 	sender := &pb.Sender{Follows: s.Follows, UnreadMs: uint32(min(s.Unread, deadlines.Gap).Milliseconds())}
-	start := &pb.Start{Nonce: s.Nonce[:], Ladder: playlist.LadderProto(proof.DefaultLadder()[:1]), Sender: sender, UploadEpoch: s.UploadEpoch}
+	start := &pb.Start{Nonce: s.Nonce[:], Ladder: playview.LadderProto(proof.DefaultLadder()[:1]), Sender: sender, UploadEpoch: s.UploadEpoch}
 	return &pb.Command{Op: &pb.Command_Start{Start: start}}
 }
 
@@ -121,7 +122,7 @@ func (m member) segmentOf(s ingest.Segment) *pb.Segment {
 }
 
 func (m member) End(ctx context.Context, channel string, broadcast uint64, next proof.Position) error {
-	if _, err := m.apply(&pb.Command{Op: &pb.Command_End{End: &pb.End{Broadcast: broadcast, Next: uint64(next)}}}, time.Now()); errors.Is(err, playlist.ErrFenced) {
+	if _, err := m.apply(&pb.Command{Op: &pb.Command_End{End: &pb.End{Broadcast: broadcast, Next: uint64(next)}}}, time.Now()); errors.Is(err, playview.ErrFenced) {
 		return err
 	}
 	return m.pipeline.End(ctx, channel, broadcast, next)

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/tombola-live/tombola/internal/ingest"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 )
 
 type memberWithHangingAuth struct {
@@ -18,14 +18,14 @@ type memberWithHangingAuth struct {
 	until time.Time
 }
 
-func (m memberWithHangingAuth) Start(ctx context.Context, s ingest.Start) (playlist.Broadcast, error) {
+func (m memberWithHangingAuth) Start(ctx context.Context, s ingest.Start) (playview.Broadcast, error) {
 	if time.Now().After(m.until) {
 		return m.member.Start(ctx, s)
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
 	<-ctx.Done()
-	return playlist.Broadcast{}, ingest.ErrAuthWebhook
+	return playview.Broadcast{}, ingest.ErrAuthWebhook
 }
 
 func TestUploadsDoNotQueueBehindAHangingAuthWebhook(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/ingest/standby"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/process/pace"
 )
 
@@ -17,7 +18,7 @@ import (
 const endThroughOutage = 8 * time.Second
 
 // End is the one way off the air for a sender that has finished, whatever its protocol. It closes the playlist, unless a standby goes on with it.
-func (s *Server) End(ctx context.Context, channel string, b playlist.Broadcast) error {
+func (s *Server) End(ctx context.Context, channel string, b playview.Broadcast) error {
 	if relieved, err := s.AwaitRelief(ctx, channel, b.Number); relieved || err != nil {
 		return err
 	}
@@ -44,7 +45,7 @@ func (s *Server) AwaitRelief(ctx context.Context, channel string, broadcast uint
 
 // refuse stops a broadcast for a refusal that ends it. If it was fenced, its encoder may become a standby instead.
 func (b *Broadcast) refuse(number uint64, cause error) {
-	if b.tell(cause); b.reported == nil || !errors.Is(cause, playlist.ErrFenced) {
+	if b.tell(cause); b.reported == nil || !errors.Is(cause, playview.ErrFenced) {
 		b.stop(cause)
 		return
 	}
@@ -72,7 +73,7 @@ func (b *Broadcast) stepDownIfDisplaced() {
 	}
 	b.mu.Lock()
 	// No segment in flight may get a position in its next broadcast.
-	b.current, b.kept, b.placed = playlist.Broadcast{}, nil, b.launched+1
+	b.current, b.kept, b.placed = playview.Broadcast{}, nil, b.launched+1
 	b.mu.Unlock()
 	b.abandon(errAbandoned)
 	b.leaveAir()

@@ -12,7 +12,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/ingest"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -84,7 +84,7 @@ func TestSegmentsThatMoveToANewBroadcastKeepTheirOrder(t *testing.T) {
 			if s.Source.Position == 2 {
 				time.Sleep(3 * time.Second) // The next is refused first.
 			}
-			return playlist.ErrTooFarAhead
+			return playview.ErrTooFarAhead
 		}}
 		require.NoError(t, play(t, p, 7, 2*time.Second))
 		assert.Len(t, p.listed(), 6)
@@ -102,9 +102,9 @@ func TestARestartSkipsNoSegmentThatWasInFlight(t *testing.T) {
 			// The answers come after three segments have left, and the second's is the last.
 			time.Sleep(time.Until(began.Add([]time.Duration{7000, 9000, 7100}[min(s.Source.Position, 2)] * time.Millisecond)))
 			if s.Source.Position == 0 {
-				return playlist.ErrTooFarAhead
+				return playview.ErrTooFarAhead
 			}
-			return playlist.ErrFenced
+			return playview.ErrFenced
 		}}
 		require.NoError(t, play(t, p, 6, 2*time.Second))
 		assert.Equal(t, []int{0, 1, 2, 3, 4, 5}, (&uploads{pipeline: p, t: t}).order())

@@ -16,6 +16,7 @@ import (
 	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 )
 
@@ -96,7 +97,7 @@ func (p *paused) ClaimUploads(ctx context.Context, channel string, claim playlis
 	return p.member.ClaimUploads(ctx, channel, claim)
 }
 
-func (p *paused) Start(ctx context.Context, s ingest.Start) (playlist.Broadcast, error) {
+func (p *paused) Start(ctx context.Context, s ingest.Start) (playview.Broadcast, error) {
 	_ = p.wake(ctx)
 	return p.member.Start(ctx, s)
 }

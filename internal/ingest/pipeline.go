@@ -10,6 +10,7 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/budget"
 	"github.com/tombola-live/tombola/internal/ingest/segmenter"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/protocol/push"
 	"github.com/tombola-live/tombola/proof"
@@ -69,8 +70,8 @@ type Request struct {
 	Session, Connection uint64
 }
 
-// A Start asks for a new broadcast, which fences the channel's last one. It fails with playlist.ErrFenced if a later sender is on air,
-// and with playlist.ErrStale if its first segment has lain unread too long to show that its sender is still there.
+// A Start asks for a new broadcast, which fences the channel's last one. It fails with playview.ErrFenced if a later sender is on air,
+// and with playview.ErrStale if its first segment has lain unread too long to show that its sender is still there.
 type Start struct {
 	Request
 	Channel string
@@ -195,7 +196,7 @@ type Pipeline interface {
 	// Preview returns the refusal that a segment with this header and first chunk would get for what it holds, if any.
 	// If the chunk is all of it, end has its DurationMs and Frames. ErrHeavyStart and ErrNeedsWhole count only if another sender is on air.
 	Preview(ctx context.Context, header *proof.Header, first []byte, end *proof.Source) error
-	Start(ctx context.Context, s Start) (playlist.Broadcast, error)
+	Start(ctx context.Context, s Start) (playview.Broadcast, error)
 	// LowLatency reports whether a channel's segments are made in parts, as far as is known. It never waits.
 	LowLatency(channel string) bool
 	// Submit is called at a segment's first frame, and blocks until its position is decided. It is safe
@@ -204,7 +205,7 @@ type Pipeline interface {
 	// End closes the playlist once the positions before next are decided.
 	End(ctx context.Context, channel string, broadcast uint64, next proof.Position) error
 	// ReadPlaylist says how a channel's playlist stands now. If it fails, a new encoder is taken to have no rival.
-	ReadPlaylist(ctx context.Context, channel string) (*playlist.View, error)
+	ReadPlaylist(ctx context.Context, channel string) (*playview.View, error)
 }
 
 // A Gateway is a Pipeline with what the signed push and HTTP uploads need too. Only a gateway serves those.
@@ -222,7 +223,7 @@ type Gateway interface {
 	// InTouch reports whether a segment that has yet to get its position is only waiting its turn.
 	InTouch(channel string) bool
 	// AwaitListed returns a channel's playlist once it has the position, or has ended. A decided segment is listed only once all before it are decided too.
-	AwaitListed(ctx context.Context, channel string, position proof.Position) (*playlist.View, error)
+	AwaitListed(ctx context.Context, channel string, position proof.Position) (*playview.View, error)
 	// FetchOutputs returns the renditions that viewers can get of a listed position. There are none once it has left the playlist.
 	FetchOutputs(ctx context.Context, channel string, position proof.Position) ([]Output, error)
 	// ClaimUploads says who owns a channel's uploads, and what became of the last ones.

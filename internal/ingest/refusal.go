@@ -8,7 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/protocol/push"
 )
 
@@ -36,14 +36,14 @@ var refusalKinds = []refusalKind{
 	{"no-funds", http.StatusPaymentRequired, ErrNoFunds},
 	{"overloaded", http.StatusServiceUnavailable, ErrOverloaded},
 	{"no-workers", http.StatusServiceUnavailable, ErrNoWorkers},
-	{"fenced", http.StatusConflict, playlist.ErrFenced},
-	{"conflict", http.StatusConflict, playlist.ErrConflict},
-	{"too-late", http.StatusGone, playlist.ErrTooLate},
+	{"fenced", http.StatusConflict, playview.ErrFenced},
+	{"conflict", http.StatusConflict, playview.ErrConflict},
+	{"too-late", http.StatusGone, playview.ErrTooLate},
 	{"no-keyframe", http.StatusConflict, ErrNoKeyframe},
 	{"heavy-start", http.StatusConflict, ErrHeavyStart},
 	{"needs-whole", http.StatusConflict, ErrNeedsWhole},
-	{"too-far-ahead", http.StatusConflict, playlist.ErrTooFarAhead},
-	{"unknown-channel", http.StatusNotFound, playlist.ErrUnknownChannel},
+	{"too-far-ahead", http.StatusConflict, playview.ErrTooFarAhead},
+	{"unknown-channel", http.StatusNotFound, playview.ErrUnknownChannel},
 	{"unavailable", http.StatusServiceUnavailable, ErrUnavailable},
 }
 

@@ -12,7 +12,7 @@ import (
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/ingest/standby"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/process/pause"
 	"github.com/tombola-live/tombola/proof"
@@ -24,7 +24,7 @@ import (
 const questionTimeout = 4 * time.Second
 
 // ErrEndedByOrder stops the encoders of a channel that was ended or suspended.
-var ErrEndedByOrder = Reword(playlist.ErrFenced, "the broadcast was ended by the channel's owner or the network's staff")
+var ErrEndedByOrder = Reword(playview.ErrFenced, "the broadcast was ended by the channel's owner or the network's staff")
 
 var errKeyRefused = fmt.Errorf("%w: the stream key has been replaced, or the channel is suspended", ErrUnauthorized)
 

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/ingest"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -173,16 +173,16 @@ func (l *lagging) Submit(ctx context.Context, s ingest.Segment) (ingest.Result, 
 	return result, err
 }
 
-func (l *lagging) AwaitListed(ctx context.Context, _ string, _ proof.Position) (*playlist.View, error) {
+func (l *lagging) AwaitListed(ctx context.Context, _ string, _ proof.Position) (*playview.View, error) {
 	select {
 	case <-time.After(time.Until(l.shows)):
 	case <-ctx.Done():
 		return nil, fmt.Errorf("no playlist: %w", ctx.Err())
 	}
-	view := new(playlist.View)
+	view := new(playview.View)
 	for _, s := range l.listed() {
-		entry := playlist.Entry{Position: s.Source.Position}
-		entry.Renditions = []playlist.Rendition{{Name: "source"}}
+		entry := playview.Entry{Position: s.Source.Position}
+		entry.Renditions = []playview.Rendition{{Name: "source"}}
 		view.Entries = append(view.Entries, entry)
 	}
 	return view, nil

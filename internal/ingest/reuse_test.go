@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/ingest"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/publisher"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -48,7 +48,7 @@ func TestASegmentMovesOnFromAReusedPositionThatHasBecomeAGap(t *testing.T) {
 			case time.Since(began) < 15*time.Second:
 				return ingest.ErrNoFunds
 			}
-			return playlist.ErrConflict
+			return playview.ErrConflict
 		}}
 		require.ErrorIs(t, play(t, p, 12, 2*time.Second), ingest.ErrNoFunds)
 		moved := p.listed()[reused].Source
@@ -70,7 +70,7 @@ func TestASegmentMovesOnThoughItLearnsOfTheGapLongAfterItsEnd(t *testing.T) {
 				return ingest.ErrNoFunds
 			}
 			time.Sleep(1500 * time.Millisecond)
-			return playlist.ErrConflict
+			return playview.ErrConflict
 		}}
 		require.ErrorIs(t, publisher.ServePipe(t.Context(), ingest.NewServer(p), key, captured(piece(0, 16_000), nil)), ingest.ErrNoFunds)
 		require.Len(t, p.listed(), 6, "all but the two that ended at 6 and 8 s")

@@ -21,7 +21,7 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/budget"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ingest/rtmp"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/testutil/samples"
 )
@@ -105,8 +105,8 @@ func (s *pacedSink) Submit(_ context.Context, seg ingest.Segment) (ingest.Result
 }
 
 // Start numbers each broadcast's segments from 0.
-func (*pacedSink) Start(context.Context, ingest.Start) (playlist.Broadcast, error) {
-	return playlist.Broadcast{Number: 1}, nil
+func (*pacedSink) Start(context.Context, ingest.Start) (playview.Broadcast, error) {
+	return playview.Broadcast{Number: 1}, nil
 }
 
 // BenchmarkRTMP replays 20 s of 720p at 5 Mbit/s on 100 loopback connections, each message at its own time.

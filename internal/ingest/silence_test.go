@@ -14,7 +14,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/ingest"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/media/clip"
 )
 
@@ -31,9 +31,9 @@ func connection(t *testing.T, p ingest.Pipeline, data []byte, silence time.Durat
 // An occupied pipeline has another sender on air.
 type occupied struct{ *pipeline }
 
-func (o occupied) Start(ctx context.Context, s ingest.Start) (playlist.Broadcast, error) {
+func (o occupied) Start(ctx context.Context, s ingest.Start) (playview.Broadcast, error) {
 	if s.Gone {
-		return playlist.Broadcast{}, playlist.ErrFenced
+		return playview.Broadcast{}, playview.ErrFenced
 	}
 	return o.pipeline.Start(ctx, s)
 }

@@ -24,6 +24,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ingest/ingesttest"
 	"github.com/tombola-live/tombola/internal/ingest/upload"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/transport/connlimit"
 	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof"
@@ -96,7 +97,7 @@ type simNetwork struct {
 	epoch      uint64
 	epochBegan time.Time
 	down       int
-	view       *playlist.View
+	view       *playview.View
 	shown      []simPosition
 	// offers has the segments by their proofs, and firstPositions is by their first frames.
 	offers         map[proof.Hash]*simPosition
@@ -105,7 +106,7 @@ type simNetwork struct {
 
 func newSimNetwork(t *testing.T, seed uint64) *simNetwork {
 	n := &simNetwork{
-		t: t, born: time.Now().Add(-time.Hour), delays: rand.New(rand.NewPCG(seed, 2)), machine: playlist.NewMachine(), view: new(playlist.View),
+		t: t, born: time.Now().Add(-time.Hour), delays: rand.New(rand.NewPCG(seed, 2)), machine: playlist.NewMachine(), view: new(playview.View),
 		offers: map[proof.Hash]*simPosition{}, firstPositions: map[int64]firstPosition{}, callPatience: 2500 * time.Millisecond,
 		losesGapReport: func(*gapreports.Report) bool { return false },
 	}
@@ -213,8 +214,8 @@ func (n *simNetwork) apply(cmd *pb.Command) (result playlist.Result) {
 }
 
 func (n *simNetwork) follow() {
-	encoded, _ := n.machine.Since(ingest.ChannelOf(key), playlist.Cursor{})
-	change, err := playlist.DecodeChange(encoded)
+	encoded, _ := n.machine.Since(ingest.ChannelOf(key), playview.Cursor{})
+	change, err := playview.DecodeChange(encoded)
 	assert.NoError(n.t, err)
 	n.view, _ = change.Merge(nil)
 	for _, e := range slices.Concat(n.view.Removed, n.view.Entries) {
@@ -507,7 +508,7 @@ func (g *simGateway) Authorize(_ context.Context, r ingest.Request) (string, err
 	return ingest.ChannelOf(r.StreamKey), g.sentAway()
 }
 
-func (g *simGateway) Start(_ context.Context, s ingest.Start) (playlist.Broadcast, error) {
+func (g *simGateway) Start(_ context.Context, s ingest.Start) (playview.Broadcast, error) {
 	result, err := g.call(startCommand(s), s.Came.At, func(r playlist.Result) { g.logLocked("%s starts %+v", g.name, r.Broadcast) })
 	return result.Broadcast, err
 }
@@ -517,7 +518,7 @@ func (g *simGateway) End(_ context.Context, _ string, broadcast uint64, next pro
 	return err
 }
 
-func (g *simGateway) AwaitListed(ctx context.Context, _ string, position proof.Position) (*playlist.View, error) {
+func (g *simGateway) AwaitListed(ctx context.Context, _ string, position proof.Position) (*playview.View, error) {
 	for ; ctx.Err() == nil && g.run(); time.Sleep(20 * time.Millisecond) {
 		reached := g.reachesLedger()
 		g.mu.Lock()

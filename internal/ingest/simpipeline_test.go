@@ -15,6 +15,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -73,7 +74,7 @@ func (g *simGateway) about(n *gapreports.Report) (*pb.Segment, time.Time) {
 	return seg, n.End.Add(-time.Duration(seg.DurationMs) * time.Millisecond)
 }
 
-func (g *simGateway) process(ctx context.Context, s *ingest.Segment) (*playlist.Entry, error) {
+func (g *simGateway) process(ctx context.Context, s *ingest.Segment) (*playview.Entry, error) {
 	if g.isAlone() {
 		return nil, ingest.ErrUnavailable
 	}

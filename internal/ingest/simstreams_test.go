@@ -11,7 +11,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ingest/ingesttest"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/publisher"
 	"github.com/tombola-live/tombola/internal/testutil/simnet"
@@ -34,7 +34,7 @@ func (s simSender) Authorize(_ context.Context, r ingest.Request) (string, error
 	return ingest.ChannelOf(r.StreamKey), nil
 }
 
-func (s simSender) Start(ctx context.Context, start ingest.Start) (playlist.Broadcast, error) {
+func (s simSender) Start(ctx context.Context, start ingest.Start) (playview.Broadcast, error) {
 	return s.gateway(0).Start(ctx, start)
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ingest/segmenter"
 	"github.com/tombola-live/tombola/internal/ingest/standby"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/process/crash"
 )
 
@@ -29,7 +30,7 @@ const (
 	// maxSpares cover a relay's longest burst. A standby that sends evenly keeps four, since no frame of an older one could be listed.
 	maxSpares = 7
 	// maxSpent is more gaps than a playlist shows after an outage.
-	maxSpent = playlist.MaxAhead
+	maxSpent = playview.MaxAhead
 	// A standby is previewed at each discontinuity, and after previewEvery segments, since the channel's caps may change.
 	previewEvery = 30
 	// A primary that needs a segment which begins with a keyframe waits for one, if it has had any within keyframeWait.

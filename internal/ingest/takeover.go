@@ -13,6 +13,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ingest/segmenter"
 	"github.com/tombola-live/tombola/internal/ingest/standby"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -72,7 +73,7 @@ func (b *Broadcast) takeOver(c datedChunk) error {
 		b.gathered = &c
 	case notYet:
 		b.backlog.end(b.server.present(), time.Duration(c.Ms)*time.Millisecond)
-		if errors.Is(err, playlist.ErrStale) {
+		if errors.Is(err, playview.ErrStale) {
 			err = errStaleStart
 		}
 		b.dropped, b.droppedDates = err, append(b.droppedDates[max(len(b.droppedDates)+1-maxDroppedGaps, 0):], c.Header.Time)
@@ -111,7 +112,7 @@ func (b *Broadcast) startWith(first datedChunk, why func() (playlist.Switch, err
 		unread = b.backlog.unread(now, time.Duration(first.Ms)*time.Millisecond)
 	}
 	if unread >= deadlines.Gap {
-		return playlist.ErrStale
+		return playview.ErrStale
 	}
 	b.flights.Wait() // Those of its last time on air read the request.
 	b.request.Flaw = flawOf(b.cutter)
@@ -165,7 +166,7 @@ func (b *Broadcast) arrive() (why playlist.Switch, _ error) {
 // An encoder that has been admitted is kept through an outage, since it may never connect again.
 func (b *Broadcast) mayStartLater(err error) bool {
 	outage := errors.Is(err, ErrUnavailable) || errors.Is(err, context.DeadlineExceeded)
-	return errors.Is(err, playlist.ErrStale) || errors.Is(err, ErrNoKeyframe) || errors.Is(err, ErrHeavyStart) || outage && b.request.Admitted
+	return errors.Is(err, playview.ErrStale) || errors.Is(err, ErrNoKeyframe) || errors.Is(err, ErrHeavyStart) || outage && b.request.Admitted
 }
 
 var errStaleStart = errors.New("a first segment lay unread while this process was paused or waited for the ledger, and so started no broadcast")
@@ -223,7 +224,7 @@ func (b *Broadcast) goOnAir(start Start) error {
 	return nil
 }
 
-func (b *Broadcast) setOnAir(started playlist.Broadcast) {
+func (b *Broadcast) setOnAir(started playview.Broadcast) {
 	b.mu.Lock()
 	b.current = started
 	b.mu.Unlock()
@@ -238,12 +239,12 @@ func (b *Broadcast) setOnAir(started playlist.Broadcast) {
 	if stale := s.onAir[b.channel]; stale == nil || stale.ctx.Err() != nil {
 		s.onAir[b.channel] = b
 	} else if stale.Number() < b.Number() {
-		stale.refuse(stale.Number(), playlist.ErrFenced)
+		stale.refuse(stale.Number(), playview.ErrFenced)
 		s.onAir[b.channel] = b
 	}
 }
 
-func (b *Broadcast) start(ctx context.Context, start Start) (started playlist.Broadcast, err error) {
+func (b *Broadcast) start(ctx context.Context, start Start) (started playview.Broadcast, err error) {
 	if err := b.server.Limits.AllowStart(b.channel, time.Now()); err != nil {
 		return started, err
 	}
@@ -259,7 +260,7 @@ func (b *Broadcast) start(ctx context.Context, start Start) (started playlist.Br
 		return err
 	})
 	// The playlist group fences a nonce for good once its broadcast has been replaced.
-	if err == nil || errors.Is(err, playlist.ErrFenced) {
+	if err == nil || errors.Is(err, playview.ErrFenced) {
 		b.nonce = [16]byte{}
 	}
 	return started, err
@@ -292,7 +293,7 @@ func (b *Broadcast) rivalIsSilent() bool {
 }
 
 // ReadPlaylist returns nil if it cannot be read within the time.
-func (s *Server) ReadPlaylist(ctx context.Context, channel string, within time.Duration) *playlist.View {
+func (s *Server) ReadPlaylist(ctx context.Context, channel string, within time.Duration) *playview.View {
 	ctx, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
 	view, err := s.Pipeline.ReadPlaylist(ctx, channel)

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 )
 
 // tracksWait bounds the read of the playlist. A wrong answer stops players for good, so it outlasts a busy machine or an election.
@@ -37,7 +37,7 @@ func (s *Server) TracksOnAir(ctx context.Context, channel string) (video, audio 
 }
 
 // tracksOf returns the tracks of the segments since the last discontinuity. The very last may be too short to have both.
-func tracksOf(entries []playlist.Entry) (video, audio bool) {
+func tracksOf(entries []playview.Entry) (video, audio bool) {
 	for _, entry := range slices.Backward(entries) {
 		for _, r := range entry.Renditions {
 			video, audio = video || r.Width > 0, audio || strings.Contains(r.Codecs, "mp4a")

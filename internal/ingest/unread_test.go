@@ -12,6 +12,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/publisher"
 )
@@ -112,16 +113,16 @@ type staleRefuser struct {
 	lastListed func() time.Time
 }
 
-func (r staleRefuser) Start(ctx context.Context, s ingest.Start) (playlist.Broadcast, error) {
+func (r staleRefuser) Start(ctx context.Context, s ingest.Start) (playview.Broadcast, error) {
 	if s.Unread > playlist.UnreadLimit {
-		return playlist.Broadcast{}, playlist.ErrStale
+		return playview.Broadcast{}, playview.ErrStale
 	}
 	return r.pipeline.Start(ctx, s)
 }
 
-func (r staleRefuser) ReadPlaylist(context.Context, string) (*playlist.View, error) {
+func (r staleRefuser) ReadPlaylist(context.Context, string) (*playview.View, error) {
 	began := uint64(r.lastListed().UnixMilli()) - 2000
-	return &playlist.View{Entries: []playlist.Entry{{DurationMs: 2000, Listing: playlist.Listing{Time: began}}}}, nil
+	return &playview.View{Entries: []playview.Entry{{DurationMs: 2000, Listing: playview.Listing{Time: began}}}}, nil
 }
 
 func TestSegmentsThatLayUnreadBeforeTheirBroadcastBeganAreGapsUnlessAnotherWasOnAir(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/ingest/segmenter"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -54,7 +55,7 @@ type uploadPart struct {
 }
 
 // Join goes on, from its next position, with a broadcast that an upload began elsewhere or earlier.
-func (s *Server) Join(ctx context.Context, r Request, broadcast playlist.Broadcast) (*Broadcast, error) {
+func (s *Server) Join(ctx context.Context, r Request, broadcast playview.Broadcast) (*Broadcast, error) {
 	r.Joins = true
 	if err := s.Admit(ctx, &r); err != nil {
 		return nil, err
@@ -166,12 +167,12 @@ func (f *Flight) upload() *playlist.UploadPart {
 // An upload is then judged afresh, since only the group knows whether it has another.
 func LostPosition(err error) bool {
 	return slices.ContainsFunc([]error{
-		playlist.ErrNotOwner, playlist.ErrFenced, playlist.ErrConflict, playlist.ErrTooLate, playlist.ErrTooFarAhead, playlist.ErrUnknownChannel,
+		playview.ErrNotOwner, playview.ErrFenced, playview.ErrConflict, playview.ErrTooLate, playview.ErrTooFarAhead, playview.ErrUnknownChannel,
 	}, func(refusal error) bool { return errors.Is(err, refusal) })
 }
 
 // Progress returns the broadcast's number, and the position of its next segment.
-func (b *Broadcast) Progress() playlist.Broadcast {
+func (b *Broadcast) Progress() playview.Broadcast {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return b.current

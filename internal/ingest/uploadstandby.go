@@ -10,6 +10,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ingest/segmenter"
 	"github.com/tombola-live/tombola/internal/ingest/standby"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 )
 
 // This file carries out the decisions of package standby for an uploader. It has no connection, so each of its files is a report.
@@ -122,7 +123,7 @@ func (s *Server) BeginOnCue(ctx context.Context, r Request, cue *standby.Cue, f 
 			return errUploadStandsBy
 		}
 		err := b.goOnAir(Start{Unread: s.Unread(r.Came), Switch: playlist.Switch{Reason: cue.Reason, Replaces: cue.Replaces}})
-		if errors.Is(err, playlist.ErrFenced) { // Another standby was quicker.
+		if errors.Is(err, playview.ErrFenced) { // Another standby was quicker.
 			return errUploadStandsBy
 		}
 		return err

@@ -23,7 +23,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ingest/rtmp"
 	"github.com/tombola-live/tombola/internal/ingest/srt"
 	"github.com/tombola-live/tombola/internal/ingest/upload"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -53,7 +53,7 @@ type pipeline struct {
 	mu       sync.Mutex
 	revoked  bool
 	refusal  error
-	current  playlist.Broadcast
+	current  playview.Broadcast
 	sessions []uint64
 	segments []submitted
 	ends     []proof.Position
@@ -68,12 +68,12 @@ func (p *pipeline) Authorize(_ context.Context, r ingest.Request) (string, error
 	return ingest.ChannelOf(r.StreamKey), nil
 }
 
-func (p *pipeline) Start(_ context.Context, s ingest.Start) (playlist.Broadcast, error) {
+func (p *pipeline) Start(_ context.Context, s ingest.Start) (playview.Broadcast, error) {
 	time.Sleep(p.startTakes)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if s.Session != 0 && slices.Contains(p.sessions, s.Session) {
-		return playlist.Broadcast{}, playlist.ErrReplayed
+		return playview.Broadcast{}, playview.ErrReplayed
 	}
 	p.sessions = append(p.sessions, s.Session)
 	p.current.Number++
@@ -113,7 +113,7 @@ func (p *pipeline) submitWith(ctx context.Context, arriving ingest.Segment, deci
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if s.Source.Broadcast != p.current.Number {
-		return ingest.Result{}, playlist.ErrFenced
+		return ingest.Result{}, playview.ErrFenced
 	}
 	p.current.Next = max(p.current.Next, s.Source.Position+1)
 	if p.gap != "" {

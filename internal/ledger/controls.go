@@ -9,6 +9,7 @@ import (
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/process/pace"
 )
 
@@ -48,7 +49,7 @@ func (b *controlForwarder) setAccess(c *pb.Channel, version uint64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	order := b.pending[c.Name]
-	order.Access, order.Recording = playlist.AccessOf(c, version), playlist.RecordingOrderOf(c.Settings.GetRecording())
+	order.Access, order.Recording = playview.AccessOf(c, version), playlist.RecordingOrderOf(c.Settings.GetRecording())
 	b.pending[c.Name] = order
 }
 

@@ -9,7 +9,7 @@ import (
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -25,7 +25,7 @@ func TestNothingIsListedOnceASuspensionIsAnswered(t *testing.T) {
 	var nonce [16]byte
 	// A busy machine causes elections, and a call that meets one has no answer.
 	answered := func(call func() error) { n.until(func() bool { return !errors.Is(call(), playlink.ErrUnavailable) }) }
-	start := func() (b playlist.Broadcast, err error) {
+	start := func() (b playview.Broadcast, err error) {
 		nonce[0]++
 		answered(func() error {
 			b, err = gateway.Start(n.ctx, "news", playlink.Start{Nonce: nonce, Ladder: proof.DefaultLadder()})
@@ -33,13 +33,13 @@ func TestNothingIsListedOnceASuspensionIsAnswered(t *testing.T) {
 		})
 		return b, err
 	}
-	lists := func(b playlist.Broadcast, position proof.Position) bool {
+	lists := func(b playview.Broadcast, position proof.Position) bool {
 		source := &proof.Source{Channel: "news", Broadcast: b.Number, Position: position, DurationMs: 2000}
-		listing := playlist.Listing{Holders: [2]string{"a", "b"}, Renditions: []playlist.Rendition{{Name: "240p", Bytes: 188}}}
+		listing := playview.Listing{Holders: [2]string{"a", "b"}, Renditions: []playview.Rendition{{Name: "240p", Bytes: 188}}}
 		claim := gateway.Claim(n.ctx, new(source.Header()), time.Now(), nil)
 		defer claim.Close()
 		claim.End(&segment.Trailer{Source: *source, Ingested: time.Now()}, true)
-		var entry playlist.Entry
+		var entry playview.Entry
 		var err error
 		answered(func() error {
 			entry, err = claim.Decide(n.ctx, playlink.Offer{Listing: listing, Until: gateway.Clock("news").Add(time.Minute), Checked: true})

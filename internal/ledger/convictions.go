@@ -8,6 +8,7 @@ import (
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/raft"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
@@ -83,16 +84,16 @@ func (s *service) WithdrawOutput(ctx context.Context, r *pb.WithdrawOutputReques
 	if r.Broadcast < s.machine.RestoreEpoch() && money.WasEverRecorded(s.machine.RecordedChannel(receipt.Job.Channel).GetSettings()) {
 		earlierBroadcast = r.Broadcast
 	}
-	wrong := playlist.Withdrawal{Position: receipt.Job.Position, ResultID: playlist.ResultIDOf(&receipt)}
+	wrong := playview.Withdrawal{Position: receipt.Job.Position, ResultID: playview.ResultIDOf(&receipt)}
 	return &pb.WithdrawOutputResponse{}, s.playlists.Withdraw(ctx, receipt.Job.Channel, wrong, earlierBroadcast, r.RightPartHashes)
 }
 
 func (s *service) ConfirmWithdrawal(ctx context.Context, r *pb.ConfirmWithdrawalRequest) (*pb.ConfirmWithdrawalResponse, error) {
-	if !playlist.ValidResultID(r.ResultId) {
-		return nil, money.Refuse(money.Invalid, "a result's ID has %d bytes, which are not all zero", len(playlist.ResultID{}))
+	if !playview.ValidResultID(r.ResultId) {
+		return nil, money.Refuse(money.Invalid, "a result's ID has %d bytes, which are not all zero", len(playview.ResultID{}))
 	}
-	done := playlist.Withdrawal{Position: proof.Position(r.Position), ResultID: playlist.ResultID(r.ResultId)}
-	return &pb.ConfirmWithdrawalResponse{}, s.playlists.ConfirmWithdrawal(ctx, r.Channel, playlist.WrongOutput{Withdrawal: done, Broadcast: r.Broadcast})
+	done := playview.Withdrawal{Position: proof.Position(r.Position), ResultID: playview.ResultID(r.ResultId)}
+	return &pb.ConfirmWithdrawalResponse{}, s.playlists.ConfirmWithdrawal(ctx, r.Channel, playview.WrongOutput{Withdrawal: done, Broadcast: r.Broadcast})
 }
 
 // heldConvictions returns those for which these workers' bonds are held.

@@ -14,7 +14,7 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/ledger/restore"
 	"github.com/tombola-live/tombola/internal/raft"
 )
@@ -101,8 +101,8 @@ func TestALostBranchOfVersion6IsCarriedOverAndPositionsLeap(t *testing.T) {
 	require.True(t, proto.Equal(had["early-renewed"], has["early-renewed"]), "the other branch's deletion was of an earlier channel")
 	require.True(t, has["lost-private"].Settings.GetPrivate() && has["lost-renewed"].Settings.GetPrivate() && has["lost-suspended"].Suspended && has["lost-deleted"].Deleted)
 	for _, name := range []string{"evening", "quick", "board"} {
-		_, used := lostGroups.MachineOf(name).Since(name, playlist.Cursor{})
-		_, next := groups.MachineOf(name).Since(name, playlist.Cursor{})
+		_, used := lostGroups.MachineOf(name).Since(name, playview.Cursor{})
+		_, next := groups.MachineOf(name).Since(name, playview.Cursor{})
 		require.Greater(t, next.Position, used.Position, name)
 	}
 }

@@ -21,7 +21,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger"
 	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/raft"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -150,7 +150,7 @@ func (n *network) requireReleasedPlaylists(since time.Time) {
 	go func() { _ = playlists.Run(ctx) }()
 	n.until(playlists.Ready)
 	// A group that is electing, or has no CPU, tells its reader to try again.
-	read := func(channel string) (view *playlist.View) {
+	read := func(channel string) (view *playview.View) {
 		var err error
 		n.until(func() bool {
 			view, err = playlists.Read(ctx, channel, nil)
@@ -160,19 +160,19 @@ func (n *network) requireReleasedPlaylists(since time.Time) {
 	}
 	// From 586289e on, the archive has what that build read, of playlists with leases, disputes and takeovers.
 	if text, err := os.ReadFile(n.path("playlists.json")); err == nil {
-		var views map[string]*playlist.View
+		var views map[string]*playview.View
 		require.NoError(n, json.Unmarshal(text, &views))
 		require.Len(n, views, 8)
 		for channel, want := range views {
 			got := read(channel)
-			want.Ended = want.Ended || got.Ended && mayBeSilentFor(playlist.Silence)
+			want.Ended = want.Ended || got.Ended && mayBeSilentFor(playview.Silence)
 			require.Equal(n, []any{want.Broadcast, want.Ladder, want.Entries, want.Ended}, []any{got.Broadcast, got.Ladder, got.Entries, got.Ended}, channel)
 		}
 		var want pb.ListChannelsResponse
 		require.NoError(n, proto.Unmarshal(must(os.ReadFile(n.path("channels.pb"))), &want))
 		for i, got := range must(n.admin.ListChannels(ctx, &pb.ListChannelsRequest{Usage: true})).Activities {
 			got.Latest = nil
-			want.Activities[i].OnAir = want.Activities[i].OnAir && (got.OnAir || !mayBeSilentFor(playlist.OffAir))
+			want.Activities[i].OnAir = want.Activities[i].OnAir && (got.OnAir || !mayBeSilentFor(playview.OffAir))
 			require.Equal(n, prototext.Format(want.Activities[i]), prototext.Format(got), want.Channels[i].Name)
 		}
 		return
@@ -185,16 +185,16 @@ func (n *network) requireReleasedPlaylists(since time.Time) {
 			began[i].MaxFrameRate = 0
 		}
 		require.Equal(n, began, view.Ladder)
-		require.Equal(n, channel == "film" || view.Ended && mayBeSilentFor(playlist.Silence), view.Ended)
+		require.Equal(n, channel == "film" || view.Ended && mayBeSilentFor(playview.Silence), view.Ended)
 		require.Len(n, view.Entries, 4)
 		for i, got := range view.Entries {
-			want := playlist.Entry{Position: proof.Position(i), DurationMs: 2000, Discontinuity: i == 2, Until: got.Until}
-			require.Greater(n, got.Until, playlist.Time(600_000))
+			want := playview.Entry{Position: proof.Position(i), DurationMs: 2000, Discontinuity: i == 2, Until: got.Until}
+			require.Greater(n, got.Until, playview.Time(600_000))
 			if i == 1 {
 				require.True(n, got.Gap())
 				continue
 			}
-			want.Listing = playlist.Listing{Proof: proof.Hash{9, byte(i)}, Holders: [2]string{"gateway-0", "gateway-1"}, Renditions: []playlist.Rendition{
+			want.Listing = playview.Listing{Proof: proof.Hash{9, byte(i)}, Holders: [2]string{"gateway-0", "gateway-1"}, Renditions: []playview.Rendition{
 				{Name: "720p", Hash: proof.Hash{7, byte(i)}, Bytes: 1000, Width: 1280, Height: 720, Codecs: "avc1.64001f,mp4a.40.2"},
 				{Name: "240p", Hash: proof.Hash{2, byte(i)}, Bytes: 200, Width: 426, Height: 240, Codecs: "avc1.640015,mp4a.40.2"},
 			}}

@@ -9,7 +9,7 @@ import (
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -42,7 +42,7 @@ func TestARecordedConnectionOrStartIsRefusedAfterARestore(t *testing.T) {
 	n.stopAll()
 	n.restore(n.replay("ledger-?"), ".lost")
 
-	require.Equal(t, []bool{true, true}, []bool{errors.Is(shake(8), playlist.ErrReplayed), errors.Is(push(2), playlist.ErrReplayed)})
+	require.Equal(t, []bool{true, true}, []bool{errors.Is(shake(8), playview.ErrReplayed), errors.Is(push(2), playview.ErrReplayed)})
 	require.NoError(t, shake(7), "the connection itself may have outlasted the ledger, at an ingest process")
 	require.NoError(t, push(4))
 }
@@ -64,5 +64,5 @@ func TestARecordedConnectionIsRefusedAfterARestoreThoughNoArchiveHasIt(t *testin
 	n.start(n.members...)
 	require.NoError(t, shake(7))
 	n.restore(backup, ".lost")
-	require.ErrorIs(t, shake(8), playlist.ErrReplayed, symptom)
+	require.ErrorIs(t, shake(8), playview.ErrReplayed, symptom)
 }

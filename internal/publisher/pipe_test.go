@@ -9,7 +9,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ingest/ingesttest"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/media/clip"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -20,8 +20,8 @@ type workerless struct{ ingesttest.Lenient }
 func (workerless) Authorize(context.Context, ingest.Request) (string, error) { return "show", nil }
 func (workerless) End(context.Context, string, uint64, proof.Position) error { return nil }
 
-func (workerless) Start(context.Context, ingest.Start) (playlist.Broadcast, error) {
-	return playlist.Broadcast{Number: 1}, nil
+func (workerless) Start(context.Context, ingest.Start) (playview.Broadcast, error) {
+	return playview.Broadcast{Number: 1}, nil
 }
 
 func (workerless) Submit(ctx context.Context, s ingest.Segment) (ingest.Result, error) {

@@ -13,7 +13,7 @@ import (
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ingest/rtmp"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/protocol/push"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -112,13 +112,13 @@ func (remote) Passphrase(context.Context, string) (string, error) { return "", n
 
 func (remote) Admit(context.Context, ingest.Start) (ends uint64, err error) { return 0, nil }
 
-func (remote) ReadPlaylist(context.Context, string) (*playlist.View, error) {
+func (remote) ReadPlaylist(context.Context, string) (*playview.View, error) {
 	return nil, errors.ErrUnsupported
 }
 
 func (r remote) LowLatency(string) bool { return r.sender.LowLatency() }
 
-func (r remote) Start(ctx context.Context, s ingest.Start) (playlist.Broadcast, error) {
+func (r remote) Start(ctx context.Context, s ingest.Start) (playview.Broadcast, error) {
 	return r.sender.start(ctx, s)
 }
 

@@ -20,6 +20,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/protocol/push"
 	"github.com/tombola-live/tombola/proof"
@@ -115,13 +116,13 @@ func NewSender(cfg SenderConfig) (*Sender, error) {
 }
 
 // Start begins a broadcast, which fences the channel's last one. It has no preview, so its first segment may yet be refused.
-func (s *Sender) Start(ctx context.Context) (playlist.Broadcast, error) {
+func (s *Sender) Start(ctx context.Context) (playview.Broadcast, error) {
 	var start ingest.Start
 	rand.Read(start.Nonce[:])
 	return s.start(ctx, start)
 }
 
-func (s *Sender) start(ctx context.Context, start ingest.Start) (playlist.Broadcast, error) {
+func (s *Sender) start(ctx context.Context, start ingest.Start) (playview.Broadcast, error) {
 	order := push.StartOrder{Channel: s.channel, Nonce: start.Nonce}
 	s.cfg.Signer.Sign(s.cfg.Network, &order)
 	asked := push.Start{Nonce: order.Nonce[:], Signature: order.Signature[:], Follows: start.Follows, NoKeyframe: errors.Is(start.Flaw, ingest.ErrNoKeyframe), Gone: start.Gone}
@@ -140,9 +141,9 @@ func (s *Sender) start(ctx context.Context, start ingest.Start) (playlist.Broadc
 	body, _ := json.Marshal(asked)
 	got, err := s.call(ctx, &request{path: push.PathStart, body: append(body, media...), authorization: s.bearer})
 	if err != nil {
-		return playlist.Broadcast{}, err
+		return playview.Broadcast{}, err
 	}
-	return playlist.Broadcast{Number: got.broadcast.Number, Next: got.broadcast.Next}, nil
+	return playview.Broadcast{Number: got.broadcast.Number, Next: got.broadcast.Next}, nil
 }
 
 // Sign fills in the channel, hash and signature of src.

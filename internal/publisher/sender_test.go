@@ -20,7 +20,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ingest/httppush"
 	"github.com/tombola-live/tombola/internal/ingest/ingesttest"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/protocol/push"
 	"github.com/tombola-live/tombola/internal/publisher"
 	"github.com/tombola-live/tombola/proof"
@@ -155,12 +155,12 @@ func (g *gateway) Authorize(_ context.Context, r ingest.Request) (string, error)
 	return ingest.ChannelOf(r.StreamKey), nil
 }
 
-func (g *gateway) Start(_ context.Context, s ingest.Start) (playlist.Broadcast, error) {
+func (g *gateway) Start(_ context.Context, s ingest.Start) (playview.Broadcast, error) {
 	time.Sleep(g.get().startTakes)
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.starts = append(g.starts, s)
-	return playlist.Broadcast{Number: 3, Next: 70}, g.refusal
+	return playview.Broadcast{Number: 3, Next: 70}, g.refusal
 }
 
 func (g *gateway) Grace() time.Duration { return g.get().grace }
@@ -277,7 +277,7 @@ func TestABroadcastArrivesAsItWasSigned(t *testing.T) {
 		s, g := f.sender("show.secret"), f.gateways[0]
 		broadcast, err := s.Start(f.t.Context())
 		require.NoError(f.t, err)
-		assert.Equal(f.t, playlist.Broadcast{Number: 3, Next: 70}, broadcast)
+		assert.Equal(f.t, playview.Broadcast{Number: 3, Next: 70}, broadcast)
 		assert.False(f.t, g.starts[0].Delegated)
 
 		src, data := &proof.Source{Broadcast: 3, Position: 70, DurationMs: 2000, LeadIn: 7, Frames: 60}, []byte("picture")
@@ -406,7 +406,7 @@ func TestAnOutageIsRiddenOutForSixSeconds(t *testing.T) {
 func TestARefusalIsFinalAndKeepsItsWords(t *testing.T) {
 	withFleet(t, 3, func(f *fleet) {
 		s := f.sender("show.secret")
-		refusals := []error{ingest.ErrNoFunds, ingest.ErrMalformed, playlist.ErrFenced, playlist.ErrConflict, playlist.ErrTooFarAhead}
+		refusals := []error{ingest.ErrNoFunds, ingest.ErrMalformed, playview.ErrFenced, playview.ErrConflict, playview.ErrTooFarAhead}
 		for _, refusal := range refusals {
 			f.gateways[0].set(behaviour{refusal: fmt.Errorf("%w: and why", refusal)})
 			_, _, err := f.send(s, 100)

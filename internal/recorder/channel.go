@@ -10,6 +10,7 @@ import (
 	playlistv1 "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/recording"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -21,13 +22,13 @@ const stalledAfter = 30 * time.Second
 type view struct {
 	// next follows the last position that was listed.
 	next  recording.Cursor
-	clock playlist.Time
+	clock playview.Time
 	// epochSeen is the clock at the first feed of next's epoch.
-	epochSeen playlist.Time
+	epochSeen playview.Time
 	// seenFrom is where the feed began, or last skipped positions.
 	seenFrom proof.Position
 	// recordedSince is when recording was turned on, if it is, and turnedOff when it last was turned off.
-	recordedSince, turnedOff playlist.Time
+	recordedSince, turnedOff playview.Time
 	// stretches say the same exactly, as far back as they reach.
 	stretches []playlist.Stretch
 	// othersHeld is the first segment that another recorder may yet store, or nil.
@@ -46,7 +47,7 @@ type channel struct {
 	owned, backedUp bool
 	lease           lease
 	// lastListed is when the newest entry was.
-	lastListed playlist.Time
+	lastListed playview.Time
 
 	// queue has the segments from stored on, in order. It may have holes.
 	queue  []*segment
@@ -88,11 +89,11 @@ func (c *channel) apply(whole *v1.Feed, feed *v1.ChannelFeed) (added []*segment,
 		return nil, fmt.Errorf("the feed of channel %q: %w", c.Name, err)
 	}
 	if epoch := whole.RestoreEpoch; epoch != c.next.RestoreEpoch || c.clock == 0 {
-		c.view = view{next: recording.Cursor{RestoreEpoch: epoch}, epochSeen: playlist.Time(feed.Clock)}
+		c.view = view{next: recording.Cursor{RestoreEpoch: epoch}, epochSeen: playview.Time(feed.Clock)}
 		c.lastListed = c.epochSeen
 	}
 	c.owned, c.backedUp = feed.RecorderRole == v1.ChannelFeed_RECORDER_ROLE_OWNER, feed.RecorderRole == v1.ChannelFeed_RECORDER_ROLE_BACKUP
-	c.clock, c.othersHeld = playlist.Time(feed.Clock), nil
+	c.clock, c.othersHeld = playview.Time(feed.Clock), nil
 	if feed.OthersHeld != nil {
 		c.othersHeld = new(recording.CursorFromProto(feed.OthersHeld))
 	}
@@ -110,7 +111,7 @@ func (c *channel) apply(whole *v1.Feed, feed *v1.ChannelFeed) (added []*segment,
 			c.seenFrom = from
 		}
 		c.next.Position = max(c.next.Position, endOf(&change))
-		c.recordedSince, c.turnedOff, c.stretches = playlist.Time(feed.RecordedSince), playlist.Time(feed.EarlierUntil), fed.stretches
+		c.recordedSince, c.turnedOff, c.stretches = playview.Time(feed.RecordedSince), playview.Time(feed.EarlierUntil), fed.stretches
 	}
 	return added, nil
 }

@@ -7,6 +7,7 @@ import (
 	playlistv1 "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/recording"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -64,8 +65,8 @@ func (f channelFeed) standIns() (entries []*playlistv1.Entry) {
 func (f channelFeed) listedOf(m *playlistv1.Entry, first bool) (l listed, recorded bool) {
 	epoch := f.asked.RestoreEpoch
 	l = listed{
-		channel: recording.ChannelFromProto(f.Channel), epoch: epoch, entry: playlist.EntryOf(m),
-		at: playlist.Time(min(m.Until-min(m.Until, f.Lifetime), f.Clock)), firstExpected: proof.Position(m.Position),
+		channel: recording.ChannelFromProto(f.Channel), epoch: epoch, entry: playview.EntryOf(m),
+		at: playview.Time(min(m.Until-min(m.Until, f.Lifetime), f.Clock)), firstExpected: proof.Position(m.Position),
 		// After a restore, broadcasts are numbered from its epoch on.
 		mayPredateRestore: epoch != 0 && (f.change.Broadcast < epoch || m.Position < f.BroadcastStart),
 	}
@@ -82,14 +83,14 @@ func (f channelFeed) listedOf(m *playlistv1.Entry, first bool) (l listed, record
 		sinceBroadcastStart, sinceTurnedOn := m.Position-min(m.Position, f.BroadcastStart), uint64(l.at-l.recordedSince)/nominalMs
 		l.firstExpected -= proof.Position(min(sinceBroadcastStart, sinceTurnedOn))
 	}
-	l.entry.Renditions, l.ladder = recording.Kept(l.entry.Listing, playlist.LadderOf(f.change.Ladder), renditions)
+	l.entry.Renditions, l.ladder = recording.Kept(l.entry.Listing, playview.LadderOf(f.change.Ladder), renditions)
 	return l, recorded
 }
 
 // recordedSinceByDates is for a channel whose recording has not changed since version 7, or since a restore.
-func (f channelFeed) recordedSinceByDates(at playlist.Time) playlist.Time {
+func (f channelFeed) recordedSinceByDates(at playview.Time) playview.Time {
 	if f.EarlierSince <= uint64(at) && uint64(at) < f.EarlierUntil {
-		return playlist.Time(f.EarlierSince)
+		return playview.Time(f.EarlierSince)
 	}
-	return playlist.Time(f.RecordedSince)
+	return playview.Time(f.RecordedSince)
 }

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/recording"
 )
@@ -18,7 +18,7 @@ func (w *world) unfetched() time.Duration { return recording.Unfetched(w.rosters
 // keepForRecorders lets segments go as ledger nodes and gateways do that have room.
 func (w *world) keepForRecorders(ctx context.Context) {
 	pace.Repeat(ctx, time.Second, func() {
-		age := playlist.Time(w.unfetched().Milliseconds())
+		age := playview.Time(w.unfetched().Milliseconds())
 		w.with(func() { w.keptSince = max(w.keptSince, w.clock()-age) })
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/recording"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -39,7 +40,7 @@ type plan struct {
 
 	// The rest is the recording's state after the steps.
 	next       recording.Cursor
-	lastListed playlist.Time
+	lastListed playview.Time
 	durationMs uint64
 	tracks     recording.Tracks
 }
@@ -47,7 +48,7 @@ type plan struct {
 // A step is one entry of a plan.
 type step struct {
 	entry  recording.Entry
-	listed playlist.Time
+	listed playview.Time
 	// segment is nil for a position that the recorder never heard of.
 	segment *segment
 	// blobs is nil for a gap, and until a spooled segment has been read back.
@@ -188,7 +189,7 @@ func (p *plan) goesOnWith(seg *segment) bool {
 	case seg.epoch != p.next.RestoreEpoch:
 		return true
 	}
-	missed := playlist.Time(seg.entry.Position - p.next.Position)
+	missed := playview.Time(seg.entry.Position - p.next.Position)
 	if wasTurnedOff := missed > 0 && seg.recordedSince > p.lastListed; wasTurnedOff {
 		return false
 	}
@@ -196,7 +197,7 @@ func (p *plan) goesOnWith(seg *segment) bool {
 }
 
 // end makes the pack its recording's last. The positions up to a cursor were its too, but for those that were listed while recording was off.
-func (p *plan) end(until recording.Cursor, recordedSince playlist.Time, v *view) {
+func (p *plan) end(until recording.Cursor, recordedSince playview.Time, v *view) {
 	last := recording.Cursor{RestoreEpoch: p.next.RestoreEpoch, Position: p.next.Position - 1}
 	if stretch, exact := v.stretchAt(last); exact {
 		until.Position = min(until.Position, stretch.Until)

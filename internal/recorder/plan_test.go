@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/recording"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -13,7 +13,7 @@ import (
 func TestAPackEndsWhenItIsFullAndARecordingAfterADay(t *testing.T) {
 	var queue []*segment
 	for position := range proof.Position(10) {
-		entry := playlist.Entry{Position: position, DurationMs: 2000, Listing: playlist.Listing{Renditions: []playlist.Rendition{{Bytes: maxPackBytes / 4}}}}
+		entry := playview.Entry{Position: position, DurationMs: 2000, Listing: playview.Listing{Renditions: []playview.Rendition{{Bytes: maxPackBytes / 4}}}}
 		queue = append(queue, &segment{listed: listed{entry: entry, firstExpected: position}, place: onDisk})
 	}
 	full := planPack(new(recording.Head), queue, &view{clock: 1}, maxPackBytes)

@@ -16,7 +16,7 @@ import (
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/identity"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/recording"
 	"github.com/tombola-live/tombola/internal/recording/library"
@@ -34,7 +34,7 @@ const (
 // Gateways hold the bytes of what is listed.
 type Gateways interface {
 	// Fetch fails with segmentstore.ErrNotFound if none has them any more.
-	Fetch(ctx context.Context, channel string, entry *playlist.Entry, hash proof.Hash) ([]byte, error)
+	Fetch(ctx context.Context, channel string, entry *playview.Entry, hash proof.Hash) ([]byte, error)
 }
 
 // Events is told what becomes of recordings. A call that fails is made again, and so may one that did not.
@@ -43,7 +43,7 @@ type Events interface {
 	// Gap is for consecutive lost entries. A recording's entries count from 0.
 	Gap(ctx context.Context, id string, first, count uint32) error
 	// Withdrawn says that no recording or clip of the channel has a wrong output any more.
-	Withdrawn(ctx context.Context, channel string, done playlist.WrongOutput) error
+	Withdrawn(ctx context.Context, channel string, done playview.WrongOutput) error
 }
 
 // Parts are what a recorder works with.

@@ -20,7 +20,7 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/segmentstore"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/client"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/recording"
 	"github.com/tombola-live/tombola/internal/recording/library"
@@ -160,7 +160,7 @@ func (l ledgerEvents) Gap(ctx context.Context, id string, first, count uint32) e
 	return err
 }
 
-func (l ledgerEvents) Withdrawn(ctx context.Context, channel string, done playlist.WrongOutput) error {
+func (l ledgerEvents) Withdrawn(ctx context.Context, channel string, done playview.WrongOutput) error {
 	_, err := l.ConfirmWithdrawal(ctx, &v1.ConfirmWithdrawalRequest{
 		Channel: channel, Position: uint64(done.Position), ResultId: done.ResultID[:], Broadcast: done.Broadcast,
 	})

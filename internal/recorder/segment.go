@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/recording"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -21,10 +21,10 @@ type listed struct {
 	channel recording.Channel
 	epoch   uint64
 	// entry and ladder have only the renditions that are recorded.
-	entry  playlist.Entry
+	entry  playview.Entry
 	ladder []proof.Profile
 	// at is when it was listed, and recordedSince when recording had been turned on.
-	at, recordedSince playlist.Time
+	at, recordedSince playview.Time
 	// firstExpected is where a recording that has this segment should begin at the latest. If it is before the segment, no recorder was following.
 	firstExpected proof.Position
 	// mayPredateRestore says that it may be an old entry, which came back with a backup of the ledger.

@@ -18,7 +18,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/tombola-live/tombola/api/tombola/recording/v1"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/recording"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -50,7 +50,7 @@ func writeSpooled(spool string, l *listed, blobs map[proof.Hash][]byte) error {
 
 func encodeSegment(w io.Writer, l *listed, blobs map[proof.Hash][]byte) error {
 	header := &pb.Spooled{
-		Channel: l.channel.Proto(), RestoreEpoch: l.epoch, Entry: playlist.EntryProto(&l.entry), Ladder: playlist.LadderProto(l.ladder),
+		Channel: l.channel.Proto(), RestoreEpoch: l.epoch, Entry: l.entry.Proto(), Ladder: playview.LadderProto(l.ladder),
 		Listed: uint64(l.at), RecordedSince: uint64(l.recordedSince), FirstExpected: uint64(l.firstExpected), MayPredateRestore: l.mayPredateRestore,
 	}
 	for _, hash := range l.hashes() {
@@ -92,8 +92,8 @@ func decodeSegment(encoded io.Reader, size int64, wantBlobs bool) (l listed, blo
 		return l, nil, damage(err)
 	}
 	l = listed{
-		channel: recording.ChannelFromProto(header.Channel), epoch: header.RestoreEpoch, entry: playlist.EntryOf(header.Entry),
-		ladder: playlist.LadderOf(header.Ladder), at: playlist.Time(header.Listed), recordedSince: playlist.Time(header.RecordedSince),
+		channel: recording.ChannelFromProto(header.Channel), epoch: header.RestoreEpoch, entry: playview.EntryOf(header.Entry),
+		ladder: playview.LadderOf(header.Ladder), at: playview.Time(header.Listed), recordedSince: playview.Time(header.RecordedSince),
 		firstExpected: proof.Position(header.FirstExpected), mayPredateRestore: header.MayPredateRestore,
 	}
 	wholeSize := int64(protowire.SizeBytes(proto.Size(header)))

@@ -13,7 +13,7 @@ import (
 	playlistv1 "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/recording/v1"
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/recording"
 )
 
@@ -33,10 +33,10 @@ type withdrawals struct {
 	// known has those that are done too, without their dates.
 	known map[recording.Withdrawal]bool
 	// fedSince has those of the last feed, and the group's clock when each was first fed.
-	fedSince map[playlist.WrongOutput]playlist.Time
+	fedSince map[playview.WrongOutput]playview.Time
 	// fed has the same, in each epoch. They were last made pending again at repeated.
 	fed      []recording.Withdrawal
-	repeated playlist.Time
+	repeated playview.Time
 }
 
 func (c *channel) noteWithdrawal(w recording.Withdrawal) {
@@ -55,9 +55,9 @@ func (c *channel) noteFedWithdrawals(change *playlistv1.Change, feed *v1.Feed) {
 		c.withdrawals.fedSince = nil
 		return
 	}
-	c.withdrawals.fedSince = map[playlist.WrongOutput]playlist.Time{}
+	c.withdrawals.fedSince = map[playview.WrongOutput]playview.Time{}
 	for _, fed := range change.Withdrawals {
-		wrong := playlist.WrongOutputOf(fed)
+		wrong := playview.WrongOutputOf(fed)
 		c.withdrawals.fedSince[wrong] = cmp.Or(lastFed[wrong], c.clock)
 		for _, epoch := range earlierEpochsSince(wrong.Broadcast, feed) {
 			c.withdrawals.fed = append(c.withdrawals.fed, withdrawalIn(epoch, wrong))
@@ -89,7 +89,7 @@ func earlierEpochsSince(broadcast uint64, feed *v1.Feed) []uint64 {
 	return epochs
 }
 
-func withdrawalIn(epoch uint64, wrong playlist.WrongOutput) recording.Withdrawal {
+func withdrawalIn(epoch uint64, wrong playview.WrongOutput) recording.Withdrawal {
 	return recording.Withdrawal{Cursor: recording.Cursor{RestoreEpoch: epoch, Position: wrong.Position}, ResultID: wrong.ResultID}
 }
 
@@ -105,7 +105,7 @@ func (r *Recorder) confirmWithdrawals(c *channel) {
 	}
 }
 
-func (r *Recorder) withdrawalsToConfirm(c *channel) (done []playlist.WrongOutput) {
+func (r *Recorder) withdrawalsToConfirm(c *channel) (done []playview.WrongOutput) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if len(c.withdrawals.pending) > 0 {
@@ -141,7 +141,7 @@ func decodeWithdrawals(data []byte) (channel recording.Channel, all []recording.
 	}
 	for _, w := range m.Withdrawals {
 		all = append(all, recording.Withdrawal{
-			Cursor: recording.CursorFromProto(w.Cursor), ResultID: playlist.ResultIDFromBytes(w.ResultId), ListedAfter: w.ListedAfterUnixMs,
+			Cursor: recording.CursorFromProto(w.Cursor), ResultID: playview.ResultIDFromBytes(w.ResultId), ListedAfter: w.ListedAfterUnixMs,
 		})
 	}
 	return recording.ChannelFromProto(m.Channel), all

@@ -17,7 +17,7 @@ import (
 
 	playlistv1 "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/recording"
 	"github.com/tombola-live/tombola/internal/recording/library"
 	"github.com/tombola-live/tombola/proof"
@@ -136,7 +136,7 @@ func TestAWithdrawalReachesTheOldestOfManyClipsAndHoldsUpNoRecording(t *testing.
 }
 
 // partOf returns the ID of a rendition's first part.
-func partOf(whole playlist.ResultID) []byte {
+func partOf(whole playview.ResultID) []byte {
 	hash := proof.Sum(whole[:])
 	return hash[:len(whole)]
 }
@@ -185,10 +185,10 @@ func TestAVerdictAfterARestoreReachesWhatWasRecordedBeforeIt(t *testing.T) {
 	})
 }
 
-func (r *run) Withdrawn(_ context.Context, name string, done playlist.WrongOutput) error {
+func (r *run) Withdrawn(_ context.Context, name string, done playview.WrongOutput) error {
 	return r.announce(func() {
 		c := r.w.channel(name)
-		c.lateWithdrawals = slices.DeleteFunc(c.lateWithdrawals, func(m *playlistv1.Withdrawal) bool { return playlist.WrongOutputOf(m) == done })
+		c.lateWithdrawals = slices.DeleteFunc(c.lateWithdrawals, func(m *playlistv1.Withdrawal) bool { return playview.WrongOutputOf(m) == done })
 	})
 }
 

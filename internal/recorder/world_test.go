@@ -23,6 +23,7 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/segmentstore"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/ledger/roster"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/recorder"
@@ -41,7 +42,7 @@ type world struct {
 	mu sync.Mutex
 	// The groups' clock is the time since born. It stands at stopped while the ledger is down.
 	born          time.Time
-	stopped       playlist.Time
+	stopped       playview.Time
 	epoch         uint64
 	earlierEpochs []uint64
 	channels      map[string]*channel
@@ -54,7 +55,7 @@ type world struct {
 	// noRecordingLog is as before version 7.
 	noRecordingLog bool
 	// keptSince, if set, is the listing time from which playlists and gateways keep segments for recorders. Otherwise they have no room to.
-	keptSince     playlist.Time
+	keptSince     playview.Time
 	fetches       int
 	leaderEntries int
 	ready         map[string]int
@@ -83,7 +84,7 @@ type channel struct {
 	nextLadder []proof.Profile
 	nextCodecs string
 	// playlist has this epoch's entries, and history those of all epochs that should be recorded.
-	playlist       []playlist.Entry
+	playlist       []playview.Entry
 	history        []listing
 	withdrawals    []*playlistv1.Withdrawal
 	broadcast      uint64
@@ -95,7 +96,7 @@ type channel struct {
 
 type listing struct {
 	recording.Cursor
-	entry playlist.Entry
+	entry playview.Entry
 }
 
 func newWorld(t *testing.T, recorders int) *world {
@@ -131,11 +132,11 @@ func (w *world) with(change func()) {
 	change()
 }
 
-func (w *world) clock() playlist.Time {
+func (w *world) clock() playview.Time {
 	if w.stopped != 0 {
 		return w.stopped
 	}
-	return playlist.Time(time.Since(w.born).Milliseconds())
+	return playview.Time(time.Since(w.born).Milliseconds())
 }
 
 func (w *world) stopLedger() {
@@ -153,7 +154,7 @@ func (w *world) startLedger() {
 func (w *world) restore(back time.Duration) {
 	w.with(func() {
 		w.earlierEpochs = append(w.earlierEpochs, w.epoch)
-		w.epoch, w.stopped = uint64(time.Now().UnixMilli()), w.stopped-playlist.Time(back.Milliseconds())
+		w.epoch, w.stopped = uint64(time.Now().UnixMilli()), w.stopped-playview.Time(back.Milliseconds())
 		for _, c := range w.channels {
 			for len(c.playlist) > 0 && c.playlist[len(c.playlist)-1].Until-window > w.stopped {
 				c.playlist = c.playlist[:len(c.playlist)-1]
@@ -213,7 +214,7 @@ func (w *world) broadcast(name string, length time.Duration) {
 
 func (w *world) list(name string) {
 	c := w.channel(name)
-	e := playlist.Entry{Position: proof.Position(len(c.playlist)), DurationMs: segmentMs, Until: w.clock() + window, Private: c.private}
+	e := playview.Entry{Position: proof.Position(len(c.playlist)), DurationMs: segmentMs, Until: w.clock() + window, Private: c.private}
 	e.Time, e.Discontinuity = uint64(w.Date()), e.Position == c.broadcastStart && e.Position > 0
 	blob := func(kind string) (proof.Hash, uint32) {
 		data := fmt.Appendf(nil, "%s of %s at %d in epoch %d", kind, name, e.Position, w.epoch)
@@ -227,8 +228,8 @@ func (w *world) list(name string) {
 				continue
 			}
 			hash, size := blob(rung.Name)
-			id := playlist.ResultIDOf(&proof.Receipt{Output: hash})
-			e.Renditions = append(e.Renditions, playlist.Rendition{
+			id := playview.ResultIDOf(&proof.Receipt{Output: hash})
+			e.Renditions = append(e.Renditions, playview.Rendition{
 				Name: rung.Name, Hash: hash, Bytes: size, Width: rung.Height, Height: rung.Height, Codecs: c.codecs, ResultID: id, PartResultIDs: string(partOf(id)),
 			})
 		}
@@ -239,14 +240,14 @@ func (w *world) list(name string) {
 }
 
 // kept returns the entries that a playlist still knows.
-func (w *world) kept(c *channel) []playlist.Entry {
+func (w *world) kept(c *channel) []playview.Entry {
 	now := w.clock()
 	return c.playlist[sort.Search(len(c.playlist), func(i int) bool {
-		return c.playlist[i].Until.Add(playlist.Afterlife) > now || w.keeps(&c.playlist[i])
+		return c.playlist[i].Until.Add(playview.Afterlife) > now || w.keeps(&c.playlist[i])
 	}):]
 }
 
-func (w *world) keeps(e *playlist.Entry) bool {
+func (w *world) keeps(e *playview.Entry) bool {
 	return w.keptSince != 0 && e.Until-window >= w.keptSince
 }
 
@@ -261,7 +262,7 @@ func (w *world) Active() (names []string) {
 	return names
 }
 
-func (c *channel) heard() playlist.Time {
+func (c *channel) heard() playview.Time {
 	if len(c.playlist) == 0 {
 		return 0
 	}
@@ -283,10 +284,10 @@ func (w *world) Feed(name string, next proof.Position) playlist.Feed {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	c := w.channel(name)
-	change := &playlistv1.Change{Ladder: playlist.LadderProto(c.ladder), Broadcast: c.broadcast}
+	change := &playlistv1.Change{Ladder: playview.LadderProto(c.ladder), Broadcast: c.broadcast}
 	for _, e := range w.kept(c) {
 		if e.Position >= next {
-			change.Entries = append(change.Entries, playlist.EntryProto(&e))
+			change.Entries = append(change.Entries, e.Proto())
 		}
 		for _, withdrawal := range c.withdrawals {
 			if withdrawal.Position == uint64(e.Position) {
@@ -434,7 +435,7 @@ func (r *run) call(_ context.Context, address string, request *v1.FollowRequest)
 	return reply, errors.Join(err, r.awake())
 }
 
-func (r *run) Fetch(_ context.Context, name string, entry *playlist.Entry, hash proof.Hash) ([]byte, error) {
+func (r *run) Fetch(_ context.Context, name string, entry *playview.Entry, hash proof.Hash) ([]byte, error) {
 	time.Sleep(5 * time.Millisecond)
 	if err := r.awake(); err != nil {
 		return nil, err

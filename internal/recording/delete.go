@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -21,7 +21,7 @@ const (
 // An End is where a channel goes on after a recording, as in a Head.
 type End struct {
 	Next       Cursor
-	LastListed playlist.Time
+	LastListed playview.Time
 }
 
 // Delete replaces a recording's packs with a tombstone: one whose head says that it is deleted, and where the channel had come to.

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/tombola-live/tombola/internal/identity"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -41,7 +41,7 @@ func (d *Draft) NoteAnnounced(gaps uint32) { d.head.AnnouncedGaps = max(d.head.A
 func (d *Draft) NoteDate(date uint64) { d.head.Written = max(d.head.Written, date) }
 
 // Add appends an entry that was listed at that time. blobs has its proof and its renditions, which the draft keeps.
-func (d *Draft) Add(e Entry, listed playlist.Time, blobs map[proof.Hash][]byte) {
+func (d *Draft) Add(e Entry, listed playview.Time, blobs map[proof.Hash][]byte) {
 	h := &d.head
 	e.Listing.Holders, e.Listing.Time = [2]string{}, cmp.Or(e.Listing.Time, h.Ended)
 	switch e.Gap {
@@ -53,7 +53,7 @@ func (d *Draft) Add(e Entry, listed playlist.Time, blobs map[proof.Hash][]byte) 
 		h.ListedGaps++
 	}
 	if e.Gap != 0 {
-		e.Listing = playlist.Listing{Time: e.Listing.Time}
+		e.Listing = playview.Listing{Time: e.Listing.Time}
 	}
 	if e.Discontinuity {
 		h.Discontinuities++

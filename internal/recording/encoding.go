@@ -12,7 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/tombola-live/tombola/api/tombola/recording/v1"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -121,7 +121,7 @@ func decodePage(data []byte) ([]Entry, error) {
 		}
 		entries[i] = Entry{
 			Cursor: Cursor{m.RestoreEpoch, proof.Position(m.Position)}, DurationMs: m.DurationMs, Discontinuity: m.Discontinuity,
-			Gap: proof.GapKind(m.Gap), Listing: playlist.ListingOf(m.Listing), proof: locationOf(m.Proof),
+			Gap: proof.GapKind(m.Gap), Listing: playview.ListingOf(m.Listing), proof: locationOf(m.Proof),
 		}
 		for _, at := range m.Renditions {
 			entries[i].renditions = append(entries[i].renditions, locationOf(at))
@@ -132,7 +132,7 @@ func decodePage(data []byte) ([]Entry, error) {
 
 func encodeHead(h *Head) []byte {
 	m := &pb.Head{
-		Manifest: canon.Marshal(&h.Manifest), Deleted: h.Deleted, Private: h.Private, Ladder: playlist.LadderProto(h.Ladder),
+		Manifest: canon.Marshal(&h.Manifest), Deleted: h.Deleted, Private: h.Private, Ladder: playview.LadderProto(h.Ladder),
 		StartedUnixMs: h.Started, EndedUnixMs: h.Ended, DurationMs: h.DurationMs, Bytes: h.Bytes,
 		Discontinuities: h.Discontinuities, ListedGaps: h.ListedGaps, LostGaps: h.LostGaps,
 		RestoreEpoch: h.Next.RestoreEpoch, NextPosition: uint64(h.Next.Position), LastListed: uint64(h.LastListed), AnnouncedGaps: h.AnnouncedGaps,
@@ -161,9 +161,9 @@ func decodeHead(ref Ref, pack uint32, data []byte) (*Head, error) {
 		return nil, errors.New("its head and its manifest differ in their pages")
 	}
 	h := &Head{
-		Ref: ref, Pack: pack, Manifest: *manifest, Deleted: m.Deleted, Private: m.Private, Ladder: playlist.LadderOf(m.Ladder),
+		Ref: ref, Pack: pack, Manifest: *manifest, Deleted: m.Deleted, Private: m.Private, Ladder: playview.LadderOf(m.Ladder),
 		Totals: Totals{m.StartedUnixMs, m.EndedUnixMs, m.DurationMs, m.Bytes, m.Discontinuities, m.ListedGaps, m.LostGaps},
-		Next:   Cursor{m.RestoreEpoch, proof.Position(m.NextPosition)}, LastListed: playlist.Time(m.LastListed), AnnouncedGaps: m.AnnouncedGaps,
+		Next:   Cursor{m.RestoreEpoch, proof.Position(m.NextPosition)}, LastListed: playview.Time(m.LastListed), AnnouncedGaps: m.AnnouncedGaps,
 		Written: m.WrittenUnixMs, Tracks: Tracks(m.Tracks), Order: m.Order, InParts: m.InParts, lacksChecksum: m.Checksum == nil,
 	}
 	for _, p := range m.Pages {

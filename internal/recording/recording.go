@@ -16,7 +16,7 @@ import (
 	"strconv"
 
 	pb "github.com/tombola-live/tombola/api/tombola/recording/v1"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -97,7 +97,7 @@ type Entry struct {
 	Discontinuity bool
 	Gap           proof.GapKind
 	// Listing has the date, and the renditions that were recorded. It names no holders.
-	Listing playlist.Listing
+	Listing playview.Listing
 
 	proof      Location
 	renditions []Location
@@ -169,7 +169,7 @@ type Head struct {
 	Totals
 	// Next follows the last entry, and LastListed is when that was listed, on its playlist group's clock.
 	Next       Cursor
-	LastListed playlist.Time
+	LastListed playview.Time
 	// AnnouncedGaps counts the LostGaps for which an event is known to have been sent.
 	AnnouncedGaps uint32
 	// Written is the ledger's date when the pack was made, in Unix ms. Started and Ended follow the broadcaster's clock, which may be wrong.

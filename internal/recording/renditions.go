@@ -4,7 +4,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -25,7 +25,7 @@ func ChoicesFor(ladder []proof.Profile, rendition string) []string {
 }
 
 // Choose returns the first choice that a segment has, or nil. A source in HEVC stands in for no other, since a player may not decode it.
-func Choose(listing playlist.Listing, choices []string) *playlist.Rendition {
+func Choose(listing playview.Listing, choices []string) *playview.Rendition {
 	for _, name := range choices {
 		for i, r := range listing.Renditions {
 			if r.Name == name && (name == choices[0] || !strings.Contains(r.Codecs, "hvc1")) {
@@ -38,7 +38,7 @@ func Choose(listing playlist.Listing, choices []string) *playlist.Rendition {
 
 // Kept returns the renditions of a listing that a recording keeps, and the rungs that it gains: those that are wanted, or their stand-ins.
 // It keeps all if that would leave nothing, or no video though some is wanted, as after a change of ladder on air.
-func Kept(listing playlist.Listing, ladder []proof.Profile, wanted []string) ([]playlist.Rendition, []proof.Profile) {
+func Kept(listing playview.Listing, ladder []proof.Profile, wanted []string) ([]playview.Rendition, []proof.Profile) {
 	ladder = withRungs(ladder, impliedRungs(listing))
 	wantsVideo := slices.ContainsFunc(wanted, func(name string) bool { return name != proof.AudioRendition })
 	suffices := func(name string) bool { return name != proof.AudioRendition || !wantsVideo }
@@ -57,12 +57,12 @@ func Kept(listing playlist.Listing, ladder []proof.Profile, wanted []string) ([]
 		}
 	}
 	names = append(names, wanted...)
-	return slices.DeleteFunc(slices.Clone(listing.Renditions), func(r playlist.Rendition) bool { return !slices.Contains(names, r.Name) }),
+	return slices.DeleteFunc(slices.Clone(listing.Renditions), func(r playview.Rendition) bool { return !slices.Contains(names, r.Name) }),
 		slices.DeleteFunc(slices.Clone(ladder), func(rung proof.Profile) bool { return !slices.Contains(names, rung.Name) })
 }
 
 // impliedRungs is for a listing of an earlier broadcast, whose ladder the playlist no longer has.
-func impliedRungs(listing playlist.Listing) (rungs []proof.Profile) {
+func impliedRungs(listing playview.Listing) (rungs []proof.Profile) {
 	for _, r := range listing.Renditions {
 		rung := proof.Profile{Name: r.Name}
 		if r.Name != proof.SourceRendition && r.Name != proof.AudioRendition {

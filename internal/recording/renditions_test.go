@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/recording"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -28,9 +28,9 @@ func TestWhichRenditionsAreKept(t *testing.T) {
 		{"480p audio", all, all, all},
 		{"480p 360p", all, "360p", "360p"},
 	} {
-		var listing playlist.Listing
+		var listing playview.Listing
 		for name := range strings.FieldsSeq(c.listed) {
-			listing.Renditions = append(listing.Renditions, playlist.Rendition{Name: name})
+			listing.Renditions = append(listing.Renditions, playview.Rendition{Name: name})
 		}
 		renditions, profiles := recording.Kept(listing, ladder, strings.Fields(c.wanted))
 		var kept, rungs []string

@@ -22,7 +22,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/lab/s3server"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/recording"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
@@ -75,14 +75,14 @@ func nextPack(tip recording.Tip, n int, ready bool) *recording.Pack {
 	for position := tip.Next.Position; position < tip.Next.Position+proof.Position(n); position++ {
 		proofBytes, video := bytesOf("proof", position), bytesOf("video", position)
 		e := recording.Entry{Cursor: recording.Cursor{Position: position}, DurationMs: 2000, Discontinuity: position%100 == 99}
-		e.Listing = playlist.Listing{Proof: proof.Sum(proofBytes), Time: 1e12 + 2000*uint64(position), Renditions: []playlist.Rendition{
-			{Name: "720p", Hash: proof.Sum(video), Bytes: uint32(len(video)), Flags: playlist.Substitute},
+		e.Listing = playview.Listing{Proof: proof.Sum(proofBytes), Time: 1e12 + 2000*uint64(position), Renditions: []playview.Rendition{
+			{Name: "720p", Hash: proof.Sum(video), Bytes: uint32(len(video)), Flags: playview.Substitute},
 			{Name: "360p", Hash: proof.Sum(video), Bytes: uint32(len(video)), Height: 360, Codecs: "avc1.64001e"},
 		}}
 		if position%10 == 9 {
 			e.Gap = proof.GapLost
 		}
-		draft.Add(e, playlist.Time(position), map[proof.Hash][]byte{proof.Sum(proofBytes): proofBytes, proof.Sum(video): video})
+		draft.Add(e, playview.Time(position), map[proof.Hash][]byte{proof.Sum(proofBytes): proofBytes, proof.Sum(video): video})
 	}
 	draft.AddRungs([]proof.Profile{{Name: "360p", Height: 360}, {Name: "720p", Height: 720}})
 	return draft.Sign(network.Key(), recorder, ready)

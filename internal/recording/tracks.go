@@ -4,7 +4,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -21,7 +21,7 @@ const (
 )
 
 // TracksOf takes what Kept returns.
-func TracksOf(renditions []playlist.Rendition, ladder []proof.Profile) (tracks Tracks) {
+func TracksOf(renditions []playview.Rendition, ladder []proof.Profile) (tracks Tracks) {
 	if len(renditions) > 0 && !slices.ContainsFunc(ladder, func(rung proof.Profile) bool { return rung.Name != proof.AudioRendition }) {
 		return onlyAudioRendition
 	}

@@ -4,14 +4,14 @@ import (
 	"slices"
 
 	"github.com/tombola-live/tombola/internal/identity"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
 
 // A Withdrawal names a listed rendition, or a part of one, that a referee has since found wrong. Its bytes stay in their pack, and are never served.
 type Withdrawal struct {
 	Cursor
-	ResultID playlist.ResultID
+	ResultID playview.ResultID
 	// ListedAfter is a date of the ledger's, in Unix ms, before which no recording or clip had it.
 	ListedAfter uint64
 }

@@ -9,7 +9,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 )
 
 // File is the usual thumbnail, beside an index.m3u8. Others have their width and moment in the name, since caches drop queries.
@@ -59,13 +59,13 @@ func Parse(name string) (Options, error) {
 
 // Rendition returns the one that is cheapest to make a picture from: the narrowest that is wide enough, or else the widest.
 // It is false if none begins with a keyframe.
-func Rendition(renditions []playlist.Rendition, width int) (playlist.Rendition, bool) {
-	usable := slices.DeleteFunc(slices.Clone(renditions), func(r playlist.Rendition) bool { return r.Width == 0 || r.Flags&playlist.Dependent != 0 })
-	slices.SortStableFunc(usable, func(a, b playlist.Rendition) int { return cmp.Compare(a.Width, b.Width) })
+func Rendition(renditions []playview.Rendition, width int) (playview.Rendition, bool) {
+	usable := slices.DeleteFunc(slices.Clone(renditions), func(r playview.Rendition) bool { return r.Width == 0 || r.Flags&playview.Dependent != 0 })
+	slices.SortStableFunc(usable, func(a, b playview.Rendition) int { return cmp.Compare(a.Width, b.Width) })
 	for i, r := range usable {
 		if int(r.Width) >= width || i == len(usable)-1 {
 			return r, true
 		}
 	}
-	return playlist.Rendition{}, false
+	return playview.Rendition{}, false
 }

@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/verify"
 	"github.com/tombola-live/tombola/proof"
@@ -35,22 +35,22 @@ func newBroadcastInParts() *broadcast {
 		for index := range 3 {
 			whole = append(whole, slice(position, index)...)
 			served := b.keep(servedPart("news", position, index, slices.Concat(tables, slice(position, index))))
-			b.parts = append(b.parts, playlist.Part{Position: position, Index: index, DurationMs: 333, Renditions: []playlist.PartRendition{{Name: "720p", Hash: served}}})
+			b.parts = append(b.parts, playview.Part{Position: position, Index: index, DurationMs: 333, Renditions: []playview.PartRendition{{Name: "720p", Hash: served}}})
 		}
-		e := playlist.Entry{Position: position, DurationMs: 2000}
+		e := playview.Entry{Position: position, DurationMs: 2000}
 		e.Proof = b.keep(canon.Marshal(signers.Prove("news", position, false, whole)))
-		e.Renditions = []playlist.Rendition{{Name: "720p", Hash: b.keep(whole), Width: 1280, Height: 720, Codecs: "avc1.64001f"}}
+		e.Renditions = []playview.Rendition{{Name: "720p", Hash: b.keep(whole), Width: 1280, Height: 720, Codecs: "avc1.64001f"}}
 		b.entries = append(b.entries, e)
 	}
 	b.parts = b.parts[:len(b.parts)-1]
 	return b
 }
 
-func (b *broadcast) ReadPart(ctx context.Context, channel string, position proof.Position, _ int) (*playlist.View, error) {
+func (b *broadcast) ReadPart(ctx context.Context, channel string, position proof.Position, _ int) (*playview.View, error) {
 	return b.Read(ctx, channel, &position)
 }
 
-func (b *broadcast) LendPart(_ context.Context, _ string, _ *playlist.Part, r *playlist.PartRendition, _ func()) ([][]byte, func(), error) {
+func (b *broadcast) LendPart(_ context.Context, _ string, _ *playview.Part, r *playview.PartRendition, _ func()) ([][]byte, func(), error) {
 	return [][]byte{b.blobs[r.Hash]}, func() {}, nil
 }
 

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/media/clip"
 	"github.com/tombola-live/tombola/internal/verify"
 	"github.com/tombola-live/tombola/proof"
@@ -17,9 +17,9 @@ func TestASignedDiscontinuityMayLackItsTagOnlyIfTheVideoRunsOn(t *testing.T) {
 	check := func(segments ...uint64) error {
 		b := &broadcast{blobs: map[proof.Hash][]byte{}}
 		for i, n := range segments {
-			e := playlist.Entry{Position: proof.Position(10 + i), DurationMs: 2000}
+			e := playview.Entry{Position: proof.Position(10 + i), DurationMs: 2000}
 			e.Proof = b.keep(canon.Marshal(signers.Prove("news", e.Position, false, clip.Segment(n))))
-			e.Renditions = []playlist.Rendition{{Name: "720p", Hash: b.keep(clip.Segment(n)), Width: 1280, Height: 720, Codecs: "avc1.64001f"}}
+			e.Renditions = []playview.Rendition{{Name: "720p", Hash: b.keep(clip.Segment(n)), Width: 1280, Height: 720, Codecs: "avc1.64001f"}}
 			b.entries = append(b.entries, e)
 			b.signAgain(t, i, func(s *proof.Source) { s.Discontinuity = i != 1 })
 		}

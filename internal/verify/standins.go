@@ -5,7 +5,7 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/recording"
 	"github.com/tombola-live/tombola/internal/recording/library"
@@ -16,10 +16,10 @@ var errDropped = errors.New("it was dropped: the playlist has a gap where the re
 
 // checkNoStandIn fails if a recorder would have listed another rendition in place of a gap.
 func (c *recordingCheck) checkNoStandIn(ctx context.Context, number int, rendition string) (err error) {
-	var listing playlist.Listing
+	var listing playview.Listing
 	ladder := []proof.Profile{{Name: rendition}}
 	for _, name := range c.entries[number].Renditions {
-		other := playlist.Rendition{Name: string(name)}
+		other := playview.Rendition{Name: string(name)}
 		if other.Name == proof.SourceRendition {
 			if other.Codecs, err = c.sourceCodecs(ctx, number); err != nil {
 				return err

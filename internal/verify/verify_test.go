@@ -14,7 +14,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/gateway/hls"
 	"github.com/tombola-live/tombola/internal/gateway/viewers"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/testutil/prooftest"
 	"github.com/tombola-live/tombola/internal/verify"
 	"github.com/tombola-live/tombola/proof"
@@ -26,12 +26,12 @@ var signers = prooftest.NewSigners()
 // A broadcast has positions 10 to 19 of two renditions, with a gap at 14. It shows
 // the first three, and the rest once a reader waits.
 type broadcast struct {
-	entries []playlist.Entry
-	parts   []playlist.Part
+	entries []playview.Entry
+	parts   []playview.Part
 	blobs   map[proof.Hash][]byte
 	awaited atomic.Bool
 
-	withdrawals []playlist.Withdrawal
+	withdrawals []playview.Withdrawal
 }
 
 func output(position proof.Position, rendition string) []byte {
@@ -46,10 +46,10 @@ func (b *broadcast) keep(data []byte) proof.Hash {
 func newBroadcast() *broadcast {
 	b := &broadcast{blobs: map[proof.Hash][]byte{}}
 	for position := proof.Position(10); position < 20; position++ {
-		e := playlist.Entry{Position: position, DurationMs: 2000}
+		e := playview.Entry{Position: position, DurationMs: 2000}
 		if high, low := output(position, "720p"), output(position, "480p"); position != 14 {
 			e.Proof = b.keep(canon.Marshal(signers.Prove("news", position, false, high, low)))
-			e.Renditions = []playlist.Rendition{
+			e.Renditions = []playview.Rendition{
 				{Name: "720p", Hash: b.keep(high), Width: 1280, Height: 720, Codecs: "avc1.64001f"},
 				{Name: "480p", Hash: b.keep(low), Width: 854, Height: 480, Codecs: "avc1.64001e"},
 			}
@@ -59,8 +59,8 @@ func newBroadcast() *broadcast {
 	return b
 }
 
-func (b *broadcast) Read(_ context.Context, _ string, wait *proof.Position) (*playlist.View, error) {
-	view := &playlist.View{First: 10, Entries: b.entries[:3], Parts: b.parts, Ladder: proof.DefaultLadder(), Withdrawals: b.withdrawals}
+func (b *broadcast) Read(_ context.Context, _ string, wait *proof.Position) (*playview.View, error) {
+	view := &playview.View{First: 10, Entries: b.entries[:3], Parts: b.parts, Ladder: proof.DefaultLadder(), Withdrawals: b.withdrawals}
 	if wait != nil {
 		b.awaited.Store(true)
 	}
@@ -70,7 +70,7 @@ func (b *broadcast) Read(_ context.Context, _ string, wait *proof.Position) (*pl
 	return view, nil
 }
 
-func (b *broadcast) LendEntry(_ context.Context, _ string, _ *playlist.Entry, hash proof.Hash, _ func()) ([][]byte, func(), error) {
+func (b *broadcast) LendEntry(_ context.Context, _ string, _ *playview.Entry, hash proof.Hash, _ func()) ([][]byte, func(), error) {
 	return [][]byte{b.blobs[hash]}, func() {}, nil
 }
 
@@ -82,9 +82,9 @@ func serve(t *testing.T, alter cdn) string { return newBroadcast().serve(t, alte
 func (b *broadcast) serve(t *testing.T, alter cdn) string {
 	gateway := http.Handler(&viewers.Router{
 		Routes: map[string]viewers.Route{"hls": &hls.Handler{
-			Playlists: b, Bytes: b, Known: func(context.Context, string) bool { return true }, Clock: func(string) playlist.Time { return 0 },
-			HasSuccessor:  func(string, playlist.Access) bool { return false },
-			SeenElsewhere: func(context.Context, string, playlist.Cursor) (*playlist.View, playlist.Time) { return nil, 0 },
+			Playlists: b, Bytes: b, Known: func(context.Context, string) bool { return true }, Clock: func(string) playview.Time { return 0 },
+			HasSuccessor:  func(string, playview.Access) bool { return false },
+			SeenElsewhere: func(context.Context, string, playview.Cursor) (*playview.View, playview.Time) { return nil, 0 },
 		}},
 		Authorise: func(context.Context, viewers.Subject, string) (string, error) { return "", nil },
 		Stamp:     func(string) viewers.Stamp { return viewers.Stamp{} },
@@ -229,4 +229,4 @@ func TestChecksThePlaylistsOfChromiumsOwnPlayer(t *testing.T) {
 	}
 }
 
-func (*broadcast) Refuted(string) []playlist.Withdrawal { return nil }
+func (*broadcast) Refuted(string) []playview.Withdrawal { return nil }

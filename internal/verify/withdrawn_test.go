@@ -5,15 +5,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/testutil/recordingtest"
 	"github.com/tombola-live/tombola/internal/verify"
 	"github.com/tombola-live/tombola/proof"
 )
 
-func (b *broadcast) withdraw(position proof.Position, result *playlist.ResultID) {
+func (b *broadcast) withdraw(position proof.Position, result *playview.ResultID) {
 	result[0] = 1
-	b.withdrawals = append(b.withdrawals, playlist.Withdrawal{Position: position, ResultID: *result})
+	b.withdrawals = append(b.withdrawals, playview.Withdrawal{Position: position, ResultID: *result})
 }
 
 func TestALiveSegmentThatWasWithdrawnIsReportedAndNotCounted(t *testing.T) {

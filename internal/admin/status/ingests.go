@@ -9,7 +9,7 @@ import (
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/admin/vitals"
 	"github.com/tombola-live/tombola/internal/deadlines"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 )
 
 // An ingest process checks in at every gateway each second. It is taken for lost after checkInMs.
@@ -74,7 +74,7 @@ func (s *Summary) addCheckIns(reports map[string]*vitals.Report) {
 // noteLostIngest takes a process that had the channel when it was last heard. That is over once video has come by another way.
 func (c *Channel) noteLostIngest(run vitals.Ingest, dealtWith bool) {
 	cameSince := c.feedSummary.Next > 0 && (c.feedSummary.AgeMs < silentMs || c.feedSummary.AgeMs+deadlines.Gap.Milliseconds()+silentMs < run.AgeMs)
-	timedOutThen := !dealtWith && c.lostMs > 0 && int64(c.lostMs+c.lostMs/50)+playlist.OffAir.Milliseconds() > run.AgeMs
+	timedOutThen := !dealtWith && c.lostMs > 0 && int64(c.lostMs+c.lostMs/50)+playview.OffAir.Milliseconds() > run.AgeMs
 	// A process that has handed over exits when its last encoder leaves.
 	encoderLeftFirst := c.Trouble != nil && c.Trouble.Kind == "broke-off" && c.Trouble.AgeMs < run.AgeMs+deadlines.Gap.Milliseconds()
 	if !cameSince && !encoderLeftFirst && (c.Live || timedOutThen) {

@@ -6,7 +6,7 @@ import (
 
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/admin/vitals"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -138,7 +138,7 @@ func (s *Summary) failedGateways() []string {
 	if dead := namesOf(s.Gateways, func(g Gateway) (string, bool) { return g.Name, !g.Answered }); len(dead) > 0 {
 		return dead
 	}
-	return namesOf(s.Gateways, func(g Gateway) (string, bool) { return g.Name, g.Report.Total.Seconds < playlist.Silence.Seconds() })
+	return namesOf(s.Gateways, func(g Gateway) (string, bool) { return g.Name, g.Report.Total.Seconds < playview.Silence.Seconds() })
 }
 
 // findStranded marks the channels whose last segments no gateway knows of, while one has failed.
@@ -158,7 +158,7 @@ func (s *Summary) findStranded() {
 		troubledWithin := func(ms int64) bool { return c.Trouble != nil && c.Trouble.AgeMs < ms }
 		// A gateway that still refuses it, or makes its gaps, has it, though the ledger decided its last positions alone.
 		moved := c.feedSummary.Next > 0 && c.feedSummary.Next+undecided < c.Next && (!troubledWithin(currentMs) || c.Trouble.Kind == "broke-off")
-		c.stranded = c.Next > 0 && (moved || c.feedSummary.Next == 0 && !troubledWithin(playlist.Silence.Milliseconds()))
+		c.stranded = c.Next > 0 && (moved || c.feedSummary.Next == 0 && !troubledWithin(playview.Silence.Milliseconds()))
 	}
 }
 
@@ -168,7 +168,7 @@ func (s *Summary) endedWithAGateway(c *Channel) bool {
 		return false
 	}
 	// The two times are by different clocks, which may drift apart.
-	slackMs := uint64(playlist.OffAir.Milliseconds()) + s.roundMs + c.lostMs/50
+	slackMs := uint64(playview.OffAir.Milliseconds()) + s.roundMs + c.lostMs/50
 	return slices.ContainsFunc(s.Gateways, func(g Gateway) bool {
 		return !g.Answered && max(g.silentMs, c.lostMs)-min(g.silentMs, c.lostMs) <= slackMs
 	})

@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 )
 
 type discard http.Header
@@ -24,9 +24,9 @@ func (discard) WriteHeader(int)             {}
 func BenchmarkPlaylistRead(b *testing.B) {
 	const path = "/hls/news/720p.m3u8?_HLS_msn=1005"
 	o := newOrigin()
-	o.show(playlist.View{First: 1000, Entries: o.entries(1000, 6)})
+	o.show(playview.View{First: 1000, Entries: o.entries(1000, 6)})
 	request := httptest.NewRequest(http.MethodGet, path, nil)
-	views := [2]playlist.View{*o.view, *o.view}
+	views := [2]playview.View{*o.view, *o.view}
 	run := func(name string, read func(n int)) {
 		b.Run(name, func(b *testing.B) {
 			b.ReportAllocs()

@@ -3,7 +3,7 @@ package hls
 import (
 	"context"
 
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -19,18 +19,18 @@ const wholeSegment = -1
 func segmentAt(position proof.Position) *target { return &target{position, wholeSegment} }
 
 // settledIn reports whether a view has the target, or shows that it will never be.
-func (t target) settledIn(view *playlist.View) bool { return view.End().Compare(t.end()) >= 0 }
+func (t target) settledIn(view *playview.View) bool { return view.End().Compare(t.end()) >= 0 }
 
 // end returns the point in a channel's history that follows the target.
-func (t target) end() playlist.Cursor {
+func (t target) end() playview.Cursor {
 	if t.part == wholeSegment {
-		return playlist.Cursor{Position: max(t.position+1, t.position)} // The last position must not wrap to the first.
+		return playview.Cursor{Position: max(t.position+1, t.position)} // The last position must not wrap to the first.
 	}
-	return playlist.Cursor{Position: t.position, Parts: uint8(min(t.part, proof.MaxParts) + 1)}
+	return playview.Cursor{Position: t.position, Parts: uint8(min(t.part, proof.MaxParts) + 1)}
 }
 
 // forReload returns what a reload that names the target must wait for, as far as a view shows.
-func (t target) forReload(view *playlist.View) target {
+func (t target) forReload(view *playview.View) target {
 	parts := view.PartsAt(t.position)
 	switch listed := t.position < view.Next(); {
 	case t.part == wholeSegment || len(parts) == 0:
@@ -43,7 +43,7 @@ func (t target) forReload(view *playlist.View) target {
 }
 
 // await returns a current view, once that answers a reload. wait may be nil.
-func (h *Handler) await(ctx context.Context, channel string, wait *target) (*playlist.View, error) {
+func (h *Handler) await(ctx context.Context, channel string, wait *target) (*playview.View, error) {
 	if wait == nil {
 		return h.Playlists.Read(ctx, channel, nil)
 	}
@@ -58,6 +58,6 @@ func (h *Handler) await(ctx context.Context, channel string, wait *target) (*pla
 }
 
 // answers reports whether a reload that names the target need not wait for a later view.
-func answers(view *playlist.View, t target) bool {
+func answers(view *playview.View, t target) bool {
 	return view.Ended || t.forReload(view).settledIn(view)
 }

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/gateway/viewers"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -78,11 +78,11 @@ func withoutSourceOfARungsSize(variants []*variant) []*variant {
 }
 
 // appendForChromium writes an entry without its date. Where only this rendition is missing, it lists the smallest picture.
-func appendForChromium(b []byte, entry playlist.Entry, rendition string, turnsToSource bool) []byte {
+func appendForChromium(b []byte, entry playview.Entry, rendition string, turnsToSource bool) []byte {
 	if find(&entry, rendition) == nil && rendition != proof.AudioRendition {
-		pictures := slices.DeleteFunc(slices.Clone(entry.Renditions), func(r playlist.Rendition) bool { return r.Height == 0 })
+		pictures := slices.DeleteFunc(slices.Clone(entry.Renditions), func(r playview.Rendition) bool { return r.Height == 0 })
 		if len(pictures) > 0 {
-			rendition = slices.MinFunc(pictures, func(x, y playlist.Rendition) int { return cmp.Compare(x.Height, y.Height) }).Name
+			rendition = slices.MinFunc(pictures, func(x, y playview.Rendition) int { return cmp.Compare(x.Height, y.Height) }).Name
 		}
 	}
 	hole := entry.Gap() || rendition != proof.AudioRendition && (turnsToSource || !entry.HasPicture())
@@ -90,7 +90,7 @@ func appendForChromium(b []byte, entry playlist.Entry, rendition string, turnsTo
 }
 
 // discontinuitySequence also counts those that appendForChromium added.
-func (f form) discontinuitySequence(view *playlist.View, rendition string) uint64 {
+func (f form) discontinuitySequence(view *playview.View, rendition string) uint64 {
 	switch {
 	case f != chromium:
 		return view.Discontinuities
@@ -102,7 +102,7 @@ func (f form) discontinuitySequence(view *playlist.View, rendition string) uint6
 
 // awaitMore returns a page that lists more than p, or p once the channel has ended or is late.
 func (h *Handler) awaitMore(ctx context.Context, channel string, p *page) *page {
-	if endsInBurst(p.view.Entries) && len(p.view.Entries) >= playlist.MinEntries {
+	if endsInBurst(p.view.Entries) && len(p.view.Entries) >= playview.MinEntries {
 		return p // It has enough to fetch, and fails if a reload brings more than three segments.
 	}
 	view, err := h.readWithin(ctx, time.Until(p.since.Add(lateAfter)), channel, segmentAt(p.view.Next()))
@@ -133,14 +133,14 @@ func (h *Handler) awaitEnoughToStart(r *viewers.Request, channel string, p *page
 }
 
 func (p *page) isEnoughToStart() bool {
-	return p.view.Ended || len(p.view.Entries) >= playlist.MinEntries
+	return p.view.Ended || len(p.view.Entries) >= playview.MinEntries
 }
 
 // endsInBurst reports whether two entries were lately listed together, as they are behind one that was late.
 // An entry's Until is a fixed time after it was decided, and it is listed once all before it are.
-func endsInBurst(entries []playlist.Entry) bool {
+func endsInBurst(entries []playview.Entry) bool {
 	const together = targetSeconds * time.Second / 2
-	var listed, burstEnds playlist.Time
+	var listed, burstEnds playview.Time
 	for i, entry := range entries {
 		previous := listed
 		listed = max(previous, entry.Until)

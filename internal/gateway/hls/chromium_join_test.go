@@ -7,18 +7,18 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 )
 
 func TestChromiumWaitsAtAGatewayThatHasOnlyJustReadTheChannel(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		o := newOrigin()
 		entries := o.entries(0, 3)
-		o.show(playlist.View{Entries: entries[:2]})
+		o.show(playview.View{Entries: entries[:2]})
 		time.Sleep(1500 * time.Millisecond)
 		o.get("720p.m3u8")
 		time.Sleep(500 * time.Millisecond)
-		o.show(playlist.View{Entries: entries})
+		o.show(playview.View{Entries: entries})
 		start := time.Now()
 		require.Equal(t, 200, o.get("720p.chromium.m3u8").Code)
 		require.NotZero(t, time.Since(start), "a reload brought nothing new")
@@ -29,10 +29,10 @@ func TestChromiumWaitsForAnEncoderThatDroppedAsItStarted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		o := newOrigin()
 		entries := o.entries(0, 3)
-		for _, later := range []playlist.View{{Entries: entries}, {Entries: entries[:2], Ended: true}} {
+		for _, later := range []playview.View{{Entries: entries}, {Entries: entries[:2], Ended: true}} {
 			o.restart()
 			o.route.MaxHeld = 1
-			o.show(playlist.View{Entries: entries[:2]})
+			o.show(playview.View{Entries: entries[:2]})
 			start := time.Now()
 			time.AfterFunc(30*time.Second-time.Millisecond, func() { o.show(later) })
 			require.Equal(t, 503, o.get("720p.chromium.m3u8", "Prefer", "wait=6").Code)

@@ -5,14 +5,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
 
 func TestAGapsDiscontinuityIsStillCountedOnceItHasLeftChromiumsPlaylist(t *testing.T) {
 	entries, rung := newOrigin().entries(0, 3), proof.DefaultLadder()[0]
 	entries[0].Renditions = nil
-	view := &playlist.View{Entries: entries, Access: playlist.Access{FirstOwn: 1}}
+	view := &playview.View{Entries: entries, Access: playview.Access{FirstOwn: 1}}
 	later := view.Own()
 	require.Equal(t, entries[1:], later.Entries)
 	for _, rung := range []proof.Profile{rung, {Name: proof.AudioRendition}} {
@@ -26,9 +26,9 @@ func TestAGapsDiscontinuityIsStillCountedOnceItHasLeftChromiumsPlaylist(t *testi
 func TestChromiumGetsADiscontinuityWhereTheSourceBeginsToStandIn(t *testing.T) {
 	entries, rung := newOrigin().entries(0, 4), proof.DefaultLadder()[0]
 	for _, i := range []int{1, 2} {
-		entries[i].Renditions = []playlist.Rendition{{Name: proof.SourceRendition, Height: rung.Height}}
+		entries[i].Renditions = []playview.Rendition{{Name: proof.SourceRendition, Height: rung.Height}}
 	}
-	view := &playlist.View{Entries: entries}
+	view := &playview.View{Entries: entries}
 	require.Regexp(t, `SEQUENCE:0\n#EXTINF.*\n720p/.*\n#EXT-X-DISCONTINUITY\n(#EXTINF.*\nsource/.*\n){2}#EXTINF.*\n720p/.*\n$`, string(renderMedia(view, rung, chromium)))
 	for view.Access.FirstOwn = 1; view.Access.FirstOwn < 4; view.Access.FirstOwn++ {
 		later := string(renderMedia(view.Own(), rung, chromium))

@@ -8,14 +8,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 )
 
 var asChromium = []string{"Accept-Encoding", "gzip, identity;q=1, *;q=0"}
 
 func TestChromiumGetsTheSameHistoryWithoutDates(t *testing.T) {
 	o := newOrigin()
-	o.show(playlist.View{Entries: o.entries(0, 3), Ended: true})
+	o.show(playview.View{Entries: o.entries(0, 3), Ended: true})
 	index := o.get("index.m3u8", asChromium...)
 	require.Equal(t, "Accept-Encoding", index.Header().Get("Vary"))
 	require.Contains(t, index.Body.String(), "\n720p.chromium.m3u8\n")
@@ -41,9 +41,9 @@ func TestOnlyChromiumWaitsForTheNextSegment(t *testing.T) {
 			require.Equal(t, []any{200, want}, []any{w.Code, time.Since(start)}, file)
 			return w.Body.String()
 		}
-		o.show(playlist.View{Entries: entries[:1]})
-		time.AfterFunc(2*time.Second, func() { o.show(playlist.View{Entries: entries[:2]}) })
-		time.AfterFunc(4*time.Second, func() { o.show(playlist.View{Entries: entries}) })
+		o.show(playview.View{Entries: entries[:1]})
+		time.AfterFunc(2*time.Second, func() { o.show(playview.View{Entries: entries[:2]}) })
+		time.AfterFunc(4*time.Second, func() { o.show(playview.View{Entries: entries}) })
 		answeredAfter(0, "index.m3u8")
 		answeredAfter(0, "720p.m3u8")
 		answeredAfter(2*time.Second, "index.chromium.m3u8")
@@ -52,7 +52,7 @@ func TestOnlyChromiumWaitsForTheNextSegment(t *testing.T) {
 
 		answeredAfter(lateAfter, "720p.chromium.m3u8")
 		answeredAfter(0, "720p.chromium.m3u8") // The channel has stopped.
-		o.show(playlist.View{Entries: entries, Ended: true})
+		o.show(playview.View{Entries: entries, Ended: true})
 		answeredAfter(0, "720p.chromium.m3u8")
 	})
 }
@@ -61,8 +61,8 @@ func TestChromiumGetsAnotherRenditionOrADiscontinuityForAGap(t *testing.T) {
 	o := newOrigin()
 	entries := o.entries(0, 3)
 	entries[1].Renditions = entries[1].Renditions[1:]
-	entries[2].Listing = playlist.Listing{}
-	o.show(playlist.View{Entries: entries, Ended: true})
+	entries[2].Listing = playview.Listing{}
+	o.show(playview.View{Entries: entries, Ended: true})
 	require.Contains(t, o.get("720p.chromium.m3u8").Body.String(),
 		segmentPath(0, "720p")+"\n#EXTINF:2.000,\n"+segmentPath(1, "240p")+"\n#EXT-X-DISCONTINUITY\n#EXT-X-GAP\n")
 }
@@ -71,11 +71,11 @@ func TestChromiumDoesNotWaitAfterABurstOfSegments(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		o := newOrigin()
 		entries := o.entries(0, 6)
-		o.show(playlist.View{Entries: entries[:3]})
+		o.show(playview.View{Entries: entries[:3]})
 		o.get("720p.m3u8")
 		time.Sleep(6 * time.Second)
 		entries[3].Until = entries[5].Until // It was 4 s late.
-		o.show(playlist.View{Entries: entries})
+		o.show(playview.View{Entries: entries})
 		start := time.Now()
 		require.Equal(t, 200, o.get("720p.chromium.m3u8").Code)
 		require.Zero(t, time.Since(start))
@@ -83,8 +83,8 @@ func TestChromiumDoesNotWaitAfterABurstOfSegments(t *testing.T) {
 }
 
 func TestChromiumIsOfferedNoSourceOfARungsSize(t *testing.T) {
-	require.Contains(t, string(renderMultivariant(viewOf(func(int, *playlist.Rendition) {}), chromium)), "source.")
-	view := viewOf(func(_ int, r *playlist.Rendition) {
+	require.Contains(t, string(renderMultivariant(viewOf(func(int, *playview.Rendition) {}), chromium)), "source.")
+	view := viewOf(func(_ int, r *playview.Rendition) {
 		if r.Height > 720 {
 			r.Width, r.Height = 1440, 720
 		}

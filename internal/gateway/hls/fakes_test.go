@@ -13,19 +13,19 @@ import (
 
 	"github.com/tombola-live/tombola/internal/gateway/segmentstore"
 	"github.com/tombola-live/tombola/internal/gateway/viewers"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
 
 // An origin stands for the playlist group and the store behind a handler of channel "news".
 type origin struct {
-	refuted []playlist.Withdrawal
+	refuted []playview.Withdrawal
 	mu      sync.Mutex
-	view    *playlist.View
+	view    *playview.View
 	err     error
 	changed chan struct{}
 	reads   int
-	clock   playlist.Time
+	clock   playview.Time
 	busy    bool
 	// storeErr, if set, is why bytes that are missing could not be had.
 	storeErr error
@@ -41,14 +41,14 @@ func newOrigin() *origin {
 	return o
 }
 
-func (o *origin) Refuted(string) []playlist.Withdrawal { return o.refuted }
+func (o *origin) Refuted(string) []playview.Withdrawal { return o.refuted }
 
 // restart stands for a gateway that has never read the channel.
 func (o *origin) restart() {
 	o.route = &Handler{Playlists: o, Bytes: o, Known: func(_ context.Context, channel string) bool { return channel == "news" }}
-	o.route.SeenElsewhere = func(context.Context, string, playlist.Cursor) (*playlist.View, playlist.Time) { return nil, 0 }
-	o.route.HasSuccessor = func(string, playlist.Access) bool { return false }
-	o.route.Clock = func(string) playlist.Time { return o.clock }
+	o.route.SeenElsewhere = func(context.Context, string, playview.Cursor) (*playview.View, playview.Time) { return nil, 0 }
+	o.route.HasSuccessor = func(string, playview.Access) bool { return false }
+	o.route.Clock = func(string) playview.Time { return o.clock }
 	o.handler = &viewers.Router{
 		Routes:    map[string]viewers.Route{"hls": o.route},
 		Authorise: func(context.Context, viewers.Subject, string) (string, error) { return "", nil },
@@ -62,7 +62,7 @@ func (o *origin) restart() {
 	}
 }
 
-func (o *origin) show(view playlist.View) {
+func (o *origin) show(view playview.View) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	view.Ladder = proof.DefaultLadder()
@@ -70,15 +70,15 @@ func (o *origin) show(view playlist.View) {
 	o.view, o.changed = &view, make(chan struct{})
 }
 
-func (o *origin) Read(ctx context.Context, _ string, wait *proof.Position) (*playlist.View, error) {
-	return o.readUntil(ctx, func(view *playlist.View) bool { return wait == nil || *wait < view.Next() })
+func (o *origin) Read(ctx context.Context, _ string, wait *proof.Position) (*playview.View, error) {
+	return o.readUntil(ctx, func(view *playview.View) bool { return wait == nil || *wait < view.Next() })
 }
 
-func (o *origin) ReadPart(ctx context.Context, _ string, position proof.Position, index int) (*playlist.View, error) {
-	return o.readUntil(ctx, func(view *playlist.View) bool { return position < view.Next() || view.HasPart(position, index) })
+func (o *origin) ReadPart(ctx context.Context, _ string, position proof.Position, index int) (*playview.View, error) {
+	return o.readUntil(ctx, func(view *playview.View) bool { return position < view.Next() || view.HasPart(position, index) })
 }
 
-func (o *origin) readUntil(ctx context.Context, enough func(*playlist.View) bool) (*playlist.View, error) {
+func (o *origin) readUntil(ctx context.Context, enough func(*playview.View) bool) (*playview.View, error) {
 	for again := false; ; again = true {
 		o.mu.Lock()
 		view, changed, err := o.view, o.changed, o.err
@@ -90,7 +90,7 @@ func (o *origin) readUntil(ctx context.Context, enough func(*playlist.View) bool
 		case err != nil:
 			return nil, err
 		case view == nil:
-			return nil, playlist.ErrUnknownChannel
+			return nil, playview.ErrUnknownChannel
 		case view.Ended || enough(view):
 			return view, nil
 		}
@@ -102,11 +102,11 @@ func (o *origin) readUntil(ctx context.Context, enough func(*playlist.View) bool
 	}
 }
 
-func (o *origin) LendEntry(_ context.Context, _ string, entry *playlist.Entry, hash proof.Hash, _ func()) ([][]byte, func(), error) {
+func (o *origin) LendEntry(_ context.Context, _ string, entry *playview.Entry, hash proof.Hash, _ func()) ([][]byte, func(), error) {
 	return o.lend(hash, entry.Holders)
 }
 
-func (o *origin) LendPart(_ context.Context, _ string, part *playlist.Part, r *playlist.PartRendition, _ func()) ([][]byte, func(), error) {
+func (o *origin) LendPart(_ context.Context, _ string, part *playview.Part, r *playview.PartRendition, _ func()) ([][]byte, func(), error) {
 	return o.lend(r.Hash, part.Holders)
 }
 
@@ -128,17 +128,17 @@ func content(position proof.Position, rendition string) []byte {
 }
 
 // entries lists the whole ladder at n positions.
-func (o *origin) entries(first proof.Position, n int) []playlist.Entry {
-	entries := make([]playlist.Entry, n)
+func (o *origin) entries(first proof.Position, n int) []playview.Entry {
+	entries := make([]playview.Entry, n)
 	for i := range entries {
 		e := &entries[i]
 		e.Position, e.DurationMs, e.Holders = first+proof.Position(i), 2000, [2]string{"g1", "g2"}
 		e.Time = 1_800_000_000_000 + 2000*uint64(e.Position)
-		e.Until = playlist.Time(e.Time + 14_000)
+		e.Until = playview.Time(e.Time + 14_000)
 		e.Proof = o.keep(content(e.Position, "proof"))
 		for _, p := range proof.DefaultLadder() {
 			data := content(e.Position, p.Name)
-			e.Renditions = append(e.Renditions, playlist.Rendition{
+			e.Renditions = append(e.Renditions, playview.Rendition{
 				Name: p.Name, Hash: o.keep(data), Bytes: uint32(len(data)), Width: p.Height * 2, Height: p.Height, Codecs: "avc1.64001f,mp4a.40.2",
 			})
 		}

@@ -8,7 +8,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/gateway/segmentstore"
 	"github.com/tombola-live/tombola/internal/gateway/viewers"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -19,10 +19,10 @@ const proofBytes = 2 << 10
 
 // Bytes lends what a playlist names, until done is called. Before then it may call cut, to have it back.
 type Bytes interface {
-	LendEntry(ctx context.Context, channel string, entry *playlist.Entry, hash proof.Hash, cut func()) (pieces [][]byte, done func(), err error)
-	LendPart(ctx context.Context, channel string, part *playlist.Part, r *playlist.PartRendition, cut func()) (pieces [][]byte, done func(), err error)
+	LendEntry(ctx context.Context, channel string, entry *playview.Entry, hash proof.Hash, cut func()) (pieces [][]byte, done func(), err error)
+	LendPart(ctx context.Context, channel string, part *playview.Part, r *playview.PartRendition, cut func()) (pieces [][]byte, done func(), err error)
 	// Refuted returns the outputs of a channel that this gateway has heard are wrong. The ledger may not know yet.
-	Refuted(channel string) []playlist.Withdrawal
+	Refuted(channel string) []playview.Withdrawal
 }
 
 // A file is an answer whose bytes have yet to be borrowed.
@@ -79,7 +79,7 @@ func (h *Handler) serveProof(r *viewers.Request, number string) error {
 }
 
 // entry finds a position that is listed or was lately.
-func (h *Handler) entry(r *viewers.Request, number string) (*playlist.View, *playlist.Entry, error) {
+func (h *Handler) entry(r *viewers.Request, number string) (*playview.View, *playview.Entry, error) {
 	n, err := strconv.ParseUint(number, 10, 64)
 	if err != nil {
 		return nil, nil, viewers.ErrNoFile
@@ -95,7 +95,7 @@ func (h *Handler) entry(r *viewers.Request, number string) (*playlist.View, *pla
 	return nil, nil, errNoSegment
 }
 
-func (h *Handler) fileOf(r *viewers.Request, kind *viewers.Kind, entry *playlist.Entry, hash proof.Hash, size int) file {
+func (h *Handler) fileOf(r *viewers.Request, kind *viewers.Kind, entry *playview.Entry, hash proof.Hash, size int) file {
 	lend := func(cut func()) ([][]byte, func(), error) {
 		return h.Bytes.LendEntry(r.Context(), r.Name, entry, hash, cut)
 	}

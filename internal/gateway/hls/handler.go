@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/gateway/viewers"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -29,9 +29,9 @@ const (
 
 // Playlists reads a channel's current view. With wait, it blocks until that position is in it, or the broadcast has ended.
 type Playlists interface {
-	Read(ctx context.Context, channel string, wait *proof.Position) (*playlist.View, error)
+	Read(ctx context.Context, channel string, wait *proof.Position) (*playview.View, error)
 	// ReadPart also returns once that part of the position is in it.
-	ReadPart(ctx context.Context, channel string, position proof.Position, index int) (*playlist.View, error)
+	ReadPart(ctx context.Context, channel string, position proof.Position, index int) (*playview.View, error)
 }
 
 // A Handler is the route for /hls/.
@@ -41,15 +41,15 @@ type Handler struct {
 	// Known keeps requests for made-up channels away from the ledger.
 	Known func(ctx context.Context, channel string) bool
 	// HasSuccessor reports whether a view with this access is known to be that of a deleted channel whose name another has taken.
-	HasSuccessor func(channel string, access playlist.Access) bool
+	HasSuccessor func(channel string, access playview.Access) bool
 	// AwaitGroup waits while no gateway can read the channel's playlist, and reports whether this one should try again.
 	AwaitGroup func(ctx context.Context, channel string) bool
 	// MaxHeld is how many requests may wait so.
 	MaxHeld int
 	// SeenElsewhere returns another gateway's LastSeen if that reaches a point, or else nil.
-	SeenElsewhere func(ctx context.Context, channel string, reach playlist.Cursor) (*playlist.View, playlist.Time)
+	SeenElsewhere func(ctx context.Context, channel string, reach playview.Cursor) (*playview.View, playview.Time)
 	// Clock reads the clock of a channel's playlist group.
-	Clock func(channel string) playlist.Time
+	Clock func(channel string) playview.Time
 
 	pages pages
 	held  atomic.Int64
@@ -91,7 +91,7 @@ func (h *Handler) read(ctx context.Context, channel string, wait *target) (*page
 	if wait != nil && errors.Is(err, context.DeadlineExceeded) {
 		view, err = h.readWithin(ctx, recheckLimit, channel, nil)
 	}
-	if errors.Is(err, playlist.ErrUnknownChannel) {
+	if errors.Is(err, playview.ErrUnknownChannel) {
 		return nil, errOffAir
 	} else if err != nil {
 		return nil, viewers.ErrNotCurrent
@@ -106,7 +106,7 @@ func (h *Handler) read(ctx context.Context, channel string, wait *target) (*page
 	return p, nil
 }
 
-func (h *Handler) readWithin(ctx context.Context, limit time.Duration, channel string, wait *target) (*playlist.View, error) {
+func (h *Handler) readWithin(ctx context.Context, limit time.Duration, channel string, wait *target) (*playview.View, error) {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	return h.await(ctx, channel, wait)

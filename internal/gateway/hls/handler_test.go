@@ -12,7 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 )
 
 func requireRefused(t *testing.T, status int, w *httptest.ResponseRecorder, what ...any) {
@@ -32,7 +32,7 @@ func requireCacheable(t *testing.T, status int, w *httptest.ResponseRecorder, wh
 func TestOnlyRefusalsOfAWholeChannelOrOfNoFileAreCacheable(t *testing.T) {
 	o := newOrigin()
 	requireCacheable(t, 404, o.get("index.m3u8"), "before the first broadcast")
-	o.show(playlist.View{First: 10, Entries: o.entries(10, 3)})
+	o.show(playview.View{First: 10, Entries: o.entries(10, 3)})
 	for _, file := range []string{"", "1080p.m3u8", "1080p.m3u8?_HLS_msn=13", "-1.proof", "720p/10-00.ts", "720p/10-gap.ts"} {
 		requireCacheable(t, 404, o.get(file), file)
 	}
@@ -58,7 +58,7 @@ func TestOnlyRefusalsOfAWholeChannelOrOfNoFileAreCacheable(t *testing.T) {
 
 func TestAGatewayThatIsNotCurrentServesNoPlaylist(t *testing.T) {
 	o := newOrigin()
-	o.show(playlist.View{Entries: o.entries(0, 3)})
+	o.show(playview.View{Entries: o.entries(0, 3)})
 	require.Equal(t, 200, o.get("720p.m3u8").Code)
 
 	o.err = errors.New("no leader")
@@ -72,23 +72,23 @@ func TestBlockingReload(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		o := newOrigin()
 		entries := o.entries(0, 5)
-		after := func(d time.Duration, view playlist.View, file string) *httptest.ResponseRecorder {
+		after := func(d time.Duration, view playview.View, file string) *httptest.ResponseRecorder {
 			start := time.Now()
 			time.AfterFunc(d, func() { o.show(view) })
 			w := o.get(file)
 			require.Equal(t, d, time.Since(start), file)
 			return w
 		}
-		o.show(playlist.View{})
-		require.Contains(t, after(time.Second, playlist.View{Entries: entries[:1]}, "index.m3u8").Body.String(), "720p.m3u8")
+		o.show(playview.View{})
+		require.Contains(t, after(time.Second, playview.View{Entries: entries[:1]}, "index.m3u8").Body.String(), "720p.m3u8")
 
 		reads := o.reads
-		w := after(2*time.Second, playlist.View{Entries: entries[:3]}, "720p.m3u8?cdn=%zz&_HLS_msn=2")
+		w := after(2*time.Second, playview.View{Entries: entries[:3]}, "720p.m3u8?cdn=%zz&_HLS_msn=2")
 		require.Contains(t, w.Body.String(), segmentPath(2, "720p"))
 		require.Equal(t, "public, max-age=6", w.Header().Get("Cache-Control"))
 		require.Equal(t, reads+1, o.reads)
 
-		requireCacheable(t, 503, after(6*time.Second, playlist.View{Entries: entries[:3]}, "720p.m3u8?_HLS_msn=4"), "the channel is late")
+		requireCacheable(t, 503, after(6*time.Second, playview.View{Entries: entries[:3]}, "720p.m3u8?_HLS_msn=4"), "the channel is late")
 		synctest.Wait()
 
 		fail := func(err error) { o.mu.Lock(); o.err = err; o.mu.Unlock() }
@@ -97,8 +97,8 @@ func TestBlockingReload(t *testing.T) {
 		fail(nil)
 
 		// The handler last saw three entries, by which 6 would be too far ahead.
-		o.show(playlist.View{Entries: entries})
-		w = after(time.Second, playlist.View{Entries: entries, Ended: true}, "720p.m3u8?_HLS_msn=6")
+		o.show(playview.View{Entries: entries})
+		w = after(time.Second, playview.View{Entries: entries, Ended: true}, "720p.m3u8?_HLS_msn=6")
 		require.Contains(t, w.Body.String(), "#EXT-X-ENDLIST")
 		require.Equal(t, "public, max-age=1", w.Header().Get("Cache-Control"), "another broadcast may follow")
 		require.Equal(t, 200, o.get("720p.m3u8?_HLS_msn=999").Code, "an ended playlist ignores the directive")
@@ -108,7 +108,7 @@ func TestBlockingReload(t *testing.T) {
 func TestSegmentsOutliveTheirListing(t *testing.T) {
 	o := newOrigin()
 	entries := o.entries(0, 4)
-	o.show(playlist.View{First: 2, Removed: entries[1:2], Entries: entries[2:]})
+	o.show(playview.View{First: 2, Removed: entries[1:2], Entries: entries[2:]})
 	require.Equal(t, content(1, "360p"), o.get(segmentPath(1, "360p")).Body.Bytes())
 	o.restart()
 	require.Equal(t, content(1, "proof"), o.get("1.proof").Body.Bytes())
@@ -121,7 +121,7 @@ func TestSegmentsOutliveTheirListing(t *testing.T) {
 
 func TestSegmentHeaders(t *testing.T) {
 	o := newOrigin()
-	o.show(playlist.View{Entries: o.entries(0, 1)})
+	o.show(playview.View{Entries: o.entries(0, 1)})
 	path, data := segmentPath(0, "720p"), content(0, "720p")
 
 	var head *httptest.ResponseRecorder
@@ -151,7 +151,7 @@ func TestSegmentHeaders(t *testing.T) {
 func TestUnreadChannelsAreForgotten(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var c pages
-		view := new(playlist.View)
+		view := new(playview.View)
 		c.of("unread", view, 0)
 		for range 2 {
 			time.Sleep(generationAge + time.Second)
@@ -164,7 +164,7 @@ func TestUnreadChannelsAreForgotten(t *testing.T) {
 
 func TestAnAnswerThatGetsNoTurnIsRefusedAndNotCached(t *testing.T) {
 	o := newOrigin()
-	o.show(playlist.View{Entries: o.entries(0, 1)})
+	o.show(playview.View{Entries: o.entries(0, 1)})
 	o.busy = true
 	w := o.get(segmentPath(0, "720p"))
 	requireRefused(t, 503, w)
@@ -186,14 +186,14 @@ func TestAStoppedChannelsReadersNeitherHangUpNorSpin(t *testing.T) {
 		answers(404, briefLimit, "720p.m3u8?_HLS_msn=0")
 
 		entries := o.entries(0, 3)
-		o.show(playlist.View{Entries: entries[:2]})
+		o.show(playview.View{Entries: entries[:2]})
 		answers(503, blockLimit, "720p.m3u8?_HLS_msn=2")
 		time.Sleep(time.Millisecond)
-		o.show(playlist.View{First: 1, Entries: entries[1:2]}) // An entry's leaving is no sign of life.
+		o.show(playview.View{First: 1, Entries: entries[1:2]}) // An entry's leaving is no sign of life.
 		for range 50 {
 			answers(503, briefLimit, "720p.m3u8?_HLS_msn=2")
 		}
-		time.AfterFunc(briefLimit/2, func() { o.show(playlist.View{First: 1, Entries: entries[1:]}) })
+		time.AfterFunc(briefLimit/2, func() { o.show(playview.View{First: 1, Entries: entries[1:]}) })
 		answers(200, briefLimit/2, "720p.m3u8?_HLS_msn=2")
 		answers(503, blockLimit, "720p.m3u8?_HLS_msn=3")
 	})
@@ -201,7 +201,7 @@ func TestAStoppedChannelsReadersNeitherHangUpNorSpin(t *testing.T) {
 
 func TestAViewerWhoHasLeftIsNotAnswered(t *testing.T) {
 	o := newOrigin()
-	o.show(playlist.View{Entries: o.entries(0, 1)})
+	o.show(playview.View{Entries: o.entries(0, 1)})
 	ctx, leave := context.WithCancel(t.Context())
 	leave()
 	require.PanicsWithValue(t, http.ErrAbortHandler, func() {
@@ -211,7 +211,7 @@ func TestAViewerWhoHasLeftIsNotAnswered(t *testing.T) {
 
 func TestAViewerHoldsNoBytesWhileItWaitsForItsTurn(t *testing.T) {
 	o := newOrigin()
-	o.show(playlist.View{Entries: o.entries(0, 1)})
+	o.show(playview.View{Entries: o.entries(0, 1)})
 	var asked []int
 	o.handler.Turn = func(_ *http.Request, _ string, bytes int) error {
 		require.Zero(t, o.lent)

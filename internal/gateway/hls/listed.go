@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/gateway/viewers"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 )
 
 // A playlist must be current, but a listing is final. So any view that has a position shows that its bytes may be served,
@@ -21,7 +21,7 @@ const (
 )
 
 // LastSeen returns the last view that this gateway got of a channel, or nil, and when that was current.
-func (h *Handler) LastSeen(channel string) (*playlist.View, playlist.Time) {
+func (h *Handler) LastSeen(channel string) (*playview.View, playview.Time) {
 	if p := h.pages.last(channel); p != nil {
 		return p.read, p.currentAt()
 	}
@@ -65,11 +65,11 @@ func (h *Handler) withWithdrawals(ctx context.Context, channel string, p *page) 
 
 // stillShows reports whether a view of any age says of the target what a current one would.
 // What has aged out since may have been taken down.
-func (h *Handler) stillShows(channel string, view *playlist.View, currentAt playlist.Time, wanted target) bool {
+func (h *Handler) stillShows(channel string, view *playview.View, currentAt playview.Time, wanted target) bool {
 	if !wanted.settledIn(view) || h.HasSuccessor(channel, view.Access) {
 		return false
 	}
-	var listedUntil playlist.Time
+	var listedUntil playview.Time
 	if entry := view.EntryAt(wanted.position); entry != nil {
 		listedUntil = entry.Until
 	} else if wanted.position < view.First {
@@ -78,5 +78,5 @@ func (h *Handler) stillShows(channel string, view *playlist.View, currentAt play
 	if wanted.position >= view.First {
 		listedUntil = max(listedUntil, currentAt) // It may have overstayed, or be a part with no entry yet.
 	}
-	return h.Clock(channel) < listedUntil.Add(playlist.Afterlife)
+	return h.Clock(channel) < listedUntil.Add(playview.Afterlife)
 }

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"net/url"
 
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -18,11 +18,11 @@ const (
 
 // listsParts reports whether a view's low-latency playlists have any part. If not, they are the standard ones:
 // a player that kept one second behind whole segments would stall at each.
-func listsParts(view *playlist.View) bool {
+func listsParts(view *playview.View) bool {
 	return len(view.Parts) > 0 && view.Parts[len(view.Parts)-1].Position >= firstWithParts(view)
 }
 
-func firstWithParts(view *playlist.View) proof.Position {
+func firstWithParts(view *playview.View) proof.Position {
 	return view.Next() - proof.Position(min(len(view.Entries), segmentsWithParts))
 }
 
@@ -30,7 +30,7 @@ func isSource(rung proof.Profile) bool {
 	return rung.Name == proof.SourceRendition && !rung.Transcoded()
 }
 
-func appendParts(b []byte, view *playlist.View, position proof.Position, rendition, folder string) []byte {
+func appendParts(b []byte, view *playview.View, position proof.Position, rendition, folder string) []byte {
 	parts, clock := view.PartsAt(position), partClock{}
 	for i := range parts {
 		part := &parts[i]
@@ -46,7 +46,7 @@ func appendParts(b []byte, view *playlist.View, position proof.Position, renditi
 }
 
 // appendLiveEdge writes what follows the last segment: the parts of the next, the part to come, and how far the other renditions are.
-func appendLiveEdge(b []byte, view *playlist.View, rendition, folder string) []byte {
+func appendLiveEdge(b []byte, view *playview.View, rendition, folder string) []byte {
 	open := view.PartsAt(view.Next())
 	if len(open) > 0 {
 		b = appendParts(appendStart(b, open[0].Discontinuity, open[0].Time), view, view.Next(), rendition, folder)

@@ -13,7 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -22,14 +22,14 @@ func partContent(position proof.Position, index int, rendition string) []byte {
 }
 
 // parts returns the first n of a position's six, and gives the store their bytes.
-func (o *origin) parts(position proof.Position, n int) (parts []playlist.Part) {
+func (o *origin) parts(position proof.Position, n int) (parts []playview.Part) {
 	for i := range n {
-		part := playlist.Part{
+		part := playview.Part{
 			Position: position, Index: i, Last: i == 5, DurationMs: uint32((i+1)*1000/3 - i*1000/3),
 			Time: 1_800_000_000_000 + 2000*uint64(position), Holders: [2]string{"g1", "g2"},
 		}
 		for _, rung := range proof.DefaultLadder() {
-			part.Renditions = append(part.Renditions, playlist.PartRendition{Name: rung.Name, Hash: o.keep(partContent(position, i, rung.Name))})
+			part.Renditions = append(part.Renditions, playview.PartRendition{Name: rung.Name, Hash: o.keep(partContent(position, i, rung.Name))})
 		}
 		parts = append(parts, part)
 	}
@@ -37,7 +37,7 @@ func (o *origin) parts(position proof.Position, n int) (parts []playlist.Part) {
 }
 
 // getAfter requires that a request waits for a view, which is shown half a second later.
-func (o *origin) getAfter(t *testing.T, view playlist.View, file string) *httptest.ResponseRecorder {
+func (o *origin) getAfter(t *testing.T, view playview.View, file string) *httptest.ResponseRecorder {
 	t.Helper()
 	start := time.Now()
 	time.AfterFunc(time.Second/2, func() { o.show(view) })
@@ -48,7 +48,7 @@ func (o *origin) getAfter(t *testing.T, view playlist.View, file string) *httpte
 
 func TestALowLatencyPlaylist(t *testing.T) {
 	o := newOrigin()
-	view := playlist.View{First: 4, Entries: o.entries(4, 4)}
+	view := playview.View{First: 4, Entries: o.entries(4, 4)}
 	view.Entries[3].Renditions = view.Entries[3].Renditions[1:]
 	plain := map[string]string{}
 	o.show(view)
@@ -113,7 +113,7 @@ func TestAPartLastsUntilTheNextOnesFirstFrame(t *testing.T) {
 	for i, ticks := range []uint32{32400, 61200, 61200, 91230, 123630} {
 		parts[i].Find("720p").EndTicks = ticks
 	}
-	o.show(playlist.View{Parts: parts[:5]})
+	o.show(playview.View{Parts: parts[:5]})
 	durations := regexp.MustCompile(`DURATION=[\d.]+`).FindAllString(o.get("720p.ll.m3u8").Body.String(), -1)
 	require.Equal(t, "0.36 0.32 0.00001 0.33366 0.36", strings.ReplaceAll(strings.Join(durations, " "), "DURATION=", ""))
 	for _, file := range []string{"720p.ll.m3u8", "240p.ll.m3u8"} {
@@ -123,7 +123,7 @@ func TestAPartLastsUntilTheNextOnesFirstFrame(t *testing.T) {
 
 func TestTheSourceIsLeftOutWhileThereAreParts(t *testing.T) {
 	o := newOrigin()
-	view := &playlist.View{Entries: o.entries(0, 1), Ladder: proof.DefaultLadder()}
+	view := &playview.View{Entries: o.entries(0, 1), Ladder: proof.DefaultLadder()}
 	view.Ladder[0], view.Entries[0].Renditions[0].Name = proof.Profile{Name: proof.SourceRendition}, proof.SourceRendition
 	require.Contains(t, string(renderMultivariant(view, lowLatency)), "source.ll.m3u8")
 	view.Parts = o.parts(1, 1)
@@ -135,16 +135,16 @@ func TestAReloadWaitsForItsPart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		o := newOrigin()
 		entries, parts := o.entries(0, 4), slices.Concat(o.parts(0, 6), o.parts(1, 6))
-		o.show(playlist.View{Parts: parts[:1]})
-		w := o.getAfter(t, playlist.View{Parts: parts[:2]}, "720p.ll.m3u8?_HLS_msn=0&_HLS_part=1")
+		o.show(playview.View{Parts: parts[:1]})
+		w := o.getAfter(t, playview.View{Parts: parts[:2]}, "720p.ll.m3u8?_HLS_msn=0&_HLS_part=1")
 		require.Contains(t, w.Body.String(), `DURATION=0.333,URI="720p/0.1.ts"`)
 		require.Equal(t, "public, max-age=6", w.Header().Get("Cache-Control"))
 
 		// A part past its segment's last stands for the next segment's first.
-		time.AfterFunc(time.Second/4, func() { o.show(playlist.View{Entries: entries[:1], Parts: parts[:6]}) })
-		require.Equal(t, 200, o.getAfter(t, playlist.View{Entries: entries[:1], Parts: parts[:7]}, "720p.ll.m3u8?_HLS_part=6&_HLS_msn=0").Code)
-		require.Equal(t, 200, o.getAfter(t, playlist.View{Entries: entries[:2], Parts: parts}, "720p.m3u8?_HLS_msn=1&_HLS_part=0").Code, "it has no parts")
-		require.Equal(t, 200, o.getAfter(t, playlist.View{Entries: entries[:3], Parts: parts}, "720p.ll.m3u8?_HLS_msn=2&_HLS_part=0").Code, "a whole segment")
+		time.AfterFunc(time.Second/4, func() { o.show(playview.View{Entries: entries[:1], Parts: parts[:6]}) })
+		require.Equal(t, 200, o.getAfter(t, playview.View{Entries: entries[:1], Parts: parts[:7]}, "720p.ll.m3u8?_HLS_part=6&_HLS_msn=0").Code)
+		require.Equal(t, 200, o.getAfter(t, playview.View{Entries: entries[:2], Parts: parts}, "720p.m3u8?_HLS_msn=1&_HLS_part=0").Code, "it has no parts")
+		require.Equal(t, 200, o.getAfter(t, playview.View{Entries: entries[:3], Parts: parts}, "720p.ll.m3u8?_HLS_msn=2&_HLS_part=0").Code, "a whole segment")
 		requireCacheable(t, 503, o.get("720p.ll.m3u8?_HLS_msn=3&_HLS_part=0"))
 
 		for _, query := range []string{
@@ -161,11 +161,11 @@ func TestAPartIsServedOnlyOnceItIsCommitted(t *testing.T) {
 		o := newOrigin()
 		parts := o.parts(0, 6)
 		parts[2].Renditions = nil
-		o.show(playlist.View{Parts: parts[:1]})
-		w := o.getAfter(t, playlist.View{Parts: parts[:2]}, "720p/0.1.ts")
+		o.show(playview.View{Parts: parts[:1]})
+		w := o.getAfter(t, playview.View{Parts: parts[:2]}, "720p/0.1.ts")
 		require.Equal(t, partContent(0, 1, "720p"), w.Body.Bytes())
 		require.Equal(t, "public, max-age=2", w.Header().Get("Cache-Control"))
-		requireRefused(t, 404, o.getAfter(t, playlist.View{Parts: parts[:3]}, "720p/0.2.ts"), "a gap")
+		requireRefused(t, 404, o.getAfter(t, playview.View{Parts: parts[:3]}, "720p/0.2.ts"), "a gap")
 
 		start := time.Now()
 		for _, file := range []string{"720p/2.0.ts", "1080p/0.3.ts", "720p/0.8.ts", "720p/0.-1.ts", "720p/0..ts", "720p/18446744073709551615.0.ts"} {
@@ -173,18 +173,18 @@ func TestAPartIsServedOnlyOnceItIsCommitted(t *testing.T) {
 		}
 		require.Zero(t, time.Since(start))
 		requireRefused(t, 503, o.get("720p/0.3.ts"), "no cache may keep this, since the part may yet come")
-		requireRefused(t, 404, o.getAfter(t, playlist.View{Entries: o.entries(0, 1), Parts: parts[:3], Ended: true}, "720p/1.0.ts"))
+		requireRefused(t, 404, o.getAfter(t, playview.View{Entries: o.entries(0, 1), Parts: parts[:3], Ended: true}, "720p/1.0.ts"))
 	})
 }
 
 func TestWithdrawnBytesAreGoneWithinASecond(t *testing.T) {
 	o := newOrigin()
-	view := playlist.View{Entries: o.entries(0, 1), Parts: o.parts(0, 6)}
+	view := playview.View{Entries: o.entries(0, 1), Parts: o.parts(0, 6)}
 	part, whole := view.Parts[1].Find("720p"), find(&view.Entries[0], "720p")
-	part.ResultID, whole.ResultID = playlist.ResultID{1}, playlist.ResultID{2}
+	part.ResultID, whole.ResultID = playview.ResultID{1}, playview.ResultID{2}
 	o.show(view)
 	require.Equal(t, 200, o.get("720p/0.1.ts").Code)
-	view.Withdrawals = []playlist.Withdrawal{{ResultID: part.ResultID}, {ResultID: whole.ResultID}}
+	view.Withdrawals = []playview.Withdrawal{{ResultID: part.ResultID}, {ResultID: whole.ResultID}}
 	o.show(view)
 	o.clock = o.clock.Add(withdrawnWithin)
 	requireCacheable(t, 410, o.get("720p/0.1.ts"))
@@ -197,7 +197,7 @@ func TestPartsThatWereShownInPrivateNeedATokenForGood(t *testing.T) {
 		o := newOrigin()
 		entries, parts := o.entries(0, 2), o.parts(1, 1)
 		entries[1].Private, parts[0].Private = true, true
-		o.show(playlist.View{Entries: entries[:1], Parts: parts, Access: playlist.Access{Private: true}})
+		o.show(playview.View{Entries: entries[:1], Parts: parts, Access: playview.Access{Private: true}})
 		for _, file := range []string{"index.ll.m3u8", "720p.ll.m3u8", "720p.ll.m3u8?_HLS_msn=1&_HLS_part=0", "720p/1.0.ts"} {
 			requireRefused(t, 403, o.get(file), file)
 			w := httptest.NewRecorder()
@@ -205,10 +205,10 @@ func TestPartsThatWereShownInPrivateNeedATokenForGood(t *testing.T) {
 			require.Equal(t, []any{200, "private, no-store"}, []any{w.Code, w.Header().Get("Cache-Control")}, file)
 		}
 
-		o.show(playlist.View{Entries: entries[:1], Parts: parts})
+		o.show(playview.View{Entries: entries[:1], Parts: parts})
 		requireRefused(t, 403, o.get("720p/1.0.ts"))
 		require.NotContains(t, o.get("720p.ll.m3u8").Body.String(), "1.0.ts")
-		require.NotContains(t, o.getAfter(t, playlist.View{Entries: entries, Parts: parts}, "720p.ll.m3u8?_HLS_msn=1&_HLS_part=0").Body.String(), "720p/1")
+		require.NotContains(t, o.getAfter(t, playview.View{Entries: entries, Parts: parts}, "720p.ll.m3u8?_HLS_msn=1&_HLS_part=0").Body.String(), "720p/1")
 	})
 }
 

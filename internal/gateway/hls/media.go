@@ -7,7 +7,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -20,7 +20,7 @@ const (
 
 // renderMedia writes one rendition's playlist. All renditions have the same positions, durations and
 // discontinuities, so that a player can switch at any of them; one that lacks a segment has a gap there.
-func renderMedia(view *playlist.View, rung proof.Profile, form form) []byte {
+func renderMedia(view *playview.View, rung proof.Profile, form form) []byte {
 	rendition, folder := rung.Name, url.PathEscape(rung.Name)
 	withParts := form == lowLatency && listsParts(view) && !isSource(rung)
 	b := make([]byte, 0, 192+len(view.Entries)*(146+len(folder)))
@@ -64,7 +64,7 @@ func appendStart(b []byte, discontinuity bool, unixMs uint64) []byte {
 	return b
 }
 
-func appendSegment(b []byte, entry *playlist.Entry, rendition, folder string) []byte {
+func appendSegment(b []byte, entry *playview.Entry, rendition, folder string) []byte {
 	listed := find(entry, rendition)
 	if listed == nil {
 		b = append(b, "#EXT-X-GAP\n"...)
@@ -81,9 +81,9 @@ func appendSegment(b []byte, entry *playlist.Entry, rendition, folder string) []
 }
 
 // durationMs gives the usual length to a position whose source never arrived.
-func durationMs(entry *playlist.Entry) uint64 { return uint64(cmp.Or(entry.DurationMs, targetMs)) }
+func durationMs(entry *playview.Entry) uint64 { return uint64(cmp.Or(entry.DurationMs, targetMs)) }
 
-func find(entry *playlist.Entry, rendition string) *playlist.Rendition {
+func find(entry *playview.Entry, rendition string) *playview.Rendition {
 	for i := range entry.Renditions {
 		if entry.Renditions[i].Name == rendition {
 			return &entry.Renditions[i]

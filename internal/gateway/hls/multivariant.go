@@ -5,11 +5,11 @@ import (
 	"net/url"
 	"slices"
 
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 )
 
 // renderMultivariant offers each rendition that has recent segments of its own. It returns nil if there is nothing to play.
-func renderMultivariant(view *playlist.View, form form) []byte {
+func renderMultivariant(view *playview.View, form form) []byte {
 	variants := variantsOf(view)
 	if len(variants) == 0 || view.Ended && len(view.Entries) == 0 {
 		return nil
@@ -22,7 +22,7 @@ func renderMultivariant(view *playlist.View, form form) []byte {
 		variants = withoutSourceOfARungsSize(variants)
 	}
 	b := []byte("#EXTM3U\n#EXT-X-VERSION:3\n")
-	if !slices.ContainsFunc(variants, func(v *variant) bool { return v.flags&playlist.Dependent != 0 }) {
+	if !slices.ContainsFunc(variants, func(v *variant) bool { return v.flags&playview.Dependent != 0 }) {
 		b = append(b, "#EXT-X-INDEPENDENT-SEGMENTS\n"...)
 	}
 	var captions uint8
@@ -59,11 +59,11 @@ func (v *variant) append(b []byte, captions bool, form form) []byte {
 }
 
 // videoRange names a mixture by its widest part, as the standard asks.
-func videoRange(flags playlist.Flags) string {
+func videoRange(flags playview.Flags) string {
 	switch {
-	case flags&playlist.PQ != 0:
+	case flags&playview.PQ != 0:
 		return "PQ"
-	case flags&playlist.HLG != 0:
+	case flags&playview.HLG != 0:
 		return "HLG"
 	}
 	return "SDR"

@@ -9,24 +9,24 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/tombola-live/tombola/internal/gateway/viewers"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 )
 
 var heldReads = promauto.NewGauge(prometheus.GaugeOpts{
 	Name: "tombola_hls_held", Help: "Requests of viewers that wait for a playlist group that no gateway reaches."})
 
 // Current returns a channel's view as of some moment after the call, or nil if it has never broadcast.
-func (h *Handler) Current(ctx context.Context, channel string) (*playlist.View, error) {
+func (h *Handler) Current(ctx context.Context, channel string) (*playview.View, error) {
 	return prove(func() (*page, error) { return h.readThroughOutage(ctx, channel) })
 }
 
 // TryCurrent is Current, but does not wait out an outage.
-func (h *Handler) TryCurrent(ctx context.Context, channel string) (*playlist.View, error) {
+func (h *Handler) TryCurrent(ctx context.Context, channel string) (*playview.View, error) {
 	return prove(func() (*page, error) { return h.read(ctx, channel, nil) })
 }
 
 // prove notes when the read of a page began.
-func prove(read func() (*page, error)) (*playlist.View, error) {
+func prove(read func() (*page, error)) (*playview.View, error) {
 	began := time.Now()
 	p, err := read()
 	if errors.Is(err, errOffAir) {

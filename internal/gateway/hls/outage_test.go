@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 )
 
 // An outage stands for a playlist group that no gateway reaches, after the origin has served a playlist of three segments.
@@ -32,7 +32,7 @@ func newOutage(t *testing.T, maxHeld int) *outage {
 			return false
 		}
 	}
-	o.show(playlist.View{Entries: o.entries(0, 3)})
+	o.show(playview.View{Entries: o.entries(0, 3)})
 	require.Equal(t, http.StatusOK, o.do(http.MethodGet, "240p.m3u8").Code)
 	o.err = errors.New("no leader")
 	return o
@@ -57,7 +57,7 @@ func TestReadsWaitOutAnOutageAndGetWhatWasListedMeanwhile(t *testing.T) {
 		require.Equal(t, reads, o.reads, "a held read costs nothing")
 
 		o.err = nil
-		o.show(playlist.View{Entries: o.entries(0, 4)})
+		o.show(playview.View{Entries: o.entries(0, 4)})
 		close(o.over)
 		require.Contains(t, (<-media).Body.String(), segmentPath(3, "240p"))
 		require.Equal(t, http.StatusOK, (<-index).Code)

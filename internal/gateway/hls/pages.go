@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/gateway/viewers"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -18,7 +18,7 @@ const generationAge = 15 * time.Second
 // A page is a view and its playlists, each rendered on first use.
 type page struct {
 	// view is as much of read as belongs to this channel.
-	read, view *playlist.View
+	read, view *playview.View
 	// since is when this gateway first saw its last position.
 	since time.Time
 	// readAt is the group's clock when the view was last read.
@@ -49,7 +49,7 @@ func (p *page) media(form form, rung int) []byte {
 	return p.texts[1+rung][form].get(func() []byte { return renderMedia(p.view, p.view.Ladder[rung], form) })
 }
 
-func newPage(read *playlist.View) *page {
+func newPage(read *playview.View) *page {
 	view := read.Own()
 	p := &page{read: read, view: view, since: time.Now(), texts: make([][forms]lazyText, 1+len(view.Ladder))}
 	switch public := view.Public(); {
@@ -62,7 +62,7 @@ func newPage(read *playlist.View) *page {
 	return p
 }
 
-func (p *page) currentAt() playlist.Time { return playlist.Time(p.readAt.Load()) }
+func (p *page) currentAt() playview.Time { return playview.Time(p.readAt.Load()) }
 
 // seenBy leaves out, for a viewer without a token, what was listed before the channel turned public.
 func (p *page) seenBy(r *viewers.Request) *page {
@@ -98,7 +98,7 @@ func (c *pages) last(channel string) *page {
 	return cmp.Or(c.young[channel], c.old[channel])
 }
 
-func (c *pages) of(channel string, view *playlist.View, currentAt playlist.Time) *page {
+func (c *pages) of(channel string, view *playview.View, currentAt playview.Time) *page {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	p := cmp.Or(c.young[channel], c.old[channel])

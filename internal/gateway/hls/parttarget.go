@@ -5,7 +5,7 @@ import (
 	"math"
 	"strconv"
 
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/media/validate"
 	"github.com/tombola-live/tombola/proof"
@@ -16,7 +16,7 @@ import (
 const targetStep = 40 * mpegts.TicksPerMs
 
 // partTarget returns a rendition's, in ticks. At the usual frame rates, parts are sealed to fit the usual target. At others it rises to cover them.
-func partTarget(view *playlist.View, rendition string) uint32 {
+func partTarget(view *playview.View, rendition string) uint32 {
 	var clock partClock
 	longest, at20 := uint32(0), true
 	for i := range view.Parts {
@@ -35,7 +35,7 @@ func partTarget(view *playlist.View, rendition string) uint32 {
 }
 
 // appendPartTarget goes on with the line of EXT-X-SERVER-CONTROL, which is the same in all renditions.
-func appendPartTarget(b []byte, view *playlist.View, rendition string) []byte {
+func appendPartTarget(b []byte, view *playview.View, rendition string) []byte {
 	var longest uint32
 	for _, rung := range view.Ladder {
 		longest = max(longest, partTarget(view, rung.Name))
@@ -48,7 +48,7 @@ type partClock struct{ nominalTicks, ticks uint32 }
 
 // advance returns the duration of the next part, in ticks. It is never 0, which players take for a missing duration.
 // Every read must give a part the same, so it depends on nothing but its own segment's parts.
-func (c *partClock) advance(part *playlist.Part, rendition string) uint32 {
+func (c *partClock) advance(part *playview.Part, rendition string) uint32 {
 	if part.Index == 0 {
 		*c = partClock{}
 	}
@@ -61,7 +61,7 @@ func (c *partClock) advance(part *playlist.Part, rendition string) uint32 {
 	return c.ticks - start
 }
 
-func isIndependent(part *playlist.Part, rendition string) bool {
+func isIndependent(part *playview.Part, rendition string) bool {
 	return part.Index == 0 || rendition == proof.AudioRendition
 }
 

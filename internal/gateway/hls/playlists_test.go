@@ -8,7 +8,7 @@ import (
 	m3u8 "github.com/bluenviron/gohlslib/v2/pkg/playlist"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -29,9 +29,9 @@ func TestRenditionsLineUp(t *testing.T) {
 	entries := o.entries(40, 5)
 	entries[0].Discontinuity, entries[0].DurationMs = true, proof.MaxDurationMs
 	entries[1].Renditions = entries[1].Renditions[1:]
-	entries[2] = playlist.Entry{Position: 42, Discontinuity: true}
+	entries[2] = playview.Entry{Position: 42, Discontinuity: true}
 	entries[4].DurationMs = 33
-	o.show(playlist.View{First: 40, Discontinuities: 3, Entries: entries})
+	o.show(playview.View{First: 40, Discontinuities: 3, Entries: entries})
 
 	for _, profile := range proof.DefaultLadder() {
 		media := parse[m3u8.Media](t, o, profile.Name+".m3u8")
@@ -51,7 +51,7 @@ func TestRenditionsLineUp(t *testing.T) {
 		}
 	}
 
-	o.show(playlist.View{First: 44, Entries: entries[4:], Ended: true})
+	o.show(playview.View{First: 44, Entries: entries[4:], Ended: true})
 	require.True(t, parse[m3u8.Media](t, o, "240p.m3u8").Endlist)
 }
 
@@ -66,7 +66,7 @@ func TestMultivariantIsMeasured(t *testing.T) {
 	entries[0].Renditions[0].Codecs = "hvc1.1.6.L93.B0"
 	entries[3].Renditions[0].Codecs = "avc1.640028,mp4a.40.2,x\"\n#EXT-X-ENDLIST"
 	entries[3].Renditions[0].Width = 1680
-	o.show(playlist.View{First: 1, Removed: entries[:1], Entries: entries[1:]})
+	o.show(playview.View{First: 1, Removed: entries[:1], Entries: entries[1:]})
 
 	variants := parse[m3u8.Multivariant](t, o, "index.m3u8").Variants
 	require.Len(t, variants, 3, "a rendition with nothing to measure is left out")
@@ -80,8 +80,8 @@ func TestMultivariantIsMeasured(t *testing.T) {
 func TestMultivariantWithoutVideo(t *testing.T) {
 	o := newOrigin()
 	entries := o.entries(0, 1)
-	entries[0].Renditions = []playlist.Rendition{{Name: "240p", Bytes: 32_000, Codecs: "mp4a.40.2"}}
-	o.show(playlist.View{Entries: entries})
+	entries[0].Renditions = []playview.Rendition{{Name: "240p", Bytes: 32_000, Codecs: "mp4a.40.2"}}
+	o.show(playview.View{Entries: entries})
 	require.Equal(t, []*m3u8.MultivariantVariant{{URI: "240p.m3u8", Codecs: []string{"mp4a.40.2"}, Bandwidth: 152_587, AverageBandwidth: new(128_000)}},
 		parse[m3u8.Multivariant](t, o, "index.m3u8").Variants)
 }

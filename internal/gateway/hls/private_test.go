@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 )
 
 func (o *origin) getWithToken(file, connection string) *httptest.ResponseRecorder {
@@ -22,7 +22,7 @@ func TestWhatWasListedInPrivateNeedsATokenWhateverTheGatewayBelieves(t *testing.
 	o := newOrigin()
 	entries := o.entries(0, 5)
 	entries[1].Private, entries[2].Private, entries[2].Discontinuity = true, true, true
-	o.show(playlist.View{Entries: entries[:3], Access: playlist.Access{Version: 1, Private: true}})
+	o.show(playview.View{Entries: entries[:3], Access: playview.Access{Version: 1, Private: true}})
 	for file, seconds := range map[string]string{"index.m3u8": "1", "720p.m3u8": "1", "720p.m3u8?_HLS_msn=2": "6", "2.proof": "60", segmentPath(2, "720p"): "60"} {
 		requireRefused(t, 403, o.get(file), file)
 		w := o.getWithToken(file, "keep-alive")
@@ -32,7 +32,7 @@ func TestWhatWasListedInPrivateNeedsATokenWhateverTheGatewayBelieves(t *testing.
 		require.Equal(t, seconds, o.getWithToken(file, "tombola-checks-tokens").Header().Get("X-Accel-Expires"), file)
 	}
 
-	o.show(playlist.View{First: 1, Removed: entries[:1], Entries: entries[1:], Access: playlist.Access{Version: 2}})
+	o.show(playview.View{First: 1, Removed: entries[:1], Entries: entries[1:], Access: playview.Access{Version: 2}})
 	requireRefused(t, 403, o.get(segmentPath(2, "720p")))
 	require.Equal(t, 200, o.get(segmentPath(3, "720p")).Code)
 	require.Contains(t, o.get("720p.m3u8").Body.String(), "#EXT-X-MEDIA-SEQUENCE:3\n#EXT-X-DISCONTINUITY-SEQUENCE:1\n")

@@ -3,13 +3,13 @@ package hls
 import (
 	"net/http"
 
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 )
 
 // This file has what a recording's playlists share with live ones.
 
 // RenderIndex returns a view's index.m3u8, or nil if there is nothing to play.
-func RenderIndex(view *playlist.View, forChromium bool) []byte {
+func RenderIndex(view *playview.View, forChromium bool) []byte {
 	if forChromium {
 		return renderMultivariant(view, chromium)
 	}

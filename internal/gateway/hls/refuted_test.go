@@ -5,16 +5,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 )
 
 func TestAVerdictThatTheLedgerLacksWithdrawsAllThatItSpoils(t *testing.T) {
 	o := newOrigin()
-	view := playlist.View{Entries: o.entries(0, 1), Parts: o.parts(0, 6)}
+	view := playview.View{Entries: o.entries(0, 1), Parts: o.parts(0, 6)}
 	whole := find(&view.Entries[0], "720p")
-	whole.ResultID = playlist.ResultID{10}
+	whole.ResultID = playview.ResultID{10}
 	for i := range view.Parts {
-		id := playlist.ResultID{byte(1 + i)}
+		id := playview.ResultID{byte(1 + i)}
 		view.Parts[i].Find("720p").ResultID, whole.PartResultIDs = id, whole.PartResultIDs+string(id[:])
 	}
 	o.show(view)
@@ -22,7 +22,7 @@ func TestAVerdictThatTheLedgerLacksWithdrawsAllThatItSpoils(t *testing.T) {
 		require.Equal(t, "public, max-age=2", o.get(file).Header().Get("Cache-Control"), file)
 	}
 
-	o.refuted = []playlist.Withdrawal{{ResultID: playlist.ResultID{3}}}
+	o.refuted = []playview.Withdrawal{{ResultID: playview.ResultID{3}}}
 	for file, want := range map[string]int{"720p/0.1.ts": 200, "720p/0.2.ts": 410, "720p/0.5.ts": 410, segmentPath(0, "720p"): 410, segmentPath(0, "480p"): 200} {
 		require.Equal(t, want, o.get(file).Code, file)
 	}
@@ -30,11 +30,11 @@ func TestAVerdictThatTheLedgerLacksWithdrawsAllThatItSpoils(t *testing.T) {
 
 func TestAGatewayThatIsAskedForNoPlaylistLearnsOfAWithdrawalFromAViewWithoutParts(t *testing.T) {
 	o := newOrigin()
-	view := playlist.View{Entries: o.entries(0, 1)}
-	find(&view.Entries[0], "720p").ResultID = playlist.ResultID{1}
+	view := playview.View{Entries: o.entries(0, 1)}
+	find(&view.Entries[0], "720p").ResultID = playview.ResultID{1}
 	o.show(view)
 	require.Equal(t, 200, o.get(segmentPath(0, "720p")).Code)
-	view.Withdrawals = []playlist.Withdrawal{{ResultID: playlist.ResultID{1}}}
+	view.Withdrawals = []playview.Withdrawal{{ResultID: playview.ResultID{1}}}
 	o.show(view)
 	o.clock = o.clock.Add(withdrawnWithin)
 	requireCacheable(t, 410, o.get(segmentPath(0, "720p")))

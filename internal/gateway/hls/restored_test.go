@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 )
 
 func TestAReloadAfterARestoreWaitsForTheFirstSegment(t *testing.T) {
@@ -16,8 +16,8 @@ func TestAReloadAfterARestoreWaitsForTheFirstSegment(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			o := newOrigin()
 			o.route.MaxHeld = 1
-			o.show(playlist.View{First: 900, Discontinuities: 900})
-			time.AfterFunc(leapPatience+5*time.Second, func() { o.show(playlist.View{First: 900, Discontinuities: 900, Entries: o.entries(900, 1)}) })
+			o.show(playview.View{First: 900, Discontinuities: 900})
+			time.AfterFunc(leapPatience+5*time.Second, func() { o.show(playview.View{First: 900, Discontinuities: 900, Entries: o.entries(900, 1)}) })
 			require.NotContains(t, o.do(http.MethodGet, file).Body.String(), "#EXTINF")
 			require.Contains(t, o.do(http.MethodGet, file).Body.String(), "240p/900-")
 		})

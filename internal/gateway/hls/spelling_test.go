@@ -5,13 +5,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 )
 
 // Some cache takes each of these for a URL that viewers ask for.
 func TestAnOddSpellingGetsNoAnswerThatACacheMayKeep(t *testing.T) {
 	o := newOrigin()
-	o.show(playlist.View{First: 10, Entries: o.entries(10, 3)})
+	o.show(playview.View{First: 10, Entries: o.entries(10, 3)})
 	for _, file := range []string{
 		"%2E%2E/news/720p.m3u8", "x/%2e%2e/10.proof", "x%2F..%2F720p.m3u8", "%2F720p.m3u8", "720P.m3u8", "720p.m3u8;x", "720p.m3u8%3F", `x\..\720p.m3u8`,
 	} {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 )
 
 // moveToAnotherGateway leaves the first one running, for the new one to ask.
@@ -17,7 +17,7 @@ func (o *outage) moveToAnotherGateway() {
 	first := o.route
 	o.restart()
 	o.route.MaxHeld, o.route.AwaitGroup = first.MaxHeld, first.AwaitGroup
-	o.route.SeenElsewhere = func(_ context.Context, channel string, _ playlist.Cursor) (*playlist.View, playlist.Time) {
+	o.route.SeenElsewhere = func(_ context.Context, channel string, _ playview.Cursor) (*playview.View, playview.Time) {
 		return first.LastSeen(channel)
 	}
 }
@@ -49,7 +49,7 @@ func TestARequestThatWaitsForTheLedgerTakesAnotherGatewaysWord(t *testing.T) {
 func TestASegmentThatOverstaysIsServedWithoutTheLedger(t *testing.T) {
 	o := newOutage(t, 0)
 	down := o.err
-	o.err, o.clock = nil, o.view.Entries[0].Until.Add(playlist.Overstay-time.Second)
+	o.err, o.clock = nil, o.view.Entries[0].Until.Add(playview.Overstay-time.Second)
 	require.Equal(t, 200, o.get("240p.m3u8").Code)
 	o.err = down
 	o.moveToAnotherGateway()
@@ -60,7 +60,7 @@ func TestAnOldViewOpensNothingPrivateOrAgedOut(t *testing.T) {
 	o := newOutage(t, 0)
 	o.view.Entries[1].Private = true
 	o.moveToAnotherGateway()
-	o.clock = o.view.Entries[0].Until.Add(playlist.Afterlife)
+	o.clock = o.view.Entries[0].Until.Add(playview.Afterlife)
 	requireRefused(t, 503, o.get(segmentPath(0, "240p")), "by another gateway's view")
 	requireRefused(t, 403, o.get(segmentPath(1, "240p")))
 	requireRefused(t, 503, o.get(segmentPath(0, "240p")), "by its own")

@@ -3,7 +3,7 @@ package hls
 import (
 	"slices"
 
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -25,14 +25,14 @@ type variant struct {
 	codecs           codecs
 	width, height    uint16
 	frameRate        uint16
-	flags            playlist.Flags
+	flags            playview.Flags
 	own, substitutes int
 }
 
 func (v *variant) hasVideo() bool { return v.height > 0 }
 
 // variantsOf returns the renditions to offer, highest first. The others keep their playlists, for players that have them.
-func variantsOf(view *playlist.View) (variants []*variant) {
+func variantsOf(view *playview.View) (variants []*variant) {
 	entries, soundOffered := slices.Concat(view.Removed, view.Entries), false
 	for _, rung := range slices.Backward(view.Ladder) {
 		v := measure(entries, view.First, rung)
@@ -61,7 +61,7 @@ func (s span) plus(t span) span { return span{s.bytes + t.bytes, s.ms + t.ms} }
 func (s span) bitRate() uint64 { return max(1, (s.bytes*8000+s.ms-1)/s.ms) }
 
 // measure takes bit rates from all of the entries, and the rest from those that are listed, which begin at first.
-func measure(entries []playlist.Entry, first proof.Position, rung proof.Profile) *variant {
+func measure(entries []playview.Entry, first proof.Position, rung proof.Profile) *variant {
 	v := &variant{rung: rung}
 	var spans []span
 	var total span
@@ -90,13 +90,13 @@ func measure(entries []playlist.Entry, first proof.Position, rung proof.Profile)
 	return v
 }
 
-func (v *variant) note(r *playlist.Rendition) {
+func (v *variant) note(r *playview.Rendition) {
 	if int(r.Width)*int(r.Height) > int(v.width)*int(v.height) {
 		v.width, v.height = r.Width, r.Height
 	}
 	v.frameRate, v.flags = max(v.frameRate, r.FrameRate), v.flags|r.Flags
 	v.codecs.add(r.Codecs)
-	if r.Flags&playlist.Substitute != 0 {
+	if r.Flags&playview.Substitute != 0 {
 		v.substitutes++
 	} else {
 		v.own++

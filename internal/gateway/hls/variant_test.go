@@ -9,18 +9,18 @@ import (
 	m3u8 "github.com/bluenviron/gohlslib/v2/pkg/playlist"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
 
 // viewOf lists four segments of the default ladder, with the source and the audio. change gets each rendition.
-func viewOf(change func(segment int, r *playlist.Rendition)) *playlist.View {
-	view := &playlist.View{Ladder: slices.Concat(
+func viewOf(change func(segment int, r *playview.Rendition)) *playview.View {
+	view := &playview.View{Ladder: slices.Concat(
 		[]proof.Profile{{Name: proof.SourceRendition}}, proof.DefaultLadder(), []proof.Profile{{Name: proof.AudioRendition}})}
 	for i := range 4 {
-		entry := playlist.Entry{Position: proof.Position(i), DurationMs: 2000}
+		entry := playview.Entry{Position: proof.Position(i), DurationMs: 2000}
 		for _, p := range view.Ladder {
-			r := playlist.Rendition{Name: p.Name, Bytes: p.Kbps * 200, Width: p.Height * 2, Height: p.Height, Codecs: "avc1.640015,mp4a.40.2", FrameRate: 3000}
+			r := playview.Rendition{Name: p.Name, Bytes: p.Kbps * 200, Width: p.Height * 2, Height: p.Height, Codecs: "avc1.640015,mp4a.40.2", FrameRate: 3000}
 			switch p.Name {
 			case proof.SourceRendition:
 				r.Bytes, r.Width, r.Height = 1_500_000, 1920, 1080
@@ -35,13 +35,13 @@ func viewOf(change func(segment int, r *playlist.Rendition)) *playlist.View {
 	return view
 }
 
-func indexOf(t *testing.T, view *playlist.View) (index m3u8.Multivariant) {
+func indexOf(t *testing.T, view *playview.View) (index m3u8.Multivariant) {
 	t.Helper()
 	require.NoError(t, index.Unmarshal(renderMultivariant(view, standard)))
 	return index
 }
 
-func offered(t *testing.T, change func(int, *playlist.Rendition)) string {
+func offered(t *testing.T, change func(int, *playview.Rendition)) string {
 	t.Helper()
 	var names []string
 	for _, v := range indexOf(t, viewOf(change)).Variants {
@@ -51,10 +51,10 @@ func offered(t *testing.T, change func(int, *playlist.Rendition)) string {
 }
 
 func TestSubstitutesAreNotOffered(t *testing.T) {
-	substitute := func(from int, names ...string) func(int, *playlist.Rendition) {
-		return func(i int, r *playlist.Rendition) {
+	substitute := func(from int, names ...string) func(int, *playview.Rendition) {
+		return func(i int, r *playview.Rendition) {
 			if i >= from && slices.Contains(names, r.Name) {
-				r.Flags = playlist.Substitute
+				r.Flags = playview.Substitute
 			}
 		}
 	}
@@ -62,17 +62,17 @@ func TestSubstitutesAreNotOffered(t *testing.T) {
 	require.Equal(t, "source 720p 480p 360p 240p audio", offered(t, substitute(1, "720p", "480p")), "the source may grow again")
 	require.Equal(t, "source 720p 480p 360p 240p audio", offered(t, substitute(3, "source")))
 	require.Equal(t, "720p 480p 360p 240p audio", offered(t, substitute(2, "source")))
-	require.Equal(t, "audio", offered(t, func(_ int, r *playlist.Rendition) { r.Width, r.Height, r.Codecs = 0, 0, "mp4a.40.2" }))
+	require.Equal(t, "audio", offered(t, func(_ int, r *playview.Rendition) { r.Width, r.Height, r.Codecs = 0, 0, "mp4a.40.2" }))
 }
 
 func TestDeclarationsHoldStillAndRiseWithTheRung(t *testing.T) {
-	moving := indexOf(t, viewOf(func(_ int, r *playlist.Rendition) {
+	moving := indexOf(t, viewOf(func(_ int, r *playview.Rendition) {
 		if r.Name == "720p" {
 			r.Codecs = "avc1.640020,mp4a.40.2"
 		}
 	})).Variants
 	// A still picture from a slower source, on which a smaller rendition takes more bytes.
-	still := indexOf(t, viewOf(func(i int, r *playlist.Rendition) {
+	still := indexOf(t, viewOf(func(i int, r *playview.Rendition) {
 		if r.Height > 0 {
 			r.Bytes, r.Codecs = 50_000-uint32(r.Height), []string{"avc1.64000d,mp4a.40.2", "avc1.640015,mp4a.40.2"}[i%2]
 		}
@@ -88,12 +88,12 @@ func TestDeclarationsHoldStillAndRiseWithTheRung(t *testing.T) {
 }
 
 func TestTheFormOfTheVideoIsDeclared(t *testing.T) {
-	view := viewOf(func(i int, r *playlist.Rendition) {
+	view := viewOf(func(i int, r *playview.Rendition) {
 		switch {
 		case r.Name == proof.SourceRendition && i == 0:
-			r.Flags, r.FrameRate = playlist.PQ, 5994
+			r.Flags, r.FrameRate = playview.PQ, 5994
 		case r.Name == "720p":
-			r.Flags = playlist.HLG
+			r.Flags = playview.HLG
 		}
 	})
 	text := string(renderMultivariant(view, standard))
@@ -103,7 +103,7 @@ func TestTheFormOfTheVideoIsDeclared(t *testing.T) {
 	require.Contains(t, text, "FRAME-RATE=30.000,VIDEO-RANGE=SDR\n480p.m3u8")
 	require.Contains(t, text, "CODECS=\"mp4a.40.2\"\naudio.m3u8")
 
-	view.Entries[1].Captions, view.Entries[2].Renditions[1].Flags = 0b101, playlist.Dependent
+	view.Entries[1].Captions, view.Entries[2].Renditions[1].Flags = 0b101, playview.Dependent
 	index := indexOf(t, view)
 	require.False(t, index.IndependentSegments)
 	require.Len(t, index.Renditions, 2)
@@ -112,7 +112,7 @@ func TestTheFormOfTheVideoIsDeclared(t *testing.T) {
 }
 
 func TestEachSegmentHasItsDate(t *testing.T) {
-	view := viewOf(func(int, *playlist.Rendition) {})
+	view := viewOf(func(int, *playview.Rendition) {})
 	view.Entries[1].Time, view.Entries[2].Time, view.Entries[2].Renditions = 1_800_000_000_050, 1_800_000_002_050, nil
 	var media m3u8.Media
 	require.NoError(t, media.Unmarshal(renderMedia(view, proof.DefaultLadder()[0], standard)))
@@ -122,7 +122,7 @@ func TestEachSegmentHasItsDate(t *testing.T) {
 }
 
 func TestABroadcastThatOpensOnASlateDeclaresTheAverageThatWillFollow(t *testing.T) {
-	slate := indexOf(t, viewOf(func(_ int, r *playlist.Rendition) { r.Bytes = 20_000 })).Variants
+	slate := indexOf(t, viewOf(func(_ int, r *playview.Rendition) { r.Bytes = 20_000 })).Variants
 	for i, rung := range proof.DefaultLadder() {
 		require.InEpsilon(t, rung.Kbps*1000+128_000, *slate[1+i].AverageBandwidth, 0.1, rung.Name)
 		require.Less(t, *slate[1+i].AverageBandwidth, slate[1+i].Bandwidth)

@@ -19,7 +19,7 @@ import (
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/testutil/simnet"
@@ -112,9 +112,9 @@ func (g *modelGateway) process(ctx context.Context, in *ingest.Segment, end time
 }
 
 func (g *modelGateway) list(ctx context.Context, claim *playlink.Claim, channel string, end time.Time) (bool, error) {
-	listing := playlist.Listing{Proof: proof.Sum(nil), Holders: [2]string{"one", "another"}}
+	listing := playview.Listing{Proof: proof.Sum(nil), Holders: [2]string{"one", "another"}}
 	for _, p := range proof.DefaultLadder() {
-		listing.Renditions = append(listing.Renditions, playlist.Rendition{Name: p.Name, Hash: listing.Proof, Bytes: 188, Height: p.Height, Codecs: "avc1.64001f,mp4a.40.2"})
+		listing.Renditions = append(listing.Renditions, playview.Rendition{Name: p.Name, Hash: listing.Proof, Bytes: 188, Height: p.Height, Codecs: "avc1.64001f,mp4a.40.2"})
 	}
 	for lasts := g.TimeToTakeUp(channel); ; {
 		offer := playlink.Offer{Listing: listing, Until: g.Clock(channel).Add(time.Minute), Checked: true, Expires: time.Now().Add(lasts)}
@@ -122,7 +122,7 @@ func (g *modelGateway) list(ctx context.Context, claim *playlink.Claim, channel 
 			offer = playlink.Offer{}
 		}
 		switch entry, err := claim.Decide(ctx, offer); {
-		case errors.Is(err, playlist.ErrStale):
+		case errors.Is(err, playview.ErrStale):
 			lasts *= 2
 		case errors.Is(err, playlink.ErrUnavailable) && time.Since(end) < deadlines.Gap:
 			time.Sleep(50 * time.Millisecond)
@@ -150,7 +150,7 @@ func (g *modelGateway) publish(ctx context.Context, src proof.Source) (end time.
 	}
 }
 
-func (g *modelGateway) view(ctx context.Context, channel string, shown func(*playlist.View)) {
+func (g *modelGateway) view(ctx context.Context, channel string, shown func(*playview.View)) {
 	for next := proof.Position(0); ctx.Err() == nil; {
 		if view, err := g.Read(ctx, channel, &next); err == nil {
 			shown(view)
@@ -186,7 +186,7 @@ func playOutage(t *testing.T, seed uint64, busy float64, probes ...func(g *model
 	outage := 3*time.Second + time.Duration(dice.Int64N(int64(17*time.Second)))
 	var mu sync.Mutex
 	var r recovery // Viewers go on after the return, so it is copied under the lock.
-	var broadcasts [channels]playlist.Broadcast
+	var broadcasts [channels]playview.Broadcast
 	for i := range broadcasts {
 		var err error
 		broadcasts[i], err = gateways[i%len(gateways)].Start(t.Context(), fmt.Sprint("c", i), playlink.Start{Nonce: [16]byte{1}, Ladder: proof.DefaultLadder()})
@@ -200,7 +200,7 @@ func playOutage(t *testing.T, seed uint64, busy float64, probes ...func(g *model
 			go probe(gateways[(i+1)%len(gateways)], name, began)
 		}
 		unseen := proof.Position(0)
-		go gateways[dice.IntN(len(gateways))].view(t.Context(), name, func(v *playlist.View) {
+		go gateways[dice.IntN(len(gateways))].view(t.Context(), name, func(v *playview.View) {
 			mu.Lock()
 			defer mu.Unlock()
 			if t.Context().Err() == nil && v.End().Position > unseen {

@@ -10,7 +10,7 @@ import (
 	"github.com/tombola-live/tombola/internal/admin/vitals"
 	"github.com/tombola-live/tombola/internal/gateway/gapreports"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -22,7 +22,7 @@ import (
 func (w *Watch) relay(ctx context.Context, client *vitals.Client, address string, own, peer *vitals.Readiness) {
 	unacknowledged := w.GapReports.Unacknowledged(vitals.MaxGapReports, func(n *gapreports.Report) bool {
 		group := w.Playlists.Group(n.Header.Channel)
-		return !own.Reaches(group) && peer.Reaches(group) && time.Since(n.End) < playlist.Silence
+		return !own.Reaches(group) && peer.Reaches(group) && time.Since(n.End) < playview.Silence
 	})
 	passed := make([]vitals.GapReport, len(unacknowledged))
 	for i, n := range unacknowledged {

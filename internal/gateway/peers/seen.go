@@ -16,7 +16,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tombola-live/tombola/internal/identity"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -46,8 +46,8 @@ type Search struct {
 }
 
 type sighting struct {
-	view      *playlist.View
-	currentAt playlist.Time
+	view      *playview.View
+	currentAt playview.Time
 }
 
 // NewSearch returns one with connections of its own, so that no question waits behind an upload.
@@ -62,7 +62,7 @@ func NewSearch(w *Watch) *Search {
 }
 
 // Seen returns a view of any age that reaches a point, and when it was current. It is nil if no gateway that answers has one.
-func (s *Search) Seen(ctx context.Context, channel string, reach playlist.Cursor) (*playlist.View, playlist.Time) {
+func (s *Search) Seen(ctx context.Context, channel string, reach playview.Cursor) (*playview.View, playview.Time) {
 	question := fmt.Sprintf("%s?channel=%s&position=%d&parts=%d", seenPath, url.QueryEscape(channel), reach.Position, reach.Parts)
 	select {
 	case result := <-s.searches.DoChan(question, func() (any, error) { return s.askAll(question), nil }):
@@ -123,17 +123,17 @@ func (s *Search) ask(ctx context.Context, name, question string) (*sighting, err
 	if epoch := response.Header.Get(epochHeader); epoch != "" && epoch != fmt.Sprint(s.restoreEpoch) {
 		return nil, nil
 	}
-	whole, err := playlist.DecodeChange(body)
+	whole, err := playview.DecodeChange(body)
 	if err != nil {
 		return nil, err
 	}
 	view, _ := whole.Merge(nil)
 	currentAt, err := strconv.ParseUint(response.Header.Get(currentHeader), 10, 64)
-	return &sighting{view, playlist.Time(currentAt)}, err
+	return &sighting{view, playview.Time(currentAt)}, err
 }
 
 // WithSeen adds to a link port's handler the answers to other gateways' searches. lastSeen may return nil.
-func WithSeen(next http.Handler, restoreEpoch uint64, lastSeen func(channel string) (*playlist.View, playlist.Time)) http.Handler {
+func WithSeen(next http.Handler, restoreEpoch uint64, lastSeen func(channel string) (*playview.View, playview.Time)) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", next)
 	mux.HandleFunc("GET "+seenPath, func(w http.ResponseWriter, r *http.Request) {
@@ -144,13 +144,13 @@ func WithSeen(next http.Handler, restoreEpoch uint64, lastSeen func(channel stri
 		position, _ := strconv.ParseUint(r.FormValue("position"), 10, 64) // The caller checks the view that it gets.
 		parts, _ := strconv.ParseUint(r.FormValue("parts"), 10, 8)
 		view, currentAt := lastSeen(r.FormValue("channel"))
-		if view == nil || view.End().Compare(playlist.Cursor{Position: proof.Position(position), Parts: uint8(parts)}) < 0 {
+		if view == nil || view.End().Compare(playview.Cursor{Position: proof.Position(position), Parts: uint8(parts)}) < 0 {
 			w.WriteHeader(http.StatusNoContent)
 			return
 		}
 		w.Header().Set(epochHeader, fmt.Sprint(restoreEpoch))
 		w.Header().Set(currentHeader, fmt.Sprint(currentAt))
-		_, _ = w.Write(view.Since(playlist.Cursor{})) // It fails only if the caller has left.
+		_, _ = w.Write(view.Since(playview.Cursor{})) // It fails only if the caller has left.
 	})
 	return mux
 }

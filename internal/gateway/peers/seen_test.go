@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
 
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 )
 
 func TestASearchTakesNoViewOfAnotherLedger(t *testing.T) {
@@ -21,10 +21,10 @@ func TestASearchTakesNoViewOfAnotherLedger(t *testing.T) {
 			answer := httptest.NewRecorder()
 			answer.Header().Set(epochHeader, epoch)
 			answer.Header().Set(currentHeader, "1")
-			_, err := answer.Write(new(playlist.View).Since(playlist.Cursor{}))
+			_, err := answer.Write(new(playview.View).Since(playview.Cursor{}))
 			return answer.Result(), err
 		}
-		view, _ := s.Seen(t.Context(), "c", playlist.Cursor{})
+		view, _ := s.Seen(t.Context(), "c", playview.Cursor{})
 		require.Equal(t, taken, view != nil, epoch)
 	}
 }
@@ -41,11 +41,11 @@ func TestASearchOfManySlowGatewaysEndsBeforeItsViewerLeaves(t *testing.T) {
 				answer.WriteHeader(http.StatusNoContent)
 				return answer.Result(), nil
 			}
-			_, err := answer.Write(new(playlist.View).Since(playlist.Cursor{}))
+			_, err := answer.Write(new(playview.View).Since(playview.Cursor{}))
 			return answer.Result(), err
 		}
 		began := time.Now()
-		view, _ := s.Seen(t.Context(), "c", playlist.Cursor{})
+		view, _ := s.Seen(t.Context(), "c", playview.Cursor{})
 		require.NotNil(t, view)
 		require.Less(t, time.Since(began), time.Second)
 	})

@@ -12,7 +12,7 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/registry"
 	"github.com/tombola-live/tombola/internal/gateway/scheduler"
 	"github.com/tombola-live/tombola/internal/ingest"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -28,7 +28,7 @@ func (p *Pipeline) ranked(c *registry.Channel) admission.Channel {
 }
 
 // reserveAdmissionSlot keeps room for a channel, or refuses it. It reads the playlist of one that is not known here, unless that is given.
-func (p *Pipeline) reserveAdmissionSlot(ctx context.Context, c *registry.Channel, view *playlist.View) (refusal *admission.Refusal, err error) {
+func (p *Pipeline) reserveAdmissionSlot(ctx context.Context, c *registry.Channel, view *playview.View) (refusal *admission.Refusal, err error) {
 	defer func() {
 		if refusal == nil && err == nil {
 			p.Registry.KeepOnAir(c.Certificate.Name)
@@ -39,13 +39,13 @@ func (p *Pipeline) reserveAdmissionSlot(ctx context.Context, c *registry.Channel
 		return refusal, nil
 	}
 	if view == nil {
-		if view, err = p.Playlists.Read(ctx, c.Certificate.Name, nil); err != nil && !errors.Is(err, playlist.ErrUnknownChannel) {
+		if view, err = p.Playlists.Read(ctx, c.Certificate.Name, nil); err != nil && !errors.Is(err, playview.ErrUnknownChannel) {
 			return nil, passing(err)
 		}
 	}
 	listed := 0
 	if view != nil && !view.Ended {
-		listed = len(slices.DeleteFunc(slices.Concat(view.Removed, view.Entries), func(e playlist.Entry) bool { return e.Gap() }))
+		listed = len(slices.DeleteFunc(slices.Concat(view.Removed, view.Entries), func(e playview.Entry) bool { return e.Gap() }))
 	}
 	return p.Admission.Enter(time.Now(), p.ranked(c), listed >= onAirAfter), nil
 }

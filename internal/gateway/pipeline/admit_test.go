@@ -12,7 +12,7 @@ import (
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/gateway/admission"
 	"github.com/tombola-live/tombola/internal/gateway/registry"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -38,7 +38,7 @@ func TestAChannelThatHasAnAdmissionSlotStaysInTheRegistry(t *testing.T) {
 			p.Registry.Keep(name)
 		}
 		showKey("news")
-		refusal, err := p.reserveAdmissionSlot(t.Context(), p.Registry.Channel("news"), new(playlist.View))
+		refusal, err := p.reserveAdmissionSlot(t.Context(), p.Registry.Channel("news"), new(playview.View))
 		require.NoError(t, err)
 		require.Nil(t, refusal)
 		for i := range 100 {

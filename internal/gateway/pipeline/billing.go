@@ -8,7 +8,7 @@ import (
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/deadlines"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
@@ -52,12 +52,12 @@ func ageOnArrival(whole segment.Snapshot) time.Duration {
 func (b *billing) timeListing(began time.Time) { b.listing += time.Since(began) }
 
 // billDecided is for a segment whose workers had its sender's trailer. The entry counts only if there is no error.
-func (p *Pipeline) billDecided(t *transcoding, entry *playlist.Entry, err error, abandoned bool) {
+func (p *Pipeline) billDecided(t *transcoding, entry *playview.Entry, err error, abandoned bool) {
 	switch {
 	case err != nil && len(t.offered) > 0:
 		// Only the answer may have been lost.
 		unlisted := p.chargeForGap(t, err, abandoned)
-		p.onceShown(t, func(view *playlist.View) {
+		p.onceShown(t, func(view *playview.View) {
 			shown := t.entryIn(view)
 			if shown != nil {
 				p.tellFleet(t, shown)
@@ -79,7 +79,7 @@ func (p *Pipeline) billDecided(t *transcoding, entry *playlist.Entry, err error,
 		p.billListed(t, entry)
 	default:
 		// It may wait behind an undecided position, and a long outage would then take it away unseen.
-		p.onceShown(t, func(view *playlist.View) {
+		p.onceShown(t, func(view *playview.View) {
 			if t.entryIn(view) != nil || p.Peers.Draining() {
 				p.billListed(t, entry)
 			} else {
@@ -89,7 +89,7 @@ func (p *Pipeline) billDecided(t *transcoding, entry *playlist.Entry, err error,
 	}
 }
 
-func (p *Pipeline) billListed(t *transcoding, entry *playlist.Entry) {
+func (p *Pipeline) billListed(t *transcoding, entry *playview.Entry) {
 	listed := make([]string, len(entry.Renditions))
 	for i, r := range entry.Renditions {
 		listed[i] = r.Name
@@ -113,7 +113,7 @@ func (p *Pipeline) chargeForGap(t *transcoding, err error, abandoned bool) v1.Bo
 	if abandoned || t.listingWasSlow() || p.sleptThrough(t) {
 		return refunded
 	}
-	if (t.sentLate() || errors.Is(err, playlist.ErrFenced)) && p.calm(t) {
+	if (t.sentLate() || errors.Is(err, playview.ErrFenced)) && p.calm(t) {
 		return charged
 	}
 	return flagged
@@ -135,8 +135,8 @@ func (t *transcoding) gapCameEarly() bool {
 // billEarlyGap blames the sender only if the playlist shows that its broadcast was ended or replaced.
 // Another gateway that is overloaded can make an early gap too.
 func (p *Pipeline) billEarlyGap(t *transcoding, abandoned bool) {
-	ifEnded, otherwise := p.chargeForGap(t, playlist.ErrFenced, abandoned), p.chargeForGap(t, nil, abandoned)
-	p.onceShown(t, func(view *playlist.View) {
+	ifEnded, otherwise := p.chargeForGap(t, playview.ErrFenced, abandoned), p.chargeForGap(t, nil, abandoned)
+	p.onceShown(t, func(view *playview.View) {
 		if view != nil && (view.Ended || view.Broadcast > t.Header.Broadcast) {
 			p.Fleet.Bill(&t.Segment, nil, ifEnded)
 		} else {
@@ -151,7 +151,7 @@ func (p *Pipeline) billUnfinished(t *transcoding, cause error) {
 		p.Fleet.Bill(&t.Segment, nil, flagged)
 		return
 	}
-	p.onceShown(t, func(view *playlist.View) {
+	p.onceShown(t, func(view *playview.View) {
 		shown, dropped := t.entryIn(view), view != nil && view.Next() <= t.Header.Position
 		if (dropped || shown != nil && (shown.Gap() || shown.DurationMs < t.input.Ms)) && p.Peers.Calm() {
 			p.Fleet.Bill(&t.Segment, nil, charged)
@@ -186,7 +186,7 @@ func (t *transcoding) lost() bool {
 
 // onceShown calls bill, on a goroutine of its own, with a playlist that has reached the segment's position, or has ended without it.
 // That is nil if none comes in time, or if the gateway stops.
-func (p *Pipeline) onceShown(t *transcoding, bill func(*playlist.View)) {
+func (p *Pipeline) onceShown(t *transcoding, bill func(*playview.View)) {
 	p.openTasks.Add(1)
 	go func() {
 		defer p.openTasks.Add(-1)
@@ -214,7 +214,7 @@ func (p *Pipeline) whileBillMayWait(billBy ticket.Round) (context.Context, conte
 
 // readPast returns a playlist that has reached a position or has ended, or nil once ctx ends.
 // A read has no time limit of its own: the next would go to the back of a busy ledger's queue, and fare no better.
-func (p *Pipeline) readPast(ctx context.Context, h *proof.Header) *playlist.View {
+func (p *Pipeline) readPast(ctx context.Context, h *proof.Header) *playview.View {
 	for again := true; again; again = pace.Sleep(ctx, checkEvery) {
 		view, err := p.Playlists.Read(ctx, h.Channel, &h.Position)
 		if err == nil && (view.Next() > h.Position || view.Ended && view.Broadcast >= h.Broadcast) {
@@ -225,7 +225,7 @@ func (p *Pipeline) readPast(ctx context.Context, h *proof.Header) *playlist.View
 }
 
 // entryIn returns nil if there is no playlist, or if it does not show the segment's position.
-func (t *transcoding) entryIn(view *playlist.View) *playlist.Entry {
+func (t *transcoding) entryIn(view *playview.View) *playview.Entry {
 	if position := t.Header.Position; view != nil && position >= view.First && position < view.Next() {
 		return &view.Entries[position-view.First]
 	}

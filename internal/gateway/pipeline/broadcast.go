@@ -17,6 +17,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ingest/srt"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/transport/connlimit"
 	"github.com/tombola-live/tombola/proof"
@@ -33,7 +34,7 @@ var (
 
 // passing marks a playlist group's outage as one that a caller should ride out. So is a suspension that the registry does not show.
 func passing(err error) error {
-	if errors.Is(err, playlink.ErrUnavailable) || errors.Is(err, playlist.ErrTakenOver) || errors.Is(err, playlist.ErrSuspended) || errors.Is(err, playlist.ErrOnItsWay) {
+	if errors.Is(err, playlink.ErrUnavailable) || errors.Is(err, playview.ErrTakenOver) || errors.Is(err, playview.ErrSuspended) || errors.Is(err, playview.ErrOnItsWay) {
 		return fmt.Errorf("%w: %w", ingest.ErrUnavailable, err)
 	}
 	return err
@@ -88,7 +89,7 @@ func (p *Pipeline) channel(name string, delegated bool) (*registry.Channel, erro
 	c := p.Registry.Channel(name)
 	switch {
 	case c == nil:
-		return nil, playlist.ErrUnknownChannel
+		return nil, playview.ErrUnknownChannel
 	case p.Registry.Suspended(name):
 		return nil, errSuspended
 	case delegated && c.Delegation == nil:
@@ -108,7 +109,7 @@ type broadcastLadder struct {
 
 // asBroadcast returns the channel with the ladder of a segment's broadcast. Only the playlist knows that ladder,
 // and is read once for each broadcast. The view is nil otherwise.
-func (p *Pipeline) asBroadcast(ctx context.Context, h *proof.Header, c *registry.Channel) (_ *registry.Channel, view *playlist.View, err error) {
+func (p *Pipeline) asBroadcast(ctx context.Context, h *proof.Header, c *registry.Channel) (_ *registry.Channel, view *playview.View, err error) {
 	stored := &p.state(h.Channel).ladder
 	known := stored.Load()
 	if known == nil || known.broadcast != h.Broadcast {
@@ -117,7 +118,7 @@ func (p *Pipeline) asBroadcast(ctx context.Context, h *proof.Header, c *registry
 		}
 		// It may begin, with another ladder, before the segment asks for its position. One that a restore has forgotten never does.
 		if h.Broadcast > view.Broadcast && h.Broadcast >= p.Playlists.LeastBroadcast {
-			return nil, nil, playlist.ErrFenced
+			return nil, nil, playview.ErrFenced
 		}
 		known = &broadcastLadder{broadcast: view.Broadcast, ladder: view.Ladder}
 		stored.Store(known)
@@ -207,7 +208,7 @@ func (p *Pipeline) askAuthWebhook(ctx context.Context, s ingest.Start, account s
 
 // refusalOfSender turns the playlist group's refusal of a handshake or a start into the sender's.
 func refusalOfSender(err error) error {
-	if errors.Is(err, playlist.ErrReplayed) {
+	if errors.Is(err, playview.ErrReplayed) {
 		return fmt.Errorf("%w: %w", ingest.ErrUnauthorized, err)
 	}
 	return passing(err)
@@ -225,20 +226,20 @@ func (p *Pipeline) readmit(ctx context.Context, s ingest.Start) error {
 }
 
 // Start implements ingest.Pipeline.
-func (p *Pipeline) Start(ctx context.Context, s ingest.Start) (_ playlist.Broadcast, err error) {
+func (p *Pipeline) Start(ctx context.Context, s ingest.Start) (_ playview.Broadcast, err error) {
 	if s.Admitted {
 		err = p.readmit(ctx, s)
 	} else {
 		s.Ends, err = p.Admit(ctx, s)
 	}
 	if err != nil {
-		return playlist.Broadcast{}, err
+		return playview.Broadcast{}, err
 	}
 	// Every order since the sender came holds for it. A restore may have taken the count back.
 	ends := min(s.Ends, p.Registry.Ends(s.Channel), *cmp.Or(s.ControlEnds, &s.Ends))
 	c, err := p.channel(s.Channel, s.Delegated)
 	if err != nil {
-		return playlist.Broadcast{}, err
+		return playview.Broadcast{}, err
 	}
 	p.Fleet.BuyAhead(c.Account, c.Ladder)
 	broadcast, err := p.Playlists.Start(ctx, s.Channel, playlink.Start{
@@ -248,7 +249,7 @@ func (p *Pipeline) Start(ctx context.Context, s ingest.Start) (_ playlist.Broadc
 			Yields: s.Flaw != nil, Gone: s.Gone, Ends: ends, Connection: s.Connection, Switch: s.Switch,
 		},
 	})
-	if errors.Is(err, playlist.ErrYields) {
+	if errors.Is(err, playview.ErrYields) {
 		err = s.Flaw
 	} else if err == nil {
 		p.state(s.Channel).started.Store(broadcast.Number)

@@ -12,7 +12,7 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/scheduler"
 	"github.com/tombola-live/tombola/internal/gateway/segmentstore"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -29,7 +29,7 @@ const tellFor = deadlines.Forget
 
 // list decides the position, and returns the renditions that it offered last. It keeps trying with the outputs in hand,
 // and has them checked further if need be, until the segment is overdue. Then it offers a gap.
-func (p *Pipeline) list(ctx context.Context, t *transcoding, renditions []rendition) (playlist.Entry, []rendition, error) {
+func (p *Pipeline) list(ctx context.Context, t *transcoding, renditions []rendition) (playview.Entry, []rendition, error) {
 	timely, cancel := context.WithDeadline(ctx, t.source.Ingested.Add(deadlines.Gap))
 	defer cancel()
 	standard, lasts := scheduler.Sampled, p.Playlists.TimeToTakeUp(t.Header.Channel)
@@ -53,16 +53,16 @@ func (p *Pipeline) list(ctx context.Context, t *transcoding, renditions []rendit
 		offer.Expires = time.Now().Add(lasts)
 		entry, err := t.decide(ctx, offer)
 		switch {
-		case errors.Is(err, playlist.ErrStale):
+		case errors.Is(err, playview.ErrStale):
 			lasts *= 2 // Or a slow ledger would list nothing.
-		case errors.Is(err, playlist.ErrOtherParts):
+		case errors.Is(err, playview.ErrOtherParts):
 			offer = p.offer(timely, t, renditions)
-		case errors.Is(err, playlist.ErrDisputed):
+		case errors.Is(err, playview.ErrDisputed):
 			standard = scheduler.Refereed
-		case errors.Is(err, playlist.ErrTakenOver) && !offer.Listing.Gap() && time.Since(t.source.Ingested) < deadlines.Gap-shortestCheck:
+		case errors.Is(err, playview.ErrTakenOver) && !offer.Listing.Gap() && time.Since(t.source.Ingested) < deadlines.Gap-shortestCheck:
 			// The gateway that took the position over has failed, and its check may have rejected these outputs.
 			standard = max(standard, scheduler.Checked)
-		case errors.Is(err, playlist.ErrTakenOver) && ctx.Err() == nil:
+		case errors.Is(err, playview.ErrTakenOver) && ctx.Err() == nil:
 			<-timely.Done() // The other gateway may have outputs.
 		case !errors.Is(err, playlink.ErrUnavailable) || !pace.Sleep(timely, retryEvery):
 			return entry, renditions, passing(err)
@@ -72,7 +72,7 @@ func (p *Pipeline) list(ctx context.Context, t *transcoding, renditions []rendit
 	}
 }
 
-func (t *transcoding) decide(ctx context.Context, offer playlink.Offer) (playlist.Entry, error) {
+func (t *transcoding) decide(ctx context.Context, offer playlink.Offer) (playview.Entry, error) {
 	if !offer.Listing.Gap() {
 		defer t.timeListing(time.Now())
 	}
@@ -94,8 +94,8 @@ func (p *Pipeline) offer(ctx context.Context, t *transcoding, renditions []rendi
 		offer.UnstatedMs = t.source.Expect.UnstatedMs()
 	}
 	sealed := p.seal(t, renditions)
-	listing := playlist.Listing{Proof: proof.Sum(sealed), Time: t.source.Source.Time, Captions: t.source.Expect.CaptionChannels()}
-	listing.Renditions = make([]playlist.Rendition, len(renditions))
+	listing := playview.Listing{Proof: proof.Sum(sealed), Time: t.source.Source.Time, Captions: t.source.Expect.CaptionChannels()}
+	listing.Renditions = make([]playview.Rendition, len(renditions))
 	for i, r := range renditions {
 		listing.Renditions[i] = r.Rendition
 	}

@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"github.com/tombola-live/tombola/internal/gateway/scheduler"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/media/validate"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/proof"
@@ -16,7 +16,7 @@ import (
 
 // A rendition is one that is ready to be listed.
 type rendition struct {
-	playlist.Rendition
+	playview.Rendition
 	data []byte
 	// receipt is set if it had a job of its own. derived says that the seal must name it instead.
 	receipt *proof.Receipt
@@ -27,15 +27,15 @@ type rendition struct {
 }
 
 // transferFlags marks the code points of high dynamic range.
-var transferFlags = map[uint8]playlist.Flags{16: playlist.PQ, 18: playlist.HLG}
+var transferFlags = map[uint8]playview.Flags{16: playview.PQ, 18: playview.HLG}
 
 func newRendition(name string, hash proof.Hash, data []byte, shape validate.Shape) rendition {
-	r := rendition{data: data, Rendition: playlist.Rendition{
+	r := rendition{data: data, Rendition: playview.Rendition{
 		Name: name, Hash: hash, Bytes: uint32(len(data)), Width: shape.Width, Height: shape.Height, Codecs: shape.Codecs,
 		FrameRate: uint16(min(shape.FrameRate/10, math.MaxUint16)), Flags: transferFlags[shape.Transfer],
 	}}
 	if shape.Dependent {
-		r.Flags |= playlist.Dependent
+		r.Flags |= playview.Dependent
 	}
 	return r
 }
@@ -43,11 +43,11 @@ func newRendition(name string, hash proof.Hash, data []byte, shape validate.Shap
 // renditionOf lists a worker's output under a name, which need not be its job's.
 func renditionOf(name string, out *scheduler.Output) rendition {
 	r := newRendition(name, out.Receipt.Output, out.Data, out.Shape)
-	r.ResultID = playlist.ResultIDOf(&out.Receipt)
+	r.ResultID = playview.ResultIDOf(&out.Receipt)
 	if r.engine = out.Receipt.Job.Engine; name == out.Receipt.Job.Profile.Name {
 		r.receipt, r.price = &out.Receipt, out.Price
 	} else {
-		r.Flags, r.derived = r.Flags|playlist.Substitute, true
+		r.Flags, r.derived = r.Flags|playview.Substitute, true
 	}
 	return r
 }

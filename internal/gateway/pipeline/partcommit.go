@@ -11,7 +11,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/gateway/scheduler"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/media/validate"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/protocol/work"
@@ -96,7 +96,7 @@ func (p *Pipeline) takePart(ctx, wanted context.Context, t *transcoding, e partE
 			return nil // The later parts that were shown must be compared too.
 		}
 		if len(made) == 0 {
-			return playlist.ErrOtherParts
+			return playview.ErrOtherParts
 		}
 	case part.Mark == nil:
 		return nil // The listing is about to copy it.
@@ -148,7 +148,7 @@ func (t *transcoding) ticketsOf(outputs []*scheduler.Output) []proof.Hash {
 // commitPart rides out a change of leader. As with a listing, a part that the ledger has not taken up soon is reviewed again.
 func (p *Pipeline) commitPart(ctx, wanted context.Context, t *transcoding, sealed *sealedPart, outputs []*scheduler.Output) error {
 	part := outputs[0].Part
-	offer := &playlink.PartOffer{Part: sealed.Part, Checked: t.Resent, Input: playlist.PartInput{Bytes: uint32(len(part.Expect.Data)), Hash: part.Input().Hash}}
+	offer := &playlink.PartOffer{Part: sealed.Part, Checked: t.Resent, Input: playview.PartInput{Bytes: uint32(len(part.Expect.Data)), Hash: part.Input().Hash}}
 	offer.Price = price(sealed.made)
 	for _, r := range sealed.made {
 		offer.Input.Engines = append(offer.Input.Engines, r.engine)
@@ -159,7 +159,7 @@ func (p *Pipeline) commitPart(ctx, wanted context.Context, t *transcoding, seale
 		case err == nil:
 			partWait.Observe((time.Since(t.end) + milliseconds(t.Header.NominalMs) - milliseconds(validate.PartEndMs(sealed.Index))).Seconds())
 			return nil
-		case errors.Is(err, playlist.ErrStale) && wanted.Err() == nil:
+		case errors.Is(err, playview.ErrStale) && wanted.Err() == nil:
 			lasts *= 2
 		case !errors.Is(err, playlink.ErrUnavailable) || !pace.Sleep(wanted, retryEvery):
 			return err

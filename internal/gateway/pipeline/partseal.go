@@ -6,7 +6,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/gateway/scheduler"
 	"github.com/tombola-live/tombola/internal/gateway/segmentstore"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -43,7 +43,7 @@ func (t *transcoding) makePart(part *scheduler.Part, outputs []*scheduler.Output
 }
 
 // following returns the renditions of the last made part that may follow the committed ones: those whose earlier parts are all committed as they were made.
-func following(committed []playlist.Part, made []madePart) madePart {
+func following(committed []playview.Part, made []madePart) madePart {
 	last := len(made) - 1
 	return slices.DeleteFunc(slices.Clone(made[last]), func(r rendition) bool {
 		for i := range last {
@@ -58,7 +58,7 @@ func following(committed []playlist.Part, made []madePart) madePart {
 
 // A sealedPart is ready to be held and committed.
 type sealedPart struct {
-	playlist.Part
+	playview.Part
 	made madePart
 	// blobs has one for each rendition. Give the store those of appendBlobs.
 	blobs []segmentstore.Blob
@@ -85,7 +85,7 @@ func (p *Pipeline) sealPart(t *transcoding, part *scheduler.Part, made madePart)
 		return earlier
 	}
 	chain := p.sealChain(t, part.ID, made)
-	sealed := &sealedPart{made: made, Part: playlist.Part{
+	sealed := &sealedPart{made: made, Part: playview.Part{
 		Index: int(part.Index), Last: part.Last, Seal: proof.Digest(p.Network.Key, &chain.Seal), Time: t.Header.Time,
 	}}
 	for i, r := range made {
@@ -93,7 +93,7 @@ func (p *Pipeline) sealPart(t *transcoding, part *scheduler.Part, made madePart)
 		packets := (&proof.PartProof{
 			Channel: chain.Channel, Delegation: chain.Delegation, Part: part.Part.Part, Receipt: origin.Receipt, Gateway: chain.Gateway, Seal: chain.Seal,
 		}).Packets()
-		sealed.Renditions = append(sealed.Renditions, playlist.PartRendition{
+		sealed.Renditions = append(sealed.Renditions, playview.PartRendition{
 			Name: r.Name, Hash: r.Hash, ResultID: r.ResultID, Bytes: uint32(len(r.data) + len(packets)), EndTicks: t.endTicks(part, origin.Receipt),
 		})
 		sealed.blobs = append(sealed.blobs, segmentstore.Blob{Hash: sealed.Key(&sealed.Renditions[i]), Data: r.data, Suffix: packets})
@@ -150,7 +150,7 @@ func makeUp(parts []madePart, whole *rendition) bool {
 }
 
 // sealLastParts returns the parts that follow the committed ones. It returns none if they would be gaps in every rendition.
-func (p *Pipeline) sealLastParts(t *transcoding, committed []playlist.Part, made []madePart) []playlist.Part {
+func (p *Pipeline) sealLastParts(t *transcoding, committed []playview.Part, made []madePart) []playview.Part {
 	all := slices.Clip(committed)
 	for i := len(committed); i < len(made); i++ {
 		next := following(all, made[:i+1])

@@ -16,6 +16,7 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/segmentstore"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/media/clip"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/media/validate"
@@ -41,21 +42,21 @@ type partSim struct {
 
 	machine        *playlist.Machine
 	epoch, elapsed uint64
-	access         playlist.Access
-	broadcast      playlist.Broadcast
+	access         playview.Access
+	broadcast      playview.Broadcast
 	passes         []*simPass
 	delayed        []*pb.Command
 	// stored has what the store would serve for each key.
 	stored        map[proof.Hash][]byte
-	relay, viewer *playlist.View
-	seen          map[proof.Position][]playlist.Part
+	relay, viewer *playview.View
+	seen          map[proof.Position][]playview.Part
 }
 
 // A simPass is one gateway's work on one segment.
 type simPass struct {
 	*transcoding
 	gateway   uint64
-	committed []playlist.Part
+	committed []playview.Part
 	// outputs has each job's parts, as its present worker makes them.
 	outputs [][]*scheduler.Output
 }
@@ -69,7 +70,7 @@ func TestShownPartsAreAPrefixOfTheListedRenditionOrTheRestAreGaps(t *testing.T) 
 		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
 			s := &partSim{
 				t: t, Rand: rand.New(rand.NewPCG(seed, 0)), pipeline: p, outline: outline, tally: tally,
-				machine: playlist.NewMachine(), stored: map[proof.Hash][]byte{}, seen: map[proof.Position][]playlist.Part{},
+				machine: playlist.NewMachine(), stored: map[proof.Hash][]byte{}, seen: map[proof.Position][]playview.Part{},
 			}
 			s.changeLeader()
 			s.startBroadcast()
@@ -134,13 +135,13 @@ func (s *partSim) changeLeader() {
 	if out := s.machine.Apply(&pb.Batch{Version: version.Newest, Epoch: s.epoch, Begins: true}); len(out.Changed) > 0 {
 		s.push()
 	}
-	if whole, _ := s.machine.Since("news", playlist.Cursor{}); whole != nil {
+	if whole, _ := s.machine.Since("news", playview.Cursor{}); whole != nil {
 		require.Equal(s.t, s.merge(nil, whole), s.relay, "the changes add up to the whole view")
 	}
 }
 
 func (s *partSim) startBroadcast() {
-	start := &pb.Start{Nonce: fmt.Appendf(nil, "%016x", s.Uint64()), Ladder: playlist.LadderProto(simLadder)}
+	start := &pb.Start{Nonce: fmt.Appendf(nil, "%016x", s.Uint64()), Ladder: playview.LadderProto(simLadder)}
 	s.broadcast = s.apply(&pb.Command{Op: &pb.Command_Start{Start: start}}).Broadcast
 }
 
@@ -254,7 +255,7 @@ func (s *partSim) release(pass *simPass) {
 
 func (s *partSim) decide(pass *simPass) (over bool) {
 	var renditions []rendition
-	var listing playlist.Listing
+	var listing playview.Listing
 	pass.Outputs = nil
 	for job, parts := range pass.outputs {
 		if trimmed := job == 0 && s.IntN(20) == 0; trimmed {
@@ -278,20 +279,20 @@ func (s *partSim) decide(pass *simPass) (over bool) {
 	listing.Time, listing.Holders = pass.Header.Time, s.hold(pass, pass.blobs(renditions, made))
 	r, answered := s.send(pass, &pb.Command{Op: &pb.Command_Decide{Decide: &pb.Decide{
 		Segment: pass.about("source"), Listing: listing.Proto(), Until: uint64(s.machine.Now() + 12_000), Checked: pass.Resent,
-		PartsSeen: uint32(len(pass.committed)), Parts: playlist.PartsProto(last),
+		PartsSeen: uint32(len(pass.committed)), Parts: playview.PartsProto(last),
 	}}})
-	return answered && r.Refusal != playlist.ErrOtherParts
+	return answered && r.Refusal != playview.ErrOtherParts
 }
 
-func (s *partSim) merge(old *playlist.View, encoded []byte) *playlist.View {
-	change, err := playlist.DecodeChange(encoded)
+func (s *partSim) merge(old *playview.View, encoded []byte) *playview.View {
+	change, err := playview.DecodeChange(encoded)
 	require.NoError(s.t, err)
 	view, follows := change.Merge(old)
 	require.True(s.t, follows)
 	return view
 }
 
-func endOf(view *playlist.View) (end playlist.Cursor) {
+func endOf(view *playview.View) (end playview.Cursor) {
 	if view != nil {
 		end = view.End()
 	}
@@ -317,8 +318,8 @@ func (s *partSim) read() {
 	if public := v.Public().Parts; len(public) < len(v.Parts) {
 		s.tally["hidden parts"]++
 	}
-	require.False(s.t, slices.ContainsFunc(v.Public().Parts, func(p playlist.Part) bool { return p.Private }))
-	for _, entry := range v.Entries[max(len(v.Entries)-playlist.PartsKeptFor, 0):] {
+	require.False(s.t, slices.ContainsFunc(v.Public().Parts, func(p playview.Part) bool { return p.Private }))
+	for _, entry := range v.Entries[max(len(v.Entries)-playview.PartsKeptFor, 0):] {
 		if entry.Position >= before.Position {
 			s.checkEntry(&entry, s.checkParts(entry.Position))
 		}
@@ -326,7 +327,7 @@ func (s *partSim) read() {
 	s.checkParts(v.Next())
 }
 
-func (s *partSim) checkParts(position proof.Position) []playlist.Part {
+func (s *partSim) checkParts(position proof.Position) []playview.Part {
 	parts, earlier := s.viewer.PartsAt(position), s.seen[position]
 	require.GreaterOrEqual(s.t, len(parts), len(earlier), "a part of %d has gone", position)
 	for i, part := range parts {
@@ -344,7 +345,7 @@ func (s *partSim) checkParts(position proof.Position) []playlist.Part {
 	return parts
 }
 
-func (s *partSim) checkEntry(entry *playlist.Entry, parts []playlist.Part) {
+func (s *partSim) checkEntry(entry *playview.Entry, parts []playview.Part) {
 	var ms uint32
 	for _, part := range parts {
 		require.Equal(s.t, []any{entry.Time, entry.Discontinuity}, []any{part.Time, part.Discontinuity})
@@ -371,7 +372,7 @@ func (s *partSim) checkEntry(entry *playlist.Entry, parts []playlist.Part) {
 }
 
 // play joins a rendition's parts, up to its first gap.
-func (s *partSim) play(parts []playlist.Part, rendition string) (played []byte, whole bool) {
+func (s *partSim) play(parts []playview.Part, rendition string) (played []byte, whole bool) {
 	for i, part := range parts {
 		r := part.Find(rendition)
 		if r == nil {

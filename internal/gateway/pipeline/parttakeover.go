@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/media/validate"
 	"github.com/tombola-live/tombola/proof"
@@ -15,7 +15,7 @@ import (
 // This file goes on with a segment of which an earlier pass has committed parts. That was usually at a gateway that has died since.
 // Workers make the segment again from its start, and its parts go on in each rendition whose replay matches what was shown.
 
-var errOtherSource = fmt.Errorf("%w: parts of it have been shown, and this one does not begin with their source", playlist.ErrConflict)
+var errOtherSource = fmt.Errorf("%w: parts of it have been shown, and this one does not begin with their source", playview.ErrConflict)
 
 // takeOverParts is called once the position is taken, and before the jobs start.
 func (p *Pipeline) takeOverParts(t *transcoding) error {
@@ -55,11 +55,11 @@ func beginsWith(data []byte, bytes uint32, hash proof.Hash) bool {
 
 // A mismatch is a part of an earlier pass that differs from its replay, though both are of one source and one engine.
 type mismatch struct {
-	shown  *playlist.Part
+	shown  *playview.Part
 	replay *rendition
 }
 
-func (t *transcoding) mismatches(committed playlist.CommittedParts, made []madePart, source []byte) (all []mismatch) {
+func (t *transcoding) mismatches(committed playview.CommittedParts, made []madePart, source []byte) (all []mismatch) {
 	for i := range min(len(committed.Parts), len(made)) {
 		shown := &committed.Parts[i]
 		if t.sealedHere(shown) {
@@ -77,13 +77,13 @@ func (t *transcoding) mismatches(committed playlist.CommittedParts, made []madeP
 	return all
 }
 
-func (t *transcoding) sealedHere(shown *playlist.Part) bool {
+func (t *transcoding) sealedHere(shown *playview.Part) bool {
 	own := t.parts.sealed[shown.Index]
 	return own != nil && own.Seal == shown.Seal
 }
 
 // cutEarlierParts returns what a listing's wholes have in place of the parts that an earlier pass committed. Their workers need not have signed any.
-func (t *transcoding) cutEarlierParts(committed playlist.CommittedParts, listing []rendition) []madePart {
+func (t *transcoding) cutEarlierParts(committed playview.CommittedParts, listing []rendition) []madePart {
 	all := make([]madePart, min(len(committed.Parts), len(t.Parts())))
 	for i := range all {
 		for _, cut := range listing {
@@ -96,7 +96,7 @@ func (t *transcoding) cutEarlierParts(committed playlist.CommittedParts, listing
 	return all
 }
 
-func shownResultIDs(mismatches []mismatch) (ids []playlist.ResultID) {
+func shownResultIDs(mismatches []mismatch) (ids []playview.ResultID) {
 	for _, m := range mismatches {
 		ids = append(ids, m.shown.Find(m.replay.Name).ResultID)
 	}
@@ -104,7 +104,7 @@ func shownResultIDs(mismatches []mismatch) (ids []playlist.ResultID) {
 }
 
 // disputeEarlierParts has a referee make each rendition whose replay differs from a shown part, and judge that part's worker.
-func (p *Pipeline) disputeEarlierParts(t *transcoding, committed playlist.CommittedParts, made []madePart, source []byte) {
+func (p *Pipeline) disputeEarlierParts(t *transcoding, committed playview.CommittedParts, made []madePart, source []byte) {
 	mismatches := t.mismatches(committed, made, source)
 	if len(mismatches) > 0 {
 		t.state.doubted.Store(new(shownResultIDs(mismatches)))

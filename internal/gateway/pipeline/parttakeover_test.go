@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/gateway/scheduler"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -21,10 +21,10 @@ func TestAnotherGatewaysPartsAreHeldAgainstAWholeWhoseWorkerSignedNone(t *testin
 	require.NoError(t, err)
 	listing := []rendition{renditionOf(profile.Name, &scheduler.Output{Data: whole, Receipt: proof.Receipt{Job: proof.Job{Profile: profile}}})}
 
-	committed := playlist.CommittedParts{Input: playlist.PartInput{Hash: proof.Sum(nil), Engines: []string{""}}}
+	committed := playview.CommittedParts{Input: playview.PartInput{Hash: proof.Sum(nil), Engines: []string{""}}}
 	for index, part := range seg.Parts()[:3] {
-		shown := playlist.PartRendition{Name: profile.Name, Hash: proof.Sum(part.Media(profile, whole))}
-		committed.Parts = append(committed.Parts, playlist.Part{Index: index, Renditions: []playlist.PartRendition{shown}})
+		shown := playview.PartRendition{Name: profile.Name, Hash: proof.Sum(part.Media(profile, whole))}
+		committed.Parts = append(committed.Parts, playview.Part{Index: index, Renditions: []playview.PartRendition{shown}})
 	}
 	require.Empty(t, seg.mismatches(committed, seg.cutEarlierParts(committed, listing), source.Data))
 	committed.Parts[1].Renditions[0].Hash[0]++

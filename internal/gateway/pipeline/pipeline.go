@@ -18,6 +18,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -57,9 +58,9 @@ type channelState struct {
 	started atomic.Uint64
 	ladder  atomic.Pointer[broadcastLadder]
 	// doubted has the last parts of another gateway that differed from their replay here.
-	doubted atomic.Pointer[[]playlist.ResultID]
+	doubted atomic.Pointer[[]playview.ResultID]
 	// refuted has the newest outputs that this gateway knows to be wrong. It is replaced under mu.
-	refuted atomic.Pointer[[]playlist.Withdrawal]
+	refuted atomic.Pointer[[]playview.Withdrawal]
 	// shown is a position before which the playlist is known to have shown all.
 	shown atomic.Uint64
 	// lastBound is the bound on its last segment's renditions.
@@ -84,12 +85,12 @@ func (p *Pipeline) Grace() time.Duration { return p.Playlists.Grace() }
 func (p *Pipeline) InTouch(channel string) bool { return p.Peers.InTouch(channel) }
 
 // ReadPlaylist implements ingest.Pipeline.
-func (p *Pipeline) ReadPlaylist(ctx context.Context, channel string) (*playlist.View, error) {
+func (p *Pipeline) ReadPlaylist(ctx context.Context, channel string) (*playview.View, error) {
 	return p.Playlists.Read(ctx, channel, nil)
 }
 
 // AwaitListed implements ingest.Gateway.
-func (p *Pipeline) AwaitListed(ctx context.Context, channel string, position proof.Position) (*playlist.View, error) {
+func (p *Pipeline) AwaitListed(ctx context.Context, channel string, position proof.Position) (*playview.View, error) {
 	view, err := p.Playlists.Read(ctx, channel, &position)
 	return view, passing(err)
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/process/pace"
 )
 
@@ -137,7 +137,7 @@ func (p *Pipeline) accept(ctx context.Context, in *ingest.Segment) (*transcoding
 		return nil, err
 	}
 	channel, view, err := p.asBroadcast(ctx, &in.Header, channel)
-	if errors.Is(err, playlist.ErrFenced) && !p.genuine(in, first) {
+	if errors.Is(err, playview.ErrFenced) && !p.genuine(in, first) {
 		err = errUnsigned(in.Header.Channel)
 	}
 	if err != nil {
@@ -165,7 +165,7 @@ func (p *Pipeline) accept(ctx context.Context, in *ingest.Segment) (*transcoding
 
 // explain words a refusal of the playlist group, which hears of a suspension before this gateway does.
 func (p *Pipeline) explain(ctx context.Context, channel string, err error) error {
-	if errors.Is(err, playlist.ErrFenced) {
+	if errors.Is(err, playview.ErrFenced) {
 		if p.Registry.Refresh(ctx); p.Registry.Suspended(channel) {
 			return errSuspended
 		}

@@ -6,13 +6,13 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/ingest"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 )
 
 // A broadcast that silence has closed resumes with its next segment. An encoder has lost its connection by then, but a push needs none.
 
 // reopeningCheckEvery is too short for a playlist to close after a segment that was let in.
-const reopeningCheckEvery = playlist.Silence / 2
+const reopeningCheckEvery = playview.Silence / 2
 
 // A reopeningCheck is the last look at whether a publisher may go on.
 type reopeningCheck struct {

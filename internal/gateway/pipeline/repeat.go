@@ -7,7 +7,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -35,7 +35,7 @@ func (p *Pipeline) processOrRepeat(ctx, arriving context.Context, a *arrival) (i
 	switch earlier, err := p.Playlists.LookUp(ctx, &in.Header, digest); {
 	case errors.Is(err, playlink.ErrUnavailable):
 		return r, passing(err)
-	case errors.Is(err, playlist.ErrConflict) && now.Trailer == nil:
+	case errors.Is(err, playview.ErrConflict) && now.Trailer == nil:
 		return r, errWantsWhole
 	case earlier.Entry != nil:
 		return result(earlier.Entry, channel.With(ladder.ladder), nil), nil

@@ -10,7 +10,7 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/registry"
 	"github.com/tombola-live/tombola/internal/gateway/status"
 	"github.com/tombola-live/tombola/internal/ingest"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/media/validate"
 )
 
@@ -18,7 +18,7 @@ import (
 const decidedElsewhere = "it did not reach a gateway that could list it within 6 s; check the encoder's uplink"
 
 // conclude tells all who follow a segment of its decision.
-func (p *Pipeline) conclude(t *transcoding, entry *playlist.Entry, renditions []rendition, abandoned bool) ingest.Result {
+func (p *Pipeline) conclude(t *transcoding, entry *playview.Entry, renditions []rendition, abandoned bool) ingest.Result {
 	r, level, bytes := result(entry, t.channel, renditions), admission.LevelOf(len(t.Ladder), t.Cut), 0
 	p.tellFleet(t, entry)
 	if r.Gap || r.Partial && len(t.Outputs) < len(t.Ladder) {
@@ -41,7 +41,7 @@ func (p *Pipeline) conclude(t *transcoding, entry *playlist.Entry, renditions []
 }
 
 // tellFleet passes a decision on. Until then, no worker is asked for a result that was on its way when its link ended.
-func (p *Pipeline) tellFleet(t *transcoding, entry *playlist.Entry) {
+func (p *Pipeline) tellFleet(t *transcoding, entry *playview.Entry) {
 	if entry.Gap() {
 		p.Fleet.Unlisted(&t.Segment)
 	} else {
@@ -76,7 +76,7 @@ func (p *Pipeline) delay(t *transcoding, cleared time.Time) string {
 }
 
 // alreadyDecided reports a segment whose position was decided before this gateway could begin it.
-func (p *Pipeline) alreadyDecided(t *transcoding, entry *playlist.Entry) ingest.Result {
+func (p *Pipeline) alreadyDecided(t *transcoding, entry *playview.Entry) ingest.Result {
 	r := result(entry, t.channel, nil)
 	if r.Gap {
 		r.Cause = cmp.Or(p.delay(t, time.Now()), r.Cause)
@@ -85,7 +85,7 @@ func (p *Pipeline) alreadyDecided(t *transcoding, entry *playlist.Entry) ingest.
 }
 
 // result reports the entry that stands, which another gateway may have decided.
-func result(entry *playlist.Entry, channel *registry.Channel, renditions []rendition) ingest.Result {
+func result(entry *playview.Entry, channel *registry.Channel, renditions []rendition) ingest.Result {
 	r := ingest.Result{Gap: entry.Gap(), Partial: !entry.Gap() && entry.Lacks(channel.Ladder)}
 	if r.Gap {
 		r.Cause = decidedElsewhere

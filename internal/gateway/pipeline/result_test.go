@@ -10,7 +10,7 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/fleet"
 	"github.com/tombola-live/tombola/internal/gateway/status"
 	"github.com/tombola-live/tombola/internal/ingest"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 )
 
 func TestAGapIsPutDownToWhatTookItsTime(t *testing.T) {
@@ -31,7 +31,7 @@ func TestAGapIsPutDownToWhatTookItsTime(t *testing.T) {
 			p.Channels.Slept(time.Now(), awake)
 			time.Sleep(c.slept + c.waited)
 			awake += c.waited
-			require.Regexp(t, cause, p.alreadyDecided(late, new(playlist.Entry)).Cause)
+			require.Regexp(t, cause, p.alreadyDecided(late, new(playview.Entry)).Cause)
 			if late.times.Confirmed = time.Now(); c.slept+c.waited > 0 {
 				require.Regexp(t, cause, p.cause(late, true, false))
 			}

@@ -14,7 +14,7 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/scheduler"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/proof"
@@ -53,7 +53,7 @@ type transcoding struct {
 	// firstMark is its publisher's signature on the first chunk, if any.
 	firstMark *proof.Signed
 	// earlierInput is that of the parts which an earlier pass committed, until this source has been held against it.
-	earlierInput *playlist.PartInput
+	earlierInput *playview.PartInput
 }
 
 // newTranscoding checks what has come of a segment, and works out its jobs.

@@ -11,6 +11,7 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/scheduler"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -23,7 +24,7 @@ import (
 const refutedKept = 512
 
 // Refuted returns the outputs of a channel that this gateway knows to be wrong. The slice is never changed.
-func (p *Pipeline) Refuted(channel string) []playlist.Withdrawal {
+func (p *Pipeline) Refuted(channel string) []playview.Withdrawal {
 	if state, ok := p.channels.Load(channel); ok {
 		if refuted := state.(*channelState).refuted.Load(); refuted != nil {
 			return *refuted
@@ -32,13 +33,13 @@ func (p *Pipeline) Refuted(channel string) []playlist.Withdrawal {
 	return nil
 }
 
-func (p *Pipeline) noteRefuted(h *proof.Header, ids []playlist.ResultID) {
+func (p *Pipeline) noteRefuted(h *proof.Header, ids []playview.ResultID) {
 	state := p.state(h.Channel)
 	state.mu.Lock()
 	defer state.mu.Unlock()
 	refuted := slices.Clone(p.Refuted(h.Channel))
 	for _, id := range ids {
-		if w := (playlist.Withdrawal{Position: h.Position, ResultID: id}); !slices.Contains(refuted, w) {
+		if w := (playview.Withdrawal{Position: h.Position, ResultID: id}); !slices.Contains(refuted, w) {
 			refuted = append(refuted, w)
 		}
 	}
@@ -57,8 +58,8 @@ func (p *Pipeline) withdrawConvicted(convictions []*v1.Conviction) {
 // WithdrawRefuted withdraws, in the background, an output that a referee has ruled wrong, and all that it spoils.
 func (p *Pipeline) WithdrawRefuted(receipt proof.Receipt) {
 	h := &proof.Header{Channel: receipt.Job.Channel, Position: receipt.Job.Position}
-	refuted := playlist.ResultIDOf(&receipt)
-	wrong := []playlist.ResultID{refuted}
+	refuted := playview.ResultIDOf(&receipt)
+	wrong := []playview.ResultID{refuted}
 	// A worker is convicted of one part only, and that decides between it and the replay of the rest.
 	if doubted := p.state(h.Channel).doubted.Load(); doubted != nil && slices.Contains(*doubted, refuted) {
 		wrong = *doubted
@@ -70,15 +71,15 @@ func (p *Pipeline) WithdrawRefuted(receipt proof.Receipt) {
 	}
 }
 
-func resultIDsOf(outputs []*scheduler.Output) (ids []playlist.ResultID) {
+func resultIDsOf(outputs []*scheduler.Output) (ids []playview.ResultID) {
 	for _, out := range outputs {
-		ids = append(ids, playlist.ResultIDOf(&out.Receipt))
+		ids = append(ids, playview.ResultIDOf(&out.Receipt))
 	}
 	return ids
 }
 
 // withdraw takes effect here at once, and is committed in the background.
-func (p *Pipeline) withdraw(h *proof.Header, ids []playlist.ResultID) {
+func (p *Pipeline) withdraw(h *proof.Header, ids []playview.ResultID) {
 	p.noteRefuted(h, ids)
 	p.openTasks.Add(1)
 	go func() {
@@ -88,7 +89,7 @@ func (p *Pipeline) withdraw(h *proof.Header, ids []playlist.ResultID) {
 }
 
 // commitWithdrawal tells the playlist group that bytes which it may have shown are wrong.
-func (p *Pipeline) commitWithdrawal(h *proof.Header, ids []playlist.ResultID) {
+func (p *Pipeline) commitWithdrawal(h *proof.Header, ids []playview.ResultID) {
 	// The group's clock stands still in an outage, so the bytes would be served again after one of any length.
 	for some := range slices.Chunk(ids, playlist.MaxWithdrawn) {
 		err := p.Playlists.Withdraw(context.Background(), h.Channel, h.Position, some)

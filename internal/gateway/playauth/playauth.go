@@ -15,7 +15,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/gateway/registry"
 	"github.com/tombola-live/tombola/internal/gateway/viewers"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/protocol/playtoken"
 	"github.com/tombola-live/tombola/proof"
@@ -41,11 +41,11 @@ var (
 type Gate struct {
 	Registry *registry.Registry
 	// Current returns a channel's playlist as of some moment after the call, or nil if it has never broadcast.
-	Current func(ctx context.Context, channel string) (*playlist.View, error)
+	Current func(ctx context.Context, channel string) (*playview.View, error)
 	// TryCurrent is Current, but does not wait out an outage.
-	TryCurrent func(ctx context.Context, channel string) (*playlist.View, error)
+	TryCurrent func(ctx context.Context, channel string) (*playview.View, error)
 	// LastSeen returns the playlist that was read last, or nil.
-	LastSeen func(channel string) (*playlist.View, playlist.Time)
+	LastSeen func(channel string) (*playview.View, playview.Time)
 	// MoneyOutage says whether no gateway reaches the money group, or only this one does not. Neither holds at first.
 	MoneyOutage func() (shared, own bool)
 }
@@ -116,7 +116,7 @@ func (g Gate) withoutToken(ctx context.Context, channel string) error {
 	}
 }
 
-func (g Gate) tryCurrent(ctx context.Context, channel string) (*playlist.View, error) {
+func (g Gate) tryCurrent(ctx context.Context, channel string) (*playview.View, error) {
 	ctx, cancel := context.WithTimeout(ctx, recheckLimit)
 	defer cancel()
 	return g.TryCurrent(ctx, channel)
@@ -124,7 +124,7 @@ func (g Gate) tryCurrent(ctx context.Context, channel string) (*playlist.View, e
 
 // judgeWithoutToken takes a current view, which is nil if the channel is deleted or has never broadcast.
 // It has no live video then, and recordings are served only by a fresh copy.
-func judgeWithoutToken(access registry.Access, view *playlist.View) error {
+func judgeWithoutToken(access registry.Access, view *playview.View) error {
 	switch {
 	case view == nil && !access.Private:
 		return nil
@@ -151,7 +151,7 @@ func (g Gate) refreshed(ctx context.Context, channel string) (registry.Access, e
 	return access, nil
 }
 
-func (g Gate) judge(access registry.Access, view *playlist.View, subject viewers.Subject, token string) error {
+func (g Gate) judge(access registry.Access, view *playview.View, subject viewers.Subject, token string) error {
 	grant, err := playtoken.Verify(token, access.Secret)
 	switch {
 	case err != nil:

@@ -14,7 +14,7 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/registry"
 	"github.com/tombola-live/tombola/internal/gateway/viewers"
 	"github.com/tombola-live/tombola/internal/ledger/money"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/protocol/playtoken"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
@@ -28,7 +28,7 @@ type ledger struct {
 	keys                              []string
 	private, cutOff                   bool
 	deleted, noPlaylist, sharedOutage bool
-	access                            playlist.Access
+	access                            playview.Access
 	revoked                           []*v1.Holder
 }
 
@@ -62,7 +62,7 @@ func (l *ledger) change(do func()) {
 
 func (l *ledger) restrict(do func()) {
 	l.change(do)
-	l.access = playlist.Access{Version: l.version, Private: l.private, CreationID: l.creation}
+	l.access = playview.Access{Version: l.version, Private: l.private, CreationID: l.creation}
 }
 
 func (l *ledger) token(t *testing.T, key string) string {
@@ -72,18 +72,18 @@ func (l *ledger) token(t *testing.T, key string) string {
 }
 
 func (l *ledger) gate(t *testing.T) Gate {
-	current := func(context.Context, string) (*playlist.View, error) {
+	current := func(context.Context, string) (*playview.View, error) {
 		if l.noPlaylist {
 			return nil, viewers.ErrNotCurrent
 		}
 		if l.deleted {
 			return nil, nil
 		}
-		return &playlist.View{Access: l.access}, nil
+		return &playview.View{Access: l.access}, nil
 	}
 	gate := Gate{
 		Registry: registry.New(l, 1<<20), Current: current, TryCurrent: current,
-		LastSeen:    func(string) (*playlist.View, playlist.Time) { return &playlist.View{Access: l.access}, 0 },
+		LastSeen:    func(string) (*playview.View, playview.Time) { return &playview.View{Access: l.access}, 0 },
 		MoneyOutage: func() (shared, own bool) { return l.sharedOutage, false },
 	}
 	go gate.Registry.Follow(t.Context(), func(registry.Update) {}) //nolint:errcheck // It ends with the test.

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 )
 
 // Access says who may watch a channel.
@@ -49,7 +49,7 @@ func (d *Registry) AccessChanges(channel string) uint64 {
 }
 
 // HasSuccessor reports whether a playlist with this access is not that of the channel that has the name in the copy.
-func (d *Registry) HasSuccessor(channel string, access playlist.Access) bool {
+func (d *Registry) HasSuccessor(channel string, access playview.Access) bool {
 	c := d.Channel(channel)
 	return c != nil && access.IsOfNamesake(c.CreationID, c.recreated)
 }

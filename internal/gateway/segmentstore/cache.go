@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -31,7 +31,7 @@ type segment struct {
 	channel            string
 	position           proof.Position
 	blobs              []Blob
-	until, lingerUntil playlist.Time
+	until, lingerUntil playview.Time
 	// part says that it is from a HoldPart.
 	part bool
 	custody
@@ -69,7 +69,7 @@ type shelf struct {
 // replacement returns the first held segment that pushes seg out of the last few of its playlist, or nil.
 func (sh *shelf) replacement(seg *segment) *segment {
 	for _, later := range sh.segments {
-		if later.held && !later.part && later.position >= seg.position+playlist.MinEntries {
+		if later.held && !later.part && later.position >= seg.position+playview.MinEntries {
 			return later
 		}
 	}
@@ -77,16 +77,16 @@ func (sh *shelf) replacement(seg *segment) *segment {
 }
 
 // mayBeListed reports whether a held segment may be in its playlist.
-func (sh *shelf) mayBeListed(seg *segment, now playlist.Time) bool {
-	return now < seg.until || now < seg.until.Add(playlist.Overstay) && sh.replacement(seg) == nil
+func (sh *shelf) mayBeListed(seg *segment, now playview.Time) bool {
+	return now < seg.until || now < seg.until.Add(playview.Overstay) && sh.replacement(seg) == nil
 }
 
 // expired reports whether no viewer can need a segment. One that has overstayed lingers while its replacement is listed.
-func (sh *shelf) expired(seg *segment, now playlist.Time) bool {
+func (sh *shelf) expired(seg *segment, now playview.Time) bool {
 	if now <= seg.lingerUntil {
 		return seg.absorbed
 	}
-	if !seg.held || now > seg.until.Add(playlist.Overstay+lingerMargin) {
+	if !seg.held || now > seg.until.Add(playview.Overstay+lingerMargin) {
 		return true
 	}
 	later := sh.replacement(seg)
@@ -242,7 +242,7 @@ func without(list []*segment, seg *segment) []*segment {
 // sweep drops what the playlists no longer need. While a group's clock stands still, its bytes stay.
 // It returns the segments that may still be listed and whose partner is lost.
 // The caller must call copied for each.
-func (c *cache) sweep(clock func(string) playlist.Time, alive []incarnation) (orphans []*segment) {
+func (c *cache) sweep(clock func(string) playview.Time, alive []incarnation) (orphans []*segment) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	var expired []*segment
@@ -274,7 +274,7 @@ func (c *cache) sweep(clock func(string) playlist.Time, alive []incarnation) (or
 }
 
 // inventory returns a copy of each held segment, as it is now: those that may be listed, and the rest that are still needed.
-func (c *cache) inventory(clock func(string) playlist.Time) (listed, removed []*segment) {
+func (c *cache) inventory(clock func(string) playview.Time) (listed, removed []*segment) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for channel, sh := range c.shelves {

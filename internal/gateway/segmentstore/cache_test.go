@@ -6,12 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
 
-func at(now playlist.Time) func(string) playlist.Time {
-	return func(string) playlist.Time { return now }
+func at(now playview.Time) func(string) playview.Time {
+	return func(string) playview.Time { return now }
 }
 
 func newCache(limit int64) *cache { return &cache{limit: limit, shelves: map[string]*shelf{}} }
@@ -20,7 +20,7 @@ func has(c *cache, b Blob) bool { return c.find("news", b.Hash, "") != nil }
 
 // fetched adds a blob as a fetch does, with a viewer.
 func fetched(c *cache, b Blob, cut func()) (done func()) {
-	return c.lend(&segment{channel: "news", blobs: []Blob{b}, lingerUntil: playlist.Time(10_000).Add(fetchedFor)}, cut)
+	return c.lend(&segment{channel: "news", blobs: []Blob{b}, lingerUntil: playview.Time(10_000).Add(fetchedFor)}, cut)
 }
 
 func TestBytesGoOnlyAfterTheirGrace(t *testing.T) {
@@ -28,11 +28,11 @@ func TestBytesGoOnlyAfterTheirGrace(t *testing.T) {
 	first, second, shared, cached := blobs[0], blobs[1], blobs[2], blobs[3]
 	c.hold(&segment{id: segmentID{1, 1}, channel: "news", blobs: []Blob{first, shared}, until: 12_000, lingerUntil: 28_000, custody: custody{partner: 5}})
 	c.hold(&segment{id: segmentID{2, 1}, channel: "news", blobs: []Blob{second, shared}, until: 12_000, lingerUntil: 28_000, custody: custody{partner: 5}})
-	c.hold(&segment{id: segmentID{1, 2}, channel: "news", position: playlist.MinEntries, until: 18_000, lingerUntil: 34_000, custody: custody{partner: 5}})
+	c.hold(&segment{id: segmentID{1, 2}, channel: "news", position: playview.MinEntries, until: 18_000, lingerUntil: 34_000, custody: custody{partner: 5}})
 	fetched(c, cached, nil)()
 
 	for _, step := range []struct {
-		now           playlist.Time
+		now           playview.Time
 		held, fetched bool
 	}{{12_000, true, true}, {14_000, true, true}, {14_001, true, false}, {28_000, true, false}, {28_001, false, false}} {
 		require.Empty(t, c.sweep(at(step.now), []incarnation{5}))
@@ -49,13 +49,13 @@ func TestBytesGoOnlyAfterTheirGrace(t *testing.T) {
 
 func TestAChannelsLastSegmentsAreKeptAndRepairedWhileTheyMayOverstay(t *testing.T) {
 	c, blobs := newCache(1<<20), randomBlobs(10, 10, 10, 10, 10)
-	hold := func(position proof.Position, now playlist.Time) {
+	hold := func(position proof.Position, now playview.Time) {
 		c.hold(&segment{
 			id: segmentID{1, uint64(position)}, channel: "news", position: position, blobs: blobs[position : position+1],
 			until: now + 12_000, lingerUntil: now + 26_500, custody: custody{partner: 5},
 		})
 	}
-	keptAt := func(now playlist.Time) (kept []int) {
+	keptAt := func(now playview.Time) (kept []int) {
 		c.sweep(at(now), []incarnation{5})
 		for i, b := range blobs {
 			if has(c, b) {

@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/identity"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/testutil/simnet"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof"
@@ -60,7 +60,7 @@ func (f *fleet) start(name string, limitBytes int64) *node {
 	n.Store = New(Config{
 		Self: name, Identity: id, Network: f.network.Key(), LimitBytes: cmp.Or(limitBytes, usualLimit), Window: 12 * time.Second,
 		Awake: func() time.Duration { return time.Since(f.born) - time.Duration(n.slept.Load()) },
-		Clock: func(string) playlist.Time { return playlist.Time(f.clock.Load()) },
+		Clock: func(string) playview.Time { return playview.Time(f.clock.Load()) },
 	})
 	ctx, cancel := context.WithCancel(context.Background())
 	var wg sync.WaitGroup
@@ -123,7 +123,7 @@ type held struct {
 	channel string
 	blobs   []Blob
 	holders [2]string
-	until   playlist.Time
+	until   playview.Time
 }
 
 func randomBlobs(sizes ...int) []Blob {
@@ -146,7 +146,7 @@ func (f *fleet) hold(name, channel string, sizes ...int) held {
 }
 
 func (f *fleet) get(name string, h held, hash proof.Hash) ([]byte, error) {
-	entry := &playlist.Entry{Listing: playlist.Listing{Holders: h.holders}, Until: h.until}
+	entry := &playview.Entry{Listing: playview.Listing{Holders: h.holders}, Until: h.until}
 	pieces, done, err := f.nodes[name].LendEntry(f.t.Context(), h.channel, entry, hash, func() {})
 	if err == nil {
 		done()

@@ -4,7 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -33,7 +33,7 @@ func (s *Store) HoldPart(ctx context.Context, channel string, position proof.Pos
 }
 
 // LendPart is LendEntry for a part as it is served: its media, and then its proof.
-func (s *Store) LendPart(ctx context.Context, channel string, part *playlist.Part, r *playlist.PartRendition, cut func()) (pieces [][]byte, done func(), err error) {
+func (s *Store) LendPart(ctx context.Context, channel string, part *playview.Part, r *playview.PartRendition, cut func()) (pieces [][]byte, done func(), err error) {
 	// Players ask for a part only while it is among the newest, so a copy that was fetched goes sooner than a segment's.
 	return s.lend(ctx, channel, part.Key(r), part.Holders, cut)
 }

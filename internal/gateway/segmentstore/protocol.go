@@ -1,7 +1,7 @@
 package segmentstore
 
 import (
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
@@ -54,7 +54,7 @@ type copyRequest struct {
 	id                 segmentID
 	channel            string
 	position           proof.Position
-	until, lingerUntil playlist.Time
+	until, lingerUntil playview.Time
 	partner            incarnation
 	part               bool
 	blobs              []blobHead

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 )
 
 func TestExpiredSegmentsStayForRecordersWhileTheyAreNeededAndThereIsRoom(t *testing.T) {
@@ -19,7 +19,7 @@ func TestExpiredSegmentsStayForRecordersWhileTheyAreNeededAndThereIsRoom(t *test
 			cfg:   Config{Window: 12 * time.Second, Clock: at(now), Unfetched: func(context.Context) time.Duration { return unfetched }},
 			cache: cache{limit: 4 * (size + blobOverhead), shelves: map[string]*shelf{}, recorded: func(name string) bool { return name == "news" }},
 		}
-		hold := func(channel string, i int, listed playlist.Time) {
+		hold := func(channel string, i int, listed playview.Time) {
 			require.True(t, s.cache.hold(&segment{id: segmentID{1, uint64(i)}, channel: channel, blobs: blobs[i : i+1], until: listed + 12_000}))
 		}
 		kept := func() (numbers []int) {

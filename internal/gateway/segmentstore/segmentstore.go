@@ -19,7 +19,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/tombola-live/tombola/internal/identity"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -46,7 +46,7 @@ type Config struct {
 	// Window is how long a segment stays in its playlist.
 	Window time.Duration
 	// Clock reads the clock of a channel's playlist group. It may lag, but must never be ahead.
-	Clock func(channel string) playlist.Time
+	Clock func(channel string) playview.Time
 	// Awake is a clock that stands still while this process is paused.
 	Awake func() time.Duration
 	// Receiving, if set, is told of each copy that begins to arrive, and end of its end.
@@ -101,7 +101,7 @@ func New(cfg Config) *Store {
 // Hold keeps a segment's blobs here and on a second gateway, until the channel's clock has passed until.
 // The last of a channel are kept for as long as they may overstay in its playlist.
 // The second holder's name is empty only in a network of one gateway.
-func (s *Store) Hold(ctx context.Context, channel string, position proof.Position, blobs []Blob) (holders [2]string, until playlist.Time, err error) {
+func (s *Store) Hold(ctx context.Context, channel string, position proof.Position, blobs []Blob) (holders [2]string, until playview.Time, err error) {
 	seg := s.newSegment(channel, position, blobs)
 	if holders, err = s.holdTwice(ctx, seg); err != nil {
 		return holders, 0, err
@@ -153,7 +153,7 @@ func (s *Store) holdTwice(ctx context.Context, seg *segment) (holders [2]string,
 
 // LendEntry returns the pieces of one of an entry's blobs, which the caller must not change. They count as in use until done is called.
 // If their memory is needed before then, the store calls cut, which must end that use and must not block.
-func (s *Store) LendEntry(ctx context.Context, channel string, entry *playlist.Entry, hash proof.Hash, cut func()) (pieces [][]byte, done func(), err error) {
+func (s *Store) LendEntry(ctx context.Context, channel string, entry *playview.Entry, hash proof.Hash, cut func()) (pieces [][]byte, done func(), err error) {
 	return s.lend(ctx, channel, hash, entry.Holders, cut)
 }
 
@@ -188,7 +188,7 @@ func (s *Store) fetchSegment(channel string, hash proof.Hash, holders [2]string)
 }
 
 // Fetch gets one of an entry's blobs from another gateway, and keeps no copy. It is all that a recorder uses of a store.
-func (s *Store) Fetch(ctx context.Context, channel string, entry *playlist.Entry, hash proof.Hash) ([]byte, error) {
+func (s *Store) Fetch(ctx context.Context, channel string, entry *playview.Entry, hash proof.Hash) ([]byte, error) {
 	return s.FetchFrom(ctx, channel, hash, entry.Holders)
 }
 

@@ -17,14 +17,14 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/fleet"
 	"github.com/tombola-live/tombola/internal/gateway/scheduler"
 	"github.com/tombola-live/tombola/internal/ingest"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
 
 const (
 	maxRecent = 30
 	// A channel stays live for a minute after its last segment, and is known here for all of that.
-	knownFor = playlist.Silence + deadlines.Gap
+	knownFor = playview.Silence + deadlines.Gap
 	// An incident takes about 800 bytes, so all of them take 16 MB.
 	perChannel, inAll, keptFor = 64, 20_000, 24 * time.Hour
 	maxRuns                    = 16

@@ -8,7 +8,7 @@ import (
 	"slices"
 
 	"github.com/tombola-live/tombola/internal/gateway/viewers"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/recording/library"
 	"github.com/tombola-live/tombola/internal/thumbnail"
 )
@@ -38,7 +38,7 @@ type Thumbnails interface {
 type LiveRoute interface {
 	viewers.Route
 	// Current returns a channel's view, or nil if it has never broadcast.
-	Current(ctx context.Context, channel string) (*playlist.View, error)
+	Current(ctx context.Context, channel string) (*playview.View, error)
 }
 
 // WithThumbnails adds those of live channels to their route.
@@ -79,7 +79,7 @@ func (l liveThumbnails) Serve(r *viewers.Request) error {
 
 // pickLive returns the segment for a live picture, or nil. Positions form groups of liveEvery, and it takes the first usable segment
 // of the newest group that has one. So all gateways pick the same, until the next group begins.
-func pickLive(view *playlist.View, width int, hasToken bool) (picked *playlist.Entry, rendition playlist.Rendition) {
+func pickLive(view *playview.View, width int, hasToken bool) (picked *playview.Entry, rendition playview.Rendition) {
 	if view == nil || view.Ended {
 		return nil, rendition
 	}
@@ -88,7 +88,7 @@ func pickLive(view *playlist.View, width int, hasToken bool) (picked *playlist.E
 		if groupHasOne || e.Private && !hasToken {
 			continue
 		}
-		standing := slices.DeleteFunc(slices.Clone(e.Renditions), func(r playlist.Rendition) bool { return view.Withdrawn(e.Position, r.ResultID) })
+		standing := slices.DeleteFunc(slices.Clone(e.Renditions), func(r playview.Rendition) bool { return view.Withdrawn(e.Position, r.ResultID) })
 		if usable, ok := thumbnail.Rendition(standing, width); ok {
 			picked, rendition = &view.Entries[i], usable
 		}

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/recording"
 	"github.com/tombola-live/tombola/internal/testutil/recordingtest"
 	"github.com/tombola-live/tombola/internal/thumbnail"
@@ -69,17 +69,17 @@ func TestARecordingsThumbnailIsFromItsMomentOrSaysWhyNot(t *testing.T) {
 func TestALiveThumbnailIsFromARecentKeyframeThatTheViewerMayHave(t *testing.T) {
 	// From position 6 on: k has a keyframe, d has none, g is a gap, p is private and w was withdrawn.
 	for letters, want := range map[string]proof.Position{"kk": 6, "kkk": 8, "kkkkkk": 8, "kkkkkkk": 12, "kkgdwk": 11, "kkkgggg": 8, "pppk": 9, "gdpw": 0} {
-		view := new(playlist.View)
+		view := new(playview.View)
 		for i, letter := range letters {
-			e, rendition := playlist.Entry{Position: proof.Position(6 + i), Private: letter == 'p'}, playlist.Rendition{Width: 640, Hash: proof.Hash{1}, ResultID: playlist.ResultID{2}}
+			e, rendition := playview.Entry{Position: proof.Position(6 + i), Private: letter == 'p'}, playview.Rendition{Width: 640, Hash: proof.Hash{1}, ResultID: playview.ResultID{2}}
 			switch letter {
 			case 'd':
-				rendition.Flags = playlist.Dependent
+				rendition.Flags = playview.Dependent
 			case 'w':
-				view.Withdrawals = append(view.Withdrawals, playlist.Withdrawal{Position: e.Position, ResultID: rendition.ResultID})
+				view.Withdrawals = append(view.Withdrawals, playview.Withdrawal{Position: e.Position, ResultID: rendition.ResultID})
 			}
 			if letter != 'g' {
-				e.Renditions = []playlist.Rendition{rendition, {Name: proof.AudioRendition}}
+				e.Renditions = []playview.Rendition{rendition, {Name: proof.AudioRendition}}
 			}
 			view.Entries = append(view.Entries, e)
 		}

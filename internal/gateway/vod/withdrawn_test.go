@@ -11,7 +11,7 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/budget"
 	"github.com/tombola-live/tombola/internal/gateway/registry"
 	"github.com/tombola-live/tombola/internal/identity"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/recording"
 	"github.com/tombola-live/tombola/internal/testutil/recordingtest"
 	"github.com/tombola-live/tombola/proof"
@@ -41,7 +41,7 @@ func TestVideoThatWasShownInPartsIsKeptBrieflyThoughLowLatencyIsOffNow(t *testin
 	store := recordingtest.NewStore(t)
 	written := recordingtest.Begin(t, store, news, 1).Write("s")
 	draft := written.Draft()
-	draft.Add(recording.Entry{Cursor: written.Next, Listing: playlist.Listing{Renditions: []playlist.Rendition{{Name: "720p", PartResultIDs: "a result"}}}}, 0, nil)
+	draft.Add(recording.Entry{Cursor: written.Next, Listing: playview.Listing{Renditions: []playview.Rendition{{Name: "720p", PartResultIDs: "a result"}}}}, 0, nil)
 	require.NoError(t, store.Write(t.Context(), draft.Sign(recordingtest.Network, identity.Issue(proof.NewSigner(), proof.RoleRecorder, "other"), true)))
 	client := recordingtest.Serve(t, recorderOf(t, store, store))
 	w := httptest.NewRecorder()

@@ -14,6 +14,7 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/gateway/webhook"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -44,7 +45,7 @@ func (g *group) apply(cmd *pb.Command) playlist.Result {
 // broadcast has a segment for each letter, which is a gap if that is g.
 func (g *group) broadcast(channel, segments string) {
 	g.nonces++
-	start := &pb.Start{Nonce: bytes.Repeat([]byte{g.nonces}, 16), Ladder: playlist.LadderProto(proof.DefaultLadder()), Announce: uint32(playlist.AnnounceAll)}
+	start := &pb.Start{Nonce: bytes.Repeat([]byte{g.nonces}, 16), Ladder: playview.LadderProto(proof.DefaultLadder()), Announce: uint32(playlist.AnnounceAll)}
 	b := g.apply(&pb.Command{Channel: channel, Op: &pb.Command_Start{Start: start}}).Broadcast
 	for _, letter := range segments {
 		decide := &pb.Decide{
@@ -82,7 +83,7 @@ func (l link) Announce(context.Context) error {
 	return nil
 }
 
-func (link) Clock(string) playlist.Time { return 0 }
+func (link) Clock(string) playview.Time { return 0 }
 
 // gateway runs one until the test ends, or kill is called.
 func (g *group) gateway(url string) (events *webhook.Events, kill func()) {

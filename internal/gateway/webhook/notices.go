@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/recording"
 	"github.com/tombola-live/tombola/proof"
@@ -20,7 +21,7 @@ const collectEvery, announceEvery = 500 * time.Millisecond, 2 * time.Second
 type Group interface {
 	Collect(context.Context, playlist.Round) (playlist.Result, error)
 	Announce(context.Context) error
-	Clock(subject string) playlist.Time
+	Clock(subject string) playview.Time
 }
 
 // Relay takes a group's notices to the webhook until ctx ends. unrestored reports whether the ledger is
@@ -105,7 +106,7 @@ var kinds = map[playlist.Turn]struct{ name, reason string }{
 	playlist.RecordingReady: {name: "recording.ready"}, playlist.RecordingGapped: {name: "recording.gap"},
 }
 
-func (e *Events) describe(n playlist.Notice, groupClock playlist.Time) Event {
+func (e *Events) describe(n playlist.Notice, groupClock playview.Time) Event {
 	kind := kinds[n.Turn]
 	event := Event{Type: kind.name, Reason: kind.reason, Time: time.UnixMilli(int64(n.Date)).UTC(), Gateway: e.gateway}
 	if n.Date == 0 {

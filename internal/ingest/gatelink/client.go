@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/ingest"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/publisher"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
@@ -98,10 +98,10 @@ func (c *Client) Preview(ctx context.Context, header *proof.Header, first []byte
 }
 
 // Start implements ingest.Pipeline.
-func (c *Client) Start(ctx context.Context, s ingest.Start) (playlist.Broadcast, error) {
+func (c *Client) Start(ctx context.Context, s ingest.Start) (playview.Broadcast, error) {
 	answer, err := ask(ctx, c, s.Channel, callStart, packStart(s))
 	if answer.Stale {
-		err = playlist.ErrStale
+		err = playview.ErrStale
 	}
 	return answer.Broadcast, err
 }
@@ -148,7 +148,7 @@ func (c *Client) End(ctx context.Context, channel string, broadcast uint64, next
 }
 
 // ReadPlaylist implements ingest.Pipeline. The view has only the fields of an outline.
-func (c *Client) ReadPlaylist(ctx context.Context, channel string) (*playlist.View, error) {
+func (c *Client) ReadPlaylist(ctx context.Context, channel string) (*playview.View, error) {
 	answer, err := ask(ctx, c, channel, callReadPlaylist, channel)
 	return answer.view(), err
 }

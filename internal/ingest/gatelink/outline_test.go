@@ -5,10 +5,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 )
 
 func TestAnIngestProcessLearnsHowFarAPlaylistHasCome(t *testing.T) {
-	view := &playlist.View{First: 27, Entries: make([]playlist.Entry, 6)}
+	view := &playview.View{First: 27, Entries: make([]playview.Entry, 6)}
 	require.Equal(t, view.Next(), outlineOf(view).view().Next())
 }

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/ingest"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -82,8 +82,8 @@ func (s start) unpack(came ingest.Arrival) ingest.Start {
 }
 
 type started struct {
-	Broadcast playlist.Broadcast `json:"broadcast"`
-	// Stale stands for playlist.ErrStale.
+	Broadcast playview.Broadcast `json:"broadcast"`
+	// Stale stands for playview.ErrStale.
 	Stale bool `json:"stale,omitempty"`
 }
 
@@ -115,7 +115,7 @@ type outlineRendition struct {
 	Codecs string `json:"codecs"`
 }
 
-func outlineOf(view *playlist.View) outline {
+func outlineOf(view *playview.View) outline {
 	o := outline{Ended: view.Ended, First: view.First}
 	for _, e := range view.Entries {
 		entry := outlineEntry{Time: e.Time, DurationMs: e.DurationMs, Discontinuity: e.Discontinuity}
@@ -127,12 +127,12 @@ func outlineOf(view *playlist.View) outline {
 	return o
 }
 
-func (o outline) view() *playlist.View {
-	view := &playlist.View{Ended: o.Ended, First: o.First}
+func (o outline) view() *playview.View {
+	view := &playview.View{Ended: o.Ended, First: o.First}
 	for _, e := range o.Entries {
-		entry := playlist.Entry{DurationMs: e.DurationMs, Discontinuity: e.Discontinuity, Listing: playlist.Listing{Time: e.Time}}
+		entry := playview.Entry{DurationMs: e.DurationMs, Discontinuity: e.Discontinuity, Listing: playview.Listing{Time: e.Time}}
 		for _, r := range e.Renditions {
-			entry.Renditions = append(entry.Renditions, playlist.Rendition{Width: r.Width, Codecs: r.Codecs})
+			entry.Renditions = append(entry.Renditions, playview.Rendition{Width: r.Width, Codecs: r.Codecs})
 		}
 		view.Entries = append(view.Entries, entry)
 	}

@@ -12,7 +12,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ingest/httppush"
 	"github.com/tombola-live/tombola/internal/ingest/reportlink"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/protocol/push"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/internal/version"
@@ -177,9 +177,9 @@ func (s *Server) start(ctx context.Context, packed start) (started, error) {
 	asked.Unread += unreadHere
 	broadcast, err := s.Gateway.Start(ctx, asked)
 	switch {
-	case errors.Is(err, playlist.ErrStale) && unreadHere > 0:
+	case errors.Is(err, playview.ErrStale) && unreadHere > 0:
 		return started{}, errJustWoken
-	case errors.Is(err, playlist.ErrStale):
+	case errors.Is(err, playview.ErrStale):
 		return started{Stale: true}, nil
 	}
 	return started{Broadcast: broadcast}, err

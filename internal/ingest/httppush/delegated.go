@@ -6,7 +6,7 @@ import (
 	"net/http"
 
 	"github.com/tombola-live/tombola/internal/ingest"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/protocol/push"
 )
 
@@ -67,7 +67,7 @@ func (s *server) recheck(ctx context.Context, from sender) error {
 
 // explain names the order that fenced an encoder's segment, if one did.
 func (s *server) explain(ctx context.Context, from sender, refusal error) error {
-	if errors.Is(refusal, playlist.ErrFenced) {
+	if errors.Is(refusal, playview.ErrFenced) {
 		if order := s.recheck(ctx, from); order != nil && !errors.Is(order, ingest.ErrUnavailable) {
 			return order
 		}

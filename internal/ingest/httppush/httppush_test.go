@@ -18,7 +18,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ingest/httppush"
 	"github.com/tombola-live/tombola/internal/ingest/ingesttest"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/protocol/push"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -32,8 +32,8 @@ type gateway struct {
 	listed chan ingest.Whole
 }
 
-func (*gateway) Start(context.Context, ingest.Start) (playlist.Broadcast, error) {
-	return playlist.Broadcast{}, errors.ErrUnsupported
+func (*gateway) Start(context.Context, ingest.Start) (playview.Broadcast, error) {
+	return playview.Broadcast{}, errors.ErrUnsupported
 }
 
 func (*gateway) End(context.Context, string, uint64, proof.Position) error {

@@ -13,6 +13,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ingest/segmenter"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/protocol/push"
 	"github.com/tombola-live/tombola/proof"
@@ -102,10 +103,10 @@ func (s *server) startSigned(w http.ResponseWriter, r *http.Request, content *pr
 		return push.Broadcast{}, err
 	}
 	b, err := s.Pipeline.Start(r.Context(), ingest.Start{Request: request, Channel: channel, Nonce: order.Nonce, Unread: s.Unread(came), Switch: why, ControlEnds: body.Ends})
-	if errors.Is(err, playlist.ErrStale) {
+	if errors.Is(err, playview.ErrStale) {
 		err = fmt.Errorf("%w: it has only just woken from a pause, and cannot tell how old the request is", ingest.ErrUnavailable)
-	} else if errors.Is(err, playlist.ErrReplayed) && len(body.Signature) == 0 {
-		err = playlist.ErrFenced
+	} else if errors.Is(err, playview.ErrReplayed) && len(body.Signature) == 0 {
+		err = playview.ErrFenced
 	}
 	return push.Broadcast{Number: b.Number, Next: b.Next}, err
 }
@@ -165,5 +166,5 @@ func (s *server) endSigned(w http.ResponseWriter, r *http.Request, content *prog
 	}
 	content.submitted(channel, 0)
 	// A publisher may not outlast the wait for a standby.
-	return s.End(context.WithoutCancel(r.Context()), channel, playlist.Broadcast{Number: body.Number, Next: body.Next})
+	return s.End(context.WithoutCancel(r.Context()), channel, playview.Broadcast{Number: body.Number, Next: body.Next})
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -23,8 +24,8 @@ func (Lenient) Admit(context.Context, ingest.Start) (ends uint64, err error) { r
 func (Lenient) Preview(context.Context, *proof.Header, []byte, *proof.Source) error { return nil }
 
 // ReadPlaylist finds none.
-func (Lenient) ReadPlaylist(context.Context, string) (*playlist.View, error) {
-	return nil, playlist.ErrUnknownChannel
+func (Lenient) ReadPlaylist(context.Context, string) (*playview.View, error) {
+	return nil, playview.ErrUnknownChannel
 }
 
 // CheckRoom always has some.
@@ -43,8 +44,8 @@ func (Lenient) Grace() time.Duration { return 0 }
 func (Lenient) InTouch(string) bool { return false }
 
 // AwaitListed says at once that the playlist has passed the position.
-func (Lenient) AwaitListed(_ context.Context, _ string, position proof.Position) (*playlist.View, error) {
-	return &playlist.View{First: position + 1}, nil
+func (Lenient) AwaitListed(_ context.Context, _ string, position proof.Position) (*playview.View, error) {
+	return &playview.View{First: position + 1}, nil
 }
 
 // FetchOutputs holds none.

@@ -8,6 +8,7 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -58,7 +59,7 @@ func (v *videoEnd) observe(now time.Time, latency time.Duration, s *pb.AirStatus
 		*v = videoEnd{broadcast: s.Broadcast, due: map[uint64]time.Time{}}
 	}
 	maps.DeleteFunc(v.due, func(position uint64, _ time.Time) bool {
-		return position+uint64(len(s.LastSegmentsMs)) < s.VideoBefore || position > s.VideoBefore+playlist.MaxAhead
+		return position+uint64(len(s.LastSegmentsMs)) < s.VideoBefore || position > s.VideoBefore+playview.MaxAhead
 	})
 	if _, known := v.due[s.VideoBefore]; !known {
 		v.due[s.VideoBefore] = now.Add(-ms(s.SinceSegmentMs))
@@ -86,7 +87,7 @@ func (v *videoEnd) observe(now time.Time, latency time.Duration, s *pb.AirStatus
 // cue tells a standby with this flow to go on from a channel's video that ends then.
 func (w *Watch) cue(reason playlist.Reason, f *Flow, s *pb.AirStatus, end time.Time) *Cue {
 	c := &Cue{Reason: reason, Replaces: s.Broadcast, NeedsKeyframe: s.NeedsKeyframe, AfterBurst: f.Burst > 0 || f.Silent > Pause}
-	if s.Broadcast == 0 || ms(s.SinceSegmentMs) > playlist.Silence {
+	if s.Broadcast == 0 || ms(s.SinceSegmentMs) > playview.Silence {
 		return c
 	}
 	c.Next, c.Shown = proof.Position(s.VideoBefore), w.videoEnd.atStandby(w.videoEnd.due[s.VideoBefore])

@@ -21,6 +21,7 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof"
@@ -205,7 +206,7 @@ func (e *encoder) Authorize(context.Context, ingest.Request) (string, error) {
 	return channel, nil
 }
 
-func (e *encoder) Start(_ context.Context, s ingest.Start) (playlist.Broadcast, error) {
+func (e *encoder) Start(_ context.Context, s ingest.Start) (playview.Broadcast, error) {
 	if run := e.beforeStart.Swap(nil); run != nil {
 		(*run)()
 	}
@@ -213,11 +214,11 @@ func (e *encoder) Start(_ context.Context, s ingest.Start) (playlist.Broadcast, 
 	if e.publisher { // It is admitted only now.
 		sender.Ends = *cmp.Or(s.ControlEnds, new(e.endsSoFar()))
 	}
-	start := &pb.Start{Nonce: s.Nonce[:], Ladder: playlist.LadderProto(proof.DefaultLadder()), Sender: sender.Proto(), UploadEpoch: s.UploadEpoch}
+	start := &pb.Start{Nonce: s.Nonce[:], Ladder: playview.LadderProto(proof.DefaultLadder()), Sender: sender.Proto(), UploadEpoch: s.UploadEpoch}
 	result, err := e.call(&pb.Command{Op: &pb.Command_Start{Start: start}})
 	if err == nil && e.losesNextAnswer.Swap(false) {
 		e.cutOff.Store(true)
-		return playlist.Broadcast{}, ingest.ErrUnavailable
+		return playview.Broadcast{}, ingest.ErrUnavailable
 	}
 	return result.Broadcast, err
 }

@@ -11,6 +11,7 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -34,7 +35,7 @@ const (
 	// outageGrace lets the process on air find the leader again, after the standby's own has.
 	outageGrace = playlist.RosterFillsIn
 	// ReliefWithin is how long a sender that has finished keeps the playlist open for a standby, which may send that much at a time.
-	ReliefWithin = playlist.OffAir
+	ReliefWithin = playview.OffAir
 	// keyframeWait is how much longer than the last an uploader's next file may be, unless all have been short.
 	keyframeWait = 10 * time.Second
 	// longestBurst is the most video that a relay sends at a time.
@@ -124,7 +125,7 @@ func lostAfter(s *pb.AirStatus) time.Duration {
 	case s.Reports:
 		return LostAfter
 	case s.Uploaded && !s.FrequentUploads:
-		return max(playlist.OffAir, ms(s.UploadMs)+keyframeWait)
+		return max(playview.OffAir, ms(s.UploadMs)+keyframeWait)
 	}
 	return publisherLostAfter
 }
@@ -149,7 +150,7 @@ func MayRelieve(s *pb.AirStatus) bool {
 		// One that has just been replaced may not know that it is a standby.
 		return (e.Broadcast == 0 || Stays(Encoder{Backup: e.Backup}, e.Broadcast, s)) && ms(e.SilentMs) < ReliefWithin
 	}
-	waited, untilLost := ms(s.SinceKeepaliveMs), playlist.OffAir-ms(s.SinceSegmentMs)
+	waited, untilLost := ms(s.SinceKeepaliveMs), playview.OffAir-ms(s.SinceSegmentMs)
 	if waited > playlist.RosterFillsIn && untilLost > 0 && untilLost < Pause {
 		return false // A later end would be announced as a loss.
 	}

@@ -13,7 +13,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ingest/standby"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 )
 
 var seeds = flag.Uint64("seeds", 10, "how many stories to simulate")
@@ -127,7 +127,7 @@ func TestTwoEncodersThatRedialDoNotFlap(t *testing.T) {
 			time.Sleep(100 * time.Millisecond)
 			for i, e := range both {
 				if !e.connected() {
-					require.ErrorIs(t, e.cause, playlist.ErrFenced)
+					require.ErrorIs(t, e.cause, playview.ErrFenced)
 					both[i] = n.connect(e.name, primary)
 				}
 			}

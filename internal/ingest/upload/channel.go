@@ -13,6 +13,7 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/budget"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 )
 
 // This file is the owner's part: it holds each file until its verdict can be carried out.
@@ -260,7 +261,7 @@ func (c *channel) confirm() error {
 			return nil
 		}
 	}
-	c.detach(playlist.ErrFenced)
+	c.detach(playview.ErrFenced)
 	if c.server.stopping() {
 		return ingest.ErrStopping
 	}
@@ -435,10 +436,10 @@ func (c *channel) awaitMissing(f *file, v verdict, confirmed bool) error {
 
 func refusalOf(o *outsider) error {
 	if o.replaced || o.ordered {
-		return ingest.Reword(playlist.ErrFenced, "this sender was replaced by another, or ended by the channel's owner or the network's staff; "+
+		return ingest.Reword(playview.ErrFenced, "this sender was replaced by another, or ended by the channel's owner or the network's staff; "+
 			"to take the channel, number from 0 or send under a new id, as /live/KEY/@ID/0.ts")
 	}
-	return ingest.Reword(playlist.ErrConflict, "this sender is refused, because the channel is taking its stream from another; send one stream for each key, with no variants")
+	return ingest.Reword(playview.ErrConflict, "this sender is refused, because the channel is taking its stream from another; send one stream for each key, with no variants")
 }
 
 // refuseSkipped blames the sender only if the file came after the one that passed it.
@@ -462,5 +463,5 @@ func (h *history) refuseSkipped(f *file) error {
 
 // errTooLate refuses an upload for good.
 func errTooLate(f *file, why string) error {
-	return ingest.Reword(playlist.ErrTooLate, fmt.Sprintf("upload %d %s, and its turn has passed; go on with the next", f.named.Number, why))
+	return ingest.Reword(playview.ErrTooLate, fmt.Sprintf("upload %d %s, and its turn has passed; go on with the next", f.named.Number, why))
 }

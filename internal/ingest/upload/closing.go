@@ -12,12 +12,13 @@ import (
 
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
 
 // This file ends a broadcast for the playlist with which its encoder says that it has finished.
 
-var errNotOnAir = ingest.Reword(playlist.ErrFenced, "the playlist ends nothing, because another sender has the channel")
+var errNotOnAir = ingest.Reword(playview.ErrFenced, "the playlist ends nothing, because another sender has the channel")
 
 // readPlaylist reports whether the body is a playlist that has ended, and takes the name of its last file.
 func (r *request) readPlaylist(name string) (ended bool, err error) {
@@ -55,7 +56,7 @@ func (r *request) readPlaylist(name string) (ended bool, err error) {
 // The channel is not locked during the wait for a standby, since its uploader may start again.
 func (c *channel) close(f *file) error {
 	f.arrival, f.readAt = f.body.arrived(), c.server.Awake()
-	var finished playlist.Broadcast
+	var finished playview.Broadcast
 	if err := c.whenClosable(f, func() error { finished = c.finishedBroadcast(); return nil }); err != nil || finished.Number == 0 {
 		return err
 	}
@@ -118,14 +119,14 @@ func (c *channel) mayClose(f *file) error {
 }
 
 // finishedBroadcast returns the newest, once its segments are decided. Its Number is 0 unless it is an uploader's, and still open.
-func (c *channel) finishedBroadcast() playlist.Broadcast {
+func (c *channel) finishedBroadcast() playview.Broadcast {
 	switch {
 	case c.running():
 		c.dropHead()
 		c.broadcast.AwaitDecisions()
 		return c.broadcast.Progress()
 	case c.uploads.Ended || !c.uploads.Uploaded:
-		return playlist.Broadcast{}
+		return playview.Broadcast{}
 	}
 	return c.uploads.Broadcast
 }
@@ -138,7 +139,7 @@ func (c *channel) end(f *file, number uint64) error {
 	}
 	broadcast.Next += proof.Position(c.history.gapsAtEnd(f.lastFiles))
 	err := c.server.End(f.ctx, c.name, broadcast)
-	if errors.Is(err, playlist.ErrFenced) {
+	if errors.Is(err, playview.ErrFenced) {
 		return errNotOnAir
 	} else if err == nil {
 		c.detach(ingest.ErrReleased)

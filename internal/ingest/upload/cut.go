@@ -8,6 +8,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ingest/standby"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 )
 
 // This file gives files to a broadcast, which it begins or goes on with. All of it needs the channel's lock.
@@ -31,9 +32,9 @@ func (c *channel) start(f *file, cue *standby.Cue) (reply, error) {
 	c.awaitPositions()
 	err := c.attach(func() (*ingest.Broadcast, error) { return c.begin(f, request, cue) })
 	switch {
-	case errors.Is(err, playlist.ErrNotOwner):
+	case errors.Is(err, playview.ErrNotOwner):
 		return reply{}, errMoved
-	case errors.Is(err, playlist.ErrStale):
+	case errors.Is(err, playview.ErrStale):
 		return reply{}, ingest.Reword(err, "the upload lay unread in a paused gateway for too long to begin a broadcast; send it again, or go on with the next")
 	case errors.Is(err, ingest.ErrAuthWebhook):
 		c.unapproved = failedApproval{f.named, c.server.Awake(), err}
@@ -202,7 +203,7 @@ func (c *channel) attach(begin func() (*ingest.Broadcast, error)) error {
 		finish()
 		return err
 	}
-	c.detach(playlist.ErrFenced)
+	c.detach(playview.ErrFenced)
 	c.broadcast, c.cutSerial = b, 0
 	go func() {
 		defer finish()

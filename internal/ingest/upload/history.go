@@ -6,6 +6,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 )
 
 const (
@@ -53,7 +54,7 @@ type outsider struct {
 	from, last      playlist.UploadFile
 	lastCame, heard time.Time
 	// It stays out until the sender on air is overdue. If it was replaced, it stays out until that has stopped.
-	// If `channel end` has ordered it off, it stays out until it has paused itself for playlist.OffAir.
+	// If `channel end` has ordered it off, it stays out until it has paused itself for playview.OffAir.
 	replaced, ordered bool
 	standby           ingest.UploadStandby
 	// wrapsAfter is the last number of its laps, if it had wrapped before an order. Otherwise it is 0.
@@ -88,7 +89,7 @@ func (h *history) pace() time.Duration {
 }
 
 func (h *history) sending(now time.Time) bool {
-	return h.onAir && now.Sub(h.heard) < max(playlist.OffAir, 2*h.pace())
+	return h.onAir && now.Sub(h.heard) < max(playview.OffAir, 2*h.pace())
 }
 
 func (h *history) nextSerial() uint64 {
@@ -146,7 +147,7 @@ func (h *history) begin(broadcast uint64, now time.Time) {
 	if cursor := h.cursor(); cursor != nil && h.sending(now) {
 		h.oust(&cursor.File, cursor.arrived)
 		h.contested = now
-	} else if run := h.run(); len(run) > 0 && now.Sub(run[len(run)-1].arrived) < playlist.OffAir {
+	} else if run := h.run(); len(run) > 0 && now.Sub(run[len(run)-1].arrived) < playview.OffAir {
 		h.oust(&run[len(run)-1].File, run[len(run)-1].arrived)
 	}
 	for _, o := range h.outsiders {
@@ -203,7 +204,7 @@ func (o *outsider) mayHaveMade(f *playlist.UploadFile, now time.Time) bool {
 	silence := now.Sub(o.heard)
 	newer := comesAfter(&o.last, f) && f.Begin.Sub(o.last.End) <= silence+longestFile
 	overtaken := comesAfter(&o.from, f) && comesAfter(f, &o.last) && o.last.Begin.Sub(f.End) <= longestFile || sameFile(f, &o.last) && o.last != o.from
-	return silence < playlist.Silence && (newer || overtaken)
+	return silence < playview.Silence && (newer || overtaken)
 }
 
 // refuse notes a file that is turned away because another sender has the channel.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 )
 
 // An uploader reads no answers, so `channel end` holds for as long as it goes on. An outage or a restart must not pass for its pause.
@@ -72,7 +73,7 @@ func (o *outsider) trace(f *playlist.UploadFile, arrived time.Time) {
 func sameSource(a, b *playlist.UploadFile) bool { return sameSeries(a, b) && a.Host == b.Host }
 
 func (o *outsider) isPause(silence time.Duration) bool {
-	return silence >= playlist.OffAir+length(&o.last)
+	return silence >= playview.OffAir+length(&o.last)
 }
 
 func (o *outsider) wasHeardToPause(arrived, listening time.Time) bool {

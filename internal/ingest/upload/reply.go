@@ -11,6 +11,7 @@ import (
 	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/protocol/push"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -108,7 +109,7 @@ func (c *channel) awaitOutcome(f *file, r reply) (_ outcome, err error) {
 
 // awaitShown returns once the playlist has reached a position, which it does only when all before it are decided too.
 func (c *channel) awaitShown(ctx context.Context, position proof.Position) error {
-	var view *playlist.View
+	var view *playview.View
 	err := ingest.Persist(ctx, func(ctx context.Context) (err error) {
 		view, err = c.server.gateway.AwaitListed(ctx, c.name, position)
 		return err

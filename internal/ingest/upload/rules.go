@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 )
 
 // This file decides what an upload is, by the cursor: the last file that was taken. It does no I/O and reads no clock.
@@ -79,7 +80,7 @@ func (h *history) judge(f *playlist.UploadFile, arrived, now time.Time) (verdict
 // isSuspect reports whether there is cause to think that a file is not from the sender on air.
 func (h *history) isSuspect(f *playlist.UploadFile, arrived, now time.Time) bool {
 	mayBeRestart := f.Number <= 1 && len(h.run()) > 1
-	hasRival := now.Sub(h.contested) < playlist.OffAir
+	hasRival := now.Sub(h.contested) < playview.OffAir
 	cursor := &h.cursor().File
 	wentBack := f.Begin.Sub(cursor.Begin) < -tolerance(cursor) // Once numbers have wrapped, a file that was passed over has the next one again.
 	return mayBeRestart || hasRival || h.overdue(arrived) || wentBack && h.hasSkipped(f, arrived, now)

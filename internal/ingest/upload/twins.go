@@ -5,11 +5,12 @@ import (
 
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 )
 
 // This file is for two senders that only their bytes tell apart. Taking whichever file came first would mix their pictures.
 
-var errTwins = ingest.Reword(playlist.ErrConflict, "two senders use the same address, names and timestamps, so nothing shows whose this file is; "+
+var errTwins = ingest.Reword(playview.ErrConflict, "two senders use the same address, names and timestamps, so nothing shows whose this file is; "+
 	"stop one, or give each an id, as /live/KEY/@ID/0.ts")
 
 // areTwins reports whether two whole files differ only in their bytes.
@@ -18,7 +19,7 @@ func areTwins(a, b *playlist.UploadFile) bool {
 	return named && a.Begin == b.Begin && a.Counters == b.Counters && a.Hash != b.Hash && a.Hash != 0 && b.Hash != 0
 }
 
-func (c *channel) hasTwins() bool { return time.Since(c.twinsSeen) < playlist.OffAir }
+func (c *channel) hasTwins() bool { return time.Since(c.twinsSeen) < playview.OffAir }
 
 // awaitTwin holds each file for dueSlack while such senders are about. It returns errTwins for one whose twin has come, and nil for one that may be judged.
 func (c *channel) awaitTwin(f *file) error {

@@ -15,7 +15,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/lab/record"
 	"github.com/tombola-live/tombola/internal/lab/scenario"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/protocol/push"
 	"github.com/tombola-live/tombola/internal/publisher"
 	"github.com/tombola-live/tombola/proof"
@@ -35,7 +35,7 @@ type broadcaster struct {
 	index        uint64
 
 	// broadcast is nil while off air. Its Next counts up, under placing.
-	broadcast *playlist.Broadcast
+	broadcast *playview.Broadcast
 	placing   sync.Mutex
 	// lost is the number of a broadcast that the network would not continue.
 	lost atomic.Uint64
@@ -119,12 +119,12 @@ func (b *broadcaster) offer(ctx context.Context, due record.Time, refusal error)
 	broadcast := b.broadcast
 	b.inFlight.Go(func() {
 		outcome, err := t.play(ctx)
-		reused, taken := e.Source.Discontinuity, errors.Is(err, playlist.ErrConflict) || errors.Is(err, playlist.ErrTooLate)
+		reused, taken := e.Source.Discontinuity, errors.Is(err, playview.ErrConflict) || errors.Is(err, playview.ErrTooLate)
 		if reused && taken && t.fault == 0 && b.moveOn(broadcast, e) {
 			t.sender.Sign(&e.Source, t.data)
 			outcome, err = t.sendWhole(ctx, t.sender)
 		}
-		if errors.Is(err, playlist.ErrTooFarAhead) || errors.Is(err, playlist.ErrFenced) {
+		if errors.Is(err, playview.ErrTooFarAhead) || errors.Is(err, playview.ErrFenced) {
 			b.lost.Store(e.Source.Broadcast)
 		}
 		if b.finish(e, outcome, err); !t.opened && !ingest.MayBeGapReported(err) && (e.Outcome == record.NoFunds || e.Outcome == record.Overloaded) {
@@ -145,7 +145,7 @@ func (b *broadcaster) place(e *record.Segment) {
 }
 
 // moveOn gives a segment whose position was not free the next one, as the real publisher does, unless a later segment has it.
-func (b *broadcaster) moveOn(broadcast *playlist.Broadcast, e *record.Segment) bool {
+func (b *broadcaster) moveOn(broadcast *playview.Broadcast, e *record.Segment) bool {
 	b.placing.Lock()
 	defer b.placing.Unlock()
 	free := broadcast.Next == e.Source.Position+1
@@ -155,7 +155,7 @@ func (b *broadcaster) moveOn(broadcast *playlist.Broadcast, e *record.Segment) b
 	return free
 }
 
-func (b *broadcaster) takeNext(broadcast *playlist.Broadcast, e *record.Segment) {
+func (b *broadcaster) takeNext(broadcast *playview.Broadcast, e *record.Segment) {
 	e.Placed, e.Source.Broadcast, e.Source.Position = true, broadcast.Number, broadcast.Next
 	b.schedule.add(broadcast.Next, e.Due)
 	broadcast.Next++

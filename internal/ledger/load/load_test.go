@@ -20,7 +20,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/proof"
@@ -86,10 +86,10 @@ func (t *traffic) ok(err error) bool {
 	return err == nil
 }
 
-func listing() playlist.Listing {
-	l := playlist.Listing{Holders: [2]string{"gateway-17", "gateway-42"}}
+func listing() playview.Listing {
+	l := playview.Listing{Holders: [2]string{"gateway-17", "gateway-42"}}
 	for _, p := range proof.DefaultLadder() {
-		r := playlist.Rendition{Name: p.Name, Bytes: 1880, Height: p.Height, Codecs: "avc1.64001f,mp4a.40.2"}
+		r := playview.Rendition{Name: p.Name, Bytes: 1880, Height: p.Height, Codecs: "avc1.64001f,mp4a.40.2"}
 		rand.Read(r.Hash[:])
 		l.Renditions = append(l.Renditions, r)
 	}
@@ -146,7 +146,7 @@ func (t *traffic) channel(i int) {
 }
 
 // finish decides a segment that has just ended.
-func (t *traffic) finish(home *playlink.Client, claim *playlink.Claim, src *proof.Source, ended time.Time, l playlist.Listing) {
+func (t *traffic) finish(home *playlink.Client, claim *playlink.Claim, src *proof.Source, ended time.Time, l playview.Listing) {
 	defer claim.Close()
 	if claim.End(&segment.Trailer{Source: *src, Ingested: ended}, false); *whole {
 		if _, err := claim.Take(t.ctx); !t.ok(err) {
@@ -155,7 +155,7 @@ func (t *traffic) finish(home *playlink.Client, claim *playlink.Claim, src *proo
 		t.opens.since(ended)
 	}
 	time.Sleep(*work)
-	offer := playlink.Offer{Listing: l, Until: home.Clock(src.Channel).Add(kept**period - playlist.Afterlife), PartsSeen: len(claim.Committed().Parts)}
+	offer := playlink.Offer{Listing: l, Until: home.Clock(src.Channel).Add(kept**period - playview.Afterlife), PartsSeen: len(claim.Committed().Parts)}
 	for index := offer.PartsSeen; index > 0 && index < segmentParts; index++ {
 		offer.Parts = append(offer.Parts, partOf(l, index))
 	}

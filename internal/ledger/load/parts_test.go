@@ -4,16 +4,16 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
 
 const segmentParts = 6
 
-func partOf(l playlist.Listing, index int) playlist.Part {
-	part := playlist.Part{Index: index, Last: index == segmentParts-1, Seal: l.Renditions[0].Hash, Holders: l.Holders}
+func partOf(l playview.Listing, index int) playview.Part {
+	part := playview.Part{Index: index, Last: index == segmentParts-1, Seal: l.Renditions[0].Hash, Holders: l.Holders}
 	for _, r := range l.Renditions {
-		part.Renditions = append(part.Renditions, playlist.PartRendition{Name: r.Name, Hash: r.Hash, Bytes: r.Bytes})
+		part.Renditions = append(part.Renditions, playview.PartRendition{Name: r.Name, Hash: r.Hash, Bytes: r.Bytes})
 	}
 	return part
 }
@@ -24,10 +24,10 @@ func partDue(end time.Time, index int) time.Time {
 }
 
 // addParts commits all but the last.
-func (t *traffic) addParts(claim *playlink.Claim, end time.Time, l playlist.Listing) {
+func (t *traffic) addParts(claim *playlink.Claim, end time.Time, l playview.Listing) {
 	for index := range segmentParts - 1 {
 		time.Sleep(time.Until(partDue(end, index)))
-		input := playlist.PartInput{Engines: make([]string, len(l.Renditions))}
+		input := playview.PartInput{Engines: make([]string, len(l.Renditions))}
 		t.ok(claim.AddPart(t.ctx, &playlink.PartOffer{Part: partOf(l, index), Input: input, Expires: end.Add(*period)}))
 	}
 }

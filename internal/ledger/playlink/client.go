@@ -13,6 +13,7 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/process/crash"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/version"
@@ -164,8 +165,8 @@ func (c *Client) InTouch() []bool {
 }
 
 // Clock returns the newest time known of the channel's group, which is never ahead of the group's own.
-func (c *Client) Clock(channel string) playlist.Time {
-	return playlist.Time(c.group(channel).clock.Load())
+func (c *Client) Clock(channel string) playview.Time {
+	return playview.Time(c.group(channel).clock.Load())
 }
 
 // A Start asks for a broadcast. Its fields are those of a pb.Start.
@@ -180,12 +181,12 @@ type Start struct {
 	UploadEpoch uint64
 }
 
-// Start begins a broadcast and fences the one before it. The same nonce gets the same answer. The error is playlist.ErrFenced if a later
-// sender is on air, playlist.ErrStale if the first segment is too old to show that this one is there, and playlist.ErrNotOwner for an old UploadEpoch.
-func (c *Client) Start(ctx context.Context, channel string, s Start) (playlist.Broadcast, error) {
+// Start begins a broadcast and fences the one before it. The same nonce gets the same answer. The error is playview.ErrFenced if a later
+// sender is on air, playview.ErrStale if the first segment is too old to show that this one is there, and playview.ErrNotOwner for an old UploadEpoch.
+func (c *Client) Start(ctx context.Context, channel string, s Start) (playview.Broadcast, error) {
 	cmd := c.command(channel, cmp.Or(s.Connected, time.Now()))
 	cmd.Op = &pb.Command_Start{Start: &pb.Start{
-		Nonce: s.Nonce[:], Session: s.Session, Ladder: playlist.LadderProto(s.Ladder), Announce: uint32(c.Announce), LeastNumber: c.LeastBroadcast,
+		Nonce: s.Nonce[:], Session: s.Session, Ladder: playview.LadderProto(s.Ladder), Announce: uint32(c.Announce), LeastNumber: c.LeastBroadcast,
 		Sender: s.Sender.Proto(), UploadEpoch: s.UploadEpoch,
 	}}
 	result, err := c.call(ctx, cmd)
@@ -201,8 +202,8 @@ func (c *Client) ClaimUploads(ctx context.Context, channel string, claim playlis
 // End says that a broadcast has no positions from next on. Viewers are told once all before it are decided.
 func (c *Client) End(ctx context.Context, channel string, broadcast uint64, next proof.Position) error {
 	// An End is never too far ahead: it drops what is out of reach, and no leap can follow it.
-	if next > playlist.MaxAhead && c.mayLeap(broadcast) {
-		if err := c.leap(ctx, channel, broadcast, next-1); err != nil && !errors.As(err, new(playlist.Refusal)) {
+	if next > playview.MaxAhead && c.mayLeap(broadcast) {
+		if err := c.leap(ctx, channel, broadcast, next-1); err != nil && !errors.As(err, new(playview.Refusal)) {
 			return err
 		}
 	}
@@ -213,7 +214,7 @@ func (c *Client) End(ctx context.Context, channel string, broadcast uint64, next
 // Read returns a view that is no older than any that a gateway had when Read was called.
 // With wait, it blocks until that position has been listed, or the broadcast has ended.
 // It asks the leader, so viewers' reads go through Relays.
-func (c *Client) Read(ctx context.Context, channel string, wait *proof.Position) (*playlist.View, error) {
+func (c *Client) Read(ctx context.Context, channel string, wait *proof.Position) (*playview.View, error) {
 	return c.group(channel).readTo(ctx, channel, reachFor(wait))
 }
 
@@ -236,12 +237,12 @@ func (c *Client) call(ctx context.Context, cmd *pb.Command) (playlist.Result, er
 // timedCall also returns when the try that was answered had been sent. It has the group catch up with a sender that an outage has left far ahead.
 func (c *Client) timedCall(ctx context.Context, cmd *pb.Command) (playlist.Result, time.Time, error) {
 	if !playlist.Valid(cmd) {
-		return playlist.Result{}, time.Time{}, playlist.ErrInvalid
+		return playlist.Result{}, time.Time{}, playview.ErrInvalid
 	}
 	g := c.group(cmd.Channel)
 	result, sent, err := g.timedCall(ctx, cmd)
 	seg := playlist.SegmentOf(cmd)
-	if seg == nil || !errors.Is(err, playlist.ErrTooFarAhead) || !c.mayLeap(seg.Broadcast) {
+	if seg == nil || !errors.Is(err, playview.ErrTooFarAhead) || !c.mayLeap(seg.Broadcast) {
 		return result, sent, err
 	}
 	if err := c.leap(ctx, cmd.Channel, seg.Broadcast, proof.Position(seg.Position)); err != nil {

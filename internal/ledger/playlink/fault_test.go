@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/deadlines"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/testutil/simnet"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -172,7 +172,7 @@ func TestTheWholeClusterRestarts(t *testing.T) {
 		}
 		fresh := c.gateway("fresh")
 		require.False(t, fresh.list(source("c", 1, 1), time.Now()), "nobody is left to show that it is young")
-		require.Equal(t, playlist.Broadcast{Number: 2, Next: 2}, fresh.start("c", 2))
+		require.Equal(t, playview.Broadcast{Number: 2, Next: 2}, fresh.start("c", 2))
 		require.True(t, fresh.list(source("c", 2, 2), time.Now()))
 		require.Equal(t, "0 1g /2", fresh.playlist(nil))
 		after, err := fresh.Read(fresh.ctx(), "c", nil)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -41,10 +42,10 @@ func (s *Server) Feed(channel string, next proof.Position) playlist.Feed {
 }
 
 // MeanClock returns the mean of the groups' clocks.
-func (s *Server) MeanClock() playlist.Time {
+func (s *Server) MeanClock() playview.Time {
 	var sum uint64
 	for _, g := range s.groups {
 		sum += g.clock.Load()
 	}
-	return playlist.Time(sum / uint64(len(s.groups)))
+	return playview.Time(sum / uint64(len(s.groups)))
 }

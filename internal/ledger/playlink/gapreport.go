@@ -8,6 +8,7 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -28,7 +29,7 @@ const (
 // ReportGap tells the group of a segment that this gateway refuses, so that it becomes a gap 6 s after that end unless another takes it.
 func (c *Client) ReportGap(ctx context.Context, h *proof.Header, part *playlist.UploadPart, end time.Time) error {
 	// If only this gateway was out of touch, the broadcast has ended by now, and a gap would put it on air again.
-	if time.Since(end) >= playlist.Silence {
+	if time.Since(end) >= playview.Silence {
 		if view, err := c.Read(ctx, h.Channel, nil); err != nil || view.Ended {
 			return err
 		}
@@ -79,7 +80,7 @@ func (c *Client) HoldsFirstReads() bool {
 }
 
 // readAfterGapReports is readTo for a viewer.
-func (g *remote) readAfterGapReports(ctx context.Context, channel string, reach playlist.Cursor) (*playlist.View, error) {
+func (g *remote) readAfterGapReports(ctx context.Context, channel string, reach playview.Cursor) (*playview.View, error) {
 	for began := time.Now(); ; {
 		view, err := g.readDated(ctx, channel, reach)
 		g.mu.Lock()
@@ -95,7 +96,7 @@ func (g *remote) readAfterGapReports(ctx context.Context, channel string, reach 
 }
 
 // readDated waits while a restarted group has only wall clocks to say whether a gap is due. It soon hears from that position's gateway, or makes the gap.
-func (g *remote) readDated(ctx context.Context, channel string, reach playlist.Cursor) (*playlist.View, error) {
+func (g *remote) readDated(ctx context.Context, channel string, reach playview.Cursor) (*playview.View, error) {
 	for {
 		view, err := g.readTo(ctx, channel, reach)
 		if err != nil || view.Next() >= view.Undated {

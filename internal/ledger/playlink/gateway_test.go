@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/testutil/simnet"
 	"github.com/tombola-live/tombola/internal/transport"
@@ -99,10 +99,10 @@ func source(channel string, broadcast uint64, p proof.Position) *proof.Source {
 	return &proof.Source{Channel: channel, Broadcast: broadcast, Position: p, Hash: proof.Sum(fmt.Append(nil, p)), DurationMs: 1900}
 }
 
-func listingBy(holder string) playlist.Listing {
-	l := playlist.Listing{Proof: proof.Sum([]byte(holder)), Holders: [2]string{holder, "another"}}
+func listingBy(holder string) playview.Listing {
+	l := playview.Listing{Proof: proof.Sum([]byte(holder)), Holders: [2]string{holder, "another"}}
 	for _, p := range proof.DefaultLadder() {
-		l.Renditions = append(l.Renditions, playlist.Rendition{Name: p.Name, Hash: l.Proof, Bytes: 188, Height: p.Height, Codecs: "avc1.64001f,mp4a.40.2"})
+		l.Renditions = append(l.Renditions, playview.Rendition{Name: p.Name, Hash: l.Proof, Bytes: 188, Height: p.Height, Codecs: "avc1.64001f,mp4a.40.2"})
 	}
 	return l
 }
@@ -121,15 +121,15 @@ func (g *gateway) Open(ctx context.Context, src *proof.Source, ingested time.Tim
 	return g.whole(ctx, src, ingested).Take(ctx)
 }
 
-func (g *gateway) Decide(ctx context.Context, src *proof.Source, ingested time.Time, offer Offer) (playlist.Entry, error) {
+func (g *gateway) Decide(ctx context.Context, src *proof.Source, ingested time.Time, offer Offer) (playview.Entry, error) {
 	return g.whole(ctx, src, ingested).Decide(ctx, offer)
 }
 
-func (g *gateway) decide(ctx context.Context, src *proof.Source, ingested time.Time) (playlist.Entry, error) {
+func (g *gateway) decide(ctx context.Context, src *proof.Source, ingested time.Time) (playview.Entry, error) {
 	return g.Decide(ctx, src, ingested, Offer{Listing: listingBy(g.name), Until: g.Clock(src.Channel).Add(testWindow), Checked: true})
 }
 
-func (g *gateway) decideUnchecked(src *proof.Source, ingested time.Time) (playlist.Entry, error) {
+func (g *gateway) decideUnchecked(src *proof.Source, ingested time.Time) (playview.Entry, error) {
 	return g.Decide(g.ctx(), src, ingested, Offer{Listing: listingBy(g.name), Until: g.Clock(src.Channel).Add(testWindow)})
 }
 
@@ -144,7 +144,7 @@ func (g *gateway) lease(src *proof.Source, nominalEnd time.Time) bool {
 	return opened.Reopened
 }
 
-func (g *gateway) start(channel string, nonce byte) playlist.Broadcast {
+func (g *gateway) start(channel string, nonce byte) playview.Broadcast {
 	g.cluster.t.Helper()
 	b, err := g.Start(g.ctx(), channel, Start{Nonce: [16]byte{nonce}, Ladder: proof.DefaultLadder()})
 	require.NoError(g.cluster.t, err)

@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/testutil/simnet"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -27,7 +27,7 @@ type record struct {
 	entries sync.Map      // by position
 }
 
-func (r *record) learn(e playlist.Entry) error {
+func (r *record) learn(e playview.Entry) error {
 	if first, _ := r.entries.LoadOrStore(e.Position, e); !reflect.DeepEqual(first, e) {
 		return fmt.Errorf("%s: position %d was %v, and now is %v", r.channel, e.Position, first, e)
 	}
@@ -58,7 +58,7 @@ func (r *record) write(ctx context.Context, gateways []*gateway) error {
 
 func (r *record) read(ctx context.Context, gateways []*gateway, reads *atomic.Int64) error {
 	// Views share their entries, which never change. So one at an address that was checked is not compared again.
-	checked := map[*playlist.Entry]bool{}
+	checked := map[*playview.Entry]bool{}
 	for i := 0; ctx.Err() == nil; i++ {
 		least := proof.Position(r.next.Load())
 		var wait *proof.Position

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/raft"
 	"github.com/tombola-live/tombola/internal/transport"
 )
@@ -30,7 +31,7 @@ func (c *caller) tell(kind transport.Kind, payload ...[]byte) {
 type subscription struct {
 	watchers []caller
 	// pushed is how far they have been sent it.
-	pushed playlist.Cursor
+	pushed playview.Cursor
 }
 
 // hosted is one playlist group on a ledger node. It pushes changes while it applies them,

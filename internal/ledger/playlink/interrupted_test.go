@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/testutil/simnet"
 )
 
@@ -41,12 +42,12 @@ func TestABroadcastEndsAsInterruptedAfterAnOutageOfOverADay(t *testing.T) {
 			a := newCluster(t, 1, 1).gateway("a")
 			a.Announce = playlist.AnnounceAll
 			a.start("other", 1)
-			time.Sleep(playlist.OffAir) // No group is younger than that after an outage.
+			time.Sleep(playview.OffAir) // No group is younger than that after an outage.
 			a.start("c", 1)
 			require.True(t, a.list(source("c", 1, 0), time.Now()))
 			for range 2 {
 				_, err := a.Open(a.ctx(), source("c", 1, playlist.MaxLeap+1000), time.Now())
-				require.ErrorIs(t, err, playlist.ErrTooFarAhead)
+				require.ErrorIs(t, err, playview.ErrTooFarAhead)
 			}
 			if c.broadcast == 2 {
 				a.start("c", 2)

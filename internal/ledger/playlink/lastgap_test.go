@@ -8,6 +8,7 @@ import (
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -15,7 +16,7 @@ import (
 func TestANodeThatOnlyAppliesOrReplaysAGapKnowsItsAge(t *testing.T) {
 	follower := newHosted(&Server{calendar: newCalendar(true), Started: func(string) {}}, 0)
 	shown := uint64(time.Now().Add(-time.Minute).UnixMilli())
-	start := &pb.Start{Nonce: make([]byte, 16), Ladder: playlist.LadderProto(proof.DefaultLadder())}
+	start := &pb.Start{Nonce: make([]byte, 16), Ladder: playview.LadderProto(proof.DefaultLadder())}
 	lastGap.Store(0)
 	for _, batch := range []*pb.Batch{
 		{Begins: true},

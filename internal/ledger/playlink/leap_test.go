@@ -9,6 +9,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/testutil/simnet"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -22,7 +23,7 @@ func TestASenderThatIsFarAheadGoesOnUnlessARestoreMadeItSo(t *testing.T) {
 
 		a.LeastBroadcast = 2
 		_, err := a.Open(a.ctx(), source("c", 1, 1000), time.Now())
-		require.ErrorIs(t, err, playlist.ErrTooFarAhead)
+		require.ErrorIs(t, err, playview.ErrTooFarAhead)
 
 		a.LeastBroadcast = 0
 		require.True(t, a.list(source("c", 1, 1000), time.Now()))
@@ -72,11 +73,11 @@ func TestEverySegmentOfABroadcastThatEndsInALongOutageIsAGap(t *testing.T) {
 		lost, gaps     proof.Position
 		leastBroadcast uint64
 	}{
-		"as many as fit":  {lost: playlist.MaxAhead, gaps: playlist.MaxAhead},
-		"one more":        {lost: playlist.MaxAhead + 1, gaps: playlist.MaxAhead + 1},
-		"twice as many":   {lost: 2 * playlist.MaxAhead, gaps: 2 * playlist.MaxAhead},
-		"after a restore": {lost: 2 * playlist.MaxAhead, gaps: playlist.MaxAhead, leastBroadcast: 2},
-		"beyond belief":   {lost: 2 * playlist.MaxLeap, gaps: playlist.MaxAhead},
+		"as many as fit":  {lost: playview.MaxAhead, gaps: playview.MaxAhead},
+		"one more":        {lost: playview.MaxAhead + 1, gaps: playview.MaxAhead + 1},
+		"twice as many":   {lost: 2 * playview.MaxAhead, gaps: 2 * playview.MaxAhead},
+		"after a restore": {lost: 2 * playview.MaxAhead, gaps: playview.MaxAhead, leastBroadcast: 2},
+		"beyond belief":   {lost: 2 * playlist.MaxLeap, gaps: playview.MaxAhead},
 	} {
 		simnet.Run(t, name, func(t *testing.T) {
 			_, a := onAirWithEvents(t)
@@ -93,14 +94,14 @@ func (g *gateway) keepReportingGap(p proof.Position) <-chan struct{} {
 	over := make(chan struct{})
 	go func() {
 		defer close(over)
-		g.reportGapThroughOutage(p, time.Now().Add(-playlist.Silence))
+		g.reportGapThroughOutage(p, time.Now().Add(-playview.Silence))
 	}()
 	return over
 }
 
 func TestABroadcastThatEndsLongBeforeAnOutageDoesGetsItsGaps(t *testing.T) {
 	simnet.Test(t, func(t *testing.T) {
-		const last = 2 * playlist.MaxAhead
+		const last = 2 * playview.MaxAhead
 		c, a := onAirWithEvents(t)
 		for _, h := range c.hosts {
 			h.stop()
@@ -120,7 +121,7 @@ func TestAGatewayThatWasCutOffForLongReopensNoPlaylist(t *testing.T) {
 		c, a := onAirWithEvents(t)
 		a.freeze(true, c.hosts...)
 		gapReported := a.keepReportingGap(3)
-		time.Sleep(playlist.Silence + time.Second)
+		time.Sleep(playview.Silence + time.Second)
 		a.freeze(false, c.hosts...)
 		<-gapReported
 		require.Equal(t, "END", a.playlist(nil))

@@ -12,6 +12,7 @@ import (
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/process/pause"
 	"github.com/tombola-live/tombola/internal/testutil/simnet"
 )
@@ -33,7 +34,7 @@ func TestAWaitForAPositionEnds(t *testing.T) {
 		takesOver bool
 	}{
 		"with the decision": {func(ls *leases, _ *fakeHolders) []caller {
-			_, freed := ls.note(began, caller{}, cmd, &playlist.Result{Entry: &playlist.Entry{Position: 7}})
+			_, freed := ls.note(began, caller{}, cmd, &playlist.Result{Entry: &playview.Entry{Position: 7}})
 			return freed
 		}, false},
 		"before it looks like an outage": {func(ls *leases, _ *fakeHolders) []caller { return ls.poll(began.Add(askAgainAfter)) }, false},

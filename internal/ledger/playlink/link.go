@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/internal/version"
@@ -173,7 +174,7 @@ func (r *receiver) answer(frame transport.Frame) error {
 	case kindRetry:
 		g.bounced(r.conn, answer.ID)
 	case kindChange:
-		change, err := playlist.DecodeChange(r.payload)
+		change, err := playview.DecodeChange(r.payload)
 		if err != nil {
 			return fmt.Errorf("a playlist's change: %w", err)
 		}

@@ -12,7 +12,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/identity"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/testutil/simnet"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof"
@@ -28,7 +28,7 @@ func TestOneSegmentAtTwoGatewaysIsListedOnce(t *testing.T) {
 		_, a, b := twoGateways(t)
 		a.start("c", 1)
 		for p := range proof.Position(20) {
-			var entries [2]playlist.Entry
+			var entries [2]playview.Entry
 			var errs [4]error
 			var both sync.WaitGroup
 			for i, g := range []*gateway{a, b} {
@@ -50,14 +50,14 @@ func TestOneSegmentAtTwoGatewaysIsListedOnce(t *testing.T) {
 		other := source("c", 1, 19)
 		other.Hash[0]++
 		_, err := b.Open(b.ctx(), other, time.Now())
-		require.ErrorIs(t, err, playlist.ErrConflict)
+		require.ErrorIs(t, err, playview.ErrConflict)
 	})
 }
 
 func TestTwoBroadcastsClaimOneChannel(t *testing.T) {
 	simnet.Test(t, func(t *testing.T) {
 		_, a, b := twoGateways(t)
-		var leases [2]playlist.Broadcast
+		var leases [2]playview.Broadcast
 		var errs [2]error
 		var both sync.WaitGroup
 		for i, g := range []*gateway{a, b} {
@@ -67,9 +67,9 @@ func TestTwoBroadcastsClaimOneChannel(t *testing.T) {
 		}
 		both.Wait()
 		require.NoError(t, errors.Join(errs[:]...))
-		require.ElementsMatch(t, []playlist.Broadcast{{Number: 1}, {Number: 2}}, leases[:])
+		require.ElementsMatch(t, []playview.Broadcast{{Number: 1}, {Number: 2}}, leases[:])
 		_, err := a.Open(a.ctx(), source("c", 1, 0), time.Now())
-		require.ErrorIs(t, err, playlist.ErrFenced)
+		require.ErrorIs(t, err, playview.ErrFenced)
 		require.True(t, b.list(source("c", 2, 0), time.Now()))
 	})
 }
@@ -81,17 +81,17 @@ func TestAnOldBroadcastCannotBeReplayed(t *testing.T) {
 		require.True(t, a.list(source("c", 1, 0), time.Now()))
 		began := time.Now()
 		a.open(source("c", 1, 1), began)
-		require.Equal(t, playlist.Broadcast{Number: 2, Next: 2}, b.start("c", 2))
+		require.Equal(t, playview.Broadcast{Number: 2, Next: 2}, b.start("c", 2))
 		require.True(t, b.list(source("c", 2, 2), time.Now()))
 		require.True(t, a.list(source("c", 1, 1), began), "what was open is still settled")
 
 		for p := range proof.Position(5) {
 			_, err := b.Open(b.ctx(), source("c", 1, p), time.Now())
-			require.ErrorIs(t, err, playlist.ErrFenced)
+			require.ErrorIs(t, err, playview.ErrFenced)
 		}
 		_, err := b.Start(b.ctx(), "c", Start{Nonce: [16]byte{1}, Ladder: proof.DefaultLadder()})
-		require.ErrorIs(t, err, playlist.ErrFenced)
-		require.ErrorIs(t, a.End(a.ctx(), "c", 1, 9), playlist.ErrFenced)
+		require.ErrorIs(t, err, playview.ErrFenced)
+		require.ErrorIs(t, a.End(a.ctx(), "c", 1, 9), playview.ErrFenced)
 		require.NoError(t, b.End(b.ctx(), "c", 2, 3))
 		require.Equal(t, "0 1 /2 END", a.playlist(new(proof.Position(3))))
 	})
@@ -128,7 +128,7 @@ func TestReadBlocksAndKeepsItsViewUntilAChange(t *testing.T) {
 	simnet.Test(t, func(t *testing.T) {
 		_, a, b := twoGateways(t)
 		_, err := b.Read(b.ctx(), "c", new(proof.Position(0)))
-		require.ErrorIs(t, err, playlist.ErrUnknownChannel)
+		require.ErrorIs(t, err, playview.ErrUnknownChannel)
 		a.start("c", 1)
 		first, err := b.Read(b.ctx(), "c", nil)
 		require.NoError(t, err)
@@ -159,7 +159,7 @@ func TestAnEntryIsGoneEverywhereOnceAnyClockPassesItsTime(t *testing.T) {
 		v, err := b.Read(b.ctx(), "c", nil)
 		require.NoError(t, err)
 		require.Empty(t, v.Entries)
-		require.Equal(t, []playlist.Entry{entry}, v.Removed)
+		require.Equal(t, []playview.Entry{entry}, v.Removed)
 	})
 }
 
@@ -207,11 +207,11 @@ func TestRolesAndBadInput(t *testing.T) {
 
 		long := strings.Repeat("x", 100_000)
 		_, err = a.Start(a.ctx(), long, Start{Nonce: [16]byte{}, Ladder: proof.DefaultLadder()})
-		require.ErrorIs(t, err, playlist.ErrInvalid)
+		require.ErrorIs(t, err, playview.ErrInvalid)
 		_, err = a.Read(a.ctx(), long, nil)
-		require.ErrorIs(t, err, playlist.ErrUnknownChannel)
+		require.ErrorIs(t, err, playview.ErrUnknownChannel)
 		_, err = a.Open(a.ctx(), source("c", 1, 1<<63), time.Now())
-		require.ErrorIs(t, err, playlist.ErrTooFarAhead)
+		require.ErrorIs(t, err, playview.ErrTooFarAhead)
 
 		a.stop()
 		require.False(t, a.Ready())

@@ -5,6 +5,7 @@ import (
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 )
 
 // An Outbox is one group's notices.
@@ -28,7 +29,7 @@ func (o Outbox) Announce(ctx context.Context) error {
 }
 
 // Clock returns the group's.
-func (o Outbox) Clock(subject string) playlist.Time { return o.client.Clock(subject) }
+func (o Outbox) Clock(subject string) playview.Time { return o.client.Clock(subject) }
 
 // Report has a group make a notice about an account or a worker, unless it has made that one.
 func (c *Client) Report(ctx context.Context, subject string, report playlist.Report) error {

@@ -5,22 +5,22 @@ import (
 	"time"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
 
 // A PartOffer is the next part of a claim's segment. Its fields are those of a pb.AddPart.
 type PartOffer struct {
-	Part    playlist.Part
-	Input   playlist.PartInput
+	Part    playview.Part
+	Input   playview.PartInput
 	Checked bool
 	// Price is of its renditions, from the segment's start to the part's end.
 	Price uint64
-	// Expires is when the part gets playlist.ErrStale if the leader has not yet proposed it.
+	// Expires is when the part gets playview.ErrStale if the leader has not yet proposed it.
 	Expires time.Time
 }
 
-// AddPart follows Take. After playlist.ErrOtherParts, Committed says which parts the position has.
+// AddPart follows Take. After playview.ErrOtherParts, Committed says which parts the position has.
 func (cl *Claim) AddPart(ctx context.Context, offer *PartOffer) error {
 	seg := cl.client.aboutHeader(cl.header)
 	seg.Discontinuity = cl.header.Discontinuity
@@ -30,20 +30,20 @@ func (cl *Claim) AddPart(ctx context.Context, offer *PartOffer) error {
 	}
 	result, err := cl.client.call(ctx, &pb.Command{Channel: cl.header.Channel, Clock: cl.client.clock, Op: &pb.Command_AddPart{AddPart: add}})
 	if known := cl.Committed().Parts; err == nil && len(known) == offer.Part.Index {
-		result.Committed = playlist.CommittedParts{Parts: append(known, offer.Part), Input: offer.Input}
+		result.Committed = playview.CommittedParts{Parts: append(known, offer.Part), Input: offer.Input}
 	}
 	cl.learn(result.Committed)
 	return err
 }
 
 // Committed returns the position's parts, as far as the group's answers have told of them. Another gateway may have added some.
-func (cl *Claim) Committed() playlist.CommittedParts {
+func (cl *Claim) Committed() playview.CommittedParts {
 	cl.mu.Lock()
 	defer cl.mu.Unlock()
 	return cl.committed
 }
 
-func (cl *Claim) learn(committed playlist.CommittedParts) {
+func (cl *Claim) learn(committed playview.CommittedParts) {
 	cl.mu.Lock()
 	defer cl.mu.Unlock()
 	if len(committed.Parts) > len(cl.committed.Parts) {
@@ -52,7 +52,7 @@ func (cl *Claim) learn(committed playlist.CommittedParts) {
 }
 
 // Withdraw says that renditions or parts of a position, which may have been shown, are wrong.
-func (c *Client) Withdraw(ctx context.Context, channel string, position proof.Position, ids []playlist.ResultID) error {
+func (c *Client) Withdraw(ctx context.Context, channel string, position proof.Position, ids []playview.ResultID) error {
 	withdraw := &pb.Withdraw{Position: uint64(position)}
 	for i := range ids {
 		withdraw.ResultIds = append(withdraw.ResultIds, ids[i][:])
@@ -62,6 +62,6 @@ func (c *Client) Withdraw(ctx context.Context, channel string, position proof.Po
 }
 
 // ReadPart is a Read that blocks until a part is shown, or its position has been listed, or the broadcast has ended.
-func (h *Relays) ReadPart(ctx context.Context, channel string, position proof.Position, index int) (*playlist.View, error) {
-	return h.readTo(ctx, channel, playlist.Cursor{Position: position, Parts: uint8(min(index, proof.MaxParts) + 1)})
+func (h *Relays) ReadPart(ctx context.Context, channel string, position proof.Position, index int) (*playview.View, error) {
+	return h.readTo(ctx, channel, playview.Cursor{Position: position, Parts: uint8(min(index, proof.MaxParts) + 1)})
 }

@@ -9,6 +9,7 @@ import (
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/raft"
 	"github.com/tombola-live/tombola/internal/transport"
 )
@@ -49,7 +50,7 @@ type proposer struct {
 // A timer is when the machine, as it has been applied here, next has something to do.
 type timer struct {
 	epoch   uint64
-	elapsed playlist.Time
+	elapsed playview.Time
 }
 
 type epoch struct {
@@ -107,7 +108,7 @@ func (p *proposer) tickDue() bool {
 // behind reports whether the machine may lack something, such as a gap, that was due by then.
 func (p *proposer) behind(then time.Duration) bool {
 	t, e := p.timer.Load(), &p.proposed
-	return t.epoch != e.id || playlist.Time(0).Add(then-e.began) >= t.elapsed
+	return t.epoch != e.id || playview.Time(0).Add(then-e.began) >= t.elapsed
 }
 
 func (p *proposer) schedule() {

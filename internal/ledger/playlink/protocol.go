@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
@@ -48,7 +49,7 @@ const (
 	kindResult                                 // ref, and a playlist.Result as the payload
 	kindCurrent                                // ref of a read index request: all changes committed before it was sent have been pushed. With no id, a sign of life
 	kindRetry                                  // ref of a command or a read index request that may not have taken effect
-	kindChange                                 // ref of a watch, and a playlist.Change as the payload
+	kindChange                                 // ref of a watch, and a playview.Change as the payload
 	kindWanted                                 // place that the gateway holds, and that another waits for
 	kindAirStatuses                            // ref of a report of encoders, and pb.AirStatuses as the payload
 )
@@ -74,7 +75,7 @@ type watchRequest struct {
 	ref
 	Channel string
 	// Have is how far the gateway's copy goes.
-	Have playlist.Cursor
+	Have playview.Cursor
 }
 
 func (w *watchRequest) Fields(c *canon.Codec) {
@@ -84,7 +85,7 @@ func (w *watchRequest) Fields(c *canon.Codec) {
 	c.Require(len(w.Channel) <= playlist.MaxNameBytes)
 }
 
-func cursorFields(c *canon.Codec, cursor *playlist.Cursor) {
+func cursorFields(c *canon.Codec, cursor *playview.Cursor) {
 	canon.U64(c, &cursor.Position)
 	canon.U8(c, &cursor.Parts)
 }
@@ -138,7 +139,7 @@ func (b *heartbeat) Fields(c *canon.Codec) {
 type groupStatus struct {
 	// Term is the one that the node leads, or zero.
 	Term  uint64
-	Clock playlist.Time
+	Clock playview.Time
 	// Leader and LeaderAddress let a gateway find a node that joined after its network file was written.
 	Leader, LeaderAddress string
 }

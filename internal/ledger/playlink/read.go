@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -40,7 +41,7 @@ type copies struct {
 type watch struct {
 	channel string
 	id      uint64
-	view    *playlist.View // nil if the channel has never broadcast, or nothing has come yet
+	view    *playview.View // nil if the channel has never broadcast, or nothing has come yet
 	readers []*reader
 	used    int // the tick of the last read
 }
@@ -48,11 +49,11 @@ type watch struct {
 type reader struct {
 	watch  *watch // nil once it is finished
 	index  int    // in watch.readers
-	reach  playlist.Cursor
+	reach  playview.Cursor
 	after  uint64 // the last id when the read began
 	began  int    // tick
 	proven bool
-	view   *playlist.View
+	view   *playview.View
 	done   chan error
 }
 
@@ -63,24 +64,24 @@ func (r *reader) content() bool {
 }
 
 // reachFor returns the point after the position that a read waits for, if any.
-func reachFor(wait *proof.Position) playlist.Cursor {
+func reachFor(wait *proof.Position) playview.Cursor {
 	if wait == nil {
-		return playlist.Cursor{}
+		return playview.Cursor{}
 	}
-	return playlist.Cursor{Position: max(*wait+1, *wait)} // The last position must not wrap to the first.
+	return playview.Cursor{Position: max(*wait+1, *wait)} // The last position must not wrap to the first.
 }
 
 // readFor is the read that answers a fetch.
-func (c *Client) readFor(ctx context.Context, channel string, reach playlist.Cursor) (*playlist.View, error) {
+func (c *Client) readFor(ctx context.Context, channel string, reach playview.Cursor) (*playview.View, error) {
 	ctx, cancel := context.WithTimeout(ctx, fetchLimit)
 	defer cancel()
 	return c.group(channel).readAfterGapReports(ctx, channel, reach)
 }
 
 // readTo waits until the playlist has all that is behind reach.
-func (g *remote) readTo(ctx context.Context, channel string, reach playlist.Cursor) (*playlist.View, error) {
+func (g *remote) readTo(ctx context.Context, channel string, reach playview.Cursor) (*playview.View, error) {
 	if len(channel) > playlist.MaxNameBytes {
-		return nil, playlist.ErrUnknownChannel
+		return nil, playview.ErrUnknownChannel
 	}
 	r := &reader{reach: reach, done: make(chan error, 1)}
 	if err := g.addReader(channel, r); err != nil {
@@ -129,7 +130,7 @@ func (g *remote) review(r *reader) {
 		g.wanted = max(g.wanted, r.after)
 		g.requestReadIndex()
 	case r.watch.view == nil:
-		g.finish(r, playlist.ErrUnknownChannel)
+		g.finish(r, playview.ErrUnknownChannel)
 	default:
 		r.view = r.watch.view
 		g.finish(r, nil)
@@ -186,7 +187,7 @@ func (g *remote) askForAnswer() {
 	g.requestReadIndex()
 }
 
-func (g *remote) changed(id uint64, change *playlist.Change) error {
+func (g *remote) changed(id uint64, change *playview.Change) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	w := g.watchByID[id]

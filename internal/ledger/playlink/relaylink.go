@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/rendezvous"
 	"github.com/tombola-live/tombola/internal/transport"
@@ -44,7 +44,7 @@ type waitingFetch struct {
 }
 
 type fetchResult struct {
-	change *playlist.Change
+	change *playview.Change
 	err    error
 }
 
@@ -98,7 +98,7 @@ func (l *relayLink) receive(conn *transport.Conn, frame transport.Frame) error {
 	}
 	result := fetchResult{err: a.Outcome.err()}
 	if result.err == nil {
-		if result.change, err = playlist.DecodeChange(payload); err != nil {
+		if result.change, err = playview.DecodeChange(payload); err != nil {
 			return fmt.Errorf("a playlist's change: %w", err)
 		}
 	}
@@ -115,7 +115,7 @@ func (l *relayLink) receive(conn *transport.Conn, frame transport.Frame) error {
 }
 
 // fetch waits for the relay's answer. Its error is ErrUnavailable if another should be asked.
-func (l *relayLink) fetch(group int, r fetchRequest) (*playlist.Change, error) {
+func (l *relayLink) fetch(group int, r fetchRequest) (*playview.Change, error) {
 	done := make(chan fetchResult, 1)
 	l.mu.Lock()
 	if !l.servesLocked(group) || len(l.waiting) >= maxFetches {

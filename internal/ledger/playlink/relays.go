@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/process/crash"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/rendezvous"
@@ -126,10 +127,10 @@ func (h *Relays) relaysOf(channel string) []*relayLink {
 
 // fetched is this gateway's copy of a playlist that it gets from relays. Relays.mu guards it.
 type fetched struct {
-	view *playlist.View
+	view *playview.View
 	used time.Time
 	// queues has one for each point that readers wait to see the playlist reach.
-	queues map[playlist.Cursor]*fetchQueue
+	queues map[playview.Cursor]*fetchQueue
 }
 
 type fetchQueue struct {
@@ -140,16 +141,16 @@ type fetchQueue struct {
 
 type fetch struct {
 	done chan struct{}
-	view *playlist.View
+	view *playview.View
 	err  error
 }
 
 // Read is Client.Read, by way of a relay unless this gateway is one.
-func (h *Relays) Read(ctx context.Context, channel string, wait *proof.Position) (*playlist.View, error) {
+func (h *Relays) Read(ctx context.Context, channel string, wait *proof.Position) (*playview.View, error) {
 	return h.readTo(ctx, channel, reachFor(wait))
 }
 
-func (h *Relays) readTo(ctx context.Context, channel string, reach playlist.Cursor) (*playlist.View, error) {
+func (h *Relays) readTo(ctx context.Context, channel string, reach playview.Cursor) (*playview.View, error) {
 	if len((*h.byGroup.Load())[h.client.Group(channel)]) == 0 || len(channel) > playlist.MaxNameBytes || h.client.Down(channel) {
 		return h.client.group(channel).readAfterGapReports(ctx, channel, reach)
 	}
@@ -167,12 +168,12 @@ func (h *Relays) readTo(ctx context.Context, channel string, reach playlist.Curs
 }
 
 // join returns a fetch that has not been sent yet.
-func (h *Relays) join(channel string, reach playlist.Cursor) *fetch {
+func (h *Relays) join(channel string, reach playview.Cursor) *fetch {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	c := h.fetched[channel]
 	if c == nil {
-		c = &fetched{queues: map[playlist.Cursor]*fetchQueue{}}
+		c = &fetched{queues: map[playview.Cursor]*fetchQueue{}}
 		h.fetched[channel] = c
 	}
 	c.used = time.Now()
@@ -200,7 +201,7 @@ func (h *Relays) join(channel string, reach playlist.Cursor) *fetch {
 }
 
 // sendNext needs h.mu.
-func (h *Relays) sendNext(channel string, c *fetched, reach playlist.Cursor) {
+func (h *Relays) sendNext(channel string, c *fetched, reach playview.Cursor) {
 	q := c.queues[reach]
 	f, have := q.next, c.view
 	q.next, q.out = nil, q.out+1
@@ -220,7 +221,7 @@ func (h *Relays) sendNext(channel string, c *fetched, reach playlist.Cursor) {
 }
 
 // fetch returns a current view that reaches a point. have is the copy as it was before the fetch began.
-func (h *Relays) fetch(channel string, c *fetched, have *playlist.View, reach playlist.Cursor) (*playlist.View, error) {
+func (h *Relays) fetch(channel string, c *fetched, have *playview.View, reach playview.Cursor) (*playview.View, error) {
 	relays := h.relaysOf(channel)
 	for _, relay := range relays[:min(len(relays), maxTries)] {
 		change, err := relay.fetch(h.client.Group(channel), fetchRequest{Channel: channel, Have: endOf(have), Reach: reach})
@@ -239,18 +240,18 @@ func (h *Relays) fetch(channel string, c *fetched, have *playlist.View, reach pl
 }
 
 // merge returns the copy with a change. If that does not follow on from it, as after a restore, it drops the copy and returns nil.
-func (h *Relays) merge(c *fetched, have *playlist.View, change *playlist.Change) *playlist.View {
+func (h *Relays) merge(c *fetched, have *playview.View, change *playview.Change) *playview.View {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if c.view, _ = change.Merge(c.view); have != nil && change.Revision() < have.Revision {
+	if c.view, _ = change.Merge(c.view); have != nil && change.Revision < have.Revision {
 		c.view = nil
 	}
 	return c.view
 }
 
-func endOf(view *playlist.View) playlist.Cursor {
+func endOf(view *playview.View) playview.Cursor {
 	if view == nil {
-		return playlist.Cursor{}
+		return playview.Cursor{}
 	}
 	return view.End()
 }

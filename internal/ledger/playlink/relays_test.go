@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/identity"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/testutil/simnet"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof"
@@ -51,7 +51,7 @@ func (c *cluster) gatewaysWithRelays(n int) (all []*gateway) {
 }
 
 // Read is a viewer's.
-func (g *gateway) Read(ctx context.Context, channel string, wait *proof.Position) (*playlist.View, error) {
+func (g *gateway) Read(ctx context.Context, channel string, wait *proof.Position) (*playview.View, error) {
 	if g.relays == nil {
 		return g.Client.Read(ctx, channel, wait)
 	}
@@ -86,7 +86,7 @@ func TestTheLeaderServesOnlyTheRelaysHoweverManyGatewaysRead(t *testing.T) {
 		all := c.gatewaysWithRelays(fewGateways + 2)
 		guest, _ := guestAndRelays(all)
 		_, err := guest.Read(guest.ctx(), "c", nil)
-		require.ErrorIs(t, err, playlist.ErrUnknownChannel)
+		require.ErrorIs(t, err, playview.ErrUnknownChannel)
 		all[0].start("c", 1)
 		for p := range proof.Position(3) {
 			var readers sync.WaitGroup

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
@@ -23,7 +23,7 @@ const (
 
 const (
 	kindFetch   transport.Kind = iota + 1 // fetchRequest
-	kindFetched                           // fetchAnswer, and a playlist.Change as the payload if it has one
+	kindFetched                           // fetchAnswer, and a playview.Change as the payload if it has one
 )
 
 type fetchRequest struct {
@@ -31,7 +31,7 @@ type fetchRequest struct {
 	ID      uint64
 	Channel string
 	// Have is how far the gateway's copy goes. The answer waits until the playlist has all that is behind Reach.
-	Have, Reach  playlist.Cursor
+	Have, Reach  playview.Cursor
 	RestoreEpoch restoreEpoch
 }
 
@@ -68,7 +68,7 @@ func (g *groupIndex) Fields(c *canon.Codec) { canon.U16(c, g) }
 type fetchOutcome uint8
 
 // fetchErrors begins with the one that stands for any that is not listed.
-var fetchErrors = []error{ErrUnavailable, nil, playlist.ErrUnknownChannel, context.DeadlineExceeded}
+var fetchErrors = []error{ErrUnavailable, nil, playview.ErrUnknownChannel, context.DeadlineExceeded}
 
 func outcomeOf(err error) fetchOutcome {
 	return fetchOutcome(max(slices.IndexFunc(fetchErrors, func(known error) bool { return errors.Is(err, known) }), 0))

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/raft"
 	"github.com/tombola-live/tombola/internal/testutil/simnet"
 	"github.com/tombola-live/tombola/proof"
@@ -30,7 +31,7 @@ func (c *cluster) restoreFrom(backup []byte, founded time.Time) {
 }
 
 // listLive lists a broadcast's first segments in real time, and returns the view after them.
-func (g *gateway) listLive(channel string, b playlist.Broadcast, segments proof.Position) *playlist.View {
+func (g *gateway) listLive(channel string, b playview.Broadcast, segments proof.Position) *playview.View {
 	for p := range segments {
 		time.Sleep(2 * time.Second)
 		src := source(channel, b.Number, b.Next+p)
@@ -60,7 +61,7 @@ func TestAGatewayOfTheLostLedgerNeitherReadsFromTheRestoredOneNorChangesIt(t *te
 		_, err := old.Read(old.ctx(), "c", nil)
 		require.Equal(t, []error{ErrUnavailable, ErrUnavailable}, []error{err, <-started})
 		_, err = c.gateway("new").Read(t.Context(), "open", nil)
-		require.ErrorIs(t, err, playlist.ErrUnknownChannel)
+		require.ErrorIs(t, err, playview.ErrUnknownChannel)
 	})
 }
 
@@ -83,7 +84,7 @@ func TestNoSequenceFallsAndNoListingBecomesAGapThroughRestores(t *testing.T) {
 		c, g := onAirWithEvents(t)
 		g.open(source("c", 1, 1), time.Now())
 		backups := [][]byte{c.backup()}
-		last := map[string]*playlist.View{"c": g.listLive("c", playlist.Broadcast{Number: 1, Next: 1}, 9)}
+		last := map[string]*playview.View{"c": g.listLive("c", playview.Broadcast{Number: 1, Next: 1}, 9)}
 		last["later"] = g.listLive("later", g.start("later", 1), 9)
 
 		for _, from := range []int{0, 0, 2, 0} {
@@ -92,12 +93,12 @@ func TestNoSequenceFallsAndNoListingBecomesAGapThroughRestores(t *testing.T) {
 			g = c.gateway("a")
 			g.Announce = playlist.AnnounceAll
 			_, err := g.Open(g.ctx(), source("c", last["c"].Broadcast, last["c"].Next()), time.Now())
-			require.ErrorIs(t, err, playlist.ErrTooFarAhead, "at which its sender starts again")
+			require.ErrorIs(t, err, playview.ErrTooFarAhead, "at which its sender starts again")
 			for channel, before := range last {
 				first := g.listLive(channel, g.start(channel, byte(len(backups)+1)), 1)
 				require.GreaterOrEqual(t, first.First, before.Next(), channel)
 				require.GreaterOrEqual(t, first.Discontinuities, before.Discontinuities+uint64(len(before.Entries)), channel)
-				last[channel] = g.listLive(channel, playlist.Broadcast{Number: first.Broadcast, Next: first.Next()}, 8)
+				last[channel] = g.listLive(channel, playview.Broadcast{Number: first.Broadcast, Next: first.Next()}, 8)
 			}
 			require.Empty(t, g.gapEvents())
 			backups = append(backups, c.backup())

@@ -12,6 +12,7 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/proof"
@@ -57,7 +58,7 @@ type Claim struct {
 	// alone says that the position was leased before any other gateway could pass a trailer on, and has been held since.
 	// sole is the publisher's word that no other was sent one.
 	alone, sole bool
-	committed   playlist.CommittedParts
+	committed   playview.CommittedParts
 }
 
 // Claim makes no request. Call Close when the position is decided or given up. Until then no other gateway gets it while this one is alive, unless
@@ -115,7 +116,7 @@ func (g *remote) letsGo(at place, release func()) {
 // Opened answers Take.
 type Opened struct {
 	// Entry is set if the position is already decided.
-	Entry *playlist.Entry
+	Entry *playview.Entry
 	// Reopened says that the position was opened before, or that another gateway has held it.
 	Reopened bool
 }
@@ -276,14 +277,14 @@ func (cl *Claim) setDeciding(deciding bool) (open *pb.Command) {
 
 // An Offer is a listing, or a gap if it has no renditions. Its fields are those of a pb.Decide.
 type Offer struct {
-	Listing           playlist.Listing
-	Until             playlist.Time
+	Listing           playview.Listing
+	Until             playview.Time
 	Checked, Refereed bool
 	Price             uint64
 	UnstatedMs        uint32
 	PartsSeen         int
-	Parts             []playlist.Part
-	// Expires, if set, is when the listing gets playlist.ErrStale if the leader has not yet proposed it.
+	Parts             []playview.Part
+	// Expires, if set, is when the listing gets playview.ErrStale if the leader has not yet proposed it.
 	Expires time.Time
 }
 
@@ -291,14 +292,14 @@ type Offer struct {
 //
 // Once two gateways may have had the trailer, a listing stands only if checked: every output was compared with another
 // worker's. Otherwise Decide waits for the other's decision. If that gateway fails, it takes the position back and
-// returns playlist.ErrTakenOver. The caller may then check its outputs, and offer them again. After playlist.ErrDisputed, referees must.
-// A gap gets playlist.ErrTakenOver at once, until it is overdue. After playlist.ErrOtherParts, offer again with what Committed then returns.
-func (cl *Claim) Decide(ctx context.Context, offer Offer) (playlist.Entry, error) {
+// returns playview.ErrTakenOver. The caller may then check its outputs, and offer them again. After playview.ErrDisputed, referees must.
+// A gap gets playview.ErrTakenOver at once, until it is overdue. After playview.ErrOtherParts, offer again with what Committed then returns.
+func (cl *Claim) Decide(ctx context.Context, offer Offer) (playview.Entry, error) {
 	open := cl.setDeciding(true)
 	defer cl.setDeciding(false)
 	decide := &pb.Decide{
 		Segment: open.GetOpen().Segment, Sole: open.GetOpen().Sole, Listing: offer.Listing.Proto(), Until: uint64(offer.Until), Price: offer.Price,
-		Checked: offer.Checked, Refereed: offer.Refereed, PartsSeen: uint32(offer.PartsSeen), Parts: playlist.PartsProto(offer.Parts),
+		Checked: offer.Checked, Refereed: offer.Refereed, PartsSeen: uint32(offer.PartsSeen), Parts: playview.PartsProto(offer.Parts),
 		UnstatedMs: offer.UnstatedMs,
 	}
 	if !offer.Expires.IsZero() {
@@ -307,13 +308,13 @@ func (cl *Claim) Decide(ctx context.Context, offer Offer) (playlist.Entry, error
 	cmd := &pb.Command{Channel: open.Channel, Clock: open.Clock, ClockMs: open.ClockMs, Op: &pb.Command_Decide{Decide: decide}}
 	result, err := cl.client.call(ctx, cmd)
 	cl.learn(result.Committed)
-	if errors.Is(err, playlist.ErrTakenOver) {
+	if errors.Is(err, playview.ErrTakenOver) {
 		if decisionsRefused.Inc(); !offer.Listing.Gap() {
 			result, err = cl.client.call(ctx, open)
 		}
 	}
 	if result.Entry == nil {
-		return playlist.Entry{}, cmp.Or[error](err, playlist.ErrTakenOver)
+		return playview.Entry{}, cmp.Or[error](err, playview.ErrTakenOver)
 	}
 	return *result.Entry, nil
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/testutil/simnet"
 	"github.com/tombola-live/tombola/proof"
@@ -79,7 +80,7 @@ func TestAGatewayThatWasTakenOverListsNothingUnchecked(t *testing.T) {
 
 		src, ended := takeOver(0)
 		waiting := c.pin(b)
-		stands := make(chan playlist.Entry)
+		stands := make(chan playview.Entry)
 		go func() {
 			entry, _ := a.decideUnchecked(src, ended)
 			stands <- entry
@@ -91,7 +92,7 @@ func TestAGatewayThatWasTakenOverListsNothingUnchecked(t *testing.T) {
 		src, ended = takeOver(1)
 		b.stop()
 		_, err := a.decideUnchecked(src, ended)
-		require.ErrorIs(t, err, playlist.ErrTakenOver)
+		require.ErrorIs(t, err, playview.ErrTakenOver)
 		require.True(t, a.list(src, ended), "the segment is not lost with the second gateway")
 	})
 }
@@ -163,7 +164,7 @@ func TestAListingThatWaitedForTheLedgerIsRefusedUntilItIsReviewed(t *testing.T) 
 		a.freeze(true, c.hosts...)
 		time.AfterFunc(time.Second, func() { a.freeze(false, c.hosts...) })
 		_, err := a.Decide(a.ctx(), src, time.Now(), offer)
-		require.ErrorIs(t, err, playlist.ErrStale)
+		require.ErrorIs(t, err, playview.ErrStale)
 
 		offer.Expires = time.Now().Add(testTimeout)
 		entry, err := a.Decide(a.ctx(), src, time.Now(), offer)
@@ -187,7 +188,7 @@ func TestAControlEndsABroadcastWhoseGatewayIsGone(t *testing.T) {
 		})
 		require.Equal(t, "0 END", b.playlist(nil))
 		_, err := b.Start(b.ctx(), "c", Start{Nonce: [16]byte{2}, Ladder: proof.DefaultLadder()})
-		require.ErrorIs(t, err, playlist.ErrSuspended)
+		require.ErrorIs(t, err, playview.ErrSuspended)
 	})
 }
 

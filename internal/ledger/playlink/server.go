@@ -14,6 +14,7 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/process/crash"
 	"github.com/tombola-live/tombola/internal/process/pause"
 	"github.com/tombola-live/tombola/internal/raft"
@@ -181,7 +182,7 @@ func (s *Server) heartbeat() heartbeat {
 		}
 		status := s.node.Status(g.id)
 		b.Groups[i] = groupStatus{
-			Term: leadingTerm(status), Clock: playlist.Time(g.clock.Load()),
+			Term: leadingTerm(status), Clock: playview.Time(g.clock.Load()),
 			Leader: status.Leader.Name, LeaderAddress: status.Leader.Address,
 		}
 	}

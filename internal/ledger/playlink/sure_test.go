@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/testutil/simnet"
 )
@@ -42,7 +42,7 @@ func TestAPublishersWordWaivesNoCheckOnceAnotherGatewayMayHavePassedATrailerOn(t
 				if test.believed {
 					require.NoError(t, err)
 				} else {
-					require.ErrorIs(t, err, playlist.ErrTakenOver, "it was listed unchecked")
+					require.ErrorIs(t, err, playview.ErrTakenOver, "it was listed unchecked")
 				}
 			})
 		})

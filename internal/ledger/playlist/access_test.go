@@ -5,11 +5,13 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 )
 
 func TestAPublicChannelsNamesakeHasNoneOfItsVideoAndAllOfItsOwn(t *testing.T) {
-	deletion := ChannelControl{Ends: 1, Access: Access{Version: 5, CreationID: 1, Deleted: true}}
-	creation := ChannelControl{Ends: 1, Access: Access{Version: 6, CreationID: 2, Recreated: true}}
+	deletion := ChannelControl{Ends: 1, Access: playview.Access{Version: 5, CreationID: 1, Deleted: true}}
+	creation := ChannelControl{Ends: 1, Access: playview.Access{Version: 6, CreationID: 2, Recreated: true}}
 	for name, controls := range map[string][]ChannelControl{"in turn": {deletion, creation}, "as one channel control": {creation}} {
 		t.Run(name, func(t *testing.T) {
 			l := newLeader()
@@ -31,9 +33,9 @@ func TestAPublicChannelsNamesakeHasNoneOfItsVideoAndAllOfItsOwn(t *testing.T) {
 			own := l.machine.View("c").Own()
 			require.False(t, own.IsInherited())
 			require.Equal(t, "first=2 breaks=0 /2", describe(own))
-			fed, err := DecodeChange(l.machine.Feed("c", 0).Change)
+			fed, err := playview.DecodeChange(l.machine.Feed("c", 0).Change)
 			require.NoError(t, err)
-			require.Equal(t, own.Entries, fed.added)
+			require.Equal(t, own.Entries, fed.Added)
 		})
 	}
 }

@@ -5,13 +5,14 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/deadlines"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
 
 const (
 	// firstLifetime is for gaps in a channel that has listed nothing yet.
-	firstLifetime Time = 30_000
-	maxLifetime   Time = 24 * 3_600_000
+	firstLifetime playview.Time = 30_000
+	maxLifetime   playview.Time = 24 * 3_600_000
 	// clockGrace is how long a position of unknown age waits for its gateway to reach the leader.
 	clockGrace = 2 * time.Second
 	// minListedMs is the three target durations that players need. Entries do not leave early past it.
@@ -19,17 +20,17 @@ const (
 )
 
 // deadlineAt returns the deadline of a segment that ends left after a moment that was ageMs ago.
-func deadlineAt(now Time, left time.Duration, ageMs int64) Time {
+func deadlineAt(now playview.Time, left time.Duration, ageMs int64) playview.Time {
 	limit := (left + deadlines.Gap).Milliseconds()
-	return now + Time(limit-min(max(ageMs, 0), limit))
+	return now + playview.Time(limit-min(max(ageMs, 0), limit))
 }
 
 // recomputeDeadlines charges pending positions for the time that the group's clock did not count. By the leaders' wall clocks, that was outage.
 // It returns the position after the last that only those clocks can date, or 0.
-func (ch *channel) recomputeDeadlines(now, outage Time, clocks map[uint64]int64) (undated proof.Position) {
+func (ch *channel) recomputeDeadlines(now, outage playview.Time, clocks map[uint64]int64) (undated proof.Position) {
 	for i := range ch.pending {
 		s := &ch.pending[i]
-		var deadline *Time
+		var deadline *playview.Time
 		var left time.Duration
 		ms, known := clocks[s.ingested.Clock]
 		switch {
@@ -53,7 +54,7 @@ func (ch *channel) recomputeDeadlines(now, outage Time, clocks map[uint64]int64)
 }
 
 // gap decides pending[i] as a gap, unless it is decided.
-func (ch *channel) gap(now Time, i int) {
+func (ch *channel) gap(now playview.Time, i int) {
 	s := &ch.pending[i]
 	if s.decided {
 		return
@@ -66,13 +67,13 @@ func (ch *channel) gap(now Time, i int) {
 	if next := ch.slot(s.entry.Position + 1); s.leased() || !s.opened() && next != nil && (next.opened() || next.leased()) {
 		s.entry.Discontinuity = true
 	}
-	if ch.phase == silent && ch.shown.ended {
+	if ch.phase == silent && ch.shown.Ended {
 		ch.phase, ch.heard = onAir, now // A playlist that shows as ended must not grow.
 	}
 }
 
 // due returns when the slot forces every position up to it to be settled.
-func (s *slot) due() Time {
+func (s *slot) due() playview.Time {
 	if s.decided {
 		return min(s.deadline, s.entry.Until)
 	}
@@ -80,17 +81,17 @@ func (s *slot) due() Time {
 }
 
 // nextDue returns when advance next has work to do. It follows from the state alone, so a snapshot needs no timers.
-func (ch *channel) nextDue(version uint32) Time {
+func (ch *channel) nextDue(version uint32) playview.Time {
 	due := never
 	if !ch.hasBroadcast() {
 		return due
 	}
 	if ch.phase == onAir {
-		due = ch.heard.Add(Silence)
+		due = ch.heard.Add(playview.Silence)
 	}
 	due = min(due, ch.uploadLog.expires(), ch.fatesExpire())
 	if ch.announced == announcedOnAir {
-		due = min(due, ch.heard.Add(OffAir))
+		due = min(due, ch.heard.Add(playview.OffAir))
 	}
 	for i := range ch.pending {
 		due = min(due, ch.pending[i].due(), ch.pending[i].expires())
@@ -102,15 +103,15 @@ func (ch *channel) nextDue(version uint32) Time {
 	// While the playlist has entries, its next change sweeps the removed ones.
 	if len(listed) == 0 {
 		for i := range ch.shown.infos {
-			due = min(due, ch.shown.infos[i].until.Add(Afterlife))
+			due = min(due, ch.shown.infos[i].until.Add(playview.Afterlife))
 		}
 	}
 	return due
 }
 
 // advance does all that is due, shows the decided prefix, and reports whether the View changed.
-func (ch *channel) advance(now Time, version uint32, shown func(*Entry)) bool {
-	if ch.phase == onAir && ch.heard.Add(Silence) <= now {
+func (ch *channel) advance(now playview.Time, version uint32, shown func(*playview.Entry)) bool {
+	if ch.phase == onAir && ch.heard.Add(playview.Silence) <= now {
 		ch.phase = silent
 	}
 	ch.uploadLog.expire(now)
@@ -119,23 +120,23 @@ func (ch *channel) advance(now Time, version uint32, shown func(*Entry)) bool {
 	ch.giveUpOverdue(now)
 
 	s := &ch.shown
-	old, oldest, next := s.viewHeader, s.oldest(), s.next()
+	old, oldest, next := s.Header, s.oldest(), s.next()
 	ch.show(version, shown)
 	// A lease alone does not bring a silent broadcast back, since its segment may yet be refused.
-	s.ended = ch.phase != onAir && (len(ch.pending) == 0 || old.ended && ch.phase == silent)
+	s.Ended = ch.phase != onAir && (len(ch.pending) == 0 || old.Ended && ch.phase == silent)
 	newParts := ch.showOpenParts(version)
 	if newParts || s.next() > next {
 		ch.withdrawSpoiled(next, s.next())
 	}
 	s.retire(now, version, s.next() > next)
-	moved := s.first != old.first || s.next() != next
+	moved := s.First != old.First || s.next() != next
 	if moved || len(s.listed()) == 0 {
 		s.sweep(now, version)
 	}
-	s.ladder, s.broadcast, s.access = ch.ladder, ch.broadcast.Number, ch.control.Access
-	s.undated = min(s.undated, ch.next()) // An order may have freed that position.
-	sameEntries := !moved && !newParts && s.oldest() == oldest && s.undated == old.undated
-	sameHeader := s.ended == old.ended && s.broadcast == old.broadcast && s.access == old.access && slices.Equal(s.ladder, old.ladder)
+	s.Ladder, s.Broadcast, s.Access = ch.ladder, ch.broadcast.Number, ch.control.Access
+	s.Undated = min(s.Undated, ch.next()) // An order may have freed that position.
+	sameEntries := !moved && !newParts && s.oldest() == oldest && s.Undated == old.Undated
+	sameHeader := s.Ended == old.Ended && s.Broadcast == old.Broadcast && s.Access == old.Access && slices.Equal(s.Ladder, old.Ladder)
 	if sameEntries && sameHeader {
 		return false
 	}
@@ -145,12 +146,12 @@ func (ch *channel) advance(now Time, version uint32, shown func(*Entry)) bool {
 	if len(s.infos) == 0 && len(ch.pending) == 0 {
 		ch.old.uploads = nil
 	}
-	s.revision++
+	s.Revision++
 	return true
 }
 
 // giveUpOverdue makes gaps of the newest pending position that is overdue, and of all before it, unless they are decided.
-func (ch *channel) giveUpOverdue(now Time) {
+func (ch *channel) giveUpOverdue(now playview.Time) {
 	overdue := false
 	for i := len(ch.pending) - 1; i >= 0; i-- {
 		overdue = overdue || ch.pending[i].due() <= now
@@ -161,7 +162,7 @@ func (ch *channel) giveUpOverdue(now Time) {
 }
 
 // show moves the decided prefix of pending to the window.
-func (ch *channel) show(version uint32, shown func(*Entry)) {
+func (ch *channel) show(version uint32, shown func(*playview.Entry)) {
 	n := 0
 	for ; n < len(ch.pending) && ch.pending[n].decided; n++ {
 		s := &ch.pending[n]
@@ -177,10 +178,10 @@ func (ch *channel) show(version uint32, shown func(*Entry)) {
 
 // retire removes every entry up to the last one whose time has come. When s has just grown,
 // it also removes those that would not last until it grows again: one change a segment, not two.
-func (s *window) retire(now Time, version uint32, grew bool) {
+func (s *window) retire(now playview.Time, version uint32, grew bool) {
 	listed, soon := s.listed(), now
 	if grew {
-		soon += Time(listed[len(listed)-1].durationMs) * 3 / 2
+		soon += playview.Time(listed[len(listed)-1].durationMs) * 3 / 2
 	}
 	n := max(len(listed)-MaxEntries, 0)
 	for i, laterMs := len(listed)-1, uint32(0); i >= n; i-- {
@@ -190,22 +191,26 @@ func (s *window) retire(now Time, version uint32, grew bool) {
 		laterMs += listed[i].durationMs
 	}
 	for i := range n {
-		s.first++
-		if listed[i].discontinuity {
-			s.discontinuities++
+		s.First++
+		if listed[i].Discontinuity {
+			s.Discontinuities++
 		}
 		if version >= version7 {
-			s.holes.count(listed[i:])
+			var next playview.Shape
+			if i+1 < len(listed) {
+				next = listed[i+1].Shape
+			}
+			s.Holes.Count(listed[i].Shape, next)
 		}
 	}
 	s.removed += n
 }
 
 // sweep forgets every removed entry up to the last one whose afterlife is over.
-func (s *window) sweep(now Time, version uint32) {
+func (s *window) sweep(now playview.Time, version uint32) {
 	n := max(s.removed-MaxEntries, 0)
 	for i := n; i < s.removed; i++ {
-		if s.infos[i].until.Add(Afterlife) <= now && !s.lingers(i, now, version) {
+		if s.infos[i].until.Add(playview.Afterlife) <= now && !s.lingers(i, now, version) {
 			n = i + 1
 		}
 	}

@@ -5,6 +5,7 @@ import (
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/deadlines"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -31,11 +32,11 @@ type channel struct {
 	name      string
 	nonces    []nonce   // of the last broadcasts, newest last
 	sessions  []session // likewise, of those that had one
-	broadcast Broadcast
+	broadcast playview.Broadcast
 	ladder    []proof.Profile
 	phase     phase
-	heard     Time // when the broadcast last opened a position
-	lifetime  Time // how long the last listing was given; a gap gets the same
+	heard     playview.Time // when the broadcast last opened a position
+	lifetime  playview.Time // how long the last listing was given; a gap gets the same
 	announced announced
 	resumes   uint32 // how often the broadcast has come back after it was announced as lost
 	// announcesGaps is never set by a log before version 5, whose gateways reported them.
@@ -58,23 +59,23 @@ type channel struct {
 	connections []uint64
 
 	// wrongOutputs is oldest first, and is never changed in place.
-	wrongOutputs []WrongOutput
+	wrongOutputs []playview.WrongOutput
 	// rightParts are the shown parts of wrong wholes that a referee has made too.
-	rightParts []Withdrawal
+	rightParts []playview.Withdrawal
 	// partsEnd follows the last position that has shown a part. It is 0 if none has.
 	partsEnd proof.Position
 
-	due   Time
+	due   playview.Time
 	place int // in the timer heap, from 1; 0 if not on it
 }
 
 // A slot is a position that viewers cannot see yet.
 type slot struct {
-	entry   Entry
+	entry   playview.Entry
 	decided bool
 	source  proof.Hash // zero until it is opened
 	// deadline is when this position, and every one before it, must be settled.
-	deadline Time
+	deadline playview.Time
 	// ingested is the first opener's word, or the nominal beginning of a lease. It lets a later epoch tell the age.
 	ingested Reading
 	// ageUnknown says that the current leader cannot read that gateway's clock.
@@ -90,7 +91,7 @@ type slot struct {
 	disputer uint64
 	binding  binding
 	// committed has its parts, of which the window has the first partsShown. No part is changed in place.
-	committed  CommittedParts
+	committed  playview.CommittedParts
 	partsShown int
 	// partsUsage has the hour and the price of the last, and no time.
 	partsUsage Usage
@@ -102,7 +103,7 @@ func (s *slot) opened() bool { return s.source != proof.Hash{} }
 // next returns the position after all that are shown or pending.
 func (ch *channel) next() proof.Position { return ch.shown.next() + proof.Position(len(ch.pending)) }
 
-func (ch *channel) start(now Time, cmd *start) Result {
+func (ch *channel) start(now playview.Time, cmd *start) Result {
 	if r, answered := ch.screen(cmd); answered {
 		return r
 	}
@@ -115,7 +116,7 @@ func (ch *channel) start(now Time, cmd *start) Result {
 }
 
 // replace puts a Start that is admitted on air.
-func (ch *channel) replace(now Time, cmd *start) {
+func (ch *channel) replace(now playview.Time, cmd *start) {
 	// The segment that is still arriving will never end. Its position goes to the new broadcast, so a takeover leaves no gap.
 	// One that should have ended by now was lost with its gateway, unless a standby has that video too.
 	if !ch.lastShouldHaveEnded(now) || cmd.Sender.Reason.fromStandby() {
@@ -128,19 +129,19 @@ func (ch *channel) replace(now Time, cmd *start) {
 func (ch *channel) screen(cmd *start) (r Result, answered bool) {
 	switch i := slices.Index(ch.nonces, cmd.Nonce); {
 	case i >= 0 && (i < len(ch.nonces)-1 || ch.phase == ended):
-		return Result{Refusal: ErrFenced}, true
+		return Result{Refusal: playview.ErrFenced}, true
 	case i >= 0:
 		return Result{Broadcast: ch.broadcast}, true
 	case ch.control.Suspended:
-		return Result{Refusal: ErrSuspended}, true
+		return Result{Refusal: playview.ErrSuspended}, true
 	case ch.isReplay(session(cmd.Session), cmd.Sender.Connection):
-		return Result{Refusal: ErrReplayed}, true
+		return Result{Refusal: playview.ErrReplayed}, true
 	}
 	return Result{}, false
 }
 
 // begin fences the newest broadcast, and puts the next on air.
-func (ch *channel) begin(now Time, cmd *start) {
+func (ch *channel) begin(now playview.Time, cmd *start) {
 	ch.noteSession(session(cmd.Session), cmd.Sender.Connection)
 	if len(ch.nonces) == rememberedNonces {
 		ch.nonces = ch.nonces[1:]
@@ -153,18 +154,18 @@ func (ch *channel) begin(now Time, cmd *start) {
 			ch.gap(now, i) // Nobody can open it any more, so the new broadcast need not wait.
 		}
 	}
-	ch.broadcast = Broadcast{Number: max(ch.broadcast.Number+1, cmd.LeastNumber), Next: ch.next()}
+	ch.broadcast = playview.Broadcast{Number: max(ch.broadcast.Number+1, cmd.LeastNumber), Next: ch.next()}
 	ch.ladder, ch.phase, ch.heard, ch.beganUnderControl = cmd.Ladder, onAir, now, true
 }
 
 // lastShouldHaveEnded reports whether the last position is leased, and its segment is past its nominal end.
-func (ch *channel) lastShouldHaveEnded(now Time) bool {
+func (ch *channel) lastShouldHaveEnded(now playview.Time) bool {
 	s := ch.slot(ch.next() - 1)
 	return s != nil && s.expires() < now.Add(deadlines.Gap)
 }
 
 // dropArriving frees the position of the newest broadcast's segment that has yet to end, unless viewers have seen parts of it.
-func (ch *channel) dropArriving(now Time) {
+func (ch *channel) dropArriving(now playview.Time) {
 	switch s := ch.slot(ch.next() - 1); {
 	case s == nil || s.decided || !s.leased() || s.lease.broadcast != ch.broadcast.Number || ch.phase == ended:
 	case s.partsShown > 0:
@@ -175,10 +176,10 @@ func (ch *channel) dropArriving(now Time) {
 	}
 }
 
-func (ch *channel) end(now Time, cmd *pb.End) Result {
+func (ch *channel) end(now playview.Time, cmd *pb.End) Result {
 	next := proof.Position(cmd.Next)
 	if cmd.Broadcast != ch.broadcast.Number {
-		return Result{Refusal: ErrFenced}
+		return Result{Refusal: playview.ErrFenced}
 	}
 	if cmd.Stopped {
 		ch.dropArriving(now)
@@ -186,7 +187,7 @@ func (ch *channel) end(now Time, cmd *pb.End) Result {
 	if ch.phase != ended && next > ch.next() {
 		// The last segments may still be on their way, through other gateways.
 		had := len(ch.pending)
-		ch.reach(min(next, ch.shown.next()+MaxAhead) - 1)
+		ch.reach(min(next, ch.shown.next()+playview.MaxAhead) - 1)
 		if len(ch.pending) > had {
 			ch.pending[len(ch.pending)-1].deadline = now.Add(deadlines.Gap)
 		}
@@ -205,10 +206,10 @@ func (ch *channel) end(now Time, cmd *pb.End) Result {
 
 // skip takes a sender's word for deadlines that passed while it could not open their positions.
 // Otherwise they would be settled only by the deadline of a later one.
-func (ch *channel) skip(now Time, cmd *pb.Skip) Result {
+func (ch *channel) skip(now playview.Time, cmd *pb.Skip) Result {
 	next := proof.Position(cmd.Next)
 	if cmd.Broadcast != ch.broadcast.Number {
-		return Result{Refusal: ErrFenced}
+		return Result{Refusal: playview.ErrFenced}
 	}
 	for i := range ch.pending {
 		s := &ch.pending[i]
@@ -222,10 +223,10 @@ func (ch *channel) skip(now Time, cmd *pb.Skip) Result {
 }
 
 // open runs Open. If the command waits, it binds the source but takes the position from nobody.
-func (ch *channel) open(now Time, seg *segment, waits, sole bool) Result {
+func (ch *channel) open(now playview.Time, seg *segment, waits, sole bool) Result {
 	source, decided := ch.lookUp(seg.Position)
 	if decided != nil && seg.Broadcast != ch.broadcast.Number {
-		return Result{Refusal: ErrFenced}
+		return Result{Refusal: playview.ErrFenced}
 	}
 	if refusal := ch.checkSource(seg, source); refusal != 0 {
 		return Result{Refusal: refusal}
@@ -244,7 +245,7 @@ func (ch *channel) open(now Time, seg *segment, waits, sole bool) Result {
 }
 
 // decide runs Decide.
-func (ch *channel) decide(now Time, hour uint32, seg *segment, cmd *pb.Decide) Result {
+func (ch *channel) decide(now playview.Time, hour uint32, seg *segment, cmd *pb.Decide) Result {
 	source, decided := ch.lookUp(seg.Position)
 	if refusal := ch.checkSource(seg, source); refusal != 0 {
 		return Result{Refusal: refusal}
@@ -252,26 +253,26 @@ func (ch *channel) decide(now Time, hour uint32, seg *segment, cmd *pb.Decide) R
 	if decided != nil {
 		return Result{Entry: decided}
 	}
-	s, gateway, listing := ch.bind(now, seg), seg.Ingested.Clock, listingOf(cmd.Listing)
+	s, gateway, listing := ch.bind(now, seg), seg.Ingested.Clock, playview.ListingOf(cmd.Listing)
 	s.hold(gateway, false)
-	until := Time(cmd.Until)
+	until := playview.Time(cmd.Until)
 	switch {
 	case s.overdue(now):
 		return ch.giveUp(now, s)
 	case !s.accepts(gateway, cmd):
-		return Result{Refusal: ErrTakenOver}
+		return Result{Refusal: playview.ErrTakenOver}
 	case listing.Gap():
 		return ch.giveUp(now, s)
 	case !cmd.Refereed && (s.disputedElsewhere(gateway) || ch.doubted(seg, true)):
-		return Result{Refusal: ErrDisputed}
+		return Result{Refusal: playview.ErrDisputed}
 	case !cmd.Checked && ch.doubted(seg, false):
-		return Result{Refusal: ErrTakenOver}
+		return Result{Refusal: playview.ErrTakenOver}
 	case int(cmd.PartsSeen) != len(s.committed.Parts):
-		return Result{Refusal: ErrOtherParts, Committed: s.committed}
+		return Result{Refusal: playview.ErrOtherParts, Committed: s.committed}
 	case cmd.Stale:
-		return Result{Refusal: ErrStale}
+		return Result{Refusal: playview.ErrStale}
 	case until <= now:
-		return Result{Refusal: ErrExpired}
+		return Result{Refusal: playview.ErrExpired}
 	}
 	s.addLastParts(cmd.Parts, listing.Holders)
 	ch.lifetime = min(until-now, maxLifetime)
@@ -280,22 +281,22 @@ func (ch *channel) decide(now Time, hour uint32, seg *segment, cmd *pb.Decide) R
 	return Result{Entry: new(s.entry)}
 }
 
-func (s *slot) overdue(now Time) bool { return s.deadline <= now || s.ageUnknown }
+func (s *slot) overdue(now playview.Time) bool { return s.deadline <= now || s.ageUnknown }
 
 // giveUp makes a gap of a pending position, and answers with it.
-func (ch *channel) giveUp(now Time, s *slot) Result {
+func (ch *channel) giveUp(now playview.Time, s *slot) Result {
 	ch.gap(now, int(s.entry.Position-ch.shown.next()))
 	return Result{Entry: new(s.entry)}
 }
 
 // checkSource says why a segment may not be at a position that has this source, or returns zero.
-func (ch *channel) checkSource(seg *segment, source proof.Hash) Refusal {
+func (ch *channel) checkSource(seg *segment, source proof.Hash) playview.Refusal {
 	known := source == seg.Source
 	if seg.Broadcast != ch.broadcast.Number {
 		// A fenced broadcast may only finish what it began.
 		s := ch.slot(seg.Position)
 		if leased := s != nil && s.leased() && !s.decided && s.lease.broadcast == seg.Broadcast; !known && !leased {
-			return ErrFenced
+			return playview.ErrFenced
 		}
 		return 0
 	}
@@ -303,22 +304,22 @@ func (ch *channel) checkSource(seg *segment, source proof.Hash) Refusal {
 		return refusal
 	}
 	if !known && source != (proof.Hash{}) {
-		return ErrConflict
+		return playview.ErrConflict
 	}
 	return 0
 }
 
 // checkPosition says why the newest broadcast may not use a position, or returns zero.
-func (ch *channel) checkPosition(p proof.Position) Refusal {
+func (ch *channel) checkPosition(p proof.Position) playview.Refusal {
 	switch {
 	case ch.phase == ended && p >= ch.next():
-		return ErrFenced
-	case p < ch.shown.first:
-		return ErrTooLate
+		return playview.ErrFenced
+	case p < ch.shown.First:
+		return playview.ErrTooLate
 	case p < ch.broadcast.Next:
-		return ErrConflict
-	case p >= ch.shown.next()+MaxAhead:
-		return ErrTooFarAhead
+		return playview.ErrConflict
+	case p >= ch.shown.next()+playview.MaxAhead:
+		return playview.ErrTooFarAhead
 	}
 	return 0
 }
@@ -332,12 +333,12 @@ func (ch *channel) slot(p proof.Position) *slot {
 }
 
 // lookUp returns a position's source if it was opened, and its entry if it was decided.
-func (ch *channel) lookUp(p proof.Position) (proof.Hash, *Entry) {
+func (ch *channel) lookUp(p proof.Position) (proof.Hash, *playview.Entry) {
 	switch {
-	case p < ch.shown.first || p >= ch.next():
+	case p < ch.shown.First || p >= ch.next():
 		return proof.Hash{}, nil
 	case p < ch.shown.next():
-		return ch.shown.listed()[p-ch.shown.first].source, ch.shown.entry(p)
+		return ch.shown.listed()[p-ch.shown.First].source, ch.shown.entry(p)
 	}
 	s := &ch.pending[p-ch.shown.next()]
 	if !s.decided {
@@ -349,7 +350,7 @@ func (ch *channel) lookUp(p proof.Position) (proof.Hash, *Entry) {
 
 // bind records an undecided position's source, and returns its slot.
 // A resend can bring the deadline forward, but never put it back.
-func (ch *channel) bind(now Time, seg *segment) *slot {
+func (ch *channel) bind(now playview.Time, seg *segment) *slot {
 	i := ch.reach(seg.Position)
 	s := &ch.pending[i]
 	if !s.opened() {
@@ -367,7 +368,7 @@ func (ch *channel) bind(now Time, seg *segment) *slot {
 // reach makes slots up to and including p, and returns its index in pending.
 func (ch *channel) reach(p proof.Position) int {
 	for next := ch.next(); next <= p; next++ {
-		entry := Entry{Position: next, DurationMs: skippedDurationMs, Discontinuity: next == ch.broadcast.Next && next > 0}
+		entry := playview.Entry{Position: next, DurationMs: skippedDurationMs, Discontinuity: next == ch.broadcast.Next && next > 0}
 		ch.pending = append(ch.pending, slot{entry: entry, deadline: never})
 	}
 	return int(p - ch.shown.next())

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
+	"github.com/tombola-live/tombola/internal/protocol/pbconv"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -13,12 +15,6 @@ import (
 
 // Limits and times that every replica must agree on.
 const (
-	// Silence is how long a broadcast may open nothing before viewers are told that it ended.
-	Silence = time.Minute
-	// Afterlife is how long after its Until an entry is still known, though not listed.
-	Afterlife = 20 * time.Second
-	// MaxAhead bounds how far past the decided prefix a position may be opened.
-	MaxAhead = 128
 	// MaxEntries bounds a playlist, however long its bytes are held, and likewise its removed entries.
 	MaxEntries = 1024
 	// MaxChannels bounds the channels that have ever broadcast in one group.
@@ -69,7 +65,7 @@ type segment struct {
 }
 
 func segmentOf(from origin, m *pb.Segment) *segment {
-	return &segment{from, m.Broadcast, proof.Position(m.Position), hashOf(m.Digest), m.DurationMs, m.Discontinuity, uploadPartOf(m.Part), oldSegment{}}
+	return &segment{from, m.Broadcast, proof.Position(m.Position), pbconv.Hash(m.Digest), m.DurationMs, m.Discontinuity, uploadPartOf(m.Part), oldSegment{}}
 }
 
 // A start is a pb.Start with the origin of its command.
@@ -85,7 +81,7 @@ type start struct {
 }
 
 func startOf(from origin, m *pb.Start) *start {
-	return &start{from, nonce(m.Nonce), ladderOf(m.Ladder), m.Session, Announcement(m.Announce), m.LeastNumber, senderOf(m.Sender), m.UploadEpoch}
+	return &start{from, nonce(m.Nonce), playview.LadderOf(m.Ladder), m.Session, Announcement(m.Announce), m.LeastNumber, senderOf(m.Sender), m.UploadEpoch}
 }
 
 // SegmentOf returns the segment that a command is about, or nil.
@@ -150,7 +146,7 @@ func validSegment(m *pb.Segment) bool {
 
 func validListing(m *pb.Listing) bool {
 	invalid := func(r *pb.Rendition) bool {
-		return !short(r.Name) || !short(r.Codecs) || len(r.ResultId) > resultIDBytes || len(r.PartResultIds) > 0
+		return !short(r.Name) || !short(r.Codecs) || len(r.ResultId) > playview.ResultIDBytes || len(r.PartResultIds) > 0
 	}
 	return short(m.GetFirstHolder()) && short(m.GetSecondHolder()) &&
 		len(m.GetRenditions()) <= proof.MaxRenditions && !slices.ContainsFunc(m.GetRenditions(), invalid)
@@ -164,17 +160,17 @@ func validLadder(rungs []*pb.Rung) bool {
 // A Result answers one Command.
 type Result struct {
 	// Refusal is zero on success.
-	Refusal Refusal
+	Refusal playview.Refusal
 	// Broadcast answers Start.
-	Broadcast Broadcast
+	Broadcast playview.Broadcast
 	// Uploads answers UploadClaim.
 	Uploads *Uploads
 	// Entry answers Lease, Open and Decide, once the position is decided.
-	Entry *Entry
+	Entry *playview.Entry
 	// Reopened answers a Lease or an Open of a position that was opened before, or that another gateway has held.
 	Reopened bool
 	// Committed has an undecided position's parts. It answers Lease and Open, and comes with ErrOtherParts.
-	Committed CommittedParts
+	Committed playview.CommittedParts
 	// Behind is the clock of the gateway that the command must wait for, or 0, and At the position which that holds.
 	// They are for the leader, which keeps such an answer back.
 	Behind uint64

@@ -1,6 +1,9 @@
 package playlist
 
-import pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+import (
+	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
+)
 
 // A ChannelControl holds the money group's end, suspend, access and recording orders for a channel. The playlist group enforces it, since a gateway may be paused or dead.
 type ChannelControl struct {
@@ -10,7 +13,7 @@ type ChannelControl struct {
 	// Fresh, which only a command has, says that the order is not from before there were channel controls. So it also ends a broadcast that is.
 	Fresh bool
 	// Access has an order of its own, by its version.
-	Access Access
+	Access playview.Access
 	// So has Recording, which only a command has. A channel keeps the log, and never changes one in place.
 	Recording    RecordingOrder
 	recordingLog *pb.RecordingLog

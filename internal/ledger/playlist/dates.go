@@ -1,5 +1,7 @@
 package playlist
 
+import "github.com/tombola-live/tombola/internal/ledger/playview"
+
 const (
 	// Dates ignore signed times that are within toleranceMs of them. Shaka Player places each segment by its date, and
 	// goes wrong at a later reconnect or wrap of timestamps once one date has differed from the durations before it.
@@ -16,7 +18,7 @@ const (
 
 // date returns the date of the next entry to be shown. Signed times are those of arrival, so they jitter, bunch after
 // a stall, and come from clocks that may be wrong. So dates run on exactly by the durations, while that keeps them near.
-func (s *window) date(e *Entry, version uint32) uint64 {
+func (s *window) date(e *playview.Entry, version uint32) uint64 {
 	signed, runOn := e.Time, s.nextDate
 	switch {
 	case signed == 0 || signed > lastDate:
@@ -26,7 +28,7 @@ func (s *window) date(e *Entry, version uint32) uint64 {
 	case runOn == 0, signed > runOn+leapMs:
 		return signed
 	}
-	afterBreak := e.Discontinuity || s.infos[len(s.infos)-1].gap
+	afterBreak := e.Discontinuity || s.infos[len(s.infos)-1].Gap
 	ahead, behind := signed > runOn+toleranceMs, signed+toleranceMs < runOn
 	switch {
 	case afterBreak && (ahead || signed+rewindMs < runOn):

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
@@ -14,9 +15,9 @@ func TestDatesComeToTheSignedTimesThoughTheFirstWasLate(t *testing.T) {
 	}
 	const start = 1_800_000_000_000
 	var w window
-	w.add(&Entry{DurationMs: 2000, Listing: Listing{Time: start + 900}}, [32]byte{})
+	w.add(&playview.Entry{DurationMs: 2000, Listing: playview.Listing{Time: start + 900}}, [32]byte{})
 	for i := uint64(1); i < 100; i++ {
-		e := Entry{DurationMs: 2000, Listing: listingBy("gw1")}
+		e := playview.Entry{DurationMs: 2000, Listing: listingBy("gw1")}
 		e.Time = start + 2000*i
 		e.Time = w.date(&e, version7)
 		w.add(&e, [32]byte{})

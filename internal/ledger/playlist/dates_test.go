@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -39,7 +40,7 @@ func TestDatesRunOnAndFollowSignedTimes(t *testing.T) {
 			for i, signed := range c.signed {
 				cmd := l.openOf("c", 1, proof.Position(i), fmt.Sprint(i), 1, 0)
 				SegmentOf(cmd).Discontinuity = i > 0 && i == c.breakAt
-				var listing Listing
+				var listing playview.Listing
 				if signed != gap {
 					listing = listingBy("gw1")
 				}
@@ -61,9 +62,9 @@ func TestDatesRunOnAndFollowSignedTimes(t *testing.T) {
 func TestAListingsDetailsAreStoredInFewBytes(t *testing.T) {
 	l := newLeader()
 	l.apply(newStart("c", "a"))
-	listing := Listing{Holders: [2]string{"gateway-1", "gateway-2"}, Time: 1_800_000_000_000, Captions: 5}
+	listing := playview.Listing{Holders: [2]string{"gateway-1", "gateway-2"}, Time: 1_800_000_000_000, Captions: 5}
 	for _, p := range proof.DefaultLadder() {
-		listing.Renditions = append(listing.Renditions, Rendition{Name: p.Name, Codecs: "avc1.64001f,mp4a.40.2", FrameRate: 2997, Flags: Substitute | HLG})
+		listing.Renditions = append(listing.Renditions, playview.Rendition{Name: p.Name, Codecs: "avc1.64001f,mp4a.40.2", FrameRate: 2997, Flags: playview.Substitute | playview.HLG})
 	}
 	for _, position := range []proof.Position{1, 0} { // The first waits for the other.
 		cmd := l.openOf("c", 1, position, fmt.Sprint(position), 1, 0)
@@ -80,6 +81,6 @@ func TestAListingsDetailsAreStoredInFewBytes(t *testing.T) {
 	for i := range bare.Renditions {
 		bare.Renditions[i].FrameRate, bare.Renditions[i].Flags = 0, 0
 	}
-	require.Equal(t, proto.Size(bare.proto())+29, proto.Size(entry.proto()))
-	t.Log("an entry's bytes:", proto.Size(entry.proto()))
+	require.Equal(t, proto.Size(bare.Proto())+29, proto.Size(entry.Proto()))
+	t.Log("an entry's bytes:", proto.Size(entry.Proto()))
 }

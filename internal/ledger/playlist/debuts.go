@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -28,7 +29,7 @@ func (a announced) end() Turn {
 }
 
 // putOff keeps the notices of a broadcast that was so announced, and whose positions end before to.
-func (m *Machine) putOff(ch *channel, b Broadcast, backup bool, was announced, to proof.Position) {
+func (m *Machine) putOff(ch *channel, b playview.Broadcast, backup bool, was announced, to proof.Position) {
 	if was >= unlisted {
 		ch.debuts = append(ch.debuts, debut{b.Number, b.Next, to, cmp.Or(was.end(), Replaced), backup})
 	}
@@ -46,7 +47,7 @@ func (m *Machine) announceGap(ch *channel, position proof.Position, batchHasGap 
 }
 
 // announceShown makes the notices of a broadcast that are due when an entry is shown.
-func (m *Machine) announceShown(ch *channel, e *Entry) {
+func (m *Machine) announceShown(ch *channel, e *playview.Entry) {
 	if len(ch.debuts) == 0 || e.Position < ch.debuts[0].from || e.Gap() && e.Position+1 < ch.debuts[0].to {
 		return
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 )
 
 // A restore takes a group back to its backup, but the webhook's service has heard what came after. So ledger nodes
@@ -83,7 +84,7 @@ func (m *Machine) catchUp(t DeliveredEvent, out *Outcome) {
 	if ch != nil && ch.broadcast.Number == t.Broadcast && ch.phase != ended {
 		// A publisher may go on with it, so it is lost or resumed by the usual rule.
 		if ch.announced, ch.resumes = announcedOnAir, t.Times; !t.OnAir {
-			ch.announced, ch.heard = announcedLost, min(ch.heard, m.now-min(m.now, Time(0).Add(OffAir)))
+			ch.announced, ch.heard = announcedLost, min(ch.heard, m.now-min(m.now, playview.Time(0).Add(playview.OffAir)))
 		}
 		return
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 )
 
 func TestARestoredGroupSaysOnlyWhatTheWebhookHasNotHeard(t *testing.T) {
@@ -27,11 +28,11 @@ func TestARestoredGroupSaysOnlyWhatTheWebhookHasNotHeard(t *testing.T) {
 		"an end that was never taken":     {3, DeliveredEvent{"news", 1, 0, true, false}, []string{notice(1, Finished, 0)}},
 		"an end that was":                 {3, DeliveredEvent{"news", 1, 0, false, false}, nil},
 	} {
-		for _, pauseMs := range []int64{0, 2 * OffAir.Milliseconds()} {
+		for _, pauseMs := range []int64{0, 2 * playview.OffAir.Milliseconds()} {
 			t.Run(fmt.Sprint(name, " after ", pauseMs), func(t *testing.T) {
 				l, start := newLeader(), newStart("news", "nonce")
 				start.GetStart().Announce = uint32(AnnounceAll)
-				l.wait(Silence.Milliseconds())
+				l.wait(playview.Silence.Milliseconds())
 				for _, step := range []func(){
 					func() { l.apply(start) },
 					func() { l.list("news", 30_000) },
@@ -43,7 +44,7 @@ func TestARestoredGroupSaysOnlyWhatTheWebhookHasNotHeard(t *testing.T) {
 				l.apply(test.delivered.Command())
 				l.restart(t)
 				l.apply(test.delivered.Command())
-				l.wait(2 * Silence.Milliseconds())
+				l.wait(2 * playview.Silence.Milliseconds())
 				var got []string
 				for _, n := range l.deliver(broadcastQueue) {
 					got = append(got, notice(n.Broadcast, n.Turn, n.Times))
@@ -57,7 +58,7 @@ func TestARestoredGroupSaysOnlyWhatTheWebhookHasNotHeard(t *testing.T) {
 func TestABroadcastThatGoesOnAfterARestoreIsResumedUnderANewCount(t *testing.T) {
 	l := newLeader()
 	l.startAnnounced("first")
-	l.wait(OffAir.Milliseconds())
+	l.wait(playview.OffAir.Milliseconds())
 	l.apply(DeliveredEvent{"news", 1, 2, false, false}.Command())
 	l.list("news", 30_000)
 	notices := l.deliver(broadcastQueue)
@@ -71,7 +72,7 @@ func TestABroadcastThatSendsAllThroughARestoreStillEnds(t *testing.T) {
 		false: {{"news", 1, 2, true, false}, {"news", 1, 2, false, false}},
 	} {
 		l := newLeader()
-		l.wait(Silence.Milliseconds())
+		l.wait(playview.Silence.Milliseconds())
 		l.startAnnounced("first")
 		l.apply(DeliveredEvent{"news", 1, 1, onAir, false}.Command())
 		l.list("news", 30_000)

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
+	"github.com/tombola-live/tombola/internal/protocol/pbconv"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -33,19 +35,19 @@ func (m *Machine) AppendHeard(names []string, within time.Duration) []string {
 
 // A Feed is what one who follows a channel's listings needs.
 type Feed struct {
-	Now Time
+	Now playview.Time
 	// Change is nil if the channel has never broadcast, and has no wrong outputs. It has no parts, and its withdrawals are those outputs.
 	Change []byte
 	// Lifetime is how long before its Until an entry was listed.
-	Lifetime Time
+	Lifetime playview.Time
 	// BroadcastStart is the first position of the newest broadcast.
 	BroadcastStart proof.Position
 	// Heard is when that last opened one.
-	Heard Time
+	Heard playview.Time
 	// HasWithdrawals says that Change has some.
 	HasWithdrawals bool
 	// Access says which channel of the name this is about. Nothing of an earlier one is fed.
-	Access Access
+	Access playview.Access
 	// Recorded says that some position is known to have been listed while recording was on.
 	Recorded bool
 }
@@ -57,11 +59,11 @@ func (m *Machine) Feed(channel string, next proof.Position) Feed {
 		return Feed{Now: m.now}
 	}
 	shown, access := ch.shown, ch.control.Access
-	shown.withdrawals = nil
+	shown.Withdrawals = nil
 	next = max(next, access.FirstOwn)
-	change := shown.withForgottenFrom(next, shown.encode(Cursor{Position: next}, nil))
+	change := shown.withForgottenFrom(next, shown.encode(playview.Cursor{Position: next}, nil))
 	log := ch.control.recordingLog
-	change = appendMessage(change, &pb.Change{Withdrawals: convert(ch.wrongOutputs, WrongOutput.Proto), RecordingLog: log})
+	change = pbconv.Append(change, &pb.Change{Withdrawals: pbconv.Slice(ch.wrongOutputs, playview.WrongOutput.Proto), RecordingLog: log})
 	recorded := slices.ContainsFunc(log.GetSteps(), func(s *pb.RecordingLog_Step) bool { return s.On && s.From < uint64(shown.next()) })
 	return Feed{m.now, change, ch.lifetime, max(ch.broadcast.Next, access.FirstOwn), ch.heard, len(ch.wrongOutputs) > 0, access, recorded}
 }

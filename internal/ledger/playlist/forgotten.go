@@ -7,13 +7,15 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
+	"github.com/tombola-live/tombola/internal/protocol/pbconv"
 	"github.com/tombola-live/tombola/proof"
 )
 
 // A node keeps the entries that a playlist has forgotten, for recorders that are late. They are no part of the group's state.
 
 type forgottenEntry struct {
-	until Time
+	until playview.Time
 	// encoded is as in a window.
 	encoded []byte
 }
@@ -83,5 +85,5 @@ func (s *window) withForgottenFrom(next proof.Position, change []byte) []byte {
 	if len(whole.Entries) > 0 {
 		whole.From = whole.Entries[0].Position
 	}
-	return appendMessage(nil, &whole)
+	return pbconv.Append(nil, &whole)
 }

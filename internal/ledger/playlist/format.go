@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/protocol/pbconv"
 	"github.com/tombola-live/tombola/internal/version"
 )
 
@@ -28,7 +29,7 @@ const (
 
 // Encode turns a batch into an entry for the log.
 func Encode(b *pb.Batch) []byte {
-	return appendMessage([]byte{protobufEntry}, b)
+	return pbconv.Append([]byte{protobufEntry}, b)
 }
 
 // ApplyEntry applies an entry that this or an earlier release has written. On an error it changes nothing.
@@ -47,12 +48,4 @@ func (m *Machine) ApplyEntry(entry []byte) (Outcome, error) {
 		return Outcome{}, err
 	}
 	return m.Apply(&b), nil
-}
-
-func appendMessage(to []byte, m proto.Message) []byte {
-	data, err := proto.MarshalOptions{}.MarshalAppend(to, m)
-	if err != nil {
-		panic(err) // These messages have no field that can be invalid.
-	}
-	return data
 }

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -86,19 +87,19 @@ func written(encode func(io.Writer) error) []byte {
 func (m *Machine) Snapshot() []byte { return written(m.Freeze()) }
 
 // change returns what a gateway that has every position before next is sent.
-func (m *Machine) change(channel string, next proof.Position) *Change {
-	encoded, _ := m.Since(channel, Cursor{Position: next})
+func (m *Machine) change(channel string, next proof.Position) *playview.Change {
+	encoded, _ := m.Since(channel, playview.Cursor{Position: next})
 	if encoded == nil {
 		return nil
 	}
-	change, err := DecodeChange(encoded)
+	change, err := playview.DecodeChange(encoded)
 	if err != nil {
 		panic(err)
 	}
 	return change
 }
 
-func (m *Machine) View(channel string) (v *View) {
+func (m *Machine) View(channel string) (v *playview.View) {
 	if change := m.change(channel, 0); change != nil {
 		v, _ = change.Merge(nil)
 	}
@@ -115,7 +116,7 @@ func (l *leader) restart(t require.TestingT) {
 func newStart(channel, name string) *pb.Command {
 	var n nonce
 	copy(n[:], name)
-	return &pb.Command{Channel: channel, Op: &pb.Command_Start{Start: &pb.Start{Nonce: n[:], Ladder: LadderProto(proof.DefaultLadder())}}}
+	return &pb.Command{Channel: channel, Op: &pb.Command_Start{Start: &pb.Start{Nonce: n[:], Ladder: playview.LadderProto(proof.DefaultLadder())}}}
 }
 
 func newEnd(channel string, broadcast uint64, next proof.Position) *pb.Command {
@@ -168,16 +169,16 @@ func as(op string, open *pb.Command) *pb.Command {
 }
 
 // decideOf returns the Decide that follows an Open.
-func decideOf(open *pb.Command, listing Listing, until Time) *pb.Command {
+func decideOf(open *pb.Command, listing playview.Listing, until playview.Time) *pb.Command {
 	cmd := as("gap", open)
 	cmd.GetDecide().Listing, cmd.GetDecide().Until = listing.Proto(), uint64(until)
 	return cmd
 }
 
-func listingBy(holder string) Listing {
-	l := Listing{Proof: proof.Sum([]byte(holder)), Holders: [2]string{holder, "other"}}
+func listingBy(holder string) playview.Listing {
+	l := playview.Listing{Proof: proof.Sum([]byte(holder)), Holders: [2]string{holder, "other"}}
 	for _, p := range proof.DefaultLadder() {
-		l.Renditions = append(l.Renditions, Rendition{Name: p.Name, Hash: l.Proof, Bytes: 188, Height: p.Height, Codecs: "avc1.64001f,mp4a.40.2"})
+		l.Renditions = append(l.Renditions, playview.Rendition{Name: p.Name, Hash: l.Proof, Bytes: 188, Height: p.Height, Codecs: "avc1.64001f,mp4a.40.2"})
 	}
 	return l
 }

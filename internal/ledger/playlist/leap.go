@@ -1,6 +1,9 @@
 package playlist
 
-import "github.com/tombola-live/tombola/proof"
+import (
+	"github.com/tombola-live/tombola/internal/ledger/playview"
+	"github.com/tombola-live/tombola/proof"
+)
 
 // This file lets a broadcast go on after an outage in which it lost more positions than a channel can hold.
 // Whatever a sender claims, that takes the memory of MaxAhead gaps and one notice.
@@ -9,7 +12,7 @@ const (
 	// MaxLeap is about a day of segments. It bounds one leap, and the notices of a channel's leaps that wait.
 	MaxLeap = 43_200
 	// keptGaps is how many of the lost positions the playlist shows. The rest of MaxAhead is for the segments in flight.
-	keptGaps = MaxAhead - 16
+	keptGaps = playview.MaxAhead - 16
 )
 
 // leap makes gaps of a broadcast's positions up to keptGaps before the one that it has reached. Those that the group
@@ -17,12 +20,12 @@ const (
 func (m *Machine) leap(ch *channel, broadcast uint64, reached proof.Position, out *Outcome) Result {
 	switch {
 	case broadcast != ch.broadcast.Number:
-		return Result{Refusal: ErrFenced}
-	case ch.checkPosition(reached) != ErrTooFarAhead:
+		return Result{Refusal: playview.ErrFenced}
+	case ch.checkPosition(reached) != playview.ErrTooFarAhead:
 		return Result{} // Another segment has made the leap.
 	case reached-ch.shown.next() > MaxLeap:
 		m.interrupt(ch)
-		return Result{Refusal: ErrTooFarAhead}
+		return Result{Refusal: playview.ErrTooFarAhead}
 	}
 	to := reached - keptGaps
 	for i := range ch.pending {
@@ -46,7 +49,7 @@ func (m *Machine) interrupt(ch *channel) {
 		return
 	}
 	m.announce(ch, ch.broadcast.Number, Interrupted)
-	ch.announced, ch.heard = announcedLost, min(ch.heard, m.now-min(m.now, Time(0).Add(OffAir)))
+	ch.announced, ch.heard = announcedLost, min(ch.heard, m.now-min(m.now, playview.Time(0).Add(playview.OffAir)))
 }
 
 func (m *Machine) announceLeap(ch *channel, from, to proof.Position) {
@@ -75,11 +78,11 @@ func (s *window) leap(to proof.Position) {
 // skipTo empties the window, whose next entry is then at that position.
 func (s *window) skipTo(to proof.Position) {
 	for _, e := range s.listed() {
-		if e.discontinuity {
-			s.discontinuities++
+		if e.Discontinuity {
+			s.Discontinuities++
 		}
 	}
-	s.removed, s.first = len(s.infos), to
+	s.removed, s.First = len(s.infos), to
 	s.forget(s.removed)
-	s.revision++
+	s.Revision++
 }

@@ -8,6 +8,7 @@ import (
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/deadlines"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -33,8 +34,8 @@ func onAirWithNotices(t *testing.T) *leader {
 }
 
 func TestEverySegmentOfALongOutageIsAGap(t *testing.T) {
-	for _, heard := range []proof.Position{1, 40, MaxAhead} { // The group has heard of the positions up to this one.
-		for _, next := range []proof.Position{MaxAhead + 1, MaxAhead + 10, 1800} {
+	for _, heard := range []proof.Position{1, 40, playview.MaxAhead} { // The group has heard of the positions up to this one.
+		for _, next := range []proof.Position{playview.MaxAhead + 1, playview.MaxAhead + 10, 1800} {
 			l := onAirWithNotices(t)
 			l.apply(l.openOf("news", 1, heard, "lost", 1, 0))
 			before := l.machine.View("news")
@@ -49,7 +50,7 @@ func TestEverySegmentOfALongOutageIsAGap(t *testing.T) {
 			require.Equal(t, next+1, view.Next())
 			require.Equal(t, uint64(1), view.Broadcast)
 			require.GreaterOrEqual(t, len(view.Entries), keptGaps+1)
-			require.LessOrEqual(t, len(view.Entries), MaxAhead+11)
+			require.LessOrEqual(t, len(view.Entries), playview.MaxAhead+11)
 			if heard == 1 {
 				require.Equal(t, min(view.First, 1), proof.Position(view.Discontinuities), "the first entry had one")
 			}
@@ -74,7 +75,7 @@ func TestARepeatedAnswerSkipsNoGapOfALeap(t *testing.T) {
 
 func TestALiarsLeapsAreBounded(t *testing.T) {
 	l := onAirWithNotices(t)
-	require.Equal(t, ErrTooFarAhead, l.apply(leapTo(MaxLeap + 2)).Results[0].Refusal)
+	require.Equal(t, playview.ErrTooFarAhead, l.apply(leapTo(MaxLeap + 2)).Results[0].Refusal)
 	size := len(l.machine.Snapshot())
 	const leaps = 1000
 	for range leaps {
@@ -84,7 +85,7 @@ func TestALiarsLeapsAreBounded(t *testing.T) {
 	require.EqualValues(t, leaps*(MaxLeap-keptGaps)-MaxLeap, l.collect(1).Dropped)
 
 	l.apply(newStart("news", "second"))
-	require.Equal(t, ErrFenced, l.apply(leapTo(l.machine.View("news").Next() + 1000)).Results[0].Refusal)
+	require.Equal(t, playview.ErrFenced, l.apply(leapTo(l.machine.View("news").Next() + 1000)).Results[0].Refusal)
 }
 
 func TestLeapsHoldUpNoOtherChannelsGaps(t *testing.T) {
@@ -125,9 +126,9 @@ func TestAListingFromJustBeforeALongOutageIsCountedOnlyIfItCouldBeSeen(t *testin
 		next              proof.Position
 		usage             []Usage
 	}{
-		"it stays in the playlist": {kept: true, next: MaxAhead, usage: []Usage{{7, 2000, 500}}},
-		"it leaves unseen":         {next: 2 * MaxAhead},
-		"it was seen, and leaves":  {shownBefore: true, next: 2 * MaxAhead, usage: []Usage{{7, 2000, 500}}},
+		"it stays in the playlist": {kept: true, next: playview.MaxAhead, usage: []Usage{{7, 2000, 500}}},
+		"it leaves unseen":         {next: 2 * playview.MaxAhead},
+		"it was seen, and leaves":  {shownBefore: true, next: 2 * playview.MaxAhead, usage: []Usage{{7, 2000, 500}}},
 	} {
 		l := onAirWithNotices(t)
 		second := decideOf(l.openOf("news", 1, 2, "second", 1, 0), listingBy("gateway-1"), l.machine.Now()+30_000)

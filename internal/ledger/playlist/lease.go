@@ -6,6 +6,7 @@ import (
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/deadlines"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -18,12 +19,12 @@ type lease struct {
 	header    proof.Hash // zero without a lease
 	broadcast uint64
 	// expires is deadlines.Gap after the segment's nominal end, or never once that has passed.
-	expires Time
+	expires playview.Time
 }
 
 func (s *slot) leased() bool { return s.lease.header != proof.Hash{} }
 
-func (s *slot) expires() Time {
+func (s *slot) expires() playview.Time {
 	if !s.leased() {
 		return never
 	}
@@ -31,7 +32,7 @@ func (s *slot) expires() Time {
 }
 
 // dueIn is the time left until it becomes a gap, or 0 if none is set.
-func (s *slot) dueIn(now Time) time.Duration {
+func (s *slot) dueIn(now playview.Time) time.Duration {
 	if due := min(s.deadline, s.expires()); due > now && due != never {
 		return time.Duration(due-now) * time.Millisecond
 	}
@@ -51,7 +52,7 @@ func (ch *channel) behind(seg *segment) uint64 {
 }
 
 // keepWaiting adds that holder to a result that has not settled the command.
-func (ch *channel) keepWaiting(now Time, seg *segment, holder uint64, r Result) Result {
+func (ch *channel) keepWaiting(now playview.Time, seg *segment, holder uint64, r Result) Result {
 	if holder != 0 && r.Refusal == 0 && r.Entry == nil {
 		r.Behind, r.At, r.DueIn = holder, seg.Position, ch.slot(seg.Position).dueIn(now)
 	}
@@ -110,9 +111,9 @@ func (ch *channel) meetsAnothersGap(seg *segment) bool {
 	return decided != nil && source == proof.Hash{}
 }
 
-func (ch *channel) lease(now Time, seg *segment, waits bool) Result {
+func (ch *channel) lease(now playview.Time, seg *segment, waits bool) Result {
 	if seg.Broadcast != ch.broadcast.Number {
-		return Result{Refusal: ErrFenced}
+		return Result{Refusal: playview.ErrFenced}
 	}
 	if refusal := ch.checkPosition(seg.Position); refusal != 0 {
 		return Result{Refusal: refusal}
@@ -138,9 +139,9 @@ func (ch *channel) lease(now Time, seg *segment, waits bool) Result {
 }
 
 // reportGap starts the deadline of a position that a gateway has refused, so that it becomes a gap on time if no other takes it.
-func (ch *channel) reportGap(now Time, seg *segment) Result {
+func (ch *channel) reportGap(now playview.Time, seg *segment) Result {
 	if seg.Broadcast != ch.broadcast.Number {
-		return Result{Refusal: ErrFenced}
+		return Result{Refusal: playview.ErrFenced}
 	}
 	if refusal := ch.checkPosition(seg.Position); refusal != 0 || seg.Position < ch.shown.next() {
 		return Result{Refusal: refusal}
@@ -161,7 +162,7 @@ func (ch *channel) reportGap(now Time, seg *segment) Result {
 
 // expireLeases makes gaps of the leases that have run out, and of the positions before them of which nothing has come.
 // One that was opened or leased keeps its own deadline, which may be later if the broadcast was fenced.
-func (ch *channel) expireLeases(now Time) {
+func (ch *channel) expireLeases(now playview.Time) {
 	expired := false
 	for i := len(ch.pending) - 1; i >= 0; i-- {
 		switch s := &ch.pending[i]; {
@@ -175,7 +176,7 @@ func (ch *channel) expireLeases(now Time) {
 }
 
 // abort runs Abort. It leaves alone a position that another gateway has worked on.
-func (ch *channel) abort(now Time, seg *segment) Result {
+func (ch *channel) abort(now playview.Time, seg *segment) Result {
 	s := ch.slot(seg.Position)
 	if s != nil && s.lease.header == seg.Source && s.holder == seg.Ingested.Clock && !s.contested {
 		ch.giveUp(now, s)
@@ -186,7 +187,7 @@ func (ch *channel) abort(now Time, seg *segment) Result {
 // release leaves a position as if it had never been leased.
 func (ch *channel) release(s *slot) {
 	s.lease, s.ingested, s.entry.DurationMs = lease{}, Reading{}, skippedDurationMs
-	s.holder, s.disputer, s.old.sentMs, s.committed = 0, 0, 0, CommittedParts{}
+	s.holder, s.disputer, s.old.sentMs, s.committed = 0, 0, 0, playview.CommittedParts{}
 	for n := len(ch.pending); n > 0 && ch.pending[n-1].idle(); n-- {
 		ch.pending = ch.pending[:n-1]
 	}

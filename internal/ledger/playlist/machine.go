@@ -1,9 +1,13 @@
+// Package playlist is the replicated state machine that orders each channel's
+// segments. It does no I/O and reads no clock: time arrives in its commands.
 package playlist
 
 import (
 	"container/heap"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
+	"github.com/tombola-live/tombola/internal/protocol/pbconv"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -11,9 +15,9 @@ import (
 type Machine struct {
 	// version is that of the newest batch that was applied.
 	version    uint32
-	now        Time
+	now        playview.Time
 	epoch      uint64
-	epochBegan Time
+	epochBegan playview.Time
 	channels   map[string]*channel
 	timerHeap  timerHeap
 	outbox     outbox
@@ -51,10 +55,10 @@ type Outcome struct {
 }
 
 // Now returns the group's clock.
-func (m *Machine) Now() Time { return m.now }
+func (m *Machine) Now() playview.Time { return m.now }
 
 // Due returns the current epoch, and the least Elapsed with which one of its batches would find something due.
-func (m *Machine) Due() (epoch uint64, elapsed Time) {
+func (m *Machine) Due() (epoch uint64, elapsed playview.Time) {
 	if len(m.timerHeap) == 0 {
 		return m.epoch, never
 	}
@@ -63,7 +67,7 @@ func (m *Machine) Due() (epoch uint64, elapsed Time) {
 
 // Since encodes a channel's Change for a receiver that has all that is behind a cursor, and
 // returns the cursor that it will then have. It returns nil if the channel has never broadcast.
-func (m *Machine) Since(channel string, have Cursor) ([]byte, Cursor) {
+func (m *Machine) Since(channel string, have playview.Cursor) ([]byte, playview.Cursor) {
 	ch := m.channels[channel]
 	if !ch.hasBroadcast() {
 		return nil, have
@@ -97,7 +101,7 @@ func (m *Machine) tick(b *pb.Batch) (out Outcome) {
 	} else if b.Epoch != m.epoch {
 		return Outcome{Void: true}
 	}
-	m.now, m.date = max(m.now, m.epochBegan+Time(b.Elapsed)), b.UnixMs
+	m.now, m.date = max(m.now, m.epochBegan+playview.Time(b.Elapsed)), b.UnixMs
 	for len(m.timerHeap) > 0 && m.timerHeap[0].due <= m.now {
 		m.settle(m.timerHeap[0], &out)
 	}
@@ -107,9 +111,9 @@ func (m *Machine) tick(b *pb.Batch) (out Outcome) {
 func (m *Machine) beginEpoch(b *pb.Batch, out *Outcome) {
 	m.epoch, m.epochBegan = b.Epoch, m.now
 	// A wall clock may be wrong, so this only ever brings a gap forward, and only where no reading tells the age.
-	var outage Time
+	var outage playview.Time
 	if m.date != 0 && b.UnixMs > m.date {
-		outage = Time(b.UnixMs - m.date)
+		outage = playview.Time(b.UnixMs - m.date)
 	}
 	clocks := make(map[uint64]int64, len(b.Readings))
 	for _, r := range b.Readings {
@@ -121,9 +125,9 @@ func (m *Machine) beginEpoch(b *pb.Batch, out *Outcome) {
 			ch.uploadLog.age(outage)
 		}
 		if len(ch.pending) > 0 {
-			if undated := ch.recomputeDeadlines(m.now, outage, clocks); undated != ch.shown.undated && m.version >= version7 {
-				ch.shown.undated = undated
-				ch.shown.revision++
+			if undated := ch.recomputeDeadlines(m.now, outage, clocks); undated != ch.shown.Undated && m.version >= version7 {
+				ch.shown.Undated = undated
+				ch.shown.Revision++
 				out.Changed = append(out.Changed, ch.name)
 			}
 			ch.due = ch.nextDue(m.version)
@@ -134,17 +138,17 @@ func (m *Machine) beginEpoch(b *pb.Batch, out *Outcome) {
 
 func (m *Machine) run(cmd *pb.Command, hour uint32, out *Outcome) (r Result) {
 	if !Valid(cmd) {
-		return Result{Refusal: ErrInvalid}
+		return Result{Refusal: playview.ErrInvalid}
 	}
 	switch op := cmd.Op.(type) {
 	case *pb.Command_Collect:
-		r = m.outbox.collect(m.now, cmd.Clock, convert(op.Collect.Answers, answerOf), out)
+		r = m.outbox.collect(m.now, cmd.Clock, pbconv.Slice(op.Collect.Answers, answerOf), out)
 	case *pb.Command_Announce:
 		m.announceAll(out)
 	case *pb.Command_Forget:
 		m.forget(cmd.Channel, op.Forget.Ends)
 	case *pb.Command_ConfirmWithdrawal:
-		m.confirmWithdrawal(cmd.Channel, WrongOutputOf(op.ConfirmWithdrawal))
+		m.confirmWithdrawal(cmd.Channel, playview.WrongOutputOf(op.ConfirmWithdrawal))
 	case *pb.Command_Handshake:
 		r.Refusal = m.handshake(cmd.Channel, op.Handshake, out)
 	case *pb.Command_LookUp:
@@ -172,28 +176,28 @@ func (m *Machine) run(cmd *pb.Command, hour uint32, out *Outcome) (r Result) {
 func (m *Machine) lookUp(name string, cmd *pb.LookUp) Result {
 	ch := m.channels[name]
 	if m.version < version7 || ch == nil {
-		return Result{Refusal: ErrInvalid}
+		return Result{Refusal: playview.ErrInvalid}
 	}
 	switch source, decided := ch.lookUp(proof.Position(cmd.Position)); source {
 	case proof.Hash{}:
 		return Result{}
-	case hashOf(cmd.Digest):
+	case pbconv.Hash(cmd.Digest):
 		return Result{Entry: decided, Reopened: true}
 	}
-	return Result{Refusal: ErrConflict}
+	return Result{Refusal: playview.ErrConflict}
 }
 
 // channel returns the one that a command names. Only some commands may be the first about a channel.
-func (m *Machine) channel(name string, mayBeNew bool) (*channel, Refusal) {
+func (m *Machine) channel(name string, mayBeNew bool) (*channel, playview.Refusal) {
 	ch := m.channels[name]
 	switch {
 	case !ch.hasBroadcast() && !mayBeNew:
-		return nil, ErrUnknownChannel
+		return nil, playview.ErrUnknownChannel
 	case ch == nil && len(m.channels) >= MaxChannels:
-		return nil, ErrInvalid
+		return nil, playview.ErrInvalid
 	case ch == nil:
 		ch = &channel{name: name, lifetime: firstLifetime}
-		ch.shown.revision, m.channels[name] = firstRevision, ch
+		ch.shown.Revision, m.channels[name] = firstRevision, ch
 		ch.shown.beginAt(m.restored.floor())
 	}
 	return ch, 0
@@ -204,7 +208,7 @@ func (m *Machine) runOn(ch *channel, cmd *pb.Command, hour uint32, out *Outcome)
 	from := originOf(cmd)
 	if about := SegmentOf(cmd); about != nil {
 		if m.mustStartAgain(ch) {
-			return Result{Refusal: ErrTooFarAhead}
+			return Result{Refusal: playview.ErrTooFarAhead}
 		}
 		seg := segmentOf(from, about)
 		run := func() Result { return m.runOnSegment(ch, hour, cmd, seg) }
@@ -213,7 +217,7 @@ func (m *Machine) runOn(ch *channel, cmd *pb.Command, hour uint32, out *Outcome)
 		}
 		if m.version >= version7 {
 			if ch.endsEarlyTooLate(seg) {
-				return Result{Refusal: ErrNotOwner}
+				return Result{Refusal: playview.ErrNotOwner}
 			}
 			defer ch.locateUpload(seg)
 		}
@@ -239,13 +243,13 @@ func (m *Machine) runOn(ch *channel, cmd *pb.Command, hour uint32, out *Outcome)
 	case *pb.Command_UploadClaim:
 		return Result{Uploads: m.claimUploads(ch, op.UploadClaim, cmd.Clock)}
 	}
-	return Result{Refusal: ErrInvalid}
+	return Result{Refusal: playview.ErrInvalid}
 }
 
 func (m *Machine) runOnSegment(ch *channel, hour uint32, cmd *pb.Command, seg *segment) (r Result) {
 	now := m.now
 	if (cmd.GetLease() != nil || cmd.GetOpen() != nil) && ch.meetsAnothersGap(seg) {
-		return Result{Refusal: ErrConflict}
+		return Result{Refusal: playview.ErrConflict}
 	}
 	switch op := cmd.Op.(type) {
 	case *pb.Command_Dispute:
@@ -274,7 +278,7 @@ func (ch *channel) hasBroadcast() bool { return ch != nil && ch.broadcast.Number
 // settle brings a channel up to date with the clock, and puts it back on the timer heap.
 func (m *Machine) settle(ch *channel, out *Outcome) {
 	m.keepForgotten(ch)
-	shown := func(e *Entry) {
+	shown := func(e *playview.Entry) {
 		if e.Gap() {
 			m.announceGap(ch, e.Position, out.ShowedGap)
 			out.ShowedGap = true

@@ -8,11 +8,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
 
 // list decides one more segment of a channel's first broadcast.
-func (l *leader) list(channel string, hold Time) Outcome {
+func (l *leader) list(channel string, hold playview.Time) Outcome {
 	cmd := l.openOf(channel, 1, l.machine.channels[channel].shown.next(), "source", 1, 400)
 	cmd = decideOf(cmd, listingBy("gateway-1"), l.machine.Now()+hold)
 	return l.apply(cmd)
@@ -79,13 +80,17 @@ func TestCommandsOverTheLimitsAreRefused(t *testing.T) {
 	l := steady(1)
 	long := strings.Repeat("x", MaxNameBytes+1)
 	for name, spoil := range map[string]func(*pb.Command){
-		"no operation":    func(c *pb.Command) { c.Op = nil },
-		"no channel":      func(c *pb.Command) { c.Channel = "" },
-		"long channel":    func(c *pb.Command) { c.Channel = long },
-		"long holder":     func(c *pb.Command) { c.GetDecide().Listing.SecondHolder = long },
-		"long codecs":     func(c *pb.Command) { c.GetDecide().Listing.Renditions = []*pb.Rendition{{Codecs: long}} },
-		"long result ID":  func(c *pb.Command) { c.GetDecide().Listing.Renditions[0].ResultId = make([]byte, resultIDBytes+1) },
-		"its parts named": func(c *pb.Command) { c.GetDecide().Listing.Renditions[0].PartResultIds = make([]byte, resultIDBytes) },
+		"no operation": func(c *pb.Command) { c.Op = nil },
+		"no channel":   func(c *pb.Command) { c.Channel = "" },
+		"long channel": func(c *pb.Command) { c.Channel = long },
+		"long holder":  func(c *pb.Command) { c.GetDecide().Listing.SecondHolder = long },
+		"long codecs":  func(c *pb.Command) { c.GetDecide().Listing.Renditions = []*pb.Rendition{{Codecs: long}} },
+		"long result ID": func(c *pb.Command) {
+			c.GetDecide().Listing.Renditions[0].ResultId = make([]byte, playview.ResultIDBytes+1)
+		},
+		"its parts named": func(c *pb.Command) {
+			c.GetDecide().Listing.Renditions[0].PartResultIds = make([]byte, playview.ResultIDBytes)
+		},
 		"many renditions": func(c *pb.Command) { c.GetDecide().Listing.Renditions = make([]*pb.Rendition, proof.MaxRenditions+1) },
 		"no segment":      func(c *pb.Command) { c.GetDecide().Segment = nil },
 		"no source":       func(c *pb.Command) { clear(SegmentOf(c).Digest) },
@@ -97,7 +102,7 @@ func TestCommandsOverTheLimitsAreRefused(t *testing.T) {
 	} {
 		cmd := decideOf(l.openOf("channel-0", 1, 30, "source", 1, 0), listingBy("gateway-1"), l.machine.Now()+30_000)
 		spoil(cmd)
-		require.Equal(t, ErrInvalid, l.apply(cmd).Results[0].Refusal, name)
+		require.Equal(t, playview.ErrInvalid, l.apply(cmd).Results[0].Refusal, name)
 	}
 }
 
@@ -207,7 +212,7 @@ func TestASessionStartsOneBroadcast(t *testing.T) {
 	}
 	l.restart(t)
 	before := l.machine.View("c")
-	require.Equal(t, ErrReplayed, start("recording", 1).Refusal)
+	require.Equal(t, playview.ErrReplayed, start("recording", 1).Refusal)
 	require.Equal(t, before, l.machine.View("c"))
 	require.Zero(t, start("one more", 1<<60).Refusal)
 	require.Len(t, l.machine.channels["c"].sessions, rememberedSessions)

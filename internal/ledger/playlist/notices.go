@@ -3,16 +3,13 @@ package playlist
 import (
 	"slices"
 	"strings"
-	"time"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
 
 // This file says when a group makes a notice. Only the group knows of every start, end and gap.
-
-// OffAir is how long a broadcast may open nothing and still count as on air. It allows for uploads of 10 s each.
-const OffAir = 12 * time.Second
 
 // A Turn is what a notice says.
 type Turn uint8
@@ -59,7 +56,7 @@ type Notice struct {
 	// Times is how often the broadcast has come back, or the worker's conviction was overturned.
 	// In a gap that waits, it is how many more follow, at the next positions and numbers.
 	Times uint32
-	At    Time
+	At    playview.Time
 	// Date is in Unix ms. It is 0 in a notice from a log before version 5.
 	Date     uint64
 	Position proof.Position
@@ -112,7 +109,9 @@ func (m *Machine) announce(ch *channel, broadcast uint64, turn Turn) {
 	m.post(Notice{Subject: ch.name, Broadcast: broadcast, Turn: turn, Times: ch.resumes, Backup: backup})
 }
 
-func (ch *channel) sending(now Time) bool { return ch.phase == onAir && now < ch.heard.Add(OffAir) }
+func (ch *channel) sending(now playview.Time) bool {
+	return ch.phase == onAir && now < ch.heard.Add(playview.OffAir)
+}
 
 func (m *Machine) start(ch *channel, cmd *start) Result {
 	last, wasOnAir := ch.broadcast.Number, ch.hasBroadcast() && ch.sending(m.now)
@@ -124,7 +123,7 @@ func (m *Machine) start(ch *channel, cmd *start) Result {
 }
 
 // announceStart runs a Start by some rule, and makes the notices that follow if it begins a broadcast.
-func (m *Machine) announceStart(ch *channel, cmd *start, run func(Time, *start) Result) Result {
+func (m *Machine) announceStart(ch *channel, cmd *start, run func(playview.Time, *start) Result) Result {
 	last, lastSender := ch.broadcast, ch.senders.newest
 	succeeds := ch.announced == announcedOnAir || ch.announced == unlistedSuccessor && ch.sending(m.now)
 	result := run(m.now, cmd)
@@ -194,8 +193,8 @@ func (m *Machine) end(ch *channel, cmd *pb.End) Result {
 // hasListed reports whether the playlist shows video of the newest broadcast.
 func (ch *channel) hasListed() bool {
 	listed := ch.shown.listed()
-	earlier := min(max(ch.broadcast.Next, ch.shown.first)-ch.shown.first, proof.Position(len(listed)))
-	return slices.ContainsFunc(listed[earlier:], func(e entryInfo) bool { return !e.gap })
+	earlier := min(max(ch.broadcast.Next, ch.shown.First)-ch.shown.First, proof.Position(len(listed)))
+	return slices.ContainsFunc(listed[earlier:], func(e entryInfo) bool { return !e.Gap })
 }
 
 func (m *Machine) noteFirstListing(ch *channel) {

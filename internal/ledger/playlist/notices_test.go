@@ -10,6 +10,7 @@ import (
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/deadlines"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -28,7 +29,7 @@ func TestEveryEndOfABroadcastIsAnnouncedOnce(t *testing.T) {
 	}
 	l.apply(newStart("unannounced", "nonce"))
 	l.startAnnounced("first")
-	l.wait(OffAir.Milliseconds() - 2)
+	l.wait(playview.OffAir.Milliseconds() - 2)
 	require.True(t, onAir())
 	l.restart(t)
 	l.wait(1)
@@ -42,7 +43,7 @@ func TestEveryEndOfABroadcastIsAnnouncedOnce(t *testing.T) {
 	require.False(t, onAir())
 	l.startAnnounced("third")
 	l.apply(stop, newEnd("news", 3, 0))
-	l.wait(2 * Silence.Milliseconds())
+	l.wait(2 * playview.Silence.Milliseconds())
 	l.restart(t)
 
 	var turns []string
@@ -63,7 +64,7 @@ func TestABroadcastIsAnnouncedOnceItHasListedASegment(t *testing.T) {
 		cmd.GetStart().Announce = uint32(AnnounceAll)
 		l.apply(cmd, cmd)
 	}
-	decide := func(listing Listing) {
+	decide := func(listing playview.Listing) {
 		cmd := l.openOf("news", broadcast, l.machine.channels["news"].shown.next(), fmt.Sprint("source", broadcast), 1, 400)
 		cmd = decideOf(cmd, listing, l.machine.Now()+30_000)
 		require.Zero(t, l.apply(cmd).Results[0].Refusal)
@@ -73,7 +74,7 @@ func TestABroadcastIsAnnouncedOnceItHasListedASegment(t *testing.T) {
 	}
 
 	start() // Its only segment is refused.
-	decide(Listing{})
+	decide(playview.Listing{})
 	end(1)
 	start() // It ends while its only segment is on its way.
 	end(2)
@@ -85,7 +86,7 @@ func TestABroadcastIsAnnouncedOnceItHasListedASegment(t *testing.T) {
 	start() // Its gateway restarts, and the encoder needs two tries.
 	start()
 	decide(listingBy("gateway-2"))
-	l.wait(OffAir.Milliseconds())
+	l.wait(playview.OffAir.Milliseconds())
 	start()
 	decide(listingBy("gateway-1"))
 
@@ -119,7 +120,7 @@ func TestABroadcastThatIsOverBeforeItsFirstListingIsAnnouncedAllTheSame(t *testi
 			switch step[0] {
 			case 'o':
 			case 'w':
-				l.wait(OffAir.Milliseconds())
+				l.wait(playview.OffAir.Milliseconds())
 				continue
 			case 'l':
 				cmd = decideOf(cmd, listingBy("gateway-1"), l.machine.Now()+30_000)

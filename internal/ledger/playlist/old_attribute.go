@@ -3,6 +3,8 @@ package playlist
 import (
 	"math"
 	"slices"
+
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 )
 
 // This file decides whether an upload may be listed, by its uploader's role. Gateways bring every file here, the refused ones
@@ -10,10 +12,10 @@ import (
 // It only replays logs of versions 4 and 5, and is frozen.
 
 // inquire runs Attribute.
-func (ch *channel) inquire(now Time, cmd origin, file *File, closing bool) (r oldResult) {
+func (ch *channel) inquire(now playview.Time, cmd origin, file *File, closing bool) (r oldResult) {
 	v := &visit{file, now, cmd.Ingested.Clock}
 	if cmd.AgeMs != math.MaxUint32 {
-		v.came -= min(now, Time(cmd.AgeMs))
+		v.came -= min(now, playview.Time(cmd.AgeMs))
 	}
 	if closing {
 		r.Refusal = ch.mayClose(now, v)
@@ -24,14 +26,14 @@ func (ch *channel) inquire(now Time, cmd origin, file *File, closing bool) (r ol
 }
 
 // attribute records a file as its uploader's. The result is zero if it may be listed, now or after a Start.
-func (ch *channel) attribute(now Time, v *visit) (*uploader, oldResult) {
+func (ch *channel) attribute(now playview.Time, v *visit) (*uploader, oldResult) {
 	s := &ch.senders
 	for i := range s.uploaders {
 		u := &s.uploaders[i]
 		if u.last.Hash == 0 && v.is(&u.last) {
 			u.hear(v) // Only its beginning was known.
 		}
-		if u.role == banished && v.came >= u.heard.Add(u.last.length()+OffAir) {
+		if u.role == banished && v.came >= u.heard.Add(u.last.length()+playview.OffAir) {
 			u.role = outsider
 		}
 	}
@@ -57,7 +59,7 @@ func (ch *channel) attribute(now Time, v *visit) (*uploader, oldResult) {
 		}
 	}
 	if on != nil && s.tie.alike && v.Number == s.tie.number && (v.Hash == s.tie.hash || v.is(&on.last)) {
-		return nil, oldResult{Refusal: errOldAlike}
+		return nil, oldResult{Refusal: playview.ErrOldAlike}
 	}
 	if retry && len(s.uploaders) == 0 { // Its broadcast began before an upgrade.
 		on = s.meet(v)
@@ -68,7 +70,7 @@ func (ch *channel) attribute(now Time, v *visit) (*uploader, oldResult) {
 	case refusal != 0:
 		return nil, oldResult{Refusal: refusal}
 	case v.Hash == 0 && (u == nil || u != on):
-		return nil, oldResult{Refusal: errOldUnsure}
+		return nil, oldResult{Refusal: playview.ErrOldUnsure}
 	case u == nil:
 		u, on = s.meet(v), s.incumbent()
 	case u == on && borrowed:
@@ -78,9 +80,9 @@ func (ch *channel) attribute(now Time, v *visit) (*uploader, oldResult) {
 	passed := func(f fate) bool { return f.Number > v.Number && f.placed(ch.pending[:ch.freeable(v.Upload)]) }
 	switch w := ch.wrapOf(u, v); {
 	case u.role == banished, u.role == outsider && ch.sending(now):
-		refusal = ErrFenced
+		refusal = playview.ErrFenced
 	case u.role == outsider && v.Number < u.last.Number, u == on && slices.ContainsFunc(s.run(), passed):
-		refusal = ErrTooLate
+		refusal = playview.ErrTooLate
 	case u.role == rival && w != noWrap && ch.phase == onAir:
 		refusal = ch.detainRound(now, on, w)
 	case u.role == rival && on != nil && ch.phase == onAir:
@@ -92,20 +94,20 @@ func (ch *channel) attribute(now Time, v *visit) (*uploader, oldResult) {
 }
 
 // queue keeps an uploader's files in order when they are at several gateways, each of which would fence the others.
-func (ch *channel) queue(now Time, u *uploader, v *visit) Refusal {
+func (ch *channel) queue(now playview.Time, u *uploader, v *visit) playview.Refusal {
 	a := &u.ahead
 	placed := slices.ContainsFunc(ch.senders.run(), func(f fate) bool { return f.Number >= a.number && f.placed(ch.pending) })
 	switch {
 	case placed, now >= a.until, v.Number < a.number:
 		*a = passage{v.Number, v.gateway, now.Add(dueSlack)}
 	case v.Number > a.number && v.gateway != a.gateway:
-		return ErrOnItsWay
+		return playview.ErrOnItsWay
 	}
 	return 0
 }
 
 // detain keeps a rival out until the uploader on air is overdue. Of two that have waited for that, as an encoder's variants do, the first may start first.
-func (s *senders) detain(now Time, v *visit, u, on *uploader) Refusal {
+func (s *senders) detain(now playview.Time, v *visit, u, on *uploader) playview.Refusal {
 	due := on.due()
 	if slices.ContainsFunc(s.uploaders, func(first uploader) bool {
 		return first.role == rival && first.since < u.since && first.since >= on.heard
@@ -114,28 +116,28 @@ func (s *senders) detain(now Time, v *visit, u, on *uploader) Refusal {
 	}
 	switch beside := on.heard > u.since; {
 	case beside && now < due:
-		return ErrConflict
+		return playview.ErrConflict
 	case now < due, beside && now < v.came.Add(dueSlack): // Variants stall together, and then come in any order.
-		return errOldUnsure
+		return playview.ErrOldUnsure
 	}
 	return 0
 }
 
 // mayClose judges a closing playlist by the name of its last file. If that does not show it to be from the uploader on air, that one has finished if no more comes.
-func (ch *channel) mayClose(now Time, v *visit) Refusal {
+func (ch *channel) mayClose(now playview.Time, v *visit) playview.Refusal {
 	ends := func(u uploader) bool { return u.last.Number == v.Number && u.last.Name == v.Name }
 	on := ch.senders.incumbent()
 	if on == nil || ch.phase != onAir {
 		return 0
 	}
-	others := slices.ContainsFunc(ch.senders.uploaders, func(u uploader) bool { return u.role != incumbent && ends(u) && v.came < u.heard.Add(OffAir) })
+	others := slices.ContainsFunc(ch.senders.uploaders, func(u uploader) bool { return u.role != incumbent && ends(u) && v.came < u.heard.Add(playview.OffAir) })
 	switch {
 	case ends(*on) && !others:
 		return 0
 	case !ends(*on) && (others || on.heard > v.came):
-		return ErrFenced
+		return playview.ErrFenced
 	case now < on.due():
-		return errOldUnsure
+		return playview.ErrOldUnsure
 	}
 	return 0
 }

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 )
 
 func TestOldLogsKeepTheirDates(t *testing.T) {
@@ -21,8 +23,8 @@ func TestOldLogsKeepTheirDates(t *testing.T) {
 		{signed: -60_000, date: -20, discontinuity: true},
 		{signed: -60_001, date: -60_001, discontinuity: true},
 	} {
-		s := window{nextDate: runOn, infos: []entryInfo{{gap: c.afterGap}}}
-		e := Entry{Discontinuity: c.discontinuity, Listing: Listing{Time: uint64(runOn + c.signed)}}
+		s := window{nextDate: runOn, infos: []entryInfo{{Shape: playview.Shape{Gap: c.afterGap}}}}
+		e := playview.Entry{Discontinuity: c.discontinuity, Listing: playview.Listing{Time: uint64(runOn + c.signed)}}
 		require.Equal(t, c.date, int64(s.date(&e, version5))-runOn, "%+v", c)
 	}
 }

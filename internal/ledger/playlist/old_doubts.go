@@ -66,7 +66,7 @@ func (ch *channel) doubtRetries(u Upload) {
 			unlisted++
 		}
 	}
-	for i := len(ch.shown.infos) - 1; i >= 0 && ch.shown.infos[i].gap; i-- {
+	for i := len(ch.shown.infos) - 1; i >= 0 && ch.shown.infos[i].Gap; i-- {
 		unlisted++
 	}
 	if u.Sum != 0 && unlisted > 0 {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -171,11 +172,11 @@ func (ch *channel) recall(file *File) oldResult {
 	case f == nil, replay, !f.placed(ch.pending[:ch.freeable(file.Upload)]):
 		return oldResult{}
 	case f.gap && f == &ch.senders.fates[len(ch.senders.fates)-1]:
-		return oldResult{Refusal: errOldGap}
+		return oldResult{Refusal: playview.ErrOldGap}
 	case !f.gap && f.waitsIn(ch.pending):
-		return oldResult{Refusal: ErrOnItsWay}
+		return oldResult{Refusal: playview.ErrOnItsWay}
 	case f.gap, f.listed != f.segments:
-		return oldResult{Refusal: ErrTooLate}
+		return oldResult{Refusal: playview.ErrTooLate}
 	}
 	return oldResult{Listed: true}
 }
@@ -186,7 +187,7 @@ func (m *Machine) finish(ch *channel, last Upload) oldResult {
 	if ch.phase == ended {
 		return oldResult{}
 	} else if len(run) == 0 {
-		return oldResult{Refusal: ErrFenced}
+		return oldResult{Refusal: playview.ErrFenced}
 	}
 	newest := run[len(run)-1]
 	if last.Sum == 0 {
@@ -194,24 +195,24 @@ func (m *Machine) finish(ch *channel, last Upload) oldResult {
 	}
 	switch {
 	case last.Number < newest.Number, last.Number > newest.Number+replayUploads:
-		return oldResult{Refusal: ErrFenced}
+		return oldResult{Refusal: playview.ErrFenced}
 	case ch.sending(m.now) && (last.Number > newest.Number || newest.segments == 0):
-		return oldResult{Refusal: ErrOnItsWay}
+		return oldResult{Refusal: playview.ErrOnItsWay}
 	}
 	m.end(ch, &pb.End{Broadcast: ch.broadcast.Number, Next: uint64(ch.next())})
 	return oldResult{}
 }
 
-func (ch *channel) fatesExpire() Time {
+func (ch *channel) fatesExpire() playview.Time {
 	if len(ch.senders.fates) == 0 {
 		return never
 	}
 	return ch.heard.Add(uploadMemory)
 }
 
-func (ch *channel) expireFates(now Time) {
+func (ch *channel) expireFates(now playview.Time) {
 	if ch.fatesExpire() <= now {
-		recent := slices.DeleteFunc(ch.senders.uploaders, func(u uploader) bool { return u.role == incumbent || u.heard.Add(Silence) <= now })
+		recent := slices.DeleteFunc(ch.senders.uploaders, func(u uploader) bool { return u.role == incumbent || u.heard.Add(playview.Silence) <= now })
 		ch.senders = senders{oldSenders: oldSenders{uploaders: recent}}
 	}
 }

@@ -2,6 +2,8 @@ package playlist
 
 import (
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
+	"github.com/tombola-live/tombola/internal/protocol/pbconv"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -63,8 +65,8 @@ type oldCommand struct {
 	Round          *oldRound
 	Report         *oldReport
 
-	Listing                        Listing
-	Until                          Time
+	Listing                        playview.Listing
+	Until                          playview.Time
 	Price                          uint64
 	Sole, Checked, Refereed, Stale bool
 	Expires                        int64
@@ -100,7 +102,7 @@ func (b *oldBatch) Fields(c *canon.Codec) {
 	if c.Require(ok); !ok {
 		return
 	}
-	b.Version, b.Readings, b.commands = uint32(version), convert(readings, Reading.Proto), make([]oldCommand, commands)
+	b.Version, b.Readings, b.commands = uint32(version), pbconv.Slice(readings, Reading.Proto), make([]oldCommand, commands)
 	for i := range b.commands {
 		b.commands[i].decode(c, version)
 	}
@@ -190,7 +192,7 @@ func (cmd *oldCommand) fieldsV3(c *canon.Codec) {
 	if cmd.Op == opDecide {
 		c.Bool(&cmd.Refereed)
 		canon.U64(c, &cmd.Price)
-		cmd.Listing.details(c)
+		listingDetails(&cmd.Listing, c)
 	}
 	if cmd.Op == opStart {
 		canon.U8(c, &cmd.Announce)
@@ -222,7 +224,7 @@ func (cmd *oldCommand) fieldsV2(c *canon.Codec) {
 	cmd.Ingested.Fields(c)
 	canon.U32(c, &cmd.AgeMs)
 	if cmd.Op == opDecide {
-		cmd.Listing.fieldsV1(c)
+		listingFieldsV1(&cmd.Listing, c)
 		canon.U64(c, &cmd.Until)
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
+	"github.com/tombola-live/tombola/internal/protocol/pbconv"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -33,7 +35,7 @@ type (
 	// collector is the clock of the gateway that has the first notices, until the given time.
 	oldOutbox struct {
 		collector uint64
-		until     Time
+		until     playview.Time
 	}
 )
 
@@ -59,7 +61,7 @@ func (m *Machine) upgradeTo6() {
 // replica's depends on where its last snapshot of that release was.
 func (m *Machine) levelRevisions() {
 	for _, ch := range m.channels {
-		ch.shown.revision = max(ch.shown.revision, firstRevision)
+		ch.shown.Revision = max(ch.shown.Revision, firstRevision)
 	}
 }
 
@@ -95,7 +97,7 @@ func (cmd *oldCommand) valid(version uint32) bool {
 	}
 	switch cmd.Op {
 	case opStart:
-		return validLadder(LadderProto(cmd.Ladder))
+		return validLadder(playview.LadderProto(cmd.Ladder))
 	case opReport:
 		return cmd.Report != nil && (*Report)(cmd.Report).valid()
 	case opDeliveredEvent:
@@ -115,7 +117,7 @@ func (m *Machine) runOld(cmd *oldCommand, hour uint32, out *Outcome) {
 	case cmd.Op == opCollect && m.version < version5:
 		m.outbox.collectV4(m.now, cmd)
 	case cmd.Op == opCollect:
-		m.outbox.collect(m.now, cmd.Ingested.Clock, convert(cmd.Round.answers, func(a oldAnswer) Answer { return Answer(a) }), out)
+		m.outbox.collect(m.now, cmd.Ingested.Clock, pbconv.Slice(cmd.Round.answers, func(a oldAnswer) Answer { return Answer(a) }), out)
 	case cmd.Op == opAnnounce:
 		m.announceAll(out)
 	case cmd.Op == opForget:
@@ -134,7 +136,7 @@ func (m *Machine) runOld(cmd *oldCommand, hour uint32, out *Outcome) {
 			ch.adoptListed()
 			ch.followAnnouncement()
 		} else if isNew {
-			ch.shown.revision = 0
+			ch.shown.Revision = 0
 		}
 		m.runOldOn(ch, cmd, hour, out)
 		m.settle(ch, out)
@@ -187,9 +189,9 @@ func (m *Machine) startOld(ch *channel, cmd *oldCommand) {
 	asked := &oldStart{&start{cmd.origin, cmd.Nonce, cmd.Ladder, cmd.Session, cmd.Announce, cmd.LeastNumber, cmd.Sender, 0}, *cmd.file()}
 	last := ch.broadcast.Number
 	if m.version == version5 {
-		m.announceStart(ch, asked.start, func(now Time, _ *start) Result { return ch.startV5(now, asked) })
+		m.announceStart(ch, asked.start, func(now playview.Time, _ *start) Result { return ch.startV5(now, asked) })
 	} else {
-		m.announceStart(ch, asked.start, func(now Time, _ *start) Result { return ch.startV4(now, asked, cmd.beforeV4) })
+		m.announceStart(ch, asked.start, func(now playview.Time, _ *start) Result { return ch.startV4(now, asked, cmd.beforeV4) })
 		ch.announcesGaps, ch.debuts = false, nil
 	}
 	if ch.broadcast.Number != last {
@@ -197,7 +199,7 @@ func (m *Machine) startOld(ch *channel, cmd *oldCommand) {
 	}
 }
 
-func (ch *channel) startV4(now Time, cmd *oldStart, beforeV4 bool) Result {
+func (ch *channel) startV4(now playview.Time, cmd *oldStart, beforeV4 bool) Result {
 	u := cmd.File.Upload
 	if _, answered := ch.screen(cmd.start); answered || !ch.takeUpload(now, u) {
 		return Result{}
@@ -242,7 +244,7 @@ func (m *Machine) takeOld(ch *channel, cmd *oldCommand, hour uint32) {
 		ch.usage.keep(oldKeptHours)
 	}
 	s := ch.slot(cmd.Position)
-	turnedAway := slices.Contains([]Refusal{ErrFenced, ErrTooLate, ErrConflict, ErrTooFarAhead}, r.Refusal)
+	turnedAway := slices.Contains([]playview.Refusal{playview.ErrFenced, playview.ErrTooLate, playview.ErrConflict, playview.ErrTooFarAhead}, r.Refusal)
 	if s == nil || before.decided || turnedAway || cmd.Op == opLease && waits {
 		return
 	}
@@ -262,7 +264,7 @@ func (m *Machine) takeOld(ch *channel, cmd *oldCommand, hour uint32) {
 }
 
 // collectV4 is from when a group had one queue, which one gateway at a time delivered from its start.
-func (o *outbox) collectV4(now Time, cmd *oldCommand) {
+func (o *outbox) collectV4(now playview.Time, cmd *oldCommand) {
 	queue := &o.letters[broadcastQueue]
 	for len(*queue) > 0 && (*queue)[0].Number < uint64(cmd.Position) {
 		*queue, o.old.until = (*queue)[1:], 0

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/deadlines"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 )
 
 // This file is how logs of version 5 admitted a Start, when the group told uploaders apart. It is frozen.
@@ -30,7 +31,7 @@ type oldStart struct {
 	File File
 }
 
-func (ch *channel) startV5(now Time, cmd *oldStart) Result {
+func (ch *channel) startV5(now playview.Time, cmd *oldStart) Result {
 	if _, answered := ch.screen(cmd.start); answered || ch.admitV5(now, cmd) != (oldResult{}) {
 		return Result{}
 	}
@@ -43,13 +44,13 @@ func (ch *channel) startV5(now Time, cmd *oldStart) Result {
 
 // An oldResult is zero if a command went through.
 type oldResult struct {
-	Refusal Refusal
+	Refusal playview.Refusal
 	Listed  bool
 	Behind  uint64
 }
 
 // admitV5 refuses a Start, or has it wait, or makes its sender the newest. The result is then zero.
-func (ch *channel) admitV5(now Time, cmd *oldStart) oldResult {
+func (ch *channel) admitV5(now playview.Time, cmd *oldStart) oldResult {
 	s := &ch.senders
 	own := cmd.Sender.Follows != 0 && cmd.Sender.Follows == ch.broadcast.Number && ch.phase != ended
 	goesOn, wasReplaced := own, !own && cmd.Sender.Follows != 0
@@ -65,21 +66,21 @@ func (ch *channel) admitV5(now Time, cmd *oldStart) oldResult {
 		goesOn, wasReplaced = u.role == incumbent && ch.phase != ended, false
 	}
 	since, unread := cmd.began(now), time.Duration(cmd.Sender.UnreadMs)*time.Millisecond
-	recent, contested := ch.hasBroadcast() && now < ch.heard.Add(OffAir), !goesOn && ch.sending(now)
+	recent, contested := ch.hasBroadcast() && now < ch.heard.Add(playview.OffAir), !goesOn && ch.sending(now)
 	_, replay := ch.repeated(&cmd.File)
 	switch {
 	case unread > UnreadLimit && w != noWrap && w != wrapReady && now < since.Add(unread+catchingUp):
-		return oldResult{Refusal: errOldUnsure}
+		return oldResult{Refusal: playview.ErrOldUnsure}
 	case goesOn && own, unread > UnreadLimit && w >= wrapAdjoins: // It replaces only itself, however long it has lain unread.
 	case cmd.Sender.Gone && recent:
-		return oldResult{Refusal: ErrFenced}
+		return oldResult{Refusal: playview.ErrFenced}
 	case unread >= deadlines.Gap, unread > UnreadLimit && recent:
-		return oldResult{Refusal: ErrStale}
+		return oldResult{Refusal: playview.ErrStale}
 	case contested && (wasReplaced || s.since > since.Add(sameMoment)):
 		if u != nil {
 			u.role = outsider
 		}
-		return oldResult{Refusal: ErrFenced}
+		return oldResult{Refusal: playview.ErrFenced}
 	case contested && cmd.Sender.Yields && !replay:
 		if refusal := ch.yield(now, since, cmd.File.Sum == 0 && len(s.run()) == 0); refusal != 0 {
 			return oldResult{Refusal: refusal}
@@ -93,7 +94,7 @@ func (ch *channel) admitV5(now Time, cmd *oldStart) oldResult {
 }
 
 // succeed makes way for a Start that is admitted. goesOn says that it is from the newest sender, which may have to wait for its last gateway.
-func (ch *channel) succeed(now Time, cmd *oldStart, goesOn bool) oldResult {
+func (ch *channel) succeed(now playview.Time, cmd *oldStart, goesOn bool) oldResult {
 	s, u := &ch.senders, cmd.File.Upload
 	if goesOn {
 		if r := ch.awaitHolder(cmd); r.Behind != 0 {

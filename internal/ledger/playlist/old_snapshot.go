@@ -3,6 +3,8 @@ package playlist
 import (
 	"encoding/binary"
 
+	"github.com/tombola-live/tombola/internal/ledger/playview"
+	"github.com/tombola-live/tombola/internal/protocol/pbconv"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -14,9 +16,9 @@ const lastOldSnapshot = 4
 
 // An oldHeader is followed by the outbox, the last batch's date, and then the channels, in order of name.
 type oldHeader struct {
-	now        Time
+	now        playview.Time
 	epoch      uint64
-	epochBegan Time
+	epochBegan playview.Time
 	channels   uint32
 }
 
@@ -87,7 +89,7 @@ func (ch *channel) fields(c *canon.Codec, version uint8) {
 	canon.U64(c, &ch.heard)
 	canon.U64(c, &ch.lifetime)
 	ch.shownFields(c, version)
-	list(c, &ch.pending, MaxAhead, func(s *slot, c *canon.Codec) { s.fields(c, version) })
+	list(c, &ch.pending, playview.MaxAhead, func(s *slot, c *canon.Codec) { s.fields(c, version) })
 	if version >= 2 {
 		canon.List(c, &ch.old.uploads, rememberedUploads)
 		canon.U8(c, &ch.announced)
@@ -103,29 +105,29 @@ func (ch *channel) fields(c *canon.Codec, version uint8) {
 	if version >= 4 {
 		ch.senders.fields(c)
 		c.Bool(&ch.announcesGaps)
-		list(c, &ch.debuts, MaxAhead, (*debut).fields)
+		list(c, &ch.debuts, playview.MaxAhead, (*debut).fields)
 	}
 	c.Require(ch.phase <= ended)
 }
 
 // shownFields handles a whole Change, and then the sources of the listed entries.
 func (ch *channel) shownFields(c *canon.Codec, version uint8) {
-	whole, _ := DecodeChange(ch.shown.change(Cursor{})) // A window encodes none but sound changes.
-	sources := convert(ch.shown.listed(), func(e entryInfo) proof.Hash { return e.source })
-	canon.U64(c, &whole.revision)
-	canon.U64(c, &whole.first)
-	canon.U64(c, &whole.discontinuities)
-	canon.List(c, &whole.ladder, proof.MaxRenditions)
-	c.Bool(&whole.ended)
-	canon.U64(c, &whole.oldest)
-	canon.U64(c, &whole.from.Position)
+	whole, _ := playview.DecodeChange(ch.shown.change(playview.Cursor{})) // A window encodes none but sound changes.
+	sources := pbconv.Slice(ch.shown.listed(), func(e entryInfo) proof.Hash { return e.source })
+	canon.U64(c, &whole.Revision)
+	canon.U64(c, &whole.First)
+	canon.U64(c, &whole.Discontinuities)
+	canon.List(c, &whole.Ladder, proof.MaxRenditions)
+	c.Bool(&whole.Ended)
+	canon.U64(c, &whole.Oldest)
+	canon.U64(c, &whole.From.Position)
 	if version == 1 {
-		whole.broadcast = ch.broadcast.Number
-		list(c, &whole.added, 2*MaxEntries, (*Entry).fieldsV1)
+		whole.Broadcast = ch.broadcast.Number
+		list(c, &whole.Added, 2*MaxEntries, entryFieldsV1)
 	} else {
-		canon.U64(c, &whole.broadcast)
+		canon.U64(c, &whole.Broadcast)
 		ch.old.firstUpload.Fields(c)
-		list(c, &whole.added, 2*MaxEntries, func(e *Entry, c *canon.Codec) { e.fieldsV1(c); e.details(c) })
+		list(c, &whole.Added, 2*MaxEntries, func(e *playview.Entry, c *canon.Codec) { entryFieldsV1(e, c); listingDetails(&e.Listing, c) })
 	}
 	if canon.List(c, &sources, MaxEntries); c.Decoding() {
 		c.Require(ch.shown.restore(whole, sources))
@@ -133,7 +135,7 @@ func (ch *channel) shownFields(c *canon.Codec, version uint8) {
 }
 
 func (s *slot) fields(c *canon.Codec, version uint8) {
-	s.entry.fieldsV1(c)
+	entryFieldsV1(&s.entry, c)
 	c.Bool(&s.decided)
 	s.source.Fields(c)
 	canon.U64(c, &s.deadline)
@@ -142,7 +144,7 @@ func (s *slot) fields(c *canon.Codec, version uint8) {
 		s.holder = s.ingested.Clock
 		return
 	}
-	s.entry.details(c)
+	listingDetails(&s.entry.Listing, c)
 	canon.U64(c, &s.holder)
 	c.Bool(&s.contested)
 	canon.U32(c, &s.old.sentMs)
@@ -160,16 +162,16 @@ func (s *slot) fields(c *canon.Codec, version uint8) {
 	}
 }
 
-func (e *Entry) fieldsV1(c *canon.Codec) {
+func entryFieldsV1(e *playview.Entry, c *canon.Codec) {
 	canon.U64(c, &e.Position)
 	canon.U32(c, &e.DurationMs)
 	c.Bool(&e.Discontinuity)
-	e.Listing.fieldsV1(c)
+	listingFieldsV1(&e.Listing, c)
 	canon.U64(c, &e.Until)
 }
 
-func (l *Listing) fieldsV1(c *canon.Codec) {
-	list(c, &l.Renditions, proof.MaxRenditions, func(r *Rendition, c *canon.Codec) {
+func listingFieldsV1(l *playview.Listing, c *canon.Codec) {
+	list(c, &l.Renditions, proof.MaxRenditions, func(r *playview.Rendition, c *canon.Codec) {
 		c.String(&r.Name)
 		r.Hash.Fields(c)
 		canon.U32(c, &r.Bytes)
@@ -182,8 +184,8 @@ func (l *Listing) fieldsV1(c *canon.Codec) {
 	c.String(&l.Holders[1])
 }
 
-// details are the fields that log 3 and snapshot 2 added.
-func (l *Listing) details(c *canon.Codec) {
+// listingDetails are the fields that log 3 and snapshot 2 added.
+func listingDetails(l *playview.Listing, c *canon.Codec) {
 	canon.U64(c, &l.Time)
 	canon.U8(c, &l.Captions)
 	for i := range l.Renditions {

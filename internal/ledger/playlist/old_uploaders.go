@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof/canon"
 )
 
@@ -40,7 +41,7 @@ const (
 // A passage is a file that a gateway may take. It has until a time to get its place.
 type passage struct {
 	number, gateway uint64
-	until           Time
+	until           playview.Time
 }
 
 type uploader struct {
@@ -48,10 +49,10 @@ type uploader struct {
 	role  role
 	first Upload
 	// Its first file came at since, and its last request at heard, to the gateway with this clock.
-	since, heard Time
+	since, heard playview.Time
 	gateway      uint64
 	// made is the latest at which its newest file can have been made, or 0 if that is unknown.
-	made Time
+	made playview.Time
 	// ahead is the lowest file that was let through a moment ago.
 	ahead passage
 }
@@ -71,13 +72,13 @@ func (u *uploader) Fields(c *canon.Codec) {
 }
 
 // due is when its next file is overdue.
-func (u *uploader) due() Time {
+func (u *uploader) due() playview.Time {
 	length := u.last.length()
 	return u.heard.Add(min(length+max(length/2, dueSlack), maxDue))
 }
 
 // makes returns the soonest that it will have made a later file, if it sends in real time.
-func (u *uploader) makes(f *File) Time {
+func (u *uploader) makes(f *File) playview.Time {
 	takes := max(f.Last.Sub(u.last.Last), 0)
 	if f.Number > u.last.Number && u.loose&byNextNumber == 0 && !u.ties(f).has(byNextFrame) {
 		takes = max(takes, time.Duration(min(f.Number-u.last.Number, rememberedUploads))*u.last.length()/unevenness)
@@ -108,7 +109,7 @@ func (u *uploader) hear(v *visit) {
 // A visit is a file's coming to a gateway.
 type visit struct {
 	*File
-	came    Time
+	came    playview.Time
 	gateway uint64
 }
 

@@ -3,6 +3,7 @@ package playlist
 import (
 	"slices"
 
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -38,7 +39,7 @@ func (ch *channel) resumesWith(u Upload) bool {
 }
 
 // noteListed remembers the upload that a listed segment ended in.
-func (ch *channel) noteListed(u Upload, e *Entry) {
+func (ch *channel) noteListed(u Upload, e *playview.Entry) {
 	if u.Sum == 0 {
 		return
 	}
@@ -52,7 +53,7 @@ func (ch *channel) noteListed(u Upload, e *Entry) {
 
 // takeUpload refuses to begin a broadcast with an upload that is listed, or that later ones have passed.
 // Otherwise no earlier broadcast may list that upload any more, or any after it.
-func (ch *channel) takeUpload(now Time, u Upload) bool {
+func (ch *channel) takeUpload(now playview.Time, u Upload) bool {
 	if u.Sum == 0 {
 		return true
 	}
@@ -87,7 +88,7 @@ func (s *slot) superseded(u Upload) bool {
 
 // dropRetried settles the positions of uploads that are being sent again, since nobody may list them now and they would hide the retry.
 // Those at the end go to the new broadcast, so that a gateway's death leaves no gap.
-func (ch *channel) dropRetried(now Time, u Upload) {
+func (ch *channel) dropRetried(now playview.Time, u Upload) {
 	for i := len(ch.pending) - 1; i >= 0; i-- {
 		switch s := &ch.pending[i]; {
 		case s.decided || !s.superseded(s.old.upload):

@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof/canon"
 )
 
@@ -38,7 +39,7 @@ func (ch *channel) fits(u *uploader, v *visit) bool {
 	case !allowed.has(byAddress):
 		return false
 	case allowed.has(byClock):
-		return u.role == incumbent || v.came < u.heard.Add(Silence)
+		return u.role == incumbent || v.came < u.heard.Add(playview.Silence)
 	}
 	return (kept &^ u.loose).has(byNextNumber) && (u.role == incumbent || u.role != banished && v.came < u.due())
 }
@@ -50,13 +51,13 @@ func (ch *channel) overtaken(u *uploader, v *visit) bool {
 	case u.role > incumbent:
 		// It may have been in doubt while later ones came, and then it came about when it was made.
 		waited := v.came.Add(u.last.length()/2) <= u.heard && v.came.Add(max(u.last.First.Sub(v.Last), 0)) <= u.heard.Add(dueSlack)
-		return waited || v.Number > 1 && behind < overtakes && v.came < u.heard.Add(OffAir)
+		return waited || v.Number > 1 && behind < overtakes && v.came < u.heard.Add(playview.OffAir)
 	case v.Number == u.first.Number && v.Upload != u.first:
 		return false
 	case v.Number < u.first.Number && (v.Number <= 1 && behind >= overtakes && u.role == incumbent || v.came >= u.heard.Add(uploaderIdle)):
 		return false
 	case u.role < incumbent:
-		return behind <= replayUploads && v.came < u.heard.Add(OffAir)
+		return behind <= replayUploads && v.came < u.heard.Add(playview.OffAir)
 	case v.Number < u.first.Number && ch.phase != onAir, len(run) == rememberedUploads && v.Number < run[0].Number:
 		return false
 	}
@@ -65,7 +66,7 @@ func (ch *channel) overtaken(u *uploader, v *visit) bool {
 
 // whose returns the uploader of a file, or nil for a new one. retry says that the one on air has sent its bytes, borrowed that
 // an earlier one has, and replay that they begin a film again.
-func (ch *channel) whose(now Time, v *visit, retry, borrowed, replay bool) (*uploader, Refusal) {
+func (ch *channel) whose(now playview.Time, v *visit, retry, borrowed, replay bool) (*uploader, playview.Refusal) {
 	s := &ch.senders
 	on := s.incumbent()
 	if on != nil && retry {
@@ -89,7 +90,7 @@ func (ch *channel) whose(now Time, v *visit, retry, borrowed, replay bool) (*upl
 	case on == nil:
 		return other, 0
 	case borrowed && now < on.due():
-		return nil, errOldUnsure
+		return nil, playview.ErrOldUnsure
 	case other == nil, borrowed:
 		return on, 0
 	}
@@ -113,14 +114,14 @@ func (u *uploader) early(v *visit) bool {
 func (u *uploader) likeness(v *visit) []int {
 	kept := u.tiesTo(v)
 	return []int{
-		bits.OnesCount8(uint8((kept | u.loose) & (byAddress | byClock))), count(!u.early(v) || kept.has(byNextFrame)), count(v.came < u.heard.Add(OffAir)),
+		bits.OnesCount8(uint8((kept | u.loose) & (byAddress | byClock))), count(!u.early(v) || kept.has(byNextFrame)), count(v.came < u.heard.Add(playview.OffAir)),
 		bits.OnesCount8(uint8(kept & (byNextNumber | byNextFrame | byCounters))), -int(v.Last.Sub(u.last.Last).Abs().Milliseconds()),
 	}
 }
 
 // choose is for a file that both the uploader on air and another can have sent, as when ffmpeg has been started twice.
 // Where it shows nothing that only one of them has, only time tells: if it is not from the one on air, that will send its own.
-func (ch *channel) choose(now Time, v *visit, on, other *uploader) (*uploader, Refusal) {
+func (ch *channel) choose(now playview.Time, v *visit, on, other *uploader) (*uploader, playview.Refusal) {
 	ours, theirs, telling := on.tiesTo(v), other.tiesTo(v), ^(on.loose | other.loose)
 	if !(ours & theirs).has(byNextNumber) {
 		telling &^= byCounters // One film that is sent twice has the same.
@@ -129,10 +130,10 @@ func (ch *channel) choose(now Time, v *visit, on, other *uploader) (*uploader, R
 	const own, circumstantial = byAddress | byClock | byCounters, byNextNumber | byNextFrame | byGateway
 	early, next := on.early(v), ours.has(byNextFrame)
 	tied := next && theirs.has(byNextFrame) && !early
-	alive := v.came < other.due() || other.heard > on.since && v.came < other.heard.Add(OffAir)
+	alive := v.came < other.due() || other.heard > on.since && v.came < other.heard.Add(playview.OffAir)
 	until := on.due()
 	if early {
-		until = min(max(until, on.makes(v.File)), on.heard.Add(OffAir)).Add(dueSlack)
+		until = min(max(until, on.makes(v.File)), on.heard.Add(playview.OffAir)).Add(dueSlack)
 	}
 	switch t := &ch.senders.tie; {
 	case only(ours, theirs, own):
@@ -148,17 +149,17 @@ func (ch *channel) choose(now Time, v *visit, on, other *uploader) (*uploader, R
 	case v.Number < on.last.Number:
 		return on, 0
 	case v.Hash == 0:
-		return nil, errOldUnsure
+		return nil, playview.ErrOldUnsure
 	case tied && t.number == v.Number && t.hash != 0 && t.hash != v.Hash:
 		on.hear(v)
 		other.hear(v)
 		other.last.Hash, t.alike = t.hash, true
-		return nil, errOldAlike
+		return nil, playview.ErrOldAlike
 	case now < until:
 		if tied {
 			*t = tie{number: v.Number, hash: v.Hash}
 		}
-		return nil, errOldUnsure
+		return nil, playview.ErrOldUnsure
 	case other.role < incumbent && other.since >= on.heard:
 		return other, 0
 	}

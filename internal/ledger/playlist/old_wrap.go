@@ -1,6 +1,10 @@
 package playlist
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/tombola-live/tombola/internal/ledger/playview"
+)
 
 // This file is for an encoder whose numbers wrap. Files are ordered by number, so each round of numbers is a new uploader with a
 // broadcast of its own. That begins as soon as the last round has been shown, and no sooner.
@@ -46,9 +50,9 @@ func (ch *channel) runWaits() bool {
 }
 
 // detainRound is detain for a new round. What the last one sends meanwhile was made earlier, and does not show a second sender.
-func (ch *channel) detainRound(now Time, on *uploader, w wrap) Refusal {
+func (ch *channel) detainRound(now playview.Time, on *uploader, w wrap) playview.Refusal {
 	if w != wrapReady && (now < on.due() || ch.runWaits()) {
-		return errOldUnsure
+		return playview.ErrOldUnsure
 	}
 	return 0
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -69,10 +70,10 @@ type letter struct {
 	Notice
 	// carrier is the clock of the gateway that had it last. That may have it again at again, and any other at free.
 	carrier     uint64
-	again, free Time
+	again, free playview.Time
 }
 
-func (l *letter) ready(now Time, gateway uint64) bool {
+func (l *letter) ready(now playview.Time, gateway uint64) bool {
 	if gateway == l.carrier {
 		return l.again <= now
 	}
@@ -80,7 +81,7 @@ func (l *letter) ready(now Time, gateway uint64) bool {
 }
 
 // refuse lets other gateways try first, since this one may be alone in not reaching the service.
-func (l *letter) refuse(now Time, wait time.Duration) {
+func (l *letter) refuse(now playview.Time, wait time.Duration) {
 	pause := min(firstPause<<min(l.Refusals, 8), lastPause)
 	l.Refusals, l.again, l.free = min(l.Refusals, 254)+1, now.Add(max(pause, wait)), now.Add(max(pause/2, wait))
 }
@@ -90,7 +91,7 @@ type mention struct {
 	subject string
 	turn    Turn
 	times   uint32
-	until   Time
+	until   playview.Time
 }
 
 type outbox struct {
@@ -116,7 +117,7 @@ func (m *Machine) post(n Notice) {
 }
 
 // lengthenRun adds a gap to the newest letter of all, if that has just been posted for the position before.
-func (o *outbox) lengthenRun(now Time, channel string, position proof.Position) bool {
+func (o *outbox) lengthenRun(now playview.Time, channel string, position proof.Position) bool {
 	queue := o.letters[gapQueue]
 	if len(queue) == 0 {
 		return false
@@ -146,7 +147,7 @@ func (o *outbox) hasMention(subject string, r *Report) bool {
 }
 
 // isNews notes a report, and says whether it is the first of its kind.
-func (o *outbox) isNews(now Time, subject string, r *Report) bool {
+func (o *outbox) isNews(now playview.Time, subject string, r *Report) bool {
 	o.mentions = slices.DeleteFunc(o.mentions, func(old mention) bool { return old.until <= now })
 	if o.hasMention(subject, r) {
 		return false
@@ -159,7 +160,7 @@ func (o *outbox) isNews(now Time, subject string, r *Report) bool {
 	return true
 }
 
-func (o *outbox) collect(now Time, gateway uint64, answers []Answer, out *Outcome) (r Result) {
+func (o *outbox) collect(now playview.Time, gateway uint64, answers []Answer, out *Outcome) (r Result) {
 	for _, answer := range answers {
 		o.settle(now, gateway, answer, out)
 	}
@@ -179,7 +180,7 @@ func (o *outbox) collect(now Time, gateway uint64, answers []Answer, out *Outcom
 	return r
 }
 
-func (o *outbox) settle(now Time, gateway uint64, answer Answer, out *Outcome) {
+func (o *outbox) settle(now playview.Time, gateway uint64, answer Answer, out *Outcome) {
 	for q, queue := range o.letters {
 		i, found := slices.BinarySearchFunc(queue, answer.Number, func(l letter, number uint64) int { return cmp.Compare(l.Number, number) })
 		switch {
@@ -198,7 +199,7 @@ func (o *outbox) settle(now Time, gateway uint64, answer Answer, out *Outcome) {
 }
 
 // withoutEvent removes a letter, or the first gap of its run.
-func withoutEvent(now Time, queue []letter, i int) []letter {
+func withoutEvent(now playview.Time, queue []letter, i int) []letter {
 	n := queue[i].Notice
 	if n.events() == 1 {
 		return slices.Delete(queue, i, i+1)
@@ -210,7 +211,7 @@ func withoutEvent(now Time, queue []letter, i int) []letter {
 
 // choose returns the first letters of lanes that a gateway may try now. Single events that were never refused come first,
 // and then those that have waited longest, so that any number which are never taken, or are long runs, starve no other.
-func (o *outbox) choose(now Time, gateway uint64) (chosen []*letter) {
+func (o *outbox) choose(now playview.Time, gateway uint64) (chosen []*letter) {
 	type lane struct {
 		subject string
 		turn    Turn

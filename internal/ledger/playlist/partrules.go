@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
+	"github.com/tombola-live/tombola/internal/protocol/pbconv"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -42,24 +44,24 @@ func validLastParts(m *pb.Decide) bool {
 
 // addPart runs AddPart.
 func (ch *channel) addPart(hour uint32, seg *segment, cmd *pb.AddPart, version uint32) Result {
-	s, gateway, part := ch.slot(seg.Position), seg.Ingested.Clock, partOf(cmd.Part)
+	s, gateway, part := ch.slot(seg.Position), seg.Ingested.Clock, playview.PartOf(cmd.Part)
 	switch {
 	case s == nil || s.decided:
-		return Result{Refusal: ErrTooLate}
+		return Result{Refusal: playview.ErrTooLate}
 	case !s.opened() && s.lease.header != seg.Source, seg.Position >= ch.broadcast.Next && seg.Broadcast != ch.broadcast.Number:
-		return Result{Refusal: ErrConflict}
+		return Result{Refusal: playview.ErrConflict}
 	case part.Index < len(s.committed.Parts) && s.committed.Parts[part.Index].Seal == part.Seal:
 		return Result{} // It is a repeat.
 	case s.holder != gateway, s.contested && !cmd.Checked:
-		return Result{Refusal: ErrTakenOver}
+		return Result{Refusal: playview.ErrTakenOver}
 	case s.disputedElsewhere(gateway):
-		return Result{Refusal: ErrDisputed}
+		return Result{Refusal: playview.ErrDisputed}
 	case part.Index != len(s.committed.Parts):
-		return Result{Refusal: ErrOtherParts, Committed: s.committed}
+		return Result{Refusal: playview.ErrOtherParts, Committed: s.committed}
 	case cmd.Stale:
-		return Result{Refusal: ErrStale}
+		return Result{Refusal: playview.ErrStale}
 	}
-	s.committed = CommittedParts{append(s.committed.Parts, part), partInputOf(cmd.Input)}
+	s.committed = playview.CommittedParts{Parts: append(s.committed.Parts, part), Input: playview.PartInputOf(cmd.Input)}
 	s.entry.Discontinuity = s.entry.Discontinuity || seg.Discontinuity
 	if version >= version7 {
 		s.partsUsage = Usage{Hour: hour, Price: cmd.Price}
@@ -70,7 +72,7 @@ func (ch *channel) addPart(hour uint32, seg *segment, cmd *pb.AddPart, version u
 // addLastParts takes those that a listing brings, which its own holders have.
 func (s *slot) addLastParts(parts []*pb.Part, holders [2]string) {
 	for _, m := range parts {
-		part := partOf(m)
+		part := playview.PartOf(m)
 		part.Holders = holders
 		s.committed.Parts = append(s.committed.Parts, part)
 	}
@@ -78,7 +80,7 @@ func (s *slot) addLastParts(parts []*pb.Part, holders [2]string) {
 
 // showOpenParts shows the new parts of the first undecided position, and reports whether there were any.
 func (ch *channel) showOpenParts(version uint32) bool {
-	if len(ch.pending) == 0 || ch.shown.ended {
+	if len(ch.pending) == 0 || ch.shown.Ended {
 		return false
 	}
 	s := &ch.pending[0]
@@ -98,7 +100,7 @@ func (ch *channel) showParts(s *slot, version uint32) {
 		p := &parts[i]
 		if i == 0 {
 			p.Discontinuity, p.Private = s.entry.Discontinuity, false
-			p.Time = ch.shown.date(&Entry{Discontinuity: p.Discontinuity, Listing: Listing{Time: p.Time}}, version)
+			p.Time = ch.shown.date(&playview.Entry{Discontinuity: p.Discontinuity, Listing: playview.Listing{Time: p.Time}}, version)
 		} else {
 			p.Discontinuity, p.Private, p.Time = parts[i-1].Discontinuity, parts[i-1].Private, parts[i-1].Time
 		}
@@ -109,7 +111,7 @@ func (ch *channel) showParts(s *slot, version uint32) {
 	ch.partsEnd = s.entry.Position + 1
 }
 
-func (s *slot) partMs(p *Part) uint32 {
+func (s *slot) partMs(p *playview.Part) uint32 {
 	start, end := partStartMs(p.Index), partStartMs(p.Index+1)
 	if p.Last {
 		end = max(s.entry.DurationMs, start+1)
@@ -128,48 +130,43 @@ func (ch *channel) showLastParts(s *slot, version uint32) {
 	lacks := func(index int) bool { return partStartMs(index)+shortestGapMs < s.entry.DurationMs }
 	parts := slices.Clip(s.committed.Parts)
 	for !parts[len(parts)-1].Last && lacks(len(parts)) {
-		parts = append(parts, Part{Index: len(parts), Last: !lacks(len(parts) + 1)})
+		parts = append(parts, playview.Part{Index: len(parts), Last: !lacks(len(parts) + 1)})
 	}
 	s.committed.Parts = parts
 	ch.showParts(s, version)
 	last := &s.committed.Parts[len(parts)-1]
 	s.entry.Time, s.entry.Discontinuity, s.entry.Private = last.Time, last.Discontinuity, s.entry.Private || last.Private
-	s.entry.Renditions = namingTheirParts(s.entry.Renditions, parts)
+	s.entry.Renditions = playview.NamingTheirParts(s.entry.Renditions, parts)
 }
 
 // cutShort makes a gap of a segment that will never end, and whose position cannot be used again because viewers have seen some of it.
 // The gap lasts only as long as those parts, so that such viewers go straight on to the next broadcast.
-func (ch *channel) cutShort(now Time, s *slot) {
+func (ch *channel) cutShort(now playview.Time, s *slot) {
 	s.entry.DurationMs = partStartMs(len(s.committed.Parts))
 	ch.giveUp(now, s)
 }
 
 // An encodedPart is a shown part, as a field of a pb.Change.
 type encodedPart struct {
-	start Cursor
+	start playview.Cursor
 	data  []byte
 }
 
-func (s *window) addPart(p *Part) {
-	s.parts = append(s.parts, encodedPart{p.start(), appendMessage(nil, &pb.Change{Parts: []*pb.Part{p.Proto()}})})
+func (s *window) addPart(p *playview.Part) {
+	s.parts = append(s.parts, encodedPart{p.Start(), pbconv.Append(nil, &pb.Change{Parts: []*pb.Part{p.Proto()}})})
 }
 
-func (s *window) partsFrom(from Cursor) []encodedPart {
-	i, _ := slices.BinarySearchFunc(s.parts, from, func(p encodedPart, c Cursor) int { return p.start.Compare(c) })
+func (s *window) partsFrom(from playview.Cursor) []encodedPart {
+	i, _ := slices.BinarySearchFunc(s.parts, from, func(p encodedPart, c playview.Cursor) int { return p.start.Compare(c) })
 	return s.parts[i:]
 }
 
-func (s *window) end() Cursor {
-	return Cursor{s.next(), uint8(len(s.partsFrom(Cursor{Position: s.next()})))}
-}
-
-// firstWithParts returns the point from which a view with these positions keeps parts.
-func firstWithParts(oldest, next proof.Position) Cursor {
-	return Cursor{Position: max(oldest, next-min(next, PartsKeptFor))}
+func (s *window) end() playview.Cursor {
+	return playview.Cursor{Position: s.next(), Parts: uint8(len(s.partsFrom(playview.Cursor{Position: s.next()})))}
 }
 
 func (s *window) sweepParts() {
-	if s.parts = s.partsFrom(firstWithParts(s.oldest(), s.next())); len(s.parts) == 0 {
+	if s.parts = s.partsFrom(playview.FirstWithParts(s.oldest(), s.next())); len(s.parts) == 0 {
 		s.parts = nil
 	}
 }

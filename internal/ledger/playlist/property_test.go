@@ -13,23 +13,24 @@ import (
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/deadlines"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
 
 // A history is what outsiders have learned of one channel.
 type history struct {
 	name      string
-	broadcast Broadcast
+	broadcast playview.Broadcast
 	next      proof.Position // after every position that was accepted
-	decided   map[proof.Position]Entry
+	decided   map[proof.Position]playview.Entry
 	sources   map[proof.Position]proof.Hash
-	ingested  map[proof.Position]int64 // by the first opener, in real time
-	deadline  map[proof.Position]Time  // on the group's clock, at the latest
+	ingested  map[proof.Position]int64         // by the first opener, in real time
+	deadline  map[proof.Position]playview.Time // on the group's clock, at the latest
 	leases    map[proof.Position]*promised
 	// workers has the gateways that were told to go ahead with a position.
 	workers map[proof.Position]map[uint64]bool
-	view    *View
-	copy    *View // a gateway's, built from changes
+	view    *playview.View
+	copy    *playview.View // a gateway's, built from changes
 }
 
 // promised is a lease that has not ended.
@@ -37,7 +38,7 @@ type promised struct {
 	header    proof.Hash
 	broadcast uint64
 	// The position is decided by expires, on the group's clock.
-	expires Time
+	expires playview.Time
 }
 
 type model struct {
@@ -50,8 +51,8 @@ func TestPromisesHoldUnderRandomCommands(t *testing.T) {
 		m := &model{leader: newLeader()}
 		for _, name := range []string{"a", "b"} {
 			m.channels = append(m.channels, &history{
-				name: name, decided: map[proof.Position]Entry{}, sources: map[proof.Position]proof.Hash{},
-				ingested: map[proof.Position]int64{}, deadline: map[proof.Position]Time{},
+				name: name, decided: map[proof.Position]playview.Entry{}, sources: map[proof.Position]proof.Hash{},
+				ingested: map[proof.Position]int64{}, deadline: map[proof.Position]playview.Time{},
 				leases: map[proof.Position]*promised{}, workers: map[proof.Position]map[uint64]bool{},
 			})
 			m.start(t, m.channels[len(m.channels)-1], "first")
@@ -86,12 +87,13 @@ func TestPromisesHoldUnderRandomCommands(t *testing.T) {
 			}
 		}
 
-		m.check(t, m.wait(Silence.Milliseconds()))
-		m.check(t, m.wait(2*Silence.Milliseconds()))
+		m.check(t, m.wait(playview.Silence.Milliseconds()))
+		m.check(t, m.wait(2*playview.Silence.Milliseconds()))
 		require.Empty(t, m.machine.timerHeap, "idle channels cost nothing")
 		for _, h := range m.channels {
 			require.True(t, h.view.Ended)
-			require.Nil(t, h.view.kept)
+			require.Nil(t, h.view.Removed)
+			require.Nil(t, h.view.Entries)
 			require.Nil(t, m.machine.channels[h.name].shown.encoded)
 		}
 
@@ -128,7 +130,7 @@ func (m *model) start(t *rapid.T, h *history, nonce string) {
 
 // draw returns an Open near the end of the playlist.
 func (m *model) draw(t *rapid.T, h *history) *pb.Command {
-	p := h.next + proof.Position(rapid.SampledFrom([]int64{0, 0, 0, -1, -1, -1, -2, -3, 1, 3, MaxAhead}).Draw(t, "offset"))
+	p := h.next + proof.Position(rapid.SampledFrom([]int64{0, 0, 0, -1, -1, -1, -2, -3, 1, 3, playview.MaxAhead}).Draw(t, "offset"))
 	broadcast := h.broadcast.Number - rapid.SampledFrom([]uint64{0, 0, 0, 0, 1}).Draw(t, "older")
 	source := fmt.Sprint(broadcast, p, rapid.IntRange(0, 9).Draw(t, "source") == 9)
 	age := rapid.SampledFrom([]int64{0, 0, 400, 4000, 5999, 6000}).Draw(t, "age")
@@ -168,7 +170,7 @@ func (m *model) lease(t *rapid.T, h *history) {
 	case r.Behind == 0:
 		require.Equal(t, h.broadcast.Number, cmd.Broadcast, "a fenced broadcast leases nothing")
 		h.goAhead(t, cmd, r)
-		expires := m.machine.Now().Add(deadlines.Gap) + Time(cmd.DurationMs) - Time(cmd.AgeMs)
+		expires := m.machine.Now().Add(deadlines.Gap) + playview.Time(cmd.DurationMs) - playview.Time(cmd.AgeMs)
 		if l := h.leases[p]; l != nil && l.header == cmd.Source {
 			l.expires = min(l.expires, expires)
 		} else if _, opened := h.sources[p]; !opened {
@@ -198,7 +200,7 @@ func (m *model) segment(t *rapid.T, h *history) {
 	cmd := segmentIn(sent)
 	p, broadcast, age := cmd.Position, cmd.Broadcast, int64(cmd.AgeMs)
 	if rapid.Bool().Draw(t, "decide") {
-		hold := rapid.SampledFrom([]Time{30_000, 30_000, 10_000, 1000, 0}).Draw(t, "hold")
+		hold := rapid.SampledFrom([]playview.Time{30_000, 30_000, 10_000, 1000, 0}).Draw(t, "hold")
 		sent = decideOf(sent, listingBy(fmt.Sprint(len(m.log))), m.machine.Now()+hold)
 		sent.GetDecide().Checked = rapid.Bool().Draw(t, "checked")
 	}
@@ -208,7 +210,7 @@ func (m *model) segment(t *rapid.T, h *history) {
 	if r.Refusal == 0 && r.Entry == nil {
 		h.goAhead(t, cmd, r)
 	}
-	if r.Refusal == 0 || r.Refusal == ErrExpired || r.Refusal == ErrTakenOver {
+	if r.Refusal == 0 || r.Refusal == playview.ErrExpired || r.Refusal == playview.ErrTakenOver {
 		h.next = max(h.next, p+1)
 		if _, ok := h.sources[p]; !ok && (r.Entry == nil || !r.Entry.Gap()) {
 			if l := h.leases[p]; l == nil || l.broadcast != broadcast {
@@ -224,7 +226,7 @@ func (m *model) segment(t *rapid.T, h *history) {
 	if r.Entry != nil {
 		if !wasDecided && !r.Entry.Gap() {
 			require.Less(t, max(age, m.real-h.ingested[p]), deadlines.Gap.Milliseconds(), "nothing is listed late")
-			require.LessOrEqual(t, r.Entry.Until, Time(sent.GetDecide().Until))
+			require.LessOrEqual(t, r.Entry.Until, playview.Time(sent.GetDecide().Until))
 			require.Equal(t, cmd.DurationMs, r.Entry.DurationMs)
 			for gateway := range h.workers[p] {
 				require.True(t, sent.GetDecide().Checked || gateway == cmd.Ingested.Clock, "an unchecked listing stands only if nobody else worked on it")
@@ -235,7 +237,7 @@ func (m *model) segment(t *rapid.T, h *history) {
 	m.check(t, out)
 }
 
-func (h *history) learn(t *rapid.T, e Entry) {
+func (h *history) learn(t *rapid.T, e playview.Entry) {
 	if first, ok := h.decided[e.Position]; ok {
 		require.Equal(t, first, e, "the first decision is final")
 	}
@@ -254,8 +256,8 @@ func (m *model) check(t *rapid.T, out Outcome) {
 		require.Equal(t, !same, slices.Contains(out.Changed, h.name))
 		for i, e := range v.Entries {
 			require.Equal(t, v.First+proof.Position(i), e.Position)
-			if !v.Ended && i >= len(v.Entries)-MinEntries {
-				e.Until = e.Until.Add(Overstay)
+			if !v.Ended && i >= len(v.Entries)-playview.MinEntries {
+				e.Until = e.Until.Add(playview.Overstay)
 			}
 			require.Greater(t, e.Until, now, "nothing is listed past the time for which its bytes are held")
 		}
@@ -272,7 +274,7 @@ func (m *model) check(t *rapid.T, out Outcome) {
 		if same {
 			continue
 		}
-		for _, e := range v.kept {
+		for _, e := range slices.Concat(v.Removed, v.Entries) {
 			h.learn(t, e)
 		}
 		h.checkDiscontinuities(t, v)
@@ -294,7 +296,7 @@ func (m *model) check(t *rapid.T, out Outcome) {
 }
 
 // checkDiscontinuities allows for entries that came and went within one step, unseen.
-func (h *history) checkDiscontinuities(t *rapid.T, v *View) {
+func (h *history) checkDiscontinuities(t *rapid.T, v *playview.View) {
 	var seen, unseen uint64
 	for p := range v.First {
 		if e, ok := h.decided[p]; !ok {

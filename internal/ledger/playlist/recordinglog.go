@@ -7,6 +7,7 @@ import (
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -54,7 +55,7 @@ func (m *Machine) orderRecording(ch *channel, o RecordingOrder) {
 }
 
 // AddTo returns a new log, in which the order holds from a position on.
-func (o RecordingOrder) AddTo(log *pb.RecordingLog, from proof.Position, now Time) *pb.RecordingLog {
+func (o RecordingOrder) AddTo(log *pb.RecordingLog, from proof.Position, now playview.Time) *pb.RecordingLog {
 	steps := slices.Clone(log.GetSteps())
 	if o.First {
 		steps = []*pb.RecordingLog_Step{{}}
@@ -68,7 +69,7 @@ func (o RecordingOrder) AddTo(log *pb.RecordingLog, from proof.Position, now Tim
 type Stretch struct {
 	// Until and Ended have their largest values while it goes on.
 	From, Until  proof.Position
-	Began, Ended Time
+	Began, Ended playview.Time
 }
 
 // Stretches returns those of a log, oldest first.
@@ -76,9 +77,9 @@ func Stretches(log *pb.RecordingLog) (all []Stretch) {
 	wasOn := false
 	for _, step := range log.GetSteps() {
 		if step.On && !wasOn {
-			all = append(all, Stretch{proof.Position(step.From), math.MaxUint64, Time(step.At), math.MaxUint64})
+			all = append(all, Stretch{proof.Position(step.From), math.MaxUint64, playview.Time(step.At), math.MaxUint64})
 		} else if !step.On && wasOn {
-			all[len(all)-1].Until, all[len(all)-1].Ended = proof.Position(step.From), Time(step.At)
+			all[len(all)-1].Until, all[len(all)-1].Ended = proof.Position(step.From), playview.Time(step.At)
 		}
 		wasOn = step.On
 	}

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -37,7 +38,7 @@ func TestAFeedSaysWhichPositionsWereListedWhileRecordingWasOn(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, Stretches(saved.control.recordingLog), 2)
 
-	give(ChannelControl{Access: Access{Version: 1, CreationID: 2, Recreated: true}})
+	give(ChannelControl{Access: playview.Access{Version: 1, CreationID: 2, Recreated: true}})
 	require.Empty(t, l.fedAsRecorded(t, 9), "a namesake is not recorded")
 
 	first.Recording.ChangedUnixMs = 4

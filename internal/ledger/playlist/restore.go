@@ -6,6 +6,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
+	"github.com/tombola-live/tombola/internal/protocol/pbconv"
 )
 
 // A restore takes a group back to an hourly backup. These methods add what the archive has from after that.
@@ -14,20 +16,20 @@ import (
 // CatchUp tells the group what the webhook has last taken of a channel, or that it has taken a conviction.
 func (m *Machine) CatchUp(t DeliveredEvent) {
 	// A broadcast that has ended since is marked as silent for OffAir, and a new group's clock may not reach back so far.
-	m.now = max(m.now, Time(0).Add(OffAir))
+	m.now = max(m.now, playview.Time(0).Add(playview.OffAir))
 	m.catchUp(t, &Outcome{})
 }
 
 // WaitingNotices returns those of gaps and recordings, as they were made.
 func (m *Machine) WaitingNotices() []Notice {
-	return convert(slices.Concat(m.outbox.letters[gapQueue], m.outbox.letters[recordingQueue]), func(l letter) Notice {
+	return pbconv.Slice(slices.Concat(m.outbox.letters[gapQueue], m.outbox.letters[recordingQueue]), func(l letter) Notice {
 		l.Refusals = 0
 		return l.Notice
 	})
 }
 
 // Encode is for the archive.
-func (n *Notice) Encode() []byte { return appendMessage(nil, n.proto()) }
+func (n *Notice) Encode() []byte { return pbconv.Append(nil, n.proto()) }
 
 // DecodeNotice undoes Encode.
 func DecodeNotice(data []byte) (Notice, error) {

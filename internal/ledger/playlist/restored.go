@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -13,9 +14,6 @@ import (
 // of the same backup leaps further. See journal/decisions/ledger/positions-after-a-restore.md.
 //
 // The methods whose names end in Offline are no commands, so they are only for a machine that no node is running.
-
-// positionMs is less than any channel takes for a position, on average. It is a twentieth of a segment.
-const positionMs = 100
 
 // Restored has the dates of a restore and of its network's founding, in Unix ms. It is zero for no restore.
 type Restored struct{ Epoch, Founded uint64 }
@@ -32,19 +30,15 @@ func (r Restored) Proto() *pb.Restored {
 
 // usedSince bounds the positions that a channel has used from a date until the restore.
 func (r Restored) usedSince(unixMs uint64) proof.Position {
-	return proof.Position((r.Epoch - min(r.Epoch, unixMs)) / positionMs)
+	return proof.Position((r.Epoch - min(r.Epoch, unixMs)) / playview.LeapPositionMs)
 }
 
 // floor is where a channel begins that the group has never heard of.
 func (r Restored) floor() proof.Position { return r.usedSince(r.Founded) }
 
-// discontinuitiesAt is the discontinuity sequence that goes with a leap. After a network's first hours it allows one for each 30 s,
-// since hls.js copies an array of that length at every discontinuity: 45 ms for a million.
-func discontinuitiesAt(p proof.Position) uint64 { return uint64(min(p, 1<<16+p*positionMs/30_000)) }
-
 // beginAt is for a new channel's window.
 func (s *window) beginAt(floor proof.Position) {
-	s.first, s.discontinuities = floor, discontinuitiesAt(floor)
+	s.First, s.Discontinuities = floor, playview.DiscontinuitiesAt(floor)
 }
 
 // RestoreEpoch is that of the last restore which the group has leapt past.
@@ -101,7 +95,7 @@ func (m *Machine) leapPast(ch *channel, r Restored) {
 	if ch.shown.leap(to); ch.shown.forgotten != nil {
 		*ch.shown.forgotten = nil // Recorders would take them for this ledger's.
 	}
-	ch.shown.discontinuities, ch.broadcast.Next = max(ch.shown.discontinuities, discontinuitiesAt(to)), to
+	ch.shown.Discontinuities, ch.broadcast.Next = max(ch.shown.Discontinuities, playview.DiscontinuitiesAt(to)), to
 	m.timerHeap.schedule(ch, m.version)
 }
 
@@ -111,7 +105,7 @@ func (m *Machine) loseBroadcast(ch *channel) {
 		m.announce(ch, ch.broadcast.Number, Lost)
 	}
 	ch.announced, ch.pending, ch.debuts, ch.unseen = announcedOver, nil, nil, unseenUsage{}
-	offAir := Time(0).Add(OffAir)
+	offAir := playview.Time(0).Add(playview.OffAir)
 	m.now = max(m.now, offAir) // A new group's clock may not reach back so far.
 	if ch.heard = min(ch.heard, m.now-offAir); ch.phase != ended {
 		ch.uploadLog = uploadLog{epoch: ch.uploadLog.epoch}
@@ -120,8 +114,3 @@ func (m *Machine) loseBroadcast(ch *channel) {
 
 // mustStartAgain reports whether a channel has had no broadcast since its leap. Its sender was not replaced, and so is not fenced.
 func (m *Machine) mustStartAgain(ch *channel) bool { return ch.broadcast.Number < m.restored.Epoch }
-
-// HasJustLeapt reports whether a channel has shown nothing since a restore made it leap.
-func (v *View) HasJustLeapt() bool {
-	return v.First > 0 && v.Discontinuities >= discontinuitiesAt(v.First) && len(v.Removed)+len(v.Entries) == 0
-}

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 )
 
 func TestTheDiscontinuitySequenceOfAnOldNetworkStaysSmallEnoughForPlayers(t *testing.T) {
@@ -17,7 +18,7 @@ func TestTheDiscontinuitySequenceOfAnOldNetworkStaysSmallEnoughForPlayers(t *tes
 	l.commit(&pb.Batch{Restored: &pb.Restored{Epoch: twoYearsMs}})
 	for _, channel := range []string{"known", "new"} {
 		l.apply(newStart(channel, "second"))
-		require.EqualValues(t, twoYearsMs/positionMs, l.machine.View(channel).First)
+		require.EqualValues(t, twoYearsMs/playview.LeapPositionMs, l.machine.View(channel).First)
 		require.Less(t, l.machine.View(channel).Discontinuities, uint64(3_000_000), channel)
 	}
 }
@@ -29,7 +30,7 @@ func TestNoEntryOfTheBackupIsFedAfterALeap(t *testing.T) {
 	l.play(t, strings.Fields("start first"))
 	l.play(t, strings.Fields("list 1 0 a"))
 	l.commit(&pb.Batch{Restored: &pb.Restored{Epoch: 1_000_000}})
-	fed, err := DecodeChange(l.machine.Feed("c", 0).Change)
+	fed, err := playview.DecodeChange(l.machine.Feed("c", 0).Change)
 	require.NoError(t, err)
-	require.Empty(t, fed.added)
+	require.Empty(t, fed.Added)
 }

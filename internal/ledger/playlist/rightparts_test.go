@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -13,7 +14,7 @@ import (
 var samePart, otherPart = new(proof.Hash)[:], (&proof.Hash{1})[:]
 
 func (l *leader) refuteWhole(t *testing.T, number byte, hashes ...[]byte) {
-	whole := Withdrawal{ResultID: ResultID{number}}
+	whole := playview.Withdrawal{ResultID: playview.ResultID{number}}
 	withdraw := &pb.Withdraw{ResultIds: [][]byte{whole.ResultID[:]}, RightPartHashes: hashes}
 	require.Zero(t, l.apply(&pb.Command{Channel: "news", Op: &pb.Command_Withdraw{Withdraw: withdraw}}).Results[0].Refusal)
 	require.False(t, l.machine.OwesRightParts("news", whole, hashes), "the referee would wait for ever")
@@ -26,7 +27,7 @@ func TestAVerdictOnAWholeLeavesItsRightParts(t *testing.T) {
 		l.listLastPart(t)
 		for turn, wrong := range []byte{23, 20, 20} {
 			if turn == refereesTurn {
-				require.True(t, l.machine.OwesRightParts("news", Withdrawal{ResultID: ResultID{20}}, [][]byte{samePart}))
+				require.True(t, l.machine.OwesRightParts("news", playview.Withdrawal{ResultID: playview.ResultID{20}}, [][]byte{samePart}))
 				before := l.machine.View("news").Revision
 				l.refuteWhole(t, 20, samePart, samePart, otherPart)
 				require.Greater(t, l.machine.View("news").Revision, before)
@@ -34,7 +35,7 @@ func TestAVerdictOnAWholeLeavesItsRightParts(t *testing.T) {
 			}
 			l.findWrong(t, wrong)
 		}
-		view := l.machine.View("news").Withdrawing([]Withdrawal{{ResultID: ResultID{20}}})
+		view := l.machine.View("news").Withdrawing([]playview.Withdrawal{{ResultID: playview.ResultID{20}}})
 		require.ElementsMatch(t, []byte{23, 20}, numbersOf(view.Withdrawals), "its right first parts are withdrawn too")
 	}
 }
@@ -52,7 +53,7 @@ func TestRightPartsAreIgnoredWhileAnOlderNodeMayApplyTheLog(t *testing.T) {
 	l := showingTwoParts(t)
 	l.listLastPart(t)
 	l.machine.version = version6
-	whole, hashes := Withdrawal{ResultID: ResultID{20}}, [][]byte{samePart}
+	whole, hashes := playview.Withdrawal{ResultID: playview.ResultID{20}}, [][]byte{samePart}
 	l.machine.channels["news"].withdraw(&pb.Withdraw{ResultIds: [][]byte{whole.ResultID[:]}, RightPartHashes: hashes}, version6, new(Outcome))
 	require.ElementsMatch(t, []byte{20, 21, 22, 23}, numbersOf(l.machine.View("news").Withdrawals))
 	require.False(t, l.machine.OwesRightParts("news", whole, hashes))

@@ -6,13 +6,14 @@ import (
 	"time"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
 
 const (
 	// ListedFor is how long a report is shown. It is forgotten within twice forgottenAfter.
 	ListedFor      = 3 * time.Second
-	forgottenAfter = OffAir + ListedFor
+	forgottenAfter = playview.OffAir + ListedFor
 	// RosterFillsIn is how long processes may take to find a new leader.
 	RosterFillsIn = 4 * time.Second
 	// MaxStandbys is for each channel. They cost memory, and nobody pays for them.
@@ -48,7 +49,7 @@ func (h heardReport) connected(now time.Time) bool {
 func (r *Roster) Take(now time.Time, m *Machine, reports []*pb.EncoderReport) (statuses []*pb.AirStatus) {
 	r.sweep(now)
 	if r.epoch != m.epoch {
-		r.epoch, r.filled = m.epoch, now.Add(RosterFillsIn-m.now.since(m.epochBegan))
+		r.epoch, r.filled = m.epoch, now.Add(RosterFillsIn-m.now.Since(m.epochBegan))
 	}
 	for _, report := range reports {
 		if report.Id != 0 {
@@ -123,7 +124,7 @@ func (r *Roster) incomplete(now time.Time, m *Machine, channel string) bool {
 	}
 	return slices.ContainsFunc(r.channels[channel], func(h heardReport) bool {
 		unheard := now.Sub(h.at)
-		return h.Broadcast == 0 && (!h.Gone && unheard >= ListedFor && unheard < OffAir || h.Moving && unheard < ListedFor)
+		return h.Broadcast == 0 && (!h.Gone && unheard >= ListedFor && unheard < playview.OffAir || h.Moving && unheard < ListedFor)
 	})
 }
 
@@ -181,7 +182,7 @@ func (m *Machine) airStatus(channel string) *pb.AirStatus {
 	if ch == nil {
 		return s
 	}
-	since := func(t Time) uint32 { return uint32(min(m.now-t, math.MaxUint32)) }
+	since := func(t playview.Time) uint32 { return uint32(min(m.now-t, math.MaxUint32)) }
 	newest := ch.senders.newest
 	s.Broadcast, s.Over, s.Ends = ch.broadcast.Number, !ch.hasBroadcast() || ch.phase == ended, ch.control.Ends
 	s.Backup, s.Reports, s.Reason = newest.Backup, newest.Reports, uint32(newest.Reason)
@@ -198,9 +199,9 @@ func (m *Machine) airStatus(channel string) *pb.AirStatus {
 }
 
 // addUploads adds what an uploader cannot report.
-func addUploads(s *pb.AirStatus, records []storedUpload, since func(Time) uint32) {
+func addUploads(s *pb.AirStatus, records []storedUpload, since func(playview.Time) uint32) {
 	last, before := &records[len(records)-1], &records[max(len(records)-2, 0)]
-	s.UploadMs = uint32(min(max(last.File.End.Sub(last.File.Begin), 0), Silence).Milliseconds())
+	s.UploadMs = uint32(min(max(last.File.End.Sub(last.File.Begin), 0), playview.Silence).Milliseconds())
 	s.SinceSegmentMs = max(s.SinceSegmentMs, since(last.arrived)) // A long file's segments are opened one by one.
 	s.FrequentUploads = last.File.Hash == 0 || frequentUploads(records)
 	s.CutBefore, s.SinceCutDueMs = uint64(last.Next), since(last.arrived)
@@ -220,7 +221,7 @@ func frequentUploads(records []storedUpload) bool {
 		}
 		var awaited time.Duration
 		if r.Broadcast == before.Broadcast {
-			awaited = max(r.arrived, before.arrived).since(before.arrived)
+			awaited = max(r.arrived, before.arrived).Since(before.arrived)
 		}
 		if known += awaited; max(awaited, r.File.End.Sub(r.File.Begin)) > shortUpload {
 			return false
@@ -234,14 +235,14 @@ func (ch *channel) lastVideo() (before uint64, lengthsMs []uint32) {
 	for p := ch.next(); p > ch.shown.oldest() && len(lengthsMs) < lastSegments; p-- {
 		var info entryInfo
 		if s := ch.slot(p - 1); s != nil {
-			info = entryInfo{durationMs: s.entry.DurationMs, discontinuity: s.entry.Discontinuity, gap: !s.opened() || s.decided && s.entry.Gap()}
+			info = entryInfo{durationMs: s.entry.DurationMs, Shape: playview.Shape{Discontinuity: s.entry.Discontinuity, Gap: !s.opened() || s.decided && s.entry.Gap()}}
 		} else {
 			info = ch.shown.infos[p-1-ch.shown.oldest()]
 		}
-		if info.gap && before == 0 {
+		if info.Gap && before == 0 {
 			continue
 		}
-		if before = max(before, uint64(p)); info.gap || info.discontinuity {
+		if before = max(before, uint64(p)); info.Gap || info.Discontinuity {
 			break
 		}
 		lengthsMs = append(lengthsMs, info.durationMs)

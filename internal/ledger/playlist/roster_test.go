@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/protocol/pbconv"
 )
 
 func TestTheRosterKeepsEachEncodersNewestReportForAWhile(t *testing.T) {
@@ -41,7 +42,7 @@ func BenchmarkRoster(b *testing.B) {
 	}
 	for _, standbys := range []int{0, channels / 10, channels} {
 		b.Run(fmt.Sprint(standbys, " standbys"), func(b *testing.B) {
-			sent := appendMessage(nil, &pb.EncoderReports{Reports: reports[:channels+standbys]})
+			sent := pbconv.Append(nil, &pb.EncoderReports{Reports: reports[:channels+standbys]})
 			var roster Roster
 			for round := uint64(1); b.Loop(); round++ {
 				var got pb.EncoderReports
@@ -49,7 +50,7 @@ func BenchmarkRoster(b *testing.B) {
 				for _, report := range got.Reports {
 					report.Sequence = round
 				}
-				appendMessage(nil, &pb.AirStatuses{Statuses: roster.Take(time.Now(), l.machine, got.Reports)})
+				pbconv.Append(nil, &pb.AirStatuses{Statuses: roster.Take(time.Now(), l.machine, got.Reports)})
 			}
 		})
 	}

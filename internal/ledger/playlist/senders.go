@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/deadlines"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 )
 
 // This file decides who may take a channel. The order in which gateways read their senders says nothing, since any of them may have been paused.
@@ -36,20 +37,20 @@ type Sender struct {
 type senders struct {
 	// The newest connected at this reading of its gateway's clock, which was since on the group's.
 	connected Reading
-	since     Time
+	since     playview.Time
 	// ends is the Sender's of the newest broadcast, which no order up to that is meant for.
 	ends uint64
 	// newest says how it came to be on air. takenOver is when a newcomer last replaced a sender that was on air, or 0.
 	newest    Switch
-	takenOver Time
+	takenOver playview.Time
 	oldSenders
 }
 
 // admit refuses a Start, or makes its sender the newest.
-func (ch *channel) admit(now Time, cmd *start) Refusal {
+func (ch *channel) admit(now playview.Time, cmd *start) playview.Refusal {
 	s, uploads := &ch.senders, cmd.UploadEpoch != 0
 	if uploads && cmd.UploadEpoch != ch.uploadLog.epoch {
-		return ErrNotOwner
+		return playview.ErrNotOwner
 	}
 	if cmd.Sender.Follows != 0 && cmd.Sender.Follows == ch.broadcast.Number && ch.phase != ended {
 		s.ends = cmd.Sender.Ends
@@ -59,14 +60,14 @@ func (ch *channel) admit(now Time, cmd *start) Refusal {
 		return ch.admitStandby(now, cmd)
 	}
 	since, unread := cmd.began(now), time.Duration(cmd.Sender.UnreadMs)*time.Millisecond
-	recent, contested := ch.hasBroadcast() && now < ch.heard.Add(OffAir), ch.sending(now)
+	recent, contested := ch.hasBroadcast() && now < ch.heard.Add(playview.OffAir), ch.sending(now)
 	switch {
 	case cmd.Sender.Gone && recent:
-		return ErrFenced
+		return playview.ErrFenced
 	case unread >= deadlines.Gap, unread > UnreadLimit && recent:
-		return ErrStale
+		return playview.ErrStale
 	case contested && (cmd.Sender.Follows != 0 || s.since > since.Add(sameMoment)):
-		return ErrFenced
+		return playview.ErrFenced
 	case contested && cmd.Sender.Yields:
 		if refusal := ch.yield(now, since, !uploads && ch.uploadLog.broadcast != ch.broadcast.Number); refusal != 0 {
 			return refusal
@@ -78,36 +79,38 @@ func (ch *channel) admit(now Time, cmd *start) Refusal {
 	return 0
 }
 
-func (s *senders) setNewest(now Time, cmd *start) {
+func (s *senders) setNewest(now playview.Time, cmd *start) {
 	s.connected, s.since, s.ends, s.newest = cmd.Ingested, cmd.began(now), cmd.Sender.Ends, cmd.Sender.Switch
 }
 
 // began returns when a Start's sender connected.
-func (cmd *start) began(now Time) Time { return now - min(now, Time(cmd.AgeMs)) }
+func (cmd *start) began(now playview.Time) playview.Time {
+	return now - min(now, playview.Time(cmd.AgeMs))
+}
 
 // yield refuses a first segment that is no cause to replace a sender, if one is there. A stream that has not been heard
 // since the new one connected may be that very encoder, which has moved or reconnected. Its next segment shows that.
 // streams says that neither is an uploader.
-func (ch *channel) yield(now, since Time, streams bool) Refusal {
+func (ch *channel) yield(now, since playview.Time, streams bool) playview.Refusal {
 	switch {
 	case !ch.hasBroadcast():
 		return 0
 	case !streams || ch.heard > since.Add(settling) || now <= since.Add(settling):
 	case now < ch.heard.Add(streamPace+settling):
-		return ErrOnItsWay
+		return playview.ErrOnItsWay
 	default:
 		return 0
 	}
-	return ErrYields
+	return playview.ErrYields
 }
 
 // redate charges the newest sender's age for the time that the group's clock did not count. If that is unknown, it keeps nobody out.
-func (s *senders) redate(now Time, clocks map[uint64]int64) {
+func (s *senders) redate(now playview.Time, clocks map[uint64]int64) {
 	for i := range s.uploaders {
 		s.uploaders[i].made = 0
 	}
 	if ms, known := clocks[s.connected.Clock]; known {
-		s.since = min(s.since, now-min(now, Time(max(ms-s.connected.Ms, 0))))
+		s.since = min(s.since, now-min(now, playview.Time(max(ms-s.connected.Ms, 0))))
 	} else {
 		s.since = 0
 	}

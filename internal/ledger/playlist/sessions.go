@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 )
 
 // This file tells a connection from a recording of an earlier one, whether or not that went on air.
@@ -34,16 +35,16 @@ func (out *Outcome) noteStart(cmd *pb.Command) {
 	}
 }
 
-func (m *Machine) handshake(name string, cmd *pb.Handshake, out *Outcome) Refusal {
+func (m *Machine) handshake(name string, cmd *pb.Handshake, out *Outcome) playview.Refusal {
 	if m.version < version7 {
-		return ErrInvalid
+		return playview.ErrInvalid
 	}
 	ch, refusal := m.channel(name, true)
 	if refusal != 0 {
 		return refusal
 	}
 	if ch.isReplay(session(cmd.Session), cmd.Connection) {
-		return ErrReplayed
+		return playview.ErrReplayed
 	}
 	ch.noteSession(session(cmd.Session), cmd.Connection)
 	out.Sessions = append(out.Sessions, Session{name, cmd.Session, cmd.Connection})

@@ -10,6 +10,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
+	"github.com/tombola-live/tombola/internal/protocol/pbconv"
 	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -45,7 +47,7 @@ func (ch *channel) detach() {
 }
 
 func (m *Machine) header() []byte {
-	return appendMessage([]byte{protobufSnapshot}, &pb.Snapshot{
+	return pbconv.Append([]byte{protobufSnapshot}, &pb.Snapshot{
 		Version: m.version, Now: uint64(m.now), Epoch: m.epoch, EpochBegan: uint64(m.epochBegan), UnixMs: m.date, Outbox: m.outbox.proto(),
 		Restored: m.restored.Proto(),
 	})
@@ -53,7 +55,7 @@ func (m *Machine) header() []byte {
 
 // appendChannel adds to a snapshot. Encoded messages in a row read as one, so the whole is never in memory.
 func appendChannel(to []byte, ch *channel) []byte {
-	return appendMessage(to, &pb.Snapshot{Channels: []*pb.Channel{ch.proto()}})
+	return pbconv.Append(to, &pb.Snapshot{Channels: []*pb.Channel{ch.proto()}})
 }
 
 // Restore replaces the state with what Freeze wrote, in this or an earlier release. On an error it changes nothing.
@@ -88,7 +90,7 @@ func (m *Machine) restore(snapshot []byte) error {
 	if s.Version < version6 {
 		return errors.New("it has no version")
 	}
-	m.version, m.now, m.epoch, m.epochBegan, m.date = s.Version, Time(s.Now), s.Epoch, Time(s.EpochBegan), s.UnixMs
+	m.version, m.now, m.epoch, m.epochBegan, m.date = s.Version, playview.Time(s.Now), s.Epoch, playview.Time(s.EpochBegan), s.UnixMs
 	m.outbox, m.restored = outboxOf(s.Outbox), restoredOf(s.Restored)
 	for _, stored := range s.Channels {
 		ch, err := channelOf(stored)
@@ -103,10 +105,10 @@ func (m *Machine) restore(snapshot []byte) error {
 func (o *outbox) proto() *pb.Outbox {
 	return &pb.Outbox{
 		Next: o.next, Dropped: o.dropped,
-		Letters: convert(slices.Concat(o.letters[:]...), func(l letter) *pb.Outbox_Letter {
+		Letters: pbconv.Slice(slices.Concat(o.letters[:]...), func(l letter) *pb.Outbox_Letter {
 			return &pb.Outbox_Letter{Notice: l.proto(), Carrier: l.carrier, Again: uint64(l.again), Free: uint64(l.free)}
 		}),
-		Mentions: convert(o.mentions, func(m mention) *pb.Outbox_Mention {
+		Mentions: pbconv.Slice(o.mentions, func(m mention) *pb.Outbox_Mention {
 			return &pb.Outbox_Mention{Subject: m.subject, Turn: uint32(m.turn), Times: m.times, Until: uint64(m.until)}
 		}),
 	}
@@ -115,10 +117,12 @@ func (o *outbox) proto() *pb.Outbox {
 func outboxOf(m *pb.Outbox) outbox {
 	o := outbox{next: m.GetNext(), dropped: m.GetDropped()}
 	for _, stored := range m.GetLetters() {
-		l := letter{noticeOf(stored.Notice), stored.Carrier, Time(stored.Again), Time(stored.Free)}
+		l := letter{noticeOf(stored.Notice), stored.Carrier, playview.Time(stored.Again), playview.Time(stored.Free)}
 		o.letters[l.Turn.queue()] = append(o.letters[l.Turn.queue()], l)
 	}
-	o.mentions = convert(m.GetMentions(), func(m *pb.Outbox_Mention) mention { return mention{m.Subject, Turn(m.Turn), m.Times, Time(m.Until)} })
+	o.mentions = pbconv.Slice(m.GetMentions(), func(m *pb.Outbox_Mention) mention {
+		return mention{m.Subject, Turn(m.Turn), m.Times, playview.Time(m.Until)}
+	})
 	return o
 }
 
@@ -130,38 +134,38 @@ func (ch *channel) proto() *pb.Channel {
 	}
 	return &pb.Channel{
 		Name:      ch.name,
-		Nonces:    convert(ch.nonces, func(n nonce) []byte { return n[:] }),
-		Sessions:  convert(ch.sessions, func(s session) uint64 { return uint64(s) }),
-		Broadcast: ch.broadcast.Number, BroadcastNext: uint64(ch.broadcast.Next), Ladder: LadderProto(ch.ladder),
+		Nonces:    pbconv.Slice(ch.nonces, func(n nonce) []byte { return n[:] }),
+		Sessions:  pbconv.Slice(ch.sessions, func(s session) uint64 { return uint64(s) }),
+		Broadcast: ch.broadcast.Number, BroadcastNext: uint64(ch.broadcast.Next), Ladder: playview.LadderProto(ch.ladder),
 		Phase: uint32(ch.phase), Heard: uint64(ch.heard), Lifetime: uint64(ch.lifetime),
-		Announced: uint32(ch.announced), Resumes: ch.resumes, AnnouncesGaps: ch.announcesGaps, Debuts: convert(ch.debuts, debut.proto),
+		Announced: uint32(ch.announced), Resumes: ch.resumes, AnnouncesGaps: ch.announcesGaps, Debuts: pbconv.Slice(ch.debuts, debut.proto),
 		Usage: ch.usage.proto(), ChannelControl: ch.control.Proto(), BeganUnderControl: ch.beganUnderControl,
-		Shown: ch.shown.change(Cursor{}), Sources: sources, Pending: convert(ch.pending, slot.proto),
+		Shown: ch.shown.change(playview.Cursor{}), Sources: sources, Pending: pbconv.Slice(ch.pending, slot.proto),
 		SenderConnected: ch.senders.connected.Proto(), SenderSince: uint64(ch.senders.since), SenderEnds: ch.senders.ends,
 		SenderSwitch: ch.senders.newest.Proto(), TakenOver: uint64(ch.senders.takenOver), Connections: ch.connections,
 		Uploads: ch.uploadLog.proto(), Unseen: ch.unseen.proto(), StartedUnixMs: ch.startedUnixMs,
-		WrongOutputs: convert(ch.wrongOutputs, WrongOutput.saved), PartsEnd: uint64(ch.partsEnd), RightParts: convert(ch.rightParts, Withdrawal.proto),
+		WrongOutputs: pbconv.Slice(ch.wrongOutputs, savedWrongOutput), PartsEnd: uint64(ch.partsEnd), RightParts: pbconv.Slice(ch.rightParts, playview.Withdrawal.Proto),
 	}
 }
 
 func channelOf(m *pb.Channel) (*channel, error) {
 	ch := &channel{
 		name:      m.Name,
-		nonces:    convert(m.Nonces, func(bytes []byte) (n nonce) { copy(n[:], bytes); return n }),
-		sessions:  convert(m.Sessions, func(s uint64) session { return session(s) }),
-		broadcast: Broadcast{m.Broadcast, proof.Position(m.BroadcastNext)}, ladder: ladderOf(m.Ladder),
-		phase: phase(m.Phase), heard: Time(m.Heard), lifetime: Time(m.Lifetime),
-		announced: announced(m.Announced), resumes: m.Resumes, announcesGaps: m.AnnouncesGaps, debuts: convert(m.Debuts, debutOf),
-		control: controlOf(m.ChannelControl), beganUnderControl: m.BeganUnderControl, pending: convert(m.Pending, slotOf), connections: m.Connections,
-		senders:   senders{connected: readingOf(m.SenderConnected), since: Time(m.SenderSince), ends: m.SenderEnds, newest: SwitchOf(m.SenderSwitch), takenOver: Time(m.TakenOver)},
+		nonces:    pbconv.Slice(m.Nonces, func(bytes []byte) (n nonce) { copy(n[:], bytes); return n }),
+		sessions:  pbconv.Slice(m.Sessions, func(s uint64) session { return session(s) }),
+		broadcast: playview.Broadcast{Number: m.Broadcast, Next: proof.Position(m.BroadcastNext)}, ladder: playview.LadderOf(m.Ladder),
+		phase: phase(m.Phase), heard: playview.Time(m.Heard), lifetime: playview.Time(m.Lifetime),
+		announced: announced(m.Announced), resumes: m.Resumes, announcesGaps: m.AnnouncesGaps, debuts: pbconv.Slice(m.Debuts, debutOf),
+		control: controlOf(m.ChannelControl), beganUnderControl: m.BeganUnderControl, pending: pbconv.Slice(m.Pending, slotOf), connections: m.Connections,
+		senders:   senders{connected: readingOf(m.SenderConnected), since: playview.Time(m.SenderSince), ends: m.SenderEnds, newest: SwitchOf(m.SenderSwitch), takenOver: playview.Time(m.TakenOver)},
 		uploadLog: uploadLogOf(m.Uploads), unseen: unseenUsageOf(m.Unseen), startedUnixMs: m.StartedUnixMs,
-		wrongOutputs: convert(m.WrongOutputs, savedWrongOutputOf), partsEnd: proof.Position(m.PartsEnd), rightParts: convert(m.RightParts, withdrawalOf),
+		wrongOutputs: pbconv.Slice(m.WrongOutputs, savedWrongOutputOf), partsEnd: proof.Position(m.PartsEnd), rightParts: pbconv.Slice(m.RightParts, playview.WithdrawalOf),
 	}
-	shown, err := DecodeChange(m.Shown)
+	shown, err := playview.DecodeChange(m.Shown)
 	if err != nil {
 		return nil, err
 	}
-	sources := convert(slices.Collect(slices.Chunk(m.Sources, len(proof.Hash{}))), hashOf)
+	sources := pbconv.Slice(slices.Collect(slices.Chunk(m.Sources, len(proof.Hash{}))), pbconv.Hash)
 	if !ch.shown.restore(shown, sources) || !ch.usage.restore(m.Usage) || !ch.inOrder() || ch.phase > ended {
 		return nil, errors.New("its parts do not fit together")
 	}
@@ -180,19 +184,19 @@ func (ch *channel) inOrder() bool {
 
 func (s slot) proto() *pb.Slot {
 	return &pb.Slot{
-		Entry: s.entry.proto(), Decided: s.decided, Source: s.source[:], Deadline: uint64(s.deadline), Ingested: s.ingested.Proto(), AgeUnknown: s.ageUnknown,
+		Entry: s.entry.Proto(), Decided: s.decided, Source: s.source[:], Deadline: uint64(s.deadline), Ingested: s.ingested.Proto(), AgeUnknown: s.ageUnknown,
 		LeaseHeader: s.lease.header[:], LeaseBroadcast: s.lease.broadcast, LeaseExpires: uint64(s.lease.expires),
 		Holder: s.holder, Contested: s.contested, Exposed: s.exposed, Disputer: s.disputer, Binding: s.binding.proto(),
-		Committed: s.committed.proto(), PartsShown: uint32(s.partsShown), PartsHour: s.partsUsage.Hour, PartsPrice: s.partsUsage.Price,
+		Committed: s.committed.Proto(), PartsShown: uint32(s.partsShown), PartsHour: s.partsUsage.Hour, PartsPrice: s.partsUsage.Price,
 	}
 }
 
 func slotOf(m *pb.Slot) slot {
 	return slot{
-		entry: entryOf(m.Entry), decided: m.Decided, source: hashOf(m.Source), deadline: Time(m.Deadline), ingested: readingOf(m.Ingested), ageUnknown: m.AgeUnknown,
-		lease:  lease{hashOf(m.LeaseHeader), m.LeaseBroadcast, Time(m.LeaseExpires)},
+		entry: playview.EntryOf(m.Entry), decided: m.Decided, source: pbconv.Hash(m.Source), deadline: playview.Time(m.Deadline), ingested: readingOf(m.Ingested), ageUnknown: m.AgeUnknown,
+		lease:  lease{pbconv.Hash(m.LeaseHeader), m.LeaseBroadcast, playview.Time(m.LeaseExpires)},
 		holder: m.Holder, contested: m.Contested, exposed: m.Exposed, disputer: m.Disputer, binding: bindingOf(m.Binding),
-		committed: committedPartsOf(m.Committed), partsShown: min(int(m.PartsShown), len(m.Committed.GetParts())),
+		committed: playview.CommittedPartsOf(m.Committed), partsShown: min(int(m.PartsShown), len(m.Committed.GetParts())),
 		partsUsage: Usage{Hour: m.PartsHour, Price: m.PartsPrice},
 	}
 }

@@ -1,6 +1,7 @@
 package playlist
 
 import (
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -66,17 +67,17 @@ func (m *Machine) Describe(channel string) (Summary, History) {
 	return s, ch.usage
 }
 
-func (ch *channel) summary(now Time) Summary {
+func (ch *channel) summary(now playview.Time) Summary {
 	v := &ch.shown
 	s := Summary{
-		Channel: ch.name, Broadcast: ch.broadcast.Number, Live: !v.ended, OnAir: ch.sending(now),
-		First: v.first, Next: v.next(), Pending: uint32(len(ch.pending)), Ladder: v.ladder,
+		Channel: ch.name, Broadcast: ch.broadcast.Number, Live: !v.Ended, OnAir: ch.sending(now),
+		First: v.First, Next: v.next(), Pending: uint32(len(ch.pending)), Ladder: v.Ladder,
 	}
 	if ch.phase == silent {
 		s.LostMs = uint64(now - ch.heard)
 	}
 	for _, e := range v.listed() {
-		if e.gap {
+		if e.Gap {
 			s.Gaps++
 		}
 	}

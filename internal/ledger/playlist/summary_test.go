@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 )
 
 func TestAChannelKeepsItsStartForAsLongAsItIsOnAir(t *testing.T) {
@@ -28,7 +30,7 @@ func TestAChannelKeepsItsStartForAsLongAsItIsOnAir(t *testing.T) {
 	l.apply(newEnd("news", 2, 0))
 	require.Zero(t, started())
 	require.Equal(t, start("after an end"), started())
-	l.wait(OffAir.Milliseconds())
+	l.wait(playview.OffAir.Milliseconds())
 	require.Zero(t, started())
 	require.Equal(t, start("after a silence"), started())
 }

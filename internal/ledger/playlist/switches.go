@@ -1,5 +1,7 @@
 package playlist
 
+import "github.com/tombola-live/tombola/internal/ledger/playview"
+
 // This file keeps the decisions of package standby: which encoder went on air, and why.
 
 // A Reason says why a sender asks for the channel. Its number is stored.
@@ -37,9 +39,9 @@ func EncoderRole(backup bool) string {
 }
 
 // admitStandby is admit for a standby. Of several that saw the same failure, the first wins.
-func (ch *channel) admitStandby(now Time, cmd *start) Refusal {
+func (ch *channel) admitStandby(now playview.Time, cmd *start) playview.Refusal {
 	if cmd.Sender.Replaces != ch.broadcast.Number || cmd.Sender.Ends < ch.control.Ends {
-		return ErrFenced
+		return playview.ErrFenced
 	}
 	ch.senders.setNewest(now, cmd)
 	// A gateway has died with the encoder's process. Nobody will send its segments again, so the playlist need not wait for their deadlines.

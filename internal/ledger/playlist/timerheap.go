@@ -3,9 +3,11 @@ package playlist
 import (
 	"container/heap"
 	"math"
+
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 )
 
-const never = Time(math.MaxUint64)
+const never = playview.Time(math.MaxUint64)
 
 // A timerHeap holds the channels that wait for the clock, soonest first,
 // so that a tick touches only what is due.

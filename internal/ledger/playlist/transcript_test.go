@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -141,7 +142,7 @@ func (l *leader) playSegment(step string, cmd *pb.Command, option map[string]int
 	if step == "list" {
 		listing := listingBy(fmt.Sprint("gw", option["via"]))
 		listing.Renditions = listing.Renditions[option["partial"]:]
-		cmd = decideOf(cmd, listing, l.machine.Now()+Time(option["hold"]))
+		cmd = decideOf(cmd, listing, l.machine.Now()+playview.Time(option["hold"]))
 	} else {
 		cmd = as(step, cmd)
 	}
@@ -183,7 +184,7 @@ func describeUploads(u *Uploads) string {
 	return text
 }
 
-func describe(v *View) string {
+func describe(v *playview.View) string {
 	if v == nil {
 		return "none"
 	}

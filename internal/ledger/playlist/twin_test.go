@@ -10,12 +10,13 @@ import (
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/deadlines"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
 
 // timers returns when each channel on the heap is due.
-func (m *Machine) timers() map[string]Time {
-	due := map[string]Time{}
+func (m *Machine) timers() map[string]playview.Time {
+	due := map[string]playview.Time{}
 	for _, ch := range m.timerHeap {
 		due[ch.name] = ch.due
 	}
@@ -35,8 +36,8 @@ func TestAChannelThatWasSuspendedBeforeItEverBroadcastSurvivesASnapshot(t *testi
 	l := newLeader()
 	l.apply(newControl("unused", ChannelControl{Ends: 1, Suspended: true}))
 	twin := l.twin(t)
-	twin.wait(2 * Silence.Milliseconds())
-	require.Equal(t, ErrSuspended, twin.apply(newStart("unused", "nonce")).Results[0].Refusal)
+	twin.wait(2 * playview.Silence.Milliseconds())
+	require.Equal(t, playview.ErrSuspended, twin.apply(newStart("unused", "nonce")).Results[0].Refusal)
 }
 
 func TestReplicasNumberTheNoticesOfOneMomentAlike(t *testing.T) {
@@ -47,8 +48,8 @@ func TestReplicasNumberTheNoticesOfOneMomentAlike(t *testing.T) {
 		l.apply(start)
 	}
 	twin := l.twin(t)
-	l.wait(OffAir.Milliseconds())
-	twin.wait(OffAir.Milliseconds())
+	l.wait(playview.OffAir.Milliseconds())
+	twin.wait(playview.OffAir.Milliseconds())
 	notices := l.deliver(broadcastQueue)
 	require.Len(t, notices, 40)
 	require.Equal(t, notices, twin.deliver(broadcastQueue))
@@ -140,7 +141,7 @@ func TestAReplicaRestoredAtAnyMomentGoesOnLikeTheOthers(t *testing.T) {
 			}
 		}
 		for range 3 {
-			everywhere(func(r *leader) Outcome { return r.wait(Silence.Milliseconds()) })
+			everywhere(func(r *leader) Outcome { return r.wait(playview.Silence.Milliseconds()) })
 		}
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/protocol/pbconv"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -87,10 +88,10 @@ func (u unseenUsage) proto() *pb.UnseenUsage {
 		return nil
 	}
 	m := u.sum.proto()
-	m.Listings = convert(u.listings, unseenListing.proto)
+	m.Listings = pbconv.Slice(u.listings, unseenListing.proto)
 	return m
 }
 
 func unseenUsageOf(m *pb.UnseenUsage) unseenUsage {
-	return unseenUsage{convert(m.GetListings(), unseenListingOf), unseenListingOf(m)}
+	return unseenUsage{pbconv.Slice(m.GetListings(), unseenListingOf), unseenListingOf(m)}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -20,9 +21,9 @@ func TestALeapTakesBackOnlyTheUsageThatAnOutageHid(t *testing.T) {
 		}
 		require.EqualValues(t, 7, l.machine.View("news").Next())
 		if l.restart(t); outage {
-			l.elect(2*MaxAhead*2000, 0)
+			l.elect(2*playview.MaxAhead*2000, 0)
 		}
-		l.apply(leapTo(2 * MaxAhead))
+		l.apply(leapTo(2 * playview.MaxAhead))
 		_, history := l.machine.Describe("news")
 		require.Equal(t, []Usage{{7, counted * 2000, counted * 500}}, history.ByHour(), "after an outage: %t", outage)
 	}

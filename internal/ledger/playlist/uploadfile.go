@@ -3,6 +3,7 @@ package playlist
 import (
 	"time"
 
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -116,7 +117,7 @@ type Uploads struct {
 	// HandedOver says that the last owner was replaced on air, and that no upload has had a position since. It may have held some.
 	HandedOver bool
 	// Broadcast is the channel's newest, and its Next the first position that is free. Uploaded says that an upload began it.
-	Broadcast Broadcast
+	Broadcast playview.Broadcast
 	Uploaded  bool
 	// OnAir is false once it has Ended, or has been silent for a minute. Ordered says that `channel end` ended it.
 	OnAir, Ended, Ordered bool

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -27,7 +28,7 @@ type uploadLog struct {
 	epoch      uint64
 	handedOver bool
 	// heard is when an upload last had a position, or its owner last asked.
-	heard Time
+	heard playview.Time
 	// broadcast is the newest that an upload began, and ordered says that `channel end` has ended that.
 	broadcast uint64
 	ordered   bool
@@ -39,7 +40,7 @@ type uploadLog struct {
 // A storedUpload's Age is how long before the group's clock began it arrived.
 type storedUpload struct {
 	UploadRecord
-	arrived Time
+	arrived playview.Time
 }
 
 // A binding names the part of an upload that has a position, and the epoch of the owner that works on it. It is zero for a stream's segment.
@@ -59,21 +60,21 @@ func (u *uploadLog) find(serial uint64) (index int, found bool) {
 }
 
 // expires returns when the records are dropped.
-func (u *uploadLog) expires() Time {
+func (u *uploadLog) expires() playview.Time {
 	if len(u.records) == 0 {
 		return never
 	}
 	return u.heard.Add(uploadRecordLife)
 }
 
-func (u *uploadLog) expire(now Time) {
+func (u *uploadLog) expire(now playview.Time) {
 	if u.expires() <= now {
 		u.records, u.waived = nil, storedUpload{}
 	}
 }
 
 // age adds to each record the time that the group's clock did not count.
-func (u *uploadLog) age(outage Time) {
+func (u *uploadLog) age(outage playview.Time) {
 	for i := range u.records {
 		u.records[i].backdate(outage)
 	}
@@ -82,16 +83,16 @@ func (u *uploadLog) age(outage Time) {
 	}
 }
 
-func (r *storedUpload) backdate(by Time) {
+func (r *storedUpload) backdate(by playview.Time) {
 	const oldest = 24 * time.Hour // A wall clock may be years off.
-	r.Age = min(r.Age+min(by, r.arrived.Add(oldest)).since(r.arrived), oldest)
+	r.Age = min(r.Age+min(by, r.arrived.Add(oldest)).Since(r.arrived), oldest)
 	r.arrived -= min(r.arrived, by)
 }
 
 // waive takes the owner's word that an upload needs no position, unless a later one has one already.
-func (u *uploadLog) waive(now Time, r UploadRecord, clock uint64) {
+func (u *uploadLog) waive(now playview.Time, r UploadRecord, clock uint64) {
 	if i, _ := u.find(r.Serial); clock == u.clock && i > 0 && i == len(u.records) {
-		u.waived = storedUpload{UploadRecord{Serial: r.Serial, Broadcast: r.Broadcast, File: r.File}, now - min(now, Time(0).Add(r.Age))}
+		u.waived = storedUpload{UploadRecord{Serial: r.Serial, Broadcast: r.Broadcast, File: r.File}, now - min(now, playview.Time(0).Add(r.Age))}
 	}
 }
 
@@ -112,9 +113,9 @@ func (m *Machine) claimUploads(ch *channel, claim *pb.UploadClaim, clock uint64)
 }
 
 // claimUploads answers an UploadClaim from the gateway with this clock.
-func (ch *channel) claimUploads(now Time, claim *pb.UploadClaim, clock uint64) *Uploads {
+func (ch *channel) claimUploads(now playview.Time, claim *pb.UploadClaim, clock uint64) *Uploads {
 	u := &ch.uploadLog
-	idle := now.since(u.heard)
+	idle := now.Since(u.heard)
 	vacant := u.owner == "" || idle >= ownerLapse
 	if claim.Gateway != "" && (vacant || u.owner == claim.Gateway || u.owner == claim.Displaces) {
 		changes := u.owner != claim.Gateway || u.clock != clock
@@ -128,8 +129,8 @@ func (ch *channel) claimUploads(now Time, claim *pb.UploadClaim, clock uint64) *
 		ch.backdateUpload(now, claim.FirstTry)
 	}
 	answer := &Uploads{
-		Owner: u.owner, Epoch: u.epoch, HandedOver: u.handedOver, Broadcast: Broadcast{ch.broadcast.Number, ch.next()},
-		Quiet: now.since(ch.heard), Idle: idle,
+		Owner: u.owner, Epoch: u.epoch, HandedOver: u.handedOver, Broadcast: playview.Broadcast{Number: ch.broadcast.Number, Next: ch.next()},
+		Quiet: now.Since(ch.heard), Idle: idle,
 	}
 	if ch.hasBroadcast() {
 		answer.OnAir, answer.Ended = ch.phase == onAir, ch.phase == ended
@@ -140,14 +141,14 @@ func (ch *channel) claimUploads(now Time, claim *pb.UploadClaim, clock uint64) *
 		answer.Records = append(answer.Records, ch.describeUpload(now, &u.records[i]))
 	}
 	if waived := u.waived.UploadRecord; waived.Serial != 0 {
-		waived.Age += now.since(u.waived.arrived)
+		waived.Age += now.Since(u.waived.arrived)
 		answer.Waived = &waived
 	}
 	return answer
 }
 
 // backdateUpload gives an upload's first position the deadline of its first try, if that is sooner.
-func (ch *channel) backdateUpload(now Time, try *pb.FirstTry) {
+func (ch *channel) backdateUpload(now playview.Time, try *pb.FirstTry) {
 	record, found := ch.uploadLog.find(try.Serial)
 	first := slices.IndexFunc(ch.pending, func(s slot) bool { return s.binding.serial == try.Serial && s.binding.index == 0 })
 	if !found || first < 0 || ch.uploadLog.records[record].File.Hash != try.Hash {
@@ -161,13 +162,9 @@ func (ch *channel) backdateUpload(now Time, try *pb.FirstTry) {
 	s.deadline = deadline
 }
 
-func (t Time) since(earlier Time) time.Duration {
-	return time.Duration(t-min(t, earlier)) * time.Millisecond
-}
-
-func (ch *channel) describeUpload(now Time, stored *storedUpload) UploadRecord {
+func (ch *channel) describeUpload(now playview.Time, stored *storedUpload) UploadRecord {
 	r := stored.UploadRecord
-	r.Age += now.since(stored.arrived)
+	r.Age += now.Since(stored.arrived)
 	decided := false
 	for i := range ch.pending {
 		s := &ch.pending[i]
@@ -195,7 +192,7 @@ func (u *uploadLog) noteStart(broadcast uint64, cmd *start) {
 func (u *uploadLog) noteOrder(broadcast uint64) { u.ordered = u.broadcast == broadcast }
 
 // takeUploadPart runs a Lease, an Open, a Decide or a GapReport for a part of an upload, and binds the position to that.
-func (ch *channel) takeUploadPart(now Time, cmd *pb.Command, seg *segment, run func() Result) Result {
+func (ch *channel) takeUploadPart(now playview.Time, cmd *pb.Command, seg *segment, run func() Result) Result {
 	if refusal := ch.admitUploadPart(seg, cmd.GetGapReport() == nil); refusal != 0 {
 		return Result{Refusal: refusal}
 	}
@@ -203,9 +200,9 @@ func (ch *channel) takeUploadPart(now Time, cmd *pb.Command, seg *segment, run f
 	if s := ch.slot(seg.Position); s == nil || s.source != seg.Source && s.lease.header != seg.Source {
 		return result
 	}
-	age := Time(seg.AgeMs)
+	age := playview.Time(seg.AgeMs)
 	if cmd.GetLease() != nil || cmd.GetGapReport() != nil { // These are dated by the segment's beginning.
-		age -= min(age, Time(seg.DurationMs))
+		age -= min(age, playview.Time(seg.DurationMs))
 	}
 	ch.slot(seg.Position).binding = seg.Part.binding()
 	ch.recordUploadPart(seg, now-min(now, age))
@@ -231,18 +228,18 @@ func (p *UploadPart) binding() binding { return binding{p.Serial, p.Epoch, p.Ind
 
 // admitUploadPart lets any gateway finish a position that it has, and only the owner take one.
 // That may be one which an earlier owner gave to the same part.
-func (ch *channel) admitUploadPart(seg *segment, mayTakeOver bool) Refusal {
+func (ch *channel) admitUploadPart(seg *segment, mayTakeOver bool) playview.Refusal {
 	s, wanted := ch.slot(seg.Position), seg.Part.binding()
 	source, _ := ch.lookUp(seg.Position)
 	switch {
 	case source == seg.Source, s != nil && s.binding == wanted:
 		return 0
 	case wanted.epoch != ch.uploadLog.epoch:
-		return ErrNotOwner
+		return playview.ErrNotOwner
 	case s == nil, s.binding == binding{}:
 		return 0
 	case s.binding.serial != wanted.serial, s.binding.index != wanted.index, s.decided, !mayTakeOver, seg.Broadcast != ch.broadcast.Number:
-		return ErrConflict
+		return playview.ErrConflict
 	}
 	s.handTo(seg.Ingested.Clock)
 	return 0
@@ -256,7 +253,7 @@ func (s *slot) handTo(gateway uint64) {
 	s.holder, s.contested, s.exposed = gateway, true, true
 }
 
-func (ch *channel) recordUploadPart(seg *segment, arrived Time) {
+func (ch *channel) recordUploadPart(seg *segment, arrived playview.Time) {
 	u, part := &ch.uploadLog, seg.Part
 	i, found := u.find(part.Serial)
 	if !found {

@@ -5,6 +5,8 @@ import (
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/deadlines"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
+	"github.com/tombola-live/tombola/internal/protocol/pbconv"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -98,7 +100,7 @@ func storedUploadOf(m *pb.UploadRecord) storedUpload {
 	if m == nil {
 		return storedUpload{}
 	}
-	return storedUpload{uploadRecordOf(m), Time(m.Arrived)}
+	return storedUpload{uploadRecordOf(m), playview.Time(m.Arrived)}
 }
 
 func milliseconds(ms uint64) time.Duration { return time.Duration(ms) * time.Millisecond }
@@ -110,7 +112,7 @@ func (u *Uploads) proto() *pb.Uploads {
 	return &pb.Uploads{
 		Owner: u.Owner, Epoch: u.Epoch, HandedOver: u.HandedOver, Broadcast: u.Broadcast.Number, Next: uint64(u.Broadcast.Next),
 		Uploaded: u.Uploaded, OnAir: u.OnAir, Ended: u.Ended, Ordered: u.Ordered,
-		QuietMs: uint64(u.Quiet.Milliseconds()), IdleMs: uint64(u.Idle.Milliseconds()), Records: convert(u.Records, UploadRecord.proto),
+		QuietMs: uint64(u.Quiet.Milliseconds()), IdleMs: uint64(u.Idle.Milliseconds()), Records: pbconv.Slice(u.Records, UploadRecord.proto),
 		Waived: optionalRecordProto(u.Waived),
 	}
 }
@@ -120,9 +122,9 @@ func uploadsOf(m *pb.Uploads) *Uploads {
 		return nil
 	}
 	return &Uploads{
-		Owner: m.Owner, Epoch: m.Epoch, HandedOver: m.HandedOver, Broadcast: Broadcast{m.Broadcast, proof.Position(m.Next)},
+		Owner: m.Owner, Epoch: m.Epoch, HandedOver: m.HandedOver, Broadcast: playview.Broadcast{Number: m.Broadcast, Next: proof.Position(m.Next)},
 		Uploaded: m.Uploaded, OnAir: m.OnAir, Ended: m.Ended, Ordered: m.Ordered,
-		Quiet: milliseconds(m.QuietMs), Idle: milliseconds(m.IdleMs), Records: convert(m.Records, uploadRecordOf), Waived: optionalRecordOf(m.Waived),
+		Quiet: milliseconds(m.QuietMs), Idle: milliseconds(m.IdleMs), Records: pbconv.Slice(m.Records, uploadRecordOf), Waived: optionalRecordOf(m.Waived),
 	}
 }
 
@@ -133,14 +135,14 @@ func (u *uploadLog) proto() *pb.UploadLog {
 	}
 	return &pb.UploadLog{
 		Owner: u.owner, Clock: u.clock, Epoch: u.epoch, HandedOver: u.handedOver, Heard: uint64(u.heard), Broadcast: u.broadcast, Ordered: u.ordered,
-		Records: convert(u.records, storedUpload.storedProto), Waived: u.waived.storedProto(),
+		Records: pbconv.Slice(u.records, storedUpload.storedProto), Waived: u.waived.storedProto(),
 	}
 }
 
 func uploadLogOf(m *pb.UploadLog) uploadLog {
 	return uploadLog{
-		owner: m.GetOwner(), clock: m.GetClock(), epoch: m.GetEpoch(), handedOver: m.GetHandedOver(), heard: Time(m.GetHeard()),
+		owner: m.GetOwner(), clock: m.GetClock(), epoch: m.GetEpoch(), handedOver: m.GetHandedOver(), heard: playview.Time(m.GetHeard()),
 		broadcast: m.GetBroadcast(), ordered: m.GetOrdered(),
-		records: convert(m.GetRecords(), storedUploadOf), waived: storedUploadOf(m.GetWaived()),
+		records: pbconv.Slice(m.GetRecords(), storedUploadOf), waived: storedUploadOf(m.GetWaived()),
 	}
 }

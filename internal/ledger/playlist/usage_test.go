@@ -7,12 +7,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 )
 
 func TestEachListedPositionIsCountedOnce(t *testing.T) {
 	l := newLeader()
 	l.apply(newStart("news", "nonce"))
-	decide := func(hour uint32, listing Listing) {
+	decide := func(hour uint32, listing playview.Listing) {
 		cmd := l.openOf("news", 1, l.machine.channels["news"].shown.next(), "source", 1, 400)
 		cmd = decideOf(cmd, listing, l.machine.Now()+30_000)
 		cmd.GetDecide().Price = 500
@@ -30,7 +31,7 @@ func TestEachListedPositionIsCountedOnce(t *testing.T) {
 	for _, hour := range []uint32{7, 8, 7} { // The next leader's clock is behind.
 		decide(hour, listingBy("gateway-1"))
 	}
-	decide(9, Listing{})
+	decide(9, playview.Listing{})
 	require.Equal(t, []Usage{{7, 4000, 1000}, {8, 2000, 500}}, hours())
 
 	for hour := range uint32(KeptHours + 1) {
@@ -45,7 +46,7 @@ func TestShownPartsCountOnceWhetherOrNotTheirSegmentIsListed(t *testing.T) {
 		l := newLeader()
 		l.apply(newStart("news", "nonce"), l.aboutHeader("lease", 1))
 		for index := range 3 {
-			cmd, part := l.aboutHeader("lease", 1), Part{Index: index, Renditions: []PartRendition{{Name: "240p"}}}
+			cmd, part := l.aboutHeader("lease", 1), playview.Part{Index: index, Renditions: []playview.PartRendition{{Name: "240p"}}}
 			add := &pb.AddPart{Segment: SegmentOf(cmd), Part: part.Proto(), Input: &pb.PartInput{Engines: []string{"engine"}}, Price: 100 * uint64(index+1)}
 			cmd.Op = &pb.Command_AddPart{AddPart: add}
 			l.commit(&pb.Batch{Hour: 7, Commands: []*pb.Command{cmd, cmd}})

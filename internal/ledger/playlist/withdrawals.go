@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -18,66 +19,19 @@ const (
 	maxWithdrawals = 4096
 )
 
-// A Withdrawal names a listed rendition, or a part's media, that must no longer be served.
-type Withdrawal struct {
-	Position proof.Position
-	ResultID ResultID
-}
-
-// Withdrawn reports whether a position's rendition or part was found wrong.
-func (v *View) Withdrawn(position proof.Position, id ResultID) bool {
-	return slices.Contains(v.Withdrawals, Withdrawal{position, id})
-}
-
-// Withdrawing returns the view as it will be once the group has been told that these outputs are wrong.
-func (v *View) Withdrawing(wrong []Withdrawal) *View {
-	var more []Withdrawal
-	for _, w := range wrong {
-		if w.Position+proof.Position(len(v.Removed)) < v.First || v.Withdrawn(w.Position, w.ResultID) {
-			continue
-		}
-		for _, id := range spoiledBy(w.ResultID, v.PartsAt(w.Position), v.renditionsAt(w.Position)) {
-			more = append(more, Withdrawal{w.Position, id})
-		}
-	}
-	if more == nil {
-		return v
-	}
-	next := *v
-	next.Withdrawals = slices.Concat(v.Withdrawals, more)
-	return &next
-}
-
-func (v *View) renditionsAt(position proof.Position) []Rendition {
-	for _, entries := range [][]Entry{v.Removed, v.Entries} {
-		if i := slices.IndexFunc(entries, func(e Entry) bool { return e.Position == position }); i >= 0 {
-			return entries[i].Renditions
-		}
-	}
-	return nil
-}
-
 func validWithdraw(m *pb.Withdraw) bool {
-	return len(m.ResultIds) <= MaxWithdrawn && ValidPartHashes(m.RightPartHashes) && !slices.ContainsFunc(m.ResultIds, func(id []byte) bool { return !ValidResultID(id) })
-}
-
-// A WrongOutput is one that a Withdraw has named. A recording may have it, so it is kept until a recorder confirms that none does.
-type WrongOutput struct {
-	Withdrawal
-	// Broadcast tells it from what had its position before a restore, since broadcasts are numbered from the date of the last one.
-	// It is the number of its own broadcast, or of a later one.
-	Broadcast uint64
+	return len(m.ResultIds) <= MaxWithdrawn && ValidPartHashes(m.RightPartHashes) && !slices.ContainsFunc(m.ResultIds, func(id []byte) bool { return !playview.ValidResultID(id) })
 }
 
 // OwesWithdrawal reports whether the group has yet to be told of an output that a referee found wrong. earlierBroadcast is as in a Withdraw.
 // Without one, nothing is owed for a position that the group knows to have shown only other bytes.
-func (m *Machine) OwesWithdrawal(channel string, w Withdrawal, earlierBroadcast uint64) bool {
+func (m *Machine) OwesWithdrawal(channel string, w playview.Withdrawal, earlierBroadcast uint64) bool {
 	ch := m.channels[channel]
 	if earlierBroadcast != 0 {
-		return !m.HasWrongOutput(channel, WrongOutput{w, earlierBroadcast})
+		return !m.HasWrongOutput(channel, playview.WrongOutput{Withdrawal: w, Broadcast: earlierBroadcast})
 	}
 	mayBeShown := ch.hasBroadcast() && ch.takesWithdrawals(w.Position, m.version) && !ch.listsOnlyOthers(w)
-	return mayBeShown && !m.HasWrongOutput(channel, WrongOutput{w, ch.broadcast.Number})
+	return mayBeShown && !m.HasWrongOutput(channel, playview.WrongOutput{Withdrawal: w, Broadcast: ch.broadcast.Number})
 }
 
 // takesWithdrawals is true of a forgotten position too, since a recording may have it. Before version 7, that held only for parts.
@@ -85,16 +39,16 @@ func (ch *channel) takesWithdrawals(position proof.Position, version uint32) boo
 	return position < ch.next() && (version >= version7 || position >= ch.shown.oldest() || ch.mayHaveParts(position))
 }
 
-func (ch *channel) listsOnlyOthers(w Withdrawal) bool {
+func (ch *channel) listsOnlyOthers(w playview.Withdrawal) bool {
 	s := &ch.shown
 	if w.Position < s.oldest() || w.Position >= s.next() || ch.mayHaveParts(w.Position) {
 		return false
 	}
-	return !slices.ContainsFunc(s.renditionsAt(w.Position), func(r Rendition) bool { return r.ResultID == w.ResultID })
+	return !slices.ContainsFunc(s.renditionsAt(w.Position), func(r playview.Rendition) bool { return r.ResultID == w.ResultID })
 }
 
 // HasWrongOutput reports whether one waits for a recorder.
-func (m *Machine) HasWrongOutput(channel string, wrong WrongOutput) bool {
+func (m *Machine) HasWrongOutput(channel string, wrong playview.WrongOutput) bool {
 	ch := m.channels[channel]
 	return ch != nil && slices.Contains(ch.wrongOutputs, wrong)
 }
@@ -111,11 +65,11 @@ func (ch *channel) withdraw(cmd *pb.Withdraw, version uint32, out *Outcome) Resu
 	position := proof.Position(cmd.Position)
 	mayBeShown := ch.takesWithdrawals(position, version)
 	if !mayBeShown && cmd.EarlierBroadcast == 0 {
-		return Result{Refusal: ErrTooLate}
+		return Result{Refusal: playview.ErrTooLate}
 	}
 	spared := false
 	for _, id := range cmd.ResultIds {
-		wrong := WrongOutput{Withdrawal{position, ResultIDFromBytes(id)}, cmp.Or(cmd.EarlierBroadcast, ch.broadcast.Number)}
+		wrong := playview.WrongOutput{Withdrawal: playview.Withdrawal{Position: position, ResultID: playview.ResultIDFromBytes(id)}, Broadcast: cmp.Or(cmd.EarlierBroadcast, ch.broadcast.Number)}
 		if !slices.Contains(ch.wrongOutputs, wrong) {
 			ch.wrongOutputs = withNewest(ch.wrongOutputs, wrong)
 		}
@@ -124,7 +78,7 @@ func (ch *channel) withdraw(cmd *pb.Withdraw, version uint32, out *Outcome) Resu
 		}
 	}
 	if mayBeShown && (ch.withdrawSpoiled(position, position) || spared) {
-		ch.shown.revision++
+		ch.shown.Revision++
 		out.Changed = append(out.Changed, ch.name)
 	}
 	return Result{}
@@ -142,9 +96,9 @@ func (ch *channel) withdrawSpoiled(first, last proof.Position) (changed bool) {
 		if wrong.Position < max(first, s.oldest()) || wrong.Position > last {
 			continue
 		}
-		for _, id := range spoiledBy(wrong.ResultID, s.partsAt(wrong.Position), s.renditionsAt(wrong.Position)) {
-			if w := (Withdrawal{wrong.Position, id}); !slices.Contains(s.withdrawals, w) && !slices.Contains(ch.rightParts, w) {
-				s.withdrawals, changed = withNewest(s.withdrawals, w), true
+		for _, id := range playview.SpoiledBy(wrong.ResultID, s.partsAt(wrong.Position), s.renditionsAt(wrong.Position)) {
+			if w := (playview.Withdrawal{Position: wrong.Position, ResultID: id}); !slices.Contains(s.Withdrawals, w) && !slices.Contains(ch.rightParts, w) {
+				s.Withdrawals, changed = withNewest(s.Withdrawals, w), true
 			}
 		}
 	}
@@ -152,7 +106,7 @@ func (ch *channel) withdrawSpoiled(first, last proof.Position) (changed bool) {
 }
 
 // confirmWithdrawal runs ConfirmWithdrawal.
-func (m *Machine) confirmWithdrawal(channel string, done WrongOutput) {
+func (m *Machine) confirmWithdrawal(channel string, done playview.WrongOutput) {
 	if !m.HasWrongOutput(channel, done) {
 		return
 	}
@@ -172,29 +126,15 @@ func (m *Machine) indexWrongOutputs(ch *channel) {
 
 // sweepWithdrawals drops those of forgotten entries.
 func (s *window) sweepWithdrawals() {
-	if forgotten := func(w Withdrawal) bool { return w.Position < s.oldest() }; slices.ContainsFunc(s.withdrawals, forgotten) {
-		s.withdrawals = slices.DeleteFunc(slices.Clone(s.withdrawals), forgotten)
+	if forgotten := func(w playview.Withdrawal) bool { return w.Position < s.oldest() }; slices.ContainsFunc(s.Withdrawals, forgotten) {
+		s.Withdrawals = slices.DeleteFunc(slices.Clone(s.Withdrawals), forgotten)
 	}
 }
 
-func (w Withdrawal) proto() *pb.Withdrawal {
-	return &pb.Withdrawal{Position: uint64(w.Position), ResultId: w.ResultID[:]}
+func savedWrongOutput(w playview.WrongOutput) *pb.WrongOutput {
+	return &pb.WrongOutput{Withdrawal: w.Proto()}
 }
 
-func withdrawalOf(m *pb.Withdrawal) Withdrawal {
-	return Withdrawal{proof.Position(m.GetPosition()), ResultIDFromBytes(m.GetResultId())}
+func savedWrongOutputOf(m *pb.WrongOutput) playview.WrongOutput {
+	return playview.WrongOutputOf(m.Withdrawal)
 }
-
-// Proto is for feeds and commands.
-func (w WrongOutput) Proto() *pb.Withdrawal {
-	return &pb.Withdrawal{Position: uint64(w.Position), ResultId: w.ResultID[:], Broadcast: w.Broadcast}
-}
-
-// WrongOutputOf undoes Proto.
-func WrongOutputOf(m *pb.Withdrawal) WrongOutput {
-	return WrongOutput{withdrawalOf(m), m.GetBroadcast()}
-}
-
-func (w WrongOutput) saved() *pb.WrongOutput { return &pb.WrongOutput{Withdrawal: w.Proto()} }
-
-func savedWrongOutputOf(m *pb.WrongOutput) WrongOutput { return WrongOutputOf(m.Withdrawal) }

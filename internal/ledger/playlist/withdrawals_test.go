@@ -9,18 +9,20 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
+	"github.com/tombola-live/tombola/internal/protocol/pbconv"
 	"github.com/tombola-live/tombola/proof"
 )
 
 // The first segment of these tests has three parts. Each rendition's ResultID is its number here, and those of its parts follow that.
 // All have the same hash, as copies would.
 // The last part of "remade" is a gap.
-var numberedWholes = []Rendition{{Name: "high", ResultID: ResultID{10}}, {Name: "low", ResultID: ResultID{20}}, {Name: "remade", ResultID: ResultID{30}}}
+var numberedWholes = []playview.Rendition{{Name: "high", ResultID: playview.ResultID{10}}, {Name: "low", ResultID: playview.ResultID{20}}, {Name: "remade", ResultID: playview.ResultID{30}}}
 
-func numberedPart(index int, wholes []Rendition) *pb.Part {
-	part := Part{Index: index, Last: index == 2, Seal: proof.Hash{byte(index)}}
+func numberedPart(index int, wholes []playview.Rendition) *pb.Part {
+	part := playview.Part{Index: index, Last: index == 2, Seal: proof.Hash{byte(index)}}
 	for _, r := range wholes {
-		part.Renditions = append(part.Renditions, PartRendition{Name: r.Name, ResultID: ResultID{r.ResultID[0] + 1 + byte(index)}})
+		part.Renditions = append(part.Renditions, playview.PartRendition{Name: r.Name, ResultID: playview.ResultID{r.ResultID[0] + 1 + byte(index)}})
 	}
 	return part.Proto()
 }
@@ -39,18 +41,18 @@ func showingTwoParts(t *testing.T) *leader {
 }
 
 func (l *leader) listLastPart(t *testing.T) {
-	cmd := decideOf(l.openOf("news", 1, 0, "source", 1, 0), Listing{Renditions: numberedWholes}, 30_000)
+	cmd := decideOf(l.openOf("news", 1, 0, "source", 1, 0), playview.Listing{Renditions: numberedWholes}, 30_000)
 	cmd.GetDecide().PartsSeen, cmd.GetDecide().Parts = 2, []*pb.Part{numberedPart(2, numberedWholes[:2])}
 	require.Zero(t, l.apply(cmd).Results[0].Refusal)
 }
 
 func (l *leader) findWrong(t *testing.T, number byte) {
-	id := ResultID{number}
+	id := playview.ResultID{number}
 	require.Zero(t, l.apply(&pb.Command{Channel: "news", Op: &pb.Command_Withdraw{Withdraw: &pb.Withdraw{ResultIds: [][]byte{id[:]}}}}).Results[0].Refusal)
 }
 
-func numbersOf(withdrawals []Withdrawal) []byte {
-	return convert(withdrawals, func(w Withdrawal) byte { return w.ResultID[0] })
+func numbersOf(withdrawals []playview.Withdrawal) []byte {
+	return pbconv.Slice(withdrawals, func(w playview.Withdrawal) byte { return w.ResultID[0] })
 }
 
 func TestAWrongOutputSpoilsOnlyWhatWasMadeWithIt(t *testing.T) {
@@ -75,7 +77,7 @@ func TestAWrongOutputSpoilsOnlyWhatWasMadeWithIt(t *testing.T) {
 func TestAWrongPartSpoilsItsWholeAfterThePartsAreForgotten(t *testing.T) {
 	l := showingTwoParts(t)
 	l.listLastPart(t)
-	for position := range proof.Position(PartsKeptFor + 1) {
+	for position := range proof.Position(playview.PartsKeptFor + 1) {
 		l.apply(decideOf(l.openOf("news", 1, position+1, fmt.Sprint("source", position), 1, 0), listingBy("gateway"), 30_000))
 	}
 	l.restart(t)
@@ -83,11 +85,11 @@ func TestAWrongPartSpoilsItsWholeAfterThePartsAreForgotten(t *testing.T) {
 	l.findWrong(t, 12)
 	l.findWrong(t, 31)
 	require.ElementsMatch(t, []byte{12, 10, 31}, numbersOf(l.machine.View("news").Withdrawals))
-	require.False(t, l.machine.OwesWithdrawal("news", Withdrawal{5, ResultID{12}}, 0), "that position has only other bytes")
+	require.False(t, l.machine.OwesWithdrawal("news", playview.Withdrawal{Position: 5, ResultID: playview.ResultID{12}}, 0), "that position has only other bytes")
 }
 
 func TestRecordersAreFedAWrongOutputHoweverLateItIsFound(t *testing.T) {
-	l, wrong := showingTwoParts(t), Withdrawal{ResultID: ResultID{12}}
+	l, wrong := showingTwoParts(t), playview.Withdrawal{ResultID: playview.ResultID{12}}
 	l.listLastPart(t)
 	l.wait((48 * time.Hour).Milliseconds())
 	require.Empty(t, l.machine.AppendActive(nil))
@@ -98,22 +100,22 @@ func TestRecordersAreFedAWrongOutputHoweverLateItIsFound(t *testing.T) {
 	l.wait((48 * time.Hour).Milliseconds())
 	require.False(t, l.machine.OwesWithdrawal("news", wrong, 0))
 	require.Equal(t, []string{"news"}, l.machine.AppendActive(nil))
-	fed, err := DecodeChange(l.machine.Feed("news", 1).Change)
+	fed, err := playview.DecodeChange(l.machine.Feed("news", 1).Change)
 	require.NoError(t, err)
-	require.Equal(t, []Withdrawal{wrong}, fed.withdrawals)
+	require.Equal(t, []playview.Withdrawal{wrong}, fed.Withdrawals)
 	require.Empty(t, l.machine.View("news").Withdrawals)
 
-	l.confirmWithdrawal(t, WrongOutput{wrong, 1})
+	l.confirmWithdrawal(t, playview.WrongOutput{Withdrawal: wrong, Broadcast: 1})
 	require.Empty(t, l.machine.AppendActive(nil))
 	require.False(t, l.machine.Feed("news", 1).HasWithdrawals)
 }
 
 func TestAChannelWithoutPartsTakesAVerdictOnWhatItMayHaveListed(t *testing.T) {
-	l, wrong := newLeader(), Withdrawal{ResultID: ResultID{10}}
+	l, wrong := newLeader(), playview.Withdrawal{ResultID: playview.ResultID{10}}
 	l.apply(newStart("news", "nonce"))
-	l.apply(decideOf(l.openOf("news", 1, 0, "source", 1, 0), Listing{Renditions: numberedWholes}, 30_000))
+	l.apply(decideOf(l.openOf("news", 1, 0, "source", 1, 0), playview.Listing{Renditions: numberedWholes}, 30_000))
 	require.True(t, l.machine.OwesWithdrawal("news", wrong, 0))
-	require.False(t, l.machine.OwesWithdrawal("news", Withdrawal{ResultID: ResultID{99}}, 0))
+	require.False(t, l.machine.OwesWithdrawal("news", playview.Withdrawal{ResultID: playview.ResultID{99}}, 0))
 
 	l.wait(time.Hour.Milliseconds())
 	require.False(t, l.machine.channels["news"].takesWithdrawals(0, version6), "a released log replays as it did")
@@ -130,17 +132,17 @@ func TestAWrongOutputWaitsForRecordersThatAreAwayForHours(t *testing.T) {
 	require.True(t, l.machine.Feed("news", 1).HasWithdrawals, "it is forgotten, though no recorder has heard of it")
 }
 
-func (l *leader) confirmWithdrawal(t *testing.T, done WrongOutput) {
+func (l *leader) confirmWithdrawal(t *testing.T, done playview.WrongOutput) {
 	require.Zero(t, l.apply(&pb.Command{Channel: "news", Op: &pb.Command_ConfirmWithdrawal{ConfirmWithdrawal: done.Proto()}}).Results[0].Refusal)
 }
 
-func (l *leader) withdrawFromBeforeARestore(t *testing.T, wrong WrongOutput) {
+func (l *leader) withdrawFromBeforeARestore(t *testing.T, wrong playview.WrongOutput) {
 	withdraw := &pb.Withdraw{Position: uint64(wrong.Position), ResultIds: [][]byte{wrong.ResultID[:]}, EarlierBroadcast: wrong.Broadcast}
 	require.Zero(t, l.apply(&pb.Command{Channel: "news", Op: &pb.Command_Withdraw{Withdraw: withdraw}}).Results[0].Refusal)
 }
 
 func TestAWrongOutputIsFedThoughTheBackupLacksItsBroadcast(t *testing.T) {
-	wrong := WrongOutput{Withdrawal{500, ResultID{12}}, 7}
+	wrong := playview.WrongOutput{Withdrawal: playview.Withdrawal{Position: 500, ResultID: playview.ResultID{12}}, Broadcast: 7}
 	for _, l := range []*leader{newLeader(), showingTwoParts(t)} {
 		require.True(t, l.machine.OwesWithdrawal("news", wrong.Withdrawal, wrong.Broadcast))
 		l.withdrawFromBeforeARestore(t, wrong)
@@ -149,9 +151,9 @@ func TestAWrongOutputIsFedThoughTheBackupLacksItsBroadcast(t *testing.T) {
 		require.Equal(t, []string{"news"}, l.machine.AppendActive(nil))
 		var fed pb.Change
 		require.NoError(t, proto.Unmarshal(l.machine.Feed("news", 0).Change, &fed))
-		require.Equal(t, []WrongOutput{wrong}, convert(fed.Withdrawals, WrongOutputOf))
+		require.Equal(t, []playview.WrongOutput{wrong}, pbconv.Slice(fed.Withdrawals, playview.WrongOutputOf))
 
-		l.confirmWithdrawal(t, WrongOutput{wrong.Withdrawal, 8})
+		l.confirmWithdrawal(t, playview.WrongOutput{Withdrawal: wrong.Withdrawal, Broadcast: 8})
 		require.True(t, l.machine.Feed("news", 0).HasWithdrawals)
 		l.confirmWithdrawal(t, wrong)
 		require.False(t, l.machine.Feed("news", 0).HasWithdrawals)
@@ -161,7 +163,7 @@ func TestAWrongOutputIsFedThoughTheBackupLacksItsBroadcast(t *testing.T) {
 func TestWrongOutputsThatNoRecorderConfirmsAreBoundedAndGoWithTheirChannel(t *testing.T) {
 	l := newLeader()
 	for position := range proof.Position(maxWithdrawals + 1) {
-		l.withdrawFromBeforeARestore(t, WrongOutput{Withdrawal{position, ResultID{12}}, 1})
+		l.withdrawFromBeforeARestore(t, playview.WrongOutput{Withdrawal: playview.Withdrawal{Position: position, ResultID: playview.ResultID{12}}, Broadcast: 1})
 	}
 	require.Len(t, l.machine.channels["news"].wrongOutputs, maxWithdrawals)
 	l.apply(&pb.Command{Channel: "news", Op: &pb.Command_Forget{Forget: &pb.Forget{Ends: 1}}})

@@ -19,7 +19,7 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/archive"
 	"github.com/tombola-live/tombola/internal/ledger/money"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -198,7 +198,7 @@ func (o *Outcome) finish(l *ledger, found *moneyv1.Replay, decisions []leftOut) 
 	o.Paused = l.money.Stats().Paused
 	// No segment may be listed as public before a ledger node has told the playlist groups otherwise.
 	l.money.EachAccess(func(c *pb.Channel, version uint64) {
-		l.playlists.MachineOf(c.Name).ResetAccess(c.Name, playlist.AccessOf(c, version))
+		l.playlists.MachineOf(c.Name).ResetAccess(c.Name, playview.AccessOf(c, version))
 	})
 	o.Backup, err = l.backup()
 	return err

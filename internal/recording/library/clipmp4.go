@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/media/mp4"
 	"github.com/tombola-live/tombola/internal/recording"
 	"github.com/tombola-live/tombola/proof"
@@ -48,7 +48,7 @@ func mayFitMP4(entries []recording.Entry, choices []string) bool {
 // lacksPlainSource reports whether an entry has video, but not the broadcaster's own in H.264.
 func lacksPlainSource(e recording.Entry) bool {
 	r := recording.Choose(e.Listing, []string{proof.SourceRendition})
-	return e.Gap == 0 && (r == nil || r.Flags&playlist.Substitute != 0 || strings.Contains(r.Codecs, "hvc1"))
+	return e.Gap == 0 && (r == nil || r.Flags&playview.Substitute != 0 || strings.Contains(r.Codecs, "hvc1"))
 }
 
 // storeMP4 makes a clip's from some entries of a source, and returns its size.

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/tombola-live/tombola/internal/gateway/hls"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/recording"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -46,9 +46,9 @@ func (l *Library) index(ctx context.Context, head *recording.Head, forChromium b
 	if err != nil {
 		return nil, err
 	}
-	sample := &playlist.View{Ladder: head.Ladder}
+	sample := &playview.View{Ladder: head.Ladder}
 	for _, e := range slices.Concat(pages...) {
-		sample.Entries = append(sample.Entries, playlist.Entry{DurationMs: e.DurationMs, Listing: withOriginals(e.Listing)})
+		sample.Entries = append(sample.Entries, playview.Entry{DurationMs: e.DurationMs, Listing: withOriginals(e.Listing)})
 	}
 	text := hls.RenderIndex(sample, forChromium)
 	if text == nil {
@@ -70,13 +70,13 @@ func indexOfGaps(ladder []proof.Profile, forChromium bool) []byte {
 }
 
 // withOriginals counts a substitute as its rung's own segment if the rendition that it came from was not recorded. Otherwise no rung would offer it.
-func withOriginals(listing playlist.Listing) playlist.Listing {
+func withOriginals(listing playview.Listing) playview.Listing {
 	all := slices.Clone(listing.Renditions)
 	for i, r := range slices.Backward(all) {
-		if !slices.ContainsFunc(all, func(other playlist.Rendition) bool {
-			return other.Hash == r.Hash && other.Flags&playlist.Substitute == 0
+		if !slices.ContainsFunc(all, func(other playview.Rendition) bool {
+			return other.Hash == r.Hash && other.Flags&playview.Substitute == 0
 		}) {
-			all[i].Flags &^= playlist.Substitute
+			all[i].Flags &^= playview.Substitute
 		}
 	}
 	listing.Renditions = all

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/identity"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/recording"
 	"github.com/tombola-live/tombola/internal/recording/library"
 	"github.com/tombola-live/tombola/internal/testutil/prooftest"
@@ -117,12 +117,12 @@ func (w *Writer) entry(number int, letter rune) (recording.Entry, map[proof.Hash
 		}
 		data := w.Content(rung.Name, number)
 		outputs, blobs[proof.Sum(data)] = append(outputs, data), data
-		e.Listing.Renditions = append(e.Listing.Renditions, playlist.Rendition{
+		e.Listing.Renditions = append(e.Listing.Renditions, playview.Rendition{
 			Name: rung.Name, Hash: proof.Sum(data), Bytes: uint32(len(data)), Width: 2 * rung.Height, Height: rung.Height, Codecs: "avc1.64001f",
 			ResultID: ResultID(rung.Name, number),
 		})
 		if slices.Contains(w.Substitutes, rung.Name) {
-			e.Listing.Renditions[len(outputs)-1].Flags = playlist.Substitute
+			e.Listing.Renditions[len(outputs)-1].Flags = playview.Substitute
 		}
 	}
 	signed := canon.Marshal(signers.Prove(w.Ref.Channel.Name, e.Position, true, outputs...))
@@ -187,6 +187,6 @@ func Serve(t testing.TB, recorders ...http.Handler) *library.Client {
 }
 
 // ResultID returns that of one rendition of a recording's entry with this number.
-func ResultID(rendition string, number int) playlist.ResultID {
-	return playlist.ResultIDOf(&proof.Receipt{Job: proof.Job{Position: proof.Position(number), Profile: proof.Profile{Name: rendition}}})
+func ResultID(rendition string, number int) playview.ResultID {
+	return playview.ResultIDOf(&proof.Receipt{Job: proof.Job{Position: proof.Position(number), Profile: proof.Profile{Name: rendition}}})
 }

@@ -1,4 +1,4 @@
-package playlist
+package playview
 
 import (
 	"cmp"
@@ -7,7 +7,7 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-// This file has what gateways see of a low-latency channel's parts. partrules.go has the group's rules.
+// This file has what gateways see of a low-latency channel's parts. playlist/partrules.go has the group's rules.
 // See journal/decisions/ledger/committed-parts.md.
 
 // PartsKeptFor is how many of a channel's last entries keep their parts. Playlists list those of three, and players may fetch them for as long again.
@@ -101,8 +101,8 @@ func (c Cursor) Compare(other Cursor) int {
 	return cmp.Or(cmp.Compare(c.Position, other.Position), cmp.Compare(c.Parts, other.Parts))
 }
 
-// within returns the nearest point of a history that runs from oldest to end.
-func (c Cursor) within(oldest proof.Position, end Cursor) Cursor {
+// Within returns the nearest point of a history that runs from oldest to end.
+func (c Cursor) Within(oldest proof.Position, end Cursor) Cursor {
 	switch {
 	case c.Position < oldest:
 		return Cursor{Position: oldest}
@@ -112,25 +112,33 @@ func (c Cursor) within(oldest proof.Position, end Cursor) Cursor {
 	return c
 }
 
-func (p *Part) start() Cursor { return Cursor{p.Position, uint8(p.Index)} }
+// Start returns the point just before the part.
+func (p *Part) Start() Cursor { return Cursor{Position: p.Position, Parts: uint8(p.Index)} }
 
 // partsFrom leaves out the parts that are behind a cursor.
 func partsFrom(parts []Part, from Cursor) []Part {
-	i, _ := slices.BinarySearchFunc(parts, from, func(p Part, c Cursor) int { return p.start().Compare(c) })
+	i, _ := slices.BinarySearchFunc(parts, from, func(p Part, c Cursor) int { return p.Start().Compare(c) })
 	return parts[i:]
 }
 
 // PartsAt returns the parts of a position, in order.
 func (v *View) PartsAt(position proof.Position) []Part {
 	parts := partsFrom(v.Parts, Cursor{Position: position})
-	later := partsFrom(parts, Cursor{position, proof.MaxParts})
+	later := partsFrom(parts, Cursor{Position: position, Parts: proof.MaxParts})
 	return slices.Clip(parts[:len(parts)-len(later)])
 }
 
 // End returns the point after all that the view shows.
-func (v *View) End() Cursor { return Cursor{v.Next(), uint8(len(v.PartsAt(v.Next())))} }
+func (v *View) End() Cursor {
+	return Cursor{Position: v.Next(), Parts: uint8(len(v.PartsAt(v.Next())))}
+}
 
 // HasPart reports whether the view shows a part, if only as a gap.
 func (v *View) HasPart(position proof.Position, index int) bool {
 	return index < len(v.PartsAt(position))
+}
+
+// FirstWithParts returns the point from which a view with these positions keeps parts.
+func FirstWithParts(oldest, next proof.Position) Cursor {
+	return Cursor{Position: max(oldest, next-min(next, PartsKeptFor))}
 }

@@ -1,6 +1,6 @@
-// Package playlist is the replicated state machine that orders each channel's
-// segments. It does no I/O and reads no clock: time arrives in its commands.
-package playlist
+// Package playview has what a playlist group shows of a channel, and the errors with which it refuses a command.
+// Most readers of playlists need only this package, and not the state machine in package
+package playview
 
 import (
 	"slices"
@@ -91,4 +91,14 @@ type Broadcast struct {
 	Number uint64
 	// Next is the position of the broadcast's first segment.
 	Next proof.Position
+}
+
+// HasJustLeapt reports whether a channel has shown nothing since a restore made it leap.
+func (v *View) HasJustLeapt() bool {
+	return v.First > 0 && v.Discontinuities >= DiscontinuitiesAt(v.First) && len(v.Removed)+len(v.Entries) == 0
+}
+
+// Since returns the time that has passed from an earlier one.
+func (t Time) Since(earlier Time) time.Duration {
+	return time.Duration(t-min(t, earlier)) * time.Millisecond
 }

@@ -1,6 +1,8 @@
-package playlist
+package playview
 
-import "fmt"
+import (
+	"fmt"
+)
 
 // A Refusal is a group's reason for not doing what a command asked. Its number is part of the link protocol.
 type Refusal uint8
@@ -19,11 +21,11 @@ const (
 	ErrSuspended
 	ErrStale
 	ErrReplayed
-	errOldGap
+	ErrOldGap // Only old logs have those that are named Old.
 	ErrOnItsWay
 	ErrYields
-	errOldUnsure
-	errOldAlike
+	ErrOldUnsure
+	ErrOldAlike
 	ErrNotOwner
 	ErrOtherParts
 )
@@ -62,7 +64,7 @@ func (r Refusal) Error() string {
 		return "another gateway has taken over the channel's uploads; send this again"
 	case ErrOtherParts:
 		return "the position's committed parts are not those that the gateway knows of; go on from them"
-	case errOldGap, errOldUnsure, errOldAlike: // Only old logs have them.
+	case ErrOldGap, ErrOldUnsure, ErrOldAlike: // Only old logs have them.
 	}
 	return fmt.Sprintf("playlist refusal %d, from a newer build", uint8(r))
 }

@@ -1,13 +1,15 @@
-package playlist
+package playview
 
-import "github.com/tombola-live/tombola/proof"
+import (
+	"github.com/tombola-live/tombola/proof"
+)
 
-// resultIDBytes is enough that no cheat can find an output which gives its job the ID of another's result.
-const resultIDBytes = 10
+// ResultIDBytes is enough that no cheat can find an output which gives its job the ID of another's result.
+const ResultIDBytes = 10
 
 // A ResultID names one output of one job, whoever signed for it. That is all that a verdict refutes: a cheat may sign for a copy
 // of bytes which are right for another job. The zero ID is for what is never withdrawn, such as the source and its audio.
-type ResultID [resultIDBytes]byte
+type ResultID [ResultIDBytes]byte
 
 // ResultIDOf returns that of a receipt's job and output.
 func ResultIDOf(receipt *proof.Receipt) ResultID {
@@ -32,5 +34,5 @@ func (id *ResultID) Bytes() []byte {
 
 // ValidResultID reports whether these are the bytes of an ID that is not zero.
 func ValidResultID(bytes []byte) bool {
-	return len(bytes) == resultIDBytes && ResultID(bytes) != ResultID{}
+	return len(bytes) == ResultIDBytes && ResultID(bytes) != ResultID{}
 }
