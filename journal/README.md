@@ -809,6 +809,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 
 - [Audio that the PMT listed under another id was silent](bugs/timestamps/audio-under-another-id.md)
 - [Video that joins late and steps back at once lost pictures to chunks](bugs/timestamps/chunks-lose-pictures.md)
+- [One dropped frame replaced `source` for 8 s](bugs/timestamps/dropped-frame-replaces-source.md)
 - ["An RTMP encoder is not told that its clock is too fast" did not repeat](bugs/timestamps/fast-clock-not-told.md)
 - [A held picture repeated its captions](bugs/timestamps/held-picture-repeats-captions.md)
 - [A jump of the clock was judged before its measure had come](bugs/timestamps/jump-is-judged-too-soon.md) *(replaced)*

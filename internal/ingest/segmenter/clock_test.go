@@ -1,7 +1,6 @@
 package segmenter_test
 
 import (
-	"cmp"
 	"fmt"
 	"os"
 	"slices"
@@ -105,7 +104,7 @@ func message(n, bundle int, lag int64) input {
 }
 
 func inSendingOrder(inputs []input) []input {
-	slices.SortStableFunc(inputs, func(a, b input) int { return cmp.Compare(a.sent, b.sent) })
+	bySending(inputs)
 	return inputs
 }
 

@@ -36,26 +36,26 @@ func (s *Segmenter) cutBefore(f *videoFrame) error {
 	}
 	// Frames that follow an open GOP's keyframe, but are shown before it, need the whole GOP before.
 	// After them, the next source can start at this keyframe.
-	leads := f.key && here < f.pts
+	leads := f.key && here < f.pts && (!f.idr || f.awaits > 0)
 	cut := func() error { return s.cut(here, here) }
 	switch fits := next-s.start <= maxLength; {
 	case s.cutEarly:
-		s.aim(f, here, leads)
+		s.aim(f, leads)
 		return nil
 	case v.unshown() == 0, here < s.start+ms:
 		return nil
 	case s.surges(f):
 		cut = func() error { return s.cutForSurge(here) }
-	case s.endsSoon(f.pts, v.step()):
+	case s.endsSoon(f.pts, v.step()), !f.key && next > s.target && next-s.start <= maxLocked && s.awaitsKeyframe(f):
 		return nil
-	case here >= s.target, !fits && here-s.start >= minLocked:
+	case f.key && !leads && s.isLastKeyframeInReach(f), here >= s.target, !fits && here-s.start >= minLocked:
 	case !fits, leads, s.target-here > next-s.target, s.open != nil && !f.key && next-s.target <= overshoot:
 		return nil
 	}
 	if err := cut(); err != nil {
 		return err
 	}
-	s.aim(f, here, leads)
+	s.aim(f, leads)
 	return nil
 }
 
@@ -66,20 +66,6 @@ func (s *Segmenter) endsSoon(now, frame ticks) bool {
 	}
 	last := now.Near(s.horizon.Add(int64(s.repairer.Offset())))
 	return last >= now && last+frame-s.start <= maxLength
-}
-
-// aim sets the target of a segment that begins here with f. It moves it onto a keyframe, or towards one,
-// if they come regularly and about as often as segments.
-func (s *Segmenter) aim(f *videoFrame, here ticks, leads bool) {
-	if f.key && !leads {
-		s.target = min(max(here+length, s.start+minLocked), s.start+maxLocked)
-	}
-	key, interval := s.video.rhythm(f)
-	if interval == 0 || interval > maxLocked {
-		return
-	}
-	nearest := key + (s.start+length-key+interval/2)/interval*interval
-	s.target = min(max(nearest, s.start+minLocked), s.start+maxLocked)
 }
 
 // cutUpTo cuts, wherever the targets fall, until one segment can reach end.

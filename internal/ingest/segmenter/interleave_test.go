@@ -1,7 +1,6 @@
 package segmenter_test
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 	"testing"
@@ -34,7 +33,7 @@ func TestHowTracksArriveChangesNothingThatIsPlayed(t *testing.T) {
 				inputs[i].sent = e.origin + lag + (in.sent-e.origin+clump-1)/clump*clump
 			}
 		}
-		slices.SortStableFunc(inputs, func(a, b input) int { return cmp.Compare(a.sent, b.sent) })
+		bySending(inputs)
 		v := cutDeclared(t, inputs, drawPace(t))
 		require.Equal(t, upTo(e.frames), v.pictures)
 		require.Equal(t, upTo(sounds(inputs)), v.sounds)
@@ -105,7 +104,7 @@ func TestATrackThatComesTooLateIsNamedAndAPauseIsNot(t *testing.T) {
 			}
 		}
 		inputs = slices.DeleteFunc(inputs, held)
-		slices.SortStableFunc(inputs, func(a, b input) int { return cmp.Compare(a.sent, b.sent) })
+		bySending(inputs)
 		var named []bool
 		s := segmenter.New(func(segmenter.Chunk) error { return nil })
 		s.OnLate = func(audio bool) { named = append(named, audio) }

@@ -95,6 +95,10 @@ func (e encoder) inputs() (all []input) {
 		in.sent += e.audioLag
 		all = append(all, in)
 	}
+	return bySending(all)
+}
+
+func bySending(all []input) []input {
 	slices.SortStableFunc(all, func(a, b input) int { return cmp.Compare(a.sent, b.sent) })
 	return all
 }
@@ -282,7 +286,7 @@ func TestAPauseOfTheVideoKeepsItsLastPicture(t *testing.T) {
 			inputs = append(inputs, sound(n, 2, e.origin+int64(n)*audioStep))
 			inputs[len(inputs)-1].sent += e.audioLag
 		}
-		slices.SortStableFunc(inputs, func(a, b input) int { return cmp.Compare(a.sent, b.sent) })
+		bySending(inputs)
 
 		v := cutLive(t, inputs, drawPace(t))
 		require.Equal(t, upTo(e.frames), slices.Sorted(slices.Values(v.pictures)))

@@ -164,7 +164,7 @@ func (v *videoTrack) append(f videoFrame) error {
 		v.intervals = append(v.intervals[max(0, len(v.intervals)+1-rateWindow):], v.steps[1])
 	}
 	if f.key {
-		v.keys = append(v.keys[max(0, len(v.keys)-2):], f.pts)
+		v.keys = append(v.keys[max(0, len(v.keys)+1-keptKeys):], f.pts)
 	}
 	v.frames, v.bytes = append(v.frames, f), v.bytes+len(f.data)
 	v.top, v.last = max(v.top, f.pts), f.dts
@@ -180,22 +180,6 @@ func (v *videoTrack) append(f videoFrame) error {
 		return errStuck
 	}
 	return nil
-}
-
-// rhythm returns the latest keyframe, counting f, and the interval if the last two were alike.
-func (v *videoTrack) rhythm(f *videoFrame) (key, interval ticks) {
-	keys := v.keys
-	if f.key {
-		keys = append(slices.Clone(keys), f.pts)
-	}
-	if len(keys) < 3 {
-		return 0, 0
-	}
-	keys = keys[len(keys)-3:]
-	if a, b := keys[1]-keys[0], keys[2]-keys[1]; b > 0 && max(a, b)-min(a, b) <= v.step() {
-		return keys[2], b
-	}
-	return 0, 0
 }
 
 // A plan is the source of the unshown frames before some time: all that a decoder needs for them.

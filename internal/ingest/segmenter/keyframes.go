@@ -1,0 +1,73 @@
+package segmenter
+
+import "slices"
+
+// This file keeps cuts on the encoder's keyframes, where those come about as often as segments. Such a segment needs
+// no pre-roll, and can be listed as the source rendition. Encoders count frames, so a dropped one delays the next keyframe.
+
+// keptKeys is how many keyframes' times are kept. They give three intervals, so one odd GOP does not change the median.
+const keptKeys = 4
+
+// aim sets the target of a segment that begins with f. It moves it onto a keyframe, or towards one.
+func (s *Segmenter) aim(f *videoFrame, leads bool) {
+	if f.key && !leads {
+		s.target = s.withinReach(f.pts + length)
+	}
+	if key, interval := s.video.rhythm(f); interval > 0 {
+		s.target = s.withinReach(key + (s.start+length-key+interval/2)/interval*interval)
+	}
+}
+
+// withinReach returns the time nearest to t at which the segment may end.
+func (s *Segmenter) withinReach(t ticks) ticks {
+	return min(max(t, s.start+minLocked), s.start+maxLocked)
+}
+
+// awaitsKeyframe reports whether a keyframe that could end the segment has yet to come, as of f, which is none.
+func (s *Segmenter) awaitsKeyframe(f *videoFrame) bool {
+	v := &s.video
+	if key, interval := v.rhythm(f); interval > 0 {
+		return key+interval > s.start && key+interval <= s.start+maxLocked
+	}
+	// The stream is too young to have a rhythm, and the usual GOP would have ended the segment but for dropped frames.
+	return len(v.keys) < keptKeys-1 && v.keys[len(v.keys)-1] > s.start-v.step() && v.hasHole(f.pts)
+}
+
+// isLastKeyframeInReach reports whether the segment can end at the keyframe f, and could not at the next.
+func (s *Segmenter) isLastKeyframeInReach(f *videoFrame) bool {
+	_, interval := s.video.rhythm(f)
+	return interval > 0 && f.pts >= s.start+minLocked && f.pts+interval > s.start+maxLocked
+}
+
+// rhythm returns the latest keyframe, counting f, and the usual interval. That is 0 unless the last two were alike, and each could be a segment.
+func (v *videoTrack) rhythm(f *videoFrame) (key, interval ticks) {
+	var room [keptKeys]ticks
+	intervals := room[:0]
+	key = v.keys[0]
+	for _, next := range v.keys[1:] {
+		intervals, key = append(intervals, next-key), next
+	}
+	if f.key {
+		intervals, key = append(intervals[max(0, len(intervals)+2-keptKeys):], f.pts-key), f.pts
+	}
+	n := len(intervals)
+	if n < 2 || apart(intervals[n-1], intervals[n-2]) > maxLocked-length {
+		return key, 0
+	}
+	if slices.Sort(intervals); intervals[n/2] > maxLocked {
+		return key, 0
+	}
+	return key, intervals[n/2]
+}
+
+// hasHole reports whether a frame is missing among those that are unshown, and the one that follows them at next.
+func (v *videoTrack) hasHole(next ticks) bool {
+	var room [128]ticks
+	times := append(v.unshownTimes(room[:0]), next)
+	for i := 1; i < len(times); i++ {
+		if times[i]-times[i-1] >= v.step()*3/2 {
+			return true
+		}
+	}
+	return false
+}
