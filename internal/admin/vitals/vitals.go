@@ -26,6 +26,8 @@ type Report struct {
 	Problem string `json:"problem"`
 	// Linked has the keys of the workers and referees that are connected, less those that have stopped answering.
 	Linked []proof.Key `json:"linked"`
+	// RefereeNames has the names of those referees.
+	RefereeNames []string `json:"referee_names,omitempty"`
 	// Engines has the engine of each.
 	Engines map[proof.Key]string `json:"engines,omitempty"`
 	// Releases has what each says that it runs.
@@ -38,6 +40,8 @@ type Report struct {
 	Recent Traffic `json:"recent"`
 	// Troubles has the channels that had a gap or a refusal here in the last 10 minutes.
 	Troubles map[string]Trouble `json:"troubles,omitempty"`
+	// EarlierTroubles has the newest of each other kind that those channels had.
+	EarlierTroubles map[string][]Trouble `json:"earlier_troubles,omitempty"`
 	// Feeds has the channels that had a segment decided here in the last minute.
 	Feeds map[string]FeedSummary `json:"feeds,omitempty"`
 	// Stopped has the other channels that had one in the last day, each with the position after its newest.
@@ -53,6 +57,8 @@ type FeedSummary struct {
 	// Next is the position after the newest that was decided here.
 	Next    proof.Position `json:"next"`
 	StallMs int64          `json:"stall_ms,omitempty"`
+	// Held counts the positions before Next since that one's broadcast came to this gateway.
+	Held uint64 `json:"held,omitempty"`
 	// AgeMs is since that one's last byte came.
 	AgeMs int64 `json:"age_ms"`
 	// Price is that of what was listed, and Ms its length.
@@ -67,12 +73,14 @@ type FeedSummary struct {
 
 // A Trouble is the newest cause of a channel's gaps or refusals.
 type Trouble struct {
-	// Kind is "gap", "damage", "broke-off", "paused" or "ingest-paused" for what came of a pause, or the code of a refusal.
+	// Kind is "gap", "late-input", "damage", "broke-off", "ingest-lost", "paused" or "ingest-paused" for what came of a pause, or the code of a refusal.
 	Kind  string `json:"kind"`
 	Cause string `json:"cause"`
 	// Count is how often it has happened since the cause was another.
 	Count int   `json:"count"`
 	AgeMs int64 `json:"age_ms"`
+	// Before, if it is known, is a position after any gap that it made.
+	Before proof.Position `json:"before_position,omitempty"`
 }
 
 // Handler serves reports to admins. Its server must use Identity.ServerTLS.
