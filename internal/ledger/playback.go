@@ -81,7 +81,7 @@ func (s *service) CreatePlaybackToken(ctx context.Context, r *pb.CreatePlaybackT
 		return nil, err
 	}
 	// A JWT counts whole seconds, so this rounds up.
-	expires := time.Unix(time.Now().Unix()+1+int64(r.Seconds), 0)
+	expires := time.Unix(s.playlists.Date()/1000+1+int64(r.Seconds), 0)
 	grant := playtoken.Grant{PlaybackID: money.PlaybackID(channel), Recording: r.Recording}
 	if peer := peerOf(ctx); peer.Role == proof.RoleAdmin {
 		grant.Admin = peer.Name

@@ -46,6 +46,8 @@ type Gate struct {
 	TryCurrent func(ctx context.Context, channel string) (*playview.View, error)
 	// LastSeen returns the playlist that was read last, or nil.
 	LastSeen func(channel string) (*playview.View, playview.Time)
+	// Date is the one that the network agrees on, since this machine's clock may be wrong.
+	Date func() time.Time
 	// MoneyOutage says whether no gateway reaches the money group, or only this one does not. Neither holds at first.
 	MoneyOutage func() (shared, own bool)
 }
@@ -152,7 +154,7 @@ func (g Gate) refreshed(ctx context.Context, channel string) (registry.Access, e
 }
 
 func (g Gate) judge(access registry.Access, view *playview.View, subject viewers.Subject, token string) error {
-	grant, err := playtoken.Verify(token, access.Secret)
+	grant, err := playtoken.Verify(token, access.Secret, g.Date())
 	switch {
 	case err != nil:
 		return err

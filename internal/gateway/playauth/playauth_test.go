@@ -82,7 +82,7 @@ func (l *ledger) gate(t *testing.T) Gate {
 		return &playview.View{Access: l.access}, nil
 	}
 	gate := Gate{
-		Registry: registry.New(l, 1<<20), Current: current, TryCurrent: current,
+		Registry: registry.New(l, 1<<20), Current: current, TryCurrent: current, Date: time.Now,
 		LastSeen:    func(string) (*playview.View, playview.Time) { return &playview.View{Access: l.access}, 0 },
 		MoneyOutage: func() (shared, own bool) { return l.sharedOutage, false },
 	}
@@ -188,5 +188,16 @@ func TestATokenThatNamesNoMakerEndsWhenAnAdminIsRevoked(t *testing.T) {
 		require.ErrorContains(t, ask(l.token(t, "built-in")), errMakerUnknown.Error())
 		require.NoError(t, ask(owners))
 		require.NoError(t, ask(l.token(t, "site")))
+	})
+}
+
+func TestATokenExpiresByTheNetworksDateThoughTheGatewaysClockIsSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := new(ledger)
+		l.restrict(func() { l.private, l.keys = true, []string{"site"} })
+		gate := l.gate(t)
+		gate.Date = func() time.Time { return time.Now().Add(2 * time.Hour) }
+		_, err := gate.Authorise(t.Context(), viewers.Subject{Channel: "news"}, l.token(t, "site"))
+		require.ErrorContains(t, err, playtoken.ErrExpired.Error())
 	})
 }

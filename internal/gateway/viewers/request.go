@@ -87,7 +87,7 @@ func (r *Request) LimitSending() (cut func()) {
 // reauthorise refuses a viewer who has lost the right to watch while the request waited.
 func (r *Request) reauthorise() error {
 	waited := time.Since(r.authorised)
-	expired := waited > expiryStep && r.HasToken() && playtoken.HasExpired(r.token)
+	expired := waited > expiryStep && r.HasToken() && playtoken.HasExpired(r.token, r.router.date())
 	if waited <= authorisedFor && !expired && r.router.Stamp(r.Subject.Channel) == r.stamp {
 		return nil
 	}

@@ -49,6 +49,8 @@ type Router struct {
 	Authorise func(ctx context.Context, subject Subject, token string) (playbackID string, err error)
 	// Stamp returns one that changes whenever Authorise may have changed its mind about a channel.
 	Stamp func(channel string) Stamp
+	// Date is the one by which Authorise judges a token. It is this machine's if nil.
+	Date func() time.Time
 	// Turn returns when there is CPU for an answer of this size.
 	Turn func(r *http.Request, channel string, bytes int) error
 }
@@ -59,6 +61,13 @@ func (router *Router) Mount(mux *http.ServeMux) {
 	for name := range router.Routes {
 		mux.Handle("/"+name+"/", router)
 	}
+}
+
+func (router *Router) date() time.Time {
+	if router.Date == nil {
+		return time.Now()
+	}
+	return router.Date()
 }
 
 func (router *Router) ServeHTTP(w http.ResponseWriter, httpRequest *http.Request) {

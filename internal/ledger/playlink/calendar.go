@@ -105,3 +105,6 @@ func (c *calendar) median(dates []int64) int64 {
 
 // Date returns the date that this node and its gateways agree on, in Unix ms.
 func (s *Server) Date() int64 { return s.calendar.agreed() }
+
+// Date returns the date that this gateway and the ledger's nodes agree on.
+func (c *Client) Date() time.Time { return time.UnixMilli(c.calendar.agreed()) }

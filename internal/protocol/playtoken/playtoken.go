@@ -66,7 +66,7 @@ var (
 	ErrExpired     = errors.New("the playback token has expired")
 	ErrEndless     = errors.New("the playback token's exp is over ten years away; give it in seconds since 1970, not in ms")
 	ErrNoRecording = errors.New("the playback token's recording is not an ID; leave it out to open the whole channel")
-	ErrEarly       = errors.New("the playback token is not valid yet")
+	ErrEarly       = errors.New("the playback token is not valid yet; check its nbf, and the clock of the machine that signed it")
 	ErrAudience    = errors.New(`the playback token's aud does not name "` + audience + `"; name that, or leave aud out`)
 	ErrCritical    = errors.New("the playback token's header has crit, and no extension is understood here; leave it out")
 )
@@ -77,8 +77,8 @@ const audience = "tombola"
 // The library's own checks of claims overflow on a large number.
 var parser = jwt.NewParser(jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Name}), jwt.WithoutClaimsValidation(), jwt.WithStrictDecoding())
 
-// Verify returns what a token opens now. secretOf returns nothing for a key that may not sign it.
-func Verify(token string, secretOf func(keyID string) string) (Grant, error) {
+// Verify returns what a token opens at that date. secretOf returns nothing for a key that may not sign it.
+func Verify(token string, secretOf func(keyID string) string, date time.Time) (Grant, error) {
 	if len(token) > MaxBytes {
 		return Grant{}, ErrMalformed
 	}
@@ -104,22 +104,25 @@ func Verify(token string, secretOf func(keyID string) string) (Grant, error) {
 	if _, critical := parsed.Header["crit"]; critical {
 		return Grant{}, ErrCritical
 	}
-	if err := cmp.Or(checkTimes(claims), checkAudience(claims)); err != nil {
+	if err := cmp.Or(checkTimes(claims, date), checkAudience(claims)); err != nil {
 		return Grant{}, err
 	}
 	return grantOf(parsed.Header, claims)
 }
 
 // HasExpired is for a token that Verify has accepted earlier.
-func HasExpired(token string) bool {
+func HasExpired(token string, date time.Time) bool {
 	claims := jwt.MapClaims{}
 	_, _, err := parser.ParseUnverified(token, claims)
-	return err == nil && errors.Is(checkTimes(claims), ErrExpired)
+	return err == nil && errors.Is(checkTimes(claims, date), ErrExpired)
 }
 
-func checkTimes(claims jwt.MapClaims) error {
+// nbfLeeway is how many seconds a backend's clock may be ahead. Many libraries set nbf to their own date, and players do not ask again after a 403.
+const nbfLeeway = 15
+
+func checkTimes(claims jwt.MapClaims, date time.Time) error {
 	const tenYears = 10 * 365.25 * 24 * 60 * 60
-	now := float64(time.Now().UnixMilli()) / 1000
+	now := float64(date.UnixMilli()) / 1000
 	expires, hasExpiry := seconds(claims["exp"])
 	begins, hasBeginning := seconds(claims["nbf"])
 	switch {
@@ -129,7 +132,7 @@ func checkTimes(claims jwt.MapClaims) error {
 		return ErrExpired
 	case expires > now+tenYears:
 		return ErrEndless
-	case math.Floor(begins) > now:
+	case math.Floor(begins) > now+nbfLeeway:
 		return ErrEarly
 	}
 	return nil

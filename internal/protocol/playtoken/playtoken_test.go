@@ -45,7 +45,7 @@ func TestEachFaultOfATokenIsNamed(t *testing.T) {
 		sign(hs256, "site", secret, jwt.MapClaims{"exp": soon, "nbf": soon}):                          ErrEarly,
 		sign(hs256, "site", secret, jwt.MapClaims{"exp": soon, "sub": strings.Repeat("x", MaxBytes)}): ErrMalformed,
 	} {
-		grant, err := Verify(token, secretOf)
+		grant, err := Verify(token, secretOf, time.Now())
 		require.Equal(t, want, err, token)
 		require.Equal(t, want == nil, grant.Covers(Grant{PlaybackID: "news.1"}), token)
 	}
@@ -63,6 +63,7 @@ func TestClaimsAreReadAsTheStandardSays(t *testing.T) {
 		"another's aud":     {nil, jwt.MapClaims{"aud": "chat"}, ErrAudience},
 		"crit":              {map[string]any{"crit": []string{"b64"}}, nil, ErrCritical},
 		"a huge nbf":        {nil, jwt.MapClaims{"nbf": 1e19}, ErrEarly},
+		"a fast backend":    {nil, jwt.MapClaims{"nbf": soon - 50}, nil},
 		"a huge exp":        {nil, jwt.MapClaims{"exp": 1e19}, ErrEndless},
 		"EXP for exp":       {nil, jwt.MapClaims{"exp": nil, "EXP": soon}, ErrMalformed},
 		"NBF and Recording": {nil, jwt.MapClaims{"NBF": soon, "Recording": 1}, nil},
@@ -75,7 +76,7 @@ func TestClaimsAreReadAsTheStandardSays(t *testing.T) {
 		maps.Copy(token.Header, c.header)
 		text, err := token.SignedString([]byte("secret"))
 		require.NoError(t, err)
-		_, err = Verify(text, secretOf)
+		_, err = Verify(text, secretOf, time.Now())
 		assert.Equal(t, c.want, err, name)
 	}
 }
@@ -92,7 +93,7 @@ func TestARecordingsTokenOpensNothingElse(t *testing.T) {
 func BenchmarkVerify(b *testing.B) {
 	token, err := Sign("site", "secret", Grant{PlaybackID: "news.0123456789abcdef"}, time.Now().Add(time.Hour))
 	for b.ReportAllocs(); b.Loop() && err == nil; {
-		_, err = Verify(token, secretOf)
+		_, err = Verify(token, secretOf, time.Now())
 	}
 	require.NoError(b, err)
 }
