@@ -16,6 +16,7 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/archive"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playlist/outbox"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/raft"
 )
@@ -78,7 +79,7 @@ func (s *service) recentUsage() (all []*moneyv1.Batch_Usage) {
 	return all
 }
 
-func (s *service) archiveDelivered(t playlist.DeliveredEvent) {
+func (s *service) archiveDelivered(t outbox.DeliveredEvent) {
 	event := &moneyv1.Batch_Delivered{Channel: t.Channel, Broadcast: t.Broadcast, Resumes: t.Times, OnAir: t.OnAir, Convicted: t.Convicted}
 	s.archive.AppendNews(&moneyv1.Batch{Delivered: []*moneyv1.Batch_Delivered{event}})
 }
@@ -94,7 +95,7 @@ func (s *service) archiveSession(shown playlist.Session) {
 
 // archiveNotices looks each second, so most notices are delivered before it sees them.
 func (s *service) archiveNotices(ctx context.Context) {
-	waiting := map[playlist.Notice]bool{}
+	waiting := map[outbox.Notice]bool{}
 	pace.Repeat(ctx, time.Second, func() {
 		before := waiting
 		waiting = s.playlists.WaitingNotices()
@@ -102,7 +103,7 @@ func (s *service) archiveNotices(ctx context.Context) {
 	})
 }
 
-func encodeOthers(notices, than map[playlist.Notice]bool) (encoded [][]byte) {
+func encodeOthers(notices, than map[outbox.Notice]bool) (encoded [][]byte) {
 	for n := range notices {
 		if !than[n] {
 			encoded = append(encoded, n.Encode())

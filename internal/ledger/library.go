@@ -6,6 +6,7 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playlist/outbox"
 )
 
 func (s *service) GetRetention(ctx context.Context, r *pb.GetRetentionRequest) (*pb.GetRetentionResponse, error) {
@@ -20,9 +21,9 @@ func (s *service) AnnounceRecording(ctx context.Context, r *pb.AnnounceRecording
 	if r.Id == "" || len(r.Id) > playlist.MaxNameBytes {
 		return nil, money.Refuse(money.Invalid, "%.80q is not the ID of a recording", r.Id)
 	}
-	report := playlist.Report{Turn: playlist.RecordingReady}
+	report := outbox.Report{Turn: outbox.RecordingReady}
 	if r.Lost > 0 {
-		report = playlist.Report{Turn: playlist.RecordingGapped, Times: r.FirstLost, Lost: r.Lost}
+		report = outbox.Report{Turn: outbox.RecordingGapped, Times: r.FirstLost, Lost: r.Lost}
 	}
 	return &pb.AnnounceRecordingResponse{}, s.playlists.Report(ctx, r.Id, report)
 }

@@ -162,6 +162,11 @@ type Pointer[T any] interface {
 
 // List handles a slice of values. Decoding refuses more than limit of them.
 func List[T any, P Pointer[T]](c *Codec, v *[]T, limit int) {
+	ListOf(c, v, limit, func(element *T, c *Codec) { P(element).Fields(c) })
+}
+
+// ListOf is List for elements that have several encodings. one handles each.
+func ListOf[T any](c *Codec, v *[]T, limit int, one func(*T, *Codec)) {
 	n := uint32(len(*v))
 	U32(c, &n)
 	if c.decoding {
@@ -172,7 +177,7 @@ func List[T any, P Pointer[T]](c *Codec, v *[]T, limit int) {
 		}
 	}
 	for i := range *v {
-		P(&(*v)[i]).Fields(c)
+		one(&(*v)[i], c)
 	}
 }
 

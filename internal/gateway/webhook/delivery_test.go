@@ -16,7 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/gateway/webhook"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playlist/outbox"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -271,7 +271,7 @@ func TestAGatewayIsNoLongerFailingOnceAnotherHasDeliveredItsEvent(t *testing.T) 
 		g.gateway(s.url)
 		require.Len(t, s.within(700*time.Millisecond), 1)
 		require.EqualValues(t, 1, webhook.Failing())
-		_, err := link{g, 99}.Collect(t.Context(), playlist.Round{Answers: []playlist.Answer{{Taken: true}}})
+		_, err := link{g, 99}.Collect(t.Context(), outbox.Round{Answers: []outbox.Answer{{Taken: true}}})
 		require.NoError(t, err)
 		require.Empty(t, s.within(time.Second))
 		require.Zero(t, webhook.Failing())

@@ -11,7 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playlist/outbox"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -70,12 +70,12 @@ type Events struct {
 
 type report struct {
 	subject string
-	playlist.Report
+	outbox.Report
 }
 
 // A Ledger keeps reports, and makes one notice of those that repeat each other.
 type Ledger interface {
-	Report(ctx context.Context, subject string, report playlist.Report) error
+	Report(ctx context.Context, subject string, report outbox.Report) error
 }
 
 // NewEvents returns a sender. With no address, it only logs.
@@ -88,14 +88,14 @@ func (e *Events) Restored(unixMs int64) { e.restored.Store(unixMs) }
 
 // Convicted reports a ban. A worker is convicted again only after an overturn, and that is a new event.
 func (e *Events) Convicted(worker proof.Key, operator string, overturned uint32) {
-	e.add(report{worker.String(), playlist.Report{Turn: playlist.Convicted, Times: overturned, Operator: operator}})
+	e.add(report{worker.String(), outbox.Report{Turn: outbox.Convicted, Times: overturned, Operator: operator}})
 }
 
 // LowFunds reports an account whose books are shrinking, or which can buy none.
 func (e *Events) LowFunds(account string, empty bool) {
-	r := report{account, playlist.Report{Turn: playlist.FundsLow}}
+	r := report{account, outbox.Report{Turn: outbox.FundsLow}}
 	if empty {
-		r.Turn = playlist.FundsEmpty
+		r.Turn = outbox.FundsEmpty
 	}
 	e.add(r)
 }

@@ -14,6 +14,7 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/gateway/webhook"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playlist/outbox"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -66,14 +67,14 @@ type link struct {
 	clock uint64
 }
 
-func (l link) Collect(_ context.Context, round playlist.Round) (playlist.Result, error) {
+func (l link) Collect(_ context.Context, round outbox.Round) (playlist.Result, error) {
 	if l.down.Load() {
 		return playlist.Result{}, errors.New("the group is down")
 	}
 	return l.apply(&pb.Command{Clock: l.clock, Op: &pb.Command_Collect{Collect: round.Proto()}}), nil
 }
 
-func (l link) Report(_ context.Context, subject string, report playlist.Report) error {
+func (l link) Report(_ context.Context, subject string, report outbox.Report) error {
 	l.apply(&pb.Command{Channel: subject, Op: &pb.Command_Report{Report: report.Proto()}})
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playlist/outbox"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/recording"
@@ -19,7 +20,7 @@ const collectEvery, announceEvery = 500 * time.Millisecond, 2 * time.Second
 
 // A Group is a playlist group, which keeps its notices until they are delivered, and decides when each is tried.
 type Group interface {
-	Collect(context.Context, playlist.Round) (playlist.Result, error)
+	Collect(context.Context, outbox.Round) (playlist.Result, error)
 	Announce(context.Context) error
 	Clock(subject string) playview.Time
 }
@@ -27,7 +28,7 @@ type Group interface {
 // Relay takes a group's notices to the webhook until ctx ends. unrestored reports whether the ledger is
 // known not to have been restored since the gateway started, as its notices' numbers and ids would then mean others.
 func (e *Events) Relay(ctx context.Context, group Group, unrestored func(context.Context) bool) {
-	var answers []playlist.Answer
+	var answers []outbox.Answer
 	var announced time.Time
 	var outage, refused bool
 	defer func() { e.setRefused(&refused, false) }()
@@ -36,7 +37,7 @@ func (e *Events) Relay(ctx context.Context, group Group, unrestored func(context
 		if pause = collectEvery; outage && len(answers) > 0 && !unrestored(ctx) {
 			continue
 		}
-		round, err := group.Collect(ctx, playlist.Round{Answers: answers})
+		round, err := group.Collect(ctx, outbox.Round{Answers: answers})
 		if outage = err != nil; outage {
 			continue
 		}
@@ -50,7 +51,7 @@ func (e *Events) Relay(ctx context.Context, group Group, unrestored func(context
 			continue
 		}
 		answers = e.deliver(ctx, group, notices)
-		e.setRefused(&refused, refused || slices.ContainsFunc(answers, func(a playlist.Answer) bool { return !a.Taken }))
+		e.setRefused(&refused, refused || slices.ContainsFunc(answers, func(a outbox.Answer) bool { return !a.Taken }))
 		// Retries that fail are no reason to hurry, and nor is a service that asks for time.
 		for i, a := range answers {
 			if a.Taken || notices[i].Refusals == 0 && a.WaitMs == 0 {
@@ -74,7 +75,7 @@ func (e *Events) setRefused(was *bool, is bool) {
 }
 
 // deliver makes one attempt at each notice. Each has a request of its own, so that its Webhook-Id does not depend on the others.
-func (e *Events) deliver(ctx context.Context, group Group, notices []playlist.Notice) (answers []playlist.Answer) {
+func (e *Events) deliver(ctx context.Context, group Group, notices []outbox.Notice) (answers []outbox.Answer) {
 	replies := make([]answer, len(notices))
 	var posting sync.WaitGroup
 	for i, n := range notices {
@@ -85,7 +86,7 @@ func (e *Events) deliver(ctx context.Context, group Group, notices []playlist.No
 	var worst answer
 	for i, a := range replies {
 		// The wait holds this event alone, since it may be one channel's that the service does not want.
-		answers = append(answers, playlist.Answer{Number: notices[i].Number, Taken: a.err == nil, WaitMs: uint32(a.wait.Milliseconds())})
+		answers = append(answers, outbox.Answer{Number: notices[i].Number, Taken: a.err == nil, WaitMs: uint32(a.wait.Milliseconds())})
 		if a.err != nil && a.wait >= worst.wait {
 			worst = a
 		}
@@ -96,17 +97,17 @@ func (e *Events) deliver(ctx context.Context, group Group, notices []playlist.No
 	return answers
 }
 
-var kinds = map[playlist.Turn]struct{ name, reason string }{
-	playlist.Started: {name: "broadcast.started"}, playlist.Resumed: {name: "broadcast.resumed"},
-	playlist.Finished: {"broadcast.ended", "finished"}, playlist.Stopped: {"broadcast.ended", "stopped"},
-	playlist.Replaced: {"broadcast.ended", "replaced"}, playlist.Lost: {"broadcast.ended", "lost"},
-	playlist.Interrupted: {"broadcast.ended", "interrupted"},
-	playlist.Gapped:      {name: "segment.gap"}, playlist.Convicted: {name: "worker.convicted"},
-	playlist.FundsLow: {name: "funds.low"}, playlist.FundsEmpty: {name: "funds.empty"},
-	playlist.RecordingReady: {name: "recording.ready"}, playlist.RecordingGapped: {name: "recording.gap"},
+var kinds = map[outbox.Turn]struct{ name, reason string }{
+	outbox.Started: {name: "broadcast.started"}, outbox.Resumed: {name: "broadcast.resumed"},
+	outbox.Finished: {"broadcast.ended", "finished"}, outbox.Stopped: {"broadcast.ended", "stopped"},
+	outbox.Replaced: {"broadcast.ended", "replaced"}, outbox.Lost: {"broadcast.ended", "lost"},
+	outbox.Interrupted: {"broadcast.ended", "interrupted"},
+	outbox.Gapped:      {name: "segment.gap"}, outbox.Convicted: {name: "worker.convicted"},
+	outbox.FundsLow: {name: "funds.low"}, outbox.FundsEmpty: {name: "funds.empty"},
+	outbox.RecordingReady: {name: "recording.ready"}, outbox.RecordingGapped: {name: "recording.gap"},
 }
 
-func (e *Events) describe(n playlist.Notice, groupClock playview.Time) Event {
+func (e *Events) describe(n outbox.Notice, groupClock playview.Time) Event {
 	kind := kinds[n.Turn]
 	event := Event{Type: kind.name, Reason: kind.reason, Time: time.UnixMilli(int64(n.Date)).UTC(), Gateway: e.gateway}
 	if n.Date == 0 {
@@ -114,11 +115,11 @@ func (e *Events) describe(n playlist.Notice, groupClock playview.Time) Event {
 	}
 	subject, instance := n.Subject, any(n.Broadcast)
 	switch n.Turn {
-	case playlist.Gapped:
+	case outbox.Gapped:
 		event.Channel, event.Position, instance = n.Subject, &n.Position, n.Position
-	case playlist.FundsLow, playlist.FundsEmpty:
+	case outbox.FundsLow, outbox.FundsEmpty:
 		event.Account, instance = n.Subject, n.Number
-	case playlist.RecordingReady, playlist.RecordingGapped:
+	case outbox.RecordingReady, outbox.RecordingGapped:
 		event.Channel, _, _ = recording.ParseID(n.Subject)
 		if event.Recording = n.Subject; n.Lost > 0 {
 			event.Segment, event.Lost = &n.Times, n.Lost
@@ -128,10 +129,10 @@ func (e *Events) describe(n playlist.Notice, groupClock playview.Time) Event {
 		}
 		event.ID = fmt.Sprintf("%s/%s/%d", event.Type, n.Subject, n.Times) // No restore uses a recording's ID again.
 		return event
-	case playlist.Convicted:
+	case outbox.Convicted:
 		_ = event.Worker.UnmarshalText([]byte(n.Subject)) // Convicted wrote it.
 		event.Operator, subject, instance = n.Operator, n.Operator, n.Subject
-	case playlist.Started, playlist.Resumed:
+	case outbox.Started, outbox.Resumed:
 		event.Channel, event.Broadcast, event.Encoder = n.Subject, n.Broadcast, playlist.EncoderRole(n.Backup)
 	default:
 		event.Channel, event.Broadcast = n.Subject, n.Broadcast

@@ -9,14 +9,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playlist/outbox"
 )
 
 func TestARecordingsEventsOutliveASnapshotAndComeOnceInOrder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const id = "news.000000010123456789abcdef"
 		g, s := newGroup(t), serve(t, inTurn(500))
-		gap := playlist.Report{Turn: playlist.RecordingGapped, Times: 7, Lost: 3}
-		for _, report := range []playlist.Report{gap, gap, {Turn: playlist.RecordingReady}} {
+		gap := outbox.Report{Turn: outbox.RecordingGapped, Times: 7, Lost: 3}
+		for _, report := range []outbox.Report{gap, gap, {Turn: outbox.RecordingReady}} {
 			require.NoError(t, link{group: g}.Report(t.Context(), id, report))
 		}
 		var snapshot bytes.Buffer

@@ -18,7 +18,7 @@ import (
 
 	standard "github.com/standard-webhooks/standard-webhooks/libraries/go"
 
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playlist/outbox"
 	"github.com/tombola-live/tombola/internal/transport/webclient"
 )
 
@@ -31,7 +31,7 @@ var client = http.Client{
 
 func newTransport() *http.Transport {
 	transport := webclient.NewTransport()
-	transport.MaxIdleConnsPerHost = playlist.MaxCollected
+	transport.MaxIdleConnsPerHost = outbox.MaxCollected
 	return transport
 }
 

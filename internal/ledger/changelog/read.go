@@ -14,7 +14,7 @@ import (
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/money"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playlist/outbox"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -48,7 +48,7 @@ func (p *Plan) StopAtHole() (after []*pb.Change) {
 
 // Read returns the plan for the files of any of a network's nodes, given what its ledger says to a redo of nothing.
 // It gives told each event that the webhook has taken.
-func Read(network proof.Key, ledger *pb.RedoResponse, delivered func(playlist.DeliveredEvent), paths ...string) (*Plan, error) {
+func Read(network proof.Key, ledger *pb.RedoResponse, delivered func(outbox.DeliveredEvent), paths ...string) (*Plan, error) {
 	lives, heirs := map[int64]*pb.Life{}, heirs{map[int64]bool{}, map[int64]int64{}}
 	for _, life := range ledger.Lives {
 		lives[money.Name(life)] = life
@@ -84,7 +84,7 @@ func Read(network proof.Key, ledger *pb.RedoResponse, delivered func(playlist.De
 	releases = slices.DeleteFunc(append(releases, ledger.Release), func(c *pb.Change) bool { return c == nil || wentBack(c) || forks.abandoned(c) })
 	past := pastOf(ledger, releases, ended, heirs)
 	for _, path := range paths {
-		err := scan(path, networkOf(network), func(playlist.DeliveredEvent) {}, func(c *pb.Change) error {
+		err := scan(path, networkOf(network), func(outbox.DeliveredEvent) {}, func(c *pb.Change) error {
 			switch id := idOf(c); {
 			case forks.abandoned(c), money.Has(lives[id.life], id.serial):
 				if why := forks.lacks(c, ledger.LastChanges[id.life]); why != "" && id.life >= ledger.ClosedBeforeUnixMs {
@@ -117,7 +117,7 @@ func Read(network proof.Key, ledger *pb.RedoResponse, delivered func(playlist.De
 }
 
 // scan passes over the lines of another network, as when a trial has left its log in the same place.
-func scan(path, network string, delivered func(playlist.DeliveredEvent), each func(*pb.Change) error) error {
+func scan(path, network string, delivered func(outbox.DeliveredEvent), each func(*pb.Change) error) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return err

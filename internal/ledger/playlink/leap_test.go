@@ -9,6 +9,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playlist/outbox"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/testutil/simnet"
 	"github.com/tombola-live/tombola/proof"
@@ -37,7 +38,7 @@ func TestASenderThatIsFarAheadGoesOnUnlessARestoreMadeItSo(t *testing.T) {
 
 // gapEvents takes channel c's events, and returns the positions of its gaps.
 func (g *gateway) gapEvents() (gaps []proof.Position) {
-	for round := (playlist.Round{}); ; {
+	for round := (outbox.Round{}); ; {
 		collected, err := g.Outbox(g.Group("c")).Collect(g.ctx(), round)
 		require.NoError(g.cluster.t, err)
 		if round.Answers = nil; len(collected.Notices) == 0 {
@@ -45,7 +46,7 @@ func (g *gateway) gapEvents() (gaps []proof.Position) {
 			return gaps
 		}
 		for _, n := range collected.Notices {
-			if round.Answers = append(round.Answers, playlist.Answer{Number: n.Number, Taken: true}); n.Turn == playlist.Gapped {
+			if round.Answers = append(round.Answers, outbox.Answer{Number: n.Number, Taken: true}); n.Turn == outbox.Gapped {
 				gaps = append(gaps, n.Position)
 			}
 		}

@@ -5,6 +5,7 @@ import (
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playlist/outbox"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 )
 
@@ -18,7 +19,7 @@ type Outbox struct {
 func (c *Client) Outbox(group int) Outbox { return Outbox{c, c.groups[group]} }
 
 // Collect says what became of the last notices, and returns the next, which may be sent at once.
-func (o Outbox) Collect(ctx context.Context, round playlist.Round) (playlist.Result, error) {
+func (o Outbox) Collect(ctx context.Context, round outbox.Round) (playlist.Result, error) {
 	return o.group.call(ctx, &pb.Command{Clock: o.client.clock, Op: &pb.Command_Collect{Collect: round.Proto()}})
 }
 
@@ -32,7 +33,7 @@ func (o Outbox) Announce(ctx context.Context) error {
 func (o Outbox) Clock(subject string) playview.Time { return o.client.Clock(subject) }
 
 // Report has a group make a notice about an account or a worker, unless it has made that one.
-func (c *Client) Report(ctx context.Context, subject string, report playlist.Report) error {
+func (c *Client) Report(ctx context.Context, subject string, report outbox.Report) error {
 	_, err := c.call(ctx, &pb.Command{Channel: subject, Op: &pb.Command_Report{Report: report.Proto()}})
 	return err
 }

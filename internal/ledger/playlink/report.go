@@ -6,7 +6,7 @@ import (
 	"time"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playlist/outbox"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/raft"
 )
@@ -14,7 +14,7 @@ import (
 const commitTimeout, commitPoll = 2 * time.Second, 10 * time.Millisecond
 
 // Report returns once the subject's group has applied a report. It fails on a node that does not lead that group.
-func (s *Server) Report(ctx context.Context, subject string, report playlist.Report) error {
+func (s *Server) Report(ctx context.Context, subject string, report outbox.Report) error {
 	g := s.groups[groupOf(subject, len(s.groups))]
 	if status := s.node.Status(g.id); leadingTerm(status) == 0 {
 		return &raft.NotLeaderError{Leader: status.Leader}

@@ -2,6 +2,7 @@ package playlink
 
 import (
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playlist/outbox"
 	"github.com/tombola-live/tombola/internal/raft"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -73,8 +74,8 @@ func (s *Server) RecentUsage(each func(channel string, total playlist.Usage)) {
 }
 
 // WaitingNotices returns those of all groups that a restore could not make again.
-func (s *Server) WaitingNotices() map[playlist.Notice]bool {
-	all := map[playlist.Notice]bool{}
+func (s *Server) WaitingNotices() map[outbox.Notice]bool {
+	all := map[outbox.Notice]bool{}
 	for _, g := range s.groups {
 		g.mu.Lock()
 		waiting := g.machine.WaitingNotices()

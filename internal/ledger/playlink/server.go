@@ -14,6 +14,7 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playlist/outbox"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/process/crash"
 	"github.com/tombola-live/tombola/internal/process/pause"
@@ -47,7 +48,7 @@ type Node interface {
 type Server struct {
 	// OnDelivered is given each start and end that the webhook has taken, and after a restart may be given it again. It must be quick.
 	// Set it before any machine is used.
-	OnDelivered func(playlist.DeliveredEvent)
+	OnDelivered func(outbox.DeliveredEvent)
 	// Started is given each channel that begins a broadcast, on the same terms.
 	Started func(channel string)
 	// SessionShown is given each session that a channel takes, on the same terms.
@@ -79,7 +80,7 @@ type Server struct {
 // NewServer returns a server with empty machines. Attach it before it runs or serves.
 func NewServer(network *identity.Network) *Server {
 	s := &Server{
-		OnDelivered: func(playlist.DeliveredEvent) {}, Started: func(string) {}, SessionShown: func(playlist.Session) {}, LastRestore: func() *Restore { return new(Restore) },
+		OnDelivered: func(outbox.DeliveredEvent) {}, Started: func(string) {}, SessionShown: func(playlist.Session) {}, LastRestore: func() *Restore { return new(Restore) },
 		born: time.Now(), pauses: pause.NewClock(pollInterval + ownPause), clocks: clocks{known: map[uint64]timedEcho{}}, calendar: newCalendar(true), writeBatcher: newWriteBatcher(),
 		links: map[*transport.Conn]*gatewayLink{}, byClock: map[uint64][]*gatewayLink{}, rounds: rounds{asking: map[*transport.Conn]struct{}{}},
 	}

@@ -27,11 +27,10 @@ const (
 
 type nonce [16]byte
 
-// Freeze relies on nonces, sessions, connections and ladder never being changed in place.
+// Freeze relies on nonces and ladder never being changed in place.
 type channel struct {
 	name      string
-	nonces    []nonce   // of the last broadcasts, newest last
-	sessions  []session // likewise, of those that had one
+	nonces    []nonce // of the last broadcasts, newest last
 	broadcast playview.Broadcast
 	ladder    []proof.Profile
 	phase     phase
@@ -51,12 +50,13 @@ type channel struct {
 
 	shown     window
 	pending   []slot // the positions from shown.next() on
-	senders   senders
+	arbiter   arbiter
 	uploadLog uploadLog
-	old       oldChannel
+	sessions  sessionLog
 
-	// connections has the one that showed each of the last sessions, or 0. It may be shorter than sessions.
-	connections []uint64
+	// Only logs before version 6 use these.
+	old        oldChannel
+	oldSenders oldSenders
 
 	// wrongOutputs is oldest first, and is never changed in place.
 	wrongOutputs []playview.WrongOutput
@@ -107,12 +107,26 @@ func (ch *channel) start(now playview.Time, cmd *start) Result {
 	if r, answered := ch.screen(cmd); answered {
 		return r
 	}
-	if refusal := ch.admit(now, cmd); refusal != 0 {
+	if cmd.UploadEpoch != 0 && cmd.UploadEpoch != ch.uploadLog.epoch {
+		return Result{Refusal: playview.ErrNotOwner}
+	}
+	air := ch.airState(now)
+	if refusal := ch.arbiter.admit(now, cmd, air); refusal != 0 {
 		return Result{Refusal: refusal}
+	}
+	if cmd.Sender.Reason.fromStandby() && !air.isFollowedBy(cmd) {
+		ch.abandonHolder(now, cmd.Displaces)
 	}
 	ch.replace(now, cmd)
 	ch.uploadLog.noteStart(ch.broadcast.Number, cmd)
 	return Result{Broadcast: ch.broadcast}
+}
+
+func (ch *channel) airState(now playview.Time) airState {
+	return airState{
+		broadcast: ch.broadcast.Number, heard: ch.heard, controlEnds: ch.control.Ends,
+		sending: ch.sending(now), ended: ch.phase == ended, uploaded: ch.uploadLog.broadcast == ch.broadcast.Number,
+	}
 }
 
 // replace puts a Start that is admitted on air.
@@ -134,7 +148,7 @@ func (ch *channel) screen(cmd *start) (r Result, answered bool) {
 		return Result{Broadcast: ch.broadcast}, true
 	case ch.control.Suspended:
 		return Result{Refusal: playview.ErrSuspended}, true
-	case ch.isReplay(session(cmd.Session), cmd.Sender.Connection):
+	case ch.sessions.isReplay(session(cmd.Session), cmd.Sender.Connection):
 		return Result{Refusal: playview.ErrReplayed}, true
 	}
 	return Result{}, false
@@ -142,7 +156,7 @@ func (ch *channel) screen(cmd *start) (r Result, answered bool) {
 
 // begin fences the newest broadcast, and puts the next on air.
 func (ch *channel) begin(now playview.Time, cmd *start) {
-	ch.noteSession(session(cmd.Session), cmd.Sender.Connection)
+	ch.sessions.add(session(cmd.Session), cmd.Sender.Connection)
 	if len(ch.nonces) == rememberedNonces {
 		ch.nonces = ch.nonces[1:]
 	}

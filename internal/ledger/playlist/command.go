@@ -5,6 +5,7 @@ import (
 	"time"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/ledger/playlist/outbox"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/protocol/pbconv"
 	"github.com/tombola-live/tombola/proof"
@@ -108,7 +109,7 @@ func SegmentOf(cmd *pb.Command) *pb.Segment {
 // Valid reports whether a command is within the limits, whatever the state.
 func Valid(cmd *pb.Command) bool {
 	if cmd.GetCollect() != nil || cmd.GetAnnounce() != nil {
-		return cmd.Channel == "" && len(cmd.GetCollect().GetAnswers()) <= MaxCollected
+		return cmd.Channel == "" && len(cmd.GetCollect().GetAnswers()) <= outbox.MaxCollected
 	}
 	if cmd.Channel == "" || !short(cmd.Channel) {
 		return false
@@ -127,7 +128,7 @@ func Valid(cmd *pb.Command) bool {
 	case *pb.Command_Start:
 		return len(op.Start.Nonce) == len(nonce{}) && validLadder(op.Start.Ladder)
 	case *pb.Command_Report:
-		return reportOf(op.Report).valid()
+		return validReport(outbox.ReportOf(op.Report))
 	case *pb.Command_UploadClaim:
 		return short(op.UploadClaim.Gateway) && short(op.UploadClaim.Displaces)
 	}
@@ -178,7 +179,7 @@ type Result struct {
 	// DueIn, beside Behind or a Lease that is granted, is the time left until the position becomes a gap, or 0 if that is unknown.
 	DueIn time.Duration
 	// Notices answers Collect. Dropped counts those that were given up since the last answer to one.
-	Notices []Notice
+	Notices []outbox.Notice
 	Dropped uint64
 	// Refused says that some notice that has been refused still waits.
 	Refused bool

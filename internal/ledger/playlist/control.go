@@ -54,10 +54,10 @@ func (m *Machine) order(ch *channel, control ChannelControl) {
 	}
 	if control.Ends > ch.control.Ends && ch.broadcast.Number > 0 && (ch.beganUnderControl || control.Suspended || control.Fresh) {
 		until := ch.broadcast.Next // An order may come after the broadcast that followed it.
-		if control.Ends > ch.senders.ends {
+		if control.Ends > ch.arbiter.ends {
 			if !control.Suspended { // After a suspension an uploader may go on.
 				ch.uploadLog.noteOrder(ch.broadcast.Number)
-				ch.senders.banish()
+				ch.oldSenders.banish()
 			}
 			m.end(ch, &pb.End{Broadcast: ch.broadcast.Number, Stopped: true})
 			until = ch.next()

@@ -6,26 +6,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/ledger/playlist/outbox"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/protocol/pbconv"
 	"github.com/tombola-live/tombola/proof"
 )
 
 // This file converts between the types that gateways work with and their messages. An absent message is the zero value.
-
-func (n Notice) proto() *pb.Notice {
-	return &pb.Notice{
-		Number: n.Number, Subject: n.Subject, Broadcast: n.Broadcast, Turn: uint32(n.Turn), Times: n.Times, At: uint64(n.At),
-		UnixMs: n.Date, Position: uint64(n.Position), Operator: n.Operator, Refusals: uint32(n.Refusals), Lost: n.Lost, Backup: n.Backup,
-	}
-}
-
-func noticeOf(m *pb.Notice) Notice {
-	return Notice{
-		Number: m.GetNumber(), Subject: m.GetSubject(), Broadcast: m.GetBroadcast(), Turn: Turn(m.GetTurn()), Times: m.GetTimes(), At: playview.Time(m.GetAt()),
-		Date: m.GetUnixMs(), Position: proof.Position(m.GetPosition()), Operator: m.GetOperator(), Refusals: uint8(m.GetRefusals()), Lost: m.GetLost(), Backup: m.GetBackup(),
-	}
-}
 
 // Proto returns the reading's message.
 func (r Reading) Proto() *pb.Reading { return &pb.Reading{Clock: r.Clock, Ms: r.Ms} }
@@ -40,22 +27,6 @@ func (b ChannelControl) Proto() *pb.ChannelControl {
 func controlOf(m *pb.ChannelControl) ChannelControl {
 	return ChannelControl{m.GetEnds(), m.GetSuspended(), m.GetFresh(), playview.AccessFromProto(m.GetAccess()), recordingOrderOf(m.GetRecording()), m.GetRecordingLog()}
 }
-
-// Proto returns the report's message.
-func (r Report) Proto() *pb.Report {
-	return &pb.Report{Turn: uint32(r.Turn), Times: r.Times, Operator: r.Operator, Lost: r.Lost}
-}
-
-func reportOf(m *pb.Report) *Report { return &Report{Turn(m.Turn), m.Times, m.Operator, m.Lost} }
-
-// Proto returns the Collect that ends the round.
-func (r Round) Proto() *pb.Collect {
-	return &pb.Collect{Answers: pbconv.Slice(r.Answers, func(a Answer) *pb.Collect_Answer {
-		return &pb.Collect_Answer{Number: a.Number, Taken: a.Taken, WaitMs: a.WaitMs}
-	})}
-}
-
-func answerOf(m *pb.Collect_Answer) Answer { return Answer{m.Number, m.Taken, m.WaitMs} }
 
 // Proto returns the sender's message.
 func (s Sender) Proto() *pb.Sender {
@@ -84,7 +55,7 @@ func (r *Result) Encode() []byte {
 	m := &pb.Result{
 		Refusal: uint32(r.Refusal), Reopened: r.Reopened, DueInMs: uint64(r.DueIn.Milliseconds()),
 		Broadcast: r.Broadcast.Number, Next: uint64(r.Broadcast.Next),
-		Notices: pbconv.Slice(r.Notices, Notice.proto), Dropped: r.Dropped, Refused: r.Refused,
+		Notices: pbconv.Slice(r.Notices, outbox.Notice.Proto), Dropped: r.Dropped, Refused: r.Refused,
 		Uploads: r.Uploads.proto(), Committed: r.Committed.Proto(),
 	}
 	if r.Entry != nil {
@@ -100,7 +71,7 @@ func DecodeResult(data []byte) (Result, error) {
 	r := Result{
 		Refusal: playview.Refusal(m.Refusal), Reopened: m.Reopened, DueIn: time.Duration(m.DueInMs) * time.Millisecond,
 		Broadcast: playview.Broadcast{Number: m.Broadcast, Next: proof.Position(m.Next)},
-		Notices:   pbconv.Slice(m.Notices, noticeOf), Dropped: m.Dropped, Refused: m.Refused,
+		Notices:   pbconv.Slice(m.Notices, outbox.NoticeOf), Dropped: m.Dropped, Refused: m.Refused,
 		Uploads: uploadsOf(m.Uploads), Committed: playview.CommittedPartsOf(m.Committed),
 	}
 	if m.Entry != nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/tombola-live/tombola/internal/ledger/playlist/outbox"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -12,17 +13,17 @@ import (
 type debut struct {
 	broadcast uint64
 	from, to  proof.Position
-	end       Turn
+	end       outbox.Turn
 	backup    bool
 }
 
 // end returns how an unlisted broadcast has ended, or 0.
-func (a announced) end() Turn {
+func (a announced) end() outbox.Turn {
 	switch a {
 	case unlistedFinished:
-		return Finished
+		return outbox.Finished
 	case unlistedStopped:
-		return Stopped
+		return outbox.Stopped
 	default:
 		return 0
 	}
@@ -31,7 +32,7 @@ func (a announced) end() Turn {
 // putOff keeps the notices of a broadcast that was so announced, and whose positions end before to.
 func (m *Machine) putOff(ch *channel, b playview.Broadcast, backup bool, was announced, to proof.Position) {
 	if was >= unlisted {
-		ch.debuts = append(ch.debuts, debut{b.Number, b.Next, to, cmp.Or(was.end(), Replaced), backup})
+		ch.debuts = append(ch.debuts, debut{b.Number, b.Next, to, cmp.Or(was.end(), outbox.Replaced), backup})
 	}
 	for i := range ch.debuts {
 		ch.debuts[i].to = min(ch.debuts[i].to, to) // A start may take positions back.
@@ -41,8 +42,8 @@ func (m *Machine) putOff(ch *channel, b playview.Broadcast, backup bool, was ann
 
 // announceGap lets the gaps that one batch shows in a row share a letter, so that an outage does not fill the queue.
 func (m *Machine) announceGap(ch *channel, position proof.Position, batchHasGap bool) {
-	if ch.announcesGaps && (!batchHasGap || m.version < version7 || !m.outbox.lengthenRun(m.now, ch.name, position)) {
-		m.post(Notice{Subject: ch.name, Turn: Gapped, Position: position})
+	if ch.announcesGaps && (!batchHasGap || m.version < version7 || !m.outbox.LengthenRun(m.now, ch.name, position)) {
+		m.post(outbox.Notice{Subject: ch.name, Turn: outbox.Gapped, Position: position})
 	}
 }
 
@@ -56,15 +57,15 @@ func (m *Machine) announceShown(ch *channel, e *playview.Entry) {
 		return
 	}
 	// Each that was replaced brings its successor with it.
-	for turn := Started; len(ch.debuts) > 0; turn = Resumed {
+	for turn := outbox.Started; len(ch.debuts) > 0; turn = outbox.Resumed {
 		d := ch.debuts[0]
-		m.post(Notice{Subject: ch.name, Broadcast: d.broadcast, Turn: turn, Backup: d.backup})
-		m.post(Notice{Subject: ch.name, Broadcast: d.broadcast, Turn: d.end})
-		if ch.debuts = ch.debuts[1:]; d.end != Replaced {
+		m.post(outbox.Notice{Subject: ch.name, Broadcast: d.broadcast, Turn: turn, Backup: d.backup})
+		m.post(outbox.Notice{Subject: ch.name, Broadcast: d.broadcast, Turn: d.end})
+		if ch.debuts = ch.debuts[1:]; d.end != outbox.Replaced {
 			return
 		}
 	}
 	if ch.announced >= unlisted {
-		m.announceNewest(ch, Resumed)
+		m.announceNewest(ch, outbox.Resumed)
 	}
 }

@@ -7,26 +7,29 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/ledger/playlist/outbox"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 )
 
 func TestARestoredGroupSaysOnlyWhatTheWebhookHasNotHeard(t *testing.T) {
-	notice := func(broadcast uint64, turn Turn, times uint32) string { return fmt.Sprint(broadcast, turn, times) }
+	notice := func(broadcast uint64, turn outbox.Turn, times uint32) string {
+		return fmt.Sprint(broadcast, turn, times)
+	}
 	for name, test := range map[string]struct {
 		// By the backup, the first broadcast had got so far, and none of its notices had been taken.
 		steps     int
-		delivered DeliveredEvent
+		delivered outbox.DeliveredEvent
 		want      []string
 	}{
-		"a channel that is new":           {0, DeliveredEvent{"news", 1, 0, true, false}, []string{notice(1, Lost, 0)}},
-		"one that has come and gone":      {0, DeliveredEvent{"news", 1, 0, false, false}, nil},
-		"one that has since been listed":  {1, DeliveredEvent{"news", 1, 0, true, false}, []string{notice(1, Lost, 0)}},
-		"one that is still on air":        {2, DeliveredEvent{"news", 1, 0, true, false}, []string{notice(1, Lost, 0)}},
-		"one that has ended":              {2, DeliveredEvent{"news", 1, 0, false, false}, nil},
-		"one that was lost and came back": {2, DeliveredEvent{"news", 1, 1, true, false}, []string{notice(1, Lost, 1)}},
-		"one that has a successor":        {2, DeliveredEvent{"news", 5, 0, true, false}, []string{notice(5, Lost, 0)}},
-		"an end that was never taken":     {3, DeliveredEvent{"news", 1, 0, true, false}, []string{notice(1, Finished, 0)}},
-		"an end that was":                 {3, DeliveredEvent{"news", 1, 0, false, false}, nil},
+		"a channel that is new":           {0, outbox.DeliveredEvent{Channel: "news", Broadcast: 1, Times: 0, OnAir: true, Convicted: false}, []string{notice(1, outbox.Lost, 0)}},
+		"one that has come and gone":      {0, outbox.DeliveredEvent{Channel: "news", Broadcast: 1, Times: 0, OnAir: false, Convicted: false}, nil},
+		"one that has since been listed":  {1, outbox.DeliveredEvent{Channel: "news", Broadcast: 1, Times: 0, OnAir: true, Convicted: false}, []string{notice(1, outbox.Lost, 0)}},
+		"one that is still on air":        {2, outbox.DeliveredEvent{Channel: "news", Broadcast: 1, Times: 0, OnAir: true, Convicted: false}, []string{notice(1, outbox.Lost, 0)}},
+		"one that has ended":              {2, outbox.DeliveredEvent{Channel: "news", Broadcast: 1, Times: 0, OnAir: false, Convicted: false}, nil},
+		"one that was lost and came back": {2, outbox.DeliveredEvent{Channel: "news", Broadcast: 1, Times: 1, OnAir: true, Convicted: false}, []string{notice(1, outbox.Lost, 1)}},
+		"one that has a successor":        {2, outbox.DeliveredEvent{Channel: "news", Broadcast: 5, Times: 0, OnAir: true, Convicted: false}, []string{notice(5, outbox.Lost, 0)}},
+		"an end that was never taken":     {3, outbox.DeliveredEvent{Channel: "news", Broadcast: 1, Times: 0, OnAir: true, Convicted: false}, []string{notice(1, outbox.Finished, 0)}},
+		"an end that was":                 {3, outbox.DeliveredEvent{Channel: "news", Broadcast: 1, Times: 0, OnAir: false, Convicted: false}, nil},
 	} {
 		for _, pauseMs := range []int64{0, 2 * playview.OffAir.Milliseconds()} {
 			t.Run(fmt.Sprint(name, " after ", pauseMs), func(t *testing.T) {
@@ -46,7 +49,7 @@ func TestARestoredGroupSaysOnlyWhatTheWebhookHasNotHeard(t *testing.T) {
 				l.apply(test.delivered.Command())
 				l.wait(2 * playview.Silence.Milliseconds())
 				var got []string
-				for _, n := range l.deliver(broadcastQueue) {
+				for _, n := range l.deliver(outbox.BroadcastQueue) {
 					got = append(got, notice(n.Broadcast, n.Turn, n.Times))
 				}
 				require.Equal(t, test.want, got)
@@ -59,28 +62,28 @@ func TestABroadcastThatGoesOnAfterARestoreIsResumedUnderANewCount(t *testing.T) 
 	l := newLeader()
 	l.startAnnounced("first")
 	l.wait(playview.OffAir.Milliseconds())
-	l.apply(DeliveredEvent{"news", 1, 2, false, false}.Command())
+	l.apply(outbox.DeliveredEvent{Channel: "news", Broadcast: 1, Times: 2, OnAir: false, Convicted: false}.Command())
 	l.list("news", 30_000)
-	notices := l.deliver(broadcastQueue)
+	notices := l.deliver(outbox.BroadcastQueue)
 	require.Len(t, notices, 1)
-	require.Equal(t, DeliveredEvent{"news", 1, 3, true, false}, notices[0].delivered())
+	require.Equal(t, outbox.DeliveredEvent{Channel: "news", Broadcast: 1, Times: 3, OnAir: true, Convicted: false}, notices[0].Delivered())
 }
 
 func TestABroadcastThatSendsAllThroughARestoreStillEnds(t *testing.T) {
-	for onAir, want := range map[bool][]DeliveredEvent{
-		true:  {{"news", 1, 1, false, false}},
-		false: {{"news", 1, 2, true, false}, {"news", 1, 2, false, false}},
+	for onAir, want := range map[bool][]outbox.DeliveredEvent{
+		true:  {{Channel: "news", Broadcast: 1, Times: 1, OnAir: false, Convicted: false}},
+		false: {{Channel: "news", Broadcast: 1, Times: 2, OnAir: true, Convicted: false}, {Channel: "news", Broadcast: 1, Times: 2, OnAir: false, Convicted: false}},
 	} {
 		l := newLeader()
 		l.wait(playview.Silence.Milliseconds())
 		l.startAnnounced("first")
-		l.apply(DeliveredEvent{"news", 1, 1, onAir, false}.Command())
+		l.apply(outbox.DeliveredEvent{Channel: "news", Broadcast: 1, Times: 1, OnAir: onAir, Convicted: false}.Command())
 		l.list("news", 30_000)
 		l.apply(newEnd("news", 1, 0))
-		var got []DeliveredEvent
-		for _, n := range l.deliver(broadcastQueue) {
-			require.NotEqual(t, Lost, n.Turn)
-			got = append(got, n.delivered())
+		var got []outbox.DeliveredEvent
+		for _, n := range l.deliver(outbox.BroadcastQueue) {
+			require.NotEqual(t, outbox.Lost, n.Turn)
+			got = append(got, n.Delivered())
 		}
 		require.Equal(t, want, got)
 	}
@@ -88,16 +91,16 @@ func TestABroadcastThatSendsAllThroughARestoreStillEnds(t *testing.T) {
 
 func TestARestoredGroupAnnouncesOnlyTheConvictionsThatTheWebhookHasNotHeard(t *testing.T) {
 	convict := func(l *leader, worker string, overturned uint32) {
-		l.apply(&pb.Command{Channel: worker, Op: &pb.Command_Report{Report: Report{Turn: Convicted, Times: overturned}.Proto()}})
+		l.apply(&pb.Command{Channel: worker, Op: &pb.Command_Report{Report: outbox.Report{Turn: outbox.Convicted, Times: overturned}.Proto()}})
 	}
 	lost, restored := newLeader(), newLeader()
 	convict(lost, "waiting at the backup", 0)
 	convict(lost, "since", 0)
 	convict(restored, "waiting at the backup", 0)
 	convict(restored, "never taken", 0)
-	var answers []Answer
+	var answers []outbox.Answer
 	for _, n := range lost.collect(1).Notices {
-		answers = append(answers, Answer{Number: n.Number, Taken: true})
+		answers = append(answers, outbox.Answer{Number: n.Number, Taken: true})
 	}
 	for _, delivered := range lost.apply(newCollect(0, answers)).Delivered {
 		restored.apply(delivered.Command())
@@ -106,7 +109,7 @@ func TestARestoredGroupAnnouncesOnlyTheConvictionsThatTheWebhookHasNotHeard(t *t
 	convict(restored, "since", 0)
 	convict(restored, "since", 1)
 	var got []string
-	for _, n := range restored.deliver(convictionQueue) {
+	for _, n := range restored.deliver(outbox.ConvictionQueue) {
 		got = append(got, fmt.Sprint(n.Subject, " ", n.Times))
 	}
 	require.Equal(t, []string{"never taken 0", "since 1"}, got)

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/ledger/playlist/outbox"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof"
@@ -135,8 +136,8 @@ func newControl(channel string, control ChannelControl) *pb.Command {
 	return &pb.Command{Channel: channel, Op: &pb.Command_ChannelControl{ChannelControl: control.Proto()}}
 }
 
-func newCollect(gateway uint64, answers []Answer) *pb.Command {
-	return &pb.Command{Clock: gateway, Op: &pb.Command_Collect{Collect: Round{answers}.Proto()}}
+func newCollect(gateway uint64, answers []outbox.Answer) *pb.Command {
+	return &pb.Command{Clock: gateway, Op: &pb.Command_Collect{Collect: outbox.Round{Answers: answers}.Proto()}}
 }
 
 // from has a command come from a gateway, about a moment that was ageMs ago.

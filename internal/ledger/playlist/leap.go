@@ -1,6 +1,7 @@
 package playlist
 
 import (
+	"github.com/tombola-live/tombola/internal/ledger/playlist/outbox"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -48,7 +49,7 @@ func (m *Machine) interrupt(ch *channel) {
 	if ch.announced != announcedOnAir || m.version < version6 {
 		return
 	}
-	m.announce(ch, ch.broadcast.Number, Interrupted)
+	m.announce(ch, ch.broadcast.Number, outbox.Interrupted)
 	ch.announced, ch.heard = announcedLost, min(ch.heard, m.now-min(m.now, playview.Time(0).Add(playview.OffAir)))
 }
 
@@ -56,15 +57,10 @@ func (m *Machine) announceLeap(ch *channel, from, to proof.Position) {
 	if !ch.announcesGaps {
 		return
 	}
-	lost, room := uint64(to-from), uint64(MaxLeap)
-	for i := range m.outbox.letters[gapQueue] {
-		if l := &m.outbox.letters[gapQueue][i]; l.Subject == ch.name {
-			room -= min(l.events(), room)
-		}
-	}
-	told := min(lost, room)
-	if m.outbox.dropped += lost - told; told > 0 {
-		m.post(Notice{Subject: ch.name, Turn: Gapped, Position: to - proof.Position(told), Times: uint32(told - 1)})
+	lost := uint64(to - from)
+	told := min(lost, MaxLeap-min(m.outbox.WaitingGaps(ch.name), MaxLeap))
+	if m.outbox.CountDropped(lost - told); told > 0 {
+		m.post(outbox.Notice{Subject: ch.name, Turn: outbox.Gapped, Position: to - proof.Position(told), Times: uint32(told - 1)})
 	}
 }
 

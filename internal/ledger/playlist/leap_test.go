@@ -8,6 +8,7 @@ import (
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/deadlines"
+	"github.com/tombola-live/tombola/internal/ledger/playlist/outbox"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -55,7 +56,7 @@ func TestEverySegmentOfALongOutageIsAGap(t *testing.T) {
 				require.Equal(t, min(view.First, 1), proof.Position(view.Discontinuities), "the first entry had one")
 			}
 
-			gaps := l.deliver(gapQueue)
+			gaps := l.deliver(outbox.GapQueue)
 			require.Len(t, gaps, int(next-1))
 			for i, n := range gaps {
 				require.Equal(t, []any{proof.Position(i + 1), uint32(0)}, []any{n.Position, n.Times})
@@ -66,9 +67,9 @@ func TestEverySegmentOfALongOutageIsAGap(t *testing.T) {
 
 func TestARepeatedAnswerSkipsNoGapOfALeap(t *testing.T) {
 	l := onAirWithNotices(t)
-	l.deliver(broadcastQueue)
+	l.deliver(outbox.BroadcastQueue)
 	l.apply(leapTo(1000))
-	taken := Answer{Number: l.collect(1).Notices[0].Number, Taken: true}
+	taken := outbox.Answer{Number: l.collect(1).Notices[0].Number, Taken: true}
 	l.collect(1, taken)
 	require.EqualValues(t, 2, l.collect(1, taken).Notices[0].Position)
 }
@@ -95,7 +96,7 @@ func TestLeapsHoldUpNoOtherChannelsGaps(t *testing.T) {
 		start.GetStart().Announce = uint32(AnnounceAll)
 		l.apply(start, newLeap(channel, 1, p))
 	}
-	for i := range 2 * MaxCollected {
+	for i := range 2 * outbox.MaxCollected {
 		leap(fmt.Sprint("liar", i), MaxLeap)
 	}
 	const lost = 20
@@ -106,14 +107,14 @@ func TestLeapsHoldUpNoOtherChannelsGaps(t *testing.T) {
 	l.apply(gap)
 
 	told := map[string]int{}
-	var answers []Answer
+	var answers []outbox.Answer
 	for round := range 4 * lost {
 		l.wait(1)
 		notices := l.collect(1, answers...).Notices
 		answers = nil
 		for _, n := range notices {
 			told[n.Subject]++
-			answers = append(answers, Answer{Number: n.Number, Taken: true})
+			answers = append(answers, outbox.Answer{Number: n.Number, Taken: true})
 		}
 		require.Equal(t, 1, told["news"], "round %d", round)
 	}

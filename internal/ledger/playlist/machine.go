@@ -6,6 +6,7 @@ import (
 	"container/heap"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/ledger/playlist/outbox"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/protocol/pbconv"
 	"github.com/tombola-live/tombola/proof"
@@ -20,7 +21,7 @@ type Machine struct {
 	epochBegan playview.Time
 	channels   map[string]*channel
 	timerHeap  timerHeap
-	outbox     outbox
+	outbox     outbox.Outbox
 	// date is that of the last batch, in Unix ms.
 	date uint64
 	// restored is the last restore that the group has leapt past.
@@ -51,7 +52,7 @@ type Outcome struct {
 	// Sessions has those that no other connection may now show.
 	Sessions []Session
 	// Delivered has the starts and ends that the webhook's service has now taken.
-	Delivered []DeliveredEvent
+	Delivered []outbox.DeliveredEvent
 }
 
 // Now returns the group's clock.
@@ -120,7 +121,8 @@ func (m *Machine) beginEpoch(b *pb.Batch, out *Outcome) {
 		clocks[r.Clock] = r.Ms
 	}
 	for _, ch := range m.timerHeap {
-		ch.senders.redate(m.now, clocks)
+		ch.arbiter.redate(m.now, clocks)
+		ch.oldSenders.forgetUploadDates()
 		if m.version >= version7 {
 			ch.uploadLog.age(outage)
 		}
@@ -142,7 +144,7 @@ func (m *Machine) run(cmd *pb.Command, hour uint32, out *Outcome) (r Result) {
 	}
 	switch op := cmd.Op.(type) {
 	case *pb.Command_Collect:
-		r = m.outbox.collect(m.now, cmd.Clock, pbconv.Slice(op.Collect.Answers, answerOf), out)
+		r = m.collect(cmd.Clock, pbconv.Slice(op.Collect.Answers, outbox.AnswerOf), out)
 	case *pb.Command_Announce:
 		m.announceAll(out)
 	case *pb.Command_Forget:
@@ -154,9 +156,9 @@ func (m *Machine) run(cmd *pb.Command, hour uint32, out *Outcome) (r Result) {
 	case *pb.Command_LookUp:
 		r = m.lookUp(cmd.Channel, op.LookUp)
 	case *pb.Command_Report:
-		m.report(cmd.Channel, reportOf(op.Report))
+		m.report(cmd.Channel, outbox.ReportOf(op.Report))
 	case *pb.Command_DeliveredEvent:
-		m.catchUp(deliveredEventOf(cmd.Channel, op.DeliveredEvent.Broadcast, Turn(op.DeliveredEvent.Turn), op.DeliveredEvent.Times), out)
+		m.catchUp(outbox.DeliveredEventOf(cmd.Channel, op.DeliveredEvent.Broadcast, outbox.Turn(op.DeliveredEvent.Turn), op.DeliveredEvent.Times), out)
 	default:
 		mayBeNew := cmd.GetStart() != nil || cmd.GetChannelControl() != nil || cmd.GetUploadClaim() != nil || cmd.GetWithdraw().GetEarlierBroadcast() != 0
 		ch, refusal := m.channel(cmd.Channel, mayBeNew)

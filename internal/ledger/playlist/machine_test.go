@@ -215,5 +215,5 @@ func TestASessionStartsOneBroadcast(t *testing.T) {
 	require.Equal(t, playview.ErrReplayed, start("recording", 1).Refusal)
 	require.Equal(t, before, l.machine.View("c"))
 	require.Zero(t, start("one more", 1<<60).Refusal)
-	require.Len(t, l.machine.channels["c"].sessions, rememberedSessions)
+	require.Len(t, l.machine.channels["c"].sessions.seen, rememberedSessions)
 }

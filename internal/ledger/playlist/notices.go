@@ -5,34 +5,12 @@ import (
 	"strings"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/ledger/playlist/outbox"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
 
 // This file says when a group makes a notice. Only the group knows of every start, end and gap.
-
-// A Turn is what a notice says.
-type Turn uint8
-
-// The turns. A broadcast has Started once it has listed a segment, or has Resumed if it took the place of one that was on air.
-// One that is Lost can be Resumed too, and then it ends once more.
-const (
-	Finished Turn = iota + 1
-	Stopped
-	Replaced
-	Lost
-	Resumed
-	Started
-	Gapped
-	FundsLow
-	FundsEmpty
-	Convicted
-	// Interrupted is like Lost, for a broadcast that an outage has put too far ahead of its playlist.
-	Interrupted
-	// The subject of these two is a recording's ID.
-	RecordingReady
-	RecordingGapped
-)
 
 // An Announcement says which notices a broadcast asks for.
 type Announcement uint8
@@ -44,50 +22,6 @@ const (
 	announceEnds
 	AnnounceAll
 )
-
-// A Notice says what has happened to a channel, an account or a worker.
-type Notice struct {
-	// Number counts the group's notices from 0.
-	Number uint64
-	// Subject is the name of the channel or the account, or the worker's key.
-	Subject   string
-	Broadcast uint64
-	Turn      Turn
-	// Times is how often the broadcast has come back, or the worker's conviction was overturned.
-	// In a gap that waits, it is how many more follow, at the next positions and numbers.
-	Times uint32
-	At    playview.Time
-	// Date is in Unix ms. It is 0 in a notice from a log before version 5.
-	Date     uint64
-	Position proof.Position
-	Operator string
-	// Refusals counts the attempts at it that failed, up to 255.
-	Refusals uint8
-	// Lost counts the entries of a recording's gap. Times is the number of the first.
-	Lost uint32
-	// Backup says that a broadcast which has Started or Resumed comes by a backup URL.
-	Backup bool
-}
-
-// events is how many a notice that waits stands for.
-func (n *Notice) events() uint64 {
-	if n.Turn == Gapped {
-		return 1 + uint64(n.Times)
-	}
-	return 1
-}
-
-// A Report is a gateway's word of what the money group did, or a recorder's of a recording. Its fields are a Notice's.
-type Report struct {
-	Turn     Turn
-	Times    uint32
-	Operator string
-	Lost     uint32
-}
-
-func (r *Report) valid() bool {
-	return slices.Contains([]Turn{FundsLow, FundsEmpty, Convicted, RecordingReady, RecordingGapped}, r.Turn) && short(r.Operator)
-}
 
 // announced is what the notices so far say of a channel's newest broadcast.
 type announced uint8
@@ -104,9 +38,9 @@ const (
 	unlistedStopped
 )
 
-func (m *Machine) announce(ch *channel, broadcast uint64, turn Turn) {
-	backup := ch.senders.newest.Backup && (turn == Started || turn == Resumed)
-	m.post(Notice{Subject: ch.name, Broadcast: broadcast, Turn: turn, Times: ch.resumes, Backup: backup})
+func (m *Machine) announce(ch *channel, broadcast uint64, turn outbox.Turn) {
+	backup := ch.arbiter.newest.Backup && (turn == outbox.Started || turn == outbox.Resumed)
+	m.post(outbox.Notice{Subject: ch.name, Broadcast: broadcast, Turn: turn, Times: ch.resumes, Backup: backup})
 }
 
 func (ch *channel) sending(now playview.Time) bool {
@@ -124,14 +58,14 @@ func (m *Machine) start(ch *channel, cmd *start) Result {
 
 // announceStart runs a Start by some rule, and makes the notices that follow if it begins a broadcast.
 func (m *Machine) announceStart(ch *channel, cmd *start, run func(playview.Time, *start) Result) Result {
-	last, lastSender := ch.broadcast, ch.senders.newest
+	last, lastSender := ch.broadcast, ch.arbiter.newest
 	succeeds := ch.announced == announcedOnAir || ch.announced == unlistedSuccessor && ch.sending(m.now)
 	result := run(m.now, cmd)
 	if ch.broadcast.Number == last.Number {
 		return result
 	}
 	if ch.announced == announcedOnAir {
-		m.announce(ch, last.Number, Replaced)
+		m.announce(ch, last.Number, outbox.Replaced)
 	}
 	m.putOff(ch, last, lastSender.Backup, ch.announced, ch.broadcast.Next)
 	ch.announcesGaps = cmd.Announce != AnnounceNothing
@@ -173,9 +107,9 @@ func (m *Machine) end(ch *channel, cmd *pb.End) Result {
 	if result.Refusal != 0 {
 		return result
 	}
-	turn, later := Finished, unlistedFinished
+	turn, later := outbox.Finished, unlistedFinished
 	if cmd.Stopped {
-		turn, later = Stopped, unlistedStopped
+		turn, later = outbox.Stopped, unlistedStopped
 	}
 	switch ch.announced {
 	case announcedOnAir:
@@ -202,15 +136,15 @@ func (m *Machine) noteFirstListing(ch *channel) {
 	if atOnce := ch.announced == unlistedSuccessor && m.version >= version5; !atOnce && (ch.announced < unlisted || !ch.hasListed()) {
 		return
 	}
-	turn := Started
+	turn := outbox.Started
 	if ch.announced == unlistedSuccessor {
-		turn = Resumed
+		turn = outbox.Resumed
 	}
 	m.announceNewest(ch, turn)
 }
 
 // announceNewest tells of a broadcast that has been unlisted, and of its end if it has had one.
-func (m *Machine) announceNewest(ch *channel, turn Turn) {
+func (m *Machine) announceNewest(ch *channel, turn outbox.Turn) {
 	end := ch.announced.end()
 	m.announce(ch, ch.broadcast.Number, turn)
 	if ch.announced = announcedOnAir; end != 0 {
@@ -224,10 +158,33 @@ func (m *Machine) noteSilence(ch *channel) {
 	switch sending := ch.sending(m.now); {
 	case ch.announced == announcedOnAir && !sending:
 		ch.announced = announcedLost
-		m.announce(ch, ch.broadcast.Number, Lost)
+		m.announce(ch, ch.broadcast.Number, outbox.Lost)
 	case ch.announced == announcedLost && sending:
 		ch.announced = announcedOnAir
 		ch.resumes++
-		m.announce(ch, ch.broadcast.Number, Resumed)
+		m.announce(ch, ch.broadcast.Number, outbox.Resumed)
 	}
+}
+
+func (m *Machine) post(n outbox.Notice) { m.outbox.Post(m.now, m.date, n) }
+
+func validReport(r *outbox.Report) bool { return r.Valid() && short(r.Operator) }
+
+// report posts what a gateway has seen, unless one has said so already.
+func (m *Machine) report(subject string, r *outbox.Report) {
+	if m.outbox.IsNews(m.now, subject, r) {
+		m.post(outbox.Notice{Subject: subject, Turn: r.Turn, Times: r.Times, Operator: r.Operator, Lost: r.Lost})
+	}
+}
+
+// Reported says whether the group has lately taken this report.
+func (m *Machine) Reported(subject string, r outbox.Report) bool {
+	return m.outbox.HasMention(subject, &r)
+}
+
+// collect runs Collect.
+func (m *Machine) collect(gateway uint64, answers []outbox.Answer, out *Outcome) Result {
+	c := m.outbox.Collect(m.now, gateway, answers)
+	out.Delivered = append(out.Delivered, c.Delivered...)
+	return Result{Notices: c.Notices, Dropped: c.Dropped, Refused: c.Refused}
 }

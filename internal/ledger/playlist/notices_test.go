@@ -10,6 +10,7 @@ import (
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/deadlines"
+	"github.com/tombola-live/tombola/internal/ledger/playlist/outbox"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -47,11 +48,11 @@ func TestEveryEndOfABroadcastIsAnnouncedOnce(t *testing.T) {
 	l.restart(t)
 
 	var turns []string
-	for _, n := range l.deliver(broadcastQueue) {
+	for _, n := range l.deliver(outbox.BroadcastQueue) {
 		turns = append(turns, fmt.Sprint(n.Broadcast, n.Turn, n.Times))
 	}
 	require.Equal(t, []string{
-		fmt.Sprint(1, Lost, 0), fmt.Sprint(1, Resumed, 1), fmt.Sprint(1, Replaced, 1), fmt.Sprint(2, Stopped, 0), fmt.Sprint(3, Finished, 0),
+		fmt.Sprint(1, outbox.Lost, 0), fmt.Sprint(1, outbox.Resumed, 1), fmt.Sprint(1, outbox.Replaced, 1), fmt.Sprint(2, outbox.Stopped, 0), fmt.Sprint(3, outbox.Finished, 0),
 	}, turns)
 }
 
@@ -91,12 +92,12 @@ func TestABroadcastIsAnnouncedOnceItHasListedASegment(t *testing.T) {
 	decide(listingBy("gateway-1"))
 
 	var turns []string
-	for _, n := range l.deliver(broadcastQueue) {
+	for _, n := range l.deliver(outbox.BroadcastQueue) {
 		turns = append(turns, fmt.Sprint(n.Broadcast, n.Turn))
 	}
 	require.Equal(t, []string{
-		fmt.Sprint(2, Started), fmt.Sprint(2, Finished), fmt.Sprint(3, Started), fmt.Sprint(3, Replaced),
-		fmt.Sprint(4, Resumed), fmt.Sprint(4, Replaced), fmt.Sprint(5, Resumed), fmt.Sprint(5, Lost), fmt.Sprint(6, Started),
+		fmt.Sprint(2, outbox.Started), fmt.Sprint(2, outbox.Finished), fmt.Sprint(3, outbox.Started), fmt.Sprint(3, outbox.Replaced),
+		fmt.Sprint(4, outbox.Resumed), fmt.Sprint(4, outbox.Replaced), fmt.Sprint(5, outbox.Resumed), fmt.Sprint(5, outbox.Lost), fmt.Sprint(6, outbox.Started),
 	}, turns)
 }
 
@@ -136,8 +137,8 @@ func TestABroadcastThatIsOverBeforeItsFirstListingIsAnnouncedAllTheSame(t *testi
 			l.restart(t)
 		}
 		var got []string
-		for _, n := range l.deliver(broadcastQueue) {
-			got = append(got, fmt.Sprint(n.Broadcast, " ", map[Turn]string{Started: "Started", Resumed: "Resumed", Finished: "Finished", Replaced: "Replaced", Lost: "Lost"}[n.Turn]))
+		for _, n := range l.deliver(outbox.BroadcastQueue) {
+			got = append(got, fmt.Sprint(n.Broadcast, " ", map[outbox.Turn]string{outbox.Started: "Started", outbox.Resumed: "Resumed", outbox.Finished: "Finished", outbox.Replaced: "Replaced", outbox.Lost: "Lost"}[n.Turn]))
 		}
 		assert.Equal(t, want, strings.Join(got, ", "), steps)
 		assert.Empty(t, l.machine.channels["news"].debuts, steps)
@@ -151,10 +152,10 @@ func TestABroadcastThatBeganWithoutAWebhookIsAnnouncedOnceAGatewayHasOne(t *test
 	l.apply(announce, announce, l.openOf("news", 1, 1, "lost", 1, 0))
 	l.wait(deadlines.Gap.Milliseconds())
 	l.apply(announce, newEnd("news", 1, 2), announce)
-	require.Len(t, l.twin(t).deliver(gapQueue), 1)
-	var turns []Turn
-	for _, n := range l.deliver(broadcastQueue) {
+	require.Len(t, l.twin(t).deliver(outbox.GapQueue), 1)
+	var turns []outbox.Turn
+	for _, n := range l.deliver(outbox.BroadcastQueue) {
 		turns = append(turns, n.Turn)
 	}
-	require.Equal(t, []Turn{Started, Finished}, turns)
+	require.Equal(t, []outbox.Turn{outbox.Started, outbox.Finished}, turns)
 }

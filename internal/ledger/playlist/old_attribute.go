@@ -27,7 +27,7 @@ func (ch *channel) inquire(now playview.Time, cmd origin, file *File, closing bo
 
 // attribute records a file as its uploader's. The result is zero if it may be listed, now or after a Start.
 func (ch *channel) attribute(now playview.Time, v *visit) (*uploader, oldResult) {
-	s := &ch.senders
+	s := &ch.oldSenders
 	for i := range s.uploaders {
 		u := &s.uploaders[i]
 		if u.last.Hash == 0 && v.is(&u.last) {
@@ -96,7 +96,7 @@ func (ch *channel) attribute(now playview.Time, v *visit) (*uploader, oldResult)
 // queue keeps an uploader's files in order when they are at several gateways, each of which would fence the others.
 func (ch *channel) queue(now playview.Time, u *uploader, v *visit) playview.Refusal {
 	a := &u.ahead
-	placed := slices.ContainsFunc(ch.senders.run(), func(f fate) bool { return f.Number >= a.number && f.placed(ch.pending) })
+	placed := slices.ContainsFunc(ch.oldSenders.run(), func(f fate) bool { return f.Number >= a.number && f.placed(ch.pending) })
 	switch {
 	case placed, now >= a.until, v.Number < a.number:
 		*a = passage{v.Number, v.gateway, now.Add(dueSlack)}
@@ -107,7 +107,7 @@ func (ch *channel) queue(now playview.Time, u *uploader, v *visit) playview.Refu
 }
 
 // detain keeps a rival out until the uploader on air is overdue. Of two that have waited for that, as an encoder's variants do, the first may start first.
-func (s *senders) detain(now playview.Time, v *visit, u, on *uploader) playview.Refusal {
+func (s *oldSenders) detain(now playview.Time, v *visit, u, on *uploader) playview.Refusal {
 	due := on.due()
 	if slices.ContainsFunc(s.uploaders, func(first uploader) bool {
 		return first.role == rival && first.since < u.since && first.since >= on.heard
@@ -126,11 +126,11 @@ func (s *senders) detain(now playview.Time, v *visit, u, on *uploader) playview.
 // mayClose judges a closing playlist by the name of its last file. If that does not show it to be from the uploader on air, that one has finished if no more comes.
 func (ch *channel) mayClose(now playview.Time, v *visit) playview.Refusal {
 	ends := func(u uploader) bool { return u.last.Number == v.Number && u.last.Name == v.Name }
-	on := ch.senders.incumbent()
+	on := ch.oldSenders.incumbent()
 	if on == nil || ch.phase != onAir {
 		return 0
 	}
-	others := slices.ContainsFunc(ch.senders.uploaders, func(u uploader) bool { return u.role != incumbent && ends(u) && v.came < u.heard.Add(playview.OffAir) })
+	others := slices.ContainsFunc(ch.oldSenders.uploaders, func(u uploader) bool { return u.role != incumbent && ends(u) && v.came < u.heard.Add(playview.OffAir) })
 	switch {
 	case ends(*on) && !others:
 		return 0

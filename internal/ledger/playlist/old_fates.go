@@ -65,10 +65,10 @@ func (f *fate) Fields(c *canon.Codec) {
 func (f *fate) has(s *slot) bool { return s.old.file == f.Upload && s.entry.Position >= f.from }
 
 // run returns the fates of the newest sender, by number. It is empty unless that is an uploader.
-func (s *senders) run() []fate { return s.fates[s.earlier:] }
+func (s *oldSenders) run() []fate { return s.fates[s.earlier:] }
 
 // latest returns the newest fate that matches, or nil.
-func (s *senders) latest(matches func(*fate) bool) *fate {
+func (s *oldSenders) latest(matches func(*fate) bool) *fate {
 	for i := len(s.fates) - 1; i >= 0; i-- {
 		if matches(&s.fates[i]) {
 			return &s.fates[i]
@@ -79,7 +79,7 @@ func (s *senders) latest(matches func(*fate) bool) *fate {
 
 // fateOf returns the fate of an upload that a broadcast has taken. Only the newest broadcast can add one, so it may be nil.
 func (ch *channel) fateOf(u Upload, broadcast uint64) *fate {
-	s := &ch.senders
+	s := &ch.oldSenders
 	if f := s.latest(func(f *fate) bool { return f.Upload == u && f.broadcast == broadcast }); f != nil || broadcast != ch.broadcast.Number {
 		return f
 	}
@@ -111,7 +111,7 @@ func (ch *channel) noteWhole(broadcast uint64, u Upload, hash uint64, segments u
 
 // noteFate counts a position that viewers can now see.
 func (ch *channel) noteFate(s *slot) {
-	switch f := ch.senders.latest(func(f *fate) bool { return f.has(s) }); {
+	switch f := ch.oldSenders.latest(func(f *fate) bool { return f.has(s) }); {
 	case f == nil:
 	case s.entry.Gap():
 		f.gap = true
@@ -122,11 +122,11 @@ func (ch *channel) noteFate(s *slot) {
 
 // repeated returns the fate of the upload that a command has again, if any. replay says that its file is being sent once more from the start.
 func (ch *channel) repeated(file *File) (f *fate, replay bool) {
-	f = ch.senders.latest(func(f *fate) bool { return f.Upload == file.Upload && (f.hash == 0 || f.hash == file.Hash) })
+	f = ch.oldSenders.latest(func(f *fate) bool { return f.Upload == file.Upload && (f.hash == 0 || f.hash == file.Hash) })
 	if f == nil || !f.first {
 		return f, false
 	}
-	passed := ch.senders.latest(func(later *fate) bool {
+	passed := ch.oldSenders.latest(func(later *fate) bool {
 		return later.broadcast >= f.broadcast && later.Number >= f.Number+replayUploads
 	})
 	return f, f.over || ch.phase != onAir || passed != nil
@@ -171,7 +171,7 @@ func (ch *channel) recall(file *File) oldResult {
 	switch {
 	case f == nil, replay, !f.placed(ch.pending[:ch.freeable(file.Upload)]):
 		return oldResult{}
-	case f.gap && f == &ch.senders.fates[len(ch.senders.fates)-1]:
+	case f.gap && f == &ch.oldSenders.fates[len(ch.oldSenders.fates)-1]:
 		return oldResult{Refusal: playview.ErrOldGap}
 	case !f.gap && f.waitsIn(ch.pending):
 		return oldResult{Refusal: playview.ErrOnItsWay}
@@ -183,7 +183,7 @@ func (ch *channel) recall(file *File) oldResult {
 
 // finish runs Finish. Only the uploader on air can end its broadcast, and only once its last upload has all of its positions.
 func (m *Machine) finish(ch *channel, last Upload) oldResult {
-	run := ch.senders.run()
+	run := ch.oldSenders.run()
 	if ch.phase == ended {
 		return oldResult{}
 	} else if len(run) == 0 {
@@ -204,7 +204,7 @@ func (m *Machine) finish(ch *channel, last Upload) oldResult {
 }
 
 func (ch *channel) fatesExpire() playview.Time {
-	if len(ch.senders.fates) == 0 {
+	if len(ch.oldSenders.fates) == 0 {
 		return never
 	}
 	return ch.heard.Add(uploadMemory)
@@ -212,15 +212,15 @@ func (ch *channel) fatesExpire() playview.Time {
 
 func (ch *channel) expireFates(now playview.Time) {
 	if ch.fatesExpire() <= now {
-		recent := slices.DeleteFunc(ch.senders.uploaders, func(u uploader) bool { return u.role == incumbent || u.heard.Add(playview.Silence) <= now })
-		ch.senders = senders{oldSenders: oldSenders{uploaders: recent}}
+		recent := slices.DeleteFunc(ch.oldSenders.uploaders, func(u uploader) bool { return u.role == incumbent || u.heard.Add(playview.Silence) <= now })
+		ch.arbiter, ch.oldSenders = arbiter{}, oldSenders{uploaders: recent}
 	}
 }
 
 // adoptFates gives the newest uploader's fates records, so that its retries are known after an upgrade. Their names are not known.
 func (ch *channel) adoptFates() {
 	u := &ch.uploadLog
-	for _, f := range ch.senders.run() {
+	for _, f := range ch.oldSenders.run() {
 		r := UploadRecord{
 			Serial: uint64(len(u.records) + 1), Broadcast: f.broadcast, File: UploadFile{Number: f.Number, Opening: f.Sum, Hash: f.hash},
 			First: f.first, Parts: f.segments, Listed: f.listed, Gap: f.gap, Partial: f.partial,
@@ -236,5 +236,5 @@ func (ch *channel) adoptFates() {
 			u.records, u.heard, u.broadcast = append(u.records, storedUpload{r, ch.heard}), ch.heard, ch.broadcast.Number
 		}
 	}
-	ch.senders.oldSenders = oldSenders{}
+	ch.oldSenders = oldSenders{}
 }

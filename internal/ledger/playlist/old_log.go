@@ -2,6 +2,7 @@ package playlist
 
 import (
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/ledger/playlist/outbox"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/protocol/pbconv"
 	"github.com/tombola-live/tombola/proof"
@@ -242,7 +243,7 @@ func (s *Sender) decodeV5(c *canon.Codec) {
 	canon.U64(c, &s.Ends)
 }
 
-type oldAnswer Answer
+type oldAnswer outbox.Answer
 
 func (a *oldAnswer) Fields(c *canon.Codec) {
 	canon.U64(c, &a.Number)
@@ -252,9 +253,9 @@ func (a *oldAnswer) Fields(c *canon.Codec) {
 
 type oldRound struct{ answers []oldAnswer }
 
-func (r *oldRound) Fields(c *canon.Codec) { canon.List(c, &r.answers, MaxCollected) }
+func (r *oldRound) Fields(c *canon.Codec) { canon.List(c, &r.answers, outbox.MaxCollected) }
 
-type oldReport Report
+type oldReport outbox.Report
 
 func (r *oldReport) Fields(c *canon.Codec) {
 	canon.U8(c, &r.Turn)

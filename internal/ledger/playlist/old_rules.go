@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/ledger/playlist/outbox"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/protocol/pbconv"
 	"github.com/tombola-live/tombola/proof"
@@ -32,11 +33,6 @@ type (
 		// file is the upload that its segment is a part of, in version 5.
 		file Upload
 	}
-	// collector is the clock of the gateway that has the first notices, until the given time.
-	oldOutbox struct {
-		collector uint64
-		until     playview.Time
-	}
 )
 
 // firstRevision is where a channel's count begins since version 5. No earlier count has come near it.
@@ -44,7 +40,8 @@ const firstRevision = 1 << 40
 
 // upgradeTo6 runs just before the first protobuf batch, so at the same place in the log on every node.
 func (m *Machine) upgradeTo6() {
-	m.version, m.outbox.old = version6, oldOutbox{}
+	m.version = version6
+	m.outbox.ForgetCollectorV4()
 	m.levelRevisions()
 	for _, ch := range m.channels {
 		ch.adoptListed()
@@ -83,7 +80,7 @@ func (m *Machine) applyOld(entry []byte) (Outcome, error) {
 		}
 	}
 	if m.version < version5 {
-		m.outbox.dropped = 0
+		m.outbox.ForgetDroppedV4()
 	}
 	return out, nil
 }
@@ -99,7 +96,7 @@ func (cmd *oldCommand) valid(version uint32) bool {
 	case opStart:
 		return validLadder(playview.LadderProto(cmd.Ladder))
 	case opReport:
-		return cmd.Report != nil && (*Report)(cmd.Report).valid()
+		return cmd.Report != nil && validReport((*outbox.Report)(cmd.Report))
 	case opDeliveredEvent:
 		return cmd.Report != nil
 	case opUploaded, opAttribute:
@@ -115,17 +112,17 @@ func (cmd *oldCommand) valid(version uint32) bool {
 func (m *Machine) runOld(cmd *oldCommand, hour uint32, out *Outcome) {
 	switch {
 	case cmd.Op == opCollect && m.version < version5:
-		m.outbox.collectV4(m.now, cmd)
+		m.outbox.CollectV4(m.now, cmd.Ingested.Clock, uint64(cmd.Position))
 	case cmd.Op == opCollect:
-		m.outbox.collect(m.now, cmd.Ingested.Clock, pbconv.Slice(cmd.Round.answers, func(a oldAnswer) Answer { return Answer(a) }), out)
+		m.collect(cmd.Ingested.Clock, pbconv.Slice(cmd.Round.answers, func(a oldAnswer) outbox.Answer { return outbox.Answer(a) }), out)
 	case cmd.Op == opAnnounce:
 		m.announceAll(out)
 	case cmd.Op == opForget:
 		m.forget(cmd.Channel, cmd.ChannelControl.Ends)
 	case cmd.Op == opReport:
-		m.report(cmd.Channel, (*Report)(cmd.Report))
+		m.report(cmd.Channel, (*outbox.Report)(cmd.Report))
 	case cmd.Op == opDeliveredEvent:
-		m.catchUp(deliveredEventOf(cmd.Channel, cmd.Broadcast, cmd.Report.Turn, cmd.Report.Times), out)
+		m.catchUp(outbox.DeliveredEventOf(cmd.Channel, cmd.Broadcast, cmd.Report.Turn, cmd.Report.Times), out)
 	default:
 		isNew := m.channels[cmd.Channel] == nil
 		ch, refusal := m.channel(cmd.Channel, cmd.Op == opStart || cmd.Op == opControl || cmd.Op == opAttribute)
@@ -260,16 +257,5 @@ func (m *Machine) takeOld(ch *channel, cmd *oldCommand, hour uint32) {
 	}
 	if m.version < version5 && s.decided && !s.entry.Gap() {
 		ch.noteListed(cmd.Upload, &s.entry)
-	}
-}
-
-// collectV4 is from when a group had one queue, which one gateway at a time delivered from its start.
-func (o *outbox) collectV4(now playview.Time, cmd *oldCommand) {
-	queue := &o.letters[broadcastQueue]
-	for len(*queue) > 0 && (*queue)[0].Number < uint64(cmd.Position) {
-		*queue, o.old.until = (*queue)[1:], 0
-	}
-	if len(*queue) > 0 && now >= o.old.until {
-		o.old = oldOutbox{cmd.Ingested.Clock, now.Add(collectorTerm)}
 	}
 }

@@ -10,7 +10,7 @@ import (
 
 // This file is how logs of version 5 admitted a Start, when the group told uploaders apart. It is frozen.
 
-// oldSenders are the parts of senders that only those logs use.
+// oldSenders are what only those logs knew of senders.
 type oldSenders struct {
 	// fates has the last uploads, oldest first. So many of them are earlier senders'.
 	fates   []fate
@@ -20,7 +20,7 @@ type oldSenders struct {
 	tie       tie
 }
 
-func (s senders) clone() senders {
+func (s oldSenders) clone() oldSenders {
 	s.fates, s.uploaders = slices.Clone(s.fates), slices.Clone(s.uploaders)
 	return s
 }
@@ -51,7 +51,7 @@ type oldResult struct {
 
 // admitV5 refuses a Start, or has it wait, or makes its sender the newest. The result is then zero.
 func (ch *channel) admitV5(now playview.Time, cmd *oldStart) oldResult {
-	s := &ch.senders
+	s := &ch.oldSenders
 	own := cmd.Sender.Follows != 0 && cmd.Sender.Follows == ch.broadcast.Number && ch.phase != ended
 	goesOn, wasReplaced := own, !own && cmd.Sender.Follows != 0
 	var u *uploader
@@ -76,26 +76,26 @@ func (ch *channel) admitV5(now playview.Time, cmd *oldStart) oldResult {
 		return oldResult{Refusal: playview.ErrFenced}
 	case unread >= deadlines.Gap, unread > UnreadLimit && recent:
 		return oldResult{Refusal: playview.ErrStale}
-	case contested && (wasReplaced || s.since > since.Add(sameMoment)):
+	case contested && (wasReplaced || ch.arbiter.since > since.Add(sameMoment)):
 		if u != nil {
 			u.role = outsider
 		}
 		return oldResult{Refusal: playview.ErrFenced}
 	case contested && cmd.Sender.Yields && !replay:
-		if refusal := ch.yield(now, since, cmd.File.Sum == 0 && len(s.run()) == 0); refusal != 0 {
+		if refusal := ch.airState(now).yield(now, since, cmd.File.Sum == 0 && len(s.run()) == 0); refusal != 0 {
 			return oldResult{Refusal: refusal}
 		}
 	}
 	if !goesOn {
 		// One whose broadcast was ended for it may well be alive.
-		s.putOnAir(u, ch.phase == ended && cmd.Sender.Ends <= s.ends)
+		s.putOnAir(u, ch.phase == ended && cmd.Sender.Ends <= ch.arbiter.ends)
 	}
 	return ch.succeed(now, cmd, goesOn)
 }
 
 // succeed makes way for a Start that is admitted. goesOn says that it is from the newest sender, which may have to wait for its last gateway.
 func (ch *channel) succeed(now playview.Time, cmd *oldStart, goesOn bool) oldResult {
-	s, u := &ch.senders, cmd.File.Upload
+	s, u := &ch.oldSenders, cmd.File.Upload
 	if goesOn {
 		if r := ch.awaitHolder(cmd); r.Behind != 0 {
 			return r
@@ -110,12 +110,19 @@ func (ch *channel) succeed(now playview.Time, cmd *oldStart, goesOn bool) oldRes
 		if _, replay := ch.repeated(&cmd.File); replay || u.Sum != 0 && len(s.fates) == rememberedUploads {
 			s.fates = nil
 		}
-		s.earlier, s.connected, s.since = uint8(len(s.fates)), cmd.Ingested, cmd.began(now)
+		s.earlier, ch.arbiter.connected, ch.arbiter.since = uint8(len(s.fates)), cmd.Ingested, cmd.began(now)
 	} else if u.Sum != 0 {
 		// Nobody may list these now, and as gaps they would stand before their own retries.
 		ch.pending = ch.pending[:ch.freeable(u)]
 		s.fates = s.fates[:int(s.earlier)+len(slices.DeleteFunc(s.run(), func(f fate) bool { return f.Number >= u.Number }))]
 	}
-	s.ends = cmd.Sender.Ends
+	ch.arbiter.ends = cmd.Sender.Ends
 	return oldResult{}
+}
+
+// forgetUploadDates is what a new epoch does to the uploaders.
+func (s *oldSenders) forgetUploadDates() {
+	for i := range s.uploaders {
+		s.uploaders[i].made = 0
+	}
 }

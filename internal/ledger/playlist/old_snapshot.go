@@ -31,7 +31,7 @@ func (h *oldHeader) Fields(c *canon.Codec) {
 
 func (m *Machine) oldHeader() []byte {
 	buf := canon.Append([]byte{lastOldSnapshot}, &oldHeader{m.now, m.epoch, m.epochBegan, uint32(len(m.channels))})
-	return binary.BigEndian.AppendUint64(canon.Append(buf, fields(m.outbox.fields)), m.date)
+	return binary.BigEndian.AppendUint64(canon.Append(buf, fields(m.outbox.FieldsV5)), m.date)
 }
 
 func appendOldChannel(to []byte, ch *channel) []byte {
@@ -43,18 +43,6 @@ type fields func(*canon.Codec)
 
 func (f fields) Fields(c *canon.Codec) { f(c) }
 
-// list is canon.List for elements that have several encodings.
-func list[T any](c *canon.Codec, all *[]T, limit int, one func(*T, *canon.Codec)) {
-	n := uint32(len(*all))
-	if canon.U32(c, &n); c.Decoding() {
-		c.Require(int64(n) <= int64(limit))
-		*all = make([]T, min(int(n), limit))
-	}
-	for i := range *all {
-		one(&(*all)[i], c)
-	}
-}
-
 func (m *Machine) restoreOld(snapshot []byte) error {
 	version := snapshot[0]
 	return canon.Unmarshal(snapshot[1:], fields(func(c *canon.Codec) {
@@ -62,11 +50,10 @@ func (m *Machine) restoreOld(snapshot []byte) error {
 		h.Fields(c)
 		m.now, m.epoch, m.epochBegan = h.now, h.epoch, h.epochBegan
 		if version >= 4 {
-			m.outbox.fields(c)
+			m.outbox.FieldsV5(c)
 			canon.U64(c, &m.date)
 		} else if version > 1 {
-			list(c, &m.outbox.letters[broadcastQueue], maxNotices, (*letter).fieldsV3)
-			m.outbox.fieldsV3(c)
+			m.outbox.FieldsV3(c)
 		}
 		for last := ""; h.channels > 0; h.channels-- {
 			ch := new(channel)
@@ -81,7 +68,7 @@ func (m *Machine) restoreOld(snapshot []byte) error {
 
 func (ch *channel) fields(c *canon.Codec, version uint8) {
 	c.String(&ch.name)
-	list(c, &ch.nonces, rememberedNonces, func(n *nonce, c *canon.Codec) { c.Fixed(n[:]) })
+	canon.ListOf(c, &ch.nonces, rememberedNonces, func(n *nonce, c *canon.Codec) { c.Fixed(n[:]) })
 	canon.U64(c, &ch.broadcast.Number)
 	canon.U64(c, &ch.broadcast.Next)
 	canon.List(c, &ch.ladder, proof.MaxRenditions)
@@ -89,7 +76,7 @@ func (ch *channel) fields(c *canon.Codec, version uint8) {
 	canon.U64(c, &ch.heard)
 	canon.U64(c, &ch.lifetime)
 	ch.shownFields(c, version)
-	list(c, &ch.pending, playview.MaxAhead, func(s *slot, c *canon.Codec) { s.fields(c, version) })
+	canon.ListOf(c, &ch.pending, playview.MaxAhead, func(s *slot, c *canon.Codec) { s.fields(c, version) })
 	if version >= 2 {
 		canon.List(c, &ch.old.uploads, rememberedUploads)
 		canon.U8(c, &ch.announced)
@@ -100,12 +87,12 @@ func (ch *channel) fields(c *canon.Codec, version uint8) {
 		ch.control.fields(c)
 		c.Bool(&ch.beganUnderControl)
 		canon.List(c, &ch.old.doubts, maxDoubts)
-		list(c, &ch.sessions, rememberedSessions, func(s *session, c *canon.Codec) { canon.U64(c, s) })
+		canon.ListOf(c, &ch.sessions.seen, rememberedSessions, func(s *session, c *canon.Codec) { canon.U64(c, s) })
 	}
 	if version >= 4 {
-		ch.senders.fields(c)
+		ch.senderFields(c)
 		c.Bool(&ch.announcesGaps)
-		list(c, &ch.debuts, playview.MaxAhead, (*debut).fields)
+		canon.ListOf(c, &ch.debuts, playview.MaxAhead, (*debut).fields)
 	}
 	c.Require(ch.phase <= ended)
 }
@@ -123,11 +110,11 @@ func (ch *channel) shownFields(c *canon.Codec, version uint8) {
 	canon.U64(c, &whole.From.Position)
 	if version == 1 {
 		whole.Broadcast = ch.broadcast.Number
-		list(c, &whole.Added, 2*MaxEntries, entryFieldsV1)
+		canon.ListOf(c, &whole.Added, 2*MaxEntries, entryFieldsV1)
 	} else {
 		canon.U64(c, &whole.Broadcast)
 		ch.old.firstUpload.Fields(c)
-		list(c, &whole.Added, 2*MaxEntries, func(e *playview.Entry, c *canon.Codec) { entryFieldsV1(e, c); listingDetails(&e.Listing, c) })
+		canon.ListOf(c, &whole.Added, 2*MaxEntries, func(e *playview.Entry, c *canon.Codec) { entryFieldsV1(e, c); listingDetails(&e.Listing, c) })
 	}
 	if canon.List(c, &sources, MaxEntries); c.Decoding() {
 		c.Require(ch.shown.restore(whole, sources))
@@ -171,7 +158,7 @@ func entryFieldsV1(e *playview.Entry, c *canon.Codec) {
 }
 
 func listingFieldsV1(l *playview.Listing, c *canon.Codec) {
-	list(c, &l.Renditions, proof.MaxRenditions, func(r *playview.Rendition, c *canon.Codec) {
+	canon.ListOf(c, &l.Renditions, proof.MaxRenditions, func(r *playview.Rendition, c *canon.Codec) {
 		c.String(&r.Name)
 		r.Hash.Fields(c)
 		canon.U32(c, &r.Bytes)
@@ -209,7 +196,7 @@ func (d *debut) fields(c *canon.Codec) {
 func (h *History) fields(c *canon.Codec) {
 	h.old.fields(c)
 	h.newest.fields(c)
-	list(c, &h.closed, oldKeptHours, (*Usage).fields)
+	canon.ListOf(c, &h.closed, oldKeptHours, (*Usage).fields)
 }
 
 func (u *Usage) fields(c *canon.Codec) {
@@ -218,17 +205,18 @@ func (u *Usage) fields(c *canon.Codec) {
 	canon.U64(c, &u.Price)
 }
 
-func (s *senders) fields(c *canon.Codec) {
+func (ch *channel) senderFields(c *canon.Codec) {
+	s := &ch.arbiter
 	s.connected.Fields(c)
 	canon.U64(c, &s.since)
 	canon.U64(c, &s.ends)
-	s.uploadFields(c)
+	ch.oldSenders.uploadFields(c)
 	// No release has read this list of uploaders that were ordered off.
 	const most, bytesEach = 4, 25
-	list(c, new([][bytesEach]byte), most, func(unused *[bytesEach]byte, c *canon.Codec) { c.Fixed(unused[:]) })
+	canon.ListOf(c, new([][bytesEach]byte), most, func(unused *[bytesEach]byte, c *canon.Codec) { c.Fixed(unused[:]) })
 }
 
-func (s *senders) uploadFields(c *canon.Codec) {
+func (s *oldSenders) uploadFields(c *canon.Codec) {
 	const hasUploaders = 1 << 7
 	canon.List(c, &s.fates, rememberedUploads)
 	both := s.earlier | uint8(count(len(s.uploaders) > 0))*hasUploaders
@@ -241,44 +229,4 @@ func (s *senders) uploadFields(c *canon.Codec) {
 		c.Require(len(s.uploaders) > 0)
 	}
 	c.Require(int(s.earlier) <= len(s.fates))
-}
-
-func (o *outbox) fields(c *canon.Codec) {
-	for q := range gapQueue + 1 {
-		list(c, &o.letters[q], maxNotices, (*letter).fields)
-	}
-	o.fieldsV3(c)
-	canon.U64(c, &o.dropped)
-	list(c, &o.mentions, maxNotices, func(m *mention, c *canon.Codec) {
-		c.String(&m.subject)
-		canon.U8(c, &m.turn)
-		canon.U32(c, &m.times)
-		canon.U64(c, &m.until)
-	})
-}
-
-func (o *outbox) fieldsV3(c *canon.Codec) {
-	canon.U64(c, &o.next)
-	canon.U64(c, &o.old.collector)
-	canon.U64(c, &o.old.until)
-}
-
-func (l *letter) fields(c *canon.Codec) {
-	l.fieldsV3(c)
-	canon.U64(c, &l.Date)
-	canon.U64(c, &l.Position)
-	c.String(&l.Operator)
-	canon.U8(c, &l.Refusals)
-	canon.U64(c, &l.carrier)
-	canon.U64(c, &l.again)
-	canon.U64(c, &l.free)
-}
-
-func (l *letter) fieldsV3(c *canon.Codec) {
-	canon.U64(c, &l.Number)
-	c.String(&l.Subject)
-	canon.U64(c, &l.Broadcast)
-	canon.U8(c, &l.Turn)
-	canon.U32(c, &l.Times)
-	canon.U64(c, &l.At)
 }

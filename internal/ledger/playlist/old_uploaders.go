@@ -114,7 +114,7 @@ type visit struct {
 }
 
 // incumbent returns the uploader of the newest broadcast, or nil.
-func (s *senders) incumbent() *uploader {
+func (s *oldSenders) incumbent() *uploader {
 	if i := slices.IndexFunc(s.uploaders, func(u uploader) bool { return u.role == incumbent }); i >= 0 {
 		return &s.uploaders[i]
 	}
@@ -122,7 +122,7 @@ func (s *senders) incumbent() *uploader {
 }
 
 // meet adds an uploader, in place of the one that has been silent longest if there are too many.
-func (s *senders) meet(v *visit) *uploader {
+func (s *oldSenders) meet(v *visit) *uploader {
 	u := uploader{Trail: newTrail(v.File), role: candidate, first: v.Upload, since: v.came}
 	switch on := s.incumbent(); {
 	case on == nil:
@@ -149,7 +149,7 @@ func count(holds bool) int {
 }
 
 // putOnAir makes outsiders of all uploaders but one, which may be nil, and which goes on air. One that has finished is forgotten.
-func (s *senders) putOnAir(next *uploader, finished bool) {
+func (s *oldSenders) putOnAir(next *uploader, finished bool) {
 	var kept []uploader
 	for i := range s.uploaders {
 		u := &s.uploaders[i]
@@ -167,7 +167,7 @@ func (s *senders) putOnAir(next *uploader, finished bool) {
 }
 
 // banish keeps every uploader from going on. They have no connection that an order could close.
-func (s *senders) banish() {
+func (s *oldSenders) banish() {
 	for i := range s.uploaders {
 		s.uploaders[i].role = banished
 	}

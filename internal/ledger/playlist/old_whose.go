@@ -46,7 +46,7 @@ func (ch *channel) fits(u *uploader, v *visit) bool {
 
 // overtaken reports whether a number below an uploader's newest can be its own, and need not be an encoder's that has restarted. Those count from 0 or 1.
 func (ch *channel) overtaken(u *uploader, v *visit) bool {
-	behind, run := u.last.Number-v.Number, ch.senders.run()
+	behind, run := u.last.Number-v.Number, ch.oldSenders.run()
 	switch {
 	case u.role > incumbent:
 		// It may have been in doubt while later ones came, and then it came about when it was made.
@@ -67,7 +67,7 @@ func (ch *channel) overtaken(u *uploader, v *visit) bool {
 // whose returns the uploader of a file, or nil for a new one. retry says that the one on air has sent its bytes, borrowed that
 // an earlier one has, and replay that they begin a film again.
 func (ch *channel) whose(now playview.Time, v *visit, retry, borrowed, replay bool) (*uploader, playview.Refusal) {
-	s := &ch.senders
+	s := &ch.oldSenders
 	on := s.incumbent()
 	if on != nil && retry {
 		return on, 0
@@ -135,7 +135,7 @@ func (ch *channel) choose(now playview.Time, v *visit, on, other *uploader) (*up
 	if early {
 		until = min(max(until, on.makes(v.File)), on.heard.Add(playview.OffAir)).Add(dueSlack)
 	}
-	switch t := &ch.senders.tie; {
+	switch t := &ch.oldSenders.tie; {
 	case only(ours, theirs, own):
 		return on, 0
 	case only(theirs, ours, own):

@@ -26,7 +26,7 @@ const (
 )
 
 func (ch *channel) wrapOf(u *uploader, v *visit) wrap {
-	on := ch.senders.incumbent()
+	on := ch.oldSenders.incumbent()
 	if on == nil || u.role >= incumbent || ch.phase == ended || v.Key != on.last.Key || v.Number >= on.last.Number {
 		return noWrap
 	}
@@ -38,7 +38,7 @@ func (ch *channel) wrapOf(u *uploader, v *visit) wrap {
 		return noWrap
 	case v.Upload != u.first, on.last.Hash == 0, gap > near+on.last.step():
 		return wrapAhead
-	case ch.runWaits(), !slices.ContainsFunc(ch.senders.run(), whole):
+	case ch.runWaits(), !slices.ContainsFunc(ch.oldSenders.run(), whole):
 		return wrapAdjoins
 	}
 	return wrapReady
@@ -46,7 +46,7 @@ func (ch *channel) wrapOf(u *uploader, v *visit) wrap {
 
 // runWaits reports whether a file of the uploader on air has a position that is not shown yet.
 func (ch *channel) runWaits() bool {
-	return slices.ContainsFunc(ch.senders.run(), func(f fate) bool { return f.waitsIn(ch.pending) })
+	return slices.ContainsFunc(ch.oldSenders.run(), func(f fate) bool { return f.waitsIn(ch.pending) })
 }
 
 // detainRound is detain for a new round. What the last one sends meanwhile was made earlier, and does not show a second sender.

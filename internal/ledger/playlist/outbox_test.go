@@ -8,19 +8,20 @@ import (
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/deadlines"
+	"github.com/tombola-live/tombola/internal/ledger/playlist/outbox"
 	"github.com/tombola-live/tombola/proof"
 )
 
-func (l *leader) collect(gateway uint64, answers ...Answer) Result {
+func (l *leader) collect(gateway uint64, answers ...outbox.Answer) Result {
 	return l.apply(newCollect(gateway, answers)).Results[0]
 }
 
 // deliver takes every notice, and returns those of one queue.
-func (l *leader) deliver(queue int) (all []Notice) {
+func (l *leader) deliver(queue int) (all []outbox.Notice) {
 	for notices := l.collect(1).Notices; len(notices) > 0; {
-		var answers []Answer
+		var answers []outbox.Answer
 		for _, n := range notices {
-			if answers = append(answers, Answer{Number: n.Number, Taken: true}); n.Turn.queue() == queue {
+			if answers = append(answers, outbox.Answer{Number: n.Number, Taken: true}); n.Turn.Queue() == queue {
 				all = append(all, n)
 			}
 		}
@@ -35,17 +36,17 @@ func TestNoticesOutliveTheGatewayThatCollectedThem(t *testing.T) {
 	l.startAnnounced("second")
 	require.Len(t, l.collect(1).Notices, 1)
 	require.Len(t, l.collect(1).Notices, 1)
-	l.wait(collectorTerm.Milliseconds() - 1)
+	l.wait(outbox.CollectorTerm.Milliseconds() - 1)
 	require.Empty(t, l.collect(2).Notices)
 	l.wait(1)
 	require.Len(t, l.collect(2).Notices, 1)
 
-	require.Empty(t, l.collect(2, Answer{}).Notices)
-	l.wait(firstPause.Milliseconds() / 2)
+	require.Empty(t, l.collect(2, outbox.Answer{}).Notices)
+	l.wait(outbox.FirstPause.Milliseconds() / 2)
 	require.Empty(t, l.collect(2).Notices, "one that has failed gives way to the others")
 	require.Len(t, l.collect(3).Notices, 1)
-	require.Empty(t, l.collect(3, Answer{Taken: true}).Notices)
-	l.wait(collectorTerm.Milliseconds())
+	require.Empty(t, l.collect(3, outbox.Answer{Taken: true}).Notices)
+	l.wait(outbox.CollectorTerm.Milliseconds())
 	require.Empty(t, l.collect(1).Notices)
 }
 
@@ -68,7 +69,7 @@ func TestEveryGapIsAnnouncedOnceWhoeverDecidedIt(t *testing.T) {
 		l.apply(listed, newSkip(channel, 1, 6))
 	}
 	var gaps []string
-	for _, n := range l.deliver(gapQueue) {
+	for _, n := range l.deliver(outbox.GapQueue) {
 		gaps = append(gaps, fmt.Sprint(n.Subject, n.Position))
 	}
 	require.Equal(t, []string{"news0", "news1", "news2", "news3", "news4", "news5"}, gaps)
@@ -78,7 +79,7 @@ func TestAFloodOfGapsDropsOnlyGapsAndCountsThem(t *testing.T) {
 	l := newLeader()
 	l.startAnnounced("first")
 	l.startAnnounced("second")
-	for p := range proof.Position(maxNotices + 3) {
+	for p := range proof.Position(outbox.MaxNotices + 3) {
 		gap := l.openOf("news", 2, p, "source", 1, 0)
 		gap = as("gap", gap)
 		l.machine.Apply(&pb.Batch{Epoch: l.epoch, Commands: []*pb.Command{gap}})
@@ -86,7 +87,7 @@ func TestAFloodOfGapsDropsOnlyGapsAndCountsThem(t *testing.T) {
 	l.restart(t)
 	r := l.collect(1)
 	require.EqualValues(t, 3, r.Dropped)
-	require.Equal(t, []any{Replaced, proof.Position(3)}, []any{r.Notices[0].Turn, r.Notices[1].Position})
+	require.Equal(t, []any{outbox.Replaced, proof.Position(3)}, []any{r.Notices[0].Turn, r.Notices[1].Position})
 	require.Zero(t, l.collect(2).Dropped)
 }
 
@@ -101,8 +102,8 @@ func TestALongOutageOfManyChannelsDropsNoGapsEvent(t *testing.T) {
 		l.apply(l.openOf(name, 1, lost-1, "source", 1, 60_000))
 	}
 	var gaps uint64
-	for _, waiting := range l.machine.outbox.letters[gapQueue] {
-		gaps += waiting.events()
+	for _, waiting := range l.machine.WaitingNotices() {
+		gaps += waiting.Events()
 	}
 	require.EqualValues(t, channels*lost, gaps)
 }

@@ -3,56 +3,18 @@ package playlist
 import (
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
-	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/ledger/playlist/outbox"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
-	"github.com/tombola-live/tombola/internal/protocol/pbconv"
 )
 
 // A restore takes a group back to an hourly backup. These methods add what the archive has from after that.
 // They are not commands, so they are only for a machine that no node is running.
 
 // CatchUp tells the group what the webhook has last taken of a channel, or that it has taken a conviction.
-func (m *Machine) CatchUp(t DeliveredEvent) {
+func (m *Machine) CatchUp(t outbox.DeliveredEvent) {
 	// A broadcast that has ended since is marked as silent for OffAir, and a new group's clock may not reach back so far.
 	m.now = max(m.now, playview.Time(0).Add(playview.OffAir))
 	m.catchUp(t, &Outcome{})
-}
-
-// WaitingNotices returns those of gaps and recordings, as they were made.
-func (m *Machine) WaitingNotices() []Notice {
-	return pbconv.Slice(slices.Concat(m.outbox.letters[gapQueue], m.outbox.letters[recordingQueue]), func(l letter) Notice {
-		l.Refusals = 0
-		return l.Notice
-	})
-}
-
-// Encode is for the archive.
-func (n *Notice) Encode() []byte { return pbconv.Append(nil, n.proto()) }
-
-// DecodeNotice undoes Encode.
-func DecodeNotice(data []byte) (Notice, error) {
-	var m pb.Notice
-	err := proto.Unmarshal(data, &m)
-	return noticeOf(&m), err
-}
-
-// Repost queues a notice that was waiting when the ledger was lost, unless it is from before the backup. Give them in order of number.
-func (m *Machine) Repost(n Notice) {
-	m.UpgradeOffline()
-	if o, queue := &m.outbox, n.Turn.queue(); n.Number >= o.next && len(o.letters[queue]) < maxNotices {
-		n.At, o.next = m.now, n.Number+n.events()
-		o.letters[queue] = append(o.letters[queue], letter{Notice: n})
-	}
-}
-
-// Unpost drops a notice that the backup has as waiting, and that was settled since.
-func (m *Machine) Unpost(n Notice) {
-	queue := &m.outbox.letters[n.Turn.queue()]
-	if n.events() == 1 { // The rest of a run may still wait.
-		*queue = slices.DeleteFunc(*queue, func(l letter) bool { return l.Number == n.Number && l.Date == n.Date })
-	}
 }
 
 // RaiseUsage brings a channel's total for an hour up to the one that it had later.
@@ -98,3 +60,15 @@ func (h *History) total(hour uint32) Usage {
 	}
 	return sum
 }
+
+// WaitingNotices returns those of gaps and recordings, as they were made.
+func (m *Machine) WaitingNotices() []outbox.Notice { return m.outbox.Waiting() }
+
+// Repost queues a notice that was waiting when the ledger was lost, unless it is from before the backup. Give them in order of number.
+func (m *Machine) Repost(n outbox.Notice) {
+	m.UpgradeOffline()
+	m.outbox.Repost(m.now, n)
+}
+
+// Unpost drops a notice that the backup has as waiting, and that was settled since.
+func (m *Machine) Unpost(n outbox.Notice) { m.outbox.Unpost(n) }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/ledger/playlist/outbox"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -102,7 +103,7 @@ func (m *Machine) leapPast(ch *channel, r Restored) {
 // loseBroadcast drops all that a broadcast had under way. Its playlist stays open, so that players wait for the sender's next.
 func (m *Machine) loseBroadcast(ch *channel) {
 	if ch.announced == announcedOnAir {
-		m.announce(ch, ch.broadcast.Number, Lost)
+		m.announce(ch, ch.broadcast.Number, outbox.Lost)
 	}
 	ch.announced, ch.pending, ch.debuts, ch.unseen = announcedOver, nil, nil, unseenUsage{}
 	offAir := playview.Time(0).Add(playview.OffAir)

@@ -119,7 +119,7 @@ func (r *Roster) surplus(now time.Time, report *pb.EncoderReport) bool {
 
 // incomplete reports whether a channel may have a standby that is not shown: one that has yet to find this leader, is held up, or is connecting again.
 func (r *Roster) incomplete(now time.Time, m *Machine, channel string) bool {
-	if ch := m.channels[channel]; ch.hasBroadcast() && ch.senders.since <= m.epochBegan && now.Before(r.filled) {
+	if ch := m.channels[channel]; ch.hasBroadcast() && ch.arbiter.since <= m.epochBegan && now.Before(r.filled) {
 		return true
 	}
 	return slices.ContainsFunc(r.channels[channel], func(h heardReport) bool {
@@ -183,7 +183,7 @@ func (m *Machine) airStatus(channel string) *pb.AirStatus {
 		return s
 	}
 	since := func(t playview.Time) uint32 { return uint32(min(m.now-t, math.MaxUint32)) }
-	newest := ch.senders.newest
+	newest := ch.arbiter.newest
 	s.Broadcast, s.Over, s.Ends = ch.broadcast.Number, !ch.hasBroadcast() || ch.phase == ended, ch.control.Ends
 	s.Backup, s.Reports, s.Reason = newest.Backup, newest.Reports, uint32(newest.Reason)
 	s.Uploaded = ch.uploadLog.broadcast == ch.broadcast.Number
@@ -192,8 +192,8 @@ func (m *Machine) airStatus(channel string) *pb.AirStatus {
 		addUploads(s, ch.uploadLog.records, since)
 	}
 	s.VideoBefore, s.LastSegmentsMs = ch.lastVideo()
-	if ch.senders.takenOver != 0 {
-		s.SinceTakeoverMs = since(ch.senders.takenOver)
+	if ch.arbiter.takenOver != 0 {
+		s.SinceTakeoverMs = since(ch.arbiter.takenOver)
 	}
 	return s
 }

@@ -14,6 +14,14 @@ const rememberedSessions = 1024
 
 type session uint64
 
+// A sessionLog has the last sessions that a channel's senders have shown. Freeze relies on its lists never being changed in place.
+type sessionLog struct {
+	// seen is newest last.
+	seen []session
+	// connections has the one that showed each of the last of those, or 0. It may be shorter than seen.
+	connections []uint64
+}
+
 // A Session is one that a channel has taken, from a handshake or a Start.
 type Session struct {
 	Channel        string
@@ -23,7 +31,7 @@ type Session struct {
 // NoteSessionOffline is for one from after a restore's backup. Give them oldest first.
 func (m *Machine) NoteSessionOffline(s Session) {
 	if ch, refusal := m.channel(s.Channel, true); refusal == 0 {
-		ch.noteSession(session(s.ID), s.Connection)
+		ch.sessions.add(session(s.ID), s.Connection)
 	}
 }
 
@@ -43,30 +51,30 @@ func (m *Machine) handshake(name string, cmd *pb.Handshake, out *Outcome) playvi
 	if refusal != 0 {
 		return refusal
 	}
-	if ch.isReplay(session(cmd.Session), cmd.Connection) {
+	if ch.sessions.isReplay(session(cmd.Session), cmd.Connection) {
 		return playview.ErrReplayed
 	}
-	ch.noteSession(session(cmd.Session), cmd.Connection)
+	ch.sessions.add(session(cmd.Session), cmd.Connection)
 	out.Sessions = append(out.Sessions, Session{name, cmd.Session, cmd.Connection})
 	return 0
 }
 
 // isReplay reports whether another connection has shown the session. A connection of 0 is unlike any other.
-func (ch *channel) isReplay(s session, connection uint64) bool {
-	i := slices.Index(ch.sessions, s)
+func (l *sessionLog) isReplay(s session, connection uint64) bool {
+	i := slices.Index(l.seen, s)
 	if i < 0 {
 		return false
 	}
-	i -= len(ch.sessions) - len(ch.connections)
-	return i < 0 || connection == 0 || ch.connections[i] != connection
+	i -= len(l.seen) - len(l.connections)
+	return i < 0 || connection == 0 || l.connections[i] != connection
 }
 
-func (ch *channel) noteSession(s session, connection uint64) {
-	if s == 0 || slices.Contains(ch.sessions, s) {
+func (l *sessionLog) add(s session, connection uint64) {
+	if s == 0 || slices.Contains(l.seen, s) {
 		return
 	}
-	ch.sessions = append(ch.sessions[max(0, len(ch.sessions)+1-rememberedSessions):], s)
-	if connection != 0 || len(ch.connections) > 0 {
-		ch.connections = append(ch.connections[max(0, len(ch.connections)+1-rememberedSessions):], connection)
+	l.seen = append(l.seen[max(0, len(l.seen)+1-rememberedSessions):], s)
+	if connection != 0 || len(l.connections) > 0 {
+		l.connections = append(l.connections[max(0, len(l.connections)+1-rememberedSessions):], connection)
 	}
 }

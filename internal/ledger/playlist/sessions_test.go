@@ -39,7 +39,7 @@ func TestASessionBelongsToTheFirstConnectionThatShowsIt(t *testing.T) {
 	}
 	require.Zero(t, refusal(newHandshake(100, 5000)))
 	require.Equal(t, playview.ErrReplayed, refusal(newHandshake(100, 5001)))
-	require.Len(t, l.machine.channels["c"].connections, rememberedSessions)
+	require.Len(t, l.machine.channels["c"].sessions.connections, rememberedSessions)
 }
 
 func TestVersion6KnowsNoConnections(t *testing.T) {
@@ -47,5 +47,5 @@ func TestVersion6KnowsNoConnections(t *testing.T) {
 	commands := []*pb.Command{newHandshake(1, 11), newStartOn("first", 1, 12), newStartOn("second", 1, 12)}
 	results := m.Apply(&pb.Batch{Version: version6, Begins: true, Commands: commands}).Results
 	require.Equal(t, []playview.Refusal{playview.ErrInvalid, 0, playview.ErrReplayed}, pbconv.Slice(results, func(r Result) playview.Refusal { return r.Refusal }))
-	require.Empty(t, m.channels["c"].connections)
+	require.Empty(t, m.channels["c"].sessions.connections)
 }

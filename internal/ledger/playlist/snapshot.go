@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/ledger/playlist/outbox"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/protocol/pbconv"
 	"github.com/tombola-live/tombola/internal/version"
@@ -43,12 +44,12 @@ func (m *Machine) Freeze() func(io.Writer) error {
 // detach has a copy of a channel stop sharing what commands change in place.
 func (ch *channel) detach() {
 	ch.pending, ch.uploadLog, ch.debuts = slices.Clone(ch.pending), ch.uploadLog.clone(), slices.Clone(ch.debuts)
-	ch.senders, ch.old.uploads, ch.old.doubts = ch.senders.clone(), slices.Clone(ch.old.uploads), slices.Clone(ch.old.doubts)
+	ch.oldSenders, ch.old.uploads, ch.old.doubts = ch.oldSenders.clone(), slices.Clone(ch.old.uploads), slices.Clone(ch.old.doubts)
 }
 
 func (m *Machine) header() []byte {
 	return pbconv.Append([]byte{protobufSnapshot}, &pb.Snapshot{
-		Version: m.version, Now: uint64(m.now), Epoch: m.epoch, EpochBegan: uint64(m.epochBegan), UnixMs: m.date, Outbox: m.outbox.proto(),
+		Version: m.version, Now: uint64(m.now), Epoch: m.epoch, EpochBegan: uint64(m.epochBegan), UnixMs: m.date, Outbox: m.outbox.Proto(),
 		Restored: m.restored.Proto(),
 	})
 }
@@ -91,7 +92,7 @@ func (m *Machine) restore(snapshot []byte) error {
 		return errors.New("it has no version")
 	}
 	m.version, m.now, m.epoch, m.epochBegan, m.date = s.Version, playview.Time(s.Now), s.Epoch, playview.Time(s.EpochBegan), s.UnixMs
-	m.outbox, m.restored = outboxOf(s.Outbox), restoredOf(s.Restored)
+	m.outbox, m.restored = outbox.Of(s.Outbox), restoredOf(s.Restored)
 	for _, stored := range s.Channels {
 		ch, err := channelOf(stored)
 		if err != nil {
@@ -100,30 +101,6 @@ func (m *Machine) restore(snapshot []byte) error {
 		m.channels[ch.name] = ch
 	}
 	return nil
-}
-
-func (o *outbox) proto() *pb.Outbox {
-	return &pb.Outbox{
-		Next: o.next, Dropped: o.dropped,
-		Letters: pbconv.Slice(slices.Concat(o.letters[:]...), func(l letter) *pb.Outbox_Letter {
-			return &pb.Outbox_Letter{Notice: l.proto(), Carrier: l.carrier, Again: uint64(l.again), Free: uint64(l.free)}
-		}),
-		Mentions: pbconv.Slice(o.mentions, func(m mention) *pb.Outbox_Mention {
-			return &pb.Outbox_Mention{Subject: m.subject, Turn: uint32(m.turn), Times: m.times, Until: uint64(m.until)}
-		}),
-	}
-}
-
-func outboxOf(m *pb.Outbox) outbox {
-	o := outbox{next: m.GetNext(), dropped: m.GetDropped()}
-	for _, stored := range m.GetLetters() {
-		l := letter{noticeOf(stored.Notice), stored.Carrier, playview.Time(stored.Again), playview.Time(stored.Free)}
-		o.letters[l.Turn.queue()] = append(o.letters[l.Turn.queue()], l)
-	}
-	o.mentions = pbconv.Slice(m.GetMentions(), func(m *pb.Outbox_Mention) mention {
-		return mention{m.Subject, Turn(m.Turn), m.Times, playview.Time(m.Until)}
-	})
-	return o
 }
 
 func (ch *channel) proto() *pb.Channel {
@@ -135,14 +112,14 @@ func (ch *channel) proto() *pb.Channel {
 	return &pb.Channel{
 		Name:      ch.name,
 		Nonces:    pbconv.Slice(ch.nonces, func(n nonce) []byte { return n[:] }),
-		Sessions:  pbconv.Slice(ch.sessions, func(s session) uint64 { return uint64(s) }),
+		Sessions:  pbconv.Slice(ch.sessions.seen, func(s session) uint64 { return uint64(s) }),
 		Broadcast: ch.broadcast.Number, BroadcastNext: uint64(ch.broadcast.Next), Ladder: playview.LadderProto(ch.ladder),
 		Phase: uint32(ch.phase), Heard: uint64(ch.heard), Lifetime: uint64(ch.lifetime),
 		Announced: uint32(ch.announced), Resumes: ch.resumes, AnnouncesGaps: ch.announcesGaps, Debuts: pbconv.Slice(ch.debuts, debut.proto),
 		Usage: ch.usage.proto(), ChannelControl: ch.control.Proto(), BeganUnderControl: ch.beganUnderControl,
 		Shown: ch.shown.change(playview.Cursor{}), Sources: sources, Pending: pbconv.Slice(ch.pending, slot.proto),
-		SenderConnected: ch.senders.connected.Proto(), SenderSince: uint64(ch.senders.since), SenderEnds: ch.senders.ends,
-		SenderSwitch: ch.senders.newest.Proto(), TakenOver: uint64(ch.senders.takenOver), Connections: ch.connections,
+		SenderConnected: ch.arbiter.connected.Proto(), SenderSince: uint64(ch.arbiter.since), SenderEnds: ch.arbiter.ends,
+		SenderSwitch: ch.arbiter.newest.Proto(), TakenOver: uint64(ch.arbiter.takenOver), Connections: ch.sessions.connections,
 		Uploads: ch.uploadLog.proto(), Unseen: ch.unseen.proto(), StartedUnixMs: ch.startedUnixMs,
 		WrongOutputs: pbconv.Slice(ch.wrongOutputs, savedWrongOutput), PartsEnd: uint64(ch.partsEnd), RightParts: pbconv.Slice(ch.rightParts, playview.Withdrawal.Proto),
 	}
@@ -152,12 +129,12 @@ func channelOf(m *pb.Channel) (*channel, error) {
 	ch := &channel{
 		name:      m.Name,
 		nonces:    pbconv.Slice(m.Nonces, func(bytes []byte) (n nonce) { copy(n[:], bytes); return n }),
-		sessions:  pbconv.Slice(m.Sessions, func(s uint64) session { return session(s) }),
+		sessions:  sessionLog{pbconv.Slice(m.Sessions, func(s uint64) session { return session(s) }), m.Connections},
 		broadcast: playview.Broadcast{Number: m.Broadcast, Next: proof.Position(m.BroadcastNext)}, ladder: playview.LadderOf(m.Ladder),
 		phase: phase(m.Phase), heard: playview.Time(m.Heard), lifetime: playview.Time(m.Lifetime),
 		announced: announced(m.Announced), resumes: m.Resumes, announcesGaps: m.AnnouncesGaps, debuts: pbconv.Slice(m.Debuts, debutOf),
-		control: controlOf(m.ChannelControl), beganUnderControl: m.BeganUnderControl, pending: pbconv.Slice(m.Pending, slotOf), connections: m.Connections,
-		senders:   senders{connected: readingOf(m.SenderConnected), since: playview.Time(m.SenderSince), ends: m.SenderEnds, newest: SwitchOf(m.SenderSwitch), takenOver: playview.Time(m.TakenOver)},
+		control: controlOf(m.ChannelControl), beganUnderControl: m.BeganUnderControl, pending: pbconv.Slice(m.Pending, slotOf),
+		arbiter:   arbiter{connected: readingOf(m.SenderConnected), since: playview.Time(m.SenderSince), ends: m.SenderEnds, newest: SwitchOf(m.SenderSwitch), takenOver: playview.Time(m.TakenOver)},
 		uploadLog: uploadLogOf(m.Uploads), unseen: unseenUsageOf(m.Unseen), startedUnixMs: m.StartedUnixMs,
 		wrongOutputs: pbconv.Slice(m.WrongOutputs, savedWrongOutputOf), partsEnd: proof.Position(m.PartsEnd), rightParts: pbconv.Slice(m.RightParts, playview.WithdrawalOf),
 	}
@@ -206,7 +183,7 @@ func (d debut) proto() *pb.Debut {
 }
 
 func debutOf(m *pb.Debut) debut {
-	return debut{m.Broadcast, proof.Position(m.From), proof.Position(m.To), Turn(m.End), m.Backup}
+	return debut{m.Broadcast, proof.Position(m.From), proof.Position(m.To), outbox.Turn(m.End), m.Backup}
 }
 
 func (h *History) proto() *pb.History {

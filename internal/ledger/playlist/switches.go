@@ -38,19 +38,14 @@ func EncoderRole(backup bool) string {
 	return "primary"
 }
 
-// admitStandby is admit for a standby. Of several that saw the same failure, the first wins.
-func (ch *channel) admitStandby(now playview.Time, cmd *start) playview.Refusal {
-	if cmd.Sender.Replaces != ch.broadcast.Number || cmd.Sender.Ends < ch.control.Ends {
-		return playview.ErrFenced
-	}
-	ch.senders.setNewest(now, cmd)
-	// A gateway has died with the encoder's process. Nobody will send its segments again, so the playlist need not wait for their deadlines.
+// abandonHolder makes gaps of the positions that a gateway has opened. It has died with an encoder's process,
+// so nobody will send those segments again, and the playlist need not wait for their deadlines.
+func (ch *channel) abandonHolder(now playview.Time, gateway uint64) {
 	for i := range ch.pending {
-		if s := &ch.pending[i]; s.opened() && s.holder == cmd.Displaces && s.holder != 0 {
+		if s := &ch.pending[i]; s.opened() && s.holder == gateway && s.holder != 0 {
 			ch.gap(now, i)
 		}
 	}
-	return 0
 }
 
 // FirstHolder returns the clock of the gateway that a channel's playlist waits for, or 0.

@@ -10,6 +10,7 @@ import (
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/deadlines"
+	"github.com/tombola-live/tombola/internal/ledger/playlist/outbox"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -50,9 +51,9 @@ func TestReplicasNumberTheNoticesOfOneMomentAlike(t *testing.T) {
 	twin := l.twin(t)
 	l.wait(playview.OffAir.Milliseconds())
 	twin.wait(playview.OffAir.Milliseconds())
-	notices := l.deliver(broadcastQueue)
+	notices := l.deliver(outbox.BroadcastQueue)
 	require.Len(t, notices, 40)
-	require.Equal(t, notices, twin.deliver(broadcastQueue))
+	require.Equal(t, notices, twin.deliver(outbox.BroadcastQueue))
 }
 
 // anyCommand draws from every operation, whether or not a gateway would send it now.
@@ -72,7 +73,7 @@ func (l *leader) anyCommand(t *rapid.T) *pb.Command {
 	}
 	SegmentOf(cmd).Part = part.Proto()
 	control := ChannelControl{Ends: rapid.Uint64Range(0, 3).Draw(t, "ends"), Suspended: rapid.Bool().Draw(t, "suspended")}
-	turn := uint32(rapid.SampledFrom([]Turn{FundsLow, FundsEmpty, Convicted}).Draw(t, "turn"))
+	turn := uint32(rapid.SampledFrom([]outbox.Turn{outbox.FundsLow, outbox.FundsEmpty, outbox.Convicted}).Draw(t, "turn"))
 	rare := strings.Fields("start list claim open lease note dispute abort end skip leap bar forget collect announce report told none")
 	switch op := rapid.OneOf(rapid.SampledFrom(rare[:3]), rapid.SampledFrom(rare)).Draw(t, "op"); op {
 	case "start":
@@ -99,8 +100,8 @@ func (l *leader) anyCommand(t *rapid.T) *pb.Command {
 	case "forget":
 		cmd.Op = &pb.Command_Forget{Forget: &pb.Forget{Ends: control.Ends}}
 	case "collect":
-		answer := rapid.Custom(func(t *rapid.T) Answer {
-			return Answer{rapid.Uint64Range(0, l.machine.outbox.next).Draw(t, "number"), rapid.Bool().Draw(t, "taken"), rapid.Uint32Range(0, 3000).Draw(t, "wait")}
+		answer := rapid.Custom(func(t *rapid.T) outbox.Answer {
+			return outbox.Answer{Number: rapid.Uint64Range(0, l.machine.outbox.Proto().Next).Draw(t, "number"), Taken: rapid.Bool().Draw(t, "taken"), WaitMs: rapid.Uint32Range(0, 3000).Draw(t, "wait")}
 		})
 		return newCollect(gateway, rapid.SliceOfN(answer, 0, 3).Draw(t, "answers"))
 	case "announce":

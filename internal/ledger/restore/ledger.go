@@ -14,6 +14,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playlist/outbox"
 	"github.com/tombola-live/tombola/internal/raft"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -83,7 +84,7 @@ func replay(network proof.Key, set *archive.Set, end *archive.End) (*ledger, err
 			l.started[channel] = true
 		}
 		for _, d := range b.Delivered {
-			delivered.add(playlist.DeliveredEvent{Channel: d.Channel, Broadcast: d.Broadcast, Times: d.Resumes, OnAir: d.OnAir, Convicted: d.Convicted})
+			delivered.add(outbox.DeliveredEvent{Channel: d.Channel, Broadcast: d.Broadcast, Times: d.Resumes, OnAir: d.OnAir, Convicted: d.Convicted})
 		}
 	})
 	err = cmp.Or(err, l.repost(settled))
@@ -106,9 +107,9 @@ func (settled notices) add(b *moneyv1.Batch) {
 }
 
 func (l *ledger) repost(settled notices) error {
-	var waiting []playlist.Notice
+	var waiting []outbox.Notice
 	for encoded, isSettled := range settled {
-		n, err := playlist.DecodeNotice([]byte(encoded))
+		n, err := outbox.DecodeNotice([]byte(encoded))
 		if err != nil {
 			return err
 		}
@@ -118,7 +119,7 @@ func (l *ledger) repost(settled notices) error {
 			waiting = append(waiting, n)
 		}
 	}
-	slices.SortFunc(waiting, func(a, b playlist.Notice) int { return cmp.Compare(a.Number, b.Number) })
+	slices.SortFunc(waiting, func(a, b outbox.Notice) int { return cmp.Compare(a.Number, b.Number) })
 	for _, n := range waiting {
 		l.playlists.MachineOf(n.Subject).Repost(n)
 	}
@@ -158,10 +159,10 @@ func (l *ledger) noteSessions(channel string) {
 }
 
 // deliveries has what the webhook has taken: each channel's last start or end, and every conviction.
-type deliveries map[playlist.DeliveredEvent]playlist.DeliveredEvent
+type deliveries map[outbox.DeliveredEvent]outbox.DeliveredEvent
 
-func (d deliveries) add(t playlist.DeliveredEvent) {
-	of := playlist.DeliveredEvent{Channel: t.Channel}
+func (d deliveries) add(t outbox.DeliveredEvent) {
+	of := outbox.DeliveredEvent{Channel: t.Channel}
 	if t.Convicted {
 		of = t
 	}
@@ -171,7 +172,7 @@ func (d deliveries) add(t playlist.DeliveredEvent) {
 }
 
 func (l *ledger) catchUp(delivered deliveries) {
-	for _, t := range slices.SortedFunc(maps.Values(delivered), func(a, b playlist.DeliveredEvent) int { return cmp.Or(cmp.Compare(a.Channel, b.Channel), a.Compare(b)) }) {
+	for _, t := range slices.SortedFunc(maps.Values(delivered), func(a, b outbox.DeliveredEvent) int { return cmp.Or(cmp.Compare(a.Channel, b.Channel), a.Compare(b)) }) {
 		l.playlists.MachineOf(t.Channel).CatchUp(t)
 	}
 }

@@ -15,7 +15,7 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/changelog"
 	"github.com/tombola-live/tombola/internal/ledger/money"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playlist/outbox"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -83,7 +83,7 @@ func (l *ledger) redoSome(changes []*pb.Change) (*pb.RedoResponse, error) {
 	return redone, err
 }
 
-func (l *ledger) planRedo(changeLogs []string, delivered func(playlist.DeliveredEvent)) (*changelog.Plan, error) {
+func (l *ledger) planRedo(changeLogs []string, delivered func(outbox.DeliveredEvent)) (*changelog.Plan, error) {
 	draw := &pb.Draw{Round: l.money.Stats().Round + 1, Seed: make([]byte, len(proof.Hash{}))}
 	rand.Read(draw.Seed)
 	_, restoreErr := l.applyV5(&moneyv1.Command{Change: &moneyv1.Command_Restore{Restore: &moneyv1.Restore{}}})

@@ -1,7 +1,12 @@
-package playlist
+// Package outbox keeps a playlist group's notices until a gateway has delivered them to the webhook, since only the group outlives gateways.
+// It is part of the group's replicated state, so it does no I/O and reads no clock. Package playlist decides when a notice is due.
+//
+// Notices wait in lanes. Only the first of a lane is handed out, so each lane keeps its order, and holds up no other.
+package outbox
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -9,18 +14,15 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-// This file keeps notices until a gateway has delivered them, since only the group outlives gateways.
-// Notices wait in lanes. Only the first of a lane is handed out, so each lane keeps its order, and holds up no other.
-
 const (
-	// maxNotices bounds each of a group's queues. The oldest are dropped.
-	maxNotices = 1 << 14
+	// MaxNotices bounds each of a group's queues. The oldest are dropped.
+	MaxNotices = 1 << 14
 	// MaxCollected is how many notices a gateway is given at once. No two are of one lane.
 	MaxCollected = 32
-	// collectorTerm is how long a gateway has to deliver a notice before another is given it.
-	collectorTerm = 5 * time.Second
-	// The pause after a refusal doubles from firstPause, up to lastPause.
-	firstPause, lastPause = 500 * time.Millisecond, 7 * time.Second
+	// CollectorTerm is how long a gateway has to deliver a notice before another is given it.
+	CollectorTerm = 5 * time.Second
+	// FirstPause follows a refusal. It doubles with each, up to lastPause.
+	FirstPause, lastPause = 500 * time.Millisecond, 7 * time.Second
 	// patience is how long a gap or a word on funds is tried, so that one which is never taken does not stop its lane for good.
 	patience = time.Hour
 	// fundsEvery is how often an account's funds may be mentioned.
@@ -29,26 +31,27 @@ const (
 
 // The queues, in the order in which they are served. A flood in one drops nothing from another.
 const (
-	broadcastQueue = iota
-	convictionQueue
+	BroadcastQueue = iota
+	ConvictionQueue
 	fundsQueue
-	gapQueue
+	GapQueue
 	recordingQueue
 	queues
 )
 
-func (t Turn) queue() int {
+// Queue returns the one in which such notices wait.
+func (t Turn) Queue() int {
 	switch t {
 	case Convicted:
-		return convictionQueue
+		return ConvictionQueue
 	case FundsLow, FundsEmpty:
 		return fundsQueue
 	case Gapped:
-		return gapQueue
+		return GapQueue
 	case RecordingReady, RecordingGapped:
 		return recordingQueue
 	default:
-		return broadcastQueue
+		return BroadcastQueue
 	}
 }
 
@@ -82,7 +85,7 @@ func (l *letter) ready(now playview.Time, gateway uint64) bool {
 
 // refuse lets other gateways try first, since this one may be alone in not reaching the service.
 func (l *letter) refuse(now playview.Time, wait time.Duration) {
-	pause := min(firstPause<<min(l.Refusals, 8), lastPause)
+	pause := min(FirstPause<<min(l.Refusals, 8), lastPause)
 	l.Refusals, l.again, l.free = min(l.Refusals, 254)+1, now.Add(max(pause, wait)), now.Add(max(pause/2, wait))
 }
 
@@ -94,7 +97,8 @@ type mention struct {
 	until   playview.Time
 }
 
-type outbox struct {
+// An Outbox has the notices that wait. Its zero value is empty.
+type Outbox struct {
 	// Each is in order of number.
 	letters [queues][]letter
 	next    uint64
@@ -104,27 +108,26 @@ type outbox struct {
 	old      oldOutbox
 }
 
-// post numbers and dates a notice, and queues it.
-func (m *Machine) post(n Notice) {
-	o := &m.outbox
-	queue := &o.letters[n.Turn.queue()]
-	if len(*queue) == maxNotices {
-		o.dropped += (*queue)[0].events()
+// Post numbers and dates a notice, and queues it. date is in Unix ms.
+func (o *Outbox) Post(now playview.Time, date uint64, n Notice) {
+	queue := &o.letters[n.Turn.Queue()]
+	if len(*queue) == MaxNotices {
+		o.dropped += (*queue)[0].Events()
 		*queue = (*queue)[1:]
 	}
-	n.Number, n.At, n.Date = o.next, m.now, m.date
-	*queue, o.next = append(*queue, letter{Notice: n}), o.next+n.events()
+	n.Number, n.At, n.Date = o.next, now, date
+	*queue, o.next = append(*queue, letter{Notice: n}), o.next+n.Events()
 }
 
-// lengthenRun adds a gap to the newest letter of all, if that has just been posted for the position before.
-func (o *outbox) lengthenRun(now playview.Time, channel string, position proof.Position) bool {
-	queue := o.letters[gapQueue]
+// LengthenRun adds a gap to the newest letter of all, if that has just been posted for the position before.
+func (o *Outbox) LengthenRun(now playview.Time, channel string, position proof.Position) bool {
+	queue := o.letters[GapQueue]
 	if len(queue) == 0 {
 		return false
 	}
 	last := &queue[len(queue)-1]
-	follows := last.Subject == channel && last.Position+proof.Position(last.events()) == position
-	if !follows || last.At != now || last.Number+last.events() != o.next {
+	follows := last.Subject == channel && last.Position+proof.Position(last.Events()) == position
+	if !follows || last.At != now || last.Number+last.Events() != o.next {
 		return false
 	}
 	last.Times++
@@ -132,44 +135,60 @@ func (o *outbox) lengthenRun(now playview.Time, channel string, position proof.P
 	return true
 }
 
-// report posts what a gateway has seen, unless one has said so already.
-func (m *Machine) report(subject string, r *Report) {
-	if m.outbox.isNews(m.now, subject, r) {
-		m.post(Notice{Subject: subject, Turn: r.Turn, Times: r.Times, Operator: r.Operator, Lost: r.Lost})
-	}
-}
-
-// Reported says whether the group has lately taken this report.
-func (m *Machine) Reported(subject string, r Report) bool { return m.outbox.hasMention(subject, &r) }
-
-func (o *outbox) hasMention(subject string, r *Report) bool {
+// HasMention says whether this report has lately been made.
+func (o *Outbox) HasMention(subject string, r *Report) bool {
 	return slices.ContainsFunc(o.mentions, func(old mention) bool { return old.subject == subject && old.turn == r.Turn && old.times == r.Times })
 }
 
-// isNews notes a report, and says whether it is the first of its kind.
-func (o *outbox) isNews(now playview.Time, subject string, r *Report) bool {
+// IsNews notes a report, and says whether it is the first of its kind.
+func (o *Outbox) IsNews(now playview.Time, subject string, r *Report) bool {
 	o.mentions = slices.DeleteFunc(o.mentions, func(old mention) bool { return old.until <= now })
-	if o.hasMention(subject, r) {
+	if o.HasMention(subject, r) {
 		return false
 	}
-	until := never
+	until := playview.Time(math.MaxUint64)
 	if r.Turn != Convicted {
 		until = now.Add(fundsEvery)
 	}
-	o.mentions = append(o.mentions[max(0, len(o.mentions)+1-maxNotices):], mention{subject, r.Turn, r.Times, until})
+	o.mentions = append(o.mentions[max(0, len(o.mentions)+1-MaxNotices):], mention{subject, r.Turn, r.Times, until})
 	return true
 }
 
-func (o *outbox) collect(now playview.Time, gateway uint64, answers []Answer, out *Outcome) (r Result) {
+// WaitingGaps counts a channel's gaps that have yet to be delivered.
+func (o *Outbox) WaitingGaps(channel string) (gaps uint64) {
+	for i := range o.letters[GapQueue] {
+		if l := &o.letters[GapQueue][i]; l.Subject == channel {
+			gaps += l.Events()
+		}
+	}
+	return gaps
+}
+
+// CountDropped adds events that were never posted to those that the next gateway is told of as dropped.
+func (o *Outbox) CountDropped(events uint64) { o.dropped += events }
+
+// A Collection is the outcome of a gateway's round.
+type Collection struct {
+	// Notices are those for it to deliver next.
+	Notices []Notice
+	// Dropped counts the events that were given up since the last round. Refused says that some notice has been refused.
+	Dropped uint64
+	Refused bool
+	// Delivered has the starts, ends and convictions that the service took in this round.
+	Delivered []DeliveredEvent
+}
+
+// Collect takes a gateway's answers to its last notices, and gives it the next.
+func (o *Outbox) Collect(now playview.Time, gateway uint64, answers []Answer) (r Collection) {
 	for _, answer := range answers {
-		o.settle(now, gateway, answer, out)
+		o.settle(now, gateway, answer, &r)
 	}
 	r.Dropped, o.dropped = o.dropped, 0
 	for _, queue := range o.letters {
 		r.Refused = r.Refused || slices.ContainsFunc(queue, func(l letter) bool { return l.Refusals > 0 })
 	}
 	for _, l := range o.choose(now, gateway) {
-		l.carrier, l.free = gateway, now.Add(collectorTerm)
+		l.carrier, l.free = gateway, now.Add(CollectorTerm)
 		l.again = now // The answer may be lost, and the command repeated.
 		n := l.Notice
 		if n.Turn == Gapped {
@@ -180,17 +199,17 @@ func (o *outbox) collect(now playview.Time, gateway uint64, answers []Answer, ou
 	return r
 }
 
-func (o *outbox) settle(now playview.Time, gateway uint64, answer Answer, out *Outcome) {
+func (o *Outbox) settle(now playview.Time, gateway uint64, answer Answer, out *Collection) {
 	for q, queue := range o.letters {
 		i, found := slices.BinarySearchFunc(queue, answer.Number, func(l letter, number uint64) int { return cmp.Compare(l.Number, number) })
 		switch {
 		case !found:
 		case answer.Taken:
-			if q == broadcastQueue || q == convictionQueue {
-				out.Delivered = append(out.Delivered, queue[i].delivered())
+			if q == BroadcastQueue || q == ConvictionQueue {
+				out.Delivered = append(out.Delivered, queue[i].Delivered())
 			}
 			o.letters[q] = withoutEvent(now, queue, i)
-		case (q == fundsQueue || q == gapQueue || queue[i].Turn == RecordingGapped) && queue[i].At.Add(patience) <= now:
+		case (q == fundsQueue || q == GapQueue || queue[i].Turn == RecordingGapped) && queue[i].At.Add(patience) <= now:
 			o.letters[q], o.dropped = withoutEvent(now, queue, i), o.dropped+1
 		case queue[i].carrier == gateway:
 			queue[i].refuse(now, time.Duration(answer.WaitMs)*time.Millisecond)
@@ -201,7 +220,7 @@ func (o *outbox) settle(now playview.Time, gateway uint64, answer Answer, out *O
 // withoutEvent removes a letter, or the first gap of its run.
 func withoutEvent(now playview.Time, queue []letter, i int) []letter {
 	n := queue[i].Notice
-	if n.events() == 1 {
+	if n.Events() == 1 {
 		return slices.Delete(queue, i, i+1)
 	}
 	n.Number, n.Position, n.Times, n.Refusals = n.Number+1, n.Position+1, n.Times-1, 0
@@ -211,7 +230,7 @@ func withoutEvent(now playview.Time, queue []letter, i int) []letter {
 
 // choose returns the first letters of lanes that a gateway may try now. Single events that were never refused come first,
 // and then those that have waited longest, so that any number which are never taken, or are long runs, starve no other.
-func (o *outbox) choose(now playview.Time, gateway uint64) (chosen []*letter) {
+func (o *Outbox) choose(now playview.Time, gateway uint64) (chosen []*letter) {
 	type lane struct {
 		subject string
 		turn    Turn
@@ -227,7 +246,7 @@ func (o *outbox) choose(now playview.Time, gateway uint64) (chosen []*letter) {
 			}
 			switch {
 			case seen[in], !l.ready(now, gateway):
-			case l.Refusals == 0 && l.events() == 1:
+			case l.Refusals == 0 && l.Events() == 1:
 				chosen = append(chosen, l)
 			default:
 				retries = append(retries, l)

@@ -33,8 +33,8 @@ type Sender struct {
 	Switch
 }
 
-// senders is what a channel knows of who is on air, and of who was.
-type senders struct {
+// An arbiter decides which sender has a channel. Of the channel it sees only an airState.
+type arbiter struct {
 	// The newest connected at this reading of its gateway's clock, which was since on the group's.
 	connected Reading
 	since     playview.Time
@@ -43,24 +43,35 @@ type senders struct {
 	// newest says how it came to be on air. takenOver is when a newcomer last replaced a sender that was on air, or 0.
 	newest    Switch
 	takenOver playview.Time
-	oldSenders
+}
+
+// An airState is what the arbiter is told of a channel's newest broadcast.
+type airState struct {
+	// broadcast is 0 if there has been none. heard is when it last opened a position.
+	broadcast uint64
+	heard     playview.Time
+	// sending says that it counts as on air, and uploaded that it comes by HTTP uploads.
+	sending, ended, uploaded bool
+	// controlEnds is that of the channel's ChannelControl.
+	controlEnds uint64
+}
+
+// isFollowedBy reports whether a Start is from the sender that is on air.
+func (air airState) isFollowedBy(cmd *start) bool {
+	return cmd.Sender.Follows != 0 && cmd.Sender.Follows == air.broadcast && !air.ended
 }
 
 // admit refuses a Start, or makes its sender the newest.
-func (ch *channel) admit(now playview.Time, cmd *start) playview.Refusal {
-	s, uploads := &ch.senders, cmd.UploadEpoch != 0
-	if uploads && cmd.UploadEpoch != ch.uploadLog.epoch {
-		return playview.ErrNotOwner
-	}
-	if cmd.Sender.Follows != 0 && cmd.Sender.Follows == ch.broadcast.Number && ch.phase != ended {
+func (s *arbiter) admit(now playview.Time, cmd *start, air airState) playview.Refusal {
+	if air.isFollowedBy(cmd) {
 		s.ends = cmd.Sender.Ends
 		return 0 // It replaces only itself, however long it has lain unread.
 	}
 	if cmd.Sender.Reason.fromStandby() {
-		return ch.admitStandby(now, cmd)
+		return s.admitStandby(now, cmd, air)
 	}
 	since, unread := cmd.began(now), time.Duration(cmd.Sender.UnreadMs)*time.Millisecond
-	recent, contested := ch.hasBroadcast() && now < ch.heard.Add(playview.OffAir), ch.sending(now)
+	recent, contested := air.broadcast != 0 && now < air.heard.Add(playview.OffAir), air.sending
 	switch {
 	case cmd.Sender.Gone && recent:
 		return playview.ErrFenced
@@ -69,17 +80,26 @@ func (ch *channel) admit(now playview.Time, cmd *start) playview.Refusal {
 	case contested && (cmd.Sender.Follows != 0 || s.since > since.Add(sameMoment)):
 		return playview.ErrFenced
 	case contested && cmd.Sender.Yields:
-		if refusal := ch.yield(now, since, !uploads && ch.uploadLog.broadcast != ch.broadcast.Number); refusal != 0 {
+		if refusal := air.yield(now, since, cmd.UploadEpoch == 0 && !air.uploaded); refusal != 0 {
 			return refusal
 		}
 	}
-	if s.setNewest(now, cmd); contested && ch.hasBroadcast() && cmd.Sender.Reason == Newest {
+	if s.setNewest(now, cmd); contested && air.broadcast != 0 && cmd.Sender.Reason == Newest {
 		s.takenOver = now
 	}
 	return 0
 }
 
-func (s *senders) setNewest(now playview.Time, cmd *start) {
+// admitStandby is admit for a standby. Of several that saw the same failure, the first wins.
+func (s *arbiter) admitStandby(now playview.Time, cmd *start, air airState) playview.Refusal {
+	if cmd.Sender.Replaces != air.broadcast || cmd.Sender.Ends < air.controlEnds {
+		return playview.ErrFenced
+	}
+	s.setNewest(now, cmd)
+	return 0
+}
+
+func (s *arbiter) setNewest(now playview.Time, cmd *start) {
 	s.connected, s.since, s.ends, s.newest = cmd.Ingested, cmd.began(now), cmd.Sender.Ends, cmd.Sender.Switch
 }
 
@@ -91,12 +111,12 @@ func (cmd *start) began(now playview.Time) playview.Time {
 // yield refuses a first segment that is no cause to replace a sender, if one is there. A stream that has not been heard
 // since the new one connected may be that very encoder, which has moved or reconnected. Its next segment shows that.
 // streams says that neither is an uploader.
-func (ch *channel) yield(now, since playview.Time, streams bool) playview.Refusal {
+func (air airState) yield(now, since playview.Time, streams bool) playview.Refusal {
 	switch {
-	case !ch.hasBroadcast():
+	case air.broadcast == 0:
 		return 0
-	case !streams || ch.heard > since.Add(settling) || now <= since.Add(settling):
-	case now < ch.heard.Add(streamPace+settling):
+	case !streams || air.heard > since.Add(settling) || now <= since.Add(settling):
+	case now < air.heard.Add(streamPace+settling):
 		return playview.ErrOnItsWay
 	default:
 		return 0
@@ -105,10 +125,7 @@ func (ch *channel) yield(now, since playview.Time, streams bool) playview.Refusa
 }
 
 // redate charges the newest sender's age for the time that the group's clock did not count. If that is unknown, it keeps nobody out.
-func (s *senders) redate(now playview.Time, clocks map[uint64]int64) {
-	for i := range s.uploaders {
-		s.uploaders[i].made = 0
-	}
+func (s *arbiter) redate(now playview.Time, clocks map[uint64]int64) {
 	if ms, known := clocks[s.connected.Clock]; known {
 		s.since = min(s.since, now-min(now, playview.Time(max(ms-s.connected.Ms, 0))))
 	} else {
