@@ -22,6 +22,7 @@ func TestTheLastReleasesLogsReplayToItsOwnSnapshots(t *testing.T) {
 	t.Parallel()
 	requireReplays(t, released(t, "0855db6f"), "backup", "network.backup")
 	requireReplays(t, released(t, "f416694f"), "early.backup", "restored.backup", "backup")
+	requireReplays(t, released(t, "6ed46092"), "early.backup", "backup")
 }
 
 func requireReplays(t *testing.T, n *network, backups ...string) {

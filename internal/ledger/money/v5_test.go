@@ -1,10 +1,6 @@
 package money_test
 
 import (
-	"compress/gzip"
-	"encoding/binary"
-	"io"
-	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,6 +9,7 @@ import (
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/testutil/replaylog"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -23,31 +20,21 @@ func TestReleasedRestoresAndRedosReplayToTheReleasedBytes(t *testing.T) {
 	}
 }
 
-// requireReplay takes a row of records, each with its kind and length:
-// a snapshot to go on from, an entry, or the start of the hash of that build's snapshot after the entry.
+// requireReplay goes on from each snapshot of a recorded log.
 func requireReplay(t *testing.T, path string) {
-	file, err := os.Open(path)
-	require.NoError(t, err)
-	defer file.Close()
-	unzipped, err := gzip.NewReader(file)
-	require.NoError(t, err)
-	records, err := io.ReadAll(unzipped)
-	require.NoError(t, err)
 	m, compared := money.New(), 0
-	for len(records) > 0 {
-		end := 5 + binary.BigEndian.Uint32(records[1:])
-		switch data := records[5:end]; records[0] {
-		case 's':
+	for kind, data := range replaylog.Records(t, path) {
+		switch kind {
+		case replaylog.Snapshot:
 			m = money.New()
 			require.NoError(t, m.Restore(data))
-		case 'e':
+		case replaylog.Entry:
 			m.Apply(data)
 		default:
 			sum := proof.Sum(m.Snapshot())
 			require.Equal(t, data, sum[:len(data)], "after entry %d", compared)
 			compared++
 		}
-		records = records[end:]
 	}
 	require.Greater(t, compared, 1000)
 	t.Log(compared, "states")
