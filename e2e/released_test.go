@@ -30,7 +30,8 @@ func TestTheFoldersOfTheLastReleaseGiveItsAnswersBeforeAndAfterFinalize(t *testi
 	f := unpackReleased(t)
 	var answers map[string]any
 	require.NoError(t, json.Unmarshal(must(os.ReadFile(f.path("answers.json"))), &answers))
-	delete(answers, "engine list") // It dials the ledger node at the address in its folder.
+	// That command dials the ledger node at the address in its folder.
+	delete(answers, "engine list")
 	for _, finalizes := range []bool{true, false} { // The second start reads whatever the first one wrote.
 		nodes := f.start()
 		for _, command := range slices.Sorted(maps.Keys(answers)) {

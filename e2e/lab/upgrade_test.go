@@ -13,7 +13,7 @@ import (
 
 var upgrade = flag.String("upgrade", "upgrade-kills", "the scenario to run with a made-up next release")
 
-const lastRelease = "f416694f"
+const lastRelease = "6ed46092"
 
 func TestAnUpgradeOnAirLosesNothingThoughNodesAreKilled(t *testing.T) {
 	t.Parallel()

@@ -16,7 +16,6 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/ledger/restore"
-	"github.com/tombola-live/tombola/internal/raft"
 )
 
 // Commit f416694f ran one ledger node, two gateways, workers and a recorder, with a publisher, an RTMP encoder and an uploader.
@@ -26,7 +25,11 @@ import (
 
 func TestAReleasedArchiveReplaysToTheReleasedBytes(t *testing.T) {
 	t.Parallel()
-	n := released(t, "f416694f")
+	requireArchivesReplay(t, released(t, "f416694f"))
+	requireArchivesReplay(t, released(t, "6ed46092"))
+}
+
+func requireArchivesReplay(t *testing.T, n *network) {
 	for folder, state := range map[string]string{"ledger-0/archive": "archive.state-0", "lost-archive": "lost-archive.state-0"} {
 		var got []byte
 		out := must(restore.Run(restore.Request{
@@ -78,7 +81,7 @@ func lastingPart(all *pb.InspectResponse) string {
 	return prototext.Format(part)
 }
 
-// Those archives name no channel by its id, and that version's log has no leap.
+// Those archives name no channel by its id.
 func TestALostBranchOfVersion6IsCarriedOverAndPositionsLeap(t *testing.T) {
 	t.Parallel()
 	n := released(t, "f416694f")
@@ -90,19 +93,26 @@ func TestALostBranchOfVersion6IsCarriedOverAndPositionsLeap(t *testing.T) {
 	require.Empty(t, slices.Concat(out.Doubtful, out.Keyless))
 
 	open := func(backup []byte) (map[string]*pb.Channel, *playlink.Server) {
-		m, groups, channels := money.New(), playlink.NewServer(n.public), map[string]*pb.Channel{}
-		require.NoError(t, raft.ReplayBackup(backup, n.public.Key, func(int) []raft.Machine { return append([]raft.Machine{m}, groups.Machines()...) }))
-		require.EqualValues(t, 6, m.ActiveVersion())
+		m, groups := n.open(backup)
+		channels := map[string]*pb.Channel{}
 		m.EachAccess(func(c *pb.Channel, _ uint64) { channels[c.Name] = c })
 		return channels, groups
 	}
 	had, lostGroups := open(must(os.ReadFile(n.path("backup"))))
-	has, groups := open(out.Backup)
+	has, _ := open(out.Backup)
 	require.True(t, proto.Equal(had["early-renewed"], has["early-renewed"]), "the other branch's deletion was of an earlier channel")
 	require.True(t, has["lost-private"].Settings.GetPrivate() && has["lost-renewed"].Settings.GetPrivate() && has["lost-suspended"].Suspended && has["lost-deleted"].Deleted)
+
+	require.NoError(t, os.WriteFile(n.path("carried.backup"), out.Backup, 0o600))
+	n.restoreReleased("carried.backup")
+	n.start(n.members...)
 	for _, name := range []string{"evening", "quick", "board"} {
 		_, used := lostGroups.MachineOf(name).Since(name, playview.Cursor{})
-		_, next := groups.MachineOf(name).Since(name, playview.Cursor{})
-		require.Greater(t, next.Position, used.Position, name)
+		var view *playview.View
+		require.NoError(t, n.atNewGateway(func(g *playlink.Client) (err error) {
+			view, err = g.Read(n.ctx, name, nil)
+			return err
+		}))
+		require.Greater(t, view.Next(), used.Position, name)
 	}
 }

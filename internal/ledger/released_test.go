@@ -20,6 +20,7 @@ import (
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger"
 	"github.com/tombola-live/tombola/internal/ledger/client"
+	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/raft"
@@ -60,15 +61,17 @@ func released(t *testing.T, commit string) *network {
 
 func TestAReleasedFolderOpensWhole(t *testing.T) {
 	t.Parallel()
-	eachRelease(t, (*network).requireReleasedState)
+	eachRelease(t, func(n *network) { n.requireReleasedState(nil) })
 }
 
 func TestAReleasedBackupRestoresWhole(t *testing.T) {
 	t.Parallel()
 	eachRelease(t, func(n *network) {
 		require.NoError(n, os.RemoveAll(n.path("ledger-0")))
-		require.NoError(n, ledger.Restore(n.path("ledger-0"), "ledger-0", n.members, must(os.ReadFile(n.path("backup")))))
-		n.requireReleasedState()
+		backup := must(os.ReadFile(n.path("backup")))
+		require.NoError(n, ledger.Restore(n.path("ledger-0"), "ledger-0", n.members, backup))
+		_, groups := n.open(backup)
+		n.requireReleasedState(groups)
 	})
 }
 
@@ -92,13 +95,21 @@ func TestAReleasedLedgerKeepsItsInvoicesAndCaps(t *testing.T) {
 	require.Equal(t, before.Funded+1, funded, "a withdrawal's id is free for a funding")
 }
 
-func (n *network) requireReleasedState() {
+// open replays a backup with no node.
+func (n *network) open(backup []byte) (*money.Machine, *playlink.Server) {
+	m, groups := money.New(), playlink.NewServer(n.public)
+	require.NoError(n, raft.ReplayBackup(backup, n.public.Key, func(int) []raft.Machine { return append([]raft.Machine{m}, groups.Machines()...) }))
+	return m, groups
+}
+
+// requireReleasedState is given the playlist groups of the backup that the node was restored from, if it was.
+func (n *network) requireReleasedState(backup *playlink.Server) {
 	began := time.Now()
 	// The second start reads whatever the first one wrote.
 	for range 2 {
 		n.start(n.members...)
 		n.requireReleasedMoney()
-		n.requireReleasedPlaylists(began)
+		n.requireReleasedPlaylists(began, backup)
 		n.stops["ledger-0"]()
 	}
 	n.start(n.members...)
@@ -142,7 +153,7 @@ func (n *network) requireReleasedMoney() {
 }
 
 // The archives' broadcasts have been silent for up to 7 s, and that goes on from when the ledger first ran here.
-func (n *network) requireReleasedPlaylists(since time.Time) {
+func (n *network) requireReleasedPlaylists(since time.Time, backup *playlink.Server) {
 	mayBeSilentFor := func(d time.Duration) bool { return 7*time.Second+time.Since(since) >= d }
 	ctx, cancel := context.WithCancel(n.ctx)
 	defer cancel()
@@ -156,7 +167,16 @@ func (n *network) requireReleasedPlaylists(since time.Time) {
 			view, err = playlists.Read(ctx, channel, nil)
 			return !errors.Is(err, playlink.ErrUnavailable)
 		})
-		return must(view, err)
+		require.NoError(n, err)
+		if backup == nil {
+			return view
+		}
+		// A restored group leaps past the backup's playlists, so those are read as the backup loads.
+		change, _ := backup.MachineOf(channel).Since(channel, playview.Cursor{})
+		loaded, _ := must(playview.DecodeChange(change)).Merge(nil)
+		require.Equal(n, []any{loaded.Broadcast, loaded.Ladder}, []any{view.Broadcast, view.Ladder}, channel)
+		require.GreaterOrEqual(n, view.First, loaded.Next(), channel)
+		return loaded
 	}
 	// From 586289e on, the archive has what that build read, of playlists with leases, disputes and takeovers.
 	if text, err := os.ReadFile(n.path("playlists.json")); err == nil {
@@ -171,7 +191,9 @@ func (n *network) requireReleasedPlaylists(since time.Time) {
 		var want pb.ListChannelsResponse
 		require.NoError(n, proto.Unmarshal(must(os.ReadFile(n.path("channels.pb"))), &want))
 		for i, got := range must(n.admin.ListChannels(ctx, &pb.ListChannelsRequest{Usage: true})).Activities {
-			got.Latest = nil
+			if got.Latest = nil; backup != nil {
+				got.NextPosition, got.Gaps, got.OnAir = want.Activities[i].NextPosition, want.Activities[i].Gaps, want.Activities[i].OnAir
+			}
 			want.Activities[i].OnAir = want.Activities[i].OnAir && (got.OnAir || !mayBeSilentFor(playview.OffAir))
 			require.Equal(n, prototext.Format(want.Activities[i]), prototext.Format(got), want.Channels[i].Name)
 		}

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
+	api "github.com/tombola-live/tombola/api/tombola/v1/tombolav1connect"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/archive"
 	"github.com/tombola-live/tombola/internal/ledger/client"
@@ -25,6 +26,7 @@ import (
 
 // A service answers the API. It checks and makes signatures; the machine decides all else.
 type service struct {
+	api.UnimplementedLibraryServiceHandler
 	// dir is the node's folder.
 	dir string
 
@@ -93,6 +95,9 @@ func (s *service) propose(ctx context.Context, cmd *moneyv1.Command) (proto.Mess
 	term := s.node.Status(moneyGroup).Term
 	cmd.UnixMs, cmd.Leadership = s.playlists.Date(), s.leadershipBase+term
 	cmd.Version = s.machine.VersionOf(cmd)
+	if err := money.CheckActive(cmd, cmd.Version); err != nil {
+		return nil, err
+	}
 	done := make(chan money.Result, 1)
 	s.node.Propose(moneyGroup, money.Encode(cmd), func(result any, err error) {
 		if err != nil {

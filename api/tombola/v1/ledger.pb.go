@@ -7,6 +7,7 @@
 package tombolav1
 
 import (
+	_ "github.com/tombola-live/tombola/api/tombola/options/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -643,7 +644,9 @@ type UpdateChannelRequest struct {
 	Delete bool `protobuf:"varint,8,opt,name=delete,proto3" json:"delete,omitempty"`
 	// The request is a platform's customer's. Whatever the key, it must keep to the channel's limits, and sets none.
 	// Its ladder may be as large as the default one with 1080p added, or as the one that the admin set.
-	AsTenant      bool `protobuf:"varint,9,opt,name=as_tenant,json=asTenant,proto3" json:"as_tenant,omitempty"`
+	AsTenant bool `protobuf:"varint,9,opt,name=as_tenant,json=asTenant,proto3" json:"as_tenant,omitempty"`
+	// Only the admin may set it. It is added to the channel's adopted_creations.
+	AdoptCreation *uint64 `protobuf:"fixed64,20,opt,name=adopt_creation,json=adoptCreation,proto3,oneof" json:"adopt_creation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -739,6 +742,13 @@ func (x *UpdateChannelRequest) GetAsTenant() bool {
 		return x.AsTenant
 	}
 	return false
+}
+
+func (x *UpdateChannelRequest) GetAdoptCreation() uint64 {
+	if x != nil && x.AdoptCreation != nil {
+		return *x.AdoptCreation
+	}
+	return 0
 }
 
 type ListChannelsRequest struct {
@@ -2266,7 +2276,13 @@ type SyncRequest struct {
 	// The channels of these names are sent whether or not they have changed.
 	Channels []string `protobuf:"bytes,5,rep,name=channels,proto3" json:"channels,omitempty"`
 	// A gateway sets it to hear of disputes: empty at first, and then as in the last response.
-	Disputes      *DisputeCursor `protobuf:"bytes,30,opt,name=disputes,proto3" json:"disputes,omitempty"`
+	Disputes *DisputeCursor `protobuf:"bytes,30,opt,name=disputes,proto3" json:"disputes,omitempty"`
+	// A gateway's own. One of version 7 sends none.
+	LinkAddress string `protobuf:"bytes,50,opt,name=link_address,json=linkAddress,proto3" json:"link_address,omitempty"`
+	// The oldest version that the gateway has lately told another to be the newest that it knows. The other may still rely on that.
+	VouchedVersion *uint64 `protobuf:"varint,51,opt,name=vouched_version,json=vouchedVersion,proto3,oneof" json:"vouched_version,omitempty"`
+	// If set, this run of the gateway has stopped serving, and will not read again.
+	LeavingRun    []byte `protobuf:"bytes,52,opt,name=leaving_run,json=leavingRun,proto3" json:"leaving_run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2343,6 +2359,27 @@ func (x *SyncRequest) GetDisputes() *DisputeCursor {
 	return nil
 }
 
+func (x *SyncRequest) GetLinkAddress() string {
+	if x != nil {
+		return x.LinkAddress
+	}
+	return ""
+}
+
+func (x *SyncRequest) GetVouchedVersion() uint64 {
+	if x != nil && x.VouchedVersion != nil {
+		return *x.VouchedVersion
+	}
+	return 0
+}
+
+func (x *SyncRequest) GetLeavingRun() []byte {
+	if x != nil {
+		return x.LeavingRun
+	}
+	return nil
+}
+
 // Only deleted channels are ever removed. Records that changed since the request's version are sent whole.
 type SyncResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -2370,7 +2407,9 @@ type SyncResponse struct {
 	ChannelsLeftOut bool         `protobuf:"varint,13,opt,name=channels_left_out,json=channelsLeftOut,proto3" json:"channels_left_out,omitempty"`
 	Disputes        *DisputeNews `protobuf:"bytes,30,opt,name=disputes,proto3" json:"disputes,omitempty"`
 	// For a gateway that has synced before: the convictions for which the bonds of these workers are held.
-	Convictions   []*Conviction `protobuf:"bytes,31,rep,name=convictions,proto3" json:"convictions,omitempty"`
+	Convictions []*Conviction `protobuf:"bytes,31,rep,name=convictions,proto3" json:"convictions,omitempty"`
+	// Since version 8, if they have changed.
+	Witnesses     *Witnesses `protobuf:"bytes,50,opt,name=witnesses,proto3" json:"witnesses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2513,6 +2552,13 @@ func (x *SyncResponse) GetDisputes() *DisputeNews {
 func (x *SyncResponse) GetConvictions() []*Conviction {
 	if x != nil {
 		return x.Convictions
+	}
+	return nil
+}
+
+func (x *SyncResponse) GetWitnesses() *Witnesses {
+	if x != nil {
+		return x.Witnesses
 	}
 	return nil
 }
@@ -4666,7 +4712,10 @@ type GetNodeResponse struct {
 	// It has started, and has yet to hear from its peers what its disk may have lost.
 	Recovering bool `protobuf:"varint,70,opt,name=recovering,proto3" json:"recovering,omitempty"`
 	// Its folder was made from a backup that its machine had loaded before.
-	LoadedAgain   bool `protobuf:"varint,71,opt,name=loaded_again,json=loadedAgain,proto3" json:"loaded_again,omitempty"`
+	LoadedAgain bool `protobuf:"varint,71,opt,name=loaded_again,json=loadedAgain,proto3" json:"loaded_again,omitempty"`
+	// Where it runs, from its settings. Both may be empty.
+	Zone          string `protobuf:"bytes,30,opt,name=zone,proto3" json:"zone,omitempty"`
+	Region        string `protobuf:"bytes,31,opt,name=region,proto3" json:"region,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4776,6 +4825,20 @@ func (x *GetNodeResponse) GetLoadedAgain() bool {
 		return x.LoadedAgain
 	}
 	return false
+}
+
+func (x *GetNodeResponse) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *GetNodeResponse) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
 }
 
 type GetVersionsRequest struct {
@@ -5108,7 +5171,9 @@ type BuyBooksResponse_Sale struct {
 	// The prize is the reserve's, so the book may pay only for checks and hedges.
 	FromReserve bool `protobuf:"varint,4,opt,name=from_reserve,json=fromReserve,proto3" json:"from_reserve,omitempty"`
 	// There is no book, and the ledger itself will pay the order's worker.
-	InArrears     bool `protobuf:"varint,5,opt,name=in_arrears,json=inArrears,proto3" json:"in_arrears,omitempty"`
+	InArrears bool `protobuf:"varint,5,opt,name=in_arrears,json=inArrears,proto3" json:"in_arrears,omitempty"`
+	// The account's, after the sale of a book.
+	Balance       *BuyBooksResponse_Balance `protobuf:"bytes,6,opt,name=balance,proto3" json:"balance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5178,6 +5243,66 @@ func (x *BuyBooksResponse_Sale) GetInArrears() bool {
 	return false
 }
 
+func (x *BuyBooksResponse_Sale) GetBalance() *BuyBooksResponse_Balance {
+	if x != nil {
+		return x.Balance
+	}
+	return nil
+}
+
+type BuyBooksResponse_Balance struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Deposit uint64                 `protobuf:"varint,1,opt,name=deposit,proto3" json:"deposit,omitempty"`
+	// All that it has paid, and all that its books now hold. The pace at which this rises is the account's spending.
+	Committed     uint64 `protobuf:"varint,2,opt,name=committed,proto3" json:"committed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BuyBooksResponse_Balance) Reset() {
+	*x = BuyBooksResponse_Balance{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[70]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BuyBooksResponse_Balance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BuyBooksResponse_Balance) ProtoMessage() {}
+
+func (x *BuyBooksResponse_Balance) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[70]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BuyBooksResponse_Balance.ProtoReflect.Descriptor instead.
+func (*BuyBooksResponse_Balance) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{36, 1}
+}
+
+func (x *BuyBooksResponse_Balance) GetDeposit() uint64 {
+	if x != nil {
+		return x.Deposit
+	}
+	return 0
+}
+
+func (x *BuyBooksResponse_Balance) GetCommitted() uint64 {
+	if x != nil {
+		return x.Committed
+	}
+	return 0
+}
+
 type ReportRequest_Voids struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Book  []byte                 `protobuf:"bytes,1,opt,name=book,proto3" json:"book,omitempty"`
@@ -5189,7 +5314,7 @@ type ReportRequest_Voids struct {
 
 func (x *ReportRequest_Voids) Reset() {
 	*x = ReportRequest_Voids{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[70]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5201,7 +5326,7 @@ func (x *ReportRequest_Voids) String() string {
 func (*ReportRequest_Voids) ProtoMessage() {}
 
 func (x *ReportRequest_Voids) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[70]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5242,7 +5367,7 @@ type ReportRequest_Passed struct {
 
 func (x *ReportRequest_Passed) Reset() {
 	*x = ReportRequest_Passed{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[71]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5254,7 +5379,7 @@ func (x *ReportRequest_Passed) String() string {
 func (*ReportRequest_Passed) ProtoMessage() {}
 
 func (x *ReportRequest_Passed) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[71]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5295,7 +5420,7 @@ type ReportRequest_WorkerTally struct {
 
 func (x *ReportRequest_WorkerTally) Reset() {
 	*x = ReportRequest_WorkerTally{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[72]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5307,7 +5432,7 @@ func (x *ReportRequest_WorkerTally) String() string {
 func (*ReportRequest_WorkerTally) ProtoMessage() {}
 
 func (x *ReportRequest_WorkerTally) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[72]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5349,7 +5474,7 @@ type Change_Payout struct {
 
 func (x *Change_Payout) Reset() {
 	*x = Change_Payout{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[74]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5361,7 +5486,7 @@ func (x *Change_Payout) String() string {
 func (*Change_Payout) ProtoMessage() {}
 
 func (x *Change_Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[74]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5418,7 +5543,7 @@ type Change_Edit struct {
 
 func (x *Change_Edit) Reset() {
 	*x = Change_Edit{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[75]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5430,7 +5555,7 @@ func (x *Change_Edit) String() string {
 func (*Change_Edit) ProtoMessage() {}
 
 func (x *Change_Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[75]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5534,7 +5659,7 @@ type Change_Prize struct {
 
 func (x *Change_Prize) Reset() {
 	*x = Change_Prize{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[76]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5546,7 +5671,7 @@ func (x *Change_Prize) String() string {
 func (*Change_Prize) ProtoMessage() {}
 
 func (x *Change_Prize) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[76]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5631,7 +5756,7 @@ type Change_HeldPrize struct {
 
 func (x *Change_HeldPrize) Reset() {
 	*x = Change_HeldPrize{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[77]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5643,7 +5768,7 @@ func (x *Change_HeldPrize) String() string {
 func (*Change_HeldPrize) ProtoMessage() {}
 
 func (x *Change_HeldPrize) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[77]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5691,7 +5816,7 @@ type Change_Convict struct {
 
 func (x *Change_Convict) Reset() {
 	*x = Change_Convict{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[78]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5703,7 +5828,7 @@ func (x *Change_Convict) String() string {
 func (*Change_Convict) ProtoMessage() {}
 
 func (x *Change_Convict) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[78]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5746,7 +5871,7 @@ type Change_Work struct {
 
 func (x *Change_Work) Reset() {
 	*x = Change_Work{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[79]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5758,7 +5883,7 @@ func (x *Change_Work) String() string {
 func (*Change_Work) ProtoMessage() {}
 
 func (x *Change_Work) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[79]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5806,7 +5931,7 @@ type Change_Lives struct {
 
 func (x *Change_Lives) Reset() {
 	*x = Change_Lives{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[80]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5818,7 +5943,7 @@ func (x *Change_Lives) String() string {
 func (*Change_Lives) ProtoMessage() {}
 
 func (x *Change_Lives) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[80]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5859,7 +5984,7 @@ type Life_Gap struct {
 
 func (x *Life_Gap) Reset() {
 	*x = Life_Gap{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[82]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5871,7 +5996,7 @@ func (x *Life_Gap) String() string {
 func (*Life_Gap) ProtoMessage() {}
 
 func (x *Life_Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[82]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5912,7 +6037,7 @@ type RedoResponse_Refusal struct {
 
 func (x *RedoResponse_Refusal) Reset() {
 	*x = RedoResponse_Refusal{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[83]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5924,7 +6049,7 @@ func (x *RedoResponse_Refusal) String() string {
 func (*RedoResponse_Refusal) ProtoMessage() {}
 
 func (x *RedoResponse_Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[83]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5969,7 +6094,7 @@ type GetNodeResponse_Group struct {
 
 func (x *GetNodeResponse_Group) Reset() {
 	*x = GetNodeResponse_Group{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[86]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5981,7 +6106,7 @@ func (x *GetNodeResponse_Group) String() string {
 func (*GetNodeResponse_Group) ProtoMessage() {}
 
 func (x *GetNodeResponse_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[86]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6046,7 +6171,7 @@ type GetNodeResponse_Archive struct {
 
 func (x *GetNodeResponse_Archive) Reset() {
 	*x = GetNodeResponse_Archive{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[87]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6058,7 +6183,7 @@ func (x *GetNodeResponse_Archive) String() string {
 func (*GetNodeResponse_Archive) ProtoMessage() {}
 
 func (x *GetNodeResponse_Archive) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[87]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6113,7 +6238,7 @@ type Versions_Node struct {
 
 func (x *Versions_Node) Reset() {
 	*x = Versions_Node{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[88]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6125,7 +6250,7 @@ func (x *Versions_Node) String() string {
 func (*Versions_Node) ProtoMessage() {}
 
 func (x *Versions_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[88]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6195,7 +6320,7 @@ var File_tombola_v1_ledger_proto protoreflect.FileDescriptor
 const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"\x17tombola/v1/ledger.proto\x12\n" +
-	"tombola.v1\x1a\x15tombola/v1/fund.proto\x1a\x17tombola/v1/docket.proto\x1a\x17tombola/v1/ingest.proto\x1a\x18tombola/v1/records.proto\"q\n" +
+	"tombola.v1\x1a tombola/options/v1/options.proto\x1a\x17tombola/v1/docket.proto\x1a\x15tombola/v1/fund.proto\x1a\x17tombola/v1/ingest.proto\x1a\x18tombola/v1/records.proto\"q\n" +
 	"\x14CreateAccountRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\fR\x05owner\x12\x19\n" +
@@ -6246,7 +6371,7 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x0fstream_key_hash\x18\x04 \x01(\fR\rstreamKeyHash\x12+\n" +
 	"\x06ladder\x18\x05 \x03(\v2\x13.tombola.v1.ProfileR\x06ladder\x127\n" +
 	"\bsettings\x18\x06 \x01(\v2\x1b.tombola.v1.ChannelSettingsR\bsettings\x12\x1b\n" +
-	"\tas_tenant\x18\a \x01(\bR\basTenant\"\xcf\x02\n" +
+	"\tas_tenant\x18\a \x01(\bR\basTenant\"\x94\x03\n" +
 	"\x14UpdateChannelRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
@@ -6257,9 +6382,11 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\tsuspended\x18\x06 \x01(\bH\x00R\tsuspended\x88\x01\x01\x12\x10\n" +
 	"\x03end\x18\a \x01(\bR\x03end\x12\x16\n" +
 	"\x06delete\x18\b \x01(\bR\x06delete\x12\x1b\n" +
-	"\tas_tenant\x18\t \x01(\bR\basTenantB\f\n" +
+	"\tas_tenant\x18\t \x01(\bR\basTenant\x120\n" +
+	"\x0eadopt_creation\x18\x14 \x01(\x06B\x04\x88\xb5\x18\bH\x01R\radoptCreation\x88\x01\x01B\f\n" +
 	"\n" +
-	"_suspended\"\x85\x01\n" +
+	"_suspendedB\x11\n" +
+	"\x0f_adopt_creation\"\x85\x01\n" +
 	"\x13ListChannelsRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
@@ -6381,7 +6508,7 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x10StartRunResponse\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12 \n" +
 	"\flife_unix_ms\x18\x02 \x01(\x03R\n" +
-	"lifeUnixMs\"\xde\x01\n" +
+	"lifeUnixMs\"\xe4\x02\n" +
 	"\vSyncRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
@@ -6390,7 +6517,12 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"lifeUnixMs\x12!\n" +
 	"\fmax_channels\x18\x04 \x01(\rR\vmaxChannels\x12\x1a\n" +
 	"\bchannels\x18\x05 \x03(\tR\bchannels\x125\n" +
-	"\bdisputes\x18\x1e \x01(\v2\x19.tombola.v1.DisputeCursorR\bdisputes\"\xab\x05\n" +
+	"\bdisputes\x18\x1e \x01(\v2\x19.tombola.v1.DisputeCursorR\bdisputes\x12!\n" +
+	"\flink_address\x182 \x01(\tR\vlinkAddress\x12,\n" +
+	"\x0fvouched_version\x183 \x01(\x04H\x00R\x0evouchedVersion\x88\x01\x01\x12\x1f\n" +
+	"\vleaving_run\x184 \x01(\fR\n" +
+	"leavingRunB\x12\n" +
+	"\x10_vouched_version\"\xe0\x05\n" +
 	"\fSyncResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x05rules\x18\x02 \x01(\v2\x11.tombola.v1.RulesR\x05rules\x12\x14\n" +
@@ -6409,7 +6541,8 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\arevoked\x18( \x03(\v2\x12.tombola.v1.HolderR\arevoked\x12*\n" +
 	"\x11channels_left_out\x18\r \x01(\bR\x0fchannelsLeftOut\x123\n" +
 	"\bdisputes\x18\x1e \x01(\v2\x17.tombola.v1.DisputeNewsR\bdisputes\x128\n" +
-	"\vconvictions\x18\x1f \x03(\v2\x16.tombola.v1.ConvictionR\vconvictions\"\x81\x03\n" +
+	"\vconvictions\x18\x1f \x03(\v2\x16.tombola.v1.ConvictionR\vconvictions\x123\n" +
+	"\twitnesses\x182 \x01(\v2\x15.tombola.v1.WitnessesR\twitnesses\"\x81\x03\n" +
 	"\x0fBuyBooksRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\fR\x03run\x129\n" +
 	"\x06orders\x18\x02 \x03(\v2!.tombola.v1.BuyBooksRequest.OrderR\x06orders\x1a\xa0\x02\n" +
@@ -6425,16 +6558,20 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\apledges\x18\b \x03(\v2\x10.tombola.v1.StubR\apledges\x12\x1b\n" +
 	"\tearned_by\x18\t \x01(\fR\bearnedBy\x12/\n" +
 	"\x06charge\x18\n" +
-	" \x01(\x0e2\x17.tombola.v1.Book.ChargeR\x06charge\"\xdf\x01\n" +
+	" \x01(\x0e2\x17.tombola.v1.Book.ChargeR\x06charge\"\xe2\x02\n" +
 	"\x10BuyBooksResponse\x127\n" +
-	"\x05sales\x18\x01 \x03(\v2!.tombola.v1.BuyBooksResponse.SaleR\x05sales\x1a\x91\x01\n" +
+	"\x05sales\x18\x01 \x03(\v2!.tombola.v1.BuyBooksResponse.SaleR\x05sales\x1a\xd1\x01\n" +
 	"\x04Sale\x12\x12\n" +
 	"\x04book\x18\x01 \x01(\fR\x04book\x12\x19\n" +
 	"\bno_funds\x18\x02 \x01(\bR\anoFunds\x12\x18\n" +
 	"\arefusal\x18\x03 \x01(\tR\arefusal\x12!\n" +
 	"\ffrom_reserve\x18\x04 \x01(\bR\vfromReserve\x12\x1d\n" +
 	"\n" +
-	"in_arrears\x18\x05 \x01(\bR\tinArrears\"^\n" +
+	"in_arrears\x18\x05 \x01(\bR\tinArrears\x12>\n" +
+	"\abalance\x18\x06 \x01(\v2$.tombola.v1.BuyBooksResponse.BalanceR\abalance\x1aA\n" +
+	"\aBalance\x12\x18\n" +
+	"\adeposit\x18\x01 \x01(\x04R\adeposit\x12\x1c\n" +
+	"\tcommitted\x18\x02 \x01(\x04R\tcommitted\"^\n" +
 	"\x04Stub\x12\x12\n" +
 	"\x04book\x18\x01 \x01(\fR\x04book\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x12\n" +
@@ -6642,7 +6779,7 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x12ListRevokedRequest\"C\n" +
 	"\x13ListRevokedResponse\x12,\n" +
 	"\arevoked\x18\x01 \x03(\v2\x12.tombola.v1.HolderR\arevoked\"\x10\n" +
-	"\x0eGetNodeRequest\"\xbc\x05\n" +
+	"\x0eGetNodeRequest\"\xe8\x05\n" +
 	"\x0fGetNodeResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x129\n" +
 	"\x06groups\x18\x02 \x03(\v2!.tombola.v1.GetNodeResponse.GroupR\x06groups\x12\x14\n" +
@@ -6656,7 +6793,9 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"recovering\x18F \x01(\bR\n" +
 	"recovering\x12!\n" +
-	"\floaded_again\x18G \x01(\bR\vloadedAgain\x1a\x8b\x01\n" +
+	"\floaded_again\x18G \x01(\bR\vloadedAgain\x12\x12\n" +
+	"\x04zone\x18\x1e \x01(\tR\x04zone\x12\x16\n" +
+	"\x06region\x18\x1f \x01(\tR\x06region\x1a\x8b\x01\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x18\n" +
@@ -6748,7 +6887,7 @@ func file_tombola_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_tombola_v1_ledger_proto_rawDescData
 }
 
-var file_tombola_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 89)
+var file_tombola_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 90)
 var file_tombola_v1_ledger_proto_goTypes = []any{
 	(*CreateAccountRequest)(nil),       // 0: tombola.v1.CreateAccountRequest
 	(*FundAccountRequest)(nil),         // 1: tombola.v1.FundAccountRequest
@@ -6820,262 +6959,266 @@ var file_tombola_v1_ledger_proto_goTypes = []any{
 	(*Activity_Usage)(nil),             // 67: tombola.v1.Activity.Usage
 	(*BuyBooksRequest_Order)(nil),      // 68: tombola.v1.BuyBooksRequest.Order
 	(*BuyBooksResponse_Sale)(nil),      // 69: tombola.v1.BuyBooksResponse.Sale
-	(*ReportRequest_Voids)(nil),        // 70: tombola.v1.ReportRequest.Voids
-	(*ReportRequest_Passed)(nil),       // 71: tombola.v1.ReportRequest.Passed
-	(*ReportRequest_WorkerTally)(nil),  // 72: tombola.v1.ReportRequest.WorkerTally
-	nil,                                // 73: tombola.v1.InspectResponse.GatewaysHeardEntry
-	(*Change_Payout)(nil),              // 74: tombola.v1.Change.Payout
-	(*Change_Edit)(nil),                // 75: tombola.v1.Change.Edit
-	(*Change_Prize)(nil),               // 76: tombola.v1.Change.Prize
-	(*Change_HeldPrize)(nil),           // 77: tombola.v1.Change.HeldPrize
-	(*Change_Convict)(nil),             // 78: tombola.v1.Change.Convict
-	(*Change_Work)(nil),                // 79: tombola.v1.Change.Work
-	(*Change_Lives)(nil),               // 80: tombola.v1.Change.Lives
-	nil,                                // 81: tombola.v1.Change.Convict.RefundsEntry
-	(*Life_Gap)(nil),                   // 82: tombola.v1.Life.Gap
-	(*RedoResponse_Refusal)(nil),       // 83: tombola.v1.RedoResponse.Refusal
-	nil,                                // 84: tombola.v1.RedoResponse.DebtsEntry
-	nil,                                // 85: tombola.v1.RedoResponse.LastChangesEntry
-	(*GetNodeResponse_Group)(nil),      // 86: tombola.v1.GetNodeResponse.Group
-	(*GetNodeResponse_Archive)(nil),    // 87: tombola.v1.GetNodeResponse.Archive
-	(*Versions_Node)(nil),              // 88: tombola.v1.Versions.Node
-	(*ChannelSettings)(nil),            // 89: tombola.v1.ChannelSettings
-	(*Account)(nil),                    // 90: tombola.v1.Account
-	(*Profile)(nil),                    // 91: tombola.v1.Profile
-	(*Channel)(nil),                    // 92: tombola.v1.Channel
-	(*Gateway)(nil),                    // 93: tombola.v1.Gateway
-	(*Ingest)(nil),                     // 94: tombola.v1.Ingest
-	(*Operator)(nil),                   // 95: tombola.v1.Operator
-	(*Worker)(nil),                     // 96: tombola.v1.Worker
-	(*Engine)(nil),                     // 97: tombola.v1.Engine
-	(*Rules)(nil),                      // 98: tombola.v1.Rules
-	(*Conviction)(nil),                 // 99: tombola.v1.Conviction
-	(*Day)(nil),                        // 100: tombola.v1.Day
-	(*Draw)(nil),                       // 101: tombola.v1.Draw
-	(*DisputeCursor)(nil),              // 102: tombola.v1.DisputeCursor
-	(*Holder)(nil),                     // 103: tombola.v1.Holder
-	(*DisputeNews)(nil),                // 104: tombola.v1.DisputeNews
-	(*Book)(nil),                       // 105: tombola.v1.Book
-	(*Fund)(nil),                       // 106: tombola.v1.Fund
-	(Book_Charge)(0),                   // 107: tombola.v1.Book.Charge
-	(*Slice)(nil),                      // 108: tombola.v1.Slice
-	(*Tally)(nil),                      // 109: tombola.v1.Tally
-	(*GetFundRequest)(nil),             // 110: tombola.v1.GetFundRequest
-	(*UpdateFundRequest)(nil),          // 111: tombola.v1.UpdateFundRequest
-	(*ReviewRefundsRequest)(nil),       // 112: tombola.v1.ReviewRefundsRequest
-	(*Evidence)(nil),                   // 113: tombola.v1.Evidence
-	(*JoinIngestRequest)(nil),          // 114: tombola.v1.JoinIngestRequest
-	(*GetFundResponse)(nil),            // 115: tombola.v1.GetFundResponse
-	(*Payment)(nil),                    // 116: tombola.v1.Payment
-	(*JoinIngestResponse)(nil),         // 117: tombola.v1.JoinIngestResponse
+	(*BuyBooksResponse_Balance)(nil),   // 70: tombola.v1.BuyBooksResponse.Balance
+	(*ReportRequest_Voids)(nil),        // 71: tombola.v1.ReportRequest.Voids
+	(*ReportRequest_Passed)(nil),       // 72: tombola.v1.ReportRequest.Passed
+	(*ReportRequest_WorkerTally)(nil),  // 73: tombola.v1.ReportRequest.WorkerTally
+	nil,                                // 74: tombola.v1.InspectResponse.GatewaysHeardEntry
+	(*Change_Payout)(nil),              // 75: tombola.v1.Change.Payout
+	(*Change_Edit)(nil),                // 76: tombola.v1.Change.Edit
+	(*Change_Prize)(nil),               // 77: tombola.v1.Change.Prize
+	(*Change_HeldPrize)(nil),           // 78: tombola.v1.Change.HeldPrize
+	(*Change_Convict)(nil),             // 79: tombola.v1.Change.Convict
+	(*Change_Work)(nil),                // 80: tombola.v1.Change.Work
+	(*Change_Lives)(nil),               // 81: tombola.v1.Change.Lives
+	nil,                                // 82: tombola.v1.Change.Convict.RefundsEntry
+	(*Life_Gap)(nil),                   // 83: tombola.v1.Life.Gap
+	(*RedoResponse_Refusal)(nil),       // 84: tombola.v1.RedoResponse.Refusal
+	nil,                                // 85: tombola.v1.RedoResponse.DebtsEntry
+	nil,                                // 86: tombola.v1.RedoResponse.LastChangesEntry
+	(*GetNodeResponse_Group)(nil),      // 87: tombola.v1.GetNodeResponse.Group
+	(*GetNodeResponse_Archive)(nil),    // 88: tombola.v1.GetNodeResponse.Archive
+	(*Versions_Node)(nil),              // 89: tombola.v1.Versions.Node
+	(*ChannelSettings)(nil),            // 90: tombola.v1.ChannelSettings
+	(*Account)(nil),                    // 91: tombola.v1.Account
+	(*Profile)(nil),                    // 92: tombola.v1.Profile
+	(*Channel)(nil),                    // 93: tombola.v1.Channel
+	(*Gateway)(nil),                    // 94: tombola.v1.Gateway
+	(*Ingest)(nil),                     // 95: tombola.v1.Ingest
+	(*Operator)(nil),                   // 96: tombola.v1.Operator
+	(*Worker)(nil),                     // 97: tombola.v1.Worker
+	(*Engine)(nil),                     // 98: tombola.v1.Engine
+	(*Rules)(nil),                      // 99: tombola.v1.Rules
+	(*Conviction)(nil),                 // 100: tombola.v1.Conviction
+	(*Day)(nil),                        // 101: tombola.v1.Day
+	(*Draw)(nil),                       // 102: tombola.v1.Draw
+	(*DisputeCursor)(nil),              // 103: tombola.v1.DisputeCursor
+	(*Holder)(nil),                     // 104: tombola.v1.Holder
+	(*DisputeNews)(nil),                // 105: tombola.v1.DisputeNews
+	(*Witnesses)(nil),                  // 106: tombola.v1.Witnesses
+	(*Book)(nil),                       // 107: tombola.v1.Book
+	(*Fund)(nil),                       // 108: tombola.v1.Fund
+	(Book_Charge)(0),                   // 109: tombola.v1.Book.Charge
+	(*Slice)(nil),                      // 110: tombola.v1.Slice
+	(*Tally)(nil),                      // 111: tombola.v1.Tally
+	(*GetFundRequest)(nil),             // 112: tombola.v1.GetFundRequest
+	(*UpdateFundRequest)(nil),          // 113: tombola.v1.UpdateFundRequest
+	(*ReviewRefundsRequest)(nil),       // 114: tombola.v1.ReviewRefundsRequest
+	(*Evidence)(nil),                   // 115: tombola.v1.Evidence
+	(*JoinIngestRequest)(nil),          // 116: tombola.v1.JoinIngestRequest
+	(*GetFundResponse)(nil),            // 117: tombola.v1.GetFundResponse
+	(*Payment)(nil),                    // 118: tombola.v1.Payment
+	(*JoinIngestResponse)(nil),         // 119: tombola.v1.JoinIngestResponse
 }
 var file_tombola_v1_ledger_proto_depIdxs = []int32{
-	89,  // 0: tombola.v1.UpdateAccountRequest.limits:type_name -> tombola.v1.ChannelSettings
-	90,  // 1: tombola.v1.ListAccountsResponse.accounts:type_name -> tombola.v1.Account
-	91,  // 2: tombola.v1.CreateChannelRequest.ladder:type_name -> tombola.v1.Profile
-	89,  // 3: tombola.v1.CreateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
-	91,  // 4: tombola.v1.UpdateChannelRequest.ladder:type_name -> tombola.v1.Profile
-	89,  // 5: tombola.v1.UpdateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
-	92,  // 6: tombola.v1.ListChannelsResponse.channels:type_name -> tombola.v1.Channel
-	93,  // 7: tombola.v1.ListChannelsResponse.gateways:type_name -> tombola.v1.Gateway
+	90,  // 0: tombola.v1.UpdateAccountRequest.limits:type_name -> tombola.v1.ChannelSettings
+	91,  // 1: tombola.v1.ListAccountsResponse.accounts:type_name -> tombola.v1.Account
+	92,  // 2: tombola.v1.CreateChannelRequest.ladder:type_name -> tombola.v1.Profile
+	90,  // 3: tombola.v1.CreateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
+	92,  // 4: tombola.v1.UpdateChannelRequest.ladder:type_name -> tombola.v1.Profile
+	90,  // 5: tombola.v1.UpdateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
+	93,  // 6: tombola.v1.ListChannelsResponse.channels:type_name -> tombola.v1.Channel
+	94,  // 7: tombola.v1.ListChannelsResponse.gateways:type_name -> tombola.v1.Gateway
 	12,  // 8: tombola.v1.ListChannelsResponse.activities:type_name -> tombola.v1.Activity
-	94,  // 9: tombola.v1.ListChannelsResponse.ingests:type_name -> tombola.v1.Ingest
+	95,  // 9: tombola.v1.ListChannelsResponse.ingests:type_name -> tombola.v1.Ingest
 	67,  // 10: tombola.v1.Activity.usage:type_name -> tombola.v1.Activity.Usage
 	67,  // 11: tombola.v1.Activity.latest:type_name -> tombola.v1.Activity.Usage
-	95,  // 12: tombola.v1.GetOperatorResponse.operator:type_name -> tombola.v1.Operator
-	96,  // 13: tombola.v1.GetOperatorResponse.workers:type_name -> tombola.v1.Worker
-	97,  // 14: tombola.v1.GetOperatorResponse.engines:type_name -> tombola.v1.Engine
-	98,  // 15: tombola.v1.GetOperatorResponse.rules:type_name -> tombola.v1.Rules
-	99,  // 16: tombola.v1.GetOperatorResponse.convictions:type_name -> tombola.v1.Conviction
-	100, // 17: tombola.v1.GetOperatorResponse.days:type_name -> tombola.v1.Day
+	96,  // 12: tombola.v1.GetOperatorResponse.operator:type_name -> tombola.v1.Operator
+	97,  // 13: tombola.v1.GetOperatorResponse.workers:type_name -> tombola.v1.Worker
+	98,  // 14: tombola.v1.GetOperatorResponse.engines:type_name -> tombola.v1.Engine
+	99,  // 15: tombola.v1.GetOperatorResponse.rules:type_name -> tombola.v1.Rules
+	100, // 16: tombola.v1.GetOperatorResponse.convictions:type_name -> tombola.v1.Conviction
+	101, // 17: tombola.v1.GetOperatorResponse.days:type_name -> tombola.v1.Day
 	17,  // 18: tombola.v1.GetOperatorResponse.unlocking:type_name -> tombola.v1.Unlocking
 	18,  // 19: tombola.v1.GetOperatorResponse.rates:type_name -> tombola.v1.RateCount
-	98,  // 20: tombola.v1.PollResponse.rules:type_name -> tombola.v1.Rules
-	101, // 21: tombola.v1.PollResponse.draws:type_name -> tombola.v1.Draw
-	96,  // 22: tombola.v1.PollResponse.worker:type_name -> tombola.v1.Worker
-	93,  // 23: tombola.v1.PollResponse.gateways:type_name -> tombola.v1.Gateway
-	97,  // 24: tombola.v1.PollResponse.engines:type_name -> tombola.v1.Engine
-	102, // 25: tombola.v1.SyncRequest.disputes:type_name -> tombola.v1.DisputeCursor
-	98,  // 26: tombola.v1.SyncResponse.rules:type_name -> tombola.v1.Rules
-	101, // 27: tombola.v1.SyncResponse.draws:type_name -> tombola.v1.Draw
-	90,  // 28: tombola.v1.SyncResponse.accounts:type_name -> tombola.v1.Account
-	92,  // 29: tombola.v1.SyncResponse.channels:type_name -> tombola.v1.Channel
-	96,  // 30: tombola.v1.SyncResponse.workers:type_name -> tombola.v1.Worker
-	93,  // 31: tombola.v1.SyncResponse.gateways:type_name -> tombola.v1.Gateway
-	97,  // 32: tombola.v1.SyncResponse.engines:type_name -> tombola.v1.Engine
-	103, // 33: tombola.v1.SyncResponse.revoked:type_name -> tombola.v1.Holder
-	104, // 34: tombola.v1.SyncResponse.disputes:type_name -> tombola.v1.DisputeNews
-	99,  // 35: tombola.v1.SyncResponse.convictions:type_name -> tombola.v1.Conviction
-	68,  // 36: tombola.v1.BuyBooksRequest.orders:type_name -> tombola.v1.BuyBooksRequest.Order
-	69,  // 37: tombola.v1.BuyBooksResponse.sales:type_name -> tombola.v1.BuyBooksResponse.Sale
-	37,  // 38: tombola.v1.LodgeRequest.stubs:type_name -> tombola.v1.Stub
-	37,  // 39: tombola.v1.LodgeRequest.charges:type_name -> tombola.v1.Stub
-	37,  // 40: tombola.v1.LodgeRequest.flagged:type_name -> tombola.v1.Stub
-	39,  // 41: tombola.v1.LodgeRequest.debts:type_name -> tombola.v1.EarnedDebt
-	68,  // 42: tombola.v1.EarnedDebt.order:type_name -> tombola.v1.BuyBooksRequest.Order
-	70,  // 43: tombola.v1.ReportRequest.voids:type_name -> tombola.v1.ReportRequest.Voids
-	71,  // 44: tombola.v1.ReportRequest.passed:type_name -> tombola.v1.ReportRequest.Passed
-	72,  // 45: tombola.v1.ReportRequest.tallies:type_name -> tombola.v1.ReportRequest.WorkerTally
-	98,  // 46: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
-	90,  // 47: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
-	95,  // 48: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
-	96,  // 49: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
-	93,  // 50: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
-	99,  // 51: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
-	92,  // 52: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
-	105, // 53: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
-	101, // 54: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
-	97,  // 55: tombola.v1.InspectResponse.engines:type_name -> tombola.v1.Engine
-	106, // 56: tombola.v1.InspectResponse.fund:type_name -> tombola.v1.Fund
-	103, // 57: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
-	73,  // 58: tombola.v1.InspectResponse.gateways_heard:type_name -> tombola.v1.InspectResponse.GatewaysHeardEntry
-	94,  // 59: tombola.v1.InspectResponse.ingests:type_name -> tombola.v1.Ingest
-	103, // 60: tombola.v1.InspectResponse.callers:type_name -> tombola.v1.Holder
-	35,  // 61: tombola.v1.InspectResponse.arrears:type_name -> tombola.v1.BuyBooksRequest
-	47,  // 62: tombola.v1.Members.members:type_name -> tombola.v1.Member
-	0,   // 63: tombola.v1.Change.create_account:type_name -> tombola.v1.CreateAccountRequest
-	13,  // 64: tombola.v1.Change.create_operator:type_name -> tombola.v1.CreateOperatorRequest
-	1,   // 65: tombola.v1.Change.fund_account:type_name -> tombola.v1.FundAccountRequest
-	14,  // 66: tombola.v1.Change.fund_operator:type_name -> tombola.v1.FundOperatorRequest
-	4,   // 67: tombola.v1.Change.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
-	19,  // 68: tombola.v1.Change.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
-	74,  // 69: tombola.v1.Change.payout:type_name -> tombola.v1.Change.Payout
-	103, // 70: tombola.v1.Change.revoke:type_name -> tombola.v1.Holder
-	28,  // 71: tombola.v1.Change.overturn:type_name -> tombola.v1.OverturnRequest
-	5,   // 72: tombola.v1.Change.update_account:type_name -> tombola.v1.UpdateAccountRequest
-	9,   // 73: tombola.v1.Change.update_channel:type_name -> tombola.v1.UpdateChannelRequest
-	75,  // 74: tombola.v1.Change.edit:type_name -> tombola.v1.Change.Edit
-	76,  // 75: tombola.v1.Change.prize:type_name -> tombola.v1.Change.Prize
-	77,  // 76: tombola.v1.Change.held_prize:type_name -> tombola.v1.Change.HeldPrize
-	96,  // 77: tombola.v1.Change.join_worker:type_name -> tombola.v1.Worker
-	78,  // 78: tombola.v1.Change.convict:type_name -> tombola.v1.Change.Convict
-	99,  // 79: tombola.v1.Change.more_evidence:type_name -> tombola.v1.Conviction
-	80,  // 80: tombola.v1.Change.follows:type_name -> tombola.v1.Change.Lives
-	70,  // 81: tombola.v1.Change.void_tickets:type_name -> tombola.v1.ReportRequest.Voids
-	79,  // 82: tombola.v1.Change.work:type_name -> tombola.v1.Change.Work
-	82,  // 83: tombola.v1.Life.gaps:type_name -> tombola.v1.Life.Gap
-	53,  // 84: tombola.v1.RedoRequest.change:type_name -> tombola.v1.Change
-	53,  // 85: tombola.v1.RedoRequest.changes:type_name -> tombola.v1.Change
-	83,  // 86: tombola.v1.RedoResponse.refusals:type_name -> tombola.v1.RedoResponse.Refusal
-	54,  // 87: tombola.v1.RedoResponse.lives:type_name -> tombola.v1.Life
-	84,  // 88: tombola.v1.RedoResponse.debts:type_name -> tombola.v1.RedoResponse.DebtsEntry
-	85,  // 89: tombola.v1.RedoResponse.last_changes:type_name -> tombola.v1.RedoResponse.LastChangesEntry
-	53,  // 90: tombola.v1.RedoResponse.release:type_name -> tombola.v1.Change
-	103, // 91: tombola.v1.ListRevokedResponse.revoked:type_name -> tombola.v1.Holder
-	86,  // 92: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
-	103, // 93: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
-	87,  // 94: tombola.v1.GetNodeResponse.archive:type_name -> tombola.v1.GetNodeResponse.Archive
-	88,  // 95: tombola.v1.Versions.nodes:type_name -> tombola.v1.Versions.Node
-	37,  // 96: tombola.v1.BuyBooksRequest.Order.pledges:type_name -> tombola.v1.Stub
-	107, // 97: tombola.v1.BuyBooksRequest.Order.charge:type_name -> tombola.v1.Book.Charge
-	108, // 98: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
-	109, // 99: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
-	90,  // 100: tombola.v1.Change.Edit.account:type_name -> tombola.v1.Account
-	92,  // 101: tombola.v1.Change.Edit.channel:type_name -> tombola.v1.Channel
-	97,  // 102: tombola.v1.Change.Edit.engine:type_name -> tombola.v1.Engine
-	105, // 103: tombola.v1.Change.HeldPrize.book:type_name -> tombola.v1.Book
-	37,  // 104: tombola.v1.Change.HeldPrize.winner:type_name -> tombola.v1.Stub
-	99,  // 105: tombola.v1.Change.Convict.conviction:type_name -> tombola.v1.Conviction
-	81,  // 106: tombola.v1.Change.Convict.refunds:type_name -> tombola.v1.Change.Convict.RefundsEntry
-	109, // 107: tombola.v1.Change.Work.tally:type_name -> tombola.v1.Tally
-	54,  // 108: tombola.v1.Change.Lives.lives:type_name -> tombola.v1.Life
-	57,  // 109: tombola.v1.RedoResponse.LastChangesEntry.value:type_name -> tombola.v1.LastChange
-	47,  // 110: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
-	0,   // 111: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
-	1,   // 112: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
-	2,   // 113: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
-	3,   // 114: tombola.v1.LedgerService.GetAccount:input_type -> tombola.v1.GetAccountRequest
-	4,   // 115: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
-	5,   // 116: tombola.v1.LedgerService.UpdateAccount:input_type -> tombola.v1.UpdateAccountRequest
-	6,   // 117: tombola.v1.LedgerService.ListAccounts:input_type -> tombola.v1.ListAccountsRequest
-	110, // 118: tombola.v1.LedgerService.GetFund:input_type -> tombola.v1.GetFundRequest
-	111, // 119: tombola.v1.LedgerService.UpdateFund:input_type -> tombola.v1.UpdateFundRequest
-	112, // 120: tombola.v1.LedgerService.ReviewRefunds:input_type -> tombola.v1.ReviewRefundsRequest
-	8,   // 121: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
-	9,   // 122: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
-	10,  // 123: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
-	13,  // 124: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
-	14,  // 125: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
-	15,  // 126: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
-	19,  // 127: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
-	20,  // 128: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
-	21,  // 129: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
-	22,  // 130: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
-	24,  // 131: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
-	25,  // 132: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
-	26,  // 133: tombola.v1.LedgerService.WithdrawOutput:input_type -> tombola.v1.WithdrawOutputRequest
-	28,  // 134: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
-	113, // 135: tombola.v1.LedgerService.KeepEvidence:input_type -> tombola.v1.Evidence
-	30,  // 136: tombola.v1.LedgerService.GetEvidence:input_type -> tombola.v1.GetEvidenceRequest
-	31,  // 137: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
-	33,  // 138: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
-	35,  // 139: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
-	38,  // 140: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
-	41,  // 141: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
-	43,  // 142: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
-	45,  // 143: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
-	46,  // 144: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
-	103, // 145: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
-	60,  // 146: tombola.v1.LedgerService.ListRevoked:input_type -> tombola.v1.ListRevokedRequest
-	62,  // 147: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
-	49,  // 148: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
-	47,  // 149: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
-	50,  // 150: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
-	64,  // 151: tombola.v1.LedgerService.GetVersions:input_type -> tombola.v1.GetVersionsRequest
-	65,  // 152: tombola.v1.LedgerService.RaiseVersion:input_type -> tombola.v1.RaiseVersionRequest
-	51,  // 153: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
-	58,  // 154: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
-	114, // 155: tombola.v1.LedgerService.JoinIngest:input_type -> tombola.v1.JoinIngestRequest
-	90,  // 156: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
-	90,  // 157: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
-	90,  // 158: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
-	90,  // 159: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
-	90,  // 160: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
-	90,  // 161: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
-	7,   // 162: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
-	115, // 163: tombola.v1.LedgerService.GetFund:output_type -> tombola.v1.GetFundResponse
-	106, // 164: tombola.v1.LedgerService.UpdateFund:output_type -> tombola.v1.Fund
-	90,  // 165: tombola.v1.LedgerService.ReviewRefunds:output_type -> tombola.v1.Account
-	92,  // 166: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
-	92,  // 167: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
-	11,  // 168: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
-	95,  // 169: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
-	95,  // 170: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
-	16,  // 171: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
-	95,  // 172: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
-	96,  // 173: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
-	96,  // 174: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
-	23,  // 175: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
-	116, // 176: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
-	99,  // 177: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
-	27,  // 178: tombola.v1.LedgerService.WithdrawOutput:output_type -> tombola.v1.WithdrawOutputResponse
-	99,  // 179: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
-	29,  // 180: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
-	113, // 181: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
-	32,  // 182: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
-	34,  // 183: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
-	36,  // 184: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
-	40,  // 185: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
-	42,  // 186: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
-	44,  // 187: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
-	97,  // 188: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
-	97,  // 189: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
-	103, // 190: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
-	61,  // 191: tombola.v1.LedgerService.ListRevoked:output_type -> tombola.v1.ListRevokedResponse
-	63,  // 192: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
-	48,  // 193: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
-	48,  // 194: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
-	48,  // 195: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
-	66,  // 196: tombola.v1.LedgerService.GetVersions:output_type -> tombola.v1.Versions
-	66,  // 197: tombola.v1.LedgerService.RaiseVersion:output_type -> tombola.v1.Versions
-	52,  // 198: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
-	59,  // 199: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
-	117, // 200: tombola.v1.LedgerService.JoinIngest:output_type -> tombola.v1.JoinIngestResponse
-	156, // [156:201] is the sub-list for method output_type
-	111, // [111:156] is the sub-list for method input_type
-	111, // [111:111] is the sub-list for extension type_name
-	111, // [111:111] is the sub-list for extension extendee
-	0,   // [0:111] is the sub-list for field type_name
+	99,  // 20: tombola.v1.PollResponse.rules:type_name -> tombola.v1.Rules
+	102, // 21: tombola.v1.PollResponse.draws:type_name -> tombola.v1.Draw
+	97,  // 22: tombola.v1.PollResponse.worker:type_name -> tombola.v1.Worker
+	94,  // 23: tombola.v1.PollResponse.gateways:type_name -> tombola.v1.Gateway
+	98,  // 24: tombola.v1.PollResponse.engines:type_name -> tombola.v1.Engine
+	103, // 25: tombola.v1.SyncRequest.disputes:type_name -> tombola.v1.DisputeCursor
+	99,  // 26: tombola.v1.SyncResponse.rules:type_name -> tombola.v1.Rules
+	102, // 27: tombola.v1.SyncResponse.draws:type_name -> tombola.v1.Draw
+	91,  // 28: tombola.v1.SyncResponse.accounts:type_name -> tombola.v1.Account
+	93,  // 29: tombola.v1.SyncResponse.channels:type_name -> tombola.v1.Channel
+	97,  // 30: tombola.v1.SyncResponse.workers:type_name -> tombola.v1.Worker
+	94,  // 31: tombola.v1.SyncResponse.gateways:type_name -> tombola.v1.Gateway
+	98,  // 32: tombola.v1.SyncResponse.engines:type_name -> tombola.v1.Engine
+	104, // 33: tombola.v1.SyncResponse.revoked:type_name -> tombola.v1.Holder
+	105, // 34: tombola.v1.SyncResponse.disputes:type_name -> tombola.v1.DisputeNews
+	100, // 35: tombola.v1.SyncResponse.convictions:type_name -> tombola.v1.Conviction
+	106, // 36: tombola.v1.SyncResponse.witnesses:type_name -> tombola.v1.Witnesses
+	68,  // 37: tombola.v1.BuyBooksRequest.orders:type_name -> tombola.v1.BuyBooksRequest.Order
+	69,  // 38: tombola.v1.BuyBooksResponse.sales:type_name -> tombola.v1.BuyBooksResponse.Sale
+	37,  // 39: tombola.v1.LodgeRequest.stubs:type_name -> tombola.v1.Stub
+	37,  // 40: tombola.v1.LodgeRequest.charges:type_name -> tombola.v1.Stub
+	37,  // 41: tombola.v1.LodgeRequest.flagged:type_name -> tombola.v1.Stub
+	39,  // 42: tombola.v1.LodgeRequest.debts:type_name -> tombola.v1.EarnedDebt
+	68,  // 43: tombola.v1.EarnedDebt.order:type_name -> tombola.v1.BuyBooksRequest.Order
+	71,  // 44: tombola.v1.ReportRequest.voids:type_name -> tombola.v1.ReportRequest.Voids
+	72,  // 45: tombola.v1.ReportRequest.passed:type_name -> tombola.v1.ReportRequest.Passed
+	73,  // 46: tombola.v1.ReportRequest.tallies:type_name -> tombola.v1.ReportRequest.WorkerTally
+	99,  // 47: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
+	91,  // 48: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
+	96,  // 49: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
+	97,  // 50: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
+	94,  // 51: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
+	100, // 52: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
+	93,  // 53: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
+	107, // 54: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
+	102, // 55: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
+	98,  // 56: tombola.v1.InspectResponse.engines:type_name -> tombola.v1.Engine
+	108, // 57: tombola.v1.InspectResponse.fund:type_name -> tombola.v1.Fund
+	104, // 58: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
+	74,  // 59: tombola.v1.InspectResponse.gateways_heard:type_name -> tombola.v1.InspectResponse.GatewaysHeardEntry
+	95,  // 60: tombola.v1.InspectResponse.ingests:type_name -> tombola.v1.Ingest
+	104, // 61: tombola.v1.InspectResponse.callers:type_name -> tombola.v1.Holder
+	35,  // 62: tombola.v1.InspectResponse.arrears:type_name -> tombola.v1.BuyBooksRequest
+	47,  // 63: tombola.v1.Members.members:type_name -> tombola.v1.Member
+	0,   // 64: tombola.v1.Change.create_account:type_name -> tombola.v1.CreateAccountRequest
+	13,  // 65: tombola.v1.Change.create_operator:type_name -> tombola.v1.CreateOperatorRequest
+	1,   // 66: tombola.v1.Change.fund_account:type_name -> tombola.v1.FundAccountRequest
+	14,  // 67: tombola.v1.Change.fund_operator:type_name -> tombola.v1.FundOperatorRequest
+	4,   // 68: tombola.v1.Change.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
+	19,  // 69: tombola.v1.Change.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
+	75,  // 70: tombola.v1.Change.payout:type_name -> tombola.v1.Change.Payout
+	104, // 71: tombola.v1.Change.revoke:type_name -> tombola.v1.Holder
+	28,  // 72: tombola.v1.Change.overturn:type_name -> tombola.v1.OverturnRequest
+	5,   // 73: tombola.v1.Change.update_account:type_name -> tombola.v1.UpdateAccountRequest
+	9,   // 74: tombola.v1.Change.update_channel:type_name -> tombola.v1.UpdateChannelRequest
+	76,  // 75: tombola.v1.Change.edit:type_name -> tombola.v1.Change.Edit
+	77,  // 76: tombola.v1.Change.prize:type_name -> tombola.v1.Change.Prize
+	78,  // 77: tombola.v1.Change.held_prize:type_name -> tombola.v1.Change.HeldPrize
+	97,  // 78: tombola.v1.Change.join_worker:type_name -> tombola.v1.Worker
+	79,  // 79: tombola.v1.Change.convict:type_name -> tombola.v1.Change.Convict
+	100, // 80: tombola.v1.Change.more_evidence:type_name -> tombola.v1.Conviction
+	81,  // 81: tombola.v1.Change.follows:type_name -> tombola.v1.Change.Lives
+	71,  // 82: tombola.v1.Change.void_tickets:type_name -> tombola.v1.ReportRequest.Voids
+	80,  // 83: tombola.v1.Change.work:type_name -> tombola.v1.Change.Work
+	83,  // 84: tombola.v1.Life.gaps:type_name -> tombola.v1.Life.Gap
+	53,  // 85: tombola.v1.RedoRequest.change:type_name -> tombola.v1.Change
+	53,  // 86: tombola.v1.RedoRequest.changes:type_name -> tombola.v1.Change
+	84,  // 87: tombola.v1.RedoResponse.refusals:type_name -> tombola.v1.RedoResponse.Refusal
+	54,  // 88: tombola.v1.RedoResponse.lives:type_name -> tombola.v1.Life
+	85,  // 89: tombola.v1.RedoResponse.debts:type_name -> tombola.v1.RedoResponse.DebtsEntry
+	86,  // 90: tombola.v1.RedoResponse.last_changes:type_name -> tombola.v1.RedoResponse.LastChangesEntry
+	53,  // 91: tombola.v1.RedoResponse.release:type_name -> tombola.v1.Change
+	104, // 92: tombola.v1.ListRevokedResponse.revoked:type_name -> tombola.v1.Holder
+	87,  // 93: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
+	104, // 94: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
+	88,  // 95: tombola.v1.GetNodeResponse.archive:type_name -> tombola.v1.GetNodeResponse.Archive
+	89,  // 96: tombola.v1.Versions.nodes:type_name -> tombola.v1.Versions.Node
+	37,  // 97: tombola.v1.BuyBooksRequest.Order.pledges:type_name -> tombola.v1.Stub
+	109, // 98: tombola.v1.BuyBooksRequest.Order.charge:type_name -> tombola.v1.Book.Charge
+	70,  // 99: tombola.v1.BuyBooksResponse.Sale.balance:type_name -> tombola.v1.BuyBooksResponse.Balance
+	110, // 100: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
+	111, // 101: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
+	91,  // 102: tombola.v1.Change.Edit.account:type_name -> tombola.v1.Account
+	93,  // 103: tombola.v1.Change.Edit.channel:type_name -> tombola.v1.Channel
+	98,  // 104: tombola.v1.Change.Edit.engine:type_name -> tombola.v1.Engine
+	107, // 105: tombola.v1.Change.HeldPrize.book:type_name -> tombola.v1.Book
+	37,  // 106: tombola.v1.Change.HeldPrize.winner:type_name -> tombola.v1.Stub
+	100, // 107: tombola.v1.Change.Convict.conviction:type_name -> tombola.v1.Conviction
+	82,  // 108: tombola.v1.Change.Convict.refunds:type_name -> tombola.v1.Change.Convict.RefundsEntry
+	111, // 109: tombola.v1.Change.Work.tally:type_name -> tombola.v1.Tally
+	54,  // 110: tombola.v1.Change.Lives.lives:type_name -> tombola.v1.Life
+	57,  // 111: tombola.v1.RedoResponse.LastChangesEntry.value:type_name -> tombola.v1.LastChange
+	47,  // 112: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
+	0,   // 113: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
+	1,   // 114: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
+	2,   // 115: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
+	3,   // 116: tombola.v1.LedgerService.GetAccount:input_type -> tombola.v1.GetAccountRequest
+	4,   // 117: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
+	5,   // 118: tombola.v1.LedgerService.UpdateAccount:input_type -> tombola.v1.UpdateAccountRequest
+	6,   // 119: tombola.v1.LedgerService.ListAccounts:input_type -> tombola.v1.ListAccountsRequest
+	112, // 120: tombola.v1.LedgerService.GetFund:input_type -> tombola.v1.GetFundRequest
+	113, // 121: tombola.v1.LedgerService.UpdateFund:input_type -> tombola.v1.UpdateFundRequest
+	114, // 122: tombola.v1.LedgerService.ReviewRefunds:input_type -> tombola.v1.ReviewRefundsRequest
+	8,   // 123: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
+	9,   // 124: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
+	10,  // 125: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
+	13,  // 126: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
+	14,  // 127: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
+	15,  // 128: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
+	19,  // 129: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
+	20,  // 130: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
+	21,  // 131: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
+	22,  // 132: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
+	24,  // 133: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
+	25,  // 134: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
+	26,  // 135: tombola.v1.LedgerService.WithdrawOutput:input_type -> tombola.v1.WithdrawOutputRequest
+	28,  // 136: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
+	115, // 137: tombola.v1.LedgerService.KeepEvidence:input_type -> tombola.v1.Evidence
+	30,  // 138: tombola.v1.LedgerService.GetEvidence:input_type -> tombola.v1.GetEvidenceRequest
+	31,  // 139: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
+	33,  // 140: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
+	35,  // 141: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
+	38,  // 142: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
+	41,  // 143: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
+	43,  // 144: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
+	45,  // 145: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
+	46,  // 146: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
+	104, // 147: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
+	60,  // 148: tombola.v1.LedgerService.ListRevoked:input_type -> tombola.v1.ListRevokedRequest
+	62,  // 149: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
+	49,  // 150: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
+	47,  // 151: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
+	50,  // 152: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
+	64,  // 153: tombola.v1.LedgerService.GetVersions:input_type -> tombola.v1.GetVersionsRequest
+	65,  // 154: tombola.v1.LedgerService.RaiseVersion:input_type -> tombola.v1.RaiseVersionRequest
+	51,  // 155: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
+	58,  // 156: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
+	116, // 157: tombola.v1.LedgerService.JoinIngest:input_type -> tombola.v1.JoinIngestRequest
+	91,  // 158: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
+	91,  // 159: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
+	91,  // 160: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
+	91,  // 161: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
+	91,  // 162: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
+	91,  // 163: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
+	7,   // 164: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
+	117, // 165: tombola.v1.LedgerService.GetFund:output_type -> tombola.v1.GetFundResponse
+	108, // 166: tombola.v1.LedgerService.UpdateFund:output_type -> tombola.v1.Fund
+	91,  // 167: tombola.v1.LedgerService.ReviewRefunds:output_type -> tombola.v1.Account
+	93,  // 168: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
+	93,  // 169: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
+	11,  // 170: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
+	96,  // 171: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
+	96,  // 172: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
+	16,  // 173: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
+	96,  // 174: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
+	97,  // 175: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
+	97,  // 176: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
+	23,  // 177: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
+	118, // 178: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
+	100, // 179: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
+	27,  // 180: tombola.v1.LedgerService.WithdrawOutput:output_type -> tombola.v1.WithdrawOutputResponse
+	100, // 181: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
+	29,  // 182: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
+	115, // 183: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
+	32,  // 184: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
+	34,  // 185: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
+	36,  // 186: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
+	40,  // 187: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
+	42,  // 188: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
+	44,  // 189: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
+	98,  // 190: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
+	98,  // 191: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
+	104, // 192: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
+	61,  // 193: tombola.v1.LedgerService.ListRevoked:output_type -> tombola.v1.ListRevokedResponse
+	63,  // 194: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
+	48,  // 195: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
+	48,  // 196: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
+	48,  // 197: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
+	66,  // 198: tombola.v1.LedgerService.GetVersions:output_type -> tombola.v1.Versions
+	66,  // 199: tombola.v1.LedgerService.RaiseVersion:output_type -> tombola.v1.Versions
+	52,  // 200: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
+	59,  // 201: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
+	119, // 202: tombola.v1.LedgerService.JoinIngest:output_type -> tombola.v1.JoinIngestResponse
+	158, // [158:203] is the sub-list for method output_type
+	113, // [113:158] is the sub-list for method input_type
+	113, // [113:113] is the sub-list for extension type_name
+	113, // [113:113] is the sub-list for extension extendee
+	0,   // [0:113] is the sub-list for field type_name
 }
 
 func init() { file_tombola_v1_ledger_proto_init() }
@@ -7083,12 +7226,13 @@ func file_tombola_v1_ledger_proto_init() {
 	if File_tombola_v1_ledger_proto != nil {
 		return
 	}
-	file_tombola_v1_fund_proto_init()
 	file_tombola_v1_docket_proto_init()
+	file_tombola_v1_fund_proto_init()
 	file_tombola_v1_ingest_proto_init()
 	file_tombola_v1_records_proto_init()
 	file_tombola_v1_ledger_proto_msgTypes[5].OneofWrappers = []any{}
 	file_tombola_v1_ledger_proto_msgTypes[9].OneofWrappers = []any{}
+	file_tombola_v1_ledger_proto_msgTypes[33].OneofWrappers = []any{}
 	file_tombola_v1_ledger_proto_msgTypes[53].OneofWrappers = []any{
 		(*Change_CreateAccount)(nil),
 		(*Change_CreateOperator)(nil),
@@ -7115,7 +7259,7 @@ func file_tombola_v1_ledger_proto_init() {
 		(*Change_VoidTickets)(nil),
 		(*Change_Work_)(nil),
 	}
-	file_tombola_v1_ledger_proto_msgTypes[75].OneofWrappers = []any{
+	file_tombola_v1_ledger_proto_msgTypes[76].OneofWrappers = []any{
 		(*Change_Edit_Account)(nil),
 		(*Change_Edit_Channel)(nil),
 		(*Change_Edit_Engine)(nil),
@@ -7126,7 +7270,7 @@ func file_tombola_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_v1_ledger_proto_rawDesc), len(file_tombola_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   89,
+			NumMessages:   90,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -395,6 +395,149 @@ func (*ConfirmWithdrawalResponse) Descriptor() ([]byte, []int) {
 	return file_tombola_v1_library_proto_rawDescGZIP(), []int{5}
 }
 
+// A Takedown is the deletion of a recording or clip, or the withdrawal of one rendition of one of its entries.
+type Takedown struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first 12 bytes of the hash of its ID.
+	Recording []byte `protobuf:"bytes,1,opt,name=recording,proto3" json:"recording,omitempty"`
+	Entry     uint32 `protobuf:"varint,2,opt,name=entry,proto3" json:"entry,omitempty"`
+	// Empty for a deletion.
+	Rendition     string `protobuf:"bytes,3,opt,name=rendition,proto3" json:"rendition,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Takedown) Reset() {
+	*x = Takedown{}
+	mi := &file_tombola_v1_library_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Takedown) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Takedown) ProtoMessage() {}
+
+func (x *Takedown) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_library_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Takedown.ProtoReflect.Descriptor instead.
+func (*Takedown) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_library_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Takedown) GetRecording() []byte {
+	if x != nil {
+		return x.Recording
+	}
+	return nil
+}
+
+func (x *Takedown) GetEntry() uint32 {
+	if x != nil {
+		return x.Entry
+	}
+	return 0
+}
+
+func (x *Takedown) GetRendition() string {
+	if x != nil {
+		return x.Rendition
+	}
+	return ""
+}
+
+type CommitTakedownsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Takedowns     []*Takedown            `protobuf:"bytes,1,rep,name=takedowns,proto3" json:"takedowns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommitTakedownsRequest) Reset() {
+	*x = CommitTakedownsRequest{}
+	mi := &file_tombola_v1_library_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitTakedownsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitTakedownsRequest) ProtoMessage() {}
+
+func (x *CommitTakedownsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_library_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitTakedownsRequest.ProtoReflect.Descriptor instead.
+func (*CommitTakedownsRequest) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_library_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *CommitTakedownsRequest) GetTakedowns() []*Takedown {
+	if x != nil {
+		return x.Takedowns
+	}
+	return nil
+}
+
+type CommitTakedownsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommitTakedownsResponse) Reset() {
+	*x = CommitTakedownsResponse{}
+	mi := &file_tombola_v1_library_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitTakedownsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitTakedownsResponse) ProtoMessage() {}
+
+func (x *CommitTakedownsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_library_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitTakedownsResponse.ProtoReflect.Descriptor instead.
+func (*CommitTakedownsResponse) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_library_proto_rawDescGZIP(), []int{8}
+}
+
 var File_tombola_v1_library_proto protoreflect.FileDescriptor
 
 const file_tombola_v1_library_proto_rawDesc = "" +
@@ -425,11 +568,19 @@ const file_tombola_v1_library_proto_rawDesc = "" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1b\n" +
 	"\tresult_id\x18\x03 \x01(\fR\bresultId\x12\x1c\n" +
 	"\tbroadcast\x18\x04 \x01(\x04R\tbroadcast\"\x1b\n" +
-	"\x19ConfirmWithdrawalResponse2\xa7\x02\n" +
+	"\x19ConfirmWithdrawalResponse\"\\\n" +
+	"\bTakedown\x12\x1c\n" +
+	"\trecording\x18\x01 \x01(\fR\trecording\x12\x14\n" +
+	"\x05entry\x18\x02 \x01(\rR\x05entry\x12\x1c\n" +
+	"\trendition\x18\x03 \x01(\tR\trendition\"L\n" +
+	"\x16CommitTakedownsRequest\x122\n" +
+	"\ttakedowns\x18\x01 \x03(\v2\x14.tombola.v1.TakedownR\ttakedowns\"\x19\n" +
+	"\x17CommitTakedownsResponse2\x83\x03\n" +
 	"\x0eLibraryService\x12Q\n" +
 	"\fGetRetention\x12\x1f.tombola.v1.GetRetentionRequest\x1a .tombola.v1.GetRetentionResponse\x12`\n" +
 	"\x11AnnounceRecording\x12$.tombola.v1.AnnounceRecordingRequest\x1a%.tombola.v1.AnnounceRecordingResponse\x12`\n" +
-	"\x11ConfirmWithdrawal\x12$.tombola.v1.ConfirmWithdrawalRequest\x1a%.tombola.v1.ConfirmWithdrawalResponseB:Z8github.com/tombola-live/tombola/api/tombola/v1;tombolav1b\x06proto3"
+	"\x11ConfirmWithdrawal\x12$.tombola.v1.ConfirmWithdrawalRequest\x1a%.tombola.v1.ConfirmWithdrawalResponse\x12Z\n" +
+	"\x0fCommitTakedowns\x12\".tombola.v1.CommitTakedownsRequest\x1a#.tombola.v1.CommitTakedownsResponseB:Z8github.com/tombola-live/tombola/api/tombola/v1;tombolav1b\x06proto3"
 
 var (
 	file_tombola_v1_library_proto_rawDescOnce sync.Once
@@ -444,7 +595,7 @@ func file_tombola_v1_library_proto_rawDescGZIP() []byte {
 }
 
 var file_tombola_v1_library_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tombola_v1_library_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_tombola_v1_library_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_tombola_v1_library_proto_goTypes = []any{
 	(GetRetentionResponse_State)(0),   // 0: tombola.v1.GetRetentionResponse.State
 	(*GetRetentionRequest)(nil),       // 1: tombola.v1.GetRetentionRequest
@@ -453,20 +604,26 @@ var file_tombola_v1_library_proto_goTypes = []any{
 	(*AnnounceRecordingResponse)(nil), // 4: tombola.v1.AnnounceRecordingResponse
 	(*ConfirmWithdrawalRequest)(nil),  // 5: tombola.v1.ConfirmWithdrawalRequest
 	(*ConfirmWithdrawalResponse)(nil), // 6: tombola.v1.ConfirmWithdrawalResponse
+	(*Takedown)(nil),                  // 7: tombola.v1.Takedown
+	(*CommitTakedownsRequest)(nil),    // 8: tombola.v1.CommitTakedownsRequest
+	(*CommitTakedownsResponse)(nil),   // 9: tombola.v1.CommitTakedownsResponse
 }
 var file_tombola_v1_library_proto_depIdxs = []int32{
 	0, // 0: tombola.v1.GetRetentionResponse.state:type_name -> tombola.v1.GetRetentionResponse.State
-	1, // 1: tombola.v1.LibraryService.GetRetention:input_type -> tombola.v1.GetRetentionRequest
-	3, // 2: tombola.v1.LibraryService.AnnounceRecording:input_type -> tombola.v1.AnnounceRecordingRequest
-	5, // 3: tombola.v1.LibraryService.ConfirmWithdrawal:input_type -> tombola.v1.ConfirmWithdrawalRequest
-	2, // 4: tombola.v1.LibraryService.GetRetention:output_type -> tombola.v1.GetRetentionResponse
-	4, // 5: tombola.v1.LibraryService.AnnounceRecording:output_type -> tombola.v1.AnnounceRecordingResponse
-	6, // 6: tombola.v1.LibraryService.ConfirmWithdrawal:output_type -> tombola.v1.ConfirmWithdrawalResponse
-	4, // [4:7] is the sub-list for method output_type
-	1, // [1:4] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	7, // 1: tombola.v1.CommitTakedownsRequest.takedowns:type_name -> tombola.v1.Takedown
+	1, // 2: tombola.v1.LibraryService.GetRetention:input_type -> tombola.v1.GetRetentionRequest
+	3, // 3: tombola.v1.LibraryService.AnnounceRecording:input_type -> tombola.v1.AnnounceRecordingRequest
+	5, // 4: tombola.v1.LibraryService.ConfirmWithdrawal:input_type -> tombola.v1.ConfirmWithdrawalRequest
+	8, // 5: tombola.v1.LibraryService.CommitTakedowns:input_type -> tombola.v1.CommitTakedownsRequest
+	2, // 6: tombola.v1.LibraryService.GetRetention:output_type -> tombola.v1.GetRetentionResponse
+	4, // 7: tombola.v1.LibraryService.AnnounceRecording:output_type -> tombola.v1.AnnounceRecordingResponse
+	6, // 8: tombola.v1.LibraryService.ConfirmWithdrawal:output_type -> tombola.v1.ConfirmWithdrawalResponse
+	9, // 9: tombola.v1.LibraryService.CommitTakedowns:output_type -> tombola.v1.CommitTakedownsResponse
+	6, // [6:10] is the sub-list for method output_type
+	2, // [2:6] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_tombola_v1_library_proto_init() }
@@ -480,7 +637,7 @@ func file_tombola_v1_library_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_v1_library_proto_rawDesc), len(file_tombola_v1_library_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

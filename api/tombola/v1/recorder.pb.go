@@ -69,7 +69,7 @@ func (x ChannelFeed_RecorderRole) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChannelFeed_RecorderRole.Descriptor instead.
 func (ChannelFeed_RecorderRole) EnumDescriptor() ([]byte, []int) {
-	return file_tombola_v1_recorder_proto_rawDescGZIP(), []int{7, 0}
+	return file_tombola_v1_recorder_proto_rawDescGZIP(), []int{9, 0}
 }
 
 // A Recorder is what one says of itself.
@@ -100,7 +100,12 @@ type Recorder struct {
 	// The segments that it has recorded as lost in the last ten minutes or so.
 	LostLately uint32 `protobuf:"varint,11,opt,name=lost_lately,json=lostLately,proto3" json:"lost_lately,omitempty"`
 	// The age of the oldest listing that it may have yet to hear of, or to fetch.
-	UnfetchedMs   uint64 `protobuf:"varint,15,opt,name=unfetched_ms,json=unfetchedMs,proto3" json:"unfetched_ms,omitempty"`
+	UnfetchedMs uint64 `protobuf:"varint,15,opt,name=unfetched_ms,json=unfetchedMs,proto3" json:"unfetched_ms,omitempty"`
+	// Why the store still has some video that was deleted, if it has.
+	ErasureFailure string `protobuf:"bytes,16,opt,name=erasure_failure,json=erasureFailure,proto3" json:"erasure_failure,omitempty"`
+	// Where it runs, from its settings. Both may be empty.
+	Zone          string `protobuf:"bytes,30,opt,name=zone,proto3" json:"zone,omitempty"`
+	Region        string `protobuf:"bytes,31,opt,name=region,proto3" json:"region,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -238,6 +243,27 @@ func (x *Recorder) GetUnfetchedMs() uint64 {
 		return x.UnfetchedMs
 	}
 	return 0
+}
+
+func (x *Recorder) GetErasureFailure() string {
+	if x != nil {
+		return x.ErasureFailure
+	}
+	return ""
+}
+
+func (x *Recorder) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *Recorder) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
 }
 
 // A Cursor is a place in all that a channel has ever listed.
@@ -451,7 +477,11 @@ type FollowRequest struct {
 	Progress    []*Progress `protobuf:"bytes,3,rep,name=progress,proto3" json:"progress,omitempty"`
 	WantsFeed   bool        `protobuf:"varint,4,opt,name=wants_feed,json=wantsFeed,proto3" json:"wants_feed,omitempty"`
 	// The other recorders that no node has heard for a moment. One that has restarted, or led, may not know what they hold.
-	Silent        []*Recorder `protobuf:"bytes,5,rep,name=silent,proto3" json:"silent,omitempty"`
+	Silent []*Recorder `protobuf:"bytes,5,rep,name=silent,proto3" json:"silent,omitempty"`
+	// Where the recorder's copy of the takedowns ends.
+	Takedowns *TakedownCursor `protobuf:"bytes,6,opt,name=takedowns,proto3" json:"takedowns,omitempty"`
+	// The present recorders in the newest answer that it has taken from this node. It no longer relies on any earlier answer.
+	LastPresent   []string `protobuf:"bytes,7,rep,name=last_present,json=lastPresent,proto3" json:"last_present,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -521,6 +551,20 @@ func (x *FollowRequest) GetSilent() []*Recorder {
 	return nil
 }
 
+func (x *FollowRequest) GetTakedowns() *TakedownCursor {
+	if x != nil {
+		return x.Takedowns
+	}
+	return nil
+}
+
+func (x *FollowRequest) GetLastPresent() []string {
+	if x != nil {
+		return x.LastPresent
+	}
+	return nil
+}
+
 type FollowResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The node leads the money group.
@@ -531,8 +575,12 @@ type FollowResponse struct {
 	// The recorders that this node has not heard for a moment.
 	Silent []*Recorder `protobuf:"bytes,4,rep,name=silent,proto3" json:"silent,omitempty"`
 	// Its name, and all nodes as it knows them. A recorder's network file may lack some.
-	Node          string    `protobuf:"bytes,5,opt,name=node,proto3" json:"node,omitempty"`
-	Members       []*Member `protobuf:"bytes,6,rep,name=members,proto3" json:"members,omitempty"`
+	Node    string    `protobuf:"bytes,5,opt,name=node,proto3" json:"node,omitempty"`
+	Members []*Member `protobuf:"bytes,6,rep,name=members,proto3" json:"members,omitempty"`
+	// The recorders that this node counts as present. A node before version 8 leaves this empty.
+	Present []string `protobuf:"bytes,7,rep,name=present,proto3" json:"present,omitempty"`
+	// No other recorder can still rely on an answer of this node in which the caller was absent.
+	MayLease      bool `protobuf:"varint,8,opt,name=may_lease,json=mayLease,proto3" json:"may_lease,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -609,6 +657,20 @@ func (x *FollowResponse) GetMembers() []*Member {
 	return nil
 }
 
+func (x *FollowResponse) GetPresent() []string {
+	if x != nil {
+		return x.Present
+	}
+	return nil
+}
+
+func (x *FollowResponse) GetMayLease() bool {
+	if x != nil {
+		return x.MayLease
+	}
+	return false
+}
+
 type Feed struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// SyncResponse's restored_unix_ms.
@@ -622,6 +684,8 @@ type Feed struct {
 	UnixMs int64 `protobuf:"varint,6,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	// The values that restore_epoch has had before, oldest first.
 	EarlierEpochs []uint64 `protobuf:"varint,7,rep,packed,name=earlier_epochs,json=earlierEpochs,proto3" json:"earlier_epochs,omitempty"`
+	// Since version 8.
+	Takedowns     *TakedownFeed `protobuf:"bytes,8,opt,name=takedowns,proto3" json:"takedowns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -705,11 +769,152 @@ func (x *Feed) GetEarlierEpochs() []uint64 {
 	return nil
 }
 
+func (x *Feed) GetTakedowns() *TakedownFeed {
+	if x != nil {
+		return x.Takedowns
+	}
+	return nil
+}
+
+// A TakedownCursor is a place in the money group's log of takedowns, which is kept in batches that are numbered from 0.
+type TakedownCursor struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A restore begins another log.
+	RestoreEpoch uint64 `protobuf:"varint,1,opt,name=restore_epoch,json=restoreEpoch,proto3" json:"restore_epoch,omitempty"`
+	Batch        uint64 `protobuf:"varint,2,opt,name=batch,proto3" json:"batch,omitempty"`
+	// In bytes.
+	Offset        uint32 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TakedownCursor) Reset() {
+	*x = TakedownCursor{}
+	mi := &file_tombola_v1_recorder_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TakedownCursor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TakedownCursor) ProtoMessage() {}
+
+func (x *TakedownCursor) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_recorder_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TakedownCursor.ProtoReflect.Descriptor instead.
+func (*TakedownCursor) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_recorder_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *TakedownCursor) GetRestoreEpoch() uint64 {
+	if x != nil {
+		return x.RestoreEpoch
+	}
+	return 0
+}
+
+func (x *TakedownCursor) GetBatch() uint64 {
+	if x != nil {
+		return x.Batch
+	}
+	return 0
+}
+
+func (x *TakedownCursor) GetOffset() uint32 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+// A TakedownFeed has the rest of one batch.
+type TakedownFeed struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	From  *TakedownCursor        `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	// An encoded CommitTakedownsRequest.
+	Takedowns []byte `protobuf:"bytes,2,opt,name=takedowns,proto3" json:"takedowns,omitempty"`
+	// The batches that the ledger still has. The newest may grow.
+	OldestBatch   uint64 `protobuf:"varint,3,opt,name=oldest_batch,json=oldestBatch,proto3" json:"oldest_batch,omitempty"`
+	NewestBatch   uint64 `protobuf:"varint,4,opt,name=newest_batch,json=newestBatch,proto3" json:"newest_batch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TakedownFeed) Reset() {
+	*x = TakedownFeed{}
+	mi := &file_tombola_v1_recorder_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TakedownFeed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TakedownFeed) ProtoMessage() {}
+
+func (x *TakedownFeed) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_recorder_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TakedownFeed.ProtoReflect.Descriptor instead.
+func (*TakedownFeed) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_recorder_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *TakedownFeed) GetFrom() *TakedownCursor {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *TakedownFeed) GetTakedowns() []byte {
+	if x != nil {
+		return x.Takedowns
+	}
+	return nil
+}
+
+func (x *TakedownFeed) GetOldestBatch() uint64 {
+	if x != nil {
+		return x.OldestBatch
+	}
+	return 0
+}
+
+func (x *TakedownFeed) GetNewestBatch() uint64 {
+	if x != nil {
+		return x.NewestBatch
+	}
+	return 0
+}
+
 // Times are ms on the clock of the channel's playlist group.
 type ChannelFeed struct {
 	state        protoimpl.MessageState   `protogen:"open.v1"`
 	Channel      *RecordedChannel         `protobuf:"bytes,1,opt,name=channel,proto3" json:"channel,omitempty"`
-	RecorderRole ChannelFeed_RecorderRole `protobuf:"varint,2,opt,name=recorderRole,proto3,enum=tombola.v1.ChannelFeed_RecorderRole" json:"recorderRole,omitempty"`
+	RecorderRole ChannelFeed_RecorderRole `protobuf:"varint,2,opt,name=recorder_role,json=recorderRole,proto3,enum=tombola.v1.ChannelFeed_RecorderRole" json:"recorder_role,omitempty"`
 	Clock        uint64                   `protobuf:"varint,3,opt,name=clock,proto3" json:"clock,omitempty"`
 	// A playlist Change from the request's next on. Empty if the channel has never been recorded, is deleted, or is no longer this recorder's.
 	Change []byte `protobuf:"bytes,4,opt,name=change,proto3" json:"change,omitempty"`
@@ -734,7 +939,7 @@ type ChannelFeed struct {
 
 func (x *ChannelFeed) Reset() {
 	*x = ChannelFeed{}
-	mi := &file_tombola_v1_recorder_proto_msgTypes[7]
+	mi := &file_tombola_v1_recorder_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -746,7 +951,7 @@ func (x *ChannelFeed) String() string {
 func (*ChannelFeed) ProtoMessage() {}
 
 func (x *ChannelFeed) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_recorder_proto_msgTypes[7]
+	mi := &file_tombola_v1_recorder_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -759,7 +964,7 @@ func (x *ChannelFeed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChannelFeed.ProtoReflect.Descriptor instead.
 func (*ChannelFeed) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_recorder_proto_rawDescGZIP(), []int{7}
+	return file_tombola_v1_recorder_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ChannelFeed) GetChannel() *RecordedChannel {
@@ -861,7 +1066,7 @@ type ListRecordersRequest struct {
 
 func (x *ListRecordersRequest) Reset() {
 	*x = ListRecordersRequest{}
-	mi := &file_tombola_v1_recorder_proto_msgTypes[8]
+	mi := &file_tombola_v1_recorder_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -873,7 +1078,7 @@ func (x *ListRecordersRequest) String() string {
 func (*ListRecordersRequest) ProtoMessage() {}
 
 func (x *ListRecordersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_recorder_proto_msgTypes[8]
+	mi := &file_tombola_v1_recorder_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -886,7 +1091,7 @@ func (x *ListRecordersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRecordersRequest.ProtoReflect.Descriptor instead.
 func (*ListRecordersRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_recorder_proto_rawDescGZIP(), []int{8}
+	return file_tombola_v1_recorder_proto_rawDescGZIP(), []int{10}
 }
 
 type ListRecordersResponse struct {
@@ -903,7 +1108,7 @@ type ListRecordersResponse struct {
 
 func (x *ListRecordersResponse) Reset() {
 	*x = ListRecordersResponse{}
-	mi := &file_tombola_v1_recorder_proto_msgTypes[9]
+	mi := &file_tombola_v1_recorder_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -915,7 +1120,7 @@ func (x *ListRecordersResponse) String() string {
 func (*ListRecordersResponse) ProtoMessage() {}
 
 func (x *ListRecordersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_recorder_proto_msgTypes[9]
+	mi := &file_tombola_v1_recorder_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -928,7 +1133,7 @@ func (x *ListRecordersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRecordersResponse.ProtoReflect.Descriptor instead.
 func (*ListRecordersResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_recorder_proto_rawDescGZIP(), []int{9}
+	return file_tombola_v1_recorder_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListRecordersResponse) GetRecorders() []*Recorder {
@@ -957,7 +1162,7 @@ var File_tombola_v1_recorder_proto protoreflect.FileDescriptor
 const file_tombola_v1_recorder_proto_rawDesc = "" +
 	"\n" +
 	"\x19tombola/v1/recorder.proto\x12\n" +
-	"tombola.v1\x1a\x17tombola/v1/ledger.proto\x1a\x18tombola/v1/records.proto\"\xd8\x03\n" +
+	"tombola.v1\x1a\x17tombola/v1/ledger.proto\x1a\x18tombola/v1/records.proto\"\xad\x04\n" +
 	"\bRecorder\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06absent\x18\x02 \x01(\bR\x06absent\x12\x1b\n" +
@@ -976,7 +1181,10 @@ const file_tombola_v1_recorder_proto_rawDesc = "" +
 	" \x01(\x04R\bbehindMs\x12\x1f\n" +
 	"\vlost_lately\x18\v \x01(\rR\n" +
 	"lostLately\x12!\n" +
-	"\funfetched_ms\x18\x0f \x01(\x04R\vunfetchedMs\"I\n" +
+	"\funfetched_ms\x18\x0f \x01(\x04R\vunfetchedMs\x12'\n" +
+	"\x0ferasure_failure\x18\x10 \x01(\tR\x0eerasureFailure\x12\x12\n" +
+	"\x04zone\x18\x1e \x01(\tR\x04zone\x12\x16\n" +
+	"\x06region\x18\x1f \x01(\tR\x06region\"I\n" +
 	"\x06Cursor\x12#\n" +
 	"\rrestore_epoch\x18\x01 \x01(\x04R\frestoreEpoch\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\"`\n" +
@@ -991,21 +1199,25 @@ const file_tombola_v1_recorder_proto_rawDesc = "" +
 	"\x06stored\x18\x03 \x01(\v2\x12.tombola.v1.CursorR\x06stored\x12&\n" +
 	"\x04held\x18\x04 \x01(\v2\x12.tombola.v1.CursorR\x04held\x126\n" +
 	"\ron_disk_until\x18\x06 \x01(\v2\x12.tombola.v1.CursorR\vonDiskUntil\x12'\n" +
-	"\x0fhas_withdrawals\x18\a \x01(\bR\x0ehasWithdrawals\"\xe3\x01\n" +
+	"\x0fhas_withdrawals\x18\a \x01(\bR\x0ehasWithdrawals\"\xc0\x02\n" +
 	"\rFollowRequest\x120\n" +
 	"\brecorder\x18\x01 \x01(\v2\x14.tombola.v1.RecorderR\brecorder\x12!\n" +
 	"\fhas_progress\x18\x02 \x01(\bR\vhasProgress\x120\n" +
 	"\bprogress\x18\x03 \x03(\v2\x14.tombola.v1.ProgressR\bprogress\x12\x1d\n" +
 	"\n" +
 	"wants_feed\x18\x04 \x01(\bR\twantsFeed\x12,\n" +
-	"\x06silent\x18\x05 \x03(\v2\x14.tombola.v1.RecorderR\x06silent\"\xd6\x01\n" +
+	"\x06silent\x18\x05 \x03(\v2\x14.tombola.v1.RecorderR\x06silent\x128\n" +
+	"\ttakedowns\x18\x06 \x01(\v2\x1a.tombola.v1.TakedownCursorR\ttakedowns\x12!\n" +
+	"\flast_present\x18\a \x03(\tR\vlastPresent\"\x8d\x02\n" +
 	"\x0eFollowResponse\x12\x18\n" +
 	"\aleading\x18\x01 \x01(\bR\aleading\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x04R\x05clock\x12$\n" +
 	"\x04feed\x18\x03 \x01(\v2\x10.tombola.v1.FeedR\x04feed\x12,\n" +
 	"\x06silent\x18\x04 \x03(\v2\x14.tombola.v1.RecorderR\x06silent\x12\x12\n" +
 	"\x04node\x18\x05 \x01(\tR\x04node\x12,\n" +
-	"\amembers\x18\x06 \x03(\v2\x12.tombola.v1.MemberR\amembers\"\xb3\x02\n" +
+	"\amembers\x18\x06 \x03(\v2\x12.tombola.v1.MemberR\amembers\x12\x18\n" +
+	"\apresent\x18\a \x03(\tR\apresent\x12\x1b\n" +
+	"\tmay_lease\x18\b \x01(\bR\bmayLease\"\xeb\x02\n" +
 	"\x04Feed\x12#\n" +
 	"\rrestore_epoch\x18\x01 \x01(\x04R\frestoreEpoch\x12/\n" +
 	"\bgateways\x18\x02 \x03(\v2\x13.tombola.v1.GatewayR\bgateways\x12,\n" +
@@ -1013,10 +1225,20 @@ const file_tombola_v1_recorder_proto_rawDesc = "" +
 	"\trecorders\x18\x04 \x03(\v2\x14.tombola.v1.RecorderR\trecorders\x123\n" +
 	"\bchannels\x18\x05 \x03(\v2\x17.tombola.v1.ChannelFeedR\bchannels\x12\x17\n" +
 	"\aunix_ms\x18\x06 \x01(\x03R\x06unixMs\x12%\n" +
-	"\x0eearlier_epochs\x18\a \x03(\x04R\rearlierEpochs\"\xf1\x04\n" +
+	"\x0eearlier_epochs\x18\a \x03(\x04R\rearlierEpochs\x126\n" +
+	"\ttakedowns\x18\b \x01(\v2\x18.tombola.v1.TakedownFeedR\ttakedowns\"c\n" +
+	"\x0eTakedownCursor\x12#\n" +
+	"\rrestore_epoch\x18\x01 \x01(\x04R\frestoreEpoch\x12\x14\n" +
+	"\x05batch\x18\x02 \x01(\x04R\x05batch\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\rR\x06offset\"\xa2\x01\n" +
+	"\fTakedownFeed\x12.\n" +
+	"\x04from\x18\x01 \x01(\v2\x1a.tombola.v1.TakedownCursorR\x04from\x12\x1c\n" +
+	"\ttakedowns\x18\x02 \x01(\fR\ttakedowns\x12!\n" +
+	"\foldest_batch\x18\x03 \x01(\x04R\voldestBatch\x12!\n" +
+	"\fnewest_batch\x18\x04 \x01(\x04R\vnewestBatch\"\xf2\x04\n" +
 	"\vChannelFeed\x125\n" +
-	"\achannel\x18\x01 \x01(\v2\x1b.tombola.v1.RecordedChannelR\achannel\x12H\n" +
-	"\frecorderRole\x18\x02 \x01(\x0e2$.tombola.v1.ChannelFeed.RecorderRoleR\frecorderRole\x12\x14\n" +
+	"\achannel\x18\x01 \x01(\v2\x1b.tombola.v1.RecordedChannelR\achannel\x12I\n" +
+	"\rrecorder_role\x18\x02 \x01(\x0e2$.tombola.v1.ChannelFeed.RecorderRoleR\frecorderRole\x12\x14\n" +
 	"\x05clock\x18\x03 \x01(\x04R\x05clock\x12\x16\n" +
 	"\x06change\x18\x04 \x01(\fR\x06change\x12\x1a\n" +
 	"\blifetime\x18\x05 \x01(\x04R\blifetime\x12'\n" +
@@ -1059,7 +1281,7 @@ func file_tombola_v1_recorder_proto_rawDescGZIP() []byte {
 }
 
 var file_tombola_v1_recorder_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tombola_v1_recorder_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_tombola_v1_recorder_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_tombola_v1_recorder_proto_goTypes = []any{
 	(ChannelFeed_RecorderRole)(0), // 0: tombola.v1.ChannelFeed.RecorderRole
 	(*Recorder)(nil),              // 1: tombola.v1.Recorder
@@ -1069,12 +1291,14 @@ var file_tombola_v1_recorder_proto_goTypes = []any{
 	(*FollowRequest)(nil),         // 5: tombola.v1.FollowRequest
 	(*FollowResponse)(nil),        // 6: tombola.v1.FollowResponse
 	(*Feed)(nil),                  // 7: tombola.v1.Feed
-	(*ChannelFeed)(nil),           // 8: tombola.v1.ChannelFeed
-	(*ListRecordersRequest)(nil),  // 9: tombola.v1.ListRecordersRequest
-	(*ListRecordersResponse)(nil), // 10: tombola.v1.ListRecordersResponse
-	(*Member)(nil),                // 11: tombola.v1.Member
-	(*Gateway)(nil),               // 12: tombola.v1.Gateway
-	(*Holder)(nil),                // 13: tombola.v1.Holder
+	(*TakedownCursor)(nil),        // 8: tombola.v1.TakedownCursor
+	(*TakedownFeed)(nil),          // 9: tombola.v1.TakedownFeed
+	(*ChannelFeed)(nil),           // 10: tombola.v1.ChannelFeed
+	(*ListRecordersRequest)(nil),  // 11: tombola.v1.ListRecordersRequest
+	(*ListRecordersResponse)(nil), // 12: tombola.v1.ListRecordersResponse
+	(*Member)(nil),                // 13: tombola.v1.Member
+	(*Gateway)(nil),               // 14: tombola.v1.Gateway
+	(*Holder)(nil),                // 15: tombola.v1.Holder
 }
 var file_tombola_v1_recorder_proto_depIdxs = []int32{
 	3,  // 0: tombola.v1.Progress.channel:type_name -> tombola.v1.RecordedChannel
@@ -1085,27 +1309,30 @@ var file_tombola_v1_recorder_proto_depIdxs = []int32{
 	1,  // 5: tombola.v1.FollowRequest.recorder:type_name -> tombola.v1.Recorder
 	4,  // 6: tombola.v1.FollowRequest.progress:type_name -> tombola.v1.Progress
 	1,  // 7: tombola.v1.FollowRequest.silent:type_name -> tombola.v1.Recorder
-	7,  // 8: tombola.v1.FollowResponse.feed:type_name -> tombola.v1.Feed
-	1,  // 9: tombola.v1.FollowResponse.silent:type_name -> tombola.v1.Recorder
-	11, // 10: tombola.v1.FollowResponse.members:type_name -> tombola.v1.Member
-	12, // 11: tombola.v1.Feed.gateways:type_name -> tombola.v1.Gateway
-	13, // 12: tombola.v1.Feed.revoked:type_name -> tombola.v1.Holder
-	1,  // 13: tombola.v1.Feed.recorders:type_name -> tombola.v1.Recorder
-	8,  // 14: tombola.v1.Feed.channels:type_name -> tombola.v1.ChannelFeed
-	3,  // 15: tombola.v1.ChannelFeed.channel:type_name -> tombola.v1.RecordedChannel
-	0,  // 16: tombola.v1.ChannelFeed.recorderRole:type_name -> tombola.v1.ChannelFeed.RecorderRole
-	2,  // 17: tombola.v1.ChannelFeed.others_stored:type_name -> tombola.v1.Cursor
-	2,  // 18: tombola.v1.ChannelFeed.others_held:type_name -> tombola.v1.Cursor
-	1,  // 19: tombola.v1.ListRecordersResponse.recorders:type_name -> tombola.v1.Recorder
-	5,  // 20: tombola.v1.RecorderService.Follow:input_type -> tombola.v1.FollowRequest
-	9,  // 21: tombola.v1.RecorderService.ListRecorders:input_type -> tombola.v1.ListRecordersRequest
-	6,  // 22: tombola.v1.RecorderService.Follow:output_type -> tombola.v1.FollowResponse
-	10, // 23: tombola.v1.RecorderService.ListRecorders:output_type -> tombola.v1.ListRecordersResponse
-	22, // [22:24] is the sub-list for method output_type
-	20, // [20:22] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	8,  // 8: tombola.v1.FollowRequest.takedowns:type_name -> tombola.v1.TakedownCursor
+	7,  // 9: tombola.v1.FollowResponse.feed:type_name -> tombola.v1.Feed
+	1,  // 10: tombola.v1.FollowResponse.silent:type_name -> tombola.v1.Recorder
+	13, // 11: tombola.v1.FollowResponse.members:type_name -> tombola.v1.Member
+	14, // 12: tombola.v1.Feed.gateways:type_name -> tombola.v1.Gateway
+	15, // 13: tombola.v1.Feed.revoked:type_name -> tombola.v1.Holder
+	1,  // 14: tombola.v1.Feed.recorders:type_name -> tombola.v1.Recorder
+	10, // 15: tombola.v1.Feed.channels:type_name -> tombola.v1.ChannelFeed
+	9,  // 16: tombola.v1.Feed.takedowns:type_name -> tombola.v1.TakedownFeed
+	8,  // 17: tombola.v1.TakedownFeed.from:type_name -> tombola.v1.TakedownCursor
+	3,  // 18: tombola.v1.ChannelFeed.channel:type_name -> tombola.v1.RecordedChannel
+	0,  // 19: tombola.v1.ChannelFeed.recorder_role:type_name -> tombola.v1.ChannelFeed.RecorderRole
+	2,  // 20: tombola.v1.ChannelFeed.others_stored:type_name -> tombola.v1.Cursor
+	2,  // 21: tombola.v1.ChannelFeed.others_held:type_name -> tombola.v1.Cursor
+	1,  // 22: tombola.v1.ListRecordersResponse.recorders:type_name -> tombola.v1.Recorder
+	5,  // 23: tombola.v1.RecorderService.Follow:input_type -> tombola.v1.FollowRequest
+	11, // 24: tombola.v1.RecorderService.ListRecorders:input_type -> tombola.v1.ListRecordersRequest
+	6,  // 25: tombola.v1.RecorderService.Follow:output_type -> tombola.v1.FollowResponse
+	12, // 26: tombola.v1.RecorderService.ListRecorders:output_type -> tombola.v1.ListRecordersResponse
+	25, // [25:27] is the sub-list for method output_type
+	23, // [23:25] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_tombola_v1_recorder_proto_init() }
@@ -1121,7 +1348,7 @@ func file_tombola_v1_recorder_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_v1_recorder_proto_rawDesc), len(file_tombola_v1_recorder_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

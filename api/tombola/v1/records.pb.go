@@ -9,6 +9,7 @@
 package tombolav1
 
 import (
+	_ "github.com/tombola-live/tombola/api/tombola/options/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -127,7 +128,7 @@ func (x Book_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Book_State.Descriptor instead.
 func (Book_State) EnumDescriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{13, 0}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{14, 0}
 }
 
 // Charge says who bears the prize in the end. It is as secret as the winner until the draw.
@@ -187,7 +188,7 @@ func (x Book_Charge) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Book_Charge.Descriptor instead.
 func (Book_Charge) EnumDescriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{13, 1}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{14, 1}
 }
 
 // Why a ticket was void.
@@ -255,7 +256,7 @@ func (x Tally_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Tally_Cause.Descriptor instead.
 func (Tally_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{17, 0}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{18, 0}
 }
 
 // Rules are fixed when a network is created.
@@ -888,8 +889,10 @@ type Channel struct {
 	Recreated bool `protobuf:"varint,51,opt,name=recreated,proto3" json:"recreated,omitempty"`
 	// Since version 7. The date of the last restore after whose release a channel of this name was deleted.
 	DeletedAfterRestore uint64 `protobuf:"varint,52,opt,name=deleted_after_restore,json=deletedAfterRestore,proto3" json:"deleted_after_restore,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The creation_ids of channels of this name and account that a restore has lost. It has their recordings, as private ones.
+	AdoptedCreations []uint64 `protobuf:"fixed64,60,rep,packed,name=adopted_creations,json=adoptedCreations,proto3" json:"adopted_creations,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Channel) Reset() {
@@ -1039,6 +1042,13 @@ func (x *Channel) GetDeletedAfterRestore() uint64 {
 		return x.DeletedAfterRestore
 	}
 	return 0
+}
+
+func (x *Channel) GetAdoptedCreations() []uint64 {
+	if x != nil {
+		return x.AdoptedCreations
+	}
+	return nil
 }
 
 // Limits are what the admin last set of a channel. They outlast its deletion.
@@ -1617,6 +1627,70 @@ func (x *Gateway) GetHttpsUrl() string {
 	return ""
 }
 
+// Witnesses are the gateways among which a takedown needs a majority. Each is named by its link address. Since version 8.
+type Witnesses struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The version of Sync at which addresses last changed.
+	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// In order.
+	Addresses []string `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	// The list before this one, for as long as a gateway could still find a majority in it.
+	Former        []string `protobuf:"bytes,3,rep,name=former,proto3" json:"former,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Witnesses) Reset() {
+	*x = Witnesses{}
+	mi := &file_tombola_v1_records_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Witnesses) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Witnesses) ProtoMessage() {}
+
+func (x *Witnesses) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_records_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Witnesses.ProtoReflect.Descriptor instead.
+func (*Witnesses) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Witnesses) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Witnesses) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
+func (x *Witnesses) GetFormer() []string {
+	if x != nil {
+		return x.Former
+	}
+	return nil
+}
+
 // An Engine is one build of a transcoder that the admin has approved.
 type Engine struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1632,7 +1706,7 @@ type Engine struct {
 
 func (x *Engine) Reset() {
 	*x = Engine{}
-	mi := &file_tombola_v1_records_proto_msgTypes[10]
+	mi := &file_tombola_v1_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1644,7 +1718,7 @@ func (x *Engine) String() string {
 func (*Engine) ProtoMessage() {}
 
 func (x *Engine) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[10]
+	mi := &file_tombola_v1_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1657,7 +1731,7 @@ func (x *Engine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Engine.ProtoReflect.Descriptor instead.
 func (*Engine) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{10}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Engine) GetId() string {
@@ -1695,7 +1769,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_tombola_v1_records_proto_msgTypes[11]
+	mi := &file_tombola_v1_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1707,7 +1781,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[11]
+	mi := &file_tombola_v1_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1720,7 +1794,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{11}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Holder) GetRole() string {
@@ -1755,7 +1829,7 @@ type Slice struct {
 
 func (x *Slice) Reset() {
 	*x = Slice{}
-	mi := &file_tombola_v1_records_proto_msgTypes[12]
+	mi := &file_tombola_v1_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1767,7 +1841,7 @@ func (x *Slice) String() string {
 func (*Slice) ProtoMessage() {}
 
 func (x *Slice) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[12]
+	mi := &file_tombola_v1_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1780,7 +1854,7 @@ func (x *Slice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slice.ProtoReflect.Descriptor instead.
 func (*Slice) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{12}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Slice) GetOffset() uint64 {
@@ -1831,7 +1905,7 @@ type Book struct {
 
 func (x *Book) Reset() {
 	*x = Book{}
-	mi := &file_tombola_v1_records_proto_msgTypes[13]
+	mi := &file_tombola_v1_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1843,7 +1917,7 @@ func (x *Book) String() string {
 func (*Book) ProtoMessage() {}
 
 func (x *Book) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[13]
+	mi := &file_tombola_v1_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1856,7 +1930,7 @@ func (x *Book) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Book.ProtoReflect.Descriptor instead.
 func (*Book) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{13}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Book) GetId() []byte {
@@ -1994,7 +2068,7 @@ type Payment struct {
 
 func (x *Payment) Reset() {
 	*x = Payment{}
-	mi := &file_tombola_v1_records_proto_msgTypes[14]
+	mi := &file_tombola_v1_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2006,7 +2080,7 @@ func (x *Payment) String() string {
 func (*Payment) ProtoMessage() {}
 
 func (x *Payment) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[14]
+	mi := &file_tombola_v1_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2019,7 +2093,7 @@ func (x *Payment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payment.ProtoReflect.Descriptor instead.
 func (*Payment) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{14}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Payment) GetBook() []byte {
@@ -2069,7 +2143,7 @@ type Draw struct {
 
 func (x *Draw) Reset() {
 	*x = Draw{}
-	mi := &file_tombola_v1_records_proto_msgTypes[15]
+	mi := &file_tombola_v1_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2081,7 +2155,7 @@ func (x *Draw) String() string {
 func (*Draw) ProtoMessage() {}
 
 func (x *Draw) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[15]
+	mi := &file_tombola_v1_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2094,7 +2168,7 @@ func (x *Draw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Draw.ProtoReflect.Descriptor instead.
 func (*Draw) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{15}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Draw) GetRound() uint64 {
@@ -2146,7 +2220,7 @@ type Conviction struct {
 
 func (x *Conviction) Reset() {
 	*x = Conviction{}
-	mi := &file_tombola_v1_records_proto_msgTypes[16]
+	mi := &file_tombola_v1_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2158,7 +2232,7 @@ func (x *Conviction) String() string {
 func (*Conviction) ProtoMessage() {}
 
 func (x *Conviction) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[16]
+	mi := &file_tombola_v1_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2171,7 +2245,7 @@ func (x *Conviction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conviction.ProtoReflect.Descriptor instead.
 func (*Conviction) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{16}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Conviction) GetWorker() []byte {
@@ -2279,7 +2353,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_tombola_v1_records_proto_msgTypes[17]
+	mi := &file_tombola_v1_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2291,7 +2365,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[17]
+	mi := &file_tombola_v1_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2304,7 +2378,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{17}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Tally) GetTickets() uint64 {
@@ -2352,7 +2426,7 @@ type Day struct {
 
 func (x *Day) Reset() {
 	*x = Day{}
-	mi := &file_tombola_v1_records_proto_msgTypes[18]
+	mi := &file_tombola_v1_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2364,7 +2438,7 @@ func (x *Day) String() string {
 func (*Day) ProtoMessage() {}
 
 func (x *Day) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[18]
+	mi := &file_tombola_v1_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2377,7 +2451,7 @@ func (x *Day) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Day.ProtoReflect.Descriptor instead.
 func (*Day) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{18}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Day) GetDay() uint32 {
@@ -2461,7 +2535,7 @@ type Tally_Void struct {
 
 func (x *Tally_Void) Reset() {
 	*x = Tally_Void{}
-	mi := &file_tombola_v1_records_proto_msgTypes[19]
+	mi := &file_tombola_v1_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2473,7 +2547,7 @@ func (x *Tally_Void) String() string {
 func (*Tally_Void) ProtoMessage() {}
 
 func (x *Tally_Void) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[19]
+	mi := &file_tombola_v1_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2486,7 +2560,7 @@ func (x *Tally_Void) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally_Void.ProtoReflect.Descriptor instead.
 func (*Tally_Void) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{17, 0}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{18, 0}
 }
 
 func (x *Tally_Void) GetCause() Tally_Cause {
@@ -2515,7 +2589,7 @@ var File_tombola_v1_records_proto protoreflect.FileDescriptor
 const file_tombola_v1_records_proto_rawDesc = "" +
 	"\n" +
 	"\x18tombola/v1/records.proto\x12\n" +
-	"tombola.v1\x1a\x19tombola/v1/playback.proto\x1a#tombola/v1/recording_settings.proto\"\xe4\x02\n" +
+	"tombola.v1\x1a tombola/options/v1/options.proto\x1a\x19tombola/v1/playback.proto\x1a#tombola/v1/recording_settings.proto\"\xe4\x02\n" +
 	"\x05Rules\x12\x19\n" +
 	"\bround_ms\x18\x01 \x01(\rR\aroundMs\x12\x1b\n" +
 	"\tbook_jobs\x18\x02 \x01(\rR\bbookJobs\x12\x1f\n" +
@@ -2581,7 +2655,7 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x06height\x18\x02 \x01(\rR\x06height\x12\x12\n" +
 	"\x04kbps\x18\x03 \x01(\rR\x04kbps\x12)\n" +
 	"\x0emax_frame_rate\x18\x04 \x01(\rH\x00R\fmaxFrameRate\x88\x01\x01B\x11\n" +
-	"\x0f_max_frame_rate\"\xdf\x04\n" +
+	"\x0f_max_frame_rate\"\x92\x05\n" +
 	"\aChannel\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12 \n" +
@@ -2604,7 +2678,8 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"creationId\x12%\n" +
 	"\x0eaccess_version\x182 \x01(\x04R\raccessVersion\x12\x1c\n" +
 	"\trecreated\x183 \x01(\bR\trecreated\x122\n" +
-	"\x15deleted_after_restore\x184 \x01(\x04R\x13deletedAfterRestore\"\xa5\x01\n" +
+	"\x15deleted_after_restore\x184 \x01(\x04R\x13deletedAfterRestore\x121\n" +
+	"\x11adopted_creations\x18< \x03(\x06B\x04\x88\xb5\x18\bR\x10adoptedCreations\"\xa5\x01\n" +
 	"\x06Limits\x12\x1d\n" +
 	"\n" +
 	"max_pixels\x18\x01 \x01(\rR\tmaxPixels\x12$\n" +
@@ -2682,7 +2757,11 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\vingest_host\x18+ \x01(\tR\n" +
 	"ingestHost\x12\x17\n" +
 	"\acdn_url\x18, \x01(\tR\x06cdnUrl\x12\x1b\n" +
-	"\thttps_url\x18F \x01(\tR\bhttpsUrl\"T\n" +
+	"\thttps_url\x18F \x01(\tR\bhttpsUrl\"[\n" +
+	"\tWitnesses\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1c\n" +
+	"\taddresses\x18\x02 \x03(\tR\taddresses\x12\x16\n" +
+	"\x06former\x18\x03 \x03(\tR\x06former\"T\n" +
 	"\x06Engine\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12 \n" +
 	"\vdescription\x18\x02 \x01(\tR\vdescription\x12\x18\n" +
@@ -2799,7 +2878,7 @@ func file_tombola_v1_records_proto_rawDescGZIP() []byte {
 }
 
 var file_tombola_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_tombola_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_tombola_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_tombola_v1_records_proto_goTypes = []any{
 	(Worker_Standing)(0),      // 0: tombola.v1.Worker.Standing
 	(Book_State)(0),           // 1: tombola.v1.Book.State
@@ -2815,36 +2894,37 @@ var file_tombola_v1_records_proto_goTypes = []any{
 	(*Operator)(nil),          // 11: tombola.v1.Operator
 	(*Worker)(nil),            // 12: tombola.v1.Worker
 	(*Gateway)(nil),           // 13: tombola.v1.Gateway
-	(*Engine)(nil),            // 14: tombola.v1.Engine
-	(*Holder)(nil),            // 15: tombola.v1.Holder
-	(*Slice)(nil),             // 16: tombola.v1.Slice
-	(*Book)(nil),              // 17: tombola.v1.Book
-	(*Payment)(nil),           // 18: tombola.v1.Payment
-	(*Draw)(nil),              // 19: tombola.v1.Draw
-	(*Conviction)(nil),        // 20: tombola.v1.Conviction
-	(*Tally)(nil),             // 21: tombola.v1.Tally
-	(*Day)(nil),               // 22: tombola.v1.Day
-	(*Tally_Void)(nil),        // 23: tombola.v1.Tally.Void
-	(*SigningKey)(nil),        // 24: tombola.v1.SigningKey
-	(*RecordingSettings)(nil), // 25: tombola.v1.RecordingSettings
+	(*Witnesses)(nil),         // 14: tombola.v1.Witnesses
+	(*Engine)(nil),            // 15: tombola.v1.Engine
+	(*Holder)(nil),            // 16: tombola.v1.Holder
+	(*Slice)(nil),             // 17: tombola.v1.Slice
+	(*Book)(nil),              // 18: tombola.v1.Book
+	(*Payment)(nil),           // 19: tombola.v1.Payment
+	(*Draw)(nil),              // 20: tombola.v1.Draw
+	(*Conviction)(nil),        // 21: tombola.v1.Conviction
+	(*Tally)(nil),             // 22: tombola.v1.Tally
+	(*Day)(nil),               // 23: tombola.v1.Day
+	(*Tally_Void)(nil),        // 24: tombola.v1.Tally.Void
+	(*SigningKey)(nil),        // 25: tombola.v1.SigningKey
+	(*RecordingSettings)(nil), // 26: tombola.v1.RecordingSettings
 }
 var file_tombola_v1_records_proto_depIdxs = []int32{
 	9,  // 0: tombola.v1.Account.limits:type_name -> tombola.v1.Limits
 	9,  // 1: tombola.v1.Account.own_limits:type_name -> tombola.v1.Limits
 	6,  // 2: tombola.v1.Account.former_owners:type_name -> tombola.v1.FormerOwner
-	24, // 3: tombola.v1.Account.signing_keys:type_name -> tombola.v1.SigningKey
+	25, // 3: tombola.v1.Account.signing_keys:type_name -> tombola.v1.SigningKey
 	7,  // 4: tombola.v1.Channel.ladder:type_name -> tombola.v1.Profile
 	10, // 5: tombola.v1.Channel.settings:type_name -> tombola.v1.ChannelSettings
 	9,  // 6: tombola.v1.Channel.limits:type_name -> tombola.v1.Limits
-	25, // 7: tombola.v1.ChannelSettings.recording:type_name -> tombola.v1.RecordingSettings
+	26, // 7: tombola.v1.ChannelSettings.recording:type_name -> tombola.v1.RecordingSettings
 	0,  // 8: tombola.v1.Worker.standing:type_name -> tombola.v1.Worker.Standing
-	16, // 9: tombola.v1.Book.voids:type_name -> tombola.v1.Slice
+	17, // 9: tombola.v1.Book.voids:type_name -> tombola.v1.Slice
 	1,  // 10: tombola.v1.Book.state:type_name -> tombola.v1.Book.State
-	18, // 11: tombola.v1.Book.payment:type_name -> tombola.v1.Payment
+	19, // 11: tombola.v1.Book.payment:type_name -> tombola.v1.Payment
 	2,  // 12: tombola.v1.Book.charge:type_name -> tombola.v1.Book.Charge
-	16, // 13: tombola.v1.Book.pledges:type_name -> tombola.v1.Slice
-	23, // 14: tombola.v1.Tally.voids:type_name -> tombola.v1.Tally.Void
-	21, // 15: tombola.v1.Day.tally:type_name -> tombola.v1.Tally
+	17, // 13: tombola.v1.Book.pledges:type_name -> tombola.v1.Slice
+	24, // 14: tombola.v1.Tally.voids:type_name -> tombola.v1.Tally.Void
+	22, // 15: tombola.v1.Day.tally:type_name -> tombola.v1.Tally
 	3,  // 16: tombola.v1.Tally.Void.cause:type_name -> tombola.v1.Tally.Cause
 	17, // [17:17] is the sub-list for method output_type
 	17, // [17:17] is the sub-list for method input_type
@@ -2868,7 +2948,7 @@ func file_tombola_v1_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_v1_records_proto_rawDesc), len(file_tombola_v1_records_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

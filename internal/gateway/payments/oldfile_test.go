@@ -14,7 +14,6 @@ import (
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/protocol/work"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/internal/version"
 )
 
@@ -189,7 +188,7 @@ func TestADamagedFilePaysNothingTwice(t *testing.T) {
 
 func TestAFileFromBeforeTheUpgradeWasFinalPaysNothingTwice(t *testing.T) {
 	for _, reportsAfter := range []int{0, 1} {
-		d := owing(t, 1e6, version.Oldest)
+		d := owing(t, 1e6, 6)
 		d.draw(100)
 		d.report()
 		d.version = version.Newest
@@ -200,16 +199,11 @@ func TestAFileFromBeforeTheUpgradeWasFinalPaysNothingTwice(t *testing.T) {
 	}
 }
 
-// See journal/bugs/payments/debt-before-finalize.md.
 func TestADebtFromBeforeTheUpgradeWasFinalOutlastsItsGateway(t *testing.T) {
-	const symptom = "the worker loses its pay"
-	if knownbug.Fails(t, symptom) {
-		return
-	}
 	d := owing(t, 1e6, version.Oldest)
 	d.report()
 	d.version = version.Newest
-	require.Equal(t, price+1, d.restartAndWin(), symptom)
+	require.Equal(t, price+1, d.restartAndWin())
 }
 
 func TestTheCoverOfAPossibleCopyGoesBackIfItsGatewayDies(t *testing.T) {

@@ -8,7 +8,6 @@ import (
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/money"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
 func TestAConvictsWholeBondIsHeldPastAHole(t *testing.T) {
@@ -108,11 +107,7 @@ func TestAnAcquittedWorkersJoinIsListedToBeEnteredAgain(t *testing.T) {
 	})
 }
 
-func TestAConvictsBondIsTakenFromAFundingThoughTheUpgradeIsNotFinal(t *testing.T) {
-	const symptom = "its operator keeps the bond"
-	if knownbug.Fails(t, symptom) {
-		return
-	}
+func TestAConvictsBondIsTakenFromAFundingThoughTheArchivesAreOfVersion6(t *testing.T) {
 	inSaga(t, func(s *saga) {
 		s.goBackToVersion6()
 		s.must(admin, &pb.CreateOperatorRequest{Name: "shady", Key: key("shady")})
@@ -121,6 +116,6 @@ func TestAConvictsBondIsTakenFromAFundingThoughTheUpgradeIsNotFinal(t *testing.T
 		s.must(as("shady"), s.join("shady", "cheat", 0))
 		c := s.convict("cheat")
 		s.enterAll(s.restore(before).EnterAgain)
-		require.EqualValues(t, bond, s.m.Conviction(c.Id).GetHeld(), symptom)
+		require.EqualValues(t, bond, s.m.Conviction(c.Id).GetHeld())
 	})
 }

@@ -132,7 +132,7 @@ func New() *Machine { return &Machine{state: newState()} }
 // Encode turns a command into an entry for the log.
 func Encode(cmd *moneyv1.Command) []byte {
 	return encode(&moneyv1.Command{
-		Version: max(cmd.Version, version.Oldest), Caller: cmd.Caller, UnixMs: cmd.UnixMs, Change: cmd.Change,
+		Version: max(cmd.Version, version6), Caller: cmd.Caller, UnixMs: cmd.UnixMs, Change: cmd.Change,
 		Leadership: cmd.Leadership, UnarchivedFrom: cmd.UnarchivedFrom,
 	})
 }

@@ -37,6 +37,9 @@ func (s *state) permit(cmd *moneyv1.Command) (err error) {
 	if s.lineage.Resuming && cmd.GetDraw() == nil && cmd.GetRestore().GetReplay() == nil {
 		return errResuming
 	}
+	if err := CheckActive(cmd, s.format); err != nil {
+		return err
+	}
 	caller := cmd.Caller
 	if err := s.permitCaller(caller); err != nil {
 		return err

@@ -25,7 +25,8 @@ func TestAReviewThatAnotherAdminRepeatsAfterTheUpgradeMovesNothing(t *testing.T)
 
 	review := &pb.ReviewRefundsRequest{RequestId: "case-7", Account: "acme", Approve: 300, Deny: 100}
 	require.NoError(t, w.m.Apply(money.Encode(command(admin, review))).(money.Result).Err)
-	require.EqualValues(t, 6, w.m.ActiveVersion())
+	require.NoError(t, proto.Unmarshal(w.m.Snapshot(), old))
+	require.EqualValues(t, 6, old.Version)
 	w.must(&moneyv1.Caller{Key: key("colleague"), Admin: true}, review)
 	w.requireRefunds(300, 600, 600)
 }

@@ -22,6 +22,14 @@ func (m *Machine) VersionOf(cmd *moneyv1.Command) uint32 {
 	return max(m.ActiveVersion(), cmd.GetRaiseVersion().GetVersion())
 }
 
+// CheckActive refuses a command that sets a field of a later version than the active one. A node of the last release could not apply that.
+func CheckActive(cmd *moneyv1.Command, active uint32) error {
+	if field := version.InactiveField(cmd, active); field != nil {
+		return Refuse(Unmet, "%s needs version %d; upgrade every node, and run `tombola upgrade finalize` first", field.Name(), version.Since(field))
+	}
+	return nil
+}
+
 // PresentGateways names those that are not absent.
 func (m *Machine) PresentGateways() []string {
 	m.mu.RLock()

@@ -47,5 +47,6 @@ func (m *Machine) ApplyEntry(entry []byte) (Outcome, error) {
 	if err := version.Check(b.Version); err != nil {
 		return Outcome{}, err
 	}
+	version.ClearInactiveFields(&b, max(m.version, b.Version))
 	return m.Apply(&b), nil
 }

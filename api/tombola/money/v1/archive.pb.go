@@ -40,9 +40,10 @@ type Batch struct {
 	Waiting [][]byte `protobuf:"bytes,8,rep,name=waiting,proto3" json:"waiting,omitempty"`
 	Settled [][]byte `protobuf:"bytes,9,rep,name=settled,proto3" json:"settled,omitempty"`
 	// Archives of version 6 may lack them.
-	Sessions      []*Batch_Session `protobuf:"bytes,10,rep,name=sessions,proto3" json:"sessions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Sessions       []*Batch_Session       `protobuf:"bytes,10,rep,name=sessions,proto3" json:"sessions,omitempty"`
+	EndedUploaders []*Batch_EndedUploader `protobuf:"bytes,20,rep,name=ended_uploaders,json=endedUploaders,proto3" json:"ended_uploaders,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Batch) Reset() {
@@ -141,6 +142,13 @@ func (x *Batch) GetSettled() [][]byte {
 func (x *Batch) GetSessions() []*Batch_Session {
 	if x != nil {
 		return x.Sessions
+	}
+	return nil
+}
+
+func (x *Batch) GetEndedUploaders() []*Batch_EndedUploader {
+	if x != nil {
+		return x.EndedUploaders
 	}
 	return nil
 }
@@ -351,7 +359,7 @@ func (x *EvidenceRecord) GetEvidence() *v1.Evidence {
 type Restored struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Network         []byte                 `protobuf:"bytes,1,opt,name=network,proto3" json:"network,omitempty"`
-	EvidenceRecords []*EvidenceRecord      `protobuf:"bytes,2,rep,name=evidenceRecords,proto3" json:"evidenceRecords,omitempty"`
+	EvidenceRecords []*EvidenceRecord      `protobuf:"bytes,2,rep,name=evidence_records,json=evidenceRecords,proto3" json:"evidence_records,omitempty"`
 	// It is last, so a file that is cut short lacks it.
 	Backup        []byte `protobuf:"bytes,3,opt,name=backup,proto3" json:"backup,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -679,6 +687,60 @@ func (x *Batch_Session) GetConnection() uint64 {
 	return 0
 }
 
+// An EndedUploader is one that `channel end` took off the air.
+type Batch_EndedUploader struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Channel string                 `protobuf:"bytes,1,opt,name=channel,proto3" json:"channel,omitempty"`
+	// A playlist group's EndedUploader.
+	Uploader      []byte `protobuf:"bytes,2,opt,name=uploader,proto3" json:"uploader,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Batch_EndedUploader) Reset() {
+	*x = Batch_EndedUploader{}
+	mi := &file_tombola_money_v1_archive_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Batch_EndedUploader) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Batch_EndedUploader) ProtoMessage() {}
+
+func (x *Batch_EndedUploader) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_money_v1_archive_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Batch_EndedUploader.ProtoReflect.Descriptor instead.
+func (*Batch_EndedUploader) Descriptor() ([]byte, []int) {
+	return file_tombola_money_v1_archive_proto_rawDescGZIP(), []int{0, 4}
+}
+
+func (x *Batch_EndedUploader) GetChannel() string {
+	if x != nil {
+		return x.Channel
+	}
+	return ""
+}
+
+func (x *Batch_EndedUploader) GetUploader() []byte {
+	if x != nil {
+		return x.Uploader
+	}
+	return nil
+}
+
 type BackupPart_Head struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Moment         *Moment                `protobuf:"bytes,1,opt,name=moment,proto3" json:"moment,omitempty"`
@@ -690,7 +752,7 @@ type BackupPart_Head struct {
 
 func (x *BackupPart_Head) Reset() {
 	*x = BackupPart_Head{}
-	mi := &file_tombola_money_v1_archive_proto_msgTypes[9]
+	mi := &file_tombola_money_v1_archive_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -702,7 +764,7 @@ func (x *BackupPart_Head) String() string {
 func (*BackupPart_Head) ProtoMessage() {}
 
 func (x *BackupPart_Head) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_archive_proto_msgTypes[9]
+	mi := &file_tombola_money_v1_archive_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -743,7 +805,7 @@ var File_tombola_money_v1_archive_proto protoreflect.FileDescriptor
 
 const file_tombola_money_v1_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x1etombola/money/v1/archive.proto\x12\x10tombola.money.v1\x1a\x1etombola/money/v1/history.proto\x1a\x17tombola/v1/docket.proto\"\xfb\x06\n" +
+	"\x1etombola/money/v1/archive.proto\x12\x10tombola.money.v1\x1a\x1etombola/money/v1/history.proto\x1a\x17tombola/v1/docket.proto\"\x92\b\n" +
 	"\x05Batch\x120\n" +
 	"\afollows\x18\x01 \x01(\v2\x16.tombola.money.v1.MarkR\afollows\x127\n" +
 	"\aentries\x18\x02 \x03(\v2\x1d.tombola.money.v1.Batch.EntryR\aentries\x12*\n" +
@@ -755,7 +817,8 @@ const file_tombola_money_v1_archive_proto_rawDesc = "" +
 	"\awaiting\x18\b \x03(\fR\awaiting\x12\x18\n" +
 	"\asettled\x18\t \x03(\fR\asettled\x12;\n" +
 	"\bsessions\x18\n" +
-	" \x03(\v2\x1f.tombola.money.v1.Batch.SessionR\bsessions\x1ay\n" +
+	" \x03(\v2\x1f.tombola.money.v1.Batch.SessionR\bsessions\x12N\n" +
+	"\x0fended_uploaders\x18\x14 \x03(\v2%.tombola.money.v1.Batch.EndedUploaderR\x0eendedUploaders\x1ay\n" +
 	"\x05Entry\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\fR\acommand\x12\x1e\n" +
 	"\n" +
@@ -778,7 +841,10 @@ const file_tombola_money_v1_archive_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x1e\n" +
 	"\n" +
 	"connection\x18\x03 \x01(\x06R\n" +
-	"connection\"a\n" +
+	"connection\x1aE\n" +
+	"\rEndedUploader\x12\x18\n" +
+	"\achannel\x18\x01 \x01(\tR\achannel\x12\x1a\n" +
+	"\buploader\x18\x02 \x01(\fR\buploader\"a\n" +
 	"\x06Moment\x12*\n" +
 	"\x04mark\x18\x01 \x01(\v2\x16.tombola.money.v1.MarkR\x04mark\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x03R\x04life\x12\x17\n" +
@@ -797,10 +863,10 @@ const file_tombola_money_v1_archive_proto_rawDesc = "" +
 	"\x0eEvidenceRecord\x12-\n" +
 	"\adispute\x18\x01 \x01(\v2\x13.tombola.v1.DisputeR\adispute\x12\"\n" +
 	"\rfiled_unix_ms\x18\x02 \x01(\x03R\vfiledUnixMs\x120\n" +
-	"\bevidence\x18\x03 \x01(\v2\x14.tombola.v1.EvidenceR\bevidence\"\x88\x01\n" +
+	"\bevidence\x18\x03 \x01(\v2\x14.tombola.v1.EvidenceR\bevidence\"\x89\x01\n" +
 	"\bRestored\x12\x18\n" +
-	"\anetwork\x18\x01 \x01(\fR\anetwork\x12J\n" +
-	"\x0fevidenceRecords\x18\x02 \x03(\v2 .tombola.money.v1.EvidenceRecordR\x0fevidenceRecords\x12\x16\n" +
+	"\anetwork\x18\x01 \x01(\fR\anetwork\x12K\n" +
+	"\x10evidence_records\x18\x02 \x03(\v2 .tombola.money.v1.EvidenceRecordR\x0fevidenceRecords\x12\x16\n" +
 	"\x06backup\x18\x03 \x01(\fR\x06backupB>Z<github.com/tombola-live/tombola/api/tombola/money/v1;moneyv1b\x06proto3"
 
 var (
@@ -815,44 +881,46 @@ func file_tombola_money_v1_archive_proto_rawDescGZIP() []byte {
 	return file_tombola_money_v1_archive_proto_rawDescData
 }
 
-var file_tombola_money_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_tombola_money_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_tombola_money_v1_archive_proto_goTypes = []any{
-	(*Batch)(nil),           // 0: tombola.money.v1.Batch
-	(*Moment)(nil),          // 1: tombola.money.v1.Moment
-	(*BackupPart)(nil),      // 2: tombola.money.v1.BackupPart
-	(*EvidenceRecord)(nil),  // 3: tombola.money.v1.EvidenceRecord
-	(*Restored)(nil),        // 4: tombola.money.v1.Restored
-	(*Batch_Entry)(nil),     // 5: tombola.money.v1.Batch.Entry
-	(*Batch_Delivered)(nil), // 6: tombola.money.v1.Batch.Delivered
-	(*Batch_Usage)(nil),     // 7: tombola.money.v1.Batch.Usage
-	(*Batch_Session)(nil),   // 8: tombola.money.v1.Batch.Session
-	(*BackupPart_Head)(nil), // 9: tombola.money.v1.BackupPart.Head
-	(*Mark)(nil),            // 10: tombola.money.v1.Mark
-	(*v1.Dispute)(nil),      // 11: tombola.v1.Dispute
-	(*v1.Evidence)(nil),     // 12: tombola.v1.Evidence
-	(*Decision)(nil),        // 13: tombola.money.v1.Decision
-	(*History)(nil),         // 14: tombola.money.v1.History
+	(*Batch)(nil),               // 0: tombola.money.v1.Batch
+	(*Moment)(nil),              // 1: tombola.money.v1.Moment
+	(*BackupPart)(nil),          // 2: tombola.money.v1.BackupPart
+	(*EvidenceRecord)(nil),      // 3: tombola.money.v1.EvidenceRecord
+	(*Restored)(nil),            // 4: tombola.money.v1.Restored
+	(*Batch_Entry)(nil),         // 5: tombola.money.v1.Batch.Entry
+	(*Batch_Delivered)(nil),     // 6: tombola.money.v1.Batch.Delivered
+	(*Batch_Usage)(nil),         // 7: tombola.money.v1.Batch.Usage
+	(*Batch_Session)(nil),       // 8: tombola.money.v1.Batch.Session
+	(*Batch_EndedUploader)(nil), // 9: tombola.money.v1.Batch.EndedUploader
+	(*BackupPart_Head)(nil),     // 10: tombola.money.v1.BackupPart.Head
+	(*Mark)(nil),                // 11: tombola.money.v1.Mark
+	(*v1.Dispute)(nil),          // 12: tombola.v1.Dispute
+	(*v1.Evidence)(nil),         // 13: tombola.v1.Evidence
+	(*Decision)(nil),            // 14: tombola.money.v1.Decision
+	(*History)(nil),             // 15: tombola.money.v1.History
 }
 var file_tombola_money_v1_archive_proto_depIdxs = []int32{
-	10, // 0: tombola.money.v1.Batch.follows:type_name -> tombola.money.v1.Mark
+	11, // 0: tombola.money.v1.Batch.follows:type_name -> tombola.money.v1.Mark
 	5,  // 1: tombola.money.v1.Batch.entries:type_name -> tombola.money.v1.Batch.Entry
 	1,  // 2: tombola.money.v1.Batch.end:type_name -> tombola.money.v1.Moment
 	6,  // 3: tombola.money.v1.Batch.delivered:type_name -> tombola.money.v1.Batch.Delivered
 	7,  // 4: tombola.money.v1.Batch.usage:type_name -> tombola.money.v1.Batch.Usage
 	8,  // 5: tombola.money.v1.Batch.sessions:type_name -> tombola.money.v1.Batch.Session
-	10, // 6: tombola.money.v1.Moment.mark:type_name -> tombola.money.v1.Mark
-	9,  // 7: tombola.money.v1.BackupPart.head:type_name -> tombola.money.v1.BackupPart.Head
-	11, // 8: tombola.money.v1.EvidenceRecord.dispute:type_name -> tombola.v1.Dispute
-	12, // 9: tombola.money.v1.EvidenceRecord.evidence:type_name -> tombola.v1.Evidence
-	3,  // 10: tombola.money.v1.Restored.evidenceRecords:type_name -> tombola.money.v1.EvidenceRecord
-	13, // 11: tombola.money.v1.Batch.Entry.decision:type_name -> tombola.money.v1.Decision
-	1,  // 12: tombola.money.v1.BackupPart.Head.moment:type_name -> tombola.money.v1.Moment
-	14, // 13: tombola.money.v1.BackupPart.Head.history:type_name -> tombola.money.v1.History
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	9,  // 6: tombola.money.v1.Batch.ended_uploaders:type_name -> tombola.money.v1.Batch.EndedUploader
+	11, // 7: tombola.money.v1.Moment.mark:type_name -> tombola.money.v1.Mark
+	10, // 8: tombola.money.v1.BackupPart.head:type_name -> tombola.money.v1.BackupPart.Head
+	12, // 9: tombola.money.v1.EvidenceRecord.dispute:type_name -> tombola.v1.Dispute
+	13, // 10: tombola.money.v1.EvidenceRecord.evidence:type_name -> tombola.v1.Evidence
+	3,  // 11: tombola.money.v1.Restored.evidence_records:type_name -> tombola.money.v1.EvidenceRecord
+	14, // 12: tombola.money.v1.Batch.Entry.decision:type_name -> tombola.money.v1.Decision
+	1,  // 13: tombola.money.v1.BackupPart.Head.moment:type_name -> tombola.money.v1.Moment
+	15, // 14: tombola.money.v1.BackupPart.Head.history:type_name -> tombola.money.v1.History
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_tombola_money_v1_archive_proto_init() }
@@ -867,7 +935,7 @@ func file_tombola_money_v1_archive_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_money_v1_archive_proto_rawDesc), len(file_tombola_money_v1_archive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

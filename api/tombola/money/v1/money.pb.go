@@ -9,6 +9,7 @@
 package moneyv1
 
 import (
+	_ "github.com/tombola-live/tombola/api/tombola/options/v1"
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
@@ -73,6 +74,8 @@ type Command struct {
 	//	*Command_ListIngest
 	//	*Command_NoteRecordingStore
 	//	*Command_RaiseVersion
+	//	*Command_CommitTakedowns
+	//	*Command_SetWitnesses
 	Change        isCommand_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -474,6 +477,24 @@ func (x *Command) GetRaiseVersion() *v1.RaiseVersionRequest {
 	return nil
 }
 
+func (x *Command) GetCommitTakedowns() *v1.CommitTakedownsRequest {
+	if x != nil {
+		if x, ok := x.Change.(*Command_CommitTakedowns); ok {
+			return x.CommitTakedowns
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetSetWitnesses() *v1.Witnesses {
+	if x != nil {
+		if x, ok := x.Change.(*Command_SetWitnesses); ok {
+			return x.SetWitnesses
+		}
+	}
+	return nil
+}
+
 type isCommand_Change interface {
 	isCommand_Change()
 }
@@ -632,6 +653,15 @@ type Command_RaiseVersion struct {
 	RaiseVersion *v1.RaiseVersionRequest `protobuf:"bytes,90,opt,name=raise_version,json=raiseVersion,proto3,oneof"`
 }
 
+type Command_CommitTakedowns struct {
+	CommitTakedowns *v1.CommitTakedownsRequest `protobuf:"bytes,121,opt,name=commit_takedowns,json=commitTakedowns,proto3,oneof"`
+}
+
+type Command_SetWitnesses struct {
+	// Its addresses become the witnesses, if its version is that of the present ones.
+	SetWitnesses *v1.Witnesses `protobuf:"bytes,140,opt,name=set_witnesses,json=setWitnesses,proto3,oneof"`
+}
+
 func (*Command_Found) isCommand_Change() {}
 
 func (*Command_Draw) isCommand_Change() {}
@@ -703,6 +733,10 @@ func (*Command_ListIngest) isCommand_Change() {}
 func (*Command_NoteRecordingStore) isCommand_Change() {}
 
 func (*Command_RaiseVersion) isCommand_Change() {}
+
+func (*Command_CommitTakedowns) isCommand_Change() {}
+
+func (*Command_SetWitnesses) isCommand_Change() {}
 
 // Forget frees the names that their playlist groups have dropped, and drops the records of more deleted channels if there are too many.
 type Forget struct {
@@ -1211,9 +1245,12 @@ type Snapshot struct {
 	// Since version 7.
 	RecordingStore *RecordingStore `protobuf:"bytes,120,opt,name=recording_store,json=recordingStore,proto3" json:"recording_store,omitempty"`
 	// Since version 7. Each Caller.holder that a permitted command has had, in the order of their first.
-	Callers       []*v1.Holder `protobuf:"bytes,130,rep,name=callers,proto3" json:"callers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Callers []*v1.Holder `protobuf:"bytes,130,rep,name=callers,proto3" json:"callers,omitempty"`
+	// Each batch is an encoded CommitTakedownsRequest, and the first has the number oldest_takedown_batch.
+	TakedownBatches     [][]byte `protobuf:"bytes,121,rep,name=takedown_batches,json=takedownBatches,proto3" json:"takedown_batches,omitempty"`
+	OldestTakedownBatch uint64   `protobuf:"varint,122,opt,name=oldest_takedown_batch,json=oldestTakedownBatch,proto3" json:"oldest_takedown_batch,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
@@ -1456,6 +1493,20 @@ func (x *Snapshot) GetCallers() []*v1.Holder {
 	return nil
 }
 
+func (x *Snapshot) GetTakedownBatches() [][]byte {
+	if x != nil {
+		return x.TakedownBatches
+	}
+	return nil
+}
+
+func (x *Snapshot) GetOldestTakedownBatch() uint64 {
+	if x != nil {
+		return x.OldestTakedownBatch
+	}
+	return 0
+}
+
 // A Lineage says which changes of which change logs a ledger has.
 type Lineage struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1682,6 +1733,7 @@ type Record struct {
 	//	*Record_Gateway
 	//	*Record_Engine
 	//	*Record_Revoked
+	//	*Record_Witnesses
 	Record        isRecord_Record `protobuf_oneof:"record"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1785,6 +1837,15 @@ func (x *Record) GetRevoked() *v1.Holder {
 	return nil
 }
 
+func (x *Record) GetWitnesses() *v1.Witnesses {
+	if x != nil {
+		if x, ok := x.Record.(*Record_Witnesses); ok {
+			return x.Witnesses
+		}
+	}
+	return nil
+}
+
 type isRecord_Record interface {
 	isRecord_Record()
 }
@@ -1813,6 +1874,10 @@ type Record_Revoked struct {
 	Revoked *v1.Holder `protobuf:"bytes,40,opt,name=revoked,proto3,oneof"`
 }
 
+type Record_Witnesses struct {
+	Witnesses *v1.Witnesses `protobuf:"bytes,140,opt,name=witnesses,proto3,oneof"`
+}
+
 func (*Record_Account) isRecord_Record() {}
 
 func (*Record_Channel) isRecord_Record() {}
@@ -1824,6 +1889,8 @@ func (*Record_Gateway) isRecord_Record() {}
 func (*Record_Engine) isRecord_Record() {}
 
 func (*Record_Revoked) isRecord_Record() {}
+
+func (*Record_Witnesses) isRecord_Record() {}
 
 type OperatorState struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -2543,7 +2610,7 @@ var File_tombola_money_v1_money_proto protoreflect.FileDescriptor
 
 const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctombola/money/v1/money.proto\x12\x10tombola.money.v1\x1a\x1etombola/money/v1/history.proto\x1a\x15tombola/v1/fund.proto\x1a\x17tombola/v1/ingest.proto\x1a\x17tombola/v1/ledger.proto\x1a\x19tombola/v1/playback.proto\x1a\x18tombola/v1/records.proto\"\xf6\x13\n" +
+	"\x1ctombola/money/v1/money.proto\x12\x10tombola.money.v1\x1a\x1etombola/money/v1/history.proto\x1a tombola/options/v1/options.proto\x1a\x15tombola/v1/fund.proto\x1a\x17tombola/v1/ingest.proto\x1a\x17tombola/v1/ledger.proto\x1a\x18tombola/v1/library.proto\x1a\x19tombola/v1/playback.proto\x1a\x18tombola/v1/records.proto\"\x92\x15\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x120\n" +
 	"\x06caller\x18\x02 \x01(\v2\x18.tombola.money.v1.CallerR\x06caller\x12\x17\n" +
@@ -2592,7 +2659,9 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\vlist_ingest\x18n \x01(\v2\x12.tombola.v1.IngestH\x00R\n" +
 	"listIngest\x12T\n" +
 	"\x14note_recording_store\x18x \x01(\v2 .tombola.money.v1.RecordingStoreH\x00R\x12noteRecordingStore\x12F\n" +
-	"\rraise_version\x18Z \x01(\v2\x1f.tombola.v1.RaiseVersionRequestH\x00R\fraiseVersionB\b\n" +
+	"\rraise_version\x18Z \x01(\v2\x1f.tombola.v1.RaiseVersionRequestH\x00R\fraiseVersion\x12U\n" +
+	"\x10commit_takedowns\x18y \x01(\v2\".tombola.v1.CommitTakedownsRequestB\x04\x88\xb5\x18\bH\x00R\x0fcommitTakedowns\x12C\n" +
+	"\rset_witnesses\x18\x8c\x01 \x01(\v2\x15.tombola.v1.WitnessesB\x04\x88\xb5\x18\bH\x00R\fsetWitnessesB\b\n" +
 	"\x06change\":\n" +
 	"\x06Forget\x120\n" +
 	"\x04gone\x18\x01 \x03(\v2\x1c.tombola.money.v1.ForgettingR\x04gone\"6\n" +
@@ -2623,8 +2692,7 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\x03run\x18\x04 \x01(\fR\x03run\"b\n" +
 	"\x12TicketRegistration\x122\n" +
 	"\arequest\x18\x01 \x01(\v2\x18.tombola.v1.LodgeRequestR\arequest\x12\x18\n" +
-	"\aentropy\x18\x02 \x01(\fR\aentropy\"\xd9\n" +
-	"\n" +
+	"\aentropy\x18\x02 \x01(\fR\aentropy\"\xc4\v\n" +
 	"\bSnapshot\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12'\n" +
 	"\x05rules\x18\x02 \x01(\v2\x11.tombola.v1.RulesR\x05rules\x12\x14\n" +
@@ -2659,7 +2727,9 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\aingests\x18n \x03(\v2\x12.tombola.v1.IngestR\aingests\x128\n" +
 	"\aarrears\x18\xbe\x01 \x03(\v2\x1d.tombola.money.v1.UnpaidOrderR\aarrears\x12I\n" +
 	"\x0frecording_store\x18x \x01(\v2 .tombola.money.v1.RecordingStoreR\x0erecordingStore\x12-\n" +
-	"\acallers\x18\x82\x01 \x03(\v2\x12.tombola.v1.HolderR\acallers\"\xac\x06\n" +
+	"\acallers\x18\x82\x01 \x03(\v2\x12.tombola.v1.HolderR\acallers\x12/\n" +
+	"\x10takedown_batches\x18y \x03(\fB\x04\x88\xb5\x18\bR\x0ftakedownBatches\x128\n" +
+	"\x15oldest_takedown_batch\x18z \x01(\x04B\x04\x88\xb5\x18\bR\x13oldestTakedownBatch\"\xac\x06\n" +
 	"\aLineage\x12*\n" +
 	"\apresent\x18\x01 \x01(\v2\x10.tombola.v1.LifeR\apresent\x12*\n" +
 	"\aearlier\x18\x02 \x03(\v2\x10.tombola.v1.LifeR\aearlier\x12\x1a\n" +
@@ -2694,7 +2764,7 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x04R\x06amount\x12\x12\n" +
 	"\x04paid\x18\x03 \x01(\x04R\x04paid\x12\x17\n" +
-	"\apaid_by\x18\x04 \x01(\tR\x06paidBy\"\xcb\x02\n" +
+	"\apaid_by\x18\x04 \x01(\tR\x06paidBy\"\x89\x03\n" +
 	"\x06Record\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12/\n" +
 	"\aaccount\x18\x02 \x01(\v2\x13.tombola.v1.AccountH\x00R\aaccount\x12/\n" +
@@ -2702,7 +2772,8 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\x06worker\x18\x04 \x01(\v2\x12.tombola.v1.WorkerH\x00R\x06worker\x12/\n" +
 	"\agateway\x18\x05 \x01(\v2\x13.tombola.v1.GatewayH\x00R\agateway\x12,\n" +
 	"\x06engine\x18\x06 \x01(\v2\x12.tombola.v1.EngineH\x00R\x06engine\x12.\n" +
-	"\arevoked\x18( \x01(\v2\x12.tombola.v1.HolderH\x00R\arevokedB\b\n" +
+	"\arevoked\x18( \x01(\v2\x12.tombola.v1.HolderH\x00R\arevoked\x12<\n" +
+	"\twitnesses\x18\x8c\x01 \x01(\v2\x15.tombola.v1.WitnessesB\x04\x88\xb5\x18\bH\x00R\twitnessesB\b\n" +
 	"\x06record\"\xb4\x01\n" +
 	"\rOperatorState\x120\n" +
 	"\boperator\x18\x01 \x01(\v2\x14.tombola.v1.OperatorR\boperator\x12'\n" +
@@ -2817,28 +2888,30 @@ var file_tombola_money_v1_money_proto_goTypes = []any{
 	(*v1.RevokeSigningKeyRequest)(nil),   // 52: tombola.v1.RevokeSigningKeyRequest
 	(*v1.Ingest)(nil),                    // 53: tombola.v1.Ingest
 	(*v1.RaiseVersionRequest)(nil),       // 54: tombola.v1.RaiseVersionRequest
-	(*Replay)(nil),                       // 55: tombola.money.v1.Replay
-	(*v1.JoinWorkerRequest)(nil),         // 56: tombola.v1.JoinWorkerRequest
-	(*v1.Slice)(nil),                     // 57: tombola.v1.Slice
-	(*v1.LodgeRequest)(nil),              // 58: tombola.v1.LodgeRequest
-	(*v1.Stub)(nil),                      // 59: tombola.v1.Stub
-	(*v1.Fund)(nil),                      // 60: tombola.v1.Fund
-	(*History)(nil),                      // 61: tombola.money.v1.History
-	(*Recovery)(nil),                     // 62: tombola.money.v1.Recovery
-	(*v1.Life)(nil),                      // 63: tombola.v1.Life
-	(*v1.Change)(nil),                    // 64: tombola.v1.Change
-	(v1.Worker_Standing)(0),              // 65: tombola.v1.Worker.Standing
-	(*v1.Account)(nil),                   // 66: tombola.v1.Account
-	(*v1.Worker)(nil),                    // 67: tombola.v1.Worker
-	(*v1.Gateway)(nil),                   // 68: tombola.v1.Gateway
-	(*v1.Engine)(nil),                    // 69: tombola.v1.Engine
-	(*v1.Operator)(nil),                  // 70: tombola.v1.Operator
-	(*v1.Day)(nil),                       // 71: tombola.v1.Day
-	(*v1.BuyBooksRequest_Order)(nil),     // 72: tombola.v1.BuyBooksRequest.Order
-	(*v1.Book)(nil),                      // 73: tombola.v1.Book
-	(*v1.LastChange)(nil),                // 74: tombola.v1.LastChange
-	(*v1.ReportResponse)(nil),            // 75: tombola.v1.ReportResponse
-	(*v1.EarnedDebt)(nil),                // 76: tombola.v1.EarnedDebt
+	(*v1.CommitTakedownsRequest)(nil),    // 55: tombola.v1.CommitTakedownsRequest
+	(*v1.Witnesses)(nil),                 // 56: tombola.v1.Witnesses
+	(*Replay)(nil),                       // 57: tombola.money.v1.Replay
+	(*v1.JoinWorkerRequest)(nil),         // 58: tombola.v1.JoinWorkerRequest
+	(*v1.Slice)(nil),                     // 59: tombola.v1.Slice
+	(*v1.LodgeRequest)(nil),              // 60: tombola.v1.LodgeRequest
+	(*v1.Stub)(nil),                      // 61: tombola.v1.Stub
+	(*v1.Fund)(nil),                      // 62: tombola.v1.Fund
+	(*History)(nil),                      // 63: tombola.money.v1.History
+	(*Recovery)(nil),                     // 64: tombola.money.v1.Recovery
+	(*v1.Life)(nil),                      // 65: tombola.v1.Life
+	(*v1.Change)(nil),                    // 66: tombola.v1.Change
+	(v1.Worker_Standing)(0),              // 67: tombola.v1.Worker.Standing
+	(*v1.Account)(nil),                   // 68: tombola.v1.Account
+	(*v1.Worker)(nil),                    // 69: tombola.v1.Worker
+	(*v1.Gateway)(nil),                   // 70: tombola.v1.Gateway
+	(*v1.Engine)(nil),                    // 71: tombola.v1.Engine
+	(*v1.Operator)(nil),                  // 72: tombola.v1.Operator
+	(*v1.Day)(nil),                       // 73: tombola.v1.Day
+	(*v1.BuyBooksRequest_Order)(nil),     // 74: tombola.v1.BuyBooksRequest.Order
+	(*v1.Book)(nil),                      // 75: tombola.v1.Book
+	(*v1.LastChange)(nil),                // 76: tombola.v1.LastChange
+	(*v1.ReportResponse)(nil),            // 77: tombola.v1.ReportResponse
+	(*v1.EarnedDebt)(nil),                // 78: tombola.v1.EarnedDebt
 }
 var file_tombola_money_v1_money_proto_depIdxs = []int32{
 	3,  // 0: tombola.money.v1.Command.caller:type_name -> tombola.money.v1.Caller
@@ -2878,64 +2951,67 @@ var file_tombola_money_v1_money_proto_depIdxs = []int32{
 	53, // 34: tombola.money.v1.Command.list_ingest:type_name -> tombola.v1.Ingest
 	5,  // 35: tombola.money.v1.Command.note_recording_store:type_name -> tombola.money.v1.RecordingStore
 	54, // 36: tombola.money.v1.Command.raise_version:type_name -> tombola.v1.RaiseVersionRequest
-	2,  // 37: tombola.money.v1.Forget.gone:type_name -> tombola.money.v1.Forgetting
-	41, // 38: tombola.money.v1.Caller.holder:type_name -> tombola.v1.Holder
-	55, // 39: tombola.money.v1.Restore.replay:type_name -> tombola.money.v1.Replay
-	56, // 40: tombola.money.v1.Join.request:type_name -> tombola.v1.JoinWorkerRequest
-	57, // 41: tombola.money.v1.Claim.slice:type_name -> tombola.v1.Slice
-	58, // 42: tombola.money.v1.TicketRegistration.request:type_name -> tombola.v1.LodgeRequest
-	25, // 43: tombola.money.v1.Snapshot.rules:type_name -> tombola.v1.Rules
-	12, // 44: tombola.money.v1.Snapshot.records:type_name -> tombola.money.v1.Record
-	13, // 45: tombola.money.v1.Snapshot.operators:type_name -> tombola.money.v1.OperatorState
-	15, // 46: tombola.money.v1.Snapshot.runs:type_name -> tombola.money.v1.Runs
-	16, // 47: tombola.money.v1.Snapshot.books:type_name -> tombola.money.v1.DueBooks
-	17, // 48: tombola.money.v1.Snapshot.unlocks:type_name -> tombola.money.v1.Unlock
-	37, // 49: tombola.money.v1.Snapshot.convictions:type_name -> tombola.v1.Conviction
-	18, // 50: tombola.money.v1.Snapshot.requests:type_name -> tombola.money.v1.Requests
-	26, // 51: tombola.money.v1.Snapshot.sealed:type_name -> tombola.v1.Draw
-	59, // 52: tombola.money.v1.Snapshot.winners:type_name -> tombola.v1.Stub
-	11, // 53: tombola.money.v1.Snapshot.convicts:type_name -> tombola.money.v1.Convict
-	18, // 54: tombola.money.v1.Snapshot.transfers:type_name -> tombola.money.v1.Requests
-	10, // 55: tombola.money.v1.Snapshot.lineage:type_name -> tombola.money.v1.Lineage
-	2,  // 56: tombola.money.v1.Snapshot.forgetting:type_name -> tombola.money.v1.Forgetting
-	60, // 57: tombola.money.v1.Snapshot.fund:type_name -> tombola.v1.Fund
-	61, // 58: tombola.money.v1.Snapshot.history:type_name -> tombola.money.v1.History
-	62, // 59: tombola.money.v1.Snapshot.recovery:type_name -> tombola.money.v1.Recovery
-	53, // 60: tombola.money.v1.Snapshot.ingests:type_name -> tombola.v1.Ingest
-	14, // 61: tombola.money.v1.Snapshot.arrears:type_name -> tombola.money.v1.UnpaidOrder
-	5,  // 62: tombola.money.v1.Snapshot.recording_store:type_name -> tombola.money.v1.RecordingStore
-	41, // 63: tombola.money.v1.Snapshot.callers:type_name -> tombola.v1.Holder
-	63, // 64: tombola.money.v1.Lineage.present:type_name -> tombola.v1.Life
-	63, // 65: tombola.money.v1.Lineage.earlier:type_name -> tombola.v1.Life
-	20, // 66: tombola.money.v1.Lineage.stamps:type_name -> tombola.money.v1.Lineage.StampsEntry
-	17, // 67: tombola.money.v1.Lineage.paid_early:type_name -> tombola.money.v1.Unlock
-	21, // 68: tombola.money.v1.Lineage.last_changes:type_name -> tombola.money.v1.Lineage.LastChangesEntry
-	64, // 69: tombola.money.v1.Lineage.release:type_name -> tombola.v1.Change
-	22, // 70: tombola.money.v1.Convict.refunds:type_name -> tombola.money.v1.Convict.Refund
-	65, // 71: tombola.money.v1.Convict.standing:type_name -> tombola.v1.Worker.Standing
-	66, // 72: tombola.money.v1.Record.account:type_name -> tombola.v1.Account
-	31, // 73: tombola.money.v1.Record.channel:type_name -> tombola.v1.Channel
-	67, // 74: tombola.money.v1.Record.worker:type_name -> tombola.v1.Worker
-	68, // 75: tombola.money.v1.Record.gateway:type_name -> tombola.v1.Gateway
-	69, // 76: tombola.money.v1.Record.engine:type_name -> tombola.v1.Engine
-	41, // 77: tombola.money.v1.Record.revoked:type_name -> tombola.v1.Holder
-	70, // 78: tombola.money.v1.OperatorState.operator:type_name -> tombola.v1.Operator
-	71, // 79: tombola.money.v1.OperatorState.days:type_name -> tombola.v1.Day
-	72, // 80: tombola.money.v1.UnpaidOrder.order:type_name -> tombola.v1.BuyBooksRequest.Order
-	23, // 81: tombola.money.v1.Runs.runs:type_name -> tombola.money.v1.Runs.Run
-	73, // 82: tombola.money.v1.DueBooks.books:type_name -> tombola.v1.Book
-	19, // 83: tombola.money.v1.Lineage.StampsEntry.value:type_name -> tombola.money.v1.Lineage.Stamp
-	74, // 84: tombola.money.v1.Lineage.LastChangesEntry.value:type_name -> tombola.v1.LastChange
-	38, // 85: tombola.money.v1.Runs.Run.start:type_name -> tombola.v1.StartRunRequest
-	75, // 86: tombola.money.v1.Runs.Run.answer:type_name -> tombola.v1.ReportResponse
-	24, // 87: tombola.money.v1.Runs.Run.untaken_voids:type_name -> tombola.money.v1.Runs.BookMark
-	24, // 88: tombola.money.v1.Runs.Run.paid_whole:type_name -> tombola.money.v1.Runs.BookMark
-	76, // 89: tombola.money.v1.Runs.Run.debts_awaiting_voids:type_name -> tombola.v1.EarnedDebt
-	90, // [90:90] is the sub-list for method output_type
-	90, // [90:90] is the sub-list for method input_type
-	90, // [90:90] is the sub-list for extension type_name
-	90, // [90:90] is the sub-list for extension extendee
-	0,  // [0:90] is the sub-list for field type_name
+	55, // 37: tombola.money.v1.Command.commit_takedowns:type_name -> tombola.v1.CommitTakedownsRequest
+	56, // 38: tombola.money.v1.Command.set_witnesses:type_name -> tombola.v1.Witnesses
+	2,  // 39: tombola.money.v1.Forget.gone:type_name -> tombola.money.v1.Forgetting
+	41, // 40: tombola.money.v1.Caller.holder:type_name -> tombola.v1.Holder
+	57, // 41: tombola.money.v1.Restore.replay:type_name -> tombola.money.v1.Replay
+	58, // 42: tombola.money.v1.Join.request:type_name -> tombola.v1.JoinWorkerRequest
+	59, // 43: tombola.money.v1.Claim.slice:type_name -> tombola.v1.Slice
+	60, // 44: tombola.money.v1.TicketRegistration.request:type_name -> tombola.v1.LodgeRequest
+	25, // 45: tombola.money.v1.Snapshot.rules:type_name -> tombola.v1.Rules
+	12, // 46: tombola.money.v1.Snapshot.records:type_name -> tombola.money.v1.Record
+	13, // 47: tombola.money.v1.Snapshot.operators:type_name -> tombola.money.v1.OperatorState
+	15, // 48: tombola.money.v1.Snapshot.runs:type_name -> tombola.money.v1.Runs
+	16, // 49: tombola.money.v1.Snapshot.books:type_name -> tombola.money.v1.DueBooks
+	17, // 50: tombola.money.v1.Snapshot.unlocks:type_name -> tombola.money.v1.Unlock
+	37, // 51: tombola.money.v1.Snapshot.convictions:type_name -> tombola.v1.Conviction
+	18, // 52: tombola.money.v1.Snapshot.requests:type_name -> tombola.money.v1.Requests
+	26, // 53: tombola.money.v1.Snapshot.sealed:type_name -> tombola.v1.Draw
+	61, // 54: tombola.money.v1.Snapshot.winners:type_name -> tombola.v1.Stub
+	11, // 55: tombola.money.v1.Snapshot.convicts:type_name -> tombola.money.v1.Convict
+	18, // 56: tombola.money.v1.Snapshot.transfers:type_name -> tombola.money.v1.Requests
+	10, // 57: tombola.money.v1.Snapshot.lineage:type_name -> tombola.money.v1.Lineage
+	2,  // 58: tombola.money.v1.Snapshot.forgetting:type_name -> tombola.money.v1.Forgetting
+	62, // 59: tombola.money.v1.Snapshot.fund:type_name -> tombola.v1.Fund
+	63, // 60: tombola.money.v1.Snapshot.history:type_name -> tombola.money.v1.History
+	64, // 61: tombola.money.v1.Snapshot.recovery:type_name -> tombola.money.v1.Recovery
+	53, // 62: tombola.money.v1.Snapshot.ingests:type_name -> tombola.v1.Ingest
+	14, // 63: tombola.money.v1.Snapshot.arrears:type_name -> tombola.money.v1.UnpaidOrder
+	5,  // 64: tombola.money.v1.Snapshot.recording_store:type_name -> tombola.money.v1.RecordingStore
+	41, // 65: tombola.money.v1.Snapshot.callers:type_name -> tombola.v1.Holder
+	65, // 66: tombola.money.v1.Lineage.present:type_name -> tombola.v1.Life
+	65, // 67: tombola.money.v1.Lineage.earlier:type_name -> tombola.v1.Life
+	20, // 68: tombola.money.v1.Lineage.stamps:type_name -> tombola.money.v1.Lineage.StampsEntry
+	17, // 69: tombola.money.v1.Lineage.paid_early:type_name -> tombola.money.v1.Unlock
+	21, // 70: tombola.money.v1.Lineage.last_changes:type_name -> tombola.money.v1.Lineage.LastChangesEntry
+	66, // 71: tombola.money.v1.Lineage.release:type_name -> tombola.v1.Change
+	22, // 72: tombola.money.v1.Convict.refunds:type_name -> tombola.money.v1.Convict.Refund
+	67, // 73: tombola.money.v1.Convict.standing:type_name -> tombola.v1.Worker.Standing
+	68, // 74: tombola.money.v1.Record.account:type_name -> tombola.v1.Account
+	31, // 75: tombola.money.v1.Record.channel:type_name -> tombola.v1.Channel
+	69, // 76: tombola.money.v1.Record.worker:type_name -> tombola.v1.Worker
+	70, // 77: tombola.money.v1.Record.gateway:type_name -> tombola.v1.Gateway
+	71, // 78: tombola.money.v1.Record.engine:type_name -> tombola.v1.Engine
+	41, // 79: tombola.money.v1.Record.revoked:type_name -> tombola.v1.Holder
+	56, // 80: tombola.money.v1.Record.witnesses:type_name -> tombola.v1.Witnesses
+	72, // 81: tombola.money.v1.OperatorState.operator:type_name -> tombola.v1.Operator
+	73, // 82: tombola.money.v1.OperatorState.days:type_name -> tombola.v1.Day
+	74, // 83: tombola.money.v1.UnpaidOrder.order:type_name -> tombola.v1.BuyBooksRequest.Order
+	23, // 84: tombola.money.v1.Runs.runs:type_name -> tombola.money.v1.Runs.Run
+	75, // 85: tombola.money.v1.DueBooks.books:type_name -> tombola.v1.Book
+	19, // 86: tombola.money.v1.Lineage.StampsEntry.value:type_name -> tombola.money.v1.Lineage.Stamp
+	76, // 87: tombola.money.v1.Lineage.LastChangesEntry.value:type_name -> tombola.v1.LastChange
+	38, // 88: tombola.money.v1.Runs.Run.start:type_name -> tombola.v1.StartRunRequest
+	77, // 89: tombola.money.v1.Runs.Run.answer:type_name -> tombola.v1.ReportResponse
+	24, // 90: tombola.money.v1.Runs.Run.untaken_voids:type_name -> tombola.money.v1.Runs.BookMark
+	24, // 91: tombola.money.v1.Runs.Run.paid_whole:type_name -> tombola.money.v1.Runs.BookMark
+	78, // 92: tombola.money.v1.Runs.Run.debts_awaiting_voids:type_name -> tombola.v1.EarnedDebt
+	93, // [93:93] is the sub-list for method output_type
+	93, // [93:93] is the sub-list for method input_type
+	93, // [93:93] is the sub-list for extension type_name
+	93, // [93:93] is the sub-list for extension extendee
+	0,  // [0:93] is the sub-list for field type_name
 }
 
 func init() { file_tombola_money_v1_money_proto_init() }
@@ -2981,6 +3057,8 @@ func file_tombola_money_v1_money_proto_init() {
 		(*Command_ListIngest)(nil),
 		(*Command_NoteRecordingStore)(nil),
 		(*Command_RaiseVersion)(nil),
+		(*Command_CommitTakedowns)(nil),
+		(*Command_SetWitnesses)(nil),
 	}
 	file_tombola_money_v1_money_proto_msgTypes[3].OneofWrappers = []any{}
 	file_tombola_money_v1_money_proto_msgTypes[12].OneofWrappers = []any{
@@ -2990,6 +3068,7 @@ func file_tombola_money_v1_money_proto_init() {
 		(*Record_Gateway)(nil),
 		(*Record_Engine)(nil),
 		(*Record_Revoked)(nil),
+		(*Record_Witnesses)(nil),
 	}
 	file_tombola_money_v1_money_proto_msgTypes[17].OneofWrappers = []any{
 		(*Unlock_Account)(nil),

@@ -2158,18 +2158,22 @@ func (x *DeliveredEvent) GetTimes() uint32 {
 
 // A Result is the part of a playlist.Result that goes to the gateway.
 type Result struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Refusal       uint32                 `protobuf:"varint,1,opt,name=refusal" json:"refusal,omitempty"`
-	Entry         *Entry                 `protobuf:"bytes,2,opt,name=entry" json:"entry,omitempty"`
-	Reopened      bool                   `protobuf:"varint,3,opt,name=reopened" json:"reopened,omitempty"`
-	DueInMs       uint64                 `protobuf:"varint,4,opt,name=due_in_ms,json=dueInMs" json:"due_in_ms,omitempty"`
-	Broadcast     uint64                 `protobuf:"varint,5,opt,name=broadcast" json:"broadcast,omitempty"`
-	Next          uint64                 `protobuf:"varint,6,opt,name=next" json:"next,omitempty"`
-	Notices       []*Notice              `protobuf:"bytes,7,rep,name=notices" json:"notices,omitempty"`
-	Dropped       uint64                 `protobuf:"varint,8,opt,name=dropped" json:"dropped,omitempty"`
-	Refused       bool                   `protobuf:"varint,9,opt,name=refused" json:"refused,omitempty"`
-	Uploads       *Uploads               `protobuf:"bytes,10,opt,name=uploads" json:"uploads,omitempty"`
-	Committed     *CommittedParts        `protobuf:"bytes,11,opt,name=committed" json:"committed,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Refusal   uint32                 `protobuf:"varint,1,opt,name=refusal" json:"refusal,omitempty"`
+	Entry     *Entry                 `protobuf:"bytes,2,opt,name=entry" json:"entry,omitempty"`
+	Reopened  bool                   `protobuf:"varint,3,opt,name=reopened" json:"reopened,omitempty"`
+	DueInMs   uint64                 `protobuf:"varint,4,opt,name=due_in_ms,json=dueInMs" json:"due_in_ms,omitempty"`
+	Broadcast uint64                 `protobuf:"varint,5,opt,name=broadcast" json:"broadcast,omitempty"`
+	Next      uint64                 `protobuf:"varint,6,opt,name=next" json:"next,omitempty"`
+	Notices   []*Notice              `protobuf:"bytes,7,rep,name=notices" json:"notices,omitempty"`
+	Dropped   uint64                 `protobuf:"varint,8,opt,name=dropped" json:"dropped,omitempty"`
+	Refused   bool                   `protobuf:"varint,9,opt,name=refused" json:"refused,omitempty"`
+	Uploads   *Uploads               `protobuf:"bytes,10,opt,name=uploads" json:"uploads,omitempty"`
+	Committed *CommittedParts        `protobuf:"bytes,11,opt,name=committed" json:"committed,omitempty"`
+	// A playlist.Visibility. It answers a Decide and a LookUp.
+	Visibility uint32 `protobuf:"varint,12,opt,name=visibility" json:"visibility,omitempty"`
+	// Answers a LookUp, from version 8: the clock of the gateway whose listing stands, though the entry may have left the playlist.
+	Lister        uint64 `protobuf:"fixed64,13,opt,name=lister" json:"lister,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2279,6 +2283,20 @@ func (x *Result) GetCommitted() *CommittedParts {
 		return x.Committed
 	}
 	return nil
+}
+
+func (x *Result) GetVisibility() uint32 {
+	if x != nil {
+		return x.Visibility
+	}
+	return 0
+}
+
+func (x *Result) GetLister() uint64 {
+	if x != nil {
+		return x.Lister
+	}
+	return 0
 }
 
 type Collect_Answer struct {
@@ -2505,7 +2523,7 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\x0eDeliveredEvent\x12\x1c\n" +
 	"\tbroadcast\x18\x01 \x01(\x04R\tbroadcast\x12\x12\n" +
 	"\x04turn\x18\x02 \x01(\rR\x04turn\x12\x14\n" +
-	"\x05times\x18\x03 \x01(\rR\x05times\"\xa4\x03\n" +
+	"\x05times\x18\x03 \x01(\rR\x05times\"\xdc\x03\n" +
 	"\x06Result\x12\x18\n" +
 	"\arefusal\x18\x01 \x01(\rR\arefusal\x120\n" +
 	"\x05entry\x18\x02 \x01(\v2\x1a.tombola.playlist.v1.EntryR\x05entry\x12\x1a\n" +
@@ -2518,7 +2536,11 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\arefused\x18\t \x01(\bR\arefused\x126\n" +
 	"\auploads\x18\n" +
 	" \x01(\v2\x1c.tombola.playlist.v1.UploadsR\auploads\x12A\n" +
-	"\tcommitted\x18\v \x01(\v2#.tombola.playlist.v1.CommittedPartsR\tcommittedBKZBgithub.com/tombola-live/tombola/api/tombola/playlist/v1;playlistv1\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
+	"\tcommitted\x18\v \x01(\v2#.tombola.playlist.v1.CommittedPartsR\tcommitted\x12\x1e\n" +
+	"\n" +
+	"visibility\x18\f \x01(\rR\n" +
+	"visibility\x12\x16\n" +
+	"\x06lister\x18\r \x01(\x06R\x06listerBKZBgithub.com/tombola-live/tombola/api/tombola/playlist/v1;playlistv1\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_tombola_playlist_v1_command_proto_rawDescOnce sync.Once

@@ -9,6 +9,7 @@
 package playlistv1
 
 import (
+	_ "github.com/tombola-live/tombola/api/tombola/options/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -228,8 +229,9 @@ type Channel struct {
 	// Since version 7.
 	RightParts []*Withdrawal `protobuf:"bytes,29,rep,name=right_parts,json=rightParts" json:"right_parts,omitempty"`
 	// One for each of the last sessions. Since version 7.
-	Connections   []uint64     `protobuf:"fixed64,50,rep,packed,name=connections" json:"connections,omitempty"`
-	Unseen        *UnseenUsage `protobuf:"bytes,60,opt,name=unseen" json:"unseen,omitempty"`
+	Connections   []uint64       `protobuf:"fixed64,50,rep,packed,name=connections" json:"connections,omitempty"`
+	Unseen        *UnseenUsage   `protobuf:"bytes,60,opt,name=unseen" json:"unseen,omitempty"`
+	ListedRanges  []*ListedRange `protobuf:"bytes,61,rep,name=listed_ranges,json=listedRanges" json:"listed_ranges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -481,6 +483,82 @@ func (x *Channel) GetUnseen() *UnseenUsage {
 	return nil
 }
 
+func (x *Channel) GetListedRanges() []*ListedRange {
+	if x != nil {
+		return x.ListedRanges
+	}
+	return nil
+}
+
+// A ListedRange is consecutive positions that one gateway listed.
+type ListedRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          uint64                 `protobuf:"varint,1,opt,name=from" json:"from,omitempty"`
+	To            uint64                 `protobuf:"varint,2,opt,name=to" json:"to,omitempty"`
+	Lister        uint64                 `protobuf:"fixed64,3,opt,name=lister" json:"lister,omitempty"`
+	At            uint64                 `protobuf:"varint,4,opt,name=at" json:"at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListedRange) Reset() {
+	*x = ListedRange{}
+	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListedRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListedRange) ProtoMessage() {}
+
+func (x *ListedRange) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListedRange.ProtoReflect.Descriptor instead.
+func (*ListedRange) Descriptor() ([]byte, []int) {
+	return file_tombola_playlist_v1_snapshot_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ListedRange) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *ListedRange) GetTo() uint64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *ListedRange) GetLister() uint64 {
+	if x != nil {
+		return x.Lister
+	}
+	return 0
+}
+
+func (x *ListedRange) GetAt() uint64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
 type WrongOutput struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Withdrawal    *Withdrawal            `protobuf:"bytes,1,opt,name=withdrawal" json:"withdrawal,omitempty"`
@@ -490,7 +568,7 @@ type WrongOutput struct {
 
 func (x *WrongOutput) Reset() {
 	*x = WrongOutput{}
-	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[3]
+	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -502,7 +580,7 @@ func (x *WrongOutput) String() string {
 func (*WrongOutput) ProtoMessage() {}
 
 func (x *WrongOutput) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[3]
+	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -515,7 +593,7 @@ func (x *WrongOutput) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrongOutput.ProtoReflect.Descriptor instead.
 func (*WrongOutput) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_snapshot_proto_rawDescGZIP(), []int{3}
+	return file_tombola_playlist_v1_snapshot_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *WrongOutput) GetWithdrawal() *Withdrawal {
@@ -541,7 +619,7 @@ type UnseenUsage struct {
 
 func (x *UnseenUsage) Reset() {
 	*x = UnseenUsage{}
-	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[4]
+	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -553,7 +631,7 @@ func (x *UnseenUsage) String() string {
 func (*UnseenUsage) ProtoMessage() {}
 
 func (x *UnseenUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[4]
+	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -566,7 +644,7 @@ func (x *UnseenUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnseenUsage.ProtoReflect.Descriptor instead.
 func (*UnseenUsage) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_snapshot_proto_rawDescGZIP(), []int{4}
+	return file_tombola_playlist_v1_snapshot_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *UnseenUsage) GetHour() uint32 {
@@ -639,7 +717,7 @@ type Slot struct {
 
 func (x *Slot) Reset() {
 	*x = Slot{}
-	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[5]
+	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -651,7 +729,7 @@ func (x *Slot) String() string {
 func (*Slot) ProtoMessage() {}
 
 func (x *Slot) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[5]
+	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -664,7 +742,7 @@ func (x *Slot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slot.ProtoReflect.Descriptor instead.
 func (*Slot) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_snapshot_proto_rawDescGZIP(), []int{5}
+	return file_tombola_playlist_v1_snapshot_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Slot) GetEntry() *Entry {
@@ -806,7 +884,7 @@ type Debut struct {
 
 func (x *Debut) Reset() {
 	*x = Debut{}
-	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[6]
+	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -818,7 +896,7 @@ func (x *Debut) String() string {
 func (*Debut) ProtoMessage() {}
 
 func (x *Debut) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[6]
+	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +909,7 @@ func (x *Debut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Debut.ProtoReflect.Descriptor instead.
 func (*Debut) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_snapshot_proto_rawDescGZIP(), []int{6}
+	return file_tombola_playlist_v1_snapshot_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Debut) GetBroadcast() uint64 {
@@ -881,7 +959,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[7]
+	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +971,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[7]
+	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +984,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_snapshot_proto_rawDescGZIP(), []int{7}
+	return file_tombola_playlist_v1_snapshot_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *History) GetHours() []uint32 {
@@ -942,7 +1020,7 @@ type Outbox_Letter struct {
 
 func (x *Outbox_Letter) Reset() {
 	*x = Outbox_Letter{}
-	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[8]
+	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -954,7 +1032,7 @@ func (x *Outbox_Letter) String() string {
 func (*Outbox_Letter) ProtoMessage() {}
 
 func (x *Outbox_Letter) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[8]
+	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1010,7 +1088,7 @@ type Outbox_Mention struct {
 
 func (x *Outbox_Mention) Reset() {
 	*x = Outbox_Mention{}
-	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[9]
+	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1022,7 +1100,7 @@ func (x *Outbox_Mention) String() string {
 func (*Outbox_Mention) ProtoMessage() {}
 
 func (x *Outbox_Mention) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[9]
+	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1148,7 @@ var File_tombola_playlist_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_tombola_playlist_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\"tombola/playlist/v1/snapshot.proto\x12\x13tombola.playlist.v1\x1a!tombola/playlist/v1/command.proto\x1a\x1ftombola/playlist/v1/parts.proto\x1a\"tombola/playlist/v1/playlist.proto\x1a!tombola/playlist/v1/uploads.proto\"\xb0\x02\n" +
+	"\"tombola/playlist/v1/snapshot.proto\x12\x13tombola.playlist.v1\x1a tombola/options/v1/options.proto\x1a!tombola/playlist/v1/command.proto\x1a\x1ftombola/playlist/v1/parts.proto\x1a\"tombola/playlist/v1/playlist.proto\x1a!tombola/playlist/v1/uploads.proto\"\xb0\x02\n" +
 	"\bSnapshot\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x10\n" +
 	"\x03now\x18\x02 \x01(\x04R\x03now\x12\x14\n" +
@@ -1095,7 +1173,7 @@ const file_tombola_playlist_v1_snapshot_proto_rawDesc = "" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x12\n" +
 	"\x04turn\x18\x02 \x01(\rR\x04turn\x12\x14\n" +
 	"\x05times\x18\x03 \x01(\rR\x05times\x12\x14\n" +
-	"\x05until\x18\x04 \x01(\x04R\x05until\"\x8d\n" +
+	"\x05until\x18\x04 \x01(\x04R\x05until\"\xda\n" +
 	"\n" +
 	"\aChannel\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -1132,7 +1210,13 @@ const file_tombola_playlist_v1_snapshot_proto_rawDesc = "" +
 	"\vright_parts\x18\x1d \x03(\v2\x1f.tombola.playlist.v1.WithdrawalR\n" +
 	"rightParts\x12 \n" +
 	"\vconnections\x182 \x03(\x06R\vconnections\x128\n" +
-	"\x06unseen\x18< \x01(\v2 .tombola.playlist.v1.UnseenUsageR\x06unseen\"T\n" +
+	"\x06unseen\x18< \x01(\v2 .tombola.playlist.v1.UnseenUsageR\x06unseen\x12K\n" +
+	"\rlisted_ranges\x18= \x03(\v2 .tombola.playlist.v1.ListedRangeB\x04\x88\xb5\x18\bR\flistedRanges\"Y\n" +
+	"\vListedRange\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x16\n" +
+	"\x06lister\x18\x03 \x01(\x06R\x06lister\x12\x0e\n" +
+	"\x02at\x18\x04 \x01(\x04R\x02at\"T\n" +
 	"\vWrongOutput\x12?\n" +
 	"\n" +
 	"withdrawal\x18\x01 \x01(\v2\x1f.tombola.playlist.v1.WithdrawalR\n" +
@@ -1191,59 +1275,61 @@ func file_tombola_playlist_v1_snapshot_proto_rawDescGZIP() []byte {
 	return file_tombola_playlist_v1_snapshot_proto_rawDescData
 }
 
-var file_tombola_playlist_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_tombola_playlist_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_tombola_playlist_v1_snapshot_proto_goTypes = []any{
 	(*Snapshot)(nil),       // 0: tombola.playlist.v1.Snapshot
 	(*Outbox)(nil),         // 1: tombola.playlist.v1.Outbox
 	(*Channel)(nil),        // 2: tombola.playlist.v1.Channel
-	(*WrongOutput)(nil),    // 3: tombola.playlist.v1.WrongOutput
-	(*UnseenUsage)(nil),    // 4: tombola.playlist.v1.UnseenUsage
-	(*Slot)(nil),           // 5: tombola.playlist.v1.Slot
-	(*Debut)(nil),          // 6: tombola.playlist.v1.Debut
-	(*History)(nil),        // 7: tombola.playlist.v1.History
-	(*Outbox_Letter)(nil),  // 8: tombola.playlist.v1.Outbox.Letter
-	(*Outbox_Mention)(nil), // 9: tombola.playlist.v1.Outbox.Mention
-	(*Restored)(nil),       // 10: tombola.playlist.v1.Restored
-	(*Rung)(nil),           // 11: tombola.playlist.v1.Rung
-	(*ChannelControl)(nil), // 12: tombola.playlist.v1.ChannelControl
-	(*Reading)(nil),        // 13: tombola.playlist.v1.Reading
-	(*UploadLog)(nil),      // 14: tombola.playlist.v1.UploadLog
-	(*Switch)(nil),         // 15: tombola.playlist.v1.Switch
-	(*Withdrawal)(nil),     // 16: tombola.playlist.v1.Withdrawal
-	(*Entry)(nil),          // 17: tombola.playlist.v1.Entry
-	(*UploadPart)(nil),     // 18: tombola.playlist.v1.UploadPart
-	(*CommittedParts)(nil), // 19: tombola.playlist.v1.CommittedParts
-	(*Notice)(nil),         // 20: tombola.playlist.v1.Notice
+	(*ListedRange)(nil),    // 3: tombola.playlist.v1.ListedRange
+	(*WrongOutput)(nil),    // 4: tombola.playlist.v1.WrongOutput
+	(*UnseenUsage)(nil),    // 5: tombola.playlist.v1.UnseenUsage
+	(*Slot)(nil),           // 6: tombola.playlist.v1.Slot
+	(*Debut)(nil),          // 7: tombola.playlist.v1.Debut
+	(*History)(nil),        // 8: tombola.playlist.v1.History
+	(*Outbox_Letter)(nil),  // 9: tombola.playlist.v1.Outbox.Letter
+	(*Outbox_Mention)(nil), // 10: tombola.playlist.v1.Outbox.Mention
+	(*Restored)(nil),       // 11: tombola.playlist.v1.Restored
+	(*Rung)(nil),           // 12: tombola.playlist.v1.Rung
+	(*ChannelControl)(nil), // 13: tombola.playlist.v1.ChannelControl
+	(*Reading)(nil),        // 14: tombola.playlist.v1.Reading
+	(*UploadLog)(nil),      // 15: tombola.playlist.v1.UploadLog
+	(*Switch)(nil),         // 16: tombola.playlist.v1.Switch
+	(*Withdrawal)(nil),     // 17: tombola.playlist.v1.Withdrawal
+	(*Entry)(nil),          // 18: tombola.playlist.v1.Entry
+	(*UploadPart)(nil),     // 19: tombola.playlist.v1.UploadPart
+	(*CommittedParts)(nil), // 20: tombola.playlist.v1.CommittedParts
+	(*Notice)(nil),         // 21: tombola.playlist.v1.Notice
 }
 var file_tombola_playlist_v1_snapshot_proto_depIdxs = []int32{
 	1,  // 0: tombola.playlist.v1.Snapshot.outbox:type_name -> tombola.playlist.v1.Outbox
 	2,  // 1: tombola.playlist.v1.Snapshot.channels:type_name -> tombola.playlist.v1.Channel
-	10, // 2: tombola.playlist.v1.Snapshot.restored:type_name -> tombola.playlist.v1.Restored
-	8,  // 3: tombola.playlist.v1.Outbox.letters:type_name -> tombola.playlist.v1.Outbox.Letter
-	9,  // 4: tombola.playlist.v1.Outbox.mentions:type_name -> tombola.playlist.v1.Outbox.Mention
-	11, // 5: tombola.playlist.v1.Channel.ladder:type_name -> tombola.playlist.v1.Rung
-	6,  // 6: tombola.playlist.v1.Channel.debuts:type_name -> tombola.playlist.v1.Debut
-	7,  // 7: tombola.playlist.v1.Channel.usage:type_name -> tombola.playlist.v1.History
-	12, // 8: tombola.playlist.v1.Channel.channel_control:type_name -> tombola.playlist.v1.ChannelControl
-	5,  // 9: tombola.playlist.v1.Channel.pending:type_name -> tombola.playlist.v1.Slot
-	13, // 10: tombola.playlist.v1.Channel.sender_connected:type_name -> tombola.playlist.v1.Reading
-	14, // 11: tombola.playlist.v1.Channel.uploads:type_name -> tombola.playlist.v1.UploadLog
-	15, // 12: tombola.playlist.v1.Channel.sender_switch:type_name -> tombola.playlist.v1.Switch
-	3,  // 13: tombola.playlist.v1.Channel.wrong_outputs:type_name -> tombola.playlist.v1.WrongOutput
-	16, // 14: tombola.playlist.v1.Channel.right_parts:type_name -> tombola.playlist.v1.Withdrawal
-	4,  // 15: tombola.playlist.v1.Channel.unseen:type_name -> tombola.playlist.v1.UnseenUsage
-	16, // 16: tombola.playlist.v1.WrongOutput.withdrawal:type_name -> tombola.playlist.v1.Withdrawal
-	4,  // 17: tombola.playlist.v1.UnseenUsage.listings:type_name -> tombola.playlist.v1.UnseenUsage
-	17, // 18: tombola.playlist.v1.Slot.entry:type_name -> tombola.playlist.v1.Entry
-	13, // 19: tombola.playlist.v1.Slot.ingested:type_name -> tombola.playlist.v1.Reading
-	18, // 20: tombola.playlist.v1.Slot.binding:type_name -> tombola.playlist.v1.UploadPart
-	19, // 21: tombola.playlist.v1.Slot.committed:type_name -> tombola.playlist.v1.CommittedParts
-	20, // 22: tombola.playlist.v1.Outbox.Letter.notice:type_name -> tombola.playlist.v1.Notice
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	11, // 2: tombola.playlist.v1.Snapshot.restored:type_name -> tombola.playlist.v1.Restored
+	9,  // 3: tombola.playlist.v1.Outbox.letters:type_name -> tombola.playlist.v1.Outbox.Letter
+	10, // 4: tombola.playlist.v1.Outbox.mentions:type_name -> tombola.playlist.v1.Outbox.Mention
+	12, // 5: tombola.playlist.v1.Channel.ladder:type_name -> tombola.playlist.v1.Rung
+	7,  // 6: tombola.playlist.v1.Channel.debuts:type_name -> tombola.playlist.v1.Debut
+	8,  // 7: tombola.playlist.v1.Channel.usage:type_name -> tombola.playlist.v1.History
+	13, // 8: tombola.playlist.v1.Channel.channel_control:type_name -> tombola.playlist.v1.ChannelControl
+	6,  // 9: tombola.playlist.v1.Channel.pending:type_name -> tombola.playlist.v1.Slot
+	14, // 10: tombola.playlist.v1.Channel.sender_connected:type_name -> tombola.playlist.v1.Reading
+	15, // 11: tombola.playlist.v1.Channel.uploads:type_name -> tombola.playlist.v1.UploadLog
+	16, // 12: tombola.playlist.v1.Channel.sender_switch:type_name -> tombola.playlist.v1.Switch
+	4,  // 13: tombola.playlist.v1.Channel.wrong_outputs:type_name -> tombola.playlist.v1.WrongOutput
+	17, // 14: tombola.playlist.v1.Channel.right_parts:type_name -> tombola.playlist.v1.Withdrawal
+	5,  // 15: tombola.playlist.v1.Channel.unseen:type_name -> tombola.playlist.v1.UnseenUsage
+	3,  // 16: tombola.playlist.v1.Channel.listed_ranges:type_name -> tombola.playlist.v1.ListedRange
+	17, // 17: tombola.playlist.v1.WrongOutput.withdrawal:type_name -> tombola.playlist.v1.Withdrawal
+	5,  // 18: tombola.playlist.v1.UnseenUsage.listings:type_name -> tombola.playlist.v1.UnseenUsage
+	18, // 19: tombola.playlist.v1.Slot.entry:type_name -> tombola.playlist.v1.Entry
+	14, // 20: tombola.playlist.v1.Slot.ingested:type_name -> tombola.playlist.v1.Reading
+	19, // 21: tombola.playlist.v1.Slot.binding:type_name -> tombola.playlist.v1.UploadPart
+	20, // 22: tombola.playlist.v1.Slot.committed:type_name -> tombola.playlist.v1.CommittedParts
+	21, // 23: tombola.playlist.v1.Outbox.Letter.notice:type_name -> tombola.playlist.v1.Notice
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_tombola_playlist_v1_snapshot_proto_init() }
@@ -1261,7 +1347,7 @@ func file_tombola_playlist_v1_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_playlist_v1_snapshot_proto_rawDesc), len(file_tombola_playlist_v1_snapshot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -9,6 +9,7 @@
 package playlistv1
 
 import (
+	_ "github.com/tombola-live/tombola/api/tombola/options/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -164,22 +165,23 @@ func (x *FirstTry) GetAgeMs() uint32 {
 
 // Uploads answers an UploadClaim.
 type Uploads struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Owner         string                 `protobuf:"bytes,1,opt,name=owner" json:"owner,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch" json:"epoch,omitempty"`
-	HandedOver    bool                   `protobuf:"varint,3,opt,name=handed_over,json=handedOver" json:"handed_over,omitempty"`
-	Broadcast     uint64                 `protobuf:"varint,4,opt,name=broadcast" json:"broadcast,omitempty"`
-	Next          uint64                 `protobuf:"varint,5,opt,name=next" json:"next,omitempty"`
-	Uploaded      bool                   `protobuf:"varint,6,opt,name=uploaded" json:"uploaded,omitempty"`
-	OnAir         bool                   `protobuf:"varint,7,opt,name=on_air,json=onAir" json:"on_air,omitempty"`
-	Ended         bool                   `protobuf:"varint,8,opt,name=ended" json:"ended,omitempty"`
-	Ordered       bool                   `protobuf:"varint,9,opt,name=ordered" json:"ordered,omitempty"`
-	QuietMs       uint64                 `protobuf:"varint,10,opt,name=quiet_ms,json=quietMs" json:"quiet_ms,omitempty"`
-	IdleMs        uint64                 `protobuf:"varint,11,opt,name=idle_ms,json=idleMs" json:"idle_ms,omitempty"`
-	Records       []*UploadRecord        `protobuf:"bytes,12,rep,name=records" json:"records,omitempty"`
-	Waived        *UploadRecord          `protobuf:"bytes,13,opt,name=waived" json:"waived,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Owner          string                 `protobuf:"bytes,1,opt,name=owner" json:"owner,omitempty"`
+	Epoch          uint64                 `protobuf:"varint,2,opt,name=epoch" json:"epoch,omitempty"`
+	HandedOver     bool                   `protobuf:"varint,3,opt,name=handed_over,json=handedOver" json:"handed_over,omitempty"`
+	Broadcast      uint64                 `protobuf:"varint,4,opt,name=broadcast" json:"broadcast,omitempty"`
+	Next           uint64                 `protobuf:"varint,5,opt,name=next" json:"next,omitempty"`
+	Uploaded       bool                   `protobuf:"varint,6,opt,name=uploaded" json:"uploaded,omitempty"`
+	OnAir          bool                   `protobuf:"varint,7,opt,name=on_air,json=onAir" json:"on_air,omitempty"`
+	Ended          bool                   `protobuf:"varint,8,opt,name=ended" json:"ended,omitempty"`
+	Ordered        bool                   `protobuf:"varint,9,opt,name=ordered" json:"ordered,omitempty"`
+	QuietMs        uint64                 `protobuf:"varint,10,opt,name=quiet_ms,json=quietMs" json:"quiet_ms,omitempty"`
+	IdleMs         uint64                 `protobuf:"varint,11,opt,name=idle_ms,json=idleMs" json:"idle_ms,omitempty"`
+	Records        []*UploadRecord        `protobuf:"bytes,12,rep,name=records" json:"records,omitempty"`
+	Waived         *UploadRecord          `protobuf:"bytes,13,opt,name=waived" json:"waived,omitempty"`
+	EndedUploaders []*EndedUploader       `protobuf:"bytes,14,rep,name=ended_uploaders,json=endedUploaders" json:"ended_uploaders,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Uploads) Reset() {
@@ -299,6 +301,13 @@ func (x *Uploads) GetRecords() []*UploadRecord {
 func (x *Uploads) GetWaived() *UploadRecord {
 	if x != nil {
 		return x.Waived
+	}
+	return nil
+}
+
+func (x *Uploads) GetEndedUploaders() []*EndedUploader {
+	if x != nil {
+		return x.EndedUploaders
 	}
 	return nil
 }
@@ -669,6 +678,86 @@ func (x *UploadRecord) GetArrived() uint64 {
 	return 0
 }
 
+// An EndedUploader is one that `channel end` took off the air. From version 8.
+type EndedUploader struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Broadcast uint64                 `protobuf:"varint,1,opt,name=broadcast" json:"broadcast,omitempty"`
+	// Its last file that had a position, and when that arrived.
+	File   *UploadFile `protobuf:"bytes,2,opt,name=file" json:"file,omitempty"`
+	UnixMs uint64      `protobuf:"varint,3,opt,name=unix_ms,json=unixMs" json:"unix_ms,omitempty"`
+	// A later broadcast has begun with the same key and id.
+	Followed bool `protobuf:"varint,4,opt,name=followed" json:"followed,omitempty"`
+	// Only an answer has this.
+	AgeMs         uint64 `protobuf:"varint,5,opt,name=age_ms,json=ageMs" json:"age_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndedUploader) Reset() {
+	*x = EndedUploader{}
+	mi := &file_tombola_playlist_v1_uploads_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndedUploader) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndedUploader) ProtoMessage() {}
+
+func (x *EndedUploader) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_playlist_v1_uploads_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndedUploader.ProtoReflect.Descriptor instead.
+func (*EndedUploader) Descriptor() ([]byte, []int) {
+	return file_tombola_playlist_v1_uploads_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *EndedUploader) GetBroadcast() uint64 {
+	if x != nil {
+		return x.Broadcast
+	}
+	return 0
+}
+
+func (x *EndedUploader) GetFile() *UploadFile {
+	if x != nil {
+		return x.File
+	}
+	return nil
+}
+
+func (x *EndedUploader) GetUnixMs() uint64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
+func (x *EndedUploader) GetFollowed() bool {
+	if x != nil {
+		return x.Followed
+	}
+	return false
+}
+
+func (x *EndedUploader) GetAgeMs() uint64 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
 // An UploadLog is a channel's part of a snapshot.
 type UploadLog struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -681,13 +770,14 @@ type UploadLog struct {
 	Ordered       bool                   `protobuf:"varint,7,opt,name=ordered" json:"ordered,omitempty"`
 	Records       []*UploadRecord        `protobuf:"bytes,8,rep,name=records" json:"records,omitempty"`
 	Waived        *UploadRecord          `protobuf:"bytes,9,opt,name=waived" json:"waived,omitempty"`
+	Ended         []*EndedUploader       `protobuf:"bytes,10,rep,name=ended" json:"ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UploadLog) Reset() {
 	*x = UploadLog{}
-	mi := &file_tombola_playlist_v1_uploads_proto_msgTypes[6]
+	mi := &file_tombola_playlist_v1_uploads_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -699,7 +789,7 @@ func (x *UploadLog) String() string {
 func (*UploadLog) ProtoMessage() {}
 
 func (x *UploadLog) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_uploads_proto_msgTypes[6]
+	mi := &file_tombola_playlist_v1_uploads_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -712,7 +802,7 @@ func (x *UploadLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadLog.ProtoReflect.Descriptor instead.
 func (*UploadLog) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_uploads_proto_rawDescGZIP(), []int{6}
+	return file_tombola_playlist_v1_uploads_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *UploadLog) GetOwner() string {
@@ -778,11 +868,18 @@ func (x *UploadLog) GetWaived() *UploadRecord {
 	return nil
 }
 
+func (x *UploadLog) GetEnded() []*EndedUploader {
+	if x != nil {
+		return x.Ended
+	}
+	return nil
+}
+
 var File_tombola_playlist_v1_uploads_proto protoreflect.FileDescriptor
 
 const file_tombola_playlist_v1_uploads_proto_rawDesc = "" +
 	"\n" +
-	"!tombola/playlist/v1/uploads.proto\x12\x13tombola.playlist.v1\"\xd2\x01\n" +
+	"!tombola/playlist/v1/uploads.proto\x12\x13tombola.playlist.v1\x1a tombola/options/v1/options.proto\"\xd2\x01\n" +
 	"\vUploadClaim\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x1c\n" +
 	"\tdisplaces\x18\x02 \x01(\tR\tdisplaces\x12\x14\n" +
@@ -792,7 +889,7 @@ const file_tombola_playlist_v1_uploads_proto_rawDesc = "" +
 	"\bFirstTry\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x15\n" +
-	"\x06age_ms\x18\x03 \x01(\rR\x05ageMs\"\x97\x03\n" +
+	"\x06age_ms\x18\x03 \x01(\rR\x05ageMs\"\xe4\x03\n" +
 	"\aUploads\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1f\n" +
@@ -808,7 +905,8 @@ const file_tombola_playlist_v1_uploads_proto_rawDesc = "" +
 	" \x01(\x04R\aquietMs\x12\x17\n" +
 	"\aidle_ms\x18\v \x01(\x04R\x06idleMs\x12;\n" +
 	"\arecords\x18\f \x03(\v2!.tombola.playlist.v1.UploadRecordR\arecords\x129\n" +
-	"\x06waived\x18\r \x01(\v2!.tombola.playlist.v1.UploadRecordR\x06waived\"\x95\x02\n" +
+	"\x06waived\x18\r \x01(\v2!.tombola.playlist.v1.UploadRecordR\x06waived\x12K\n" +
+	"\x0fended_uploaders\x18\x0e \x03(\v2\".tombola.playlist.v1.EndedUploaderR\x0eendedUploaders\"\x95\x02\n" +
 	"\n" +
 	"UploadFile\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\aR\x06sender\x12\x12\n" +
@@ -847,7 +945,13 @@ const file_tombola_playlist_v1_uploads_proto_rawDesc = "" +
 	" \x01(\bR\apending\x12\x1c\n" +
 	"\tresumable\x18\v \x01(\bR\tresumable\x12\x0e\n" +
 	"\x02at\x18\f \x01(\x04R\x02at\x12\x18\n" +
-	"\aarrived\x18\r \x01(\x04R\aarrived\"\xb4\x02\n" +
+	"\aarrived\x18\r \x01(\x04R\aarrived\"\xae\x01\n" +
+	"\rEndedUploader\x12\x1c\n" +
+	"\tbroadcast\x18\x01 \x01(\x04R\tbroadcast\x123\n" +
+	"\x04file\x18\x02 \x01(\v2\x1f.tombola.playlist.v1.UploadFileR\x04file\x12\x17\n" +
+	"\aunix_ms\x18\x03 \x01(\x04R\x06unixMs\x12\x1a\n" +
+	"\bfollowed\x18\x04 \x01(\bR\bfollowed\x12\x15\n" +
+	"\x06age_ms\x18\x05 \x01(\x04R\x05ageMs\"\xf4\x02\n" +
 	"\tUploadLog\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x06R\x05clock\x12\x14\n" +
@@ -858,7 +962,9 @@ const file_tombola_playlist_v1_uploads_proto_rawDesc = "" +
 	"\tbroadcast\x18\x06 \x01(\x04R\tbroadcast\x12\x18\n" +
 	"\aordered\x18\a \x01(\bR\aordered\x12;\n" +
 	"\arecords\x18\b \x03(\v2!.tombola.playlist.v1.UploadRecordR\arecords\x129\n" +
-	"\x06waived\x18\t \x01(\v2!.tombola.playlist.v1.UploadRecordR\x06waivedBKZBgithub.com/tombola-live/tombola/api/tombola/playlist/v1;playlistv1\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
+	"\x06waived\x18\t \x01(\v2!.tombola.playlist.v1.UploadRecordR\x06waived\x12>\n" +
+	"\x05ended\x18\n" +
+	" \x03(\v2\".tombola.playlist.v1.EndedUploaderB\x04\x88\xb5\x18\bR\x05endedBKZBgithub.com/tombola-live/tombola/api/tombola/playlist/v1;playlistv1\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_tombola_playlist_v1_uploads_proto_rawDescOnce sync.Once
@@ -872,30 +978,34 @@ func file_tombola_playlist_v1_uploads_proto_rawDescGZIP() []byte {
 	return file_tombola_playlist_v1_uploads_proto_rawDescData
 }
 
-var file_tombola_playlist_v1_uploads_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_tombola_playlist_v1_uploads_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_tombola_playlist_v1_uploads_proto_goTypes = []any{
-	(*UploadClaim)(nil),  // 0: tombola.playlist.v1.UploadClaim
-	(*FirstTry)(nil),     // 1: tombola.playlist.v1.FirstTry
-	(*Uploads)(nil),      // 2: tombola.playlist.v1.Uploads
-	(*UploadFile)(nil),   // 3: tombola.playlist.v1.UploadFile
-	(*UploadPart)(nil),   // 4: tombola.playlist.v1.UploadPart
-	(*UploadRecord)(nil), // 5: tombola.playlist.v1.UploadRecord
-	(*UploadLog)(nil),    // 6: tombola.playlist.v1.UploadLog
+	(*UploadClaim)(nil),   // 0: tombola.playlist.v1.UploadClaim
+	(*FirstTry)(nil),      // 1: tombola.playlist.v1.FirstTry
+	(*Uploads)(nil),       // 2: tombola.playlist.v1.Uploads
+	(*UploadFile)(nil),    // 3: tombola.playlist.v1.UploadFile
+	(*UploadPart)(nil),    // 4: tombola.playlist.v1.UploadPart
+	(*UploadRecord)(nil),  // 5: tombola.playlist.v1.UploadRecord
+	(*EndedUploader)(nil), // 6: tombola.playlist.v1.EndedUploader
+	(*UploadLog)(nil),     // 7: tombola.playlist.v1.UploadLog
 }
 var file_tombola_playlist_v1_uploads_proto_depIdxs = []int32{
-	1, // 0: tombola.playlist.v1.UploadClaim.first_try:type_name -> tombola.playlist.v1.FirstTry
-	5, // 1: tombola.playlist.v1.UploadClaim.waived:type_name -> tombola.playlist.v1.UploadRecord
-	5, // 2: tombola.playlist.v1.Uploads.records:type_name -> tombola.playlist.v1.UploadRecord
-	5, // 3: tombola.playlist.v1.Uploads.waived:type_name -> tombola.playlist.v1.UploadRecord
-	3, // 4: tombola.playlist.v1.UploadPart.file:type_name -> tombola.playlist.v1.UploadFile
-	3, // 5: tombola.playlist.v1.UploadRecord.file:type_name -> tombola.playlist.v1.UploadFile
-	5, // 6: tombola.playlist.v1.UploadLog.records:type_name -> tombola.playlist.v1.UploadRecord
-	5, // 7: tombola.playlist.v1.UploadLog.waived:type_name -> tombola.playlist.v1.UploadRecord
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	1,  // 0: tombola.playlist.v1.UploadClaim.first_try:type_name -> tombola.playlist.v1.FirstTry
+	5,  // 1: tombola.playlist.v1.UploadClaim.waived:type_name -> tombola.playlist.v1.UploadRecord
+	5,  // 2: tombola.playlist.v1.Uploads.records:type_name -> tombola.playlist.v1.UploadRecord
+	5,  // 3: tombola.playlist.v1.Uploads.waived:type_name -> tombola.playlist.v1.UploadRecord
+	6,  // 4: tombola.playlist.v1.Uploads.ended_uploaders:type_name -> tombola.playlist.v1.EndedUploader
+	3,  // 5: tombola.playlist.v1.UploadPart.file:type_name -> tombola.playlist.v1.UploadFile
+	3,  // 6: tombola.playlist.v1.UploadRecord.file:type_name -> tombola.playlist.v1.UploadFile
+	3,  // 7: tombola.playlist.v1.EndedUploader.file:type_name -> tombola.playlist.v1.UploadFile
+	5,  // 8: tombola.playlist.v1.UploadLog.records:type_name -> tombola.playlist.v1.UploadRecord
+	5,  // 9: tombola.playlist.v1.UploadLog.waived:type_name -> tombola.playlist.v1.UploadRecord
+	6,  // 10: tombola.playlist.v1.UploadLog.ended:type_name -> tombola.playlist.v1.EndedUploader
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_tombola_playlist_v1_uploads_proto_init() }
@@ -909,7 +1019,7 @@ func file_tombola_playlist_v1_uploads_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_playlist_v1_uploads_proto_rawDesc), len(file_tombola_playlist_v1_uploads_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -42,6 +42,9 @@ const (
 	// LibraryServiceConfirmWithdrawalProcedure is the fully-qualified name of the LibraryService's
 	// ConfirmWithdrawal RPC.
 	LibraryServiceConfirmWithdrawalProcedure = "/tombola.v1.LibraryService/ConfirmWithdrawal"
+	// LibraryServiceCommitTakedownsProcedure is the fully-qualified name of the LibraryService's
+	// CommitTakedowns RPC.
+	LibraryServiceCommitTakedownsProcedure = "/tombola.v1.LibraryService/CommitTakedowns"
 )
 
 // LibraryServiceClient is a client for the tombola.v1.LibraryService service.
@@ -52,6 +55,8 @@ type LibraryServiceClient interface {
 	AnnounceRecording(context.Context, *v1.AnnounceRecordingRequest) (*v1.AnnounceRecordingResponse, error)
 	// Says that no recording or clip has a wrong output any more, so that feeds stop naming it. Its playlist group's leader answers.
 	ConfirmWithdrawal(context.Context, *v1.ConfirmWithdrawalRequest) (*v1.ConfirmWithdrawalResponse, error)
+	// Since version 8. Keeps what has been taken out of the store, so that no backup of it brings that back. The money group's leader answers.
+	CommitTakedowns(context.Context, *v1.CommitTakedownsRequest) (*v1.CommitTakedownsResponse, error)
 }
 
 // NewLibraryServiceClient constructs a client for the tombola.v1.LibraryService service. By
@@ -83,6 +88,12 @@ func NewLibraryServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(libraryServiceMethods.ByName("ConfirmWithdrawal")),
 			connect.WithClientOptions(opts...),
 		),
+		commitTakedowns: connect.NewClient[v1.CommitTakedownsRequest, v1.CommitTakedownsResponse](
+			httpClient,
+			baseURL+LibraryServiceCommitTakedownsProcedure,
+			connect.WithSchema(libraryServiceMethods.ByName("CommitTakedowns")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -91,6 +102,7 @@ type libraryServiceClient struct {
 	getRetention      *connect.Client[v1.GetRetentionRequest, v1.GetRetentionResponse]
 	announceRecording *connect.Client[v1.AnnounceRecordingRequest, v1.AnnounceRecordingResponse]
 	confirmWithdrawal *connect.Client[v1.ConfirmWithdrawalRequest, v1.ConfirmWithdrawalResponse]
+	commitTakedowns   *connect.Client[v1.CommitTakedownsRequest, v1.CommitTakedownsResponse]
 }
 
 // GetRetention calls tombola.v1.LibraryService.GetRetention.
@@ -120,6 +132,15 @@ func (c *libraryServiceClient) ConfirmWithdrawal(ctx context.Context, req *v1.Co
 	return nil, err
 }
 
+// CommitTakedowns calls tombola.v1.LibraryService.CommitTakedowns.
+func (c *libraryServiceClient) CommitTakedowns(ctx context.Context, req *v1.CommitTakedownsRequest) (*v1.CommitTakedownsResponse, error) {
+	response, err := c.commitTakedowns.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // LibraryServiceHandler is an implementation of the tombola.v1.LibraryService service.
 type LibraryServiceHandler interface {
 	// The money group's leader answers.
@@ -128,6 +149,8 @@ type LibraryServiceHandler interface {
 	AnnounceRecording(context.Context, *v1.AnnounceRecordingRequest) (*v1.AnnounceRecordingResponse, error)
 	// Says that no recording or clip has a wrong output any more, so that feeds stop naming it. Its playlist group's leader answers.
 	ConfirmWithdrawal(context.Context, *v1.ConfirmWithdrawalRequest) (*v1.ConfirmWithdrawalResponse, error)
+	// Since version 8. Keeps what has been taken out of the store, so that no backup of it brings that back. The money group's leader answers.
+	CommitTakedowns(context.Context, *v1.CommitTakedownsRequest) (*v1.CommitTakedownsResponse, error)
 }
 
 // NewLibraryServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -155,6 +178,12 @@ func NewLibraryServiceHandler(svc LibraryServiceHandler, opts ...connect.Handler
 		connect.WithSchema(libraryServiceMethods.ByName("ConfirmWithdrawal")),
 		connect.WithHandlerOptions(opts...),
 	)
+	libraryServiceCommitTakedownsHandler := connect.NewUnaryHandlerSimple(
+		LibraryServiceCommitTakedownsProcedure,
+		svc.CommitTakedowns,
+		connect.WithSchema(libraryServiceMethods.ByName("CommitTakedowns")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/tombola.v1.LibraryService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case LibraryServiceGetRetentionProcedure:
@@ -163,6 +192,8 @@ func NewLibraryServiceHandler(svc LibraryServiceHandler, opts ...connect.Handler
 			libraryServiceAnnounceRecordingHandler.ServeHTTP(w, r)
 		case LibraryServiceConfirmWithdrawalProcedure:
 			libraryServiceConfirmWithdrawalHandler.ServeHTTP(w, r)
+		case LibraryServiceCommitTakedownsProcedure:
+			libraryServiceCommitTakedownsHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -182,4 +213,8 @@ func (UnimplementedLibraryServiceHandler) AnnounceRecording(context.Context, *v1
 
 func (UnimplementedLibraryServiceHandler) ConfirmWithdrawal(context.Context, *v1.ConfirmWithdrawalRequest) (*v1.ConfirmWithdrawalResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.LibraryService.ConfirmWithdrawal is not implemented"))
+}
+
+func (UnimplementedLibraryServiceHandler) CommitTakedowns(context.Context, *v1.CommitTakedownsRequest) (*v1.CommitTakedownsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.LibraryService.CommitTakedowns is not implemented"))
 }
