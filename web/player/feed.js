@@ -14,7 +14,7 @@ import { Downloads } from "./downloads.js";
 import { OpenSegment } from "./parts.js";
 import { lastSeconds, secondsOf } from "./playlist.js";
 import { audioRendition } from "./proof.js";
-import { Steps, Undecodable } from "./steps.js";
+import { isTakedown, Steps, Undecodable } from "./steps.js";
 
 const segmentSeconds = 2;
 /** A segment that has failed this often is left out, if the viewer has nothing to play and a later one is listed. */
@@ -48,6 +48,7 @@ const lookElsewhereEveryMs = 5000;
  * @property {(seconds: number) => void} onInterval is told how long unbroken video kept the feed waiting
  * @property {(segment: Segment) => void} onSegment
  * @property {(position: number) => void} onGap
+ * @property {() => void} onTakedown is told that the viewer may no longer see this video
  */
 
 export class Feed {
@@ -90,7 +91,11 @@ export class Feed {
 
   /** @param {AbortSignal} signal ends it */
   run(signal) {
-    return this.#steps.run(signal, (step) => this.#advance(step, signal));
+    return this.#steps.run(
+      signal,
+      (step) => this.#advance(step, signal),
+      (cause) => isTakedown(cause) && this.#viewer.onTakedown(),
+    );
   }
 
   interrupt() {

@@ -17,6 +17,7 @@ import { Pace } from "./pace.js";
 import { lastSeconds, secondsOf } from "./playlist.js";
 import { RecordedFeed } from "./recorded-feed.js";
 import { Source } from "./source.js";
+import { isTakedown } from "./steps.js";
 
 const tickMs = 100;
 /** A paused viewer's video is fetched this many seconds ahead. */
@@ -31,6 +32,8 @@ const stallMs = 700;
 const stuckAfterMs = 4000;
 /** A viewer within this many seconds of a growing recording's end has no newer video to go to. */
 const nearEnd = 20;
+/** A viewer who gets live video in place of the moment that they asked for is told so for this long, or until it is on air. */
+const momentMissingMs = 10_000;
 
 /**
  * @typedef {Cause | "playing" | "soundOnly" | "noPicture" | "paused" | "pausedBeforeNext" | "ready"} State
@@ -47,6 +50,8 @@ const nearEnd = 20;
  * @property {Seekable} [seekable]
  * @property {Verified} [onScreen] the segment that is playing, or last played
  * @property {Liveness} [liveness] of that segment
+ * @property {boolean} inRecording the state is a recording's, and not the live channel's
+ * @property {boolean} momentMissing the viewer asked for a moment that the channel has no recording of
  *
  * @typedef {object} Observer
  * @property {(status: Status) => void} onStatus is called several times a second
@@ -88,8 +93,10 @@ export class Player {
   #stuckAt;
   #nudged = false;
   #undecodable = false;
-  /** @type {number | undefined} a place in a channel's recording, asked for before that was found */
+  /** @type {number | undefined} a place in a channel's recording, which has yet to be found. Nothing plays meanwhile. */
   #wantedStart;
+  /** @type {number | undefined} when that place turned out not to exist, while the viewer is still being told so */
+  #momentMissedAt;
 
   /**
    * Starts to play.
@@ -116,7 +123,7 @@ export class Player {
     const timer = setInterval(() => this.#tick(), tickMs);
     signal.addEventListener("abort", () => clearInterval(timer));
     this.#switchTo(this.#feed);
-    this.#source.followRecording(signal);
+    this.#source.followRecording(signal, () => this.#wantedStart !== undefined);
   }
 
   /** Ends it for good. */
@@ -194,12 +201,31 @@ export class Player {
    */
   setQuality(rendition) {
     this.#ladder.wanted = rendition;
-    const current = this.#buffer?.playhead().segment ?? this.#queue.at(0);
-    if (!current || this.#video.ended || this.#atLiveEdge) return this.#feed.interrupt();
+    const current = this.#current;
+    if (!current || this.#video.ended || this.#atLiveEdge) this.#feed.interrupt();
+    else this.#fetchAgain(current);
+  }
+
+  /** Drops the video in hand, and keeps the viewer's place. @param {Segment} current */
+  #fetchAgain(current) {
     const range = this.#seekable();
     if (range?.recording) return this.#jumpTo(this.#feedOf(range.recording, { start: range.at }));
     this.#dropVideo();
     this.#live?.seek(current.verdict.position);
+  }
+
+  /** Stops at the first refusal, though up to a minute may be in hand. A new token goes on from the same place. */
+  #stopForTakedown() {
+    const current = this.#current;
+    if (!current) return;
+    if (!this.#atLiveEdge) return this.#fetchAgain(current);
+    this.#dropVideo();
+    this.#live?.restartSegment();
+  }
+
+  /** The segment at the viewer's place, if it is in hand. */
+  get #current() {
+    return this.#buffer?.playhead().segment ?? this.#queue.at(0);
   }
 
   /** @returns {Viewer} */
@@ -207,13 +233,14 @@ export class Player {
     return {
       liveDelay: () => (this.#following ? { keep: this.#pace.delay, limit: this.#pace.longestBacklog } : undefined),
       starved: () => this.#starved,
-      full: () => this.#ahead > (this.#awaitsPlay ? aheadUntilPlayed : mostAhead),
+      full: () => this.#wantedStart !== undefined || this.#ahead > (this.#awaitsPlay ? aheadUntilPlayed : mostAhead),
       takesParts: () => this.#pace.takesParts,
       onLiveEdge: (inParts) => this.#setInParts(inParts),
       canDecode,
       onInterval: (seconds) => this.#pace.noteInterval(seconds),
       onSegment: (segment) => this.#take(segment),
       onGap: this.#observer.onGap,
+      onTakedown: () => this.#stopForTakedown(),
     };
   }
 
@@ -274,7 +301,7 @@ export class Player {
 
   get #broadcastGoesOn() {
     const { live, recording, onAir } = this.#source;
-    return onAir === true && (live !== undefined || recording?.ready === false);
+    return onAir === true && (live !== undefined || recording?.seenGrowing === true);
   }
 
   get #awaitsPlay() {
@@ -419,23 +446,26 @@ export class Player {
   }
 
   #goToWantedStart() {
-    const [start, { recording, recordingKnown }] = [this.#wantedStart, this.#source];
+    const [start, { recording, recordingKnown, onAir }] = [this.#wantedStart, this.#source];
+    if (onAir && performance.now() - (this.#momentMissedAt ?? 0) > momentMissingMs) this.#momentMissedAt = undefined;
     if (start === undefined || !recordingKnown) return;
     this.#wantedStart = undefined;
     if (recording && start < recording.seconds) this.#jumpTo(this.#feedOf(recording, { start }));
+    else if (start > 0) this.#momentMissedAt = performance.now();
   }
 
   /** Only the live playlist says that a broadcast has ended, or has the next. So it takes over where the recording runs out. */
   #returnToChannel() {
-    const [feed, { live }] = [this.#feed, this.#source];
-    if (feed instanceof Feed) {
-      this.#source.onAir = !feed.over && feed.cause !== "offAir";
-    } else if (live && feed.spent && this.#queue.length === 0 && this.#lacksVideo) {
-      const next = new Feed(live, this.#ladder, this.#viewer);
-      if (this.#newest) next.followOn(this.#newest);
-      this.#following = true;
-      this.#switchTo(next);
-    }
+    const [feed, source] = [this.#feed, this.#source];
+    if (feed instanceof Feed) return source.noteOnAir(!feed.over && feed.cause !== "offAir");
+    if (this.#queue.length > 0 || !this.#lacksVideo) return;
+    // A viewer who catches up with a growing recording has been watching its channel, if their token opens that.
+    if (feed.atEnd && !feed.over && source.onAir !== undefined) source.goLive();
+    if (!source.live || !(feed.atEnd || feed.missing)) return;
+    const next = new Feed(source.live, this.#ladder, this.#viewer);
+    if (this.#newest) next.followOn(this.#newest);
+    this.#following = true;
+    this.#switchTo(next);
   }
 
   /** Moves the queue to the buffer. Segments with other tracks wait until that has played out, and get a new one. */
@@ -471,6 +501,8 @@ export class Player {
       seekable,
       onScreen,
       liveness: this.#liveness(behind),
+      inRecording: !live || this.#wantedStart !== undefined,
+      momentMissing: this.#momentMissedAt !== undefined,
     };
   }
 
@@ -479,6 +511,7 @@ export class Player {
    * @param {boolean} superseded
    */
   #isBehind(live, superseded) {
+    if (this.#wantedStart !== undefined) return this.#source.recordingFailure !== undefined && live.hasMore;
     return !this.#following && (superseded || (!live.over && this.#lag(live) > this.#pace.behindAt));
   }
 
@@ -515,13 +548,23 @@ export class Player {
 
   /** @type {(superseded: boolean) => State} */
   #state(superseded) {
-    if (this.#awaitsPlay) return this.#ahead > 0 ? "ready" : this.#feed.cause;
+    const cause = this.#cause;
+    if (isTakedown(cause) && !this.#current) return cause;
+    if (this.#awaitsPlay) return this.#ahead > 0 ? "ready" : cause;
     if (this.#paused) return superseded ? "pausedBeforeNext" : "paused";
     if (!this.#stalled && this.#buffer?.hasPicture === false) return this.#ladder.soundOnly ? "soundOnly" : "noPicture";
     if (!this.#stalled) return "playing";
     if (this.#undecodable) return "undecodable";
     if (this.#ahead > this.#pace.rules.enough && !this.#video.ended) return this.#onScreen ? "buffering" : "loading";
-    return this.#feed.cause;
+    return cause;
+  }
+
+  /** Why no video is coming. @returns {Cause} */
+  get #cause() {
+    const [{ cause }, { suspended, recordingFailure }] = [this.#feed, this.#source];
+    if (suspended && (cause === "ended" || cause === "offAir")) return "suspended";
+    if (this.#wantedStart === undefined || isTakedown(cause) || cause === "unreachable") return cause;
+    return recordingFailure ? "unavailable" : "loading";
   }
 
   /** @param {boolean} behind */

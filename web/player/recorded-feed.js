@@ -8,7 +8,7 @@ import { Downloads } from "./downloads.js";
 import { leastShown, skipAfterFailures } from "./feed.js";
 import { HttpError } from "./gateways.js";
 import { audioRendition } from "./proof.js";
-import { causeOf, Steps, Undecodable } from "./steps.js";
+import { causeOf, isTakedown, Steps, Undecodable } from "./steps.js";
 
 /** @param {unknown} error */
 const isDamagedInStore = (error) => error instanceof HttpError && error.message.startsWith("the stored copy");
@@ -45,7 +45,11 @@ export class RecordedFeed {
 
   /** @param {AbortSignal} signal ends it */
   run(signal) {
-    return this.#steps.run(signal, (step) => this.#advance(step));
+    return this.#steps.run(
+      signal,
+      (step) => this.#advance(step),
+      (cause) => (cause === "noRecording" ? this.recording.deleted : isTakedown(cause)) && this.#viewer.onTakedown(),
+    );
   }
 
   interrupt() {
@@ -70,21 +74,30 @@ export class RecordedFeed {
     return (this.#next ?? 0) < this.recording.entries;
   }
 
-  /** Whether it has handed on all that there is for now, or the recording has been deleted. */
-  get spent() {
-    return (this.#next !== undefined && !this.hasMore) || this.#steps.failure === "noRecording";
+  /** Whether it has handed on all that there is for now. */
+  get atEnd() {
+    return this.#next !== undefined && !this.hasMore;
+  }
+
+  /** Whether the gateways say that there is no such recording. The shipped cache words that as "no such channel". */
+  get missing() {
+    return this.#steps.failure === "noRecording" || this.#steps.failure === "noChannel";
   }
 
   /** @returns {Cause} */
   get cause() {
-    const waiting = this.#last === undefined ? "loading" : "buffering";
-    return this.#downloads.slowness ?? this.#steps.failure ?? (this.exhausted ? "recordingEnded" : waiting);
+    const trouble = this.#downloads.slowness ?? this.#steps.failure;
+    if (trouble) return trouble;
+    if (this.exhausted) return "recordingEnded";
+    if (this.atEnd) return "late";
+    return this.#last === undefined ? "loading" : "buffering";
   }
 
   /** @param {AbortSignal} step */
   async #advance(step) {
     if (this.exhausted || this.#viewer.full()) return false;
-    await Promise.all([this.hasMore || this.recording.refresh(step), this.#ladder.empty && this.#readLadder(step)]);
+    const needsManifest = !this.hasMore || this.missing; // It tells a deleted recording from one missing file.
+    await Promise.all([needsManifest && this.recording.refresh(step), this.#ladder.empty && this.#readLadder(step)]);
     if (!this.hasMore) return false;
     this.#next ??= await this.#findStart(step);
     const number = this.#next;

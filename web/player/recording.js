@@ -10,6 +10,7 @@ import { download } from "./gateways.js";
 import { pageEntries, verifyManifest, verifyPage, verifyRecorded } from "./manifest.js";
 import { parseIndex } from "./playlist.js";
 import { check, verifySegment } from "./proof.js";
+import { causeOf } from "./steps.js";
 
 const keptPages = 4;
 const usualSeconds = 2;
@@ -30,6 +31,10 @@ export class Recording {
   #first = { number: 0, start: 0 };
   /** @type {number | undefined} where the gaps begin that close a ready recording, which playlists and clips leave out too */
   #closingGaps;
+  /** The last request for its manifest was told that there is no such recording. */
+  deleted = false;
+  /** Whether its broadcast was still going on when the viewer came. */
+  seenGrowing = false;
 
   /**
    * @param {{network: string, channel: string, id: string}} identity what the manifest and each proof must name
@@ -71,10 +76,23 @@ export class Recording {
 
   /** Reads the manifest. A cache's older copy changes nothing. @param {AbortSignal} signal */
   async refresh(signal) {
-    const manifest = await this.#read(signal, "manifest", (data) => verifyManifest(this.#identity, data));
+    const manifest = await this.#readManifest(signal);
     if (!this.ready && manifest.entries >= this.entries) this.#manifest = manifest;
+    this.seenGrowing ||= !this.ready;
     await this.#findFirst(signal);
     if (this.ready) this.#closingGaps ??= await this.#findClosingGaps(signal);
+  }
+
+  /** @param {AbortSignal} signal */
+  async #readManifest(signal) {
+    try {
+      const manifest = await this.#read(signal, "manifest", (data) => verifyManifest(this.#identity, data));
+      this.deleted = false;
+      return manifest;
+    } catch (error) {
+      this.deleted = causeOf(error) === "noRecording";
+      throw error;
+    }
   }
 
   /** @param {AbortSignal} signal */

@@ -1,5 +1,6 @@
 // What a player can ask for: a live channel and its recording, or one past broadcast. It holds the viewer's token.
 /** @import { OnRefused } from "./channel.js" */
+/** @import { Cause } from "./steps.js" */
 import { Channel } from "./channel.js";
 import { download, Gateways, HttpError } from "./gateways.js";
 import { patiently, Recording } from "./recording.js";
@@ -8,6 +9,8 @@ import { causeOf } from "./steps.js";
 
 /** How often a player asks whether its channel is being recorded, or how far the recording has come. */
 const recordingEveryMs = 10_000;
+/** A viewer who waits for a moment in the recording asks again sooner. */
+const hurriedMs = 1000;
 /** By then a past broadcast's manifest has shown that there is no live channel to ask about. */
 const firstLookMs = 1000;
 
@@ -36,6 +39,10 @@ export class Source {
   recordingKnown = false;
   /** @type {Recording | undefined} */
   recording;
+  /** @type {Cause | undefined} why the last look for the recording failed */
+  recordingFailure;
+  /** Aborting it ends the pause between two looks for the recording. */
+  #pause = new AbortController();
 
   /**
    * @param {Address} address
@@ -63,25 +70,54 @@ export class Source {
     return this.token && `t/${encodeURIComponent(this.token)}/`;
   }
 
-  /** Keeps `recording` up to date. A live channel plays on without it. @param {AbortSignal} signal ends it */
-  async followRecording(signal) {
-    while (!signal.aborted && (this.live || !this.recording?.ready)) {
+  /** Whether the viewer came for a broadcast that was still going on, and not for a past one. */
+  get #followsChannel() {
+    return this.live !== undefined || !this.recording?.ready || this.recording.seenGrowing;
+  }
+
+  /**
+   * Keeps `recording` up to date. A live channel plays on without it.
+   * @param {AbortSignal} signal ends it
+   * @param {() => boolean} isAwaited
+   */
+  async followRecording(signal, isAwaited) {
+    while (!signal.aborted && this.#followsChannel) {
+      this.#pause = new AbortController();
       try {
-        const growing = this.recording && !this.recording.ready ? this.recording : await this.#findRecording(signal);
-        await growing.readEnd(signal);
-        [this.recording, this.recordingKnown] = [growing, true];
+        await this.#readRecording(signal);
+        [this.recordingKnown, this.recordingFailure] = [true, undefined];
       } catch (error) {
-        if (this.live && causeOf(error) === "noRecording") this.recording = undefined;
-        this.recordingKnown ||= error instanceof HttpError && error.status === 404;
+        this.recordingFailure = causeOf(error);
+        if (this.live && this.recordingFailure === "noRecording") this.recording = undefined;
+        this.recordingKnown ||= error instanceof HttpError && error.status === 404 && !this.suspended;
       }
-      await sleep(recordingEveryMs, signal);
+      await sleep(isAwaited() ? hurriedMs : recordingEveryMs, AbortSignal.any([signal, this.#pause.signal]));
     }
+  }
+
+  /** A live playlist only ends when its channel is suspended. The recordings' route says why. */
+  get suspended() {
+    return this.recordingFailure === "suspended";
+  }
+
+  /** Notes what the live playlist says. When that changes, so may the recording and the suspension. @param {boolean} onAir */
+  noteOnAir(onAir) {
+    if (this.onAir === !onAir) this.#pause.abort();
+    this.onAir = onAir;
+  }
+
+  /** A viewer of the channel moves on to its next recording. @param {AbortSignal} signal */
+  async #readRecording(signal) {
+    if (this.recording?.ready && !this.live) return;
+    const growing = this.recording && !this.recording.ready ? this.recording : await this.#findRecording(signal);
+    await growing.readEnd(signal);
+    this.recording = growing;
   }
 
   /** Keeps `onAir` up to date for a viewer who is in the recording. @param {AbortSignal} signal ends it */
   async followBroadcast(signal) {
     await sleep(firstLookMs, signal);
-    while (!signal.aborted && (this.live || !this.recording?.ready)) {
+    while (!signal.aborted && this.#followsChannel) {
       try {
         const [{ name }] = await this.#channel.renditions(signal);
         this.onAir = !(await this.#channel.playlist(signal, name, false)).ended;

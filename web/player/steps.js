@@ -11,8 +11,8 @@ const longestPauseMs = 1000;
 /**
  * Why no video is coming.
  * @typedef {"loading" | "starting" | "late" | "buffering" | "slow" | "slowAtLowest" | "gaps" | "silent" | "ended" |
- *   "recordingEnded" | "offAir" | "noChannel" | "noRecording" | "notAuthorised" | "unreachable" | "unavailable" |
- *   "refused" | "undecodable"} Cause
+ *   "recordingEnded" | "offAir" | "noChannel" | "noRecording" | "notAuthorised" | "suspended" | "unreachable" |
+ *   "unavailable" | "refused" | "undecodable"} Cause
  */
 
 export class Undecodable extends Error {}
@@ -26,12 +26,16 @@ export function causeOf(error) {
   if (error instanceof Undecodable) return "undecodable";
   if (!(error instanceof HttpError)) return "unreachable";
   if (error.message.startsWith("not authorised")) return "notAuthorised";
+  if (error.message.includes("video is not available now")) return "suspended";
   if (error.message.includes("no such recording")) return "noRecording";
   // No channel's name needs an escape or has a capital.
   if (/no such channel|paths are in lower case/.test(error.message)) return "noChannel";
   if (error.message.includes("not on air")) return "offAir";
   return /is late|no such (segment|rendition)/.test(error.message) ? "late" : "unavailable";
 }
+
+/** Reports whether a cause means that the viewer may no longer see the video. @param {Cause} cause */
+export const isTakedown = (cause) => ["notAuthorised", "suspended", "noChannel", "noRecording"].includes(cause);
 
 export class Steps {
   /** Aborting it ends the step that is under way, or the pause after it. */
@@ -42,8 +46,9 @@ export class Steps {
   /**
    * @param {AbortSignal} signal ends it
    * @param {(step: AbortSignal) => Promise<boolean>} advance makes one step, and reports whether it got anywhere
+   * @param {(cause: Cause) => void} onFailure
    */
-  async run(signal, advance) {
+  async run(signal, advance, onFailure) {
     signal.addEventListener("abort", () => this.interrupt());
     for (let pauseMs = firstPauseMs; !signal.aborted; ) {
       this.#step = new AbortController();
@@ -53,7 +58,10 @@ export class Steps {
         advanced = await advance(step);
         this.failure = undefined;
       } catch (error) {
-        if (!step.aborted) this.failure = causeOf(error);
+        if (!step.aborted) {
+          this.failure = causeOf(error);
+          onFailure(this.failure);
+        }
       }
       if (!advanced) await sleep(began + pauseMs - performance.now(), step);
       pauseMs = advanced ? firstPauseMs : Math.min(2 * pauseMs, longestPauseMs);

@@ -3,6 +3,8 @@
 /** @import { Status } from "../player.js" */
 /** @import { Dom } from "./dom.js" */
 
+import { states } from "./states.js";
+
 /** The controls fade once the viewer has left them alone for this long. */
 const idleMs = 3000;
 const stepSeconds = 5;
@@ -15,6 +17,8 @@ export class Controls {
   #idleTimer = 0;
   /** The index of the captions that are shown, or -1. */
   #captions = -1;
+  /** The video element is paused until it has video, which is on its way. */
+  #aboutToPlay = false;
 
   /**
    * @param {Dom} dom
@@ -32,6 +36,8 @@ export class Controls {
     element("mute").addEventListener("click", () => this.#toggleSound());
     element("captions").addEventListener("click", () => this.#nextCaptions());
     element("full-screen").addEventListener("click", () => this.#toggleFullScreen());
+    // A frame needs its page's permission. An iPhone has no such flag, and only a video's own full screen.
+    element("full-screen").hidden = !(document.fullscreenEnabled ?? "webkitEnterFullscreen" in video);
     element("go-live").addEventListener("click", () => player.goLive());
     volume.addEventListener("input", () => Object.assign(video, { muted: false, volume: volume.valueAsNumber }));
 
@@ -51,9 +57,10 @@ export class Controls {
   }
 
   /** @param {Status} status */
-  show({ paused }) {
+  show({ paused, state }) {
     const video = this.#video;
-    const [stopped, silent, full] = [paused || video.ended, video.muted || video.volume === 0, this.#fullScreen];
+    this.#aboutToPlay = !paused && states[state].tone === "loading";
+    const [stopped, silent, full] = [this.#stopped, video.muted || video.volume === 0, this.#fullScreen];
     this.#setButton("play", stopped, stopped ? "Play" : "Pause");
     this.#setButton("mute", silent, silent ? "Turn the sound on" : "Mute");
     this.#setButton("full-screen", full, full ? "Leave full screen" : "Full screen");
@@ -65,6 +72,11 @@ export class Controls {
 
   get #enabled() {
     return this.#player.hasAttribute("controls");
+  }
+
+  /** It decides both what the play button shows and what it does. */
+  get #stopped() {
+    return this.#video.ended || (this.#video.paused && !this.#aboutToPlay);
   }
 
   get #fullScreen() {
@@ -87,7 +99,8 @@ export class Controls {
       ArrowLeft: () => this.#player.skip(-stepSeconds),
       ArrowRight: () => this.#player.skip(stepSeconds),
     };
-    const { key, target, ctrlKey, metaKey, altKey } = event;
+    const { target, ctrlKey, metaKey, altKey } = event;
+    const key = event.key.length === 1 ? event.key.toLowerCase() : event.key;
     const slides = key.startsWith("Arrow") && target === this.#volume;
     const presses = key === " " && (target instanceof HTMLButtonElement || target instanceof HTMLSelectElement);
     if (!keys[key] || ctrlKey || metaKey || altKey || slides || presses) return;
@@ -116,14 +129,14 @@ export class Controls {
   }
 
   #togglePause() {
-    if (this.#video.paused) this.#player.play();
+    if (this.#stopped) this.#player.play();
     else this.#player.pause();
   }
 
   #toggleFullScreen() {
     if (this.#fullScreen) document.exitFullscreen();
     else if (document.fullscreenEnabled) this.#element("screen").requestFullscreen();
-    else Reflect.get(this.#video, "webkitEnterFullscreen")?.call(this.#video); // An iPhone has only this.
+    else if (!this.#element("full-screen").hidden) Reflect.get(this.#video, "webkitEnterFullscreen").call(this.#video);
   }
 
   #toggleSound() {

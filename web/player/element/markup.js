@@ -4,6 +4,7 @@ export const markup = `
   <div class="picture">
     <video id="video" playsinline part="video"></video>
     <p id="notice" part="notice" role="status"></p>
+    <p id="remark" role="status"></p>
     <div id="controls" part="controls" hidden>
       <button id="play" type="button"><svg viewBox="0 0 24 24"><path d="M8 5v14M16 5v14" stroke-width="4" stroke-linecap="butt"/><path d="M7 5l12 7-12 7z" fill="currentColor"/></svg></button>
       <button id="mute" type="button"><svg viewBox="0 0 24 24"><path d="M3 10v4h3l5 4V6l-5 4zM15 9q2 3 0 6M18 6q5 6 0 12"/><path d="M3 10v4h3l5 4V6l-5 4zM15 9l6 6M21 9l-6 6"/></svg></button>

@@ -6,7 +6,7 @@ import { Controls } from "./controls.js";
 import { domOf } from "./dom.js";
 import { markup } from "./markup.js";
 import { QualityMenu } from "./quality.js";
-import { noticeOf, states } from "./states.js";
+import { momentMissing, noticeOf, states } from "./states.js";
 import { controlsStyle } from "./styles/controls.js";
 import { screenStyle } from "./styles/screen.js";
 import { timelineStyle } from "./styles/timeline.js";
@@ -20,6 +20,8 @@ export class Screen {
   #controls;
   #timeline;
   #alertTimer = 0;
+  /** @type {Status | undefined} */
+  #status;
 
   /**
    * In a platform's page it keeps to a shadow root, and takes keys only while it has the focus. A gateway's pages set
@@ -47,6 +49,7 @@ export class Screen {
 
   /** @param {Status | undefined} status it is absent once the player has stopped */
   showControls(status) {
+    this.#status = status;
     this.#dom.element("controls").hidden = !status;
     this.#dom.element("go-live").hidden = !status?.behind;
     if (!status) return;
@@ -61,10 +64,10 @@ export class Screen {
     const { tone, label, verified } = states[state];
     element("state").dataset.state = tone;
     setText("state", label);
-    setText(
-      "notice",
-      noticeOf(state, { controls: this.#player.hasAttribute("controls"), token: !!this.#player.token }),
-    );
+    const viewer = { ...this.#status, controls: this.#player.hasAttribute("controls"), token: !!this.#player.token };
+    const notice = noticeOf(state, viewer);
+    setText("notice", notice);
+    setText("remark", viewer.momentMissing && notice === "" ? momentMissing : "");
     element("liveness").hidden = !verified || !onScreen;
     if (!liveness) return;
     setText("liveness", liveness.text);

@@ -30,10 +30,11 @@ export const states = {
   gaps: say("waiting", "Waiting for video", "The broadcast is losing video on its way. It will go on when it can."),
   silent: say("waiting", "No sound", "This broadcast has no sound. Choose a quality to see the picture."),
   offAir: say("waiting", "The channel is not on air", "This channel is not on air. It will play as soon as it is."),
-  ended: say("waiting", "The broadcast has ended", "The broadcast has ended. The next one will play here."),
+  ended: say("waiting", "The broadcast has ended", "The broadcast has ended. If another begins, it will play here."),
   recordingEnded: say("waiting", "The recording has ended", "The recording has ended. Press play to watch it again."),
   noRecording: say("failed", "No such recording", "There is no such recording. It may have been deleted."),
   notAuthorised: say("failed", "Not authorised", "Your link has expired, was revoked, or is not for this video."),
+  suspended: say("failed", "Unavailable", "This channel's video is not available now."),
   noChannel: say("failed", "No such channel", "There is no channel of this name. Check the link."),
   unreachable: say("failed", "No connection", "No gateway answers. Check your connection. The player keeps trying."),
   unavailable: say("failed", "Unavailable", "The network cannot serve this channel now. The player keeps trying."),
@@ -45,12 +46,24 @@ export const states = {
   unsupported: say("failed", "Cannot play", "This browser lacks Media Source Extensions, which proofs need."),
 };
 
+/** The sentences that differ for a recording. @type {Partial<Record<State | Failure, string>>} */
+const recordingNotices = {
+  late: "This is all that has been recorded so far. If the broadcast goes on, it will play here.",
+  unavailable: "The recording cannot be loaded now. The player keeps trying.",
+  noChannel: states.noRecording.notice,
+};
+
+export const momentMissing = "The moment in this link is from a broadcast that is over, or was not recorded.";
+
 /**
- * Fits a state's sentence to what the viewer has.
+ * Fits a state's sentence to what the viewer has, and asked for.
  * @param {State | Failure} state
- * @param {{controls: boolean, token: boolean}} has
+ * @param {{controls: boolean, token: boolean, inRecording?: boolean, momentMissing?: boolean}} viewer
  */
-export function noticeOf(state, has) {
-  if (state === "notAuthorised" && !has.token) return "This video is private, and your link has no token for it.";
-  return has.controls ? states[state].notice : states[state].notice.replace(/ ?Press play.*/, "");
+export function noticeOf(state, viewer) {
+  if (state === "notAuthorised" && !viewer.token) return "This video is private, and your link has no token for it.";
+  if (viewer.momentMissing && (state === "offAir" || state === "ended"))
+    return `${momentMissing} The channel is not on air.`;
+  const notice = (viewer.inRecording && recordingNotices[state]) || states[state].notice;
+  return viewer.controls ? notice : notice.replace(/ ?Press play.*/, "");
 }

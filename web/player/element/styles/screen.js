@@ -17,7 +17,7 @@ tombola-player {
   --accent: var(--tombola-accent, #f5b83d);
   position: relative;
   height: 100%;
-  container-type: inline-size;
+  container-type: size;
   outline: none;
   background: #000;
   color: #e9edf4;
@@ -121,6 +121,24 @@ tombola-player {
   }
 }
 
+/* It is said over a picture that plays. */
+#remark {
+  position: absolute;
+  inset: auto 14px 96px;
+  width: fit-content;
+  margin-inline: auto;
+  padding: 6px 14px;
+  border-radius: 10px;
+  background: #000d;
+  font-size: clamp(12px, 2.8cqw, 15px);
+  text-align: center;
+  pointer-events: none;
+
+  &:empty {
+    opacity: 0;
+  }
+}
+
 #alert {
   position: absolute;
   inset: auto 0 72px;
@@ -135,6 +153,57 @@ tombola-player {
 @container (width < 580px) {
   .picture:has(#notice:not(:empty)) ~ #alert:not([hidden]) {
     display: var(--alert-beside-notice, none);
+  }
+}
+
+/* A low frame has room for one row above the controls. A notice takes the place of the labels. */
+@container (height < 260px) {
+  .status {
+    right: 0;
+    flex-wrap: nowrap;
+    gap: 4px;
+    padding: 4px 6px;
+    font-size: 12px;
+    white-space: nowrap;
+    pointer-events: none;
+  }
+  #state,
+  #liveness {
+    overflow: hidden;
+    padding: 3px 8px;
+    text-overflow: ellipsis;
+
+    &::before {
+      margin-right: 4px;
+    }
+  }
+  .status #go-live {
+    flex: none;
+    order: 2;
+    min-height: 28px;
+    margin-left: auto;
+    padding: 3px 10px;
+    pointer-events: auto;
+  }
+  #notice {
+    inset: 0 0 60px;
+    padding: 4px 8px 0;
+    font-size: 13px;
+    line-height: 1.25;
+  }
+  .picture:has(~ .status #go-live:not([hidden])) #notice {
+    padding-top: 32px;
+  }
+  #remark {
+    inset: 34px 4px auto;
+    padding: 2px 6px;
+    line-height: 1.2;
+  }
+  /* Screen readers still read these. */
+  .picture:has(#notice:not(:empty)) ~ .status :is(#state, #liveness),
+  #state:has(~ #liveness:not([hidden])):not([data-state="loading"]) {
+    position: absolute;
+    opacity: 0;
   }
 }
 `;
