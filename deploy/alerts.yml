@@ -129,6 +129,10 @@ groups:
         expr: tombola_recorder_disk_failing > 0
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} cannot keep what the store has not taken. Free or mend its disk."}
+      - alert: TombolaDeletedVideoKept
+        expr: tombola_recorder_erasure_failing > 0
+        labels: {severity: ticket}
+        annotations: {summary: "The store refuses to erase deleted video. `tombola status` has the cause."}
       - alert: TombolaRecordingLostSegments
         expr: sum(increase(tombola_recorder_lost_segments_total[15m])) > 0
         labels: {severity: ticket}

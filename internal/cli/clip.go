@@ -44,7 +44,9 @@ type clipList recordingList
 
 type clipsResult manage.Clips
 
-func (r clipsResult) Print(w io.Writer) { recordingsResult{Recordings: r.Clips, Next: r.Next}.Print(w) }
+func (r clipsResult) Print(w io.Writer) {
+	recordingsResult{Recordings: r.Clips, PageEnd: r.PageEnd}.Print(w)
+}
 
 func (c clipList) Run(ctx context.Context, w io.Writer) error {
 	return c.asAdmin(ctx, func(ctx context.Context, admin caller) error {

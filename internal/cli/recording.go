@@ -37,6 +37,9 @@ func (r recordingsResult) Print(w io.Writer) {
 	for _, each := range r.Recordings {
 		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\n", each.ID, each.State, each.StartedAt.Format(time.RFC3339), length(each.Seconds), megabytes(each.Bytes), each.Playlist)
 	}
+	if r.Unreadable > 0 {
+		fmt.Fprintf(w, "Left out, because they are archived or damaged: %d.\n", r.Unreadable)
+	}
 	printNext(w, r.Next)
 }
 
@@ -82,8 +85,22 @@ func (c recordingShow) Run(ctx context.Context, w io.Writer) error {
 
 func (c recordingDelete) Run(ctx context.Context, w io.Writer) error {
 	return c.asAdmin(ctx, func(ctx context.Context, admin caller) error {
-		return c.printOrFail(w, deletedResult{c.ID}, admin.DeleteRecording(ctx, "", c.ID))
+		deletion, err := admin.DeleteRecording(ctx, "", c.ID)
+		return c.printOrFail(w, deletedRecording{deletedResult{c.ID}, deletion}, err)
 	})
+}
+
+type deletedRecording struct {
+	deletedResult
+	library.Deletion
+}
+
+func (r deletedRecording) Print(w io.Writer) {
+	if r.Erasing {
+		fmt.Fprintf(w, "%s is no longer served, and is being erased. Run this again to see whether that has ended.\n", r.Deleted)
+	} else {
+		r.deletedResult.Print(w)
+	}
 }
 
 type recordingExport struct {
@@ -130,6 +147,9 @@ type storageResult library.Storage
 
 func (r storageResult) Print(w io.Writer) {
 	lines(w, "Account", r.Account, "Recordings", r.Recordings, "Clips", r.Clips, "Length", length(r.Seconds), "Size", megabytes(r.Bytes), "Counted", r.CountedAt.Format(time.RFC3339))
+	if r.Unreadable > 0 {
+		lines(w, "Unreadable", r.Unreadable)
+	}
 }
 
 func (c recordingUsage) Run(ctx context.Context, w io.Writer) error {

@@ -37,7 +37,7 @@ func trimDemoRecordings(ctx context.Context, c *cluster.Cluster) error {
 	var total uint64
 	for _, r := range listed.Recordings {
 		if total += r.Bytes; err == nil && total > demoRecordingBytes {
-			err = admin.DeleteRecording(ctx, demoAccount, r.ID)
+			_, err = admin.DeleteRecording(ctx, demoAccount, r.ID)
 		}
 	}
 	return err

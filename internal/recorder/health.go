@@ -29,6 +29,8 @@ var (
 		Name: "tombola_recorder_spool_bytes", Help: "Segments that wait on this recorder's disk for the store."})
 	diskFailing = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "tombola_recorder_disk_failing", Help: "1 while overdue segments cannot be written to this recorder's disk."})
+	erasureFailing = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "tombola_recorder_erasure_failing", Help: "1 while the store refuses to erase some video that was deleted or has expired."})
 	spooledTotal = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "tombola_recorder_spooled_bytes_total", Help: "Bytes written to this recorder's disk, since they were not stored in time."})
 	storedBytes = promauto.NewCounter(prometheus.CounterOpts{
@@ -108,6 +110,9 @@ func (r *Recorder) Describe() *v1.Recorder {
 	behindSeconds.Set(float64(state.BehindMs) / 1000)
 	spoolBytes.Set(float64(state.SpooledBytes))
 	diskFailing.Set(float64(min(len(state.DiskFailure), 1)))
+	if erasureFailing.Set(0); r.Library.ErasureFailure() != nil {
+		erasureFailing.Set(1)
+	}
 	return state
 }
 

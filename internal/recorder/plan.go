@@ -128,6 +128,9 @@ func (v *view) stretchAt(c recording.Cursor) (_ playlist.Stretch, found bool) {
 func (p *plan) begin(last *recording.Head, first *segment, v *view) {
 	p.begins, p.private, p.lastListed = true, first.entry.Private, first.at
 	p.next = recording.Cursor{RestoreEpoch: first.epoch, Position: first.firstExpected}
+	if last != nil && last.EndUnknown() {
+		return // What was listed before this broadcast may well be in the last recording.
+	}
 	stretch, exact := v.stretchAt(first.cursor())
 	if exact {
 		p.next.Position = stretch.From
@@ -229,6 +232,14 @@ func leftFromBackup(head *recording.Head, queue []*segment) (n int) {
 		if epochIsRecorded || !seg.mayPredateRestore || seg.place != nowhere && !seg.entry.Gap() {
 			break
 		}
+		n++
+	}
+	return n
+}
+
+// mayBeStored counts the segments at the front of a queue whose bytes are nowhere, and that a recording which cannot be read may have.
+func mayBeStored(head *recording.Head, queue []*segment) (n int) {
+	for head != nil && head.EndUnknown() && n < len(queue) && queue[n].place == nowhere {
 		n++
 	}
 	return n

@@ -36,6 +36,8 @@ type storeFault struct {
 	packedPerSecond int
 	// unmounted puts an empty bucket in the store's place, and swapped another store of the same network.
 	unmounted, swapped bool
+	// failingReads has the error for each key that cannot be read.
+	failingReads *map[string]error
 }
 
 // A flakyStore is a bucket in memory.
@@ -169,6 +171,9 @@ func (c *storeClient) Read(ctx context.Context, key string, offset, length int64
 	}
 	if err := c.read(ctx); err != nil {
 		return nil, 0, err
+	}
+	if failing := c.store.count(new(int)).failingReads; failing != nil && (*failing)[key] != nil {
+		return nil, 0, (*failing)[key]
 	}
 	return c.store.mounted().Read(ctx, key, offset, length)
 }

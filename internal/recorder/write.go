@@ -83,12 +83,24 @@ func (r *Recorder) planNext(c *channel, tip recording.Tip) (recording.Tip, *plan
 		p.ends = gone.Manifest.Ready
 		return tip, p
 	}
-	c.drop(leftFromBackup(tip.Head, c.queue))
-	p := planPack(tip.Head, c.queue, &c.view, c.packSegments)
-	if last, _ := tip.Numbers(); p.begins {
-		tip = recording.Begin(recording.Ref{Channel: c.Channel, Number: last + 1}, p.private)
+	last := c.lastKnown(tip.Head)
+	c.drop(leftFromBackup(last, c.queue))
+	c.drop(mayBeStored(last, c.queue))
+	p := planPack(last, c.queue, &c.view, c.packSegments)
+	if number, _ := tip.Numbers(); p.begins {
+		tip = recording.Begin(recording.Ref{Channel: c.Channel, Number: number + 1}, p.private)
 	}
 	return tip, p
+}
+
+// lastKnown gives a head that cannot say where its recording ends the end that recorders remember, if any.
+func (c *channel) lastKnown(head *recording.Head) *recording.Head {
+	if head == nil || !head.EndUnknown() {
+		return head
+	}
+	known := *head
+	known.Next = c.stored
+	return &known
 }
 
 // freshTip returns one that the store itself has given or taken lately.
@@ -106,6 +118,9 @@ func (r *Recorder) freshTip(ctx context.Context, c *channel) (recording.Tip, err
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if tip.Head != nil && tip.Inaccessible && tip.Pack > 0 && !tip.After(c.tip.Numbers()) {
+		tip = c.tip // It was read or written here before the store stopped giving it.
+	}
 	c.setTip(tip, asked)
 	return c.tip, nil
 }

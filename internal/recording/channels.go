@@ -3,8 +3,8 @@ package recording
 import (
 	"context"
 	"iter"
+	"regexp"
 	"strconv"
-	"strings"
 )
 
 // Channels lists those of an account that have recordings or tombstones. With no account, it lists every account's.
@@ -16,16 +16,23 @@ func (s *Store) Channels(ctx context.Context, account string) iter.Seq2[Channel,
 	return func(yield func(Channel, error) bool) { s.channelsUnder(ctx, prefix, yield) }
 }
 
+// channelFolders matches the start of a channel's keys, up to its account, its name or its creation ID. Other folders are not Tombola's.
+var channelFolders = regexp.MustCompile(`^` + RecordingsPrefix + `(` + nameForm + `)/(?:(` + nameForm + `)/(?:([0-9a-f]{16})/)?)?$`)
+
 func (s *Store) channelsUnder(ctx context.Context, prefix string, yield func(Channel, error) bool) (more bool) {
-	if folders := strings.Split(strings.TrimPrefix(prefix, RecordingsPrefix), "/"); len(folders) > 3 {
-		creation, err := strconv.ParseUint(folders[2], 16, 64)
-		return err != nil || yield(Channel{folders[0], folders[1], creation}, nil)
-	}
 	for key, err := range s.keys(ctx, prefix) {
-		if err != nil {
+		switch folders := channelFolders.FindStringSubmatch(key); {
+		case err != nil:
 			return yield(Channel{}, err)
+		case folders == nil:
+			more = true
+		case folders[3] == "":
+			more = s.channelsUnder(ctx, key, yield)
+		default:
+			creation, _ := strconv.ParseUint(folders[3], 16, 64) // The pattern has checked it.
+			more = yield(Channel{folders[1], folders[2], creation}, nil)
 		}
-		if strings.HasSuffix(key, "/") && !s.channelsUnder(ctx, key, yield) {
+		if !more {
 			return false
 		}
 	}

@@ -3,6 +3,7 @@ package recording
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"iter"
 
@@ -34,7 +35,7 @@ func (r Ref) parentPrefix() string {
 
 // Clips lists a channel's, newest first.
 func (s *Store) Clips(ctx context.Context, channel Channel) iter.Seq2[Ref, error] {
-	return s.refsUnder(ctx, channel, Ref{channel, FirstClip}.parentPrefix())
+	return s.refsLike(ctx, Ref{channel, FirstClip})
 }
 
 // mp4Key changes with each withdrawal, since no object is ever replaced.
@@ -47,6 +48,11 @@ func (h *Head) mp4Key() string {
 		withdrawn = canon.Append(withdrawn, &w)
 	}
 	return h.Ref.prefix() + "video-" + proof.Sum(withdrawn).String() + ".mp4"
+}
+
+// MP4Tag tells a clip's MP4 of this size from any other that the clip has had.
+func (h *Head) MP4Tag(size int64) proof.Hash {
+	return proof.Sum(fmt.Appendln(nil, h.Manifest.ID, h.mp4Key(), size))
 }
 
 // RemoveMP4 is for that of a head which a later one has replaced.

@@ -1,9 +1,12 @@
 package recording
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -13,6 +16,8 @@ import (
 
 const (
 	deletesAtOnce = 16
+	// removalsOfOneKey allows for a listing that lags, and for a late write.
+	removalsOfOneKey = 3
 	// The reserve is room for ten tombstones in a store that is full. Each takes a whole block of a disk, and about 400 bytes of a bucket's quota.
 	reserveKey                             = "v1/reserve"
 	folderReserveBytes, bucketReserveBytes = 64 << 10, 4 << 10
@@ -24,24 +29,52 @@ type End struct {
 	LastListed playview.Time
 }
 
+// ErrKept reports a recording that can no longer be played, and whose bytes the store refuses to erase.
+var ErrKept = errors.New("the recording is no longer served, but the store refuses to erase it; recorders keep trying, so it goes once its lock has expired, or their key may delete it and its versions")
+
 // Delete replaces a recording's packs with a tombstone: one whose head says that it is deleted, and where the channel had come to.
 // So no recorder stores those segments again. A broadcast that is on air goes on in a new recording. It is safe to repeat.
-func (s *Store) Delete(ctx context.Context, ref Ref) error {
-	for {
-		head, err := s.Head(ctx, ref)
-		if err != nil {
+// It succeeds only once the packs are erased.
+func (s *Store) Delete(ctx context.Context, ref Ref) error { return s.DeleteAs(ctx, ref, "") }
+
+// DeleteAs is Delete for a caller that knows the recording's ID. The tombstone gets that if the recording cannot be read.
+func (s *Store) DeleteAs(ctx context.Context, ref Ref, id string) error {
+	for written := uint32(0); ; {
+		head, err := OrPlaceholder(s.Head(ctx, ref))
+		switch {
+		case err != nil:
 			return err
+		case head.Pack == 0:
+			return fmt.Errorf("%w: its packs cannot be listed", ErrInaccessible)
+		case head.Deleted && !head.Damaged, head.Inaccessible && head.Pack == written:
+			return s.erase(ctx, head)
 		}
-		if head.Deleted && !head.Damaged {
-			if s.OnDelete != nil {
-				s.OnDelete(Tip{Head: head})
-			}
-			return s.removeAll(ctx, ref, ref.packKey(head.Pack))
-		}
-		if err := s.writeTombstone(ctx, head); err != nil && !errors.Is(err, ErrExists) {
+		head.Manifest.ID = cmp.Or(head.Manifest.ID, id)
+		if err := s.writeTombstone(ctx, head); err == nil {
+			written = head.Pack + 1
+		} else if !errors.Is(err, ErrExists) {
 			return err
 		}
 	}
+}
+
+// erase removes all of a recording but its tombstone.
+func (s *Store) erase(ctx context.Context, tombstone *Head) error {
+	if s.OnDelete != nil {
+		s.OnDelete(Tip{Head: tombstone})
+	}
+	err := s.removeAll(ctx, tombstone.Ref, tombstone.Ref.packKey(tombstone.Pack))
+	if err == nil {
+		s.kept.Delete(tombstone.Ref)
+	}
+	return err
+}
+
+// Kept returns an ErrKept if the store refused to erase some of a deleted recording, at this process's last try or in one that goes on.
+func (s *Store) Kept(ref Ref) error {
+	kept, _ := s.kept.Load(ref)
+	err, _ := kept.(error)
+	return err
 }
 
 // AbandonClip deletes one that cannot be finished, and frees its reference. It fails with ErrExists if the clip has a later head.
@@ -67,7 +100,7 @@ func (s *Store) writeTombstone(ctx context.Context, head *Head) error {
 	if errors.Is(err, ErrFull) && s.remove(ctx, reserveKey) == nil {
 		err = s.createSmall(ctx, key, parts...)
 	}
-	if errors.Is(err, ErrFull) && s.removeKeys(ctx, head.olderPackKeys()) == nil {
+	if errors.Is(err, ErrFull) && s.removeKeys(ctx, head.Ref, head.olderPackKeys()) == nil {
 		err = s.createSmall(ctx, key, parts...)
 	}
 	return err
@@ -98,27 +131,52 @@ func (s *Store) Forget(ctx context.Context, ref Ref) error {
 	if err := s.Delete(ctx, ref); err != nil { // The tombstone goes last, or a pack that is left under it would bring the recording back.
 		return err
 	}
-	return errors.Join(s.removeAll(ctx, ref, ""), s.remove(ctx, ref.prefix()))
+	defer s.kept.Delete(ref)
+	if err := s.removeAll(ctx, ref, ""); !errors.Is(err, ErrKept) { // A tombstone is locked for longer than the video, and has none.
+		return err
+	}
+	return nil
 }
 
+// removeAll lists again until nothing is left, since a listing may have been cut short, and a late write may have landed.
 func (s *Store) removeAll(ctx context.Context, ref Ref, except string) error {
-	var keys []string
-	for key, err := range s.keys(ctx, ref.prefix()) {
-		if err != nil {
-			return err
-		}
-		if key != except {
+	for removed := map[string]int{}; ; {
+		var keys []string
+		for key, err := range s.keys(ctx, ref.prefix()) {
+			if err != nil {
+				return err
+			}
+			// A folder that stays is another tool's.
+			if key == except || strings.HasSuffix(key, "/") && removed[key] > 0 {
+				continue
+			}
+			if removed[key]++; removed[key] > removalsOfOneKey {
+				return fmt.Errorf("the store still lists %s, which it has deleted", key)
+			}
 			keys = append(keys, key)
 		}
+		if len(keys) == 0 {
+			return s.removeKeys(ctx, ref, []string{ref.prefix()})
+		}
+		if err := s.removeKeys(ctx, ref, keys); err != nil {
+			return err
+		}
 	}
-	return s.removeKeys(ctx, keys)
 }
 
-func (s *Store) removeKeys(ctx context.Context, keys []string) error {
+// removeKeys goes on past any that fails.
+func (s *Store) removeKeys(ctx context.Context, of Ref, keys []string) error {
 	var deletes errgroup.Group
 	deletes.SetLimit(deletesAtOnce)
 	for _, key := range keys {
-		deletes.Go(func() error { return s.remove(ctx, key) })
+		deletes.Go(func() error {
+			err := s.remove(ctx, key)
+			if isRefusal(err) {
+				err = fmt.Errorf("%w: %s: %w", ErrKept, key, err)
+				s.kept.Store(of, err)
+			}
+			return err
+		})
 	}
 	return deletes.Wait()
 }

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 
 	"golang.org/x/sync/semaphore"
@@ -26,17 +27,22 @@ func (f folder) path(key string) string { return filepath.Join(string(f), key) }
 
 func (f folder) list(prefix string) (keys []string, _ error) {
 	entries, err := os.ReadDir(f.path(prefix))
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
 		return nil, nil
 	}
 	for _, entry := range entries {
 		key := prefix + entry.Name()
-		if entry.IsDir() {
+		if entry.IsDir() || entry.Type() == fs.ModeSymlink && isFolder(f.path(key)) {
 			key += "/"
 		}
 		keys = append(keys, key)
 	}
 	return keys, err
+}
+
+func isFolder(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.IsDir()
 }
 
 type fileRange struct {
@@ -86,4 +92,10 @@ func (f folder) create(key string, body *io.SectionReader) error {
 	return err
 }
 
-func (f folder) remove(key string) error { return os.Remove(f.path(key)) }
+func (f folder) remove(key string) error {
+	if !strings.HasSuffix(key, "/") {
+		return os.Remove(f.path(key))
+	}
+	_ = syscall.Rmdir(f.path(key)) // It stays if it is not empty, or is a link or a mount point.
+	return nil
+}

@@ -18,15 +18,24 @@ var errNoPack = fmt.Errorf("%w: it has no pack", ErrNotFound)
 
 type listedPack struct {
 	number uint32
-	// followsHole says that the one before it is not listed.
-	followsHole bool
+	// afterUnlisted says that the one before it is not listed.
+	afterUnlisted bool
+}
+
+// followsHole also asks for the pack before by its name. A hole costs video, and a listing may only have been cut short.
+func (s *Store) followsHole(ctx context.Context, ref Ref, pack listedPack) (bool, error) {
+	if !pack.afterUnlisted {
+		return false, nil
+	}
+	exists, err := s.exists(ctx, ref.packKey(pack.number-1))
+	return !exists, err
 }
 
 // packs lists a recording's, newest first.
 func (s *Store) packs(ctx context.Context, ref Ref) iter.Seq2[listedPack, error] {
 	return func(yield func(listedPack, error) bool) {
 		var later uint32
-		for number, err := range s.numbers(ctx, ref.prefix(), packSuffix) {
+		for number, err := range s.numbers(ctx, ref.prefix(), packNumbers) {
 			if err != nil {
 				yield(listedPack{}, err)
 				return
@@ -51,14 +60,14 @@ func (s *Store) Head(ctx context.Context, ref Ref) (*Head, error) {
 // Tip returns a recording's head, with its open page unless it is closed.
 func (s *Store) Tip(ctx context.Context, ref Ref) (Tip, error) { return s.soundTip(ctx, ref, true) }
 
-// Newest returns the tip of a channel's newest recording. Its Head is nil if there is none.
+// Newest returns the tip of a channel's newest recording. Its Head is nil if there is none, and a placeholder if that is inaccessible.
 func (s *Store) Newest(ctx context.Context, channel Channel) (newest Tip, _ error) {
 	for ref, err := range s.Recordings(ctx, channel) {
 		if err != nil {
 			return Tip{}, err
 		}
 		tip, err := s.Tip(ctx, ref)
-		if errors.Is(err, errNoPack) {
+		if tip.Head, err = OrPlaceholder(tip.Head, err); errors.Is(err, errNoPack) {
 			continue
 		} else if err != nil {
 			return Tip{}, err
@@ -70,7 +79,7 @@ func (s *Store) Newest(ctx context.Context, channel Channel) (newest Tip, _ erro
 			newest = tip
 		}
 		// After one that has lost its place, the channel goes on from where it had come to before.
-		if newest.Next, newest.LastListed = tip.Next, tip.LastListed; !tip.Unreadable() || tip.Next != (Cursor{}) {
+		if newest.Next, newest.LastListed = tip.Next, tip.LastListed; !tip.Unreadable() || tip.Inaccessible || tip.Next != (Cursor{}) {
 			break
 		}
 	}
@@ -82,7 +91,7 @@ func (s *Store) soundTip(ctx context.Context, ref Ref, withOpenPage bool) (Tip, 
 	sound, newest, damaged := Tip{Head: &Head{Ref: ref, Deleted: true}}, uint32(0), false
 	for pack, err := range s.packs(ctx, ref) {
 		if err != nil {
-			return Tip{}, err
+			return Tip{}, s.headFailed(ref, newest, err)
 		}
 		newest = max(newest, pack.number)
 		tip, err := s.tipOf(ctx, ref, pack.number, withOpenPage)
@@ -90,10 +99,10 @@ func (s *Store) soundTip(ctx context.Context, ref Ref, withOpenPage bool) (Tip, 
 			damaged = true
 			continue
 		} else if err != nil {
-			return Tip{}, fmt.Errorf("read %s: %w", ref.packKey(pack.number), err)
+			return Tip{}, s.headFailed(ref, newest, fmt.Errorf("read %s: %w", ref.packKey(pack.number), err))
 		}
 		if orphan, err := s.isOrphan(ctx, tip.Head, pack); err != nil {
-			return Tip{}, err
+			return Tip{}, s.headFailed(ref, newest, err)
 		} else if !orphan {
 			sound = tip
 			break
@@ -117,13 +126,14 @@ func (s *Store) soundTip(ctx context.Context, ref Ref, withOpenPage bool) (Tip, 
 
 // isOrphan is false once a recording's end has been announced, since its last pack was sound then.
 func (s *Store) isOrphan(ctx context.Context, head *Head, pack listedPack) (bool, error) {
-	switch {
-	case !pack.followsHole, head.Deleted:
+	if head.Deleted {
 		return false, nil
-	case head.Manifest.Ready:
-		return s.exists(ctx, head.Ref.liveKey())
 	}
-	return true, nil
+	hole, err := s.followsHole(ctx, head.Ref, pack)
+	if err != nil || !hole || !head.Manifest.Ready {
+		return hole, err
+	}
+	return s.exists(ctx, head.Ref.liveKey())
 }
 
 // BeforeFirstEntry returns the recording with no pack.
@@ -158,7 +168,7 @@ func (s *Store) tipOf(ctx context.Context, ref Ref, pack uint32, withOpenPage bo
 }
 
 func (s *Store) warnOfDamage(key string, cause error) {
-	if _, known := s.damagedKeys.LoadOrStore(key, true); !known {
+	if _, known := s.loggedKeys.LoadOrStore(key, true); !known {
 		slog.Error("a pack in the store is damaged, so its recording goes on from the one before", "key", key, "error", cause)
 	}
 }
@@ -175,7 +185,7 @@ func (s *Store) headOf(ctx context.Context, ref Ref, pack uint32) (*Head, error)
 	// If the head reads, it is the number that is damaged. So a later format must have heads that fail here.
 	head, err := s.headAt(ctx, ref, at)
 	if errors.Is(err, ErrDamaged) && format != packFormat {
-		return nil, fmt.Errorf("it has format %d, and this build reads format %d", format, packFormat)
+		return nil, fmt.Errorf("%w: it has format %d, and this build reads format %d", ErrInaccessible, format, packFormat)
 	}
 	return head, err
 }

@@ -9,6 +9,8 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"path"
+	"slices"
 
 	"github.com/tombola-live/tombola/proof"
 )
@@ -105,11 +107,28 @@ func (s *Store) Probe(ctx context.Context) error {
 	case !errors.Is(err, ErrExists) && !errors.Is(err, ErrFull):
 		return explainS3(err)
 	}
-	if _, _, err := s.Objects.List(ctx, livePrefix, nil, 1); err != nil {
-		return explainS3(err)
+	if err := s.probeListing(ctx, errors.Is(err, ErrExists)); err != nil {
+		return err
 	}
 	if err := s.Objects.Remove(ctx, livePrefix+"probe"); !errors.Is(err, fs.ErrNotExist) {
 		return explainS3(err)
+	}
+	return nil
+}
+
+// probeListing looks for the label and the probe, with pages that have room for only one.
+func (s *Store) probeListing(ctx context.Context, hasProbe bool) error {
+	var keys []string
+	for page, err := range listPages(ctx, s.Objects.List, path.Dir(labelKey)+"/", 1, 1) {
+		if errors.Is(err, errBrokenListing) {
+			return MisconfiguredError{fmt.Errorf("%w; use a service that has ListObjectsV2", err)}
+		} else if err != nil {
+			return explainS3(err)
+		}
+		keys = append(keys, page.keys...)
+	}
+	if !slices.Contains(keys, labelKey) || hasProbe && !slices.Contains(keys, probeKey) {
+		return MisconfiguredError{errors.New("its listings leave out objects that it has; use a service whose listings are whole and up to date")}
 	}
 	return nil
 }

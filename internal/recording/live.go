@@ -34,7 +34,7 @@ func (s *Store) Live(ctx context.Context) (refs []Ref, err error) {
 		}
 		var r Ref
 		words := strings.ReplaceAll(strings.TrimPrefix(key, livePrefix), ".", " ")
-		if _, err := fmt.Sscanf(words+"\n", "%s %s %x %x\n", &r.Channel.Account, &r.Channel.Name, &r.Channel.CreationID, &r.Number); err == nil {
+		if _, err := fmt.Sscanf(words+"\n", "%s %s %x %x\n", &r.Channel.Account, &r.Channel.Name, &r.Channel.CreationID, &r.Number); err == nil && r.liveKey() == key {
 			refs = append(refs, r)
 		}
 	}

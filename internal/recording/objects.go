@@ -5,19 +5,14 @@ import (
 	"errors"
 	"io"
 	"io/fs"
-	"iter"
 	"time"
 )
 
 // A mount can come and go, and a proxy can answer in a service's place. So the store's label is read beside each request that
 // changes or lists something, and "nothing is there" is believed only if it is said twice, with the right label before and after.
 
-const (
-	// requestLimit ends any request but one for video.
-	requestLimit = 30 * time.Second
-	// A listing asks for few keys at first, since most callers want only the newest.
-	firstListing, largestListing = 4, 1000
-)
+// requestLimit ends any request but one for video.
+const requestLimit = 30 * time.Second
 
 // Errors of Objects.Create.
 var (
@@ -26,56 +21,50 @@ var (
 )
 
 // Objects are whatever folder or bucket is at a store's location. A key that is missing is fs.ErrNotExist.
+// A request that is not allowed is fs.ErrPermission, or a RefusedError.
 type Objects interface {
-	// List returns, in order, a page of what is directly under a prefix. The first page has no token, and the last no next.
+	// List returns a page of what is directly under a prefix. The first page has no token, and the last no next.
 	List(ctx context.Context, prefix string, token []byte, size int) (keys []string, next []byte, _ error)
 	// Read also returns the size of the whole. A negative length reads to the end.
 	Read(ctx context.Context, key string, offset, length int64) (_ io.ReadCloser, size int64, _ error)
 	// Create writes an object that outlasts a crash, all or nothing, unless its key is taken.
 	// Once it has returned, it no longer reads the parts.
 	Create(ctx context.Context, key string, parts [][]byte) error
-	// Remove also takes a prefix that has nothing under it.
+	// Remove succeeds only once an object's bytes are gone. Given a prefix, it removes only what List does not show:
+	// the folder if it is empty, and old versions.
 	Remove(ctx context.Context, key string) error
 }
 
-// keys lists what is directly under a prefix, in order.
-func (s *Store) keys(ctx context.Context, prefix string) iter.Seq2[string, error] {
-	return func(yield func(string, error) bool) {
-		var token []byte
-		for size := firstListing; ; size = min(16*size, largestListing) {
-			keys, next, err := s.listPage(ctx, prefix, token, size)
-			if err == nil && len(keys) == 0 {
-				keys, next, err = s.listPage(ctx, prefix, token, size)
-			}
-			if err != nil {
-				yield("", err)
-				return
-			}
-			for _, key := range keys {
-				if !yield(key, nil) {
-					return
-				}
-			}
-			if token = next; len(token) == 0 {
-				return
-			}
+// listPage implements pageReader.
+func (s *Store) listPage(ctx context.Context, prefix string, token []byte, size int) (keys []string, next []byte, err error) {
+	for range 2 {
+		err = s.confirmRefusal(ctx, func() (err error) {
+			limited, cancel := context.WithTimeout(ctx, requestLimit)
+			defer cancel()
+			keys, next, err = s.Objects.List(limited, prefix, token, size)
+			return err
+		})
+		if err == nil {
+			err = s.checkLabel(ctx)
+		}
+		if err != nil {
+			return nil, nil, err
+		}
+		if len(keys) > 0 {
+			break
 		}
 	}
-}
-
-func (s *Store) listPage(ctx context.Context, prefix string, token []byte, size int) (keys []string, next []byte, err error) {
-	limited, cancel := context.WithTimeout(ctx, requestLimit)
-	defer cancel()
-	if keys, next, err = s.Objects.List(limited, prefix, token, size); err != nil {
-		return nil, nil, err
-	}
-	return keys, next, s.checkLabel(ctx)
+	return keys, next, nil
 }
 
 // open reads no label if it finds the key, which came from a listing or from a head that has the bytes' hash.
 func (s *Store) open(ctx context.Context, key string, offset, length int64) (r io.ReadCloser, size int64, err error) {
 	for range 2 {
-		if r, size, err = s.Objects.Read(ctx, key, offset, length); !errors.Is(err, fs.ErrNotExist) {
+		err = s.confirmRefusal(ctx, func() (err error) {
+			r, size, err = s.Objects.Read(ctx, key, offset, length)
+			return err
+		})
+		if !errors.Is(err, fs.ErrNotExist) {
 			return r, size, err
 		}
 		if err := s.checkLabel(ctx); err != nil {

@@ -41,7 +41,10 @@ type Ref struct {
 	Number  uint32
 }
 
-var idForm = regexp.MustCompile(`^([a-z0-9_-]{1,64})\.([0-9a-f]{8})[0-9a-f]{16}$`)
+// nameForm is that of an account or a channel.
+const nameForm = `[a-z0-9_-]{1,64}`
+
+var idForm = regexp.MustCompile(`^(` + nameForm + `)\.([0-9a-f]{8})[0-9a-f]{16}$`)
 
 // newID makes the public name of a recording, which nobody can guess.
 func newID(ref Ref) string {
@@ -159,6 +162,8 @@ type Head struct {
 	Deleted bool
 	// Damaged says that the newest pack is, and that all else here is from an earlier one. It is not stored.
 	Damaged bool
+	// Inaccessible says that it is only a placeholder for one that cannot be read now. It is not stored.
+	Inaccessible bool
 	// Private says that its segments were listed while the channel was private.
 	Private bool
 	// InParts says that some were shown in parts, and so may yet be found wrong.
@@ -190,6 +195,11 @@ func (h *Head) Closed() bool { return h.Manifest.Ready || h.Deleted }
 
 // Unreadable reports whether damage has left no head that may be served. The recording then counts as deleted, though its packs are there.
 func (h *Head) Unreadable() bool { return h.Damaged && h.Manifest.ID == "" }
+
+// EndUnknown reports whether the head cannot say where its channel goes on, since it stands for one that could not be read.
+func (h *Head) EndUnknown() bool {
+	return h.Deleted && h.Next == Cursor{} && (h.Inaccessible || !h.Damaged)
+}
 
 // PageAtHand returns one of the newest pages if the head was made in this process, and otherwise nil.
 func (h *Head) PageAtHand(index int) []Entry { return h.pagesAtHand[index] }

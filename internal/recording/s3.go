@@ -1,8 +1,10 @@
 package recording
 
 import (
-	"cmp"
+	"bytes"
 	"context"
+	"crypto/md5"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -10,109 +12,183 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
-	"sync"
+	"sync/atomic"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
-	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
-	"gocloud.dev/blob"
-	"gocloud.dev/blob/s3blob"
-	"gocloud.dev/gcerrors"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 )
 
-const idleConnections = 256
-
-// openS3 uses only the key and the region that it is given. It asks no file, variable or metadata service for others.
-func openS3(u *url.URL, key Credentials) (*Store, error) {
-	query := u.Query()
-	for name := range query {
-		if name != "endpoint" && name != "region" {
-			return nil, fmt.Errorf("the URL has the parameter %q; it takes only endpoint and region", name)
-		}
-	}
-	if u.Host == "" {
-		return nil, errors.New("the URL names no bucket; write s3://BUCKET")
-	}
-	if key.AccessKey == "" || key.SecretKey == "" {
-		return nil, errors.New("an S3 store needs access_key and secret_key")
-	}
-	options := s3.Options{
-		Region:      cmp.Or(query.Get("region"), "us-east-1"),
-		Credentials: credentials.NewStaticCredentialsProvider(key.AccessKey, key.SecretKey, ""),
-		HTTPClient: awshttp.NewBuildableClient().WithTransportOptions(func(t *http.Transport) {
-			t.MaxIdleConns, t.MaxIdleConnsPerHost = idleConnections, idleConnections
-		}),
-		// Many services lack the newer checksums. TLS guards a request's bytes, or else their signed hash does.
-		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenRequired,
-		ResponseChecksumValidation: aws.ResponseChecksumValidationWhenRequired,
-	}
-	if endpoint := query.Get("endpoint"); endpoint != "" {
-		if !strings.HasPrefix(endpoint, "http://") && !strings.HasPrefix(endpoint, "https://") {
-			return nil, fmt.Errorf("the endpoint %q must begin with https:// or http://", endpoint)
-		}
-		options.BaseEndpoint, options.UsePathStyle = &endpoint, true
-	}
-	client := s3.New(options)
-	opened, err := s3blob.OpenBucket(context.Background(), client, u.Host, nil)
-	if err != nil {
-		return nil, err
-	}
-	prefix := strings.TrimPrefix(strings.Trim(u.Path, "/")+"/", "/")
-	return &Store{Objects: &bucket{blobs: blob.PrefixedBucket(opened, prefix), client: client, name: u.Host, prefix: prefix}}, nil
-}
+// archivedCode is the answer to a read of an object that is in a storage class such as Glacier.
+const archivedCode = "InvalidObjectState"
 
 // A bucket is a prefix of one at an S3 service.
 type bucket struct {
-	blobs          *blob.Bucket
-	client         *s3.Client
-	name, prefix   string
-	warnOfVersions sync.Once
+	client       *s3.Client
+	name, prefix string
+	// versioned is set once an answer has shown that the bucket keeps versions.
+	versioned atomic.Bool
+	// needsMD5 is set once the bucket has taken a write only with one, as Object Lock does. MD5 is too slow to compute for every bucket.
+	needsMD5 atomic.Bool
 }
 
 func (b *bucket) List(ctx context.Context, prefix string, token []byte, size int) (keys []string, next []byte, _ error) {
-	if token == nil {
-		token = blob.FirstPageToken
+	request := &s3.ListObjectsV2Input{
+		Bucket: &b.name, Prefix: new(b.prefix + prefix), Delimiter: new("/"), MaxKeys: new(int32(size)),
+		EncodingType: types.EncodingTypeUrl, // XML cannot carry every character that a key may have.
 	}
-	objects, next, err := b.blobs.ListPage(ctx, token, size, &blob.ListOptions{Prefix: prefix, Delimiter: "/"})
-	for _, object := range objects {
-		keys = append(keys, object.Key)
+	if token != nil {
+		request.ContinuationToken = new(string(token))
 	}
-	return keys, next, err
+	page, err := b.client.ListObjectsV2(ctx, request)
+	if err != nil {
+		return nil, nil, asRefusal(err)
+	}
+	add := func(listed *string) {
+		if key, ours := strings.CutPrefix(decodeKey(listed, page.EncodingType), b.prefix); ours {
+			keys = append(keys, key)
+		}
+	}
+	for _, object := range page.Contents {
+		add(object.Key)
+	}
+	for _, folder := range page.CommonPrefixes {
+		add(folder.Prefix)
+	}
+	if !aws.ToBool(page.IsTruncated) {
+		return keys, nil, nil
+	}
+	if next = []byte(aws.ToString(page.NextContinuationToken)); len(next) == 0 {
+		return nil, nil, fmt.Errorf("%w: a page that is not the last has no continuation token", errBrokenListing)
+	}
+	return keys, next, nil
+}
+
+func decodeKey(listed *string, encoding types.EncodingType) string {
+	if decoded, err := url.QueryUnescape(aws.ToString(listed)); err == nil && encoding == types.EncodingTypeUrl {
+		return decoded
+	}
+	return aws.ToString(listed)
 }
 
 func (b *bucket) Read(ctx context.Context, key string, offset, length int64) (io.ReadCloser, int64, error) {
-	r, err := b.blobs.NewRangeReader(ctx, key, offset, length, nil)
-	if statusOf(err) == http.StatusRequestedRangeNotSatisfiable { // It ends before the offset.
-		r, err = b.blobs.NewRangeReader(ctx, key, 0, 0, nil)
+	if length == 0 {
+		return b.readNothing(ctx, key)
 	}
-	if statusOf(err) == http.StatusRequestedRangeNotSatisfiable { // It is empty.
-		return http.NoBody, 0, nil
-	} else if err != nil {
+	request := &s3.GetObjectInput{Bucket: &b.name, Key: new(b.prefix + key)}
+	if length > 0 {
+		request.Range = new(fmt.Sprintf("bytes=%d-%d", offset, offset+length-1))
+	} else if offset > 0 {
+		request.Range = new(fmt.Sprintf("bytes=%d-", offset))
+	}
+	object, err := b.client.GetObject(ctx, request)
+	switch {
+	case statusOf(err) == http.StatusRequestedRangeNotSatisfiable: // It ends before the offset.
+		return b.readNothing(ctx, key)
+	case codeOf(err) == archivedCode:
+		return nil, 0, b.archived(ctx, key, err)
+	case err != nil:
 		return nil, 0, asNotExist(err)
 	}
-	return r, r.Size(), nil
-}
-
-func asNotExist(err error) error {
-	if gcerrors.Code(err) == gcerrors.NotFound {
-		return fs.ErrNotExist
+	b.noteVersion(object.VersionId)
+	if object.ContentRange == nil {
+		return cutRange(object.Body, offset, length)
 	}
-	return err
+	var first, last, size int64
+	if _, err := fmt.Sscanf(*object.ContentRange, "bytes %d-%d/%d", &first, &last, &size); err != nil || first != offset {
+		return nil, 0, errors.Join(fmt.Errorf("the store answered a read from byte %d with the range %q", offset, *object.ContentRange), object.Body.Close())
+	}
+	return object.Body, size, nil
 }
 
-// Create makes one request. s3blob would copy the bytes, and send a large pack in several requests, each of which is billed.
+// cutRange takes an answer that has the whole object. HTTP lets a proxy give that in place of any range.
+func cutRange(body io.ReadCloser, offset, length int64) (io.ReadCloser, int64, error) {
+	defer body.Close()
+	whole, err := io.ReadAll(body)
+	if err != nil {
+		return nil, 0, err
+	}
+	rest := whole[min(offset, int64(len(whole))):]
+	if length >= 0 {
+		rest = rest[:min(length, int64(len(rest)))]
+	}
+	return io.NopCloser(bytes.NewReader(rest)), int64(len(whole)), nil
+}
+
+func (b *bucket) readNothing(ctx context.Context, key string) (io.ReadCloser, int64, error) {
+	object, err := b.stat(ctx, key)
+	if err != nil {
+		return nil, 0, err
+	}
+	return http.NoBody, aws.ToInt64(object.ContentLength), nil
+}
+
+func (b *bucket) stat(ctx context.Context, key string) (*s3.HeadObjectOutput, error) {
+	object, err := b.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &b.name, Key: new(b.prefix + key)})
+	if err != nil {
+		return nil, asNotExist(err)
+	}
+	b.noteVersion(object.VersionId)
+	return object, nil
+}
+
+// archived adds the object's date, which can still be read, so that retention can erase it.
+func (b *bucket) archived(ctx context.Context, key string, cause error) error {
+	refusal := &RefusedError{Cause: cause}
+	if object, err := b.stat(ctx, key); err == nil {
+		refusal.Modified = aws.ToTime(object.LastModified)
+	}
+	return refusal
+}
+
+// Create makes one request, however large the object is.
 func (b *bucket) Create(ctx context.Context, key string, parts [][]byte) error {
-	body, release := joined(parts)
-	defer release()
-	_, err := b.client.PutObject(ctx, &s3.PutObjectInput{
-		Bucket: &b.name, Key: new(b.prefix + key), Body: body, ContentLength: new(body.Size()), IfNoneMatch: new("*"),
-	})
+	withMD5 := b.needsMD5.Load()
+	err := b.put(ctx, key, parts, withMD5)
+	if !withMD5 && statusOf(err) == http.StatusBadRequest {
+		err = b.put(ctx, key, parts, true)
+		b.needsMD5.CompareAndSwap(false, err == nil)
+	}
 	switch {
 	case statusOf(err) == http.StatusPreconditionFailed:
 		return ErrExists
 	case statusOf(err) == http.StatusInsufficientStorage, strings.HasSuffix(codeOf(err), "QuotaExceeded"):
 		return fmt.Errorf("%w: %w", ErrFull, err)
+	}
+	return err
+}
+
+func (b *bucket) put(ctx context.Context, key string, parts [][]byte, withMD5 bool) error {
+	body, release := joined(parts)
+	defer release()
+	request := &s3.PutObjectInput{Bucket: &b.name, Key: new(b.prefix + key), Body: body, ContentLength: new(body.Size()), IfNoneMatch: new("*")}
+	if withMD5 {
+		hash := md5.New()
+		for _, part := range parts {
+			hash.Write(part)
+		}
+		request.ContentMD5 = new(base64.StdEncoding.EncodeToString(hash.Sum(nil)))
+	}
+	object, err := b.client.PutObject(ctx, request)
+	if err == nil {
+		b.noteVersion(object.VersionId)
+	}
+	return err
+}
+
+func asNotExist(err error) error {
+	if statusOf(err) == http.StatusNotFound {
+		return fs.ErrNotExist
+	}
+	return asRefusal(err)
+}
+
+// asRefusal marks an answer that the service would give again.
+func asRefusal(err error) error {
+	switch statusOf(err) {
+	case http.StatusBadRequest, http.StatusForbidden, http.StatusMethodNotAllowed, http.StatusNotImplemented:
+		return &RefusedError{Cause: err}
 	}
 	return err
 }
@@ -130,17 +206,4 @@ func codeOf(err error) string {
 		return coded.ErrorCode()
 	}
 	return ""
-}
-
-// explainS3 names the setting that a refusal points to.
-func explainS3(err error) error {
-	switch statusOf(err) {
-	case http.StatusUnauthorized, http.StatusForbidden:
-		return MisconfiguredError{fmt.Errorf("it refuses the key; check access_key and secret_key, and that they may read, write, list and delete: %w", err)}
-	case http.StatusNotFound:
-		return MisconfiguredError{fmt.Errorf("there is no such bucket: %w", err)}
-	case http.StatusMovedPermanently, http.StatusBadRequest:
-		return MisconfiguredError{fmt.Errorf("it refuses the request; check the URL's bucket, region and endpoint: %w", err)}
-	}
-	return err
 }

@@ -7,12 +7,8 @@ import (
 	"fmt"
 	"io"
 	"iter"
-	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
-	"time"
 
 	"github.com/tombola-live/tombola/proof"
 )
@@ -21,9 +17,6 @@ const (
 	// RecordingsPrefix begins the key of every pack. It goes on with ACCOUNT/CHANNEL/CREATION/.
 	RecordingsPrefix = "v1/recordings/"
 	packSuffix       = ".pack"
-	// A network mount gives I/O errors while its server is away. Only those that last this long mean a bad sector.
-	// A pack that is given up is lost for good, so this is well beyond the ten minutes for which a store may be down.
-	unreadablePatience = 30 * time.Minute
 )
 
 // A Store holds recordings in a folder or an S3 bucket. Any goroutine may call it.
@@ -39,10 +32,12 @@ type Store struct {
 	Sign func(*proof.Manifest)
 
 	expected atomic.Pointer[Label]
-	// damagedKeys has those that have been logged.
-	damagedKeys sync.Map
-	// unreadableSince has the time of the first I/O error of each packRange that has not been read since.
-	unreadableSince sync.Map
+	order    listingOrder
+	failing  failingReads
+	// loggedKeys has those whose trouble has been logged.
+	loggedKeys sync.Map
+	// kept has the error of each deleted recording, by its Ref, that the store refused to erase at the last try.
+	kept sync.Map
 }
 
 // Prefix begins the keys of the channel's recordings.
@@ -50,34 +45,26 @@ func (c Channel) Prefix() string {
 	return fmt.Sprintf("%s%s/%s/%016x/", RecordingsPrefix, c.Account, c.Name, c.CreationID)
 }
 
-// Numbers are inverted in keys, so that a listing begins with the newest.
-func (r Ref) prefix() string { return fmt.Sprintf("%s%08x/", r.parentPrefix(), ^r.Number) }
-func (r Ref) packKey(pack uint32) string {
-	return fmt.Sprintf("%s%08x%s", r.prefix(), ^pack, packSuffix)
-}
+func (r Ref) prefix() string             { return r.parentPrefix() + r.numbering().name(r.Number) }
+func (r Ref) packKey(pack uint32) string { return r.prefix() + packNumbers.name(pack) }
 
-// numbers lists the recordings or the packs under a prefix, newest first. It passes over what an interrupted write leaves:
-// a draft in a folder, and in MinIO an empty prefix with the pack's name.
-func (s *Store) numbers(ctx context.Context, prefix, suffix string) iter.Seq2[uint32, error] {
-	return func(yield func(uint32, error) bool) {
-		for key, err := range s.keys(ctx, prefix) {
-			inverted, notNumber := strconv.ParseUint(strings.TrimSuffix(strings.TrimPrefix(key, prefix), suffix), 16, 32)
-			if (err != nil || notNumber == nil) && !yield(^uint32(inverted), err) {
-				return
-			}
-		}
+func (r Ref) numbering() numbering {
+	if r.IsClip() {
+		return clipNumbers
 	}
+	return recordingNumbers
 }
 
 // Recordings lists a channel's, newest first. Deleted ones are among them until they are forgotten.
 func (s *Store) Recordings(ctx context.Context, channel Channel) iter.Seq2[Ref, error] {
-	return s.refsUnder(ctx, channel, channel.Prefix())
+	return s.refsLike(ctx, Ref{channel, 1})
 }
 
-func (s *Store) refsUnder(ctx context.Context, channel Channel, prefix string) iter.Seq2[Ref, error] {
+// refsLike lists the recordings or the clips of the first one's channel.
+func (s *Store) refsLike(ctx context.Context, first Ref) iter.Seq2[Ref, error] {
 	return func(yield func(Ref, error) bool) {
-		for number, err := range s.numbers(ctx, prefix, "/") {
-			if !yield(Ref{channel, number}, err) {
+		for number, err := range s.numbers(ctx, first.parentPrefix(), first.numbering()) {
+			if !yield(Ref{first.Channel, number}, err) {
 				return
 			}
 		}
@@ -93,7 +80,7 @@ func (s *Store) Page(ctx context.Context, head *Head, index int) ([]Entry, error
 		return entries, nil
 	}
 	entries, err := s.readPage(ctx, head, index)
-	if isLost(err) && index < head.FullPages() {
+	if cannotBeRead(err) && index < head.FullPages() {
 		if copied, copyErr := s.readPageCopy(ctx, head, index); !isLost(copyErr) {
 			return copied, copyErr
 		}
@@ -121,22 +108,6 @@ func (s *Store) Open(ctx context.Context, ref Ref, b Blob) (io.ReadCloser, error
 		return nil, errors.Join(fmt.Errorf("%w: its pack is cut short", ErrDamaged), r.Close())
 	}
 	return r, err
-}
-
-type packRange struct {
-	Ref
-	Location
-}
-
-// read takes an I/O error that lasts for damage.
-func (s *Store) read(ctx context.Context, ref Ref, at Location) ([]byte, error) {
-	data, err := s.readRange(ctx, ref, at)
-	if !errors.Is(err, syscall.EIO) || s.checkLabel(ctx) != nil {
-		s.unreadableSince.Delete(packRange{ref, at})
-	} else if since, _ := s.unreadableSince.LoadOrStore(packRange{ref, at}, time.Now()); time.Since(since.(time.Time)) > unreadablePatience {
-		err = fmt.Errorf("%w: %w", ErrDamaged, err)
-	}
-	return data, err
 }
 
 func (s *Store) readRange(ctx context.Context, ref Ref, at Location) ([]byte, error) {
@@ -171,14 +142,17 @@ func (s *Store) Write(ctx context.Context, pack *Pack) error {
 			return ErrExists
 		case newest.number < pack.Pack:
 			return errNotListed
-		case newest.followsHole && pack.Ref.IsClip():
-			return errStoreWentBack
-		case newest.followsHole: // The mark may have gone too.
-			return cmp.Or(s.MarkLive(ctx, pack.Ref), errStoreWentBack)
-		default:
-			s.copyFullPages(ctx, pack.Head)
-			return nil
 		}
+		switch hole, err := s.followsHole(ctx, pack.Ref, newest); {
+		case err != nil:
+			return err
+		case hole && pack.Ref.IsClip():
+			return errStoreWentBack
+		case hole: // The mark may have gone too.
+			return cmp.Or(s.MarkLive(ctx, pack.Ref), errStoreWentBack)
+		}
+		s.copyFullPages(ctx, pack.Head)
+		return nil
 	}
 	return errNotListed
 }

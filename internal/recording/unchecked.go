@@ -62,7 +62,7 @@ func (s *Store) WrittenAtLeast(ctx context.Context, h *Head) (uint64, error) {
 }
 
 func unlessLost(err error) error {
-	if isLost(err) {
+	if cannotBeRead(err) {
 		return nil
 	}
 	return err

@@ -45,7 +45,7 @@ func (s *Server) routeRecordings() {
 			return s.admin.Recordings(ctx, token.Account, in.Name, manage.Page{After: in.After, Limit: in.Limit})
 		})
 	route(s, call{"getRecording", "GET /v1/recordings/{id}", ScopeRead, "Show a recording", 0}, s.getRecording)
-	routeDeletion(s, call{"deleteRecording", "DELETE /v1/recordings/{id}", ScopeChannels, "Delete a recording. If it is live, a new one begins", 0}, s.deleteRecording)
+	register(s, call{"deleteRecording", "DELETE /v1/recordings/{id}", ScopeChannels, "Delete a recording. If it is live, a new one begins", http.StatusNoContent}, s.deleteRecording)
 	route(s, call{"createClip", "POST /v1/clips", ScopeChannels, "Copy a part of a recording, as a playlist and an MP4", http.StatusCreated},
 		func(ctx context.Context, token Token, in *body[manage.NewClip]) (manage.Recording, error) {
 			return s.admin.NewClip(ctx, token.Account, in.Body)
@@ -55,7 +55,7 @@ func (s *Server) routeRecordings() {
 			return s.admin.Clips(ctx, token.Account, in.Name, manage.Page{After: in.After, Limit: in.Limit})
 		})
 	route(s, call{"getClip", "GET /v1/clips/{id}", ScopeRead, "Show a clip", 0}, s.getRecording)
-	routeDeletion(s, call{"deleteClip", "DELETE /v1/clips/{id}", ScopeChannels, "Delete a clip", 0}, s.deleteRecording)
+	register(s, call{"deleteClip", "DELETE /v1/clips/{id}", ScopeChannels, "Delete a clip", http.StatusNoContent}, s.deleteRecording)
 	route(s, call{"getStorage", "GET /v1/accounts/{name}/storage", ScopeRead, "Sum up an account's recordings and clips", 0},
 		func(ctx context.Context, token Token, in *Named) (library.Storage, error) {
 			account, err := token.reach(in.Name)
@@ -74,9 +74,16 @@ func (s *Server) getRecording(ctx context.Context, token Token, in *recordingPat
 	return described, err
 }
 
-func (s *Server) deleteRecording(ctx context.Context, token Token, in *recordingPath) error {
+// A deletionReply has no body. Its status is 202 while the store is still erasing.
+type deletionReply struct{ Status int }
+
+func (s *Server) deleteRecording(ctx context.Context, token Token, in *recordingPath) (*deletionReply, error) {
 	if err := in.checkKind(); err != nil {
-		return err
+		return nil, err
 	}
-	return s.admin.DeleteRecording(ctx, token.Account, in.ID)
+	deletion, err := s.admin.DeleteRecording(ctx, token.Account, in.ID)
+	if deletion.Erasing {
+		return &deletionReply{http.StatusAccepted}, err
+	}
+	return &deletionReply{http.StatusNoContent}, err
 }

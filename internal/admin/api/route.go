@@ -17,6 +17,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/recording"
 	"github.com/tombola-live/tombola/internal/recording/library"
 )
 
@@ -160,6 +161,9 @@ func explain(err error) error {
 	}
 	if errors.As(err, new(library.InvalidError)) {
 		return huma.Error422UnprocessableEntity(err.Error())
+	}
+	if errors.Is(err, recording.ErrKept) || errors.Is(err, recording.ErrInaccessible) || errors.Is(err, recording.ErrDamaged) {
+		return huma.Error409Conflict(err.Error())
 	}
 	if errors.Is(err, library.ErrUnavailable) {
 		slog.Warn("no answer from the recorders", "error", err)

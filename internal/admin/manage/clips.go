@@ -16,13 +16,13 @@ import (
 // Clips is one page of them.
 type Clips struct {
 	Clips []Recording `json:"clips"`
-	Next  string      `json:"next,omitempty" doc:"The after of the next page, if there is one."`
+	PageEnd
 }
 
 // Clips lists a channel's, newest first.
 func (c Client) Clips(ctx context.Context, account, channel string, page Page) (Clips, error) {
 	listed, err := c.listRecordings(ctx, account, channel, page, true)
-	return Clips{listed.Recordings, listed.Next}, err
+	return Clips{listed.Recordings, listed.PageEnd}, err
 }
 
 // A NewClip names a recording or a channel, and a part of it.

@@ -34,6 +34,7 @@ func TestItsOwnerCanDeleteADamagedRecording(t *testing.T) {
 		Client:   &client.Client{LedgerServiceClient: ledgerWithNews{}},
 		Recorded: recordingtest.Serve(t, recordingtest.Handler(recordingtest.NewLibrary(store, store, nil), proof.RoleAdmin)),
 	}
-	require.NoError(t, admin.DeleteRecording(t.Context(), "", id))
+	_, err := admin.DeleteRecording(t.Context(), "", id)
+	require.NoError(t, err)
 	require.NoFileExists(t, pack)
 }

@@ -42,7 +42,13 @@ func describeRecording(s library.Summary, gateways addresses) Recording {
 // Recordings is one page of them.
 type Recordings struct {
 	Recordings []Recording `json:"recordings"`
-	Next       string      `json:"next,omitempty" doc:"The after of the next page, if there is one."`
+	PageEnd
+}
+
+// A PageEnd follows a page of recordings or clips.
+type PageEnd struct {
+	Unreadable int    `json:"unreadable,omitempty" doc:"How many this page leaves out, because the store has archived them or they are damaged."`
+	Next       string `json:"next,omitempty" doc:"The after of the next page, if there is one."`
 }
 
 func inStore(c *pb.Channel) recording.Channel {
@@ -63,17 +69,21 @@ func (c Client) listRecordings(ctx context.Context, account, channel string, pag
 	if err != nil || !money.WasEverRecorded(listed.Channels[0].Settings) {
 		return result, err
 	}
-	request := library.ListRequest{Channel: inStore(listed.Channels[0]), After: page.After, Limit: math.MaxInt32, Clips: clips}
+	request := library.ListRequest{Channel: inStore(listed.Channels[0]), After: page.After, Limit: math.MaxInt32, Clips: clips, WithUnreadable: true}
 	if page.Limit > 0 {
 		request.Limit = int(page.Limit) + 1 // One more shows whether there is another page.
 	}
 	summaries, err := c.Recorded.List(ctx, request)
-	if len(summaries) == request.Limit {
-		summaries, result.Next = summaries[:page.Limit], summaries[page.Limit-1].ID
-	}
 	gateways := c.addresses(ctx, listed.Gateways)
 	for _, s := range summaries {
-		result.Recordings = append(result.Recordings, describeRecording(s, gateways))
+		switch shown := len(result.Recordings); {
+		case shown > 0 && shown == int(page.Limit):
+			result.Next = result.Recordings[shown-1].ID
+		case s.Unreadable():
+			result.Unreadable++
+		default:
+			result.Recordings = append(result.Recordings, describeRecording(s, gateways))
+		}
 	}
 	return result, err
 }
@@ -83,7 +93,7 @@ func (c Client) Recording(ctx context.Context, account, id string) (Recording, l
 	name := library.Recording{ID: id}
 	described, err := c.findRecording(ctx, account, &name)
 	if errors.Is(err, recording.ErrNotFound) || connect.CodeOf(err) == connect.CodeNotFound {
-		err = refuse(connect.CodeNotFound, "there is no recording %.100q", id)
+		err = errNoRecording(id)
 	}
 	return described, name, err
 }
@@ -107,12 +117,22 @@ func (c Client) findRecording(ctx context.Context, account string, name *library
 }
 
 // DeleteRecording deletes one for good. If it is live, the broadcast goes on in a new one.
-func (c Client) DeleteRecording(ctx context.Context, account, id string) error {
-	_, name, err := c.Recording(ctx, account, id)
-	if err != nil && !errors.Is(err, recording.ErrDamaged) {
-		return err
+// A repeat finds no such recording only once the store has erased it.
+func (c Client) DeleteRecording(ctx context.Context, account, id string) (library.Deletion, error) {
+	_, name, unseen := c.Recording(ctx, account, id)
+	if name.Channel.Name == "" || errors.Is(unseen, library.ErrUnavailable) {
+		return library.Deletion{}, unseen
 	}
-	return c.Recorded.Delete(ctx, name)
+	deletion, err := c.Recorded.Delete(ctx, name)
+	wasGone := connect.CodeOf(unseen) == connect.CodeNotFound && err == nil && !deletion.Erasing
+	if wasGone || errors.Is(err, recording.ErrNotFound) {
+		err = errNoRecording(id)
+	}
+	return deletion, err
+}
+
+func errNoRecording(id string) error {
+	return refuse(connect.CodeNotFound, "there is no recording %.100q", id)
 }
 
 // Storage sums up an account's recordings.

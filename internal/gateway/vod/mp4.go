@@ -27,7 +27,11 @@ func (route *Route) serveMP4(r *viewers.Request, of library.Recording) error {
 	if err := reader.fetch(0); err != nil {
 		return err
 	}
-	return r.Send(viewers.Answer{Kind: route.briefIfWithdrawable(mp4, of.Channel.Name, &reader.piece), Public: !reader.piece.Private, Content: io.NewSectionReader(reader, 0, reader.piece.Size)})
+	first := reader.piece
+	if first.Hash != nil && (!first.Private || r.HasToken()) {
+		r.ResponseHeader().Set("Etag", `"`+first.Hash.String()+`"`) // A browser resumes a download only if it has one.
+	}
+	return r.Send(viewers.Answer{Kind: route.briefIfWithdrawable(mp4, of.Channel.Name, &first), Public: !first.Private, Content: io.NewSectionReader(reader, 0, first.Size)})
 }
 
 func (m *mp4Reader) fetch(offset int64) (err error) {
@@ -48,10 +52,10 @@ func (m *mp4Reader) ReadAt(p []byte, offset int64) (n int, _ error) {
 	for n < len(p) {
 		at := offset + int64(n)
 		if at < m.request.Offset || at >= m.request.Offset+int64(len(m.piece.Body)) {
-			size := m.piece.Size
+			size, tag := m.piece.Size, m.piece.Hash
 			if err := m.fetch(at); err != nil {
 				return n, err
-			} else if m.piece.Size != size {
+			} else if m.piece.Size != size || tag != nil && m.piece.Hash != nil && *tag != *m.piece.Hash {
 				return n, errors.New("the clip's MP4 has been made anew, without video that was withdrawn")
 			}
 		}

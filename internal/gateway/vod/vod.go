@@ -41,10 +41,11 @@ var (
 )
 
 var (
-	errNotFound    = viewers.RefuseEverywhere(http.StatusNotFound, "there is no such recording, or it has no such file; start from index.m3u8")
-	errNotRecorded = viewers.RefuseEverywhere(http.StatusNotFound, "the channel is not being recorded now")
-	errDamaged     = viewers.Refuse(http.StatusInternalServerError, library.ErrDamaged.Error())
-	errNoRecorder  = viewers.Refuse(http.StatusServiceUnavailable, "no recorder could read the recording in time; try again")
+	errNotFound     = viewers.RefuseEverywhere(http.StatusNotFound, "there is no such recording, or it has no such file; start from index.m3u8")
+	errNotRecorded  = viewers.RefuseEverywhere(http.StatusNotFound, "the channel is not being recorded now")
+	errDamaged      = viewers.Refuse(http.StatusInternalServerError, library.ErrDamaged.Error())
+	errInaccessible = viewers.Refuse(http.StatusInternalServerError, recording.ErrInaccessible.Error())
+	errNoRecorder   = viewers.Refuse(http.StatusServiceUnavailable, "no recorder could read the recording in time; try again")
 )
 
 var acceptsGzip = regexp.MustCompile(`(?i)(^|,)\s*gzip\s*(,|$|;\s*q=(1|0\.\d*[1-9]))`)
@@ -128,6 +129,8 @@ func (route *Route) explain(r *viewers.Request, err error) error {
 		return errNotFound
 	case errors.Is(err, library.ErrDamaged):
 		return errDamaged
+	case errors.Is(err, recording.ErrInaccessible):
+		return errInaccessible
 	case errors.As(err, new(library.InvalidError)):
 		return viewers.RefuseEverywhere(http.StatusUnprocessableEntity, err.Error())
 	case errors.Is(err, library.ErrUnavailable):

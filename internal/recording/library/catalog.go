@@ -10,9 +10,6 @@ import (
 	"github.com/tombola-live/tombola/internal/recording"
 )
 
-// deletePoll is how often a deletion that takes long looks whether it can answer.
-const deletePoll = 200 * time.Millisecond
-
 // A Summary describes a recording or a clip to its owner.
 type Summary struct {
 	ID           string    `json:"id"`
@@ -57,6 +54,12 @@ func (l *Library) summarizeWithMP4(ctx context.Context, head *recording.Head) Su
 // Live reports whether the recording may still grow.
 func (s Summary) Live() bool { return s.State == "live" }
 
+// unreadableState is that of a Summary which says only that a recording is there, and is archived or damaged.
+const unreadableState = "unreadable"
+
+// Unreadable reports whether the summary stands for a recording that cannot be described.
+func (s Summary) Unreadable() bool { return s.State == unreadableState }
+
 // A ListRequest asks for a channel's newest recordings, or for those that are older than the one with the ID After.
 type ListRequest struct {
 	Channel recording.Channel `json:"channel"`
@@ -64,6 +67,8 @@ type ListRequest struct {
 	Limit   int               `json:"limit"`
 	// Clips asks for those in place of recordings.
 	Clips bool `json:"clips"`
+	// WithUnreadable asks for Unreadable summaries too. They do not count toward the limit.
+	WithUnreadable bool `json:"with_unreadable"`
 }
 
 func (l *Library) list(ctx context.Context, r ListRequest) (summaries []Summary, _ error) {
@@ -71,11 +76,13 @@ func (l *Library) list(ctx context.Context, r ListRequest) (summaries []Summary,
 	if _, after, ok := recording.ParseID(r.After); ok {
 		refs = slices.DeleteFunc(refs, func(ref recording.Ref) bool { return ref.Number >= after })
 	}
-	for err == nil && len(refs) > 0 && len(summaries) < r.Limit {
-		count := min(r.Limit-len(summaries), len(refs))
+	for wanted := r.Limit; err == nil && len(refs) > 0 && wanted > 0; {
+		count := min(wanted, len(refs))
 		err = l.eachHead(ctx, refs[:count], func(head *recording.Head) error {
 			if isVisible(head) {
-				summaries = append(summaries, l.summarizeWithMP4(ctx, head))
+				summaries, wanted = append(summaries, l.summarizeWithMP4(ctx, head)), wanted-1
+			} else if head.Unreadable() && r.WithUnreadable {
+				summaries = append(summaries, Summary{State: unreadableState})
 			}
 			return nil
 		})
@@ -119,7 +126,7 @@ func (l *Library) newestHead(ctx context.Context, channel recording.Channel) (*r
 	switch tip, err := l.store.Newest(ctx, channel); {
 	case err != nil:
 		return nil, err
-	case tip.Head == nil:
+	case tip.Head == nil, tip.Inaccessible:
 		return nil, recording.ErrNotFound
 	default:
 		return l.reader.Head(ctx, tip.Ref)
@@ -141,44 +148,45 @@ func (l *Library) refsOf(ctx context.Context, channel recording.Channel, clips b
 	return refs, nil
 }
 
-// eachHead visits them in order, and reads several at once.
-func (l *Library) eachHead(ctx context.Context, refs []recording.Ref, visit func(*recording.Head) error) error {
+// eachHead visits them in order, and reads several at once. It goes on past one that fails, unless no head of a batch can be read.
+func (l *Library) eachHead(ctx context.Context, refs []recording.Ref, visit func(*recording.Head) error) (failure error) {
 	for batch := range slices.Chunk(refs, readsAtOnce) {
 		heads, err := l.readHeads(ctx, batch)
-		for i := 0; err == nil && i < len(heads); i++ {
-			err = visit(heads[i])
+		if failure = cmp.Or(failure, err); err != nil && len(heads) == 0 {
+			break
 		}
-		if err != nil {
-			return err
+		for _, head := range heads {
+			failure = cmp.Or(failure, visit(head))
 		}
 	}
-	return nil
+	return failure
 }
 
 // everyHead visits a channel's recordings and then its clips. newest is set for the first of each.
-func (l *Library) everyHead(ctx context.Context, channel recording.Channel, visit func(head *recording.Head, newest bool) error) error {
+func (l *Library) everyHead(ctx context.Context, channel recording.Channel, visit func(head *recording.Head, newest bool) error) (failure error) {
 	for _, clips := range []bool{false, true} {
 		refs, err := l.refsOf(ctx, channel, clips)
-		if err == nil {
-			err = l.eachHead(ctx, refs, func(head *recording.Head) error { return visit(head, head.Ref == refs[0]) })
-		}
-		if err != nil {
-			return err
-		}
+		visited := 0
+		failure = cmp.Or(failure, err, l.eachHead(ctx, refs, func(head *recording.Head) error {
+			visited++
+			return visit(head, visited == 1)
+		}))
 	}
-	return nil
+	return failure
 }
 
-// readHeads leaves out any recording that has been forgotten since it was listed.
+// readHeads returns all that it could read, even if it fails, with placeholders for those that are inaccessible.
+// It leaves out any recording that has been forgotten since it was listed.
 func (l *Library) readHeads(ctx context.Context, refs []recording.Ref) ([]*recording.Head, error) {
-	heads, err := readAll(ctx, len(refs), func(ctx context.Context, i int) (*recording.Head, error) {
-		head, err := l.reader.Head(ctx, refs[i])
-		if errors.Is(err, recording.ErrNotFound) {
-			return nil, nil
+	failures := make([]error, len(refs))
+	heads, _ := readAll(ctx, len(refs), func(ctx context.Context, i int) (*recording.Head, error) {
+		head, err := recording.OrPlaceholder(l.reader.Head(ctx, refs[i]))
+		if !errors.Is(err, recording.ErrNotFound) {
+			failures[i] = err
 		}
-		return head, err
+		return head, nil
 	})
-	return slices.DeleteFunc(heads, func(h *recording.Head) bool { return h == nil }), err
+	return slices.DeleteFunc(heads, func(h *recording.Head) bool { return h == nil }), cmp.Or(failures...)
 }
 
 func (l *Library) describe(ctx context.Context, r Recording) (Summary, error) {
@@ -187,29 +195,4 @@ func (l *Library) describe(ctx context.Context, r Recording) (Summary, error) {
 		return Summary{}, err
 	}
 	return l.summarizeWithMP4(ctx, head), nil
-}
-
-// delete returns once the recording can no longer be read. Its packs may take longer to go, and a sweep removes any that are left.
-func (l *Library) delete(ctx context.Context, r Recording) (none struct{}, _ error) {
-	head, err := l.headOrTombstone(ctx, r.Channel, r.ID, 0)
-	switch {
-	case err == nil && head.Unreadable():
-		return none, l.store.Delete(ctx, head.Ref)
-	case err != nil || head.Deleted:
-		return none, err
-	}
-	done, ref := make(chan error, 1), head.Ref
-	go func() { done <- l.store.Delete(context.WithoutCancel(ctx), ref) }()
-	for err == nil && !head.Deleted {
-		select {
-		case err = <-done:
-		case <-ctx.Done():
-			err = ctx.Err()
-		case <-time.After(deletePoll):
-		}
-		if err == nil {
-			head, err = l.headOrTombstone(ctx, r.Channel, r.ID, 0)
-		}
-	}
-	return none, err
 }

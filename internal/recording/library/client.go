@@ -87,10 +87,9 @@ func (c *Client) Describe(ctx context.Context, r Recording) (Summary, error) {
 	return call(ctx, c, r.Channel.Name, describeCall, r, readJSON[Summary])
 }
 
-// Delete is safe to repeat.
-func (c *Client) Delete(ctx context.Context, r Recording) error {
-	_, err := call(ctx, c, r.Channel.Name, deleteCall, r, readJSON[struct{}])
-	return err
+// Delete is safe to repeat. It fails with recording.ErrKept if the store refuses to erase the recording.
+func (c *Client) Delete(ctx context.Context, r Recording) (Deletion, error) {
+	return call(ctx, c, r.Channel.Name, deleteCall, r, readJSON[Deletion])
 }
 
 // NewClip returns once the clip is ready.
@@ -146,6 +145,10 @@ func errorOf(response *http.Response) error {
 		return recording.ErrNotFound
 	case http.StatusConflict:
 		return ErrDamaged
+	case http.StatusLocked:
+		return recording.ErrKept
+	case http.StatusFailedDependency:
+		return recording.ErrInaccessible
 	case http.StatusTooManyRequests:
 		return unableError(bytes.TrimSpace(text))
 	case http.StatusUnprocessableEntity:
@@ -156,7 +159,8 @@ func errorOf(response *http.Response) error {
 
 // isAnswer tells a result that every recorder would give from one recorder's trouble.
 func isAnswer(err error) bool {
-	return err == nil || errors.Is(err, recording.ErrNotFound) || errors.Is(err, ErrDamaged) || errors.As(err, new(InvalidError))
+	return err == nil || errors.Is(err, recording.ErrNotFound) || errors.Is(err, ErrDamaged) || errors.Is(err, recording.ErrKept) ||
+		errors.As(err, new(InvalidError))
 }
 
 type outcome[T any] struct {
@@ -187,6 +191,9 @@ func firstAnswer[T any](ctx context.Context, addresses []string, patience time.D
 		}
 		causes = append(causes, o.err)
 	}
+	if errors.Is(errors.Join(causes...), recording.ErrInaccessible) {
+		return none, recording.ErrInaccessible // No other recorder's key could read it either.
+	}
 	return none, fmt.Errorf("%w: %w", ErrUnavailable, errors.Join(causes...))
 }
 
@@ -201,7 +208,7 @@ func keepAsking[T any](ctx context.Context, address string, ask func(context.Con
 		if onFailure(); ctx.Err() == nil {
 			failure = err
 		}
-		if errors.As(err, new(unableError)) {
+		if errors.As(err, new(unableError)) || errors.Is(err, recording.ErrInaccessible) {
 			break
 		}
 	}

@@ -34,7 +34,7 @@ func TestRepeatsOfARequestMakeOneClip(t *testing.T) {
 	_, err = w.admin.NewClip(t.Context(), other)
 	require.NoError(t, err)
 
-	require.NoError(t, w.admin.Delete(t.Context(), request.Recording))
+	require.NoError(t, w.delete(request.Recording))
 	request.ID = ""
 	again, err := w.admin.NewClip(t.Context(), request)
 	require.NoError(t, err)

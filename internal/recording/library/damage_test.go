@@ -16,7 +16,7 @@ import (
 
 func TestADamagedRecordingHidesNoOtherAndIsErasedOnlyWhenDue(t *testing.T) {
 	for name, end := range map[string]func(world, library.Recording){
-		"by its owner":     func(w world, r library.Recording) { require.NoError(w, w.admin.Delete(w.Context(), r)) },
+		"by its owner":     func(w world, r library.Recording) { require.NoError(w, w.delete(r)) },
 		"by retention":     func(w world, _ library.Recording) { w.ledger.days = 1 },
 		"with its channel": func(w world, _ library.Recording) { w.ledger.states[news] = pb.GetRetentionResponse_STATE_DELETED },
 	} {

@@ -25,7 +25,7 @@ var ErrDamaged = recording.ErrDamaged
 // A File is one of a recording's.
 type File struct {
 	Body []byte `json:"-"`
-	// Hash is set for a segment or a proof.
+	// Hash is that of a segment or a proof. For an MP4, it only changes whenever the bytes do.
 	Hash    *proof.Hash `json:"hash,omitempty"`
 	Gzipped bool        `json:"gzipped"`
 	// Size is that of an MP4, of which Body is a piece.
@@ -81,6 +81,7 @@ func (l *Library) fileOf(ctx context.Context, head *recording.Head, r FileReques
 		file.Body = canon.Marshal(&head.Manifest)
 	} else if r.Name == MP4File && head.Ref.IsClip() {
 		file.Body, file.Size, err = l.store.ReadMP4(ctx, head, r.Offset, mp4PieceBytes)
+		file.Hash = new(head.MP4Tag(file.Size))
 		if errors.Is(err, recording.ErrNotFound) && l.lostMP4(ctx, head) {
 			err = ErrWithdrawn
 		}

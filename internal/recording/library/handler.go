@@ -87,6 +87,10 @@ func serve[In, Out any](do func(context.Context, In) (Out, error), send func(htt
 			http.Error(w, err.Error(), http.StatusUnprocessableEntity)
 		case errors.Is(err, ErrDamaged):
 			http.Error(w, err.Error(), http.StatusConflict)
+		case errors.Is(err, recording.ErrKept):
+			http.Error(w, err.Error(), http.StatusLocked)
+		case errors.Is(err, recording.ErrInaccessible):
+			http.Error(w, err.Error(), http.StatusFailedDependency)
 		case errors.As(err, new(unableError)):
 			http.Error(w, err.Error(), http.StatusTooManyRequests)
 		default:

@@ -39,7 +39,7 @@ func TestAnotherRecorderErasesWhatOneDeletedJustBeforeItDied(t *testing.T) {
 	r := w.record(news, 1, "ss.")
 	path := w.packs(news)[0]
 	w.store.Objects = dyingObjects{w.store.Objects, t.Context()}
-	require.NoError(t, w.admin.Delete(t.Context(), r))
+	require.NoError(t, w.delete(r))
 	require.FileExists(t, path)
 
 	store, err := recording.Open(w.store.Folder, recording.Credentials{})

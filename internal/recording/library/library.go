@@ -7,11 +7,13 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/identity"
@@ -75,12 +77,15 @@ type Library struct {
 	network  proof.Key
 	recorder *identity.Identity
 	clipping *semaphore.Weighted
+	deleting singleflight.Group
 
 	heads *lru.Cache[recording.Ref, cachedHead]
 	pages *lru.Cache[pageKey, []recording.Entry]
 	texts textCache
 	// meters has a *storageMeter for each account that was asked about.
 	meters sync.Map
+	// kept is the ErasureFailure.
+	kept atomic.Pointer[error]
 }
 
 type cachedHead struct {

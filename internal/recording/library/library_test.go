@@ -123,7 +123,7 @@ func TestARecordingIsFoundOnlyByItsWholeIDAndItsOwnChannel(t *testing.T) {
 	for _, other := range []library.Recording{guessed, namesake} {
 		_, err := w.read(other, library.IndexFile)
 		require.ErrorIs(t, err, recording.ErrNotFound)
-		require.ErrorIs(t, w.admin.Delete(t.Context(), other), recording.ErrNotFound)
+		require.ErrorIs(t, w.delete(other), recording.ErrNotFound)
 	}
 	require.Equal(t, []string{r.ID}, w.list(news, "", 10))
 }
@@ -137,7 +137,7 @@ func TestPagesOfAListAndTheAccountsTotalLeaveOutDeletedRecordings(t *testing.T) 
 	_, err := w.read(all[3], recordingtest.SegmentFile("720p", 0))
 	require.NoError(t, err)
 	for range 2 {
-		require.NoError(t, w.admin.Delete(t.Context(), all[3]))
+		require.NoError(t, w.delete(all[3]))
 	}
 	_, err = w.read(all[3], recordingtest.SegmentFile("720p", 0))
 	require.ErrorIs(t, err, recording.ErrNotFound)
@@ -214,7 +214,7 @@ func TestRetentionDeletesOnlyReadyRecordingsThatAreDue(t *testing.T) {
 	require.Len(t, w.packs(news), 1)
 	require.Equal(t, []string{orphan.ID}, w.list(unknown, "", 10))
 
-	require.NoError(t, w.admin.Delete(t.Context(), live))
+	require.NoError(t, w.delete(live))
 	w.sweep()
 	require.Len(t, w.packs(news), 1, "the newest tombstone stays, so that its number is not used again")
 }
@@ -237,6 +237,11 @@ func TestADeletionRemovesEveryPackOfALongRecording(t *testing.T) {
 	for range 100 {
 		writer.Write("g")
 	}
-	require.NoError(t, w.admin.Delete(t.Context(), writer.Name()))
+	require.NoError(t, w.delete(writer.Name()))
 	require.Eventually(t, func() bool { return len(w.packs(news)) == 1 }, time.Minute, 10*time.Millisecond)
+}
+
+func (w world) delete(r library.Recording) error {
+	_, err := w.admin.Delete(w.Context(), r)
+	return err
 }

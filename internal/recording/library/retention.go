@@ -28,7 +28,7 @@ func (l *Library) RunRetention(ctx context.Context, owns func(channel string) bo
 	for rest := shortestRest; pace.Sleep(ctx, rest); {
 		began := time.Now()
 		if err := l.Sweep(ctx, owns); err != nil && ctx.Err() == nil {
-			slog.Warn("some expired recordings could not be deleted, and will be tried again", "error", err)
+			slog.Warn("some deleted or expired recordings could not be erased, and will be tried again", "error", err)
 		}
 		took := time.Since(began)
 		usual := min(took, lastTook) // One slow answer must not put the next sweep off.
@@ -41,6 +41,7 @@ func (l *Library) RunRetention(ctx context.Context, owns func(channel string) bo
 
 // Sweep is one pass of RunRetention. It goes on past a channel that fails, and returns the last error.
 func (l *Library) Sweep(ctx context.Context, owns func(channel string) bool) (failure error) {
+	var kept error
 	for channel, err := range l.store.Channels(ctx, "") {
 		if err == nil && owns(channel.Name) {
 			err = l.sweepChannel(ctx, channel)
@@ -48,8 +49,20 @@ func (l *Library) Sweep(ctx context.Context, owns func(channel string) bool) (fa
 		if err != nil {
 			failure = err
 		}
+		if errors.Is(err, recording.ErrKept) {
+			kept = err
+		}
 	}
+	l.kept.Store(&kept)
 	return failure
+}
+
+// ErasureFailure says why the last sweep left deleted video in the store, if the store refused to erase some.
+func (l *Library) ErasureFailure() error {
+	if kept := l.kept.Load(); kept != nil {
+		return *kept
+	}
+	return nil
 }
 
 func (l *Library) retentionOf(ctx context.Context, c recording.Channel) (*pb.GetRetentionResponse, error) {
@@ -95,7 +108,7 @@ func (l *Library) applyRetention(ctx context.Context, retention *pb.GetRetention
 	switch {
 	case head.Damaged && (expired || channelDeleted):
 		return l.store.Delete(ctx, head.Ref)
-	case head.Damaged: // Staff may yet put a good copy of the pack back.
+	case head.Damaged: // Staff may yet put a good copy of the pack back, or restore an archived one.
 	case head.Deleted && age > day && (!newest || channelDeleted):
 		return l.store.Forget(ctx, head.Ref)
 	case head.Deleted, isUnfinishedClip(head) && age > time.Hour: // A deletion or a clip may have been interrupted.

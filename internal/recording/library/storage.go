@@ -22,6 +22,7 @@ type Storage struct {
 	Account    string    `json:"account"`
 	Recordings int       `json:"recordings"`
 	Clips      int       `json:"clips"`
+	Unreadable int       `json:"unreadable,omitempty" doc:"The recordings and clips that are archived or damaged, and that the other figures leave out."`
 	Seconds    float64   `json:"duration_seconds"`
 	Bytes      uint64    `json:"bytes" doc:"The size of their segments, proofs and MP4s."`
 	CountedAt  time.Time `json:"counted_at" doc:"An account that takes over a second to count gets the last count, while the next is made."`
@@ -87,6 +88,8 @@ func (l *Library) countChannel(ctx context.Context, channel recording.Channel, t
 	return l.everyHead(ctx, channel, func(head *recording.Head, _ bool) error {
 		if isVisible(head) {
 			total.add(head)
+		} else if head.Unreadable() {
+			total.Unreadable++
 		}
 		return nil
 	})

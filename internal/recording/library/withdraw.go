@@ -107,7 +107,11 @@ func (l *Library) withdrawFromNewest(
 			return changed, err
 		}
 		stalled.Reset(withdrawalStallLimit)
-		switch head, err := l.store.Head(ctx, ref); {
+		switch head, err := recording.OrPlaceholder(l.store.Head(ctx, ref)); {
+		case err == nil && head.Inaccessible && (head.Written == 0 || head.Written >= earliest):
+			failures = errors.Join(failures, recording.ErrInaccessible)
+		case err == nil && head.Inaccessible:
+			return changed, failures
 		case errors.Is(err, recording.ErrNotFound), err == nil && head.Manifest.ID == "": // Damage has left nothing of it, not even a date.
 		case err != nil: // Beginning again at each error would never reach the oldest of many.
 			failures = errors.Join(failures, err)
@@ -125,7 +129,9 @@ func (l *Library) withdrawFromNewest(
 			if err == nil && len(head.Manifest.Withdrawn)+len(found) > 0 {
 				l.reader.NoteWithdrawn(head.Withdrawing(found), withdrawals)
 			}
-			failures = errors.Join(failures, err)
+			if failures = errors.Join(failures, err); !ref.IsClip() && !head.Deleted && !anyBefore(withdrawals, head.First()) {
+				return changed, failures // No older one can have them.
+			}
 		}
 	}
 	return changed, failures

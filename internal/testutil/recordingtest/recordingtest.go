@@ -95,6 +95,13 @@ func (w *Writer) Write(letters string) *Writer {
 	return w
 }
 
+// Withdraw stores a pack that withdraws one rendition of an entry.
+func (w *Writer) Withdraw(entry uint32, rendition proof.RenditionName) {
+	pack := w.Withdrawing([]proof.Withdrawn{{Entry: entry, Rendition: rendition}}).SignAlone(Network, recorder)
+	require.NoError(w.t, w.store.Write(w.t.Context(), pack))
+	w.Head = pack.Head
+}
+
 // WithSpooledEntry returns the head that a recorder gives while the next segment waits on its disk.
 func (w *Writer) WithSpooledEntry() *recording.Head {
 	draft := w.Preview()

@@ -1,5 +1,7 @@
 # A bucket with versioning kept deleted video
 
+Replaced in part by [a deletion that reports only what happened](../../decisions/recording/honest-erasure.md).
+
 **Found by** a tester. 650 to 700 kB stayed after a channel's erasure, while its usage was 0.
 
 **Cause.** A deletion by key only adds a marker there.
