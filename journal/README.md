@@ -193,6 +193,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 
 ### Recording
 
+- [Recorders assume nothing about a store's listings](decisions/recording/any-listing.md)
 - [The store's answers are checked against an ID that the ledger keeps](decisions/recording/checked-store.md)
 - [A clip is a recording of copied segments](decisions/recording/clips.md)
 - [One rule for each question about a recording's contents](decisions/recording/contents.md)
@@ -200,6 +201,8 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Recorders follow a ledger follower](decisions/recording/feed-from-a-follower.md)
 - [A recording's playlists treat gaps otherwise than live ones](decisions/recording/gaps-in-stock-players.md)
 - [A recording's viewers wait out an outage](decisions/recording/hold-through-outages.md)
+- [A deletion reports only what happened](decisions/recording/honest-erasure.md)
+- [An object that cannot be read troubles only its recording](decisions/recording/inaccessible-objects.md)
 - [Segments wait five minutes for recorders that are late](decisions/recording/late-recorders.md)
 - [A recording goes on from its newest sound pack](decisions/recording/lost-packs.md)
 - [One recorder at a time says where a live recording ends](decisions/recording/one-recorder-shows-the-end.md)
@@ -617,7 +620,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [One unanswered listing stopped all erasure](bugs/recording/unanswered-listing.md)
 - [`verify` failed a live playlist with withdrawn video](bugs/recording/verify-fails-withdrawn-video.md)
 - [`verify` passed a recording whose stand-ins were cut](bugs/recording/verify-misses-stand-ins.md)
-- [A bucket with versioning kept deleted video](bugs/recording/versioned-bucket.md)
+- [A bucket with versioning kept deleted video](bugs/recording/versioned-bucket.md) *(replaced in part)*
 - [A viewer waited without end at a gateway that could not reach the recorder](bugs/recording/viewer-held-without-end.md)
 - [Withdrawn video came back in a live recording](bugs/recording/withdrawn-video-comes-back.md)
 

@@ -110,9 +110,10 @@ func (r *Recorder) Describe() *v1.Recorder {
 	behindSeconds.Set(float64(state.BehindMs) / 1000)
 	spoolBytes.Set(float64(state.SpooledBytes))
 	diskFailing.Set(float64(min(len(state.DiskFailure), 1)))
-	if erasureFailing.Set(0); r.Library.ErasureFailure() != nil {
-		erasureFailing.Set(1)
+	if kept, ok := errors.AsType[recording.KeptError](r.Library.ErasureFailure()); ok {
+		state.ErasureFailure = strings.ToValidUTF8(kept.Cause.Error(), "?")
 	}
+	erasureFailing.Set(float64(min(len(state.ErasureFailure), 1)))
 	return state
 }
 

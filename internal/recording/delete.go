@@ -32,6 +32,12 @@ type End struct {
 // ErrKept reports a recording that can no longer be played, and whose bytes the store refuses to erase.
 var ErrKept = errors.New("the recording is no longer served, but the store refuses to erase it; recorders keep trying, so it goes once its lock has expired, or their key may delete it and its versions")
 
+// A KeptError is ErrKept with the store's answer.
+type KeptError struct{ Cause error }
+
+func (e KeptError) Error() string { return "the store refuses to erase " + e.Cause.Error() }
+func (KeptError) Unwrap() error   { return ErrKept }
+
 // Delete replaces a recording's packs with a tombstone: one whose head says that it is deleted, and where the channel had come to.
 // So no recorder stores those segments again. A broadcast that is on air goes on in a new recording. It is safe to repeat.
 // It succeeds only once the packs are erased.
@@ -172,7 +178,7 @@ func (s *Store) removeKeys(ctx context.Context, of Ref, keys []string) error {
 		deletes.Go(func() error {
 			err := s.remove(ctx, key)
 			if isRefusal(err) {
-				err = fmt.Errorf("%w: %s: %w", ErrKept, key, err)
+				err = KeptError{fmt.Errorf("%s: %w", key, err)}
 				s.kept.Store(of, err)
 			}
 			return err

@@ -26,8 +26,8 @@ type Recorder struct {
 	// Store is "folder" or "s3".
 	Store string `json:"store"`
 
-	cause string
-	lost  uint32
+	cause, erasureFailure string
+	lost                  uint32
 }
 
 const (
@@ -74,7 +74,7 @@ func (s *Summary) addRecorders(answers ...*tombolav1.ListRecordersResponse) {
 func recorderOf(r *tombolav1.Recorder) Recorder {
 	row := Recorder{
 		Name: r.Name, Address: r.LinkAddress, Channels: r.Channels, BehindSeconds: r.BehindMs / 1000, SpooledBytes: r.SpooledBytes,
-		Store: either(r.StoreIsFolder, "folder", "s3"), lost: r.LostLately,
+		Store: either(r.StoreIsFolder, "folder", "s3"), lost: r.LostLately, erasureFailure: either(r.Absent, "", r.ErasureFailure),
 	}
 	switch {
 	case r.Absent:
@@ -120,6 +120,10 @@ func (s *Summary) diagnoseRecorders() {
 	}
 	if names, _ := s.recordersWith(behind); len(names) > 0 {
 		s.alert(AtRisk, table, are(names, "is", "are")+" over a minute behind.", "Segments wait on the recorders' disks.", "Check the store's speed, or add recorders.")
+	}
+	if i := slices.IndexFunc(s.Recorders, func(r Recorder) bool { return r.erasureFailure != "" }); i >= 0 {
+		s.alert(AtRisk, table, fmt.Sprintf("The store refuses to erase deleted video: %s.", s.Recorders[i].erasureFailure),
+			"It is not served, but its bytes are still stored.", "Let the recorders' key delete objects and their versions, or wait for the bucket's lock to expire.")
 	}
 	var lost uint32
 	for _, r := range s.Recorders {

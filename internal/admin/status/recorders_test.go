@@ -19,6 +19,7 @@ func TestRecordersTroublesAreNamed(t *testing.T) {
 		"two fails to write to the store: 503":   {up, {Name: "two", StoreFailure: "503", BehindMs: 90_000}},
 		"that the store has not taken: no space": {up, {Name: "two", StoreFailure: "503", DiskFailure: "no space"}},
 		"two is over a minute behind":            {up, {Name: "two", BehindMs: 90_000}},
+		"erase deleted video: 403":               {up, {Name: "two", ErasureFailure: "403"}},
 		"lost segments: 3":                       {up, {Name: "two", LostLately: 3}},
 	} {
 		var s Summary
