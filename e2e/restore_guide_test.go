@@ -90,7 +90,7 @@ func TestTheManualsRestoreLosesNothingThatWasConfirmed(t *testing.T) {
 	g.tombola("channel", "rotate-key", "news", "--json").into(&news)
 	g.tombola("account", "withdraw", "sport", "--deposit=50", "--id=payout-2").ok()
 
-	// The first node is stopped, which saves its last minute of usage.
+	// The first node is stopped, which saves its last seconds of usage.
 	require.NoError(t, g.Ledgers[0].Stop(bounded(t)))
 	g.loseDisks()
 	g.fetchArchives(g.Ledgers[0])

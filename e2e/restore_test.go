@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"fmt"
-	"math"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -18,7 +17,6 @@ import (
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/archive"
-	"github.com/tombola-live/tombola/internal/ledger/money"
 )
 
 // restoreAlone puts a backup on a network's one ledger node, and leaves all other nodes running.
@@ -50,8 +48,7 @@ func (n *network) awaitArchived(wanted func(*moneyv1.Batch_Delivered) bool) {
 		files, _ := filepath.Glob(filepath.Join(n.Ledgers[0].DataDir(), "archive", "*.entries"))
 		set, err := archive.Read(vfs.Default, archive.NewKey(secret.Signer), files)
 		require.NoError(n.t, err)
-		all := money.Spans{{Leadership: set.Ends()[0].Mark.Leadership, Last: math.MaxUint64}}
-		require.NoError(n.t, set.Batches(all, 0, func(b *moneyv1.Batch) { found = found || slices.ContainsFunc(b.Delivered, wanted) }))
+		require.NoError(n.t, set.Batches(0, func(b *moneyv1.Batch) { found = found || slices.ContainsFunc(b.Delivered, wanted) }))
 		return found
 	})
 }

@@ -134,6 +134,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A leader with a slow disk, and a leader left alone](decisions/ledger/slow-leaders.md)
 - [A leader that is short of CPU spreads its groups](decisions/ledger/spread-by-cpu.md)
 - [Upgrades on air, and naming a mismatch](decisions/ledger/upgrades-on-air.md)
+- [Usage is sampled every 5 s, and the branches of a history add up](decisions/ledger/usage-across-restores.md)
 - [Where the ledger and its restores fall short of the brief, and why that stays](decisions/ledger/what-the-ledger-cannot-promise.md)
 
 ### Measurements
@@ -701,7 +702,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [After a redo, an operator's statement calls its prizes luck](bugs/restores/statement-after-redo.md) *(replaced)*
 - [After a restore was undone, a redo passed over all that followed](bugs/restores/undone-restore-voids-later-changes.md) *(replaced)*
 - [An upload that is retried across a restore is listed again](bugs/restores/upload-retried-across-a-restore.md)
-- [Usage past a hole was lost](bugs/restores/usage-past-a-hole.md)
+- [Usage past a hole was lost](bugs/restores/usage-past-a-hole.md) *(replaced in part)*
 - [A restore dropped a verdict on a worker that had joined since the backup](bugs/restores/verdict-dropped-in-restore.md)
 - [A restore dropped a verdict on an engine that was approved since the backup](bugs/restores/verdict-dropped-on-a-new-engine.md)
 - [A ticket that had been voided could win after a restore](bugs/restores/void-ticket-wins-after-restore.md) *(replaced)*

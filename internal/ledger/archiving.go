@@ -33,7 +33,7 @@ func (c Config) archiveDir() string {
 func (s *service) openArchive(cfg Config) (err error) {
 	s.archive, err = archive.Open(archive.Config{
 		FS: vfs.Default, Dir: cfg.archiveDir(), Node: s.name, Key: archive.NewKey(s.secret), Backups: cfg.ArchiveBackups,
-		Members: s.memberNames, Freeze: s.freeze, Usage: s.recentUsage,
+		Members: s.memberNames, Freeze: s.freeze, Usage: s.recentUsage(),
 	})
 	if s.archiveSharesDisk = !cfg.ArchiveMayShareDisk && isOneDisk(cfg.Dir, cfg.archiveDir()); s.archiveSharesDisk {
 		slog.Warn("the archive is on the disk whose loss it must cover; set ledger.archive to a folder on another", "archive", cfg.archiveDir())
@@ -48,12 +48,20 @@ func isOneDisk(a, b string) bool {
 	return errA == nil && errB == nil && first.Sys().(*syscall.Stat_t).Dev == second.Sys().(*syscall.Stat_t).Dev
 }
 
-// freeze takes the playlist groups first, so that none has an order that the money group has yet to give.
-func (s *service) freeze() *archive.Frozen {
+// groupsHaveLoaded is false while a machine may lack its snapshot, or be replaying its log.
+func (s *service) groupsHaveLoaded() bool {
 	for g := range raft.GroupID(1 + s.network.PlaylistGroups) {
 		if !s.node.Status(g).Serving {
-			return nil // Its machine may not have loaded its snapshot.
+			return false
 		}
+	}
+	return true
+}
+
+// freeze takes the playlist groups first, so that none has an order that the money group has yet to give.
+func (s *service) freeze() *archive.Frozen {
+	if !s.groupsHaveLoaded() {
+		return nil
 	}
 	groups := []func(io.Writer) error{nil}
 	for _, m := range s.playlists.Machines() {
@@ -72,11 +80,18 @@ func (s *service) memberNames() (names []string) {
 	return names
 }
 
-func (s *service) recentUsage() (all []*moneyv1.Batch_Usage) {
-	s.playlists.RecentUsage(func(channel string, u playlist.Usage) {
-		all = append(all, &moneyv1.Batch_Usage{Channel: channel, Hour: u.Hour, Ms: u.Ms, Price: u.Price})
-	})
-	return all
+// recentUsage returns archive.Config.Usage. Until a restored ledger's first draw, the node has one life's name and another's totals.
+func (s *service) recentUsage() func() (int64, []*moneyv1.Batch_Usage) {
+	hasLoaded := false // It stays true through an outage, which is when the last samples matter.
+	return func() (life int64, totals []*moneyv1.Batch_Usage) {
+		if hasLoaded = hasLoaded || s.groupsHaveLoaded() && s.machine.Dates().Settled; !hasLoaded {
+			return 0, nil
+		}
+		s.playlists.RecentUsage(func(channel string, u playlist.Usage) {
+			totals = append(totals, &moneyv1.Batch_Usage{Channel: channel, Hour: u.Hour, Ms: u.Ms, Price: u.Price})
+		})
+		return s.machine.Stats().Life, totals
+	}
 }
 
 func (s *service) archiveDelivered(t outbox.DeliveredEvent) {

@@ -14,7 +14,6 @@ const (
 	backupEvery, backupSpread = time.Hour, 2 * time.Minute
 	// A backup that failed is tried again after failedBackupPause, and a node that has no state yet is asked every statePoll.
 	failedBackupPause, statePoll = 5 * time.Second, 20 * time.Millisecond
-	usageEvery                   = time.Minute
 )
 
 // writeBackups makes one for each new chain, and one every hour.
@@ -65,27 +64,4 @@ func (w *Writer) noteBackup(of *chain, path string, mark *moneyv1.Mark, err erro
 	}
 	w.announce()
 	return err
-}
-
-// A usageSampler keeps what has not changed out of the archive.
-type usageSampler struct {
-	read func() []*moneyv1.Batch_Usage
-	ms   map[channelHour]uint64
-}
-
-type channelHour struct {
-	channel string
-	hour    uint32
-}
-
-func (s *usageSampler) changes() (changed []*moneyv1.Batch_Usage) {
-	before := s.ms
-	s.ms = make(map[channelHour]uint64, len(before))
-	for _, u := range s.read() {
-		at := channelHour{u.Channel, u.Hour}
-		if s.ms[at] = u.Ms; before[at] != u.Ms {
-			changed = append(changed, u)
-		}
-	}
-	return changed
 }

@@ -57,6 +57,11 @@ func (s *Set) LeftOutOf(history *moneyv1.History) (left LeftOut) {
 	return left
 }
 
+// HasOtherBranches reports whether any entry is outside a history, though an earlier restore may have dealt with it.
+func (s *Set) HasOtherBranches(history money.Spans) bool {
+	return slices.ContainsFunc(s.runs, func(r *run) bool { return len(r.entries.Without(history)) > 0 })
+}
+
 // branchStart returns the count of the first entry that led to a left-out one and is not in a history. A hole ends the search.
 func (s *Set) branchStart(history money.Spans, leftOut *moneyv1.Mark) (first uint64) {
 	for mark := leftOut; !history.Has(mark); {

@@ -217,8 +217,8 @@ func (s *Set) readBackup(path string, use func(*moneyv1.BackupPart)) (head *mone
 	return head, nil
 }
 
-// Batches gives use each batch that ends within a history, from the files that reach a count. It may give one twice.
-func (s *Set) Batches(history money.Spans, from uint64, use func(*moneyv1.Batch)) error {
+// Batches gives use each batch of the files that reach a count, on any branch. It may give one twice.
+func (s *Set) Batches(from uint64, use func(*moneyv1.Batch)) error {
 	var paths []string
 	for _, r := range s.runs {
 		if r.end.Mark.Count >= from {
@@ -226,12 +226,7 @@ func (s *Set) Batches(history money.Spans, from uint64, use func(*moneyv1.Batch)
 		}
 	}
 	for _, path := range slices.Compact(paths) {
-		err := s.readBatches(path, func(b *moneyv1.Batch) {
-			if history.Has(b.End.Mark) {
-				use(b)
-			}
-		})
-		if err != nil && !errors.Is(err, errDamaged) {
+		if err := s.readBatches(path, use); err != nil && !errors.Is(err, errDamaged) {
 			return err
 		}
 	}

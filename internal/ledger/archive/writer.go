@@ -46,8 +46,8 @@ type Config struct {
 	Freeze func() *Frozen
 	// Members returns the names of the ledger's nodes.
 	Members func() []string
-	// Usage returns each channel's totals for its newest hours.
-	Usage func() []*moneyv1.Batch_Usage
+	// Usage returns each channel's totals for its newest hours, and the name of the ledger's life. That is 0 while the node cannot be sure of either.
+	Usage func() (life int64, totals []*moneyv1.Batch_Usage)
 }
 
 // Frozen is a node's state at one moment.
@@ -63,8 +63,6 @@ type Writer struct {
 	// These wake the two goroutines that use the disk.
 	entriesDue, backupDue chan struct{}
 	backupEvery           time.Duration
-	// Only the goroutine that writes entries uses this.
-	usage []*moneyv1.Batch_Usage
 
 	mu          sync.Mutex
 	queue       []*moneyv1.Batch
@@ -132,6 +130,9 @@ func (w *Writer) AppendNews(news *moneyv1.Batch) {
 	defer w.mu.Unlock()
 	if w.entriesErr == nil { // Otherwise a backup must follow.
 		proto.Merge(w.news, news)
+	}
+	if len(news.Sessions) > 0 {
+		wake(w.entriesDue) // A connection that no archive has could be replayed after a restore.
 	}
 }
 
@@ -245,9 +246,10 @@ func (w *Writer) writeEntries(ctx context.Context) {
 		case <-w.entriesDue:
 		case <-syncs:
 		case <-samples:
-			w.usage = append(w.usage, sampler.changes()...)
+			w.AppendNews(sampler.sample())
 		case <-ctx.Done():
-			w.usage, stopping = append(w.usage, sampler.changes()...), true
+			w.AppendNews(sampler.sample())
+			stopping = true
 		}
 		if w.flush(file) != nil {
 			pace.Sleep(ctx, time.Second)
@@ -304,15 +306,14 @@ func (w *Writer) take() ([]*moneyv1.Batch, *chain) {
 	defer w.mu.Unlock()
 	batches := w.queue
 	if len(batches) == 0 {
-		if w.newest == nil || proto.Size(w.news)+len(w.usage) == 0 {
+		if w.newest == nil || proto.Size(w.news) == 0 {
 			return nil, nil
 		}
 		batches = []*moneyv1.Batch{{Follows: w.newest.Mark, End: w.newest}}
 	}
 	last := batches[len(batches)-1]
 	proto.Merge(last, w.news)
-	last.Usage = w.usage
-	w.queue, w.queuedBytes, w.news, w.usage = nil, 0, &moneyv1.Batch{}, nil
+	w.queue, w.queuedBytes, w.news = nil, 0, &moneyv1.Batch{}
 	w.waitingSince = cmp.Or(w.waitingSince, time.Now())
 	return batches, w.chain
 }

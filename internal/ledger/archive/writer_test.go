@@ -51,8 +51,8 @@ func onNode(t *testing.T, test func(*node)) {
 				head, write := n.machine.FreezeWithHead()
 				return &archive.Frozen{Head: head, Groups: []func(io.Writer) error{write}}
 			},
-			Usage: func() []*moneyv1.Batch_Usage {
-				return []*moneyv1.Batch_Usage{{Channel: "news", Hour: 1, Ms: n.usage.Load()}}
+			Usage: func() (int64, []*moneyv1.Batch_Usage) {
+				return 1, []*moneyv1.Batch_Usage{{Channel: "news", Hour: 1, Ms: n.usage.Load()}}
 			},
 		})
 		require.NoError(t, err)
@@ -228,21 +228,29 @@ func TestTheFolderKeepsItsNewestBackupsAndTheEntriesAfterThem(t *testing.T) {
 	})
 }
 
-func TestUsageIsWrittenEachMinuteIfItHasChangedAndAtAStop(t *testing.T) {
+func TestUsageIsWrittenEveryFiveSecondsIfItHasChangedAndAtAStop(t *testing.T) {
 	onNode(t, func(n *node) {
 		for _, ms := range []uint64{10, 10, 30} {
 			n.usage.Store(ms)
-			time.Sleep(time.Minute + time.Second)
+			time.Sleep(5*time.Second + time.Millisecond)
 		}
 		n.usage.Store(35)
 		require.NoError(t, n.stop())
-		var written []uint64
-		require.NoError(t, n.afterPowerLoss().Batches(n.machine.History().Applied, 0, func(b *moneyv1.Batch) {
+		var written [][2]uint64
+		require.NoError(t, n.afterPowerLoss().Batches(0, func(b *moneyv1.Batch) {
 			for _, u := range b.Usage {
-				written = append(written, u.Ms)
+				written = append(written, [2]uint64{u.Ms, u.AddedMs})
 			}
 		}))
-		require.Equal(t, []uint64{10, 30, 35}, written)
+		require.Equal(t, [][2]uint64{{10, 0}, {30, 20}, {35, 5}}, written, "the first sample cannot tell what the node began with")
+	})
+}
+
+func TestASessionIsWrittenAtOnce(t *testing.T) {
+	onNode(t, func(n *node) {
+		n.AppendNews(&moneyv1.Batch{Sessions: []*moneyv1.Batch_Session{{Channel: "news", Id: 7}}})
+		synctest.Wait()
+		require.Len(t, n.afterPowerLoss().Sessions()["news"], 1)
 	})
 }
 

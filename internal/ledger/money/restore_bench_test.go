@@ -33,7 +33,7 @@ func BenchmarkRestoringAnHour(b *testing.B) {
 		node, err := archive.Open(archive.Config{
 			FS: vfs.Default, Dir: dir, Node: fmt.Sprint("node-", i), Key: archive.NewKey(network), Backups: 1,
 			Members: func() []string { return nil },
-			Usage:   func() []*moneyv1.Batch_Usage { return nil },
+			Usage:   func() (int64, []*moneyv1.Batch_Usage) { return 0, nil },
 			Freeze: func() *archive.Frozen {
 				head, write := w.m.FreezeWithHead()
 				head.PlaylistGroups = 1

@@ -1,6 +1,7 @@
 package money_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -21,7 +22,6 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/archive"
 	"github.com/tombola-live/tombola/internal/ledger/money"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/ledger/restore"
 	"github.com/tombola-live/tombola/internal/raft"
 	"github.com/tombola-live/tombola/proof"
@@ -45,8 +45,8 @@ type saga struct {
 	archivesAs func(*moneyv1.Decision)
 	// started has the nodes archive that a channel has begun a broadcast.
 	started func(channel string)
-	// used has a node archive some usage, which takes a minute.
-	used func(*moneyv1.Batch_Usage)
+	// usage stands in for the playlist groups. It has each channel's total for usageHour.
+	usage atomic.Pointer[map[string]uint64]
 	// paid is what staff's bank has sent, once for each id.
 	paid map[string]uint64
 }
@@ -58,6 +58,7 @@ func inSaga(t *testing.T, play func(*saga)) {
 		s := &saga{t: t, fs: vfs.NewMem(), network: proof.NewSigner(), stop: func() {}, paid: map[string]uint64{}}
 		s.world = &world{TestingT: t, rules: shortRules(), random: rand.NewChaCha8([32]byte{1}), unixMs: 1_800_000_000_000}
 		s.applied = func([]byte, money.Result) { synctest.Wait() }
+		s.usage.Store(&map[string]uint64{})
 		s.newDisks()
 		s.run(money.New())
 		defer func() { s.stop() }()
@@ -82,12 +83,11 @@ func (s *saga) run(m *money.Machine) {
 	ctx, cancel := context.WithCancel(s.t.Context())
 	var running sync.WaitGroup
 	var nodes []*archive.Writer
-	var usage atomic.Pointer[moneyv1.Batch]
 	for i, folder := range s.folders {
 		w, err := archive.Open(archive.Config{
 			FS: s.fs, Dir: folder, Node: fmt.Sprint("node-", i), Key: archive.NewKey(s.network), Backups: 4,
 			Members: func() []string { return []string{"node-0", "node-1", "node-2"} },
-			Freeze:  func() *archive.Frozen { return s.freeze(m, i) }, Usage: func() []*moneyv1.Batch_Usage { return usage.Load().GetUsage() },
+			Freeze:  func() *archive.Frozen { return s.freeze(m, i) }, Usage: func() (int64, []*moneyv1.Batch_Usage) { return s.sampleUsage(m) },
 		})
 		require.NoError(s, err)
 		running.Go(func() { require.NoError(s, w.Run(ctx)) })
@@ -110,11 +110,6 @@ func (s *saga) run(m *money.Machine) {
 		},
 	})
 	s.started = func(channel string) { nodes[0].AppendNews(&moneyv1.Batch{Started: []string{channel}}) }
-	s.used = func(u *moneyv1.Batch_Usage) {
-		usage.Store(&moneyv1.Batch{Usage: []*moneyv1.Batch_Usage{u}})
-		time.Sleep(time.Minute)
-		s.settle()
-	}
 	s.m, s.leadership, s.stop = m, s.random.Uint64(), func() { cancel(); running.Wait() }
 }
 
@@ -130,7 +125,7 @@ func (s *saga) freeze(m *money.Machine, node int) *archive.Frozen {
 	}
 	head, write := m.FreezeWithHead()
 	head.PlaylistGroups = 1
-	return &archive.Frozen{Head: head, Groups: []func(io.Writer) error{write, playlist.NewMachine().Freeze()}}
+	return &archive.Frozen{Head: head, Groups: []func(io.Writer) error{write, s.playlists().Freeze()}}
 }
 
 func (s *saga) files(suffix string) (paths []string) {
@@ -193,7 +188,11 @@ func (s *saga) restore(to string, paths ...string) *restore.Outcome {
 }
 
 // backup is what `tombola ledger backup` writes.
-func (s *saga) backup() []byte { return raft.BackupOf(s.network.Key(), [][]byte{s.m.Snapshot()}) }
+func (s *saga) backup() []byte {
+	var playlists bytes.Buffer
+	require.NoError(s, s.playlists().Freeze()(&playlists))
+	return raft.BackupOf(s.network.Key(), [][]byte{s.m.Snapshot(), playlists.Bytes()})
+}
 
 func (s *saga) moneyOf(backup []byte) *money.Machine {
 	m := money.New()
@@ -205,6 +204,7 @@ func (s *saga) moneyOf(backup []byte) *money.Machine {
 func (s *saga) load(backup []byte) {
 	m := s.moneyOf(backup)
 	s.stop()
+	s.usage.Store(new(s.usageIn(backup)))
 	s.noBackups.Store(false)
 	s.bringAllUp()
 	s.run(m)

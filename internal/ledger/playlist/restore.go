@@ -39,11 +39,14 @@ func (m *Machine) Histories() map[string]History {
 	return all
 }
 
-// Recent returns the totals of the last two hours that were added to.
+// Recent returns the totals of the last two hours that were added to, and of the highest hour if that is neither.
 func (h *History) Recent() []Usage {
 	recent := []Usage{h.total(h.newest.Hour)}
 	if len(h.closed) > 0 {
 		recent = slices.Insert(recent, 0, h.total(h.closed[len(h.closed)-1].Hour))
+	}
+	if latest := h.Latest(); !slices.Contains(recent, latest) {
+		recent = append(recent, latest)
 	}
 	return recent
 }

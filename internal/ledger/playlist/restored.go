@@ -77,17 +77,6 @@ func (m *Machine) ReopenOffline(name string, ladder []proof.Profile) {
 	m.settle(ch, &Outcome{})
 }
 
-// LeapOffline is for a restore whose version has no Restored in its log. Its rules can only fence the channel's sender.
-func (m *Machine) LeapOffline(name string, r Restored) {
-	ch, refusal := m.channel(name, true)
-	if refusal != 0 {
-		return
-	}
-	if m.leapPast(ch, r); ch.hasBroadcast() {
-		ch.broadcast.Number, ch.nonces = max(ch.broadcast.Number+1, r.Epoch), nil
-	}
-}
-
 func (m *Machine) leapPast(ch *channel, r Restored) {
 	// The second is higher for a channel that had run ahead of the floor.
 	to := max(r.floor(), ch.next()+r.usedSince(max(m.date, m.restored.Epoch, r.Founded)))

@@ -27,8 +27,9 @@ type ledger struct {
 	// started has the channels that have begun a broadcast since the backup.
 	started map[string]bool
 	// sessions is by channel.
-	sessions     map[string][]*moneyv1.Batch_Session
-	leftOutUsage leftOutUsage
+	sessions map[string][]*moneyv1.Batch_Session
+	// branchUsage is empty unless the files have entries that the ledger lacks.
+	branchUsage branchUsage
 	// leftOutVersion is the highest that was active for a left-out decision. The restore raises the ledger to it, or that decision would lose part of its effect.
 	leftOutVersion uint32
 }
@@ -75,7 +76,11 @@ func replay(network proof.Key, set *archive.Set, end *archive.End) (*ledger, err
 		return nil, err
 	}
 	delivered, settled := deliveries{}, notices{}
-	err = set.Batches(l.money.History().Applied, end.Base.Head.Moment.Mark.Count, func(b *moneyv1.Batch) {
+	applied := money.Spans(l.money.History().Applied)
+	err = set.Batches(end.Base.Head.Moment.Mark.Count, func(b *moneyv1.Batch) {
+		if !applied.Has(b.End.Mark) {
+			return
+		}
 		for _, u := range b.Usage {
 			l.playlists.MachineOf(u.Channel).RaiseUsage(u.Channel, playlist.Usage{Hour: u.Hour, Ms: u.Ms, Price: u.Price})
 		}
@@ -127,34 +132,23 @@ func (l *ledger) repost(settled notices) error {
 }
 
 // preparePlaylists follows all changes to the money group.
-func (l *ledger) preparePlaylists(unixMs int64) {
-	// From this version on, the playlist groups leap when they start.
-	const firstLeapingVersion = 7
-	dates, mustLeap := l.money.Dates(), l.money.ActiveVersion() < firstLeapingVersion
+func (l *ledger) preparePlaylists() {
 	l.money.EachAccess(func(c *pb.Channel, _ uint64) {
 		group := l.playlists.MachineOf(c.Name)
 		if group.UpgradeOffline(); l.started[c.Name] && !c.Deleted {
 			group.ReopenOffline(c.Name, money.Renditions(c))
 		}
 		l.noteSessions(c.Name)
-		for _, total := range l.leftOutUsage.of(c) {
+		for _, total := range l.branchUsage.of(c) {
 			group.RaiseUsage(c.Name, total)
-		}
-		if mustLeap {
-			group.LeapOffline(c.Name, playlist.Restored{Epoch: max(uint64(unixMs), dates.Newest), Founded: dates.Founded})
 		}
 	})
 }
 
 // noteSessions has a channel go on refusing recordings of its connections.
 func (l *ledger) noteSessions(channel string) {
-	const firstVersionWithConnections = 7
 	for _, shown := range l.sessions[channel] {
-		session := playlist.Session{Channel: channel, ID: shown.Id}
-		if l.money.ActiveVersion() >= firstVersionWithConnections {
-			session.Connection = shown.Connection
-		}
-		l.playlists.MachineOf(channel).NoteSessionOffline(session)
+		l.playlists.MachineOf(channel).NoteSessionOffline(playlist.Session{Channel: channel, ID: shown.Id, Connection: shown.Connection})
 	}
 }
 

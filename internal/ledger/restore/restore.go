@@ -116,8 +116,10 @@ func replayArchives(r Request, set *archive.Set, files *files) (*Outcome, error)
 	if len(left.Entries) > 0 && r.To == "" {
 		return nil, stop(fmt.Sprintf("the files have %d entries of a branch that an earlier restore left out without seeing them", left.Entries.Count()))
 	}
-	if ledger.leftOutUsage, err = readLeftOutUsage(set, left.Entries); err != nil {
-		return nil, err
+	if set.HasOtherBranches(history.Applied) {
+		if ledger.branchUsage, err = readBranchUsage(set); err != nil {
+			return nil, err
+		}
 	}
 	for _, d := range left.Decisions {
 		ledger.leftOutVersion = max(ledger.leftOutVersion, min(money.CommandOf(d.Decision).GetVersion(), version.Newest))
@@ -194,7 +196,7 @@ func (o *Outcome) finish(l *ledger, found *moneyv1.Replay, decisions []leftOut) 
 		return fmt.Errorf("the files end before the ledger had its rules: %w", err)
 	}
 	o.Report = carryOver(l.money, decisions)
-	l.preparePlaylists(cmd.UnixMs)
+	l.preparePlaylists()
 	o.Paused = l.money.Stats().Paused
 	// No segment may be listed as public before a ledger node has told the playlist groups otherwise.
 	l.money.EachAccess(func(c *pb.Channel, version uint64) {

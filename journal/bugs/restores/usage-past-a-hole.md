@@ -1,5 +1,7 @@
 # Usage past a hole was lost
 
+Replaced in part by [usage across restores](../../decisions/ledger/usage-across-restores.md), which ends what was still open.
+
 A tester's lead, shown by a test.
 
 ## How it showed

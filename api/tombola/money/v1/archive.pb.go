@@ -32,6 +32,8 @@ type Batch struct {
 	End       *Moment                `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
 	Delivered []*Batch_Delivered     `protobuf:"bytes,4,rep,name=delivered,proto3" json:"delivered,omitempty"`
 	Usage     []*Batch_Usage         `protobuf:"bytes,5,rep,name=usage,proto3" json:"usage,omitempty"`
+	// The name of the Life in which that usage was sampled. Archives of 6ed46092 lack it.
+	UsageLife int64 `protobuf:"varint,11,opt,name=usage_life,json=usageLife,proto3" json:"usage_life,omitempty"`
 	// The names of the ledger's nodes. Only the leader's archive is sure to have the newest entries.
 	Members []string `protobuf:"bytes,6,rep,name=members,proto3" json:"members,omitempty"`
 	// The channels that have begun a broadcast. Archives of version 6 may lack them.
@@ -109,6 +111,13 @@ func (x *Batch) GetUsage() []*Batch_Usage {
 		return x.Usage
 	}
 	return nil
+}
+
+func (x *Batch) GetUsageLife() int64 {
+	if x != nil {
+		return x.UsageLife
+	}
+	return 0
 }
 
 func (x *Batch) GetMembers() []string {
@@ -559,11 +568,14 @@ func (x *Batch_Delivered) GetConvicted() bool {
 
 // Usage is a channel's total for one hour, so far.
 type Batch_Usage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Channel       string                 `protobuf:"bytes,1,opt,name=channel,proto3" json:"channel,omitempty"`
-	Hour          uint32                 `protobuf:"varint,2,opt,name=hour,proto3" json:"hour,omitempty"`
-	Ms            uint64                 `protobuf:"varint,3,opt,name=ms,proto3" json:"ms,omitempty"`
-	Price         uint64                 `protobuf:"varint,4,opt,name=price,proto3" json:"price,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Channel string                 `protobuf:"bytes,1,opt,name=channel,proto3" json:"channel,omitempty"`
+	Hour    uint32                 `protobuf:"varint,2,opt,name=hour,proto3" json:"hour,omitempty"`
+	Ms      uint64                 `protobuf:"varint,3,opt,name=ms,proto3" json:"ms,omitempty"`
+	Price   uint64                 `protobuf:"varint,4,opt,name=price,proto3" json:"price,omitempty"`
+	// What the node has counted since its last sample. Its first sample after a start has none.
+	AddedMs       uint64 `protobuf:"varint,5,opt,name=added_ms,json=addedMs,proto3" json:"added_ms,omitempty"`
+	AddedPrice    uint64 `protobuf:"varint,6,opt,name=added_price,json=addedPrice,proto3" json:"added_price,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -622,6 +634,20 @@ func (x *Batch_Usage) GetMs() uint64 {
 func (x *Batch_Usage) GetPrice() uint64 {
 	if x != nil {
 		return x.Price
+	}
+	return 0
+}
+
+func (x *Batch_Usage) GetAddedMs() uint64 {
+	if x != nil {
+		return x.AddedMs
+	}
+	return 0
+}
+
+func (x *Batch_Usage) GetAddedPrice() uint64 {
+	if x != nil {
+		return x.AddedPrice
 	}
 	return 0
 }
@@ -805,13 +831,15 @@ var File_tombola_money_v1_archive_proto protoreflect.FileDescriptor
 
 const file_tombola_money_v1_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x1etombola/money/v1/archive.proto\x12\x10tombola.money.v1\x1a\x1etombola/money/v1/history.proto\x1a\x17tombola/v1/docket.proto\"\x92\b\n" +
+	"\x1etombola/money/v1/archive.proto\x12\x10tombola.money.v1\x1a\x1etombola/money/v1/history.proto\x1a\x17tombola/v1/docket.proto\"\xee\b\n" +
 	"\x05Batch\x120\n" +
 	"\afollows\x18\x01 \x01(\v2\x16.tombola.money.v1.MarkR\afollows\x127\n" +
 	"\aentries\x18\x02 \x03(\v2\x1d.tombola.money.v1.Batch.EntryR\aentries\x12*\n" +
 	"\x03end\x18\x03 \x01(\v2\x18.tombola.money.v1.MomentR\x03end\x12?\n" +
 	"\tdelivered\x18\x04 \x03(\v2!.tombola.money.v1.Batch.DeliveredR\tdelivered\x123\n" +
-	"\x05usage\x18\x05 \x03(\v2\x1d.tombola.money.v1.Batch.UsageR\x05usage\x12\x18\n" +
+	"\x05usage\x18\x05 \x03(\v2\x1d.tombola.money.v1.Batch.UsageR\x05usage\x12\x1d\n" +
+	"\n" +
+	"usage_life\x18\v \x01(\x03R\tusageLife\x12\x18\n" +
 	"\amembers\x18\x06 \x03(\tR\amembers\x12\x18\n" +
 	"\astarted\x18\a \x03(\tR\astarted\x12\x18\n" +
 	"\awaiting\x18\b \x03(\fR\awaiting\x12\x18\n" +
@@ -830,12 +858,15 @@ const file_tombola_money_v1_archive_proto_rawDesc = "" +
 	"\tbroadcast\x18\x02 \x01(\x04R\tbroadcast\x12\x18\n" +
 	"\aresumes\x18\x03 \x01(\rR\aresumes\x12\x15\n" +
 	"\x06on_air\x18\x04 \x01(\bR\x05onAir\x12\x1c\n" +
-	"\tconvicted\x18\x05 \x01(\bR\tconvicted\x1a[\n" +
+	"\tconvicted\x18\x05 \x01(\bR\tconvicted\x1a\x97\x01\n" +
 	"\x05Usage\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x12\n" +
 	"\x04hour\x18\x02 \x01(\rR\x04hour\x12\x0e\n" +
 	"\x02ms\x18\x03 \x01(\x04R\x02ms\x12\x14\n" +
-	"\x05price\x18\x04 \x01(\x04R\x05price\x1aS\n" +
+	"\x05price\x18\x04 \x01(\x04R\x05price\x12\x19\n" +
+	"\badded_ms\x18\x05 \x01(\x04R\aaddedMs\x12\x1f\n" +
+	"\vadded_price\x18\x06 \x01(\x04R\n" +
+	"addedPrice\x1aS\n" +
 	"\aSession\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x1e\n" +
