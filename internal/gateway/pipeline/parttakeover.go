@@ -105,11 +105,7 @@ func shownResultIDs(mismatches []mismatch) (ids []playview.ResultID) {
 
 // disputeEarlierParts has a referee make each rendition whose replay differs from a shown part, and judge that part's worker.
 func (p *Pipeline) disputeEarlierParts(t *transcoding, committed playview.CommittedParts, made []madePart, source []byte) {
-	mismatches := t.mismatches(committed, made, source)
-	if len(mismatches) > 0 {
-		t.state.doubted.Store(new(shownResultIDs(mismatches)))
-	}
-	for _, m := range mismatches {
+	for _, m := range t.mismatches(committed, made, source) {
 		if !slices.Contains(t.parts.disputed, m.replay.Name) {
 			t.parts.disputed = append(t.parts.disputed, m.replay.Name)
 			p.Fleet.DisputeJob(&t.Segment, m.replay.receipt.Job.Profile)

@@ -57,8 +57,6 @@ type channelState struct {
 	// started is the number of the last broadcast that began here, and ladder that of the last that sent a segment.
 	started atomic.Uint64
 	ladder  atomic.Pointer[broadcastLadder]
-	// doubted has the last parts of another gateway that differed from their replay here.
-	doubted atomic.Pointer[[]playview.ResultID]
 	// refuted has the newest outputs that this gateway knows to be wrong. It is replaced under mu.
 	refuted atomic.Pointer[[]playview.Withdrawal]
 	// shown is a position before which the playlist is known to have shown all.

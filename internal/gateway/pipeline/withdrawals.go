@@ -18,7 +18,7 @@ import (
 
 // A gateway stops serving an output as soon as it hears that it is wrong, with or without the ledger. The referee tells the playlist group,
 // and in case it dies, so does the gateway that carries the channel. Parts fail more often, so for those every gateway does.
-// See journal/bugs/checks/half-withdrawn-video.md.
+// Each names only bytes that differ from a referee's, and the group works out what those spoil. See journal/bugs/checks/half-withdrawn-video.md.
 
 // refutedKept is more of a channel's outputs than a few cheats can sign in the time for which a playlist keeps them.
 const refutedKept = 512
@@ -58,12 +58,7 @@ func (p *Pipeline) withdrawConvicted(convictions []*v1.Conviction) {
 // WithdrawRefuted withdraws, in the background, an output that a referee has ruled wrong, and all that it spoils.
 func (p *Pipeline) WithdrawRefuted(receipt proof.Receipt) {
 	h := &proof.Header{Channel: receipt.Job.Channel, Position: receipt.Job.Position}
-	refuted := playview.ResultIDOf(&receipt)
-	wrong := []playview.ResultID{refuted}
-	// A worker is convicted of one part only, and that decides between it and the replay of the rest.
-	if doubted := p.state(h.Channel).doubted.Load(); doubted != nil && slices.Contains(*doubted, refuted) {
-		wrong = *doubted
-	}
+	wrong := []playview.ResultID{playview.ResultIDOf(&receipt)}
 	if carriedHere := p.state(h.Channel).ladder.Load() != nil; carriedHere || p.LowLatency(h.Channel) {
 		p.withdraw(h, wrong)
 	} else {

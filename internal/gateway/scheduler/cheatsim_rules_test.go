@@ -50,6 +50,9 @@ func (s *cheatSim) judgeRun() {
 		for _, out := range r.published {
 			s.judgePublished(r, out)
 		}
+		for _, out := range r.withdrawn {
+			s.breaks("no right bytes are reported wrong", !s.wrong[out.Receipt.Output])
+		}
 	}
 }
 
@@ -66,7 +69,13 @@ func (s *cheatSim) judgePublished(r *segmentRecord, out *Output) {
 	contradicted := s.wrong[out.Receipt.Output] && slices.ContainsFunc(r.published, func(o *Output) bool {
 		return o.Part == nil && sameRendition(o, out) && !s.wrong[o.Receipt.Output]
 	})
-	withdrawn := slices.ContainsFunc(r.withdrawn, func(o *Output) bool { return sameBytes(o, out) })
+	withdrawn := slices.ContainsFunc(r.withdrawn, func(o *Output) bool { return sameBytes(o, out) || r.shownBefore(o, out) })
 	s.breaks("what a referee refutes is withdrawn", refuted && !withdrawn)
 	s.breaks("no part stays beside a listed whole that contradicts it", contradicted && !withdrawn)
+}
+
+// shownBefore reports whether one part was published before another of its rendition. The playlist group withdraws the later with the earlier.
+func (r *segmentRecord) shownBefore(earlier, later *Output) bool {
+	inOrder := earlier.Part != nil && later.Part != nil && sameRendition(earlier, later) && earlier.Part.Index < later.Part.Index
+	return inOrder && slices.Contains(r.published, earlier)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/deadlines"
+	"github.com/tombola-live/tombola/proof"
 )
 
 func TestAStampedOutputIsCheckedBeforeItIsListed(t *testing.T) {
@@ -78,7 +79,7 @@ func TestTheSignerOfPartsThatAWholeContradictsIsAccused(t *testing.T) {
 	w.run(segmentTime + deadlines.Gap)
 	require.Len(t, log.released, 5)
 	require.Same(t, cheat.parts[2], cheat.accusedPart)
-	require.Len(t, log.wrong, 3)
+	require.Equal(t, []proof.Hash{cheat.parts[2].Receipt.Output}, log.wrong)
 	require.Equal(t, w.fleet[3].Key, o.Outputs[0].Receipt.Worker)
 	require.Equal(t, countingTracker{accused: 2, cleared: 1}, log.countingTracker)
 }

@@ -60,7 +60,7 @@ func (c *checker) comparePart(j *job, out *Output) {
 			}
 		}
 		if t.worker.Referee && index < len(j.releasedParts) && !j.changedEngine() && !sameBytes(own, j.releasedParts[index]) {
-			j.refuteFrom(index)
+			j.refutePart(index)
 		}
 		if j.refereeMade(t, own) {
 			t.clearPart(own)

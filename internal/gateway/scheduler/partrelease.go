@@ -79,42 +79,51 @@ func (j *job) partsOf(whole *task) []*Output {
 	return nil
 }
 
-// refuteFrom reports a released part that a referee made otherwise, and those after it, which were encoded on top of it.
-func (j *job) refuteFrom(index int) {
+// refutePart reports a released part that a referee made otherwise.
+func (j *job) refutePart(index int) {
 	if !j.refuted {
 		j.refuted = true
-		j.seg.reportWrong(j.releasedParts[index:])
+		j.seg.reportWrong(j.releasedParts[index])
 	}
 }
 
-// refuteByWhole reports whatever the job has handed over that is not in a referee's whole output.
+// refuteByWhole reports what the job has handed over that a referee's whole output contradicts: its whole, and its first wrong part.
 func (j *job) refuteByWhole(verdict *task) {
 	if right := partsWithin(verdict.output, j.releasedParts); right < len(j.releasedParts) && !j.changedEngine() {
-		j.refuteFrom(right)
+		j.refutePart(right)
 	}
 	if t := j.accepted; t != nil && j.handedOver && !t.agrees(verdict) {
-		parts := j.partsOf(t)
-		j.seg.reportWrong(slices.Concat([]*Output{t.output}, parts[partsWithin(verdict.output, parts):]))
+		wrong, parts := []*Output{t.output}, j.partsOf(t)
+		if right := partsWithin(verdict.output, parts); right < len(parts) {
+			wrong = append(wrong, parts[right])
+		}
+		j.seg.reportWrong(wrong...)
 	}
 }
 
-// partsWithin counts how many of a rendition's first parts a whole output begins with.
+// partsWithin counts how many of a rendition's first parts are also those of a whole output.
 func partsWithin(whole *Output, parts []*Output) int {
-	rest := whole.Data
+	end := 0
 	for i, part := range parts {
 		slice := part.Data
 		if i > 0 {
 			slice = slice[min(mpegts.TablesBytes, len(slice)):]
 		}
-		if endsEarly := part.Part != nil && part.Part.Last && len(slice) < len(rest); endsEarly || !bytes.HasPrefix(rest, slice) {
+		if !bytes.HasPrefix(whole.Data[end:], slice) {
 			return i
 		}
-		rest = rest[len(slice):]
+		end += len(slice)
+		if last := part.Part != nil && part.Part.Last; last && end < len(whole.Data) || mpegts.SplitsFrame(whole.Data, end) {
+			return i // It ends early.
+		}
 	}
 	return len(parts)
 }
 
-func (seg *Segment) reportWrong(outputs []*Output) {
+// reportWrong takes only outputs that differ from a referee's. A part after a wrong one may have the right bytes, and a
+// withdrawal names bytes, whoever made them. The playlist group withdraws such a part if it was shown behind the wrong one.
+// See journal/bugs/checks/right-segment-is-withdrawn.md.
+func (seg *Segment) reportWrong(outputs ...*Output) {
 	if seg.OnWrong != nil {
 		seg.OnWrong(outputs)
 	}

@@ -21,3 +21,12 @@ func EndOfFrames(written []byte, video bool, frames int) (end int, ok bool) {
 	}
 	return end, frames == 0
 }
+
+// SplitsFrame reports whether an offset in a Writer's bytes lies between two packets of one frame.
+func SplitsFrame(written []byte, at int) bool {
+	if at < PacketBytes || at+PacketBytes > len(written) {
+		return false
+	}
+	before, after := packet(written[at-PacketBytes:]), packet(written[at:])
+	return after.pid() == before.pid() && !after.starts()
+}
