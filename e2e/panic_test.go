@@ -31,7 +31,7 @@ func TestAPanicInANodesOwnStateEndsItsProcess(t *testing.T) {
 	}
 	broken := mutant.Build(t, "./cmd/tombola",
 		plant("internal/raft/core/contents.go", "func (c *Core) Backup() []Saved {", "true"),
-		plant("internal/gateway/scheduler/segment.go", "input segment.Prefix, trailer *segment.Trailer) {", `seg.Header.Channel == "submit"`),
+		plant("internal/gateway/scheduler/segment.go", "Submit(seg *Segment, in Input) {", `seg.request.Header.Channel == "submit"`),
 		plant("internal/gateway/scheduler/reply.go", "id work.TaskID, out *Output) {", "true"),
 		plant("internal/media/mpegts/reader.go", "Write(data []byte) (int, error) {", `string(data) == "bad"`),
 	)

@@ -154,7 +154,7 @@ var brokenBuilds = []brokenBuild{{
 	},
 	[]mutant.Edit{
 		{File: "internal/gateway/pipeline/source.go", Old: "case in.Delegated:", New: "case in.Delegated || statement.Hash != proof.Sum(end.Data):"},
-		{File: "internal/gateway/pipeline/follow.go", Old: "p.end(t, src, false)", New: "_ = src\np.Fleet.Abandon(&t.Segment)"},
+		{File: "internal/gateway/pipeline/follow.go", Old: "p.Fleet.CloseEarly(t.work, t.forFleet())", New: "p.Fleet.Abandon(t.work)"},
 		{File: "internal/gateway/segmentstore/segmentstore.go", Old: "if !s.alone() {", New: "if false {"},
 		{File: "internal/gateway/segmentstore/repair.go", Old: "s.inBulk(orphans,", New: "s.inBulk(orphans[:0],"},
 	},
@@ -173,15 +173,15 @@ var brokenBuilds = []brokenBuild{{
 	"P10 a gateway buys each segment again", "slow-top",
 	[]string{"P10, a rendition is bought once, checks and hedges apart"},
 	[]mutant.Edit{{
-		File: "internal/gateway/pipeline/process.go", Old: "abandoned := p.awaitOutputs(t)",
-		New: "p.awaitOutputs(t)\nclaim := t.claim\nt, _ = p.newTranscoding(t.channel, in, in.Stream.Snapshot())\nt.claim = claim\np.Fleet.Start(&t.Segment, t.input, t.source)\nabandoned := p.awaitOutputs(t)",
+		File: "internal/gateway/pipeline/process.go", Old: "p.awaitResult(t)",
+		New: "p.awaitResult(t)\nt.work = p.Fleet.Start(t.Request, t.outline, t.forFleet(), func() {})\np.awaitResult(t)",
 	}},
 }, {
 	"P10 a gateway drops what it bought, and the next buys it again", "base",
 	[]string{"P10, a rendition is bought once, checks and hedges apart"},
 	[]mutant.Edit{{
 		File: "internal/gateway/pipeline/process.go", Old: "entry, renditions, err := p.list(",
-		New: "if !t.Resent { return ingest.Result{}, errFull }\nentry, renditions, err := p.list(",
+		New: "if !t.exposed() { return ingest.Result{}, errFull }\nentry, renditions, err := p.list(",
 	}},
 }, {
 	"P10 a gateway charges its gaps and none of its listings, and the ledger owes each refund twice", "paid-gaps",
@@ -190,7 +190,7 @@ var brokenBuilds = []brokenBuild{{
 		"P10, every other prize is repaid or owed, once",
 	},
 	[]mutant.Edit{
-		{File: "internal/gateway/pipeline/billing.go", Old: "if abandoned || t.listingWasSlow()", New: "if true { return charged }\nif abandoned || t.listingWasSlow()"},
+		{File: "internal/gateway/pipeline/billing.go", Old: "if t.cutShort() || t.listingWasSlow()", New: "if true { return charged }\nif t.cutShort() || t.listingWasSlow()"},
 		{File: "internal/gateway/pipeline/billing.go", Old: "listed, others)", New: "listed[:0], others)"},
 		{File: "internal/ledger/money/fund.go", Old: "a.Owed += b.Prize", New: "a.Owed += 2 * b.Prize"},
 	},

@@ -48,7 +48,7 @@ func (f *Fleet) Fund(ctx context.Context, account string, ladder []proof.Profile
 	return &Funds{f, hold, account, ladder, f.need(account, ladder, basis).All}, err
 }
 
-// Cover comes before End, and sets aside what the segment has turned out to cost beyond its first price.
+// Cover comes before the trailer is fed, and sets aside what the segment has turned out to cost beyond its first price.
 func (funds *Funds) Cover(ctx context.Context, final work.Basis) error {
 	if price := funds.fleet.need(funds.account, funds.ladder, final).All; price > funds.price {
 		return funds.hold.Extend(ctx, funds.account, price-funds.price)

@@ -53,7 +53,7 @@ func (d segmentDisputes) evidence(out *scheduler.Output) *v1.Evidence {
 	if part := out.Part; part != nil {
 		return &v1.Evidence{SourceStatement: canon.Marshal(part), Source: part.Expect.Data, WorkerOutput: out.Data}
 	}
-	src := d.seg.source.Load()
+	src := d.seg.source()
 	return &v1.Evidence{SourceStatement: canon.Marshal(&src.Source), Source: src.Whole.Data, WorkerOutput: out.Data}
 }
 
@@ -66,5 +66,5 @@ func (d segmentDisputes) Rule(out *scheduler.Output, cleared bool) {
 }
 
 func (d segmentDisputes) Failed(output proof.Hash) bool {
-	return d.disputes.View().Failed(d.seg.Header.Channel, output)
+	return d.disputes.View().Failed(d.seg.header.Channel, output)
 }

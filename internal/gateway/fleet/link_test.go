@@ -175,16 +175,16 @@ func BenchmarkLinks(b *testing.B) {
 				b.ResetTimer()
 				b.RunParallel(func(pb *testing.PB) {
 					for pb.Next() {
-						seg := &Segment{Outline: outline, Segment: scheduler.Segment{Header: &header, Width: outline.Width, Height: outline.Height, Ladder: proof.DefaultLadder()}}
-						r.Start(seg, segment.Prefix{Data: data[:len(data)/10], Frames: frames / 10, Ms: 200}, nil)
+						request := scheduler.Request{Header: &header, Width: outline.Width, Height: outline.Height, Ladder: proof.DefaultLadder()}
+						seg := r.Start(request, outline, Input{Prefix: segment.Prefix{Data: data[:len(data)/10], Frames: frames / 10, Ms: 200}}, nil)
 						for n := 2; n < 10; n++ {
-							r.Feed(seg, segment.Prefix{Data: data[:len(data)*n/10], Frames: frames * uint32(n) / 10, Ms: 200 * uint32(n)})
+							r.Feed(seg, Input{Prefix: segment.Prefix{Data: data[:len(data)*n/10], Frames: frames * uint32(n) / 10, Ms: 200 * uint32(n)}})
 						}
 						src := whole
 						src.Ingested = time.Now()
-						r.End(seg, &src, true)
-						if <-seg.Done(); len(seg.Outputs) < len(seg.Ladder) {
-							b.Errorf("a segment has %d outputs: %+v", len(seg.Outputs), seg.Attempts)
+						r.Feed(seg, Input{Prefix: src.Whole, Source: &src})
+						if result := <-seg.Done(); len(result.Outputs) < len(request.Ladder) {
+							b.Errorf("a segment has %d outputs: %+v", len(result.Outputs), result.Attempts)
 						}
 					}
 				})
@@ -220,17 +220,18 @@ func TestNothingExpiredLeavesALinkThatHasBackedUp(t *testing.T) {
 		now := time.Now().Add(time.Minute)
 		r.scheduler.At(now)
 		r.scheduler.Heard(now, l.worker, work.Load{Capacity: 100 * work.Core, Credit: 100 * work.Core})
-		segments := make([]Segment, 4)
+		segments := make([]*scheduler.Segment, 4)
 		for i := range segments {
-			seg := &segments[i]
-			seg.Header, seg.Ladder = &proof.Header{Position: proof.Position(i), NominalMs: 2000}, proof.DefaultLadder()
-			seg.Owner, seg.done, seg.MayBuy = seg, make(chan struct{}), func() bool { return i != 2 || !lost.Load() }
-			r.scheduler.Submit(&seg.Segment, segment.Prefix{Data: make([]byte, 16<<20)}, nil)
+			segments[i] = scheduler.NewSegment(scheduler.Request{
+				Header: &proof.Header{Position: proof.Position(i), NominalMs: 2000}, Ladder: proof.DefaultLadder(),
+				Owner: &Segment{results: make(chan scheduler.Result, 1)}, MayBuy: func() bool { return i != 2 || !lost.Load() },
+			})
+			r.scheduler.Submit(segments[i], scheduler.Input{Prefix: segment.Prefix{Data: make([]byte, 16<<20)}})
 		}
 		r.wakeWriters()
 		readTo(0)
 		lost.Store(true)
-		r.scheduler.Abandon(&segments[1].Segment)
+		r.scheduler.Abandon(segments[1])
 		readTo(3)
 	})
 	require.Equal(t, []proof.Position{0, 3}, assigned)

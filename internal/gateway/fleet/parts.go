@@ -9,26 +9,15 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-// Parts returns those that have been added.
-func (seg *Segment) Parts() []*scheduler.Part {
-	if parts := seg.parts.Load(); parts != nil {
-		return *parts
-	}
-	return nil
-}
-
-// AddPart has workers make the segment's next part. Call it before the Feed or End that brings the part's source.
-func (seg *Segment) AddPart(part *scheduler.Part) { seg.parts.Store(new(append(seg.Parts(), part))) }
-
 // receivePart takes the receipt for a task's next part, whose bytes have been read.
 func (l *link) receivePart(t *task, m *work.PartReceipt) error {
-	if t == nil || !t.inParts || t.partsRead == len(t.seg.Parts()) {
+	if t == nil || !t.inParts || t.partsRead == len(t.seg.parts()) {
 		return errors.New("it sent a receipt for a part that it was not asked for")
 	}
-	part := t.seg.Parts()[t.partsRead]
+	part := t.seg.parts()[t.partsRead]
 	t.partsRead++
 	out := &scheduler.Output{Part: part, Missing: t.overran, Receipt: proof.Receipt{
-		Job: work.JobOf(t.seg.Header, part.ID, t.profile, l.engine), Ticket: t.paid, Output: m.Output, Worker: l.key, Signed: m.Signed,
+		Job: work.JobOf(t.seg.header, part.ID, t.profile, l.engine), Ticket: t.paid, Output: m.Output, Worker: l.key, Signed: m.Signed,
 	}}
 	if !l.key.Signs(l.fleet.config.Network, &out.Receipt) {
 		return errors.New("a part's receipt is not for this job and ticket")
@@ -77,7 +66,7 @@ func (l *link) receiveLastParts(t *task, m *work.Result) error {
 			return err
 		}
 	}
-	if t.inParts && t.partsRead < len(t.seg.Parts()) {
+	if t.inParts && t.partsRead < len(t.seg.parts()) {
 		return errors.New("it sent a result without a receipt for each of its parts")
 	}
 	return nil

@@ -173,7 +173,7 @@ func (l *link) receiveResult(frame transport.Frame) error {
 	partsErr := l.receiveLastParts(t, &m)
 	if data := t.join(); err == nil && !t.overran && proof.Sum(data) == m.Receipt.Output {
 		var flaw error
-		out.Shape, flaw = t.seg.source.Load().Expect.Check(t.profile, data)
+		out.Shape, flaw = t.seg.source().Expect.Check(t.profile, data)
 		out.Data, out.Missing, out.Malformed = data, false, flaw != nil
 	}
 	l.lastRead.Store(uint64(m.ID))
@@ -193,7 +193,7 @@ func (t *task) join() []byte {
 
 // binds reports whether the worker signed the receipt for this very task.
 func (l *link) binds(receipt *proof.Receipt, t *task) bool {
-	return t.ended && receipt.Job == work.JobOf(t.seg.Header, t.seg.source.Load().Digest, t.profile, l.engine) &&
+	return t.ended && receipt.Job == work.JobOf(t.seg.header, t.seg.source().Digest, t.profile, l.engine) &&
 		receipt.Ticket == t.paid && receipt.Worker == l.key && l.key.Signs(l.fleet.config.Network, receipt)
 }
 

@@ -10,7 +10,7 @@ import (
 // ReviewPart reports whether a part that was released may still be shown.
 func (f *Fleet) ReviewPart(seg *Segment, outputs []*scheduler.Output) (trusted bool) {
 	answer := make(chan bool, 1)
-	f.post(func() { answer <- f.scheduler.ReviewPart(&seg.Segment, outputs) })
+	f.post(func() { answer <- f.scheduler.ReviewPart(seg.scheduled, outputs) })
 	select {
 	case trusted = <-answer:
 	case <-f.stopped:
@@ -20,7 +20,7 @@ func (f *Fleet) ReviewPart(seg *Segment, outputs []*scheduler.Output) (trusted b
 
 // DisputeJob lets only a referee's output of a rendition be listed.
 func (f *Fleet) DisputeJob(seg *Segment, profile proof.Profile) {
-	f.post(func() { f.scheduler.DisputeJob(&seg.Segment, profile) })
+	f.post(func() { f.scheduler.DisputeJob(seg.scheduled, profile) })
 }
 
 // AccuseShownPart files a part that another gateway has shown, and that a rival has made differently.

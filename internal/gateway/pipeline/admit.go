@@ -10,7 +10,6 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/admission"
 	"github.com/tombola-live/tombola/internal/gateway/fleet"
 	"github.com/tombola-live/tombola/internal/gateway/registry"
-	"github.com/tombola-live/tombola/internal/gateway/scheduler"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
@@ -96,20 +95,21 @@ func (p *Pipeline) refuseChannel(channel string, refusal *admission.Refusal, pin
 	return fmt.Errorf("%w; %w", err, ingest.ErrSentAway)
 }
 
-func (t *transcoding) cost() admission.Segment {
-	lowest := t.Ladder[max(len(t.Ladder)-1, 0):]
+func (pl *plan) cost() admission.Segment {
+	lowest := pl.Ladder[max(len(pl.Ladder)-1, 0):]
 	return admission.Segment{
-		Duration: milliseconds(t.Header.NominalMs), Work: scheduler.Cost(&t.Segment.Segment, t.Ladder),
-		LeastWork: scheduler.Cost(&t.Segment.Segment, lowest), LeastShare: kbps(lowest) / kbps(t.Ladder),
+		Duration: milliseconds(pl.Header.NominalMs), Work: pl.Cost(pl.Ladder),
+		LeastWork: pl.Cost(lowest), LeastShare: kbps(lowest) / kbps(pl.Ladder),
 	}
 }
 
-// count tells admission of a segment that has its position.
-func (p *Pipeline) count(t *transcoding) {
-	t.Priority, t.Newcomer = t.channel.Settings.GetPriority(), p.Admission.Segment(time.Now(), t.Header.Channel, t.cost())
+// count tells admission of a segment that has its position, and reports whether its channel is new.
+func (p *Pipeline) count(t *transcoding) (newcomer bool) {
+	newcomer = p.Admission.Segment(time.Now(), t.Header.Channel, t.cost())
 	if t.source != nil {
 		p.countSize(t, t.source)
 	}
+	return newcomer
 }
 
 func kbps(ladder []proof.Profile) float64 {
@@ -153,9 +153,9 @@ func (p *Pipeline) reserve(t *transcoding, bytes int) error {
 	if t.room.bytes > 0 && bytes <= t.room.bytes*5/4 {
 		return nil
 	}
-	bought := t.room.bytes > 0 && 2*t.input.Ms >= t.Header.NominalMs
+	mostlyPaid := t.room.bytes > 0 && 2*t.input.Ms >= t.Header.NominalMs
 	p.Store.Release(t.room.reserved)
-	if t.room.bytes, t.room.reserved = bytes, 0; bought {
+	if t.room.bytes, t.room.reserved = bytes, 0; mostlyPaid {
 		t.room.reserved = p.Store.Overdraw(bytes)
 	} else if reserved, ok := p.Store.Reserve(bytes); ok {
 		t.room.reserved = reserved
@@ -165,8 +165,8 @@ func (p *Pipeline) reserve(t *transcoding, bytes int) error {
 	return nil
 }
 
-func (p *Pipeline) release(t *transcoding) {
-	if reserved := t.room.reserved; t.InParts {
+func (p *Pipeline) releaseRoom(t *transcoding) {
+	if reserved := t.room.reserved; t.inParts {
 		// The store has only its parts. The scheduler keeps its source and its whole outputs until the next segment is done, for a rerun.
 		time.AfterFunc(milliseconds(t.Header.NominalMs), func() { p.Store.Release(reserved) })
 	} else {

@@ -52,11 +52,11 @@ func ageOnArrival(whole segment.Snapshot) time.Duration {
 func (b *billing) timeListing(began time.Time) { b.listing += time.Since(began) }
 
 // billDecided is for a segment whose workers had its sender's trailer. The entry counts only if there is no error.
-func (p *Pipeline) billDecided(t *transcoding, entry *playview.Entry, err error, abandoned bool) {
+func (p *Pipeline) billDecided(t *transcoding, entry *playview.Entry, err error) {
 	switch {
 	case err != nil && len(t.offered) > 0:
 		// Only the answer may have been lost.
-		unlisted := p.chargeForGap(t, err, abandoned)
+		unlisted := p.chargeForGap(t, err)
 		p.onceShown(t, func(view *playview.View) {
 			shown := t.entryIn(view)
 			if shown != nil {
@@ -65,15 +65,15 @@ func (p *Pipeline) billDecided(t *transcoding, entry *playview.Entry, err error,
 			if shown != nil && slices.Contains(t.offered, shown.Proof) {
 				p.billListed(t, shown)
 			} else {
-				p.Fleet.Bill(&t.Segment, nil, unlisted)
+				p.Fleet.Bill(t.work, nil, unlisted)
 			}
 		})
 	case err == nil && entry.Gap() && t.gapCameEarly():
-		p.billEarlyGap(t, abandoned)
+		p.billEarlyGap(t)
 	case err != nil || entry.Gap():
-		p.Fleet.Bill(&t.Segment, nil, p.chargeForGap(t, err, abandoned))
+		p.Fleet.Bill(t.work, nil, p.chargeForGap(t, err))
 	case !slices.Contains(t.offered, entry.Proof):
-		p.Fleet.Bill(&t.Segment, nil, p.chargeForLostRace(t, abandoned))
+		p.Fleet.Bill(t.work, nil, p.chargeForLostRace(t))
 	case t.state.shown.CompareAndSwap(uint64(entry.Position), uint64(entry.Position)+1):
 		// All before it have shown, so it has too.
 		p.billListed(t, entry)
@@ -83,7 +83,7 @@ func (p *Pipeline) billDecided(t *transcoding, entry *playview.Entry, err error,
 			if t.entryIn(view) != nil || p.Peers.Draining() {
 				p.billListed(t, entry)
 			} else {
-				p.Fleet.Bill(&t.Segment, nil, flagged)
+				p.Fleet.Bill(t.work, nil, flagged)
 			}
 		})
 	}
@@ -95,22 +95,22 @@ func (p *Pipeline) billListed(t *transcoding, entry *playview.Entry) {
 		listed[i] = r.Name
 	}
 	others := flagged
-	if len(t.Outputs) < len(t.Ladder) && p.sleptThrough(t) {
+	if !t.isComplete() && p.sleptThrough(t) {
 		others = refunded
 	}
-	p.Fleet.Bill(&t.Segment, listed, others)
+	p.Fleet.Bill(t.work, listed, others)
 }
 
 // chargeForLostRace is for a segment that another gateway has listed.
-func (p *Pipeline) chargeForLostRace(t *transcoding, abandoned bool) v1.Book_Charge {
-	if abandoned || t.claim.Lapsed() || p.Peers.ShouldNotBuy(t.Header.Channel) != nil {
+func (p *Pipeline) chargeForLostRace(t *transcoding) v1.Book_Charge {
+	if t.cutShort() || t.claim.Lapsed() || p.Peers.ShouldNotBuy(t.Header.Channel) != nil {
 		return refunded
 	}
 	return flagged
 }
 
-func (p *Pipeline) chargeForGap(t *transcoding, err error, abandoned bool) v1.Book_Charge {
-	if abandoned || t.listingWasSlow() || p.sleptThrough(t) {
+func (p *Pipeline) chargeForGap(t *transcoding, err error) v1.Book_Charge {
+	if t.cutShort() || t.listingWasSlow() || p.sleptThrough(t) {
 		return refunded
 	}
 	if (t.sentLate() || errors.Is(err, playview.ErrFenced)) && p.calm(t) {
@@ -134,13 +134,13 @@ func (t *transcoding) gapCameEarly() bool {
 
 // billEarlyGap blames the sender only if the playlist shows that its broadcast was ended or replaced.
 // Another gateway that is overloaded can make an early gap too.
-func (p *Pipeline) billEarlyGap(t *transcoding, abandoned bool) {
-	ifEnded, otherwise := p.chargeForGap(t, playview.ErrFenced, abandoned), p.chargeForGap(t, nil, abandoned)
+func (p *Pipeline) billEarlyGap(t *transcoding) {
+	ifEnded, otherwise := p.chargeForGap(t, playview.ErrFenced), p.chargeForGap(t, nil)
 	p.onceShown(t, func(view *playview.View) {
 		if view != nil && (view.Ended || view.Broadcast > t.Header.Broadcast) {
-			p.Fleet.Bill(&t.Segment, nil, ifEnded)
+			p.Fleet.Bill(t.work, nil, ifEnded)
 		} else {
-			p.Fleet.Bill(&t.Segment, nil, otherwise)
+			p.Fleet.Bill(t.work, nil, otherwise)
 		}
 	})
 }
@@ -148,15 +148,15 @@ func (p *Pipeline) billEarlyGap(t *transcoding, abandoned bool) {
 // billUnfinished is for a segment that was closed early. Its sender bears it, unless some gateway lists the position after all.
 func (p *Pipeline) billUnfinished(t *transcoding, cause error) {
 	if errors.Is(cause, errFull) || errors.Is(cause, errUnsure) || t.lostOnTheWay(cause) || !p.calm(t) {
-		p.Fleet.Bill(&t.Segment, nil, flagged)
+		p.Fleet.Bill(t.work, nil, flagged)
 		return
 	}
 	p.onceShown(t, func(view *playview.View) {
 		shown, dropped := t.entryIn(view), view != nil && view.Next() <= t.Header.Position
 		if (dropped || shown != nil && (shown.Gap() || shown.DurationMs < t.input.Ms)) && p.Peers.Calm() {
-			p.Fleet.Bill(&t.Segment, nil, charged)
+			p.Fleet.Bill(t.work, nil, charged)
 		} else {
-			p.Fleet.Bill(&t.Segment, nil, flagged)
+			p.Fleet.Bill(t.work, nil, flagged)
 		}
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/status"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/media/segment"
+	"github.com/tombola-live/tombola/proof"
 )
 
 // The gaps that are charged need a calm network, and are in e2e's TestAGapThatItsSenderMadeIsCharged.
@@ -35,20 +36,24 @@ func TestAGapIsRepaidUnaskedOnlyIfNoTenantCanHaveMadeIt(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			var awake time.Duration
 			p := &Pipeline{Channels: new(status.Channels), Awake: func() time.Duration { return awake }}
-			gap := &transcoding{in: &ingest.Segment{Delegated: c.delegated}, source: new(fleet.Source), reopened: c.reopened}
+			gap := &transcoding{plan: new(plan), intake: intake{in: &ingest.Segment{Delegated: c.delegated}, source: new(fleet.Source)}}
+			gap.Ladder, gap.reopened = proof.DefaultLadder(), c.reopened
+			if c.abandoned {
+				gap.phase.set(abandoned)
+			}
 			gap.source.Ingested, gap.times.Leased, gap.age, gap.listing = time.Now(), time.Now(), c.age, c.listing
 			gap.times.Made = time.Now().Add(c.work)
 			p.Channels.Slept(time.Now(), awake)
 			time.Sleep(deadlines.Gap)
 			awake += deadlines.Gap - c.slept
-			require.Equal(t, c.want, p.chargeForGap(gap, nil, c.abandoned), name)
+			require.Equal(t, c.want, p.chargeForGap(gap, nil), name)
 		})
 	}
 }
 
 func TestASenderIsLateOnlyPastTheBlamedDelay(t *testing.T) {
 	for age, late := range map[time.Duration]bool{blamedDelay: false, blamedDelay + time.Millisecond: true} {
-		require.Equal(t, late, (&transcoding{in: new(ingest.Segment), billing: billing{age: age}}).sentLate(), age)
+		require.Equal(t, late, (&transcoding{intake: intake{in: new(ingest.Segment)}, billing: billing{age: age}}).sentLate(), age)
 	}
 }
 

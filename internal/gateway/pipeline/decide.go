@@ -39,8 +39,8 @@ func (p *Pipeline) list(ctx context.Context, t *transcoding, renditions []rendit
 	for offer := p.offer(timely, t, renditions); ; {
 		if timely.Err() != nil {
 			offer = playlink.Offer{}
-		} else if !offer.Listing.Gap() && p.Fleet.Review(&t.Segment, standard) {
-			p.awaitOutputs(t)
+		} else if !offer.Listing.Gap() && p.Fleet.Review(t.work, standard) {
+			p.awaitResult(t)
 			renditions = p.renditions(t)
 			offer = p.offer(timely, t, renditions)
 			continue
@@ -86,7 +86,7 @@ func (p *Pipeline) offer(ctx context.Context, t *transcoding, renditions []rendi
 		return offer
 	}
 	defer t.timeListing(time.Now())
-	if p.Fleet.AwaitRegistered(ctx, t.Tickets) != nil {
+	if p.Fleet.AwaitRegistered(ctx, t.result.Tickets) != nil {
 		return offer
 	}
 	t.times.Registered, offer.Price = time.Now(), price(renditions)
@@ -125,10 +125,10 @@ func price(renditions []rendition) (sum uint64) {
 }
 
 // recordDispute keeps any other gateway from listing, on workers' word, bytes that have failed a check here.
-func (p *Pipeline) recordDispute(t *transcoding) {
+func (p *Pipeline) recordDispute(h *proof.Header) {
 	ctx, cancel := context.WithTimeout(context.Background(), tellFor)
 	defer cancel()
-	for p.Playlists.Dispute(ctx, t.Header) != nil {
+	for p.Playlists.Dispute(ctx, h) != nil {
 		if !pace.Sleep(ctx, retryEvery) {
 			return
 		}

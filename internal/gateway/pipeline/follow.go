@@ -45,7 +45,7 @@ func (p *Pipeline) follow(ctx context.Context, t *transcoding, a *arrival) (err 
 	}()
 	silence := time.NewTimer(lookEvery)
 	defer silence.Stop()
-	heard, read := p.Awake(), &reading{outline: t.Outline}
+	heard, read := p.Awake(), &reading{outline: t.outline}
 	caughtUp := true // It is false while a sender that has come back repeats what the workers have had.
 	for {
 		if in := a.request(); in != t.in {
@@ -73,7 +73,7 @@ func (p *Pipeline) follow(ctx context.Context, t *transcoding, a *arrival) (err 
 			heard = p.Awake()
 			read.hasher.Follow(next.Data)
 		}
-		left := min(senderSilence-(p.Awake()-heard), time.Until(t.end.Add(deadlines.Gap)))
+		left := min(senderSilence-(p.Awake()-heard), time.Until(t.expectedEnd.Add(deadlines.Gap)))
 		if left <= 0 {
 			return errWantsWhole
 		}
@@ -105,7 +105,7 @@ func (p *Pipeline) awaitMore(ctx context.Context, t *transcoding, a *arrival, la
 
 // passChunk checks what is new of a source, and gives it to the workers.
 func (p *Pipeline) passChunk(t *transcoding, next segment.Snapshot, read *reading) error {
-	if err := t.Outline.Extend(next.Prefix); err != nil {
+	if err := t.outline.Extend(next.Prefix); err != nil {
 		return malformed(err)
 	}
 	if err := p.reserve(t, t.bytesSoFar(next.Prefix)); err != nil {
@@ -118,7 +118,7 @@ func (p *Pipeline) passChunk(t *transcoding, next segment.Snapshot, read *readin
 		return err
 	}
 	t.input = next.Prefix
-	p.Fleet.Feed(&t.Segment, t.input)
+	p.Fleet.Feed(t.work, t.forFleet())
 	return nil
 }
 
@@ -146,10 +146,11 @@ func (p *Pipeline) passTrailer(ctx context.Context, t *transcoding, end segment.
 	}
 	t.times.Confirmed = time.Now()
 	if t.exposed() {
-		p.Fleet.CheckAll(&t.Segment)
+		p.Fleet.CheckAll(t.work)
 	}
 	p.endParts(t, src.Expect)
-	p.end(t, src, true)
+	p.end(t, src, bought)
+	p.Fleet.Feed(t.work, t.forFleet())
 	return nil
 }
 
@@ -165,10 +166,10 @@ func (p *Pipeline) awaitListable(ctx context.Context, t *transcoding, deadline t
 	return false
 }
 
-func (p *Pipeline) end(t *transcoding, src *fleet.Source, wanted bool) {
+// end takes a trailer, just before the workers are sent it.
+func (p *Pipeline) end(t *transcoding, src *fleet.Source, next phase) {
 	t.input, t.source, t.billBy = src.Whole, src, p.Fleet.ChargeBy()
-	t.bought.Store(wanted)
-	p.Fleet.End(&t.Segment, src, wanted)
+	t.phase.set(next)
 }
 
 // giveUp ends a segment that will not be listed from here.
@@ -177,7 +178,7 @@ func (p *Pipeline) giveUp(t *transcoding, cause error) {
 		cause = errWantsWhole // Or a sender that ended its broadcast just before each trailer would have its parts for nothing.
 	}
 	if errors.Is(cause, errUnsure) && !t.left.Load() || p.owesNothing(t) {
-		p.Fleet.Abandon(&t.Segment)
+		p.Fleet.Abandon(t.work)
 	} else {
 		p.closeEarly(t)
 		p.billUnfinished(t, cause)
@@ -211,20 +212,21 @@ func (p *Pipeline) paidElsewhere(t *transcoding) bool {
 
 // closeEarly sends the workers a statement of the gateway's own for what they have had. They sign for that, are sampled as usual, and are paid its price.
 func (p *Pipeline) closeEarly(t *transcoding) {
-	t.closed.Store(true)
 	whole := t.input
 	whole.Ms = max(whole.Ms, 1)
 	src, err := p.signSource(t.Header, whole, segment.Trailer{Source: proof.Source{DurationMs: whole.Ms, Frames: whole.Frames}, Ingested: time.Now()}, new(reading))
 	if err != nil {
-		p.Fleet.Damaged(&t.Segment)
+		t.phase.set(closed)
+		p.Fleet.Damaged(t.work)
 		return
 	}
-	p.end(t, src, false)
+	p.end(t, src, closed)
+	p.Fleet.CloseEarly(t.work, t.forFleet())
 }
 
 // yields answers for a position that another gateway waits for. One that is only slow keeps it: the other would buy the segment again.
 func (p *Pipeline) yields(t *transcoding, a *arrival) func() error {
-	seenBytes, seenAt, end := -1, time.Duration(0), t.end
+	seenBytes, seenAt := -1, time.Duration(0)
 	return func() error {
 		in := a.request()
 		now := in.Stream.Snapshot()
@@ -232,10 +234,10 @@ func (p *Pipeline) yields(t *transcoding, a *arrival) func() error {
 			seenBytes, seenAt = len(now.Data), p.Awake()
 		}
 		// Bytes that still trickle in, long after the segment's end, are on a path that the sender has found too slow.
-		if now.Err != nil || now.Trailer == nil && max(p.Awake()-seenAt, time.Since(end)) > senderGone+p.Grace() {
+		if now.Err != nil || now.Trailer == nil && max(p.Awake()-seenAt, time.Since(t.expectedEnd)) > senderGone+p.Grace() {
 			t.left.Store(true)
 			return errors.New("its sender has turned to that gateway")
-		} else if t.bought.Load() && now.Trailer != nil && time.Since(now.Trailer.Ingested) < keptFor {
+		} else if t.phase.is(bought) && now.Trailer != nil && time.Since(now.Trailer.Ingested) < keptFor {
 			return nil // Its outage may end in time.
 		}
 		return p.letGo(in)

@@ -48,12 +48,12 @@ func (p *Pipeline) checkInput(t *transcoding, src *fleet.Source) error {
 }
 
 // basis is what a segment's cost rests on: its header, or the source once that is whole.
-func (t *transcoding) basis(src *fleet.Source) work.Basis {
+func (pl *plan) basis(src *fleet.Source) work.Basis {
 	if src == nil {
-		return t.Nominal()
+		return pl.Nominal()
 	}
 	picture := src.Expect.Info.Picture
-	return work.Worked(src.Source, src.Expect.WorkMs, picture.Width, picture.Height, len(t.Ladder))
+	return work.Worked(src.Source, src.Expect.WorkMs, picture.Width, picture.Height, len(pl.Ladder))
 }
 
 func checkPicture(b work.Basis, caps *v1.ChannelSettings) error {

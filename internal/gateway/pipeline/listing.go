@@ -66,8 +66,8 @@ func (p *Pipeline) renditions(t *transcoding) []rendition {
 		switch {
 		case rung.Transcoded():
 			job := t.madeAs(rung)
-			if i := slices.IndexFunc(t.Outputs, func(o scheduler.Output) bool { return o.Receipt.Job.Profile == job }); i >= 0 {
-				all = append(all, renditionOf(rung.Name, &t.Outputs[i]))
+			if i := slices.IndexFunc(t.result.Outputs, func(o scheduler.Output) bool { return o.Receipt.Job.Profile == job }); i >= 0 {
+				all = append(all, renditionOf(rung.Name, &t.result.Outputs[i]))
 			}
 		case rung.Name == proof.SourceRendition:
 			shape, obstacle := source.Passthrough()
@@ -79,8 +79,8 @@ func (p *Pipeline) renditions(t *transcoding) []rendition {
 			if !t.state.ladder.Load().obstructed.Swap(true) {
 				slog.Warn("the top rendition is listed in place of the source", "channel", t.Header.Channel, "cause", obstacle)
 			}
-			if len(t.Outputs) > 0 {
-				all = append(all, renditionOf(rung.Name, &t.Outputs[0]))
+			if len(t.result.Outputs) > 0 {
+				all = append(all, renditionOf(rung.Name, &t.result.Outputs[0]))
 			}
 		case source.Info.Audio.Codec != 0:
 			all = append(all, audioRendition(source, source.Audio()))

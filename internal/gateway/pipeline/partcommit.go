@@ -33,8 +33,10 @@ var (
 
 var errPartInDoubt = errors.New("its worker has come under suspicion while the ledger did not answer")
 
-// partState is what a transcoding knows of its parts. One goroutine has it from followParts until finishParts.
+// partState is what a transcoding knows of its parts. One goroutine has it from commitParts until finishParts.
 type partState struct {
+	// checked says that every part is checked before its release.
+	checked bool
 	// released has those that the scheduler has released, whether or not they could be committed.
 	released []madePart
 	sealed   [proof.MaxParts]*sealedPart
@@ -48,17 +50,29 @@ type partEvent struct {
 	released bool
 }
 
-// followParts starts the goroutine that copies and commits a segment's parts. Call it before the jobs start.
+// A partWatcher passes a segment's parts from the scheduler's goroutine to that of commitParts.
+type partWatcher struct {
+	pipeline *Pipeline
+	header   *proof.Header
+	events   chan partEvent
+}
+
+func (p *Pipeline) newPartWatcher(h *proof.Header) *partWatcher {
+	return &partWatcher{p, new(*h), make(chan partEvent, 2*proof.MaxParts)} // The header's owner holds the segment's media.
+}
+
+func (w *partWatcher) OnPart(outputs []*scheduler.Output) { w.events <- partEvent{outputs, false} }
+
+func (w *partWatcher) OnRelease(outputs []*scheduler.Output) { w.events <- partEvent{outputs, true} }
+
+func (w *partWatcher) OnWrong(outputs []*scheduler.Output) {
+	w.pipeline.withdraw(w.header, resultIDsOf(outputs))
+}
+
+// commitParts starts the goroutine that copies and commits a segment's parts.
 // finishParts ends that. It waits for the answer to a commit that is under way, so that the listing knows of all parts.
-func (p *Pipeline) followParts(ctx context.Context, t *transcoding) (finishParts func()) {
-	if !t.InParts {
-		return func() {}
-	}
-	events, done := make(chan partEvent, 2*proof.MaxParts), make(chan struct{})
-	t.OnPart = func(outputs []*scheduler.Output) { events <- partEvent{outputs, false} }
-	t.OnRelease = func(outputs []*scheduler.Output) { events <- partEvent{outputs, true} }
-	header := *t.Header // OnWrong may be kept for long, so it must not hold the segment's media.
-	t.OnWrong = func(outputs []*scheduler.Output) { p.withdraw(&header, resultIDsOf(outputs)) }
+func (p *Pipeline) commitParts(ctx context.Context, t *transcoding, events <-chan partEvent) (finishParts func()) {
+	done := make(chan struct{})
 	wanted, stop := context.WithCancel(ctx)
 	go func() {
 		defer close(done)
@@ -91,7 +105,7 @@ func (p *Pipeline) takePart(ctx, wanted context.Context, t *transcoding, e partE
 	case e.released:
 		t.parts.released = append(t.parts.released, made)
 		p.disputeEarlierParts(t, committed, t.parts.released, part.Expect.Data)
-		made = following(committed.Parts, t.parts.released)
+		made = continuing(committed.Parts, t.parts.released)
 		if len(made) == 0 && alreadyShown {
 			return nil // The later parts that were shown must be compared too.
 		}
@@ -148,7 +162,7 @@ func (t *transcoding) ticketsOf(outputs []*scheduler.Output) []proof.Hash {
 // commitPart rides out a change of leader. As with a listing, a part that the ledger has not taken up soon is reviewed again.
 func (p *Pipeline) commitPart(ctx, wanted context.Context, t *transcoding, sealed *sealedPart, outputs []*scheduler.Output) error {
 	part := outputs[0].Part
-	offer := &playlink.PartOffer{Part: sealed.Part, Checked: t.Resent, Input: playview.PartInput{Bytes: uint32(len(part.Expect.Data)), Hash: part.Input().Hash}}
+	offer := &playlink.PartOffer{Part: sealed.Part, Checked: t.parts.checked, Input: playview.PartInput{Bytes: uint32(len(part.Expect.Data)), Hash: part.Input().Hash}}
 	offer.Price = price(sealed.made)
 	for _, r := range sealed.made {
 		offer.Input.Engines = append(offer.Input.Engines, r.engine)
@@ -157,14 +171,14 @@ func (p *Pipeline) commitPart(ctx, wanted context.Context, t *transcoding, seale
 		offer.Expires = time.Now().Add(lasts)
 		switch err := t.claim.AddPart(ctx, offer); {
 		case err == nil:
-			partWait.Observe((time.Since(t.end) + milliseconds(t.Header.NominalMs) - milliseconds(validate.PartEndMs(sealed.Index))).Seconds())
+			partWait.Observe((time.Since(t.expectedEnd) + milliseconds(t.Header.NominalMs) - milliseconds(validate.PartEndMs(sealed.Index))).Seconds())
 			return nil
 		case errors.Is(err, playview.ErrStale) && wanted.Err() == nil:
 			lasts *= 2
 		case !errors.Is(err, playlink.ErrUnavailable) || !pace.Sleep(wanted, retryEvery):
 			return err
 		}
-		if !p.Fleet.ReviewPart(&t.Segment, outputs) {
+		if !p.Fleet.ReviewPart(t.work, outputs) {
 			return errPartInDoubt
 		}
 	}

@@ -35,12 +35,12 @@ func markClip(t *testing.T, signer *proof.Signer) (*Pipeline, *transcoding, *val
 	source, err := engine.Expect(engine.Builtin, &statement, data)
 	require.NoError(t, err)
 	ladder, prefixes := proof.DefaultLadder(), enginetest.Prefixes(source)
-	seg := &transcoding{in: &ingest.Segment{Delegated: delegated}, delegated: delegated, channel: &registry.Channel{
+	seg := &transcoding{intake: intake{in: &ingest.Segment{Delegated: delegated}}, plan: &plan{delegated: delegated, makers: ladder, channel: &registry.Channel{
 		Certificate: chain.Channel, Delegation: chain.Delegation, Ladder: ladder,
 		Renditions: slices.Concat([]proof.Profile{{Name: proof.SourceRendition}}, ladder, []proof.Profile{{Name: proof.AudioRendition}}),
-	}}
-	seg.Header, seg.Ladder, seg.InParts = new(statement.Header()), ladder, true
-	seg.Outline, err = engine.Begin(engine.Builtin, seg.Header, prefixes[0].Data)
+	}}}
+	seg.Header, seg.Ladder, seg.inParts = new(statement.Header()), ladder, true
+	seg.outline, err = engine.Begin(engine.Builtin, seg.Header, prefixes[0].Data)
 	require.NoError(t, err)
 	var hasher proof.Hasher
 	for _, prefix := range prefixes {
@@ -49,7 +49,7 @@ func markClip(t *testing.T, signer *proof.Signer) (*Pipeline, *transcoding, *val
 			signer.Sign(network, mark)
 			chunk.Mark = &mark.Signed
 		}
-		require.NoError(t, seg.Outline.Extend(prefix))
+		require.NoError(t, seg.outline.Extend(prefix))
 		if err := p.markParts(seg, chunk, &hasher); err != nil {
 			return p, seg, source, err
 		}
@@ -77,11 +77,11 @@ func TestSealedPartsVerifyAndHaveEveryFrameOnce(t *testing.T) {
 	for _, signer := range []*proof.Signer{keys.Broadcaster, nil} {
 		p, seg, source, err := markClip(t, signer)
 		require.NoError(t, err)
-		require.Len(t, seg.Parts(), 6)
+		require.Len(t, seg.marked, 6)
 		builtin, err := engine.New(p.Network)
 		require.NoError(t, err)
 		played, ends := map[string][]byte{}, map[string][]partEnd{}
-		for index, part := range seg.Parts() {
+		for index, part := range seg.marked {
 			var outputs []*scheduler.Output
 			for _, profile := range seg.Ladder {
 				whole, err := engine.Run(t.Context(), builtin, source, profile)
@@ -120,5 +120,5 @@ func TestSealedPartsVerifyAndHaveEveryFrameOnce(t *testing.T) {
 func TestAMarkThatIsNotTheBroadcastersGetsNoPart(t *testing.T) {
 	_, seg, _, err := markClip(t, keys.Worker)
 	require.ErrorIs(t, err, ingest.ErrUnauthorized)
-	require.Empty(t, seg.Parts())
+	require.Empty(t, seg.marked)
 }

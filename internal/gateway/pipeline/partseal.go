@@ -42,8 +42,8 @@ func (t *transcoding) makePart(part *scheduler.Part, outputs []*scheduler.Output
 	return made
 }
 
-// following returns the renditions of the last made part that may follow the committed ones: those whose earlier parts are all committed as they were made.
-func following(committed []playview.Part, made []madePart) madePart {
+// continuing returns the renditions of the last made part that may follow the committed ones: those whose earlier parts are all committed as they were made.
+func continuing(committed []playview.Part, made []madePart) madePart {
 	last := len(made) - 1
 	return slices.DeleteFunc(slices.Clone(made[last]), func(r rendition) bool {
 		for i := range last {
@@ -112,10 +112,10 @@ func (t *transcoding) endTicks(part *scheduler.Part, receipt *proof.Receipt) uin
 
 // partsOfListing returns every part of the renditions that are to be listed. It leaves out any rendition whose parts do not make it up exactly.
 func (t *transcoding) partsOfListing(listing []rendition) []madePart {
-	all := make([]madePart, len(t.Parts()))
-	for i, part := range t.Parts() {
+	all := make([]madePart, len(t.marked))
+	for i, part := range t.marked {
 		var outputs []*scheduler.Output
-		for _, whole := range t.Outputs {
+		for _, whole := range t.result.Outputs {
 			if len(whole.Parts) == len(all) {
 				outputs = append(outputs, whole.Parts[i])
 			}
@@ -153,11 +153,11 @@ func makeUp(parts []madePart, whole *rendition) bool {
 func (p *Pipeline) sealLastParts(t *transcoding, committed []playview.Part, made []madePart) []playview.Part {
 	all := slices.Clip(committed)
 	for i := len(committed); i < len(made); i++ {
-		next := following(all, made[:i+1])
+		next := continuing(all, made[:i+1])
 		if len(next) == 0 {
 			return nil
 		}
-		all = append(all, p.sealPart(t, t.Parts()[i], next).Part)
+		all = append(all, p.sealPart(t, t.marked[i], next).Part)
 	}
 	return all[len(committed):]
 }

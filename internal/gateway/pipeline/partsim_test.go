@@ -167,12 +167,12 @@ func (pass *simPass) about(statement string) *pb.Segment {
 
 func (s *partSim) beginPass(position proof.Position) {
 	const parts = 6
-	pass := &simPass{gateway: 1 + s.Uint64N(3), transcoding: &transcoding{channel: &registry.Channel{Ladder: simLadder, Renditions: simLadder}}}
+	pass := &simPass{gateway: 1 + s.Uint64N(3), transcoding: &transcoding{plan: &plan{makers: simLadder, channel: &registry.Channel{Ladder: simLadder, Renditions: simLadder}}}}
 	pass.Header = &proof.Header{
 		Channel: "news", Broadcast: s.broadcast.Number, Position: position, NominalMs: 2000, FrameRate: 30_000,
 		Discontinuity: position%7 == 3, Time: 1e12 + 2500*uint64(position),
 	}
-	pass.Ladder, pass.Outline = simLadder, s.outline
+	pass.Ladder, pass.outline = simLadder, s.outline
 	for i := range parts {
 		input := new(validate.Expectation)
 		input.Info.Audio.Units = make([]mpegts.AccessUnit, 1) // Every source has a frame.
@@ -193,12 +193,12 @@ func (s *partSim) beginPass(position proof.Position) {
 
 // transcode is one worker's run of a job. One in five spoils a part, and makes the later ones as an honest worker would.
 func (s *partSim) transcode(pass *simPass, profile proof.Profile) (outputs []*scheduler.Output) {
-	spoiled, worker := s.IntN(5*len(pass.Parts())), proof.Key(proof.Sum(fmt.Append(nil, s.Uint64())))
+	spoiled, worker := s.IntN(5*len(pass.marked)), proof.Key(proof.Sum(fmt.Append(nil, s.Uint64())))
 	picture := profile.Name
 	if pass.Header.Position%3 == 0 {
 		picture = "the same in both renditions"
 	}
-	for i, part := range pass.Parts() {
+	for i, part := range pass.marked {
 		media := fmt.Append(make([]byte, mpegts.TablesBytes), picture, pass.Header.Broadcast, pass.Header.Position, i, i == spoiled)
 		receipt := proof.Receipt{Job: proof.Job{Source: part.ID, Profile: profile}, Output: proof.Sum(media), Worker: worker}
 		outputs = append(outputs, &scheduler.Output{Part: part, Data: media, Receipt: receipt})
@@ -214,7 +214,7 @@ func (s *partSim) advance(which int) {
 	case n < 4:
 		job := s.IntN(len(simLadder))
 		pass.outputs[job] = s.transcode(pass, simLadder[job])
-	case n < 58 && len(pass.parts.released) <= min(len(pass.committed), len(pass.Parts())-2):
+	case n < 58 && len(pass.parts.released) <= min(len(pass.committed), len(pass.marked)-2):
 		s.release(pass)
 	default:
 		over = s.decide(pass)
@@ -237,9 +237,9 @@ func (s *partSim) hold(pass *simPass, blobs []segmentstore.Blob) [2]string {
 
 func (s *partSim) release(pass *simPass) {
 	index := len(pass.parts.released)
-	part := pass.Parts()[index]
+	part := pass.marked[index]
 	pass.parts.released = append(pass.parts.released, pass.makePart(part, []*scheduler.Output{pass.outputs[0][index], pass.outputs[1][index]}))
-	made := following(pass.committed, pass.parts.released)
+	made := continuing(pass.committed, pass.parts.released)
 	if len(made) == 0 {
 		return
 	}
@@ -256,7 +256,7 @@ func (s *partSim) release(pass *simPass) {
 func (s *partSim) decide(pass *simPass) (over bool) {
 	var renditions []rendition
 	var listing playview.Listing
-	pass.Outputs = nil
+	pass.result.Outputs = nil
 	for job, parts := range pass.outputs {
 		if trimmed := job == 0 && s.IntN(20) == 0; trimmed {
 			continue
@@ -272,7 +272,7 @@ func (s *partSim) decide(pass *simPass) (over bool) {
 		}
 		whole.Receipt = proof.Receipt{Job: proof.Job{Profile: simLadder[job]}, Output: proof.Sum(whole.Data)}
 		r := renditionOf(simLadder[job].Name, &whole)
-		pass.Outputs, renditions, listing.Renditions = append(pass.Outputs, whole), append(renditions, r), append(listing.Renditions, r.Rendition)
+		pass.result.Outputs, renditions, listing.Renditions = append(pass.result.Outputs, whole), append(renditions, r), append(listing.Renditions, r.Rendition)
 	}
 	made := pass.partsOfListing(renditions)
 	last := s.pipeline.sealLastParts(pass.transcoding, pass.committed, made)

@@ -1,7 +1,6 @@
 package pipeline
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -23,8 +22,8 @@ func (p *Pipeline) takeOverParts(t *transcoding) error {
 	if len(earlier.Parts) == 0 {
 		return nil
 	}
-	t.earlierInput, t.PreferredEngine = &earlier.Input, cmp.Or(earlier.Input.Engines...)
-	t.InParts = len(t.Ladder) > 0 && validate.PartsObstacle(t.Header, t.Ladder) == ""
+	t.earlierInput = &earlier.Input
+	t.inParts = len(t.Ladder) > 0 && validate.PartsObstacle(t.Header, t.Ladder) == ""
 	if err := t.checkBeginning(t.input.Data, t.source != nil); err != nil {
 		return err
 	}
@@ -84,11 +83,11 @@ func (t *transcoding) sealedHere(shown *playview.Part) bool {
 
 // cutEarlierParts returns what a listing's wholes have in place of the parts that an earlier pass committed. Their workers need not have signed any.
 func (t *transcoding) cutEarlierParts(committed playview.CommittedParts, listing []rendition) []madePart {
-	all := make([]madePart, min(len(committed.Parts), len(t.Parts())))
+	all := make([]madePart, min(len(committed.Parts), len(t.marked)))
 	for i := range all {
 		for _, cut := range listing {
 			if cut.receipt != nil && !t.sealedHere(&committed.Parts[i]) {
-				cut.Hash = proof.Sum(t.Parts()[i].Media(cut.receipt.Job.Profile, cut.data))
+				cut.Hash = proof.Sum(t.marked[i].Media(cut.receipt.Job.Profile, cut.data))
 				all[i] = append(all[i], cut)
 			}
 		}
@@ -108,7 +107,7 @@ func (p *Pipeline) disputeEarlierParts(t *transcoding, committed playview.Commit
 	for _, m := range t.mismatches(committed, made, source) {
 		if !slices.Contains(t.parts.disputed, m.replay.Name) {
 			t.parts.disputed = append(t.parts.disputed, m.replay.Name)
-			p.Fleet.DisputeJob(&t.Segment, m.replay.receipt.Job.Profile)
+			p.Fleet.DisputeJob(t.work, m.replay.receipt.Job.Profile)
 			go p.accuseEarlierPart(t.Header.Channel, m, source)
 		}
 	}

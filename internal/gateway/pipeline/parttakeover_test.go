@@ -22,7 +22,7 @@ func TestAnotherGatewaysPartsAreHeldAgainstAWholeWhoseWorkerSignedNone(t *testin
 	listing := []rendition{renditionOf(profile.Name, &scheduler.Output{Data: whole, Receipt: proof.Receipt{Job: proof.Job{Profile: profile}}})}
 
 	committed := playview.CommittedParts{Input: playview.PartInput{Hash: proof.Sum(nil), Engines: []string{""}}}
-	for index, part := range seg.Parts()[:3] {
+	for index, part := range seg.marked[:3] {
 		shown := playview.PartRendition{Name: profile.Name, Hash: proof.Sum(part.Media(profile, whole))}
 		committed.Parts = append(committed.Parts, playview.Part{Index: index, Renditions: []playview.PartRendition{shown}})
 	}

@@ -18,23 +18,23 @@ import (
 const decidedElsewhere = "it did not reach a gateway that could list it within 6 s; check the encoder's uplink"
 
 // conclude tells all who follow a segment of its decision.
-func (p *Pipeline) conclude(t *transcoding, entry *playview.Entry, renditions []rendition, abandoned bool) ingest.Result {
-	r, level, bytes := result(entry, t.channel, renditions), admission.LevelOf(len(t.Ladder), t.Cut), 0
+func (p *Pipeline) conclude(t *transcoding, entry *playview.Entry, renditions []rendition) ingest.Result {
+	r, level, bytes := result(entry, t.channel, renditions), admission.LevelOf(len(t.Ladder), t.result.Cut), 0
 	p.tellFleet(t, entry)
-	if r.Gap || r.Partial && len(t.Outputs) < len(t.Ladder) {
-		r.Cause = p.cause(t, r.Gap, abandoned)
+	if r.Gap || r.Partial && !t.isComplete() {
+		r.Cause = p.cause(t, r.Gap)
 	} else {
 		bytes = distinctBytes(renditions)
 	}
-	if r.Partial && !t.in.Pinned && (t.Cut > 0 || p.Fleet.LineTrouble() != "") {
+	if r.Partial && !t.in.Pinned && (t.result.Cut > 0 || p.Fleet.LineTrouble() != "") {
 		r.Elsewhere = p.Peers.Advise()
 	}
-	r.Concealed = len(t.Outputs) > 0 && validate.Concealed(t.Outputs[0].Data)
+	r.Concealed = len(t.result.Outputs) > 0 && validate.Concealed(t.result.Outputs[0].Data)
 	p.Admission.Listed(t.Header.Channel, level, len(t.source.Whole.Data), bytes)
 	t.times.Decided = time.Now()
 	p.Channels.Note(&status.Decision{
 		Source: t.source, FreshBytes: freshBytes(t.source.Expect), Result: r, Level: level, Price: price(renditions),
-		Awake: p.Awake(), Attempts: t.Attempts, Times: t.times,
+		Awake: p.Awake(), Attempts: t.result.Attempts, Times: t.times,
 		LowLatency: t.channel.Settings.GetLowLatency(), PartsObstacle: t.partsObstacle,
 	})
 	return r
@@ -43,23 +43,23 @@ func (p *Pipeline) conclude(t *transcoding, entry *playview.Entry, renditions []
 // tellFleet passes a decision on. Until then, no worker is asked for a result that was on its way when its link ended.
 func (p *Pipeline) tellFleet(t *transcoding, entry *playview.Entry) {
 	if entry.Gap() {
-		p.Fleet.Unlisted(&t.Segment)
+		p.Fleet.Unlisted(t.work)
 	} else {
-		p.Fleet.Listed(&t.Segment)
+		p.Fleet.Listed(t.work)
 	}
 }
 
 // cause says why a segment is a gap in all of its renditions or in some, in words for its broadcaster.
-func (p *Pipeline) cause(t *transcoding, all, abandoned bool) string {
+func (p *Pipeline) cause(t *transcoding, all bool) string {
 	switch delay := p.delay(t, t.times.Cleared()); {
 	case delay != "":
 		return delay
-	case abandoned:
+	case t.cutShort():
 		return "this gateway lost touch with the ledger or with the other gateways"
-	case all && len(t.Outputs) > 0:
+	case all && len(t.result.Outputs) > 0:
 		return "its renditions were made, but the ledger or a second gateway did not take them within 6 s"
 	}
-	return p.Fleet.Cause(&t.Segment)
+	return p.Fleet.Cause(&t.Request, &t.result)
 }
 
 // delay names what took most of a segment's 6 s, if that was neither its workers nor its listing. It could be worked on from cleared.

@@ -26,14 +26,14 @@ func TestAGapIsPutDownToWhatTookItsTime(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			var awake time.Duration
 			p := &Pipeline{Channels: new(status.Channels), Awake: func() time.Duration { return awake }}
-			late := &transcoding{in: &ingest.Segment{Delegated: c.delegated}, source: new(fleet.Source)}
+			late := &transcoding{plan: new(plan), intake: intake{in: &ingest.Segment{Delegated: c.delegated}, source: new(fleet.Source)}}
 			late.source.Ingested = time.Now()
 			p.Channels.Slept(time.Now(), awake)
 			time.Sleep(c.slept + c.waited)
 			awake += c.waited
 			require.Regexp(t, cause, p.alreadyDecided(late, new(playview.Entry)).Cause)
 			if late.times.Confirmed = time.Now(); c.slept+c.waited > 0 {
-				require.Regexp(t, cause, p.cause(late, true, false))
+				require.Regexp(t, cause, p.cause(late, true))
 			}
 		})
 	}

@@ -2,64 +2,98 @@ package pipeline
 
 import (
 	"errors"
-	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/gateway/fleet"
 	"github.com/tombola-live/tombola/internal/gateway/status"
 
-	"github.com/tombola-live/tombola/internal/gateway/gapreports"
 	"github.com/tombola-live/tombola/internal/gateway/registry"
 	"github.com/tombola-live/tombola/internal/gateway/scheduler"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/media/segment"
-	"github.com/tombola-live/tombola/internal/worker/engine"
-	"github.com/tombola-live/tombola/proof"
 )
 
 // errWantsWhole says that a segment cannot be followed as it arrives, and should be tried again at its end.
 var errWantsWhole = errors.New("the segment can be taken only whole")
 
-// A transcoding is a segment while the scheduler has it.
+// A transcoding is one pass of a segment through process. It belongs to that goroutine, but for the fields that say otherwise.
 type transcoding struct {
-	fleet.Segment
+	*plan
+	state *channelState
+	// phase is for any goroutine.
+	phase atomicPhase
+
+	intake
+	holdings
+	// work is nil until start, and result is the last that the scheduler has given.
+	work   *fleet.Segment
+	result scheduler.Result
+
+	parts partState
 	billing
-	in      *ingest.Segment
-	channel *registry.Channel
-	state   *channelState
-	room    room
-	funds   *fleet.Funds
-	claim   *playlink.Claim
-	// reopened says that another gateway has held its position, and withdrawn that this one had no worker to make it.
-	reopened, withdrawn bool
-	times               status.Times
-	// left says that its sender has turned to another gateway, and closed that its workers were sent a trailer of this one's own.
-	left, closed atomic.Bool
-	// bought says that its workers may have its sender's trailer, and that this gateway still means to list it.
-	bought atomic.Bool
-	// end is when it ended, or else when it should have by its header.
-	end time.Time
-	// input is what the workers have been given. source is nil until the trailer.
-	input  segment.Prefix
-	source *fleet.Source
-	// delegated is in's, which the goroutine of its parts must not read.
-	delegated bool
-	parts     partState
-	// partsObstacle is for the channel's health.
-	partsObstacle string
-	// firstMark is its publisher's signature on the first chunk, if any.
-	firstMark *proof.Signed
-	// earlierInput is that of the parts which an earlier pass committed, until this source has been held against it.
-	earlierInput *playview.PartInput
+	times status.Times
 }
 
-// newTranscoding checks what has come of a segment, and works out its jobs.
+// A phase says what a transcoding's workers have, and what its gateway means to do with their outputs.
+// It goes from preparing to following to bought. A source that came whole is bought at once.
+type phase uint32
+
+const (
+	// While it is preparing, no worker has anything.
+	preparing phase = iota
+	// While it is following, workers have the source so far. They can sign for no whole rendition, and their tickets can still be made void.
+	following
+	// closed ends following if no good trailer comes. Workers get one of the gateway's own, and are paid. Nothing is listed.
+	closed
+	// Once it is bought, workers may have its sender's trailer, and the gateway means to list it.
+	bought
+	// abandoned ends bought if this gateway cannot list while others could.
+	abandoned
+	// handedBack ends bought if this gateway hears no worker while others do.
+	handedBack
+)
+
+type atomicPhase struct{ value atomic.Uint32 }
+
+func (a *atomicPhase) is(ph phase) bool { return phase(a.value.Load()) == ph }
+
+func (a *atomicPhase) set(ph phase) { a.value.Store(uint32(ph)) }
+
+// An intake is what has come of a segment.
+type intake struct {
+	// in is the request that now brings it.
+	in *ingest.Segment
+	// input is what has been checked, and so what the workers have. source is nil until the trailer.
+	input  segment.Prefix
+	source *fleet.Source
+	// inParts says that workers are asked for parts, and marked has those that input finishes.
+	inParts bool
+	marked  []*scheduler.Part
+	// earlierInput is that of the parts which an earlier pass committed, until this source has been held against it.
+	earlierInput *playview.PartInput
+	// left says that its sender has turned to another gateway. It is for any goroutine.
+	left atomic.Bool
+}
+
+func (i *intake) forFleet() fleet.Input {
+	return fleet.Input{Prefix: i.input, Parts: i.marked, Source: i.source}
+}
+
+// holdings are what secure takes for a segment, and release gives back.
+type holdings struct {
+	room  room
+	funds *fleet.Funds
+	claim *playlink.Claim
+	// reopened says that another gateway has held its position.
+	reopened bool
+}
+
+// newTranscoding checks what has come of a segment, and plans its jobs.
 func (p *Pipeline) newTranscoding(channel *registry.Channel, in *ingest.Segment, first segment.Snapshot) (t *transcoding, err error) {
-	t = &transcoding{in: in, channel: channel, state: p.state(in.Header.Channel), end: gapreports.ExpectedEnd(in, first), input: first.Prefix, delegated: in.Delegated, firstMark: first.Mark}
-	t.Disputed = func() { p.recordDispute(t) }
+	t = &transcoding{state: p.state(in.Header.Channel), intake: intake{in: in, input: first.Prefix}}
 	header := &in.Header
 	if first.Trailer == nil {
 		err = p.checkHeader(channel, in)
@@ -69,20 +103,10 @@ func (p *Pipeline) newTranscoding(channel *registry.Channel, in *ingest.Segment,
 	if err != nil {
 		return nil, err
 	}
-	if t.Outline, err = engine.Begin(p.Network.Engine, header, first.Data); err != nil {
-		return nil, malformed(err)
+	if t.plan, err = p.newPlan(channel, header, in, first); err != nil {
+		return nil, err
 	}
-	t.Segment.Segment = scheduler.Segment{
-		Header: header, Digest: proof.Digest(p.Network.Key, header), Width: t.Outline.Width, Height: t.Outline.Height,
-		Ladder: channel.Ladder, Account: channel.Account, RateCap: p.Registry.RateCap(channel.Account),
-		CheckPercent: channel.Settings.GetCheckPercent(), StandsAlone: len(channel.Renditions) > len(channel.Ladder),
-	}
-	// Rungs that are not worth making of this source are listed with a substitute.
-	if needless := func(rung proof.Profile) bool { return t.madeAs(rung) != rung }; slices.ContainsFunc(t.Ladder, needless) {
-		t.Ladder = slices.DeleteFunc(slices.Clone(t.Ladder), needless)
-	}
-	t.partsObstacle = p.partsObstacle(t, first)
-	t.InParts = t.partsObstacle == ""
+	t.inParts = t.partsObstacle == ""
 	return t, nil
 }
 
@@ -96,25 +120,31 @@ func (t *transcoding) exposed() bool {
 }
 
 // mayBuy lets a closed source be checked though its position is given up.
-func (t *transcoding) mayBuy() bool { return t.closed.Load() || t.claim.Sure() }
+func (t *transcoding) mayBuy() bool { return t.phase.is(closed) || t.claim.Sure() }
 
-// awaitOutputs returns once the scheduler is done. It abandons the jobs if this gateway cannot list them while others could.
-func (p *Pipeline) awaitOutputs(t *transcoding) (abandoned bool) {
+func (t *transcoding) isComplete() bool { return len(t.result.Outputs) == len(t.Ladder) }
+
+// cutShort reports whether its jobs were abandoned before all of them had an output.
+func (t *transcoding) cutShort() bool { return t.phase.is(abandoned) && !t.isComplete() }
+
+// awaitResult returns once the scheduler is done. It ends the jobs early if the segment is better left to another gateway.
+func (p *Pipeline) awaitResult(t *transcoding) {
 	check := time.NewTicker(checkEvery)
 	defer check.Stop()
 	for lost := t.claim.Lost(); ; {
 		select {
-		case <-t.Done():
-			return abandoned && len(t.Outputs) < len(t.Ladder)
+		case t.result = <-t.work.Done():
+			return
 		case <-lost:
 			lost = nil
-			p.Fleet.Abandon(&t.Segment)
+			p.Fleet.Abandon(t.work)
 		case <-check.C:
-			if channel := t.Header.Channel; p.Peers.WhyUnfit(channel) != nil && p.Peers.CannotList(channel) != nil {
-				abandoned = true
-				t.bought.Store(false)
-				p.Fleet.Abandon(&t.Segment)
-			} else if !t.in.Pinned && p.Peers.PassingOn() {
+			switch channel := t.Header.Channel; {
+			case t.phase.is(handedBack):
+			case p.Peers.WhyUnfit(channel) != nil && p.Peers.CannotList(channel) != nil:
+				t.phase.set(abandoned)
+				p.Fleet.Abandon(t.work)
+			case !t.in.Pinned && p.Peers.PassingOn():
 				p.handBack(t)
 			}
 		}
@@ -123,8 +153,8 @@ func (p *Pipeline) awaitOutputs(t *transcoding) (abandoned bool) {
 
 // handBack leaves a segment to a gateway that hears workers. This one's may yet hand in their results, which the fund then bears.
 func (p *Pipeline) handBack(t *transcoding) {
-	if !p.Fleet.HearsWorkers() && p.Fleet.Withdraw(&t.Segment) {
-		t.withdrawn = true
-		p.Fleet.Bill(&t.Segment, nil, refunded)
+	if !p.Fleet.HearsWorkers() && p.Fleet.Withdraw(t.work) {
+		t.phase.set(handedBack)
+		p.Fleet.Bill(t.work, nil, refunded)
 	}
 }

@@ -130,13 +130,13 @@ func (s *Scheduler) start(w *Worker, jobs []*job, why purpose) bool {
 	seg := jobs[0].seg
 	a := s.newAttempt(w, jobs[0], why)
 	assign := &work.Assign{
-		Header: *seg.Header, Width: uint16(seg.Width), Height: uint16(seg.Height), Jobs: uint8(seg.priced), Rate: a.rate,
+		Header: *seg.request.Header, Width: uint16(seg.width), Height: uint16(seg.height), Jobs: uint8(seg.priced), Rate: a.rate,
 		InParts: a.inParts, Tasks: make([]work.Task, 0, len(jobs)),
 	}
-	send := Send{Kind: work.KindAssign, Head: assign, Expiry: s.freshUntil.Add(leaveWithin), Owner: seg.Owner, attempt: a}
+	send := Send{Kind: work.KindAssign, Head: assign, Expiry: s.freshUntil.Add(leaveWithin), Owner: seg.request.Owner, attempt: a}
 	for i, j := range jobs {
 		if len(j.tasks) == 0 {
-			j.engine, j.id = w.Engine, new(work.JobOf(seg.Header, seg.Digest, j.profile, w.Engine)).ID()
+			j.engine, j.id = w.Engine, new(work.JobOf(seg.request.Header, seg.request.Digest, j.profile, w.Engine)).ID()
 		}
 		t := &task{attempt: a, id: w.lastTask + 1, job: j, cost: cost(jobs[:i+1], why) - cost(jobs[:i], why)}
 		if !w.Referee {
@@ -165,7 +165,7 @@ func (s *Scheduler) start(w *Worker, jobs []*job, why purpose) bool {
 	seg.attempts = append(seg.attempts, a)
 	seg.history = append(seg.history, a)
 	if why == purposeFirst {
-		seg.NoChecker = false
+		seg.shortfall.NoChecker = false
 	}
 	w.link.Queue(send)
 	for _, t := range a.tasks {
@@ -183,7 +183,7 @@ func (s *Scheduler) newAttempt(w *Worker, first *job, why purpose) *attempt {
 		startBy: s.freshUntil.Add(leaveWithin),
 		trace:   Trace{Worker: w.Key, Operator: w.Operator, Purpose: Purposes[why], Outcome: pending, Started: s.now},
 	}
-	a.inParts = seg.InParts && w.MakesParts && why != purposeDispute
+	a.inParts = seg.inParts() && w.MakesParts && why != purposeDispute
 	if lastChance := s.now.Add(s.timeLeft(seg, lowestShare)); why != purposeDispute && lastChance.Before(a.startBy) {
 		a.startBy = lastChance
 	}
@@ -232,7 +232,7 @@ func (s *Scheduler) feed(a *attempt) {
 	a.askForParts()
 	rest := seg.input.Data[a.sentBytes:]
 	a.sentBytes = len(seg.input.Data)
-	if seg.trailer == nil {
+	if seg.end == nil {
 		a.sent(s.now, seg.input, false)
 		s.noteQueue(a)
 		if len(rest) > 0 || !a.inParts {
@@ -241,7 +241,7 @@ func (s *Scheduler) feed(a *attempt) {
 	} else if repays := s.reprice(a); len(a.tasks) > 0 {
 		a.sent(s.now, seg.input, true)
 		s.noteQueue(a)
-		a.send(work.KindTrailer, &work.Trailer{Attempt: a.id, Source: seg.trailer.Source, Repays: repays, Parts: a.partsInAll()}, rest)
+		a.send(work.KindTrailer, &work.Trailer{Attempt: a.id, Source: seg.end.Source, Repays: repays, Parts: a.partsInAll()}, rest)
 		s.noteEnding(a)
 	}
 }

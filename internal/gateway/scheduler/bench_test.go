@@ -37,7 +37,7 @@ func (*instantWorker) SetAside([]work.Debt)                         {}
 func (*instantWorker) MayVoid(work.Debt, ticket.Round) bool         { return true }
 func (*instantWorker) Repay(work.Debt) *work.Pay                    { return nil }
 func (*instantWorker) Abort()                                       {}
-func (*instantWorker) OnDone()                                      {}
+func (*instantWorker) OnDone(Result)                                {}
 func (*instantWorker) OnDispute()                                   {}
 func (w *instantWorker) Queue(send Send)                            { *w.sends = append(*w.sends, instantSend{w, send}) }
 func (*instantWorker) Issue(_ string, _ bool, price ticket.Amount, _ proof.Key, _ proof.Hash) *work.Pay {
@@ -83,18 +83,19 @@ func BenchmarkScheduler(b *testing.B) {
 					s.At(now)
 					s.Tick()
 					for chunk := range 10 {
-						input := segment.Prefix{Data: source[:200*chunk], Ms: uint32(200 * chunk)}
+						input := Input{Prefix: segment.Prefix{Data: source[:200*chunk], Ms: uint32(200 * chunk)}}
 						for i := (tick + ticks - chunk*ticks/10) % ticks; i < c.channels; i += ticks {
 							switch seg := segments[i]; {
 							case chunk == 0:
 								if seg != nil {
-									s.End(seg, segment.Prefix{Data: source, Ms: 2000}, &segment.Trailer{Source: seg.Header.Source(proof.Hash{}, &proof.Source{DurationMs: 2000}), Ingested: now}, true)
+									trailer := &segment.Trailer{Source: seg.request.Header.Source(proof.Hash{}, &proof.Source{DurationMs: 2000}), Ingested: now}
+									s.Feed(seg, Input{Prefix: segment.Prefix{Data: source, Ms: 2000}, End: &End{Trailer: trailer, Width: 1280, Height: 720}})
 								}
 								header := &proof.Header{Channel: fmt.Sprint(i), NominalMs: 2000, FrameRate: 30_000}
-								segments[i] = &Segment{Header: header, Width: 1280, Height: 720, Ladder: ladder, Owner: (*instantWorker)(nil)}
-								s.Submit(segments[i], input, nil)
+								segments[i] = NewSegment(Request{Header: header, Width: 1280, Height: 720, Ladder: ladder, Owner: (*instantWorker)(nil)})
+								s.Submit(segments[i], input)
 							case seg != nil:
-								s.Input(seg, input)
+								s.Feed(seg, input)
 							}
 						}
 					}

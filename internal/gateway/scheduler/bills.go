@@ -29,7 +29,7 @@ func (s *Scheduler) Bill(seg *Segment, listed []string, others v1.Book_Charge) {
 func (p *payroll) charge(seg *Segment, listed []string, others v1.Book_Charge) {
 	for _, j := range seg.jobs {
 		j.bill.charge = others
-		if slices.Contains(listed, j.profile.Name) || j.bill.damaged && !seg.unwanted {
+		if slices.Contains(listed, j.profile.Name) || j.bill.damaged && !seg.isUnwanted() {
 			j.bill.charge = v1.Book_CHARGE_CHARGED
 		}
 		p.addToBill(j.bill)
@@ -80,5 +80,5 @@ func (t *task) usageRate() ticket.Rate {
 	if i := slices.IndexFunc(t.job.tasks, func(o *task) bool { return o.pay != nil }); i >= 0 {
 		return t.job.tasks[i].rate
 	}
-	return min(ticket.DefaultRate, t.seg.RateCap)
+	return min(ticket.DefaultRate, t.seg.request.RateCap)
 }

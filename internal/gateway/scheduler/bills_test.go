@@ -22,13 +22,13 @@ func (w *world) Charge(tickets []*work.Pay, charge v1.Book_Charge) {
 }
 
 // list lists all of a segment's outputs, and bills it as a pipeline does.
-func (w *world) list(seg *Segment) {
+func (w *world) list(o *outcome) {
 	var names []string
-	for _, out := range seg.Outputs {
+	for _, out := range o.Outputs {
 		names = append(names, out.Receipt.Job.Profile.Name)
 	}
-	w.Listed(seg)
-	w.Bill(seg, names, v1.Book_CHARGE_FLAGGED)
+	w.Listed(o.Segment)
+	w.Bill(o.Segment, names, v1.Book_CHARGE_FLAGGED)
 }
 
 // lose makes a segment a gap by the network's fault.

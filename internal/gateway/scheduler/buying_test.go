@@ -83,7 +83,7 @@ func TestNoCheckIsBoughtOnADoubtfulLease(t *testing.T) {
 	o := w.stream(0, func(o *outcome) { o.MayBuy = func() bool { return mayBuy } })
 	w.run(time.Second)
 	mayBuy = false
-	o.CheckAll()
+	w.CheckAll(o.Segment)
 	before := len(w.tickets)
 	w.run(2 * time.Second)
 	require.Len(t, w.tickets, before)

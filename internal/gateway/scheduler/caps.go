@@ -65,7 +65,7 @@ func (c *caps) partOf(limit ticket.Rate) *part {
 // reservedFrom reports whether a worker is needed by channels that can pay less than the segment's.
 func (c *caps) reservedFrom(seg *Segment, w *Worker) bool {
 	p := c.partOfWorker(w)
-	return p.tight && p != c.partOf(seg.RateCap)
+	return p.tight && p != c.partOf(seg.request.RateCap)
 }
 
 // Survey splits the fleet, and sets what idle ones are told with their pings. topCap is the highest of all accounts.

@@ -41,16 +41,16 @@ func (s *Scheduler) channelOf(name string) *channel {
 }
 
 // note takes a channel's newest segment.
-func (c *channel) note(now time.Time, seg *Segment) {
-	if seg.Newcomer && now.After(c.onAirUntil) { // It has been admitted anew.
+func (c *channel) note(now time.Time, r *Request) {
+	if r.Newcomer && now.After(c.onAirUntil) { // It has been admitted anew.
 		c.rank.SinceMs = now.UnixMilli()
 	}
-	c.rank.Newcomer, c.rank.Priority = seg.Newcomer, seg.Priority
-	c.onAirUntil = now.Add(time.Duration(seg.Header.NominalMs)*time.Millisecond + time.Second)
-	c.rateCap, c.demands = seg.RateCap, c.demands[:0]
-	for cut := range max(len(seg.Ladder), 1) {
-		d := demand{cores: Cost(seg, seg.Ladder[cut:])}
-		for _, profile := range seg.Ladder[cut:] {
+	c.rank.Newcomer, c.rank.Priority = r.Newcomer, r.Priority
+	c.onAirUntil = now.Add(time.Duration(r.Header.NominalMs)*time.Millisecond + time.Second)
+	c.rateCap, c.demands = r.RateCap, c.demands[:0]
+	for cut := range max(len(r.Ladder), 1) {
+		d := demand{cores: r.Cost(r.Ladder[cut:])}
+		for _, profile := range r.Ladder[cut:] {
 			d.kbps += float64(profile.Kbps)
 		}
 		c.demands = append(c.demands, d)

@@ -65,7 +65,7 @@ func (s *cheatSim) answersFor(r *segmentRecord, out *Output) bool {
 
 func (s *cheatSim) judgePublished(r *segmentRecord, out *Output) {
 	refuted := s.isRefuted(r, out)
-	s.breaks("nothing that is listed whole fails a later check", refuted && !r.InParts)
+	s.breaks("nothing that is listed whole fails a later check", refuted && !r.inParts())
 	contradicted := s.wrong[out.Receipt.Output] && slices.ContainsFunc(r.published, func(o *Output) bool {
 		return o.Part == nil && sameRendition(o, out) && !s.wrong[o.Receipt.Output]
 	})

@@ -184,6 +184,7 @@ func (s *cheatSim) convictsAfter(task *fakeTask) (keys []proof.Key) {
 // A segmentRecord has all that workers signed of a segment, and all that viewers could have.
 type segmentRecord struct {
 	*outcome
+	sim                          *cheatSim
 	signed, published, withdrawn []*Output
 	proposedAt                   time.Time
 	// convictsAtRuling has the workers that were banned when the gateway had a referee's output of it.
@@ -193,20 +194,23 @@ type segmentRecord struct {
 // send makes every other channel's segments in parts.
 func (s *cheatSim) send(channel int, _ ...func(*outcome)) *outcome {
 	return s.stream(channel, func(o *outcome) {
-		r := &segmentRecord{outcome: o}
-		s.records[o.Header.Position], o.DisputeTracker, o.InParts = r, s, channel%2 == 1
-		o.OnPart = func([]*Output) {}
-		o.OnRelease = func(outputs []*Output) { s.publish(r, outputs...) }
-		o.OnWrong = func(outputs []*Output) { r.withdrawn = append(r.withdrawn, outputs...) }
+		r := &segmentRecord{outcome: o, sim: s}
+		if s.records[o.Header.Position], o.DisputeTracker = r, s; channel%2 == 1 {
+			o.PartWatcher = r
+		}
 	})
 }
+
+func (*segmentRecord) OnPart([]*Output)              {}
+func (r *segmentRecord) OnRelease(outputs []*Output) { r.sim.publish(r, outputs...) }
+func (r *segmentRecord) OnWrong(outputs []*Output)   { r.withdrawn = append(r.withdrawn, outputs...) }
 
 // tryToList does what the pipeline does with a segment that is done. It reports whether that has left its hands.
 func (s *cheatSim) tryToList(r *segmentRecord) bool {
 	const commitTime = 30 * time.Millisecond
 	switch proposed := !r.proposedAt.IsZero(); {
 	case proposed && s.clock.Sub(r.proposedAt) >= commitTime:
-		s.list(r.Segment)
+		s.list(r.outcome)
 	case proposed || s.Awaits(r.Segment, s.clock):
 		return false
 	case len(r.Outputs) == 0 || r.age(s.clock) >= deadlines.Gap:

@@ -276,7 +276,7 @@ func TestAnyMisbehaviourLeavesNothingBehind(t *testing.T) {
 			"leave": func(*rapid.T) {
 				for _, o := range w.arriving {
 					o.lastMs = o.input.Ms
-					w.End(o.Segment, o.input, w.trailer(o), false)
+					w.Close(o.Segment, w.ending(o, o.input))
 					w.act()
 				}
 			},

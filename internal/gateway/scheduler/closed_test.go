@@ -18,7 +18,7 @@ func TestSenderThatDamagesItsLastFrameAndLeavesPays(t *testing.T) {
 		holder, _ := w.holder(o)
 		w.run(time.Second)
 		o.lastMs = o.input.Ms
-		w.End(o.Segment, o.input, w.trailer(o), false)
+		w.Close(o.Segment, w.ending(o, o.input))
 		w.act()
 		for _, f := range w.fleet {
 			if f == holder || damaged {

@@ -35,10 +35,10 @@ func (c *checker) dispute(j *job) {
 
 // markDisputed lets only a referee's output of the job be listed.
 func (j *job) markDisputed() {
-	if !j.disputed && !j.seg.unwanted && j.seg.stage < listed {
-		j.seg.Owner.OnDispute()
+	if !j.disputed && !j.seg.isUnwanted() && j.seg.listing != listed {
+		j.seg.request.Owner.OnDispute()
 	}
-	if j.disputed = true; j.seg.stage < done && j.accepted != j.verdict {
+	if j.disputed = true; !j.seg.isDone() && j.accepted != j.verdict {
 		j.accepted = nil
 	}
 }

@@ -40,4 +40,4 @@ func (s *Scheduler) crawls(a *attempt) bool {
 }
 
 // nearlyIn reports whether a segment is in its last quarter. A copy that starts then ends after the others.
-func (seg *Segment) nearlyIn() bool { return 4*seg.input.Ms >= 3*seg.Header.NominalMs }
+func (seg *Segment) nearlyIn() bool { return 4*seg.input.Ms >= 3*seg.request.Header.NominalMs }

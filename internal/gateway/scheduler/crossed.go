@@ -13,7 +13,7 @@ func (t *task) replaces(cancelled *task) bool {
 // mayStandIn reports whether a cancelled task's result can take the place of its replacements, with no new task to check it.
 func (t *task) mayStandIn() bool {
 	j := t.job
-	if j.closed() || j.crossed || j.disputed || t.seg.proposed || t.recalled != nil {
+	if j.closed() || j.crossed || j.disputed || t.seg.listing == proposed || t.recalled != nil {
 		return false
 	}
 	var replaced, checked bool

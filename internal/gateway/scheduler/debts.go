@@ -30,7 +30,7 @@ type debt struct {
 }
 
 func (t *task) debt(first *Recalled) work.Debt {
-	return work.Debt{First: first.Ticket, Extra: t.extraSlice, Account: t.seg.Account, Rerun: t.purpose != purposeFirst, Price: t.seg.final().Price(t.rate, t.job.profile)}
+	return work.Debt{First: first.Ticket, Extra: t.extraSlice, Account: t.seg.request.Account, Rerun: t.purpose != purposeFirst, Price: t.seg.final().Price(t.rate, t.job.profile)}
 }
 
 func (w *workerPay) countOnTime() { w.onTime++ }
@@ -38,7 +38,7 @@ func (w *workerPay) countOnTime() { w.onTime++ }
 // payLate settles the pay for a result that answered a cancel, and reports whether its own ticket stands. If not, it may become a debt.
 func (p *payroll) payLate(t *task) (stands bool) {
 	t.countLate()
-	mayBeCopy := t.fetchable && t.output.Offset >= t.fetchableAt && !t.seg.gap
+	mayBeCopy := t.fetchable && t.output.Offset >= t.fetchableAt && !t.seg.isGap()
 	if mayBeCopy {
 		t.seg.possibleCopies = append(t.seg.possibleCopies, t)
 	}

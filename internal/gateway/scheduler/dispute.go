@@ -41,7 +41,7 @@ func (c *checker) accuse(t *task) {
 	t.accused = true
 	t.worker.accusations++
 	c.recheck(t.worker.Key)
-	if tracker := t.seg.DisputeTracker; tracker != nil {
+	if tracker := t.seg.request.DisputeTracker; tracker != nil {
 		var rival proof.Key
 		if i := slices.IndexFunc(t.job.tasks, func(o *task) bool { return o.output != nil && !o.agrees(t) }); i >= 0 {
 			rival = t.job.tasks[i].worker.Key
@@ -52,9 +52,9 @@ func (c *checker) accuse(t *task) {
 
 // fileDoubt leaves a doubt to the dispute tracker, which has every accusation already.
 func (t *task) fileDoubt() {
-	if t.doubted && !t.accused && !t.filed && t.seg.DisputeTracker != nil {
+	if t.doubted && !t.accused && !t.filed && t.seg.request.DisputeTracker != nil {
 		t.filed = true
-		t.seg.DisputeTracker.Doubt(t.output, t.beside())
+		t.seg.request.DisputeTracker.Doubt(t.output, t.beside())
 	}
 }
 
@@ -63,7 +63,7 @@ func (t *task) beside() []proof.Profile { return remove(slices.Clone(t.profiles)
 
 // endDispute acquits a task here, and ends its dispute in the dispute tracker too.
 func (c *checker) endDispute(t *task, cleared bool) {
-	if tracker := t.seg.DisputeTracker; tracker != nil && (t.accused || t.doubted && (t.filed || !cleared)) {
+	if tracker := t.seg.request.DisputeTracker; tracker != nil && (t.accused || t.doubted && (t.filed || !cleared)) {
 		tracker.Rule(t.output, cleared)
 	}
 	c.acquit(t)
@@ -74,7 +74,7 @@ func (c *checker) recheck(worker proof.Key) {
 	for _, seg := range c.dispatcher.openSegments() {
 		for _, j := range seg.jobs {
 			for _, t := range j.tasks {
-				if t.worker.Key != worker || seg.stage >= done {
+				if t.worker.Key != worker || seg.isDone() {
 					continue
 				}
 				if t.unsampled = false; t == j.accepted && !j.confirms(t) {
@@ -139,7 +139,7 @@ func (c *checker) dropOutputs(seg *Segment, convict *Worker) (dropped bool) {
 // dropStaleEvidence lets go of a finished segment's disputes that no referee has taken. Mere doubts go first.
 // A doubt is filed only then, or once no referee seems able to hear it, since most are heard here and filing costs every ledger node a write.
 func (c *checker) dropStaleEvidence(seg *Segment) {
-	if seg.stage < done {
+	if !seg.isDone() {
 		return
 	}
 	for _, j := range seg.allJobs {

@@ -44,7 +44,7 @@ func TestADoubtIsFiledOnlyIfNoRefereeIsThereToHearIt(t *testing.T) {
 func TestALookBackIsFiledBeforeItIsHeard(t *testing.T) {
 	w, tracker := partsWorld(t, 3), new(countingTracker)
 	o, _ := w.finishParts(t)
-	o.DisputeTracker = tracker
+	o.request.DisputeTracker = tracker
 	w.checker.rerun(o.jobs[0].accepted)
 	require.Equal(t, countingTracker{doubted: 1}, *tracker, "the gateway may die now")
 	w.run(5 * time.Second)
@@ -90,7 +90,7 @@ func TestColludersListNoSegmentInPartsWhoseEndWentToTwoGateways(t *testing.T) {
 		w.everyWorker(func(colluder *fakeWorker) { colluder.answer = lie })
 		o, log := w.streamParts()
 		w.until(t, func() bool { return len(log.released) == shown })
-		o.CheckAll()
+		w.CheckAll(o.Segment)
 		w.advance(o.Segment)
 		w.until(t, func() bool { return o.done })
 		requireComplete(t, o)

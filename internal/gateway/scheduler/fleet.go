@@ -7,7 +7,6 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/ration"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/protocol/work"
-	"github.com/tombola-live/tombola/proof"
 )
 
 // A Fleet sums up the workers that could be given jobs, in nominal cores.
@@ -58,7 +57,7 @@ func (s *Scheduler) fleetOf(p *part) (f Fleet) {
 		f.Heard = f.Heard || s.silence(w, w.heardAt) < 2*pingAfter
 	}
 	for _, seg := range s.waiting {
-		if !seg.noRoomAt.Before(s.pumpedAt) && seg.stage < done && s.partOf(seg.RateCap) == p {
+		if !seg.noRoomAt.Before(s.pumpedAt) && !seg.isDone() && s.partOf(seg.request.RateCap) == p {
 			f.Waiting, f.Waited = f.Waiting+1, max(f.Waited, s.now.Sub(seg.waitingSince))
 		}
 	}
@@ -82,15 +81,6 @@ func (s *Scheduler) credit(counts func(*Worker) bool) (capacity, credit, free, u
 		}
 	}
 	return capacity, credit, free, unbooked
-}
-
-// Cost returns what some rungs of a segment cost on one worker, in nominal cores. Checks past the usual share count too.
-func Cost(seg *Segment, ladder []proof.Profile) float64 {
-	total := work.DecodeCost(seg.Header, seg.Width, seg.Height)
-	for _, profile := range ladder {
-		total += work.EncodeCost(seg.Header, seg.Width, seg.Height, profile)
-	}
-	return cores(total) * (1 + max(float64(seg.CheckPercent)/100-checkRate, 0))
 }
 
 func cores(c work.CPU) float64 { return float64(c) / float64(work.Core) }

@@ -85,7 +85,7 @@ func TestResultIsEarnedIfItFollowsOnlyAProposalThatWasRefused(t *testing.T) {
 	from := len(w.tickets)
 	holder.deliver(task)
 	require.False(t, w.Review(o.Segment, Sampled))
-	w.list(o.Segment)
+	w.list(o)
 	holder.frozen = false
 	w.run(3 * time.Second)
 	require.Equal(t, task.Pay.Ticket.Size, w.stands(task.Pay)+w.standing(from))

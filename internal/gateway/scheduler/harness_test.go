@@ -55,11 +55,16 @@ type world struct {
 
 // An outcome is a segment, and what became of it.
 type outcome struct {
+	// Changes to Request count until it is submitted, which makes its Segment.
+	Request
 	*Segment
+	Result
 	world *world
 	first time.Time
 	// lastMs is where its sender ends it.
 	lastMs uint32
+	// marked has its parts so far.
+	marked []*Part
 	done   bool
 	wait   time.Duration
 }
@@ -148,7 +153,8 @@ func (w *world) Void(pay *work.Pay, stands ticket.Amount, _ v1.Tally_Cause) {
 
 func (w *world) Voided(*ticket.Ticket) (pending, stands bool) { return w.voidsPending, w.voidsLate }
 
-func (o *outcome) OnDone()  { o.world.finished = append(o.world.finished, o) }
+func (o *outcome) OnDone(r Result) { o.Result, o.world.finished = r, append(o.world.finished, o) }
+
 func (*outcome) OnDispute() {}
 
 // TakePasses returns the checks that each worker has passed on probation.
@@ -168,14 +174,13 @@ func (w *world) act() {
 		receive()
 	}
 	for _, o := range finished {
-		seg := o.Segment
 		if o.done {
 			panic("a segment was done twice")
 		}
-		if o.done, o.wait = true, seg.age(w.clock); w.decide != nil {
+		if o.done, o.wait = true, o.age(w.clock); w.decide != nil {
 			w.decide(o)
 		} else if !w.unlisted {
-			w.list(seg)
+			w.list(o)
 		}
 	}
 }
@@ -183,7 +188,7 @@ func (w *world) act() {
 func (w *world) newSegment(channel int, changes []func(*outcome)) *outcome {
 	w.At(w.clock)
 	w.position++
-	o := &outcome{world: w, first: w.clock, lastMs: 2000, Segment: &Segment{
+	o := &outcome{world: w, first: w.clock, lastMs: 2000, Request: Request{
 		Header: &proof.Header{Channel: fmt.Sprint("channel", channel), Position: w.position, NominalMs: 2000, FrameRate: 30_000},
 		Width:  1280, Height: 720, Ladder: proof.DefaultLadder(), RateCap: ticket.DefaultRateCap,
 	}}
@@ -191,6 +196,7 @@ func (w *world) newSegment(channel int, changes []func(*outcome)) *outcome {
 	for _, change := range changes {
 		change(o)
 	}
+	o.Segment = NewSegment(o.Request)
 	return o
 }
 
@@ -199,14 +205,16 @@ func prefix(ms uint32) segment.Prefix {
 	return segment.Prefix{Data: make([]byte, ms), Frames: ms * 30 / 1000, Ms: ms}
 }
 
-func (w *world) trailer(o *outcome) *segment.Trailer {
-	return &segment.Trailer{Source: o.Header.Source(proof.Hash{}, &proof.Source{DurationMs: o.lastMs}), Ingested: w.clock}
+// ending is the input that ends a segment now.
+func (w *world) ending(o *outcome, whole segment.Prefix) Input {
+	trailer := &segment.Trailer{Source: o.Header.Source(proof.Hash{}, &proof.Source{DurationMs: o.lastMs}), Ingested: w.clock}
+	return Input{Prefix: whole, Parts: o.marked, End: &End{Trailer: trailer, Width: o.Width, Height: o.Height}}
 }
 
 // whole submits a segment as one chunk.
 func (w *world) whole(channel int, changes ...func(*outcome)) *outcome {
 	o := w.newSegment(channel, changes)
-	w.Submit(o.Segment, prefix(o.lastMs), w.trailer(o))
+	w.Submit(o.Segment, w.ending(o, prefix(o.lastMs)))
 	w.act()
 	return o
 }
@@ -215,7 +223,7 @@ func (w *world) whole(channel int, changes ...func(*outcome)) *outcome {
 func (w *world) stream(channel int, changes ...func(*outcome)) *outcome {
 	o := w.newSegment(channel, changes)
 	w.arriving = append(w.arriving, o)
-	w.Submit(o.Segment, prefix(30), nil)
+	w.Submit(o.Segment, Input{Prefix: prefix(30)})
 	w.act()
 	return o
 }
@@ -226,10 +234,10 @@ func (w *world) arrive(o *outcome) (ended bool) {
 		return true
 	case ms >= o.lastMs:
 		o.markParts(o.lastMs)
-		w.End(o.Segment, prefix(o.lastMs), w.trailer(o), true)
-	case ms >= o.input.Ms+250 || ms >= 1880 && o.input.Ms < 1880 || o.InParts && ms >= o.input.Ms+60:
+		w.Feed(o.Segment, w.ending(o, prefix(o.lastMs)))
+	case ms >= o.input.Ms+250 || ms >= 1880 && o.input.Ms < 1880 || o.inParts() && ms >= o.input.Ms+60:
 		o.markParts(ms)
-		w.Input(o.Segment, prefix(ms))
+		w.Feed(o.Segment, Input{Prefix: prefix(ms), Parts: o.marked})
 	}
 	w.act()
 	return false

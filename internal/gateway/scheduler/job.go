@@ -63,7 +63,7 @@ type job struct {
 }
 
 // closed reports whether the job needs no more output. A dispute may still be owed.
-func (j *job) closed() bool { return j.accepted != nil || j.hopeless || j.seg.stage >= done }
+func (j *job) closed() bool { return j.accepted != nil || j.hopeless || j.seg.isDone() }
 
 // started reports whether the job has ever had a task.
 func (j *job) started() bool { return j.id != proof.Hash{} }
@@ -88,7 +88,7 @@ func (s *Scheduler) nextTask(j *job, borne lag) (why purpose, lacking bool) {
 	case has.worker:
 		return purposeCheck, !has.enoughChecks
 	case has.laggard:
-		return purposeHedge, !j.seg.unwanted
+		return purposeHedge, !j.seg.isUnwanted()
 	}
 	return purposeFirst, true
 }
@@ -126,7 +126,7 @@ func (j *job) countTasks(borne lag) (has countedTasks) {
 
 // awaitsLastWord reports whether the source may be damaged, and no more workers will try it.
 func (j *job) awaitsLastWord() bool {
-	return j.engineFailures >= maxEngineFailures || j.seg.unwanted && j.engineFailures > 0
+	return j.engineFailures >= maxEngineFailures || j.seg.isUnwanted() && j.engineFailures > 0
 }
 
 // hedging reports whether the job needs another task only because one lags. Whatever its purpose, that comes out of the budget for hedges.

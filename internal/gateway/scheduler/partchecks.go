@@ -117,7 +117,7 @@ func (j *job) refereeMade(t *task, part *Output) bool {
 func (c *checker) accusePart(t *task, part *Output, rival proof.Key) {
 	if t.accusedPart == nil && !t.worker.Banned {
 		t.accusedPart = part
-		t.seg.DisputeTracker.Accuse(part, rival, t.beside())
+		t.seg.request.DisputeTracker.Accuse(part, rival, t.beside())
 		c.recheck(t.worker.Key)
 	}
 }
@@ -125,7 +125,7 @@ func (c *checker) accusePart(t *task, part *Output, rival proof.Key) {
 func (t *task) clearPart(part *Output) {
 	if t.accusedPart == part {
 		t.accusedPart = nil
-		t.seg.DisputeTracker.Rule(part, true)
+		t.seg.request.DisputeTracker.Rule(part, true)
 	}
 }
 
@@ -181,7 +181,7 @@ func (c *checker) trustsPart(t *task, index int) bool {
 	switch {
 	case t.worker.Referee:
 		return true
-	case j.disputed || j.seg.DisputeTracker.Failed(out.Receipt.Output):
+	case j.disputed || j.seg.request.DisputeTracker.Failed(out.Receipt.Output):
 		return false
 	case t.unsampled && !j.check && !c.suspects(t.worker):
 		return true

@@ -16,7 +16,7 @@ func (s *Scheduler) handOverParts(seg *Segment) {
 			break
 		}
 		seg.partsMade++
-		seg.OnPart(outputs)
+		seg.request.PartWatcher.OnPart(outputs)
 	}
 	s.releaseParts(seg)
 }
@@ -34,15 +34,13 @@ func (s *Scheduler) releaseParts(seg *Segment) {
 			j.releasedUnchecked = j.releasedUnchecked || !j.checked()
 		}
 		seg.partsReleased++
-		if seg.OnRelease != nil {
-			seg.OnRelease(outputs)
-		}
+		seg.request.PartWatcher.OnRelease(outputs)
 	}
 }
 
 // partOfEachJob returns what find gives for each job whose parts go on. It returns nil if one has none yet, or the segment shows no more.
 func (seg *Segment) partOfEachJob(index int, find func(*job, int) *Output) (outputs []*Output) {
-	if seg.unwanted || seg.stage >= done || seg.wasDone {
+	if seg.isUnwanted() || seg.stage >= rechecking {
 		return nil
 	}
 	for _, j := range seg.jobsWithParts() {
@@ -124,7 +122,7 @@ func partsWithin(whole *Output, parts []*Output) int {
 // withdrawal names bytes, whoever made them. The playlist group withdraws such a part if it was shown behind the wrong one.
 // See journal/bugs/checks/right-segment-is-withdrawn.md.
 func (seg *Segment) reportWrong(outputs ...*Output) {
-	if seg.OnWrong != nil {
-		seg.OnWrong(outputs)
+	if seg.inParts() {
+		seg.request.PartWatcher.OnWrong(outputs)
 	}
 }

@@ -22,12 +22,9 @@ type segmentParts struct {
 	parts                    []*Part
 	partsMade, partsReleased int
 	segmentHolds
-	// wasDone stays set though Review takes the segment back.
-	wasDone bool
 }
 
-// SetParts takes all of a segment's parts so far. Call it before the Input or End that brings the newest one's source.
-func (seg *Segment) SetParts(parts []*Part) { seg.parts = parts }
+func (seg *Segment) inParts() bool { return seg.request.PartWatcher != nil }
 
 // askForParts comes before the attempt is fed, and asks it for the parts that are new to it. For their deadlines,
 // all belong to the chunk that is about to be fed. The trailer asks for those that have no mark.

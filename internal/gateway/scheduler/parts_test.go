@@ -23,20 +23,23 @@ type partLog struct {
 	wrong                    []proof.Hash
 }
 
-func (log *partLog) follow(o *outcome) {
-	o.InParts, o.DisputeTracker, log.outcome = true, log, o
-	o.OnPart = func([]*Output) {
-		end := o.first.Add(time.Duration(validate.PartEndMs(len(log.madeAfter))) * time.Millisecond)
-		log.madeAfter = append(log.madeAfter, o.world.clock.Sub(end))
-	}
-	o.OnRelease = func(outputs []*Output) {
-		log.releasedAfter = append(log.releasedAfter, o.world.clock.Sub(o.markedAt[len(log.released)]))
-		log.released = append(log.released, outputs)
-	}
-	o.OnWrong = func(outputs []*Output) {
-		for _, out := range outputs {
-			log.wrong = append(log.wrong, out.Receipt.Output)
-		}
+func (log *partLog) follow(o *outcome) { o.PartWatcher, o.DisputeTracker, log.outcome = log, log, o }
+
+func (log *partLog) OnPart([]*Output) {
+	o := log.outcome
+	end := o.first.Add(time.Duration(validate.PartEndMs(len(log.madeAfter))) * time.Millisecond)
+	log.madeAfter = append(log.madeAfter, o.world.clock.Sub(end))
+}
+
+func (log *partLog) OnRelease(outputs []*Output) {
+	o := log.outcome
+	log.releasedAfter = append(log.releasedAfter, o.world.clock.Sub(o.markedAt[len(log.released)]))
+	log.released = append(log.released, outputs)
+}
+
+func (log *partLog) OnWrong(outputs []*Output) {
+	for _, out := range outputs {
+		log.wrong = append(log.wrong, out.Receipt.Output)
 	}
 }
 
@@ -68,12 +71,12 @@ func (log *partLog) requireRight(t *testing.T, parts int) {
 // markParts gives a segment the parts that its first ms finish.
 func (o *outcome) markParts(ms uint32) {
 	mark := &proof.Mark{Bytes: ms, Source: proof.Source{DurationMs: ms, Frames: prefix(ms).Frames}}
-	for index := len(o.parts); o.InParts && index < validate.PartAt(ms); index++ {
+	for index := len(o.marked); o.inParts() && index < validate.PartAt(ms); index++ {
 		name := proof.Part{Index: uint8(index), Mark: mark}
 		if ms == o.lastMs {
 			name.Mark, name.Last = nil, index == validate.PartAt(ms)-1
 		}
-		o.SetParts(append(o.parts, &Part{Part: validate.Part{Part: name}}))
+		o.marked = append(o.marked, &Part{Part: validate.Part{Part: name}})
 	}
 }
 

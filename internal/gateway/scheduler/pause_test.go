@@ -29,7 +29,7 @@ func TestSourceThatTheGatewayHeldUpIsNoFailureOfItsWorker(t *testing.T) {
 		"it is paused, and then sends more": func(w *world) {
 			pause(w)
 			for _, seg := range w.segments {
-				w.Input(seg, prefix(1500))
+				w.Feed(seg, Input{Prefix: prefix(1500)})
 			}
 		},
 		"it waits for the ledger": func(w *world) { w.run(wait) },
@@ -71,13 +71,13 @@ func TestChunksThatMisstateTheirWorkAreNoFailureOfTheirWorker(t *testing.T) {
 			hedges := w.Counts.Tasks[purposeHedge]
 			w.misstates = true
 			o := w.newSegment(100, nil) // Its pace is not known, so a chunk may take longer than it lasts.
-			w.Submit(o.Segment, segment.Prefix{Data: make([]byte, 100), Frames: frames, Ms: 1990}, nil)
+			w.Submit(o.Segment, Input{Prefix: segment.Prefix{Data: make([]byte, 100), Frames: frames, Ms: 1990}})
 			w.act()
 			w.run(time.Second)
-			w.Input(o.Segment, segment.Prefix{Data: make([]byte, 1990), Frames: 59, Ms: 1995})
+			w.Feed(o.Segment, Input{Prefix: segment.Prefix{Data: make([]byte, 1990), Frames: 59, Ms: 1995}})
 			w.act()
 			w.run(time.Second)
-			w.End(o.Segment, prefix(2000), w.trailer(o), true)
+			w.Feed(o.Segment, w.ending(o, prefix(2000)))
 			w.act()
 			w.run(deadlines.Gap)
 			requireComplete(t, o)

@@ -63,7 +63,7 @@ type workerPay struct {
 // issue returns a ticket for a task, or nil if its account cannot pay.
 // It keeps checks out of the books of first tasks, where the gaps would give the sample away.
 func (p *payroll) issue(t *task, price ticket.Amount) *work.Pay {
-	return p.payer.Issue(t.seg.Account, t.purpose != purposeFirst, price, t.worker.Key, t.job.id)
+	return p.payer.Issue(t.seg.request.Account, t.purpose != purposeFirst, price, t.worker.Key, t.job.id)
 }
 
 // reprice brings a task's pay to the price of the frames that were really sent, and reports whether its account could pay that.
@@ -76,7 +76,7 @@ func (p *payroll) reprice(t *task) bool {
 	}
 	if t.extra = p.issue(t, price-t.pay.Ticket.Size); t.extra != nil {
 		t.extraSlice = ticket.Ticket{Book: t.extra.Book.ID, Slice: t.extra.Ticket.Slice}
-	} else if t.seg.unwanted {
+	} else if t.seg.isUnwanted() {
 		t.owed = true // Its sender must not have the workers' time for nothing.
 		p.billEarned(t)
 	}

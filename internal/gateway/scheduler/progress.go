@@ -67,7 +67,7 @@ func nudge(from, to float64) float64 { return from + (min(max(to, from/2), 2*fro
 func (s *Scheduler) expectedWait(seg *Segment, w *Worker, linePace float64) time.Duration {
 	whole, toCome := float64(seg.input.Ms), 0.0
 	if seg.stage == arriving {
-		whole = max(whole, float64(seg.Header.NominalMs))
+		whole = max(whole, float64(seg.request.Header.NominalMs))
 		toCome = whole - float64(seg.input.Ms)
 	}
 	ratio := max(s.paceOf(seg).on(w), linePace)
@@ -76,13 +76,13 @@ func (s *Scheduler) expectedWait(seg *Segment, w *Worker, linePace float64) time
 
 // paceOf is for a segment that is to be placed. One that is half in and not timed has probably come from a gateway that failed, and has no time to spare.
 func (s *Scheduler) paceOf(seg *Segment) *pace {
-	if !seg.pace.timed && s.usualPace.timed && seg.halfIn() {
+	if !seg.channel.pace.timed && s.usualPace.timed && seg.halfIn() {
 		return &s.usualPace
 	}
-	return seg.pace
+	return &seg.channel.pace
 }
 
-func (seg *Segment) halfIn() bool { return seg.input.Ms >= seg.Header.NominalMs/2 }
+func (seg *Segment) halfIn() bool { return seg.input.Ms >= seg.request.Header.NominalMs/2 }
 
 type lag uint8
 
@@ -140,7 +140,7 @@ func (a *attempt) withholds() bool {
 
 // catchingUp reports whether an attempt is still at a first chunk of half a segment or more, for which it takes all the cores that it can.
 func (a *attempt) catchingUp() bool {
-	return a.finished == 0 && a.chunks[0].toMs >= a.seg.Header.NominalMs/2
+	return a.finished == 0 && a.chunks[0].toMs >= a.seg.request.Header.NominalMs/2
 }
 
 // expected returns the latest that a healthy worker would finish the attempt's next chunk.
@@ -148,7 +148,7 @@ func (a *attempt) expected() time.Time { return a.expectedAfter(a.finishedAt, a.
 
 // expectedAfter does the same for any chunk, given when the one before it was finished.
 func (a *attempt) expectedAfter(finishedAt time.Time, index int) time.Time {
-	c, h := a.chunks[index], a.seg.Header
+	c, h := a.chunks[index], a.seg.request.Header
 	ms := float64(c.toMs - c.fromMs)
 	if h.FrameRate > 0 {
 		frameMs := 1e6 / float64(h.FrameRate)
@@ -160,7 +160,7 @@ func (a *attempt) expectedAfter(finishedAt time.Time, index int) time.Time {
 	if a.purpose == purposeDispute {
 		ms *= 2
 	}
-	return later(finishedAt, c.sentAt).Add(a.seg.pace.of(uint32(paceSlack * ms)))
+	return later(finishedAt, c.sentAt).Add(a.seg.channel.pace.of(uint32(paceSlack * ms)))
 }
 
 // reach takes the worker's word that it has finished the chunks up to ms. Only its results finish the last one.
@@ -191,8 +191,8 @@ func (s *Scheduler) chunkDue(a *attempt) (due time.Time, owes bool) {
 		return due, false
 	}
 	w, due := a.worker, a.expected()
-	if c, nominal := a.chunks[a.finished], a.seg.Header.NominalMs; !c.last && c.toMs < nominal && (s.partOfWorker(w).busy || w.booked()) {
-		due = due.Add(a.seg.pace.of(nominal-c.toMs) / recoverable)
+	if c, nominal := a.chunks[a.finished], a.seg.request.Header.NominalMs; !c.last && c.toMs < nominal && (s.partOfWorker(w).busy || w.booked()) {
+		due = due.Add(a.seg.channel.pace.of(nominal-c.toMs) / recoverable)
 	}
 	return a.withGrace(due, a.finished), true
 }
@@ -249,6 +249,6 @@ func (s *Scheduler) learn(a *attempt) {
 		took := s.now.Sub(c.sentAt) - a.worker.roundTrip
 		ratio = min(ratio, took.Seconds()*1000/float64(max(a.seg.input.Ms-min(c.fromMs, a.seg.input.Ms), 1)))
 	}
-	a.seg.pace.observe(ratio, a.worker, s.usualSpeed)
+	a.seg.channel.pace.observe(ratio, a.worker, s.usualSpeed)
 	s.usualPace.observe(ratio, a.worker, s.usualSpeed)
 }

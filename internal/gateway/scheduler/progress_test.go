@@ -219,7 +219,7 @@ func TestSegmentThatItsSenderLeftIsPaidForAndNotBoughtAgain(t *testing.T) {
 		holder, task := w.holder(o)
 		w.run(time.Second)
 		o.lastMs = o.input.Ms
-		w.End(o.Segment, o.input, w.trailer(o), false)
+		w.Close(o.Segment, w.ending(o, o.input))
 		w.act()
 		firsts := w.Counts.Tasks[purposeFirst]
 		if lost {

@@ -11,6 +11,26 @@ import (
 // A lowest rendition takes about this share of the time of a whole ladder. That may be slow, and has to be listed too.
 const lowestShare, wholeShare = 0.5, 1.75
 
+// segmentWait is a segment's place among those that lack a task.
+type segmentWait struct {
+	// began orders them, and queued says that it is one.
+	began  time.Time
+	queued bool
+	// No worker has had room for its first attempt from waitingSince to noRoomAt.
+	waitingSince, noRoomAt time.Time
+}
+
+// placeInQueue returns when a new segment began to arrive. A newcomer's is put back.
+func (seg *Segment) placeInQueue(now time.Time) (began time.Time) {
+	if began = now; seg.end != nil {
+		began = seg.end.Ingested.Add(-time.Duration(seg.input.Ms) * time.Millisecond)
+	}
+	if seg.request.Newcomer {
+		began = began.Add(lateAfter)
+	}
+	return began
+}
+
 // short reports whether some first attempt found no room at the last tick, or since.
 func (s *Scheduler) short() bool { return slices.ContainsFunc(s.parts, s.isShort) }
 
@@ -54,12 +74,12 @@ func (s *Scheduler) timeLeft(seg *Segment, share float64) time.Duration {
 }
 
 func (seg *Segment) mayBuy(why purpose) bool {
-	return why.forReferee() || seg.MayBuy == nil || seg.MayBuy()
+	return why.forReferee() || seg.request.MayBuy == nil || seg.request.MayBuy()
 }
 
 // shed gives up on jobs that could not be listed in time, and reports whether it did.
 func (s *Scheduler) shed(jobs []*job) bool {
-	if seg := jobs[0].seg; !seg.unwanted {
+	if seg := jobs[0].seg; !seg.isUnwanted() {
 		if s.timeLeft(seg, lowestShare) >= 0 {
 			return false
 		}

@@ -72,7 +72,7 @@ func (s *Scheduler) recallable() []*task {
 // mayCommit reports whether a listing of the job is with the ledger. A result that came now would be a check that is too late to stop it.
 // If the gateway never learns the decision, that has been made once the ledger answers again.
 func (s *Scheduler) mayCommit(j *job) bool {
-	return j.seg.proposed && j.mayBeProposed() && (j.seg.age(s.now) < disputeFor || s.now.After(s.freshUntil))
+	return j.seg.listing == proposed && j.mayBeProposed() && (j.seg.age(s.now) < disputeFor || s.now.After(s.freshUntil))
 }
 
 // recall asks new links for the results that their workers' last ones owed.
@@ -84,11 +84,11 @@ func (s *Scheduler) recall() {
 		}
 		if t.job.stranded--; t.engine == w.Engine {
 			// Nothing on this link came before a listing that has been made.
-			if t.fetchable, t.fetchableAt = t.fetchable || t.seg.stage == listed && t.job.handedOver, 0; !t.fetchable {
+			if t.fetchable, t.fetchableAt = t.fetchable || t.seg.listing == listed && t.job.handedOver, 0; !t.fetchable {
 				t.seg.cancelled = append(t.seg.cancelled, t)
 			}
 			t.recalledAt, t.answerBy, w.tasks[t.id], w.cancelled = s.now, s.now.Add(cancelTimeout), t, append(w.cancelled, t)
-			w.link.Queue(Send{Kind: work.KindRecall, Head: &work.Cancel{ID: t.id}, Owner: t.seg.Owner, Recalled: t.recalled})
+			w.link.Queue(Send{Kind: work.KindRecall, Head: &work.Cancel{ID: t.id}, Owner: t.seg.request.Owner, Recalled: t.recalled})
 		} else {
 			s.payroll.void(t, v1.Tally_CAUSE_UNANSWERED)
 		}

@@ -44,7 +44,7 @@ func (s *Scheduler) chooseReferee(jobs []*job, why purpose) (*Worker, []*job) {
 
 // chooseCongestedReferee is for a job that only a referee can pass. One that lags only on other accounts' sources may be well, and those too hard for it.
 func (s *Scheduler) chooseCongestedReferee(jobs []*job) (*Worker, []*job) {
-	lagsOnOwn := func(a *attempt) bool { return a.lags() && a.seg.Account == jobs[0].seg.Account }
+	lagsOnOwn := func(a *attempt) bool { return a.lags() && a.seg.request.Account == jobs[0].seg.request.Account }
 	for _, w := range s.referees {
 		lagsOnOthers := slices.ContainsFunc(w.attempts, (*attempt).lags) && !slices.ContainsFunc(w.attempts, lagsOnOwn)
 		if lagsOnOthers && w.usable() && jobs[0].allows(w) && w.held+cost(jobs[:1], purposeReferee) <= w.load.Credit {
@@ -101,7 +101,7 @@ func (s *Scheduler) mistrial(t *task, cause work.Cause) {
 // dropStuckDisputes cancels the disputes that a referee took and does not rule on, since each holds a source in memory.
 func (s *Scheduler) dropStuckDisputes(w *Worker) {
 	for _, a := range slices.Clone(w.attempts) {
-		if a.lag == stuck && a.seg.stage >= done && a.seg.age(s.now) > disputeFor {
+		if a.lag == stuck && a.seg.isDone() && a.seg.age(s.now) > disputeFor {
 			for _, t := range slices.Clone(a.tasks) {
 				s.cancel(t)
 			}

@@ -149,7 +149,7 @@ func (s *Scheduler) Declined(w *Worker, id work.TaskID, cause work.Cause, detail
 		s.payroll.void(t, v1.Tally_CAUSE_REFUSED)
 	}
 	if s.Counts.Declined++; engineFailed {
-		j.seg.Failure = cmp.Or(detail, "nothing")
+		j.seg.shortfall.Failure = cmp.Or(detail, "nothing")
 	}
 	t.note("declined")
 	s.stop(t, cancelled)

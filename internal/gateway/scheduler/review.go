@@ -32,10 +32,10 @@ func (s *Scheduler) Review(seg *Segment, standard Standard) (takenBack bool) {
 	}
 	s.payPossibleCopies(seg)
 	if seg.markUnfetchable(); !takenBack {
-		seg.proposed = true
+		seg.listing = proposed
 		seg.markFetchable() // Viewers can have a listing before this gateway hears that it stands.
 	} else {
-		seg.stage, seg.Outputs, seg.Tickets, seg.Attempts = ended, nil, nil, nil
+		seg.stage = rechecking
 		if !slices.Contains(s.segments, seg) {
 			s.segments = append(s.segments, seg)
 		}
@@ -49,7 +49,7 @@ func (s *Scheduler) Review(seg *Segment, standard Standard) (takenBack bool) {
 
 // review reports whether a job's accepted output may still be listed. If not, the job notes the check that it lacks.
 func (c *checker) review(j *job, standard Standard) bool {
-	t, tracker := j.accepted, j.seg.DisputeTracker
+	t, tracker := j.accepted, j.seg.request.DisputeTracker
 	if standard >= Checked || c.suspects(t.worker) {
 		j.requireCheck()
 	}

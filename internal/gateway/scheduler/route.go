@@ -177,7 +177,7 @@ func (seg *Segment) setPricedJobs(count int) {
 
 func (s *Scheduler) noRoom(seg *Segment) {
 	seg.waitingSince = cmp.Or(seg.waitingSince, s.now)
-	s.partOf(seg.RateCap).noRoomAt, seg.noRoomAt = s.now, s.now
+	s.partOf(seg.request.RateCap).noRoomAt, seg.noRoomAt = s.now, s.now
 }
 
 // lacksRoom reports whether it is known that no worker within the segment's cap has room for that cost.
@@ -187,10 +187,10 @@ func (s *Scheduler) lacksRoom(seg *Segment, needed work.CPU) bool {
 
 // reach is the highest rate of the workers whose being full is a shortage for the segment. One that can pay for none waits for no room.
 func (s *Scheduler) reach(seg *Segment) ticket.Rate {
-	if first := s.parts[0]; seg.RateCap < first.from {
+	if first := s.parts[0]; seg.request.RateCap < first.from {
 		return first.top
 	}
-	return seg.RateCap
+	return seg.request.RateCap
 }
 
 // awaitsReading reports whether a job would be bought again for lagging, though its result may lie unread.
@@ -229,7 +229,7 @@ func (s *Scheduler) burst() float64 {
 
 // mayHedge reports whether the fleet has room to spare, and the budget a hedge. A job that is stuck takes its turn for room like any other.
 func (s *Scheduler) mayHedge(j *job) bool {
-	return !s.full(s.partOf(j.seg.RateCap)) && s.hedges >= 1 || j.isStuck() && s.hedges > -s.burst()/2
+	return !s.full(s.partOf(j.seg.request.RateCap)) && s.hedges >= 1 || j.isStuck() && s.hedges > -s.burst()/2
 }
 
 // choose returns a worker for the first of the jobs, and those of them that it should take.
@@ -243,11 +243,11 @@ func (s *Scheduler) choose(jobs []*job, why purpose) (*Worker, []*job) {
 	if s.lacksRoom(jobs[0].seg, all) {
 		return nil, nil
 	}
-	seg, pace := jobs[0].seg, jobs[0].seg.pace
-	p, reach := s.partOf(seg.RateCap), s.reach(seg)
+	seg, pace := jobs[0].seg, &jobs[0].seg.channel.pace
+	p, reach := s.partOf(seg.request.RateCap), s.reach(seg)
 	inReach := func(w *Worker) bool { return w.Rate <= reach }
 	// A late rerun ends with its top rendition, so that gets a worker to itself. It costs one more copy and decode.
-	if len(jobs) > 1 && jobs[0] == seg.jobs[0] && jobs[0].started() && why <= purposeHedge && 3*seg.input.Ms >= 2*seg.Header.NominalMs && !s.full(p) && s.affordable >= 1 {
+	if len(jobs) > 1 && jobs[0] == seg.jobs[0] && jobs[0].started() && why <= purposeHedge && 3*seg.input.Ms >= 2*seg.request.Header.NominalMs && !s.full(p) && s.affordable >= 1 {
 		if capacity, _, free, _ := s.credit(inReach); free >= capacity/someShare {
 			return s.choose(jobs[:1], why)
 		}
@@ -280,7 +280,7 @@ func (s *Scheduler) mayOverbook(jobs []*job, why purpose, capacity, spare float6
 	switch {
 	case seg.channel.fits && why != purposeHedge, jobs[0].has((*task).withholds):
 		spare += 2 * seg.channel.demands[0].cores // Checks come by chance, and a few at once fill a small fleet.
-	case s.partOf(seg.RateCap).trims:
+	case s.partOf(seg.request.RateCap).trims:
 		return false
 	}
 	if why == purposeCheck {
@@ -305,7 +305,7 @@ func (s *Scheduler) best(pool []*Worker, jobs []*job, why purpose, needed work.C
 			continue
 		}
 		if why == purposeFirst && s.uncheckable(seg, w) {
-			seg.NoChecker = true
+			seg.shortfall.NoChecker = true
 			continue
 		}
 		some := w.share(jobs, why, room(w))
@@ -343,7 +343,7 @@ func (s *Scheduler) handicap(w *Worker, j *job, why purpose) float64 {
 		return 2 // Only a referee on its engine can convict it.
 	case w.onTrial() && (why != purposeCheck || s.hedging(j)):
 		return 2
-	case j.seg.InParts && !w.MakesParts:
+	case j.seg.inParts() && !w.MakesParts:
 		return 2 // The segment would have no parts.
 	case w.probation > 0 && why == purposeFirst && s.trials < 1:
 		return trialHandicap * (0.5 + min(float64(w.probation)/40, 0.5)) // Those nearest the end finish first.
@@ -355,7 +355,7 @@ func (s *Scheduler) handicap(w *Worker, j *job, why purpose) float64 {
 
 func (s *Scheduler) looksSlow(w *Worker, seg *Segment, why purpose) bool {
 	hasSlowCores := w.unmeasured == 0 && paceSlack*w.speed() < s.usualSpeed
-	if hasSlowCores || !seg.pace.suits(w) {
+	if hasSlowCores || !seg.channel.pace.suits(w) {
 		return true
 	}
 	isLateCheck := why == purposeCheck && seg.halfIn()
@@ -364,12 +364,12 @@ func (s *Scheduler) looksSlow(w *Worker, seg *Segment, why purpose) bool {
 
 // startedLate reports whether an attempt began with half of its segment or more. Two such slow each other down.
 // Unlike catchingUp, it does not end on the worker's word.
-func (a *attempt) startedLate() bool { return a.chunks[0].toMs >= a.seg.Header.NominalMs/2 }
+func (a *attempt) startedLate() bool { return a.chunks[0].toMs >= a.seg.request.Header.NominalMs/2 }
 
 // score is lower for a better worker. It is mostly how busy that is, so idle workers tie.
 // One that overstates its credit or its speed wins no more than the draws that it is in.
 func (s *Scheduler) score(w *Worker, seg *Segment, used, added float64) float64 {
-	score := max(1-float64(w.room())/float64(w.load.Capacity), used+added) + 0.25*float64(w.Rate)/float64(max(seg.RateCap, 1))
+	score := max(1-float64(w.room())/float64(w.load.Capacity), used+added) + 0.25*float64(w.Rate)/float64(max(seg.request.RateCap, 1))
 	if over := s.expectedWait(seg, w, added/max(1-used, leastLineShare)) - shortWait; over > 0 {
 		score += max(float64(over)-s.dice.Float64()*float64(waitNoise), 0) / float64(waitPerScore)
 	}
@@ -413,7 +413,7 @@ func (j *job) allows(w *Worker) bool {
 	if w.Referee {
 		return j.fits(w) && !j.has(func(t *task) bool { return t.worker == w && t.state == running })
 	}
-	return w.Rate <= j.seg.RateCap && j.fits(w) && !slices.Contains(j.avoid, w) &&
+	return w.Rate <= j.seg.request.RateCap && j.fits(w) && !slices.Contains(j.avoid, w) &&
 		!j.has(func(t *task) bool {
 			return t.state != late && (t.worker == w || t.worker.Operator == w.Operator && (t.state != running || !j.isStuck()))
 		})
@@ -423,13 +423,13 @@ func (j *job) allows(w *Worker) bool {
 func cost(jobs []*job, why purpose) (total work.CPU) {
 	for i, j := range jobs {
 		seg := j.seg
-		if total += work.EncodeCost(seg.Header, seg.Width, seg.Height, j.profile); i == 0 {
-			total += work.DecodeCost(seg.Header, seg.Width, seg.Height)
+		if total += work.EncodeCost(seg.request.Header, seg.width, seg.height, j.profile); i == 0 {
+			total += work.DecodeCost(seg.request.Header, seg.width, seg.height)
 		}
 		if why == purposeDispute {
-			total += work.DecodeCost(seg.Header, seg.Width, seg.Height)
+			total += work.DecodeCost(seg.request.Header, seg.width, seg.height)
 			for _, profile := range append(j.beside(), j.profile) {
-				total += work.EncodeCost(seg.Header, seg.Width, seg.Height, profile)
+				total += work.EncodeCost(seg.request.Header, seg.width, seg.height, profile)
 			}
 		}
 	}

@@ -93,8 +93,8 @@ func TestCostIsTheCreditThatASegmentHolds(t *testing.T) {
 	w := warm(t, 20)
 	o := w.stream(0, func(o *outcome) { o.CheckPercent = 100 })
 	fleet := w.Fleet()
-	require.InEpsilon(t, fleet.Capacity-fleet.Free, Cost(o.Segment, o.Ladder), 0.05)
-	require.Less(t, Cost(o.Segment, o.Ladder[1:]), Cost(o.Segment, o.Ladder)*2/3)
+	require.InEpsilon(t, fleet.Capacity-fleet.Free, o.Cost(o.Ladder), 0.05)
+	require.Less(t, o.Cost(o.Ladder[1:]), o.Cost(o.Ladder)*2/3)
 }
 
 func TestChannelsThatAllEndAtOnceLoseNothing(t *testing.T) {
@@ -178,7 +178,7 @@ func TestAttemptThatMustCatchUpGoesToANearWorker(t *testing.T) {
 func TestWorkerIsOverbookedOnlyWhileTheFleetHasRoom(t *testing.T) {
 	w := newWorld(0, 1)
 	w.dice = rand.New(highRolls{})
-	ladder := work.CPU(Cost(w.newSegment(0, nil).Segment, proof.DefaultLadder()) * float64(work.Core))
+	ladder := work.CPU(w.newSegment(0, nil).Cost(proof.DefaultLadder()) * float64(work.Core))
 	for i := range 8 {
 		w.join(Member{Operator: fmt.Sprint(i)}, false).capacity = ladder * 18 / 10
 	}

@@ -8,6 +8,17 @@ const (
 	pairSpotRate = 0.05
 )
 
+// firstScrutiny is for a segment that has just been submitted. No output can have failed elsewhere before a trailer or a mark.
+func (c *checker) firstScrutiny(seg *Segment) scrutiny {
+	switch resent := seg.request.Resent; {
+	case resent && (seg.end != nil || seg.inParts()):
+		return everyJobAndReferee
+	case resent, c.now.Before(seg.channel.checkUntil):
+		return everyJob
+	}
+	return bySample
+}
+
 // sample flips the coins for a task that has been sent. Until then nothing could give them away.
 func (c *checker) sample(t *task) {
 	j := t.job
@@ -20,7 +31,7 @@ func (c *checker) sample(t *task) {
 	case purposeCheck:
 		j.requireCheck()
 		// Two colluders may be making again what has failed a check at a gateway that could tell nobody.
-		j.spot = c.flip(pairSpotRate) || j.spot || j.seg.mayHaveFailed && c.dispatcher.hasSpareReferee(j)
+		j.spot = c.flip(pairSpotRate) || j.spot || j.seg.scrutiny == everyJobAndReferee && c.dispatcher.hasSpareReferee(j)
 	default:
 		return
 	}
@@ -43,7 +54,7 @@ func (c *checker) sampleCrossed(t *task) {
 	t.unsampled = t.unsampled && !j.check && !j.spot && !c.checksAllOf(t.worker)
 }
 
-func (seg *Segment) checkRate() float64 { return max(checkRate, float64(seg.CheckPercent)/100) }
+func (seg *Segment) checkRate() float64 { return max(checkRate, float64(seg.request.CheckPercent)/100) }
 
 // hedgeRate is the chance that a referee runs a job whose hedge, or late result, could be listed.
 // One that is checked already has met its channel's rate.

@@ -6,6 +6,8 @@
 // The Scheduler routes, hedges and trims. It asks its checker which jobs to check and which outputs to accept, and its
 // payroll for tickets. Neither of those knows of the other.
 //
+// segment.go follows one segment from its Request to its Result.
+//
 // A Scheduler waits for nothing. Its owner tells it the time, and then passes it events, one at a time.
 package scheduler
 
@@ -164,11 +166,11 @@ func (s *Scheduler) Tick() {
 	s.pump()
 	for _, seg := range s.segments {
 		s.endHolds(seg)
-		if seg.stage == ended {
+		if seg.stage == ended || seg.stage == rechecking {
 			s.settle(seg)
 		}
 	}
-	s.segments = slices.DeleteFunc(s.segments, func(seg *Segment) bool { return seg.stage >= done })
+	s.segments = slices.DeleteFunc(s.segments, (*Segment).isDone)
 	s.payroll.payDebts()
 	if now.Sub(s.sweptAt) >= time.Second {
 		s.sweptAt = now

@@ -7,9 +7,19 @@ import (
 
 	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/media/segment"
-	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/proof"
 )
+
+// This file has a segment's life, in order. states.go has the states that it goes through.
+//
+//	Submit     makes its jobs, and starts their first attempt
+//	Feed       passes on more of the source, and at last its end
+//	advance    follows every event: it accepts outputs, starts the tasks that are missing, and calls
+//	settle     which waits for all outputs or for the deadline, and then calls
+//	finish     which gives the owner its Result
+//	Review     comes before each try to list that, and may take the segment back for more checks (review.go)
+//	Listed     or Unlisted says what its position became (fetchable.go)
+//	Bill       says who bears its tickets (bills.go)
 
 const (
 	// A segment is listed with the renditions it has at settleAfter, and is a gap if it has none at deadlines.Gap.
@@ -18,81 +28,34 @@ const (
 	lastCall    = deadlines.Gap - 800*time.Millisecond
 	// Past that, a segment's first output waits endingGrace for the rest of its attempt, while leastToList is left.
 	endingGrace, leastToList = 100 * time.Millisecond, 300 * time.Millisecond
-	// A listing waits for the answer to a cancel until at most this long after the cancel.
-	answerGrace = time.Second
 )
 
-type stage uint8
+// A Segment is the scheduler's own record of a Request. Its owner only passes it back, to say which segment a call is about.
+type Segment struct {
+	request Request
+	channel *channel
 
-const (
-	arriving stage = iota
-	ended          // Its trailer has come.
-	done           // Its outputs are handed over. Only disputes go on, unless Review takes it back.
-	listed         // Workers can fetch them.
-)
+	stage    stage
+	listing  listing
+	scrutiny scrutiny
 
-// An Owner hears that its segment's Outputs are ready, or that one which is not yet listed has failed a check. Neither call may wait.
-type Owner interface {
-	OnDone()
-	OnDispute()
+	segmentSource
+	segmentJobs
+	segmentWait
+	segmentParts
+	shortfall Shortfall
 }
 
-// A Segment is one source and its jobs. The caller fills in the first group of fields, and changes none after Submit.
-type Segment struct {
-	Header *proof.Header
-	// Digest is the header's.
-	Digest proof.Hash
-	// Width and Height are the source's picture. WorkMs is how long the frames of a whole source last.
-	// They alone may be set again, just before End.
-	Width, Height int
-	WorkMs        uint32
-	// Ladder has the highest rendition first.
-	Ladder  []proof.Profile
-	Account string
-	RateCap ticket.Rate
-	// Resent says that its jobs may have run before, and failed a check. All of them are checked.
-	Resent bool
-	// PreferredEngine, if set, made the parts of it that have been shown. Only its output can go on from those.
-	PreferredEngine string
-	// CheckPercent, if it is above the usual, is the share of its jobs that are checked.
-	CheckPercent uint32
-	// StandsAlone says that its channel has a rendition that needs no worker, so it is listed in time with no output at all.
-	StandsAlone bool
-	// Newcomers are trimmed before channels that are established, and then each Priority from the lowest.
-	Newcomer bool
-	Priority int32
-	// MayBuy, if set, is asked before each purchase, and again as that leaves, by any goroutine.
-	// While it says no, the segment waits.
-	MayBuy func() bool
-	Owner  Owner
-	// DisputeTracker, if set, keeps its disputes beyond this gateway.
-	DisputeTracker DisputeTracker
-	// InParts has workers sign for each part too, and needs a DisputeTracker. Parts are handed over in order, with one output for each
-	// job whose parts go on. OnPart has each as soon as it is made, unchecked, and must let no worker see any effect.
-	// OnRelease has each but the last once it may be shown. The rest come with Outputs. OnWrong has the released
-	// parts, and the Outputs and their parts, that a referee has found wrong, even long after the listing. None may wait.
-	InParts           bool
-	OnPart, OnRelease func([]*Output)
-	OnWrong           func([]*Output)
+// segmentSource is the last Input.
+type segmentSource struct {
+	input segment.Prefix
+	// end is nil while the source is arriving. The picture is the request's until then.
+	end           *End
+	width, height int
+}
 
-	// Once the segment is done, Outputs holds those that passed their checks, and Tickets the IDs by which its tickets name its jobs.
-	Outputs []Output
-	Tickets []proof.Hash
-	// Cut counts the renditions that were trimmed from its ladder.
-	Cut int
-	// Attempts says what became of each that it had by then.
-	Attempts []Trace
-	// Failure is the last reason that a worker gave for failing on it.
-	Failure string
-	// NoChecker says that nobody could have checked it.
-	NoChecker bool
-
-	stage stage
-	// began orders the segments that wait. A newcomer's is put back.
-	began   time.Time
-	input   segment.Prefix
-	trailer *segment.Trailer
-	segmentParts
+// segmentJobs is the work on a segment.
+type segmentJobs struct {
 	// allJobs also has those that hold outputs on engines that its jobs have left.
 	jobs, allJobs []*job
 	// attempts holds those that are running, and history all.
@@ -101,56 +64,38 @@ type Segment struct {
 	cancelled []*task
 	// possibleCopies holds the tasks whose results came once its listing may have been public.
 	possibleCopies []*task
-
-	channel *channel
-	pace    *pace
-	// unwanted says that it will not be listed. What has started is finished, checked and paid for, and nothing is replaced.
-	unwanted           bool
-	queued, placedOnce bool
-	// checksAll says that every job of it was to be checked from the start.
-	checksAll bool
-	// proposed says that a listing of it has passed its review, and gap that its position became one instead.
-	proposed, gap bool
-	// damageDoubted says that a referee was asked whether its source is damaged.
-	damageDoubted bool
-	// outputAt is when it first had an output that could be listed.
-	outputAt time.Time
-	// No worker has had room for its first attempt from waitingSince to noRoomAt.
-	waitingSince, noRoomAt time.Time
-	// mayHaveFailed says that its outputs may have failed a check at another gateway. A referee with room to spare then makes them too.
-	mayHaveFailed bool
-	// priced is how many jobs its first attempt left it. They share the price of the decoding.
-	priced int
 	// failed holds the tasks whose engines failed on it. That is their workers' fault only if others make every
 	// rendition, and their tickets stand if the source is found damaged.
 	failed []*task
 	blamed []*Worker
+	// priced is how many jobs its first attempt left it. They share the price of the decoding.
+	priced int
+	// preferredEngine is the request's during the first try to place its jobs, and then empty, so that it does not wait for an engine.
+	preferredEngine string
+	// damageDoubted says that a referee was asked whether its source is damaged.
+	damageDoubted bool
+	// outputAt is when it first had an output that could be listed.
+	outputAt time.Time
 }
 
-// Submit starts a segment's jobs on what has come of it. With a trailer, that is all of it.
-func (s *Scheduler) Submit(seg *Segment, input segment.Prefix, trailer *segment.Trailer) {
-	c := s.channelOf(seg.Header.Channel)
-	seg.began, seg.input, seg.channel, seg.pace = s.now, input, c, &c.pace
-	c.note(s.now, seg)
-	seg.hold = s.checker.holdFor(c)
-	seg.startHolds(s.now)
-	if trailer != nil {
-		seg.stage, seg.trailer = ended, trailer
-		seg.began = trailer.Ingested.Add(-time.Duration(input.Ms) * time.Millisecond)
-	}
-	if seg.Newcomer {
-		seg.began = seg.began.Add(lateAfter)
-	}
-	seg.mayHaveFailed = seg.Resent && (trailer != nil || seg.InParts)
-	seg.checksAll = seg.Resent || s.now.Before(c.checkUntil)
-	jobs, bills := make([]job, len(seg.Ladder)), make([]bill, len(seg.Ladder))
-	for i, profile := range seg.Ladder {
-		jobs[i] = job{seg: seg, profile: profile, bill: &bills[i], jobChecks: jobChecks{check: seg.checksAll}}
-		seg.jobs = append(seg.jobs, &jobs[i])
-	}
-	s.segments, seg.allJobs = append(s.segments, seg), slices.Clip(seg.jobs)
-	s.hedges = min(s.burst(), s.hedges+hedgeShare*float64(len(jobs)))
-	s.trials = min(trialBurst, s.trials+trialShare*float64(len(jobs)))
+// NewSegment returns one for Submit. Any goroutine may call it.
+func NewSegment(request Request) *Segment {
+	seg := &Segment{request: request}
+	seg.width, seg.height, seg.preferredEngine = request.Width, request.Height, request.PreferredEngine
+	return seg
+}
+
+// Submit starts a segment's jobs on what has come of it, which may be all.
+func (s *Scheduler) Submit(seg *Segment, in Input) {
+	c := s.channelOf(seg.request.Header.Channel)
+	c.note(s.now, &seg.request)
+	seg.channel, seg.hold = c, s.checker.holdFor(c)
+	seg.take(s.now, in)
+	seg.began, seg.scrutiny = seg.placeInQueue(s.now), s.checker.firstScrutiny(seg)
+	seg.makeJobs()
+	s.segments = append(s.segments, seg)
+	s.hedges = min(s.burst(), s.hedges+hedgeShare*float64(len(seg.jobs)))
+	s.trials = min(trialBurst, s.trials+trialShare*float64(len(seg.jobs)))
 	if s.short() {
 		s.enqueue(seg) // Those that wait go first.
 	} else {
@@ -158,28 +103,50 @@ func (s *Scheduler) Submit(seg *Segment, input segment.Prefix, trailer *segment.
 	}
 }
 
-// Input passes more of a source on to its workers.
-func (s *Scheduler) Input(seg *Segment, input segment.Prefix) {
-	seg.input = input
-	seg.startHolds(s.now)
-	for _, a := range slices.Clone(seg.attempts) {
-		s.feed(a)
+func (seg *Segment) makeJobs() {
+	ladder := seg.request.Ladder
+	jobs, bills := make([]job, len(ladder)), make([]bill, len(ladder))
+	for i, profile := range ladder {
+		jobs[i] = job{seg: seg, profile: profile, bill: &bills[i], jobChecks: jobChecks{check: seg.scrutiny > bySample}}
+		seg.jobs = append(seg.jobs, &jobs[i])
+	}
+	seg.allJobs = slices.Clip(seg.jobs)
+}
+
+// take is for a segment that is arriving.
+func (seg *Segment) take(now time.Time, in Input) {
+	seg.input, seg.parts = in.Prefix, in.Parts
+	seg.startHolds(now)
+	if end := in.End; end != nil {
+		seg.stage, seg.end, seg.width, seg.height = ended, end, end.Width, end.Height
 	}
 }
 
-// End passes on the rest of a source, whose trailer the caller has checked. If it is not wanted, the trailer is
-// the gateway's own, and only lets the workers sign for what they have done.
-func (s *Scheduler) End(seg *Segment, input segment.Prefix, trailer *segment.Trailer, wanted bool) {
-	if seg.stage == arriving {
-		seg.stage, seg.trailer, seg.unwanted = ended, trailer, !wanted
-		s.Input(seg, input)
+// Feed passes more of a source on to its workers. It does nothing once the segment has ended, or is done.
+func (s *Scheduler) Feed(seg *Segment, in Input) {
+	if seg.stage != arriving {
+		return
+	}
+	seg.take(s.now, in)
+	for _, a := range slices.Clone(seg.attempts) {
+		s.feed(a)
+	}
+	if in.End != nil {
 		s.advance(seg)
 	}
 }
 
-// CheckAll is Resent for a segment that has begun. Call it before End, which starts the checks.
-func (seg *Segment) CheckAll() {
-	seg.mayHaveFailed = true
+// Close is the last Feed of a segment that will not be listed. Its End is the gateway's own, and only lets the workers sign for what they have done.
+func (s *Scheduler) Close(seg *Segment, in Input) {
+	if seg.stage == arriving {
+		seg.listing = unwanted
+		s.Feed(seg, in)
+	}
+}
+
+// CheckAll is Resent for a segment that has begun. Call it before the Feed that ends it, which starts the checks.
+func (s *Scheduler) CheckAll(seg *Segment) {
+	seg.scrutiny = everyJobAndReferee
 	for _, j := range seg.jobs {
 		j.requireCheck()
 	}
@@ -187,7 +154,7 @@ func (seg *Segment) CheckAll() {
 
 // Abandon cancels a segment's tasks. It is then done, with the outputs that it has.
 func (s *Scheduler) Abandon(seg *Segment) {
-	if seg.stage < done {
+	if !seg.isDone() {
 		s.finish(seg)
 	}
 }
@@ -200,68 +167,20 @@ func (s *Scheduler) Damaged(seg *Segment) {
 	s.Abandon(seg)
 }
 
-// Listed says that the segment's position is decided, so workers can fetch its outputs.
-func (s *Scheduler) Listed(seg *Segment) {
-	seg.stage = listed
-	seg.markFetchable()
-}
-
-// Unlisted says that the segment has become a gap. Nobody could fetch it, so all of its results are earned, whenever they come.
-func (s *Scheduler) Unlisted(seg *Segment) {
-	s.payPossibleCopies(seg)
-	seg.gap = true
-}
-
-// payPossibleCopies follows a proposal that has come to nothing.
-func (s *Scheduler) payPossibleCopies(seg *Segment) {
-	for _, t := range seg.possibleCopies {
-		s.payroll.countAsInTime(t)
-	}
-	seg.possibleCopies = nil
-}
-
-func (seg *Segment) markUnfetchable() {
-	for _, t := range seg.cancelled {
-		t.fetchable = false
-	}
-}
-
-// markFetchable notes how far each link has come, once. Whatever follows on it could be a copy.
-func (seg *Segment) markFetchable() {
-	for _, t := range seg.cancelled {
-		if !t.fetchable && t.job.handedOver {
-			t.fetchable, t.fetchableAt = true, t.worker.link.Arrived()
-		}
-	}
-}
-
-// Awaits reports whether a listing that was ready at a time should wait for a result that may have crossed its cancel.
-// One that has reached this machine may dispute the listing. One that is still on a slow line would go unpaid after it.
-func (s *Scheduler) Awaits(seg *Segment, ready time.Time) bool {
-	return slices.ContainsFunc(seg.cancelled, func(t *task) bool {
-		w := t.worker
-		unpaid := t.pay != nil && w.onTime < onTimePerLate*len(w.cancelled)
-		// A withholder that ignores its cancels is soon on trial, and then delays nothing.
-		alive := !w.onTrial() && (w.state == serving || w.state == silent && w.lossy())
-		mayDiffer := t.job.accepted != nil && !t.job.accepted.worker.Referee && !w.Banned && (s.checker.waitsFor(t) || t.job.lacksOnlyAnswers())
-		return mayDiffer || unpaid && alive && t.answerBy.Sub(s.now) > cancelTimeout-answerGrace && seg.age(s.now) < lastCall || !w.link.CaughtUp(ready)
-	})
-}
-
 // advance follows every change to a segment. It accepts the outputs that have passed
 // their checks, and starts the tasks that are missing, or queues the segment until it can.
 func (s *Scheduler) advance(seg *Segment) {
 	if !s.fill(seg) {
 		s.enqueue(seg)
 	}
-	seg.placedOnce = true
+	seg.preferredEngine = ""
 	s.handOverParts(seg)
 	s.settle(seg)
 }
 
 // settle finishes a segment once it has all that it will get, or its time is up.
 func (s *Scheduler) settle(seg *Segment) {
-	if seg.stage >= done {
+	if seg.isDone() {
 		return
 	}
 	have, open, limit, ending := 0, 0, settleAfter, false
@@ -277,55 +196,63 @@ func (s *Scheduler) settle(seg *Segment) {
 	if ending && s.now.Sub(seg.outputAt) < endingGrace {
 		limit = deadlines.Gap - leastToList
 	}
-	if age := seg.age(s.now); open == 0 || age >= deadlines.Gap || (have > 0 || seg.StandsAlone) && age >= limit {
+	if age := seg.age(s.now); open == 0 || age >= deadlines.Gap || (have > 0 || seg.request.StandsAlone) && age >= limit {
 		s.finish(seg)
 	}
 }
 
 // age counts from the trailer.
 func (seg *Segment) age(now time.Time) time.Duration {
-	if seg.trailer == nil {
+	if seg.end == nil {
 		return 0
 	}
-	return now.Sub(seg.trailer.Ingested)
+	return now.Sub(seg.end.Ingested)
 }
 
+// finish closes the jobs that are still open, and hands the outputs over.
 func (s *Scheduler) finish(seg *Segment) {
+	firstTime := seg.stage != rechecking
 	seg.stage = done
-	seg.Outputs, seg.Tickets = slices.Grow(seg.Outputs, len(seg.jobs)), slices.Grow(seg.Tickets, len(seg.jobs))
+	result := Result{Outputs: make([]Output, 0, len(seg.jobs)), Tickets: make([]proof.Hash, 0, len(seg.jobs)), Shortfall: seg.shortfall}
 	for _, j := range seg.jobs {
 		if j.handedOver = j.accepted != nil; j.handedOver {
-			out := *j.accepted.output
-			out.Price = j.price()
-			if seg.InParts {
-				out.Parts = j.partsOf(j.accepted)
-			}
-			seg.Outputs = append(seg.Outputs, out)
+			result.Outputs = append(result.Outputs, j.acceptedOutput())
 		}
-		seg.Tickets = append(seg.Tickets, j.id)
-		for _, t := range j.tasks {
-			// It owes a check that has run out of time. Otherwise a cheat on a late segment would risk nothing.
-			if j.accepted == nil && (t.unproven || t.state == delivered && !t.worker.Referee && !j.hopeless) {
-				s.checker.doubt(t)
-			} else if t.doubted {
-				s.enqueue(seg)
-			}
-		}
+		result.Tickets = append(result.Tickets, j.id)
+		s.doubtUnchecked(j)
 		s.close(j)
 	}
 	for _, a := range seg.history {
-		seg.Attempts = append(seg.Attempts, a.trace)
+		result.Attempts = append(result.Attempts, a.trace)
 	}
-	for _, t := range seg.failed {
-		if len(seg.Outputs) == seg.priced {
+	if len(result.Outputs) == seg.priced {
+		for _, t := range seg.failed {
 			s.blame(seg, t.worker)
 		}
 	}
-	if !seg.wasDone {
-		seg.wasDone = true
+	if firstTime {
 		s.checker.drawReruns(seg)
 	}
-	seg.Owner.OnDone()
+	seg.request.Owner.OnDone(result)
+}
+
+func (j *job) acceptedOutput() Output {
+	out := *j.accepted.output
+	if out.Price = j.price(); j.seg.inParts() {
+		out.Parts = j.partsOf(j.accepted)
+	}
+	return out
+}
+
+// doubtUnchecked has a referee judge the outputs whose checks have run out of time. Otherwise a cheat on a late segment would risk nothing.
+func (s *Scheduler) doubtUnchecked(j *job) {
+	for _, t := range j.tasks {
+		if j.accepted == nil && (t.unproven || t.state == delivered && !t.worker.Referee && !j.hopeless) {
+			s.checker.doubt(t)
+		} else if t.doubted {
+			s.enqueue(j.seg)
+		}
+	}
 }
 
 // blame counts a failure once for each segment, or one hard source would eject a worker that had all of its renditions.

@@ -21,10 +21,10 @@ func (s *Scheduler) DisputeJob(seg *Segment, profile proof.Profile) {
 }
 
 func (seg *Segment) jobOf(profile proof.Profile) *job {
-	return seg.jobs[slices.Index(seg.Ladder, profile)]
+	return seg.jobs[slices.Index(seg.request.Ladder, profile)]
 }
 
-// prefersOtherEngine reports whether a worker is passed over. None is after the first try, so that the segment does not wait for an engine.
+// prefersOtherEngine reports whether a worker is passed over.
 func (seg *Segment) prefersOtherEngine(w *Worker) bool {
-	return seg.PreferredEngine != "" && w.Engine != seg.PreferredEngine && !seg.placedOnce
+	return seg.preferredEngine != "" && w.Engine != seg.preferredEngine
 }

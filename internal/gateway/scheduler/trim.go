@@ -60,7 +60,7 @@ func (seg *Segment) hasMoreThan(jobs []*job) bool {
 }
 
 func (s *Scheduler) takesScraps(seg *Segment) bool {
-	late := seg.age(s.now) >= lateAfter && seg.channel.cut > 0 || seg.age(s.now)+seg.pace.of(seg.input.Ms) >= settleAfter
+	late := seg.age(s.now) >= lateAfter && seg.channel.cut > 0 || seg.age(s.now)+seg.channel.pace.of(seg.input.Ms) >= settleAfter
 	return late && s.now.Sub(seg.waitingSince) >= scrapsAfter
 }
 
@@ -68,7 +68,7 @@ func (s *Scheduler) takesScraps(seg *Segment) bool {
 func (s *Scheduler) drop(jobs []*job) {
 	for _, j := range jobs {
 		j.hopeless = true
-		j.seg.Cut++
+		j.seg.shortfall.Cut++
 		s.Counts.Trimmed++
 		s.close(j)
 	}
@@ -78,9 +78,9 @@ func (s *Scheduler) drop(jobs []*job) {
 // Lost workers leave a backlog, which a fleet that barely fits the lowest renditions would carry for a long time.
 func (s *Scheduler) catchUpOnReferee(j *job) bool {
 	seg := j.seg
-	sudden := s.now.Sub(s.partOf(seg.RateCap).safeAt) < deadlines.Gap
+	sudden := s.now.Sub(s.partOf(seg.request.RateCap).safeAt) < deadlines.Gap
 	backlog := time.Duration(seg.input.Ms)*time.Millisecond >= shortAfter
-	if !sudden || !backlog || seg.channel.cut == 0 || seg.Newcomer || j.refereeFailures > 0 {
+	if !sudden || !backlog || seg.channel.cut == 0 || seg.request.Newcomer || j.refereeFailures > 0 {
 		return false
 	}
 	jobs := []*job{j}

@@ -29,7 +29,7 @@ func withLedger(w *world) *ledger {
 			case len(o.Outputs) == 0 || o.age(w.clock) >= deadlines.Gap:
 				w.lose(o.Segment)
 			case l.each < deadlines.Gap && !w.clock.Before(l.freeAt):
-				w.list(o.Segment)
+				w.list(o)
 				l.freeAt = w.clock.Add(l.each)
 			default:
 				return false
@@ -48,7 +48,7 @@ func (w *world) listAfter(wait time.Duration) {
 		queue = slices.DeleteFunc(queue, func(o *outcome) bool {
 			due := o.age(w.clock) >= wait
 			if due {
-				w.list(o.Segment)
+				w.list(o)
 			}
 			return due
 		})
@@ -58,7 +58,7 @@ func (w *world) listAfter(wait time.Duration) {
 // paidGaps counts the segments that are gaps, though a ticket of theirs stands.
 func paidGaps(all []*outcome) (paid int) {
 	for _, o := range all {
-		if o.gap && slices.ContainsFunc(o.jobs, func(j *job) bool { return j.has(func(t *task) bool { return t.pay != nil }) }) {
+		if o.isGap() && slices.ContainsFunc(o.jobs, func(j *job) bool { return j.has(func(t *task) bool { return t.pay != nil }) }) {
 			paid++
 		}
 	}
@@ -67,7 +67,7 @@ func paidGaps(all []*outcome) (paid int) {
 
 func listedWhole(all []*outcome) (whole int) {
 	for _, o := range all {
-		if o.stage == listed && len(o.Outputs) == len(o.Ladder) {
+		if o.listing == listed && len(o.Outputs) == len(o.Ladder) {
 			whole++
 		}
 	}
@@ -78,7 +78,7 @@ func listedWhole(all []*outcome) (whole int) {
 func chargedGaps(all []*outcome) (charged int) {
 	for _, o := range all {
 		bears := func(t *task) bool { return t.pay != nil && o.world.charges[t.pay] != v1.Book_CHARGE_OPEN }
-		if o.gap && slices.ContainsFunc(o.jobs, func(j *job) bool { return j.has(bears) }) {
+		if o.isGap() && slices.ContainsFunc(o.jobs, func(j *job) bool { return j.has(bears) }) {
 			charged++
 		}
 	}

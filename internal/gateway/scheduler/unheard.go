@@ -29,7 +29,7 @@ func (c *checker) awaitedUntil(t *task) time.Time {
 
 // lacksOnlyAnswers reports whether two operators' output is ready, with no referee to vouch for it against a copy that is still out.
 func (j *job) lacksOnlyAnswers() bool {
-	return j.noReferee && j.seg.stage == done && j.mayBeProposed() && j.confirms(j.accepted)
+	return j.noReferee && j.seg.isDone() && j.mayBeProposed() && j.confirms(j.accepted)
 }
 
 // barsListing reports whether a copy's link must end, so that a listing can be proposed. Its worker can hand it in once that is decided.
@@ -50,5 +50,5 @@ func withoutReferee(jobs []*job) (some bool) {
 // mayBeProposed reports whether a worker's output of the job is on its way to a playlist.
 // A mere doubt waits for that, or its referee would be one more copy to wait for.
 func (j *job) mayBeProposed() bool {
-	return j.accepted != nil && !j.accepted.worker.Referee && !j.disputed && !j.seg.unwanted && j.seg.stage < listed && !j.seg.gap
+	return j.accepted != nil && !j.accepted.worker.Referee && !j.disputed && j.seg.mayYetBeListed()
 }

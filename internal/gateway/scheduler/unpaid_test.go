@@ -17,7 +17,7 @@ func TestAnHonestResultAfterItsListingIsPaidThoughItsWorkerThenLeaves(t *testing
 	}
 	w, o, holder, task := proposedWithoutItsHolder(t, 0)
 	from := len(w.tickets)
-	w.list(o.Segment)
+	w.list(o)
 	holder.deliver(task)
 	w.Disconnect(holder.Worker)
 	w.run(time.Minute)

@@ -23,7 +23,7 @@ func (c *checker) checkIfUnproven(t *task) {
 func (c *checker) callForCheck(t *task) {
 	switch j, seg := t.job, t.seg; {
 	case j.verdict != nil:
-	case seg.unwanted, seg.gap, j.closed() && j.accepted == nil:
+	case seg.isUnwanted(), seg.isGap(), j.closed() && j.accepted == nil:
 		c.doubt(t)
 	case seg.mayBePublic():
 		// It repeats bytes that have had their own draw and may be public, so it could be a copy.
@@ -33,16 +33,12 @@ func (c *checker) callForCheck(t *task) {
 	}
 }
 
-func (seg *Segment) mayBePublic() bool {
-	return seg.stage == listed || seg.stage == done && seg.proposed
-}
-
 // checkBeforeListing has a referee make the job, or another operator if none has room to spare.
 // Senders and workers can cause such checks at will, and must not be able to swamp the referees.
 func (c *checker) checkBeforeListing(j *job) {
 	j.requireCheck()
 	j.spot = j.spot || c.dispatcher.hasSpareReferee(j)
-	if j.seg.stage < done { // Otherwise Review takes it back.
+	if !j.seg.isDone() { // Otherwise Review takes it back.
 		j.accepted = nil
 	}
 }

@@ -310,7 +310,7 @@ func (s *Scheduler) watch(w *Worker) {
 func (s *Scheduler) judge(w *Worker) {
 	w.judgedAt = s.now
 	var changed []*Segment
-	var lagging *pace
+	var lagging *channel
 	w.congested = len(w.cancelled) > 0 && w.cancelled[0].answerBy.Sub(s.now) < cancelTimeout-progressGrace-w.roundTrip
 	for _, a := range w.attempts {
 		if lag := s.lagOf(a); lag != a.lag {
@@ -318,7 +318,7 @@ func (s *Scheduler) judge(w *Worker) {
 			a.laggedEarly = a.laggedEarly || !a.hasAll() || a.finished < len(a.chunks)-1
 		}
 		if a.lag > keepingUp {
-			w.congested, lagging = w.congested || lagging != nil && lagging != a.seg.pace, a.seg.pace
+			w.congested, lagging = w.congested || lagging != nil && lagging != a.seg.channel, a.seg.channel
 		}
 	}
 	for _, seg := range changed {
@@ -368,7 +368,7 @@ func (s *Scheduler) reassign(w *Worker, outcome string) {
 func (s *Scheduler) distrust(w *Worker) {
 	s.reassign(w, "convicted")
 	for _, seg := range s.segments {
-		if seg.stage < done && s.checker.dropOutputs(seg, w) {
+		if !seg.isDone() && s.checker.dropOutputs(seg, w) {
 			s.advance(seg)
 		}
 	}

@@ -154,13 +154,17 @@ func (m *model) deliverMail() {
 }
 
 type modelSegment struct {
-	scheduler.Segment
+	scheduler.Result
+	segment *scheduler.Segment
 	model   *model
 	channel *scenario.Channel
 	due     time.Time
 }
 
-func (s *modelSegment) OnDone()  { s.model.done = append(s.model.done, s) }
+func (s *modelSegment) OnDone(r scheduler.Result) {
+	s.Result, s.model.done = r, append(s.model.done, s)
+}
+
 func (*modelSegment) OnDispute() {}
 
 // broadcast plans a channel's next segment, in the chunks that a publisher would send, and then so many more less one.
@@ -175,10 +179,10 @@ func (m *model) broadcast(c *scenario.Channel, due time.Duration, segments int) 
 	frames := uint32(filler.Frames(int(c.Bytes.Draw(m.random)), ms))
 	source := proof.Source{Channel: c.Name, Position: proof.Position(segments), Frames: frames, DurationMs: ms}
 	s := &modelSegment{model: m, channel: c, due: m.zero.Add(due)}
-	s.Segment = scheduler.Segment{
+	s.segment = scheduler.NewSegment(scheduler.Request{
 		Header: new(source.Header()), Width: filler.Width, Height: filler.Height, Ladder: ladder, RateCap: ticket.DefaultRateCap,
 		CheckPercent: m.Settings.CheckPercent, Owner: s,
-	}
+	})
 	stream := segment.New(ms, 0)
 	for frame := uint32(1); frame < frames; frame++ {
 		stream.Append([]byte{0}, frame, ms*frame/frames)
@@ -186,15 +190,15 @@ func (m *model) broadcast(c *scenario.Channel, due time.Duration, segments int) 
 		captured := due - time.Duration(ms-input.Ms)*time.Millisecond
 		switch frame {
 		case 1:
-			m.at(captured, func() { g.Submit(&s.Segment, input, nil) })
+			m.at(captured, func() { g.Submit(s.segment, scheduler.Input{Prefix: input}) })
 		case input.Frames:
-			m.at(captured, func() { g.Input(&s.Segment, input) })
+			m.at(captured, func() { g.Feed(s.segment, scheduler.Input{Prefix: input}) })
 		}
 	}
 	stream.End([]byte{0}, segment.Trailer{Source: source, Ingested: s.due})
 	m.at(due, func() {
 		whole := stream.Snapshot()
-		g.End(&s.Segment, whole.Prefix, whole.Trailer, true)
+		g.Feed(s.segment, scheduler.Input{Prefix: whole.Prefix, End: &scheduler.End{Trailer: whole.Trailer, Width: filler.Width, Height: filler.Height}})
 		m.broadcast(c, due+c.Period, segments-1)
 	})
 }
@@ -204,11 +208,11 @@ func (m *model) review() {
 	m.done = nil
 	for _, s := range done {
 		switch g := m.gateways[s.channel.Gateway]; {
-		case g.Awaits(&s.Segment, time.Now()):
+		case g.Awaits(s.segment, time.Now()):
 			m.done = append(m.done, s)
-		case !g.Review(&s.Segment, scheduler.Sampled):
-			g.Listed(&s.Segment)
-			if len(s.Outputs) == len(s.Ladder) && !s.due.Before(m.zero) {
+		case !g.Review(s.segment, scheduler.Sampled):
+			g.Listed(s.segment)
+			if len(s.Outputs) == len(ladder) && !s.due.Before(m.zero) {
 				m.results = append(m.results, s.result())
 			}
 		}

@@ -7,38 +7,25 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-// madeAs returns the rung whose job makes this one's segment: the lowest that would have the same picture.
-// Rungs of one height differ on purpose, and each is made.
-func (t *transcoding) madeAs(rung proof.Profile) proof.Profile {
-	ladder, frameRate := t.channel.Ladder, t.Header.FrameRate
-	if frameRate == 0 {
-		return ladder[len(ladder)-1]
-	}
-	for _, lower := range ladder {
-		if lower.Height < rung.Height && t.Outline.SamePicture(frameRate, rung, lower) {
-			rung = lower
-		}
-	}
-	return rung
-}
+// This file bounds the memory that a segment's renditions take.
 
 // bytesSoFar bounds all renditions of a prefix.
-func (t *transcoding) bytesSoFar(prefix segment.Prefix) (bytes int) {
-	for _, profile := range t.Ladder {
-		bytes += t.Outline.MaxBytes(profile, prefix)
+func (pl *plan) bytesSoFar(prefix segment.Prefix) (bytes int) {
+	for _, profile := range pl.Ladder {
+		bytes += pl.outline.MaxBytes(profile, prefix)
 	}
 	return bytes
 }
 
 // mostBytes bounds all renditions of a source.
-func (t *transcoding) mostBytes(src *fleet.Source) (bytes int) {
-	for _, profile := range t.Ladder {
+func (pl *plan) mostBytes(src *fleet.Source) (bytes int) {
+	for _, profile := range pl.Ladder {
 		bytes += src.Expect.MaxBytes(profile)
 	}
-	if t.channel.Adds(proof.SourceRendition) {
+	if pl.channel.Adds(proof.SourceRendition) {
 		bytes += len(src.Whole.Data)
 	}
-	if audio := &src.Expect.Info.Audio; t.channel.Adds(proof.AudioRendition) {
+	if audio := &src.Expect.Info.Audio; pl.channel.Adds(proof.AudioRendition) {
 		bytes += audio.Bytes + 2*(1+len(audio.Units))*mpegts.PacketBytes
 	}
 	return bytes
