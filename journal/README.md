@@ -351,6 +351,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Replacing ledger nodes over a slow link lost the evidence of convictions](bugs/checks/remove-loses-conviction-evidence.md)
 - [A node could be removed while another was copying its disputes](bugs/checks/remove-while-disputes-copy.md)
 - [A restore lost a verdict, and a recording kept the wrong video](bugs/checks/restore-loses-a-verdict.md)
+- [A right segment was withdrawn with a cheat's parts](bugs/checks/right-segment-is-withdrawn.md)
 - [A ruling that was filed again could miss the one node that lacked it](bugs/checks/ruling-filed-again-to-a-majority.md)
 - [A referee whose engine failed turned good segments into gaps](bugs/checks/sick-referee-makes-gaps.md)
 - [The signer of refuted parts was never accused](bugs/checks/signer-of-refuted-parts-goes-free.md)

@@ -38,14 +38,12 @@ type transcoding struct {
 }
 
 // A phase says what a transcoding's workers have, and what its gateway means to do with their outputs.
-// It goes from preparing to following to bought. A source that came whole is bought at once.
+// It is zero until start, and then goes from following to bought. A source that came whole is bought at once.
 type phase uint32
 
 const (
-	// While it is preparing, no worker has anything.
-	preparing phase = iota
 	// While it is following, workers have the source so far. They can sign for no whole rendition, and their tickets can still be made void.
-	following
+	following phase = iota + 1
 	// closed ends following if no good trailer comes. Workers get one of the gateway's own, and are paid. Nothing is listed.
 	closed
 	// Once it is bought, workers may have its sender's trailer, and the gateway means to list it.

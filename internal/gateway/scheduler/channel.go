@@ -12,7 +12,7 @@ const checkFullyFor = time.Minute
 
 // A channel is what the scheduler remembers from one segment to the next.
 type channel struct {
-	pace
+	pace pace
 	name string
 	rank ration.Rank
 	// Its last segment says that it is on air until onAirUntil.

@@ -59,7 +59,7 @@ func TestCheatThatSignsOnlyOnceItIsLateIsSampledAgain(t *testing.T) {
 	w, tries, caught := warm(t, 20), 600, 0
 	for range tries {
 		w.everyWorker(func(f *fakeWorker) { f.failures, f.ejectedUntil = 0, time.Time{} })
-		w.channelOf("channel0").ratio = 0.2
+		w.channelOf("channel0").pace.ratio = 0.2
 		o := w.whole(0)
 		first := o.jobs[0].tasks[0]
 		holder, task := w.find(first)

@@ -81,12 +81,12 @@ func TestFullAtTheEndOfASegmentIsAWholeFailure(t *testing.T) {
 
 func TestOneWorkersRoundTripCannotCollapseAPace(t *testing.T) {
 	w := warm(t, 20)
-	before := w.channelOf("channel0").ratio
+	before := w.channelOf("channel0").pace.ratio
 	o := w.stream(0)
 	holder, _ := w.holder(o)
 	holder.roundTrip = maxRoundTrip // Its first heartbeat was late.
 	w.run(3 * time.Second)
-	require.GreaterOrEqual(t, w.channelOf("channel0").ratio, 0.75*before)
+	require.GreaterOrEqual(t, w.channelOf("channel0").pace.ratio, 0.75*before)
 }
 
 func TestSourceThatIsSlowEverywhereButFinishesBlamesNobody(t *testing.T) {
