@@ -17,7 +17,7 @@ const (
 
 // A Deletion is the answer for a recording that can no longer be read.
 type Deletion struct {
-	// Erasing says that the store still has some of its bytes. If the recorder dies, a sweep removes them.
+	// Erasing says that the store still has some of its bytes. If the store fails or the recorder dies, a sweep removes them.
 	Erasing bool `json:"erasing"`
 }
 
@@ -31,10 +31,13 @@ func (l *Library) delete(ctx context.Context, r Recording) (Deletion, error) {
 	done := l.deleting.DoChan(fmt.Sprint(head.Ref), func() (any, error) {
 		return nil, l.store.DeleteAs(context.WithoutCancel(ctx), head.Ref, r.ID)
 	})
-	for wait := erasureWait; ; wait = deletePoll {
+	var failure error
+	for wait := erasureWait; failure == nil; wait = deletePoll {
 		select {
 		case result := <-done:
-			return Deletion{}, result.Err
+			if failure = result.Err; failure == nil {
+				return Deletion{}, nil
+			}
 		case <-ctx.Done():
 			return Deletion{}, ctx.Err()
 		case <-time.After(wait):
@@ -43,4 +46,5 @@ func (l *Library) delete(ctx context.Context, r Recording) (Deletion, error) {
 			return Deletion{Erasing: true}, l.store.Kept(head.Ref)
 		}
 	}
+	return Deletion{}, failure
 }

@@ -125,3 +125,14 @@ func TestAWithdrawalWaitsForAnInaccessibleRecordingOnlyIfThatMayHaveTheVideo(t *
 	require.NoError(t, w.library.WithdrawFromRecordings(t.Context(), news, at(newest.First())))
 	require.ErrorIs(t, w.library.WithdrawFromRecordings(t.Context(), news, at(recording.Cursor{})), recording.ErrInaccessible)
 }
+
+func TestADeletionWhoseErasureFailsForNowSaysThatItGoesOn(t *testing.T) {
+	w, bad := newWorld(t), &oneBadObject{remove: errors.New("503")}
+	_, middle, _ := w.recordThree(bad)
+	for _, erasing := range []bool{true, false} {
+		deletion, err := w.admin.Delete(t.Context(), middle)
+		require.NoError(t, err)
+		require.Equal(t, erasing, deletion.Erasing)
+		bad.remove = nil
+	}
+}
