@@ -20,7 +20,7 @@ TIMED_TMPDIR ?= /dev/shm
 
 MAKEFLAGS += --no-print-directory
 
-.PHONY: run build libraries quick test needs timed untimed lint unit-patient unit-simulated unit-one-thread generate journal glass dist clean
+.PHONY: run build libraries test test-system needs timed untimed lint unit-patient unit-simulated unit-one-thread generate journal glass dist clean
 
 # Starts a whole network on this machine, with a demo channel on air.
 run: build
@@ -38,12 +38,13 @@ libraries: web/node_modules/.package-lock.json
 web/node_modules/.package-lock.json: web/package-lock.json
 	cd web && npm ci --no-audit --no-fund
 
-# For every commit: no linters, no race detector and no e2e.
-quick: libraries
+# Unit tests, simulations and a few real processes. It needs only Go, on any machine of two cores.
+test:
 	go vet ./...
-	go test $$(go list ./... | grep -v /e2e)
+	go test -short -timeout 60m $$(go list ./... | grep -v /e2e/)
 
-test: needs
+# Lint, the race detector, and the tests that need root, other programs or real deadlines.
+test-system: needs
 	@$(MAKE) libraries
 	@$(MAKE) -j --keep-going timed untimed
 	@command -v minio >/dev/null || echo "minio is not on PATH, so the store of recordings was tested only as a folder."

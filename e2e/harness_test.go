@@ -34,6 +34,7 @@ func TestMain(m *testing.M) {
 	playPart()
 	// A network with real video needs two cores to keep its deadlines. The -parallel flag still overrides this.
 	_ = flag.Set("test.parallel", strconv.Itoa(max(1, runtime.GOMAXPROCS(0)/3)))
+	keepToSmokeTestsIfShort()
 	dir, remove := programs.Folder()
 	defer remove()
 	binary = filepath.Join(dir, "tombola")

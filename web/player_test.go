@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/testutil/tier"
 )
 
 func TestThePlayerHedgesASilentGateway(t *testing.T) { runCases(t, "testdata/failover.js") }
@@ -12,6 +14,7 @@ func TestThePlayerHedgesASilentGateway(t *testing.T) { runCases(t, "testdata/fai
 func TestThePlayerJoinsAndPacesParts(t *testing.T) { runCases(t, "testdata/parts.js") }
 
 func runCases(t *testing.T, script string) {
+	tier.System(t)
 	out, err := exec.CommandContext(t.Context(), "node", script).CombinedOutput()
 	require.NoError(t, err, "%s", out)
 	require.Contains(t, string(out), "all passed")

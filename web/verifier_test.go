@@ -16,12 +16,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/testutil/prooftest"
+	"github.com/tombola-live/tombola/internal/testutil/tier"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
 
 // judge runs the browser's verifier under Node.
 func judge[Case any](t *testing.T, cases []Case) (verdicts []string) {
+	tier.System(t)
 	input, err := json.Marshal(cases)
 	require.NoError(t, err)
 	cmd := exec.CommandContext(t.Context(), "node", "testdata/judge.js")

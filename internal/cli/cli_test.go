@@ -10,6 +10,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/testutil/tier"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -102,6 +103,7 @@ func TestSilentLedgerLeavesTheOutcomeUnknown(t *testing.T) {
 }
 
 func TestSelfTestMayOutlastTheWaitForTheLedger(t *testing.T) {
+	tier.System(t)
 	expect(t, "network init --dir slow --ledger "+initNetwork(t), 0, "network.json")
 	expect(t, "key new acme.key", 0, "acme.key")
 	expect(t, "worker join --dir slow --key acme.key --operator acme --timeout 1ms", exitUnknown, "may or may not")

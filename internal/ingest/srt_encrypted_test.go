@@ -19,6 +19,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ingest/srt"
 	"github.com/tombola-live/tombola/internal/testutil/samples"
+	"github.com/tombola-live/tombola/internal/testutil/tier"
 )
 
 const passphrase = "opensesame-by-srt"
@@ -46,6 +47,7 @@ func serveEncryptedSRT(t *testing.T) (p *pipeline, address string) {
 }
 
 func serveSRTAt(t *testing.T, server *ingest.Server) (address string) {
+	tier.System(t)
 	udp, err := srt.Listen("127.0.0.1:0")
 	require.NoError(t, err)
 	done := make(chan error)

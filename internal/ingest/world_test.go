@@ -24,6 +24,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ingest/srt"
 	"github.com/tombola-live/tombola/internal/ingest/upload"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
+	"github.com/tombola-live/tombola/internal/testutil/tier"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -160,6 +161,7 @@ type world struct {
 }
 
 func newWorld(t testing.TB, p *pipeline) *world {
+	tier.System(t)
 	memory := budget.New(1 << 30)
 	gateway := member{newGroup(p), 1}
 	w := &world{pipeline: p, server: ingest.NewServerWithin(gateway, memory)}
@@ -205,6 +207,7 @@ func await(t testing.TB, what string, condition func() bool) {
 // ffmpegFails runs ffmpeg, which must fail, and returns its complaints.
 func ffmpegFails(t *testing.T, arguments ...string) string {
 	t.Helper()
+	tier.System(t)
 	output, err := exec.CommandContext(t.Context(), "ffmpeg", append([]string{"-v", "warning", "-nostdin"}, arguments...)...).CombinedOutput()
 	require.Error(t, err, "%s", output)
 	return string(output)

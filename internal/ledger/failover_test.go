@@ -17,6 +17,7 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger"
 	"github.com/tombola-live/tombola/internal/raft"
+	"github.com/tombola-live/tombola/internal/testutil/tier"
 )
 
 const childConfig = "LEDGER_TEST_CHILD"
@@ -44,6 +45,7 @@ type processes struct {
 }
 
 func newProcesses(t testing.TB) *processes {
+	tier.System(t)
 	p := &processes{layOut(t), map[string]*os.Process{}}
 	for _, m := range p.members {
 		p.spawn(m)

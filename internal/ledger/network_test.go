@@ -20,6 +20,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/raft"
+	"github.com/tombola-live/tombola/internal/testutil/tier"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -62,6 +63,7 @@ func must[T any](value T, err error) T {
 func bytesOf[T ~[32]byte](array T) []byte { return array[:] }
 
 func newNetwork(t testing.TB) *network {
+	tier.System(t)
 	n := layOut(t)
 	n.start(n.members...)
 	n.populate()

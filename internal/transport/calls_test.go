@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/testutil/tier"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -28,6 +29,7 @@ type callee struct {
 }
 
 func newCallee(t *testing.T, handler http.HandlerFunc) *callee {
+	tier.System(t)
 	t.Parallel()
 	listener, err := transport.Listen("127.0.0.1:0")
 	require.NoError(t, err)

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/testutil/tier"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -24,6 +25,7 @@ type server struct {
 }
 
 func serve(t testing.TB, handle func(context.Context, *transport.Conn) error) server {
+	tier.System(t)
 	listener, err := transport.Listen("127.0.0.1:0")
 	require.NoError(t, err)
 	network, done := proof.NewSigner(), make(chan error)

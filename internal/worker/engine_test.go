@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/testutil/tier"
 	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -34,6 +35,7 @@ func TestUnapprovedBuildIsToldWhatToInstall(t *testing.T) {
 }
 
 func TestLinksEndWhileFFmpegIsMissingAndReturnWithIt(t *testing.T) {
+	tier.System(t)
 	genuine, err := exec.LookPath("ffmpeg")
 	require.NoError(t, err)
 	program := filepath.Join(t.TempDir(), "ffmpeg")

@@ -19,6 +19,7 @@ import (
 	"github.com/tombola-live/tombola/internal/media/validate"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/protocol/work"
+	"github.com/tombola-live/tombola/internal/testutil/tier"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/internal/worker/engine/enginetest"
@@ -60,6 +61,7 @@ type world struct {
 }
 
 func newWorld(t testing.TB, role proof.Role, kind string) *world {
+	tier.System(t)
 	dir, root := t.TempDir(), identity.New()
 	w := &world{t: t, root: root, network: &identity.Network{Key: root.Key(), Engine: kind}, id: identity.New()}
 	if role != proof.RoleNone {

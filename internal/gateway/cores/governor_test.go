@@ -9,9 +9,12 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/testutil/tier"
 )
 
 func TestGovernorGivesUpIdleCoresUntilItStops(t *testing.T) {
+	tier.System(t)
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(8))
 	ctx, stop := context.WithCancel(t.Context())
 	var running sync.WaitGroup

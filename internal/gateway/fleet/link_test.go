@@ -20,6 +20,7 @@ import (
 	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/protocol/work"
+	"github.com/tombola-live/tombola/internal/testutil/tier"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/internal/worker/engine/filler"
@@ -43,6 +44,7 @@ type rig struct {
 }
 
 func newRig(t testing.TB) *rig {
+	tier.System(t)
 	network := proof.NewSigner()
 	ledger := client.New(&identity.Network{Key: network.Key()}, identity.New())
 	tracker := disputes.New(disputes.Config{Network: network.Key(), Nodes: disputes.Nodes{Addresses: ledger.Nodes}})

@@ -15,6 +15,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ingest/httppush"
 	"github.com/tombola-live/tombola/internal/protocol/push"
+	"github.com/tombola-live/tombola/internal/testutil/tier"
 	"github.com/tombola-live/tombola/internal/transport/connlimit"
 )
 
@@ -29,6 +30,7 @@ func (g *gapReportingGateway) ReportGap(_ context.Context, s *ingest.Segment) {
 
 // The publisher sends one chunk and is gone, and the gateway reads that only after a stall.
 func TestAHeaderWithoutOurClockIsDatedByTheKernel(t *testing.T) {
+	tier.System(t)
 	const stall = 1200 * time.Millisecond
 	for name, clock := range map[string]string{"no date": "", "another process's": "earlier:5000"} {
 		t.Run(name, func(t *testing.T) {

@@ -20,6 +20,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ingest/ingesttest"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/protocol/push"
+	"github.com/tombola-live/tombola/internal/testutil/tier"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -100,6 +101,7 @@ func stating(record []byte, length uint32) []byte {
 }
 
 func TestEveryFormGivesTheSameSource(t *testing.T) {
+	tier.System(t)
 	g := newGateway(t)
 	source := named.Source(proof.Hash{}, &proof.Source{Frames: 60, DurationMs: 2000})
 	aged := func(t *push.Trailer) { t.AgeMs = 3000 }
@@ -154,6 +156,7 @@ func TestABadBodyIsRefusedByName(t *testing.T) {
 }
 
 func TestAStatedSizeHoldsNoMemory(t *testing.T) {
+	tier.System(t)
 	g := newGateway(t)
 	body, sending := io.Pipe()
 	go func() {
@@ -166,6 +169,7 @@ func TestAStatedSizeHoldsNoMemory(t *testing.T) {
 }
 
 func TestAClientThatIgnoresInterimRepliesIsRefusedBeforeItsBodyEnds(t *testing.T) {
+	tier.System(t)
 	g, poor := newGateway(t), named
 	poor.Position = unfunded
 	rest, sending := io.Pipe()

@@ -16,6 +16,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/ingest/rtmp"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/internal/testutil/tier"
 )
 
 // on sends a short message on one of the connection's streams.
@@ -105,6 +106,7 @@ func TestAnEncoderThatObeysPeerBandwidthNeverWaits(t *testing.T) {
 
 // After hours, acknowledgements fill the buffers of an encoder that never reads. A pipe has none.
 func TestAnEncoderThatStopsReadingIsNotHeldUp(t *testing.T) {
+	tier.System(t)
 	near, far := net.Pipe()
 	defer far.Close()
 	const size = 3 << 20

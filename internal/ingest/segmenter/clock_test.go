@@ -14,6 +14,7 @@ import (
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/media/validate"
 	"github.com/tombola-live/tombola/internal/testutil/samples"
+	"github.com/tombola-live/tombola/internal/testutil/tier"
 )
 
 const (
@@ -36,6 +37,7 @@ var shot sync.Map
 
 // shoot returns a film whose list of frames is the caller's own.
 func shoot(t *testing.T, rate int, arguments string) film {
+	tier.System(t)
 	once, _ := shot.LoadOrStore(fmt.Sprint(rate, " ", arguments), sync.OnceValue(func() film { return encode(t, rate, arguments) }))
 	f := once.(func() film)()
 	f.frames = slices.Clone(f.frames)

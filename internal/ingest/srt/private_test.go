@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/testutil/tier"
 )
 
 // An admitter is enough of a pipeline for a caller that sends no frame.
@@ -20,6 +21,7 @@ func (admitter) Authorize(context.Context, ingest.Request) (string, error) { ret
 func (admitter) Admit(context.Context, ingest.Start) (uint64, error)       { return 0, nil }
 
 func TestACKsThatACallerNeverAnswersAreForgotten(t *testing.T) {
+	tier.System(t)
 	listener, err := Listen("127.0.0.1:0")
 	require.NoError(t, err)
 	done := make(chan error)

@@ -8,9 +8,11 @@ import (
 
 	"github.com/tombola-live/tombola/internal/lab/footage"
 	"github.com/tombola-live/tombola/internal/lab/scenario"
+	"github.com/tombola-live/tombola/internal/testutil/tier"
 )
 
 func TestAnOutputMustShowItsSourcesPictures(t *testing.T) {
+	tier.System(t)
 	t.Setenv("XDG_CACHE_HOME", t.TempDir())
 	dir, name := t.TempDir(), scenario.Clip{Format: "360p30", Kbps: 1000}
 	s := &scenario.Scenario{Video: scenario.Video{ClipSegments: 1}, Channels: map[string]scenario.Channels{"main": {Encoder: scenario.Encoder{Clip: name}}}}

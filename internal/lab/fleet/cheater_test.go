@@ -15,6 +15,7 @@ import (
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/media/validate"
 	"github.com/tombola-live/tombola/internal/protocol/work"
+	"github.com/tombola-live/tombola/internal/testutil/tier"
 	"github.com/tombola-live/tombola/internal/worker"
 	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/internal/worker/engine/filler"
@@ -31,6 +32,7 @@ type trial struct {
 }
 
 func newTrial(t *testing.T, strategy scenario.Strategy) *trial {
+	tier.System(t)
 	part := Part{Worker: scenario.Worker{Strategy: strategy}, RunDir: t.TempDir()}
 	gang, err := openGang(part)
 	require.NoError(t, err)

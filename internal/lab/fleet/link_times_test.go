@@ -13,6 +13,7 @@ import (
 	"github.com/tombola-live/tombola/internal/lab/record"
 	"github.com/tombola-live/tombola/internal/lab/scenario"
 	"github.com/tombola-live/tombola/internal/protocol/work"
+	"github.com/tombola-live/tombola/internal/testutil/tier"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -29,6 +30,7 @@ type tappedPair struct {
 }
 
 func newTappedPair(t *testing.T) *tappedPair {
+	tier.System(t)
 	p, network, accepted := &tappedPair{zero: time.Now(), dir: t.TempDir()}, proof.NewSigner(), make(chan *transport.Conn)
 	listener, err := transport.Listen("127.0.0.1:0")
 	require.NoError(t, err)

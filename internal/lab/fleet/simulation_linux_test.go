@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/testutil/tier"
 	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -95,6 +96,7 @@ func runnableChildThreads(strangers map[int]bool) (n int) {
 }
 
 func TestTheLabSpendsCoresAsTheFFmpegEngineDoes(t *testing.T) {
+	tier.System(t)
 	data, err := exec.Command("ffmpeg", strings.Fields("-v error -f lavfi -i testsrc2=s=1280x720:r=30 -t 2 -c:v libx264 -preset ultrafast -f mpegts -")...).Output()
 	require.NoError(t, err)
 	source, err := engine.Expect(engine.FFmpeg, &proof.Source{Hash: proof.Sum(data), DurationMs: 2000, Frames: 60}, data)

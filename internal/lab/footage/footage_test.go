@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/lab/scenario"
+	"github.com/tombola-live/tombola/internal/testutil/tier"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -26,6 +27,7 @@ func makeClip(t *testing.T, name scenario.Clip) (*Clip, error) {
 }
 
 func TestStreams(t *testing.T) {
+	tier.System(t)
 	clip, err := makeClip(t, scenario.Clip{Format: "144p30", Kbps: 300})
 	require.NoError(t, err)
 	stream := Stream{Clip: clip, Channel: 3}
@@ -110,6 +112,7 @@ func silenced(frames []Frame, from, to int) []Frame {
 }
 
 func TestFootageOfAnyShapeIsLooped(t *testing.T) {
+	tier.System(t)
 	name := scenario.Clip{Format: "144p10", Kbps: 200, Footage: filepath.Join(t.TempDir(), "camera.mp4")}
 	_, err := makeClip(t, name)
 	require.ErrorIs(t, err, os.ErrNotExist)

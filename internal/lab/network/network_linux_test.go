@@ -2,6 +2,7 @@ package network
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"io"
 	"net"
@@ -15,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tombola-live/tombola/internal/lab/scenario"
+	"github.com/tombola-live/tombola/internal/testutil/tier"
 )
 
 var (
@@ -35,8 +37,9 @@ var (
 func TestMain(m *testing.M) {
 	ctx := context.Background()
 	var err error
+	flag.Parse()
 	switch {
-	case os.Geteuid() != 0:
+	case os.Geteuid() != 0 || testing.Short():
 	case !Isolated():
 		err = Isolate(ctx)
 	default:
@@ -53,6 +56,7 @@ func TestMain(m *testing.M) {
 
 // connect returns both ends of a connection that a node opens to a port.
 func connect(t *testing.T, from Node, port int) (client, server *net.TCPConn) {
+	tier.System(t)
 	if loopback == nil {
 		t.Skip("a network namespace needs root")
 	}

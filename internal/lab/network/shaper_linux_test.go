@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/testutil/tier"
 )
 
 // A busy machine can only add delay and take away speed. So these tests try for up to a minute to see
@@ -136,6 +138,7 @@ func TestAnotherLinksCutLosesNoPacketInFlight(t *testing.T) {
 
 // CUBIC slows down at each loss, which holds it near 1.22 packets a round trip over the root of the loss: 2 Mbit/s here.
 func TestCongestionControlFeelsALossyLine(t *testing.T) {
+	tier.System(t)
 	if loopback == nil {
 		t.Skip("a network namespace needs root")
 	}

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -88,6 +89,8 @@ func TestAPanicEndsTheProcessWithItsStack(t *testing.T) {
 	}
 	if place, ok := places[os.Getenv("PANIC_IN")]; ok {
 		place()
+		// An HTTP/2 server resets the stream before it logs the panic, so the client can be done first.
+		time.Sleep(30 * time.Second)
 		return
 	}
 	for name := range places {

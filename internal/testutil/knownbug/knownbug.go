@@ -3,6 +3,7 @@
 package knownbug
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"regexp"
@@ -28,9 +29,11 @@ func Fails(t *testing.T, symptom string) bool {
 	for i, level := range levels {
 		levels[i] = "^" + regexp.QuoteMeta(level) + "$"
 	}
-	cmd := exec.CommandContext(t.Context(), os.Args[0], "-test.timeout=10m", "-test.run="+strings.Join(levels, "/"))
+	cmd := exec.CommandContext(t.Context(), os.Args[0], "-test.timeout=10m", "-test.v", fmt.Sprint("-test.short=", testing.Short()), "-test.run="+strings.Join(levels, "/"))
 	cmd.Env = append(os.Environ(), running+"="+t.Name())
 	switch output, err := cmd.CombinedOutput(); {
+	case err == nil && testing.Short() && strings.Contains(string(output), "--- SKIP: "+t.Name()):
+		t.Skip("it runs in make test-system")
 	case err == nil:
 		t.Error("this test passes, so take off its mark, and take its bug out of docs/known-issues.md")
 	case !strings.Contains(string(output), symptom):

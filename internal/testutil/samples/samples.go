@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/internal/testutil/tier"
 )
 
 // A Sample is a stream, and what a playlist of it must hold.
@@ -132,6 +133,7 @@ func FFmpeg(t testing.TB, arguments ...string) []byte {
 
 func run(t testing.TB, program string, arguments ...string) []byte {
 	t.Helper()
+	tier.System(t)
 	var complaints bytes.Buffer
 	cmd := exec.CommandContext(t.Context(), program, arguments...)
 	cmd.Stderr = &complaints

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/process/crash"
+	"github.com/tombola-live/tombola/internal/testutil/tier"
 	"github.com/tombola-live/tombola/internal/transport/connlimit"
 )
 
@@ -76,6 +77,7 @@ func TestOnlyAHeadsLinesAreLimited(t *testing.T) {
 
 // net/http stops watching for a close once the next request has begun to arrive.
 func TestAPipelinedRequestEndsWithItsSlot(t *testing.T) {
+	tier.System(t)
 	began, ended := make(chan struct{}, 2), make(chan struct{}, 2)
 	dial := serve(t, 1, func(_ http.ResponseWriter, r *http.Request) {
 		began <- struct{}{}

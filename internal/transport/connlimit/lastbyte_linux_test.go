@@ -9,9 +9,12 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/testutil/tier"
 )
 
 func TestARequestIsDatedByItsArrivalThoughItWaitedToBeAccepted(t *testing.T) {
+	tier.System(t)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	client, err := net.Dial("tcp", listener.Addr().String())

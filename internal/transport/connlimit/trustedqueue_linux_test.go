@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/tombola-live/tombola/internal/testutil/tier"
 )
 
 // floodedPort returns a way to dial one whose queue is full, and which nobody accepts from.
@@ -39,6 +41,7 @@ func floodedPort(t *testing.T, limiter *Limiter, host string) (connects func(fro
 }
 
 func TestAKnownSenderConnectsThoughViewersHaveFilledTheKernelsQueue(t *testing.T) {
+	tier.System(t)
 	for host, sender := range map[string]string{"127.0.0.1": "127.0.0.2", "::1": "::1"} {
 		t.Run(host, func(t *testing.T) {
 			limiter := New("test", 10)

@@ -12,10 +12,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/testutil/tier"
 )
 
 // TLS keeps all of a handshake's message until it is whole, which may be 64 KiB, in a buffer that doubles.
 func TestUnfinishedHandshakesTakeSlotsForTheirBytes(t *testing.T) {
+	tier.System(t)
 	const connections, slots = 20, 40
 	address, _ := serveTLS(t, slots, nil)
 	record := append([]byte{22, 3, 1, 0x3e, 0x80}, make([]byte, 16_000)...)

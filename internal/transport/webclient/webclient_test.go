@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tombola-live/tombola/internal/testutil/tier"
 	"github.com/tombola-live/tombola/internal/transport/webclient"
 )
 
@@ -28,6 +29,7 @@ func (c *forgettable) Write(p []byte) (int, error) {
 }
 
 func TestASilentConnectionIsReplaced(t *testing.T) {
+	tier.System(t)
 	server := httptest.NewUnstartedServer(http.NotFoundHandler())
 	server.EnableHTTP2 = true
 	server.StartTLS()

@@ -20,6 +20,7 @@ import (
 	"github.com/tombola-live/tombola/internal/media/clip"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/media/validate"
+	"github.com/tombola-live/tombola/internal/testutil/tier"
 	"github.com/tombola-live/tombola/internal/worker/turns"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -28,6 +29,7 @@ var found = sync.OnceValues(findInstallation)
 
 // installed returns an engine of its own, which takes any program for its ffmpeg.
 func installed(t testing.TB) *ffmpeg {
+	tier.System(t)
 	in, err := found()
 	require.NoError(t, err)
 	engine := in.ffmpeg
@@ -37,6 +39,7 @@ func installed(t testing.TB) *ffmpeg {
 
 func command(t testing.TB, input []byte, args string) []byte {
 	t.Helper()
+	tier.System(t)
 	var log bytes.Buffer
 	cmd := exec.Command("ffmpeg", strings.Fields("-v error "+args)...)
 	cmd.Stdin, cmd.Stderr = bytes.NewReader(input), &log
@@ -257,6 +260,7 @@ func TestOneCancelledRenditionSparesTheOthers(t *testing.T) {
 
 // script writes a stand-in for ffmpeg, or a wrapper around it.
 func script(t *testing.T, body string) string {
+	tier.System(t)
 	path := filepath.Join(t.TempDir(), "ffmpeg")
 	// A process that another test forks meanwhile would keep the file open for writing, and so not runnable.
 	syscall.ForkLock.RLock()

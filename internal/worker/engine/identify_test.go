@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/testutil/tier"
 )
 
 func identified(t testing.TB, kind string, cost uint32) (Engine, Build) {
@@ -24,6 +25,7 @@ func TestBuiltinHasOneIDOnEveryMachine(t *testing.T) {
 }
 
 func TestFFmpegKeepsItsIDAndSaysWhatItIs(t *testing.T) {
+	tier.System(t)
 	_, first := identified(t, FFmpeg, 0)
 	_, second := identified(t, FFmpeg, 0)
 	require.Equal(t, first, second)

@@ -15,10 +15,12 @@ import (
 
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/media/clip"
+	"github.com/tombola-live/tombola/internal/testutil/tier"
 )
 
 // onPath makes a script the only ffmpeg, and returns its path.
 func onPath(t *testing.T, body string) string {
+	tier.System(t)
 	program := script(t, body)
 	t.Setenv("PATH", filepath.Dir(program))
 	return program
@@ -34,6 +36,7 @@ func requireReplaced(t *testing.T, engine Engine) {
 
 // copyLibrary copies the installed ffmpeg's library of that name into a new folder, with one byte of a section changed.
 func copyLibrary(t *testing.T, name, section string) (folder string) {
+	tier.System(t)
 	in, err := findInstallation()
 	require.NoError(t, err)
 	i := slices.IndexFunc(in.loaded, func(path string) bool { return strings.HasPrefix(filepath.Base(path), name+".") })
@@ -99,6 +102,7 @@ func TestNoOutputFromAnotherFFmpegBehindTheSameWrapper(t *testing.T) {
 }
 
 func TestIDFollowsWhatALibraryHoldsAndNotWhereItIs(t *testing.T) {
+	tier.System(t)
 	_, genuine := identified(t, FFmpeg, 0)
 	rebuilt, patched := copyLibrary(t, "libm", ".note.gnu.build-id"), copyLibrary(t, "libx264", ".rodata")
 

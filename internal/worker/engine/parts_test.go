@@ -11,6 +11,7 @@ import (
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/media/validate"
+	"github.com/tombola-live/tombola/internal/testutil/tier"
 	"github.com/tombola-live/tombola/internal/worker/engine/enginetest"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -19,6 +20,7 @@ var partLadder = []proof.Profile{{Name: "large", Height: 180, Kbps: 300}, {Name:
 
 // partCases adds moving pictures at odd frame rates to streamCases. Their headers have a keyframe share.
 func partCases(t *testing.T) []streamCase {
+	tier.System(t)
 	cases := streamCases(t)
 	for _, c := range []struct {
 		name, rate, options string

@@ -16,6 +16,7 @@ import (
 	"github.com/tombola-live/tombola/internal/media/clip"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/media/validate"
+	"github.com/tombola-live/tombola/internal/testutil/tier"
 	"github.com/tombola-live/tombola/internal/worker/engine/enginetest"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -51,6 +52,7 @@ func TestNoOutputFromARunThatWentWrong(t *testing.T) {
 }
 
 func TestAnOutputDoesNotWaitForItsProcessesToExit(t *testing.T) {
+	tier.System(t)
 	t.Parallel()
 	e := expect(t, FFmpeg, clip.Segment(0), 0, 10)
 	for name, engine := range layouts(t) {
@@ -96,6 +98,7 @@ func requireEnds(t *testing.T, proc string) {
 }
 
 func TestCancelKillsTheProcess(t *testing.T) {
+	tier.System(t)
 	path, started := sleeper(t)
 	engine := installed(t)
 	engine.path = path
@@ -107,6 +110,7 @@ func TestCancelKillsTheProcess(t *testing.T) {
 }
 
 func TestProcessDiesWithItsParent(t *testing.T) {
+	tier.System(t)
 	const variable = "TOMBOLA_TEST_FFMPEG"
 	if path := os.Getenv(variable); path != "" {
 		engine := installed(t)
@@ -150,6 +154,7 @@ func TestAFaultInOneOfSeveralProcesses(t *testing.T) {
 }
 
 func TestCancelInMidSegmentLeavesNoProcessOrPipe(t *testing.T) {
+	tier.System(t)
 	openFiles := func() int {
 		files, err := os.ReadDir("/proc/self/fd")
 		require.NoError(t, err)
@@ -178,6 +183,7 @@ func TestCancelInMidSegmentLeavesNoProcessOrPipe(t *testing.T) {
 }
 
 func TestAMachineThatWouldRefuseAnAllocationHasNoEngine(t *testing.T) {
+	tier.System(t)
 	const variable = "TOMBOLA_TEST_LIMITED"
 	if os.Getenv(variable) != "" {
 		_, err := newFFmpeg()

@@ -12,6 +12,7 @@ import (
 	"github.com/tombola-live/tombola/internal/media/h26x"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/media/validate"
+	"github.com/tombola-live/tombola/internal/testutil/tier"
 	"github.com/tombola-live/tombola/internal/worker/engine/enginetest"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -29,6 +30,7 @@ func TestARateFarFromTheNominalKeepsTheBitrate(t *testing.T) {
 
 // layouts returns an engine that encodes beside its decoder, and one that encodes everything in other processes.
 func layouts(t *testing.T) map[string]*ffmpeg {
+	tier.System(t)
 	beside, apart := installed(t), installed(t)
 	beside.layout, apart.layout = oneProcess, overPipes
 	apart.layout.lightSource = 0

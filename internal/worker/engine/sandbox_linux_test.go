@@ -16,9 +16,11 @@ import (
 
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/media/clip"
+	"github.com/tombola-live/tombola/internal/testutil/tier"
 )
 
 func opened(t testing.TB) (*installation, Build) {
+	tier.System(t)
 	lltest.RequireABI(t, 1)
 	engine, build, err := Open(t.Context(), &identity.Network{Engine: FFmpeg})
 	require.NoError(t, err)
@@ -26,6 +28,7 @@ func opened(t testing.TB) (*installation, Build) {
 }
 
 func TestTheSandboxChangesNoEngineID(t *testing.T) {
+	tier.System(t)
 	t.Parallel()
 	plain, want := identified(t, FFmpeg, 0)
 	in, build := opened(t)
@@ -91,6 +94,7 @@ func TestAProgramThatTheSandboxDoesNotKnowCountsAsAReplacement(t *testing.T) {
 }
 
 func TestTheSandboxNeedsNoPrivilege(t *testing.T) {
+	tier.System(t)
 	const nobody = 65534
 	if os.Geteuid() != 0 {
 		opened(t)

@@ -18,6 +18,7 @@ import (
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/media/validate"
+	"github.com/tombola-live/tombola/internal/testutil/tier"
 	"github.com/tombola-live/tombola/internal/worker/engine/enginetest"
 	"github.com/tombola-live/tombola/internal/worker/engine/filler"
 	"github.com/tombola-live/tombola/proof"
@@ -94,6 +95,7 @@ type streamCase struct {
 }
 
 func streamCases(t *testing.T) (cases []streamCase) {
+	tier.System(t)
 	add := func(name string, data []byte, preRoll, frames uint32) {
 		cases = append(cases, streamCase{"builtin/" + name, Builtin, builtin{cost: 2}, expect(t, Builtin, data, preRoll, frames)},
 			streamCase{"ffmpeg/" + name, FFmpeg, installed(t), expect(t, FFmpeg, data, preRoll, frames)})

@@ -14,11 +14,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tombola-live/tombola/internal/testutil/tier"
 	"github.com/tombola-live/tombola/internal/worker/engine"
 )
 
 // marked returns a segment whose top left corner is orange in its first frame alone.
 func marked(t testing.TB, size, filters, flags string) []byte {
+	tier.System(t)
 	if _, err := exec.LookPath("ffmpeg"); err != nil {
 		t.Skip("ffmpeg is not installed")
 	}

@@ -9,12 +9,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/media/clip"
+	"github.com/tombola-live/tombola/internal/testutil/tier"
 	"github.com/tombola-live/tombola/internal/worker/engine/enginetest"
 	"github.com/tombola-live/tombola/internal/worker/turns"
 	"github.com/tombola-live/tombola/proof"
 )
 
 func TestAPipelineIsStoppedAndGoesOn(t *testing.T) {
+	tier.System(t)
 	t.Parallel()
 	e, engine := expect(t, FFmpeg, clip.Segment(0), 0, 60), installed(t)
 	var started func() string
@@ -33,6 +35,7 @@ func TestAPipelineIsStoppedAndGoesOn(t *testing.T) {
 }
 
 func TestPausesChangeNoByte(t *testing.T) {
+	tier.System(t)
 	t.Parallel()
 	e, engine := expect(t, FFmpeg, clip.Segment(0), 0, 60), layouts(t)["over a pipe"]
 	want := proof.Sum(run(t, engine, e, small))

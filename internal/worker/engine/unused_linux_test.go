@@ -10,11 +10,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tombola-live/tombola/internal/testutil/tier"
 	"github.com/tombola-live/tombola/proof"
 )
 
 // withStubs returns an installation of its own, or skips the test.
 func withStubs(t *testing.T) *installation {
+	tier.System(t)
 	in, err := findInstallation()
 	require.NoError(t, err)
 	if in.preload == nil {
