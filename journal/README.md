@@ -104,6 +104,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Shocks, lossy lines and RTMP load in the lab](decisions/lab/lab-shocks.md)
 - [Starving a machine on purpose, and calling a run off](decisions/lab/lab-squeeze.md)
 - [Measuring from outside](decisions/lab/lab.md)
+- [Unsound runs, and a count for every excuse](decisions/lab/unsound-runs-and-counted-excuses.md)
 
 ### Ledger
 

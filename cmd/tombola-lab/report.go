@@ -12,8 +12,9 @@ import (
 )
 
 var (
-	errBroken = errors.New("a promise was broken")
-	errMissed = errors.New("a target was missed")
+	errBroken  = errors.New("a promise was broken")
+	errUnsound = errors.New("the run is unsound, so it is no pass")
+	errMissed  = errors.New("a target was missed")
 )
 
 type reportFlags struct {
@@ -47,8 +48,8 @@ func (f reportFlags) report(dir string) error {
 	switch {
 	case err != nil:
 		return err
-	case len(r.Violations) > 0:
-		return errBroken
+	case len(r.Violations)+len(r.Unsound) > 0:
+		return auditError(r.Violations, r.Unsound)
 	case len(r.Crashes) > 0:
 		return fmt.Errorf("%d nodes ended by themselves", len(r.Crashes))
 	case f.Strict && r.Missed() > 0:
@@ -73,7 +74,17 @@ func (c auditCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	if verdict.Summarize(os.Stdout, true); len(verdict.Violations) > 0 {
+	verdict.Summarize(os.Stdout, true)
+	return auditError(verdict.Violations, verdict.Unsound)
+}
+
+func auditError(violations []audit.Violation, unsound []string) error {
+	switch {
+	case len(unsound) > 0 && len(violations) > 0:
+		return fmt.Errorf("%w; if the findings above are not the machine's doing, %w", errUnsound, errBroken)
+	case len(unsound) > 0:
+		return errUnsound
+	case len(violations) > 0:
 		return errBroken
 	}
 	return nil

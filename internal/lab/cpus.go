@@ -10,7 +10,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tombola-live/tombola/internal/lab/scenario"
@@ -25,15 +24,7 @@ func (h *Host) pin(ctx context.Context) error {
 	if len(budgets) == 0 {
 		return nil
 	}
-	self, err := procfs.Self()
-	if err != nil {
-		return err
-	}
-	status, err := self.NewStatus()
-	if err != nil {
-		return err
-	}
-	pinned, rest, err := shareCores(status.CpusAllowedList, budgets)
+	pinned, rest, err := shareCores(h.cores, budgets)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package lab
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -48,6 +49,8 @@ type Host struct {
 	clock  record.Clock
 	record *record.Writer
 	nodes  map[string]*node
+	// cores are those of the whole run, before any node was pinned.
+	cores []uint64
 	// network is nil unless the plan cuts or shapes links, and shaper unless it shapes them.
 	network *network.Network
 	shaper  *network.Shaper
@@ -77,6 +80,9 @@ func (h *Host) Run(ctx context.Context) (err error) {
 		return fmt.Errorf("%s has been run before; prepare a new folder", h.Dir)
 	}
 	if err := footage.Make(ctx, h.Dir, h.Plan.Scenario); err != nil {
+		return err
+	}
+	if h.cores, err = allowedCores(); err != nil {
 		return err
 	}
 	h.nodes = map[string]*node{}
@@ -156,7 +162,7 @@ func (h *Host) setZero() error {
 	} else if late := lead - time.Until(h.Start); late > 0 {
 		return fmt.Errorf("this host was ready %s too late; give a later start", late.Round(time.Second))
 	}
-	h.run.Zero = h.Start.Add(h.Plan.Warmup)
+	h.run.Zero, h.run.Unfinished = h.Start.Add(h.Plan.Warmup), true
 	h.clock = record.NewClock(h.run.Zero)
 	if h.shaper != nil {
 		h.shaper.SetZero(h.run.Zero)
@@ -188,6 +194,7 @@ func (h *Host) play(ctx context.Context) error {
 	load.Go(func() error { faultErr = h.injectFaults(loading); return nil })
 	load.Go(func() error { return h.squeeze(loading) })
 	load.Go(func() error { return h.hogCores(loading) })
+	load.Go(func() error { return h.watchHost(loading) })
 	load.Go(func() error { return h.meterWorkerCores(loading) })
 	load.Go(func() error { h.meter(loading, audiences); return nil })
 	for _, n := range h.local(h.Cluster.Gateways) {
@@ -229,6 +236,10 @@ func (h *Host) play(ctx context.Context) error {
 	if len(h.Hosts) > 0 {
 		// No host knows when the admin is done, and it needs their nodes until then.
 		h.clock.Sleep(ctx, h.Plan.Duration+max(scenario.Seconds(h.Plan.SettleS), lastSight)+lastInspection)
+	}
+	if err = cmp.Or(err, ctx.Err()); err == nil {
+		h.run.Unfinished = false
+		err = h.run.Save(h.Dir)
 	}
 	if h.noteCrashes(); err == nil && faultErr != nil {
 		return fmt.Errorf("%w: %w", ErrFault, faultErr)

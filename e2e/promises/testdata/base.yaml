@@ -34,3 +34,9 @@ targets:
   allowances.lost_in_flight.cases: {max: 0}
   allowances.lost_other_fault.cases: {max: 0}
   allowances.charge_lost.cases: {max: 0}
+  allowances.check_by_convict.cases: {max: 8}
+  allowances.part_check_interrupted.share: {max: 0.1}
+  allowances.withdrawal_held_up.cases: {max: 0}
+  allowances.voids_awaited.cases: {max: 20}
+  allowances.charge_surplus.cases: {max: 6}
+  allowances.charge_unknown.cases: {max: 12}

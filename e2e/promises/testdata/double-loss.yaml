@@ -7,6 +7,7 @@ faults:
   second: {do: [kill], on: [gateway-2], at_s: 10, for_s: 1}
   disks: {do: [wipe], on: [all-worker], at_s: 4, for_s: 0, every_s: 6}
 targets:
+  allowances.charge_unknown.cases: {max: 30}
   allowances.charge_lost.cases: {max: 2}
   allowances.result_lost.share: {max: 0.05}
   allowances.bought_elsewhere.share: {max: 0.1}

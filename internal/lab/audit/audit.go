@@ -52,5 +52,7 @@ func Run(dir string) (_ *Result, err error) {
 	a.checkDebts()
 	a.checkFunding()
 	a.checkBans()
-	return a.result(), nil
+	result := a.result()
+	result.Unsound = a.whyUnsound()
+	return result, nil
 }

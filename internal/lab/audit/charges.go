@@ -27,6 +27,8 @@ const (
 	networksWaste
 	// eitherUse is its own sender's waste, which a gateway in doubt may refund, or a use that the record does not show.
 	eitherUse
+	// surplus may be its job's third late result, which the account does not bear, or an earlier one, which it does.
+	surplus
 )
 
 // ticketBits are those of a key that tell one task's tickets apart.
@@ -62,8 +64,10 @@ func (c *channel) useOf(s *slot, r *attempt) use {
 		return networksWaste
 	case r.closed || !r.delivered() || !c.mayHaveListed(s, r, seen):
 		return networksWaste
-	case slices.ContainsFunc(s.attempts, func(o *attempt) bool { return !c.sameIncarnation(o, r) || o.closed }), c.mayBeSurplus(s, r):
+	case slices.ContainsFunc(s.attempts, func(o *attempt) bool { return !c.sameIncarnation(o, r) || o.closed }):
 		return eitherUse
+	case c.mayBeSurplus(s, r):
+		return surplus
 	case c.mayLoseCharge(c.run.Gateways[r.Gateway], s.madeAt(), seen.read.Received+chargeWithin):
 		return listedAtFailure
 	}
@@ -125,6 +129,9 @@ func (b *book) checkCharge(winner *issued) {
 	u, what := networksWaste, "a ticket that no worker read"
 	if winner != nil {
 		u, what = b.uses[withoutTicketBits(winner.TaskKey)], "the "+b.describe(winner)
+	}
+	if b.last.Charge != tombolav1.Book_CHARGE_OPEN && b.last.Charge != tombolav1.Book_CHARGE_UNSPECIFIED {
+		b.excuse(map[use]allowance{eitherUse: chargeUnknown, surplus: chargeSurplus}[u])
 	}
 	switch b.last.Charge {
 	case tombolav1.Book_CHARGE_CHARGED:

@@ -32,10 +32,43 @@ func forgiven(t *testing.T) map[allowance]func(w *world) {
 			w.first.Received = 7 * sec
 			w.read(1, 6400*ms, 6401*ms)
 		},
-		unsampled:        func(w *world) { w.falsify() },
-		checkLate:        func(w *world) { w.falsify(); w.collude(); w.hedge(); w.sever(other, 460*ms) },
-		checkElsewhere:   func(w *world) { w.falsify(); task, _ := w.hedge(); task.Gateway = 1 },
-		checkMayBeRerun:  func(w *world) { w.abandon(other, 5*ms, 6*ms); w.disconnect(other, 7*ms) },
+		unsampled:       func(w *world) { w.falsify() },
+		checkLate:       func(w *world) { w.falsify(); w.collude(); w.hedge(); w.sever(other, 460*ms) },
+		checkElsewhere:  func(w *world) { w.falsify(); task, _ := w.hedge(); task.Gateway = 1 },
+		checkMayBeRerun: func(w *world) { w.abandon(other, 5*ms, 6*ms); w.disconnect(other, 7*ms) },
+		checkByConvict: func(w *world) {
+			w.abandon(other, 5*ms, 12*ms)
+			w.banEarly(t, 2*ms)
+		},
+		partCheckMayBeRerun: func(w *world) {
+			w.fetchPart(150*ms, 0, http.StatusOK)
+			w.sign(w.task, 100*ms, partHashes[:]...)
+			w.abandon(other, 5*ms, 6*ms)
+		},
+		withdrawalHeldUp: func(w *world) {
+			receipt, _ := w.inParts()
+			receipt.Spoiled = true
+			w.failRerun()
+			w.fetch(0, 6*sec, http.StatusOK)
+			w.cut(2*sec, 7*sec, "gateway-1", "ledger-1")
+		},
+		voidsAwaited: func(w *world) {
+			w.ledger.Rules.ClaimRounds = 100
+			w.unpaidWinner()
+			w.giveBack()
+			w.seenDrawn(19).AwaitsVoids = true
+			w.cut(0, 14*sec, "gateway-1", "ledger-1")
+		},
+		chargeSurplus: func(w *world) {
+			w.cancel(w.task, 415*ms)
+			for range 2 {
+				late, _ := w.hedge()
+				w.cancel(late, 425*ms)
+			}
+			w.hedge()
+			w.refund()
+		},
+		chargeUnknown:    func(w *world) { w.gap(); w.segment.Due = -sec },
 		banNoLedger:      func(w *world) { banned(w, 21*sec); w.stopLedger(sec, 17*sec) },
 		banRefereeAway:   func(w *world) { w.catch(); w.fault("kill", "referee", sec, 3*sec) },
 		taskRefereeAway:  func(w *world) { w.catch(); w.fault("kill", "referee", sec, 3*sec); w.feed(t, 18*sec, 18*sec) },
@@ -101,7 +134,7 @@ func TestEveryForgivenCaseIsCountedUnderItsAllowance(t *testing.T) {
 			assert.EqualValues(t, 1, result.Allowances[allowances[a].name].Cases)
 			tally := result.Rules[allowances[a].rule]
 			assert.EqualValues(t, 1, tally.Excused)
-			assert.Positive(t, tally.Checked)
+			assert.Equal(t, a != checkByConvict, tally.Checked > 0)
 		})
 	}
 }

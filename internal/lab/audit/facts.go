@@ -33,6 +33,7 @@ type audit struct {
 	disconnects map[link][]record.Time
 	// linkStalls has when each link's worker may have left its messages unread or unwritten.
 	linkStalls map[link][]span
+	hostStalls []*record.HostStall
 	// covered has the results that must be paid even if they were late.
 	covered map[record.TaskKey]bool
 	// doubts has the right results that may not have been earned, and why.
@@ -195,6 +196,8 @@ func (a *audit) keep(e record.Event) {
 		if cheat, ok := a.workers[e.Cheat]; ok {
 			a.findings[cheat] = append(a.findings[cheat], e)
 		}
+	case *record.HostStall:
+		a.hostStalls = append(a.hostStalls, e)
 	case *record.LinkStall:
 		l := link{e.Worker, e.Gateway}
 		a.linkStalls[l] = append(a.linkStalls[l], span{e.Began, e.Ended})

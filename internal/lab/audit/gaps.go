@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -80,8 +81,12 @@ func (c *channel) checkDecided(s *slot, last read) {
 		c.excuse(gapUnopened)
 		return
 	}
-	c.report(gapOnTime, "%s position %d was open by %s and due at %s, but %s showed only [%d, %d)",
-		c.Name, s.position, at(opened), at(due), c.describe(last.Request), last.first, last.end)
+	opening := "was never seen to open"
+	if opened != record.Never {
+		opening = fmt.Sprint("was open by ", at(opened))
+	}
+	c.report(gapOnTime, "%s position %d %s, and was due at %s, but %s showed only [%d, %d)",
+		c.Name, s.position, opening, at(due), c.describe(last.Request), last.first, last.end)
 }
 
 // nominalEnd is the latest that a segment was due to end, by what its workers read. That is all that the record has of one whose sender vanished.

@@ -135,14 +135,15 @@ func (c *channel) checkWithdrawn(s *slot) {
 			continue
 		}
 		seen, due := s.shown[r.Rendition], c.arrivedBy(r)+withdrawWithin
+		why := none
 		if c.mayBeHeldUp(r, due) {
-			continue
+			why = withdrawalHeldUp
 		}
-		if c.breaks(wrongWithdrawn, c.before(due, seen.askedFor)) {
+		if c.breaks(wrongWithdrawn, c.before(due, seen.askedFor)) && !c.excuse(why) {
 			c.report(wrongWithdrawn, "%s, which a referee found wrong at %s, and which was still served at %s", c.describeEntry(seen), at(r.reply.At), at(seen.askedFor))
 		}
 		for _, e := range c.recorded {
-			if e.Position == s.position && c.breaks(wrongWithdrawn, stillServes(e, r.Rendition, seen.Hash)) {
+			if e.Position == s.position && c.breaks(wrongWithdrawn, stillServes(e, r.Rendition, seen.Hash)) && !c.excuse(why) {
 				c.report(wrongWithdrawn, "%s, which a referee found wrong at %s, and which recording %d still has", c.describeEntry(seen), at(r.reply.At), e.Recording)
 			}
 		}

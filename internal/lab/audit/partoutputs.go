@@ -84,10 +84,14 @@ func (c *channel) checkPartOutput(part *slot, seen *sighting, name string) {
 	if c.run.CheckPercent == 100 && c.breaks(partCheckAwaited, !c.confirmed(makers)) {
 		c.report(partCheckAwaited, "%s, on the word of %s's operator alone, though its channel checks every job", what, maker)
 	}
-	checks := slices.DeleteFunc(c.earlyRivals(part, makers[0]), func(r *attempt) bool { return c.mayReplace(makers[0], r) })
+	checks := c.earlyRivals(part, makers[0])
 	// Without a segment, the record does not say what was too early for a hedge.
 	if len(checks) > 0 && len(part.segments) > 0 && c.breaks(partCheckAwaited, len(makers) == 1 && !c.confirmed(makers)) {
-		c.report(partCheckAwaited, "%s, on the word of %s alone, though %s had the job too at %s", what, maker, c.run.Workers[checks[0].Worker].Name, at(checks[0].At))
+		if i := slices.IndexFunc(checks, func(r *attempt) bool { return !c.mayReplace(makers[0], r) }); i < 0 {
+			c.excuse(partCheckMayBeRerun)
+		} else {
+			c.report(partCheckAwaited, "%s, on the word of %s alone, though %s had the job too at %s", what, maker, c.run.Workers[checks[i].Worker].Name, at(checks[i].At))
+		}
 	}
 	refereed := slices.ContainsFunc(makers, func(r *attempt) bool { return c.run.Workers[r.Worker].Referee })
 	for _, rival := range rivals {

@@ -215,7 +215,11 @@ func (b *book) checkWait() {
 		return
 	}
 	out := func(gateway string) bool { return b.outOfTouch(gateway, b.seeds[round-settling].At, b.seeds[round].At) }
-	if b.breaks(paidInFull, !slices.ContainsFunc(b.gateways(), out)) {
+	why := none
+	if slices.ContainsFunc(b.gateways(), out) {
+		why = voidsAwaited
+	}
+	if b.breaks(paidInFull, true) && !b.excuse(why) {
 		b.report(paidInFull, "%s was drawn in round %d, and waits for its voids in round %d, though its gateway has been in touch since round %d", b, b.last.Draw, round, round-settling)
 	}
 }

@@ -9,7 +9,7 @@ import (
 
 // checkRecordings holds what the store has of a channel against what viewers were shown.
 func (c *channel) checkRecordings(slots []*slot) {
-	if len(c.run.Recorders) == 0 {
+	if len(c.run.Recorders) == 0 || c.run.Unfinished {
 		return
 	}
 	stored := map[proof.Position]*record.Recorded{}

@@ -142,7 +142,9 @@ const maxEvidence = 10
 type Result struct {
 	// Violations describes the first few of each rule. It is empty, not nil, if all promises held.
 	Violations []Violation `json:"violations"`
-	Rules      []Tally     `json:"rules"`
+	// Unsound says why the run is no pass, even with no violation.
+	Unsound []string `json:"unsound"`
+	Rules   []Tally  `json:"rules"`
 	// Allowances has every one, by name, used or not.
 	Allowances map[string]Allowance `json:"allowances"`
 }
@@ -204,6 +206,9 @@ func (r *Result) Summarize(w io.Writer, byRule bool) {
 	for _, v := range r.Violations {
 		text = fmt.Appendf(text, "BROKEN %s, %s: %s\n", v.Promise, v.Rule, v.Evidence)
 	}
+	for _, reason := range r.Unsound {
+		text = fmt.Appendf(text, "UNSOUND   %s\n", reason)
+	}
 	_, _ = w.Write(text) // The verdict is in the exit code too.
 }
 
@@ -242,7 +247,7 @@ func (t *tallies) report(r rule, format string, args ...any) {
 }
 
 func (t *tallies) result() *Result {
-	result := &Result{Violations: []Violation{}, Allowances: map[string]Allowance{}}
+	result := &Result{Violations: []Violation{}, Unsound: []string{}, Allowances: map[string]Allowance{}}
 	for r, rule := range rules {
 		f := &t.rules[r]
 		result.Rules = append(result.Rules, Tally{Promise: rule.promise, Rule: rule.text, Checked: f.checked.Load(), Broken: f.broken})

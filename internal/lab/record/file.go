@@ -41,6 +41,7 @@ var kinds = []reflect.Type{
 	reflect.TypeFor[Recorded](),
 	reflect.TypeFor[UnusedCores](),
 	reflect.TypeFor[PartReceipt](), reflect.TypeFor[PartList](), reflect.TypeFor[PartFetch](),
+	reflect.TypeFor[HostStall](), reflect.TypeFor[StolenTime](),
 }
 
 func kindOf(e Event) byte {

@@ -24,6 +24,8 @@ type Run struct {
 	// The load runs from -Warmup to Duration. All faults are undone by then, or soon after.
 	Warmup   Time `json:"warmup_ns"`
 	Duration Time `json:"duration_ns"`
+	// Unfinished is set from when the load begins until all that the audit needs has been read.
+	Unfinished bool `json:"unfinished,omitempty"`
 	// ClockError bounds the difference between the clocks of two hosts; 0 on one machine.
 	ClockError Time `json:"clock_error_ns"`
 	// Sample, if above 1, says that events about a channel were kept only where its index is a

@@ -16,3 +16,18 @@ func (e *LinkStall) Fields(c *canon.Codec) {
 	canon.U16(c, &e.Gateway)
 	times(c, &e.Began, &e.Ended)
 }
+
+// A HostStall is a time for which the machine held the lab, or one of its cores, still. No scenario asked for it.
+type HostStall struct{ Began, Ended Time }
+
+// Length is how long it lasted.
+func (e *HostStall) Length() Time { return e.Ended - e.Began }
+
+// Fields implements canon.Value.
+func (e *HostStall) Fields(c *canon.Codec) { times(c, &e.Began, &e.Ended) }
+
+// StolenTime is how much Of the time of one machine's cores its host took during the load.
+type StolenTime struct{ Stolen, Of Time }
+
+// Fields implements canon.Value.
+func (e *StolenTime) Fields(c *canon.Codec) { times(c, &e.Stolen, &e.Of) }

@@ -38,6 +38,7 @@ type facts struct {
 	// ledgerCounts sums up those of the nodes, by name.
 	ledgerCounts map[string]uint64
 	unusedCores  *record.UnusedCores
+	host         hostFacts
 	// references is by clip, and remade counts the segments of real video whose outputs were made again.
 	references map[string]*record.Reference
 	remade     int
@@ -246,6 +247,10 @@ func (f *facts) add(event record.Event, open map[record.TaskKey]taskRef) {
 		f.floor = e
 	case *record.Reference:
 		f.references[e.Clip] = e
+	case *record.HostStall:
+		f.host.stalls = append(f.host.stalls, e.Length())
+	case *record.StolenTime:
+		f.host.stolen, f.host.coreTime = f.host.stolen+e.Stolen, f.host.coreTime+e.Of
 	case *record.UnusedCores:
 		f.unusedCores = e
 	case *record.Examination:

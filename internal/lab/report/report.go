@@ -25,6 +25,7 @@ type Report struct {
 	StagesMs      Stages         `json:"stages_ms"`
 	LabLateMs     Quantiles      `json:"lab_late_ms"`
 	Packets       record.Packets `json:"packets"`
+	Host          Host           `json:"host"`
 
 	Audience
 	Work
@@ -41,6 +42,7 @@ type Report struct {
 	Errors         map[string]int             `json:"errors"`
 	Crashes        []string                   `json:"crashes"`
 	Violations     []audit.Violation          `json:"violations"`
+	Unsound        []string                   `json:"unsound"`
 	Audit          []audit.Tally              `json:"audit"`
 	Allowances     map[string]audit.Allowance `json:"allowances"`
 	// Excused adds up the allowances' cases, by promise.
@@ -81,6 +83,7 @@ func Build(dir string) (*Report, error) {
 // conclude adds an audit's verdict, and then holds the whole report against its targets.
 func (r *Report) conclude(verdict *audit.Result) (err error) {
 	r.Violations, r.Audit, r.Allowances, r.Excused = verdict.Violations, verdict.Rules, verdict.Allowances, map[string]int64{}
+	r.Unsound = verdict.Unsound
 	for _, t := range verdict.Promises() {
 		r.Excused[t.Promise] = t.Excused
 	}
@@ -99,7 +102,7 @@ func figures(dir string) (*Report, error) {
 	}
 	r := &Report{
 		Version: 1, Scenario: f.plan.Name, Seed: f.plan.Seed, Sample: max(1, f.run.Sample), tally: t, faults: f.faults,
-		WaitMs: t.Wait.quantiles(), FloorMs: t.Floor.quantiles(), LabLateMs: t.Late.quantiles(), Packets: f.run.Packets,
+		WaitMs: t.Wait.quantiles(), FloorMs: t.Floor.quantiles(), LabLateMs: t.Late.quantiles(), Packets: f.run.Packets, Host: f.host.figures(),
 		Work: f.work(scenario.Scope{}), Cheats: f.cheats(), Funds: f.funds(), Refunds: f.refunds(), Overload: overload(f.plan, t), Slowest: f.slowest(),
 		ViewerRequests: t.Asked, ViewerFailures: t.Failed, Errors: t.Errors, Crashes: []string{},
 	}

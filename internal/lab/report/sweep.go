@@ -56,6 +56,7 @@ type Point struct {
 	Windows          []Window       `json:"windows"`
 
 	Crashes []string `json:"crashes"`
+	Unsound []string `json:"unsound,omitempty"`
 	// Findings has the rules of the audit that were broken.
 	Findings   []audit.Tally     `json:"findings"`
 	Violations []audit.Violation `json:"violations"`
@@ -74,7 +75,7 @@ func (r *Report) Point(seconds, incompleteShare float64) Point {
 		OfferedPerS: ratio(r.Segments, seconds), GoodputPerS: ratio(r.Segments-r.Incomplete, seconds), Counts: r.Counts,
 		WaitMs: r.WaitMs, PayRatio: r.PayRatio, SourceCopies: r.SourceCopies, LabLateMs: r.LabLateMs, Packets: r.Packets,
 		GatewayCores: r.GatewayCores, GatewayPeakRSSMB: r.GatewayPeakRSSMB, WorkerCores: r.WorkerCores, AudienceCores: r.AudienceCores,
-		Windows: r.Windows, Crashes: r.Crashes, Violations: r.Violations[:min(keptViolations, len(r.Violations))],
+		Windows: r.Windows, Crashes: r.Crashes, Unsound: r.Unsound, Violations: r.Violations[:min(keptViolations, len(r.Violations))],
 		Findings: slices.DeleteFunc(slices.Clone(r.Audit), func(t audit.Tally) bool { return t.Broken == 0 }),
 	}
 }
@@ -99,6 +100,9 @@ func (p Point) Trouble() string {
 	}
 	if late := ratio(p.Packets.Late, p.Packets.Shaped); late > trustedLateShare {
 		parts = append(parts, fmt.Sprintf("lab late with %.0f%% of packets", float64(100*late)))
+	}
+	if len(p.Unsound) > 0 {
+		parts = append(parts, "unsound")
 	}
 	if p.Error != "" {
 		parts = append(parts, "no report")

@@ -149,6 +149,7 @@ func (r *Report) Summarize(w io.Writer) {
 			line("UNSOUND", "the lab delayed packets more than the scenario says, which the audit does not allow for; give it more cores")
 		}
 	}
+	line("host", "%.1f%% of the cores' time was stolen; %d stalls, the longest %v ms", 100*r.Host.StolenShare, r.Host.Stalls, r.Host.LongestStallMs)
 	r.Video.summarize(line)
 	if c := r.Cheats; c.Total+c.HonestConvicted > 0 {
 		line("cheats", "%d of %d caught, %d honest convicted, %d bad published, bans in %v ms, best net gain %v (%v of those that sign)",
@@ -166,5 +167,5 @@ func (r *Report) Summarize(w io.Writer) {
 	if len(r.Crashes) > 0 {
 		line("CRASHED", "%s", strings.Join(r.Crashes[:min(10, len(r.Crashes))], ", "))
 	}
-	(&audit.Result{Violations: r.Violations, Rules: r.Audit, Allowances: r.Allowances}).Summarize(w, false)
+	(&audit.Result{Violations: r.Violations, Unsound: r.Unsound, Rules: r.Audit, Allowances: r.Allowances}).Summarize(w, false)
 }

@@ -1,0 +1,29 @@
+package audit
+
+import (
+	"fmt"
+
+	"github.com/tombola-live/tombola/internal/lab/record"
+)
+
+// whyUnsound lists the reasons for which the record cannot show that the promises held.
+func (a *audit) whyUnsound() []string {
+	reasons := []string{}
+	if a.run.Unfinished {
+		reasons = append(reasons, "the run was interrupted, so its recordings and its last payments were not read")
+	}
+	// The rules allow a message its time in transit and no more. Among several hosts, one that stalls is a sick machine, which the network must bear.
+	count, longest := 0, &record.HostStall{}
+	for _, stall := range a.hostStalls {
+		if stall.Length() > transit && a.run.ClockError == 0 {
+			if count++; stall.Length() > longest.Length() {
+				longest = stall
+			}
+		}
+	}
+	if count > 0 {
+		reasons = append(reasons, fmt.Sprintf("the machine stood still %d times for over %s, at most for %s from %s, so no finding on time can be trusted",
+			count, transit, at(longest.Length()), at(longest.Began)))
+	}
+	return reasons
+}
