@@ -101,6 +101,7 @@ func TestEveryBroadcastGetsOneEndThroughARestore(t *testing.T) {
 	n.awaitArchived(func(d *moneyv1.Batch_Delivered) bool { return d.Channel == "began-since" && d.OnAir })
 
 	n.restorePaused(n.replayed(backup))
+	n.tombola("ledger", "resume").ok()
 	require.Equal(t, "lost", h.await("broadcast.ended/began-since/1")["reason"])
 	require.Equal(t, "lost", h.await("broadcast.ended/still-on-air/1")["reason"])
 	// A channel's events come in order.

@@ -19,19 +19,19 @@ import (
 type restoreGuide struct {
 	*network
 	// home is the folder on staff's machine.
-	home                    string
-	replay, create, release string
+	home                            string
+	replay, create, resume, release string
 }
 
 func followRestoreGuide(t *testing.T) *restoreGuide {
 	page, err := os.ReadFile("../docs/tasks/back-up-and-restore.md")
 	require.NoError(t, err)
 	steps := regexp.MustCompile("(?s)\n   ```sh\n(.*?)```").FindAllStringSubmatch(string(page), -1)
-	require.Len(t, steps, 3)
+	require.Len(t, steps, 4)
 	rules := quickRules()
 	rules.RoundMs, rules.BookRounds, rules.UnlockRounds = 200, 20, 21
 	spec := cluster.Spec{Ledgers: 3, Gateways: 1, Workers: 2, Rules: rules, Settings: map[cluster.Role]cluster.Settings{cluster.Ledger: {"archive": "second-disk"}}}
-	return &restoreGuide{startNetwork(t, spec), t.TempDir(), steps[0][1], steps[1][1], steps[2][1]}
+	return &restoreGuide{startNetwork(t, spec), t.TempDir(), steps[0][1], steps[1][1], steps[2][1], steps[3][1]}
 }
 
 // shell runs a step. The test itself stands in for systemd.
@@ -94,13 +94,15 @@ func TestTheManualsRestoreLosesNothingThatWasConfirmed(t *testing.T) {
 	require.NoError(t, g.Ledgers[0].Stop(bounded(t)))
 	g.loseDisks()
 	g.fetchArchives(g.Ledgers[0])
-	require.Regexp(t, "(?s)no entries of ledger-2, ledger-3.*nothing can be broadcast", g.shell(g.replay).ok())
+	require.Regexp(t, "(?s)no entries of ledger-2, ledger-3.*Entries may be missing", g.shell(g.replay).ok())
 	g.fetchArchives(g.Ledgers...)
 	require.Contains(t, g.shell(g.replay).ok(), "Left out: 0.")
 	g.load()
 
 	require.Equal(t, used, usage())
 	awaitLog(t, g.Gateways[0], 2, "gateway is serving")
+	require.Equal(t, http.StatusServiceUnavailable, g.pushClip(news.StreamKey))
+	require.Contains(t, g.shell(g.resume).ok(), "its backup of")
 	eventually(t, "a listing before the release", func() bool { return g.pushClip(news.StreamKey) == http.StatusOK })
 	require.Equal(t, http.StatusUnauthorized, g.pushClip(leaked))
 	g.tombola("account", "withdraw", "sport", "--deposit=1", "--id=payout-3").fails(1, "ledger release")

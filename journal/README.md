@@ -109,6 +109,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 ### Ledger
 
 - [One active version for the whole network](decisions/ledger/active-version.md)
+- [A restored ledger always starts paused](decisions/ledger/always-paused.md)
 - [Carrying left-out decisions over](decisions/ledger/carrying-decisions-over.md)
 - [Parts in the one history](decisions/ledger/committed-parts.md)
 - [What a node still has to do after it has said "done"](decisions/ledger/duties-after-done.md)
@@ -118,8 +119,10 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A ledger node under ten times the load](decisions/ledger/ledger-memory.md)
 - [A ledger node with a hundred gateways](decisions/ledger/ledger-packets.md) *(replaced in part)*
 - [Recovering a ledger node whose disk may be old](decisions/ledger/ledger-recovery.md)
+- [Three bugs of restores and old disks that were said to have no fix](decisions/ledger/limits-of-restores.md)
 - [A ledger for a hundred gateways](decisions/ledger/many-gateways.md)
 - [Money format 4: ids, names, limits and secrets](decisions/ledger/money-format-4.md)
+- [A change is confirmed once most archives have it](decisions/ledger/most-archives.md)
 - [One leader for all groups, and one rule for batches](decisions/ledger/one-leader.md)
 - [Viewers read playlists through four homes of each group](decisions/ledger/playlist-homes.md)
 - [Playlist commands and snapshots as protobuf](decisions/ledger/playlist-protobuf.md)
@@ -690,20 +693,20 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A restore put back engines, caps and settings in silence](bugs/restores/restore-reverts-engines-and-caps.md) *(replaced)*
 - [After a restore, a cheat's payers got no refund](bugs/restores/restore-shrinks-refund.md) *(replaced)*
 - [A node that missed a restore joined it, and the ledger split](bugs/restores/restore-splits-ledger.md)
-- [Last time's restored backup started a ledger that was not paused](bugs/restores/restored-backup-loaded-again.md)
+- [Last time's restored backup started a ledger that was not paused](bugs/restores/restored-backup-loaded-again.md) *(replaced)*
 - [Retention erased video before the release](bugs/restores/retention-erases-before-release.md)
 - [A retired worker came back after a hole](bugs/restores/retired-worker-comes-back.md)
 - [After an upgrade was tried twice, no change was logged](bugs/restores/rollback-silences-change-log.md) *(replaced)*
 - [A redo made the changes of an upgrade that staff had gone back from](bugs/restores/rollback-then-restore.md) *(replaced)*
 - [Gateways, workers and consoles kept what a restored ledger had forgotten](bugs/restores/running-through-a-restore.md)
 - [A hung change log on the leader stopped the network](bugs/restores/second-disk-stops-network.md)
-- [A second load started unpaused if a new machine led](bugs/restores/second-load-on-new-machines.md)
+- [A second load started unpaused if a new machine led](bugs/restores/second-load-on-new-machines.md) *(replaced)*
 - [A second restore erased a living channel's recordings](bugs/restores/second-restore-erases-recordings.md)
 - [A second restore brought back changes from before the first](bugs/restores/second-restore-replays-old-changes.md) *(replaced)*
 - [A woken gateway listed uploads a second time](bugs/restores/stale-uploads-reopen.md)
 - [After a redo, an operator's statement calls its prizes luck](bugs/restores/statement-after-redo.md) *(replaced)*
 - [After a restore was undone, a redo passed over all that followed](bugs/restores/undone-restore-voids-later-changes.md) *(replaced)*
-- [An upload that is retried across a restore is listed again](bugs/restores/upload-retried-across-a-restore.md)
+- [An upload that is retried across a restore is listed again](bugs/restores/upload-retried-across-a-restore.md) *(replaced)*
 - [Usage past a hole was lost](bugs/restores/usage-past-a-hole.md) *(replaced in part)*
 - [A restore dropped a verdict on a worker that had joined since the backup](bugs/restores/verdict-dropped-in-restore.md)
 - [A restore dropped a verdict on an engine that was approved since the backup](bugs/restores/verdict-dropped-on-a-new-engine.md)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"os"
 	"slices"
 	"strings"
 
@@ -27,14 +28,15 @@ type ledgerCommands struct {
 	Remove  ledgerRemove  `cmd:"" help:"Remove a ledger node."`
 	Backup  ledgerBackup  `cmd:"" help:"Save the whole ledger to a file."`
 	Restore ledgerRestore `cmd:"" help:"Rebuild a lost ledger from its nodes' archives, as a backup. It needs no running node."`
-	Release ledgerRelease `cmd:"" help:"After a restore, let withdrawals go on, and broadcasts if they were paused."`
+	Resume  ledgerResume  `cmd:"" help:"After a restore, let channels broadcast. It frees no money."`
+	Release ledgerRelease `cmd:"" help:"After a restore, let withdrawals go on too."`
 }
 
 type ledgerCreate struct {
 	Configured
 	Member     []member          `help:"A first ledger node, this one included. Give the same ones on each, in the order in which they should lead." required:"" placeholder:"NAME=HOST:PORT"`
 	Rule       map[string]uint64 `help:"A rule to change from its default, for good. Give the same ones on each." placeholder:"NAME=N" mapsep:"," xor:"origin"`
-	FromBackup string            `help:"Carry on from a backup, rules included. Withdrawals are then held." placeholder:"FILE" xor:"origin"`
+	FromBackup string            `help:"Carry on from a backup, rules included. The ledger then starts paused, with withdrawals held." placeholder:"FILE" xor:"origin"`
 	Output
 }
 
@@ -84,8 +86,14 @@ func (c ledgerCreate) Run(w io.Writer) error {
 	}
 	if c.FromBackup == "" {
 		err = ledger.Create(cfg.Dir, id.Certificate.Name, members, network, rules)
-	} else if err = ledger.RestoreFile(cfg.Dir, id.Certificate.Name, members, c.FromBackup); err == nil {
-		err = ledger.NoteLoad(cfg, id.Certificate.Name, c.FromBackup)
+	} else {
+		var backup []byte
+		if backup, err = os.ReadFile(c.FromBackup); err == nil {
+			err = ledger.Restore(cfg.Dir, id.Certificate.Name, members, backup)
+		}
+	}
+	if err == nil {
+		err = cfg.PeersFile(network.Key, id.Certificate.Name).Remove()
 	}
 	if err != nil {
 		return err

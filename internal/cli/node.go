@@ -73,11 +73,15 @@ func afresh(ctx context.Context, file *config.File, probe *ops.Probe, node func(
 	return nil
 }
 
-type ledgerRun struct{ Node }
+type ledgerRun struct {
+	Node
+	// It is no key of the config, so that the unit still starts the last release.
+	RequireArchiveDisk bool `help:"Refuse to start if the archive is on the disk of ledger.dir. The systemd unit sets it." env:"TOMBOLA_REQUIRE_ARCHIVE_DISK"`
+}
 
 func (c ledgerRun) Run(ctx context.Context) error {
 	return c.run(ctx, "ledger", func(f *config.File, probe *ops.Probe) error {
-		f.Ledger.Ready, f.Ledger.Health = probe.Ready, probe.Health
+		f.Ledger.Ready, f.Ledger.Health, f.Ledger.RequireArchiveDisk = probe.Ready, probe.Health, c.RequireArchiveDisk
 		return ledger.Run(ctx, f.Ledger)
 	})
 }

@@ -82,11 +82,14 @@ func (r restoreResult) Print(w io.Writer) {
 	section(w, "Do not enter these as they are, since the name is now somebody else's", r.Namesakes)
 	section(w, "Do not enter these, since later changes have replaced them", r.Superseded)
 	section(w, "Give these channels new stream keys with `tombola channel rotate-key`, since nobody holds theirs", r.Keyless)
-	held := "Nothing can be withdrawn"
-	if r.Paused {
-		held = "Entries may be missing, so nothing can be broadcast or withdrawn"
+	if r.FinalizedTo > 0 {
+		fmt.Fprintf(w, "\nSome of those changes came after `upgrade finalize`, so the restored ledger is finalized too, at version %d. No earlier release can load it.\n", r.FinalizedTo)
 	}
-	fmt.Fprintf(w, "\nLoad it on every ledger node with `tombola ledger create --from-backup`.\n%s until you run `tombola ledger release`.\n", held)
+	if !r.Whole {
+		fmt.Fprintln(w, "\nEntries may be missing. Enter what is listed, and check your own records, before you resume the ledger.")
+	}
+	fmt.Fprintln(w, "\nLoad it on every ledger node with `tombola ledger create --from-backup`.\n"+
+		"Then nothing can be broadcast until you run `tombola ledger resume`, or withdrawn until you run `tombola ledger release`.")
 }
 
 // timeOfEnd allows for the oldest backups and change logs, which have no dates.
@@ -121,6 +124,37 @@ func frozen(amount uint64) string {
 		return ""
 	}
 	return fmt.Sprintf("until its funds cover %d, which it withdrew before a restore", amount)
+}
+
+type ledgerResume struct{ Access }
+
+type resumeResult struct {
+	// BackupTime is absent if the ledger is released, or was restored before version 8.
+	BackupTime      time.Time `json:"backup_time,omitzero"`
+	WithdrawalsHeld bool      `json:"withdrawals_held"`
+}
+
+func (r resumeResult) Print(w io.Writer) {
+	if !r.WithdrawalsHeld {
+		fmt.Fprintln(w, "The ledger is not paused, and withdrawals are not held.")
+		return
+	}
+	if !r.BackupTime.IsZero() {
+		fmt.Fprintf(w, "The ledger goes on from its backup of %s, which is %s old. If it ran after that, restore again from newer archives.\n",
+			r.BackupTime.Format(time.RFC3339), time.Since(r.BackupTime).Round(time.Second))
+	}
+	fmt.Fprintln(w, "Channels can broadcast. Nothing can be withdrawn until you run `tombola ledger release`.")
+}
+
+func (c ledgerResume) Run(ctx context.Context, w io.Writer) error {
+	return c.asAdmin(ctx, func(ctx context.Context, ledger caller) error {
+		reply, err := ledger.Resume(ctx, &tombolav1.ResumeRequest{})
+		result := resumeResult{WithdrawalsHeld: reply.GetWithdrawalsHeld()}
+		if ms := reply.GetBackupUnixMs(); ms != 0 {
+			result.BackupTime = time.UnixMilli(ms).UTC().Truncate(time.Second)
+		}
+		return c.printOrFail(w, result, err)
+	})
 }
 
 type ledgerRelease struct{ Access }

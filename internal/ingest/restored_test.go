@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
 func TestAClosingPlaylistEndsAChannelWhoseUploaderARestoreHasForgotten(t *testing.T) {
@@ -22,14 +21,16 @@ func TestAClosingPlaylistEndsAChannelWhoseUploaderARestoreHasForgotten(t *testin
 	})
 }
 
-func TestAnUploadThatIsRetriedAfterARestoreIsNotListedAgain(t *testing.T) {
-	const symptom = "the file is listed twice"
-	if knownbug.Fails(t, symptom) {
-		return
-	}
+// No file that is left says whether the lost ledger listed it.
+func TestAnUploadThatIsRetriedAfterARestoreIsListedOnlyOnceMore(t *testing.T) {
 	withUploads(t, func(u *uploads) {
 		sent := u.send(0, 2)
-		u.beside(member{newGroup(u.pipeline), 1}).put(2, piece(2, 2000))
-		assert.Equal(u.t, sent, u.order(), symptom)
+		restored := newGroup(u.pipeline)
+		first, second := u.beside(member{restored, 1}), u.beside(member{restored, 2})
+		for _, gateway := range []*uploads{first, first, second} {
+			gateway.ok(2, piece(2, 2000))
+		}
+		first.ok(3, piece(3, 2000))
+		assert.ElementsMatch(u.t, append(sent, 2, 3), u.order())
 	})
 }

@@ -16,7 +16,7 @@ func (s *service) Inspect(ctx context.Context, r *pb.InspectRequest) (*pb.Inspec
 
 func (s *service) GetNode(context.Context, *pb.GetNodeRequest) (*pb.GetNodeResponse, error) {
 	reply := &pb.GetNodeResponse{Name: s.name, Round: s.machine.Stats().Round, DiskHung: s.node.Status(moneyGroup).Stalled}
-	reply.Archive, reply.Recovering, reply.LoadedAgain = s.describeArchive(), s.node.Recovering(), !reply.DiskHung && s.loadedAgain()
+	reply.Archive, reply.Recovering = s.describeArchive(), s.node.Recovering()
 	if disk := s.fullestDisk(); disk != nil {
 		reply.DiskFreeBytes, reply.DiskTotalBytes = disk.AvailBytes, disk.TotalBytes
 	}
@@ -57,10 +57,6 @@ func (s *service) Backup(ctx context.Context, r *pb.BackupRequest) (*pb.BackupRe
 	}
 	backup, err := s.node.Backup()
 	return &pb.BackupResponse{Backup: backup}, err
-}
-
-func (s *service) ReleaseWithdrawals(ctx context.Context, r *pb.ReleaseWithdrawalsRequest) (*pb.ReleaseWithdrawalsResponse, error) {
-	return change[*pb.ReleaseWithdrawalsResponse](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_ReleaseWithdrawals{ReleaseWithdrawals: r}})
 }
 
 func (s *service) members() *pb.Members {

@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"log/slog"
 	"os"
@@ -35,7 +36,12 @@ func (s *service) openArchive(cfg Config) (err error) {
 		FS: vfs.Default, Dir: cfg.archiveDir(), Node: s.name, Key: archive.NewKey(s.secret), Backups: cfg.ArchiveBackups,
 		Members: s.memberNames, Freeze: s.freeze, Usage: s.recentUsage(),
 	})
+	s.archives = archive.NewQuorum(s.archivingNodes, s.awaitArchiveOf)
 	if s.archiveSharesDisk = !cfg.ArchiveMayShareDisk && isOneDisk(cfg.Dir, cfg.archiveDir()); s.archiveSharesDisk {
+		if cfg.RequireArchiveDisk {
+			return fmt.Errorf("%s is on the same disk as ledger.dir, so one failure would lose both; mount a second disk there, "+
+				"or set ledger.archive_may_share_disk if a tool copies the archive away", cfg.archiveDir())
+		}
 		slog.Warn("the archive is on the disk whose loss it must cover; set ledger.archive to a folder on another", "archive", cfg.archiveDir())
 		archiveSharesDiskGauge.Set(1)
 	}

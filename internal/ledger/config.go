@@ -41,6 +41,8 @@ type Config struct {
 	// SpreadKBS is the KiB of log a second from which a playlist group moves to a leader of its own, or automatic.
 	SpreadKBS int `yaml:"spread_kb_s"`
 
+	// RequireArchiveDisk refuses to start with an archive on the disk of Dir, unless ArchiveMayShareDisk is set. The systemd unit sets it.
+	RequireArchiveDisk bool `yaml:"-"`
 	// Ready, if set, is called once, when every group can first be served.
 	Ready func() `yaml:"-"`
 	// Health, if set, is given a cheap check of whether that still holds.

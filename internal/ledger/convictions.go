@@ -25,18 +25,18 @@ func (s *service) Convict(ctx context.Context, r *pb.ConvictRequest) (*pb.Convic
 			return nil, err
 		}
 		if conviction := s.machine.ConvictedOf(&receipt); conviction != nil {
-			return conviction, s.awaitChangeLog(ctx)
+			return conviction, s.awaitConvictionArchived(ctx)
 		}
 	}
 	return s.convict(ctx, r)
 }
 
-// awaitChangeLog keeps a referee from dropping a verdict whose conviction a restore could lose. A gateway keeps none.
-func (s *service) awaitChangeLog(ctx context.Context) error {
+// awaitConvictionArchived keeps a referee from dropping a verdict whose conviction a restore could lose. A gateway keeps none.
+func (s *service) awaitConvictionArchived(ctx context.Context) error {
 	if peerOf(ctx).Role == proof.RoleGateway {
 		return nil
 	}
-	return s.archive.Await(ctx)
+	return s.awaitArchives(ctx)
 }
 
 func (s *service) convict(ctx context.Context, r *pb.ConvictRequest) (*pb.Conviction, error) {

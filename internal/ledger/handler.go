@@ -85,6 +85,8 @@ var callers = map[string][]proof.Role{
 	api.LedgerServiceGetVersionsProcedure:        admin,
 	api.LedgerServiceRaiseVersionProcedure:       admin,
 	api.LedgerServiceBackupProcedure:             admin,
+	api.LedgerServiceAwaitArchiveProcedure:       {proof.RoleLedger},
+	api.LedgerServiceResumeProcedure:             admin,
 	api.LedgerServiceReleaseWithdrawalsProcedure: admin,
 
 	api.PlaybackServiceCreateSigningKeyProcedure:    owner,

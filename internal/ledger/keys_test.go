@@ -99,6 +99,8 @@ func TestEveryMethodRefusesEveryWrongKey(t *testing.T) {
 		"GetVersions":        {"admin", &pb.GetVersionsRequest{}},
 		"RaiseVersion":       {"admin", &pb.RaiseVersionRequest{}},
 		"Backup":             {"admin", &pb.BackupRequest{}},
+		"AwaitArchive":       {"ledger", &pb.AwaitArchiveRequest{}},
+		"Resume":             {"admin", &pb.ResumeRequest{}},
 		"ReleaseWithdrawals": {"admin", &pb.ReleaseWithdrawalsRequest{}},
 	}
 	require.Len(t, methods, pb.File_tombola_v1_ledger_proto.Services().Get(0).Methods().Len())

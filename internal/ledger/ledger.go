@@ -84,8 +84,13 @@ func run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return fmt.Errorf("ledger.dir: %w", err)
 	}
+	peersFile := cfg.PeersFile(network.Key, s.name)
+	knownPeers, err := peersFile.read()
+	if err != nil {
+		return fmt.Errorf("ledger.archive: %w", err)
+	}
 	node, err := raft.Open(raft.Config{
-		Dir: logDir(cfg.Dir), Identity: id, Network: network, SpreadRate: cfg.spreadRate(),
+		Dir: logDir(cfg.Dir), Identity: id, Network: network, KnownPeers: knownPeers, SpreadRate: cfg.spreadRate(),
 		OtherWrite: func() time.Duration { return s.archive.Status().Waited },
 		Machines:   append([]raft.Machine{machine}, playlists.Machines()...),
 	})
@@ -124,6 +129,7 @@ func run(ctx context.Context, cfg Config) error {
 		go pace.Repeat(ctx, time.Second, func() { node.SetBusy(cpu.Use().Busy) })
 	}
 	go s.archiveNotices(ctx)
+	go s.keepPeersFile(ctx, peersFile)
 	tasks.Go(func() error {
 		s.noteCallers(ctx)
 		return nil

@@ -1,15 +1,20 @@
 package ledger_test
 
 import (
+	"bytes"
+	"context"
 	"os"
+	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger"
 	"github.com/tombola-live/tombola/internal/ledger/money"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
+	"github.com/tombola-live/tombola/internal/raft"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -40,20 +45,53 @@ func grownFromOne(t *testing.T) (_ *network, all []string) {
 	return n, all
 }
 
-// Such a node sees just what a ledger of one sees, which must serve.
+// rollBack stops every node, and gives the first its folder from when it was alone.
+func (n *network) rollBack(keepsArchive bool) (first raft.Member) {
+	first = n.members[0]
+	peersFile := string(n.config(first).PeersFile(n.public.Key, first.Name))
+	n.until(func() bool {
+		text, _ := os.ReadFile(peersFile)
+		return len(strings.Fields(string(text))) == 2
+	})
+	n.stopAll()
+	if keepsArchive { // It is on a second disk.
+		require.NoError(n, os.RemoveAll(n.path("old/archive")))
+		require.NoError(n, os.Rename(n.path(first.Name+"/archive"), n.path("old/archive")))
+	}
+	require.NoError(n, os.RemoveAll(n.path(first.Name)))
+	require.NoError(n, os.Rename(n.path("old"), n.path(first.Name)))
+	return first
+}
+
+func (n *network) ownerOfAcme() []byte {
+	return must(n.admin.GetAccount(n.ctx, &pb.GetAccountRequest{Account: "acme"})).Owner
+}
+
 func TestANodeWithADiskAndANetworkFileFromWhenItWasAloneConfirmsNothing(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "the old disk confirmed a change") {
-		return
-	}
 	n, _ := grownFromOne(t)
-	first := n.members[0]
-	n.stopAll()
-	require.NoError(t, os.RemoveAll(n.path(first.Name)))
-	require.NoError(t, os.Rename(n.path("old"), n.path(first.Name)))
-	n.start(first)
-	_, err := n.admin.CreateAccount(n.ctx, &pb.CreateAccountRequest{Name: "acme", Owner: bytesOf(n.incarnation.Key())})
+	first := n.rollBack(true)
+	ready := n.launch(first)
+	ctx, cancel := context.WithTimeout(n.ctx, 3*time.Second) // A node that is alone serves after half a second.
+	defer cancel()
+	_, err := n.admin.CreateAccount(ctx, &pb.CreateAccountRequest{Name: "acme", Owner: bytesOf(n.incarnation.Key())})
 	require.Error(t, err, "the old disk confirmed a change")
+
+	n.start(n.members[1:]...)
+	n.await(ready)
+	require.Equal(t, bytesOf(n.admin.Key()), n.ownerOfAcme())
+}
+
+// With its archive as old, the node sees just what a ledger of one sees, which must serve.
+func TestAWholeMachineFromWhenItWasAloneServesOnlyUntilItMeetsTheOthersAndUndoesNothingOfTheirs(t *testing.T) {
+	t.Parallel()
+	n, _ := grownFromOne(t)
+	n.start(n.rollBack(false))
+	must(n.admin.CreateAccount(n.ctx, &pb.CreateAccountRequest{Name: "acme", Owner: bytesOf(n.incarnation.Key())}))
+
+	n.start(n.members[1:]...)
+	n.until(func() bool { return bytes.Equal(n.ownerOfAcme(), bytesOf(n.admin.Key())) })
+	require.Len(t, must(filepath.Glob(n.path(n.members[0].Name+"/log.outgrown-*"))), 1, "what it confirmed alone is kept aside")
 }
 
 func TestANodeWithADiskFromWhenItWasAloneCopiesTheOthers(t *testing.T) {

@@ -36,7 +36,7 @@ func requireArchivesReplay(t *testing.T, n *network) {
 			FS: vfs.Default, Network: n.secret.Signer, Paths: []string{n.path(folder)}, Reached: func(m *money.Machine) { got = m.Snapshot() },
 		}))
 		require.True(t, bytes.Equal(must(os.ReadFile(n.path(state))), got), folder)
-		require.False(t, out.Paused)
+		require.True(t, out.Whole)
 	}
 }
 

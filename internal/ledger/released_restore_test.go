@@ -36,7 +36,7 @@ func (n *network) requireInspection() *pb.InspectResponse {
 	want.Round, want.RoundUnixMs, want.Gateways[0].Absent = got.Round, got.RoundUnixMs, got.Gateways[0].Absent
 	want.Fund = &pb.Fund{Limits: got.Fund.Limits}
 	if got.WithdrawalsHeld {
-		want.RestoredUnixMs, want.WithdrawalsHeld = got.RestoredUnixMs, true
+		want.RestoredUnixMs, want.WithdrawalsHeld, want.Paused = got.RestoredUnixMs, true, true
 	}
 	require.Equal(n, prototext.Format(&want), prototext.Format(got))
 	return got
@@ -103,7 +103,7 @@ func TestTheBackupsAndChangeLogsOfTheLastReleaseRestore(t *testing.T) {
 			n := released(t, "0855db6f-restores")
 			out := n.importLogs(c.files...)
 			require.Len(t, out.Namesakes, c.namesakes)
-			require.Equal(t, c.namesakes > 0, out.Paused, out.Warnings)
+			require.Equal(t, c.namesakes == 0, out.Whole, out.Warnings)
 			want := &pb.InspectResponse{}
 			require.NoError(t, protojson.Unmarshal(must(os.ReadFile(n.path(c.want))), want))
 			got := must(n.admin.Inspect(n.ctx, &pb.InspectRequest{Channels: true}))
@@ -130,7 +130,7 @@ func TestReleasedChangeLogsAreRedone(t *testing.T) {
 	require.Len(t, out.Warnings, 2)
 	require.Contains(t, out.Warnings[0], `refused (there is no channel "unused")`)
 	require.Contains(t, out.Warnings[1], "operator op is short by 500")
-	require.True(t, out.Paused)
+	require.False(t, out.Whole)
 	n.release()
 	must(n.gateway.Redeem(n.ctx, &pb.RedeemRequest{Ticket: must(os.ReadFile(n.path("unclaimed.ticket")))}))
 	all := must(n.admin.Inspect(n.ctx, &pb.InspectRequest{Channels: true}))
@@ -150,7 +150,7 @@ func TestAReleasedChangeLogIsNotRedonePastAHole(t *testing.T) {
 	})
 	require.NoError(t, os.WriteFile(n.path("holed.jsonl"), []byte(strings.Join(lines, "")), 0o600))
 	out := n.importLogs("early.backup", "holed.jsonl")
-	require.True(t, out.Paused)
+	require.False(t, out.Whole)
 	require.Equal(t, []uint64{2, 59}, []uint64{out.Replayed, out.LeftOut})
 	require.Len(t, out.Warnings, 3, "the hole, and the two payouts after it")
 	require.Len(t, out.EnterAgain, 2, "a channel and a stream key")

@@ -141,6 +141,7 @@ func (n *network) requireReleasedMoney() {
 	// Rounds go on, and in them the gateway is missed.
 	want.Round, want.Gateways[0].Absent = got.Round, got.Gateways[0].Absent
 	want.RoundUnixMs, want.RestoredUnixMs, want.WithdrawalsHeld = got.RoundUnixMs, got.RestoredUnixMs, got.RestoredUnixMs != want.RestoredUnixMs
+	want.Paused = want.WithdrawalsHeld
 	for i, a := range want.Accounts {
 		if a.Suspended { // The first new command counts its suspension.
 			a.Ends = got.Accounts[i].Ends

@@ -1,46 +1,41 @@
 package ledger_test
 
 import (
-	"os"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
-	"github.com/tombola-live/tombola/internal/ledger"
-	"github.com/tombola-live/tombola/internal/raft"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
-func TestOneMachineThatHasLoadedABackupBeforeIsEnoughToPause(t *testing.T) {
+func (n *network) isPaused() bool { return must(n.admin.Sync(n.ctx, &pb.SyncRequest{})).Paused }
+
+func TestEveryLoadOnNewMachinesStartsPaused(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t)
 	n.stopAll()
 	backup := n.replay("ledger-?")
-	for _, survivor := range slices.Repeat(n.members, 2) { // Any may lead.
+	for _, suffix := range []string{".lost", ".lost-again"} {
+		n.restore(backup, suffix)
+		require.True(t, n.isPaused())
+		require.Regexp(t, `its backup of 20\d\d-.*\nChannels can broadcast`, n.run("resume"))
 		n.stopAll()
-		path := t.TempDir() + "/restored.backup"
-		require.NoError(t, os.WriteFile(path, backup, 0o600))
-		for _, m := range append([]raft.Member{survivor}, n.members...) {
-			require.NoError(t, os.RemoveAll(n.path(m.Name)))
-			require.NoError(t, ledger.RestoreFile(n.path(m.Name), m.Name, n.members, path))
-		}
 		n.start(n.members...)
-		require.True(t, must(n.gateway.Sync(n.ctx, &pb.SyncRequest{})).Paused)
+		require.False(t, n.isPaused())
+		require.True(t, must(n.admin.Inspect(n.ctx, &pb.InspectRequest{})).WithdrawalsHeld)
 	}
 }
 
-func TestASecondLoadOnNewMachinesAloneStartsPaused(t *testing.T) {
+// That release's own load of this file was not paused.
+func TestABackupThatTheLastReleaseRestoredStartsPaused(t *testing.T) {
 	t.Parallel()
-	const symptom = "nothing tells it from a first load"
-	if knownbug.Fails(t, symptom) {
-		return
-	}
-	n := newNetwork(t)
-	n.stopAll()
-	backup := n.replay("ledger-?")
-	n.restore(backup, ".lost")
-	n.restore(backup, ".lost-again")
-	require.True(t, must(n.gateway.Sync(n.ctx, &pb.SyncRequest{})).Paused, symptom)
+	n := released(t, "6ed46092")
+	n.restoreReleased("restored.backup")
+	n.start(n.members...)
+	require.True(t, n.isPaused())
+	status, said := n.try("resume")
+	require.Equal(t, 1, status)
+	require.Regexp(t, "upgrade finalize.*ledger release", said)
+	n.release()
+	require.False(t, n.isPaused())
 }

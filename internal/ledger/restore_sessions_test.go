@@ -10,7 +10,6 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -47,13 +46,9 @@ func TestARecordedConnectionOrStartIsRefusedAfterARestore(t *testing.T) {
 	require.NoError(t, push(4))
 }
 
-// So it is for a session in a hole, in the ledger's last quarter second, or from when f416694f wrote the archive.
-func TestARecordedConnectionIsRefusedAfterARestoreThoughNoArchiveHasIt(t *testing.T) {
+// Nothing that is left tells the first replay from a new connection.
+func TestARecordedConnectionThatNoArchiveHasIsTakenOnlyOnceAfterARestore(t *testing.T) {
 	t.Parallel()
-	const symptom = "the replay is taken"
-	if knownbug.Fails(t, symptom) {
-		return
-	}
 	n := newNetwork(t)
 	must(n.owner.CreateChannel(n.ctx, &pb.CreateChannelRequest{Name: "news", Account: "acme", StreamKeyHash: make([]byte, 32)}))
 	shake := func(connection uint64) error {
@@ -64,5 +59,9 @@ func TestARecordedConnectionIsRefusedAfterARestoreThoughNoArchiveHasIt(t *testin
 	n.start(n.members...)
 	require.NoError(t, shake(7))
 	n.restore(backup, ".lost")
-	require.ErrorIs(t, shake(8), playview.ErrReplayed, symptom)
+	require.NoError(t, shake(8))
+	require.ErrorIs(t, shake(9), playview.ErrReplayed)
+	n.stopAll()
+	n.restore(n.replay("ledger-?"), ".lost-again")
+	require.ErrorIs(t, shake(10), playview.ErrReplayed)
 }

@@ -121,7 +121,7 @@ func TestARestorePaysNothingTwiceAndForgetsNoRevocation(t *testing.T) {
 
 func second[T any](_ T, err error) error { return err }
 
-// No change is confirmed that the leader's archive lacks. A node whose archive fails hands on the lead, and later mends its archive.
+// A node whose archive fails hands on the lead, and later mends its archive.
 func TestANodeWhoseArchiveFailsGoesOnAndLosesNothing(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t)
@@ -174,22 +174,6 @@ func TestAnOwnerCannotFillTheArchive(t *testing.T) {
 	}
 	require.ErrorContains(t, callers.Wait(), "may change settings 2 times a second")
 	require.NoError(t, set(n.admin, 1), "staff are not held up")
-}
-
-func TestAReplaysOutcomeThatIsLoadedASecondTimeStartsPaused(t *testing.T) {
-	t.Parallel()
-	n := newNetwork(t)
-	n.stopAll()
-	require.NoError(t, os.WriteFile(n.path("restored.backup"), n.replay("ledger-?"), 0o600))
-	for _, again := range []bool{false, true} {
-		n.stopAll()
-		for _, m := range n.members {
-			require.NoError(t, os.RemoveAll(n.path(m.Name)))
-			require.NoError(t, ledger.RestoreFile(n.path(m.Name), m.Name, n.members, n.path("restored.backup")))
-		}
-		n.start(n.members...)
-		require.Equal(t, again, must(n.gateway.Sync(n.ctx, &pb.SyncRequest{})).Paused)
-	}
 }
 
 // Open disputes lie beside the evidence, and are lost with it.

@@ -68,6 +68,7 @@ var keyChecks = map[string]keyCheck{
 	api.LedgerServiceRedeemProcedure:             byLeadersList,
 	api.LedgerServiceWithdrawOutputProcedure:     byLeadersList,
 	api.LedgerServiceKeepEvidenceProcedure:       byLeadersList,
+	api.LedgerServiceAwaitArchiveProcedure:       byLeadersList,
 	api.LedgerServiceGetEvidenceProcedure:        byLeadersList,
 	api.LibraryServiceAnnounceRecordingProcedure: byLeadersList,
 	api.LibraryServiceConfirmWithdrawalProcedure: byLeadersList,

@@ -53,9 +53,10 @@ func runRounds(ctx context.Context, machine *money.Machine, propose func(context
 }
 
 func (s *service) proposeRound(ctx context.Context, draw *pb.Draw) {
-	if !s.node.Status(moneyGroup).Leading || s.pauseIfLoadedAgain(ctx) != nil {
+	if !s.node.Status(moneyGroup).Leading {
 		return
 	}
+	go func() { _ = s.awaitArchives(ctx) }() // A later draw then unlocks what most have. Each node reports its own archive's failure.
 	length := time.Duration(s.machine.Stats().RoundMs) * time.Millisecond
 	for began := time.Now(); s.voids.holds(draw.Round, length) && time.Since(began) < maxVoidWait; {
 		if !pace.Sleep(ctx, voidPoll) {
@@ -66,7 +67,7 @@ func (s *service) proposeRound(ctx context.Context, draw *pb.Draw) {
 	known := s.hasDisputes()
 	accused := s.disputes.Accused()
 	draw.Accused = s.machine.Retiring(func(worker proof.Key) bool { return !known || accused[worker] })
-	cmd := &moneyv1.Command{UnarchivedFrom: s.archive.Status().Saved + 1, Change: &moneyv1.Command_Draw{Draw: draw}}
+	cmd := &moneyv1.Command{UnarchivedFrom: s.archives.Saved() + 1, Change: &moneyv1.Command_Draw{Draw: draw}}
 	if _, err := s.propose(ctx, cmd); err != nil {
 		slog.Debug("round not drawn", "round", draw.Round, "error", err)
 	}

@@ -42,6 +42,7 @@ type service struct {
 	evidenceRecordsDue chan chan struct{}
 	disputes           *disputes.Store
 	archive            *archive.Writer
+	archives           *archive.Quorum
 	controls           *controlForwarder
 	port               *transport.Server
 	voids              voidWait
@@ -167,7 +168,7 @@ func change[Reply proto.Message](ctx context.Context, s *service, cmd *moneyv1.C
 	s.edits.ended(edit, true, err)
 	// Nobody is told of a change that a restore could lose. A gateway is told of none, and must not wait for a second disk.
 	if err == nil && cmd.Caller.Gateway == "" {
-		err = s.archive.Await(ctx)
+		err = s.awaitArchives(ctx)
 	}
 	reply, _ = message.(Reply)
 	return reply, err

@@ -43,6 +43,8 @@ type Config struct {
 	Dir      string
 	Identity *identity.Identity
 	Network  *identity.Network
+	// KnownPeers has the addresses of the other members, from a record outside Dir. If Dir says that the node is alone, it first asks them.
+	KnownPeers []string
 	// Machines has one for each group, in its initial state.
 	Machines []Machine
 	// OnLeader, if set, is called between a group's commands when Status.Leading changes.
@@ -250,7 +252,11 @@ func (n *Node) contact(ctx context.Context) {
 			return
 		}
 		var names []string
-		for _, address := range n.cfg.Network.Nodes() {
+		expected := n.cfg.Network.Nodes()
+		if members := c.Members(); len(members) == 1 && members[0].Name == n.name {
+			expected = slices.Concat(expected, n.cfg.KnownPeers)
+		}
+		for _, address := range expected {
 			if addresses[address] = true; !slices.Contains(c.Members(), Member{Name: n.name, Address: address}) {
 				names = append(names, n.links.nameAt(address))
 			}
@@ -269,7 +275,8 @@ func (n *Node) reportRecovery() {
 		switch {
 		case c.Recovered():
 		case len(members) == 1 && members[0].Name == n.name:
-			slog.Warn("this ledger node's folder says that it is the only one, but its network file names others; start them, or take them out of the file if they were removed",
+			slog.Warn("this ledger node's folder says that it is the only one, but its network file, or the .peers file in its archive, names others; "+
+				"start them, or take them out of those files if they were removed",
 				"node", n.name, "waiting_for", c.Unanswered())
 		case len(members) == 0:
 			slog.Warn("this ledger node's folder is empty, and it has reached too few nodes with one ledger; start the others, or create the cluster", "node", n.name)

@@ -2399,7 +2399,7 @@ type SyncResponse struct {
 	RestoredUnixMs int64 `protobuf:"varint,10,opt,name=restored_unix_ms,json=restoredUnixMs,proto3" json:"restored_unix_ms,omitempty"`
 	// As in PollResponse.
 	LifeUnixMs int64 `protobuf:"varint,11,opt,name=life_unix_ms,json=lifeUnixMs,proto3" json:"life_unix_ms,omitempty"`
-	// The ledger has been restored, and not yet released.
+	// The ledger has been restored, and staff have neither resumed nor released it.
 	Paused  bool      `protobuf:"varint,12,opt,name=paused,proto3" json:"paused,omitempty"`
 	Revoked []*Holder `protobuf:"bytes,40,rep,name=revoked,proto3" json:"revoked,omitempty"`
 	// Only the channels that were named are here: too many have changed, or a deletion since that version is forgotten.
@@ -3169,7 +3169,11 @@ type InspectResponse struct {
 	// Those with a role, gateways aside, that have asked for a change since version 7.
 	Callers []*Holder `protobuf:"bytes,130,rep,name=callers,proto3" json:"callers,omitempty"`
 	// With books: the orders that make up the accounts' arrears, each in a request of its own.
-	Arrears       []*BuyBooksRequest `protobuf:"bytes,190,rep,name=arrears,proto3" json:"arrears,omitempty"`
+	Arrears []*BuyBooksRequest `protobuf:"bytes,190,rep,name=arrears,proto3" json:"arrears,omitempty"`
+	// As in SyncResponse.
+	Paused bool `protobuf:"varint,17,opt,name=paused,proto3" json:"paused,omitempty"`
+	// While withdrawals are held: the date of the state that was restored. It is 0 if that was before version 8.
+	BackupUnixMs  int64 `protobuf:"varint,18,opt,name=backup_unix_ms,json=backupUnixMs,proto3" json:"backup_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3356,6 +3360,20 @@ func (x *InspectResponse) GetArrears() []*BuyBooksRequest {
 		return x.Arrears
 	}
 	return nil
+}
+
+func (x *InspectResponse) GetPaused() bool {
+	if x != nil {
+		return x.Paused
+	}
+	return false
+}
+
+func (x *InspectResponse) GetBackupUnixMs() int64 {
+	if x != nil {
+		return x.BackupUnixMs
+	}
+	return 0
 }
 
 type ApproveEngineRequest struct {
@@ -4577,6 +4595,184 @@ func (*ReleaseWithdrawalsResponse) Descriptor() ([]byte, []int) {
 	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{59}
 }
 
+type ResumeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResumeRequest) Reset() {
+	*x = ResumeRequest{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[60]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResumeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResumeRequest) ProtoMessage() {}
+
+func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[60]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResumeRequest.ProtoReflect.Descriptor instead.
+func (*ResumeRequest) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{60}
+}
+
+type ResumeResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These are as in InspectResponse.
+	WithdrawalsHeld bool  `protobuf:"varint,1,opt,name=withdrawals_held,json=withdrawalsHeld,proto3" json:"withdrawals_held,omitempty"`
+	BackupUnixMs    int64 `protobuf:"varint,2,opt,name=backup_unix_ms,json=backupUnixMs,proto3" json:"backup_unix_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ResumeResponse) Reset() {
+	*x = ResumeResponse{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[61]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResumeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResumeResponse) ProtoMessage() {}
+
+func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[61]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResumeResponse.ProtoReflect.Descriptor instead.
+func (*ResumeResponse) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{61}
+}
+
+func (x *ResumeResponse) GetWithdrawalsHeld() bool {
+	if x != nil {
+		return x.WithdrawalsHeld
+	}
+	return false
+}
+
+func (x *ResumeResponse) GetBackupUnixMs() int64 {
+	if x != nil {
+		return x.BackupUnixMs
+	}
+	return 0
+}
+
+// The entry is named as in the money group's Mark.
+type AwaitArchiveRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Count         uint64                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	Leadership    uint64                 `protobuf:"fixed64,2,opt,name=leadership,proto3" json:"leadership,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AwaitArchiveRequest) Reset() {
+	*x = AwaitArchiveRequest{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[62]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AwaitArchiveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AwaitArchiveRequest) ProtoMessage() {}
+
+func (x *AwaitArchiveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[62]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AwaitArchiveRequest.ProtoReflect.Descriptor instead.
+func (*AwaitArchiveRequest) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{62}
+}
+
+func (x *AwaitArchiveRequest) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *AwaitArchiveRequest) GetLeadership() uint64 {
+	if x != nil {
+		return x.Leadership
+	}
+	return 0
+}
+
+type AwaitArchiveResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AwaitArchiveResponse) Reset() {
+	*x = AwaitArchiveResponse{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[63]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AwaitArchiveResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AwaitArchiveResponse) ProtoMessage() {}
+
+func (x *AwaitArchiveResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[63]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AwaitArchiveResponse.ProtoReflect.Descriptor instead.
+func (*AwaitArchiveResponse) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{63}
+}
+
 type ListRevokedRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -4585,7 +4781,7 @@ type ListRevokedRequest struct {
 
 func (x *ListRevokedRequest) Reset() {
 	*x = ListRevokedRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[60]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4597,7 +4793,7 @@ func (x *ListRevokedRequest) String() string {
 func (*ListRevokedRequest) ProtoMessage() {}
 
 func (x *ListRevokedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[60]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4610,7 +4806,7 @@ func (x *ListRevokedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevokedRequest.ProtoReflect.Descriptor instead.
 func (*ListRevokedRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{60}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{64}
 }
 
 type ListRevokedResponse struct {
@@ -4622,7 +4818,7 @@ type ListRevokedResponse struct {
 
 func (x *ListRevokedResponse) Reset() {
 	*x = ListRevokedResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[61]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4634,7 +4830,7 @@ func (x *ListRevokedResponse) String() string {
 func (*ListRevokedResponse) ProtoMessage() {}
 
 func (x *ListRevokedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[61]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4647,7 +4843,7 @@ func (x *ListRevokedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevokedResponse.ProtoReflect.Descriptor instead.
 func (*ListRevokedResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{61}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ListRevokedResponse) GetRevoked() []*Holder {
@@ -4665,7 +4861,7 @@ type GetNodeRequest struct {
 
 func (x *GetNodeRequest) Reset() {
 	*x = GetNodeRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[62]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4677,7 +4873,7 @@ func (x *GetNodeRequest) String() string {
 func (*GetNodeRequest) ProtoMessage() {}
 
 func (x *GetNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[62]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4690,7 +4886,7 @@ func (x *GetNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{62}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{66}
 }
 
 type GetNodeResponse struct {
@@ -4711,8 +4907,6 @@ type GetNodeResponse struct {
 	Archive         *GetNodeResponse_Archive `protobuf:"bytes,20,opt,name=archive,proto3" json:"archive,omitempty"`
 	// It has started, and has yet to hear from its peers what its disk may have lost.
 	Recovering bool `protobuf:"varint,70,opt,name=recovering,proto3" json:"recovering,omitempty"`
-	// Its folder was made from a backup that its machine had loaded before.
-	LoadedAgain bool `protobuf:"varint,71,opt,name=loaded_again,json=loadedAgain,proto3" json:"loaded_again,omitempty"`
 	// Where it runs, from its settings. Both may be empty.
 	Zone          string `protobuf:"bytes,30,opt,name=zone,proto3" json:"zone,omitempty"`
 	Region        string `protobuf:"bytes,31,opt,name=region,proto3" json:"region,omitempty"`
@@ -4722,7 +4916,7 @@ type GetNodeResponse struct {
 
 func (x *GetNodeResponse) Reset() {
 	*x = GetNodeResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[63]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4734,7 +4928,7 @@ func (x *GetNodeResponse) String() string {
 func (*GetNodeResponse) ProtoMessage() {}
 
 func (x *GetNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[63]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4747,7 +4941,7 @@ func (x *GetNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeResponse.ProtoReflect.Descriptor instead.
 func (*GetNodeResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{63}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *GetNodeResponse) GetName() string {
@@ -4820,13 +5014,6 @@ func (x *GetNodeResponse) GetRecovering() bool {
 	return false
 }
 
-func (x *GetNodeResponse) GetLoadedAgain() bool {
-	if x != nil {
-		return x.LoadedAgain
-	}
-	return false
-}
-
 func (x *GetNodeResponse) GetZone() string {
 	if x != nil {
 		return x.Zone
@@ -4849,7 +5036,7 @@ type GetVersionsRequest struct {
 
 func (x *GetVersionsRequest) Reset() {
 	*x = GetVersionsRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[64]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4861,7 +5048,7 @@ func (x *GetVersionsRequest) String() string {
 func (*GetVersionsRequest) ProtoMessage() {}
 
 func (x *GetVersionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[64]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4874,7 +5061,7 @@ func (x *GetVersionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVersionsRequest.ProtoReflect.Descriptor instead.
 func (*GetVersionsRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{64}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{68}
 }
 
 type RaiseVersionRequest struct {
@@ -4886,7 +5073,7 @@ type RaiseVersionRequest struct {
 
 func (x *RaiseVersionRequest) Reset() {
 	*x = RaiseVersionRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[65]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4898,7 +5085,7 @@ func (x *RaiseVersionRequest) String() string {
 func (*RaiseVersionRequest) ProtoMessage() {}
 
 func (x *RaiseVersionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[65]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4911,7 +5098,7 @@ func (x *RaiseVersionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseVersionRequest.ProtoReflect.Descriptor instead.
 func (*RaiseVersionRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{65}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *RaiseVersionRequest) GetVersion() uint32 {
@@ -4933,7 +5120,7 @@ type Versions struct {
 
 func (x *Versions) Reset() {
 	*x = Versions{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[66]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4945,7 +5132,7 @@ func (x *Versions) String() string {
 func (*Versions) ProtoMessage() {}
 
 func (x *Versions) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[66]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4958,7 +5145,7 @@ func (x *Versions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Versions.ProtoReflect.Descriptor instead.
 func (*Versions) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{66}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Versions) GetActive() uint32 {
@@ -4988,7 +5175,7 @@ type Activity_Usage struct {
 
 func (x *Activity_Usage) Reset() {
 	*x = Activity_Usage{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[67]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5000,7 +5187,7 @@ func (x *Activity_Usage) String() string {
 func (*Activity_Usage) ProtoMessage() {}
 
 func (x *Activity_Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[67]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5062,7 +5249,7 @@ type BuyBooksRequest_Order struct {
 
 func (x *BuyBooksRequest_Order) Reset() {
 	*x = BuyBooksRequest_Order{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[68]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5074,7 +5261,7 @@ func (x *BuyBooksRequest_Order) String() string {
 func (*BuyBooksRequest_Order) ProtoMessage() {}
 
 func (x *BuyBooksRequest_Order) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[68]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5180,7 +5367,7 @@ type BuyBooksResponse_Sale struct {
 
 func (x *BuyBooksResponse_Sale) Reset() {
 	*x = BuyBooksResponse_Sale{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[69]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5192,7 +5379,7 @@ func (x *BuyBooksResponse_Sale) String() string {
 func (*BuyBooksResponse_Sale) ProtoMessage() {}
 
 func (x *BuyBooksResponse_Sale) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[69]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5261,7 +5448,7 @@ type BuyBooksResponse_Balance struct {
 
 func (x *BuyBooksResponse_Balance) Reset() {
 	*x = BuyBooksResponse_Balance{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[70]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5273,7 +5460,7 @@ func (x *BuyBooksResponse_Balance) String() string {
 func (*BuyBooksResponse_Balance) ProtoMessage() {}
 
 func (x *BuyBooksResponse_Balance) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[70]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5314,7 +5501,7 @@ type ReportRequest_Voids struct {
 
 func (x *ReportRequest_Voids) Reset() {
 	*x = ReportRequest_Voids{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[71]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5326,7 +5513,7 @@ func (x *ReportRequest_Voids) String() string {
 func (*ReportRequest_Voids) ProtoMessage() {}
 
 func (x *ReportRequest_Voids) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[71]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5367,7 +5554,7 @@ type ReportRequest_Passed struct {
 
 func (x *ReportRequest_Passed) Reset() {
 	*x = ReportRequest_Passed{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[72]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5379,7 +5566,7 @@ func (x *ReportRequest_Passed) String() string {
 func (*ReportRequest_Passed) ProtoMessage() {}
 
 func (x *ReportRequest_Passed) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[72]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5420,7 +5607,7 @@ type ReportRequest_WorkerTally struct {
 
 func (x *ReportRequest_WorkerTally) Reset() {
 	*x = ReportRequest_WorkerTally{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[73]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5432,7 +5619,7 @@ func (x *ReportRequest_WorkerTally) String() string {
 func (*ReportRequest_WorkerTally) ProtoMessage() {}
 
 func (x *ReportRequest_WorkerTally) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[73]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5474,7 +5661,7 @@ type Change_Payout struct {
 
 func (x *Change_Payout) Reset() {
 	*x = Change_Payout{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[75]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5486,7 +5673,7 @@ func (x *Change_Payout) String() string {
 func (*Change_Payout) ProtoMessage() {}
 
 func (x *Change_Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[75]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5543,7 +5730,7 @@ type Change_Edit struct {
 
 func (x *Change_Edit) Reset() {
 	*x = Change_Edit{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[76]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5555,7 +5742,7 @@ func (x *Change_Edit) String() string {
 func (*Change_Edit) ProtoMessage() {}
 
 func (x *Change_Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[76]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5659,7 +5846,7 @@ type Change_Prize struct {
 
 func (x *Change_Prize) Reset() {
 	*x = Change_Prize{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[77]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5671,7 +5858,7 @@ func (x *Change_Prize) String() string {
 func (*Change_Prize) ProtoMessage() {}
 
 func (x *Change_Prize) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[77]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5756,7 +5943,7 @@ type Change_HeldPrize struct {
 
 func (x *Change_HeldPrize) Reset() {
 	*x = Change_HeldPrize{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[78]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5768,7 +5955,7 @@ func (x *Change_HeldPrize) String() string {
 func (*Change_HeldPrize) ProtoMessage() {}
 
 func (x *Change_HeldPrize) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[78]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5816,7 +6003,7 @@ type Change_Convict struct {
 
 func (x *Change_Convict) Reset() {
 	*x = Change_Convict{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[79]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5828,7 +6015,7 @@ func (x *Change_Convict) String() string {
 func (*Change_Convict) ProtoMessage() {}
 
 func (x *Change_Convict) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[79]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5871,7 +6058,7 @@ type Change_Work struct {
 
 func (x *Change_Work) Reset() {
 	*x = Change_Work{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[80]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5883,7 +6070,7 @@ func (x *Change_Work) String() string {
 func (*Change_Work) ProtoMessage() {}
 
 func (x *Change_Work) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[80]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5931,7 +6118,7 @@ type Change_Lives struct {
 
 func (x *Change_Lives) Reset() {
 	*x = Change_Lives{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[81]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5943,7 +6130,7 @@ func (x *Change_Lives) String() string {
 func (*Change_Lives) ProtoMessage() {}
 
 func (x *Change_Lives) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[81]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5984,7 +6171,7 @@ type Life_Gap struct {
 
 func (x *Life_Gap) Reset() {
 	*x = Life_Gap{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[83]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5996,7 +6183,7 @@ func (x *Life_Gap) String() string {
 func (*Life_Gap) ProtoMessage() {}
 
 func (x *Life_Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[83]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6037,7 +6224,7 @@ type RedoResponse_Refusal struct {
 
 func (x *RedoResponse_Refusal) Reset() {
 	*x = RedoResponse_Refusal{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[84]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6049,7 +6236,7 @@ func (x *RedoResponse_Refusal) String() string {
 func (*RedoResponse_Refusal) ProtoMessage() {}
 
 func (x *RedoResponse_Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[84]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6094,7 +6281,7 @@ type GetNodeResponse_Group struct {
 
 func (x *GetNodeResponse_Group) Reset() {
 	*x = GetNodeResponse_Group{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[87]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6106,7 +6293,7 @@ func (x *GetNodeResponse_Group) String() string {
 func (*GetNodeResponse_Group) ProtoMessage() {}
 
 func (x *GetNodeResponse_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[87]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6119,7 +6306,7 @@ func (x *GetNodeResponse_Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeResponse_Group.ProtoReflect.Descriptor instead.
 func (*GetNodeResponse_Group) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{63, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{67, 0}
 }
 
 func (x *GetNodeResponse_Group) GetId() uint32 {
@@ -6171,7 +6358,7 @@ type GetNodeResponse_Archive struct {
 
 func (x *GetNodeResponse_Archive) Reset() {
 	*x = GetNodeResponse_Archive{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[88]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6183,7 +6370,7 @@ func (x *GetNodeResponse_Archive) String() string {
 func (*GetNodeResponse_Archive) ProtoMessage() {}
 
 func (x *GetNodeResponse_Archive) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[88]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6196,7 +6383,7 @@ func (x *GetNodeResponse_Archive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeResponse_Archive.ProtoReflect.Descriptor instead.
 func (*GetNodeResponse_Archive) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{63, 1}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{67, 1}
 }
 
 func (x *GetNodeResponse_Archive) GetSharesDisk() bool {
@@ -6238,7 +6425,7 @@ type Versions_Node struct {
 
 func (x *Versions_Node) Reset() {
 	*x = Versions_Node{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[89]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6250,7 +6437,7 @@ func (x *Versions_Node) String() string {
 func (*Versions_Node) ProtoMessage() {}
 
 func (x *Versions_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[89]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6263,7 +6450,7 @@ func (x *Versions_Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Versions_Node.ProtoReflect.Descriptor instead.
 func (*Versions_Node) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{66, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{70, 0}
 }
 
 func (x *Versions_Node) GetRole() string {
@@ -6614,7 +6801,7 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x0eInspectRequest\x12\x14\n" +
 	"\x05books\x18\x01 \x01(\bR\x05books\x12\x1a\n" +
 	"\bchannels\x18\x02 \x01(\bR\bchannels\x12%\n" +
-	"\x0egateways_heard\x18F \x01(\bR\rgatewaysHeard\"\xa6\b\n" +
+	"\x0egateways_heard\x18F \x01(\bR\rgatewaysHeard\"\xe4\b\n" +
 	"\x0fInspectResponse\x12'\n" +
 	"\x05rules\x18\x01 \x01(\v2\x11.tombola.v1.RulesR\x05rules\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12/\n" +
@@ -6638,7 +6825,9 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x0egateways_heard\x18F \x03(\v2..tombola.v1.InspectResponse.GatewaysHeardEntryR\rgatewaysHeard\x12,\n" +
 	"\aingests\x18n \x03(\v2\x12.tombola.v1.IngestR\aingests\x12-\n" +
 	"\acallers\x18\x82\x01 \x03(\v2\x12.tombola.v1.HolderR\acallers\x126\n" +
-	"\aarrears\x18\xbe\x01 \x03(\v2\x1b.tombola.v1.BuyBooksRequestR\aarrears\x1a@\n" +
+	"\aarrears\x18\xbe\x01 \x03(\v2\x1b.tombola.v1.BuyBooksRequestR\aarrears\x12\x16\n" +
+	"\x06paused\x18\x11 \x01(\bR\x06paused\x12$\n" +
+	"\x0ebackup_unix_ms\x18\x12 \x01(\x03R\fbackupUnixMs\x1a@\n" +
 	"\x12GatewaysHeardEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"g\n" +
@@ -6775,11 +6964,21 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x04time\x18\x02 \x01(\tR\x04time\"A\n" +
 	"\x19ReleaseWithdrawalsRequest\x12$\n" +
 	"\x0eonly_if_redone\x18\x01 \x01(\bR\fonlyIfRedone\"\x1c\n" +
-	"\x1aReleaseWithdrawalsResponse\"\x14\n" +
+	"\x1aReleaseWithdrawalsResponse\"\x0f\n" +
+	"\rResumeRequest\"a\n" +
+	"\x0eResumeResponse\x12)\n" +
+	"\x10withdrawals_held\x18\x01 \x01(\bR\x0fwithdrawalsHeld\x12$\n" +
+	"\x0ebackup_unix_ms\x18\x02 \x01(\x03R\fbackupUnixMs\"K\n" +
+	"\x13AwaitArchiveRequest\x12\x14\n" +
+	"\x05count\x18\x01 \x01(\x04R\x05count\x12\x1e\n" +
+	"\n" +
+	"leadership\x18\x02 \x01(\x06R\n" +
+	"leadership\"\x16\n" +
+	"\x14AwaitArchiveResponse\"\x14\n" +
 	"\x12ListRevokedRequest\"C\n" +
 	"\x13ListRevokedResponse\x12,\n" +
 	"\arevoked\x18\x01 \x03(\v2\x12.tombola.v1.HolderR\arevoked\"\x10\n" +
-	"\x0eGetNodeRequest\"\xe8\x05\n" +
+	"\x0eGetNodeRequest\"\xcb\x05\n" +
 	"\x0fGetNodeResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x129\n" +
 	"\x06groups\x18\x02 \x03(\v2!.tombola.v1.GetNodeResponse.GroupR\x06groups\x12\x14\n" +
@@ -6792,8 +6991,7 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\aarchive\x18\x14 \x01(\v2#.tombola.v1.GetNodeResponse.ArchiveR\aarchive\x12\x1e\n" +
 	"\n" +
 	"recovering\x18F \x01(\bR\n" +
-	"recovering\x12!\n" +
-	"\floaded_again\x18G \x01(\bR\vloadedAgain\x12\x12\n" +
+	"recovering\x12\x12\n" +
 	"\x04zone\x18\x1e \x01(\tR\x04zone\x12\x16\n" +
 	"\x06region\x18\x1f \x01(\tR\x06region\x1a\x8b\x01\n" +
 	"\x05Group\x12\x0e\n" +
@@ -6806,7 +7004,7 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\vshares_disk\x18\x01 \x01(\bR\n" +
 	"sharesDisk\x12,\n" +
 	"\x12backup_age_seconds\x18\x02 \x01(\x04R\x10backupAgeSeconds\x12\x18\n" +
-	"\afailure\x18\x03 \x01(\tR\afailure\"\x14\n" +
+	"\afailure\x18\x03 \x01(\tR\afailureJ\x04\bG\x10H\"\x14\n" +
 	"\x12GetVersionsRequest\"/\n" +
 	"\x13RaiseVersionRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\"\x8b\x02\n" +
@@ -6822,7 +7020,7 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"mismatched\x18\x06 \x01(\bR\n" +
 	"mismatched\x12\x17\n" +
-	"\amay_lag\x18\a \x01(\bR\x06mayLag2\xdf\x18\n" +
+	"\amay_lag\x18\a \x01(\bR\x06mayLag2\xf3\x19\n" +
 	"\rLedgerService\x12F\n" +
 	"\rCreateAccount\x12 .tombola.v1.CreateAccountRequest\x1a\x13.tombola.v1.Account\x12B\n" +
 	"\vFundAccount\x12\x1e.tombola.v1.FundAccountRequest\x1a\x13.tombola.v1.Account\x12@\n" +
@@ -6870,7 +7068,9 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\fRemoveMember\x12\x1f.tombola.v1.RemoveMemberRequest\x1a\x13.tombola.v1.Members\x12C\n" +
 	"\vGetVersions\x12\x1e.tombola.v1.GetVersionsRequest\x1a\x14.tombola.v1.Versions\x12E\n" +
 	"\fRaiseVersion\x12\x1f.tombola.v1.RaiseVersionRequest\x1a\x14.tombola.v1.Versions\x12?\n" +
-	"\x06Backup\x12\x19.tombola.v1.BackupRequest\x1a\x1a.tombola.v1.BackupResponse\x12c\n" +
+	"\x06Backup\x12\x19.tombola.v1.BackupRequest\x1a\x1a.tombola.v1.BackupResponse\x12Q\n" +
+	"\fAwaitArchive\x12\x1f.tombola.v1.AwaitArchiveRequest\x1a .tombola.v1.AwaitArchiveResponse\x12?\n" +
+	"\x06Resume\x12\x19.tombola.v1.ResumeRequest\x1a\x1a.tombola.v1.ResumeResponse\x12c\n" +
 	"\x12ReleaseWithdrawals\x12%.tombola.v1.ReleaseWithdrawalsRequest\x1a&.tombola.v1.ReleaseWithdrawalsResponse\x12K\n" +
 	"\n" +
 	"JoinIngest\x12\x1d.tombola.v1.JoinIngestRequest\x1a\x1e.tombola.v1.JoinIngestResponseB:Z8github.com/tombola-live/tombola/api/tombola/v1;tombolav1b\x06proto3"
@@ -6887,7 +7087,7 @@ func file_tombola_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_tombola_v1_ledger_proto_rawDescData
 }
 
-var file_tombola_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 90)
+var file_tombola_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 94)
 var file_tombola_v1_ledger_proto_goTypes = []any{
 	(*CreateAccountRequest)(nil),       // 0: tombola.v1.CreateAccountRequest
 	(*FundAccountRequest)(nil),         // 1: tombola.v1.FundAccountRequest
@@ -6949,130 +7149,134 @@ var file_tombola_v1_ledger_proto_goTypes = []any{
 	(*LastChange)(nil),                 // 57: tombola.v1.LastChange
 	(*ReleaseWithdrawalsRequest)(nil),  // 58: tombola.v1.ReleaseWithdrawalsRequest
 	(*ReleaseWithdrawalsResponse)(nil), // 59: tombola.v1.ReleaseWithdrawalsResponse
-	(*ListRevokedRequest)(nil),         // 60: tombola.v1.ListRevokedRequest
-	(*ListRevokedResponse)(nil),        // 61: tombola.v1.ListRevokedResponse
-	(*GetNodeRequest)(nil),             // 62: tombola.v1.GetNodeRequest
-	(*GetNodeResponse)(nil),            // 63: tombola.v1.GetNodeResponse
-	(*GetVersionsRequest)(nil),         // 64: tombola.v1.GetVersionsRequest
-	(*RaiseVersionRequest)(nil),        // 65: tombola.v1.RaiseVersionRequest
-	(*Versions)(nil),                   // 66: tombola.v1.Versions
-	(*Activity_Usage)(nil),             // 67: tombola.v1.Activity.Usage
-	(*BuyBooksRequest_Order)(nil),      // 68: tombola.v1.BuyBooksRequest.Order
-	(*BuyBooksResponse_Sale)(nil),      // 69: tombola.v1.BuyBooksResponse.Sale
-	(*BuyBooksResponse_Balance)(nil),   // 70: tombola.v1.BuyBooksResponse.Balance
-	(*ReportRequest_Voids)(nil),        // 71: tombola.v1.ReportRequest.Voids
-	(*ReportRequest_Passed)(nil),       // 72: tombola.v1.ReportRequest.Passed
-	(*ReportRequest_WorkerTally)(nil),  // 73: tombola.v1.ReportRequest.WorkerTally
-	nil,                                // 74: tombola.v1.InspectResponse.GatewaysHeardEntry
-	(*Change_Payout)(nil),              // 75: tombola.v1.Change.Payout
-	(*Change_Edit)(nil),                // 76: tombola.v1.Change.Edit
-	(*Change_Prize)(nil),               // 77: tombola.v1.Change.Prize
-	(*Change_HeldPrize)(nil),           // 78: tombola.v1.Change.HeldPrize
-	(*Change_Convict)(nil),             // 79: tombola.v1.Change.Convict
-	(*Change_Work)(nil),                // 80: tombola.v1.Change.Work
-	(*Change_Lives)(nil),               // 81: tombola.v1.Change.Lives
-	nil,                                // 82: tombola.v1.Change.Convict.RefundsEntry
-	(*Life_Gap)(nil),                   // 83: tombola.v1.Life.Gap
-	(*RedoResponse_Refusal)(nil),       // 84: tombola.v1.RedoResponse.Refusal
-	nil,                                // 85: tombola.v1.RedoResponse.DebtsEntry
-	nil,                                // 86: tombola.v1.RedoResponse.LastChangesEntry
-	(*GetNodeResponse_Group)(nil),      // 87: tombola.v1.GetNodeResponse.Group
-	(*GetNodeResponse_Archive)(nil),    // 88: tombola.v1.GetNodeResponse.Archive
-	(*Versions_Node)(nil),              // 89: tombola.v1.Versions.Node
-	(*ChannelSettings)(nil),            // 90: tombola.v1.ChannelSettings
-	(*Account)(nil),                    // 91: tombola.v1.Account
-	(*Profile)(nil),                    // 92: tombola.v1.Profile
-	(*Channel)(nil),                    // 93: tombola.v1.Channel
-	(*Gateway)(nil),                    // 94: tombola.v1.Gateway
-	(*Ingest)(nil),                     // 95: tombola.v1.Ingest
-	(*Operator)(nil),                   // 96: tombola.v1.Operator
-	(*Worker)(nil),                     // 97: tombola.v1.Worker
-	(*Engine)(nil),                     // 98: tombola.v1.Engine
-	(*Rules)(nil),                      // 99: tombola.v1.Rules
-	(*Conviction)(nil),                 // 100: tombola.v1.Conviction
-	(*Day)(nil),                        // 101: tombola.v1.Day
-	(*Draw)(nil),                       // 102: tombola.v1.Draw
-	(*DisputeCursor)(nil),              // 103: tombola.v1.DisputeCursor
-	(*Holder)(nil),                     // 104: tombola.v1.Holder
-	(*DisputeNews)(nil),                // 105: tombola.v1.DisputeNews
-	(*Witnesses)(nil),                  // 106: tombola.v1.Witnesses
-	(*Book)(nil),                       // 107: tombola.v1.Book
-	(*Fund)(nil),                       // 108: tombola.v1.Fund
-	(Book_Charge)(0),                   // 109: tombola.v1.Book.Charge
-	(*Slice)(nil),                      // 110: tombola.v1.Slice
-	(*Tally)(nil),                      // 111: tombola.v1.Tally
-	(*GetFundRequest)(nil),             // 112: tombola.v1.GetFundRequest
-	(*UpdateFundRequest)(nil),          // 113: tombola.v1.UpdateFundRequest
-	(*ReviewRefundsRequest)(nil),       // 114: tombola.v1.ReviewRefundsRequest
-	(*Evidence)(nil),                   // 115: tombola.v1.Evidence
-	(*JoinIngestRequest)(nil),          // 116: tombola.v1.JoinIngestRequest
-	(*GetFundResponse)(nil),            // 117: tombola.v1.GetFundResponse
-	(*Payment)(nil),                    // 118: tombola.v1.Payment
-	(*JoinIngestResponse)(nil),         // 119: tombola.v1.JoinIngestResponse
+	(*ResumeRequest)(nil),              // 60: tombola.v1.ResumeRequest
+	(*ResumeResponse)(nil),             // 61: tombola.v1.ResumeResponse
+	(*AwaitArchiveRequest)(nil),        // 62: tombola.v1.AwaitArchiveRequest
+	(*AwaitArchiveResponse)(nil),       // 63: tombola.v1.AwaitArchiveResponse
+	(*ListRevokedRequest)(nil),         // 64: tombola.v1.ListRevokedRequest
+	(*ListRevokedResponse)(nil),        // 65: tombola.v1.ListRevokedResponse
+	(*GetNodeRequest)(nil),             // 66: tombola.v1.GetNodeRequest
+	(*GetNodeResponse)(nil),            // 67: tombola.v1.GetNodeResponse
+	(*GetVersionsRequest)(nil),         // 68: tombola.v1.GetVersionsRequest
+	(*RaiseVersionRequest)(nil),        // 69: tombola.v1.RaiseVersionRequest
+	(*Versions)(nil),                   // 70: tombola.v1.Versions
+	(*Activity_Usage)(nil),             // 71: tombola.v1.Activity.Usage
+	(*BuyBooksRequest_Order)(nil),      // 72: tombola.v1.BuyBooksRequest.Order
+	(*BuyBooksResponse_Sale)(nil),      // 73: tombola.v1.BuyBooksResponse.Sale
+	(*BuyBooksResponse_Balance)(nil),   // 74: tombola.v1.BuyBooksResponse.Balance
+	(*ReportRequest_Voids)(nil),        // 75: tombola.v1.ReportRequest.Voids
+	(*ReportRequest_Passed)(nil),       // 76: tombola.v1.ReportRequest.Passed
+	(*ReportRequest_WorkerTally)(nil),  // 77: tombola.v1.ReportRequest.WorkerTally
+	nil,                                // 78: tombola.v1.InspectResponse.GatewaysHeardEntry
+	(*Change_Payout)(nil),              // 79: tombola.v1.Change.Payout
+	(*Change_Edit)(nil),                // 80: tombola.v1.Change.Edit
+	(*Change_Prize)(nil),               // 81: tombola.v1.Change.Prize
+	(*Change_HeldPrize)(nil),           // 82: tombola.v1.Change.HeldPrize
+	(*Change_Convict)(nil),             // 83: tombola.v1.Change.Convict
+	(*Change_Work)(nil),                // 84: tombola.v1.Change.Work
+	(*Change_Lives)(nil),               // 85: tombola.v1.Change.Lives
+	nil,                                // 86: tombola.v1.Change.Convict.RefundsEntry
+	(*Life_Gap)(nil),                   // 87: tombola.v1.Life.Gap
+	(*RedoResponse_Refusal)(nil),       // 88: tombola.v1.RedoResponse.Refusal
+	nil,                                // 89: tombola.v1.RedoResponse.DebtsEntry
+	nil,                                // 90: tombola.v1.RedoResponse.LastChangesEntry
+	(*GetNodeResponse_Group)(nil),      // 91: tombola.v1.GetNodeResponse.Group
+	(*GetNodeResponse_Archive)(nil),    // 92: tombola.v1.GetNodeResponse.Archive
+	(*Versions_Node)(nil),              // 93: tombola.v1.Versions.Node
+	(*ChannelSettings)(nil),            // 94: tombola.v1.ChannelSettings
+	(*Account)(nil),                    // 95: tombola.v1.Account
+	(*Profile)(nil),                    // 96: tombola.v1.Profile
+	(*Channel)(nil),                    // 97: tombola.v1.Channel
+	(*Gateway)(nil),                    // 98: tombola.v1.Gateway
+	(*Ingest)(nil),                     // 99: tombola.v1.Ingest
+	(*Operator)(nil),                   // 100: tombola.v1.Operator
+	(*Worker)(nil),                     // 101: tombola.v1.Worker
+	(*Engine)(nil),                     // 102: tombola.v1.Engine
+	(*Rules)(nil),                      // 103: tombola.v1.Rules
+	(*Conviction)(nil),                 // 104: tombola.v1.Conviction
+	(*Day)(nil),                        // 105: tombola.v1.Day
+	(*Draw)(nil),                       // 106: tombola.v1.Draw
+	(*DisputeCursor)(nil),              // 107: tombola.v1.DisputeCursor
+	(*Holder)(nil),                     // 108: tombola.v1.Holder
+	(*DisputeNews)(nil),                // 109: tombola.v1.DisputeNews
+	(*Witnesses)(nil),                  // 110: tombola.v1.Witnesses
+	(*Book)(nil),                       // 111: tombola.v1.Book
+	(*Fund)(nil),                       // 112: tombola.v1.Fund
+	(Book_Charge)(0),                   // 113: tombola.v1.Book.Charge
+	(*Slice)(nil),                      // 114: tombola.v1.Slice
+	(*Tally)(nil),                      // 115: tombola.v1.Tally
+	(*GetFundRequest)(nil),             // 116: tombola.v1.GetFundRequest
+	(*UpdateFundRequest)(nil),          // 117: tombola.v1.UpdateFundRequest
+	(*ReviewRefundsRequest)(nil),       // 118: tombola.v1.ReviewRefundsRequest
+	(*Evidence)(nil),                   // 119: tombola.v1.Evidence
+	(*JoinIngestRequest)(nil),          // 120: tombola.v1.JoinIngestRequest
+	(*GetFundResponse)(nil),            // 121: tombola.v1.GetFundResponse
+	(*Payment)(nil),                    // 122: tombola.v1.Payment
+	(*JoinIngestResponse)(nil),         // 123: tombola.v1.JoinIngestResponse
 }
 var file_tombola_v1_ledger_proto_depIdxs = []int32{
-	90,  // 0: tombola.v1.UpdateAccountRequest.limits:type_name -> tombola.v1.ChannelSettings
-	91,  // 1: tombola.v1.ListAccountsResponse.accounts:type_name -> tombola.v1.Account
-	92,  // 2: tombola.v1.CreateChannelRequest.ladder:type_name -> tombola.v1.Profile
-	90,  // 3: tombola.v1.CreateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
-	92,  // 4: tombola.v1.UpdateChannelRequest.ladder:type_name -> tombola.v1.Profile
-	90,  // 5: tombola.v1.UpdateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
-	93,  // 6: tombola.v1.ListChannelsResponse.channels:type_name -> tombola.v1.Channel
-	94,  // 7: tombola.v1.ListChannelsResponse.gateways:type_name -> tombola.v1.Gateway
+	94,  // 0: tombola.v1.UpdateAccountRequest.limits:type_name -> tombola.v1.ChannelSettings
+	95,  // 1: tombola.v1.ListAccountsResponse.accounts:type_name -> tombola.v1.Account
+	96,  // 2: tombola.v1.CreateChannelRequest.ladder:type_name -> tombola.v1.Profile
+	94,  // 3: tombola.v1.CreateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
+	96,  // 4: tombola.v1.UpdateChannelRequest.ladder:type_name -> tombola.v1.Profile
+	94,  // 5: tombola.v1.UpdateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
+	97,  // 6: tombola.v1.ListChannelsResponse.channels:type_name -> tombola.v1.Channel
+	98,  // 7: tombola.v1.ListChannelsResponse.gateways:type_name -> tombola.v1.Gateway
 	12,  // 8: tombola.v1.ListChannelsResponse.activities:type_name -> tombola.v1.Activity
-	95,  // 9: tombola.v1.ListChannelsResponse.ingests:type_name -> tombola.v1.Ingest
-	67,  // 10: tombola.v1.Activity.usage:type_name -> tombola.v1.Activity.Usage
-	67,  // 11: tombola.v1.Activity.latest:type_name -> tombola.v1.Activity.Usage
-	96,  // 12: tombola.v1.GetOperatorResponse.operator:type_name -> tombola.v1.Operator
-	97,  // 13: tombola.v1.GetOperatorResponse.workers:type_name -> tombola.v1.Worker
-	98,  // 14: tombola.v1.GetOperatorResponse.engines:type_name -> tombola.v1.Engine
-	99,  // 15: tombola.v1.GetOperatorResponse.rules:type_name -> tombola.v1.Rules
-	100, // 16: tombola.v1.GetOperatorResponse.convictions:type_name -> tombola.v1.Conviction
-	101, // 17: tombola.v1.GetOperatorResponse.days:type_name -> tombola.v1.Day
+	99,  // 9: tombola.v1.ListChannelsResponse.ingests:type_name -> tombola.v1.Ingest
+	71,  // 10: tombola.v1.Activity.usage:type_name -> tombola.v1.Activity.Usage
+	71,  // 11: tombola.v1.Activity.latest:type_name -> tombola.v1.Activity.Usage
+	100, // 12: tombola.v1.GetOperatorResponse.operator:type_name -> tombola.v1.Operator
+	101, // 13: tombola.v1.GetOperatorResponse.workers:type_name -> tombola.v1.Worker
+	102, // 14: tombola.v1.GetOperatorResponse.engines:type_name -> tombola.v1.Engine
+	103, // 15: tombola.v1.GetOperatorResponse.rules:type_name -> tombola.v1.Rules
+	104, // 16: tombola.v1.GetOperatorResponse.convictions:type_name -> tombola.v1.Conviction
+	105, // 17: tombola.v1.GetOperatorResponse.days:type_name -> tombola.v1.Day
 	17,  // 18: tombola.v1.GetOperatorResponse.unlocking:type_name -> tombola.v1.Unlocking
 	18,  // 19: tombola.v1.GetOperatorResponse.rates:type_name -> tombola.v1.RateCount
-	99,  // 20: tombola.v1.PollResponse.rules:type_name -> tombola.v1.Rules
-	102, // 21: tombola.v1.PollResponse.draws:type_name -> tombola.v1.Draw
-	97,  // 22: tombola.v1.PollResponse.worker:type_name -> tombola.v1.Worker
-	94,  // 23: tombola.v1.PollResponse.gateways:type_name -> tombola.v1.Gateway
-	98,  // 24: tombola.v1.PollResponse.engines:type_name -> tombola.v1.Engine
-	103, // 25: tombola.v1.SyncRequest.disputes:type_name -> tombola.v1.DisputeCursor
-	99,  // 26: tombola.v1.SyncResponse.rules:type_name -> tombola.v1.Rules
-	102, // 27: tombola.v1.SyncResponse.draws:type_name -> tombola.v1.Draw
-	91,  // 28: tombola.v1.SyncResponse.accounts:type_name -> tombola.v1.Account
-	93,  // 29: tombola.v1.SyncResponse.channels:type_name -> tombola.v1.Channel
-	97,  // 30: tombola.v1.SyncResponse.workers:type_name -> tombola.v1.Worker
-	94,  // 31: tombola.v1.SyncResponse.gateways:type_name -> tombola.v1.Gateway
-	98,  // 32: tombola.v1.SyncResponse.engines:type_name -> tombola.v1.Engine
-	104, // 33: tombola.v1.SyncResponse.revoked:type_name -> tombola.v1.Holder
-	105, // 34: tombola.v1.SyncResponse.disputes:type_name -> tombola.v1.DisputeNews
-	100, // 35: tombola.v1.SyncResponse.convictions:type_name -> tombola.v1.Conviction
-	106, // 36: tombola.v1.SyncResponse.witnesses:type_name -> tombola.v1.Witnesses
-	68,  // 37: tombola.v1.BuyBooksRequest.orders:type_name -> tombola.v1.BuyBooksRequest.Order
-	69,  // 38: tombola.v1.BuyBooksResponse.sales:type_name -> tombola.v1.BuyBooksResponse.Sale
+	103, // 20: tombola.v1.PollResponse.rules:type_name -> tombola.v1.Rules
+	106, // 21: tombola.v1.PollResponse.draws:type_name -> tombola.v1.Draw
+	101, // 22: tombola.v1.PollResponse.worker:type_name -> tombola.v1.Worker
+	98,  // 23: tombola.v1.PollResponse.gateways:type_name -> tombola.v1.Gateway
+	102, // 24: tombola.v1.PollResponse.engines:type_name -> tombola.v1.Engine
+	107, // 25: tombola.v1.SyncRequest.disputes:type_name -> tombola.v1.DisputeCursor
+	103, // 26: tombola.v1.SyncResponse.rules:type_name -> tombola.v1.Rules
+	106, // 27: tombola.v1.SyncResponse.draws:type_name -> tombola.v1.Draw
+	95,  // 28: tombola.v1.SyncResponse.accounts:type_name -> tombola.v1.Account
+	97,  // 29: tombola.v1.SyncResponse.channels:type_name -> tombola.v1.Channel
+	101, // 30: tombola.v1.SyncResponse.workers:type_name -> tombola.v1.Worker
+	98,  // 31: tombola.v1.SyncResponse.gateways:type_name -> tombola.v1.Gateway
+	102, // 32: tombola.v1.SyncResponse.engines:type_name -> tombola.v1.Engine
+	108, // 33: tombola.v1.SyncResponse.revoked:type_name -> tombola.v1.Holder
+	109, // 34: tombola.v1.SyncResponse.disputes:type_name -> tombola.v1.DisputeNews
+	104, // 35: tombola.v1.SyncResponse.convictions:type_name -> tombola.v1.Conviction
+	110, // 36: tombola.v1.SyncResponse.witnesses:type_name -> tombola.v1.Witnesses
+	72,  // 37: tombola.v1.BuyBooksRequest.orders:type_name -> tombola.v1.BuyBooksRequest.Order
+	73,  // 38: tombola.v1.BuyBooksResponse.sales:type_name -> tombola.v1.BuyBooksResponse.Sale
 	37,  // 39: tombola.v1.LodgeRequest.stubs:type_name -> tombola.v1.Stub
 	37,  // 40: tombola.v1.LodgeRequest.charges:type_name -> tombola.v1.Stub
 	37,  // 41: tombola.v1.LodgeRequest.flagged:type_name -> tombola.v1.Stub
 	39,  // 42: tombola.v1.LodgeRequest.debts:type_name -> tombola.v1.EarnedDebt
-	68,  // 43: tombola.v1.EarnedDebt.order:type_name -> tombola.v1.BuyBooksRequest.Order
-	71,  // 44: tombola.v1.ReportRequest.voids:type_name -> tombola.v1.ReportRequest.Voids
-	72,  // 45: tombola.v1.ReportRequest.passed:type_name -> tombola.v1.ReportRequest.Passed
-	73,  // 46: tombola.v1.ReportRequest.tallies:type_name -> tombola.v1.ReportRequest.WorkerTally
-	99,  // 47: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
-	91,  // 48: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
-	96,  // 49: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
-	97,  // 50: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
-	94,  // 51: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
-	100, // 52: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
-	93,  // 53: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
-	107, // 54: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
-	102, // 55: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
-	98,  // 56: tombola.v1.InspectResponse.engines:type_name -> tombola.v1.Engine
-	108, // 57: tombola.v1.InspectResponse.fund:type_name -> tombola.v1.Fund
-	104, // 58: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
-	74,  // 59: tombola.v1.InspectResponse.gateways_heard:type_name -> tombola.v1.InspectResponse.GatewaysHeardEntry
-	95,  // 60: tombola.v1.InspectResponse.ingests:type_name -> tombola.v1.Ingest
-	104, // 61: tombola.v1.InspectResponse.callers:type_name -> tombola.v1.Holder
+	72,  // 43: tombola.v1.EarnedDebt.order:type_name -> tombola.v1.BuyBooksRequest.Order
+	75,  // 44: tombola.v1.ReportRequest.voids:type_name -> tombola.v1.ReportRequest.Voids
+	76,  // 45: tombola.v1.ReportRequest.passed:type_name -> tombola.v1.ReportRequest.Passed
+	77,  // 46: tombola.v1.ReportRequest.tallies:type_name -> tombola.v1.ReportRequest.WorkerTally
+	103, // 47: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
+	95,  // 48: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
+	100, // 49: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
+	101, // 50: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
+	98,  // 51: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
+	104, // 52: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
+	97,  // 53: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
+	111, // 54: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
+	106, // 55: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
+	102, // 56: tombola.v1.InspectResponse.engines:type_name -> tombola.v1.Engine
+	112, // 57: tombola.v1.InspectResponse.fund:type_name -> tombola.v1.Fund
+	108, // 58: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
+	78,  // 59: tombola.v1.InspectResponse.gateways_heard:type_name -> tombola.v1.InspectResponse.GatewaysHeardEntry
+	99,  // 60: tombola.v1.InspectResponse.ingests:type_name -> tombola.v1.Ingest
+	108, // 61: tombola.v1.InspectResponse.callers:type_name -> tombola.v1.Holder
 	35,  // 62: tombola.v1.InspectResponse.arrears:type_name -> tombola.v1.BuyBooksRequest
 	47,  // 63: tombola.v1.Members.members:type_name -> tombola.v1.Member
 	0,   // 64: tombola.v1.Change.create_account:type_name -> tombola.v1.CreateAccountRequest
@@ -7081,46 +7285,46 @@ var file_tombola_v1_ledger_proto_depIdxs = []int32{
 	14,  // 67: tombola.v1.Change.fund_operator:type_name -> tombola.v1.FundOperatorRequest
 	4,   // 68: tombola.v1.Change.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
 	19,  // 69: tombola.v1.Change.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
-	75,  // 70: tombola.v1.Change.payout:type_name -> tombola.v1.Change.Payout
-	104, // 71: tombola.v1.Change.revoke:type_name -> tombola.v1.Holder
+	79,  // 70: tombola.v1.Change.payout:type_name -> tombola.v1.Change.Payout
+	108, // 71: tombola.v1.Change.revoke:type_name -> tombola.v1.Holder
 	28,  // 72: tombola.v1.Change.overturn:type_name -> tombola.v1.OverturnRequest
 	5,   // 73: tombola.v1.Change.update_account:type_name -> tombola.v1.UpdateAccountRequest
 	9,   // 74: tombola.v1.Change.update_channel:type_name -> tombola.v1.UpdateChannelRequest
-	76,  // 75: tombola.v1.Change.edit:type_name -> tombola.v1.Change.Edit
-	77,  // 76: tombola.v1.Change.prize:type_name -> tombola.v1.Change.Prize
-	78,  // 77: tombola.v1.Change.held_prize:type_name -> tombola.v1.Change.HeldPrize
-	97,  // 78: tombola.v1.Change.join_worker:type_name -> tombola.v1.Worker
-	79,  // 79: tombola.v1.Change.convict:type_name -> tombola.v1.Change.Convict
-	100, // 80: tombola.v1.Change.more_evidence:type_name -> tombola.v1.Conviction
-	81,  // 81: tombola.v1.Change.follows:type_name -> tombola.v1.Change.Lives
-	71,  // 82: tombola.v1.Change.void_tickets:type_name -> tombola.v1.ReportRequest.Voids
-	80,  // 83: tombola.v1.Change.work:type_name -> tombola.v1.Change.Work
-	83,  // 84: tombola.v1.Life.gaps:type_name -> tombola.v1.Life.Gap
+	80,  // 75: tombola.v1.Change.edit:type_name -> tombola.v1.Change.Edit
+	81,  // 76: tombola.v1.Change.prize:type_name -> tombola.v1.Change.Prize
+	82,  // 77: tombola.v1.Change.held_prize:type_name -> tombola.v1.Change.HeldPrize
+	101, // 78: tombola.v1.Change.join_worker:type_name -> tombola.v1.Worker
+	83,  // 79: tombola.v1.Change.convict:type_name -> tombola.v1.Change.Convict
+	104, // 80: tombola.v1.Change.more_evidence:type_name -> tombola.v1.Conviction
+	85,  // 81: tombola.v1.Change.follows:type_name -> tombola.v1.Change.Lives
+	75,  // 82: tombola.v1.Change.void_tickets:type_name -> tombola.v1.ReportRequest.Voids
+	84,  // 83: tombola.v1.Change.work:type_name -> tombola.v1.Change.Work
+	87,  // 84: tombola.v1.Life.gaps:type_name -> tombola.v1.Life.Gap
 	53,  // 85: tombola.v1.RedoRequest.change:type_name -> tombola.v1.Change
 	53,  // 86: tombola.v1.RedoRequest.changes:type_name -> tombola.v1.Change
-	84,  // 87: tombola.v1.RedoResponse.refusals:type_name -> tombola.v1.RedoResponse.Refusal
+	88,  // 87: tombola.v1.RedoResponse.refusals:type_name -> tombola.v1.RedoResponse.Refusal
 	54,  // 88: tombola.v1.RedoResponse.lives:type_name -> tombola.v1.Life
-	85,  // 89: tombola.v1.RedoResponse.debts:type_name -> tombola.v1.RedoResponse.DebtsEntry
-	86,  // 90: tombola.v1.RedoResponse.last_changes:type_name -> tombola.v1.RedoResponse.LastChangesEntry
+	89,  // 89: tombola.v1.RedoResponse.debts:type_name -> tombola.v1.RedoResponse.DebtsEntry
+	90,  // 90: tombola.v1.RedoResponse.last_changes:type_name -> tombola.v1.RedoResponse.LastChangesEntry
 	53,  // 91: tombola.v1.RedoResponse.release:type_name -> tombola.v1.Change
-	104, // 92: tombola.v1.ListRevokedResponse.revoked:type_name -> tombola.v1.Holder
-	87,  // 93: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
-	104, // 94: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
-	88,  // 95: tombola.v1.GetNodeResponse.archive:type_name -> tombola.v1.GetNodeResponse.Archive
-	89,  // 96: tombola.v1.Versions.nodes:type_name -> tombola.v1.Versions.Node
+	108, // 92: tombola.v1.ListRevokedResponse.revoked:type_name -> tombola.v1.Holder
+	91,  // 93: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
+	108, // 94: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
+	92,  // 95: tombola.v1.GetNodeResponse.archive:type_name -> tombola.v1.GetNodeResponse.Archive
+	93,  // 96: tombola.v1.Versions.nodes:type_name -> tombola.v1.Versions.Node
 	37,  // 97: tombola.v1.BuyBooksRequest.Order.pledges:type_name -> tombola.v1.Stub
-	109, // 98: tombola.v1.BuyBooksRequest.Order.charge:type_name -> tombola.v1.Book.Charge
-	70,  // 99: tombola.v1.BuyBooksResponse.Sale.balance:type_name -> tombola.v1.BuyBooksResponse.Balance
-	110, // 100: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
-	111, // 101: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
-	91,  // 102: tombola.v1.Change.Edit.account:type_name -> tombola.v1.Account
-	93,  // 103: tombola.v1.Change.Edit.channel:type_name -> tombola.v1.Channel
-	98,  // 104: tombola.v1.Change.Edit.engine:type_name -> tombola.v1.Engine
-	107, // 105: tombola.v1.Change.HeldPrize.book:type_name -> tombola.v1.Book
+	113, // 98: tombola.v1.BuyBooksRequest.Order.charge:type_name -> tombola.v1.Book.Charge
+	74,  // 99: tombola.v1.BuyBooksResponse.Sale.balance:type_name -> tombola.v1.BuyBooksResponse.Balance
+	114, // 100: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
+	115, // 101: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
+	95,  // 102: tombola.v1.Change.Edit.account:type_name -> tombola.v1.Account
+	97,  // 103: tombola.v1.Change.Edit.channel:type_name -> tombola.v1.Channel
+	102, // 104: tombola.v1.Change.Edit.engine:type_name -> tombola.v1.Engine
+	111, // 105: tombola.v1.Change.HeldPrize.book:type_name -> tombola.v1.Book
 	37,  // 106: tombola.v1.Change.HeldPrize.winner:type_name -> tombola.v1.Stub
-	100, // 107: tombola.v1.Change.Convict.conviction:type_name -> tombola.v1.Conviction
-	82,  // 108: tombola.v1.Change.Convict.refunds:type_name -> tombola.v1.Change.Convict.RefundsEntry
-	111, // 109: tombola.v1.Change.Work.tally:type_name -> tombola.v1.Tally
+	104, // 107: tombola.v1.Change.Convict.conviction:type_name -> tombola.v1.Conviction
+	86,  // 108: tombola.v1.Change.Convict.refunds:type_name -> tombola.v1.Change.Convict.RefundsEntry
+	115, // 109: tombola.v1.Change.Work.tally:type_name -> tombola.v1.Tally
 	54,  // 110: tombola.v1.Change.Lives.lives:type_name -> tombola.v1.Life
 	57,  // 111: tombola.v1.RedoResponse.LastChangesEntry.value:type_name -> tombola.v1.LastChange
 	47,  // 112: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
@@ -7131,9 +7335,9 @@ var file_tombola_v1_ledger_proto_depIdxs = []int32{
 	4,   // 117: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
 	5,   // 118: tombola.v1.LedgerService.UpdateAccount:input_type -> tombola.v1.UpdateAccountRequest
 	6,   // 119: tombola.v1.LedgerService.ListAccounts:input_type -> tombola.v1.ListAccountsRequest
-	112, // 120: tombola.v1.LedgerService.GetFund:input_type -> tombola.v1.GetFundRequest
-	113, // 121: tombola.v1.LedgerService.UpdateFund:input_type -> tombola.v1.UpdateFundRequest
-	114, // 122: tombola.v1.LedgerService.ReviewRefunds:input_type -> tombola.v1.ReviewRefundsRequest
+	116, // 120: tombola.v1.LedgerService.GetFund:input_type -> tombola.v1.GetFundRequest
+	117, // 121: tombola.v1.LedgerService.UpdateFund:input_type -> tombola.v1.UpdateFundRequest
+	118, // 122: tombola.v1.LedgerService.ReviewRefunds:input_type -> tombola.v1.ReviewRefundsRequest
 	8,   // 123: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
 	9,   // 124: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
 	10,  // 125: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
@@ -7148,7 +7352,7 @@ var file_tombola_v1_ledger_proto_depIdxs = []int32{
 	25,  // 134: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
 	26,  // 135: tombola.v1.LedgerService.WithdrawOutput:input_type -> tombola.v1.WithdrawOutputRequest
 	28,  // 136: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
-	115, // 137: tombola.v1.LedgerService.KeepEvidence:input_type -> tombola.v1.Evidence
+	119, // 137: tombola.v1.LedgerService.KeepEvidence:input_type -> tombola.v1.Evidence
 	30,  // 138: tombola.v1.LedgerService.GetEvidence:input_type -> tombola.v1.GetEvidenceRequest
 	31,  // 139: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
 	33,  // 140: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
@@ -7158,64 +7362,68 @@ var file_tombola_v1_ledger_proto_depIdxs = []int32{
 	43,  // 144: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
 	45,  // 145: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
 	46,  // 146: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
-	104, // 147: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
-	60,  // 148: tombola.v1.LedgerService.ListRevoked:input_type -> tombola.v1.ListRevokedRequest
-	62,  // 149: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
+	108, // 147: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
+	64,  // 148: tombola.v1.LedgerService.ListRevoked:input_type -> tombola.v1.ListRevokedRequest
+	66,  // 149: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
 	49,  // 150: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
 	47,  // 151: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
 	50,  // 152: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
-	64,  // 153: tombola.v1.LedgerService.GetVersions:input_type -> tombola.v1.GetVersionsRequest
-	65,  // 154: tombola.v1.LedgerService.RaiseVersion:input_type -> tombola.v1.RaiseVersionRequest
+	68,  // 153: tombola.v1.LedgerService.GetVersions:input_type -> tombola.v1.GetVersionsRequest
+	69,  // 154: tombola.v1.LedgerService.RaiseVersion:input_type -> tombola.v1.RaiseVersionRequest
 	51,  // 155: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
-	58,  // 156: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
-	116, // 157: tombola.v1.LedgerService.JoinIngest:input_type -> tombola.v1.JoinIngestRequest
-	91,  // 158: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
-	91,  // 159: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
-	91,  // 160: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
-	91,  // 161: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
-	91,  // 162: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
-	91,  // 163: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
-	7,   // 164: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
-	117, // 165: tombola.v1.LedgerService.GetFund:output_type -> tombola.v1.GetFundResponse
-	108, // 166: tombola.v1.LedgerService.UpdateFund:output_type -> tombola.v1.Fund
-	91,  // 167: tombola.v1.LedgerService.ReviewRefunds:output_type -> tombola.v1.Account
-	93,  // 168: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
-	93,  // 169: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
-	11,  // 170: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
-	96,  // 171: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
-	96,  // 172: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
-	16,  // 173: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
-	96,  // 174: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
-	97,  // 175: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
-	97,  // 176: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
-	23,  // 177: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
-	118, // 178: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
-	100, // 179: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
-	27,  // 180: tombola.v1.LedgerService.WithdrawOutput:output_type -> tombola.v1.WithdrawOutputResponse
-	100, // 181: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
-	29,  // 182: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
-	115, // 183: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
-	32,  // 184: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
-	34,  // 185: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
-	36,  // 186: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
-	40,  // 187: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
-	42,  // 188: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
-	44,  // 189: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
-	98,  // 190: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
-	98,  // 191: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
-	104, // 192: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
-	61,  // 193: tombola.v1.LedgerService.ListRevoked:output_type -> tombola.v1.ListRevokedResponse
-	63,  // 194: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
-	48,  // 195: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
-	48,  // 196: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
-	48,  // 197: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
-	66,  // 198: tombola.v1.LedgerService.GetVersions:output_type -> tombola.v1.Versions
-	66,  // 199: tombola.v1.LedgerService.RaiseVersion:output_type -> tombola.v1.Versions
-	52,  // 200: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
-	59,  // 201: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
-	119, // 202: tombola.v1.LedgerService.JoinIngest:output_type -> tombola.v1.JoinIngestResponse
-	158, // [158:203] is the sub-list for method output_type
-	113, // [113:158] is the sub-list for method input_type
+	62,  // 156: tombola.v1.LedgerService.AwaitArchive:input_type -> tombola.v1.AwaitArchiveRequest
+	60,  // 157: tombola.v1.LedgerService.Resume:input_type -> tombola.v1.ResumeRequest
+	58,  // 158: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
+	120, // 159: tombola.v1.LedgerService.JoinIngest:input_type -> tombola.v1.JoinIngestRequest
+	95,  // 160: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
+	95,  // 161: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
+	95,  // 162: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
+	95,  // 163: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
+	95,  // 164: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
+	95,  // 165: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
+	7,   // 166: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
+	121, // 167: tombola.v1.LedgerService.GetFund:output_type -> tombola.v1.GetFundResponse
+	112, // 168: tombola.v1.LedgerService.UpdateFund:output_type -> tombola.v1.Fund
+	95,  // 169: tombola.v1.LedgerService.ReviewRefunds:output_type -> tombola.v1.Account
+	97,  // 170: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
+	97,  // 171: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
+	11,  // 172: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
+	100, // 173: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
+	100, // 174: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
+	16,  // 175: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
+	100, // 176: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
+	101, // 177: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
+	101, // 178: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
+	23,  // 179: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
+	122, // 180: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
+	104, // 181: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
+	27,  // 182: tombola.v1.LedgerService.WithdrawOutput:output_type -> tombola.v1.WithdrawOutputResponse
+	104, // 183: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
+	29,  // 184: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
+	119, // 185: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
+	32,  // 186: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
+	34,  // 187: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
+	36,  // 188: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
+	40,  // 189: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
+	42,  // 190: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
+	44,  // 191: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
+	102, // 192: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
+	102, // 193: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
+	108, // 194: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
+	65,  // 195: tombola.v1.LedgerService.ListRevoked:output_type -> tombola.v1.ListRevokedResponse
+	67,  // 196: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
+	48,  // 197: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
+	48,  // 198: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
+	48,  // 199: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
+	70,  // 200: tombola.v1.LedgerService.GetVersions:output_type -> tombola.v1.Versions
+	70,  // 201: tombola.v1.LedgerService.RaiseVersion:output_type -> tombola.v1.Versions
+	52,  // 202: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
+	63,  // 203: tombola.v1.LedgerService.AwaitArchive:output_type -> tombola.v1.AwaitArchiveResponse
+	61,  // 204: tombola.v1.LedgerService.Resume:output_type -> tombola.v1.ResumeResponse
+	59,  // 205: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
+	123, // 206: tombola.v1.LedgerService.JoinIngest:output_type -> tombola.v1.JoinIngestResponse
+	160, // [160:207] is the sub-list for method output_type
+	113, // [113:160] is the sub-list for method input_type
 	113, // [113:113] is the sub-list for extension type_name
 	113, // [113:113] is the sub-list for extension extendee
 	0,   // [0:113] is the sub-list for field type_name
@@ -7259,7 +7467,7 @@ func file_tombola_v1_ledger_proto_init() {
 		(*Change_VoidTickets)(nil),
 		(*Change_Work_)(nil),
 	}
-	file_tombola_v1_ledger_proto_msgTypes[76].OneofWrappers = []any{
+	file_tombola_v1_ledger_proto_msgTypes[80].OneofWrappers = []any{
 		(*Change_Edit_Account)(nil),
 		(*Change_Edit_Channel)(nil),
 		(*Change_Edit_Engine)(nil),
@@ -7270,7 +7478,7 @@ func file_tombola_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_v1_ledger_proto_rawDesc), len(file_tombola_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   90,
+			NumMessages:   94,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

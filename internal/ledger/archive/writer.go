@@ -74,6 +74,8 @@ type Writer struct {
 	chain  *chain
 	// saved is the count of the newest entry that this folder alone can restore.
 	saved uint64
+	// awaited is the highest count that Await has been given.
+	awaited uint64
 	// changed is closed and replaced when saved or an error changes.
 	changed               chan struct{}
 	entriesErr, backupErr error
@@ -119,7 +121,7 @@ func (w *Writer) Append(follows *moneyv1.Mark, entry *moneyv1.Batch_Entry, after
 	}
 	batch := w.queue[len(w.queue)-1]
 	batch.Entries, batch.End, w.newest = append(batch.Entries, entry), after, after
-	if entry.Decision != nil {
+	if entry.Decision != nil || after.Mark.Count == w.awaited {
 		wake(w.entriesDue)
 	}
 }
@@ -150,7 +152,7 @@ func (w *Writer) breakChain() {
 
 func (w *Writer) failEntries(err error) {
 	if w.entriesErr == nil {
-		slog.Error("could not write the archive; staff's and customers' changes fail until it can", "dir", w.Dir, "error", err)
+		slog.Error("could not write the archive; changes by staff and customers fail unless most other nodes can", "dir", w.Dir, "error", err)
 	}
 	w.entriesErr = err
 	w.breakChain()
@@ -165,19 +167,26 @@ func (w *Writer) announce() {
 	w.changed = make(chan struct{})
 }
 
-// Await returns once this folder can restore all that was appended before the call.
-func (w *Writer) Await(ctx context.Context) error {
+// Newest names the last entry that was appended. It is nil before the first.
+func (w *Writer) Newest() *moneyv1.Mark {
 	w.mu.Lock()
-	wanted := w.newest.GetMark().GetCount()
-	w.mu.Unlock()
-	for wake(w.entriesDue); ; {
+	defer w.mu.Unlock()
+	return w.newest.GetMark()
+}
+
+// Await returns once this folder can restore the entry with this count, which the node may have yet to apply.
+func (w *Writer) Await(ctx context.Context, count uint64) error {
+	for {
 		w.mu.Lock()
 		saved, changed, err := w.saved, w.changed, w.blocker()
+		if w.awaited = max(w.awaited, count); saved < count && count <= w.newest.GetMark().GetCount() {
+			wake(w.entriesDue)
+		}
 		w.mu.Unlock()
-		if saved >= wanted {
+		if saved >= count {
 			return nil
 		} else if err != nil {
-			return fmt.Errorf("the change is made, but the ledger's leader could not write its archive: %w", err)
+			return err
 		}
 		select {
 		case <-changed:

@@ -62,7 +62,7 @@ func onNode(t *testing.T, test func(*node)) {
 		go func() { stopped <- n.Writer.Run(ctx) }()
 		n.stop = func() error { cancel(); return <-stopped }
 		n.apply(&moneyv1.Command{Change: &moneyv1.Command_Found{Found: money.DefaultRules()}})
-		require.NoError(t, n.Await(ctx))
+		require.NoError(t, n.awaitNewest())
 		synctest.Wait()
 		test(n)
 		cancel()
@@ -81,6 +81,8 @@ func (n *node) fault(op errorfs.Op) error {
 	}
 	return nil
 }
+
+func (n *node) awaitNewest() error { return n.Await(n.Context(), n.Newest().GetCount()) }
 
 func (n *node) apply(cmd *moneyv1.Command) { n.machine.Apply(money.Encode(cmd)) }
 
@@ -126,7 +128,7 @@ func TestWhatWasAwaitedOutlastsAPowerLossAndTheRestDoesWithinASecond(t *testing.
 	onNode(t, func(n *node) {
 		n.note("awaited")
 		began := time.Now()
-		require.NoError(t, n.Await(n.Context()))
+		require.NoError(t, n.awaitNewest())
 		require.Zero(t, time.Since(began), "it waits for no timer")
 		n.requireRestorable()
 		n.note("not awaited")
@@ -157,7 +159,7 @@ func TestAFullDiskFailsItsCallersUntilItIsFreed(t *testing.T) {
 		n.full.Store(true)
 		for range 100 {
 			n.note("lost")
-			require.ErrorContains(t, n.Await(n.Context()), "no space left")
+			require.ErrorContains(t, n.awaitNewest(), "no space left")
 			time.Sleep(time.Second)
 		}
 		require.Greater(t, n.Status().Waited, time.Minute)
@@ -169,7 +171,7 @@ func TestAFullDiskFailsItsCallersUntilItIsFreed(t *testing.T) {
 			n.note("saved")
 			time.Sleep(2 * time.Second)
 		}
-		require.NoError(t, n.Await(n.Context()))
+		require.NoError(t, n.awaitNewest())
 		require.Zero(t, n.Status().Waited)
 		n.requireRestorable()
 	})
@@ -181,7 +183,7 @@ func TestAHungDiskHoldsUpNoEntryAndBoundsItsQueue(t *testing.T) {
 		n.hang.Store(&hang)
 		n.note("never synced")
 		waiter := make(chan error)
-		go func() { waiter <- n.Await(n.Context()) }()
+		go func() { waiter <- n.awaitNewest() }()
 		time.Sleep(3 * time.Second)
 		require.Equal(t, 3*time.Second, n.Status().Waited)
 		for range 65 {
@@ -191,7 +193,7 @@ func TestAHungDiskHoldsUpNoEntryAndBoundsItsQueue(t *testing.T) {
 
 		close(hang)
 		time.Sleep(time.Second)
-		require.NoError(t, n.Await(n.Context()))
+		require.NoError(t, n.awaitNewest())
 		n.requireRestorable()
 	})
 }
@@ -246,6 +248,18 @@ func TestUsageIsWrittenEveryFiveSecondsIfItHasChangedAndAtAStop(t *testing.T) {
 	})
 }
 
+func TestAnEntryThatIsAwaitedBeforeItIsAppliedIsWrittenAtOnce(t *testing.T) {
+	onNode(t, func(n *node) {
+		began, done, next := time.Now(), make(chan error), n.Newest().Count+1
+		go func() { done <- n.Await(n.Context(), next) }()
+		synctest.Wait()
+		n.note("late")
+		require.NoError(t, <-done)
+		require.Zero(t, time.Since(began))
+		require.Equal(t, next, n.afterPowerLoss().Ends()[0].Mark.Count)
+	})
+}
+
 func TestASessionIsWrittenAtOnce(t *testing.T) {
 	onNode(t, func(n *node) {
 		n.AppendNews(&moneyv1.Batch{Sessions: []*moneyv1.Batch_Session{{Channel: "news", Id: 7}}})
@@ -284,11 +298,11 @@ func TestNothingIsConfirmedThatNeedsAFileWhichWasTakenAway(t *testing.T) {
 	for _, kind := range []string{"", ".entries", ".backup"} {
 		onNode(t, func(n *node) {
 			n.note("earlier")
-			require.NoError(t, n.Await(n.Context()))
+			require.NoError(t, n.awaitNewest())
 			for _, path := range n.files(n.disk, kind) {
 				require.NoError(t, n.disk.Remove(path))
 			}
-			for n.note("later"); n.Await(n.Context()) != nil; {
+			for n.note("later"); n.awaitNewest() != nil; {
 				time.Sleep(time.Second)
 				n.note("again")
 			}

@@ -186,7 +186,7 @@ func TestNoRecordingIsErasedBeforeTheRelease(t *testing.T) {
 		s.must(as("acme"), &pb.Channel{Name: "sport", Account: "acme", StreamKeyHash: key("first"), Settings: keptFor(1)})
 		s.createChannel("news", "first")
 		s.deleteNews()
-		require.False(t, s.restore("").Paused, "stale archives look the same")
+		require.True(t, s.restore("").Whole, "stale archives look the same")
 		erases := func() []bool {
 			return []bool{s.retention(s.channel("sport")).Days > 0, s.retention(s.channel("news")).State == pb.GetRetentionResponse_STATE_DELETED}
 		}
@@ -277,7 +277,7 @@ func TestStaleArchivesSellNoBookForARoundWhoseSeedIsPublic(t *testing.T) {
 		order.Draw += 5
 		s.registerTickets(stub(s.buy("g0", order), "w0", 0, 900))
 		s.hole(func() { s.advance(6) })
-		require.False(t, s.restore("").Paused)
+		require.True(t, s.restore("").Whole)
 		require.GreaterOrEqual(t, s.round(), order.Draw)
 		require.EqualValues(t, 900, s.worker("w0").Won)
 	})

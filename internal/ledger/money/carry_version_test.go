@@ -11,11 +11,13 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger/money"
 )
 
-// goBackToVersion6 goes on as a ledger whose upgrade is not final.
-func (s *saga) goBackToVersion6() {
+func (s *saga) goBackToVersion6() { s.goBackTo(6) }
+
+// goBackTo goes on as a ledger whose upgrade is not final.
+func (s *saga) goBackTo(version uint32) {
 	old, m := &moneyv1.Snapshot{}, money.New()
 	require.NoError(s, proto.Unmarshal(s.m.Snapshot(), old))
-	old.Version, s.version = 6, 6
+	old.Version, s.version = version, version
 	snapshot, err := proto.Marshal(old)
 	require.NoError(s, err)
 	require.NoError(s, m.Restore(snapshot))
@@ -43,6 +45,27 @@ func TestChangesFromAfterAnUpgradeAreCarriedOverByItsRules(t *testing.T) {
 			s.restore(before)
 			require.EqualValues(t, 1000, s.account("acme").OwnLimits.GetMaxKbps())
 			require.EqualValues(t, 7, s.m.ActiveVersion())
+		})
+	}
+}
+
+func TestAnAbandonedBranchFinalizesOnlyForWhatIsCarriedOverAndThatIsSaid(t *testing.T) {
+	for _, carries := range []bool{false, true} {
+		inSaga(t, func(s *saga) {
+			s.goBackTo(7)
+			s.advance(1)
+			s.loseBranch(func() {
+				s.version = 8
+				s.must(admin, &pb.RaiseVersionRequest{Version: 8})
+				s.must(admin, &pb.FundAccountRequest{RequestId: s.id(), Account: "acme", Deposit: 1})
+				if carries {
+					s.withdraw("payout", 1, 0)
+				}
+				s.version = 7
+			})
+			out := s.restore(s.hash())
+			want := map[bool][]uint32{false: {0, 7}, true: {8, 8}}[carries]
+			require.Equal(t, want, []uint32{out.FinalizedTo, s.m.ActiveVersion()})
 		})
 	}
 }

@@ -268,13 +268,13 @@ func (c *chronicle) disaster() {
 		}
 	}
 	if len(restored.carried) > 0 {
-		require.True(c, asked && out.Paused, "entries were left out, and nobody was asked")
+		require.True(c, asked && !out.Whole, "entries were left out, and nobody was asked")
 		c.tally["left something out"]++
 	}
 	c.tally["restores"]++
 	m := c.moneyOf(out.Backup)
 	restored.state, c.steps[string(m.History().Mark.Hash)] = proof.Sum(m.Snapshot()), restored
-	c.load(out.Backup)
+	c.loadOutcome(out)
 	require.Greater(c, c.inspect().RestoredUnixMs, newest, "broadcast numbers go back")
 	c.checkBans(restored.carried)
 	c.checkMoney()

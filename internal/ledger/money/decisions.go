@@ -20,7 +20,7 @@ func (s *state) decisionOf(cmd *moneyv1.Command) *moneyv1.Decision {
 	switch {
 	case cmd.GetConvict() != nil:
 		return s.decisionToConvict(cmd.GetConvict().Worker)
-	case cmd.Caller == nil, cmd.Caller.Gateway != "", cmd.GetRedeem() != nil, cmd.GetReleaseWithdrawals() != nil:
+	case cmd.Caller == nil, cmd.Caller.Gateway != "", cmd.GetRedeem() != nil, cmd.GetReleaseWithdrawals() != nil, cmd.GetResume() != nil:
 		return nil
 	case cmd.GetApproveEngine() != nil && !cmd.Caller.Admin: // A referee asks at every start.
 		return nil

@@ -284,6 +284,8 @@ func (s *state) apply(cmd *moneyv1.Command) (proto.Message, error) {
 	case *moneyv1.Command_Backup:
 		s.noteBackup()
 		return nil, nil
+	case *moneyv1.Command_Resume:
+		return s.endPause(), nil
 	case *moneyv1.Command_ReleaseWithdrawals:
 		return s.release(c.ReleaseWithdrawals)
 	case *moneyv1.Command_StartRun:

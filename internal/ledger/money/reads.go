@@ -20,7 +20,7 @@ type Stats struct {
 	Books   int
 	// Life is the Name of the present one.
 	Life int64
-	// Paused says that it has been restored, and not yet released.
+	// Paused says that it has been restored, and not yet resumed.
 	Paused bool
 }
 
@@ -214,6 +214,7 @@ func (m *Machine) Inspect(r *pb.InspectRequest) (*pb.InspectResponse, error) {
 		reply := &pb.InspectResponse{
 			Rules: m.rules, Round: m.round, Funded: m.funded, Burnt: m.burnt, RoundUnixMs: m.roundUnixMs,
 			RestoredUnixMs: m.lineage.Present.RestoredUnixMs, WithdrawalsHeld: m.lineage.WithdrawalsHeld,
+			Paused: m.paused(), BackupUnixMs: m.recovery.BackupUnixMs,
 			Gateways: m.gatewaysNamed(slices.DeleteFunc(keys(m.gateways), m.removed)),
 			Ingests:  m.listedIngests(),
 			Revoked:  m.allRevoked(),

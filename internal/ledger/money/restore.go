@@ -8,27 +8,32 @@ import (
 
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof"
 )
 
-// A restored ledger cannot know whether its archives were the last. So until staff release it, no money leaves for good:
-// no withdrawal or bond unlocks, and no bond is forfeited. If entries are known to be missing it is also paused, and sells no book.
+// A restored ledger cannot know whether its backup is the newest. So it is paused, and sells no book, until staff resume it.
+// And until they release it, no money leaves for good: no withdrawal or bond unlocks, and no bond is forfeited.
 
-const untilRelease = ", because the ledger was restored from a backup; try again once the network's staff have run `tombola ledger release`"
+const (
+	becauseRestored = ", because the ledger was restored from a backup; try again once the network's staff have run "
+	untilResumed    = becauseRestored + "`tombola ledger resume` or `tombola ledger release`"
+)
 
 var (
 	errResuming  = Refuse(Unfounded, "the ledger is starting for the first time since its restore; try again")
 	errOutlived  = Refuse(Outlived, "the ledger was restored from a backup, so what it said before no longer holds")
-	errHeld      = Refuse(Unmet, "withdrawals are held"+untilRelease)
-	errPaused    = Refuse(Early, "the ledger is paused"+untilRelease)
-	errNamesHeld = Refuse(Unmet, "no account can be deleted"+untilRelease)
-	errSetupHeld = Refuse(Unmet, "only the network's staff can create a channel or change its settings or ladder"+untilRelease)
+	errHeld      = Refuse(Unmet, "withdrawals are held"+becauseRestored+"`tombola ledger release`")
+	errPaused    = Refuse(Early, "the ledger is paused"+untilResumed)
+	errNamesHeld = Refuse(Unmet, "no account can be deleted"+untilResumed)
+	errSetupHeld = Refuse(Unmet, "only the network's staff can create a channel or change its settings or ladder"+untilResumed)
 )
 
-// RestoreCommand returns the entry that must follow a backup's last. Each node adds it by itself, so it depends on the backup alone.
+// RestoreCommand returns the entry that must follow a backup's last, and pauses the ledger. Each node adds it by itself, so it depends on the backup alone.
 func RestoreCommand(backup []byte) []byte {
 	sum := proof.Sum(backup)
-	return Encode(&moneyv1.Command{Leadership: binary.BigEndian.Uint64(sum[:]), Change: &moneyv1.Command_Restore{Restore: &moneyv1.Restore{}}})
+	pause := &moneyv1.Restore{Replay: &moneyv1.Replay{}}
+	return Encode(&moneyv1.Command{Leadership: binary.BigEndian.Uint64(sum[:]), Change: &moneyv1.Command_Restore{Restore: pause}})
 }
 
 // WithdrawalsHeld reports whether the ledger has been restored, and not yet released.
@@ -47,7 +52,10 @@ func (s *state) restore(replay *moneyv1.Replay) {
 	}
 	l, r := s.lineage, s.recovery
 	if replay == nil && l.Resuming {
-		return // The backup is the outcome of a replay, which has done all this.
+		return // An earlier release has loaded the outcome of a replay, which has done all this.
+	}
+	if s.since(version.V8) && !r.Paused {
+		r.BackupUnixMs = s.roundUnixMs
 	}
 	l.Resuming, l.WithdrawalsHeld = false, true
 	s.history.LeftOut = Spans(append(s.history.LeftOut, replay.GetLeftOut()...)).newest()
@@ -67,13 +75,20 @@ func (s *state) release(r *pb.ReleaseWithdrawalsRequest) (*pb.ReleaseWithdrawals
 		return s.releaseV5(r)
 	}
 	if s.lineage.WithdrawalsHeld {
-		if s.recovery.Paused {
-			s.drawSealedRounds()
-		}
-		s.lineage.WithdrawalsHeld, s.recovery.Paused = false, false
+		s.endPause()
+		s.lineage.WithdrawalsHeld, s.recovery.BackupUnixMs = false, 0
 		s.relockBonds()
 	}
 	return &pb.ReleaseWithdrawalsResponse{}, nil
+}
+
+// endPause lets channels broadcast, and frees no money.
+func (s *state) endPause() *pb.ResumeResponse {
+	if s.recovery.Paused {
+		s.drawSealedRounds()
+		s.recovery.Paused = false
+	}
+	return &pb.ResumeResponse{WithdrawalsHeld: s.lineage.WithdrawalsHeld, BackupUnixMs: s.recovery.BackupUnixMs}
 }
 
 // drawSealedRounds comes before any book is sold again. The entries that are missing may have made those seeds public,

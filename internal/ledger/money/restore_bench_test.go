@@ -55,7 +55,7 @@ func BenchmarkRestoringAnHour(b *testing.B) {
 		}
 		step()
 		for _, node := range nodes {
-			require.NoError(b, node.Await(ctx))
+			require.NoError(b, node.Await(ctx, node.Newest().Count))
 		}
 	}
 	stop()

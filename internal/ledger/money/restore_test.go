@@ -46,7 +46,7 @@ func TestAWholeArchiveHoldsOnlyMoneyThatLeavesForGood(t *testing.T) {
 		s.withdraw("waiting", 1000, 0)
 		s.must(as("op"), &pb.RetireWorkerRequest{Worker: key("w1")})
 		out := s.restore("")
-		require.False(t, out.Paused)
+		require.True(t, out.Whole)
 		require.EqualValues(t, 900, s.worker("w0").Won, "an unpaid ticket survives")
 		s.createChannel("news", "first")
 		s.pay("acme", "w0", 7)
@@ -70,7 +70,7 @@ func TestABackupAloneSellsNoBookBeforeTheRelease(t *testing.T) {
 		s.load(s.backup())
 		require.True(t, s.sync(0).Paused)
 		s.refused(money.Early, gateway("g0"), &pb.BuyBooksRequest{Run: key("g0"), Orders: []*pb.BuyBooksRequest_Order{s.order("acme", 1, 1)}})
-		require.True(t, s.restore("").Paused, "a second restore does not end the pause")
+		require.False(t, s.restore("").Whole, "a second restore does not end the pause")
 		s.release()
 		s.pay("acme", "w0", 7)
 		require.EqualValues(t, 907, s.worker("w0").Won)
@@ -191,7 +191,7 @@ func TestNoBanIsLiftedByAHole(t *testing.T) {
 		s.must(admin, &pb.UpdateAccountRequest{RequestId: s.id(), Account: "beta", Suspended: new(true)})
 
 		out := s.restore(before)
-		require.True(t, out.Paused)
+		require.False(t, out.Whole)
 		require.Empty(t, out.EnterAgain)
 		s.refused(money.Unmet, as("op"), s.join("op", "late", 0))
 		for worker, want := range map[string]pb.Worker_Standing{"w0": pb.Worker_STANDING_BANNED, "late": pb.Worker_STANDING_BANNED, "w1": pb.Worker_STANDING_ACTIVE} {
@@ -409,7 +409,7 @@ func TestARestoreThatMayLackTheNewestEntriesSaysSoAndPauses(t *testing.T) {
 			spoil(s, s.files(".entries"))
 			out, err := s.replay("")
 			require.NoError(s, err)
-			require.True(s, out.Paused)
+			require.False(s, out.Whole)
 			require.Contains(s, out.Warnings[0], warning)
 		})
 	}
@@ -433,7 +433,7 @@ func TestAHoleBeforeABackupIsNoHole(t *testing.T) {
 		s.noBackups.Store(false)
 		s.rotate("third")
 		out := s.restore("")
-		require.False(t, out.Paused)
+		require.True(t, out.Whole)
 		require.Equal(t, key("third"), s.channel("news").StreamKeyHash)
 	})
 }

@@ -24,6 +24,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/ledger/restore"
 	"github.com/tombola-live/tombola/internal/raft"
+	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -183,8 +184,17 @@ func (s *saga) stopped(cause string, paths ...string) []restore.End {
 func (s *saga) restore(to string, paths ...string) *restore.Outcome {
 	out, err := s.replay(to, paths...)
 	require.NoError(s, err)
-	s.load(out.Backup)
+	s.loadOutcome(out)
 	return out
+}
+
+// loadOutcome also resumes the ledger if nothing is missing, as staff would.
+func (s *saga) loadOutcome(out *restore.Outcome) {
+	s.load(out.Backup)
+	require.True(s, s.m.Stats().Paused)
+	if out.Whole && s.m.ActiveVersion() >= version.V8 {
+		s.must(admin, &pb.ResumeRequest{})
+	}
 }
 
 // backup is what `tombola ledger backup` writes.

@@ -30,8 +30,6 @@ type ledger struct {
 	sessions map[string][]*moneyv1.Batch_Session
 	// branchUsage is empty unless the files have entries that the ledger lacks.
 	branchUsage branchUsage
-	// leftOutVersion is the highest that was active for a left-out decision. The restore raises the ledger to it, or that decision would lose part of its effect.
-	leftOutVersion uint32
 }
 
 // reset makes new machines for so many groups.

@@ -57,9 +57,13 @@ type Outcome struct {
 	// Replayed counts the entries after the backup that was used.
 	Replayed uint64 `json:"replayed"`
 	LeftOut  uint64 `json:"left_out"`
-	// Paused says that entries may be missing, so that nothing is broadcast before the release.
-	Paused   bool     `json:"paused"`
-	Warnings []string `json:"warnings"`
+	// Whole says that no entry is known to be missing or left out, by this restore or by one that staff have yet to resume.
+	Whole bool `json:"whole"`
+	// Paused is always set: nothing is broadcast until staff resume or release the ledger.
+	Paused bool `json:"paused"`
+	// FinalizedTo is the version to which left-out changes have raised the ledger, if they have.
+	FinalizedTo uint32   `json:"finalized_to,omitempty"`
+	Warnings    []string `json:"warnings"`
 	Report
 }
 
@@ -121,15 +125,13 @@ func replayArchives(r Request, set *archive.Set, files *files) (*Outcome, error)
 			return nil, err
 		}
 	}
-	for _, d := range left.Decisions {
-		ledger.leftOutVersion = max(ledger.leftOutVersion, min(money.CommandOf(d.Decision).GetVersion(), version.Newest))
-	}
 	if r.Reached != nil {
 		r.Reached(ledger.money)
 	}
 	out := &Outcome{End: describe(end), Warnings: append(warnings, doubts(set, end, left)...)}
 	out.Replayed, out.LeftOut = end.Mark.Count-end.Base.Head.Moment.Mark.Count, left.Entries.Count()
-	found := &moneyv1.Replay{Whole: len(left.Entries)+len(out.Warnings) == 0, NewestLife: set.NewestDate(), LeftOut: left.Entries}
+	out.Whole = len(left.Entries)+len(out.Warnings) == 0
+	found := &moneyv1.Replay{NewestLife: set.NewestDate(), LeftOut: left.Entries}
 	if err := out.finish(ledger, found, leftOutOf(set, end, ledger.money, left.Decisions)); err != nil {
 		return nil, err
 	}
@@ -188,16 +190,29 @@ func describeAll(ends []*archive.End) []End {
 	return all
 }
 
+// versionNeededBy returns the highest at which a decision was made that may be carried over. At a lower one, it would lose part of its effect.
+func versionNeededBy(decisions []leftOut) (needed uint32) {
+	for _, d := range decisions {
+		if slices.ContainsFunc(money.ClausesOf(d.Decision), func(c money.Clause) bool { return c.Kind != money.Ordinary }) {
+			needed = max(needed, min(money.CommandOf(d.Decision).GetVersion(), version.Newest))
+		}
+	}
+	return needed
+}
+
 // finish applies the restore itself, which begins a new branch of the ledger's history.
 func (o *Outcome) finish(l *ledger, found *moneyv1.Replay, decisions []leftOut) (err error) {
-	cmd := &moneyv1.Command{Version: max(l.money.ActiveVersion(), l.leftOutVersion), Leadership: rand.Uint64(), UnixMs: time.Now().UnixMilli()}
+	o.Whole, o.Paused = o.Whole && !l.money.Stats().Paused, true
+	if needed := versionNeededBy(decisions); needed > l.money.ActiveVersion() {
+		o.FinalizedTo = needed
+	}
+	cmd := &moneyv1.Command{Version: max(l.money.ActiveVersion(), o.FinalizedTo), Leadership: rand.Uint64(), UnixMs: time.Now().UnixMilli()}
 	cmd.Change = &moneyv1.Command_Restore{Restore: &moneyv1.Restore{Replay: found}}
 	if err := l.money.Apply(money.Encode(cmd)).(money.Result).Err; err != nil {
 		return fmt.Errorf("the files end before the ledger had its rules: %w", err)
 	}
 	o.Report = carryOver(l.money, decisions)
 	l.preparePlaylists()
-	o.Paused = l.money.Stats().Paused
 	// No segment may be listed as public before a ledger node has told the playlist groups otherwise.
 	l.money.EachAccess(func(c *pb.Channel, version uint64) {
 		l.playlists.MachineOf(c.Name).ResetAccess(c.Name, playview.AccessOf(c, version))

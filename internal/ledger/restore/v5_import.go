@@ -55,7 +55,7 @@ func importChangeLogs(r Request, f *files) (*Outcome, error) {
 	l.catchUp(delivered)
 	out := &Outcome{End: end, Warnings: warnings}
 	out.Replayed, out.LeftOut = end.Entries, uint64(len(plan.LeftOut))
-	found := &moneyv1.Replay{Whole: len(f.changeLogs) > 0 && len(warnings)+len(plan.LeftOut) == 0}
+	out.Whole = len(f.changeLogs) > 0 && len(warnings)+len(plan.LeftOut) == 0
 	owners := l.owners()
 	var decisions []leftOut
 	var others []string
@@ -66,7 +66,7 @@ func importChangeLogs(r Request, f *files) (*Outcome, error) {
 			others = append(others, changelog.Line(c))
 		}
 	}
-	err = out.finish(l, found, decisions)
+	err = out.finish(l, &moneyv1.Replay{}, decisions)
 	out.EnterAgain = slices.Insert(out.EnterAgain, 0, others...) // Records come before their fundings.
 	return out, err
 }

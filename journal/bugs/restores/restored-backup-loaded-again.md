@@ -1,5 +1,7 @@
 # Last time's restored backup started a ledger that was not paused
 
+Replaced by [always starting paused](../../decisions/ledger/always-paused.md).
+
 Found by a tester.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # A second load started unpaused if a new machine led
 
+Replaced by [always starting paused](../../decisions/ledger/always-paused.md).
+
 Found by a tester, in 4 of 6 loads.
 
 ## How it showed

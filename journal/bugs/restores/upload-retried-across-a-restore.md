@@ -1,5 +1,7 @@
 # An upload that is retried across a restore is listed again
 
+Replaced by [the limits of restores](../../decisions/ledger/limits-of-restores.md).
+
 Found by a tester. It is open.
 
 ## How it shows

@@ -9,6 +9,7 @@
 package moneyv1
 
 import (
+	_ "github.com/tombola-live/tombola/api/tombola/options/v1"
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
@@ -313,7 +314,7 @@ func (x *Decision) GetConvict() *v1.Worker {
 // A Replay is what `tombola ledger restore` found in the archives.
 type Replay struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// They ended at this state, and nothing was left out.
+	// Only 6ed46092 and earlier releases set it, if nothing was missing or left out. The ledger was then not paused.
 	Whole bool `protobuf:"varint,1,opt,name=whole,proto3" json:"whole,omitempty"`
 	// The highest date in any of them, such as the name of a Life.
 	NewestLife    int64   `protobuf:"varint,2,opt,name=newest_life,json=newestLife,proto3" json:"newest_life,omitempty"`
@@ -376,7 +377,7 @@ func (x *Replay) GetLeftOut() []*Span {
 // Recovery is what restores have left to do.
 type Recovery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Entries may be missing, so no book is sold until the release.
+	// No book is sold until staff resume or release the ledger.
 	Paused bool `protobuf:"varint,1,opt,name=paused,proto3" json:"paused,omitempty"`
 	// The next Life's name must be higher.
 	NewestLife int64 `protobuf:"varint,2,opt,name=newest_life,json=newestLife,proto3" json:"newest_life,omitempty"`
@@ -384,6 +385,8 @@ type Recovery struct {
 	Waiting []*Decision `protobuf:"bytes,3,rep,name=waiting,proto3" json:"waiting,omitempty"`
 	// Since version 7. The playlist groups must leap past the positions of the ledger that the last restore replaced.
 	PlaylistsLeap bool `protobuf:"varint,4,opt,name=playlists_leap,json=playlistsLeap,proto3" json:"playlists_leap,omitempty"`
+	// The date of the last round before the pause began.
+	BackupUnixMs  int64 `protobuf:"varint,5,opt,name=backup_unix_ms,json=backupUnixMs,proto3" json:"backup_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -446,11 +449,18 @@ func (x *Recovery) GetPlaylistsLeap() bool {
 	return false
 }
 
+func (x *Recovery) GetBackupUnixMs() int64 {
+	if x != nil {
+		return x.BackupUnixMs
+	}
+	return 0
+}
+
 var File_tombola_money_v1_history_proto protoreflect.FileDescriptor
 
 const file_tombola_money_v1_history_proto_rawDesc = "" +
 	"\n" +
-	"\x1etombola/money/v1/history.proto\x12\x10tombola.money.v1\x1a\x18tombola/v1/records.proto\"j\n" +
+	"\x1etombola/money/v1/history.proto\x12\x10tombola.money.v1\x1a tombola/options/v1/options.proto\x1a\x18tombola/v1/records.proto\"j\n" +
 	"\x04Mark\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12\x1e\n" +
 	"\n" +
@@ -479,13 +489,14 @@ const file_tombola_money_v1_history_proto_rawDesc = "" +
 	"\x05whole\x18\x01 \x01(\bR\x05whole\x12\x1f\n" +
 	"\vnewest_life\x18\x02 \x01(\x03R\n" +
 	"newestLife\x121\n" +
-	"\bleft_out\x18\x03 \x03(\v2\x16.tombola.money.v1.SpanR\aleftOutJ\x04\b\x04\x10\x05\"\xa0\x01\n" +
+	"\bleft_out\x18\x03 \x03(\v2\x16.tombola.money.v1.SpanR\aleftOutJ\x04\b\x04\x10\x05\"\xcc\x01\n" +
 	"\bRecovery\x12\x16\n" +
 	"\x06paused\x18\x01 \x01(\bR\x06paused\x12\x1f\n" +
 	"\vnewest_life\x18\x02 \x01(\x03R\n" +
 	"newestLife\x124\n" +
 	"\awaiting\x18\x03 \x03(\v2\x1a.tombola.money.v1.DecisionR\awaiting\x12%\n" +
-	"\x0eplaylists_leap\x18\x04 \x01(\bR\rplaylistsLeapB>Z<github.com/tombola-live/tombola/api/tombola/money/v1;moneyv1b\x06proto3"
+	"\x0eplaylists_leap\x18\x04 \x01(\bR\rplaylistsLeap\x12*\n" +
+	"\x0ebackup_unix_ms\x18\x05 \x01(\x03B\x04\x88\xb5\x18\bR\fbackupUnixMsB>Z<github.com/tombola-live/tombola/api/tombola/money/v1;moneyv1b\x06proto3"
 
 var (
 	file_tombola_money_v1_history_proto_rawDescOnce sync.Once

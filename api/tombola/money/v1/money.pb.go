@@ -76,6 +76,7 @@ type Command struct {
 	//	*Command_RaiseVersion
 	//	*Command_CommitTakedowns
 	//	*Command_SetWitnesses
+	//	*Command_Resume
 	Change        isCommand_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -495,6 +496,15 @@ func (x *Command) GetSetWitnesses() *v1.Witnesses {
 	return nil
 }
 
+func (x *Command) GetResume() *v1.ResumeRequest {
+	if x != nil {
+		if x, ok := x.Change.(*Command_Resume); ok {
+			return x.Resume
+		}
+	}
+	return nil
+}
+
 type isCommand_Change interface {
 	isCommand_Change()
 }
@@ -662,6 +672,10 @@ type Command_SetWitnesses struct {
 	SetWitnesses *v1.Witnesses `protobuf:"bytes,140,opt,name=set_witnesses,json=setWitnesses,proto3,oneof"`
 }
 
+type Command_Resume struct {
+	Resume *v1.ResumeRequest `protobuf:"bytes,150,opt,name=resume,proto3,oneof"`
+}
+
 func (*Command_Found) isCommand_Change() {}
 
 func (*Command_Draw) isCommand_Change() {}
@@ -737,6 +751,8 @@ func (*Command_RaiseVersion) isCommand_Change() {}
 func (*Command_CommitTakedowns) isCommand_Change() {}
 
 func (*Command_SetWitnesses) isCommand_Change() {}
+
+func (*Command_Resume) isCommand_Change() {}
 
 // Forget frees the names that their playlist groups have dropped, and drops the records of more deleted channels if there are too many.
 type Forget struct {
@@ -928,7 +944,7 @@ func (x *Caller) GetHolder() *v1.Holder {
 // Restore follows the last command of a backup. Each node adds it by itself, so it can hold no time: the next draw dates it.
 type Restore struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Since version 6. `tombola ledger restore` sets it, on its own copy of the state. A leader gives an empty one to pause a ledger before its first draw.
+	// Since version 6. `tombola ledger restore` sets it, on its own copy of the state. `ledger create` gives an empty one, which pauses the ledger.
 	Replay        *Replay `protobuf:"bytes,1,opt,name=replay,proto3" json:"replay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2610,7 +2626,7 @@ var File_tombola_money_v1_money_proto protoreflect.FileDescriptor
 
 const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctombola/money/v1/money.proto\x12\x10tombola.money.v1\x1a\x1etombola/money/v1/history.proto\x1a tombola/options/v1/options.proto\x1a\x15tombola/v1/fund.proto\x1a\x17tombola/v1/ingest.proto\x1a\x17tombola/v1/ledger.proto\x1a\x18tombola/v1/library.proto\x1a\x19tombola/v1/playback.proto\x1a\x18tombola/v1/records.proto\"\x92\x15\n" +
+	"\x1ctombola/money/v1/money.proto\x12\x10tombola.money.v1\x1a\x1etombola/money/v1/history.proto\x1a tombola/options/v1/options.proto\x1a\x15tombola/v1/fund.proto\x1a\x17tombola/v1/ingest.proto\x1a\x17tombola/v1/ledger.proto\x1a\x18tombola/v1/library.proto\x1a\x19tombola/v1/playback.proto\x1a\x18tombola/v1/records.proto\"\xce\x15\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x120\n" +
 	"\x06caller\x18\x02 \x01(\v2\x18.tombola.money.v1.CallerR\x06caller\x12\x17\n" +
@@ -2661,7 +2677,8 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\x14note_recording_store\x18x \x01(\v2 .tombola.money.v1.RecordingStoreH\x00R\x12noteRecordingStore\x12F\n" +
 	"\rraise_version\x18Z \x01(\v2\x1f.tombola.v1.RaiseVersionRequestH\x00R\fraiseVersion\x12U\n" +
 	"\x10commit_takedowns\x18y \x01(\v2\".tombola.v1.CommitTakedownsRequestB\x04\x88\xb5\x18\bH\x00R\x0fcommitTakedowns\x12C\n" +
-	"\rset_witnesses\x18\x8c\x01 \x01(\v2\x15.tombola.v1.WitnessesB\x04\x88\xb5\x18\bH\x00R\fsetWitnessesB\b\n" +
+	"\rset_witnesses\x18\x8c\x01 \x01(\v2\x15.tombola.v1.WitnessesB\x04\x88\xb5\x18\bH\x00R\fsetWitnesses\x12:\n" +
+	"\x06resume\x18\x96\x01 \x01(\v2\x19.tombola.v1.ResumeRequestB\x04\x88\xb5\x18\bH\x00R\x06resumeB\b\n" +
 	"\x06change\":\n" +
 	"\x06Forget\x120\n" +
 	"\x04gone\x18\x01 \x03(\v2\x1c.tombola.money.v1.ForgettingR\x04gone\"6\n" +
@@ -2890,28 +2907,29 @@ var file_tombola_money_v1_money_proto_goTypes = []any{
 	(*v1.RaiseVersionRequest)(nil),       // 54: tombola.v1.RaiseVersionRequest
 	(*v1.CommitTakedownsRequest)(nil),    // 55: tombola.v1.CommitTakedownsRequest
 	(*v1.Witnesses)(nil),                 // 56: tombola.v1.Witnesses
-	(*Replay)(nil),                       // 57: tombola.money.v1.Replay
-	(*v1.JoinWorkerRequest)(nil),         // 58: tombola.v1.JoinWorkerRequest
-	(*v1.Slice)(nil),                     // 59: tombola.v1.Slice
-	(*v1.LodgeRequest)(nil),              // 60: tombola.v1.LodgeRequest
-	(*v1.Stub)(nil),                      // 61: tombola.v1.Stub
-	(*v1.Fund)(nil),                      // 62: tombola.v1.Fund
-	(*History)(nil),                      // 63: tombola.money.v1.History
-	(*Recovery)(nil),                     // 64: tombola.money.v1.Recovery
-	(*v1.Life)(nil),                      // 65: tombola.v1.Life
-	(*v1.Change)(nil),                    // 66: tombola.v1.Change
-	(v1.Worker_Standing)(0),              // 67: tombola.v1.Worker.Standing
-	(*v1.Account)(nil),                   // 68: tombola.v1.Account
-	(*v1.Worker)(nil),                    // 69: tombola.v1.Worker
-	(*v1.Gateway)(nil),                   // 70: tombola.v1.Gateway
-	(*v1.Engine)(nil),                    // 71: tombola.v1.Engine
-	(*v1.Operator)(nil),                  // 72: tombola.v1.Operator
-	(*v1.Day)(nil),                       // 73: tombola.v1.Day
-	(*v1.BuyBooksRequest_Order)(nil),     // 74: tombola.v1.BuyBooksRequest.Order
-	(*v1.Book)(nil),                      // 75: tombola.v1.Book
-	(*v1.LastChange)(nil),                // 76: tombola.v1.LastChange
-	(*v1.ReportResponse)(nil),            // 77: tombola.v1.ReportResponse
-	(*v1.EarnedDebt)(nil),                // 78: tombola.v1.EarnedDebt
+	(*v1.ResumeRequest)(nil),             // 57: tombola.v1.ResumeRequest
+	(*Replay)(nil),                       // 58: tombola.money.v1.Replay
+	(*v1.JoinWorkerRequest)(nil),         // 59: tombola.v1.JoinWorkerRequest
+	(*v1.Slice)(nil),                     // 60: tombola.v1.Slice
+	(*v1.LodgeRequest)(nil),              // 61: tombola.v1.LodgeRequest
+	(*v1.Stub)(nil),                      // 62: tombola.v1.Stub
+	(*v1.Fund)(nil),                      // 63: tombola.v1.Fund
+	(*History)(nil),                      // 64: tombola.money.v1.History
+	(*Recovery)(nil),                     // 65: tombola.money.v1.Recovery
+	(*v1.Life)(nil),                      // 66: tombola.v1.Life
+	(*v1.Change)(nil),                    // 67: tombola.v1.Change
+	(v1.Worker_Standing)(0),              // 68: tombola.v1.Worker.Standing
+	(*v1.Account)(nil),                   // 69: tombola.v1.Account
+	(*v1.Worker)(nil),                    // 70: tombola.v1.Worker
+	(*v1.Gateway)(nil),                   // 71: tombola.v1.Gateway
+	(*v1.Engine)(nil),                    // 72: tombola.v1.Engine
+	(*v1.Operator)(nil),                  // 73: tombola.v1.Operator
+	(*v1.Day)(nil),                       // 74: tombola.v1.Day
+	(*v1.BuyBooksRequest_Order)(nil),     // 75: tombola.v1.BuyBooksRequest.Order
+	(*v1.Book)(nil),                      // 76: tombola.v1.Book
+	(*v1.LastChange)(nil),                // 77: tombola.v1.LastChange
+	(*v1.ReportResponse)(nil),            // 78: tombola.v1.ReportResponse
+	(*v1.EarnedDebt)(nil),                // 79: tombola.v1.EarnedDebt
 }
 var file_tombola_money_v1_money_proto_depIdxs = []int32{
 	3,  // 0: tombola.money.v1.Command.caller:type_name -> tombola.money.v1.Caller
@@ -2953,65 +2971,66 @@ var file_tombola_money_v1_money_proto_depIdxs = []int32{
 	54, // 36: tombola.money.v1.Command.raise_version:type_name -> tombola.v1.RaiseVersionRequest
 	55, // 37: tombola.money.v1.Command.commit_takedowns:type_name -> tombola.v1.CommitTakedownsRequest
 	56, // 38: tombola.money.v1.Command.set_witnesses:type_name -> tombola.v1.Witnesses
-	2,  // 39: tombola.money.v1.Forget.gone:type_name -> tombola.money.v1.Forgetting
-	41, // 40: tombola.money.v1.Caller.holder:type_name -> tombola.v1.Holder
-	57, // 41: tombola.money.v1.Restore.replay:type_name -> tombola.money.v1.Replay
-	58, // 42: tombola.money.v1.Join.request:type_name -> tombola.v1.JoinWorkerRequest
-	59, // 43: tombola.money.v1.Claim.slice:type_name -> tombola.v1.Slice
-	60, // 44: tombola.money.v1.TicketRegistration.request:type_name -> tombola.v1.LodgeRequest
-	25, // 45: tombola.money.v1.Snapshot.rules:type_name -> tombola.v1.Rules
-	12, // 46: tombola.money.v1.Snapshot.records:type_name -> tombola.money.v1.Record
-	13, // 47: tombola.money.v1.Snapshot.operators:type_name -> tombola.money.v1.OperatorState
-	15, // 48: tombola.money.v1.Snapshot.runs:type_name -> tombola.money.v1.Runs
-	16, // 49: tombola.money.v1.Snapshot.books:type_name -> tombola.money.v1.DueBooks
-	17, // 50: tombola.money.v1.Snapshot.unlocks:type_name -> tombola.money.v1.Unlock
-	37, // 51: tombola.money.v1.Snapshot.convictions:type_name -> tombola.v1.Conviction
-	18, // 52: tombola.money.v1.Snapshot.requests:type_name -> tombola.money.v1.Requests
-	26, // 53: tombola.money.v1.Snapshot.sealed:type_name -> tombola.v1.Draw
-	61, // 54: tombola.money.v1.Snapshot.winners:type_name -> tombola.v1.Stub
-	11, // 55: tombola.money.v1.Snapshot.convicts:type_name -> tombola.money.v1.Convict
-	18, // 56: tombola.money.v1.Snapshot.transfers:type_name -> tombola.money.v1.Requests
-	10, // 57: tombola.money.v1.Snapshot.lineage:type_name -> tombola.money.v1.Lineage
-	2,  // 58: tombola.money.v1.Snapshot.forgetting:type_name -> tombola.money.v1.Forgetting
-	62, // 59: tombola.money.v1.Snapshot.fund:type_name -> tombola.v1.Fund
-	63, // 60: tombola.money.v1.Snapshot.history:type_name -> tombola.money.v1.History
-	64, // 61: tombola.money.v1.Snapshot.recovery:type_name -> tombola.money.v1.Recovery
-	53, // 62: tombola.money.v1.Snapshot.ingests:type_name -> tombola.v1.Ingest
-	14, // 63: tombola.money.v1.Snapshot.arrears:type_name -> tombola.money.v1.UnpaidOrder
-	5,  // 64: tombola.money.v1.Snapshot.recording_store:type_name -> tombola.money.v1.RecordingStore
-	41, // 65: tombola.money.v1.Snapshot.callers:type_name -> tombola.v1.Holder
-	65, // 66: tombola.money.v1.Lineage.present:type_name -> tombola.v1.Life
-	65, // 67: tombola.money.v1.Lineage.earlier:type_name -> tombola.v1.Life
-	20, // 68: tombola.money.v1.Lineage.stamps:type_name -> tombola.money.v1.Lineage.StampsEntry
-	17, // 69: tombola.money.v1.Lineage.paid_early:type_name -> tombola.money.v1.Unlock
-	21, // 70: tombola.money.v1.Lineage.last_changes:type_name -> tombola.money.v1.Lineage.LastChangesEntry
-	66, // 71: tombola.money.v1.Lineage.release:type_name -> tombola.v1.Change
-	22, // 72: tombola.money.v1.Convict.refunds:type_name -> tombola.money.v1.Convict.Refund
-	67, // 73: tombola.money.v1.Convict.standing:type_name -> tombola.v1.Worker.Standing
-	68, // 74: tombola.money.v1.Record.account:type_name -> tombola.v1.Account
-	31, // 75: tombola.money.v1.Record.channel:type_name -> tombola.v1.Channel
-	69, // 76: tombola.money.v1.Record.worker:type_name -> tombola.v1.Worker
-	70, // 77: tombola.money.v1.Record.gateway:type_name -> tombola.v1.Gateway
-	71, // 78: tombola.money.v1.Record.engine:type_name -> tombola.v1.Engine
-	41, // 79: tombola.money.v1.Record.revoked:type_name -> tombola.v1.Holder
-	56, // 80: tombola.money.v1.Record.witnesses:type_name -> tombola.v1.Witnesses
-	72, // 81: tombola.money.v1.OperatorState.operator:type_name -> tombola.v1.Operator
-	73, // 82: tombola.money.v1.OperatorState.days:type_name -> tombola.v1.Day
-	74, // 83: tombola.money.v1.UnpaidOrder.order:type_name -> tombola.v1.BuyBooksRequest.Order
-	23, // 84: tombola.money.v1.Runs.runs:type_name -> tombola.money.v1.Runs.Run
-	75, // 85: tombola.money.v1.DueBooks.books:type_name -> tombola.v1.Book
-	19, // 86: tombola.money.v1.Lineage.StampsEntry.value:type_name -> tombola.money.v1.Lineage.Stamp
-	76, // 87: tombola.money.v1.Lineage.LastChangesEntry.value:type_name -> tombola.v1.LastChange
-	38, // 88: tombola.money.v1.Runs.Run.start:type_name -> tombola.v1.StartRunRequest
-	77, // 89: tombola.money.v1.Runs.Run.answer:type_name -> tombola.v1.ReportResponse
-	24, // 90: tombola.money.v1.Runs.Run.untaken_voids:type_name -> tombola.money.v1.Runs.BookMark
-	24, // 91: tombola.money.v1.Runs.Run.paid_whole:type_name -> tombola.money.v1.Runs.BookMark
-	78, // 92: tombola.money.v1.Runs.Run.debts_awaiting_voids:type_name -> tombola.v1.EarnedDebt
-	93, // [93:93] is the sub-list for method output_type
-	93, // [93:93] is the sub-list for method input_type
-	93, // [93:93] is the sub-list for extension type_name
-	93, // [93:93] is the sub-list for extension extendee
-	0,  // [0:93] is the sub-list for field type_name
+	57, // 39: tombola.money.v1.Command.resume:type_name -> tombola.v1.ResumeRequest
+	2,  // 40: tombola.money.v1.Forget.gone:type_name -> tombola.money.v1.Forgetting
+	41, // 41: tombola.money.v1.Caller.holder:type_name -> tombola.v1.Holder
+	58, // 42: tombola.money.v1.Restore.replay:type_name -> tombola.money.v1.Replay
+	59, // 43: tombola.money.v1.Join.request:type_name -> tombola.v1.JoinWorkerRequest
+	60, // 44: tombola.money.v1.Claim.slice:type_name -> tombola.v1.Slice
+	61, // 45: tombola.money.v1.TicketRegistration.request:type_name -> tombola.v1.LodgeRequest
+	25, // 46: tombola.money.v1.Snapshot.rules:type_name -> tombola.v1.Rules
+	12, // 47: tombola.money.v1.Snapshot.records:type_name -> tombola.money.v1.Record
+	13, // 48: tombola.money.v1.Snapshot.operators:type_name -> tombola.money.v1.OperatorState
+	15, // 49: tombola.money.v1.Snapshot.runs:type_name -> tombola.money.v1.Runs
+	16, // 50: tombola.money.v1.Snapshot.books:type_name -> tombola.money.v1.DueBooks
+	17, // 51: tombola.money.v1.Snapshot.unlocks:type_name -> tombola.money.v1.Unlock
+	37, // 52: tombola.money.v1.Snapshot.convictions:type_name -> tombola.v1.Conviction
+	18, // 53: tombola.money.v1.Snapshot.requests:type_name -> tombola.money.v1.Requests
+	26, // 54: tombola.money.v1.Snapshot.sealed:type_name -> tombola.v1.Draw
+	62, // 55: tombola.money.v1.Snapshot.winners:type_name -> tombola.v1.Stub
+	11, // 56: tombola.money.v1.Snapshot.convicts:type_name -> tombola.money.v1.Convict
+	18, // 57: tombola.money.v1.Snapshot.transfers:type_name -> tombola.money.v1.Requests
+	10, // 58: tombola.money.v1.Snapshot.lineage:type_name -> tombola.money.v1.Lineage
+	2,  // 59: tombola.money.v1.Snapshot.forgetting:type_name -> tombola.money.v1.Forgetting
+	63, // 60: tombola.money.v1.Snapshot.fund:type_name -> tombola.v1.Fund
+	64, // 61: tombola.money.v1.Snapshot.history:type_name -> tombola.money.v1.History
+	65, // 62: tombola.money.v1.Snapshot.recovery:type_name -> tombola.money.v1.Recovery
+	53, // 63: tombola.money.v1.Snapshot.ingests:type_name -> tombola.v1.Ingest
+	14, // 64: tombola.money.v1.Snapshot.arrears:type_name -> tombola.money.v1.UnpaidOrder
+	5,  // 65: tombola.money.v1.Snapshot.recording_store:type_name -> tombola.money.v1.RecordingStore
+	41, // 66: tombola.money.v1.Snapshot.callers:type_name -> tombola.v1.Holder
+	66, // 67: tombola.money.v1.Lineage.present:type_name -> tombola.v1.Life
+	66, // 68: tombola.money.v1.Lineage.earlier:type_name -> tombola.v1.Life
+	20, // 69: tombola.money.v1.Lineage.stamps:type_name -> tombola.money.v1.Lineage.StampsEntry
+	17, // 70: tombola.money.v1.Lineage.paid_early:type_name -> tombola.money.v1.Unlock
+	21, // 71: tombola.money.v1.Lineage.last_changes:type_name -> tombola.money.v1.Lineage.LastChangesEntry
+	67, // 72: tombola.money.v1.Lineage.release:type_name -> tombola.v1.Change
+	22, // 73: tombola.money.v1.Convict.refunds:type_name -> tombola.money.v1.Convict.Refund
+	68, // 74: tombola.money.v1.Convict.standing:type_name -> tombola.v1.Worker.Standing
+	69, // 75: tombola.money.v1.Record.account:type_name -> tombola.v1.Account
+	31, // 76: tombola.money.v1.Record.channel:type_name -> tombola.v1.Channel
+	70, // 77: tombola.money.v1.Record.worker:type_name -> tombola.v1.Worker
+	71, // 78: tombola.money.v1.Record.gateway:type_name -> tombola.v1.Gateway
+	72, // 79: tombola.money.v1.Record.engine:type_name -> tombola.v1.Engine
+	41, // 80: tombola.money.v1.Record.revoked:type_name -> tombola.v1.Holder
+	56, // 81: tombola.money.v1.Record.witnesses:type_name -> tombola.v1.Witnesses
+	73, // 82: tombola.money.v1.OperatorState.operator:type_name -> tombola.v1.Operator
+	74, // 83: tombola.money.v1.OperatorState.days:type_name -> tombola.v1.Day
+	75, // 84: tombola.money.v1.UnpaidOrder.order:type_name -> tombola.v1.BuyBooksRequest.Order
+	23, // 85: tombola.money.v1.Runs.runs:type_name -> tombola.money.v1.Runs.Run
+	76, // 86: tombola.money.v1.DueBooks.books:type_name -> tombola.v1.Book
+	19, // 87: tombola.money.v1.Lineage.StampsEntry.value:type_name -> tombola.money.v1.Lineage.Stamp
+	77, // 88: tombola.money.v1.Lineage.LastChangesEntry.value:type_name -> tombola.v1.LastChange
+	38, // 89: tombola.money.v1.Runs.Run.start:type_name -> tombola.v1.StartRunRequest
+	78, // 90: tombola.money.v1.Runs.Run.answer:type_name -> tombola.v1.ReportResponse
+	24, // 91: tombola.money.v1.Runs.Run.untaken_voids:type_name -> tombola.money.v1.Runs.BookMark
+	24, // 92: tombola.money.v1.Runs.Run.paid_whole:type_name -> tombola.money.v1.Runs.BookMark
+	79, // 93: tombola.money.v1.Runs.Run.debts_awaiting_voids:type_name -> tombola.v1.EarnedDebt
+	94, // [94:94] is the sub-list for method output_type
+	94, // [94:94] is the sub-list for method input_type
+	94, // [94:94] is the sub-list for extension type_name
+	94, // [94:94] is the sub-list for extension extendee
+	0,  // [0:94] is the sub-list for field type_name
 }
 
 func init() { file_tombola_money_v1_money_proto_init() }
@@ -3059,6 +3078,7 @@ func file_tombola_money_v1_money_proto_init() {
 		(*Command_RaiseVersion)(nil),
 		(*Command_CommitTakedowns)(nil),
 		(*Command_SetWitnesses)(nil),
+		(*Command_Resume)(nil),
 	}
 	file_tombola_money_v1_money_proto_msgTypes[3].OneofWrappers = []any{}
 	file_tombola_money_v1_money_proto_msgTypes[12].OneofWrappers = []any{

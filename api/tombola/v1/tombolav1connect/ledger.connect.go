@@ -147,6 +147,11 @@ const (
 	LedgerServiceRaiseVersionProcedure = "/tombola.v1.LedgerService/RaiseVersion"
 	// LedgerServiceBackupProcedure is the fully-qualified name of the LedgerService's Backup RPC.
 	LedgerServiceBackupProcedure = "/tombola.v1.LedgerService/Backup"
+	// LedgerServiceAwaitArchiveProcedure is the fully-qualified name of the LedgerService's
+	// AwaitArchive RPC.
+	LedgerServiceAwaitArchiveProcedure = "/tombola.v1.LedgerService/AwaitArchive"
+	// LedgerServiceResumeProcedure is the fully-qualified name of the LedgerService's Resume RPC.
+	LedgerServiceResumeProcedure = "/tombola.v1.LedgerService/Resume"
 	// LedgerServiceReleaseWithdrawalsProcedure is the fully-qualified name of the LedgerService's
 	// ReleaseWithdrawals RPC.
 	LedgerServiceReleaseWithdrawalsProcedure = "/tombola.v1.LedgerService/ReleaseWithdrawals"
@@ -252,7 +257,11 @@ type LedgerServiceClient interface {
 	RaiseVersion(context.Context, *v1.RaiseVersionRequest) (*v1.Versions, error)
 	// Admin. It holds all that the money group acknowledged before the call.
 	Backup(context.Context, *v1.BackupRequest) (*v1.BackupResponse, error)
-	// Admin, after a restore. Until then nothing is withdrawn or forfeited, and if entries may be missing no book is sold.
+	// Ledger node. Returns once the archive of the node that is asked can restore an entry of the money group.
+	AwaitArchive(context.Context, *v1.AwaitArchiveRequest) (*v1.AwaitArchiveResponse, error)
+	// Admin, after a restore, from version 8. Ends the pause, in which no book is sold. It frees no money.
+	Resume(context.Context, *v1.ResumeRequest) (*v1.ResumeResponse, error)
+	// Admin, after a restore. Until then nothing is withdrawn or forfeited. It also ends the pause.
 	ReleaseWithdrawals(context.Context, *v1.ReleaseWithdrawalsRequest) (*v1.ReleaseWithdrawalsResponse, error)
 	// Lists an ingest process, and tells it the gateways. Each calls it every second.
 	JoinIngest(context.Context, *v1.JoinIngestRequest) (*v1.JoinIngestResponse, error)
@@ -527,6 +536,18 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(ledgerServiceMethods.ByName("Backup")),
 			connect.WithClientOptions(opts...),
 		),
+		awaitArchive: connect.NewClient[v1.AwaitArchiveRequest, v1.AwaitArchiveResponse](
+			httpClient,
+			baseURL+LedgerServiceAwaitArchiveProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("AwaitArchive")),
+			connect.WithClientOptions(opts...),
+		),
+		resume: connect.NewClient[v1.ResumeRequest, v1.ResumeResponse](
+			httpClient,
+			baseURL+LedgerServiceResumeProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("Resume")),
+			connect.WithClientOptions(opts...),
+		),
 		releaseWithdrawals: connect.NewClient[v1.ReleaseWithdrawalsRequest, v1.ReleaseWithdrawalsResponse](
 			httpClient,
 			baseURL+LedgerServiceReleaseWithdrawalsProcedure,
@@ -587,6 +608,8 @@ type ledgerServiceClient struct {
 	getVersions        *connect.Client[v1.GetVersionsRequest, v1.Versions]
 	raiseVersion       *connect.Client[v1.RaiseVersionRequest, v1.Versions]
 	backup             *connect.Client[v1.BackupRequest, v1.BackupResponse]
+	awaitArchive       *connect.Client[v1.AwaitArchiveRequest, v1.AwaitArchiveResponse]
+	resume             *connect.Client[v1.ResumeRequest, v1.ResumeResponse]
 	releaseWithdrawals *connect.Client[v1.ReleaseWithdrawalsRequest, v1.ReleaseWithdrawalsResponse]
 	joinIngest         *connect.Client[v1.JoinIngestRequest, v1.JoinIngestResponse]
 }
@@ -978,6 +1001,24 @@ func (c *ledgerServiceClient) Backup(ctx context.Context, req *v1.BackupRequest)
 	return nil, err
 }
 
+// AwaitArchive calls tombola.v1.LedgerService.AwaitArchive.
+func (c *ledgerServiceClient) AwaitArchive(ctx context.Context, req *v1.AwaitArchiveRequest) (*v1.AwaitArchiveResponse, error) {
+	response, err := c.awaitArchive.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Resume calls tombola.v1.LedgerService.Resume.
+func (c *ledgerServiceClient) Resume(ctx context.Context, req *v1.ResumeRequest) (*v1.ResumeResponse, error) {
+	response, err := c.resume.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ReleaseWithdrawals calls tombola.v1.LedgerService.ReleaseWithdrawals.
 func (c *ledgerServiceClient) ReleaseWithdrawals(ctx context.Context, req *v1.ReleaseWithdrawalsRequest) (*v1.ReleaseWithdrawalsResponse, error) {
 	response, err := c.releaseWithdrawals.CallUnary(ctx, connect.NewRequest(req))
@@ -1093,7 +1134,11 @@ type LedgerServiceHandler interface {
 	RaiseVersion(context.Context, *v1.RaiseVersionRequest) (*v1.Versions, error)
 	// Admin. It holds all that the money group acknowledged before the call.
 	Backup(context.Context, *v1.BackupRequest) (*v1.BackupResponse, error)
-	// Admin, after a restore. Until then nothing is withdrawn or forfeited, and if entries may be missing no book is sold.
+	// Ledger node. Returns once the archive of the node that is asked can restore an entry of the money group.
+	AwaitArchive(context.Context, *v1.AwaitArchiveRequest) (*v1.AwaitArchiveResponse, error)
+	// Admin, after a restore, from version 8. Ends the pause, in which no book is sold. It frees no money.
+	Resume(context.Context, *v1.ResumeRequest) (*v1.ResumeResponse, error)
+	// Admin, after a restore. Until then nothing is withdrawn or forfeited. It also ends the pause.
 	ReleaseWithdrawals(context.Context, *v1.ReleaseWithdrawalsRequest) (*v1.ReleaseWithdrawalsResponse, error)
 	// Lists an ingest process, and tells it the gateways. Each calls it every second.
 	JoinIngest(context.Context, *v1.JoinIngestRequest) (*v1.JoinIngestResponse, error)
@@ -1364,6 +1409,18 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(ledgerServiceMethods.ByName("Backup")),
 		connect.WithHandlerOptions(opts...),
 	)
+	ledgerServiceAwaitArchiveHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceAwaitArchiveProcedure,
+		svc.AwaitArchive,
+		connect.WithSchema(ledgerServiceMethods.ByName("AwaitArchive")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceResumeHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceResumeProcedure,
+		svc.Resume,
+		connect.WithSchema(ledgerServiceMethods.ByName("Resume")),
+		connect.WithHandlerOptions(opts...),
+	)
 	ledgerServiceReleaseWithdrawalsHandler := connect.NewUnaryHandlerSimple(
 		LedgerServiceReleaseWithdrawalsProcedure,
 		svc.ReleaseWithdrawals,
@@ -1464,6 +1521,10 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceRaiseVersionHandler.ServeHTTP(w, r)
 		case LedgerServiceBackupProcedure:
 			ledgerServiceBackupHandler.ServeHTTP(w, r)
+		case LedgerServiceAwaitArchiveProcedure:
+			ledgerServiceAwaitArchiveHandler.ServeHTTP(w, r)
+		case LedgerServiceResumeProcedure:
+			ledgerServiceResumeHandler.ServeHTTP(w, r)
 		case LedgerServiceReleaseWithdrawalsProcedure:
 			ledgerServiceReleaseWithdrawalsHandler.ServeHTTP(w, r)
 		case LedgerServiceJoinIngestProcedure:
@@ -1647,6 +1708,14 @@ func (UnimplementedLedgerServiceHandler) RaiseVersion(context.Context, *v1.Raise
 
 func (UnimplementedLedgerServiceHandler) Backup(context.Context, *v1.BackupRequest) (*v1.BackupResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.LedgerService.Backup is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) AwaitArchive(context.Context, *v1.AwaitArchiveRequest) (*v1.AwaitArchiveResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.LedgerService.AwaitArchive is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) Resume(context.Context, *v1.ResumeRequest) (*v1.ResumeResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.LedgerService.Resume is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) ReleaseWithdrawals(context.Context, *v1.ReleaseWithdrawalsRequest) (*v1.ReleaseWithdrawalsResponse, error) {
