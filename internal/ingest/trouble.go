@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -29,6 +30,9 @@ var ErrGap = errors.New("a segment became a gap")
 
 // Gap returns the error of a gap with this cause. Its HTTP status is that of ErrUnavailable.
 func Gap(cause string) error { return fmt.Errorf("%w: %s", ErrGap, cause) }
+
+// CauseLateInput is that of a gap which the playlist had before any gateway had the segment. All other gaps are the network's.
+const CauseLateInput = "it did not reach a gateway that could list it within 6 s; check the encoder's uplink"
 
 // ErrDamage is reported for a stream that goes on with pictures that are wrong or missing.
 var ErrDamage = errors.New("part of the video arrived damaged or not at all, and is concealed; check the encoder and its uplink")
@@ -61,7 +65,7 @@ var troubleLog = rate.NewLimiter(20, 200)
 
 // A Trouble is the newest cause of a channel's gaps or refusals.
 type Trouble struct {
-	// Kind is "gap", "damage", "broke-off", or the code of a refusal.
+	// Kind is "gap", "late-input", "damage", "broke-off", or the code of a refusal.
 	Kind, Cause string
 	// Count is how often it has happened since the cause was another, and At when it last did.
 	Count int
@@ -120,6 +124,8 @@ var refusalLog = rate.Sometimes{First: 20, Interval: time.Second}
 func (t *Troubles) note(channel string, cause error, message string, details ...any) (news bool) {
 	text, kind := fmt.Sprintf("%.*s", maxCauseBytes, withoutKeys(cause)), kindOf(cause).code
 	switch {
+	case errors.Is(cause, ErrGap) && strings.HasSuffix(text, CauseLateInput): // Only a cause's words cross the links.
+		kind = "late-input"
 	case errors.Is(cause, ErrGap):
 		kind = "gap"
 	case errors.Is(cause, ErrDamage):

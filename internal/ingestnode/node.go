@@ -142,6 +142,8 @@ func (n *node) checkIn(ctx context.Context) {
 		return gatelink.CheckIn{Run: run, Encoders: n.server.Limits.Encoders(), SleptMs: n.server.Unread(started).Milliseconds()}
 	}
 	go pace.Repeat(ctx, askEvery, func() { n.gateways.Announce(ctx, describe()) })
+	// A process whose last word is that it has encoders is taken to have been lost with them.
+	defer func() { n.gateways.Announce(context.WithoutCancel(ctx), describe()) }()
 	for ok := true; ok; ok = pace.Sleep(ctx, askEvery) {
 		asking, cancel := context.WithTimeout(ctx, askTimeout)
 		n.reach.noteGateways(n.gateways.CheckIn(asking, describe()))

@@ -71,20 +71,3 @@ func (s *service) seen() (holders []*pb.Holder) {
 	}
 	return holders
 }
-
-// withAbsentNodes adds those that have been down for long, and are not revoked.
-func (s *service) withAbsentNodes(nodes []*pb.Versions_Node) []*pb.Versions_Node {
-	add := func(role proof.Role, name string) {
-		isListed := slices.ContainsFunc(nodes, func(n *pb.Versions_Node) bool { return n.Role == role.String() && n.Name == name })
-		if !isListed && !s.machine.Revoked(role, name) {
-			nodes = append(nodes, &pb.Versions_Node{Role: role.String(), Name: name})
-		}
-	}
-	for _, name := range s.machine.GatewayNames() {
-		add(proof.RoleGateway, name)
-	}
-	for _, peer := range s.noted() {
-		add(peer.Role, peer.Name)
-	}
-	return nodes
-}

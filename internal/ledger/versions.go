@@ -32,8 +32,8 @@ func (s *service) RaiseVersion(ctx context.Context, r *pb.RaiseVersionRequest) (
 		return nil, money.Refuse(money.Unmet, "the active version is %d already, and it never goes down", versions.Active)
 	}
 	var behind []string
-	for _, node := range s.withAbsentNodes(versions.Nodes) {
-		if cause := cannotFollow(node, r.Version); cause != "" {
+	for _, node := range versions.Nodes {
+		if cause := version.WhyCannotFollow(r.Version, node.Knows, node.Connected, node.MayLag); cause != "" {
 			behind = append(behind, fmt.Sprintf("%s %q %s", node.Role, node.Name, cause))
 		}
 	}
@@ -58,36 +58,29 @@ func (s *service) refuseOldBuild(ctx context.Context) error {
 	return err
 }
 
-// cannotFollow says why a node keeps a version from being made active, if it does.
-func cannotFollow(node *pb.Versions_Node, next uint32) string {
-	switch {
-	case node.MayLag && node.Knows+1 >= next:
-		return ""
-	case !node.Connected:
-		return "is not connected"
-	case node.Knows < next:
-		return fmt.Sprint("knows only version ", node.Knows)
-	}
-	return ""
-}
-
-// versions lists the network's own nodes. Each said what it runs when it connected to this one.
+// versions lists the network's own nodes, and those that are down too. Each said what it runs when it connected to this one.
 func (s *service) versions() *pb.Versions {
 	type holder struct {
 		role proof.Role
 		name string
 	}
 	builds := map[holder]transport.Build{}
+	expect := func(role proof.Role, name string) {
+		if !s.machine.Revoked(role, name) {
+			builds[holder{role, name}] = transport.Build{}
+		}
+	}
 	for _, m := range s.node.Members() {
 		builds[holder{proof.RoleLedger, m.Name}] = transport.Build{}
 	}
-	for _, name := range s.machine.PresentGateways() {
-		builds[holder{proof.RoleGateway, name}] = transport.Build{}
+	for _, name := range s.machine.GatewayNames() {
+		expect(proof.RoleGateway, name)
 	}
 	for _, recorder := range s.roster.Recorders() {
-		if !s.machine.Revoked(proof.RoleRecorder, recorder.Name) {
-			builds[holder{proof.RoleRecorder, recorder.Name}] = transport.Build{}
-		}
+		expect(proof.RoleRecorder, recorder.Name)
+	}
+	for _, peer := range s.noted() {
+		expect(peer.Role, peer.Name)
 	}
 	for peer, build := range s.port.Builds() {
 		h := holder{peer.Role, peer.Name}

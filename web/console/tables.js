@@ -33,7 +33,7 @@ const shortKey = (key) => html("code", { title: key }, key.slice(0, 16));
 
 /** @param {Row} r */
 function nodeState(r) {
-  if (r.problem) return pill("bad", r.problem);
+  if (r.problem) return pill(r.problem === "unknown" ? "dim" : "bad", r.problem);
   return r.disk_low ? pill("gold", "disk nearly full") : pill("good", "up");
 }
 
@@ -113,6 +113,7 @@ function trouble(r) {
 
 /** @type {Column["cell"]} */
 function lasts(r, o) {
+  if (r.suspended && !o.trouble) return pill("gold", "suspended");
   // Without the ledger a balance is old, and without a gateway nothing is spent.
   if (o.trouble || (!o.reporting && !r.dry)) return pill("dim", "unknown");
   if (r.unfunded) return pill("dim", "not funded");
@@ -155,7 +156,7 @@ function leads(groups) {
 
 /** @param {Row} r */
 function release(r) {
-  const text = r.release || "unknown";
+  const text = (r.release || "unknown") + (r.connected ? "" : ", not connected");
   return r.mismatch ? pill("bad", `${text}, ${r.mismatch}`) : text;
 }
 
@@ -188,7 +189,7 @@ export const tables = {
   },
   accounts: {
     title: "Balances",
-    search: "account",
+    search: "account or state",
     columns: [
       { ...name("Account"), cell: (r) => link("channels", "account", r.name) },
       { title: "Lasts", sort: "lasts_seconds", cell: lasts },
@@ -274,6 +275,11 @@ export const tables = {
       { title: "Host", cell: (r) => r.host },
       only((r) => !r.problem, number("Encoders", "encoders")),
     ],
+  },
+  referees: {
+    title: "Referees",
+    search: "referee",
+    columns: [name("Referee"), health, only((r) => r.problem !== "unknown", number("Gateways", "gateways"))],
   },
   recorders: {
     title: "Recorders",

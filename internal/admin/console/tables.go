@@ -33,7 +33,8 @@ var tables = map[string]table{
 	"accounts": list[status.Account]{
 		rows: func(s *status.Summary) []status.Account { return s.Accounts },
 		names: names[status.Account]{
-			"name": func(r status.Account) string { return r.Name },
+			"name":  func(r status.Account) string { return r.Name },
+			"state": status.Account.State,
 		},
 		troubled: func(r status.Account) bool { return lasts(r) < lowFunds.Seconds() },
 		columns: columns[status.Account]{
@@ -142,10 +143,21 @@ var tables = map[string]table{
 			"name": func(r status.Ingest) string { return r.Name },
 			"host": func(r status.Ingest) string { return r.Host },
 		},
-		troubled: func(r status.Ingest) bool { return r.Problem != "" },
+		troubled: func(r status.Ingest) bool { return r.Problem != "" && r.Problem != status.Unknown },
 		columns: columns[status.Ingest]{
 			"name":     by(func(r status.Ingest) string { return r.Name }),
 			"encoders": by(func(r status.Ingest) int { return r.Encoders }),
+		},
+	},
+	"referees": list[status.Referee]{
+		rows: func(s *status.Summary) []status.Referee { return s.Referees },
+		names: names[status.Referee]{
+			"name": func(r status.Referee) string { return r.Name },
+		},
+		troubled: func(r status.Referee) bool { return r.Problem != "" && r.Problem != status.Unknown },
+		columns: columns[status.Referee]{
+			"name":     by(func(r status.Referee) string { return r.Name }),
+			"gateways": by(func(r status.Referee) int { return r.Gateways }),
 		},
 	},
 	"releases": list[status.NodeRelease]{

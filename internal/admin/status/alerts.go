@@ -119,10 +119,10 @@ func (s *Summary) diagnoseStorage() {
 
 func (s *Summary) diagnoseGateways() {
 	lost := namesOf(s.Gateways, func(g Gateway) (string, bool) { return g.Name, g.Problem != "" })
-	const action = "Start it again or read its log. If it is gone for good, run `tombola gateway remove`."
+	action := s.howToMendGateways()
 	switch serving := len(s.Gateways) - len(lost); {
 	case serving == 0:
-		s.alert(Down, "gateways", "No gateway is serving.", "Nobody can broadcast or watch.", "Start the gateways, or read their logs.")
+		s.alert(Down, "gateways", "No gateway is serving.", "Nobody can broadcast or watch.", action)
 	case len(lost) > 0 && serving == 1:
 		s.alert(AtRisk, "gateways", "Only one gateway is left: "+are(lost, "is", "are")+" not serving.",
 			"Once the ledger calls the others absent, which takes half a minute, it lists segments with no second copy. If it fails too, every channel stops.", action)
@@ -132,18 +132,30 @@ func (s *Summary) diagnoseGateways() {
 	}
 }
 
+// howToMendGateways tells those that do not answer from those that run, and say why they cannot serve.
+func (s *Summary) howToMendGateways() string {
+	var steps []string
+	if silent := namesOf(s.Gateways, func(g Gateway) (string, bool) { return g.Name, !g.Answered }); len(silent) > 0 {
+		steps = append(steps, "Check whether "+are(silent, "has", "have")+" stopped, hung or been cut off. If one is gone for good, run `tombola gateway remove`.")
+	}
+	if unfit := namesOf(s.Gateways, func(g Gateway) (string, bool) { return g.Name, g.Answered && g.Problem != "" }); len(unfit) > 0 {
+		steps = append(steps, "Do not restart "+list(unfit)+": a gateway that answers serves again by itself, seconds after an outage ends. Its row says what it lacks.")
+	}
+	return cmp.Or(strings.Join(steps, " "), "Start the gateways.")
+}
+
 // diagnoseFleet says nothing while no gateway serves, since only gateways know who is connected.
 func (s *Summary) diagnoseFleet() {
 	lacking := func(count func(Gateway) int) []string {
 		return namesOf(s.Gateways, func(g Gateway) (string, bool) { return g.Name, g.Problem == "" && count(g) == 0 })
 	}
-	serving := len(lacking(func(Gateway) int { return 0 }))
-	if serving == 0 {
+	serving := lacking(func(Gateway) int { return 0 })
+	if len(serving) == 0 {
 		return
 	}
 	t := s.Totals
 	switch idle := lacking(func(g Gateway) int { return g.Workers }); {
-	case len(idle) == serving || t.Connected == 0 && serving == len(s.Gateways):
+	case len(idle) == len(serving) || t.Connected == 0 && len(serving) == len(s.Gateways):
 		s.alert(Down, "workers", fmt.Sprintf("No worker is connected, of %d bonded.", t.Workers), "Nothing is transcoded, so live channels get only gaps.",
 			"Start the workers, and check that they reach the gateways' link ports and have an approved engine.")
 	case len(idle) > 0:
@@ -153,10 +165,7 @@ func (s *Summary) diagnoseFleet() {
 		s.alert(AtRisk, "workers", fmt.Sprintf("Only %d of %d bonded workers are connected.", t.Connected, t.Workers),
 			"The network carries fewer channels than it was built for.", "Ask their operators to start them, or to retire them.")
 	}
-	if unchecked := lacking(func(g Gateway) int { return g.Referees }); len(unchecked) > 0 {
-		s.alert(AtRisk, "gateways", "No referee is connected to "+either(len(unchecked) == serving, "any gateway", list(unchecked))+".",
-			"A cheat cannot be convicted, and a disputed rendition is not listed.", "Start a referee, and check that it reaches the link ports.")
-	}
+	s.diagnoseReferees(serving, lacking(func(g Gateway) int { return g.Referees }))
 }
 
 func (s *Summary) diagnoseAccounts() {
@@ -189,14 +198,13 @@ func (s *Summary) diagnoseChannels() {
 			asleep = append(asleep, c.pausedAt)
 		}
 	}
-	if len(asleep) > 0 {
+	if slices.Sort(asleep); len(asleep) > 0 {
 		s.alert(Degraded, "channels", "Of the gateways, "+are(asleep, "was", "were")+" paused or had no CPU.", "Channels there have lost video.",
 			"Check the machine for a stopped process, swapping, or other load.")
 	}
 	// Among thousands some encoder is always in trouble, and that is none of the network's.
-	ours := []string{hasGaps, overloaded, notServed, stranded, ingestLost, ingestPaused}
 	if losing := namesOf(s.Channels, func(c Channel) (string, bool) {
-		return c.Name, slices.Contains(ours, c.Condition) || c.Condition == paused && c.pausedAt == ""
+		return c.Name, c.losingVideo() && (c.Condition != paused || c.pausedAt == "")
 	}); len(losing) > 0 {
 		s.alert(Degraded, "channels", either(len(losing) == 1, "The channel ", "The channels ")+are(losing, "is", "are")+" losing video.",
 			"Viewers see a stutter, a lower quality or nothing.", "Open a channel's page for the cause.")

@@ -19,6 +19,7 @@ type answers struct {
 	playlist playlist.Summary
 	ledgers  []LedgerNode
 	reports  map[string]*vitals.Report
+	versions Versions
 	err      error
 }
 
@@ -47,7 +48,7 @@ func healthy() *answers {
 
 func (a *answers) summary() *Summary {
 	s := Summarize(a.state, []playlist.Summary{a.playlist})
-	s.Ledgers = a.ledgers
+	s.Ledgers, s.Versions = a.ledgers, a.versions
 	s.addReports(a.reports)
 	s.diagnose(a.err)
 	return s
@@ -105,7 +106,7 @@ func TestAChannelsPageBlamesWhoeverFailed(t *testing.T) {
 	a.playlist.Next, a.playlist.OnAir, a.reports["g2"].Total.Seconds = 20, false, 50
 	a.reports["g0"].Feeds = map[string]vitals.FeedSummary{"news": {Next: 10}}
 	a.trouble("gap", 1000)
-	require.Equal(t, noVideo, a.summary().Channels[0].Condition, "g0 has had it throughout an outage of the ledger")
+	require.Equal(t, []string{hasGaps}, a.summary().Channels[0].Conditions, "g0 has had it throughout an outage of the ledger")
 
 	a = healthy()
 	a.playlist.OnAir = false

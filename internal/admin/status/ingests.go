@@ -21,7 +21,7 @@ const reachesNoGateway = "heard by no gateway"
 type Ingest struct {
 	Name string `json:"name"`
 	Host string `json:"host"`
-	// Problem is empty while it serves.
+	// Problem is empty while it serves. It may be Unknown.
 	Problem  string `json:"problem"`
 	Encoders int    `json:"encoders"`
 }
@@ -64,11 +64,17 @@ func (s *Summary) addCheckIns(reports map[string]*vitals.Report) {
 			s.Channels[i].noteLostIngest(run, restarted || revoked)
 		}
 	}
+	unheard := either(s.gatewaysListen(), reachesNoGateway, Unknown)
 	for i := range s.Ingests {
 		count, heard := encoders[s.Ingests[i].Name]
-		s.Ingests[i].Encoders, s.Ingests[i].Problem = count, either(heard, "", reachesNoGateway)
+		s.Ingests[i].Encoders, s.Ingests[i].Problem = count, either(heard, "", unheard)
 	}
 	slices.SortStableFunc(s.Ingests, func(a, b Ingest) int { return trueFirst(a.Problem != "", b.Problem != "") })
+}
+
+// gatewaysListen reports whether any gateway answers, and has run for long enough to have heard the nodes that call it.
+func (s *Summary) gatewaysListen() bool {
+	return slices.ContainsFunc(s.Gateways, func(g Gateway) bool { return g.Answered && 1000*g.Report.Total.Seconds > checkInMs })
 }
 
 // noteLostIngest takes a process that had the channel when it was last heard. That is over once video has come by another way.
@@ -76,7 +82,8 @@ func (c *Channel) noteLostIngest(run vitals.Ingest, dealtWith bool) {
 	cameSince := c.feedSummary.Next > 0 && (c.feedSummary.AgeMs < silentMs || c.feedSummary.AgeMs+deadlines.Gap.Milliseconds()+silentMs < run.AgeMs)
 	timedOutThen := !dealtWith && c.lostMs > 0 && int64(c.lostMs+c.lostMs/50)+playview.OffAir.Milliseconds() > run.AgeMs
 	// A process that has handed over exits when its last encoder leaves.
-	encoderLeftFirst := c.Trouble != nil && c.Trouble.Kind == "broke-off" && c.Trouble.AgeMs < run.AgeMs+deadlines.Gap.Milliseconds()
+	brokeOff := c.newestOf("broke-off")
+	encoderLeftFirst := brokeOff != nil && brokeOff.AgeMs < run.AgeMs+deadlines.Gap.Milliseconds()
 	if !cameSince && !encoderLeftFirst && (c.Live || timedOutThen) {
 		c.lostIngest = run.Name
 	}
@@ -84,7 +91,7 @@ func (c *Channel) noteLostIngest(run vitals.Ingest, dealtWith bool) {
 
 // diagnoseIngests says nothing while no gateway serves, since only gateways hear them.
 func (s *Summary) diagnoseIngests() {
-	lost := namesOf(s.Ingests, func(i Ingest) (string, bool) { return i.Name, i.Problem != "" })
+	lost := namesOf(s.Ingests, func(i Ingest) (string, bool) { return i.Name, i.Problem == reachesNoGateway })
 	if len(lost) == 0 || !slices.ContainsFunc(s.Gateways, func(g Gateway) bool { return g.Problem == "" }) {
 		return
 	}

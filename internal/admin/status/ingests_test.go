@@ -17,7 +17,7 @@ func TestAChannelIsLostWithItsIngestProcessUntilEitherIsBack(t *testing.T) {
 	}{
 		"it timed out":              {channel: Channel{lostMs: 91_000}, lost: true},
 		"it timed out much later":   {channel: Channel{lostMs: 61_000}},
-		"its encoder left first":    {channel: Channel{Live: true, Trouble: &vitals.Trouble{Kind: "broke-off", AgeMs: 90_500}}},
+		"its encoder left first":    {channel: Channel{Live: true, troubles: []vitals.Trouble{{Kind: "broke-off", AgeMs: 90_500}}}},
 		"it was ended":              {},
 		"its encoder is back":       {channel: Channel{Live: true, feedSummary: vitals.FeedSummary{Next: 9, AgeMs: 500}}},
 		"another gateway hears it":  {channel: Channel{Live: true}, alsoHeard: vitals.Ingest{Name: "ingest-1", Run: "a"}},
@@ -31,13 +31,16 @@ func TestAChannelIsLostWithItsIngestProcessUntilEitherIsBack(t *testing.T) {
 			s.Ingests = []Ingest{{Name: "ingest-1"}}
 		}
 		s.addCheckIns(map[string]*vitals.Report{"one": {Ingests: []vitals.Ingest{dead}}, "two": {Ingests: []vitals.Ingest{c.alsoHeard}}})
-		require.Equal(t, c.lost, s.Channels[0].condition(new(Account), false) == ingestLost, name)
+		s.Channels[0].setConditions(new(Account))
+		require.Equal(t, c.lost, s.Channels[0].Condition == ingestLost, name)
 	}
 }
 
 func TestADeadIngestProcessIsNoLongerCalledPaused(t *testing.T) {
 	c := Channel{Live: true, Silent: true, feedSummary: vitals.FeedSummary{PausedMs: 6000, PausedIngest: "ingest-1"}}
-	require.Equal(t, ingestPaused, c.condition(new(Account), false))
+	c.setConditions(new(Account))
+	require.Equal(t, ingestPaused, c.Condition)
 	c.lostIngest = "ingest-1"
-	require.Equal(t, ingestLost, c.condition(new(Account), false))
+	c.setConditions(new(Account))
+	require.Equal(t, ingestLost, c.Condition)
 }

@@ -13,6 +13,9 @@ import (
 // These are problems of nodes.
 const noAnswer, recovering = "no answer", "restarted, and waiting for its peers"
 
+// Unknown is the Problem of a node that only gateways hear, while no gateway can say.
+const Unknown = "unknown"
+
 // A Gateway is one that has ever started.
 type Gateway struct {
 	Name   string `json:"name"`
@@ -112,6 +115,7 @@ func (s *Summary) addReports(reports map[string]*vitals.Report) {
 	}
 	s.LastMinute = vitals.Combine(recent...)
 	s.addCheckIns(reports)
+	s.addReferees()
 	slices.SortStableFunc(s.Gateways, func(a, b Gateway) int { return trueFirst(a.Problem != "", b.Problem != "") })
 
 	connected := map[string]int{}
@@ -139,6 +143,21 @@ func (s *Summary) failedGateways() []string {
 		return dead
 	}
 	return namesOf(s.Gateways, func(g Gateway) (string, bool) { return g.Name, g.Report.Total.Seconds < playview.Silence.Seconds() })
+}
+
+// lostGapsWithAGateway reports whether a gateway has failed within the time that a channel's playlist covers,
+// and that playlist reaches back to before the channel came to the gateway that has it now.
+func (s *Summary) lostGapsWithAGateway(c *Channel) bool {
+	feed := c.feedSummary
+	if c.Gaps == 0 || feed.Next > 0 && uint64(c.first())+feed.Held >= uint64(feed.Next) {
+		return false
+	}
+	return slices.ContainsFunc(s.Gateways, func(g Gateway) bool {
+		if g.Answered {
+			return 1000*g.Report.Total.Seconds < float64(c.coveredMs())
+		}
+		return !g.Absent || int64(g.silentMs) < c.coveredMs()+playview.Silence.Milliseconds()
+	})
 }
 
 // findStranded marks the channels whose last segments no gateway knows of, while one has failed.
@@ -174,7 +193,7 @@ func (s *Summary) endedWithAGateway(c *Channel) bool {
 	})
 }
 
-// addFeeds keeps each channel's newest trouble.
+// addFeeds adds what one gateway says of each channel.
 func (s *Summary) addFeeds(gateway string, r *vitals.Report) {
 	for i := range s.Channels {
 		c := &s.Channels[i]
@@ -184,12 +203,14 @@ func (s *Summary) addFeeds(gateway string, r *vitals.Report) {
 			c.pausedAt, c.feedSummary.PausedMs, c.feedSummary.PausedIngest = gateway, p.PausedMs, p.PausedIngest
 		}
 		if p.Next > c.feedSummary.Next {
-			c.feedSummary.Next, c.feedSummary.AgeMs = p.Next, p.AgeMs
+			c.feedSummary.Next, c.feedSummary.AgeMs, c.feedSummary.Held = p.Next, p.AgeMs, p.Held
 			c.feedSummary.Resumed = p.Resumed || p.PausedMs == 0 // It may have moved to a gateway that was not paused.
 		}
 		c.feedSummary.Price, c.feedSummary.Ms = c.feedSummary.Price+p.Price, c.feedSummary.Ms+p.Ms
-		if t, ok := r.Troubles[c.Name]; ok && (c.Trouble == nil || t.AgeMs < c.Trouble.AgeMs) {
-			c.Trouble = &t
+		if t, ok := r.Troubles[c.Name]; ok {
+			c.troubles = append(append(c.troubles, t), r.EarlierTroubles[c.Name]...)
+			slices.SortStableFunc(c.troubles, func(a, b vitals.Trouble) int { return cmp.Compare(a.AgeMs, b.AgeMs) })
+			c.Trouble = new(c.troubles[0])
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/version"
 )
 
 // Versions says how far an upgrade has come.
@@ -25,6 +26,8 @@ type NodeRelease struct {
 	Release   string `json:"release"`
 	Knows     uint32 `json:"knows_version"`
 	Connected bool   `json:"connected"`
+	// MayLag says that it may stay one release behind the active version.
+	MayLag bool `json:"may_lag"`
 	// Mismatch says why its release cannot work in this network, if it cannot.
 	Mismatch string `json:"mismatch"`
 }
@@ -34,7 +37,7 @@ const tooOld, tooNew = "too old", "too new"
 func versionsOf(answer *tombolav1.Versions) Versions {
 	v := Versions{Active: answer.GetActive(), Nodes: []NodeRelease{}}
 	for _, n := range answer.GetNodes() {
-		node := NodeRelease{Role: n.Role, Name: n.Name, Release: n.Release, Knows: n.Knows, Connected: n.Connected}
+		node := NodeRelease{Role: n.Role, Name: n.Name, Release: n.Release, Knows: n.Knows, Connected: n.Connected, MayLag: n.MayLag}
 		heard := n.Connected || n.Knows > 0
 		switch {
 		case n.Mismatched && n.Knows > v.Active:
@@ -71,7 +74,7 @@ func describeRelease(release string) string { return cmp.Or(release, "unknown") 
 func groupByRelease(nodes []NodeRelease) (groups []NodeRelease) {
 	for _, n := range nodes {
 		i := slices.IndexFunc(groups, func(g NodeRelease) bool {
-			return g.Role == n.Role && g.Release == n.Release && g.Knows == n.Knows && g.Mismatch == n.Mismatch
+			return g.Role == n.Role && g.Release == n.Release && g.Knows == n.Knows && g.Mismatch == n.Mismatch && g.Connected == n.Connected
 		})
 		if i < 0 {
 			groups = append(groups, n)
@@ -111,9 +114,14 @@ func (s *Summary) Releases() []NodeRelease {
 
 // DescribeUpgrade is empty unless some node knows a later version than the active one.
 func (v Versions) DescribeUpgrade() string {
-	upgraded := len(namesOf(v.Nodes, func(n NodeRelease) (string, bool) { return n.Name, n.Knows > v.Active }))
+	upgraded := len(namesOf(v.Nodes, func(n NodeRelease) (string, bool) { return n.Name, n.Connected && n.Knows > v.Active }))
 	if upgraded == 0 {
 		return ""
 	}
-	return fmt.Sprintf("An upgrade is under way: %d of %d nodes know a version above the active %d. End it with `tombola upgrade finalize`.\n", upgraded, len(v.Nodes), v.Active)
+	behind := namesOf(v.Nodes, func(n NodeRelease) (string, bool) {
+		cause := version.WhyCannotFollow(v.Active+1, n.Knows, n.Connected, n.MayLag)
+		return n.Name + " " + cause, cause != ""
+	})
+	return fmt.Sprintf("An upgrade is under way: %d of %d nodes know a version above the active %d. %s\n", upgraded, len(v.Nodes), v.Active,
+		either(len(behind) == 0, "End it with `tombola upgrade finalize`.", "`tombola upgrade finalize` will refuse, because "+list(behind)+"."))
 }

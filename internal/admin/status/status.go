@@ -26,6 +26,7 @@ type Summary struct {
 	Ledgers     []LedgerNode   `json:"ledger_nodes"`
 	Gateways    []Gateway      `json:"gateways"`
 	Ingests     []Ingest       `json:"ingests"`
+	Referees    []Referee      `json:"referees"`
 	Recorders   []Recorder     `json:"recorders"`
 	Channels    []Channel      `json:"channels"`
 	Accounts    []Account      `json:"accounts"`
@@ -77,9 +78,12 @@ type Channel struct {
 	Suspended bool `json:"suspended"`
 	// StallMs is how far its uplink has lately fallen behind, if by a second or more.
 	StallMs int64 `json:"stall_ms"`
-	// Condition says in a few words what is wrong with it now, if anything is.
-	Condition string `json:"condition"`
+	// Conditions says in a few words all that is wrong with it now. Condition is the first of those, if there is any.
+	Condition  string   `json:"condition"`
+	Conditions []string `json:"conditions"`
 
+	// troubles has each gateway's newest of each kind, newest first.
+	troubles []vitals.Trouble
 	// order is what it buys, and feedSummary the sum of what the gateways that answered say of it.
 	order       order
 	feedSummary vitals.FeedSummary
@@ -87,6 +91,8 @@ type Channel struct {
 	stoppedAt proof.Position
 	// stranded says that its newest segments were at a gateway that has failed since.
 	stranded bool
+	// gatewayFailed says that its playlist's gaps may be from a gateway that has failed, though it has moved on.
+	gatewayFailed bool
 	// lostMs is how long it has been silent, if its broadcast timed out.
 	lostMs uint64
 	// pausedAt names the gateway whose pause is in feedSummary.
@@ -94,6 +100,9 @@ type Channel struct {
 	// lostIngest names the process that had its encoder, if that has failed since.
 	lostIngest string
 }
+
+// first is the first position in its playlist.
+func (c *Channel) first() proof.Position { return c.Next - proof.Position(c.Listed) }
 
 // State is what its row shows, while the network is up.
 func (c Channel) State() string {
@@ -123,8 +132,9 @@ type Account struct {
 	// Dry says that it has channels and can no longer pay for them, whether or not they are live.
 	Dry bool `json:"dry"`
 	// Unfunded says that it has never had money. It is not Dry then.
-	Unfunded bool   `json:"unfunded"`
-	RateCap  uint32 `json:"rate_cap"`
+	Unfunded  bool   `json:"unfunded"`
+	Suspended bool   `json:"suspended"`
+	RateCap   uint32 `json:"rate_cap"`
 	// PricedOut says that every worker asks more than RateCap.
 	PricedOut bool `json:"priced_out"`
 
@@ -136,6 +146,11 @@ type Account struct {
 	rate ticket.Rate
 	// refused says that a gateway has lately refused a segment of its for lack of funds.
 	refused bool
+}
+
+// State says why it buys nothing, if it cannot.
+func (a Account) State() string {
+	return either(a.Suspended, "suspended", either(a.Dry, "dry", either(a.Unfunded, "not funded", "")))
 }
 
 // cannotPay reports whether its channels are refused, or would be.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"text/tabwriter"
 
 	"github.com/tombola-live/tombola/internal/admin/vitals"
@@ -45,11 +46,12 @@ func (s *Summary) WriteText(w io.Writer, rows int) {
 		return []any{g.Name, cmp.Or(g.Problem, "up"), g.Workers, fmt.Sprintf("%.1f", m.PerSecond), waits(m.Wait), m.Gaps, g.URL}
 	})
 	s.writeIngests(w, rows)
+	s.writeReferees(w, rows)
 	s.writeRecorders(w, rows)
 	s.writeLedgers(w, rows)
 	s.writeReleases(w, rows)
 	table(w, rows, "CHANNEL\tACCOUNT\tSTATE\tNEXT\tLISTED\tGAPS", s.Channels, func(c Channel) []any {
-		return []any{c.Name, c.Account, either(c.Live, "live", "off") + either(c.Condition == "" || c.Condition == hasGaps, "", ", "+c.Condition), c.Next, c.Listed, c.Gaps}
+		return []any{c.Name, c.Account, c.describe(), c.Next, c.Listed, c.Gaps}
 	})
 	troubled := slices.DeleteFunc(slices.Clone(s.Channels), func(c Channel) bool { return c.Trouble == nil })
 	table(w, rows, "TROUBLE ON\tAGO\tTIMES\tCAUSE", troubled, func(c Channel) []any {
@@ -60,7 +62,7 @@ func (s *Summary) WriteText(w io.Writer, rows int) {
 		if a.Unmeasured > 0 {
 			cost, lasts = either(a.PerHour > 0, "over "+cost, "unknown"), either(a.PerHour > 0, "under "+lasts, "unknown")
 		}
-		return []any{a.Name, a.Live, a.Deposit, a.Reserve, a.Escrow, a.Paid, cost, either(a.Dry, "dry", either(a.Unfunded, "not funded", lasts))}
+		return []any{a.Name, a.Live, a.Deposit, a.Reserve, a.Escrow, a.Paid, cost, cmp.Or(a.State(), lasts)}
 	})
 	table(w, rows, "OPERATOR\tWORKERS\tCONNECTED\tPROBATION\tRETIRED\tBANNED\tBONDED\tHELD\tWON\tBALANCE", s.Operators, func(o Operator) []any {
 		return []any{o.Name, o.Active, o.Connected, o.Probation, o.Retired, o.Banned, o.Bonded, o.Held, o.Won, o.Balance}
@@ -70,6 +72,15 @@ func (s *Summary) WriteText(w io.Writer, rows int) {
 		return []any{fmt.Sprintf("%.16s", k.Key), k.Operator, k.Rate, cmp.Or(k.Engine, "-"), k.IdleCause}
 	})
 	WriteConvictions(w, rows, s.Convictions)
+}
+
+// describe leaves gaps out if nothing else is wrong, since they have a column.
+func (c *Channel) describe() string {
+	state := either(c.Suspended, "suspended", either(c.Live, "live", "off"))
+	if c.Suspended || slices.Equal(c.Conditions, []string{hasGaps}) {
+		return state
+	}
+	return strings.Join(append([]string{state}, c.Conditions...), ", ")
 }
 
 func (s *Summary) writeLedgers(w io.Writer, rows int) {

@@ -14,9 +14,6 @@ import (
 	"github.com/tombola-live/tombola/internal/media/validate"
 )
 
-// decidedElsewhere is the cause of a gap that the playlist had before this gateway offered anything.
-const decidedElsewhere = "it did not reach a gateway that could list it within 6 s; check the encoder's uplink"
-
 // conclude tells all who follow a segment of its decision.
 func (p *Pipeline) conclude(t *transcoding, entry *playview.Entry, renditions []rendition) ingest.Result {
 	r, level, bytes := result(entry, t.channel, renditions), admission.LevelOf(len(t.Ladder), t.result.Cut), 0
@@ -88,7 +85,7 @@ func (p *Pipeline) alreadyDecided(t *transcoding, entry *playview.Entry) ingest.
 func result(entry *playview.Entry, channel *registry.Channel, renditions []rendition) ingest.Result {
 	r := ingest.Result{Gap: entry.Gap(), Partial: !entry.Gap() && entry.Lacks(channel.Ladder)}
 	if r.Gap {
-		r.Cause = decidedElsewhere
+		r.Cause = ingest.CauseLateInput
 	}
 	r.Renditions = make([]ingest.Output, len(entry.Renditions))
 	for i, listed := range entry.Renditions {

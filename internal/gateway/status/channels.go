@@ -119,6 +119,19 @@ type Channels struct {
 type newestSegment struct {
 	position proof.Position
 	decided  time.Time
+	// first is the lowest position of its broadcast that was decided here.
+	broadcast uint64
+	first     proof.Position
+}
+
+func (n newestSegment) with(s *segment) newestSegment {
+	if s.broadcast > n.broadcast {
+		n.broadcast, n.first = s.broadcast, s.position
+	} else if s.broadcast == n.broadcast {
+		n.first = min(n.first, s.position)
+	}
+	n.position, n.decided = max(n.position, s.position), s.Decided
+	return n
 }
 
 // Note takes a decision.
@@ -153,7 +166,7 @@ func (c *Channels) keep(s *segment, source *fleet.Source) bool {
 		ch = new(channel)
 		c.channels[s.channel] = ch
 	}
-	c.newest[s.channel] = newestSegment{max(s.position, c.newest[s.channel].position), s.Decided}
+	c.newest[s.channel] = c.newest[s.channel].with(s)
 	ch.keyframes.note(&source.Source, source.Expect.Info.Video.Units)
 	s.keyframeInterval = ch.keyframes.interval
 	var last *segment

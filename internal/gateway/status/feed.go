@@ -25,11 +25,8 @@ func (c *Channels) health(name string, now time.Time) (health vitals.Channel) {
 	for _, s := range incidents {
 		health.Incidents = append(health.Incidents, s.describe(now, ingestNaps))
 	}
-	paused := c.longPauses().with(ingestNaps)
-	for _, t := range c.Troubles.Of(name) {
-		health.Troubles = append(health.Troubles, describeTrouble(t, paused))
-	}
-	health.Feed = c.feed(recent, paused, now)
+	own := c.longPauses()
+	health.Troubles, health.Feed = c.troublesOf(name, own, now), c.feed(recent, own.with(ingestNaps), now)
 	health.Frames, health.Drops = c.frames(name, now)
 	health.Encoders = c.encoders(name)
 	return health
@@ -37,11 +34,9 @@ func (c *Channels) health(name string, now time.Time) (health vitals.Channel) {
 
 // describeAll adds each channel's newest trouble and its feed's summary to a report.
 func (c *Channels) describeAll(report *vitals.Report, now time.Time) {
-	report.Troubles, report.Feeds = map[string]vitals.Trouble{}, map[string]vitals.FeedSummary{}
 	own := c.longPauses()
-	for name, t := range c.Troubles.Recent() {
-		report.Troubles[name] = describeTrouble(t, own.with(c.Ingests.napsOf(name)))
-	}
+	report.Feeds, report.Ingests = map[string]vitals.FeedSummary{}, c.Ingests.describe(own)
+	c.reportTroubles(report, own, now)
 	c.mu.Lock()
 	names := slices.Collect(maps.Keys(c.channels))
 	c.mu.Unlock()
@@ -62,10 +57,18 @@ func (c *Channels) describeAll(report *vitals.Report, now time.Time) {
 			p.Resumed = slices.ContainsFunc(recent, func(s *segment) bool { return !s.Result.Gap && s.ingested.Sub(n.to) > aftermath })
 		}
 		if p.StallMs = c.stallMs(name, timeline(recent, now), paused, now); p.Next > 0 {
+			p.Held = c.held(name)
 			report.Feeds[name] = p
 		}
 	}
 	c.describeStopped(report)
+}
+
+// held counts the positions since a channel's newest broadcast came to this gateway.
+func (c *Channels) held(name string) uint64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return uint64(c.newest[name].position + 1 - c.newest[name].first)
 }
 
 func (c *Channels) describeStopped(report *vitals.Report) {
@@ -77,22 +80,6 @@ func (c *Channels) describeStopped(report *vitals.Report) {
 			report.Stopped[name] = newest.position + 1
 		}
 	}
-}
-
-// symptoms are the kinds of trouble that a pause of the gateway or of an ingest process can cause, and whose words would blame another.
-var symptoms = map[string]string{
-	"broke-off": "the encoder's connection did not outlast that", "damage": "part of the video was lost",
-	"unavailable": "it lost touch with the network", "no-workers": "it lost touch with its workers", "too-late": "a segment came too late",
-}
-
-func describeTrouble(t ingest.Trouble, paused longPauses) vitals.Trouble {
-	switch n, ok := paused.before(t.At, aftermath); {
-	case ok && n.ingest != "" && (symptoms[t.Kind] != "" || t.Kind == "gap"):
-		t.Kind, t.Cause = "ingest-paused", n.String()+", and video was lost"
-	case ok && symptoms[t.Kind] != "":
-		t.Kind, t.Cause = "paused", n.String()+", and "+symptoms[t.Kind]
-	}
-	return vitals.Trouble{Kind: t.Kind, Cause: t.Cause, Count: t.Count, AgeMs: time.Since(t.At).Milliseconds()}
 }
 
 func (c *Channels) feed(recent []*segment, paused longPauses, now time.Time) *vitals.Feed {
@@ -152,7 +139,7 @@ func (c *Channels) stallMs(name string, segments []vitals.Segment, paused longPa
 	}
 	// The segments of a channel that was lately refused here are late through no fault of its uplink.
 	if most < leastStall.Milliseconds() || slices.ContainsFunc(c.Troubles.Of(name), func(t ingest.Trouble) bool {
-		return time.Since(t.At) < stallSpan+deadlines.Gap && !slices.Contains([]string{"gap", "damage", "broke-off"}, t.Kind)
+		return time.Since(t.At) < stallSpan+deadlines.Gap && !slices.Contains([]string{"gap", "late-input", "damage", "broke-off"}, t.Kind)
 	}) {
 		return 0
 	}

@@ -41,9 +41,10 @@ func Handler(ctx context.Context, incarnation proof.Key, watch *peers.Watch, wor
 		report.Engines, report.Unspent = workforce.Engines(), workforce.Unspent()
 		report.Releases = map[proof.Key]string{}
 		for peer, build := range port.Builds() {
-			report.Releases[peer.Key] = build.Release
+			if report.Releases[peer.Key] = build.Release; slices.Contains(referees, peer.Key) {
+				report.RefereeNames = append(report.RefereeNames, peer.Name)
+			}
 		}
-		report.Ingests = channels.Ingests.describe()
 		return report
 	}
 	forPeers := vitals.WithGapReports(vitals.WithReadiness(vitals.Handler(report), watch.Readiness, watch.Registry.Revocations), watch.PassGapReports)

@@ -45,8 +45,8 @@ type Server struct {
 	Intake *ingest.Server
 	// OnCheckIn is told of each, with the name of its ingest process.
 	OnCheckIn func(name string, c CheckIn)
-	// OnSegment is told of each that an ingest process begins to send.
-	OnSegment func(name, channel string)
+	// OnSegment is told of each that an ingest process begins to send. remote is its encoder's address.
+	OnSegment func(name, channel, remote string)
 	// Health fails while the gateway is cut off. An ingest process that reaches only such gateways is cut off too.
 	Health func() error
 }
@@ -133,7 +133,7 @@ func (s *Server) Identify(r *http.Request) (encoder ingest.Request, local bool, 
 	}
 	peer := transport.PeerOf(r.Context())
 	if peer.Role == proof.RoleIngest {
-		s.OnSegment(peer.Name, ingest.ChannelOf(encoder.StreamKey))
+		s.OnSegment(peer.Name, ingest.ChannelOf(encoder.StreamKey), encoder.Remote)
 	}
 	return encoder, peer.Role == proof.RoleGateway && peer.Name == s.Name, nil
 }

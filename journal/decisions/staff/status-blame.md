@@ -1,5 +1,7 @@
 # Whom the console blames
 
+Replaced in part by [blame by recorded cause](blame-by-recorded-cause.md).
+
 ## The problem
 
 The console named the wrong party in three plain cases, and was silent or wrong in four more. Each had its own cause.

@@ -1,0 +1,48 @@
+package status
+
+import (
+	"cmp"
+	"math"
+	"slices"
+)
+
+// assess works out what is wrong with each account and channel, and puts those first.
+func (s *Summary) assess() {
+	accounts, lowest := make(map[string]*Account, len(s.Accounts)), s.lowestRate()
+	for i := range s.Accounts {
+		accounts[s.Accounts[i].Name] = &s.Accounts[i]
+	}
+	s.addSpending(accounts)
+	for _, a := range accounts {
+		a.PricedOut, a.Dry = a.RateCap < lowest, !a.Unfunded && a.funds() < 2*a.needs
+	}
+	for _, c := range s.Channels {
+		if a, t := accounts[c.Account], c.newestOf("no-funds"); a != nil && t != nil {
+			// Books that lose come back to a deposit, so one that has run dry is seldom at 0. An old refusal may have been put right.
+			a.refused, a.Dry = true, a.Dry || !a.Unfunded && t.AgeMs < currentMs && float64(a.Deposit) < 60*a.needs
+		}
+	}
+	for i := range s.Channels {
+		c := &s.Channels[i]
+		c.gatewayFailed = s.lostGapsWithAGateway(c)
+		c.setConditions(cmp.Or(accounts[c.Account], &Account{}))
+	}
+	slices.SortFunc(s.Channels, func(a, b Channel) int {
+		return cmp.Or(trueFirst(a.Condition != "", b.Condition != ""), trueFirst(a.Live, b.Live), cmp.Compare(b.Gaps, a.Gaps), cmp.Compare(a.Name, b.Name))
+	})
+	lasts := func(a Account) uint64 { return *cmp.Or(a.LastsSeconds, new(uint64(math.MaxUint64))) }
+	slices.SortFunc(s.Accounts, func(a, b Account) int {
+		return cmp.Or(trueFirst(a.cannotPay() && a.refused, b.cannotPay() && b.refused), trueFirst(a.Dry, b.Dry), cmp.Compare(lasts(a), lasts(b)), cmp.Compare(a.Name, b.Name))
+	})
+}
+
+// lowestRate is that of the connected workers, or of all that are bonded if none is known to be.
+func (s *Summary) lowestRate() (lowest uint32) {
+	found := false
+	for _, w := range s.Workers {
+		if w.Standing == "active" && (w.Gateways > 0 || s.Totals.Connected == 0) && (!found || w.Rate < lowest) {
+			lowest, found = w.Rate, true
+		}
+	}
+	return lowest
+}
