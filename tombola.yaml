@@ -62,6 +62,11 @@ gateway:
   url: ""
   # A public name that leads encoders to any gateway. Channels' URLs have it. "" means a gateway's own.
   ingest_host: ""
+  # The ports in those URLs, if a NAT or a container publishes rtmp, rtmps or srt under another number. 0 means the same number.
+  # ingest_host may also end in :PORT, which is that of the first of the three that is turned on.
+  public_rtmp_port: 0
+  public_rtmps_port: 0
+  public_srt_port: 0
   # The base URL of a cache in front of the gateways. Channels' URLs have it, and the player then names no gateway.
   cdn_url: ""
   # Bounds the process, and so its channels and connections. 0 means half of the memory of the machine, or of its cgroup.
@@ -88,6 +93,11 @@ ingest:
   tls_key: ""
   # The name at which encoders reach those ports. Channels' URLs have it. "" means the host that they listen on.
   host: ""
+  # The ports in those URLs, if a NAT or a container publishes rtmp, rtmps or srt under another number. 0 means the same number.
+  # host may also end in :PORT, which is that of the first of the three that is turned on.
+  public_rtmp_port: 0
+  public_rtmps_port: 0
+  public_srt_port: 0
   # Bounds the process, and so its encoders. One of 6 Mbit/s takes about 8 MB, and more during an outage.
   # 0 means an eighth of the memory of the machine, or of its cgroup.
   memory_mb: 0

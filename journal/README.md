@@ -247,6 +247,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 
 ### Staff
 
+- [Blame follows from each recorded cause, and not from the order of tests](decisions/staff/blame-by-recorded-cause.md)
 - [Who says that a broadcast has ended](decisions/staff/broadcast-ends.md)
 - [A console that costs the ledger little](decisions/staff/console.md)
 - [Following the deployment guide under systemd](decisions/staff/deployment.md)
@@ -254,7 +255,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [An HTTP API beside the ledger](decisions/staff/http-api.md)
 - [Lost and leaked keys](decisions/staff/lost-and-leaked-keys.md)
 - [The record of slow segments](decisions/staff/slow-segments.md)
-- [Whom the console blames](decisions/staff/status-blame.md)
+- [Whom the console blames](decisions/staff/status-blame.md) *(replaced in part)*
 - [What a customer's token may do](decisions/staff/tenants.md)
 - [Delivering events](decisions/staff/webhook-delivery.md)
 - [Who judges a revoked key](decisions/staff/who-judges-a-revoked-key.md)
@@ -774,6 +775,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A playback token from before the upgrade outlived its admin](bugs/staff/old-playback-token-outlives-its-admin.md)
 - [A forgotten account's token reached the next account of that name](bugs/staff/old-token-reaches-new-account.md) *(replaced in part)*
 - [One customer's lists stalled the API for staff](bugs/staff/one-customer-stalls-api.md)
+- [Containers, IPv6, load balancers and private certificates each broke something](bugs/staff/ordinary-set-ups-fail.md)
 - [A token that was made during its maker's revocation kept its name](bugs/staff/orphaned-token-holds-its-name.md)
 - [An outage's gaps raised no alert, and a ledger that was all down did not page](bugs/staff/outages-raise-no-alert.md)
 - [An owner could have a suspension and its usage forgotten](bugs/staff/owner-has-a-channel-forgotten.md)

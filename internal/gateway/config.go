@@ -41,6 +41,10 @@ type Config struct {
 	URL string `yaml:"url"`
 	// IngestHost is a public name that leads encoders to any gateway. Channels' URLs have it, if it is set.
 	IngestHost string `yaml:"ingest_host"`
+	// These are the ports at which encoders reach RTMP, RTMPS and SRT, if a NAT or a container publishes them under other numbers.
+	PublicRTMPPort  uint32 `yaml:"public_rtmp_port"`
+	PublicRTMPSPort uint32 `yaml:"public_rtmps_port"`
+	PublicSRTPort   uint32 `yaml:"public_srt_port"`
 	// CDNURL is the base URL of a cache in front of the gateways. Channels' URLs have it, and the player then names no gateway.
 	CDNURL string `yaml:"cdn_url"`
 	// MemoryMB bounds the process. Past its shares, ingest is refused. 0 means half of the machine's.
@@ -102,14 +106,17 @@ func (c *Config) complete() error {
 	if c.AdvertiseLink == "" {
 		c.AdvertiseLink = c.Link
 	}
+	listening := ports.Config{Section: "gateway", RTMP: c.RTMP, RTMPS: c.RTMPS, SRT: c.SRT}
+	public, err := listening.Advertise("ingest_host", ports.Address{Host: c.IngestHost, RTMP: c.PublicRTMPPort, RTMPS: c.PublicRTMPSPort, SRT: c.PublicSRTPort})
+	if err != nil {
+		return err
+	}
+	c.IngestHost, c.PublicRTMPPort, c.PublicRTMPSPort, c.PublicSRTPort = public.Host, public.RTMP, public.RTMPS, public.SRT
 	if err := c.completeURLs(); err != nil {
 		return err
 	}
 	if c.AuthWebhook+c.EventWebhook != "" && c.WebhookSecret == "" {
 		return errors.New("a webhook needs gateway.webhook_secret, or your service could not tell its requests from anyone's; make one with `openssl rand -base64 32`")
-	}
-	if err := ports.CheckHost("gateway.ingest_host", c.IngestHost); c.IngestHost != "" && err != nil {
-		return err
 	}
 	c.CDNURL = strings.TrimRight(c.CDNURL, "/")
 	host, _, err := net.SplitHostPort(c.AdvertiseLink)

@@ -26,7 +26,6 @@ import (
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ingest/gatelink"
-	"github.com/tombola-live/tombola/internal/ingest/ports"
 	"github.com/tombola-live/tombola/internal/ingest/upload"
 	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/internal/ledger/disputes"
@@ -107,7 +106,7 @@ func (g *gateway) join(ctx context.Context) error {
 	key := g.Incarnation.Key()
 	started, err := g.ledger.StartRun(ctx, &v1.StartRunRequest{
 		Run: key[:], LinkAddress: g.config.AdvertiseLink, Url: g.config.URL,
-		RtmpPort: ports.Number(g.config.RTMP), SrtPort: ports.Number(g.config.SRT), RtmpsPort: ports.Number(g.config.RTMPS),
+		RtmpPort: g.config.PublicRTMPPort, SrtPort: g.config.PublicSRTPort, RtmpsPort: g.config.PublicRTMPSPort,
 		IngestHost: g.config.IngestHost, CdnUrl: g.config.CDNURL, HttpsUrl: g.config.httpsURL,
 	})
 	if err == nil {

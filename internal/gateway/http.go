@@ -33,7 +33,6 @@ func (g *gateway) serveHTTP(ports listeners, handler http.Handler) (stop func())
 		server := &http.Server{
 			Handler:           handler,
 			ReadHeaderTimeout: 10 * time.Second,
-			IdleTimeout:       time.Minute,
 			MaxHeaderBytes:    16 << 10,
 			ErrorLog:          crash.ServerLog(),
 			ConnContext: func(ctx context.Context, conn net.Conn) context.Context {

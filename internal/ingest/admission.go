@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"context"
+	cryptorand "crypto/rand"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -37,8 +38,10 @@ func (s *Server) Admit(ctx context.Context, r *Request) error {
 	ctx, timeOut := context.WithCancelCause(ctx)
 	defer timeOut(nil)
 	defer s.AfterAwake(AdmitWithin, func() { timeOut(context.DeadlineExceeded) })()
+	asked := Start{Request: *r, Channel: channel, Delegated: true}
+	cryptorand.Read(asked.Nonce[:]) // The auth webhook knows a retry by it.
 	err = Persist(ctx, func(ctx context.Context) (err error) {
-		r.Ends, err = s.Pipeline.Admit(ctx, Start{Request: *r, Channel: channel, Delegated: true})
+		r.Ends, err = s.Pipeline.Admit(ctx, asked)
 		return err
 	})
 	r.Admitted = err == nil

@@ -16,7 +16,7 @@ import (
 func TestSRTCallersStayWithTheListenerThatHandsOverItsPort(t *testing.T) {
 	t.Parallel()
 	path, _ := samples.Named("hevc.ts").Make(t)
-	for listen, dial := range map[string]string{"127.0.0.1": "127.0.0.1", "0.0.0.0": "127.0.0.2", "": "127.0.0.3"} {
+	for dial, listen := range map[string]string{"127.0.0.1": "127.0.0.1", "127.0.0.2": "0.0.0.0", "127.0.0.3": "", "127.0.0.4": "::"} {
 		t.Run("listening on "+listen, func(t *testing.T) {
 			t.Parallel()
 			port, state := "0", ""

@@ -30,6 +30,10 @@ type Config struct {
 	TLSKey  string `yaml:"tls_key"`
 	// Host is the name at which encoders reach those ports. Channels' URLs have it. Empty means the host that they listen on.
 	Host string `yaml:"host"`
+	// These are the ports at which encoders reach RTMP, RTMPS and SRT, if a NAT or a container publishes them under other numbers.
+	PublicRTMPPort  uint32 `yaml:"public_rtmp_port"`
+	PublicRTMPSPort uint32 `yaml:"public_rtmps_port"`
+	PublicSRTPort   uint32 `yaml:"public_srt_port"`
 	// MemoryMB bounds the process. 0 means an eighth of the machine's.
 	MemoryMB int `yaml:"memory_mb"`
 	// DrainLimit is how long it keeps its encoders after a new process has taken over its ports.
@@ -68,11 +72,13 @@ func (c *Config) complete() error {
 		}
 		c.Host = host
 	}
+	public, err := c.ports().Advertise("host", ports.Address{Host: c.Host, RTMP: c.PublicRTMPPort, RTMPS: c.PublicRTMPSPort, SRT: c.PublicSRTPort})
+	if err != nil {
+		return err
+	}
+	c.Host, c.PublicRTMPPort, c.PublicRTMPSPort, c.PublicSRTPort = public.Host, public.RTMP, public.RTMPS, public.SRT
 	if c.Host == "" || net.ParseIP(c.Host).IsUnspecified() {
 		return fmt.Errorf("encoders cannot dial %q; set ingest.host to this machine's name", c.Host)
-	}
-	if err := ports.CheckHost("ingest.host", c.Host); err != nil {
-		return err
 	}
 	return c.completeMemory()
 }
@@ -91,9 +97,13 @@ func (c *Config) completeMemory() error {
 	return nil
 }
 
+func (c *Config) ports() ports.Config {
+	return ports.Config{Section: "ingest", RTMP: c.RTMP, RTMPS: c.RTMPS, SRT: c.SRT}
+}
+
 // listen binds the TCP ports.
 func (c *Config) listen(listen func(address string) (net.Listener, error)) (_ *ports.Ports, err error) {
-	wanted := ports.Config{Section: "ingest", RTMP: c.RTMP, RTMPS: c.RTMPS, SRT: c.SRT}
+	wanted := c.ports()
 	if c.RTMPS != "" {
 		if wanted.TLS, err = certfile.Load("ingest", c.TLSCert, c.TLSKey); err != nil {
 			return nil, err
@@ -104,5 +114,5 @@ func (c *Config) listen(listen func(address string) (net.Listener, error)) (_ *p
 
 // record is what the ledger lists of the process.
 func (c *Config) record() *v1.Ingest {
-	return &v1.Ingest{Host: c.Host, RtmpPort: ports.Number(c.RTMP), RtmpsPort: ports.Number(c.RTMPS), SrtPort: ports.Number(c.SRT)}
+	return &v1.Ingest{Host: c.Host, RtmpPort: c.PublicRTMPPort, RtmpsPort: c.PublicRTMPSPort, SrtPort: c.PublicSRTPort}
 }

@@ -33,6 +33,9 @@ const (
 	callTimeout = 15 * time.Second
 )
 
+// An empty list is written as [], so a generated client need not allow for null.
+func init() { huma.DefaultArrayNullable = false }
+
 // Config says which network an API manages, and where it serves.
 type Config struct {
 	Network *identity.Network
@@ -102,7 +105,7 @@ func (s *Server) Run(ctx context.Context) {
 	defer s.gateways.Close()
 	server := &http.Server{
 		Handler: s.handler(), ReadTimeout: 10 * time.Second, WriteTimeout: 2 * callTimeout,
-		IdleTimeout: time.Minute, MaxHeaderBytes: 16 << 10, ErrorLog: crash.ServerLog(),
+		MaxHeaderBytes: 16 << 10, ErrorLog: crash.ServerLog(),
 	}
 	defer server.Close()
 	go s.bindOldTokensAtStart(ctx)

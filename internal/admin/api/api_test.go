@@ -46,7 +46,7 @@ func TestAnAPIOverTLSKeepsItsConnectionsAndBoundsTheirHeads(t *testing.T) {
 		conn, err := tls.Dial("tcp", server.listener.Addr().String(), config)
 		require.NoError(t, err)
 		defer conn.Close()
-		// A connection that has had a request may be idle for a minute.
+		// A connection that has had a request may be idle for minutes.
 		require.True(t, answersHealth(conn, 0))
 		conns = append(conns, conn)
 	}

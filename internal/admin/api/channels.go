@@ -13,7 +13,7 @@ import (
 
 // ChannelChange holds what can be set on a channel. Whatever is absent stays as it is.
 type ChannelChange struct {
-	Ladder          []rung  `json:"ladder,omitempty" minItems:"1" maxItems:"8" doc:"Renditions as NAME:HEIGHT:KBPS[:FPS], highest first, from the next broadcast. HEIGHT is even, from 16 to 2160. KBPS is 1 to 50000, and FPS at most 240."`
+	Ladder          []rung  `json:"ladder,omitempty" nullable:"true" minItems:"1" maxItems:"8" doc:"Renditions as NAME:HEIGHT:KBPS[:FPS], highest first, from the next broadcast. HEIGHT is even, from 16 to 2160. KBPS is 1 to 50000, and FPS at most 240."`
 	CheckPercent    *uint32 `json:"check_percent,omitempty" maximum:"100" doc:"The share of jobs that run again under another operator, from 5 to 100. 0 takes the default."`
 	SourceRendition *bool   `json:"source_rendition,omitempty" doc:"Also list the source itself, from the next broadcast."`
 	AudioRendition  *bool   `json:"audio_rendition,omitempty" doc:"Also list the sound alone, from the next broadcast."`

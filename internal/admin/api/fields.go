@@ -20,10 +20,10 @@ import (
 // checkFields refuses both. It leaves the body to be read.
 func (s *Server) checkFields(ctx huma.Context) error {
 	described := ctx.Operation().RequestBody
-	if described == nil {
-		return nil
-	}
 	r, _ := humago.Unwrap(ctx)
+	if described == nil {
+		return refuseBody(r.Body)
+	}
 	var read bytes.Buffer
 	var body any
 	err := json.NewDecoder(io.TeeReader(io.LimitReader(r.Body, maxBodyBytes), &read)).Decode(&body)
@@ -38,6 +38,27 @@ func (s *Server) checkFields(ctx huma.Context) error {
 		return huma.Error422UnprocessableEntity(fmt.Sprintf("%.80q is null; give it a value, or leave it out", name))
 	}
 	return nil
+}
+
+// refuseBody is for a call that takes none. The library would not read it, so a caller would think that its fields had their effect.
+// Many clients send an empty object, or null, in place of nothing.
+func refuseBody(body io.Reader) error {
+	text, err := io.ReadAll(io.LimitReader(body, maxBodyBytes))
+	var fields map[string]any
+	if err == nil && len(bytes.TrimSpace(text)) > 0 {
+		err = json.Unmarshal(text, &fields)
+	}
+	if err != nil {
+		return huma.Error422UnprocessableEntity("this call takes no body")
+	}
+	var unexpected []error
+	for _, name := range slices.Sorted(maps.Keys(fields)) {
+		unexpected = append(unexpected, &huma.ErrorDetail{Message: "unexpected property", Location: "body." + name})
+	}
+	if len(unexpected) == 0 {
+		return nil
+	}
+	return huma.Error422UnprocessableEntity("this call takes no body", unexpected...)
 }
 
 // repeatedField reads one well-formed value, and returns a name that one of its objects has twice, in any letter case.

@@ -22,13 +22,14 @@ func (s *Server) describeWebhooks() {
 		}
 		return &huma.PathItem{Post: operation}
 	}
+	askedAgain := &huma.Response{Description: "It is asked about again, with the same Webhook-Id."}
 	document.Webhooks = map[string]*huma.PathItem{
 		"auth": post("Ask whether a broadcast may start", reflect.TypeFor[webhook.Broadcast](), map[string]*huma.Response{
 			"2XX": {Description: "It starts."}, "4XX": {Description: "It is refused."},
-			"429": {Description: "It is asked about again."}, "5XX": {Description: "It is asked about again."},
+			"408": askedAgain, "429": askedAgain, "default": askedAgain,
 		}),
 		"events": post("Report an event, as an array of one", reflect.TypeFor[[]webhook.Event](), map[string]*huma.Response{
-			"2XX": {Description: "It is delivered."}, "410": {Description: "The gateway sends no more until it restarts."},
+			"2XX": {Description: "It is delivered."}, "410": {Description: "It is sent again after a minute."},
 			"default": {Description: "It is sent again, and no sooner than Retry-After says."},
 		}),
 	}

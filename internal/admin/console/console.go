@@ -109,7 +109,7 @@ func (c *Console) Link() string { return c.auth.base.String() + "#token=" + c.au
 func (c *Console) Run(ctx context.Context) {
 	server := &http.Server{
 		Handler: c.handler(), ReadTimeout: 10 * time.Second, WriteTimeout: 30 * time.Second,
-		IdleTimeout: time.Minute, MaxHeaderBytes: 64 << 10, ErrorLog: crash.ServerLog(),
+		MaxHeaderBytes: 64 << 10, ErrorLog: crash.ServerLog(),
 	}
 	defer server.Close()
 	reader := status.NewReader(c.config.Network, c.config.Admin)

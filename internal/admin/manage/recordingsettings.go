@@ -24,7 +24,7 @@ func describeRecordingSettings(s *pb.RecordingSettings) RecordingSettings {
 // A RecordingChange leaves whatever is absent as it is.
 type RecordingChange struct {
 	Mode          *string  `json:"mode,omitempty" enum:"off,automatic" doc:"The default is off. Turning it off keeps the recordings that exist."`
-	Renditions    []string `json:"renditions,omitempty" maxItems:"8" doc:"The names of those to record. An empty list, the default, means all."`
+	Renditions    []string `json:"renditions,omitempty" nullable:"true" maxItems:"8" doc:"The names of those to record. An empty list, the default, means all."`
 	RetentionDays *uint32  `json:"retention_days,omitempty" maximum:"36500" doc:"Each of the channel's recordings, old or new, is deleted this long after its end. 0, the default, keeps them."`
 }
 

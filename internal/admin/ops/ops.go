@@ -78,7 +78,7 @@ func (p *Probe) Serve(ctx context.Context, address string, listen func(string) (
 	}
 	server := &http.Server{
 		Handler: p.handler(ctx), ErrorLog: crash.ServerLog(),
-		ReadHeaderTimeout: 5 * time.Second, MaxHeaderBytes: 16 << 10, IdleTimeout: 2 * time.Minute,
+		ReadHeaderTimeout: 5 * time.Second, MaxHeaderBytes: 16 << 10,
 	}
 	connlimit.BoundRequests(server)
 	go server.Serve(connlimit.New("ops", maxConnections).Listener(listener, nil)) //nolint:errcheck // It returns only when it is closed.

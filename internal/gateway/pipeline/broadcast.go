@@ -196,12 +196,11 @@ func (p *Pipeline) askAuthWebhook(ctx context.Context, s ingest.Start, account s
 	if p.Auth.URL == "" || s.Joins {
 		return nil
 	}
-	approved, err := p.Auth.Approve(ctx, webhook.Broadcast{Channel: s.Channel, Account: account, Protocol: s.Protocol, Remote: s.Remote})
-	if err != nil {
+	err := p.Auth.Approve(ctx, s.Nonce, webhook.Broadcast{Channel: s.Channel, Account: account, Protocol: s.Protocol, Remote: s.Remote})
+	if errors.Is(err, webhook.ErrRefused) {
+		return fmt.Errorf("%w: %w", ingest.ErrUnauthorized, err)
+	} else if err != nil {
 		return fmt.Errorf("%w: %w", ingest.ErrAuthWebhook, err)
-	}
-	if !approved {
-		return fmt.Errorf("%w: the network's auth webhook refused this broadcast", ingest.ErrUnauthorized)
 	}
 	return p.readmit(ctx, s)
 }

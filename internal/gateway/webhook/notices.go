@@ -13,7 +13,6 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/recording"
-	"github.com/tombola-live/tombola/proof"
 )
 
 const collectEvery, announceEvery = 500 * time.Millisecond, 2 * time.Second
@@ -80,7 +79,7 @@ func (e *Events) deliver(ctx context.Context, group Group, notices []outbox.Noti
 	var posting sync.WaitGroup
 	for i, n := range notices {
 		event := e.describe(n, group.Clock(n.Subject))
-		posting.Go(func() { replies[i] = e.endpoint.post(ctx, proof.Sum([]byte(event.ID)).String()[:32], []Event{event}) })
+		posting.Go(func() { replies[i] = e.endpoint.post(ctx, event.ID, []Event{event}) })
 	}
 	posting.Wait()
 	var worst answer

@@ -5,12 +5,15 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"crypto/x509"
 	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
+	"net/url"
 	"os"
 	"strconv"
 	"strings"
@@ -20,6 +23,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/ledger/playlist/outbox"
 	"github.com/tombola-live/tombola/internal/transport/webclient"
+	"github.com/tombola-live/tombola/proof"
 )
 
 // A redirect would turn the POST into a GET, and a login page into a yes.
@@ -62,16 +66,24 @@ type Broadcast struct {
 	Remote   string `json:"remote"`
 }
 
-// Approve takes 2xx for yes and 4xx for no, but for 408 and 429. Anything else is an error. With no address, all is approved.
-func (e Endpoint) Approve(ctx context.Context, b Broadcast) (bool, error) {
+// ErrRefused is the auth webhook's no. Any other error of Approve means that it gave no verdict.
+var ErrRefused = errors.New("the network's auth webhook refused this broadcast")
+
+// Approve takes 2xx for yes and 4xx for no, but for 408 and 429. With no address, all is approved.
+// Questions with the same nonce have the same Webhook-Id, at any gateway. A zero nonce is like no other.
+func (e Endpoint) Approve(ctx context.Context, nonce [16]byte, b Broadcast) error {
 	if e.URL == "" {
-		return true, nil
+		return nil
 	}
-	a := e.post(ctx, rand.Text(), b)
-	if refused := a.status/100 == 4 && a.status != http.StatusRequestTimeout && a.status != http.StatusTooManyRequests; a.err != nil && !refused {
-		return false, a.err
+	if nonce == [16]byte{} {
+		rand.Read(nonce[:])
 	}
-	return a.err == nil, nil
+	// A publisher chooses its nonce, and must not be able to borrow another question's id.
+	a := e.post(ctx, fmt.Sprintf("%x %q", nonce, b), b)
+	if a.status/100 == 4 && a.status != http.StatusRequestTimeout && a.status != http.StatusTooManyRequests {
+		return fmt.Errorf("%w, with %w", ErrRefused, a.err)
+	}
+	return a.err
 }
 
 // An answer has a status of 0 if none came, and an error unless that is 2xx. The error does not show the address, which may hold a secret.
@@ -85,8 +97,9 @@ type answer struct {
 // goneFor is the wait after a 410, which may be about the URL or about one channel.
 const goneFor = time.Minute
 
-func (e Endpoint) post(ctx context.Context, id string, v any) answer {
-	id, now := "msg_"+id, time.Now()
+// post makes the request's Webhook-Id from its subject.
+func (e Endpoint) post(ctx context.Context, subject string, v any) answer {
+	id, now := "msg_"+proof.Sum([]byte(subject)).String()[:32], time.Now()
 	body, unwritten := json.Marshal(v)
 	signature, unsigned := e.Signer.Sign(id, now, body)
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, e.URL, bytes.NewReader(body))
@@ -98,17 +111,42 @@ func (e Endpoint) post(ctx context.Context, id string, v any) answer {
 	request.Header.Set(standard.HeaderWebhookTimestamp, strconv.FormatInt(now.Unix(), 10))
 	request.Header.Set(standard.HeaderWebhookSignature, signature)
 	response, err := client.Do(request)
-	if os.IsTimeout(err) {
-		return answer{err: fmt.Errorf("no answer in %s", client.Timeout)}
-	} else if err != nil {
-		return answer{err: errors.New("it cannot be reached")}
+	if err != nil {
+		return answer{err: withoutAddress(err)}
 	}
 	defer response.Body.Close()
 	_, _ = io.CopyN(io.Discard, response.Body, 4096)
 	if response.StatusCode/100 == 2 {
 		return answer{status: response.StatusCode}
 	}
-	return answer{response.StatusCode, fmt.Errorf("status %d", response.StatusCode), retryAfter(response)}
+	err = fmt.Errorf("status %d", response.StatusCode)
+	if response.StatusCode/100 == 3 {
+		err = fmt.Errorf("%w, and redirects are not followed", err)
+	}
+	return answer{response.StatusCode, err, retryAfter(response)}
+}
+
+// withoutAddress says why a request got no answer. Encoders are told, so it leaves out the URL, the host and its address.
+func withoutAddress(err error) error {
+	if lookup, ok := errors.AsType[*net.DNSError](err); ok {
+		if lookup.IsNotFound {
+			return errors.New("DNS does not know its host name")
+		}
+		return errors.New("no DNS server answered for its host name")
+	}
+	if os.IsTimeout(err) {
+		return fmt.Errorf("no answer in %s", client.Timeout)
+	}
+	if errors.As(err, new(x509.HostnameError)) {
+		return errors.New("its certificate is for another host name")
+	}
+	if request, ok := errors.AsType[*url.Error](err); ok {
+		err = request.Err
+	}
+	for connection := new(net.OpError); errors.As(err, &connection); {
+		err = connection.Err
+	}
+	return fmt.Errorf("it cannot be reached: %w", err)
 }
 
 // retryAfter reads seconds or a date. It returns 0 for anything else.

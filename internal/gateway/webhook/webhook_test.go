@@ -29,20 +29,19 @@ func TestOnlySuccessApproves(t *testing.T) {
 			w.Header().Set("Location", "/login")
 			w.WriteHeader(status)
 		})
-		ask := func(status string) (bool, error) {
-			return endpoint(t, url+"/secret").Approve(t.Context(), webhook.Broadcast{Channel: status})
+		ask := func(status string) error {
+			return endpoint(t, url+"/secret").Approve(t.Context(), [16]byte{}, webhook.Broadcast{Channel: status})
 		}
-		for status, want := range map[string]bool{"200": true, "204": true, "403": false} {
-			approved, err := ask(status)
-			require.NoError(t, err)
-			require.Equal(t, want, approved)
+		for status, want := range map[string]error{"200": nil, "204": nil, "403": webhook.ErrRefused} {
+			require.ErrorIs(t, ask(status), want)
 		}
+		require.ErrorContains(t, ask("404"), "refused this broadcast, with status 404")
 		for _, status := range []string{"302", "429", "500"} {
-			_, err := ask(status)
-			require.ErrorContains(t, err, status)
+			require.ErrorContains(t, ask(status), status)
+			require.NotErrorIs(t, ask(status), webhook.ErrRefused)
 		}
 		url = "http://nobody"
-		_, err := ask("200")
+		err := ask("200")
 		require.Error(t, err)
 		require.NotContains(t, err.Error(), "secret")
 	})
@@ -51,7 +50,23 @@ func TestOnlySuccessApproves(t *testing.T) {
 func TestASilentServiceIsNamedAsSuch(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		url := webhook.Serve(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })
-		_, err := endpoint(t, url).Approve(t.Context(), webhook.Broadcast{})
+		err := endpoint(t, url).Approve(t.Context(), [16]byte{}, webhook.Broadcast{})
 		require.ErrorContains(t, err, "no answer in 2s")
+	})
+}
+
+func TestARetryOfAQuestionHasItsID(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ids := make(chan string, 1)
+		url := webhook.Serve(func(_ http.ResponseWriter, r *http.Request) { ids <- r.Header.Get("Webhook-Id") })
+		ask := func(nonce byte, channel string) string {
+			require.NoError(t, endpoint(t, url).Approve(t.Context(), [16]byte{nonce}, webhook.Broadcast{Channel: channel}))
+			return <-ids
+		}
+		first := ask(1, "news")
+		require.Equal(t, first, ask(1, "news"))
+		require.NotContains(t, []string{ask(2, "news"), ask(1, "sport")}, first)
+		unnumbered := ask(0, "news")
+		require.NotEqual(t, unnumbered, ask(0, "news"))
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -67,7 +68,14 @@ func ListenAfter(address, state string) (*Listener, error) {
 		g.replies.socket = socket
 		return widenSocket(socket)
 	}
-	listener, err := gosrt.Listen("srt", address, config)
+	bound, err := net.ResolveUDPAddr("udp", address)
+	if err != nil {
+		return nil, fmt.Errorf("SRT on %s: %w", address, err)
+	}
+	if bound.IP.IsUnspecified() {
+		bound.IP = nil // gosrt would take only IPv4 on 0.0.0.0, and only IPv6 on [::]. TCP takes both on either.
+	}
+	listener, err := gosrt.Listen("srt", bound.String(), config)
 	if err != nil {
 		return nil, fmt.Errorf("SRT on %s: %w", address, err)
 	}

@@ -11,6 +11,10 @@ import (
 // ErrEvicted is the cause with which a connection's requests end when it loses its slot.
 var ErrEvicted = fmt.Errorf("%w: the port is full", context.Canceled)
 
+// IdleTimeout is how long a port keeps a connection between requests. It outlasts a load balancer's own limit, which is 600 s at Google's:
+// a request that crossed our close would get 502 from the balancer. A port that is full drops its idle connections sooner.
+const IdleTimeout = 620 * time.Second
+
 type (
 	connKey   struct{}
 	streamKey struct{}
@@ -20,7 +24,9 @@ type (
 // A request's context ends when its connection loses its slot, and its head may have at most 100 lines.
 // Its TLS field says how it came, though the listener took TLS off.
 // Over HTTP/2 each request takes a slot of its own, and the protocol's own limit on heads counts their lines.
+// It also sets the server's IdleTimeout.
 func BoundRequests(server *http.Server) {
+	server.IdleTimeout = IdleTimeout
 	connContext := server.ConnContext
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
 		if connContext != nil {
