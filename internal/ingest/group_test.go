@@ -28,6 +28,8 @@ type group struct {
 	machine *playlist.Machine
 	born    time.Time
 	orders  uint64
+	// archived is what a restore would be told of ended uploaders.
+	archived []playlist.EndedUploader
 	// servers has each gateway's *upload.Server, by its name.
 	servers sync.Map
 }
@@ -36,6 +38,17 @@ func newGroup(p *pipeline) *group {
 	g := &group{pipeline: p, machine: playlist.NewMachine(), born: time.Now().Add(-time.Hour)}
 	g.machine.Apply(&pb.Batch{Version: version.Newest, Begins: true})
 	return g
+}
+
+// restored returns the group after a restore of a backup from before the channel's first broadcast.
+func (g *group) restored() *group {
+	g.lock.Lock()
+	defer g.lock.Unlock()
+	restored := newGroup(g.pipeline)
+	for _, e := range g.archived {
+		restored.machine.NoteEndedOffline(ingest.ChannelOf(key), e)
+	}
+	return restored
 }
 
 // A member is the pipeline of one of a group's gateways.
@@ -56,7 +69,11 @@ func (m member) apply(cmd *pb.Command, at time.Time) (playlist.Result, error) {
 	case *pb.Command_Decide:
 		op.Decide.Until = now + 30_000
 	}
-	r := m.machine.Apply(&pb.Batch{Elapsed: now, Commands: []*pb.Command{cmd}}).Results[0]
+	outcome := m.machine.Apply(&pb.Batch{Elapsed: now, UnixMs: uint64(time.Now().UnixMilli()), Commands: []*pb.Command{cmd}})
+	for _, news := range outcome.EndedUploaders {
+		m.archived = append(m.archived, news.EndedUploader)
+	}
+	r := outcome.Results[0]
 	switch {
 	case r.Refusal != 0:
 		return r, r.Refusal

@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/media/mpegts"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/internal/worker/engine/filler"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -51,14 +50,6 @@ func (s lossySender) file(index int) []byte {
 	return filler.Fill(uint64(index), 640, 360, times, 2*len(times)*mpegts.PacketBytes)
 }
 
-func TestAFileLostAtAWrapIsAGapThoughTimestampsAreReset(t *testing.T) {
-	const symptom = "the file that was lost at the wrap has no gap"
-	sender, want := lossySender{lost: 4, wrap: 5}, []proof.Position{0, 1, 2, 3, 5, 6, 7}
-	require.Equal(t, want, sender.listedPositions(t), "with timestamps that go on")
-	sender.resetsClock = true
-	require.Equal(t, want, sender.listedPositions(t), symptom)
-}
-
 func TestALostSecondFileIsAGapThoughTimestampsAreReset(t *testing.T) {
 	const symptom = "the lost second file has no gap"
 	sender, want := lossySender{lost: 1, wrap: 100}, []proof.Position{0, 2, 3, 4, 5, 6, 7}
@@ -67,22 +58,31 @@ func TestALostSecondFileIsAGapThoughTimestampsAreReset(t *testing.T) {
 	require.Equal(t, want, sender.listedPositions(t), symptom)
 }
 
-// sendReset uploads files with reset timestamps in real time, but for those that are late by so much. A negative time loses one.
-func sendReset(t *testing.T, files int, name func(index int) string, late map[int]time.Duration) (listed []proof.Position) {
+// sentFiles has the positions that are listed, and the indexes of their files.
+type sentFiles struct {
+	positions []proof.Position
+	files     []int
+}
+
+// send uploads files in real time, but for those that are late by so much. A negative time loses one.
+func (s lossySender) send(t *testing.T, files int, name func(index int) string, late map[int]time.Duration) (sent sentFiles) {
 	withUploads(t, func(u *uploads) {
 		var requests sync.WaitGroup
 		for i := range files {
 			requests.Go(func() {
 				if time.Sleep(late[i]); late[i] >= 0 {
-					u.request(http.MethodPut, "/live/"+key+"/"+name(i), bytes.NewReader(lossySender{resetsClock: true}.file(i)))
+					u.request(http.MethodPut, "/live/"+key+"/"+name(i), bytes.NewReader(s.file(i)))
 				}
 			})
 			time.Sleep(2 * time.Second)
 		}
 		requests.Wait()
-		listed = u.positions()
+		for _, listed := range u.listed() {
+			sent.positions = append(sent.positions, listed.Source.Position)
+		}
+		sent.files = u.filesListed(s, files)
 	})
-	return listed
+	return sent
 }
 
 func positionsBut(count int, gaps ...int) (positions []proof.Position) {
@@ -94,24 +94,16 @@ func positionsBut(count int, gaps ...int) (positions []proof.Position) {
 	return positions
 }
 
-func TestAnyLostFilesAreGapsThoughTimestampsAreResetAndNumbersWrap(t *testing.T) {
-	const files, wrap = 16, 6
+func TestLostAndPassedFilesAreGapsThoughTimestampsAreReset(t *testing.T) {
+	const files = 16
 	for _, id := range []string{"@1/", ""} {
-		name := func(i int) string { return fmt.Sprintf("%s%d.ts", id, i%wrap) }
+		name := func(i int) string { return fmt.Sprintf("%s%d.ts", id, i) }
 		for first := 1; first < files-3; first++ {
 			for _, second := range []int{first, first + 1, first + 2} {
-				listed := sendReset(t, files, name, map[int]time.Duration{first: -1, second: -1})
-				assert.Equal(t, positionsBut(files, first, second), listed, "id %q, without %d and %d", id, first, second)
+				sent := lossySender{resetsClock: true}.send(t, files, name, map[int]time.Duration{first: -1, second: 7 * time.Second})
+				assert.Equal(t, positionsBut(files, first, second), sent.positions, "id %q, without %d and %d", id, first, second)
 			}
 		}
-	}
-}
-
-func TestAFileThatWasPassedOverAtAWrapStaysAGapThoughTimestampsAreReset(t *testing.T) {
-	const files, wrap = 18, 6
-	name := func(i int) string { return fmt.Sprintf("@1/%d.ts", i%wrap) }
-	for _, passed := range []int{wrap - 1, wrap, 2*wrap - 1, 2 * wrap} {
-		assert.Equal(t, positionsBut(files, passed), sendReset(t, files, name, map[int]time.Duration{passed: 4500 * time.Millisecond}), "file %d", passed)
 	}
 }
 
@@ -124,18 +116,8 @@ func TestALateFileWithResetTimestampsMakesNoGap(t *testing.T) {
 	}
 	for _, name := range []func(int) string{clock("150405"), clock("20060102150405"), func(i int) string { return fmt.Sprintf("%d.ts", i%5) }} {
 		for late := 1; late < files; late++ {
-			assert.Equal(t, positionsBut(files), sendReset(t, files, name, map[int]time.Duration{late: 1300 * time.Millisecond}), name(late))
+			assert.Equal(t, positionsBut(files), lossySender{resetsClock: true}.send(t, files, name, map[int]time.Duration{late: 1300 * time.Millisecond}).positions, name(late))
 		}
-	}
-}
-
-func TestLapsMayBeginAtOneAndBeLostWhole(t *testing.T) {
-	const files, lap = 18, 4
-	for lowest := range 2 {
-		name := func(i int) string { return fmt.Sprintf("@1/%d.ts", lowest+i%lap) }
-		assert.Equal(t, positionsBut(files), sendReset(t, files, name, map[int]time.Duration{2 * lap: 1200 * time.Millisecond}), "from %d", lowest)
-		assert.Equal(t, positionsBut(files, 2*lap), sendReset(t, files, name, map[int]time.Duration{2 * lap: -1}), "from %d", lowest)
-		assert.Equal(t, positionsBut(files, 9, 10, 11, 12), sendReset(t, files, name, map[int]time.Duration{9: -1, 10: -1, 11: -1, 12: -1}), "from %d", lowest)
 	}
 }
 
@@ -157,24 +139,26 @@ func TestARetryThatHasTheNextNumberAgainIsNotListedAgain(t *testing.T) {
 	}
 }
 
-// See journal/bugs/uploads/fault-outlasts-a-lap.md.
-func TestAFileThatComesAWholeLapLateIsNotListedThoughTimestampsAreReset(t *testing.T) {
-	const symptom, files, lap, late = "the late file was listed in another's place", 16, 4, 9
-	if knownbug.Fails(t, symptom) {
-		return
-	}
-	withUploads(t, func(u *uploads) {
-		var requests sync.WaitGroup
-		for i := range files {
-			requests.Go(func() {
-				if i == late {
-					time.Sleep(lap*2*time.Second - 100*time.Millisecond)
+func TestALostFileIsOneGapThoughItsSendersAddressKeepsChanging(t *testing.T) {
+	const files, lost = 22, 4
+	for name, address := range map[string]func(i int) string{
+		"a second proxy": func(i int) string { return fmt.Sprintf("203.0.113.7, 198.51.100.%d", i%7) },
+		"a port":         func(i int) string { return fmt.Sprintf("203.0.113.7:%d", 40000+i) },
+		"a move":         func(i int) string { return fmt.Sprintf("203.0.113.%d", min(i/(lost+1), 1)) },
+		"a pool":         func(i int) string { return fmt.Sprintf("203.0.113.%d", i%5) },
+	} {
+		for _, sender := range []lossySender{{wrap: files}, {wrap: 5}, {wrap: files, resetsClock: true}} {
+			withUploads(t, func(u *uploads) {
+				var requests sync.WaitGroup
+				for i := range files {
+					if i != lost {
+						requests.Go(func() { u.put(i%sender.wrap, sender.file(i), "X-Forwarded-For", address(i)) })
+					}
+					time.Sleep(2 * time.Second)
 				}
-				w := u.put(i%lap, lossySender{resetsClock: true}.file(i))
-				assert.Equal(u.t, i != late, w.Code == http.StatusOK, symptom)
+				requests.Wait()
+				assert.Equal(t, positionsBut(files, lost), u.positions(), "%s, %+v", name, sender)
 			})
-			time.Sleep(2 * time.Second)
 		}
-		requests.Wait()
-	})
+	}
 }

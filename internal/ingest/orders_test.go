@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -13,7 +14,6 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
 // under uploads a piece under a stream key and a name, and returns the status.
@@ -72,12 +72,12 @@ func TestAnOrderKeepsOutAnUploaderThatJustGoesOn(t *testing.T) {
 			u.refused(6, http.StatusConflict)
 			return nil
 		},
-		"until it pauses, though its numbers count seconds": func(u, _ *uploads) []int {
+		"though it pauses, and its numbers count seconds": func(u, _ *uploads) []int {
 			u.group.order()
 			u.refused(3, http.StatusConflict)
 			time.Sleep(24 * time.Second)
-			u.ok(3+24, piece(15, 2000))
-			return []int{15}
+			assert.Equal(u.t, http.StatusConflict, u.under(key, "", 3+24, 15))
+			return nil
 		},
 		"though its gateway restarts": func(u, _ *uploads) []int {
 			u.group.order()
@@ -92,22 +92,33 @@ func TestAnOrderKeepsOutAnUploaderThatJustGoesOn(t *testing.T) {
 			u.group.order()
 			u.refused(3, http.StatusConflict)
 			time.Sleep(time.Hour)
-			restored := u.beside(member{newGroup(u.pipeline), 1})
-			restored.server.Ended = u.server.Ended
-			restored.refused(1803, http.StatusConflict)
+			u.beside(member{u.group.restored(), 1}).refused(1803, http.StatusConflict)
 			return nil
 		},
-		"until it pauses in an outage": func(u, _ *uploads) []int {
+		"though it goes on unheard until its timestamps have wrapped": func(u, _ *uploads) []int {
+			u.group.order()
+			time.Sleep(40 * time.Hour)
+			u.refused(3+40*1800, http.StatusConflict)
+			return nil
+		},
+		"though it pauses in an outage": func(u, _ *uploads) []int {
 			u.group.order()
 			u.refused(3, http.StatusConflict)
 			time.Sleep(40 * time.Second)
-			return u.send(15, 16)
+			u.refused(15, http.StatusConflict)
+			return nil
 		},
-		"until it pauses": func(u, _ *uploads) []int {
+		"though it pauses for a day": func(u, _ *uploads) []int {
 			u.group.order()
 			u.refused(3, http.StatusConflict)
-			time.Sleep(14 * time.Second)
-			return u.send(4, 5)
+			time.Sleep(24 * time.Hour)
+			u.refused(4, http.StatusConflict)
+			return nil
+		},
+		"and its other variant, at a gateway that has not seen that": func(u, _ *uploads) []int {
+			u.group.order()
+			assert.Equal(u.t, http.StatusConflict, u.beside(member{u.group, 1}).under(key, "low", 3, 3))
+			return nil
 		},
 		"until its timestamps restart": func(u, _ *uploads) []int {
 			u.group.order()
@@ -163,6 +174,7 @@ func TestAnOrderKeepsOutAnUploaderThatJustGoesOn(t *testing.T) {
 type endedUploader struct {
 	*uploads
 	lossySender
+	id         string
 	number     func(index int) int
 	made       int
 	ledgerDown atomic.Bool
@@ -171,11 +183,13 @@ type endedUploader struct {
 
 const listedBeforeOrder = 7
 
+func (e *endedUploader) name() string { return fmt.Sprint(e.id, e.number(e.made), ".ts") }
+
 // goOn sends so many files, and reads no answer.
 func (e *endedUploader) goOn(files int) {
 	for range files {
-		to, number, file := e.uploads, e.number(e.made), e.file(e.made)
-		e.requests.Go(func() { to.put(number, file) })
+		to, name, file := e.uploads, e.name(), e.file(e.made)
+		e.requests.Go(func() { to.request(http.MethodPut, "/live/"+key+"/"+name, bytes.NewReader(file)) })
 		e.lose(1)
 	}
 }
@@ -186,17 +200,31 @@ func (e *endedUploader) lose(files int) {
 	time.Sleep(time.Duration(files) * 2 * time.Second)
 }
 
-// afterAnOrder plays a story with timestamps that go on, and with ones that are reset. It returns how many more files should be listed.
-func afterAnOrder(t *testing.T, number func(index int) int, story func(*endedUploader) int) {
-	for _, resets := range []bool{false, true} {
+// An uploaderKind says what can show that an uploader goes on.
+type uploaderKind struct{ hasID, resetsClock bool }
+
+var (
+	// An order holds through any fault against these.
+	knownKinds = []uploaderKind{{}, {hasID: true}, {hasID: true, resetsClock: true}}
+	// With no id and no timestamps that run on, only its numbers and its pace are left.
+	unknownKind = []uploaderKind{{resetsClock: true}}
+	allKinds    = slices.Concat(knownKinds, unknownKind)
+)
+
+// afterAnOrder plays a story, which returns how many more files should be listed.
+func afterAnOrder(t *testing.T, kinds []uploaderKind, number func(index int) int, story func(*endedUploader) int) {
+	for _, kind := range kinds {
 		withUploads(t, func(u *uploads) {
-			e := &endedUploader{lossySender: lossySender{resetsClock: resets}, number: number}
+			e := &endedUploader{lossySender: lossySender{resetsClock: kind.resetsClock}, number: number}
+			if kind.hasID {
+				e.id = "@1/"
+			}
 			e.uploads = u.beside(memberInOutage{member{u.group, 1}, &e.ledgerDown})
 			e.goOn(listedBeforeOrder)
 			u.group.order()
 			more := story(e)
 			e.requests.Wait()
-			assert.Len(u.t, u.order(), listedBeforeOrder+more, "%s; timestamps are reset: %t", cameBack, resets)
+			assert.Len(u.t, u.order(), listedBeforeOrder+more, "%+v", kind)
 		})
 	}
 }
@@ -204,7 +232,7 @@ func afterAnOrder(t *testing.T, number func(index int) int, story func(*endedUpl
 func byTheDate(index int) int { return 1_800_000_000 + 2*index }
 func inLaps(index int) int    { return index % 5 }
 
-func checkOrderOutlastsOutages(t *testing.T, number func(index int) int) {
+func checkOrderOutlastsOutages(t *testing.T, kinds []uploaderKind, number func(index int) int) {
 	for name, outage := range map[string]func(e *endedUploader, files int){
 		"ledger": func(e *endedUploader, files int) {
 			e.ledgerDown.Store(true)
@@ -219,10 +247,14 @@ func checkOrderOutlastsOutages(t *testing.T, number func(index int) int) {
 			e.lose(files)
 			e.uploads = e.beside(member{e.group, 2})
 		},
+		"restore": func(e *endedUploader, files int) {
+			e.lose(files)
+			e.uploads = e.beside(member{e.group.restored(), 1})
+		},
 	} {
 		for _, files := range []int{0, 8, 9, 10, 11, 12, 21, 70} {
 			t.Run(fmt.Sprint(name, " for ", files, " files"), func(t *testing.T) {
-				afterAnOrder(t, number, func(e *endedUploader) int {
+				afterAnOrder(t, kinds, number, func(e *endedUploader) int {
 					e.goOn(2)
 					outage(e, files)
 					e.goOn(12)
@@ -235,72 +267,81 @@ func checkOrderOutlastsOutages(t *testing.T, number func(index int) int) {
 
 // See journal/bugs/ingest/ended-uploader-returns-after-a-fault.md.
 func TestAnOrderOutlastsAnOutageThoughFilesAreNumberedByTheDate(t *testing.T) {
-	checkOrderOutlastsOutages(t, byTheDate)
+	checkOrderOutlastsOutages(t, knownKinds, byTheDate)
 }
 
 func TestAnOrderOutlastsAnOutageThoughNumbersCountSeconds(t *testing.T) {
-	checkOrderOutlastsOutages(t, func(index int) int { return 100 + 2*index })
+	checkOrderOutlastsOutages(t, knownKinds, func(index int) int { return 100 + 2*index })
 }
 
-func TestAnOrderOutlastsAnOutageThoughNumbersWrap(t *testing.T) { checkOrderOutlastsOutages(t, inLaps) }
+func TestAnOrderOutlastsAnOutageThoughNumbersWrap(t *testing.T) {
+	checkOrderOutlastsOutages(t, knownKinds, inLaps)
+}
 
 func TestAnOrderOutlastsAnOutageOfAnyLength(t *testing.T) {
-	checkOrderOutlastsOutages(t, func(index int) int { return index })
+	checkOrderOutlastsOutages(t, allKinds, func(index int) int { return index })
 }
 
-func TestAPauseAfterAnOutageLiftsAnOrder(t *testing.T) {
+func TestOnlyWithNoIDAndResetTimestampsDoesAPauseLiftAnOrder(t *testing.T) {
 	for _, number := range []func(int) int{byTheDate, inLaps} {
-		afterAnOrder(t, number, func(e *endedUploader) int {
+		afterAnOrder(t, allKinds, number, func(e *endedUploader) int {
 			e.ledgerDown.Store(true)
-			e.goOn(10)
+			e.goOn(8)
 			e.ledgerDown.Store(false)
 			e.lose(8)
-			e.goOn(8)
-			return 8
+			if e.goOn(8); e.id == "" && e.resetsClock {
+				return 8
+			}
+			return 0
 		})
 	}
 }
 
-func TestARestartInMidLapLiftsAnOrder(t *testing.T) {
-	afterAnOrder(t, inLaps, func(e *endedUploader) int {
-		if e.goOn(5); !e.resetsClock {
-			return 0 // Its timestamps would show the restart.
+func TestARestartLiftsAnOrderUnlessItKeepsItsID(t *testing.T) {
+	afterAnOrder(t, allKinds, inLaps, func(e *endedUploader) int {
+		e.goOn(5)
+		time.Sleep(2 * time.Second)
+		e.made = 1000 // Its timestamps are far from the last.
+		if e.goOn(12); e.id == "" {
+			return 12
 		}
-		e.made += 3
-		e.goOn(12)
-		return 12
+		return 0
 	})
 }
 
 // A file waits while one with a lower number is arriving, so a lap's first is refused before the last of the lap before.
 func TestAnOrderHoldsThoughWrappedFilesAreSentAsTheyAreMade(t *testing.T) {
-	afterAnOrder(t, inLaps, func(e *endedUploader) int {
+	afterAnOrder(t, allKinds, inLaps, func(e *endedUploader) int {
 		for range 40 {
-			number, file := e.number(e.made), e.file(e.made)
-			e.requests.Go(func() { e.asMade(fmt.Sprint(number, ".ts"), file) })
+			name, file := e.name(), e.file(e.made)
+			e.requests.Go(func() { e.asMade(name, file) })
 			e.lose(1)
 		}
 		return 0
 	})
 }
 
-const cameBack = "the wrong files are listed"
-
 func TestAnOrderOutlastsARestoreAndARestartOfTheGateway(t *testing.T) {
-	if knownbug.Fails(t, cameBack) {
-		return
-	}
 	withUploads(t, func(u *uploads) {
 		u.send(0, 2)
 		u.group.order()
 		u.refused(3, http.StatusConflict)
-		restored := u.beside(member{newGroup(u.pipeline), 1})
-		assert.Equal(u.t, http.StatusConflict, restored.under(key, "", 4, 4), cameBack)
+		restored := u.beside(member{u.group.restored(), 1})
+		assert.Equal(u.t, http.StatusConflict, restored.under(key, "", 4, 4))
+	})
+}
+
+func TestAnOrderDoesNotHoldAgainstARestartThatReachesTheSameTimestampsAfterARestore(t *testing.T) {
+	withUploads(t, func(u *uploads) {
+		u.send(0, 2)
+		u.group.order()
+		time.Sleep(20 * time.Second)
+		u.send(0, 5)
+		u.beside(member{u.group.restored(), 1}).send(6, 7)
+		assert.Len(u.t, u.listed(), 3+8)
 	})
 }
 
 func TestAnOrderOutlastsAFirstWrapThoughTimestampsAreReset(t *testing.T) {
-	if !knownbug.Fails(t, cameBack) {
-		afterAnOrder(t, func(index int) int { return index % 10 }, func(e *endedUploader) int { e.goOn(6); return 0 })
-	}
+	afterAnOrder(t, allKinds, func(index int) int { return index % 10 }, func(e *endedUploader) int { e.goOn(6); return 0 })
 }

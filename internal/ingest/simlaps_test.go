@@ -47,31 +47,77 @@ func (r *resetFilm) framesIn(t *testing.T, data []byte) (frames []int64) {
 	return frames
 }
 
+// sendInLapsThrough plays an uploader whose numbers wrap at 4, with a fault that outlasts a lap.
+func (s *simulation) sendInLapsThrough(resets bool, fault func()) {
+	e := s.newEncoder(0)
+	e.files, e.length, e.wrap, e.from, e.resets = 26, 2*time.Second, 4, s.IntN(2), resets
+	s.requests.Go(func() {
+		time.Sleep(14*time.Second + s.delay(8*time.Second)%(8*time.Second))
+		fault()
+	})
+	s.send(e)
+	time.Sleep(20 * time.Second)
+}
+
 func TestUploadsWhoseNumbersWrapWithinAnOutageKeepTheirOrderAndTheirCount(t *testing.T) {
-	for _, resets := range []bool{false, true} {
-		t.Run(fmt.Sprint("resets ", resets), func(t *testing.T) {
-			playSeeds(t, func(s *simulation) {
-				e := s.newEncoder(0)
-				e.files, e.length, e.wrap, e.from, e.resets = 20, 2*time.Second, 4, s.IntN(2), resets
-				s.requests.Go(func() {
-					time.Sleep(14*time.Second + s.delay(8*time.Second)%(8*time.Second))
-					s.inflict(outage, 0, 9*time.Second)
-				})
-				s.send(e)
-				time.Sleep(20 * time.Second)
-				s.checkCount()
-			})
+	playSeeds(t, func(s *simulation) {
+		s.sendInLapsThrough(false, func() { s.inflict(outage, 0, 9*time.Second) })
+		s.checkCount()
+	})
+}
+
+func TestUploadsWhoseNumbersWrapWithinAPauseOfAllGatewaysKeepTheirOrderAndTheirCount(t *testing.T) {
+	playSeeds(t, func(s *simulation) {
+		s.sendInLapsThrough(false, func() {
+			for g := range simGateways {
+				s.requests.Go(func() { s.inflict(pause, g, 22*time.Second) })
+			}
 		})
-	}
+		s.forgiveLateGaps() // Gateways that wake together can take 3 s to settle on an owner.
+		if s.files[0].streams { // The pause splits the files that are arriving.
+			s.checkNoneIsRefused()
+		} else {
+			s.checkCount()
+		}
+	})
+}
+
+func TestUploadsThatWrapAndResetTheirTimestampsAreListedOnceThroughAnOutage(t *testing.T) {
+	playSeeds(t, func(s *simulation) {
+		s.unordered = true
+		s.sendInLapsThrough(true, func() { s.inflict(outage, 0, 9*time.Second) })
+		s.forgiveLateGaps() // The rule on those needs files to be in order.
+		s.checkNoneIsRefused()
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		for _, f := range s.files {
+			if f.listedIn(s.shown) > f.frames() {
+				s.late = append(s.late, fmt.Sprintf("%s is listed twice", f))
+			}
+		}
+	})
+}
+
+func (s *simulation) forgiveLateGaps() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.late = nil
 }
 
 // checkCount is for a sole uploader whose files are a segment each.
 func (s *simulation) checkCount() {
+	s.checkNoneIsRefused()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(s.shown) != len(s.files) {
 		s.late = append(s.late, fmt.Sprintf("%d files have %d positions", len(s.files), len(s.shown)))
 	}
+}
+
+// checkNoneIsRefused is for a sole uploader.
+func (s *simulation) checkNoneIsRefused() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	for _, f := range s.files {
 		for _, a := range f.answers {
 			if a.status == http.StatusConflict {

@@ -88,6 +88,8 @@ type simulation struct {
 	files    []*simFile
 	// faultKinds are drawn from, each as often as it is named.
 	faultKinds []faultKind
+	// unordered says that files are listed as they come, so that neither their order nor their gaps are promised.
+	unordered bool
 }
 
 func (s *simulation) newEncoder(film int) *simEncoder {
@@ -240,6 +242,19 @@ func (s *simulation) sendFilms() {
 // check returns each promise that was broken.
 func (s *simulation) check() (broken []string) {
 	fail := func(format string, a ...any) { broken = append(broken, fmt.Sprintf(format, a...)) }
+	for _, f := range s.files {
+		if s.checkAnswers(f, fail); !s.unordered {
+			s.checkPositions(f, fail)
+		}
+	}
+	if !s.unordered {
+		s.checkOrder(fail)
+		s.checkLosses(fail)
+	}
+	return append(broken, s.late...)
+}
+
+func (s *simulation) checkOrder(fail func(string, ...any)) {
 	last := int64(-1)
 	for position, shown := range s.shown {
 		if len(shown.frames) > 0 && shown.frames[0] <= last {
@@ -254,12 +269,6 @@ func (s *simulation) check() (broken []string) {
 			last = shown.frames[len(shown.frames)-1]
 		}
 	}
-	for _, f := range s.files {
-		s.checkAnswers(f, fail)
-		s.checkPositions(f, fail)
-	}
-	s.checkLosses(fail)
-	return append(broken, s.late...)
 }
 
 // firstFrame numbers a file's among those of all films.
@@ -288,7 +297,7 @@ func (s *simulation) checkAnswers(f *simFile, fail func(string, ...any)) {
 		switch {
 		case a.status == http.StatusOK && f.listedIn(s.shown[:a.shown]) != f.frames():
 			fail("%s got 200 before viewers could see all of it", f)
-		case lost && whole:
+		case lost && whole && !s.unordered:
 			fail("%s is listed, but got %d: %s", f, a.status, a.text)
 		case !lost && a.status != http.StatusOK && a.status != http.StatusServiceUnavailable:
 			fail("%s got %d: %s", f, a.status, a.text)

@@ -10,8 +10,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
-
-	"github.com/tombola-live/tombola/internal/media/mpegts"
 )
 
 // This file plays uploaders whose numbers wrap, and who send each file as they make it.
@@ -35,23 +33,15 @@ func (u *uploads) asMade(name string, file []byte) int {
 // streamInLaps returns the indexes of the files that are listed, in their order, and each file's status.
 func (u *uploads) streamInLaps(sender lossySender, files int, lost ...int) (listed, statuses []int) {
 	var requests sync.WaitGroup
-	indexOf, statuses := map[string]int{}, make([]int, files)
+	statuses = make([]int, files)
 	for i := range files {
 		if file := sender.file(i); !slices.Contains(lost, i) {
-			eachFrame(u.t, file, func(tail string, _ mpegts.Frame) { indexOf[tail] = i })
 			requests.Go(func() { statuses[i] = u.asMade(fmt.Sprintf("@1/%d.ts", i%sender.wrap), file) })
 		}
 		time.Sleep(2 * time.Second)
 	}
 	requests.Wait()
-	for _, s := range u.listed() {
-		eachFrame(u.t, s.Data, func(tail string, _ mpegts.Frame) {
-			if i, known := indexOf[tail]; known {
-				listed = append(listed, i)
-			}
-		})
-	}
-	return slices.Compact(listed), statuses
+	return u.filesListed(sender, files), statuses
 }
 
 // See journal/bugs/uploads/streamed-wrap-overtakes.md.

@@ -35,19 +35,20 @@ type UploadStandby struct {
 }
 
 // date returns when the end of its next file was due, whose request came at a time.
-// One that comes just after the last answer has been waiting for that, and so follows the file before.
+// A request that follows the last answer faster than video is made has been waiting for that, so its timestamps date it. Any other is dated by its arrival.
 func (u *UploadStandby) date(f *StandbyFile, came time.Time) time.Time {
 	u.lastDue = latest(u.lastDue, f.LastTaken)
-	due, expected := f.Arrived, u.lastDue.Add(f.Length)
-	if came.Sub(u.answered).Abs() < standby.Pause/2 { // An arrival may be dated a moment early.
-		due = earliest(due, expected.Add(-u.stall))
+	due, byTimestamps := f.Arrived, u.lastDue.Add(f.Advance)
+	if came.Sub(u.answered).Abs() < min(standby.Pause, f.Length)/2 { // An arrival may be dated a moment early.
+		due = earliest(due, byTimestamps.Add(-u.stall))
 	}
-	if u.stall = 0; due.Sub(latest(u.lastDue, u.answered)) > f.Length+standby.Pause {
-		u.stall = due.Sub(expected)
+	if u.stall = 0; due.Sub(latest(u.lastDue, u.answered)) > f.Advance+standby.Pause {
+		u.stall = due.Sub(byTimestamps)
 	}
-	if u.lastDue = due; u.steadySince.IsZero() || due.Sub(expected) >= standby.SilentAfter {
+	if u.steadySince.IsZero() || due.Sub(u.lastDue)-f.Length >= standby.SilentAfter {
 		u.steadySince = due
 	}
+	u.lastDue = due
 	return due
 }
 
@@ -57,7 +58,8 @@ func (u *UploadStandby) Began() bool { return u.ends != nil }
 // A StandbyFile is one of its files, while that waits for a cue.
 type StandbyFile struct {
 	Arrived time.Time
-	Length  time.Duration
+	// Advance is how much later than the file before it ends, by their timestamps. That is its Length, unless video is missing.
+	Length, Advance time.Duration
 	// LastTaken is when its uploader's last file on air arrived.
 	LastTaken time.Time
 	// Newest says that it is no retry, and was not overtaken.

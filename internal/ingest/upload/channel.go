@@ -70,8 +70,6 @@ type channel struct {
 	uploads *playlist.Uploads
 	// backlogSeen is when a file that had been held up in a gateway was last taken. The next may be held up too.
 	backlogSeen time.Time
-	// twinsSeen is when two files last differed only in their bytes.
-	twinsSeen time.Time
 	// unapproved is the last start that failed at the auth webhook.
 	unapproved failedApproval
 	// broadcast cuts the files. cutSerial is that of the last which it was given.
@@ -87,7 +85,7 @@ func (s *Server) holdChannel(name string) *channel {
 	c := s.channels[name]
 	if c == nil {
 		c = &channel{server: s, name: name, mu: make(ingest.Lock, 1), held: s.Memory.Hold(name), forwards: map[*request]forwarding{}}
-		s.channels[name], c.history.outsiders = c, s.Ended.outsiders(name)
+		s.channels[name] = c
 	}
 	if c.holders++; c.expiry != nil {
 		c.expiry.Stop()
@@ -137,7 +135,6 @@ func (c *channel) claim(claim playlist.UploadClaim) (*playlist.Uploads, error) {
 	defer c.server.AfterAwake(claimTimeout, cancel)()
 	uploads, err := c.server.gateway.ClaimUploads(ctx, c.name, claim)
 	if err != nil {
-		c.server.missUploads()
 		return nil, fmt.Errorf("%w: %w", errNoGroup, err)
 	}
 	c.server.mu.Lock()
@@ -302,7 +299,6 @@ func (c *channel) stuckSince(f *file) time.Time {
 func (c *channel) running() bool { return c.broadcast != nil && c.broadcast.Context().Err() == nil }
 
 func (c *channel) judge(f *file) (verdict, *entry) {
-	c.history.reviewOrders(&f.described, f.arrival.at, c.server.listeningSince(f.request))
 	if f.head != nil && c.history.endedByOrder() {
 		if begun := newest(c.history.run(), &f.described); begun != nil {
 			return repeat, begun // Even a file 0 is then no film that begins again.
@@ -331,54 +327,41 @@ func (c *channel) carryOut(f *file, confirmed bool) (reply, error) {
 
 // carryOutInTurn is carryOut for a file that may have to wait for others.
 func (c *channel) carryOutInTurn(f *file, v verdict, earlier *entry, confirmed bool) (reply, error) {
-	if err := c.awaitRivals(f, v, confirmed); err != nil {
-		return reply{}, err
+	if v == stranger {
+		if err := c.contend(f, confirmed); err != nil {
+			return reply{}, err
+		}
 	}
 	outOfPatience := c.server.Awake().Sub(c.stuckSince(f)) > patience
-	orderedOff := f.contended && c.history.endedByOrder()
-	refused := v == ousted || orderedOff || c.waitsInVain(f, v, outOfPatience)
+	waitedAtOrder := f.contended && c.history.endedByOrder()
+	turnedAway := v == ousted || waitedAtOrder || c.waitsInVain(f, v, outOfPatience)
 	if !outOfPatience && c.mustYield(f, v) {
 		return reply{}, errNotYet
 	}
-	if !refused && mayFollowMissingFiles(f, v) {
+	if !turnedAway && mayFollowMissingFiles(f, v) {
 		if err := c.awaitMissing(f, v, confirmed); err != nil {
 			return reply{}, err
 		}
 	}
-	joins := v == next || v == later
-	routine := joins && !refused && c.running() // Anything else needs a history that the playlist group has confirmed.
+	routine := v.joins() && !turnedAway && c.running() // Anything else needs a history that the playlist group has confirmed.
 	switch {
 	case !confirmed && !routine:
 		return reply{}, errUnconfirmed
-	case refused:
-		o := c.history.refuse(f.described, time.Now())
-		if o.ordered = o.ordered || orderedOff; o.ordered {
-			c.server.Ended.note(c.name, c.history.outsiders)
+	case turnedAway:
+		o := c.history.refuse(f.described, f.arrival.at, time.Now())
+		if waitedAtOrder {
+			o.raise(orderedOff)
 		}
-		return reply{}, refusalOf(o)
+		return reply{}, o.refusal()
 	case v == repeat:
 		return c.repeat(f, earlier)
 	case v == skipped:
 		c.awaitPositions() // The answer is final only once the file that passed it has its own.
 		return reply{}, c.history.refuseSkipped(f)
-	case joins:
+	case v.joins():
 		return c.join(f)
 	}
 	return c.start(f, nil)
-}
-
-// awaitRivals returns nil once a file need not wait to be told apart from another sender's.
-func (c *channel) awaitRivals(f *file, v verdict, confirmed bool) error {
-	if v == repeat || v == start {
-		return nil
-	}
-	if err := c.awaitTwin(f); err != nil {
-		return err
-	}
-	if v == stranger {
-		return c.contend(f, confirmed)
-	}
-	return nil
 }
 
 // waitsInVain reports whether a file waits for a turn that will not come.
@@ -386,7 +369,11 @@ func (c *channel) waitsInVain(f *file, v verdict, outOfPatience bool) bool {
 	if v != later && v != stranger {
 		return false
 	}
-	return c.history.outrun(&f.described, v, f.arrival.at, time.Now()) || outOfPatience
+	since := f.arrival.at
+	if v == later { // A pause may have dated it long before the files that it follows.
+		since = time.Now().Add(f.readAt.Sub(c.server.Awake()))
+	}
+	return c.history.outrun(&f.described, v, f.arrival.at, since) || outOfPatience
 }
 
 func mayFollowMissingFiles(f *file, v verdict) bool {
@@ -434,26 +421,14 @@ func (c *channel) awaitMissing(f *file, v verdict, confirmed bool) error {
 	return nil
 }
 
-func refusalOf(o *outsider) error {
-	if o.replaced || o.ordered {
-		return ingest.Reword(playview.ErrFenced, "this sender was replaced by another, or ended by the channel's owner or the network's staff; "+
-			"to take the channel, number from 0 or send under a new id, as /live/KEY/@ID/0.ts")
-	}
-	return ingest.Reword(playview.ErrConflict, "this sender is refused, because the channel is taking its stream from another; send one stream for each key, with no variants")
-}
-
 // refuseSkipped blames the sender only if the file came after the one that passed it.
 func (h *history) refuseSkipped(f *file) error {
-	run := h.run()
-	_, inEarlierLap := h.placeInLaps(&f.described, f.arrival.at)
-	if inEarlierLap {
-		h.notePassed(&f.described, f.arrival.at)
+	wentAhead := func(before run, e *entry) bool {
+		passed := before.place(&f.described, e.arrived).joins() && mayFollow(&f.described, &e.File, patience)
+		return passed && f.arrival.at.Add(-f.arrival.doubt).Before(e.arrived)
 	}
-	for i := len(run) - 1; i > 0; i-- {
-		passed := inEarlierLap || liesBetween(&run[i-1].File, &f.described, &run[i].File)
-		if passed && f.arrival.at.Add(-f.arrival.doubt).Before(run[i].arrived) {
-			return ingest.Gap("the upload came in time, but a gateway was paused, cut off or short of CPU, and a later one went ahead of it; go on with the next")
-		}
+	if h.run().anyStep(wentAhead) {
+		return ingest.Gap("the upload came in time, but a gateway was paused, cut off or short of CPU, and a later one went ahead of it; go on with the next")
 	}
 	if f.readLate && h.endedWithout(&f.described) {
 		return ingest.Gap("a gateway that was paused, cut off or short of CPU held the upload, and its closing playlist went ahead of it")

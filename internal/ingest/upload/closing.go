@@ -91,7 +91,7 @@ func (c *channel) mayClose(f *file) error {
 		if !f.name.numbered {
 			return file.Sender == last.Sender && file.Host == last.Host
 		}
-		return signsOf(file, last).has(sameAddress) && file.Number == last.Number
+		return sameStem(file, last) && file.Host == last.Host && file.Number == last.Number
 	}
 	cursor := h.cursor()
 	doubted := h.refused != nil && names(h.refused)

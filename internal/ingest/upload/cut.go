@@ -42,7 +42,7 @@ func (c *channel) start(f *file, cue *standby.Cue) (reply, error) {
 	case err != nil:
 		return reply{}, err
 	}
-	c.history.begin(c.broadcast.Number(), time.Now())
+	c.history.begin(c.broadcast.Number(), &f.described, time.Now())
 	return c.add(f), nil
 }
 
@@ -54,7 +54,7 @@ type failedApproval struct {
 }
 
 func (a *failedApproval) covers(f *file) bool {
-	return f.readAt.Before(a.at) && sameSource(&a.file, &f.named)
+	return f.readAt.Before(a.at) && sameSeries(&a.file, &f.named)
 }
 
 func (f *file) broadcastRequest() ingest.Request {
@@ -72,7 +72,7 @@ func (c *channel) join(f *file) (reply, error) {
 		c.backlogSeen = time.Now()
 	}
 	c.dropHead() // Its last frames go before the gaps.
-	c.broadcast.SkipPositions(c.history.missing(&f.described, f.arrival.at))
+	c.broadcast.SkipPositions(c.history.gapsBefore(&f.described, f.arrival.at, time.Now()))
 	return c.add(f), nil
 }
 

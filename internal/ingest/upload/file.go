@@ -46,8 +46,6 @@ type file struct {
 	// awaitedSince is when the read began that now waits for its sender, on that clock. It is nil if none does.
 	awaitedSince atomic.Pointer[time.Time]
 
-	// hasTwin says that another file differs from it only in its bytes. The channel's lock guards it.
-	hasTwin bool
 	// firstFrame is when that came. head is set if the broadcast was given the start of this request.
 	firstFrame time.Time
 	head       *headStart

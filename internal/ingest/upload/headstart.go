@@ -50,8 +50,8 @@ func (c *channel) stream(f *file, pictureBegun bool) {
 		return
 	}
 	now := time.Now()
-	if f.head == nil && c.head == nil && !c.server.stopping() && !c.hasTwins() && c.history.find(&f.described) == nil {
-		if v, _ := c.history.judge(&f.described, now, now); v == next && !c.wouldOvertake(f) {
+	if f.head == nil && c.head == nil && !c.server.stopping() && c.history.find(&f.described) == nil {
+		if v, _ := c.history.judge(&f.described, now, now); v == next || v == unordered && !c.othersWait(f) {
 			f.head = &headStart{entry: c.newEntry(f, now), file: f}
 			c.head = f.head
 		}
@@ -63,15 +63,12 @@ func (c *channel) stream(f *file, pictureBegun bool) {
 	}
 }
 
-// wouldOvertake reports whether a file that was made before this one waits for some that are missing.
-func (c *channel) wouldOvertake(f *file) bool {
+// othersWait reports whether any whole file may still have to be cut.
+func (c *channel) othersWait(f *file) bool {
 	whole, _ := c.queue.others(f, c.server.Awake())
 	return slices.ContainsFunc(whole, func(other *file) bool {
-		if !c.history.isMadeAfter(f, other) {
-			return false
-		}
 		theirs, _ := c.judge(other)
-		return theirs == later
+		return theirs.joins() || theirs == stranger
 	})
 }
 

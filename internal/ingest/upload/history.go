@@ -4,24 +4,18 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 )
 
-const (
-	// The last repliedUploads keep their renditions for a retry's answer.
-	repliedUploads = 3
-	maxOutsiders   = 8
-)
+// The last repliedUploads keep their renditions for a retry's answer.
+const repliedUploads = 3
 
 // A history is what an owner knows of a channel's uploads: the playlist group's record when it became the owner, and all that it has taken since.
 type history struct {
 	entries []*entry // by serial
 	// waived is the last file that an earlier epoch took after those, and refused with no position. It is nil once the cursor has moved.
 	waived *entry
-	// passed has the last files of a sender in laps that came after their turns. They have no serials.
-	passed []*entry
 	// unsent counts the files after those that a closing playlist named. They are gaps.
 	unsent uint64
 	// broadcast is the channel's newest. If an upload began it, the cursor is its last entry.
@@ -48,23 +42,8 @@ type entry struct {
 	answer    *answer
 }
 
-// An outsider is a sender that has lost the channel, or was refused it. It reads no answers, so it may well go on sending.
-type outsider struct {
-	// from is its last file from before that, and last its newest since. heard is after lastCame if only another gateway saw its later files.
-	from, last      playlist.UploadFile
-	lastCame, heard time.Time
-	// It stays out until the sender on air is overdue. If it was replaced, it stays out until that has stopped.
-	// If `channel end` has ordered it off, it stays out until it has paused itself for playview.OffAir.
-	replaced, ordered bool
-	standby           ingest.UploadStandby
-	// wrapsAfter is the last number of its laps, if it had wrapped before an order. Otherwise it is 0.
-	wrapsAfter uint64
-	// traced has the last files that it was followed to under an order. They may be judged again, in any order.
-	traced []playlist.UploadFile
-}
-
 // run returns the entries of the newest broadcast.
-func (h *history) run() []*entry {
+func (h *history) run() run {
 	first := len(h.entries)
 	for first > 0 && h.entries[first-1].Broadcast == h.broadcast {
 		first--
@@ -75,7 +54,7 @@ func (h *history) run() []*entry {
 // cursor returns nil unless an uploader is on air.
 func (h *history) cursor() *entry {
 	if run := h.run(); h.onAir && len(run) > 0 {
-		return run[len(run)-1]
+		return run.last()
 	}
 	return nil
 }
@@ -103,7 +82,7 @@ func (h *history) nextSerial() uint64 {
 func (h *history) find(f *playlist.UploadFile) *entry {
 	run := h.run()
 	earlier := h.entries[:len(h.entries)-len(run)]
-	if found := newest(run, f); found != nil || len(run) > 0 && h.onAir && newest(earlier, &run[len(run)-1].File) != nil {
+	if found := newest(run, f); found != nil || len(run) > 0 && h.onAir && newest(earlier, &run.last().File) != nil {
 		return found
 	}
 	return newest(earlier, f)
@@ -136,6 +115,9 @@ func (h *history) add(e *entry, now time.Time) {
 // isUnfinished reports whether an earlier epoch took positions for only the start of the file.
 func (e *entry) isUnfinished() bool { return e.inherited && e.answer == nil && e.Parts == 0 }
 
+// wasListed is true too of a file that is on its way.
+func (e *entry) wasListed() bool { return e.Listed > 0 || e.answer != nil && !e.answer.failed() }
+
 func (e *entry) dropRenditions() {
 	if e.answer != nil {
 		e.answer.dropRenditions()
@@ -143,81 +125,18 @@ func (e *entry) dropRenditions() {
 }
 
 // begin notes a new broadcast, which replaces the uploader on air, one that has only just been stopped, and any that was waiting.
-func (h *history) begin(broadcast uint64, now time.Time) {
+func (h *history) begin(broadcast uint64, first *playlist.UploadFile, now time.Time) {
 	if cursor := h.cursor(); cursor != nil && h.sending(now) {
 		h.oust(&cursor.File, cursor.arrived)
 		h.contested = now
-	} else if run := h.run(); len(run) > 0 && now.Sub(run[len(run)-1].arrived) < playview.OffAir {
-		h.oust(&run[len(run)-1].File, run[len(run)-1].arrived)
+	} else if run := h.run(); len(run) > 0 && now.Sub(run.last().arrived) < playview.OffAir {
+		h.oust(&run.last().File, run.last().arrived)
 	}
 	for _, o := range h.outsiders {
-		o.replaced = true
+		o.raise(replaced)
+		o.followed = o.followed || o.last.Sender == first.Sender
 	}
 	h.broadcast, h.onAir, h.unsent = broadcast, true, 0
-}
-
-// oust returns the outsider that a file is from, which it adds if need be.
-func (h *history) oust(f *playlist.UploadFile, now time.Time) *outsider {
-	if i := slices.IndexFunc(h.outsiders, func(o *outsider) bool { return sameFile(&o.from, f) }); i >= 0 {
-		return h.outsiders[i]
-	}
-	if len(h.outsiders) == maxOutsiders {
-		slices.SortStableFunc(h.outsiders, func(a, b *outsider) int { return a.heard.Compare(b.heard) })
-		h.outsiders = h.outsiders[1:]
-	}
-	h.outsiders = append(h.outsiders, &outsider{from: *f, last: *f, lastCame: now, heard: now})
-	return h.outsiders[len(h.outsiders)-1]
-}
-
-// outsiderOf returns the outsider whose files this one goes on from, or nil.
-func (h *history) outsiderOf(f *playlist.UploadFile, now time.Time) (found *outsider) {
-	cursor := h.cursor()
-	for _, o := range h.outsiders {
-		// An id is enough, unless it is on air again or begins anew.
-		byID := f.Host == 0 && f.Sender == o.last.Sender && f.Number > 0 && cursor != nil && cursor.File.Sender != f.Sender
-		goesOn := o.ordered && (o.skipsTo(f) || slices.Contains(o.traced, *f) || cursor == nil && o.hasPassed(f))
-		if (byID || goesOn || o.mayHaveMade(f, now)) && (found == nil || o.fitsBetter(f, found)) {
-			found = o
-		}
-	}
-	return found
-}
-
-// distance is how far a file is from being the outsider's last or next.
-func (o *outsider) distance(f *playlist.UploadFile) time.Duration {
-	if sameFile(&o.last, f) {
-		return 0
-	}
-	return f.Begin.Sub(o.last.End).Abs()
-}
-
-// fitsBetter chooses between two outsiders that may have made a file. If only one is under an order, that must hold.
-func (o *outsider) fitsBetter(f *playlist.UploadFile, other *outsider) bool {
-	if o.ordered != other.ordered {
-		return o.ordered
-	}
-	return o.distance(f) < other.distance(f)
-}
-
-// mayHaveMade reports whether a file's number and timestamps are the outsider's, if that has gone on in real time.
-func (o *outsider) mayHaveMade(f *playlist.UploadFile, now time.Time) bool {
-	silence := now.Sub(o.heard)
-	newer := comesAfter(&o.last, f) && f.Begin.Sub(o.last.End) <= silence+longestFile
-	overtaken := comesAfter(&o.from, f) && comesAfter(f, &o.last) && o.last.Begin.Sub(f.End) <= longestFile || sameFile(f, &o.last) && o.last != o.from
-	return silence < playview.Silence && (newer || overtaken)
-}
-
-// refuse notes a file that is turned away because another sender has the channel.
-func (h *history) refuse(f playlist.UploadFile, now time.Time) *outsider {
-	o := h.outsiderOf(&f, now)
-	if o == nil {
-		o = h.oust(&f, now)
-	}
-	if newer := !comesAfter(&f, &o.last) || comesAfter(&o.last, &f); newer && !slices.Contains(o.traced, f) {
-		o.last, o.lastCame = f, now
-	}
-	h.contested, h.refused, o.heard = now, &f, now
-	return o
 }
 
 // adopt replaces the entries with the playlist group's record. Answers that are known here stay, unless they have failed.
@@ -235,8 +154,8 @@ func (h *history) adopt(uploads *playlist.Uploads, now time.Time) {
 		h.waived = &entry{UploadRecord: *uploads.Waived, arrived: now.Add(-uploads.Waived.Age), inherited: true}
 	}
 	h.unsent = 0
-	if run := h.run(); uploads.Ended && len(run) > 0 && run[len(run)-1].Next > 0 {
-		h.unsent = uint64(uploads.Broadcast.Next - min(uploads.Broadcast.Next, run[len(run)-1].Next))
+	if run := h.run(); uploads.Ended && len(run) > 0 && run.last().Next > 0 {
+		h.unsent = uint64(uploads.Broadcast.Next - min(uploads.Broadcast.Next, run.last().Next))
 	}
 	for _, e := range old {
 		e.dropRenditions()
@@ -247,12 +166,10 @@ func (h *history) adopt(uploads *playlist.Uploads, now time.Time) {
 	// The last file of each earlier broadcast is that of a sender which was replaced, or which has stopped.
 	for i, e := range h.entries[:len(h.entries)-len(h.run())] {
 		if i+1 == len(h.entries) || h.entries[i+1].Broadcast != e.Broadcast {
-			h.oust(&e.File, e.arrived).replaced = true
+			h.oust(&e.File, e.arrived).raise(replaced)
 		}
 	}
-	if uploads.Ordered && h.obeyed != h.broadcast {
-		h.obeyOrder(now.Add(-uploads.Idle), old)
-	}
+	h.obeyOrders(uploads, now)
 }
 
 // update takes what the playlist group says of the entries now.

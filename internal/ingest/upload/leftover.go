@@ -94,7 +94,7 @@ func (s *Server) offer(r *request) error {
 
 // wantsLeftover reports whether one belongs to the broadcast on air. It must never begin another, since its sender may have finished or restarted meanwhile.
 func (h *history) wantsLeftover(v verdict, arrived time.Time) bool {
-	if v == next || v == later {
+	if v.joins() {
 		return h.run()[0].arrived.Before(arrived)
 	}
 	return v == repeat

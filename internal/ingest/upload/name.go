@@ -11,7 +11,8 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-var numberedFile = regexp.MustCompile(`(?i)(\d{1,18})\.ts$`)
+// A name's number is its last digits, or a time of day such as 15-04-05, so that it does not wrap each minute.
+var numberedFile = regexp.MustCompile(`(?i)(\d\d[-_.:]\d\d[-_.:]\d\d|\d{1,18})\.ts$`)
 
 // A name is what a request's path and address say of a file: /live/KEY/@ID/STEM NUMBER.ts.
 type name struct {
@@ -40,19 +41,23 @@ func (n *name) setFile(path string) bool {
 	if match == nil {
 		return false
 	}
-	n.number, _ = strconv.ParseUint(match[1], 10, 64) // 18 digits fit.
-	n.stem, n.numbered = strings.TrimSuffix(path, match[0]), true
+	isSeparator := func(r rune) bool { return !unicode.IsDigit(r) }
+	n.number, _ = strconv.ParseUint(without(match[1], isSeparator), 10, 64) // 18 digits fit.
+	n.stem, n.numbered = strings.TrimSuffix(path, match[0])+without(match[1], unicode.IsDigit), true
 	return true
 }
 
 // describe returns as much of a file as its name shows.
 func (n *name) describe() playlist.UploadFile {
-	undated := strings.Join(strings.FieldsFunc(n.stem, unicode.IsDigit), "")
-	file := playlist.UploadFile{Sender: digest(n.key + "/" + n.id), Stem: digest(n.stem), Pattern: digest(undated), Number: n.number}
+	file := playlist.UploadFile{Sender: digest(n.key + "/" + n.id), Stem: digest(n.stem), Pattern: digest(without(n.stem, unicode.IsDigit)), Number: n.number}
 	if n.id == "" {
 		file.Host = digest(n.host) | 1
 	}
 	return file
+}
+
+func without(text string, unwanted func(rune) bool) string {
+	return strings.Join(strings.FieldsFunc(text, unwanted), "")
 }
 
 func digest(text string) uint32 {

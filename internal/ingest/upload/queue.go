@@ -1,7 +1,6 @@
 package upload
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -87,10 +86,10 @@ func (c *channel) mustYield(f *file, v verdict) bool {
 	if len(arriving) > 1 || len(arriving) == 1 && now.Sub(f.readAt) < tooSlow {
 		return true
 	}
-	if v == next {
-		return slices.ContainsFunc(whole, c.head.isResumedBy) // The rest of the cursor's own file has just come.
+	if (v == next || v == unordered) && slices.ContainsFunc(whole, c.head.isResumedBy) {
+		return true // The rest of the cursor's own file has just come.
 	}
-	return slices.ContainsFunc(whole, func(other *file) bool {
+	return v != next && slices.ContainsFunc(whole, func(other *file) bool {
 		theirs, _ := c.judge(other)
 		return c.history.goesBefore(other, theirs, f, v)
 	})
@@ -102,8 +101,8 @@ func (c *channel) arrivesBefore(other, f *file, v verdict) bool {
 	switch {
 	case v == next:
 		return c.head != nil && c.head.file == other
-	case v == later && other.head == nil && c.history.isMadeAfter(other, f):
-		return false
+	case v == unordered, other.unsized && f.unsized && cursor != nil && resetsClock(&cursor.File, &f.described):
+		return sameSeries(named, &f.named) && other.joined.Before(f.joined.Add(overtaking)) && other.joined.Before(f.readAt) // Streamed files begin in their order.
 	case sameSeries(named, &f.named) && named.Number < f.named.Number:
 		return true
 	case v != later && v != stranger, cursor == nil:
@@ -112,45 +111,29 @@ func (c *channel) arrivesBefore(other, f *file, v verdict) bool {
 	return c.head != nil && c.head.file == other || sameSeries(named, &cursor.File) && named.Number == cursor.File.Number+1
 }
 
-// isMadeAfter reports whether a file began only when a whole one, which came at its capture pace, was mostly sent.
-// If timestamps are reset and numbers wrap, nothing else orders the two.
-func (h *history) isMadeAfter(arriving, whole *file) bool {
-	cursor, half := h.cursor(), length(&whole.described)/2
-	if cursor == nil || !resetsClock(&cursor.File, &whole.described) || !signsOf(&whole.named, &arriving.named).has(sameAddress) {
-		return false
-	}
-	return arriving.unsized && whole.unsized && whole.readAt.Sub(whole.joined) >= half && arriving.joined.Sub(whole.joined) >= half
-}
-
-// goesBefore orders two whole files, of which the second is not next.
+// goesBefore orders two whole files, of which the second is not next. No two go before each other.
 func (h *history) goesBefore(other *file, theirs verdict, f *file, ours verdict) bool {
 	a, b := &other.described, &f.described
-	lower := sameSeries(a, b) && a.Number < b.Number
+	lower, earlierBy := sameSeries(a, b) && a.Number < b.Number, f.arrival.at.Sub(other.arrival.at)
 	switch {
 	case theirs == next:
 		return true
-	case theirs == repeat, theirs == skipped, theirs == ousted:
+	case theirs == repeat, theirs == skipped:
 		return false
-	case theirs == later && ours == later:
-		return h.isNearer(other, f)
+	case theirs == ousted: // This file may go on from that one.
+		return (ours == start || ours == stranger) && earlierBy > overtaking
+	case theirs == unordered && ours == later: // Before the first wrap, files are missing before it. After that, it may be a retry.
+		return h.run().hasWrapped()
+	case theirs == later && ours == unordered:
+		return !h.run().hasWrapped()
+	case theirs == unordered:
+		return (ours == unordered || ours == stranger) && earlierBy > 0
+	case theirs == later && ours == later && !resetsClock(a, b):
+		return b.Begin.Sub(a.Begin) > 0
 	case theirs == later && ours == stranger:
 		return true
-	case theirs == stranger && (ours == later || ours == start):
+	case theirs == stranger && (ours.joins() || ours == start), ours == ousted && -earlierBy > overtaking:
 		return false
 	}
 	return lower // It may be a restarted encoder's first, and then this file is that encoder's too.
-}
-
-// isNearer reports whether the first of two later files has fewer between it and the cursor.
-func (h *history) isNearer(other, f *file) bool {
-	a, b := &other.described, &f.described
-	if !resetsClock(a, b) {
-		return b.Begin.Sub(a.Begin) > 0
-	}
-	laps := func(f *file) int {
-		steps, _ := h.placeInLaps(&f.described, f.arrival.at)
-		return max(steps-1, 0) / max(int(h.lap()), 1)
-	}
-	from := h.cursor().File.Number + 1 // A number that has wrapped overflows, and so goes last.
-	return sameSeries(a, b) && cmp.Or(cmp.Compare(laps(other), laps(f)), cmp.Compare(a.Number-from, b.Number-from)) < 0
 }

@@ -30,8 +30,6 @@ type request struct {
 	body *body
 	// role says why another gateway has forwarded it, if one has.
 	role role
-	// forwarderListening is when that one last may have missed an upload.
-	forwarderListening time.Time
 	// name is the file's, or that of the playlist's last file.
 	name name
 	// closing says that it is a playlist, and lastFiles has the last that this names.
@@ -54,9 +52,6 @@ func (s *Server) serve(w http.ResponseWriter, hr *http.Request, forwarded bool) 
 	if forwarded {
 		r.readForwardingHeaders()
 	}
-	if s.Unread(r.Came) > dueSlack {
-		s.missUploads()
-	}
 	defer s.track(r)()
 	kept := false
 	defer func() {
@@ -65,7 +60,6 @@ func (s *Server) serve(w http.ResponseWriter, hr *http.Request, forwarded bool) 
 		}
 	}()
 	err := s.admit(w, r)
-	s.missIfOwnFault(err)
 	switch {
 	case err == nil:
 	case forwarded && anotherMayServe(err):
@@ -156,10 +150,14 @@ func (r *request) identify() (matters bool, err error) {
 	return r.closing, err
 }
 
-// host names where a request comes from, even behind a proxy. Only a holder of the key can lie about it.
+// host returns the sender's own address, even behind proxies. It can change at any time, so it is never a reason to refuse a file.
 func (r *request) host() string {
-	host, _, _ := net.SplitHostPort(r.Remote)
-	return cmp.Or(r.http.Header.Get("X-Forwarded-For"), host)
+	client, _, _ := strings.Cut(r.http.Header.Get("X-Forwarded-For"), ",")
+	address := cmp.Or(strings.TrimSpace(client), r.Remote)
+	if host, _, err := net.SplitHostPort(address); err == nil {
+		return host
+	}
+	return address
 }
 
 func errBadName(path string) error {

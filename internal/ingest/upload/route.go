@@ -37,7 +37,7 @@ const (
 	statusDeclined = http.StatusMisdirectedRequest
 
 	headerRole, headerRemote, headerUnsized = "Tombola-Role", "Tombola-Remote", "Tombola-Unsized"
-	headerLeftover, headerListening         = "Tombola-Leftover", "Tombola-Listening-Ms"
+	headerLeftover                          = "Tombola-Leftover"
 	trailerAge, trailerUnread               = "Tombola-Age-Ms", "Tombola-Unread-Ms"
 )
 
@@ -203,7 +203,7 @@ func (s *Server) forward(ctx context.Context, w http.ResponseWriter, r *request,
 	out.ContentLength, out.Trailer = -1, trailers
 	out.Header = http.Header{
 		headerRole: {string(as)}, headerRemote: {r.Remote}, headerUnsized: {strconv.FormatBool(r.unsized)}, headerLeftover: {strconv.FormatBool(r.leftover)},
-		"X-Forwarded-For": {r.host()}, "Accept": r.http.Header.Values("Accept"), headerListening: {formatMs(min(time.Since(s.listeningSince(r)), endedKeptFor))},
+		"X-Forwarded-For": {r.host()}, "Accept": r.http.Header.Values("Accept"),
 	}
 	answer, err := s.peers.Forward(gateway, out)
 	if err != nil {
@@ -230,9 +230,6 @@ func (r *request) readForwardingHeaders() {
 	header := r.http.Header
 	r.role, r.Remote, r.unsized = owner, header.Get(headerRemote), header.Get(headerUnsized) == "true"
 	r.leftover = header.Get(headerLeftover) == "true"
-	if listened := header.Get(headerListening); listened != "" {
-		r.forwarderListening = time.Now().Add(-parseMs(listened))
-	}
 	if role(header.Get(headerRole)) == heir {
 		r.role = heir
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 )
@@ -19,23 +20,23 @@ const (
 	streamPace = 2400 * time.Millisecond
 	// One file overtakes at most maxOvertaken others.
 	maxOvertaken = 4
-	// A number that was skipped stays too late for good, unless more than maxLost were skipped together. Those were probably two senders' numbers.
-	maxLost = 16
 )
 
-// A verdict says what a file is. The first that fits decides.
+// A verdict says what a file is.
 type verdict uint8
 
 const (
 	// next follows the cursor, and is listed.
 	next verdict = iota
+	// unordered is listed as it comes, because its sender wraps its numbers and resets its timestamps.
+	unordered
+	// later comes after some that are missing, or may not be the true next. It is listed once the cursor's next is overdue.
+	later
 	// repeat was taken before, and gets that answer.
 	repeat
 	// skipped was passed by the cursor, and gets 410.
 	skipped
-	// later is the cursor's sender's, after some that are missing. It is listed once those are overdue.
-	later
-	// ousted is from an outsider: a sender that was replaced, refused or ended by order. It gets 409.
+	// ousted is from an outsider, and gets 409.
 	ousted
 	// start has the number 0 or a new id, and takes the channel.
 	start
@@ -43,111 +44,148 @@ const (
 	stranger
 )
 
+// joins reports whether a file goes on with the broadcast that is on air.
+func (v verdict) joins() bool { return v == next || v == unordered || v == later }
+
 // judge also returns the entry that a repeat repeats.
 func (h *history) judge(f *playlist.UploadFile, arrived, now time.Time) (verdict, *entry) {
-	cursor, earlier, outsider := h.cursor(), h.find(f), h.outsiderOf(f, now)
-	if steps, known := h.placeInLaps(f, arrived); known && earlier == nil && outsider == nil {
-		return verdictAt(steps), nil
-	}
-	if cursor != nil && h.follows(f, earlier != nil || outsider != nil || h.isSuspect(f, arrived, now)) {
-		if earlier != nil {
-			return h.judgeKnownBytes(earlier, arrived)
+	v, o := h.place(f, now), h.outsiderOf(f, arrived, now)
+	earlier := h.find(f)
+	if earlier != nil {
+		if v, isNew := h.judgeKnownBytes(f, v, earlier, arrived); isNew {
+			return v, nil
+		} else if !h.isReplay(earlier, arrived, now) {
+			return repeat, earlier
 		}
-		return next, nil
+		v = stranger
 	}
-	if v, atWrap := h.judgeAtWrap(f, arrived); atWrap && earlier == nil {
-		return v, nil
-	} else if atWrap && v == next && h.hasWrappedFrom(cursor.File.Number) {
-		return h.judgeKnownBytes(earlier, arrived)
+	if o != nil && h.keepsOut(o, arrived, now) && h.isLikelierFrom(o, f, v, arrived) {
+		return ousted, nil
+	}
+	if v == stranger && earlier == nil {
+		v = h.placeLoosely(f, arrived, now)
 	}
 	switch {
-	case earlier != nil && !h.isReplay(earlier, arrived, now):
-		return repeat, earlier
-	case outsider != nil && h.keepsOut(outsider, arrived, now) && !h.mayBeOwn(f, outsider, arrived):
-		return ousted, nil
-	case earlier == nil && (h.hasSkipped(f, arrived, now) || h.endedWithout(f)):
-		return skipped, nil
-	case cursor != nil && h.mayFollowLater(f, arrived):
+	case v == next && h.needsProof(f, o, now):
 		return later, nil
-	case h.mayBeLateFirst(f, arrived):
-		return stranger, nil // Only whether the cursor moves on tells it from a restart.
+	case v != stranger, h.mayBeLateFirst(f, arrived): // Only whether the cursor moves on tells a late first file from a restart.
+		return v, nil
 	case f.Number == 0 && !h.isVariant(f, arrived), !h.knows(f.Sender):
 		return start, nil
 	}
 	return stranger, nil
 }
 
-// isSuspect reports whether there is cause to think that a file is not from the sender on air.
-func (h *history) isSuspect(f *playlist.UploadFile, arrived, now time.Time) bool {
-	mayBeRestart := f.Number <= 1 && len(h.run()) > 1
-	hasRival := now.Sub(h.contested) < playview.OffAir
-	cursor := &h.cursor().File
-	wentBack := f.Begin.Sub(cursor.Begin) < -tolerance(cursor) // Once numbers have wrapped, a file that was passed over has the next one again.
-	return mayBeRestart || hasRival || h.overdue(arrived) || wentBack && h.hasSkipped(f, arrived, now)
-}
-
-func (h *history) keepsOut(o *outsider, arrived, now time.Time) bool {
-	return o.ordered || o.replaced && h.sending(now) || !h.overdue(arrived)
-}
-
-// mayBeOwn reports whether a file that fits an outsider may be from the sender on air even so, as when that is the same encoder after a restart.
-func (h *history) mayBeOwn(f *playlist.UploadFile, o *outsider, arrived time.Time) bool {
-	cursor := h.cursor()
-	if cursor == nil {
-		return false
-	}
-	fitsOutsiderBetter := o.distance(f) < f.Begin.Sub(cursor.File.End).Abs()
-	if fitsOutsiderBetter && o.stillSends(arrived) {
-		return false
-	}
-	if h.mayFollowLater(f, arrived) {
-		inRealTime := f.End.Sub(cursor.File.End) <= arrived.Sub(h.heard)+dueSlack
-		return inRealTime || h.isClose(f)
-	}
-	return h.hasSkipped(f, arrived, arrived) && comesAfter(f, &cursor.File)
-}
-
-// stillSends reports whether an outsider has sent a file since it lost the channel, or has one due.
-func (o *outsider) stillSends(now time.Time) bool {
-	return o.last != o.from || now.Sub(o.heard) < length(&o.last)+dueSlack
-}
-
-// habit returns the signs by which the cursor's sender's files follow each other, as the last pair showed that had none missing between them.
-func (h *history) habit() signs {
+// place says how a file fits the newest broadcast. It is a stranger if it does not.
+func (h *history) place(f *playlist.UploadFile, now time.Time) verdict {
 	run := h.run()
-	for i := len(run) - 1; i > 0; i-- {
-		if found := signsOf(&run[i-1].File, &run[i].File); found.hasOrder() {
-			return found | samePattern
-		}
+	if len(run) == 0 {
+		return stranger
 	}
-	return sameAddress | nextNumber | adjoiningClock
+	switch v := run.place(f, now); {
+	case !h.onAir && h.endedWithout(f):
+		return skipped
+	case !h.onAir && v != skipped:
+		return stranger
+	case v == unordered && !run.hasWrapped() && !h.sending(now), v == unordered && f.Host != run.last().File.Host && (f.Number == 0 || !run.hasWrapped()):
+		return stranger // It may be another encoder's. A new broadcast keeps the two apart, and loses nothing if it is not.
+	default:
+		return v
+	}
 }
 
-// follows reports whether a file is the cursor's next. A suspect one must have every sign that its sender's files have had.
-func (h *history) follows(f *playlist.UploadFile, suspect bool) bool {
-	cursor := &h.cursor().File
-	if f.Number == cursor.Number && f.Stem == cursor.Stem {
+// placeLoosely is for a file that fits neither the broadcast nor an outsider. Its sender's timestamps may have leapt, or it may be older than all that were taken.
+func (h *history) placeLoosely(f *playlist.UploadFile, arrived, now time.Time) verdict {
+	cursor := h.cursor()
+	if cursor == nil || !h.sending(now) || !sameSeries(&cursor.File, f) {
+		return stranger
+	}
+	run := h.run()
+	if f.Number > 1 && h.precedesRun(f) {
+		return skipped
+	}
+	// An encoder that restarts counts from 0 or 1. But it does not do so a moment after its only file, and its old numbers do not go on.
+	justOvertaken := len(run) == 1 && arrived.Sub(cursor.arrived) < dueSlack
+	if h.mayBeLateFirst(f, arrived) && (hasID(f) || justOvertaken || h.moved.After(arrived)) {
+		return skipped
+	}
+	if f.Number == cursor.File.Number+1 {
+		return next
+	}
+	return stranger
+}
+
+// precedesRun reports whether the sender on air may have made a file before the oldest that is remembered.
+func (h *history) precedesRun(f *playlist.UploadFile) bool {
+	oldest := &h.run()[0].File
+	if resetsClock(f, oldest) && !sameStem(f, oldest) {
 		return false
 	}
-	found := signsOf(cursor, f)
-	asUsual := found.has(h.habit()) && found.hasOrder()
-	plausible := found.has(sameAddress|nextNumber) || found.has(samePattern|nextNumber|adjoiningClock)
-	return asUsual || plausible && !suspect
+	return sameSeries(f, oldest) && (f.Number < oldest.Number || h.run().hasWrapped()) && mayFollow(f, oldest, patience)
 }
 
-// mayFollowLater reports whether a file would follow the cursor, but for some that are missing.
-func (h *history) mayFollowLater(f *playlist.UploadFile, arrived time.Time) bool {
-	cursor := &h.cursor().File
-	found, address := signsOf(cursor, f), h.habit()&sameAddress
-	if len(h.run()) == 1 {
-		address &^= sameStem // One file does not show whether its sender's names have dates.
+// mayBeLateFirst reports whether a file 0 or 1 would fit before a broadcast that has just begun without it.
+func (h *history) mayBeLateFirst(f *playlist.UploadFile, arrived time.Time) bool {
+	if f.Number > 1 || h.cursor() == nil {
+		return false
 	}
-	return found.has(address) && (found.has(nextNumber) && h.sending(arrived) || comesAfter(cursor, f))
+	first := h.run()[0]
+	return arrived.Sub(first.arrived) < retryWithin && f.Number < first.File.Number && !resetsClock(f, &first.File) && h.precedesRun(f) &&
+		hole(f, &first.File) < retryWithin
 }
 
-// isClose reports whether a later file may just have overtaken a few.
-func (h *history) isClose(f *playlist.UploadFile) bool {
-	return f.Number <= h.cursor().File.Number+1+maxOvertaken
+// isLikelierFrom reports whether a file that may be an outsider's should be taken for that one's, given how it fits the broadcast.
+// An encoder that has restarted soon passes through its old numbers and timestamps.
+func (h *history) isLikelierFrom(o *outsider, f *playlist.UploadFile, fit verdict, arrived time.Time) bool {
+	if fit == stranger || !h.onAir {
+		return true
+	}
+	cursor := &h.cursor().File
+	switch {
+	case sameStem(&o.from, f) && !sameStem(cursor, f) && sameStem(&h.run().beforeLast().File, cursor):
+		return true // It is a second variant.
+	case fit == next:
+		return false
+	case o.distance(f) < distance(cursor, f) && o.stillSends(arrived):
+		return true
+	}
+	inRealTime := madeAfter(cursor, f) <= arrived.Sub(h.heard)+dueSlack
+	return fit == later && !inRealTime && !h.isClose(f)
+}
+
+// needsProof reports whether a file that looks like the next is listed only if no other takes its turn.
+// That is so while a second sender is about, if the file goes on less smoothly than the last did.
+func (h *history) needsProof(f *playlist.UploadFile, o *outsider, now time.Time) bool {
+	if o == nil && now.Sub(h.contested) >= playview.OffAir {
+		return false
+	}
+	run := h.run()
+	before, cursor := &run.beforeLast().File, &run.last().File
+	return slices.ContainsFunc([]func(a, b *playlist.UploadFile) bool{
+		sameStem,
+		func(a, b *playlist.UploadFile) bool { return a == b || adjoins(a, b) || resetsClock(a, b) },
+		func(a, b *playlist.UploadFile) bool { return a.Host == b.Host },
+		func(a, b *playlist.UploadFile) bool { return a != b && a.NextCounters == b.Counters },
+	}, func(smooth func(a, b *playlist.UploadFile) bool) bool {
+		return smooth(before, cursor) && !smooth(cursor, f)
+	})
+}
+
+// judgeKnownBytes reports true if a file is new, though its name and bytes were taken before: a picture may stand still, and a film may loop or start again.
+func (h *history) judgeKnownBytes(f *playlist.UploadFile, fit verdict, earlier *entry, arrived time.Time) (_ verdict, isNew bool) {
+	cursor := h.cursor()
+	if earlier == cursor || fit != next && (fit != unordered || !h.run().hasNextNumber(f)) {
+		return 0, false
+	}
+	if earlier.Broadcast != cursor.Broadcast {
+		return later, true // It may be that broadcast's retry, so the sender on air gets its time first.
+	}
+	before := h.entries[max(slices.Index(h.entries, earlier)-1, 0)]
+	if hash := cursor.File.Hash; hash != 0 && (hash == earlier.File.Hash || hash == before.File.Hash) {
+		return next, true
+	}
+	punctual := earlier.arrived.Before(cursor.arrived) && (arrived.Sub(cursor.arrived) - length(&earlier.File)).Abs() <= tolerance(&earlier.File)
+	return later, punctual && earlier.wasListed() // If it is a retry, the true next file comes meanwhile.
 }
 
 // isVariant reports whether a first file came together with the broadcast's own, under another name.
@@ -161,73 +199,17 @@ func (h *history) isReplay(e *entry, arrived, now time.Time) bool {
 	if !e.wasListed() && e.File.Number > 1 && h.sending(now) {
 		return false // A sender that came in mid-stream may well retry a first file that failed.
 	}
-	if !e.First && e.File.Number != 0 {
-		return false
+	index := slices.Index(h.entries, e)
+	if before := h.entries[max(index-1, 0)]; !e.First && (e.File.Number != 0 || before.Broadcast == e.Broadcast && !resetsClock(&before.File, &e.File)) {
+		return false // Timestamps that ran on show a 0 to be a wrap.
 	}
 	followers, followed := 0, time.Duration(0)
-	for _, other := range h.entries[slices.Index(h.entries, e)+1:] {
+	for _, other := range h.entries[index+1:] {
 		if !other.arrived.After(arrived) {
 			followers, followed = followers+1, followed+length(&other.File)
 		}
 	}
 	return !h.onAir || followers >= replayFiles && followed >= replayLength || arrived.Sub(e.arrived) >= retryWithin
-}
-
-// hasSkipped reports whether the newest broadcast has gone on without a file of its own sender.
-func (h *history) hasSkipped(f *playlist.UploadFile, arrived, now time.Time) bool {
-	run := h.run()
-	for i := len(run) - 1; i > 0; i-- {
-		before, after := &run[i-1].File, &run[i].File
-		if liesBetween(before, f, after) {
-			return after.Number <= before.Number+maxLost || h.sending(now)
-		}
-		if after.Number < before.Number && resetsClock(before, after) {
-			return false // Nothing tells the numbers before this wrap from those after it.
-		}
-	}
-	if !h.sending(now) || !h.precedesRun(f) {
-		return false
-	}
-	if f.Number > 1 {
-		return true
-	}
-	// An encoder that restarts counts from 0 or 1. But it does not do so a moment after its only file, and its old numbers do not go on.
-	justOvertaken := len(run) == 1 && arrived.Sub(run[0].arrived) < dueSlack
-	return h.mayBeLateFirst(f, arrived) && (hasID(f) || justOvertaken || h.moved.After(arrived))
-}
-
-// endedWithout reports whether a file is one of those that its closing playlist has made gaps of.
-func (h *history) endedWithout(f *playlist.UploadFile) bool {
-	if h.unsent == 0 {
-		return false
-	}
-	last := &h.entries[len(h.entries)-1].File
-	byNumber := f.Number > last.Number && f.Number-last.Number <= h.unsent
-	byTime := !resetsClock(last, f) && f.Begin.Sub(last.End) <= time.Duration(h.unsent-1)*length(last)+near
-	return (byNumber || byTime) && comesAfter(last, f)
-}
-
-// precedesRun reports whether a file looks like one that the sender on air made before the oldest that is remembered.
-func (h *history) precedesRun(f *playlist.UploadFile) bool {
-	run := h.run()
-	if len(run) == 0 {
-		return false
-	}
-	oldest, cursor := &run[0].File, &run[len(run)-1].File
-	if resetsClock(f, oldest) && !comesAfter(f, oldest) {
-		return false // Only its number speaks, and that is far lower, as a clock's is at midnight.
-	}
-	return f.Number < oldest.Number && signsOf(oldest, f).has(samePattern|sameHost) && !comesAfter(cursor, f)
-}
-
-// mayBeLateFirst reports whether a file 0 or 1 would fit before a broadcast that has just begun without it.
-func (h *history) mayBeLateFirst(f *playlist.UploadFile, arrived time.Time) bool {
-	run := h.run()
-	if f.Number > 1 || !h.onAir || len(run) == 0 || arrived.Sub(run[0].arrived) >= retryWithin {
-		return false
-	}
-	first := &run[0].File
-	return f.Number < first.Number && first.Number <= maxLost && comesAfter(f, first) && !resetsClock(f, first)
 }
 
 // overdue reports whether the sender on air, if any, is late with its next file or segment.
@@ -236,16 +218,46 @@ func (h *history) overdue(now time.Time) bool {
 	return !h.onAir || now.Sub(h.heard) >= min(pace+max(pace/2, dueSlack), maxDue)
 }
 
-// outrun reports whether the sender on air has gone on without a file that waits, which shows that to be another's.
-func (h *history) outrun(f *playlist.UploadFile, v verdict, arrived, now time.Time) bool {
-	if v == later && (h.isClose(f) || h.isSurelyOwn(f, arrived)) && h.outsiderOf(f, now) == nil {
+// outrun reports whether the sender on air has gone on without a file that has waited since a time, which shows that to be another's.
+func (h *history) outrun(f *playlist.UploadFile, v verdict, arrived, since time.Time) bool {
+	if v == later && (h.isClose(f) || h.isSurelyOwn(f, arrived)) && h.outsiderOf(f, arrived, since) == nil {
 		return false
 	}
 	if cursor := h.cursor(); cursor != nil && cursor.inherited {
 		return false // The group's clock stands still in an outage, so that file may be much older than it seems.
 	}
-	return h.onAir && h.heard.Sub(arrived) > dueSlack
+	return h.onAir && h.heard.Sub(since) > dueSlack
 }
 
-// wasListed is true too of a file that is on its way.
-func (e *entry) wasListed() bool { return e.Listed > 0 || e.answer != nil && !e.answer.failed() }
+// isClose reports whether a later file may just have overtaken a few.
+func (h *history) isClose(f *playlist.UploadFile) bool {
+	return f.Number <= h.cursor().File.Number+1+maxOvertaken
+}
+
+// isSurelyOwn reports whether a later file is from the sender on air, however far the cursor is behind it.
+// It is if it has that sender's id, or comes just when that sender would make it.
+func (h *history) isSurelyOwn(f *playlist.UploadFile, arrived time.Time) bool {
+	return hasID(f) || slices.ContainsFunc(h.run(), func(e *entry) bool {
+		return (arrived.Sub(e.arrived) - madeAfter(&e.File, f)).Abs() < tolerance(f)
+	})
+}
+
+// hasWaitedEnough reports whether a later file must pass the missing ones, though the cursor's next is not overdue.
+// Late retries keep the cursor moving, and would keep each punctual file waiting until that is a gap too.
+func (h *history) hasWaitedEnough(f *playlist.UploadFile, arrived, now time.Time) bool {
+	if now.Sub(arrived) < deadlines.Gap/2 {
+		return false
+	}
+	if h.cursor().inherited && h.isClose(f) {
+		return true // The group's clock stands still in an outage, so the cursor may be much older than it seems.
+	}
+	isDue := slices.ContainsFunc(h.run(), func(e *entry) bool { return now.Sub(e.arrived) >= madeAfter(&e.File, f) })
+	return isDue && h.isSurelyOwn(f, arrived)
+}
+
+// likelyArrival settles the doubt about a later file's date. One that came in real time was not there before it was due.
+func (h *history) likelyArrival(f *file) time.Time {
+	cursor := h.cursor()
+	late := f.arrival.at.Sub(cursor.arrived) - madeAfter(&cursor.File, &f.described)
+	return f.arrival.at.Add(-min(f.arrival.doubt, max(late, 0)))
+}

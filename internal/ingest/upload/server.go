@@ -10,8 +10,6 @@ import (
 	"fmt"
 	"net/http"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	"github.com/tombola-live/tombola/internal/ingest"
 )
@@ -30,14 +28,12 @@ type Server struct {
 	http.Handler
 	// Forwarded takes the requests that other gateways forward. Nobody else may reach it.
 	Forwarded http.Handler
-	// Ended may be replaced by an earlier server's, before the first request.
+	// Ended is not used any more.
 	Ended *Ended
 
 	name    string
 	gateway ingest.Gateway
 	peers   Peers
-	// listening is when it last may have missed an upload.
-	listening atomic.Pointer[time.Time]
 
 	// serving ends when Drain is called. broadcasts counts those that have not finished.
 	serving    context.Context
@@ -52,9 +48,8 @@ type Server struct {
 
 // New returns the server of the gateway with this name, which is the intake's pipeline.
 func New(intake *ingest.Server, gateway ingest.Gateway, name string, peers Peers) *Server {
-	s := &Server{Server: intake, Ended: new(Ended), name: name, gateway: gateway, peers: peers, channels: map[string]*channel{}, requests: map[*request]chan struct{}{}}
+	s := &Server{Server: intake, name: name, gateway: gateway, peers: peers, channels: map[string]*channel{}, requests: map[*request]chan struct{}{}}
 	s.serving, s.stop = context.WithCancelCause(context.Background())
-	s.missUploads()
 	s.Handler, s.Forwarded = s.routes(false), s.routes(true)
 	return s
 }
@@ -112,3 +107,6 @@ func (s *Server) track(r *request) (answered func()) {
 		delete(s.requests, r)
 	}
 }
+
+// Ended holds nothing, now that the playlist group remembers ended uploaders.
+type Ended struct{}

@@ -17,8 +17,8 @@ func (h *history) standbyOf(f *file, v verdict) *outsider {
 	if v != ousted && v != stranger || f.noBackup || len(h.entries) == 0 || len(h.run()) > 0 {
 		return nil
 	}
-	o := h.outsiderOf(&f.described, time.Now())
-	if o == nil || o.ordered || !sameFile(&o.from, &h.entries[len(h.entries)-1].File) || v == stranger && !o.standby.Began() {
+	o := h.outsiderOf(&f.described, f.arrival.at, time.Now())
+	if o == nil || o.isUnderOrder() || !sameFile(&o.from, &h.entries[len(h.entries)-1].File) || v == stranger && !o.standby.Began() {
 		return nil
 	}
 	return o
@@ -31,7 +31,7 @@ func (c *channel) standBy(f *file, o *outsider, confirmed bool) (reply, error) {
 	} else if f.standby == nil {
 		f.standby = &ingest.StandbyFile{Arrived: f.arrival.at, Length: length(&f.described), LastTaken: c.history.entries[len(c.history.entries)-1].arrived}
 	}
-	f.standby.Newest = comesAfter(&o.last, &f.described)
+	f.standby.Newest, f.standby.Advance = o.isNewest(&f.described, f.arrival.at), o.advanceTo(&f.described)
 	whole, _ := c.queue.others(f, c.server.Awake())
 	if slices.ContainsFunc(whole, func(other *file) bool { return other.standby != nil && other.arrival.at.Before(f.arrival.at) }) {
 		return reply{}, errNotYet
@@ -45,10 +45,10 @@ func (c *channel) standBy(f *file, o *outsider, confirmed bool) (reply, error) {
 		c.history.outsiders = slices.DeleteFunc(c.history.outsiders, func(other *outsider) bool { return other == o && err == nil })
 		return taken, err
 	case errors.Is(err, ingest.ErrEndedByOrder):
-		c.history.refuse(f.described, time.Now()).ordered = true
-		return reply{}, refusalOf(o)
+		c.history.refuse(f.described, f.arrival.at, time.Now()).raise(orderedOff)
+		return reply{}, o.refusal()
 	case errors.Is(err, ingest.ErrGap):
-		c.history.refuse(f.described, time.Now())
+		c.history.refuse(f.described, f.arrival.at, time.Now())
 	}
 	return reply{}, err
 }

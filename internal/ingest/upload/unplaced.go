@@ -80,7 +80,7 @@ func (c *channel) ifHeldUpHere(r *request, watch func()) *time.Timer {
 
 // awaitTurnAfter spares a file that is far ahead of real time. Its retry may be waiting its turn at another gateway.
 func (f *unplacedFile) awaitTurnAfter(earlier *unplacedFile) {
-	if f.Number <= earlier.Number || !comesAfter(&earlier.UploadFile, &f.UploadFile) {
+	if f.Number <= earlier.Number || !sameSeries(&earlier.UploadFile, &f.UploadFile) || !mayFollow(&earlier.UploadFile, &f.UploadFile, 0) {
 		return
 	}
 	lead := madeAfter(&earlier.UploadFile, &f.UploadFile) - f.arrived.Sub(earlier.arrived).Abs()
@@ -115,7 +115,7 @@ func (h *history) lacks(f *unplacedFile) bool {
 	if v == repeat || !h.wantsLeftover(v, f.arrived) {
 		return false
 	}
-	return v == next || h.isClose(&f.UploadFile) || h.isSurelyOwn(&f.UploadFile, f.arrived) || h.overdue(time.Now()) // Or it may be a rival's.
+	return v != later || h.isClose(&f.UploadFile) || h.isSurelyOwn(&f.UploadFile, f.arrived) || h.overdue(time.Now()) // Or it may be a rival's.
 }
 
 func historyOf(uploads *playlist.Uploads) *history {
@@ -170,7 +170,7 @@ func (c *channel) place(files []*unplacedFile, uploads *playlist.Uploads) {
 			continue
 		}
 		part := &playlist.UploadPart{Epoch: uploads.Epoch, Serial: h.nextSerial(), File: f.UploadFile, Last: true}
-		missing := h.missing(&f.UploadFile, f.arrived)
+		missing := h.gapsBefore(&f.UploadFile, f.arrived, time.Now())
 		position += proof.Position(missing)
 		gap := c.overdueAt(h.broadcast, position)
 		gap.Upload, gap.Header.Time = func() *playlist.UploadPart { return part }, uint64(time.Now().UnixMilli()) // It repeats no earlier gap report.

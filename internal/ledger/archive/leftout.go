@@ -114,6 +114,17 @@ func (s *Set) Starts() map[string][]Place {
 	return all
 }
 
+// EndedUploaders returns each channel's, on any branch, encoded. Each may be there more than once.
+func (s *Set) EndedUploaders() map[string][][]byte {
+	all := map[string][][]byte{}
+	for _, r := range s.runs {
+		for _, e := range r.endedUploaders {
+			all[e.Channel] = append(all[e.Channel], e.Uploader)
+		}
+	}
+	return all
+}
+
 // Sessions returns each channel's, on any branch, oldest first. A node that restarts archives old ones again, so only the first copy counts.
 func (s *Set) Sessions() map[string][]*moneyv1.Batch_Session {
 	var copies []session

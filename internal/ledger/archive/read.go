@@ -39,14 +39,15 @@ type Backup struct {
 type run struct {
 	path string
 	// node wrote it, while the ledger had these members.
-	node      string
-	members   []string
-	follows   *moneyv1.Mark
-	end       *moneyv1.Moment
-	entries   money.Spans
-	decisions []Decided
-	starts    []start
-	sessions  []session
+	node           string
+	members        []string
+	follows        *moneyv1.Mark
+	end            *moneyv1.Moment
+	entries        money.Spans
+	decisions      []Decided
+	starts         []start
+	sessions       []session
+	endedUploaders []*moneyv1.Batch_EndedUploader
 }
 
 // A Place is that of an entry in a ledger's history. The mark may have no hash.
@@ -171,6 +172,7 @@ func (s *Set) indexBatch(path string, b *moneyv1.Batch) {
 	for _, shown := range b.Sessions {
 		r.sessions = append(r.sessions, session{shown, Place{b.End.Mark, b.End.Life}})
 	}
+	r.endedUploaders = append(r.endedUploaders, b.EndedUploaders...)
 }
 
 func (s *Set) readFile(path string) ([]byte, error) {

@@ -89,6 +89,9 @@ func (g *hosted) Apply(entry []byte) any {
 	for _, session := range outcome.Sessions {
 		g.server.SessionShown(session)
 	}
+	for _, news := range outcome.EndedUploaders {
+		g.server.UploaderEnded(news)
+	}
 	g.publish()
 	return &outcome
 }

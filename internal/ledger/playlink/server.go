@@ -53,6 +53,8 @@ type Server struct {
 	Started func(channel string)
 	// SessionShown is given each session that a channel takes, on the same terms.
 	SessionShown func(playlist.Session)
+	// UploaderEnded is given the news of those that `channel end` took off the air, on the same terms.
+	UploaderEnded func(playlist.EndedUploaderNews)
 	// LastRestore returns nil while the node cannot tell. Only Run calls it. Set it before that.
 	LastRestore func() *Restore
 	// ActiveVersion returns the network's, as far as this node knows. Set it before any machine is used.
@@ -81,7 +83,8 @@ type Server struct {
 func NewServer(network *identity.Network) *Server {
 	s := &Server{
 		OnDelivered: func(outbox.DeliveredEvent) {}, Started: func(string) {}, SessionShown: func(playlist.Session) {}, LastRestore: func() *Restore { return new(Restore) },
-		born: time.Now(), pauses: pause.NewClock(pollInterval + ownPause), clocks: clocks{known: map[uint64]timedEcho{}}, calendar: newCalendar(true), writeBatcher: newWriteBatcher(),
+		UploaderEnded: func(playlist.EndedUploaderNews) {},
+		born:          time.Now(), pauses: pause.NewClock(pollInterval + ownPause), clocks: clocks{known: map[uint64]timedEcho{}}, calendar: newCalendar(true), writeBatcher: newWriteBatcher(),
 		links: map[*transport.Conn]*gatewayLink{}, byClock: map[uint64][]*gatewayLink{}, rounds: rounds{asking: map[*transport.Conn]struct{}{}},
 	}
 	s.ActiveVersion = func() uint32 { return version.Oldest }

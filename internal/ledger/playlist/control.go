@@ -56,7 +56,7 @@ func (m *Machine) order(ch *channel, control ChannelControl) {
 		until := ch.broadcast.Next // An order may come after the broadcast that followed it.
 		if control.Ends > ch.arbiter.ends {
 			if !control.Suspended { // After a suspension an uploader may go on.
-				ch.uploadLog.noteOrder(ch.broadcast.Number)
+				m.noteOrder(ch)
 				ch.oldSenders.banish()
 			}
 			m.end(ch, &pb.End{Broadcast: ch.broadcast.Number, Stopped: true})

@@ -51,6 +51,8 @@ type Outcome struct {
 	Started []string
 	// Sessions has those that no other connection may now show.
 	Sessions []Session
+	// EndedUploaders has what a restore must be told of those.
+	EndedUploaders []EndedUploaderNews
 	// Delivered has the starts and ends that the webhook's service has now taken.
 	Delivered []outbox.DeliveredEvent
 }
@@ -166,10 +168,11 @@ func (m *Machine) run(cmd *pb.Command, hour uint32, out *Outcome) (r Result) {
 			return Result{Refusal: refusal}
 		}
 		ch.followAnnouncement()
-		last := ch.broadcast.Number
+		last, ended := ch.broadcast.Number, ch.uploadLog.ended
 		if r = m.runOn(ch, cmd, hour, out); ch.broadcast.Number != last {
 			out.noteStart(cmd)
 		}
+		out.noteEnded(ch, ended)
 		m.settle(ch, out)
 	}
 	return r

@@ -98,7 +98,7 @@ func (m *Machine) loseBroadcast(ch *channel) {
 	offAir := playview.Time(0).Add(playview.OffAir)
 	m.now = max(m.now, offAir) // A new group's clock may not reach back so far.
 	if ch.heard = min(ch.heard, m.now-offAir); ch.phase != ended {
-		ch.uploadLog = uploadLog{epoch: ch.uploadLog.epoch}
+		ch.uploadLog = uploadLog{epoch: ch.uploadLog.epoch, ended: ch.uploadLog.ended}
 	}
 }
 

@@ -127,4 +127,6 @@ type Uploads struct {
 	Records []UploadRecord
 	// Waived is the last that a claim named, if it came after all of those. It is nil before version 7.
 	Waived *UploadRecord
+	// EndedUploaders is empty before version 8.
+	EndedUploaders []EndedUploader
 }

@@ -35,6 +35,7 @@ type uploadLog struct {
 	records   []storedUpload // by serial
 	// waived came after them, and needs no position. Its Serial is 0 if there is none.
 	waived storedUpload
+	ended  endedUploaders
 }
 
 // A storedUpload's Age is how long before the group's clock began it arrived.
@@ -109,6 +110,7 @@ func (m *Machine) claimUploads(ch *channel, claim *pb.UploadClaim, clock uint64)
 		}
 	}
 	answer.Uploaded = answer.Uploaded || answer.OnAir && m.mustStartAgain(ch) // A restore forgets who was sending.
+	answer.EndedUploaders = ch.uploadLog.ended.at(m.date)
 	return answer
 }
 
@@ -188,9 +190,6 @@ func (u *uploadLog) noteStart(broadcast uint64, cmd *start) {
 	}
 }
 
-// noteOrder takes the end of a broadcast by `channel end`.
-func (u *uploadLog) noteOrder(broadcast uint64) { u.ordered = u.broadcast == broadcast }
-
 // takeUploadPart runs a Lease, an Open, a Decide or a GapReport for a part of an upload, and binds the position to that.
 func (ch *channel) takeUploadPart(now playview.Time, cmd *pb.Command, seg *segment, run func() Result) Result {
 	if refusal := ch.admitUploadPart(seg, cmd.GetGapReport() == nil); refusal != 0 {
@@ -259,7 +258,7 @@ func (ch *channel) recordUploadPart(seg *segment, arrived playview.Time) {
 	if !found {
 		first := seg.Position == ch.broadcast.Next
 		u.records = slices.Insert(u.records, i, storedUpload{UploadRecord: UploadRecord{Serial: part.Serial, Broadcast: seg.Broadcast, First: first}})
-		u.handedOver, u.waived = false, storedUpload{}
+		u.handedOver, u.waived, u.ended = false, storedUpload{}, u.ended.followedBy(seg.Broadcast, &part.File)
 	}
 	r := &u.records[i]
 	if r.File.Hash == 0 {

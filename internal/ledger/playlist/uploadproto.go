@@ -113,7 +113,7 @@ func (u *Uploads) proto() *pb.Uploads {
 		Owner: u.Owner, Epoch: u.Epoch, HandedOver: u.HandedOver, Broadcast: u.Broadcast.Number, Next: uint64(u.Broadcast.Next),
 		Uploaded: u.Uploaded, OnAir: u.OnAir, Ended: u.Ended, Ordered: u.Ordered,
 		QuietMs: uint64(u.Quiet.Milliseconds()), IdleMs: uint64(u.Idle.Milliseconds()), Records: pbconv.Slice(u.Records, UploadRecord.proto),
-		Waived: optionalRecordProto(u.Waived),
+		Waived: optionalRecordProto(u.Waived), EndedUploaders: pbconv.Slice(u.EndedUploaders, EndedUploader.proto),
 	}
 }
 
@@ -125,17 +125,18 @@ func uploadsOf(m *pb.Uploads) *Uploads {
 		Owner: m.Owner, Epoch: m.Epoch, HandedOver: m.HandedOver, Broadcast: playview.Broadcast{Number: m.Broadcast, Next: proof.Position(m.Next)},
 		Uploaded: m.Uploaded, OnAir: m.OnAir, Ended: m.Ended, Ordered: m.Ordered,
 		Quiet: milliseconds(m.QuietMs), Idle: milliseconds(m.IdleMs), Records: pbconv.Slice(m.Records, uploadRecordOf), Waived: optionalRecordOf(m.Waived),
+		EndedUploaders: pbconv.Slice(m.EndedUploaders, endedUploaderOf),
 	}
 }
 
 // proto returns nil for a channel that has had no upload.
 func (u *uploadLog) proto() *pb.UploadLog {
-	if u.epoch == 0 && u.heard == 0 && len(u.records) == 0 {
+	if u.epoch == 0 && u.heard == 0 && len(u.records)+len(u.ended) == 0 {
 		return nil
 	}
 	return &pb.UploadLog{
 		Owner: u.owner, Clock: u.clock, Epoch: u.epoch, HandedOver: u.handedOver, Heard: uint64(u.heard), Broadcast: u.broadcast, Ordered: u.ordered,
-		Records: pbconv.Slice(u.records, storedUpload.storedProto), Waived: u.waived.storedProto(),
+		Records: pbconv.Slice(u.records, storedUpload.storedProto), Waived: u.waived.storedProto(), Ended: pbconv.Slice(u.ended, EndedUploader.proto),
 	}
 }
 
@@ -143,6 +144,6 @@ func uploadLogOf(m *pb.UploadLog) uploadLog {
 	return uploadLog{
 		owner: m.GetOwner(), clock: m.GetClock(), epoch: m.GetEpoch(), handedOver: m.GetHandedOver(), heard: playview.Time(m.GetHeard()),
 		broadcast: m.GetBroadcast(), ordered: m.GetOrdered(),
-		records: pbconv.Slice(m.GetRecords(), storedUploadOf), waived: storedUploadOf(m.GetWaived()),
+		records: pbconv.Slice(m.GetRecords(), storedUploadOf), waived: storedUploadOf(m.GetWaived()), ended: pbconv.Slice(m.GetEnded(), endedUploaderOf),
 	}
 }

@@ -1,5 +1,7 @@
 # An uploader that `channel end` took off the air came back after a fault
 
+Replaced by [Uploads are placed by timestamps](../../decisions/ingest/uploads-without-laps.md).
+
 **Found by** a tester, in 4 of 4 runs: after a restore, stock ffmpeg that had gone on uploading was listed and billed again. Looking for its kin, I got the same from a plain 25 s outage of the ledger, and from a restart of its gateway 50 s after the order.
 
 **Cause.** An order holds until the uploader pauses for 12 s. A pause was any time in which this gateway had judged none of its files, so an outage was one.

@@ -1,5 +1,7 @@
 # When a fault outlasted a lap of wrapped numbers, files were listed twice or out of order
 
+Replaced by [Uploads are placed by timestamps](../../decisions/ingest/uploads-without-laps.md).
+
 **Found by** a tester, with numbers that wrap at 4.
 
 - With reset timestamps and no fault, a retry that came 7 s late was listed again. The next true file got 409, and no gap.

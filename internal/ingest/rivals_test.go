@@ -46,7 +46,6 @@ func TestTwoSendersOfTheSameNamesAndNumbersAreNeverMixed(t *testing.T) {
 	for name, c := range map[string]struct {
 		first, second func(seq int) []byte
 		host          string
-		alike         bool
 	}{
 		"by timestamps": {first: plain, second: func(seq int) []byte { return piece(100+seq, 2000) }},
 		"by host":       {first: plain, second: rival, host: "192.0.2.7"},
@@ -54,7 +53,6 @@ func TestTwoSendersOfTheSameNamesAndNumbersAreNeverMixed(t *testing.T) {
 			first:  func(seq int) []byte { return counted(plain(seq), seq, 0) },
 			second: func(seq int) []byte { return counted(rival(seq), seq, 5) },
 		},
-		"by nothing": {first: plain, second: rival, alike: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			withUploads(t, func(u *uploads) {
@@ -66,11 +64,7 @@ func TestTwoSendersOfTheSameNamesAndNumbersAreNeverMixed(t *testing.T) {
 					}
 				}
 				for seq := range 9 {
-					status := http.StatusOK
-					if c.alike && seq >= 3 && seq <= 6 {
-						status = http.StatusConflict
-					}
-					pair := []func(){want(status, seq, c.first(seq), ""), func() {}}
+					pair := []func(){want(http.StatusOK, seq, c.first(seq), ""), func() {}}
 					if seq >= 2 && seq <= 6 {
 						pair[1] = want(http.StatusConflict, seq, c.second(seq), c.host)
 					}
@@ -81,14 +75,42 @@ func TestTwoSendersOfTheSameNamesAndNumbersAreNeverMixed(t *testing.T) {
 					time.Sleep(1980 * time.Millisecond)
 				}
 				requests.Wait()
-				if c.alike {
-					assert.Equal(u.t, []int{2000, 2000, 2000, -2000, 2000}, u.shape())
-				} else {
-					assert.Equal(u.t, slices.Repeat([]int{2000}, 9), u.shape())
-				}
+				assert.Equal(u.t, slices.Repeat([]int{2000}, 9), u.shape())
 			})
 		})
 	}
+}
+
+func TestOfTwoSendersThatNothingTellsApartEachNumberIsListedOnce(t *testing.T) {
+	withUploads(t, func(u *uploads) {
+		var requests sync.WaitGroup
+		for seq := range 9 {
+			pair := [][]byte{piece(seq, 2000), rival(seq)}
+			requests.Go(func() { u.ok(seq, pair[seq%2]) })
+			if time.Sleep(10 * time.Millisecond); seq >= 2 && seq <= 6 {
+				requests.Go(func() { assert.Equal(u.t, http.StatusConflict, u.put(seq, pair[1-seq%2]).Code) })
+			}
+			time.Sleep(1990 * time.Millisecond)
+		}
+		requests.Wait()
+		assert.Equal(u.t, slices.Repeat([]int{2000}, 9), u.shape())
+	})
+}
+
+func TestASenderWithResetTimestampsIsReplacedByOneFromAnotherAddress(t *testing.T) {
+	withUploads(t, func(u *uploads) {
+		sender := lossySender{resetsClock: true}
+		var requests sync.WaitGroup
+		for seq := range 14 {
+			requests.Go(func() { u.put(seq, sender.file(seq), "X-Forwarded-For", "192.0.2.7") })
+			if time.Sleep(time.Second); seq >= 6 {
+				requests.Go(func() { u.ok(seq-6, sender.file(20+seq-6)) })
+			}
+			time.Sleep(time.Second)
+		}
+		requests.Wait()
+		assert.Equal(u.t, []int{0, 1, 2, 3, 4, 5, 6, 20, 21, 22, 23, 24, 25, 26, 27}, u.filesListed(sender, 28))
+	})
 }
 
 func TestASenderThatRestartsWithTheSameNumbersLosesNothing(t *testing.T) {
