@@ -127,12 +127,14 @@ func (w *Watch) ObserveUpload(now time.Time, f HeldFile, s *pb.AirStatus) (_ *Cu
 	}
 	failed := s.Over || ms(s.SinceKeepaliveMs) >= patience || ms(s.SilentMs) >= max(SilentAfter, even.excusedBreak(s)+Pause)
 	c, lastCall := w.cue(playlist.Failover, &even, s, end), now.Sub(f.End) >= longestHold
+	// The moment at which to go on may always fall between its files, or in one that has no keyframe.
+	losesNothing, hasWaitedInVain := !c.From.Before(f.Begin), f.Steady >= 2*SteadyAfter
 	switch {
 	case !c.From.Before(f.End):
 		return nil, false
 	case failed || lastCall && end.Before(f.End):
 		return c, false
-	case f.Steady >= SteadyAfter && justEndedSegment(s) && !c.From.Before(f.Begin):
+	case f.Steady >= SteadyAfter && justEndedSegment(s) && (losesNothing || hasWaitedInVain):
 		c.Reason = playlist.Failback
 		return c, false
 	}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,6 +20,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ingest/ingesttest"
 	"github.com/tombola-live/tombola/internal/ingest/upload"
+	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/worker/engine/filler"
 )
 
@@ -38,6 +40,8 @@ type kind struct {
 	batch time.Duration
 	// awaitsAnswers has an uploader send no file until the last is answered.
 	awaitsAnswers bool
+	// omitsTables leaves them out of its files that begin in mid-segment. Those are refused, so its video has holes.
+	omitsTables bool
 	// latency is how long before they are sent its frames were captured.
 	latency time.Duration
 	// buffered says that they spend that time in its process's latency buffer.
@@ -165,7 +169,16 @@ func (e *encoder) upload(ctx context.Context, server *upload.Server) {
 			server.ServeHTTP(httptest.NewRecorder(), request)
 		})
 	}
-	e.send(ctx, func(file []byte) { put(fmt.Sprint(files, ".ts"), file); files++ })
+	var tables []byte
+	e.send(ctx, func(file []byte) {
+		if tables == nil {
+			tables = file[:2*mpegts.PacketBytes]
+		} else if time.Duration(files)*e.burst%segmentLength != 0 && !e.omitsTables {
+			file = slices.Concat(tables, file)
+		}
+		put(fmt.Sprint(files, ".ts"), file)
+		files++
+	})
 	if errors.Is(context.Cause(ctx), ingest.ErrFinished) {
 		put("index.m3u8", fmt.Appendf(nil, "#EXTM3U\n%d.ts\n#EXT-X-ENDLIST\n", files-1))
 	}

@@ -152,3 +152,38 @@ func TestAReplacedUploaderThatWaitsForItsAnswersClearsItsBacklog(t *testing.T) {
 		}
 	}
 }
+
+// afterASilence plays a story from when an uploader has made no video for 20 s, so that it has no backlog.
+func afterASilence(t *testing.T, omitsTables bool, play func(*story)) {
+	for _, file := range []time.Duration{2 * time.Second, time.Second, 400 * time.Millisecond} {
+		for _, awaitsAnswers := range []bool{true, false} {
+			short := uploader(file)
+			short.awaitsAnswers, short.omitsTables = awaitsAnswers, omitsTables
+			for seed := range uint64(10) {
+				withPair(t, short, stream, seed, func(s *story) {
+					lasting(20*time.Second, s.primary.silent.Store)
+					s.requireOnAir(s.backup)
+					play(s)
+				})
+			}
+		}
+	}
+}
+
+func TestAnUploaderWithNoBacklogReturns(t *testing.T) {
+	for _, omitsTables := range []bool{false, true} {
+		afterASilence(t, omitsTables, func(s *story) {
+			time.Sleep(2*standby.SteadyAfter + 10*time.Second)
+			s.requireOnAir(s.primary)
+		})
+	}
+}
+
+func TestAnUploaderWithNoBacklogGoesOnFromABackupThatCrashes(t *testing.T) {
+	afterASilence(t, false, func(s *story) {
+		time.Sleep(8 * time.Second)
+		crash(s.backup)
+		time.Sleep(8 * time.Second)
+		s.requireOnAir(s.primary)
+	})
+}
