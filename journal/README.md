@@ -88,6 +88,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A gateway tells the group of a position, whether or not it can work on it](decisions/ingest/telling-apart-from-working.md)
 - [What an upload's answer means, and telling a retry from a restart](decisions/ingest/upload-order.md) *(replaced in part)*
 - [Uploads have one owner and one cursor](decisions/ingest/upload-owner.md)
+- [Uploads are placed by timestamps, and laps are no longer guessed](decisions/ingest/uploads-without-laps.md)
 - [What an encoder can still lose](decisions/ingest/what-an-encoder-can-still-lose.md)
 - [What the manual and the audit still excuse about the 6 s, and why](decisions/ingest/what-the-deadline-still-excuses.md)
 - [A standby begins a second before the channel's video ends](decisions/ingest/where-a-standby-begins.md)
@@ -388,7 +389,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Segments that could not begin a broadcast left a hole with no gap](bugs/ingest/dropped-first-segments-get-no-gap.md)
 - [`end` missed some senders, and stopped others](bugs/ingest/end-misses-a-broadcast.md)
 - [A segment was listed after `channel end` had returned](bugs/ingest/end-misses-a-start-at-the-webhook.md)
-- [An uploader that `channel end` took off the air came back after a fault](bugs/ingest/ended-uploader-returns-after-a-fault.md)
+- [An uploader that `channel end` took off the air came back after a fault](bugs/ingest/ended-uploader-returns-after-a-fault.md) *(replaced)*
 - [A failover from a dead publisher lost up to 1.6 s of video](bugs/ingest/failover-from-a-dead-publisher-loses-video.md)
 - [A failover from a dead uploader lost video](bugs/ingest/failover-from-a-dead-uploader-loses-video.md)
 - [A switch from a sender with more latency lost frames](bugs/ingest/failover-from-srt-loses-frames.md)
@@ -856,11 +857,11 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A gateway that was cut off held an upload until it was too late to send elsewhere](bugs/uploads/cut-off-gateway-holds-upload.md)
 - [An uploader that was ended went on, and threw its successor off](bugs/uploads/ended-uploader-goes-on.md)
 - [A film that was uploaded faster than real time lost files](bugs/uploads/fast-uploader-runs-out-of-patience.md)
-- [When a fault outlasted a lap of wrapped numbers, files were listed twice or out of order](bugs/uploads/fault-outlasts-a-lap.md)
-- [With reset timestamps, a file that is lost at a wrap gets no gap](bugs/uploads/file-lost-at-a-wrap-gets-no-gap.md)
+- [When a fault outlasted a lap of wrapped numbers, files were listed twice or out of order](bugs/uploads/fault-outlasts-a-lap.md) *(replaced)*
+- [With reset timestamps, a file that is lost at a wrap gets no gap](bugs/uploads/file-lost-at-a-wrap-gets-no-gap.md) *(replaced)*
 - [An upload that became a gap was listed behind it](bugs/uploads/gap-listed-later.md)
 - [Uploads at a gateway with no peers got their gaps up to 12 s after ingest](bugs/uploads/gateway-without-peers-makes-late-gaps.md)
-- [After a long pause of all gateways, a wrapping uploader's gaps are out by whole laps](bugs/uploads/held-laps-are-miscounted.md)
+- [After a long pause of all gateways, a wrapping uploader's gaps are out by whole laps](bugs/uploads/held-laps-are-miscounted.md) *(replaced)*
 - [Uploads that a gateway held were dropped, or had their gaps late](bugs/uploads/held-uploads.md)
 - [Viewers took uploaders by HTTPS off the air](bugs/uploads/https-buries-uploader.md)
 - [An upload by HTTPS was redirected to plain HTTP](bugs/uploads/https-upload-sent-to-http.md)
@@ -883,6 +884,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [An upload that waited for the one before it was listed after its 6 s](bugs/uploads/retried-upload-is-new.md) *(replaced in part)*
 - [A retry got 200, with none of its renditions](bugs/uploads/retry-gets-no-renditions.md)
 - [Files of 1.2 s that were named by a clock got a gap every 6 s](bugs/uploads/short-clock-named-files-get-false-gaps.md)
+- [An uploader of short files stayed off the air after a silence](bugs/uploads/short-files-stay-off-air.md)
 - [One slow upload turned the backlog behind it into gaps](bugs/uploads/slow-upload-makes-gaps.md)
 - [A channel's only uploader was refused as its own rival](bugs/uploads/sole-uploader-is-its-own-rival.md)
 - [A woken gateway listed old uploads after new ones](bugs/uploads/stale-uploads.md)

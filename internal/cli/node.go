@@ -8,7 +8,6 @@ import (
 	"github.com/tombola-live/tombola/internal/cli/config"
 	"github.com/tombola-live/tombola/internal/gateway"
 	"github.com/tombola-live/tombola/internal/identity"
-	"github.com/tombola-live/tombola/internal/ingest/upload"
 	"github.com/tombola-live/tombola/internal/ledger"
 	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/internal/worker"
@@ -94,10 +93,10 @@ type gatewayCommands struct {
 type gatewayRun struct{ Node }
 
 func (c gatewayRun) Run(ctx context.Context) error {
-	ports, ended := gateway.KeptPorts{}, new(upload.Ended)
+	ports := gateway.KeptPorts{}
 	defer ports.Close()
 	return c.run(ctx, "gateway", func(f *config.File, probe *ops.Probe) error {
-		f.Gateway.Ready, f.Gateway.Health, f.Gateway.Ports, f.Gateway.Ended = probe.Ready, probe.Health, ports, ended
+		f.Gateway.Ready, f.Gateway.Health, f.Gateway.Ports = probe.Ready, probe.Health, ports
 		return gateway.Run(ctx, f.Gateway)
 	})
 }

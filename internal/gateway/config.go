@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/ingest/ports"
-	"github.com/tombola-live/tombola/internal/ingest/upload"
 )
 
 // Config is a gateway's settings.
@@ -64,8 +63,6 @@ type Config struct {
 	Health func(check func() error) `yaml:"-"`
 	// Ports may be nil.
 	Ports KeptPorts `yaml:"-"`
-	// Ended, which may be nil too, is what the run before a restore knew of uploaders.
-	Ended *upload.Ended `yaml:"-"`
 
 	// httpsURL is the base URL of HTTPS, unless URL was given as one.
 	httpsURL string

@@ -3,7 +3,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"path/filepath"
@@ -141,7 +140,6 @@ func (g *gateway) join(ctx context.Context) error {
 	g.live = g.newLiveRoute()
 	g.intake = ingest.NewServerWithin(&g.Pipeline, g.memory)
 	g.uploads = upload.New(g.intake, &g.Pipeline, g.id.Certificate.Name, peers.NewForwarder(g.Peers))
-	g.uploads.Ended = cmp.Or(g.config.Ended, g.uploads.Ended)
 	g.intake.ReportEncoders, g.Channels.AskEncoders = g.reportEncoders, g.Playlists.ReportEncoders
 	g.intake.Slept = g.cores.Slept
 	g.intake.Troubles = &g.Channels.Troubles

@@ -73,7 +73,7 @@ func TestUploadsWhoseNumbersWrapWithinAPauseOfAllGatewaysKeepTheirOrderAndTheirC
 				s.requests.Go(func() { s.inflict(pause, g, 22*time.Second) })
 			}
 		})
-		s.forgiveLateGaps() // Gateways that wake together can take 3 s to settle on an owner.
+		s.forgiveLateGaps()     // Gateways that wake together can take 3 s to settle on an owner.
 		if s.files[0].streams { // The pause splits the files that are arriving.
 			s.checkNoneIsRefused()
 		} else {

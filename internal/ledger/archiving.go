@@ -37,6 +37,7 @@ func (s *service) openArchive(cfg Config) (err error) {
 		Members: s.memberNames, Freeze: s.freeze, Usage: s.recentUsage(),
 	})
 	s.archives = archive.NewQuorum(s.archivingNodes, s.awaitArchiveOf)
+	s.playlists.UploaderEnded = s.archiveEndedUploader
 	if s.archiveSharesDisk = !cfg.ArchiveMayShareDisk && isOneDisk(cfg.Dir, cfg.archiveDir()); s.archiveSharesDisk {
 		if cfg.RequireArchiveDisk {
 			return fmt.Errorf("%s is on the same disk as ledger.dir, so one failure would lose both; mount a second disk there, "+
@@ -112,6 +113,10 @@ func (s *service) archiveStart(channel string) {
 func (s *service) archiveSession(shown playlist.Session) {
 	session := &moneyv1.Batch_Session{Channel: shown.Channel, Id: shown.ID, Connection: shown.Connection}
 	s.archive.AppendNews(&moneyv1.Batch{Sessions: []*moneyv1.Batch_Session{session}})
+}
+
+func (s *service) archiveEndedUploader(news playlist.EndedUploaderNews) {
+	s.archive.AppendNews(&moneyv1.Batch{EndedUploaders: []*moneyv1.Batch_EndedUploader{{Channel: news.Channel, Uploader: news.Encode()}}})
 }
 
 // archiveNotices looks each second, so most notices are delivered before it sees them.

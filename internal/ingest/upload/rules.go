@@ -101,6 +101,9 @@ func (h *history) placeLoosely(f *playlist.UploadFile, arrived, now time.Time) v
 		return stranger
 	}
 	run := h.run()
+	if f.Number > 1 && f.Number == cursor.File.Number && resetsClock(&cursor.File, f) {
+		return ousted // A second encoder is in step with the first. It has not restarted, or its number would be lower.
+	}
 	if f.Number > 1 && h.precedesRun(f) {
 		return skipped
 	}
@@ -184,7 +187,7 @@ func (h *history) judgeKnownBytes(f *playlist.UploadFile, fit verdict, earlier *
 	if hash := cursor.File.Hash; hash != 0 && (hash == earlier.File.Hash || hash == before.File.Hash) {
 		return next, true
 	}
-	punctual := earlier.arrived.Before(cursor.arrived) && (arrived.Sub(cursor.arrived) - length(&earlier.File)).Abs() <= tolerance(&earlier.File)
+	punctual := earlier.arrived.Before(cursor.arrived) && (arrived.Sub(cursor.arrived)-length(&earlier.File)).Abs() <= tolerance(&earlier.File)
 	return later, punctual && earlier.wasListed() // If it is a retry, the true next file comes meanwhile.
 }
 

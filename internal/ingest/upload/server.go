@@ -28,8 +28,6 @@ type Server struct {
 	http.Handler
 	// Forwarded takes the requests that other gateways forward. Nobody else may reach it.
 	Forwarded http.Handler
-	// Ended is not used any more.
-	Ended *Ended
 
 	name    string
 	gateway ingest.Gateway
@@ -107,6 +105,3 @@ func (s *Server) track(r *request) (answered func()) {
 		delete(s.requests, r)
 	}
 }
-
-// Ended holds nothing, now that the playlist group remembers ended uploaders.
-type Ended struct{}

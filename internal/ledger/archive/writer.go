@@ -133,8 +133,8 @@ func (w *Writer) AppendNews(news *moneyv1.Batch) {
 	if w.entriesErr == nil { // Otherwise a backup must follow.
 		proto.Merge(w.news, news)
 	}
-	if len(news.Sessions) > 0 {
-		wake(w.entriesDue) // A connection that no archive has could be replayed after a restore.
+	if len(news.Sessions)+len(news.EndedUploaders) > 0 {
+		wake(w.entriesDue) // After a restore, a sender that no archive has could go on air again.
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/ledger/playlist/outbox"
 	"github.com/tombola-live/tombola/internal/raft"
+	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -26,8 +27,9 @@ type ledger struct {
 	playlists *playlink.Server
 	// started has the channels that have begun a broadcast since the backup.
 	started map[string]bool
-	// sessions is by channel.
-	sessions map[string][]*moneyv1.Batch_Session
+	// These two are by channel.
+	sessions       map[string][]*moneyv1.Batch_Session
+	endedUploaders map[string][]playlist.EndedUploader
 	// branchUsage is empty unless the files have entries that the ledger lacks.
 	branchUsage branchUsage
 }
@@ -65,6 +67,9 @@ func replay(network proof.Key, set *archive.Set, end *archive.End) (*ledger, err
 		return nil, err
 	}
 	l := &ledger{network: network, started: map[string]bool{}, sessions: set.Sessions()}
+	if l.endedUploaders, err = decodeEndedUploaders(set); err != nil {
+		return nil, err
+	}
 	for group, m := range l.reset(len(snapshots)) {
 		if err := m.Restore(snapshots[group]); err != nil {
 			return nil, fmt.Errorf("%s: %w", end.Base.Path, err)
@@ -137,10 +142,35 @@ func (l *ledger) preparePlaylists() {
 			group.ReopenOffline(c.Name, money.Renditions(c))
 		}
 		l.noteSessions(c.Name)
+		l.noteEndedUploaders(c.Name)
 		for _, total := range l.branchUsage.of(c) {
 			group.RaiseUsage(c.Name, total)
 		}
 	})
+}
+
+func decodeEndedUploaders(set *archive.Set) (map[string][]playlist.EndedUploader, error) {
+	all := map[string][]playlist.EndedUploader{}
+	for channel, uploaders := range set.EndedUploaders() {
+		for _, encoded := range uploaders {
+			e, err := playlist.DecodeEndedUploader(encoded)
+			if err != nil {
+				return nil, fmt.Errorf("an ended uploader of channel %s: %w", channel, err)
+			}
+			all[channel] = append(all[channel], e)
+		}
+	}
+	return all, nil
+}
+
+// noteEndedUploaders keeps them off the air.
+func (l *ledger) noteEndedUploaders(channel string) {
+	if l.money.ActiveVersion() < version.V8 {
+		return
+	}
+	for _, e := range l.endedUploaders[channel] {
+		l.playlists.MachineOf(channel).NoteEndedOffline(channel, e)
+	}
 }
 
 // noteSessions has a channel go on refusing recordings of its connections.
