@@ -190,6 +190,9 @@ func (m *model) abort(t *rapid.T, h *history) {
 	out, p := m.apply(abort), cmd.Position
 	if l := h.leases[p]; l != nil && len(h.workers[p]) == 1 && h.workers[p][cmd.Ingested.Clock] {
 		_, decided := m.machine.channels[h.name].lookUp(p)
+		if decided == nil { // A gap that is shown late can leave the playlist in the same step.
+			decided = m.machine.View(h.name).EntryAt(p)
+		}
 		require.True(t, decided != nil && decided.Gap(), "an aborted segment is a gap at once")
 	}
 	m.check(t, out)
