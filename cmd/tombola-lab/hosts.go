@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -29,7 +30,7 @@ func (c prepareCommand) Run(ctx context.Context) error {
 	if err := lab.Prepare(c.Dir, resolved, c.Hosts); err != nil {
 		return err
 	}
-	return c.buildWrongClock(ctx, plan, c.Dir)
+	return lab.BuildFaults(ctx, plan, filepath.Dir(c.Scenario), c.Dir)
 }
 
 type hostCommand struct {

@@ -31,14 +31,6 @@ func (f scenarioFlags) resolve() ([]byte, *scenario.Plan, error) {
 	return resolved, plan, report.CheckTargets(plan.Scenario)
 }
 
-// buildWrongClock builds into a run's folder, if the plan needs that.
-func (f scenarioFlags) buildWrongClock(ctx context.Context, plan *scenario.Plan, dir string) error {
-	if !plan.Has(scenario.WrongClock) {
-		return nil
-	}
-	return lab.BuildWrongClock(ctx, filepath.Dir(f.Scenario), dir)
-}
-
 type hostFlags struct {
 	Tombola  string `type:"path" placeholder:"FILE" help:"The tombola program. By default, the one beside this program."`
 	Next     string `type:"existingdir" placeholder:"DIR" help:"Both programs of the next release, for a scenario that upgrades."`
@@ -114,7 +106,7 @@ func (c runCommand) play(ctx context.Context, dir string, resolved []byte, plan 
 	if err != nil {
 		return err
 	}
-	if err := c.buildWrongClock(ctx, plan, host.Dir); err != nil {
+	if err := lab.BuildFaults(ctx, plan, filepath.Dir(c.Scenario), host.Dir); err != nil {
 		return err
 	}
 	return host.Run(ctx)

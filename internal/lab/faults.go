@@ -112,6 +112,8 @@ func (h *Host) fault(ctx context.Context, n *node, f scenario.Fault) (err error)
 		}
 		wait()
 		return nil
+	case scenario.MuteGroup:
+		return h.muteGroup(n.Node, f.RaftGroup, wait)
 	case scenario.CutOff:
 		return h.drop(ctx, record.Cut{Nodes: []string{n.Name}}, wait)
 	case scenario.OldDisk:
@@ -126,7 +128,7 @@ func (h *Host) fault(ctx context.Context, n *node, f scenario.Fault) (err error)
 	case scenario.WrongClock:
 		n.Kill()
 		n.Env = append(n.Env, fmt.Sprint(skewVariable, "=", int64(f.Skew.Seconds())))
-		if n.Binary = filepath.Join(h.Dir, wrongClockDir, "tombola"); n.Args != nil {
+		if n.Binary = filepath.Join(h.Dir, faultBuildDir, "tombola"); n.Args != nil {
 			n.Binary += "-lab"
 		}
 	case scenario.Kill:

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"time"
@@ -30,7 +32,7 @@ func (h *Host) openNetwork(ctx context.Context) (err error) {
 	var nodes []network.Node
 	for _, n := range h.Cluster.Nodes() {
 		end := endOf(n)
-		end.Shape = h.Plan.Links[n.Name]
+		end.Shape, end.Role = h.Plan.Links[n.Name], string(n.Role)
 		n.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Gid: end.Group(), NoSetGroups: true}}
 		nodes = append(nodes, end)
 	}
@@ -43,6 +45,7 @@ func (h *Host) openNetwork(ctx context.Context) (err error) {
 	for i := range h.Plan.Workers {
 		h.Plan.Workers[i].RoundTrip = 0 // Its packets are delayed instead.
 	}
+	h.network.LocalAudience = h.Plan.Network.LocalAudience
 	h.shaper, err = h.network.Shape(ctx, h.Plan.Network.MTU)
 	return err
 }
@@ -54,6 +57,7 @@ func (h *Host) closeNetwork() (err error) {
 	}
 	h.Cluster.Close()
 	h.run.Packets, err = h.shaper.Close()
+	err = errors.Join(err, os.WriteFile(filepath.Join(h.Dir, "flows.tsv"), h.shaper.Flows(), 0o644))
 	h.run.Lossy = map[string]time.Duration{}
 	for _, n := range h.Cluster.Nodes() {
 		if link := h.Plan.Links[n.Name]; link.Loss > 0 {

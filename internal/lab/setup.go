@@ -107,7 +107,9 @@ func Open(dir, binary string) (s *Setup, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s is not a prepared folder: %w", dir, err)
 	}
-	s.Cluster, err = cluster.Open(filepath.Join(dir, "cluster"), binary)
+	if s.Cluster, err = cluster.Open(filepath.Join(dir, "cluster"), binary); err == nil && s.Plan.Has(scenario.MuteGroup) {
+		s.allowMuting()
+	}
 	return s, err
 }
 

@@ -68,11 +68,27 @@ func (a *schedule) next(from proof.Position, now record.Time) (expected, bool) {
 	}
 }
 
+// nextInSite returns the first gateway after this one that is in its site, if there is one.
+func (a *audience) nextInSite(gateway int) (int, bool) {
+	siteOf := func(i int) string { return a.Plan.Links[a.Cluster.Gateways[i%len(a.gateways)].Name].Site }
+	for i := gateway + 1; i < gateway+len(a.gateways); i++ {
+		if siteOf(i) == siteOf(gateway) {
+			return i, true
+		}
+	}
+	return 0, false
+}
+
 // newObserver starts at a gateway other than the entry.
 func (a *audience) newObserver(c *scenario.Channel, rendition int) *observer {
 	r := a.newReader(0, c, rendition)
 	others := len(a.gateways) - 1
 	r.gateway = c.Gateway + 1 + a.Plan.Rand("observer", c.Index).IntN(others)
+	if a.Plan.Network.LocalAudience {
+		if near, ok := a.nextInSite(c.Gateway); ok {
+			r.gateway = near
+		}
+	}
 	if a.Plan.Observer.Scatter {
 		r.gateway += rendition
 	}

@@ -47,6 +47,9 @@ func (l *line) full(second int) bool {
 type station struct {
 	scenario.Link
 	up, down line
+	role     string
+	// everywhere puts it in the site of whoever it talks to.
+	everywhere bool
 }
 
 func newStation(s scenario.Link) *station {
@@ -61,9 +64,13 @@ func (s *station) limitFrom(at time.Duration) { s.up.limitedFrom, s.down.limited
 
 func (s *station) loses() bool { return s.Loss > 0 && rand.Float64() < s.Loss }
 
+func (s *station) farFrom(other *station) bool {
+	return s.Site != other.Site && !s.everywhere && !other.everywhere
+}
+
 func (s *station) delayTo(other *station) time.Duration {
 	roundTrip := s.RoundTrip + other.RoundTrip
-	if s.Site != other.Site {
+	if s.farFrom(other) {
 		roundTrip += max(s.SiteRoundTrip, other.SiteRoundTrip)
 	}
 	return roundTrip / 2

@@ -20,10 +20,12 @@ type Node struct {
 	Link   int
 	Public []int
 	Shape  scenario.Link
+	// Role is what its traffic is counted under.
+	Role string
 }
 
 // Audience stands for whoever is no node, and connects to a public port.
-var Audience = Node{Ops: 1}
+var Audience = Node{Ops: 1, Role: "audience"}
 
 // firstGroup plus a node's first port is its group.
 const firstGroup = 1 << 20
@@ -40,6 +42,9 @@ func (n Node) ports() []int {
 
 // A Network is the loopback of this process's namespace.
 type Network struct {
+	// LocalAudience puts the audience in every site.
+	LocalAudience bool
+
 	nodes []Node
 	mu    sync.Mutex
 	cuts  map[*cut]bool

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -79,17 +80,22 @@ type Shaper struct {
 	mu      sync.Mutex
 	packets record.Packets
 	err     error
+	// flows counts from flowsFrom, which is the end of the warm-up.
+	flows     flows
+	flowsFrom time.Duration
 }
 
 // Shape gives the nodes their Shapes, until the Shaper is closed. Their packets are lost after that.
 func (n *Network) Shape(ctx context.Context, mtu int) (*Shaper, error) {
-	s := &Shaper{start: time.Now(), byMark: map[uint32]*station{}, byPort: map[uint16]*station{}}
+	s := &Shaper{start: time.Now(), byMark: map[uint32]*station{}, byPort: map[uint16]*station{}, flows: flows{}, flowsFrom: math.MaxInt64}
 	rules := []string{shapeRules}
 	for lane := 1; lane < lanes; lane++ {
 		rules = append(rules, fmt.Sprintf(laneRule, lanes, lane, lane<<laneShift))
 	}
 	for _, node := range append(slices.Clone(n.nodes), Audience) {
 		station, shaped := newStation(node.Shape), node.Shape != scenario.Link{}
+		station.role, station.everywhere = node.Role, n.LocalAudience && node.Ops == Audience.Ops
+		shaped = shaped || n.LocalAudience // So that every byte is counted.
 		if s.byMark[uint32(node.Ops)] = station; shaped {
 			rules = append(rules, fmt.Sprintf("add element ip shape marks { %d }", node.Ops))
 		}
@@ -144,6 +150,9 @@ func (s *Shaper) serve(q *queue) {
 		s.mu.Lock()
 		for _, h := range fresh {
 			from, to := s.ends(h)
+			if now >= s.flowsFrom {
+				s.flows.add(from, to, s.byPort[h.destination] != nil, h.bytes)
+			}
 			inFlight.send(packet{id: h.id, bytes: h.bytes, at: now, unread: now - drained}, from, to)
 		}
 		due = inFlight.due(now+tick, due[:0])
@@ -186,6 +195,7 @@ func (s *Shaper) ends(h held) (from, to *station) {
 func (s *Shaper) SetZero(zero time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.flowsFrom = zero.Sub(s.start)
 	for _, station := range s.byMark {
 		if station.RatesFrom > 0 {
 			station.limitFrom(zero.Sub(s.start) + station.RatesFrom)

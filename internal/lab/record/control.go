@@ -87,7 +87,7 @@ const Crash = "crash"
 type Fault struct {
 	// Node is the name of a gateway, a ledger node, a worker or a referee.
 	Node string
-	// Do is kill, stop, pause, cut-off, wipe, old-disk or wrong-clock. The last three kill the node
+	// Do is kill, stop, pause, cut-off, mute-group, wipe, old-disk or wrong-clock. The last three kill the node
 	// too, and it comes back that way.
 	Do string
 	// Began is just before the fault. By Ended the node had been started, woken or connected again,

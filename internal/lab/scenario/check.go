@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/tombola-live/tombola/proof"
 )
@@ -63,6 +64,13 @@ func (s *Scenario) check() error {
 		need(slices.Contains(g.Do, Cut) == (len(g.From) > 0), "faults.%s: cut needs from, and no other fault takes it", name)
 		need(g.Direction == "" || slices.Contains(directions, g.Direction), "faults.%s.direction: %q is not one of %v", name, g.Direction, directions)
 		need(slices.Contains(g.Do, Cut) || g.Direction != In && g.Direction != Out, "faults.%s: only cut takes a direction", name)
+		if slices.Contains(g.Do, MuteGroup) {
+			groups := s.Network.PlaylistGroups
+			need(g.RaftGroup >= 0 && g.RaftGroup <= groups, "faults.%s.raft_group must be 0 for the money group, or from 1 to %d for a playlist group", name, groups)
+			for _, on := range g.On {
+				need(on == MoneyLeader || strings.HasPrefix(strings.TrimPrefix(on, "all-"), RoleLedger), "faults.%s: mute-group is only for ledger nodes, and not for %q", name, on)
+			}
+		}
 		for _, do := range g.Do {
 			need(slices.Contains(actions, do), "faults.%s.do: %q is not one of %v", name, do, actions)
 		}

@@ -21,6 +21,7 @@ network:
   recorders: 0     # With any, every channel is recorded.
   store: folder    # Theirs. s3 needs minio on PATH.
   gateway_cores: 0 # Each gateway's GOMAXPROCS, for gateways that share a machine. 0 is all of its cores.
+  local_audience: false # Each broadcaster and viewer is beside the gateway that it dials, and the observer in the channel's site.
   mtu: 1500        # The largest packet, where links are shaped. Fast links need 9000, or the lab falls behind.
   congestion: ""   # TCP's algorithm, such as cubic, which is Linux's default. Empty leaves it to the machine.
   fund: 1000000000 # What the network's fund begins with.
@@ -144,7 +145,7 @@ workers:
 
 faults:
   "*":
-    do: [kill]      # One is drawn: kill, stop, pause, cut-off, cut, wipe, old-disk, wrong-clock.
+    do: [kill]      # One is drawn: kill, stop, pause, cut-off, cut, wipe, old-disk, wrong-clock, mute-group.
     on: [gateway]   # One is drawn: a node's name; a role, for any one of its nodes; all-ROLE;
                     # operator-N, for all of its workers; workers.GROUP; sites.NAME; money-leader;
                     # store, which takes kill, slow (8 s for each write) and errors (half of all requests).
@@ -157,6 +158,7 @@ faults:
     in_turn_s: 0    # Above 0, the nodes are hit one after another, this far apart.
     until_s: null   # No fault of the series ends later. By default, the end of the load.
     skew_s: {min: -86400, max: 86400}   # dist; the error of a wrong clock.
+    raft_group: 0   # The one that mute-group hits: 0 is the money group, and the playlist groups follow.
 
 # Gives each node a connection that all of its traffic shares.
 links:

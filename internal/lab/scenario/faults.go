@@ -21,6 +21,8 @@ type Fault struct {
 	Nodes   []string
 	// Skew is the error of a wrong clock.
 	Skew time.Duration
+	// RaftGroup is the one that is muted. The money group is 0.
+	RaftGroup int
 	// From is the other side of a cut.
 	From      []string
 	Direction Direction
@@ -52,7 +54,7 @@ func (p *Plan) planFaults() error {
 		}
 		until := min(p.Duration, g.UntilS.drawTime(r, p.Duration))
 		for at := Seconds(g.AtS); at < until; {
-			f := Fault{At: at, For: min(g.ForS.drawTime(r, 0), until-at), Do: pick(r, g.Do), Skew: g.SkewS.drawTime(r, 0)}
+			f := Fault{At: at, For: min(g.ForS.drawTime(r, 0), until-at), Do: pick(r, g.Do), Skew: g.SkewS.drawTime(r, 0), RaftGroup: g.RaftGroup}
 			on := pick(r, g.On)
 			if f.Nodes = candidates[on]; slices.Contains(roles, on) {
 				f.Nodes = p.drawVictim(r, f)

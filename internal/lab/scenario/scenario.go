@@ -52,6 +52,8 @@ type Network struct {
 	Store     string `yaml:"store"`
 	// GatewayCores is each gateway's GOMAXPROCS. 0 leaves it the whole machine.
 	GatewayCores int `yaml:"gateway_cores"`
+	// LocalAudience puts each broadcaster and viewer beside the gateway that it dials, and a channel's observer in its site.
+	LocalAudience bool `yaml:"local_audience"`
 	// MTU is the largest packet, where links are shaped.
 	MTU int `yaml:"mtu"`
 	// Congestion is TCP's algorithm, such as cubic. Empty leaves it to the machine.
@@ -187,15 +189,16 @@ type Observer struct {
 
 // Faults is one fault, or a series of them.
 type Faults struct {
-	Do      []Action `yaml:"do"`
-	On      []string `yaml:"on"`
-	AtS     float64  `yaml:"at_s"`
-	ForS    Dist     `yaml:"for_s"`
-	EveryS  Dist     `yaml:"every_s"`
-	GapS    Dist     `yaml:"gap_s"`
-	UntilS  Dist     `yaml:"until_s"`
-	InTurnS float64  `yaml:"in_turn_s"`
-	SkewS   Dist     `yaml:"skew_s"`
+	Do        []Action `yaml:"do"`
+	On        []string `yaml:"on"`
+	AtS       float64  `yaml:"at_s"`
+	ForS      Dist     `yaml:"for_s"`
+	EveryS    Dist     `yaml:"every_s"`
+	GapS      Dist     `yaml:"gap_s"`
+	UntilS    Dist     `yaml:"until_s"`
+	InTurnS   float64  `yaml:"in_turn_s"`
+	SkewS     Dist     `yaml:"skew_s"`
+	RaftGroup int      `yaml:"raft_group"`
 
 	From      []string  `yaml:"from"`
 	Direction Direction `yaml:"direction"`
@@ -217,9 +220,11 @@ const (
 	Upgrade    Action = "upgrade"
 	Downgrade  Action = "downgrade"
 	Finalize   Action = "finalize"
+	// MuteGroup has a ledger node drop the messages of one Raft group.
+	MuteGroup Action = "mute-group"
 	// Slow and Errors are for the store.
 	Slow   Action = "slow"
 	Errors Action = "errors"
 )
 
-var actions = []Action{Kill, Stop, Pause, CutOff, Cut, Wipe, OldDisk, WrongClock, Upgrade, Downgrade, Finalize, Slow, Errors}
+var actions = []Action{Kill, Stop, Pause, CutOff, Cut, Wipe, OldDisk, WrongClock, Upgrade, Downgrade, Finalize, MuteGroup, Slow, Errors}
