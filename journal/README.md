@@ -89,6 +89,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [What an upload's answer means, and telling a retry from a restart](decisions/ingest/upload-order.md) *(replaced in part)*
 - [Uploads have one owner and one cursor](decisions/ingest/upload-owner.md)
 - [Uploads are placed by timestamps, and laps are no longer guessed](decisions/ingest/uploads-without-laps.md)
+- [What a failover must lose](decisions/ingest/what-a-failover-must-lose.md)
 - [What an encoder can still lose](decisions/ingest/what-an-encoder-can-still-lose.md)
 - [What the manual and the audit still excuse about the 6 s, and why](decisions/ingest/what-the-deadline-still-excuses.md)
 - [A standby begins a second before the channel's video ends](decisions/ingest/where-a-standby-begins.md)

@@ -172,7 +172,7 @@ func TestAStandbyGoesOnFromEverySenderThatFails(t *testing.T) {
 				fail(s.primary)
 				time.Sleep(50 * time.Second)
 				s.requireOnAir(s.backup)
-				if s.requireTimely(); s.primary.burst > deadlines.Gap { // See TestAFailoverFromADeadUploaderOfLongFilesLosesNoVideo.
+				if s.requireTimely(); s.primary.burst > deadlines.Gap { // See bounds_test.go.
 					require.Less(s.t, s.lostVideo(), 2*s.primary.burst+5*time.Second)
 				} else {
 					s.requireSeamless()

@@ -106,38 +106,6 @@ func TestWithTheBuiltinEngineASwitchRepeatsAtMostTwoSeconds(t *testing.T) {
 	}
 }
 
-// No node can tell the marked stories below from others that need the opposite. See journal/decisions/ingest/where-a-standby-begins.md.
-
-func TestAFailoverFromADeadUploaderOfLongFilesLosesNoVideo(t *testing.T) {
-	if !knownbug.Fails(t, videoWasLost) {
-		atEveryPhase(t, uploader(4*segmentLength), crash)
-	}
-}
-
-func TestAFailoverFromASilentRelayThatLagsLosesNoVideo(t *testing.T) {
-	if knownbug.Fails(t, videoWasLost) {
-		return
-	}
-	lagging := relay(segmentLength)
-	lagging.latency = 4 * time.Second
-	withPair(t, lagging, stream, 0, func(s *story) {
-		fallSilent(s.primary)
-		time.Sleep(50 * time.Second)
-		s.requireSeamless()
-	})
-}
-
-func TestAFailoverBetweenRelaysWithLongBurstsLosesNoVideo(t *testing.T) {
-	if knownbug.Fails(t, videoWasLost) {
-		return
-	}
-	withPair(t, relay(6*time.Second), relay(6*time.Second), 0, func(s *story) {
-		s.primary.silent.Store(true)
-		time.Sleep(50 * time.Second)
-		require.Zero(s.t, s.lostVideo(), videoWasLost)
-	})
-}
-
 func TestAReturnEarlyInARelaysLongBreakLosesNoVideo(t *testing.T) {
 	simulate(t, func(t *testing.T, n *network) {
 		n.connectAs(relay(10*time.Second), "backup", backup)

@@ -43,7 +43,7 @@ The primary's reported silence was first kept as a bound, and repeated 3.7 s: a 
 
 ## What cannot have both
 
-In each row, the two histories bring every node the same bytes at the same times, until it is too late. The first has a marked test.
+In each row, the two histories bring every node the same bytes at the same times, until it is too late. The first had a marked test, and now has [a bound](what-a-failover-must-lose.md).
 
 | History | Its twin | Tried |
 |---|---|---|
