@@ -6,9 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tombola-live/tombola/internal/ingest/pushclient"
 	media "github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/protocol/push"
-	"github.com/tombola-live/tombola/internal/publisher"
 	"github.com/tombola-live/tombola/internal/worker/engine/filler"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -61,7 +61,7 @@ func (a *arrival) finish() {
 }
 
 // sendBy begins to push the segment, and returns where its answer will come.
-func (a *arrival) sendBy(sender *publisher.Sender) <-chan *segment {
+func (a *arrival) sendBy(sender *pushclient.Sender) <-chan *segment {
 	answer, s := make(chan *segment, 1), *a.segment
 	header := s.Header()
 	header.NominalMs = a.nominalMs

@@ -13,8 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
+	"github.com/tombola-live/tombola/internal/ingest/pushclient"
 	"github.com/tombola-live/tombola/internal/protocol/push"
-	"github.com/tombola-live/tombola/internal/publisher"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/internal/worker/engine/filler"
 )
@@ -22,7 +22,7 @@ import (
 // beginOnce is beginArrival for a request that is not tried again.
 func (log *workLog) beginOnce(b *broadcaster, g *cluster.Node) *arrival {
 	a := b.arriving(streamedBytes)
-	a.sendBy(b.viaReporting(func(attempt publisher.Attempt) {
+	a.sendBy(b.viaReporting(func(attempt pushclient.Attempt) {
 		if attempt.Path == push.PathSegment {
 			a.stream.Abort(attempt.Err)
 		}
@@ -118,9 +118,9 @@ func TestWordOfABrokenConnectionTakesNoSegmentFromAGatewayThatWorksOnIt(t *testi
 	n, engine := startWithHeldEngine(t)
 	holder, next := n.Gateways[0], n.Gateways[1]
 	b, held := n.broadcaster("resent", holder), engine.hold("resent")
-	client := publisher.NewHTTPClient()
+	client := pushclient.NewHTTPClient()
 	client.Transport = withHeader{client.Transport, "Tombola-Orphaned"}
-	resender, err := publisher.NewSender(publisher.SenderConfig{
+	resender, err := pushclient.NewSender(pushclient.SenderConfig{
 		Client: client, Network: n.Network.Key, Signer: b.account.Owner.Signer, StreamKey: b.account.StreamKey(b.channel), Gateways: []string{next.URL()},
 	})
 	require.NoError(t, err)
@@ -146,7 +146,7 @@ func TestGatewayThatKnowsThatItCannotListPassesNoTrailerOn(t *testing.T) {
 	relay.cut.Store(true)
 	var knows atomic.Bool
 	stop := repeat(t, 200*time.Millisecond, func() {
-		go other.next().pushTo(t, other.viaReporting(func(attempt publisher.Attempt) {
+		go other.next().pushTo(t, other.viaReporting(func(attempt pushclient.Attempt) {
 			if attempt.Err != nil && strings.Contains(attempt.Err.Error(), "money group") {
 				knows.Store(true)
 			}

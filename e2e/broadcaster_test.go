@@ -12,9 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
+	"github.com/tombola-live/tombola/internal/ingest/pushclient"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/protocol/push"
-	"github.com/tombola-live/tombola/internal/publisher"
 	"github.com/tombola-live/tombola/internal/worker/engine/filler"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -32,7 +32,7 @@ type broadcaster struct {
 	n       *network
 	account *cluster.Account
 	channel string
-	sender  *publisher.Sender
+	sender  *pushclient.Sender
 
 	mu        sync.Mutex
 	broadcast playview.Broadcast
@@ -75,21 +75,21 @@ func (n *network) broadcasterOf(account *cluster.Account, gateways ...*cluster.N
 }
 
 // via returns another way in for the same channel.
-func (b *broadcaster) via(gateways ...*cluster.Node) *publisher.Sender {
+func (b *broadcaster) via(gateways ...*cluster.Node) *pushclient.Sender {
 	return b.viaReporting(nil, gateways...)
 }
 
 // viaReporting is via, and reports each request once it is over.
-func (b *broadcaster) viaReporting(report func(publisher.Attempt), gateways ...*cluster.Node) *publisher.Sender {
-	cfg := publisher.SenderConfig{
+func (b *broadcaster) viaReporting(report func(pushclient.Attempt), gateways ...*cluster.Node) *pushclient.Sender {
+	cfg := pushclient.SenderConfig{
 		OnAttempt: report,
-		Client:    publisher.NewHTTPClient(), Network: b.n.Network.Key, Signer: b.account.Owner.Signer, StreamKey: b.account.StreamKey(b.channel),
+		Client:    pushclient.NewHTTPClient(), Network: b.n.Network.Key, Signer: b.account.Owner.Signer, StreamKey: b.account.StreamKey(b.channel),
 	}
 	b.n.t.Cleanup(cfg.Client.CloseIdleConnections)
 	for _, g := range gateways {
 		cfg.Gateways = append(cfg.Gateways, g.URL())
 	}
-	sender, err := publisher.NewSender(cfg)
+	sender, err := pushclient.NewSender(cfg)
 	require.NoError(b.n.t, err)
 	return sender
 }
@@ -108,7 +108,7 @@ func (b *broadcaster) cut(data []byte, frames uint32) *segment {
 func (b *broadcaster) next() *segment { return b.cut(filler.Source(rand.Uint64(), 0, 4<<10, 2000)) }
 
 // pushTo sends a copy of the segment as if it had just been ingested, and returns it with the answer.
-func (s segment) pushTo(t *testing.T, sender *publisher.Sender) *segment {
+func (s segment) pushTo(t *testing.T, sender *pushclient.Sender) *segment {
 	s.ingested = time.Now()
 	s.outcome, s.err = sender.Send(t.Context(), &s.Source, s.data, s.ingested)
 	return &s

@@ -13,9 +13,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
+	"github.com/tombola-live/tombola/internal/ingest/pushclient"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/protocol/push"
-	"github.com/tombola-live/tombola/internal/publisher"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -23,13 +23,13 @@ func TestSegmentPushedToTwoGatewaysAtOnceIsListedOnce(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, cluster.Spec{})
 	b, v := n.broadcaster("twice", n.Gateways...), n.viewer("twice")
-	ways := []*publisher.Sender{b.via(n.Gateways[0]), b.via(n.Gateways[1])}
+	ways := []*pushclient.Sender{b.via(n.Gateways[0]), b.via(n.Gateways[1])}
 	v.alternate(n.Gateways, v.play)
 
 	var told []*segment
 	for range 20 {
 		s := b.next()
-		for _, answer := range together(ways, func(way *publisher.Sender) *segment { return s.pushTo(t, way) }) {
+		for _, answer := range together(ways, func(way *pushclient.Sender) *segment { return s.pushTo(t, way) }) {
 			require.Equal(t, push.Listed, answer.outcome, "%s", answer)
 			told = append(told, answer)
 		}

@@ -10,10 +10,10 @@ import (
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
+	"github.com/tombola-live/tombola/internal/ingest/pushclient"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/protocol/push"
-	"github.com/tombola-live/tombola/internal/publisher"
 	"github.com/tombola-live/tombola/internal/testutil/prooftest"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/internal/worker"
@@ -135,15 +135,15 @@ func TestPartsGoOnWhenEveryWorkerOrLedgerNodeRestartsInMidSegment(t *testing.T) 
 func TestAShownPartThatItsReplayRefutesIsWithdrawnAndConvicts(t *testing.T) {
 	t.Parallel()
 	t.Run("its segment is listed", func(t *testing.T) {
-		requireRefutedPartWithdrawn(t, func(a *arrival, next *publisher.Sender) { require.Equal(t, push.Listed, a.pushTo(t, next).outcome) })
+		requireRefutedPartWithdrawn(t, func(a *arrival, next *pushclient.Sender) { require.Equal(t, push.Listed, a.pushTo(t, next).outcome) })
 	})
 	t.Run("its segment never ends", func(t *testing.T) {
-		requireRefutedPartWithdrawn(t, func(a *arrival, next *publisher.Sender) { a.sendBy(next) })
+		requireRefutedPartWithdrawn(t, func(a *arrival, next *pushclient.Sender) { a.sendBy(next) })
 	})
 }
 
 // The cheat is the only worker of the first gateway. So a job of its that is sampled shows nothing, and it tries again.
-func requireRefutedPartWithdrawn(t *testing.T, resend func(*arrival, *publisher.Sender)) {
+func requireRefutedPartWithdrawn(t *testing.T, resend func(*arrival, *pushclient.Sender)) {
 	t.Parallel()
 	n := startNetwork(t, cluster.Spec{Ledgers: 1, Gateways: 3, Workers: 3})
 	first, next, cheat, others := n.Gateways[0], n.Gateways[1], n.Workers[0], []*cluster.Node{n.Workers[1], n.Workers[2], n.Referees[0]}

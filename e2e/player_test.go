@@ -17,8 +17,8 @@ import (
 
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/ingest/pushclient"
 	"github.com/tombola-live/tombola/internal/media/clip"
-	"github.com/tombola-live/tombola/internal/publisher"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -103,11 +103,11 @@ type liveClip struct {
 }
 
 func (n *network) broadcastClip(c channel) liveClip {
-	config := publisher.SenderConfig{Client: publisher.NewHTTPClient(), Network: n.Network.Key, Signer: n.accountOwner().Signer, StreamKey: c.StreamKey}
+	config := pushclient.SenderConfig{Client: pushclient.NewHTTPClient(), Network: n.Network.Key, Signer: n.accountOwner().Signer, StreamKey: c.StreamKey}
 	for _, g := range n.Gateways {
 		config.Gateways = append(config.Gateways, g.URL())
 	}
-	sender, err := publisher.NewSender(config)
+	sender, err := pushclient.NewSender(config)
 	require.NoError(n.t, err)
 	ctx := n.t.Context()
 	broadcast, err := sender.Start(ctx)

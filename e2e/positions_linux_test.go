@@ -17,8 +17,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
+	"github.com/tombola-live/tombola/internal/ingest/pushclient"
 	"github.com/tombola-live/tombola/internal/protocol/push"
-	"github.com/tombola-live/tombola/internal/publisher"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/internal/worker"
 	"github.com/tombola-live/tombola/internal/worker/engine"
@@ -205,13 +205,13 @@ func TestAGapIsDatedByTheSendersClockOnAFullLink(t *testing.T) {
 	n := startNetwork(t, cluster.Spec{Ledgers: 1})
 	b := n.broadcaster("queued", n.Gateways[0])
 	var full atomic.Bool
-	client := publisher.NewHTTPClient()
+	client := pushclient.NewHTTPClient()
 	client.Transport.(*http.Transport).DialContext = func(_ context.Context, network, address string) (net.Conn, error) {
 		conn, err := net.Dial(network, address)
 		return &queuedConn{Conn: conn, full: &full}, err
 	}
 	defer client.CloseIdleConnections()
-	sender, err := publisher.NewSender(publisher.SenderConfig{
+	sender, err := pushclient.NewSender(pushclient.SenderConfig{
 		Client: client, Gateways: []string{n.Gateways[0].URL()}, Network: n.Network.Key, Signer: b.account.Owner.Signer, StreamKey: b.account.StreamKey(b.channel),
 	})
 	require.NoError(t, err)

@@ -19,8 +19,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
+	"github.com/tombola-live/tombola/internal/ingest/pushclient"
 	"github.com/tombola-live/tombola/internal/protocol/push"
-	"github.com/tombola-live/tombola/internal/publisher"
 )
 
 // withHTTPS restarts a gateway with an https port. It returns that port's URL, and a transport that trusts its certificate.
@@ -88,7 +88,7 @@ func TestOneConnectionCarriesPushesAndReloadsOverHTTP2(t *testing.T) {
 			})
 		}()
 		var err error
-		b.sender, err = publisher.NewSender(publisher.SenderConfig{
+		b.sender, err = pushclient.NewSender(pushclient.SenderConfig{
 			Client: client, Gateways: []string{url}, Network: n.Network.Key, Signer: b.account.Owner.Signer, StreamKey: b.account.StreamKey(name),
 		})
 		require.NoError(t, err)

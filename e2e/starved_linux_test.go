@@ -13,7 +13,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/ingest"
-	"github.com/tombola-live/tombola/internal/publisher"
+	"github.com/tombola-live/tombola/internal/ingest/pushclient"
 	"github.com/tombola-live/tombola/internal/worker/engine/filler"
 )
 
@@ -25,7 +25,7 @@ func TestAGatewayThatIsShortOfCPURefusesStartsAndSaysSo(t *testing.T) {
 		}
 	}})
 	gateway := n.Gateways[0]
-	var senders []*publisher.Sender
+	var senders []*pushclient.Sender
 	for i := range 12 {
 		name := fmt.Sprint("next-", i)
 		senders = append(senders, (&broadcaster{n: n, account: n.addAccount(name, plenty), channel: name}).via(gateway))

@@ -13,8 +13,8 @@ import (
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ingest/pushclient"
 	"github.com/tombola-live/tombola/internal/protocol/push"
-	"github.com/tombola-live/tombola/internal/publisher"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -241,7 +241,7 @@ func TestPublisherThatReconnectsInMidSegmentPaysForOneWholeCopy(t *testing.T) {
 			b := n.broadcaster("back", g)
 			first := b.arriving(streamedBytes)
 			// Its request is not tried again, as that of a lost connection would not be.
-			first.sendBy(b.viaReporting(func(a publisher.Attempt) {
+			first.sendBy(b.viaReporting(func(a pushclient.Attempt) {
 				if a.Path == push.PathSegment {
 					first.stream.Abort(a.Err)
 				}

@@ -33,10 +33,9 @@ var brokenBuilds = []brokenBuild{{
 	[]string{"P13, an encoder stays connected to a living ingest process", "P13, nodes that restart in turn cost its stream no frame"},
 	[]mutant.Edit{
 		{File: "internal/ingest/gatelink/routes.go", Old: "slices.Concat(near, far)", New: "slices.Concat(near, far)[:1]"},
-		{File: "internal/publisher/failover.go", Old: "case !errors.Is(err, ingest.ErrUnavailable):", New: "case true:"},
-		{File: "internal/ingest/flight.go", Old: "case !errors.Is(err, ErrUnavailable):", New: "case true:"},
+		{File: "internal/ingest/pushclient/failure.go", Old: "case !errors.Is(err, ingest.ErrUnavailable):", New: "case true:"},
 		// So that the encoder has sent all of the segment before it is dropped.
-		{File: "internal/ingest/flight.go", Old: "case f.fatal(err):", New: "case true:"},
+		{File: "internal/ingest/courier.go", Old: "case f.fatal(f.Err):", New: "case true:"},
 	},
 }, {
 	"P1 a gateway serves the playlist before the last; P6 a book takes nothing from the deposit, and pays short", "base",

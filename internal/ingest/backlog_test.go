@@ -17,7 +17,6 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/publisher"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/internal/worker/engine/filler"
 )
 
@@ -183,10 +182,10 @@ func TestAnEncoderThatReconnectsDoesNotWaitForItsSilentConnection(t *testing.T) 
 }
 
 func TestAStreamsSegmentsAfterAShortStallKeepTheirOwnSixSeconds(t *testing.T) {
-	requireOwnSixSecondsAfter(t, 4300*time.Millisecond)
+	requireOwnSixSecondsAfter(t, 4300*time.Millisecond, 0)
 }
 
-func requireOwnSixSecondsAfter(t *testing.T, stall time.Duration) {
+func requireOwnSixSecondsAfter(t *testing.T, stall time.Duration, room int) {
 	synctest.Test(t, func(t *testing.T) {
 		p, _ := watched()
 		p.submit = func(submitted) error { time.Sleep(3 * time.Second); return nil }
@@ -202,7 +201,7 @@ func requireOwnSixSecondsAfter(t *testing.T, stall time.Duration) {
 				_, _ = feed.Write(packet)
 			}
 		}()
-		require.NoError(t, publisher.ServePipe(t.Context(), ingest.NewServer(p), key, stream))
+		require.NoError(t, publisher.ServePipe(t.Context(), ingest.NewServer(&lender{Gateway: p, room: room}), key, stream))
 		captured := began
 		for _, s := range p.listed() {
 			captured = captured.Add(time.Duration(s.Source.DurationMs) * time.Millisecond)
@@ -212,9 +211,6 @@ func requireOwnSixSecondsAfter(t *testing.T, stall time.Duration) {
 	})
 }
 
-// See journal/decisions/ingest/what-the-deadline-still-excuses.md.
 func TestAStreamsSegmentsAfterALongStallKeepTheirOwnSixSeconds(t *testing.T) {
-	if !knownbug.Fails(t, "began late") {
-		requireOwnSixSecondsAfter(t, 12*time.Second)
-	}
+	requireOwnSixSecondsAfter(t, 12*time.Second, ingest.MaxBacklog)
 }

@@ -15,8 +15,8 @@ import (
 
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ingest/httppush"
+	"github.com/tombola-live/tombola/internal/ingest/pushclient"
 	"github.com/tombola-live/tombola/internal/media/segment"
-	"github.com/tombola-live/tombola/internal/publisher"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -58,9 +58,9 @@ func BenchmarkPush(b *testing.B) {
 	server := &http.Server{Handler: httppush.New(ingest.NewServer(gateway), gateway)}
 	go server.Serve(listener) //nolint:errcheck // It returns when it is closed.
 	defer server.Close()
-	client, senders := publisher.NewHTTPClient(), make([]*publisher.Sender, 50)
+	client, senders := pushclient.NewHTTPClient(), make([]*pushclient.Sender, 50)
 	for i := range senders {
-		senders[i], err = publisher.NewSender(publisher.SenderConfig{
+		senders[i], err = pushclient.NewSender(pushclient.SenderConfig{
 			Client: client, Gateways: []string{"http://" + listener.Addr().String()}, StreamKey: fmt.Sprint("show-", i, ".secret"), Signer: proof.NewSigner(),
 		})
 		require.NoError(b, err)
@@ -82,7 +82,7 @@ func BenchmarkPush(b *testing.B) {
 	}
 }
 
-func pushInChunks(b *testing.B, sender *publisher.Sender, data []byte, chunks int) {
+func pushInChunks(b *testing.B, sender *pushclient.Sender, data []byte, chunks int) {
 	stream := segment.New(2000, 0)
 	add := func(n int) {
 		if stream.Adopt(data[:len(data)*n/chunks]); n < chunks {

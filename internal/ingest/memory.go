@@ -3,6 +3,7 @@ package ingest
 import (
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/gateway/budget"
@@ -35,13 +36,11 @@ var errShed = Reword(ErrUnavailable, "a segment was held up, and the ingest proc
 
 // ShedOldest is for the Reclaim of a budget. It gives up a channel's oldest segment that is held up, so that an outage costs a gap and not the encoder.
 func (s *Server) ShedOldest(channel string) bool {
-	s.mu.Lock()
-	b := s.onAir[channel]
-	s.mu.Unlock()
-	if b == nil {
+	r := s.onAirFor(channel)
+	if r == nil {
 		return false
 	}
-	oldest := b.oldestHeldUp()
+	oldest := r.submitter.ended.oldestHeldUp()
 	if oldest == nil {
 		return false
 	}
@@ -60,17 +59,24 @@ type endedFlight struct {
 
 func (f endedFlight) landed() bool { return closed(f.done) }
 
-func (b *Broadcast) noteEnded(f *Flight) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.endedFlights = append(slices.DeleteFunc(b.endedFlights, endedFlight.landed), endedFlight{time.Now(), f.header.Position, f.timeOut, f.Done})
+// endedFlights has a broadcast's, oldest first. It is safe for concurrent use.
+type endedFlights struct {
+	mu sync.Mutex
+	// all may still have some that are over.
+	all []endedFlight
 }
 
-// endedBefore returns the position after the newest ended segment that is still in flight, or 0.
-func (b *Broadcast) endedBefore() (end proof.Position) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	for _, f := range b.endedFlights {
+func (e *endedFlights) add(f endedFlight) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.all = append(slices.DeleteFunc(e.all, endedFlight.landed), f)
+}
+
+// before returns the position after the newest that is still in flight, or 0.
+func (e *endedFlights) before() (end proof.Position) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for _, f := range e.all {
 		if !f.landed() {
 			end = f.position + 1
 		}
@@ -78,13 +84,13 @@ func (b *Broadcast) endedBefore() (end proof.Position) {
 	return end
 }
 
-func (b *Broadcast) oldestHeldUp() *endedFlight {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.endedFlights = slices.DeleteFunc(b.endedFlights, endedFlight.landed); len(b.endedFlights) == 0 || time.Since(b.endedFlights[0].at) < heldUpAfter {
+func (e *endedFlights) oldestHeldUp() *endedFlight {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.all = slices.DeleteFunc(e.all, endedFlight.landed); len(e.all) == 0 || time.Since(e.all[0].at) < heldUpAfter {
 		return nil
 	}
-	return new(b.endedFlights[0])
+	return new(e.all[0])
 }
 
 // OutOfMemory reports whether the budget refused something.

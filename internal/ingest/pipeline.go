@@ -202,6 +202,9 @@ type Pipeline interface {
 	// Submit is called at a segment's first frame, and blocks until its position is decided. It is safe
 	// to repeat, with the same Stream or a new one for the same header, and a repeat buys nothing again.
 	Submit(ctx context.Context, s Segment) (Result, error)
+	// ReserveBacklog returns how many of so many whole segments, which a stall has held up, the channel may submit together now.
+	// It is 0 if there is no room, or no answer.
+	ReserveBacklog(ctx context.Context, r Request, segments int) int
 	// End closes the playlist once the positions before next are decided.
 	End(ctx context.Context, channel string, broadcast uint64, next proof.Position) error
 	// ReadPlaylist says how a channel's playlist stands now. If it fails, a new encoder is taken to have no rival.

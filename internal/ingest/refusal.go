@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"strings"
 
@@ -113,4 +114,12 @@ func WriteRefusal(w http.ResponseWriter, err error, path string) {
 	kind := kindOf(err)
 	w.Header().Set(push.HeaderRefusal, kind.code)
 	http.Error(w, err.Error(), refer(w.Header(), err, kind.status, path))
+}
+
+// Malformed blames the stream for an error, unless that is a lack of memory.
+func Malformed(err error) error {
+	if err == nil || errors.Is(err, ErrMalformed) || OutOfMemory(err) {
+		return err
+	}
+	return fmt.Errorf("%w stream: %w", ErrMalformed, err)
 }

@@ -53,26 +53,6 @@ type reported struct {
 	watch    standby.Watch
 }
 
-// An activity is what a broadcast's input shows to other goroutines.
-type activity struct {
-	// reading says that input is being waited for. A process that is too busy to read hears no silence.
-	reading atomic.Bool
-	// gotFrame says that one has come since the last report.
-	gotFrame atomic.Bool
-	lastCut  atomic.Pointer[cutSegment]
-	// lastBreak is the last wait of over a standby.Pause between two frames. Only the feeding goroutine uses lastFrame.
-	lastBreak atomic.Int64
-	lastFrame time.Time
-}
-
-func (a *activity) noteFrame(now time.Time) {
-	if waited := now.Sub(a.lastFrame); waited > standby.Pause {
-		a.lastBreak.Store(int64(waited))
-	}
-	a.lastFrame = now
-	a.gotFrame.Store(true)
-}
-
 // A cutSegment has ended on air. endDue is when its last frame was due from the encoder.
 type cutSegment struct {
 	broadcast uint64
@@ -84,7 +64,7 @@ type cutSegment struct {
 
 // startReports returns nil if the broadcast cannot be reported, and so cannot be a standby.
 func (s *Server) startReports(b *Broadcast) *reported {
-	if s.ReportEncoders == nil || b.request.Protocol == ProtocolHTTP {
+	if s.ReportEncoders == nil || b.request.Capabilities().SendsFiles {
 		return nil
 	}
 	r, e := &s.reporter, &reported{broadcast: b, request: b.request, id: rand.Uint64() | 1}
@@ -102,13 +82,10 @@ func (s *Server) startReports(b *Broadcast) *reported {
 }
 
 // reportGone ends an encoder's reports. If the last is lost, the lack of more says the same.
-func (b *Broadcast) reportGone() {
-	if b.reported == nil {
-		return
-	}
-	last := b.server.stopReports(b.reported)
-	if last.Moving = b.standby.moving; last.Broadcast != 0 || b.standby.active.Load() {
-		_, _ = b.server.report(context.Background(), standby.Pause, last)
+func (s *Server) reportGone(e *reported, wasStandby, moving bool) {
+	last := s.stopReports(e)
+	if last.Moving = moving; last.Broadcast != 0 || wasStandby {
+		_, _ = s.report(context.Background(), standby.Pause, last)
 	}
 }
 
@@ -166,7 +143,7 @@ func (s *Server) sendReports(reports []*pb.EncoderReport) {
 	// A publisher's reports carry its stream key. Any other failure shows as a lack of answers.
 	if s.Publisher && errors.Is(err, ErrUnauthorized) {
 		for _, e := range r.encoders[reports[0].Channel] {
-			if e.broadcast.standby.active.Load() {
+			if e.broadcast.role.isStandby() {
 				e.broadcast.stop(errKeyRefused)
 			}
 		}
@@ -194,7 +171,7 @@ func (r *reporter) tick(paused, publisher bool) (reports []*pb.EncoderReport, ru
 
 // measure counts in ticks, so a pause of this process is no silence of the encoder.
 func (e *reported) measure(paused bool) {
-	input := &e.broadcast.activity
+	input := e.broadcast.input
 	gotFrame := input.gotFrame.Swap(false)
 	e.flow.TimedBreak = time.Duration(input.lastBreak.Load())
 	e.flow.Tick(gotFrame, input.reading.Load(), paused)
@@ -206,7 +183,7 @@ func (e *reported) measure(paused bool) {
 
 func (e *reported) due(publisher bool) bool {
 	if e.broadcast.Number() == 0 {
-		return e.broadcast.standby.active.Load()
+		return e.broadcast.role.isStandby()
 	}
 	return !publisher || e.frequent || e.flow.Silent > standby.Pause || e.lastBroadcast != e.broadcast.Number() || e.unreported >= standby.PublisherReportEvery
 }
@@ -222,9 +199,9 @@ func (e *reported) report() *pb.EncoderReport {
 	report := &pb.EncoderReport{
 		Channel: e.request.Channel, Id: e.id, Sequence: e.sequence, Broadcast: e.lastBroadcast, SilentMs: uint32(e.flow.Silent.Milliseconds()),
 		Backup: e.request.Backup, Protocol: e.request.Protocol, Remote: e.request.Remote, Frequent: e.frequent,
-		EndedBefore: uint64(e.broadcast.endedBefore()), BurstMs: uint32(e.flow.Burst.Milliseconds()),
+		EndedBefore: uint64(e.broadcast.submitter.ended.before()), BurstMs: uint32(e.flow.Burst.Milliseconds()),
 	}
-	if cut := e.broadcast.activity.lastCut.Load(); cut != nil && cut.broadcast == report.Broadcast {
+	if cut := e.broadcast.submitter.lastCut.Load(); cut != nil && cut.broadcast == report.Broadcast {
 		report.CutBefore, report.SinceCutDueMs = uint64(cut.position+1), uint32(max(time.Since(cut.endDue), 0).Milliseconds())
 		report.CutEarlyMs = uint32(cut.early.Milliseconds())
 	}
@@ -234,7 +211,7 @@ func (e *reported) report() *pb.EncoderReport {
 func (e *reported) observe(status *pb.AirStatus) {
 	b, now := e.broadcast, time.Now()
 	switch {
-	case !b.standby.active.Load():
+	case !b.role.isStandby():
 		// A status with no encoders answers a standby in this very process.
 		e.frequent = b.server.Publisher && (len(status.Encoders) != 1 || status.Incomplete)
 	case e.ended(status):
@@ -244,8 +221,8 @@ func (e *reported) observe(status *pb.AirStatus) {
 	default:
 		cue := e.watch.Observe(now, standby.Encoder{Backup: e.request.Backup, Latency: e.request.Buffer.latency(), Flow: e.flow}, status)
 		// Any other standby waits for a frame, which shows that it is alive. By this one's next, its spares would be too old.
-		if b.standby.cue.Store(&datedCue{cue, now}); cue != nil && e.flow.BetweenBursts() {
-			go b.changeRoleBetweenBursts()
+		if b.role.cue.Store(&datedCue{cue, now}); cue != nil && e.flow.BetweenBursts() {
+			go b.role.changeBetweenBursts()
 		}
 	}
 }

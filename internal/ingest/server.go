@@ -8,6 +8,7 @@ import (
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/gateway/budget"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 )
 
 // ErrStopping is what an encoder is told when its server shuts down.
@@ -33,10 +34,11 @@ type Server struct {
 	HandedOver <-chan struct{}
 
 	reporter reporter
+	endings  endings
 
 	mu sync.Mutex
 	// onAir has each channel's newest broadcast that is cut here.
-	onAir map[string]*Broadcast
+	onAir map[string]*role
 }
 
 // NewServer returns a server that feeds p, with a memory budget of its own.
@@ -44,18 +46,46 @@ func NewServer(p Pipeline) *Server { return NewServerWithin(p, budget.New(defaul
 
 // NewServerWithin returns a server that feeds p, and counts all that it holds against memory.
 func NewServerWithin(p Pipeline, memory *budget.Budget) *Server {
-	s := &Server{Pipeline: p, Memory: memory, Troubles: new(Troubles), onAir: map[string]*Broadcast{}}
+	s := &Server{Pipeline: p, Memory: memory, Troubles: new(Troubles), onAir: map[string]*role{}}
 	s.Limits.setAsideUnauthenticated(memory)
 	return s
+}
+
+// putOnAir makes an encoder its channel's newest here, unless a later broadcast is. The one before is fenced.
+func (s *Server) putOnAir(r *role) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	channel := r.encoder.channel
+	if stale := s.onAir[channel]; stale == nil || stale.encoder.ctx.Err() != nil {
+		s.onAir[channel] = r
+	} else if stale.number() < r.number() {
+		stale.refuse(stale.number(), playview.ErrFenced)
+		s.onAir[channel] = r
+	}
+}
+
+func (s *Server) removeFromAir(r *role) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if channel := r.encoder.channel; s.onAir[channel] == r {
+		delete(s.onAir, channel)
+	}
+}
+
+// onAirFor returns the role of a channel's newest broadcast that is cut here, or nil.
+func (s *Server) onAirFor(channel string) *role {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.onAir[channel]
 }
 
 // StopBroadcasts stops each broadcast for whose channel cause returns an error. Its playlist stays open.
 func (s *Server) StopBroadcasts(cause func(channel string) error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for channel, b := range s.onAir {
+	for channel, r := range s.onAir {
 		if err := cause(channel); err != nil {
-			b.stop(err)
+			r.encoder.stop(err)
 		}
 	}
 }

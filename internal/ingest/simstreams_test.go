@@ -11,9 +11,9 @@ import (
 
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ingest/ingesttest"
+	"github.com/tombola-live/tombola/internal/ingest/pushclient"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
-	"github.com/tombola-live/tombola/internal/publisher"
 	"github.com/tombola-live/tombola/internal/testutil/simnet"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/internal/worker/engine/filler"
@@ -26,7 +26,7 @@ import (
 type simSender struct {
 	ingesttest.Lenient
 	*simNetwork
-	sender *publisher.Sender
+	sender *pushclient.Sender
 	signs  bool
 }
 
@@ -39,6 +39,8 @@ func (s simSender) Start(ctx context.Context, start ingest.Start) (playview.Broa
 }
 
 func (s simSender) End(context.Context, string, uint64, proof.Position) error { return nil }
+
+func (simSender) FailsOver() {}
 
 func (s simSender) Submit(ctx context.Context, seg ingest.Segment) (ingest.Result, error) {
 	if !s.signs {
@@ -85,15 +87,15 @@ func (n *simNetwork) servePushes(index int, signed bool) string {
 
 func (s *simulation) newSender(client *http.Client, signs bool) simSender {
 	var bases []string
-	var targets []publisher.Target
+	var targets []pushclient.Target
 	for i := range simGateways {
 		bases = append(bases, s.servePushes(i, signs))
-		targets = append(targets, publisher.Target{Base: bases[i]})
+		targets = append(targets, pushclient.Target{Base: bases[i]})
 	}
-	sender := publisher.NewForwarder(client, ingest.ChannelOf(key), targets, nil, nil)
+	sender := pushclient.NewForwarder(client, ingest.ChannelOf(key), targets, nil, nil)
 	if signs {
 		var err error
-		sender, err = publisher.NewSender(publisher.SenderConfig{Client: client, Gateways: bases, Signer: proof.NewSigner(), StreamKey: key})
+		sender, err = pushclient.NewSender(pushclient.SenderConfig{Client: client, Gateways: bases, Signer: proof.NewSigner(), StreamKey: key})
 		require.NoError(s.t, err)
 	}
 	return simSender{simNetwork: s.simNetwork, sender: sender, signs: signs}
@@ -101,8 +103,8 @@ func (s *simulation) newSender(client *http.Client, signs bool) simSender {
 
 // stream makes frames in real time, and then breaks off.
 func (s *simulation) stream(protocol string) {
-	connections := publisher.NewHTTPTransport()
-	connections.DialContext, connections.Proxy = publisher.Watched(transport.DialContext), nil
+	connections := pushclient.NewHTTPTransport()
+	connections.DialContext, connections.Proxy = pushclient.Watched(transport.DialContext), nil
 	defer connections.CloseIdleConnections()
 	server := ingest.NewServer(s.newSender(&http.Client{Transport: connections}, protocol == ingest.ProtocolPipe))
 	b, err := server.Begin(context.Background(), ingest.Request{StreamKey: key, Protocol: protocol})

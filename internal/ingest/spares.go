@@ -2,9 +2,11 @@ package ingest
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/deadlines"
+	"github.com/tombola-live/tombola/internal/gateway/budget"
 	"github.com/tombola-live/tombola/internal/ingest/segmenter"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -51,7 +53,36 @@ func (u *uncutVideo) cut(now time.Time, length time.Duration) time.Time {
 	return due
 }
 
-func (c *datedChunk) length() time.Duration { return millis(c.Ms) }
+// A spareStore keeps a standby's last segments.
+type spareStore struct {
+	// spent are those before the kept ones, without their data.
+	spent, kept spareSegments
+	memory      *budget.Hold
+	// untilPreview counts those that need none.
+	untilPreview atomic.Int32
+}
+
+func (s *spareStore) add(c datedChunk) error {
+	s.kept = append(s.kept, c)
+	surplus := len(s.kept) - min(len(s.kept.since(c.ingested.Add(-spareLife-longestSegment))), maxSpares)
+	for _, old := range s.kept[:surplus] {
+		old.Data = nil
+		s.spent = append(s.spent[max(len(s.spent)+1-maxSpent, 0):], old)
+	}
+	s.kept = slices.Delete(s.kept, 0, surplus)
+	bytes := 0
+	for _, spare := range s.kept {
+		bytes += cap(spare.Data)
+	}
+	return s.memory.Resize(bytes)
+}
+
+func (s *spareStore) all() spareSegments { return slices.Concat(s.spent, s.kept) }
+
+func (s *spareStore) release() {
+	s.memory.Release()
+	s.spent, s.kept = nil, nil
+}
 
 // spareSegments are a standby's last: whole, and oldest first.
 type spareSegments []datedChunk

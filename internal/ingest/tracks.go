@@ -18,13 +18,13 @@ type TrackFinder interface {
 }
 
 // tracksOnAir says which tracks the channel's viewers are playing, if its playlist is open.
-func (b *Broadcast) tracksOnAir() (video, audio bool) {
-	if finder, ok := b.server.Pipeline.(TrackFinder); ok {
-		ctx, cancel := context.WithTimeout(b.ctx, tracksWait)
+func (e *encoder) tracksOnAir() (video, audio bool) {
+	if finder, ok := e.server.Pipeline.(TrackFinder); ok {
+		ctx, cancel := context.WithTimeout(e.ctx, tracksWait)
 		defer cancel()
 		return finder.TracksOnAir(ctx)
 	}
-	return b.server.TracksOnAir(b.ctx, b.channel)
+	return e.server.TracksOnAir(e.ctx, e.channel)
 }
 
 // TracksOnAir reads them from a channel's playlist.

@@ -94,10 +94,8 @@ func (s *Server) Report(channel string, cause error) {
 	if !s.Troubles.note(channel, cause, "a channel has trouble") {
 		return
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if b := s.onAir[channel]; b != nil {
-		b.tell(cause)
+	if r := s.onAirFor(channel); r != nil {
+		r.encoder.tell(cause)
 	}
 }
 
@@ -190,13 +188,4 @@ func (t Trouble) history(now time.Time) []Trouble {
 	all := append([]Trouble{t}, t.earlier...)
 	all[0].earlier = nil
 	return slices.DeleteFunc(all, func(old Trouble) bool { return now.Sub(old.At) > troubleAge })
-}
-
-// tell leaves a cause for TakeTrouble. Only a refusal takes the place of another.
-func (b *Broadcast) tell(cause error) {
-	if IsRefusal(cause) {
-		b.trouble.Store(&cause)
-	} else {
-		b.trouble.CompareAndSwap(nil, &cause)
-	}
 }

@@ -97,7 +97,7 @@ func (b *Broadcast) ReadTS(head []byte, pieces <-chan []byte, end *error) error 
 		})
 		switch {
 		case !more:
-			defer b.activity.gotFrame.Store(false) // The last frame may have come long ago, and a standby goes on from then.
+			defer b.input.gotFrame.Store(false) // The last frame may have come long ago, and a standby goes on from then.
 			return cmp.Or(Malformed(reader.Flush()), *end)
 		case piece == nil && b.ctx.Err() != nil:
 			return nil

@@ -4,7 +4,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 )
 
@@ -57,8 +56,8 @@ func (s *Server) Unread(a Arrival) time.Duration { return s.present().slept - a.
 
 func (s *Server) awakeSince(a Arrival) time.Duration { return time.Since(a.At) - s.Unread(a) }
 
-// A backlog is how far a stream is read behind its arrival. Only the process's own sleep and the wait for a start add to it, so what a sender has held up is new when it comes.
-type backlog struct {
+// An unreadInput is how far a stream is read behind its arrival. Only the process's own sleep and the wait for a start add to it, so what a sender has held up is new when it comes.
+type unreadInput struct {
 	// cut is when the last segment was, and behind how long that had lain unread.
 	cut    Arrival
 	behind time.Duration
@@ -66,8 +65,8 @@ type backlog struct {
 	held time.Duration
 }
 
-// unread returns how long ago a segment of this length, which ends with what has just been read, was all there.
-func (l *backlog) unread(now Arrival, length time.Duration) time.Duration {
+// age returns how long ago a segment of this length, which ends with what has just been read, was all there.
+func (l *unreadInput) age(now Arrival, length time.Duration) time.Duration {
 	took, slept := now.At.Sub(l.cut.At), now.slept-l.cut.slept+l.held
 	carried := l.behind
 	if inRealTime(took-slept, max(length, time.Second)) {
@@ -76,20 +75,9 @@ func (l *backlog) unread(now Arrival, length time.Duration) time.Duration {
 	return max(min(carried+slept, l.behind+took-length), 0)
 }
 
-func (l *backlog) end(now Arrival, length time.Duration) time.Duration {
-	l.cut, l.behind, l.held = now, l.unread(now, length), 0
+func (l *unreadInput) end(now Arrival, length time.Duration) time.Duration {
+	l.cut, l.behind, l.held = now, l.age(now, length), 0
 	return l.behind
-}
-
-// heldSince notes that nothing has been read since a chunk was cut. The rest of its segment had yet to come. A new pipe's writer just waits.
-func (b *Broadcast) heldSince(cut Arrival, c datedChunk) {
-	held := b.server.awakeSince(cut)
-	if !c.Last {
-		held -= time.Duration(c.Header.NominalMs-min(c.Ms, c.Header.NominalMs)) * time.Millisecond
-	}
-	if b.request.Protocol != ProtocolPipe || b.standby.active.Load() {
-		b.backlog.held += max(held, 0)
-	}
 }
 
 // A burstAllowance exempts media that queued while this process stalled. A sender may bring that much at once, and not count as ahead of real time.
@@ -110,17 +98,6 @@ func (e *burstAllowance) discount(costMs int, now Arrival, realTime bool) int {
 	exempt := min(e.ms, costMs)
 	e.ms -= exempt
 	return costMs - exempt
-}
-
-const causeUnread = "this gateway was paused or short of CPU, or was waiting to start the broadcast, and read it too late; the encoder is not at fault"
-
-// blame corrects the cause of a gap that lying unread, or a change of owner, has made.
-func (f *Flight) blame() {
-	if f.Result.Gap && f.overlaps {
-		f.Result.Cause = "its gateway failed in the middle of the upload; the encoder is not at fault"
-	} else if f.Result.Gap && f.unread > deadlines.Gap/2 {
-		f.Result.Cause = causeUnread
-	}
 }
 
 // An idleTimer waits for input. The process's own sleep does not count against the sender.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/ingest/segmenter"
+	"github.com/tombola-live/tombola/internal/ingest/standby"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
@@ -35,9 +36,6 @@ type uploadFeed struct {
 	next playlist.UploadPart
 	// onFlight, if set, is told of each segment as it ends.
 	onFlight func(*Flight)
-	// arrived is when the file's last byte came, and is zero until then. arrivedBefore is that of the file before.
-	arrived, arrivedBefore time.Time
-	unread                 time.Duration
 	// undescribed is the segment that has just ended, until it shows whether that was the file's last.
 	undescribed *uploadPart
 	// resumed says that the file has its positions already.
@@ -61,41 +59,70 @@ func (s *Server) Join(ctx context.Context, r Request, broadcast playview.Broadca
 		return nil, err
 	}
 	return s.begin(ctx, r, func(b *Broadcast) error {
-		b.broken = true                     // Its timestamps may have been shifted where it was cut before.
-		b.due = r.Came.At.Add(-maxLateness) // Its next file may well be a late retry.
-		b.setOnAir(broadcast)
+		b.submitter.positions().oweDiscontinuity() // Its timestamps may have been shifted where it was cut before.
+		b.pacer.expectLateStart()
+		b.role.joinAir(broadcast)
 		return nil
 	})
 }
 
+// BeginOnCue is Begin for the file that has got a cue. The broadcast leaves out the start of it, which the backup has shown.
+func (s *Server) BeginOnCue(ctx context.Context, r Request, cue *standby.Cue, f *StandbyFile) (*Broadcast, error) {
+	return s.begin(ctx, r, func(b *Broadcast) error {
+		needed := min(max(f.due.Sub(cue.From), millis(minCostMs)), f.Length)
+		if cue.NeedsKeyframe {
+			needed = f.Length
+		}
+		b.submitter.upload.shownMs, b.cutter.clock.next = uint32((f.Length - needed).Milliseconds()), f.due.Add(-needed).UnixMilli()
+		if r.RefuseFailback(cue.Reason) != nil {
+			return errUploadStandsBy
+		}
+		err := b.role.goOnAir(Start{Unread: s.Unread(r.Came), Switch: playlist.Switch{Reason: cue.Reason, Replaces: cue.Replaces}})
+		if errors.Is(err, playview.ErrFenced) { // Another standby was quicker.
+			return errUploadStandsBy
+		}
+		return err
+	})
+}
+
+// passShown drops what a backup has shown of a whole segment.
+func (b *Broadcast) passShown(c segmenter.Chunk) error {
+	upload := &b.submitter.upload
+	shown := upload.shownMs
+	if upload.shownMs -= min(shown, c.Ms); shown >= c.Ms {
+		return nil
+	}
+	return b.submitter.launch(b.dateAndPace(segmenter.Recut([]segmenter.Chunk{c}, shown, false)[0]))
+}
+
 // BeginUpload says that the frames from now on are another file's. onFlight is told of each of its segments as that ends.
 func (b *Broadcast) BeginUpload(serial uint64, onFlight func(*Flight)) {
-	b.upload.next, b.upload.onFlight = playlist.UploadPart{Epoch: b.request.UploadEpoch, Serial: serial}, onFlight
-	b.upload.placedMs = 0
+	feed := &b.submitter.upload
+	feed.next, feed.onFlight, feed.placedMs = playlist.UploadPart{Epoch: b.request.UploadEpoch, Serial: serial}, onFlight, 0
 }
 
 // SkipPlaced follows BeginUpload, and leaves out the start of the file.
 func (b *Broadcast) SkipPlaced(placed playlist.Placed) {
-	b.upload.next.Index, b.upload.placedMs = placed.Parts, placed.Ms
+	b.submitter.upload.next.Index, b.submitter.upload.placedMs = placed.Parts, placed.Ms
 }
 
 // passPlaced drops a whole segment of that start. One that reaches past it becomes a gap, since some of its frames have been listed.
 func (b *Broadcast) passPlaced(c segmenter.Chunk) error {
-	if left := b.upload.placedMs; c.Ms <= left+sameCutMs {
-		b.upload.placedMs -= min(left, c.Ms)
+	if left := b.submitter.upload.placedMs; c.Ms <= left+sameCutMs {
+		b.submitter.upload.placedMs -= min(left, c.Ms)
 		return nil
 	}
-	b.upload.placedMs = 0
-	overdue := b.paceAndDate(c)
+	b.submitter.upload.placedMs = 0
+	overdue := b.dateAndPace(c)
 	overdue.ingested, overdue.overlaps = time.Now().Add(-deadlines.Gap), true
-	return b.launch(overdue)
+	return b.submitter.launch(overdue)
 }
 
 // AddUploadSoFar adds the frames of an unfinished upload, from an index on, and advances.
 func (b *Broadcast) AddUploadSoFar(u *segmenter.Upload, file playlist.UploadFile, from int, pictureBegun bool) {
-	b.upload.next.File = file
+	b.submitter.upload.next.File = file
 	b.Feed(func() error {
-		if err := b.cutter.AddUploadSoFar(u, from); err != nil {
+		if err := b.cutter.segmenter.AddUploadSoFar(u, from); err != nil {
 			return Malformed(err)
 		}
 		return Malformed(b.Advance(pictureBegun))
@@ -104,18 +131,14 @@ func (b *Broadcast) AddUploadSoFar(u *segmenter.Upload, file playlist.UploadFile
 
 // AddUpload adds the frames from an index on, and ends a segment with the last.
 func (b *Broadcast) AddUpload(u *segmenter.Upload, file playlist.UploadFile, from int, came UploadArrival) (err error) {
-	feed := &b.upload
-	// One that came in real time was not there before it was due.
-	arrived := came.At.Add(-min(came.Doubt, max(came.At.Sub(feed.arrivedBefore.Add(u.Span())), 0)))
-	// One that was here long before the last is not ahead of real time either: the last was late.
-	if inRealTime(arrived.Sub(feed.arrivedBefore).Abs(), u.Span()) && b.due.After(arrived) {
-		b.due = arrived // Any lead that it had was a backlog.
-	}
-	feed.next.File, feed.arrived, feed.arrivedBefore, feed.unread = file, arrived, arrived, min(came.Unread, time.Since(arrived))
+	feed := &b.submitter.upload
+	feed.next.File = file
+	b.pacer.beginFile(came, u.Span())
+	defer b.pacer.endFile()
 	cut := false
-	b.Feed(func() error { err := b.cutter.AddUpload(u, from); cut = err == nil; return Malformed(err) })
+	b.Feed(func() error { err := b.cutter.segmenter.AddUpload(u, from); cut = err == nil; return Malformed(err) })
 	feed.describe(cut)
-	if feed.arrived, feed.onFlight, feed.shownMs = (time.Time{}), nil, 0; !cut {
+	if feed.onFlight, feed.shownMs = nil, 0; !cut {
 		err = context.Cause(b.ctx)
 	}
 	return err
@@ -133,8 +156,8 @@ func (u *uploadFeed) newPart() *uploadPart {
 }
 
 // ended takes a flight whose segment has. Only the cutter's next step shows whether a whole file has another.
-func (u *uploadFeed) ended(f *Flight) {
-	if u.undescribed = f.part; u.arrived.IsZero() {
+func (u *uploadFeed) ended(f *Flight, fileIsWhole bool) {
+	if u.undescribed = f.part; !fileIsWhole {
 		u.describe(false)
 	}
 	if u.onFlight != nil {
@@ -172,60 +195,39 @@ func LostPosition(err error) bool {
 }
 
 // Progress returns the broadcast's number, and the position of its next segment.
-func (b *Broadcast) Progress() playview.Broadcast {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return b.current
-}
+func (b *Broadcast) Progress() playview.Broadcast { return b.submitter.positions().progress() }
 
 // InPositions has cut give its segments the positions from first on, which their file has already.
 func (b *Broadcast) InPositions(first proof.Position, cut func()) {
-	b.mu.Lock()
-	next := b.current.Next
-	b.current.Next = first
-	b.mu.Unlock()
-
-	b.upload.resumed = true
+	defer b.submitter.positions().rewind(first)()
+	b.submitter.upload.resumed = true
 	cut()
-	b.upload.resumed = false
-
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.current.Next = max(b.current.Next, next)
+	b.submitter.upload.resumed = false
 }
 
 // SkipPositions makes gaps of the next few, as soon as a later one is opened.
-func (b *Broadcast) SkipPositions(count int) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.current.Next += proof.Position(count); count > 0 {
-		b.unanswered.Sent(&proof.Source{Broadcast: b.current.Number, Position: b.current.Next - 1}, time.Now().Add(-deadlines.Gap))
-	}
-}
+func (b *Broadcast) SkipPositions(count int) { b.submitter.positions().skip(count) }
 
 // AwaitPositions returns once the playlist group has opened or refused the newest segment that has ended.
 func (b *Broadcast) AwaitPositions() {
-	for f := b.last; f != nil && f != b.growing && !f.accepted.Load() && !closed(f.Done); {
+	for f := b.submitter.last; f != nil && !b.InSegment() && f.stage() != flightOpened && !closed(f.Done); {
 		time.Sleep(2 * time.Millisecond)
 	}
 }
 
 // AwaitDecisions returns once every segment is decided or refused. None may be open.
-func (b *Broadcast) AwaitDecisions() { b.flights.Wait() }
-
-// InSegment reports whether a segment has been submitted, and has not ended.
-func (b *Broadcast) InSegment() bool { return b.growing != nil }
+func (b *Broadcast) AwaitDecisions() { b.submitter.flights.Wait() }
 
 // DropUpload submits what has been added of an upload whose rest will not be. The broadcast goes on.
 func (b *Broadcast) DropUpload() {
-	if b.upload.onFlight = nil; b.ctx.Err() == nil {
-		b.Feed(func() error { return Malformed(b.cutter.Flush()) })
+	if b.submitter.upload.onFlight = nil; b.ctx.Err() == nil {
+		b.Feed(func() error { return Malformed(b.cutter.segmenter.Flush()) })
 	}
 }
 
 // InterruptSegment ends an open segment with what it has, for a stream that has stalled or broken off, and whose rest may yet come.
 func (b *Broadcast) InterruptSegment() {
 	if b.InSegment() {
-		b.Feed(func() error { return Malformed(b.cutter.Interrupt()) })
+		b.cutter.endSegment()
 	}
 }

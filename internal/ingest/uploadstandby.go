@@ -7,10 +7,7 @@ import (
 	"time"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
-	"github.com/tombola-live/tombola/internal/ingest/segmenter"
 	"github.com/tombola-live/tombola/internal/ingest/standby"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
-	"github.com/tombola-live/tombola/internal/ledger/playview"
 )
 
 // This file carries out the decisions of package standby for an uploader. It has no connection, so each of its files is a report.
@@ -111,32 +108,4 @@ func (s *Server) standbyStatus(ctx context.Context, r Request, u *UploadStandby)
 	u.sequence++
 	_, _ = s.report(ctx, standby.Pause, &pb.EncoderReport{Channel: r.Channel, Id: u.id, Sequence: u.sequence, Protocol: r.Protocol, Remote: r.Remote})
 	return status, nil
-}
-
-// BeginOnCue is Begin for the file that has got a cue. The broadcast leaves out the start of it, which the backup has shown.
-func (s *Server) BeginOnCue(ctx context.Context, r Request, cue *standby.Cue, f *StandbyFile) (*Broadcast, error) {
-	return s.begin(ctx, r, func(b *Broadcast) error {
-		needed := min(max(f.due.Sub(cue.From), millis(minCostMs)), f.Length)
-		if cue.NeedsKeyframe {
-			needed = f.Length
-		}
-		b.upload.shownMs, b.clock.next = uint32((f.Length - needed).Milliseconds()), f.due.Add(-needed).UnixMilli()
-		if r.RefuseFailback(cue.Reason) != nil {
-			return errUploadStandsBy
-		}
-		err := b.goOnAir(Start{Unread: s.Unread(r.Came), Switch: playlist.Switch{Reason: cue.Reason, Replaces: cue.Replaces}})
-		if errors.Is(err, playview.ErrFenced) { // Another standby was quicker.
-			return errUploadStandsBy
-		}
-		return err
-	})
-}
-
-// passShown drops what a backup has shown of a whole segment.
-func (b *Broadcast) passShown(c segmenter.Chunk) error {
-	shown := b.upload.shownMs
-	if b.upload.shownMs -= min(shown, c.Ms); shown >= c.Ms {
-		return nil
-	}
-	return b.launch(b.paceAndDate(segmenter.Recut([]segmenter.Chunk{c}, shown, false)[0]))
 }

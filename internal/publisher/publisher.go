@@ -1,8 +1,9 @@
+// Package publisher is the agent beside a broadcaster's encoder. It cuts the stream, signs
+// each segment with the broadcaster's key, and pushes it to whichever gateway works.
 package publisher
 
 import (
 	"context"
-	"crypto/subtle"
 	"errors"
 	"fmt"
 	"io"
@@ -12,10 +13,9 @@ import (
 
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ingest/pushclient"
 	"github.com/tombola-live/tombola/internal/ingest/rtmp"
-	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/protocol/push"
-	"github.com/tombola-live/tombola/proof"
 )
 
 // Config describes a publisher for one channel.
@@ -36,9 +36,9 @@ type Config struct {
 	// Ready, if set, is called once an encoder can send.
 	Ready func() `yaml:"-"`
 	// OnAttempt, if set, is told of each request to a gateway, in place of the log.
-	OnAttempt func(Attempt) `yaml:"-"`
-	// OnSilence is as in SenderConfig.
-	OnSilence func(Attempt) `yaml:"-"`
+	OnAttempt func(pushclient.Attempt) `yaml:"-"`
+	// OnSilence is as in pushclient.SenderConfig.
+	OnSilence func(pushclient.Attempt) `yaml:"-"`
 }
 
 // Defaults returns a publisher that reads standard input.
@@ -57,17 +57,17 @@ func Run(ctx context.Context, cfg Config) error {
 	if cfg.OnAttempt == nil {
 		cfg.OnAttempt = logFailure
 	}
-	client := NewHTTPClient()
+	client := pushclient.NewHTTPClient()
 	defer client.CloseIdleConnections()
-	sender, err := NewSender(SenderConfig{
+	sender, err := pushclient.NewSender(pushclient.SenderConfig{
 		Client: client, Gateways: cfg.Gateways, Network: network.Key, Signer: id.Signer, StreamKey: cfg.StreamKey,
 		OnAttempt: cfg.OnAttempt, OnSilence: cfg.OnSilence,
 	})
 	if err != nil {
 		return err
 	}
-	server := ingest.NewServer(remote{sender})
-	server.ReportEncoders, server.Publisher = sender.reportClient().Report, true
+	server := ingest.NewServer(remote{sender, cfg.StreamKey})
+	server.ReportEncoders, server.Publisher = sender.ReportClient().Report, true
 	if cfg.Ready == nil {
 		cfg.Ready = func() {}
 	}
@@ -87,46 +87,11 @@ func Run(ctx context.Context, cfg Config) error {
 	return rtmp.Serve(ctx, server, listener)
 }
 
-func logFailure(a Attempt) {
+func logFailure(a pushclient.Attempt) {
 	switch {
 	case errors.Is(a.Err, ingest.ErrUnavailable):
 		slog.Warn("a gateway failed", "gateway", a.Gateway, "cause", a.Err)
 	case a.Outcome == push.Gap || a.Outcome == push.Partial:
 		slog.Warn("a segment lacks renditions", "position", a.Position, "outcome", a.Outcome)
 	}
-}
-
-// remote is the network as an ingest.Pipeline, so that a publisher cuts with the code that a gateway does.
-type remote struct{ sender *Sender }
-
-func (r remote) Authorize(_ context.Context, request ingest.Request) (string, error) {
-	if subtle.ConstantTimeCompare([]byte(request.StreamKey), []byte(r.sender.cfg.StreamKey)) != 1 {
-		return "", fmt.Errorf("%w: this is not the stream key that the publisher was given", ingest.ErrUnauthorized)
-	}
-	return r.sender.channel, nil
-}
-
-// A publisher takes no SRT. It learns of every refusal from Start, which also previews, and has no playlist to read.
-
-func (remote) Passphrase(context.Context, string) (string, error) { return "", nil }
-
-func (remote) Admit(context.Context, ingest.Start) (ends uint64, err error) { return 0, nil }
-
-func (remote) ReadPlaylist(context.Context, string) (*playview.View, error) {
-	return nil, errors.ErrUnsupported
-}
-
-func (r remote) LowLatency(string) bool { return r.sender.LowLatency() }
-
-func (r remote) Start(ctx context.Context, s ingest.Start) (playview.Broadcast, error) {
-	return r.sender.start(ctx, s)
-}
-
-func (r remote) Submit(ctx context.Context, s ingest.Segment) (ingest.Result, error) {
-	got, err := r.sender.stream(ctx, s.Header, s.Stream, s.Opened, r.sender.bearer)
-	return got.result(), err
-}
-
-func (r remote) End(ctx context.Context, _ string, broadcast uint64, next proof.Position) error {
-	return r.sender.End(ctx, broadcast, next)
 }

@@ -84,13 +84,16 @@ type Controller struct {
 	evictedElsewhere []string
 	// typical is the mean cost of a channel, and stands in for one that is not known yet.
 	typical Load
-	pauses  pause.Clock
-	status  Status
+	// loans are by channel.
+	loans  map[string]loan
+	pauses pause.Clock
+	status Status
 }
 
 // New returns a controller for a gateway whose listed bytes stay in memory for so long, summed over their holders.
 func New(keep time.Duration) *Controller {
 	c := &Controller{pauses: pause.NewClock(longestGap), keep: keep, slots: map[string]*admissionSlot{}, expensive: map[ticket.Rate]expensiveCost{}, typical: Load{Link: usualChannel}, status: Status{Headroom: math.Inf(1)}}
+	c.loans = map[string]loan{}
 	for r := range c.gauges {
 		c.gauges[r] = gauge{tuning: tunings[r], Reading: Reading{Estimate: math.Inf(1)}, pace: math.Inf(1), limit: math.Inf(1)}
 		c.status.Capacity[r] = math.Inf(1)

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ingest/pushclient"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
-	"github.com/tombola-live/tombola/internal/publisher"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -36,7 +36,7 @@ func ask[Question, Answer any](ctx context.Context, c *Client, channel string, c
 	return answer, withoutAddress(err)
 }
 
-func askThrough[Question, Answer any](ctx context.Context, sender *publisher.Sender, channel string, call call[Question, Answer], q Question) (answer Answer, _ error) {
+func askThrough[Question, Answer any](ctx context.Context, sender *pushclient.Sender, channel string, call call[Question, Answer], q Question) (answer Answer, _ error) {
 	body, err := json.Marshal(envelope[Question]{channel, q})
 	if err != nil {
 		return answer, err
@@ -120,20 +120,33 @@ func (c *Client) Submit(ctx context.Context, s ingest.Segment) (ingest.Result, e
 		return ingest.Result{}, err
 	}
 	c.keep(channel, r)
-	encoder, err := json.Marshal(s.Encoder)
-	if err != nil {
-		return ingest.Result{}, err
-	}
 	var opened atomic.Bool
 	onOpened := s.Opened
 	s.Opened = func() { opened.Store(true); onOpened() }
-	result, err := r.sender.Forward(ctx, s, encoderScheme+string(encoder))
+	result, err := r.sender.Forward(ctx, s, authorizationOf(s.Encoder))
 	if opened.Load() && lostForGood(s, err) {
 		ctx, cancel := context.WithTimeout(ctx, abortTimeout)
 		defer cancel()
 		_, _ = ask(ctx, c, channel, callAbort, canon.Marshal(&s.Header))
 	}
 	return result, withoutAddress(err)
+}
+
+// FailsOver implements ingest.Failover.
+func (*Client) FailsOver() {}
+
+// ReserveBacklog implements ingest.Pipeline.
+func (c *Client) ReserveBacklog(ctx context.Context, encoder ingest.Request, segments int) int {
+	r, err := c.route(encoder.Channel)
+	if err != nil {
+		return 0
+	}
+	return r.sender.ReserveBacklogAs(ctx, segments, authorizationOf(encoder))
+}
+
+func authorizationOf(encoder ingest.Request) string {
+	text, _ := json.Marshal(encoder) // Text and numbers always encode.
+	return encoderScheme + string(text)
 }
 
 // lostForGood reports whether a segment will not be sent again. Its gateway cannot know that, and would keep its position until the deadline.

@@ -18,10 +18,10 @@ import (
 
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ingest/pushclient"
 	"github.com/tombola-live/tombola/internal/ingest/reportlink"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/protocol/push"
-	"github.com/tombola-live/tombola/internal/publisher"
 	"github.com/tombola-live/tombola/internal/rendezvous"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -52,8 +52,8 @@ type Target struct {
 	Near bool
 }
 
-func (t Target) forSender() publisher.Target {
-	return publisher.Target{Base: "https://" + t.Address + Prefix, PublicURL: t.URL}
+func (t Target) forSender() pushclient.Target {
+	return pushclient.Target{Base: "https://" + t.Address + Prefix, PublicURL: t.URL}
 }
 
 // A Client sends any number of channels to the gateways. It is safe for concurrent use.
@@ -70,9 +70,9 @@ type Client struct {
 
 // A route is one channel's way to the gateways.
 type route struct {
-	sender *publisher.Sender
+	sender *pushclient.Sender
 	// first is where the channel goes when all is well.
-	first publisher.Target
+	first pushclient.Target
 
 	// The client's lock guards these. outdated says that the gateways have changed since the route was made.
 	used, returned time.Time
@@ -81,7 +81,7 @@ type route struct {
 
 // NewClient returns a client that calls as id, and knows no gateway yet.
 func NewClient(network proof.Key, id *identity.Identity) *Client {
-	transport := publisher.NewHTTPTransport()
+	transport := pushclient.NewHTTPTransport()
 	// HTTP/1.1 gives each segment in flight a connection, so that none waits behind another.
 	transport.TLSClientConfig, transport.ForceAttemptHTTP2, transport.Proxy = id.ClientTLS(network, proof.RoleGateway, "http/1.1"), false, nil
 	c := &Client{http: &http.Client{Transport: transport}, ownRoute: "/" + id.Certificate.Name, routes: map[string]*route{}}
@@ -123,7 +123,7 @@ func (c *Client) route(channel string) (*route, error) {
 func (c *Client) newRoute(channel string, last *route) *route {
 	ranked := slices.Clone(c.targets)
 	rendezvous.Sort(ranked, channel, func(t Target) rendezvous.Node { return rendezvous.NodeOf(t.Name) })
-	var near, far []publisher.Target
+	var near, far []pushclient.Target
 	for _, t := range ranked {
 		if t.Near {
 			near = append(near, t.forSender())
@@ -132,7 +132,7 @@ func (c *Client) newRoute(channel string, last *route) *route {
 		}
 	}
 	all := slices.Concat(near, far)
-	return &route{sender: publisher.NewForwarder(c.http, channel, all, last.sender, noteFailure), first: all[0], used: last.used, returned: last.returned}
+	return &route{sender: pushclient.NewForwarder(c.http, channel, all, last.sender, noteFailure), first: all[0], used: last.used, returned: last.returned}
 }
 
 func (c *Client) keep(channel string, r *route) {
@@ -142,7 +142,7 @@ func (c *Client) keep(channel string, r *route) {
 	c.routes[channel], r.used = r, time.Now()
 }
 
-func noteFailure(a publisher.Attempt) {
+func noteFailure(a pushclient.Attempt) {
 	if errors.Is(a.Err, ingest.ErrUnavailable) {
 		failures.Inc()
 		failureLog.Do(func() { slog.Warn("a gateway did not take an encoder's request", "gateway", a.Gateway, "cause", a.Err) })
@@ -154,7 +154,7 @@ func noteFailure(a publisher.Attempt) {
 func (c *Client) Run(ctx context.Context) {
 	defer c.http.CloseIdleConnections()
 	pace.Repeat(ctx, time.Second, func() {
-		unwilling := map[publisher.Target]bool{}
+		unwilling := map[pushclient.Target]bool{}
 		for channel, r := range c.displaced() {
 			if !unwilling[r.first] {
 				unwilling[r.first] = c.bringBack(ctx, channel, r) != nil
@@ -182,7 +182,7 @@ func (c *Client) displaced() map[string]*route {
 func (c *Client) bringBack(ctx context.Context, channel string, r *route) error {
 	ctx, cancel := context.WithTimeout(ctx, push.Quiet)
 	defer cancel()
-	onlyFirst := publisher.NewForwarder(c.http, channel, []publisher.Target{r.first}, nil, nil)
+	onlyFirst := pushclient.NewForwarder(c.http, channel, []pushclient.Target{r.first}, nil, nil)
 	if _, err := askThrough(ctx, onlyFirst, channel, callWelcome, channel); err != nil {
 		return err
 	}

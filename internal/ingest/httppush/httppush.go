@@ -81,6 +81,14 @@ func (s *server) pushRoom(w http.ResponseWriter, r *http.Request) {
 		s.refuse(w, err)
 		return
 	}
+	if asked := r.Header.Get(push.HeaderBacklog); asked != "" {
+		segments, err := strconv.ParseUint(asked, 10, 16)
+		if err != nil {
+			s.refuse(w, fmt.Errorf("%w request: %s must be a number of segments", ingest.ErrMalformed, push.HeaderBacklog))
+			return
+		}
+		w.Header().Set(push.HeaderBacklog, strconv.Itoa(s.Pipeline.ReserveBacklog(r.Context(), from.Request, int(segments))))
+	}
 	s.pushClock(w, r)
 }
 

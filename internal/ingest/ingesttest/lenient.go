@@ -60,3 +60,6 @@ func (Lenient) ClaimUploads(context.Context, string, playlist.UploadClaim) (*pla
 
 // LowLatency implements ingest.Pipeline.
 func (Lenient) LowLatency(string) bool { return false }
+
+// ReserveBacklog has no room, so a backlog goes one segment at a time.
+func (Lenient) ReserveBacklog(context.Context, ingest.Request, int) int { return 0 }

@@ -20,6 +20,14 @@ type Chunk struct {
 	Last, Discontinuity bool
 }
 
+// End returns the segment's DurationMs and Frames, or nil unless the chunk is its last.
+func (c *Chunk) End() *proof.Source {
+	if !c.Last {
+		return nil
+	}
+	return &proof.Source{DurationMs: c.Ms, Frames: c.Frames}
+}
+
 // An openSegment is one whose header has been made.
 type openSegment struct {
 	// header is nil once it has been sent.

@@ -29,8 +29,9 @@ func (s *Segmenter) awaitsKeyframe(f *videoFrame) bool {
 	if key, interval := v.rhythm(f); interval > 0 {
 		return key+interval > s.start && key+interval <= s.start+maxLocked
 	}
-	// The stream is too young to have a rhythm, and the usual GOP would have ended the segment but for dropped frames.
-	return len(v.keys) < keptKeys-1 && v.keys[len(v.keys)-1] > s.start-v.step() && v.hasHole(f.pts)
+	// A stream that is too young to have a rhythm is taken to have the usual GOP, if the segment began with a keyframe. Dropped frames delay the next.
+	beganWithKey := slices.ContainsFunc(v.keys, func(key ticks) bool { return key > s.start-v.step() && key < s.start+slack })
+	return len(v.keys) < keptKeys-1 && beganWithKey && f.pts < s.target+v.missing(f.pts)-v.step()/2
 }
 
 // isLastKeyframeInReach reports whether the segment can end at the keyframe f, and could not at the next.
@@ -60,14 +61,14 @@ func (v *videoTrack) rhythm(f *videoFrame) (key, interval ticks) {
 	return key, intervals[n/2]
 }
 
-// hasHole reports whether a frame is missing among those that are unshown, and the one that follows them at next.
-func (v *videoTrack) hasHole(next ticks) bool {
+// missing returns the time of the frames that are missing among those that are unshown, and the one that follows them at next.
+func (v *videoTrack) missing(next ticks) (total ticks) {
 	var room [128]ticks
 	times := append(v.unshownTimes(room[:0]), next)
 	for i := 1; i < len(times); i++ {
-		if times[i]-times[i-1] >= v.step()*3/2 {
-			return true
+		if wait := times[i] - times[i-1]; wait >= v.step()*3/2 {
+			total += wait - v.step()
 		}
 	}
-	return false
+	return total
 }

@@ -13,10 +13,10 @@ import (
 
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/ingest/pushclient"
 	"github.com/tombola-live/tombola/internal/lab/footage"
 	"github.com/tombola-live/tombola/internal/lab/record"
 	"github.com/tombola-live/tombola/internal/lab/scenario"
-	"github.com/tombola-live/tombola/internal/publisher"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -68,9 +68,9 @@ func (a *audience) urlsFrom(gateway int) []string {
 func Run(ctx context.Context, cfg Config) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	a := &audience{Config: cfg, poison: cfg.Plan.Poison(), ladder: cfg.Plan.Settings.Renditions(), push: publisher.NewHTTPClient()}
+	a := &audience{Config: cfg, poison: cfg.Plan.Poison(), ladder: cfg.Plan.Settings.Renditions(), push: pushclient.NewHTTPClient()}
 	transport, dialer := a.push.Transport.(*http.Transport), &dialer{shard: cfg.Shard}
-	transport.Proxy, transport.DialContext = nil, publisher.Watched(dialer.dial)
+	transport.Proxy, transport.DialContext = nil, pushclient.Watched(dialer.dial)
 	for _, n := range cfg.Cluster.Gateways {
 		a.urls = append(a.urls, n.URL())
 		a.gateways = append(a.gateways, &origin{address: strings.TrimPrefix(n.URL(), "http://"), dialer: dialer, faults: faultsOf(cfg.Plan, n.Name)})

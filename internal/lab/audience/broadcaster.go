@@ -13,11 +13,11 @@ import (
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ingest/pushclient"
 	"github.com/tombola-live/tombola/internal/lab/record"
 	"github.com/tombola-live/tombola/internal/lab/scenario"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/protocol/push"
-	"github.com/tombola-live/tombola/internal/publisher"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -26,8 +26,8 @@ type broadcaster struct {
 	*audience
 	mishaps
 	channel      *scenario.Channel
-	sender       *publisher.Sender
-	senderConfig publisher.SenderConfig
+	sender       *pushclient.Sender
+	senderConfig pushclient.SenderConfig
 	sending      scenario.Sending
 	schedule     *schedule
 	random       *rand.Rand
@@ -49,7 +49,7 @@ func (a *audience) newBroadcaster(c *scenario.Channel, owner *identity.Identity)
 	b.seed = b.random.Uint64()
 	b.Mishaps, b.stalls, b.chance = a.Plan.Scenario.Channels[c.Group].Mishaps, a.Plan.Stalls(c), a.Plan.Rand("mishaps", c.Index)
 	b.sending = a.Plan.Scenario.Channels[c.Group].Send
-	b.senderConfig = publisher.SenderConfig{
+	b.senderConfig = pushclient.SenderConfig{
 		Client:    &http.Client{Transport: a.push.Transport},
 		Gateways:  a.urlsFrom(c.Gateway),
 		Network:   a.Cluster.Network.Key,
@@ -58,7 +58,7 @@ func (a *audience) newBroadcaster(c *scenario.Channel, owner *identity.Identity)
 		OnAttempt: a.noteAttempts(c, false),
 		OnSilence: a.noteAttempts(c, true),
 	}
-	b.sender, err = publisher.NewSender(b.senderConfig)
+	b.sender, err = pushclient.NewSender(b.senderConfig)
 	return b, err
 }
 
@@ -170,8 +170,8 @@ func (b *broadcaster) finish(e *record.Segment, outcome push.Outcome, err error)
 }
 
 // noteAttempts records the requests of a channel's publisher that fail, or else its gateways' silences.
-func (a *audience) noteAttempts(c *scenario.Channel, silent bool) func(publisher.Attempt) {
-	return func(attempt publisher.Attempt) {
+func (a *audience) noteAttempts(c *scenario.Channel, silent bool) func(pushclient.Attempt) {
+	return func(attempt pushclient.Attempt) {
 		if attempt.Err == nil {
 			return
 		}

@@ -10,9 +10,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/ingest/pushclient"
 	"github.com/tombola-live/tombola/internal/lab/record"
 	"github.com/tombola-live/tombola/internal/lab/scenario"
-	"github.com/tombola-live/tombola/internal/publisher"
 )
 
 const (
@@ -114,10 +114,10 @@ func (b *broadcaster) vanish(ctx context.Context, due record.Time) {
 }
 
 // spareSender does not record its failures, which the audit would take as a reason to buy a segment again.
-func (b *broadcaster) spareSender(transport http.RoundTripper, gateway int) *publisher.Sender {
+func (b *broadcaster) spareSender(transport http.RoundTripper, gateway int) *pushclient.Sender {
 	cfg := b.senderConfig
 	cfg.Client, cfg.Gateways, cfg.OnAttempt, cfg.OnSilence = &http.Client{Transport: transport}, b.urlsFrom(gateway), nil, nil
-	sender, _ := publisher.NewSender(cfg) // The broadcaster's own was made of the same key and URLs.
+	sender, _ := pushclient.NewSender(cfg) // The broadcaster's own was made of the same key and URLs.
 	return sender
 }
 

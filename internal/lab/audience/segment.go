@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ingest/pushclient"
 	"github.com/tombola-live/tombola/internal/lab/record"
 	"github.com/tombola-live/tombola/internal/lab/scenario"
 	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/protocol/push"
-	"github.com/tombola-live/tombola/internal/publisher"
 	"github.com/tombola-live/tombola/internal/worker/engine/filler"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -29,7 +29,7 @@ func (b *broadcaster) next(due record.Time) *record.Segment {
 // A take is one segment on its way from the camera to the publisher.
 type take struct {
 	*broadcaster
-	sender *publisher.Sender
+	sender *pushclient.Sender
 	event  *record.Segment
 	data   []byte
 	// steps is how many parts it is handed over in: its frames, or one.
@@ -120,24 +120,17 @@ func (t *take) end(stream *segment.Stream) {
 }
 
 // publish does as the real publisher: a refusal that time can cure stands only once the segment has ended.
-func (t *take) publish(ctx context.Context, header proof.Header, stream *segment.Stream) (push.Outcome, error) {
-	for {
-		arriving := stream.Snapshot().Trailer == nil
-		outcome, err := t.sender.Stream(ctx, header, stream, func() { t.opened = true })
-		if t.opened = t.opened || ingest.MayBeGapReported(err); !arriving || !ingest.Curable(err) {
-			return outcome, err
-		}
-		select {
-		case <-time.After(ingest.RefusalPause):
-		case <-stream.Ended():
-		case <-ctx.Done():
-			return outcome, err
-		}
-	}
+func (t *take) publish(ctx context.Context, header proof.Header, stream *segment.Stream) (outcome push.Outcome, err error) {
+	_ = ingest.Offer(ctx, stream, func() error { // The record wants the last answer, and not why it was the last.
+		outcome, err = t.sender.Stream(ctx, header, stream, func() { t.opened = true })
+		t.opened = t.opened || ingest.MayBeGapReported(err)
+		return err
+	})
+	return outcome, err
 }
 
 // sendWhole pushes a segment that has been signed.
-func (t *take) sendWhole(ctx context.Context, sender *publisher.Sender) (push.Outcome, error) {
+func (t *take) sendWhole(ctx context.Context, sender *pushclient.Sender) (push.Outcome, error) {
 	return sender.Send(ctx, &t.event.Source, t.data, t.Clock.At(t.event.Due))
 }
 

@@ -35,6 +35,8 @@ const (
 	HeaderCause = "Tombola-Cause"
 	// HeaderElsewhere may come with a partial outcome. It is the base URL of a gateway that has room for all of the ladder.
 	HeaderElsewhere = "Tombola-Elsewhere"
+	// HeaderBacklog may come with a request for PathRoom. It asks for room for so many more whole segments at once, and the reply's says how many have it.
+	HeaderBacklog = "Tombola-Backlog"
 	// HeaderLowLatency comes with the answer to a start or a segment of such a channel. It asks for a chunk every 60 ms, each with its Mark.
 	HeaderLowLatency = "Tombola-Low-Latency"
 	// HeaderSignature is that of a ReportOrder, in base64.

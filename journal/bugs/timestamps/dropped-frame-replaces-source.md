@@ -9,7 +9,7 @@ There were three more faults of the kind. The next target was counted from the e
 And a keyframe that came one frame early was passed over.
 
 **Fix.** `segmenter/keyframes.go`. While keyframes have a rhythm, a segment waits for the one that is due, up to 2.4 s, and ends at the last one in reach. The rhythm is the median of three intervals, so one odd GOP does not change it.
-Before there is a rhythm, a segment waits only if it has a hole. A segment with evenly spaced frames still ends at its own last frame, so a healthy stream waits no longer.
+Before there is a rhythm, a segment waits only as long as the frames that it lacks. A segment with evenly spaced frames still ends at its own last frame, so a healthy stream waits no longer.
 
 | Real ffmpeg, 25 s. Substitutes, of 12 or 13 segments | Before, RTMP | Before, SRT | After, both |
 |---|---|---|---|

@@ -1,4 +1,4 @@
-package publisher_test
+package pushclient_test
 
 import (
 	"bytes"
@@ -17,9 +17,9 @@ import (
 
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ingest/httppush"
+	"github.com/tombola-live/tombola/internal/ingest/pushclient"
 	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/protocol/push"
-	"github.com/tombola-live/tombola/internal/publisher"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -46,7 +46,7 @@ func film(frameBytes int) (stream *segment.Stream, all []byte, end time.Time) {
 }
 
 // streamed sends a segment that one gateway must get as it was signed, and returns the wait from its last frame.
-func (f *fleet) streamed(s *publisher.Sender, frameBytes int, to *gateway) time.Duration {
+func (f *fleet) streamed(s *pushclient.Sender, frameBytes int, to *gateway) time.Duration {
 	f.t.Helper()
 	stream, all, end := film(frameBytes)
 	opened := 0
@@ -268,9 +268,9 @@ func TestABrokenConnectionIsNoticedBeforeTheNextChunk(t *testing.T) {
 	server := httptest.NewServer(httppush.New(ingest.NewServer(g), g))
 	defer server.Close()
 	failed := make(chan error, 100)
-	s, err := publisher.NewSender(publisher.SenderConfig{
-		Client: publisher.NewHTTPClient(), Gateways: []string{server.URL}, Signer: proof.NewSigner(), StreamKey: "show.secret",
-		OnAttempt: func(a publisher.Attempt) { failed <- a.Err },
+	s, err := pushclient.NewSender(pushclient.SenderConfig{
+		Client: pushclient.NewHTTPClient(), Gateways: []string{server.URL}, Signer: proof.NewSigner(), StreamKey: "show.secret",
+		OnAttempt: func(a pushclient.Attempt) { failed <- a.Err },
 	})
 	require.NoError(t, err)
 	stalled := segment.New(2000, 0)

@@ -1,4 +1,4 @@
-package publisher_test
+package pushclient_test
 
 import (
 	"sync/atomic"
@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ingest/pushclient"
 	"github.com/tombola-live/tombola/internal/protocol/push"
-	"github.com/tombola-live/tombola/internal/publisher"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -50,9 +50,9 @@ func TestARefusedPublisherSendsNoMediaUntilThereIsRoom(t *testing.T) {
 	withFleet(t, 3, func(f *fleet) {
 		f.gateways[0].set(referTo(""))
 		paths := make(chan string, 100)
-		s, err := publisher.NewSender(publisher.SenderConfig{
+		s, err := pushclient.NewSender(pushclient.SenderConfig{
 			Client: f.client, Gateways: f.urls, Signer: f.signer, StreamKey: "show.secret",
-			OnAttempt: func(a publisher.Attempt) { paths <- a.Path },
+			OnAttempt: func(a pushclient.Attempt) { paths <- a.Path },
 		})
 		require.NoError(f.t, err)
 		for range 10 {
@@ -92,9 +92,9 @@ func TestAPublisherThatIsRefusedAfterAFailoverGoesBack(t *testing.T) {
 func TestASlowGatewaysSegmentsAreNotSentAgainToOneThatIsFull(t *testing.T) {
 	withFleet(t, 2, func(f *fleet) {
 		var sentThere atomic.Int64
-		s, err := publisher.NewSender(publisher.SenderConfig{
+		s, err := pushclient.NewSender(pushclient.SenderConfig{
 			Client: f.client, Gateways: f.urls, Signer: f.signer, StreamKey: "show.secret",
-			OnAttempt: func(a publisher.Attempt) {
+			OnAttempt: func(a pushclient.Attempt) {
 				if a.Gateway == f.urls[1] {
 					sentThere.Add(1)
 				}

@@ -1,4 +1,4 @@
-package publisher
+package pushclient
 
 import (
 	"context"
@@ -71,14 +71,14 @@ func (s *Sender) newOutgoing(header proof.Header, stream *segment.Stream, opened
 	return o
 }
 
-// appendRecords adds to buffer the records that take a gateway from the first sent bytes to a snapshot.
+// appendRecords adds to buffer the records that take a gateway from so many bytes to a snapshot.
 // A gateway that already has the header's jobs knows them by it, so a streamed segment keeps its header when it is sent again.
-func (o *outgoing) appendRecords(ctx context.Context, buffer []byte, g *gateway, sent int, now *segment.Snapshot, hasher *proof.Hasher) []byte {
-	if sent == 0 && o.streamed {
+func (o *outgoing) appendRecords(ctx context.Context, buffer []byte, g *gateway, from int, now *segment.Snapshot, hasher *proof.Hasher) []byte {
+	if from == 0 && o.streamed {
 		buffer = push.AppendRecord(buffer, &o.header, nil)
 	}
 	if now.Trailer == nil {
-		return push.AppendRecord(buffer, &push.Chunk{Frames: now.Frames, Ms: now.Ms, Mark: o.signMark(now.Prefix, hasher)}, now.Data[sent:])
+		return push.AppendRecord(buffer, &push.Chunk{Frames: now.Frames, Ms: now.Ms, Mark: o.signMark(now.Prefix, hasher)}, now.Data[from:])
 	}
 	ok, sole := o.takeTrailer(ctx)
 	if !ok {
@@ -95,8 +95,8 @@ func (o *outgoing) appendRecords(ctx context.Context, buffer []byte, g *gateway,
 	})
 	age := max(0, time.Since(now.Trailer.Ingested)) + time.Millisecond - 1
 	trailer := push.Trailer{Source: o.source, AgeMs: uint32(age.Milliseconds()), Sole: sole}
-	trailer.Ingested, _ = o.reading(g, now.Trailer.Ingested)
-	return push.AppendRecord(buffer, &trailer, now.Data[sent:])
+	trailer.Ingested, _ = g.reading(now.Trailer.Ingested)
+	return push.AppendRecord(buffer, &trailer, now.Data[from:])
 }
 
 // signMark returns the signature of a prefix's mark, or nil if the segment has no parts or its gateway signs for it.

@@ -1,4 +1,4 @@
-package publisher
+package pushclient
 
 import (
 	"bytes"
@@ -20,6 +20,8 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
+// This file makes one HTTP request to one gateway.
+
 // An answer to a question may be a whole playlist.
 const maxReplyBytes, maxAnswerBytes = 4096, 16 << 20
 
@@ -32,6 +34,16 @@ type request struct {
 	authorization []string
 	// question says that the reply's body is wanted as it is.
 	question bool
+	// backlog is the value of push.HeaderBacklog, or 0.
+	backlog int
+}
+
+// noteOpened tells a segment's sender, once, that a gateway has its position.
+func (r *request) noteOpened() {
+	if o := r.segment; o != nil && o.opened != nil {
+		o.opened()
+		o.opened = nil
+	}
 }
 
 type reply struct {
@@ -40,6 +52,7 @@ type reply struct {
 	elsewhere string
 	broadcast push.Broadcast
 	answer    []byte
+	backlog   int
 }
 
 func (r reply) result() ingest.Result {
@@ -61,18 +74,20 @@ const (
 	connected signKind = iota
 	heartbeat
 	opened
+	// noticeOver is not the gateway's. It ends the wait for a dismissed attempt.
+	noticeOver
 	ended
 )
 
-// attempt makes one request to one gateway, and reports each sign but its end.
-func (s *Sender) attempt(ctx context.Context, g *gateway, r *request, report func(sign)) (reply, error) {
-	sent := time.Now()
+// ask makes one request to one gateway, and reports each sign but its end.
+func (s *Sender) ask(ctx context.Context, g *gateway, r *request, report func(sign)) (reply, error) {
+	began := time.Now()
 	got, err := s.timedExchange(ctx, g, r, report)
 	if err != nil && ctx.Err() != nil {
 		err = ctx.Err()
 	}
 	if s.cfg.OnAttempt != nil {
-		a := r.attemptAt(g, sent, err)
+		a := r.attemptAt(g, began, err)
 		a.Outcome = got.outcome
 		s.cfg.OnAttempt(a)
 	}
@@ -80,8 +95,8 @@ func (s *Sender) attempt(ctx context.Context, g *gateway, r *request, report fun
 }
 
 // attemptAt describes a stretch of the request at one gateway, which ends now.
-func (r *request) attemptAt(g *gateway, sent time.Time, err error) Attempt {
-	a := Attempt{Gateway: g.base, Path: r.path, Sent: sent, Ended: time.Now(), Err: err}
+func (r *request) attemptAt(g *gateway, began time.Time, err error) Attempt {
+	a := Attempt{Gateway: g.Base, Path: r.path, Sent: began, Ended: time.Now(), Err: err}
 	if r.segment != nil {
 		a.Position = r.segment.name.Position
 	}
@@ -94,32 +109,17 @@ func (s *Sender) timedExchange(ctx context.Context, g *gateway, r *request, repo
 		return s.exchange(ctx, g, r, report)
 	}
 	now := time.Now()
-	if _, ok := s.reading(g, now); !ok {
+	if _, ok := g.reading(now); !ok {
 		if _, err := s.exchange(ctx, g, &request{path: push.PathClock}, report); err != nil {
 			return reply{}, err
 		}
 	}
-	before, _ := s.reading(g, now)
+	before, _ := g.reading(now)
 	got, err := s.exchange(ctx, g, r, report)
-	if after, _ := s.reading(g, now); err != nil && after.Run != before.Run {
+	if after, _ := g.reading(now); err != nil && after.Run != before.Run {
 		return s.exchange(ctx, g, r, report) // The gateway had restarted.
 	}
 	return got, err
-}
-
-func (s *Sender) reading(g *gateway, at time.Time) (push.Reading, bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return g.clock.At(at)
-}
-
-func (s *Sender) observeClock(g *gateway, header http.Header) {
-	if reading, ok := push.ParseReading(header.Get(push.HeaderClock)); ok {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		g.clock.Observe(reading, time.Now())
-		g.grace = milliseconds(header.Get(push.HeaderGrace))
-	}
 }
 
 // milliseconds reads a header that may be missing.
@@ -143,7 +143,7 @@ func (s *Sender) exchange(ctx context.Context, g *gateway, r *request, report fu
 		},
 		Got1xxResponse: func(_ int, header textproto.MIMEHeader) error {
 			received, _ := strconv.Atoi(header.Get(push.HeaderReceived))
-			switch s.observeClock(g, http.Header(header)); header.Get(push.HeaderProgress) {
+			switch g.observe(http.Header(header)); header.Get(push.HeaderProgress) {
 			case push.Answered:
 				endBody()
 				report(sign{kind: heartbeat})
@@ -166,7 +166,7 @@ func (s *Sender) exchange(ctx context.Context, g *gateway, r *request, report fu
 		return reply{}, fmt.Errorf("%w: %w", ingest.ErrUnavailable, err)
 	}
 	defer resp.Body.Close()
-	s.observeClock(g, resp.Header)
+	g.observe(resp.Header)
 	got, err := readReply(g, r, resp)
 	if err == nil && (r.segment != nil || r.path == push.PathStart) {
 		s.lowLatency.Store(resp.Header.Get(push.HeaderLowLatency) != "")
@@ -184,13 +184,16 @@ func (s *Sender) newRequest(ctx, sending context.Context, g *gateway, r *request
 			whole = o.appendRecords(sending, make([]byte, 0, 512+len(now.Data)), g, 0, &now, new(proof.Hasher))
 		}
 	}
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, g.base+r.path, bytes.NewReader(whole))
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, g.Base+r.path, bytes.NewReader(whole))
 	if err != nil {
 		return nil, err
 	}
 	req.Header["Authorization"] = r.authorization
 	// These two keys are never sent. The first lets net/http repeat a request that met a closed idle connection.
 	req.Header["Idempotency-Key"], req.Header["User-Agent"] = nil, nil
+	if r.backlog > 0 {
+		req.Header.Set(push.HeaderBacklog, strconv.Itoa(r.backlog))
+	}
 	if o != nil {
 		if overdue := s.unanswered.Overdue(&o.name); overdue > 0 {
 			req.Header[push.HeaderOverdue] = []string{strconv.FormatUint(uint64(overdue), 10)}
@@ -200,7 +203,7 @@ func (s *Sender) newRequest(ctx, sending context.Context, g *gateway, r *request
 		req.GetBody = func() (io.ReadCloser, error) { return &body{outgoing: o, gateway: g, ctx: sending, conn: conn}, nil }
 		req.Body, _ = req.GetBody()
 		req.ContentLength = -1
-		if now, ok := s.reading(g, time.Now()); ok {
+		if now, ok := g.reading(time.Now()); ok {
 			req.Header[push.HeaderClock] = []string{now.String()}
 		}
 	}
@@ -209,7 +212,9 @@ func (s *Sender) newRequest(ctx, sending context.Context, g *gateway, r *request
 
 func readReply(g *gateway, r *request, resp *http.Response) (got reply, err error) {
 	got.outcome, got.cause = push.Outcome(resp.Header.Get(push.HeaderOutcome)), resp.Header.Get(push.HeaderCause)
-	got.elsewhere = resp.Header.Get(push.HeaderElsewhere)
+	if got.elsewhere = resp.Header.Get(push.HeaderElsewhere); r.backlog > 0 {
+		got.backlog, _ = strconv.Atoi(resp.Header.Get(push.HeaderBacklog)) // An older gateway has no such room.
+	}
 	switch {
 	case r.path == push.PathSegment && got.outcome != "", (r.path == push.PathEnd || r.path == push.PathClock || r.path == push.PathRoom) && resp.StatusCode == http.StatusNoContent:
 		return got, nil
@@ -226,5 +231,5 @@ func readReply(g *gateway, r *request, resp *http.Response) (got reply, err erro
 		text, _ := io.ReadAll(io.LimitReader(resp.Body, maxReplyBytes))
 		return reply{}, ingest.ReferralFrom(resp.Header, ingest.RefusalFrom(resp.Header.Get(push.HeaderRefusal), strings.TrimSpace(string(text))))
 	}
-	return reply{}, fmt.Errorf("%w: %s answered %q, but not as a gateway does", ingest.ErrUnavailable, g.base, resp.Status)
+	return reply{}, fmt.Errorf("%w: %s answered %q, but not as a gateway does", ingest.ErrUnavailable, g.Base, resp.Status)
 }

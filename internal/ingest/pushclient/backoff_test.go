@@ -1,4 +1,4 @@
-package publisher_test
+package pushclient_test
 
 import (
 	"context"

@@ -1,30 +1,24 @@
-// Package publisher is the agent beside a broadcaster's encoder. It cuts the stream, signs
-// each segment with the broadcaster's key, and pushes it to whichever gateway works.
-package publisher
+// Package pushclient sends one channel's segments to whichever gateway works, by the protocol of package push.
+// A publisher and an ingest process both use it. It alone repeats a stream's segment that a gateway has failed.
+package pushclient
 
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"math"
 	"net/http"
 	"net/url"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/ingest"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
-	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/protocol/push"
 	"github.com/tombola-live/tombola/proof"
-	"github.com/tombola-live/tombola/proof/canon"
 )
 
 // SenderConfig describes one channel's way into the network.
@@ -57,10 +51,15 @@ type Attempt struct {
 // A Sender pushes one channel's segments. It is safe for concurrent use, so segments may overlap.
 // Its errors are those of an ingest.Pipeline; after ingest.ErrUnavailable the outcome is unknown.
 type Sender struct {
-	cfg      SenderConfig
-	channel  string
-	bearer   []string
-	gateways []gateway
+	cfg     SenderConfig
+	channel string
+	bearer  []string
+
+	route    *route
+	patience patience
+	uplink   uplink
+	// overload is set while the network has no room for the channel.
+	overload atomic.Pointer[overload]
 
 	unanswered *ingest.Unanswered
 	// lastBytes is the size of the last segment.
@@ -68,27 +67,6 @@ type Sender struct {
 	lowLatency atomic.Bool
 	// sending counts the segments in flight.
 	sending atomic.Int32
-	// overload is set while the network has no room for the channel.
-	overload atomic.Pointer[overload]
-
-	mu      sync.Mutex
-	current int
-	home    home
-	// repeated is when a gateway that had refused was last tried again, and taken when one last took a request.
-	repeated, taken time.Time
-	uplink          uplink
-	// quiet is the silence that is put up with, where that is more than push.Quiet.
-	quiet time.Duration
-}
-
-type gateway struct {
-	// publicURL is how other gateways refer to it.
-	base, publicURL string
-	clock           push.RemoteClock // guarded by Sender.mu
-	// grace, which is too, is what it last asked to have added to every silence.
-	grace time.Duration
-	// fullUntil, likewise, is when its last refusal for want of room is forgotten.
-	fullUntil time.Time
 }
 
 // NewSender checks cfg. It makes no request.
@@ -100,51 +78,36 @@ func NewSender(cfg SenderConfig) (*Sender, error) {
 	if len(cfg.Gateways) == 0 {
 		return nil, errors.New("no gateway to publish to: give at least one URL")
 	}
+	var targets []Target
 	for _, base := range cfg.Gateways {
 		if u, err := url.Parse(base); err != nil || u.Host == "" || (u.Scheme != "http" && u.Scheme != "https") {
 			return nil, fmt.Errorf("gateway %q is not a URL such as https://gateway.example.com", base)
 		}
 		base = strings.TrimSuffix(base, "/")
-		s.gateways = append(s.gateways, gateway{base: base, publicURL: base})
+		targets = append(targets, Target{Base: base, PublicURL: base})
 	}
 	// Each channel ranks the rest in its own way, so that a failed gateway's channels scatter.
-	slices.SortFunc(s.gateways[1:], func(a, b gateway) int {
-		x, y := proof.Sum([]byte(s.channel+" "+a.base)), proof.Sum([]byte(s.channel+" "+b.base))
+	slices.SortFunc(targets[1:], func(a, b Target) int {
+		x, y := proof.Sum([]byte(s.channel+" "+a.Base)), proof.Sum([]byte(s.channel+" "+b.Base))
 		return bytes.Compare(x[:], y[:])
 	})
+	s.route = newRoute(targets)
 	return s, nil
 }
 
-// Start begins a broadcast, which fences the channel's last one. It has no preview, so its first segment may yet be refused.
-func (s *Sender) Start(ctx context.Context) (playview.Broadcast, error) {
-	var start ingest.Start
-	rand.Read(start.Nonce[:])
-	return s.start(ctx, start)
+// NewForwarder returns a sender whose segments the gateways sign. It tries them in order, from the one at which
+// the channel's last sender was, if it has had one. There must be at least one.
+func NewForwarder(client *http.Client, channel string, targets []Target, last *Sender, onAttempt func(Attempt)) *Sender {
+	s := &Sender{cfg: SenderConfig{Client: client, OnAttempt: onAttempt}, channel: channel, route: newRoute(targets), unanswered: new(ingest.Unanswered)}
+	if last != nil {
+		s.unanswered = last.unanswered
+		s.MoveTo(last.Current())
+	}
+	return s
 }
 
-func (s *Sender) start(ctx context.Context, start ingest.Start) (playview.Broadcast, error) {
-	order := push.StartOrder{Channel: s.channel, Nonce: start.Nonce}
-	s.cfg.Signer.Sign(s.cfg.Network, &order)
-	asked := push.Start{Nonce: order.Nonce[:], Signature: order.Signature[:], Follows: start.Follows, NoKeyframe: errors.Is(start.Flaw, ingest.ErrNoKeyframe), Gone: start.Gone}
-	asked.Reason, asked.Replaces, asked.Backup, asked.Ends = uint8(start.Switch.Reason), start.Switch.Replaces, start.Switch.Backup, start.ControlEnds
-	if !start.Came.At.IsZero() {
-		asked.AgeMs = uint32(min(time.Since(start.Came.At).Milliseconds(), math.MaxUint32))
-	}
-	var media []byte
-	// A failover spares nobody by a preview, and its segment has no time to cross the uplink twice.
-	if c := start.First; c != nil && start.Switch.Reason != playlist.Failover {
-		media, asked.Preview = c.Data, &push.Preview{Header: canon.Marshal(c.Header), Bytes: uint32(len(c.Data))}
-		if c.Last {
-			asked.Preview.Frames, asked.Preview.Ms = c.Frames, c.Ms
-		}
-	}
-	body, _ := json.Marshal(asked)
-	got, err := s.call(ctx, &request{path: push.PathStart, body: append(body, media...), authorization: s.bearer})
-	if err != nil {
-		return playview.Broadcast{}, err
-	}
-	return playview.Broadcast{Number: got.broadcast.Number, Next: got.broadcast.Next}, nil
-}
+// Channel returns the name of its channel.
+func (s *Sender) Channel() string { return s.channel }
 
 // Sign fills in the channel, hash and signature of src.
 func (s *Sender) Sign(src *proof.Source, data []byte) {
@@ -157,6 +120,24 @@ func (s *Sender) Sign(src *proof.Source, data []byte) {
 func (s *Sender) Stream(ctx context.Context, header proof.Header, stream *segment.Stream, opened func()) (push.Outcome, error) {
 	got, err := s.stream(ctx, header, stream, opened, s.bearer)
 	return got.outcome, err
+}
+
+// Submit is Stream for a broadcast's segment.
+func (s *Sender) Submit(ctx context.Context, seg ingest.Segment) (ingest.Result, error) {
+	return s.submit(ctx, seg, s.bearer)
+}
+
+// Forward is Submit for a forwarder. authorization is the value of that header.
+func (s *Sender) Forward(ctx context.Context, seg ingest.Segment, authorization string) (ingest.Result, error) {
+	return s.submit(ctx, seg, []string{authorization})
+}
+
+func (s *Sender) submit(ctx context.Context, seg ingest.Segment, authorization []string) (ingest.Result, error) {
+	if seg.Overdue > 0 { // Its broadcast may have skipped positions, which were never sent.
+		s.unanswered.Sent(&proof.Source{Broadcast: seg.Header.Broadcast, Position: seg.Overdue - 1}, time.Now().Add(-deadlines.Gap))
+	}
+	got, err := s.stream(ctx, seg.Header, seg.Stream, seg.Opened, authorization)
+	return got.result(), err
 }
 
 func (s *Sender) stream(ctx context.Context, header proof.Header, stream *segment.Stream, opened func(), authorization []string) (reply, error) {
@@ -176,15 +157,6 @@ func (s *Sender) stream(ctx context.Context, header proof.Header, stream *segmen
 // An abandoned request may go on reading data for a moment: do not reuse it.
 func (s *Sender) Send(ctx context.Context, src *proof.Source, data []byte, ingested time.Time) (push.Outcome, error) {
 	return s.Stream(ctx, src.Header(), segment.Whole(data, segment.Trailer{Source: *src, Ingested: ingested}), nil)
-}
-
-// End closes the playlist after the positions before next.
-func (s *Sender) End(ctx context.Context, broadcast uint64, next proof.Position) error {
-	order := push.EndOrder{Channel: s.channel, Broadcast: push.Broadcast{Number: broadcast, Next: next}}
-	s.cfg.Signer.Sign(s.cfg.Network, &order)
-	body, _ := json.Marshal(push.End{Broadcast: order.Broadcast, Signature: order.Signature[:]})
-	_, err := s.call(ctx, &request{path: push.PathEnd, body: body, authorization: s.bearer})
-	return err
 }
 
 // LowLatency reports whether a gateway last said that the channel has that setting. Its streams should then have it too.

@@ -1,4 +1,4 @@
-package publisher_test
+package pushclient_test
 
 import (
 	"net/http"
@@ -9,9 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ingest/pushclient"
 	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/protocol/push"
-	"github.com/tombola-live/tombola/internal/publisher"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -23,7 +23,7 @@ func TestAForwarderPassesOnWhichPositionsItsBroadcastHasSkipped(t *testing.T) {
 		w.WriteHeader(http.StatusNoContent)
 	}))
 	defer gateway.Close()
-	sender := publisher.NewForwarder(gateway.Client(), "news", []publisher.Target{{Base: gateway.URL}}, nil, nil)
+	sender := pushclient.NewForwarder(gateway.Client(), "news", []pushclient.Target{{Base: gateway.URL}}, nil, nil)
 	stream := segment.Whole([]byte("media"), segment.Trailer{Ingested: time.Now()})
 	result, err := sender.Forward(t.Context(), ingest.Segment{Header: proof.Header{Broadcast: 2, Position: 34}, Stream: stream, Overdue: 34}, "")
 	require.NoError(t, err)

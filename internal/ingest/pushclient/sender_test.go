@@ -1,4 +1,4 @@
-package publisher_test
+package pushclient_test
 
 import (
 	"bytes"
@@ -20,9 +20,9 @@ import (
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ingest/httppush"
 	"github.com/tombola-live/tombola/internal/ingest/ingesttest"
+	"github.com/tombola-live/tombola/internal/ingest/pushclient"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/protocol/push"
-	"github.com/tombola-live/tombola/internal/publisher"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -214,7 +214,7 @@ type fleet struct {
 // withFleet runs a test on a fake clock.
 func withFleet(t *testing.T, size int, test func(*fleet)) {
 	synctest.Test(t, func(t *testing.T) {
-		f := &fleet{t: t, client: publisher.NewHTTPClient(), signer: proof.NewSigner()}
+		f := &fleet{t: t, client: pushclient.NewHTTPClient(), signer: proof.NewSigner()}
 		byAddress := map[string]*gateway{}
 		for i := range size {
 			g := &gateway{conns: make(chan net.Conn), closed: make(chan struct{})}
@@ -227,7 +227,7 @@ func withFleet(t *testing.T, size int, test func(*fleet)) {
 		}
 		transport := f.client.Transport.(*http.Transport)
 		transport.Proxy = nil
-		transport.DialContext = publisher.Watched(func(_ context.Context, _, address string) (net.Conn, error) {
+		transport.DialContext = pushclient.Watched(func(_ context.Context, _, address string) (net.Conn, error) {
 			if byAddress[address].get().dead {
 				return nil, errors.New("connection refused")
 			}
@@ -241,13 +241,13 @@ func withFleet(t *testing.T, size int, test func(*fleet)) {
 	})
 }
 
-func (f *fleet) sender(streamKey string) *publisher.Sender {
-	s, err := publisher.NewSender(publisher.SenderConfig{Client: f.client, Gateways: f.urls, Signer: f.signer, StreamKey: streamKey})
+func (f *fleet) sender(streamKey string) *pushclient.Sender {
+	s, err := pushclient.NewSender(pushclient.SenderConfig{Client: f.client, Gateways: f.urls, Signer: f.signer, StreamKey: streamKey})
 	require.NoError(f.t, err)
 	return s
 }
 
-func (f *fleet) send(s *publisher.Sender, size int) (push.Outcome, time.Duration, error) {
+func (f *fleet) send(s *pushclient.Sender, size int) (push.Outcome, time.Duration, error) {
 	src, data, began := &proof.Source{DurationMs: 2000}, make([]byte, size), time.Now()
 	s.Sign(src, data)
 	outcome, err := s.Send(f.t.Context(), src, data, began)
@@ -255,7 +255,7 @@ func (f *fleet) send(s *publisher.Sender, size int) (push.Outcome, time.Duration
 }
 
 // listed sends a segment that must be listed, and returns how long that took.
-func (f *fleet) listed(s *publisher.Sender, size int) time.Duration {
+func (f *fleet) listed(s *pushclient.Sender, size int) time.Duration {
 	f.t.Helper()
 	outcome, took, err := f.send(s, size)
 	require.NoError(f.t, err)
@@ -353,9 +353,9 @@ func TestASegmentAgesInThePausedGatewaysSocket(t *testing.T) {
 func TestASlowNetworkIsNotFloodedWithResends(t *testing.T) {
 	withFleet(t, 8, func(f *fleet) {
 		var attempts atomic.Int64
-		s, err := publisher.NewSender(publisher.SenderConfig{
+		s, err := pushclient.NewSender(pushclient.SenderConfig{
 			Client: f.client, Gateways: f.urls, Signer: f.signer, StreamKey: "show.secret",
-			OnAttempt: func(publisher.Attempt) { attempts.Add(1) },
+			OnAttempt: func(pushclient.Attempt) { attempts.Add(1) },
 		})
 		require.NoError(f.t, err)
 		for range 10 {
@@ -454,12 +454,12 @@ func TestARepeatedStartKeepsItsNonce(t *testing.T) {
 }
 
 func TestABadConfigurationIsNamed(t *testing.T) {
-	for want, cfg := range map[string]publisher.SenderConfig{
+	for want, cfg := range map[string]pushclient.SenderConfig{
 		"CHANNEL.SECRET": {StreamKey: "show"},
 		"no gateway":     {StreamKey: "show.secret"},
 		"is not a URL":   {StreamKey: "show.secret", Gateways: []string{"gateway.test:8935"}},
 	} {
-		_, err := publisher.NewSender(cfg)
+		_, err := pushclient.NewSender(cfg)
 		assert.ErrorContains(t, err, want)
 	}
 }

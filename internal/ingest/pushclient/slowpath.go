@@ -1,8 +1,9 @@
-package publisher
+package pushclient
 
 import (
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/deadlines"
@@ -23,8 +24,9 @@ const (
 
 var errNoTrial = fmt.Errorf("%w: the way to it is slow too", ingest.ErrUnavailable)
 
-// An uplink is what all of a sender's segments have shown of the way out.
+// An uplink is what all of a sender's segments have shown of the way out. It is safe for concurrent use.
 type uplink struct {
+	mu sync.Mutex
 	// behind is when a gateway last lacked bytes of a segment that had ended well before. No other path is tried before nextTrial.
 	behind, nextTrial time.Time
 	// fastest is the best rate that a segment has had lately. Connections do not share a full link evenly.
@@ -56,54 +58,63 @@ func (w *pathWatch) measure(received, total int) bool {
 }
 
 // watchPath takes the count of bytes in a gateway's sign, which is 0 once it has them all.
-func (r *race) watchPath(ctx context.Context, i, received int) {
-	l := &r.lanes[i]
-	if r.request.segment == nil || r.arriving != nil || l.dropped {
+func (r *race) watchPath(ctx context.Context, a *attempt, received int) {
+	if r.request.segment == nil || r.arriving != nil || !a.isWanted() {
 		return
 	} else if received == 0 {
-		l.path.arrival = time.Time{}
+		a.path.arrival = time.Time{}
 		return
 	}
-	whole := r.request.segment.stream.Snapshot()
-	measured := l.path.measure(received, len(whole.Data))
-	fastest := r.noteArrival(&l.path)
-	for k := range r.lanes {
-		switch other := &r.lanes[k]; {
-		case k == i || other.cancel == nil || other.dropped:
-		case r.left == i+1 && r.slow == 0 && (!other.spoke || other.path.received > 0): // Its silence was only this queue.
-			r.keep(i, other)
-		case !measured || other.path.arrival.IsZero() || time.Since(other.path.since) > 2*rateWindow:
-		case other.path.arrival.Before(l.path.arrival):
-			r.keep(k, l)
-			return
-		default:
-			r.keep(i, other)
-		}
-	}
-	if !measured {
+	s, whole := r.sender, r.request.segment.stream.Snapshot()
+	measured := a.path.measure(received, len(whole.Data))
+	fastest := s.uplink.observe(&a.path, r.age())
+	if r.dropSlower(a, measured); !measured || !a.isWanted() {
 		return
 	}
 	// A path that carries more than the stream is catching up after a dip.
-	losing := fastest*float64(r.sending.Load())*float64(whole.Trailer.Source.DurationMs)/1000 < float64(len(whole.Data))
-	if losing && r.running == 1 && len(r.lanes) > 1 && r.age() < deadlines.Gap && l.path.arrival.Sub(r.since) > deadlines.Late && r.beginTrial() {
-		r.slow = i + 1
+	losing := fastest*float64(s.sending.Load())*float64(whole.Trailer.Source.DurationMs)/1000 < float64(len(whole.Data))
+	if losing && r.running() == 1 && len(r.lanes) > 1 && r.inTime() && a.path.arrival.Sub(r.since) > deadlines.Late && s.uplink.beginTrial() {
+		r.slow = a.gateway
 		r.launchNext(ctx)
 	}
 }
 
-// keep drops another lane for this one.
-func (r *race) keep(i int, other *lane) {
-	r.latest, other.dropped = i, true
-	other.cancel()
-	r.settle(i)
+// dropSlower compares an attempt that still lacks bytes with each other one. measured says that its path has a new estimate.
+func (r *race) dropSlower(a *attempt, measured bool) {
+	for _, l := range r.lanes {
+		switch other := l.attempt; {
+		case other == nil || other == a || !other.isWanted():
+		case r.suspicion.gateway == a.gateway && r.slow == none && other != r.holder && (other.state == sent || other.path.received > 0):
+			r.keep(a, other) // Its silence was only this queue.
+		case !measured || other.path.arrival.IsZero() || time.Since(other.path.since) > 2*rateWindow:
+		case other.path.arrival.Before(a.path.arrival):
+			r.keep(other, a)
+			return
+		default:
+			r.keep(a, other)
+		}
+	}
 }
 
-// noteArrival returns the best recent rate.
-func (r *race) noteArrival(w *pathWatch) (perSecond float64) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	u := &r.uplink
-	if r.age() > push.TrailerQuiet {
+// keep drops another attempt for this one.
+func (r *race) keep(a, other *attempt) {
+	other.cancel()
+	r.latest = a.gateway
+	r.sender.route.settle(a.gateway)
+}
+
+// endTrial takes the gateway that has answered. If the copy has won, the next segment on that path may have one too.
+func (r *race) endTrial(winner int) {
+	if r.slow != none && r.slow != winner {
+		r.sender.uplink.forget()
+	}
+}
+
+// observe takes the path of a segment of that age, and returns the best recent rate.
+func (u *uplink) observe(w *pathWatch, age time.Duration) (perSecond float64) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if age > push.TrailerQuiet {
 		u.behind = time.Now()
 	}
 	if w.perSecond > u.fastest.perSecond || time.Since(u.fastest.since) > 2*rateWindow {
@@ -112,20 +123,33 @@ func (r *race) noteArrival(w *pathWatch) (perSecond float64) {
 	return u.fastest.perSecond
 }
 
-func (s *Sender) beginTrial() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if time.Now().Before(s.uplink.nextTrial) {
+func (u *uplink) beginTrial() bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if time.Now().Before(u.nextTrial) {
 		return false
 	}
-	s.uplink.nextTrial = time.Now().Add(trialEvery)
+	u.nextTrial = time.Now().Add(trialEvery)
 	return true
 }
 
-func (s *Sender) putOffTrial() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.uplink.nextTrial = time.Now().Add(rateWindow)
+func (u *uplink) putOffTrial() {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.nextTrial = time.Now().Add(rateWindow)
+}
+
+func (u *uplink) forget() {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.behind, u.nextTrial, u.fastest = time.Time{}, time.Time{}, pathWatch{}
+}
+
+// isQueued reports whether a request may be silent only because it waits behind this sender's earlier bytes. So do the ACKs that a gateway's signs need.
+func (u *uplink) isQueued() bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return time.Since(u.behind) < maxQuiet
 }
 
 // uplinkIsFree times a small request, after one that makes the connection. A gateway that refuses is left for the copy to find.
@@ -139,20 +163,4 @@ func (s *Sender) uplinkIsFree(ctx context.Context, g *gateway) bool {
 		}
 	}
 	return true
-}
-
-// endTrial takes the gateway that has answered. If the copy has won, the next segment on that path may have one too.
-func (r *race) endTrial(winner int) {
-	if r.slow != 0 && r.slow != winner+1 {
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		r.uplink = uplink{}
-	}
-}
-
-// queued reports whether a request may be silent only because it waits behind this sender's earlier bytes. So do the ACKs that a gateway's signs need.
-func (s *Sender) queued() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return time.Since(s.uplink.behind) < maxQuiet
 }
