@@ -70,6 +70,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 
 ### Ingest
 
+- [The broadcast in parts, and one sender that retries](decisions/ingest/broadcast-in-parts.md)
 - [When a broadcast begins](decisions/ingest/first-frame.md) *(replaced in part)*
 - [A process that holds the encoders](decisions/ingest/ingest-process.md)
 - [Tracks are ordered by their timestamps before they are cut](decisions/ingest/interleaving.md)
@@ -79,6 +80,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [An ingest process passes its TCP sockets on, and pins its SRT callers](decisions/ingest/port-hand-over.md)
 - [Streams that ffmpeg plays and Tombola did not](decisions/ingest/quirks.md)
 - [Timestamp repair moves time, and drops no frame](decisions/ingest/repair-moves-time.md)
+- [A backlog leaves together if the gateway has room for it](decisions/ingest/room-for-a-backlog.md)
 - [Reading RTMP near its floor](decisions/ingest/rtmp-reads.md)
 - [Where to cut](decisions/ingest/segmenter.md)
 - [What an SRT handshake proves](decisions/ingest/srt-handshakes.md)
@@ -396,7 +398,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A switch from a sender with more latency lost frames](bugs/ingest/failover-from-srt-loses-frames.md)
 - [A failover in an outage left the backup's segments with no gaps](bugs/ingest/failover-in-an-outage-makes-no-gaps.md)
 - [A finish beside a standby that could not start was announced as lost](bugs/ingest/finish-beside-a-stuck-standby-is-lost.md)
-- [A clean finish in a long outage is announced as lost](bugs/ingest/finish-in-a-long-outage.md)
+- [A clean finish in a long outage was announced as lost](bugs/ingest/finish-in-a-long-outage.md)
 - [A frozen relay's last burst was never listed](bugs/ingest/frozen-relay-loses-its-last-burst.md)
 - [A gateway that lost its workers made gaps before its channels moved](bugs/ingest/gaps-at-a-gateway-without-workers.md)
 - [A gateway that is lost together with the ledger costs the others their encoders and viewers](bugs/ingest/gateway-lost-with-the-ledger-drops-encoders.md)
@@ -436,6 +438,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A rolling restart lost the frames of an encoder that had just moved](bugs/ingest/rolling-restart-loses-moved-encoder.md)
 - [A starved gateway listed segments 18 s late](bugs/ingest/segments-dated-by-their-reading.md)
 - [A segment that only a frozen gateway has gets no gap in time](bugs/ingest/segments-that-nobody-can-report.md)
+- [After a stall of 300 ms, a sender cancelled the gateway that had taken over](bugs/ingest/sender-cancels-the-gateway-that-took-over.md)
 - [Who may take a channel](bugs/ingest/senders.md)
 - [A silent encoder came back on air by itself](bugs/ingest/silent-encoder-resumes.md)
 - [A standby's segments were listed 8.5 s after ingest](bugs/ingest/spares-listed-late.md)

@@ -13,6 +13,8 @@ Uploads had been [cured of this](../uploads/upload-behind-a-late-one.md), and st
 
 ## Longer stalls: a fix that was taken out
 
+Replaced by [room for a backlog](../../decisions/ingest/room-for-a-backlog.md).
+
 The rest of a longer backlog still goes one at a time, each with 6 s from its turn. [We built a fix](stream-stays-behind-after-a-stall.patch): what only catches up goes three at a time, which is as many as before, and its wait counts.
 
 | In simulation | As it is | With the patch |

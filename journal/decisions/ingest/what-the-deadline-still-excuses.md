@@ -1,5 +1,7 @@
 # What the manual and the audit still excuse about the 6 s, and why
 
+Its part on long backlogs is replaced by [room for a backlog](room-for-a-backlog.md).
+
 ## The problem
 
 The brief has no exceptions to "a gap at 6 s". The manual had a dozen, and the audit five allowances. Each was either mended, or needs a reason.
