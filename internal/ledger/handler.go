@@ -97,6 +97,7 @@ var callers = map[string][]proof.Role{
 	api.RecorderServiceListRecordersProcedure:    {proof.RoleGateway, proof.RoleAdmin},
 	api.LibraryServiceGetRetentionProcedure:      {proof.RoleRecorder},
 	api.LibraryServiceAnnounceRecordingProcedure: {proof.RoleRecorder},
+	api.LibraryServiceCommitTakedownsProcedure:   {proof.RoleRecorder},
 	api.LibraryServiceConfirmWithdrawalProcedure: {proof.RoleRecorder},
 
 	api.DocketServiceFileDisputeProcedure:   {proof.RoleReferee, proof.RoleGateway},

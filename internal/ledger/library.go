@@ -3,6 +3,7 @@ package ledger
 import (
 	"context"
 
+	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
@@ -26,4 +27,8 @@ func (s *service) AnnounceRecording(ctx context.Context, r *pb.AnnounceRecording
 		report = outbox.Report{Turn: outbox.RecordingGapped, Times: r.FirstLost, Lost: r.Lost}
 	}
 	return &pb.AnnounceRecordingResponse{}, s.playlists.Report(ctx, r.Id, report)
+}
+
+func (s *service) CommitTakedowns(ctx context.Context, r *pb.CommitTakedownsRequest) (*pb.CommitTakedownsResponse, error) {
+	return change[*pb.CommitTakedownsResponse](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_CommitTakedowns{CommitTakedowns: r}})
 }

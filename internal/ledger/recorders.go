@@ -19,18 +19,22 @@ func (s *service) Follow(ctx context.Context, r *pb.FollowRequest) (*pb.FollowRe
 		return nil, err
 	}
 	recorder := peerOf(ctx).Name
-	err := s.roster.Hear(recorder, r, s.machine.RecordingStore())
-	if err == nil {
-		err = s.mayFeed()
+	if err := s.roster.Hear(recorder, r, s.machine.RecordingStore()); err != nil {
+		return nil, err
 	}
-	if err != nil {
+	reply := &pb.FollowResponse{Node: s.name}
+	reply.Present, reply.MayLease = s.roster.Present(recorder)
+	err := s.mayFeed()
+	if err != nil && !r.WantsFeed {
+		return reply, nil // Its view still counts toward leases. With no clock, it is not asked for the feed.
+	} else if err != nil {
 		return nil, err
 	}
 	s.noteStore(ctx, r.Recorder)
-	reply := &pb.FollowResponse{Leading: s.node.Status(moneyGroup).Leading, Clock: uint64(s.playlists.MeanClock()), Silent: roster.Silent(s.roster.Recorders())}
-	reply.Node, reply.Members = s.name, s.members().Members
+	reply.Leading, reply.Clock = s.node.Status(moneyGroup).Leading, uint64(s.playlists.MeanClock())
+	reply.Silent, reply.Members = roster.Silent(s.roster.Recorders()), s.members().Members
 	if r.WantsFeed {
-		reply.Feed, err = s.roster.Feed(recorder, s.machine, s.playlists)
+		reply.Feed, err = s.roster.Feed(recorder, r.Takedowns, s.machine, s.playlists)
 	}
 	return reply, err
 }

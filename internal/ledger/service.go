@@ -10,7 +10,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
-	api "github.com/tombola-live/tombola/api/tombola/v1/tombolav1connect"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/archive"
 	"github.com/tombola-live/tombola/internal/ledger/client"
@@ -26,7 +25,6 @@ import (
 
 // A service answers the API. It checks and makes signatures; the machine decides all else.
 type service struct {
-	api.UnimplementedLibraryServiceHandler
 	// dir is the node's folder.
 	dir string
 

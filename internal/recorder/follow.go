@@ -14,11 +14,13 @@ import (
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/roster"
+	"github.com/tombola-live/tombola/internal/ledger/takedowns"
 	"github.com/tombola-live/tombola/internal/process/pace"
 )
 
 const (
-	callLimit = roster.CallLimit
+	callLimit       = roster.CallLimit
+	urgentCallAfter = roster.CallEvery / 5
 	// The feed comes from a node that has answered within answeredWithin, and whose replica is at most lagMs behind the best.
 	answeredWithin = 3 * roster.CallEvery
 	lagMs          = 2000
@@ -79,11 +81,12 @@ func (f *Follower) nodesToCall() []string {
 }
 
 func (f *Follower) follow(ctx context.Context, node string) error {
-	for again := true; again; again = pace.Sleep(ctx, roster.CallEvery) {
-		if !slices.Contains(f.nodesToCall(), node) {
+	var last exchange
+	for again := true; again; again = f.awaitNextCall(ctx, node, last.urgent) {
+		if last.urgent = false; !slices.Contains(f.nodesToCall(), node) {
 			continue
 		}
-		reply, err := f.call(ctx, node)
+		reply, err := f.call(ctx, node, &last)
 		f.mu.Lock()
 		if delete(f.answers, node); err == nil {
 			f.answers[node] = answer{time.Now(), reply.Leading, reply.Clock}
@@ -101,8 +104,31 @@ func (f *Follower) follow(ctx context.Context, node string) error {
 	return nil
 }
 
-func (f *Follower) call(ctx context.Context, node string) (*v1.FollowResponse, error) {
-	request := &v1.FollowRequest{Recorder: f.Recorder.Describe()}
+// An exchange is what the last call to a node has left for the next.
+type exchange struct {
+	present []string
+	// urgent says that a lease or the copy of the takedowns waits for the next call.
+	urgent bool
+}
+
+// awaitNextCall is quick while a lease changes hands, since viewers wait for that.
+func (f *Follower) awaitNextCall(ctx context.Context, node string, urgent bool) bool {
+	for due := time.Now().Add(roster.CallEvery); pace.Sleep(ctx, urgentCallAfter); {
+		if urgent || !time.Now().Before(due) || f.isSource(node) && f.Recorder.feedIsOutdated() {
+			return true
+		}
+	}
+	return false
+}
+
+func (f *Follower) isSource(node string) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.everFed && f.source() == node
+}
+
+func (f *Follower) call(ctx context.Context, node string, last *exchange) (*v1.FollowResponse, error) {
+	request := &v1.FollowRequest{Recorder: f.Recorder.Describe(), LastPresent: last.present, Takedowns: f.Recorder.Store.Takedowns.End()}
 	storeID := f.Store.told()
 	request.Recorder.LinkAddress, request.Recorder.Store, request.Recorder.StoreId = f.LinkAddress, f.Store.Location, storeID
 	f.mu.Lock()
@@ -123,10 +149,15 @@ func (f *Follower) call(ctx context.Context, node string) (*v1.FollowResponse, e
 			return nil, wrongStoreError{err}
 		}
 	}
-	if f.note(reply); err != nil || reply.Feed == nil {
+	if f.note(reply); err != nil {
 		return reply, err
 	}
-	return reply, f.takeFeed(ctx, reply.Feed, asked)
+	changed := f.Recorder.noteView(reply, asked)
+	*last = exchange{reply.Present, changed || len(reply.Present) > 0 && !reply.MayLease || takedowns.HasMore(reply.Feed.GetTakedowns())}
+	if reply.Feed == nil {
+		return reply, nil
+	}
+	return reply, f.takeFeed(ctx, reply, asked)
 }
 
 // takeRefusal fails if no later call can work.
@@ -147,7 +178,11 @@ const noStoreInVersion6 = "no recorder is known to have used this store"
 // A wrongStoreError ends a recorder that is starting.
 type wrongStoreError struct{ error }
 
-func (f *Follower) takeFeed(ctx context.Context, feed *v1.Feed, asked time.Time) error {
+func (f *Follower) takeFeed(ctx context.Context, reply *v1.FollowResponse, asked time.Time) error {
+	feed := reply.Feed
+	if err := f.Recorder.Store.Takedowns.Apply(feed.Takedowns); err != nil { // The store can be read only from the next step on.
+		return err
+	}
 	self := slices.IndexFunc(feed.Recorders, func(r *v1.Recorder) bool { return r.Name == f.Recorder.Identity.Certificate.Name })
 	storeID := feed.Recorders[self].StoreId
 	if err := f.Store.settle(ctx, storeID); err != nil {
@@ -160,7 +195,7 @@ func (f *Follower) takeFeed(ctx context.Context, feed *v1.Feed, asked time.Time)
 	f.everFed = true
 	f.mu.Unlock()
 	f.Fed(feed)
-	return f.Recorder.Apply(feed, asked)
+	return f.Recorder.Apply(reply, asked)
 }
 
 // note takes what a reply, which may be nil, says of recorders.

@@ -105,6 +105,9 @@ func (r *Recorder) Describe() *v1.Recorder {
 			state.BehindMs = max(state.BehindMs, uint64(time.Since(c.queue[0].since).Milliseconds()))
 		}
 	}
+	if tooOld := r.Store.TooOld(); tooOld != nil {
+		state.StoreFailure = tooOld.Error()
+	}
 	state.UnfetchedMs = uint64(min(unfetched, recording.LongestWait).Milliseconds())
 	ownedChannels.Set(float64(state.Channels))
 	behindSeconds.Set(float64(state.BehindMs) / 1000)

@@ -1,7 +1,6 @@
 package recorder
 
 import (
-	"slices"
 	"time"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
@@ -12,31 +11,59 @@ import (
 // A live recording must never get shorter, whichever gateway a viewer asks. So one recorder at a time says how long it is:
 // the channel's owner, once its predecessor has stopped, and once it has all that had been listed by then.
 
-// leaseTime is how long a feed lets an owner answer. It ends before the ledger can give a silent owner's channels to others.
-const leaseTime = roster.AbsentAfter - 2*roster.CallEvery
-
 type lease struct {
-	// held is what the last feed said, and asked is when the recorder asked for that.
-	held  bool
-	asked time.Time
+	// It runs from since, which is zero unless it is granted. asked is when the recorder asked for the channel's last feed.
+	since, asked time.Time
 	// shown follows the last entry that any recorder may have shown to a viewer.
 	shown recording.Cursor
 }
 
-// standInsHaveStopped reports whether a recorder has been present for so long that no other still has a lease on its channels.
-func standInsHaveStopped(recorders []*v1.Recorder, name string) bool {
-	return slices.ContainsFunc(recorders, func(r *v1.Recorder) bool { return r.Name == name && r.PresentMs >= uint64(leaseTime.Milliseconds()) })
-}
-
-// renew takes a feed, by which all before listed has been listed.
-func (l *lease) renew(held bool, asked time.Time, listed recording.Cursor) {
-	if held && !l.isValid() {
-		l.show(listed)
+// renewLease follows a feed that was asked for at that time. Only an owner's or a backup's says what has been listed.
+func (c *channel) renewLease(nodes *majority, asked time.Time) {
+	var since time.Time
+	var settled bool
+	if c.owned || c.backedUp {
+		since, settled = nodes.grants(c.Name, asked)
 	}
-	l.held, l.asked = held, asked
+	if !since.IsZero() {
+		c.owned, c.backedUp = true, false // The feed's node may be outvoted.
+	}
+	switch {
+	case c.lease.isValid():
+	case settled:
+		c.lease.show(c.next)
+	default:
+		since = time.Time{}
+	}
+	c.lease.since, c.lease.asked = since, asked
 }
 
-func (l *lease) isValid() bool { return l.held && time.Since(l.asked) <= leaseTime }
+// noteView takes a node's answer. It ends at once the leases that rested on an earlier one, since the next call tells the node so.
+func (r *Recorder) noteView(reply *v1.FollowResponse, asked time.Time) (changed bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(reply.Present) == 0 || !r.nodes.note(reply.Node, reply.Present, reply.MayLease, asked) {
+		return false
+	}
+	for _, c := range r.channels {
+		if !c.lease.isValid() {
+			continue
+		}
+		if since, _ := r.nodes.grants(c.Name, asked); since.Before(c.lease.since) {
+			c.lease.since = since
+		}
+	}
+	return true
+}
+
+// feedIsOutdated reports whether a view has changed since the last feed was asked for, so that the next may begin leases.
+func (r *Recorder) feedIsOutdated() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return !r.nodes.changed.Before(r.feedAsked)
+}
+
+func (l *lease) isValid() bool { return time.Since(l.since) <= roster.LeaseTime }
 
 func (l *lease) show(until recording.Cursor) {
 	if l.shown.Before(until) {

@@ -2,7 +2,9 @@ package recorder_test
 
 import (
 	"context"
+	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
@@ -11,9 +13,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tombola-live/tombola/internal/ledger/roster"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/recording"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
 // watch keeps asking every recorder where a channel's live recording ends, as gateways that share no memory would, and requires that
@@ -75,7 +77,9 @@ func TestALiveRecordingIsNoShorterAtAnotherGateway(t *testing.T) {
 			n.w.with(func() { standIn.cutOffFromLedger = true })
 			n.start()
 		},
-		"more recorders arrive": func(n *node) { n.w.addRecorder("x"); n.w.addRecorder("y"); n.w.addRecorder("z") },
+		"its owner reaches only the node that feeds both": func(n *node) { n.w.with(func() { n.onlyNode = "1" }) },
+		"its owner reaches only another node":             func(n *node) { n.w.with(func() { n.onlyNode = "2" }) },
+		"more recorders arrive":                           func(n *node) { n.w.addRecorder("x"); n.w.addRecorder("y"); n.w.addRecorder("z") },
 	} {
 		for outage, fault := range map[string]storeFault{"in calm": {}, "while the store is down": {down: true}} {
 			t.Run(name+" "+outage, func(t *testing.T) {
@@ -102,9 +106,6 @@ func TestALiveRecordingIsNoShorterAtAnotherGateway(t *testing.T) {
 }
 
 func TestALiveRecordingIsNoShorterThoughEachRecorderReachesAnotherNode(t *testing.T) {
-	if knownbug.Fails(t, "ends the playlist at") {
-		return
-	}
 	inWorld(t, 2, func(_ *testing.T, w *world) {
 		w.during(time.Minute, func() {
 			time.Sleep(20 * time.Second)
@@ -114,5 +115,51 @@ func TestALiveRecordingIsNoShorterThoughEachRecorderReachesAnotherNode(t *testin
 			w.with(func() { w.nodes[1].cutOffFromLedger = true }) // Its lease outlasts the next listing.
 			time.Sleep(3 * time.Second)
 		})
+	})
+}
+
+func TestNoTwoRecordersHaveALeaseWhicheverNodesEachReaches(t *testing.T) {
+	for seed := range *seeds {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			inWorld(t, 3, func(t *testing.T, w *world) {
+				random, changes := rand.New(rand.NewPCG(uint64(seed), 0)), 0
+				w.during(10*time.Minute, func() {
+					var last *node
+					for end := time.Now().Add(9 * time.Minute); time.Now().Before(end); time.Sleep(13 * time.Millisecond) {
+						switch random.IntN(2000) {
+						case 0:
+							w.with(func() { w.rosters[random.IntN(3)] = roster.New() })
+						case 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15:
+							reached := []string{"012", "012", "01", "02", "12", "0", "1", "2", "none"}[random.IntN(9)]
+							w.with(func() { w.nodes[random.IntN(3)].onlyNode = reached })
+						}
+						holders := slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return !n.HasLease(refOf("a", 0).Channel) })
+						if !assert.LessOrEqual(t, len(holders), 1, "at %v", time.Now()) {
+							return
+						}
+						if len(holders) == 1 && holders[0] != last {
+							last, changes = holders[0], changes+1
+						}
+					}
+				})
+				require.Greater(t, changes, 10, "the lease seldom changed hands")
+			})
+		})
+	}
+}
+
+func TestALiveRecordingIsAnsweredForBeforeVersion8(t *testing.T) {
+	inWorld(t, 2, func(t *testing.T, w *world) {
+		w.with(func() { w.beforeVersion8 = true })
+		var stop func() time.Duration
+		w.during(time.Minute, func() {
+			time.Sleep(20 * time.Second)
+			stop = w.watch("a", 70*time.Millisecond)
+			owner, _ := w.owner()
+			owner.kill()
+			time.Sleep(10 * time.Second)
+			owner.start()
+		})
+		require.Less(t, stop(), 4*time.Second)
 	})
 }

@@ -44,6 +44,8 @@ type Events interface {
 	Gap(ctx context.Context, id string, first, count uint32) error
 	// Withdrawn says that no recording or clip of the channel has a wrong output any more.
 	Withdrawn(ctx context.Context, channel string, done playview.WrongOutput) error
+	// TakenDown has the ledger keep deletions and withdrawals that the store has.
+	TakenDown(context.Context, *v1.CommitTakedownsRequest) error
 }
 
 // Parts are what a recorder works with.
@@ -58,9 +60,7 @@ type Parts struct {
 	Peer func(*v1.Recorder) Peer
 	// Spool is the folder for overdue segments, and Index that for the indexes of live recordings.
 	Spool, Index string
-	// Withdrawn is the folder that says which recordings have had video withdrawn.
-	Withdrawn   string
-	MemoryBytes int64
+	MemoryBytes  int64
 }
 
 // A Recorder may be called by any goroutine.
@@ -72,7 +72,6 @@ type Recorder struct {
 	fetches, copies       *semaphore.Weighted
 	index                 indexFolder
 	reopening             singleflight.Group
-	savingWithdrawn       sync.Mutex
 
 	// life ends with Run, which then waits for tasks.
 	life  context.Context
@@ -82,6 +81,7 @@ type Recorder struct {
 	// mu also guards every channel, and the state of every segment.
 	mu       sync.Mutex
 	channels map[recording.Channel]*channel
+	nodes    majority
 	// recorders, date and fed are from the last feed.
 	recorders []*v1.Recorder
 	date      uint64
@@ -98,9 +98,13 @@ func New(parts Parts) (*Recorder, error) {
 		copies: semaphore.NewWeighted(copiesAtOnce), index: indexFolder(parts.Index),
 		memory: semaphore.NewWeighted(parts.MemoryBytes / 2), catchUpMemory: semaphore.NewWeighted(parts.MemoryBytes / 4),
 	}
+	r.nodes.views = map[string]nodeView{}
 	r.life, r.end = context.WithCancel(context.Background())
 	r.Library = library.New(r.Store, r, r.Ledger, r.Network, r.Identity)
 	r.Store.EndOf, r.Store.OnDelete = r.listedEnd, r.learnTip
+	r.Store.Commit = func(ctx context.Context, taken *v1.CommitTakedownsRequest) error {
+		return r.Events.TakenDown(ctx, taken)
+	}
 	r.Store.Sign = func(m *proof.Manifest) {
 		m.Recorder = *r.Identity.Certificate
 		r.Identity.Sign(r.Network, m)
@@ -123,22 +127,23 @@ func (r *Recorder) channel(name recording.Channel) *channel {
 	return r.channels[name]
 }
 
-// Apply takes a ledger node's feed, which the recorder asked for at that time.
-func (r *Recorder) Apply(feed *v1.Feed, asked time.Time) error {
+// Apply takes a ledger node's answer with a feed, which the recorder asked for at that time.
+func (r *Recorder) Apply(reply *v1.FollowResponse, asked time.Time) error {
+	feed := reply.Feed
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.life.Err() != nil {
 		return nil
 	}
 	r.recorders, r.date, r.feedAsked, r.fed = feed.Recorders, uint64(feed.UnixMs), asked, time.Now()
-	mayLease := standInsHaveStopped(feed.Recorders, r.Identity.Certificate.Name)
+	r.nodes.noteFeed(r.Identity.Certificate.Name, reply, asked)
 	for _, one := range feed.Channels {
 		c := r.channel(recording.ChannelFromProto(one.Channel))
 		added, err := c.apply(feed, one)
 		if err != nil {
 			return err
 		}
-		c.lease.renew(c.owned && mayLease, asked, c.next)
+		c.renewLease(&r.nodes, asked)
 		for _, seg := range added {
 			if seg.place == atGateways {
 				r.takeCustody(seg)
@@ -172,7 +177,8 @@ func (r *Recorder) Owns(channel string) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	order := recording.Order(r.recorders, channel)
-	return len(order) > 0 && order[0].Name == r.Identity.Certificate.Name
+	leased, _ := r.nodes.grants(channel, r.feedAsked)
+	return !leased.IsZero() || len(order) > 0 && order[0].Name == r.Identity.Certificate.Name
 }
 
 // Run stores packs until ctx ends. It then leaves what is not stored in the spool.

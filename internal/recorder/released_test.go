@@ -63,11 +63,11 @@ func continueReleased(t *testing.T, location string) {
 	require.NoError(t, os.CopyFS(disk.disk, os.DirFS(filepath.Join(releasedFixture, "disk"))))
 	r, err := recorder.New(recorder.Parts{
 		Network: network, Identity: identity.Issue(proof.NewSigner(), proof.RoleRecorder, "recorder-1"), Store: store,
-		Spool: filepath.Join(disk.disk, "spool"), Index: filepath.Join(disk.disk, "index"), Withdrawn: filepath.Join(disk.disk, "withdrawn"), MemoryBytes: memoryBytes,
+		Spool: filepath.Join(disk.disk, "spool"), Index: filepath.Join(disk.disk, "index"), MemoryBytes: memoryBytes,
 	})
 	require.NoError(t, err)
 	feed := &v1.Feed{Channels: []*v1.ChannelFeed{{Channel: refOf("a", 0).Channel.Proto(), RecorderRole: v1.ChannelFeed_RECORDER_ROLE_OWNER, Clock: 1}}}
-	require.NoError(t, r.Apply(feed, time.Now()))
+	require.NoError(t, r.Apply(&v1.FollowResponse{Feed: feed}, time.Now()))
 	ctx, stop := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	defer running.Wait()

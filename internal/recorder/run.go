@@ -101,7 +101,7 @@ func open(ctx context.Context, config Config) (*process, error) {
 	p.gateways = segmentstore.New(segmentstore.Config{Identity: id, Network: network.Key, Awake: func() time.Duration { return time.Since(started) }})
 	p.Recorder, err = New(Parts{
 		Network: network.Key, Identity: id, Store: store, Gateways: p.gateways, Events: ledgerEvents{p.ledger.Library()},
-		Spool: filepath.Join(config.Dir, "spool"), Index: filepath.Join(config.Dir, "index"), Withdrawn: filepath.Join(config.Dir, "withdrawn"),
+		Spool: filepath.Join(config.Dir, "spool"), Index: filepath.Join(config.Dir, "index"),
 		Ledger: p.ledger.Library(), Peer: peersOver(library.NewTransport(network.Key, id)), MemoryBytes: int64(config.MemoryMB) << 20,
 	})
 	if err == nil {
@@ -164,5 +164,10 @@ func (l ledgerEvents) Withdrawn(ctx context.Context, channel string, done playvi
 	_, err := l.ConfirmWithdrawal(ctx, &v1.ConfirmWithdrawalRequest{
 		Channel: channel, Position: uint64(done.Position), ResultId: done.ResultID[:], Broadcast: done.Broadcast,
 	})
+	return err
+}
+
+func (l ledgerEvents) TakenDown(ctx context.Context, r *v1.CommitTakedownsRequest) error {
+	_, err := l.CommitTakedowns(ctx, r)
 	return err
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/recording"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -46,9 +45,6 @@ func TestWithdrawnVideoStaysOutOfAStoreThatIsPutBackHoursLater(t *testing.T) {
 }
 
 func TestWithdrawnVideoStaysOutThoughTheStoreIsPutBackAndTheRecordersDiskIsNew(t *testing.T) {
-	if knownbug.Fails(t, withdrawnIsBack) {
-		return
-	}
 	inWorld(t, 1, func(t *testing.T, w *world) {
 		w.putBackStoreFromBeforeAVerdict()
 		n := w.nodes[0]
@@ -62,9 +58,6 @@ func TestWithdrawnVideoStaysOutThoughTheStoreIsPutBackAndTheRecordersDiskIsNew(t
 
 func TestADeletedRecordingStaysGoneThoughTheStoreIsPutBack(t *testing.T) {
 	const symptom = "the deleted recording is served again"
-	if knownbug.Fails(t, symptom) {
-		return
-	}
 	inWorld(t, 1, func(t *testing.T, w *world) {
 		w.broadcast("a", 30*time.Second)
 		time.Sleep(5 * time.Minute)

@@ -25,6 +25,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/ledger/roster"
+	"github.com/tombola-live/tombola/internal/ledger/takedowns"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/recorder"
 	"github.com/tombola-live/tombola/internal/recording"
@@ -54,6 +55,8 @@ type world struct {
 	gatewaysDown bool
 	// noRecordingLog is as before version 7.
 	noRecordingLog bool
+	beforeVersion8 bool
+	takedowns      takedowns.Log
 	// keptSince, if set, is the listing time from which playlists and gateways keep segments for recorders. Otherwise they have no room to.
 	keptSince     playview.Time
 	fetches       int
@@ -309,10 +312,14 @@ func (w *world) Feed(name string, next proof.Position) playlist.Feed {
 
 func (w *world) Date() int64 { return time.Now().UnixMilli() }
 
-func (w *world) RecorderFeed() (*v1.Feed, error) {
+func (w *world) RecorderFeed(copied *v1.TakedownCursor) (*v1.Feed, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return &v1.Feed{RestoreEpoch: w.epoch, EarlierEpochs: w.earlierEpochs}, nil
+	feed := &v1.Feed{RestoreEpoch: w.epoch, EarlierEpochs: w.earlierEpochs}
+	if !w.beforeVersion8 {
+		feed.Takedowns = w.takedowns.Feed(w.epoch, copied)
+	}
+	return feed, nil
 }
 
 func (w *world) RecordedChannel(name string) *v1.Channel {
@@ -342,7 +349,7 @@ type run struct {
 	pausedUntil                       time.Time
 	cutOffFromStore, cutOffFromLedger bool
 	cutOffFromPeers                   bool
-	// onlyNode, if set, is the one ledger node that it reaches.
+	// onlyNode, if set, has the digits of the only ledger nodes that it reaches.
 	onlyNode string
 }
 
@@ -353,7 +360,7 @@ func (n *node) start() {
 	var err error
 	r.Recorder, err = recorder.New(recorder.Parts{
 		Network: n.w.network.Key(), Identity: n.id, Store: n.w.store.reachedBy(r.reachStore), Gateways: r, Events: r, Peer: r.peer,
-		Spool: filepath.Join(n.disk, "spool"), Index: filepath.Join(n.disk, "index"), Withdrawn: filepath.Join(n.disk, "withdrawn"), MemoryBytes: memoryBytes,
+		Spool: filepath.Join(n.disk, "spool"), Index: filepath.Join(n.disk, "index"), MemoryBytes: memoryBytes,
 	})
 	require.NoError(n.w.t, err)
 	claim := &recorder.StoreClaim{Store: r.Store, Network: r.Network, Location: "the store", File: filepath.Join(n.disk, "store.json")}
@@ -418,7 +425,7 @@ func (r *run) call(_ context.Context, address string, request *v1.FollowRequest)
 		if node, reply.Clock, reply.Leading = w.rosters[index], uint64(w.clock()), index == w.leader; reply.Leading {
 			w.leaderEntries += len(request.Progress)
 		}
-		if r.cutOffFromLedger || r.onlyNode != "" && r.onlyNode != address {
+		if r.cutOffFromLedger || r.onlyNode != "" && !strings.Contains(r.onlyNode, address) {
 			node = nil
 		}
 	})
@@ -428,8 +435,12 @@ func (r *run) call(_ context.Context, address string, request *v1.FollowRequest)
 	name := r.Identity.Certificate.Name
 	err := node.Hear(name, request, &moneyv1.RecordingStore{Id: w.store.label.ID, Locations: []string{"the store"}})
 	reply.Silent = roster.Silent(node.Recorders())
+	reply.Node, reply.Members = address, []*v1.Member{{Name: "0", Address: "0"}, {Name: "1", Address: "1"}, {Name: "2", Address: "2"}}
+	if err == nil {
+		reply.Present, reply.MayLease = node.Present(name)
+	}
 	if err == nil && request.WantsFeed {
-		reply.Feed, err = node.Feed(name, w, w)
+		reply.Feed, err = node.Feed(name, request.Takedowns, w, w)
 	}
 	time.Sleep(5 * time.Millisecond)
 	return reply, errors.Join(err, r.awake())
@@ -503,6 +514,10 @@ func (r *run) Gap(_ context.Context, id string, first, count uint32) error {
 			r.w.gaps[id] = append(r.w.gaps[id], int(first+i))
 		}
 	})
+}
+
+func (r *run) TakenDown(_ context.Context, taken *v1.CommitTakedownsRequest) error {
+	return r.announce(func() { r.w.takedowns.Add(taken) })
 }
 
 func (r *run) announce(note func()) error {

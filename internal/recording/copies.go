@@ -37,7 +37,7 @@ func (s *Store) withdrawMarked(ctx context.Context, head *Head) error {
 		}
 		var w proof.Withdrawn
 		_, notMark := fmt.Sscanf(strings.TrimPrefix(key, head.Ref.prefix()), withdrawalMarkForm, &w.Entry, &w.Rendition)
-		if notMark == nil && w.Entry < m.Entries && head.hasRung(w.Rendition) && !m.IsWithdrawn(int(w.Entry), w.Rendition) {
+		if notMark == nil && head.lacksWithdrawal(w) {
 			m.Withdrawn = append(m.Withdrawn, w)
 		}
 	}
@@ -47,8 +47,10 @@ func (s *Store) withdrawMarked(ctx context.Context, head *Head) error {
 	return nil
 }
 
-func (h *Head) hasRung(name proof.RenditionName) bool {
-	return slices.ContainsFunc(h.Ladder, func(rung proof.Profile) bool { return rung.Name == string(name) })
+// lacksWithdrawal reports whether the head has such a rendition, and has not withdrawn it.
+func (h *Head) lacksWithdrawal(w proof.Withdrawn) bool {
+	hasRung := slices.ContainsFunc(h.Ladder, func(rung proof.Profile) bool { return rung.Name == string(w.Rendition) })
+	return hasRung && w.Entry < h.Manifest.Entries && !h.Manifest.IsWithdrawn(int(w.Entry), w.Rendition)
 }
 
 func (h *Head) pageCopyKey(index int) string {

@@ -40,7 +40,7 @@ func (KeptError) Unwrap() error   { return ErrKept }
 
 // Delete replaces a recording's packs with a tombstone: one whose head says that it is deleted, and where the channel had come to.
 // So no recorder stores those segments again. A broadcast that is on air goes on in a new recording. It is safe to repeat.
-// It succeeds only once the packs are erased.
+// It succeeds only once the packs are erased, and the ledger has the deletion.
 func (s *Store) Delete(ctx context.Context, ref Ref) error { return s.DeleteAs(ctx, ref, "") }
 
 // DeleteAs is Delete for a caller that knows the recording's ID. The tombstone gets that if the recording cannot be read.
@@ -52,10 +52,10 @@ func (s *Store) DeleteAs(ctx context.Context, ref Ref, id string) error {
 			return err
 		case head.Pack == 0:
 			return fmt.Errorf("%w: its packs cannot be listed", ErrInaccessible)
-		case head.Deleted && !head.Damaged, head.Inaccessible && head.Pack == written:
+		}
+		if head.Manifest.ID = cmp.Or(head.Manifest.ID, id); head.IsTombstone() || head.Inaccessible && head.Pack == written {
 			return s.erase(ctx, head)
 		}
-		head.Manifest.ID = cmp.Or(head.Manifest.ID, id)
 		if err := s.writeTombstone(ctx, head); err == nil {
 			written = head.Pack + 1
 		} else if !errors.Is(err, ErrExists) {
@@ -69,11 +69,12 @@ func (s *Store) erase(ctx context.Context, tombstone *Head) error {
 	if s.OnDelete != nil {
 		s.OnDelete(Tip{Head: tombstone})
 	}
+	uncommitted := s.CommitTakedowns(ctx, tombstone)
 	err := s.removeAll(ctx, tombstone.Ref, tombstone.Ref.packKey(tombstone.Pack))
 	if err == nil {
 		s.kept.Delete(tombstone.Ref)
 	}
-	return err
+	return cmp.Or(uncommitted, err)
 }
 
 // Kept returns an ErrKept if the store refused to erase some of a deleted recording, at this process's last try or in one that goes on.
@@ -89,11 +90,16 @@ func (s *Store) AbandonClip(ctx context.Context, clip Head) error {
 	return s.writeTombstone(ctx, &clip)
 }
 
+func (h *Head) tombstone() *Head {
+	last := *h
+	last.Deleted, last.Pages, last.Bytes = true, nil, 0
+	last.Manifest = proof.Manifest{ID: h.Manifest.ID, Channel: h.Manifest.Channel}
+	return &last
+}
+
 // writeTombstone makes room if it must: it gives up the reserve, and then the recording's older packs.
 func (s *Store) writeTombstone(ctx context.Context, head *Head) error {
-	last := *head
-	last.Deleted, last.Pages, last.Bytes = true, nil, 0
-	last.Manifest = proof.Manifest{ID: head.Manifest.ID, Channel: head.Manifest.Channel}
+	last := head.tombstone()
 	if s.EndOf != nil && !head.Closed() && !head.Ref.IsClip() {
 		end, err := s.EndOf(ctx, head)
 		if err != nil {
@@ -101,7 +107,7 @@ func (s *Store) writeTombstone(ctx context.Context, head *Head) error {
 		}
 		last.Next, last.LastListed = end.Next, end.LastListed
 	}
-	key, parts := head.Ref.packKey(head.Pack+1), new(newPackBody()).finish(&last)
+	key, parts := head.Ref.packKey(head.Pack+1), new(newPackBody()).finish(last)
 	err := s.createSmall(ctx, key, parts...)
 	if errors.Is(err, ErrFull) && s.remove(ctx, reserveKey) == nil {
 		err = s.createSmall(ctx, key, parts...)

@@ -85,6 +85,8 @@ func (f folder) create(key string, body *io.SectionReader) error {
 	})
 	switch {
 	case errors.Is(err, fs.ErrExist):
+		// A folder with this name is listed as no object, and would fail each try. The final slash keeps a file from being moved.
+		_ = os.Rename(f.path(key)+"/", f.path(key)+".folder")
 		return ErrExists
 	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT):
 		return fmt.Errorf("%w: %w", ErrFull, err)

@@ -121,6 +121,10 @@ func (s *Store) soundTip(ctx context.Context, ref Ref, withOpenPage bool) (Tip, 
 		}
 	}
 	sound.Pack, sound.Damaged = newest, damaged
+	head, err := s.UnlessDeleted(sound.Head)
+	if head != sound.Head {
+		return Tip{Head: head}, err
+	}
 	return sound, nil
 }
 

@@ -190,3 +190,13 @@ func TestAnAccountsFolderMayBeALinkToAnotherDisk(t *testing.T) {
 	}
 	require.Equal(t, []string{fmt.Sprint(first.Channel, nil)}, found)
 }
+
+func TestAFolderWithTheNextPacksNameFailsOnlyOneWrite(t *testing.T) {
+	store, tip := storeWith(t, 1)
+	require.NoError(t, store.Objects.Create(t.Context(), first.Channel.Prefix()+"fffffffe/fffffffd.pack/x", nil))
+	pack := nextPack(tip, 1, false)
+	require.ErrorIs(t, store.Write(t.Context(), pack), recording.ErrExists)
+	require.NoError(t, store.Write(t.Context(), pack))
+	require.ErrorIs(t, store.Write(t.Context(), pack), recording.ErrExists)
+	requireEntries(t, store, first, 3)
+}

@@ -162,6 +162,8 @@ type Head struct {
 	Deleted bool
 	// Damaged says that the newest pack is, and that all else here is from an earlier one. It is not stored.
 	Damaged bool
+	// Returned says that it is deleted only by the ledger's word, since a backup of the store has brought its packs back. It is not stored.
+	Returned bool
 	// Inaccessible says that it is only a placeholder for one that cannot be read now. It is not stored.
 	Inaccessible bool
 	// Private says that its segments were listed while the channel was private.
@@ -195,6 +197,9 @@ func (h *Head) Closed() bool { return h.Manifest.Ready || h.Deleted }
 
 // Unreadable reports whether damage has left no head that may be served. The recording then counts as deleted, though its packs are there.
 func (h *Head) Unreadable() bool { return h.Damaged && h.Manifest.ID == "" }
+
+// IsTombstone reports whether the store has this very head, and it says that the recording is deleted.
+func (h *Head) IsTombstone() bool { return h.Deleted && !h.Damaged && !h.Returned }
 
 // EndUnknown reports whether the head cannot say where its channel goes on, since it stands for one that could not be read.
 func (h *Head) EndUnknown() bool {

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	v1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/ledger/takedowns"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -30,10 +32,14 @@ type Store struct {
 	OnDelete func(Tip)
 	// Sign, if set, signs a manifest that was changed as it was read.
 	Sign func(*proof.Manifest)
+	// Takedowns are the ledger's, and Commit adds to those. It must be set if they are fed.
+	Takedowns takedowns.Copy
+	Commit    func(context.Context, *v1.CommitTakedownsRequest) error
 
-	expected atomic.Pointer[Label]
-	order    listingOrder
-	failing  failingReads
+	expected     atomic.Pointer[Label]
+	lastAgeCheck atomic.Pointer[ageCheck]
+	order        listingOrder
+	failing      failingReads
 	// loggedKeys has those whose trouble has been logged.
 	loggedKeys sync.Map
 	// kept has the error of each deleted recording, by its Ref, that the store refused to erase at the last try.

@@ -104,6 +104,8 @@ func (s *state) tryCarried(d *moneyv1.Decision, byName bool) CarryResult {
 		return s.carryRetirement(c.RetireWorker)
 	case *moneyv1.Command_Revoke:
 		return resultOf(s.revoke(c.Revoke))
+	case *moneyv1.Command_CommitTakedowns:
+		return resultOf(s.commitTakedowns(c.CommitTakedowns))
 	case *moneyv1.Command_CreateAccount:
 		return s.carryAccount(c.CreateAccount)
 	case *moneyv1.Command_UpdateAccount:

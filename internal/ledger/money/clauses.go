@@ -47,7 +47,7 @@ func ClausesOf(d *moneyv1.Decision) []Clause {
 	case *moneyv1.Command_JoinWorker:
 		s.add(Ordinary, serviceOf+string(c.JoinWorker.Request.GetWorker()), &moneyv1.Command{Change: c})
 	case *moneyv1.Command_CreateAccount, *moneyv1.Command_WithdrawFunds, *moneyv1.Command_WithdrawEarnings,
-		*moneyv1.Command_Convict, *moneyv1.Command_Overturn, *moneyv1.Command_Revoke, *moneyv1.Command_RevokeSigningKey:
+		*moneyv1.Command_Convict, *moneyv1.Command_Overturn, *moneyv1.Command_Revoke, *moneyv1.Command_RevokeSigningKey, *moneyv1.Command_CommitTakedowns:
 		s.add(Lasting, "", &moneyv1.Command{Change: c})
 	default:
 		s.add(lastingIf(cmd.GetUpdateFund().GetWithdraw() > 0), "", &moneyv1.Command{Change: c})

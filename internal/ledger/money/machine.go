@@ -11,6 +11,7 @@ import (
 
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/ledger/takedowns"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof"
@@ -74,6 +75,7 @@ type state struct {
 	ingests map[string]*pb.Ingest
 	// recordingStore is nil until a recorder has named one, and never changes in place.
 	recordingStore *moneyv1.RecordingStore
+	takedowns      takedowns.Log
 	// callers is as in a Snapshot, and never changes in place.
 	callers []*pb.Holder
 
@@ -294,6 +296,8 @@ func (s *state) apply(cmd *moneyv1.Command) (proto.Message, error) {
 		return nil, s.listIngest(c.ListIngest)
 	case *moneyv1.Command_NoteRecordingStore:
 		return nil, s.noteRecordingStore(c.NoteRecordingStore)
+	case *moneyv1.Command_CommitTakedowns:
+		return s.commitTakedowns(c.CommitTakedowns)
 	case *moneyv1.Command_BuyBooks:
 		return s.buyBooks(c.BuyBooks)
 	case *moneyv1.Command_Lodge:

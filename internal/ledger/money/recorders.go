@@ -7,11 +7,11 @@ import (
 )
 
 // RecorderFeed returns the money group's part of a recorder's feed.
-func (m *Machine) RecorderFeed() (*pb.Feed, error) {
+func (m *Machine) RecorderFeed(takedowns *pb.TakedownCursor) (*pb.Feed, error) {
 	return read(m, func() (*pb.Feed, error) {
 		return &pb.Feed{
 			RestoreEpoch: restoreEpochOf(m.lineage.Present), EarlierEpochs: m.earlierEpochs(),
-			Gateways: m.gatewaysNamed(slices.DeleteFunc(keys(m.gateways), m.removed)), Revoked: m.allRevoked(),
+			Gateways: m.gatewaysNamed(slices.DeleteFunc(keys(m.gateways), m.removed)), Revoked: m.allRevoked(), Takedowns: m.takedownFeed(takedowns),
 		}, nil
 	})
 }

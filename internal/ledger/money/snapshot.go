@@ -68,6 +68,8 @@ func (m *Machine) freeze() func(io.Writer) error {
 	for _, worker := range keys(m.convicts) {
 		live.Convicts = append(live.Convicts, m.convicts[worker])
 	}
+	live.OldestTakedownBatch = m.takedowns.Oldest
+	takedownBatches := slices.Clone(m.takedowns.Batches)
 	books, winners := m.dueBooks()
 	head, requests, transfers := encode(live), maps.Clone(m.requests), maps.Clone(m.transfers)
 	rest := &moneyv1.Snapshot{Seeds: m.seeds, Convictions: slices.Clone(m.convictions), Winners: winners}
@@ -83,6 +85,9 @@ func (m *Machine) freeze() func(io.Writer) error {
 			}
 		}
 		write(rest)
+		for batch := range slices.Chunk(takedownBatches, 1) {
+			write(&moneyv1.Snapshot{TakedownBatches: batch})
+		}
 		for some := range slices.Chunk(channels, partRecords) {
 			part := &moneyv1.Snapshot{}
 			for _, change := range some {
@@ -165,6 +170,7 @@ func (m *Machine) Restore(snapshot []byte) error {
 		s.operators[o.Operator.Name] = &operator{Operator: o.Operator, suspectedUntil: o.SuspectedUntil, days: o.Days, unlogged: o.UnloggedDays}
 	}
 	s.restoreRecords(snap.Records)
+	s.takedowns.Batches, s.takedowns.Oldest = snap.TakedownBatches, snap.OldestTakedownBatch
 	s.recordingStore, s.callers = snap.RecordingStore, snap.Callers
 	for _, record := range snap.Ingests {
 		s.ingests[record.Name] = record

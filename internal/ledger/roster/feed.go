@@ -22,13 +22,13 @@ type Playlists interface {
 
 // Money is its replica of the money group.
 type Money interface {
-	RecorderFeed() (*pb.Feed, error)
+	RecorderFeed(takedowns *pb.TakedownCursor) (*pb.Feed, error)
 	RecordedChannel(name string) *pb.Channel
 }
 
 // Feed answers a recorder whose progress has just been heard.
-func (r *Roster) Feed(recorder string, money Money, playlists Playlists) (*pb.Feed, error) {
-	feed, err := money.RecorderFeed()
+func (r *Roster) Feed(recorder string, takedowns *pb.TakedownCursor, money Money, playlists Playlists) (*pb.Feed, error) {
+	feed, err := money.RecorderFeed(takedowns)
 	if err != nil {
 		return nil, err
 	}

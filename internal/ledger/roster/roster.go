@@ -56,6 +56,8 @@ type member struct {
 	progress map[recording.Channel]*pb.Progress
 	// hearsay says that it was another node that last heard it.
 	hearsay bool
+	// lastSent is the last view of the present recorders that it was sent, and lastTaken the last that it has said it took.
+	lastSent, lastTaken []string
 }
 
 // New returns a roster that knows of no recorder.
@@ -68,7 +70,7 @@ func (r *Roster) Hear(name string, call *pb.FollowRequest, store *moneyv1.Record
 	if call.Recorder == nil {
 		return money.Refuse(money.Invalid, "the call does not describe its recorder")
 	}
-	m := &member{Recorder: call.Recorder, arrived: time.Now(), heard: time.Now()}
+	m := &member{Recorder: call.Recorder, arrived: time.Now(), heard: time.Now(), lastTaken: call.LastPresent}
 	m.Name, m.Absent = name, false
 	if call.HasProgress {
 		m.progress = make(map[recording.Channel]*pb.Progress, len(call.Progress))
@@ -99,7 +101,7 @@ func (r *Roster) Hear(name string, call *pb.FollowRequest, store *moneyv1.Record
 
 // follow takes what is known from the recorder's last call.
 func (m *member) follow(last *member) {
-	if !last.absent() {
+	if m.lastSent = last.lastSent; !last.absent() {
 		m.arrived = last.arrived
 	}
 	if beyond := m.heard.Sub(last.heard) - CallEvery; beyond <= CallLimit {

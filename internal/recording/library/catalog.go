@@ -72,6 +72,9 @@ type ListRequest struct {
 }
 
 func (l *Library) list(ctx context.Context, r ListRequest) (summaries []Summary, _ error) {
+	if err := l.store.CheckAge(ctx); err != nil {
+		return nil, err
+	}
 	refs, err := l.refsOf(ctx, r.Channel, r.Clips)
 	if _, after, ok := recording.ParseID(r.After); ok {
 		refs = slices.DeleteFunc(refs, func(ref recording.Ref) bool { return ref.Number >= after })

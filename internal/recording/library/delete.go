@@ -42,7 +42,7 @@ func (l *Library) delete(ctx context.Context, r Recording) (Deletion, error) {
 			return Deletion{}, ctx.Err()
 		case <-time.After(wait):
 		}
-		if now, err := l.store.Head(ctx, head.Ref); err == nil && now.Deleted && !now.Damaged {
+		if now, err := l.store.Head(ctx, head.Ref); err == nil && now.IsTombstone() && len(l.store.Uncommitted(now)) == 0 {
 			return Deletion{Erasing: true}, l.store.Kept(head.Ref)
 		}
 	}

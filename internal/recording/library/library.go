@@ -57,12 +57,6 @@ type Recorder interface {
 	CatchUp(context.Context, recording.Channel) error
 	// Withdrawals returns those of a channel that the store may lack, and how many the recorder has heard of in all.
 	Withdrawals(recording.Channel) (pending []recording.Withdrawal, heard int)
-	// NoteWithdrawn is given a stored head that lacks none of some withdrawals, and has withdrawn something.
-	NoteWithdrawn(*recording.Head, []recording.Withdrawal)
-	// UndoneWithdrawals returns those that were noted for a recording, if this head has withdrawn less than that one had.
-	UndoneWithdrawals(*recording.Head) []recording.Withdrawal
-	// WithdrawAgain is told of those that the store has lost.
-	WithdrawAgain(recording.Channel, []recording.Withdrawal)
 }
 
 // A Library is safe for concurrent use.
@@ -74,10 +68,10 @@ type Library struct {
 	reader Recorder
 	ledger Ledger
 	// The recorder signs clips for the network.
-	network  proof.Key
-	recorder *identity.Identity
-	clipping *semaphore.Weighted
-	deleting singleflight.Group
+	network             proof.Key
+	recorder            *identity.Identity
+	clipping            *semaphore.Weighted
+	deleting, repeating singleflight.Group
 
 	heads *lru.Cache[recording.Ref, cachedHead]
 	pages *lru.Cache[pageKey, []recording.Entry]
@@ -114,6 +108,9 @@ func (l *Library) headOrTombstone(ctx context.Context, channel recording.Channel
 	_, number, ok := recording.ParseID(id)
 	if !ok {
 		return nil, recording.ErrNotFound
+	}
+	if err := l.store.CheckAge(ctx); err != nil {
+		return nil, err
 	}
 	ref := recording.Ref{Channel: channel, Number: number}
 	head, ok := l.heads.Get(ref)

@@ -42,6 +42,7 @@ func (l *Library) RunRetention(ctx context.Context, owns func(channel string) bo
 // Sweep is one pass of RunRetention. It goes on past a channel that fails, and returns the last error.
 func (l *Library) Sweep(ctx context.Context, owns func(channel string) bool) (failure error) {
 	var kept error
+	batch := l.store.Takedowns.State().Newest
 	for channel, err := range l.store.Channels(ctx, "") {
 		if err == nil && owns(channel.Name) {
 			err = l.sweepChannel(ctx, channel)
@@ -54,7 +55,7 @@ func (l *Library) Sweep(ctx context.Context, owns func(channel string) bool) (fa
 		}
 	}
 	l.kept.Store(&kept)
-	return failure
+	return cmp.Or(l.store.MarkAge(ctx, batch), failure)
 }
 
 // ErasureFailure says why the last sweep left deleted video in the store, if the store refused to erase some.
@@ -90,7 +91,7 @@ func (l *Library) sweepChannel(ctx context.Context, channel recording.Channel) e
 			}
 			age = min(age, ageOf(atLeast))
 		}
-		if err := l.applyRetention(ctx, retention, head, age, newest); !errors.Is(err, recording.ErrNotFound) {
+		if err := cmp.Or(l.repeatTakedowns(ctx, head), l.applyRetention(ctx, retention, head, age, newest)); !errors.Is(err, recording.ErrNotFound) {
 			return err
 		}
 		return nil

@@ -24,22 +24,25 @@ var errClipUnfinished = errors.New("a clip that may have the video is still bein
 // ErrWithdrawn is for the MP4 of a clip that withdrawals have left without one.
 var ErrWithdrawn = errors.New("the clip's video was withdrawn, because a referee found that its worker had made it wrongly")
 
-// readHeadWithdrawing returns a head as it will be once the store has these withdrawals. So a store that takes no writes delays none.
+// readHeadWithdrawing returns a head as it will be once the store has these withdrawals, and the ledger's. So a store that takes no writes delays none.
 func (l *Library) readHeadWithdrawing(ctx context.Context, ref recording.Ref, pending []recording.Withdrawal) (*recording.Head, error) {
 	head, err := l.reader.Head(ctx, ref)
-	if err != nil || !isVisible(head) {
-		return head, err
+	if err != nil {
+		return nil, err
 	}
-	undone := l.reader.UndoneWithdrawals(head)
-	if len(pending)+len(undone) == 0 {
+	found := l.store.UndoneWithdrawals(head)
+	if head.Returned || len(found) > 0 {
+		l.repeatTakedownsSoon(ref.Channel)
+	}
+	if isVisible(head) && len(pending) > 0 {
+		more, err := stillToWithdraw(ctx, head.Withdrawing(found), pending, l.wholePage)
+		if err != nil {
+			return nil, err
+		}
+		found = append(found, more...)
+	}
+	if len(found) == 0 {
 		return head, nil
-	}
-	found, err := stillToWithdraw(ctx, head, slices.Concat(pending, undone), l.wholePage)
-	if err != nil || len(found) == 0 {
-		return head, err
-	}
-	if len(undone) > 0 {
-		l.reader.WithdrawAgain(ref.Channel, undone)
 	}
 	next := head.Withdrawing(found)
 	next.Pack = head.Pack
@@ -94,6 +97,9 @@ type listNewestFirst func(context.Context, recording.Channel) iter.Seq2[recordin
 func (l *Library) withdrawFromNewest(
 	ctx context.Context, list listNewestFirst, channel recording.Channel, withdrawals []recording.Withdrawal, now uint64,
 ) (changed bool, failures error) {
+	// The ledger comes last, so that its outage holds up no withdrawal from the store.
+	var stored []*recording.Head
+	defer func(ctx context.Context) { failures = errors.Join(failures, l.store.CommitTakedowns(ctx, stored...)) }(ctx)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stalled := time.AfterFunc(withdrawalStallLimit, cancel)
@@ -127,7 +133,7 @@ func (l *Library) withdrawFromNewest(
 				changed, err = true, l.withdrawFrom(ctx, head, found)
 			}
 			if err == nil && len(head.Manifest.Withdrawn)+len(found) > 0 {
-				l.reader.NoteWithdrawn(head.Withdrawing(found), withdrawals)
+				stored = append(stored, head.Withdrawing(found))
 			}
 			if failures = errors.Join(failures, err); !ref.IsClip() && !head.Deleted && !anyBefore(withdrawals, head.First()) {
 				return changed, failures // No older one can have them.

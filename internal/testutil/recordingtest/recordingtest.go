@@ -143,15 +143,6 @@ type Owner struct{ recording.Reader }
 // MayShow implements library.Recorder.
 func (Owner) MayShow(*recording.Head) bool { return true }
 
-// NoteWithdrawn implements library.Recorder.
-func (Owner) NoteWithdrawn(*recording.Head, []recording.Withdrawal) {}
-
-// UndoneWithdrawals implements library.Recorder.
-func (Owner) UndoneWithdrawals(*recording.Head) []recording.Withdrawal { return nil }
-
-// WithdrawAgain implements library.Recorder.
-func (Owner) WithdrawAgain(recording.Channel, []recording.Withdrawal) {}
-
 // Withdrawals implements library.Recorder.
 func (Owner) Withdrawals(recording.Channel) (pending []recording.Withdrawal, heard int) {
 	return nil, 0

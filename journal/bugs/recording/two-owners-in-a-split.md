@@ -1,5 +1,7 @@
 # A live recording got shorter in a split
 
+Replaced by [a lease from most nodes](../../decisions/recording/lease-from-most-nodes.md), which fixes it.
+
 **Found by** a reading of the code, and shown in the simulation.
 
 **Cause.** Each ledger node names owners by the recorders that it hears. If each recorder reached only another node, both had [a lease](../../decisions/recording/one-recorder-shows-the-end.md), and a viewer who changed gateway could get a playlist that was a segment shorter.

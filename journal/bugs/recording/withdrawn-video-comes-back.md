@@ -1,5 +1,7 @@
 # Withdrawn video came back in a live recording
 
+Replaced in part by [takedowns in the ledger](../../decisions/recording/takedowns-in-the-ledger.md), which removed the notes on recorders' disks.
+
 **Found by** a reading of the code, after a tester had shown it for [a clip](damaged-pack.md). The fix for damaged packs had caused it.
 
 **Cause.** A recording goes on from its last sound pack. A withdrawal is about earlier video, so that pack has the video and not the withdrawal.

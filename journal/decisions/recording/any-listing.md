@@ -15,6 +15,7 @@ Both came from one assumption: that a listing has exactly Tombola's keys, each o
 | A page that repeats, or a token that is ignored | A listing without end |
 | A listing that is cut short after the newest pack | The pack before it counted as lost, and the recording was rewritten as gaps |
 | A folder inside a recording's, such as a NAS's `@eaDir` | Its deletion failed for ever |
+| A folder with the name of the next pack | Every write of that pack failed |
 | An account's folder that is a link to another disk | Its recordings never expired |
 
 ## The decision

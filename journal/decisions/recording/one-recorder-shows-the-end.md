@@ -1,5 +1,7 @@
 # One recorder at a time says where a live recording ends
 
+Replaced in part by [a lease from most nodes](lease-from-most-nodes.md).
+
 ## The problem
 
 A live recording's playlist has the stored entries, and then those that its recorder holds in memory. A backup fetches nothing for 15 s, so its playlist was up to five segments shorter than the owner's. HLS forbids a playlist to shrink.

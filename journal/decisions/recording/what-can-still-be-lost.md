@@ -12,9 +12,4 @@ A fault should cost only time. P11 promises less in these cases, so each was loo
 
 None of these alternatives was built.
 
-## Two owners in a split
-
-This loses nothing, but is a wrong answer, and is still open. If each recorder reaches only another ledger node, both [own](one-recorder-shows-the-end.md) a channel, and a viewer who changes gateway can see its live recording shrink by a segment.
-`TestALiveRecordingIsNoShorterThoughEachRecorderReachesAnotherNode` is marked as failing.
-
-The cure is a lease that most nodes grant, each by its own view of who is present. It was not built. A recorder that reaches a minority would also have to give its channels up, or nobody would answer for them, and each failover would wait for the second node too.
+Two owners in a split lost nothing, but gave a wrong answer. [A lease from most nodes](lease-from-most-nodes.md) has ended that.
