@@ -21,6 +21,9 @@ type recordingCommands struct {
 	Export recordingExport `cmd:"" help:"Copy a recording and its proofs to a folder, which plays and verifies offline."`
 	Delete recordingDelete `cmd:"" help:"Delete a recording. If it is live, a new one begins."`
 	Usage  recordingUsage  `cmd:"" help:"Sum up an account's recordings."`
+
+	Orphans recordingOrphans `cmd:"" help:"List the recordings of channels whose creation a restore has lost."`
+	Adopt   recordingAdopt   `cmd:"" help:"Give such recordings to the channel that now has the name, as private ones."`
 }
 
 type recordingList struct {

@@ -93,7 +93,7 @@ func (s *service) UpdateChannel(ctx context.Context, r *pb.UpdateChannelRequest)
 
 // changesWhatIsAllowed reports whether gateways would allow or refuse something wrongly, by copies that lack a change.
 func changesWhatIsAllowed(r *pb.UpdateChannelRequest) bool {
-	if r.Delete || r.Suspended != nil || len(r.StreamKeyHash) > 0 {
+	if r.Delete || r.Suspended != nil || len(r.StreamKeyHash) > 0 || r.AdoptCreation != nil {
 		return true
 	}
 	s := r.Settings

@@ -16,6 +16,13 @@ func (s *Store) Channels(ctx context.Context, account string) iter.Seq2[Channel,
 	return func(yield func(Channel, error) bool) { s.channelsUnder(ctx, prefix, yield) }
 }
 
+// Namesakes lists those that have a channel's account and name, itself among them.
+func (s *Store) Namesakes(ctx context.Context, of Channel) iter.Seq2[Channel, error] {
+	return func(yield func(Channel, error) bool) {
+		s.channelsUnder(ctx, RecordingsPrefix+of.Account+"/"+of.Name+"/", yield)
+	}
+}
+
 // channelFolders matches the start of a channel's keys, up to its account, its name or its creation ID. Other folders are not Tombola's.
 var channelFolders = regexp.MustCompile(`^` + RecordingsPrefix + `(` + nameForm + `)/(?:(` + nameForm + `)/(?:([0-9a-f]{16})/)?)?$`)
 

@@ -62,7 +62,7 @@ func (c Client) earlierClip(ctx context.Context, account string, r NewClip, requ
 	if err != nil || !money.WasEverRecorded(listed.Channels[0].Settings) {
 		return Recording{}, refusal
 	}
-	request.Recording = library.Recording{Channel: inStore(listed.Channels[0]), ID: r.Recording}
+	request.Recording = library.Recording{Channel: inStore(listed.Channels[0]), ID: r.Recording, Adopted: listed.Channels[0].AdoptedCreations}
 	clip, err := c.Recorded.NewClip(ctx, request)
 	if errors.Is(err, recording.ErrNotFound) {
 		return Recording{}, refusal

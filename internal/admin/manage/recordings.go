@@ -69,7 +69,7 @@ func (c Client) listRecordings(ctx context.Context, account, channel string, pag
 	if err != nil || !money.WasEverRecorded(listed.Channels[0].Settings) {
 		return result, err
 	}
-	request := library.ListRequest{Channel: inStore(listed.Channels[0]), After: page.After, Limit: math.MaxInt32, Clips: clips, WithUnreadable: true}
+	request := library.ListRequest{Channel: inStore(listed.Channels[0]), Adopted: listed.Channels[0].AdoptedCreations, After: page.After, Limit: math.MaxInt32, Clips: clips, WithUnreadable: true}
 	if page.Limit > 0 {
 		request.Limit = int(page.Limit) + 1 // One more shows whether there is another page.
 	}
@@ -111,7 +111,7 @@ func (c Client) findRecording(ctx context.Context, account string, name *library
 	if !money.WasEverRecorded(listed.Channels[0].Settings) {
 		return Recording{}, recording.ErrNotFound
 	}
-	name.Channel = inStore(listed.Channels[0])
+	name.Channel, name.Adopted = inStore(listed.Channels[0]), listed.Channels[0].AdoptedCreations
 	summary, err := c.Recorded.Describe(ctx, *name)
 	return describeRecording(summary, c.addresses(ctx, listed.Gateways)), err
 }

@@ -43,7 +43,9 @@ type Channel struct {
 	Account       string
 	CreationID    uint64
 	StreamKeyHash proof.Hash
-	SRTPassphrase string
+	// AdoptedCreations are the lost channels whose recordings it has.
+	AdoptedCreations []uint64
+	SRTPassphrase    string
 	// Renditions are for the next broadcast. One that is on air keeps those that it began with.
 	// Ladder has those of them that workers make.
 	Renditions, Ladder []proof.Profile
@@ -191,7 +193,7 @@ func parseChannels(records []*v1.Channel) (channels []*Channel, err error) {
 		c := &Channel{
 			Account: record.GetAccount(), CreationID: record.GetCreationId(), SRTPassphrase: record.GetSrtPassphrase(), Settings: record.GetSettings(),
 			Renditions: money.Renditions(record), Ladder: money.Ladder(record.GetLadder()),
-			name: record.GetName(), playbackID: money.PlaybackID(record),
+			AdoptedCreations: record.GetAdoptedCreations(), name: record.GetName(), playbackID: money.PlaybackID(record),
 			suspended: record.GetSuspended(), deleted: record.GetDeleted(), ends: record.GetEnds(),
 			recreated: record.GetRecreated(), accessVersion: record.GetAccessVersion(),
 		}

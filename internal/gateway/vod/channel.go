@@ -8,6 +8,7 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/viewers"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/recording"
+	"github.com/tombola-live/tombola/internal/recording/library"
 )
 
 var errSuspended = viewers.RefuseEverywhere(http.StatusNotFound, "the channel's video is not available now")
@@ -43,14 +44,15 @@ func servedChannel(ctx context.Context, ledger Registry, name string) (*registry
 	return channel, nil
 }
 
-// recordedChannel also refuses one that has no recordings.
-func recordedChannel(ctx context.Context, ledger Registry, name string) (recording.Channel, error) {
-	channel, err := servedChannel(ctx, ledger, name)
+// recordingOf names the subject's recording, if it has one, to the recorders. It also refuses a channel that has no recordings.
+func recordingOf(ctx context.Context, ledger Registry, subject viewers.Subject) (library.Recording, error) {
+	channel, err := servedChannel(ctx, ledger, subject.Channel)
 	if err != nil {
-		return recording.Channel{}, err
+		return library.Recording{}, err
 	}
 	if !money.WasEverRecorded(channel.Settings) {
-		return recording.Channel{}, errNotFound
+		return library.Recording{}, errNotFound
 	}
-	return recording.Channel{Account: channel.Account, Name: name, CreationID: channel.CreationID}, nil
+	inStore := recording.Channel{Account: channel.Account, Name: subject.Channel, CreationID: channel.CreationID}
+	return library.Recording{Channel: inStore, ID: subject.Recording, Adopted: channel.AdoptedCreations}, nil
 }

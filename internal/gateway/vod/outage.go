@@ -74,11 +74,11 @@ func (route *Route) probe(subject viewers.Subject) error {
 	time.Sleep(probeEvery)
 	ctx, cancel := context.WithTimeout(context.Background(), answerLimit)
 	defer cancel()
-	channel, err := recordedChannel(ctx, route.registry, subject.Channel)
+	of, err := recordingOf(ctx, route.registry, subject)
 	if err != nil {
 		return err
 	}
-	request := library.FileRequest{Recording: library.Recording{Channel: channel, ID: subject.Recording}, Name: library.ManifestFile}
+	request := library.FileRequest{Recording: of, Name: library.ManifestFile}
 	_, err = route.library.File(ctx, request, library.AnySize)
 	if isOutage(err) && route.library.CutOff(context.Background(), subject.Channel) {
 		return errCutOff

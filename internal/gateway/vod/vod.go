@@ -104,17 +104,17 @@ func (route *Route) Serve(r *viewers.Request) error {
 func (route *Route) serve(r *viewers.Request) error {
 	ctx, cancel := context.WithTimeout(r.Context(), answerLimit)
 	defer cancel()
-	channel, err := recordedChannel(ctx, route.registry, r.Subject.Channel)
+	of, err := recordingOf(ctx, route.registry, r.Subject)
 	switch {
 	case err != nil:
 	case r.Subject.Recording != "" && r.File == library.MP4File:
-		err = route.serveMP4(r, library.Recording{Channel: channel, ID: r.Subject.Recording})
+		err = route.serveMP4(r, of)
 	case r.Subject.Recording != "" && thumbnail.IsFile(r.File):
-		err = route.serveRecordedThumbnail(r, library.Recording{Channel: channel, ID: r.Subject.Recording})
+		err = route.serveRecordedThumbnail(r, of)
 	case r.Subject.Recording != "":
-		err = route.serveFile(ctx, r, library.Recording{Channel: channel, ID: r.Subject.Recording})
+		err = route.serveFile(ctx, r, of)
 	case r.File == currentFile:
-		err = route.serveCurrent(ctx, r, channel)
+		err = route.serveCurrent(ctx, r, of.Channel)
 	default:
 		err = errNotFound
 	}

@@ -145,6 +145,11 @@ func (s *state) updateChannel(caller *moneyv1.Caller, r *pb.UpdateChannelRequest
 			}
 		}
 		s.dateRecording(c, changed)
+		if r.AdoptCreation != nil {
+			if err := s.adopt(caller, changed, *r.AdoptCreation); err != nil {
+				return err
+			}
+		}
 		s.replaceChannel(c, changed)
 		if len(r.StreamKeyHash) > 0 || r.Suspended != nil || r.Delete {
 			s.countChange(inLogs4)

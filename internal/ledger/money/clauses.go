@@ -151,6 +151,9 @@ func (s *splitter) splitChannelUpdate(r *pb.UpdateChannelRequest) {
 	if len(r.Ladder)+proto.Size(rest) > 0 {
 		add(Ordinary, "", &pb.UpdateChannelRequest{Ladder: r.Ladder, Settings: r.Settings, AsTenant: r.AsTenant})
 	}
+	if r.AdoptCreation != nil {
+		add(Ordinary, "", &pb.UpdateChannelRequest{AdoptCreation: r.AdoptCreation})
+	}
 	if r.Delete { // An order to end needs no clause, since a restore ends every broadcast.
 		add(Lasting, "", &pb.UpdateChannelRequest{Delete: true})
 	}

@@ -94,11 +94,11 @@ func (m *Machine) Retention(r *pb.GetRetentionRequest) *pb.GetRetentionResponse 
 	retention := new(pb.GetRetentionResponse)
 	switch c := m.channels[r.Channel]; {
 	case c == nil || c.Account != r.Account:
-	case c.CreationId == r.CreationId && !c.Deleted:
+	case (c.CreationId == r.CreationId || slices.Contains(c.AdoptedCreations, r.CreationId)) && !c.Deleted:
 		if retention.State = pb.GetRetentionResponse_STATE_CURRENT; !m.lineage.WithdrawalsHeld {
 			retention.Days = c.Settings.GetRecording().GetRetentionDays()
 		}
-	case (m.hasHadCreation(c, r.CreationId) || m.wasDeletedSinceRestore(c)) && !m.lineage.WithdrawalsHeld:
+	case (m.hasHadCreation(c, r.CreationId) || slices.Contains(c.AdoptedCreations, r.CreationId) || m.wasDeletedSinceRestore(c)) && !m.lineage.WithdrawalsHeld:
 		retention.State = pb.GetRetentionResponse_STATE_DELETED
 	}
 	return retention

@@ -65,6 +65,8 @@ type ListRequest struct {
 	Channel recording.Channel `json:"channel"`
 	After   string            `json:"after"`
 	Limit   int               `json:"limit"`
+	// Adopted is as in a Recording. Theirs follow the channel's own.
+	Adopted []uint64 `json:"adopted,omitempty"`
 	// Clips asks for those in place of recordings.
 	Clips bool `json:"clips"`
 	// WithUnreadable asks for Unreadable summaries too. They do not count toward the limit.
@@ -75,15 +77,12 @@ func (l *Library) list(ctx context.Context, r ListRequest) (summaries []Summary,
 	if err := l.store.CheckAge(ctx); err != nil {
 		return nil, err
 	}
-	refs, err := l.refsOf(ctx, r.Channel, r.Clips)
-	if _, after, ok := recording.ParseID(r.After); ok {
-		refs = slices.DeleteFunc(refs, func(ref recording.Ref) bool { return ref.Number >= after })
-	}
+	refs, err := l.refsToList(ctx, r)
 	for wanted := r.Limit; err == nil && len(refs) > 0 && wanted > 0; {
 		count := min(wanted, len(refs))
 		err = l.eachHead(ctx, refs[:count], func(head *recording.Head) error {
 			if isVisible(head) {
-				summaries, wanted = append(summaries, l.summarizeWithMP4(ctx, head)), wanted-1
+				summaries, wanted = append(summaries, l.summarizeWithMP4(ctx, asSeenFrom(r.Channel, head))), wanted-1
 			} else if head.Unreadable() && r.WithUnreadable {
 				summaries = append(summaries, Summary{State: unreadableState})
 			}
@@ -92,6 +91,27 @@ func (l *Library) list(ctx context.Context, r ListRequest) (summaries []Summary,
 		refs = refs[count:]
 	}
 	return summaries, err
+}
+
+func (l *Library) refsToList(ctx context.Context, r ListRequest) (all []recording.Ref, _ error) {
+	channels := withAdopted(r.Channel, r.Adopted)
+	_, after, hasAfter := recording.ParseID(r.After)
+	if hasAfter && len(r.Adopted) > 0 {
+		last, err := l.headOrTombstone(ctx, Recording{r.Channel, r.After, r.Adopted}, entryHeadAge)
+		if err == nil {
+			channels = channels[slices.Index(channels, last.Ref.Channel):]
+		} else if !errors.Is(err, recording.ErrNotFound) { // If it has been erased, the list may repeat some, and misses none.
+			return nil, err
+		}
+	}
+	for i, channel := range channels {
+		refs, err := l.refsOf(ctx, channel, r.Clips)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, slices.DeleteFunc(refs, func(ref recording.Ref) bool { return hasAfter && i == 0 && ref.Number >= after })...)
+	}
+	return all, nil
 }
 
 // current returns a channel's live recording. Only its owner is sure that no later one is due.
@@ -193,7 +213,7 @@ func (l *Library) readHeads(ctx context.Context, refs []recording.Ref) ([]*recor
 }
 
 func (l *Library) describe(ctx context.Context, r Recording) (Summary, error) {
-	head, err := l.head(ctx, r.Channel, r.ID, 0)
+	head, err := l.head(ctx, r, 0)
 	if err != nil {
 		return Summary{}, err
 	}

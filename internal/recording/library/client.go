@@ -106,6 +106,11 @@ func (c *Client) Storage(ctx context.Context, account string) (Storage, error) {
 	return call(ctx, c, account, storageCall, account, readJSON[Storage])
 }
 
+// Orphans lists the lost channels that had this one's account and name.
+func (c *Client) Orphans(ctx context.Context, namesake recording.Channel) ([]Orphan, error) {
+	return call(ctx, c, namesake.Name, orphansCall, namesake, readJSON[[]Orphan])
+}
+
 func readJSON[T any](response *http.Response) (answer T, err error) {
 	err = json.NewDecoder(response.Body).Decode(&answer)
 	return answer, err

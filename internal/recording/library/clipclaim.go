@@ -23,8 +23,8 @@ func (r ClipRequest) asText() string {
 	return string(text)
 }
 
-func planOf(clip *recording.Head, order *recordingv1.ClipOrder) clipPlan {
-	return clipPlan{Recording{clip.Ref.Channel, order.Source}, clip.Manifest.ID, int(order.First), int(order.Last), int(order.Withdrawn)}
+func (r ClipRequest) planOf(clip *recording.Head, order *recordingv1.ClipOrder) clipPlan {
+	return clipPlan{Recording{r.Channel, order.Source, r.Adopted}, clip.Manifest.ID, int(order.First), int(order.Last), int(order.Withdrawn)}
 }
 
 // claimClip takes the number after the newest. So of two requests with one reference, one finds the other's claim.
@@ -42,7 +42,7 @@ func (l *Library) claimClip(ctx context.Context, r ClipRequest) (clipPlan, error
 		case earlier != nil && earlier.Order.Request != r.asText():
 			return clipPlan{}, invalid("the reference %q was given with another range, for the clip %s; use a new one", r.Reference, earlier.Manifest.ID)
 		case earlier != nil:
-			return planOf(earlier, earlier.Order), nil
+			return r.planOf(earlier, earlier.Order), nil
 		}
 		next.Number = max(next.Number, newest+1)
 		if plan, err := l.writeClaim(ctx, r, next, now); !errors.Is(err, recording.ErrExists) {
@@ -99,17 +99,17 @@ func (l *Library) writeClaim(ctx context.Context, r ClipRequest, ref recording.R
 	draft.AddRungs(source.Ladder)
 	draft.NoteDate(now)
 	pack := draft.Sign(l.network, l.recorder, false)
-	return planOf(pack.Head, order), l.store.Write(ctx, pack)
+	return r.planOf(pack.Head, order), l.store.Write(ctx, pack)
 }
 
 // headToClip has all that was listed before the request. For one that names a channel, currentToClip has seen to that.
 func (l *Library) headToClip(ctx context.Context, r ClipRequest) (*recording.Head, error) {
-	head, err := l.presentHead(ctx, r.Channel, r.ID, 0)
+	head, err := l.presentHead(ctx, r.Recording, 0)
 	if err != nil || head.Closed() || r.OfChannel {
 		return head, err
 	}
 	if err := l.reader.CatchUp(ctx, r.Channel); err != nil {
 		return nil, err
 	}
-	return l.presentHead(ctx, r.Channel, r.ID, 0)
+	return l.presentHead(ctx, r.Recording, 0)
 }

@@ -59,7 +59,7 @@ func (l *Library) whyGone(ctx context.Context, plan clipPlan) error {
 }
 
 func (l *Library) plannedEntries(ctx context.Context, plan clipPlan) (*recording.Head, []recording.Entry, error) {
-	source, err := l.head(ctx, plan.Source.Channel, plan.Source.ID, 0)
+	source, err := l.head(ctx, plan.Source, 0)
 	if err != nil {
 		return nil, nil, err
 	}

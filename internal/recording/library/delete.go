@@ -23,7 +23,7 @@ type Deletion struct {
 
 // delete fails with recording.ErrKept if the store refuses to erase the recording.
 func (l *Library) delete(ctx context.Context, r Recording) (Deletion, error) {
-	head, err := recording.OrPlaceholder(l.headOrTombstone(ctx, r.Channel, r.ID, 0))
+	head, err := recording.OrPlaceholder(l.headOrTombstone(ctx, r, 0))
 	if err != nil {
 		return Deletion{}, err
 	}

@@ -51,6 +51,8 @@ type FileRequest struct {
 type Recording struct {
 	Channel recording.Channel `json:"channel"`
 	ID      string            `json:"id"`
+	// Adopted has the creation IDs of the lost channels whose recordings that channel has.
+	Adopted []uint64 `json:"adopted,omitempty"`
 }
 
 // file reads a recording's head a few times a second at most, whatever viewers ask for.
@@ -60,7 +62,7 @@ func (l *Library) file(ctx context.Context, r FileRequest) (file File, _ error) 
 		ages, readHead = ages[1:], l.presentHead
 	}
 	for _, maxAge := range ages {
-		head, err := readHead(ctx, r.Channel, r.ID, maxAge)
+		head, err := readHead(ctx, r.Recording, maxAge)
 		if err != nil {
 			return File{}, err
 		}

@@ -21,6 +21,7 @@ const (
 	fileCall, listCall, describeCall, deleteCall, storageCall = "file", "list", "describe", "delete", "storage"
 	claimClipCall, fillClipCall                               = "claim-clip", "fill-clip"
 	currentCall, thumbnailCall, liveThumbnailCall             = "current", "thumbnail", "live-thumbnail"
+	orphansCall                                               = "orphans"
 	// fileHeader has the JSON of a File, whose bytes are the body.
 	fileHeader      = "Tombola-File"
 	maxRequestBytes = 4 << 10
@@ -41,6 +42,7 @@ func (l *Library) Handler(roleOf func(*http.Request) proof.Role) http.Handler {
 	forAdmins.Handle("POST "+PathPrefix+listCall, serve(l.list, sendJSON))
 	forAdmins.Handle("POST "+PathPrefix+describeCall, serve(l.describe, sendJSON))
 	forAdmins.Handle("POST "+PathPrefix+deleteCall, serve(l.delete, sendJSON))
+	forAdmins.Handle("POST "+PathPrefix+orphansCall, serve(l.orphans, sendJSON))
 	forAdmins.Handle("POST "+PathPrefix+storageCall, serve(l.storage, sendJSON))
 	forAdmins.Handle("POST "+PathPrefix+claimClipCall, serve(l.claimClip, sendJSON))
 	forAdmins.Handle("POST "+PathPrefix+fillClipCall, serve(l.fillClip, sendJSON))

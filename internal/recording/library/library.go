@@ -78,6 +78,8 @@ type Library struct {
 	texts textCache
 	// meters has a *storageMeter for each account that was asked about.
 	meters sync.Map
+	// loggedOrphans has each recording.Channel that has been logged as one.
+	loggedOrphans sync.Map
 	// kept is the ErasureFailure.
 	kept atomic.Pointer[error]
 }
@@ -102,19 +104,10 @@ func New(store *recording.Store, reader Recorder, ledger Ledger, network proof.K
 	return l
 }
 
-// headOrTombstone returns the head of a recording, deleted or not, as it was at most maxAge ago.
-// It withdraws all that the recorder has heard of by now, whether or not the store does.
-func (l *Library) headOrTombstone(ctx context.Context, channel recording.Channel, id string, maxAge time.Duration) (*recording.Head, error) {
-	_, number, ok := recording.ParseID(id)
-	if !ok {
-		return nil, recording.ErrNotFound
-	}
-	if err := l.store.CheckAge(ctx); err != nil {
-		return nil, err
-	}
-	ref := recording.Ref{Channel: channel, Number: number}
+// cachedHead withdraws all that the recorder has heard of by now, whether or not the store does.
+func (l *Library) cachedHead(ctx context.Context, ref recording.Ref, maxAge time.Duration) (*recording.Head, error) {
 	head, ok := l.heads.Get(ref)
-	pending, heard := l.reader.Withdrawals(channel)
+	pending, heard := l.reader.Withdrawals(ref.Channel)
 	if !ok || time.Since(head.read) >= maxAge || isUnfinishedClip(head.Head) || head.withdrawals != heard {
 		head.read, head.withdrawals = time.Now(), heard
 		var err error
@@ -123,14 +116,11 @@ func (l *Library) headOrTombstone(ctx context.Context, channel recording.Channel
 		}
 		l.heads.Add(ref, head)
 	}
-	if head.Manifest.ID != id && !head.Unreadable() {
-		return nil, recording.ErrNotFound
-	}
-	return head.Head, nil
+	return l.store.UnlessDeleted(head.Head) // Another recorder may have deleted it since.
 }
 
-func (l *Library) head(ctx context.Context, channel recording.Channel, id string, maxAge time.Duration) (*recording.Head, error) {
-	head, err := l.headOrTombstone(ctx, channel, id, maxAge)
+func (l *Library) head(ctx context.Context, r Recording, maxAge time.Duration) (*recording.Head, error) {
+	head, err := l.headOrTombstone(ctx, r, maxAge)
 	switch {
 	case err != nil || isVisible(head):
 		return head, err
@@ -141,8 +131,8 @@ func (l *Library) head(ctx context.Context, channel recording.Channel, id string
 }
 
 // presentHead is head for an answer that shows where a recording ends. For a live one, only its owner gives that.
-func (l *Library) presentHead(ctx context.Context, channel recording.Channel, id string, maxAge time.Duration) (*recording.Head, error) {
-	head, err := l.head(ctx, channel, id, maxAge)
+func (l *Library) presentHead(ctx context.Context, r Recording, maxAge time.Duration) (*recording.Head, error) {
+	head, err := l.head(ctx, r, maxAge)
 	if err == nil && !head.Closed() && !l.reader.MayShow(head) {
 		return nil, errBehind
 	}

@@ -77,6 +77,11 @@ func (l *Library) sweepChannel(ctx context.Context, channel recording.Channel) e
 	if err != nil {
 		return err
 	}
+	if retention.State == pb.GetRetentionResponse_STATE_UNSPECIFIED {
+		if _, logged := l.loggedOrphans.LoadOrStore(channel, true); !logged {
+			slog.Warn("the store has recordings of a channel that the ledger does not know; see `tombola recording orphans`", "account", channel.Account, "channel", channel.Name)
+		}
+	}
 	written := uint64(retention.NowUnixMs)
 	ageOf := func(date uint64) time.Duration {
 		return time.Duration(retention.NowUnixMs-int64(date)) * time.Millisecond

@@ -158,3 +158,15 @@ func TestABackupFromBeforeTheOldestTakedownIsNotServedUntilStaffAcceptIt(t *test
 	w.startRecorder(forgetful)
 	require.Equal(t, []string{r.ID}, w.list(news, "", 10))
 }
+
+func TestAnotherRecordersDeletionEndsACachedHeadThoughThePacksAreKept(t *testing.T) {
+	w, ledger := newWorld(t), new(takedownLedger)
+	w.startRecorder(ledger)
+	r := w.record(news, 1, "s.")
+	_, err := w.read(r, "720p/0.ts")
+	require.NoError(t, err)
+	key := takedowns.KeyOf(r.ID)
+	require.NoError(t, w.store.Commit(t.Context(), &pb.CommitTakedownsRequest{Takedowns: []*pb.Takedown{{Recording: key[:]}}}))
+	_, err = w.read(r, "720p/0.ts")
+	require.ErrorIs(t, err, recording.ErrNotFound)
+}

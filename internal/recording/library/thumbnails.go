@@ -64,7 +64,7 @@ func (l *Library) picture(ctx context.Context, segment proof.Hash, width int, re
 }
 
 func (l *Library) thumbnail(ctx context.Context, r ThumbnailRequest) (File, error) {
-	head, err := l.head(ctx, r.Channel, r.ID, playlistHeadAge)
+	head, err := l.head(ctx, r.Recording, playlistHeadAge)
 	if err != nil {
 		return File{}, err
 	}

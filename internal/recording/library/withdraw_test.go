@@ -48,11 +48,11 @@ func TestWithdrawnVideoLeavesARecordingItsClipsAndTheirMP4s(t *testing.T) {
 	}
 	require.Len(t, w.packs(news), 3, "a withdrawal that is repeated writes nothing")
 
-	later, sizes := cut(), map[library.Recording]uint64{}
+	later, sizes := cut(), map[string]uint64{}
 	for _, of := range []library.Recording{source, earlier, later} {
 		summary, err := w.admin.Describe(t.Context(), of)
 		require.NoError(t, err)
-		sizes[of] = summary.Bytes
+		sizes[of.ID] = summary.Bytes
 		require.Regexp(t, `(?s)720p/0-.*480p/1-.*720p/2-gap.*720p/3-`, text(of, "720p.m3u8"))
 		for _, name := range []string{"720p/1.ts", "240p/2.ts"} {
 			_, err := w.read(of, name)
@@ -67,5 +67,5 @@ func TestWithdrawnVideoLeavesARecordingItsClipsAndTheirMP4s(t *testing.T) {
 	require.Equal(t, proof.Sum([]byte(text(later, library.MP4File))), proof.Sum([]byte(text(earlier, library.MP4File))))
 	mp4s, _ := filepath.Glob(filepath.Join(w.store.Folder, news.Prefix(), "clips", "*", "*.mp4"))
 	require.Len(t, mp4s, 2)
-	require.EqualValues(t, len(text(earlier, library.MP4File)), sizes[earlier]-sizes[source])
+	require.EqualValues(t, len(text(earlier, library.MP4File)), sizes[earlier.ID]-sizes[source.ID])
 }
