@@ -202,6 +202,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 
 ### Recording
 
+- [Staff give a lost channel's recordings to its namesake](decisions/recording/adopting-lost-recordings.md)
 - [Recorders assume nothing about a store's listings](decisions/recording/any-listing.md)
 - [The store's answers are checked against an ID that the ledger keeps](decisions/recording/checked-store.md)
 - [A clip is a recording of copied segments](decisions/recording/clips.md)
@@ -213,12 +214,14 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A deletion reports only what happened](decisions/recording/honest-erasure.md)
 - [An object that cannot be read troubles only its recording](decisions/recording/inaccessible-objects.md)
 - [Segments wait five minutes for recorders that are late](decisions/recording/late-recorders.md)
+- [A recorder's lease comes from most nodes, and its stand-in hands it back](decisions/recording/lease-from-most-nodes.md)
 - [A recording goes on from its newest sound pack](decisions/recording/lost-packs.md)
-- [One recorder at a time says where a live recording ends](decisions/recording/one-recorder-shows-the-end.md)
+- [One recorder at a time says where a live recording ends](decisions/recording/one-recorder-shows-the-end.md) *(replaced in part)*
 - [Recorders make a recording's files, and gateways pass them on](decisions/recording/reading.md)
 - [The playlist group keeps the positions at which recording changed](decisions/recording/recording-log.md)
 - [Recorders copy what they lack from each other](decisions/recording/repair-from-peers.md)
 - [A recording is a run of packs that are written once](decisions/recording/store-format.md)
+- [The ledger keeps what was deleted or withdrawn](decisions/recording/takedowns-in-the-ledger.md)
 - [A recorder makes each thumbnail with a fresh ffmpeg](decisions/recording/thumbnails.md)
 - [What a recording can still lose, and why](decisions/recording/what-can-still-be-lost.md)
 - [A manifest withdraws a rendition, and no page changes](decisions/recording/withdrawals.md)
@@ -589,6 +592,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Clips and thumbnails counted gaps that the playlist leaves out](bugs/recording/clip-cut-early.md)
 - [A clip was refused as over 128 MiB, though its MP4 would have had 125](bugs/recording/clip-refused-though-its-mp4-fits.md)
 - [One damaged pack stopped a channel's recording, listing and erasure](bugs/recording/damaged-pack.md)
+- [Deleting a clip took segments from the live recording](bugs/recording/deleted-clip-took-live-segments.md)
 - [The end of a deleted recording came back](bugs/recording/deleted-end-comes-back.md)
 - [A deleted channel's private video entered its namesake's recording](bugs/recording/deleted-video-enters-a-namesakes-recording.md)
 - [A deleted recording kept its packs in a folder](bugs/recording/deletion-left-packs.md)
@@ -628,13 +632,13 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A segment that the spool had lost was given up while gateways still had it](bugs/recording/spool-loss-during-a-ledger-outage.md)
 - [A segment on a recorder's disk was refused as damaged](bugs/recording/spooled-segment-read-as-damaged.md)
 - [A recording whose tracks changed stopped stock players](bugs/recording/tracks-change.md)
-- [A live recording got shorter in a split](bugs/recording/two-owners-in-a-split.md)
+- [A live recording got shorter in a split](bugs/recording/two-owners-in-a-split.md) *(replaced)*
 - [One unanswered listing stopped all erasure](bugs/recording/unanswered-listing.md)
 - [`verify` failed a live playlist with withdrawn video](bugs/recording/verify-fails-withdrawn-video.md)
 - [`verify` passed a recording whose stand-ins were cut](bugs/recording/verify-misses-stand-ins.md)
 - [A bucket with versioning kept deleted video](bugs/recording/versioned-bucket.md) *(replaced in part)*
 - [A viewer waited without end at a gateway that could not reach the recorder](bugs/recording/viewer-held-without-end.md)
-- [Withdrawn video came back in a live recording](bugs/recording/withdrawn-video-comes-back.md)
+- [Withdrawn video came back in a live recording](bugs/recording/withdrawn-video-comes-back.md) *(replaced in part)*
 
 ### Restores
 

@@ -176,6 +176,9 @@ func (c *channel) advance(stored recording.Cursor) {
 // setTip takes a tip that was the newest when it was asked for, or later, unless it is a late answer that another has overtaken.
 // So the tip goes back only if the store has, as one does that is restored from its backup.
 func (c *channel) setTip(tip recording.Tip, asked time.Time) {
+	if tip.Head != nil && tip.Ref.IsClip() {
+		return // Its number is above every recording's, and it may end at segments that are not stored yet.
+	}
 	if c.tip.After(tip.Numbers()) && !asked.After(c.tipTaken) {
 		return
 	}

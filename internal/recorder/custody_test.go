@@ -143,7 +143,7 @@ func tell(t *testing.T, faults func(story), check func(w *world, channels []stri
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
 				s := story{newWorld(t, 2+seed%3), rand.New(rand.NewPCG(uint64(seed), 1))}
-				defer s.watch("a", time.Second)()
+				defer s.watch(time.Second)()
 				var over atomic.Bool
 				comeAndGo := func(name string, longestBreak time.Duration) func(story) {
 					return func(s story) {

@@ -18,9 +18,9 @@ import (
 	"github.com/tombola-live/tombola/internal/recording"
 )
 
-// watch keeps asking every recorder where a channel's live recording ends, as gateways that share no memory would, and requires that
+// watch keeps asking every recorder where the live recording of channel "a" ends, as gateways that share no memory would, and requires that
 // no answer is shorter than an earlier one. stop returns the longest time between two answers.
-func (w *world) watch(channel string, every time.Duration) (stop func() time.Duration) {
+func (w *world) watch(every time.Duration) (stop func() time.Duration) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var (
 		asking   sync.WaitGroup
@@ -29,7 +29,7 @@ func (w *world) watch(channel string, every time.Duration) (stop func() time.Dur
 		longest  time.Duration
 	)
 	ask := func(r *run) {
-		ref, _ := r.Newest(refOf(channel, 0).Channel)
+		ref, _ := r.Newest(refOf("a", 0).Channel)
 		head, err := r.Head(ctx, ref)
 		if err != nil || head.Closed() || !r.answers() {
 			return
@@ -49,7 +49,7 @@ func (w *world) watch(channel string, every time.Duration) (stop func() time.Dur
 			var runs []*run
 			w.with(func() { runs = slices.Collect(maps.Values(w.runs)) })
 			for _, r := range runs {
-				if r.HasLease(refOf(channel, 0).Channel) {
+				if r.HasLease(refOf("a", 0).Channel) {
 					asking.Go(func() { ask(r) })
 				}
 			}
@@ -89,7 +89,7 @@ func TestALiveRecordingIsNoShorterAtAnotherGateway(t *testing.T) {
 						time.Sleep(20 * time.Second)
 						w.store.set(fault)
 						time.Sleep(55 * time.Second)
-						stop = w.watch("a", 70*time.Millisecond)
+						stop = w.watch(70 * time.Millisecond)
 						time.Sleep(6*time.Second + 230*time.Millisecond)
 						owner, _ := w.owner()
 						fail(owner)
@@ -111,7 +111,7 @@ func TestALiveRecordingIsNoShorterThoughEachRecorderReachesAnotherNode(t *testin
 			time.Sleep(20 * time.Second)
 			w.with(func() { w.nodes[0].onlyNode, w.nodes[1].onlyNode = "1", "2" })
 			time.Sleep(10*time.Second + 1500*time.Millisecond)
-			defer w.watch("a", 70*time.Millisecond)()
+			defer w.watch(70 * time.Millisecond)()
 			w.with(func() { w.nodes[1].cutOffFromLedger = true }) // Its lease outlasts the next listing.
 			time.Sleep(3 * time.Second)
 		})
@@ -154,7 +154,7 @@ func TestALiveRecordingIsAnsweredForBeforeVersion8(t *testing.T) {
 		var stop func() time.Duration
 		w.during(time.Minute, func() {
 			time.Sleep(20 * time.Second)
-			stop = w.watch("a", 70*time.Millisecond)
+			stop = w.watch(70 * time.Millisecond)
 			owner, _ := w.owner()
 			owner.kill()
 			time.Sleep(10 * time.Second)

@@ -30,13 +30,12 @@ func fullLog() *Log {
 	return l
 }
 
-func (c *Copy) catchUp(t testing.TB, l *Log, epoch uint64) (feeds int) {
-	for more := true; more; feeds++ {
+func (c *Copy) catchUp(t testing.TB, l *Log, epoch uint64) {
+	for more := true; more; {
 		feed := l.Feed(epoch, c.End())
 		require.NoError(t, c.Apply(feed))
 		more = HasMore(feed)
 	}
-	return feeds
 }
 
 func (c *Copy) hasDeleted(id string) bool {
