@@ -3,7 +3,6 @@ package lab_test
 import (
 	"flag"
 	"os/exec"
-	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -23,13 +22,14 @@ func TestAnUpgradeOnAirLosesNothingThoughNodesAreKilled(t *testing.T) {
 // The last release's own lab founds the network, sends the load and judges the record. This build is its next release.
 func TestTheLastReleaseUpgradesOnAirAndGoesBack(t *testing.T) {
 	t.Parallel()
-	lab := filepath.Join(buildLastRelease(t), "tombola-lab")
-	output, err := exec.CommandContext(t.Context(), lab, "run", "../../scenarios/upgrade-platform.yaml", "--strict", "--next", bin).CombinedOutput()
+	lab := exec.CommandContext(t.Context(), "bin/tombola-lab", "run", "scenarios/upgrade-platform.yaml", "--strict", "--next", bin)
+	lab.Dir = buildLastRelease(t) // Today's scenarios may have keys that it does not know.
+	output, err := lab.CombinedOutput()
 	t.Logf("%s", output)
 	require.NoError(t, err)
 }
 
-// buildLastRelease returns the folder of its programs.
+// buildLastRelease returns its checkout, with the programs in bin/.
 func buildLastRelease(t *testing.T) string {
 	t.Helper()
 	if exec.CommandContext(t.Context(), "git", "cat-file", "-e", lastRelease).Run() != nil {
@@ -39,5 +39,5 @@ func buildLastRelease(t *testing.T) string {
 	const script = `git -C ../.. archive "$1" | tar -x -C "$2" && cd "$2" && nice -n 19 go build -trimpath -o bin/ ./cmd/...`
 	output, err := exec.CommandContext(t.Context(), "sh", "-c", script, "sh", lastRelease, dir).CombinedOutput()
 	require.NoError(t, err, "%s", output)
-	return filepath.Join(dir, "bin")
+	return dir
 }

@@ -33,6 +33,8 @@ A node takes no sample between its load and the restored ledger's first draw. It
 | Archive for each node | About 3 kB/s | 41 kB/s (204,000 bytes a sample, measured) |
 | One sample | Once a minute | 60 ms of one core every 5 s, of which 2.5 ms under a group's lock (measured) |
 
+On real processes, all three nodes were killed after 24 s of one channel, and again after 14 s on a second branch. `6ed46092` restored 0 s both times. This build restored 20 s, then 30 s with both branches, and 30 s again in a third restore.
+
 `TestRestoresNeverCountUsageTwiceAndLoseNoneThatAFileHas` lists, loads old backups, and restores to any end from any subset of the folders. With 600 seeds of eight restores each, no total was ever too high, and the last restore, which has all files, was exact.
 It fails if the highest totals are summed, if lives are not added, or if a sample's gain is ignored. The last shows what the gain adds by itself: without it, each branch loses the first 5 s of each hour that begins in it.
 
