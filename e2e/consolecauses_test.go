@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -148,9 +149,10 @@ func TestConsoleHasTheRightWordsForSuspensionsFrozenGatewaysAndAReturningLedger(
 	require.NoError(t, n.Ledgers[0].Start())
 	require.NoError(t, n.Ledgers[1].Start())
 	eventually(t, "the network to be well", func() bool {
-		s := n.status()
-		require.NotRegexp(t, "(?i)start the gateways|check whether gateway", fmt.Sprint(s.Alerts))
-		return len(troubles(s)) == 0
+		said := n.tombola("status")
+		require.Contains(t, said.stdout, "The network is ", said.stderr)
+		require.NotRegexp(t, "(?i)start the gateways|check whether gateway", said.stdout)
+		return said.code == 0 && !strings.Contains(said.stdout, "The network is d") // Neither down nor degraded.
 	})
 	p.showsWell(n, "")
 	require.Empty(t, wrong())

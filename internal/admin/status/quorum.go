@@ -20,6 +20,8 @@ const electionTime, quorumCheck = 2 * time.Second, 250 * time.Millisecond
 
 var errNoQuorum = connect.NewError(connect.CodeUnavailable, errors.New("the ledger has no quorum: no node that answers knows of a leader"))
 
+var errNoPlaylists = connect.NewError(connect.CodeUnavailable, errors.New("no ledger node serves all of the playlist groups"))
+
 // MembersOf returns the nodes that a network file names.
 func MembersOf(network *identity.Network) (members []*tombolav1.Member) {
 	for _, address := range network.Ledgers {

@@ -14,6 +14,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/process/pace"
 )
 
 // probeTimeout is how long a node has to answer for itself.
@@ -125,11 +126,17 @@ func (r *Reader) readPlaylists(ctx context.Context, timeout time.Duration, nodes
 	}) {
 		network.Ledgers = append(network.Ledgers, node.Address)
 	}
-	playlists, err := playlink.Inspect(ctx, &network, r.admin)
-	if err == nil {
-		r.playlists = playlists
+	// The money group has just taken this key. After an outage, the other groups may elect their leaders a moment later.
+	for began := time.Now(); ; {
+		playlists, err := playlink.Inspect(ctx, &network, r.admin)
+		if err == nil {
+			r.playlists = playlists
+			return nil
+		}
+		if time.Since(began) > electionTime || !pace.Sleep(ctx, quorumCheck) {
+			return errNoPlaylists
+		}
 	}
-	return err
 }
 
 // probe asks every node at once. A gateway that does not answer has no report.
