@@ -10,8 +10,8 @@ The race knew its attempts only by their gateways, which is how [it came to canc
 
 | Type | Its one job | Fields | Methods |
 |---|---|---|---|
-| `Broadcast`, before | All of these | 48, and 20 more in three structs | 89 |
-| `Broadcast` | The calls that protocols make. 15 are for uploads | 7 | 33 |
+| `Broadcast`, before | All of these | 48 | 89 |
+| `Broadcast` | The calls that protocols make, those of uploads too | 7 | 33 |
 | `encoder` | Who sends, and how to stop it or tell it | 8 | 5 |
 | `input` | Silence and stalls | 11 | 5 |
 | `cutter` | Frames to dated chunks | 6 | 6 |
