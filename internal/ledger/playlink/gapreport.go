@@ -1,6 +1,7 @@
 package playlink
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -22,8 +23,11 @@ const (
 	unheardDue = deadlines.Gap - time.Second
 	// gapReportsTake is how long after this gateway the others need to find a group that is back, and to send it their gap reports.
 	gapReportsTake = time.Second
-	// A leader whose answers take over slowAnswer is still working through them. Reads wait for that until longestGapReportWait after its return.
-	slowAnswer, longestGapReportWait = 400 * time.Millisecond, 10 * time.Second
+	// A leader whose answers take over slowAnswer is still working through them. Another gateway needs one answer to learn that it is back,
+	// and then one for each of a channel's gap reports. That is fewer than answersForGapReports.
+	slowAnswer, answersForGapReports = 400 * time.Millisecond, 16
+	// A leader whose answers take over behindAnswer never catches up, since a new gap report is sent only that long before its gap is due.
+	behindAnswer = time.Second
 )
 
 // ReportGap tells the group of a segment that this gateway refuses, so that it becomes a gap 6 s after that end unless another takes it.
@@ -51,23 +55,37 @@ func (c *Client) AwaitReturn(channel string) (running bool) {
 
 // A gapReportWait is the time after an outage in which a playlist may lack a gap that is due.
 // A gateway that has just started cannot tell whether one has just ended, so it waits too.
-type gapReportWait struct{ leaderHeard, from, until, latest time.Time }
+// It lasts for as long as the leader is behind. See journal/bugs/ledger/read-overtakes-notes-at-a-busy-ledger.md.
+type gapReportWait struct {
+	leaderHeard time.Time
+	// It holds the reads that began after from, until until. The leader came back at returned.
+	from, returned, until time.Time
+	// slowAnswers counts those since then, or since the leader was last behind.
+	slowAnswers int
+}
 
 func (w *gapReportWait) hearLeader(now time.Time) {
 	if from, until := w.leaderHeard.Add(unheardDue), now.Add(gapReportsTake); from.Before(until) {
-		if w.from, w.until = from, until; !w.leaderHeard.IsZero() {
-			w.latest = now.Add(longestGapReportWait)
-		}
+		*w = gapReportWait{from: from, returned: now, until: until}
 	}
 	w.leaderHeard = now
 }
 
-// hearAnswer prolongs the wait for a leader that is slow. Another gateway needs an answer to know that it is back, and then one for each of a channel's gap reports.
+// hearAnswer prolongs the wait for a leader that is slow. One that is only far away, or has a slow disk, ends it by answering often enough.
 func (w *gapReportWait) hearAnswer(now, sent time.Time) {
-	sinceReturn := longestGapReportWait - w.latest.Sub(now)
-	if took := min(now.Sub(sent), sinceReturn); took > slowAnswer && sent.Before(w.until) && now.Before(w.latest) {
-		w.until = now.Add(max(w.until.Sub(now), min(max(took, gapReportsTake), w.latest.Sub(now))))
+	switch took := min(now.Sub(sent), now.Sub(w.returned)); {
+	case !sent.Before(w.until), took <= slowAnswer:
+	case took > behindAnswer:
+		w.slowAnswers = 0
+		w.prolong(now, took)
+	case w.slowAnswers < answersForGapReports:
+		w.slowAnswers++
+		w.prolong(now, took)
 	}
+}
+
+func (w *gapReportWait) prolong(now time.Time, took time.Duration) {
+	w.until = now.Add(max(w.until.Sub(now), took, gapReportsTake))
 }
 
 // HoldsFirstReads reports whether some group's viewers wait for other gateways' gap reports, because this one has just started.
@@ -84,9 +102,10 @@ func (g *remote) readAfterGapReports(ctx context.Context, channel string, reach 
 	for began := time.Now(); ; {
 		view, err := g.readDated(ctx, channel, reach)
 		g.mu.Lock()
-		wait := g.gapReportWait
+		// An answer that is still to come may prolong the wait. A command can have proven this read ahead of that.
+		wait, asked := g.gapReportWait, cmp.Or(g.readIndexSent, time.Now())
 		g.mu.Unlock()
-		if err != nil || began.Before(wait.from) || !time.Now().Before(wait.until) {
+		if err != nil || began.Before(wait.from) || !asked.Before(wait.until) {
 			return view, err
 		}
 		if !pace.Sleep(ctx, time.Until(wait.until)) {

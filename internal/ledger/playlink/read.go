@@ -1,6 +1,7 @@
 package playlink
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -34,6 +35,7 @@ type copies struct {
 	wanted    uint64 // an answer after this id is all that some read still waits for; 0 if none
 	readIndex uint64 // the one in flight, or 0
 
+	// readIndexSent is when the first was sent of those since the last answer. The leader may have bounced some.
 	readIndexSent time.Time
 }
 
@@ -153,9 +155,9 @@ func (g *remote) prove(id uint64) {
 	if id < g.firstID {
 		return
 	}
-	if g.readIndex != 0 && id >= g.readIndex {
-		g.readIndex = 0
+	if !g.readIndexSent.IsZero() && id >= g.readIndex {
 		g.gapReportWait.hearAnswer(time.Now(), g.readIndexSent)
+		g.readIndex, g.readIndexSent = 0, time.Time{}
 	}
 	if id > g.wanted {
 		g.wanted = 0
@@ -176,7 +178,7 @@ func (g *remote) requestReadIndex() {
 		return
 	}
 	r := g.nextRef()
-	g.readIndex, g.readIndexSent = r.ID, time.Now()
+	g.readIndex, g.readIndexSent = r.ID, cmp.Or(g.readIndexSent, time.Now())
 	g.send(kindReadIndex, &r)
 	readIndexesSent.Inc()
 }
@@ -221,6 +223,9 @@ func (g *remote) rewatch() {
 }
 
 func (g *remote) tickCopies() {
+	if time.Now().Before(g.gapReportWait.until) {
+		g.askForAnswer() // Only answers tell whether the wait must go on.
+	}
 	if len(g.unproven) > 0 && g.ticks-g.unproven[0].began >= lazyTicks {
 		g.wanted = max(g.wanted, g.unproven[0].after)
 	}
