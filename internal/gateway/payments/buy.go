@@ -51,7 +51,8 @@ type account struct {
 	promised, spare ticket.Amount
 	usedAt          time.Time
 	// poor says that its last book was hardly more than the least.
-	poor bool
+	poor     bool
+	spending spending
 }
 
 func (a *account) idle() bool {
@@ -295,6 +296,8 @@ func (p *Payer) take(order *v1.BuyBooksRequest_Order, sale *v1.BuyBooksResponse_
 	}
 	if k.granted = 0; uint64(bought.Prize) < order.GetMost() {
 		k.granted = bought.Prize
+	}
+	if balance := sale.GetBalance(); balance != nil && a.runsLow(balance) {
 		p.lowFunds(order.GetAccount(), false)
 	}
 	lanes := ticket.Amount(1)

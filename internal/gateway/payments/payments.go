@@ -73,7 +73,7 @@ type Payer struct {
 	issued, voided ticket.Amount
 }
 
-// New returns an empty payer. Workers must not be able to predict random. It calls lowFunds when the ledger grants an account less than was asked, or none.
+// New returns an empty payer. Workers must not be able to predict random. It calls lowFunds when an account's deposit will last under an hour, or can buy no book.
 func New(ledger Ledger, incarnation proof.Key, rules *v1.Rules, random rand.Source, lowFunds func(account string, none bool)) *Payer {
 	return &Payer{
 		ledger: ledger, incarnation: incarnation, rules: rules, random: rand.New(random), lowFunds: lowFunds,

@@ -63,6 +63,8 @@ func (s *state) buyBooks(r *pb.BuyBooksRequest) (*pb.BuyBooksResponse, error) {
 			sale.NoFunds, sale.InArrears = true, s.keepAsArrears(r.Run, order)
 		default:
 			sale.Book, sale.FromReserve = canon.Marshal(b.statement()), b.FromReserve
+			a := s.accounts[b.Account]
+			sale.Balance = &pb.BuyBooksResponse_Balance{Deposit: a.Deposit, Committed: a.Paid + a.Escrow}
 		}
 		reply.Sales[i] = sale
 	}
