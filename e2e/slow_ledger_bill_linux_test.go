@@ -12,7 +12,6 @@ import (
 
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/protocol/push"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
 // A delayLine gives out each piece of a stream some time after it came. It must be read with at least a piece's room.
@@ -48,13 +47,12 @@ func (l delayLine) Read(into []byte) (int, error) {
 	return copy(into, piece.data), nil
 }
 
-// listBehindSlowLink lists a segment at a gateway whose playlist group answers slowly, and returns what the account is charged for it.
-// The channel has just moved, so that gateway must read the playlist to learn that its listing shows.
-func listBehindSlowLink(t *testing.T, afterListing func(*relay)) (charged int) {
+// moveBehindSlowLink returns a sender that has just moved to a gateway whose playlist group answers slowly, and what that gateway then charges.
+func moveBehindSlowLink(t *testing.T, bookRounds uint64, window string) (b *broadcaster, r *relay, awaitCharged func() int) {
 	// A sudden delay would be a silence, which ends the link.
 	const slowest, step = 1200 * time.Millisecond, 100 * time.Millisecond
 	var delay atomic.Int64
-	r := &relay{
+	r = &relay{
 		t: t,
 		doomed: func(hello *tls.ClientHelloInfo) bool {
 			return !slices.Contains(hello.SupportedCurves, tls.X25519MLKEM768) && offers(hello, "tombola-playlist/")
@@ -62,8 +60,9 @@ func listBehindSlowLink(t *testing.T, afterListing func(*relay)) (charged int) {
 		wrapAnswers: func(from io.Reader) io.Reader { return newDelayLine(from, &delay) },
 	}
 	rules := quickRules()
-	rules.BookRounds = 60
-	n := startNetwork(t, cluster.Spec{Ledgers: 1, Rules: rules, Customize: func(node *cluster.Node) {
+	rules.BookRounds = bookRounds
+	settings := map[cluster.Role]cluster.Settings{cluster.Gateway: {"window": window}}
+	n := startNetwork(t, cluster.Spec{Ledgers: 1, Rules: rules, Settings: settings, Customize: func(node *cluster.Node) {
 		if node.Role == cluster.Ledger {
 			r.front(node)
 		} else if node.Name == "gateway-2" {
@@ -76,14 +75,21 @@ func listBehindSlowLink(t *testing.T, afterListing func(*relay)) (charged int) {
 	for time.Duration(delay.Add(int64(step))) < slowest {
 		time.Sleep(step)
 	}
+	billed := func(charge string) int { return n.metric(g, `billed_total{charge="`+charge+`"}`) }
+	return b, r, func() int {
+		eventually(t, "the bill", func() bool { return billed("charged")+billed("flagged")+billed("refunded") > 0 })
+		return billed("charged")
+	}
+}
+
+// listBehindSlowLink lists that sender's next segment, and returns what the account is charged for it.
+func listBehindSlowLink(t *testing.T, afterListing func(*relay)) (charged int) {
+	b, r, awaitCharged := moveBehindSlowLink(t, 60, "3m")
 	moved := b.push(b.next())
 	afterListing(r)
 	require.Equal(t, push.Listed, moved.outcome)
-	n.viewer("news").await(n.Gateways[0], "240p", moved.Position+1)
-
-	billed := func(charge string) int { return n.metric(g, `billed_total{charge="`+charge+`"}`) }
-	eventually(t, "the bill", func() bool { return billed("charged")+billed("flagged")+billed("refunded") > 0 })
-	return billed("charged")
+	b.n.viewer("news").await(b.n.Gateways[0], "240p", moved.Position+1)
+	return awaitCharged()
 }
 
 // See journal/bugs/payments/slow-ledger-makes-listings-free.md.
@@ -94,9 +100,23 @@ func TestAListingIsChargedThoughEachReadOfThePlaylistTakesOverASecond(t *testing
 
 func TestAListingIsChargedThoughItsGatewayThenLosesThePlaylistGroup(t *testing.T) {
 	t.Parallel()
-	const symptom = "the listing is free"
-	if knownbug.Fails(t, symptom) {
-		return
-	}
-	require.Positive(t, listBehindSlowLink(t, func(r *relay) { r.cut.Store(true) }), symptom)
+	require.Positive(t, listBehindSlowLink(t, func(r *relay) { r.cut.Store(true) }), "the listing is free")
+}
+
+func TestAListingIsChargedThoughItsAnswerIsLostAndItHasLeftThePlaylist(t *testing.T) {
+	t.Parallel()
+	b, r, awaitCharged := moveBehindSlowLink(t, 240, "8s") // A charge may come for 96 s.
+	v, other, moved := b.n.viewer("news"), b.n.Gateways[0], b.next()
+	go b.sender.Send(t.Context(), &moved.Source, moved.data, time.Now()) //nolint:errcheck // Its gateway hears no answer.
+	entries := v.await(other, "240p", moved.Position+1)
+	r.cut.Store(true)
+	require.False(t, entries[len(entries)-1].gap)
+	b.sender = b.via(other)
+	defer b.stream()()
+	eventually(t, "the entry to leave the playlist", func() bool {
+		entries, err := v.read(other, "240p")
+		return err == nil && len(entries) > 0 && entries[0].position > moved.Position
+	})
+	r.cut.Store(false)
+	require.Positive(t, awaitCharged(), "the listing is free")
 }

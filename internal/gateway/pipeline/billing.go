@@ -10,7 +10,6 @@ import (
 	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/media/segment"
-	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -28,8 +27,6 @@ const (
 
 	// blamedDelay is how much of a segment's 6 s the network, or its sender, must have taken to be blamed for a gap.
 	blamedDelay = time.Second
-	// showWithin is the longest that a bill waits for its position to show in the playlist. That takes 6 s at most, but for an outage.
-	showWithin = time.Minute
 )
 
 // billing is what a transcoding remembers for its bill.
@@ -38,6 +35,8 @@ type billing struct {
 	age time.Duration
 	// offered has the proof of each listing that this gateway made of it.
 	offered []proof.Hash
+	// lastOffered has the renditions of the last.
+	lastOffered []playview.Rendition
 	// listing is how long its renditions have waited for the ledger and for a second gateway.
 	listing time.Duration
 	// billBy is the round in which its bill stops waiting. The ledger would take a longer silence for a refund.
@@ -55,33 +54,20 @@ func (b *billing) timeListing(began time.Time) { b.listing += time.Since(began) 
 func (p *Pipeline) billDecided(t *transcoding, entry *playview.Entry, err error) {
 	switch {
 	case err != nil && len(t.offered) > 0:
-		// Only the answer may have been lost.
-		unlisted := p.chargeForGap(t, err)
-		p.onceShown(t, func(view *playview.View) {
-			shown := t.entryIn(view)
-			if shown != nil {
-				p.tellFleet(t, shown)
-			}
-			if shown != nil && slices.Contains(t.offered, shown.Proof) {
-				p.billListed(t, shown)
-			} else {
-				p.Fleet.Bill(t.work, nil, unlisted)
-			}
-		})
+		p.billUnanswered(t, p.chargeForGap(t, err))
 	case err == nil && entry.Gap() && t.gapCameEarly():
 		p.billEarlyGap(t)
 	case err != nil || entry.Gap():
 		p.Fleet.Bill(t.work, nil, p.chargeForGap(t, err))
 	case !slices.Contains(t.offered, entry.Proof):
 		p.Fleet.Bill(t.work, nil, p.chargeForLostRace(t))
-	case t.state.shown.CompareAndSwap(uint64(entry.Position), uint64(entry.Position)+1):
-		// All before it have shown, so it has too.
-		p.billListed(t, entry)
+	case t.claim.Shown():
+		p.billListed(t, entry.Renditions)
 	default:
-		// It may wait behind an undecided position, and a long outage would then take it away unseen.
-		p.onceShown(t, func(view *playview.View) {
-			if t.entryIn(view) != nil || p.Peers.Draining() {
-				p.billListed(t, entry)
+		// It waits behind an undecided position, and a long outage would take it away unseen.
+		p.billLater(t, func(ctx context.Context) {
+			if outcome := p.awaitOutcome(ctx, t); outcome.Entry != nil || outcome.ListedHere || p.Peers.Draining() {
+				p.billListed(t, entry.Renditions)
 			} else {
 				p.Fleet.Bill(t.work, nil, flagged)
 			}
@@ -89,9 +75,36 @@ func (p *Pipeline) billDecided(t *transcoding, entry *playview.Entry, err error)
 	}
 }
 
-func (p *Pipeline) billListed(t *transcoding, entry *playview.Entry) {
-	listed := make([]string, len(entry.Renditions))
-	for i, r := range entry.Renditions {
+// billUnanswered is for a listing of which only the answer may have been lost.
+func (p *Pipeline) billUnanswered(t *transcoding, unlisted v1.Book_Charge) {
+	t.state.unanswered.Store(t.Header.Position, t)
+	p.billLater(t, func(ctx context.Context) {
+		outcome := p.awaitOutcome(ctx, t)
+		onlyOffer := t.state.unanswered.CompareAndDelete(t.Header.Position, t)
+		if outcome.Entry != nil {
+			p.tellFleet(t, outcome.Entry)
+		}
+		switch {
+		case outcome.Entry != nil && slices.Contains(t.offered, outcome.Entry.Proof):
+			p.billListed(t, outcome.Entry.Renditions)
+		case outcome.Entry == nil && outcome.ListedHere && onlyOffer:
+			p.Fleet.Listed(t.work)
+			p.billListed(t, t.lastOffered)
+		default:
+			p.Fleet.Bill(t.work, nil, unlisted)
+		}
+	})
+}
+
+// noteOffer comes before each listing is sent. The group names only a listing's gateway, so an earlier pass here must not take this one for its own.
+func (t *transcoding) noteOffer(listing *playview.Listing) {
+	t.offered, t.lastOffered = append(t.offered, listing.Proof), listing.Renditions
+	t.state.unanswered.Delete(t.Header.Position)
+}
+
+func (p *Pipeline) billListed(t *transcoding, renditions []playview.Rendition) {
+	listed := make([]string, len(renditions))
+	for i, r := range renditions {
 		listed[i] = r.Name
 	}
 	others := flagged
@@ -136,8 +149,8 @@ func (t *transcoding) gapCameEarly() bool {
 // Another gateway that is overloaded can make an early gap too.
 func (p *Pipeline) billEarlyGap(t *transcoding) {
 	ifEnded, otherwise := p.chargeForGap(t, playview.ErrFenced), p.chargeForGap(t, nil)
-	p.onceShown(t, func(view *playview.View) {
-		if view != nil && (view.Ended || view.Broadcast > t.Header.Broadcast) {
+	p.billLater(t, func(ctx context.Context) {
+		if view, _ := p.readPast(ctx, t.Header); view != nil && (view.Ended || view.Broadcast > t.Header.Broadcast) {
 			p.Fleet.Bill(t.work, nil, ifEnded)
 		} else {
 			p.Fleet.Bill(t.work, nil, otherwise)
@@ -151,7 +164,8 @@ func (p *Pipeline) billUnfinished(t *transcoding, cause error) {
 		p.Fleet.Bill(t.work, nil, flagged)
 		return
 	}
-	p.onceShown(t, func(view *playview.View) {
+	p.billLater(t, func(ctx context.Context) {
+		view, _ := p.readPast(ctx, t.Header)
 		shown, dropped := t.entryIn(view), view != nil && view.Next() <= t.Header.Position
 		if (dropped || shown != nil && (shown.Gap() || shown.DurationMs < t.input.Ms)) && p.Peers.Calm() {
 			p.Fleet.Bill(t.work, nil, charged)
@@ -182,52 +196,4 @@ func (t *transcoding) lost() bool {
 	default:
 		return false
 	}
-}
-
-// onceShown calls bill, on a goroutine of its own, with a playlist that has reached the segment's position, or has ended without it.
-// That is nil if none comes in time, or if the gateway stops.
-func (p *Pipeline) onceShown(t *transcoding, bill func(*playview.View)) {
-	p.openTasks.Add(1)
-	go func() {
-		defer p.openTasks.Add(-1)
-		ctx, cancel := p.whileBillMayWait(t.billBy)
-		defer cancel()
-		view := p.readPast(ctx, t.Header)
-		if view != nil {
-			t.state.shown.Store(uint64(view.Next()))
-		}
-		bill(view)
-	}()
-}
-
-// whileBillMayWait returns a context that ends after showWithin, in a round, or when the gateway stops.
-func (p *Pipeline) whileBillMayWait(billBy ticket.Round) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithTimeout(context.Background(), showWithin)
-	go func() {
-		defer cancel()
-		for pace.Sleep(ctx, checkEvery) && p.Fleet.Round() < billBy && !p.Peers.Draining() {
-			continue
-		}
-	}()
-	return ctx, cancel
-}
-
-// readPast returns a playlist that has reached a position or has ended, or nil once ctx ends.
-// A read has no time limit of its own: the next would go to the back of a busy ledger's queue, and fare no better.
-func (p *Pipeline) readPast(ctx context.Context, h *proof.Header) *playview.View {
-	for again := true; again; again = pace.Sleep(ctx, checkEvery) {
-		view, err := p.Playlists.Read(ctx, h.Channel, &h.Position)
-		if err == nil && (view.Next() > h.Position || view.Ended && view.Broadcast >= h.Broadcast) {
-			return view
-		}
-	}
-	return nil
-}
-
-// entryIn returns nil if there is no playlist, or if it does not show the segment's position.
-func (t *transcoding) entryIn(view *playview.View) *playview.Entry {
-	if position := t.Header.Position; view != nil && position >= view.First && position < view.Next() {
-		return &view.Entries[position-view.First]
-	}
-	return nil
 }

@@ -108,7 +108,8 @@ func (p *Pipeline) offer(ctx context.Context, t *transcoding, renditions []rendi
 		holders, until, err := p.Store.Hold(ctx, t.Header.Channel, t.Header.Position, blobs)
 		if copied(err == nil); err == nil {
 			listing.Holders, t.times.Copied = holders, time.Now()
-			offer.Listing, offer.Until, t.offered = listing, until, append(t.offered, listing.Proof)
+			offer.Listing, offer.Until = listing, until
+			t.noteOffer(&listing)
 			offer.PartsSeen, offer.Parts = len(committed.Parts), lastParts
 			break
 		}

@@ -59,8 +59,8 @@ type channelState struct {
 	ladder  atomic.Pointer[broadcastLadder]
 	// refuted has the newest outputs that this gateway knows to be wrong. It is replaced under mu.
 	refuted atomic.Pointer[[]playview.Withdrawal]
-	// shown is a position before which the playlist is known to have shown all.
-	shown atomic.Uint64
+	// unanswered has, for each position, the *transcoding whose bill waits to hear whether its listing stands.
+	unanswered sync.Map
 	// lastBound is the bound on its last segment's renditions.
 	lastBound atomic.Int64
 

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
@@ -44,6 +45,7 @@ type Claim struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	lost   chan struct{}
+	shown  atomic.Bool
 
 	mu sync.Mutex
 	// whole is the segment once it has ended.
@@ -316,6 +318,7 @@ func (cl *Claim) Decide(ctx context.Context, offer Offer) (playview.Entry, error
 	if result.Entry == nil {
 		return playview.Entry{}, cmp.Or[error](err, playview.ErrTakenOver)
 	}
+	cl.shown.Store(result.Visibility == playlist.Shown)
 	return *result.Entry, nil
 }
 

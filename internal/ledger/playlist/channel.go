@@ -43,6 +43,7 @@ type channel struct {
 	debuts        []debut // oldest first
 	usage         History
 	unseen        unseenUsage
+	listers       listers
 	startedUnixMs uint64 // when it last came on air, or 0 if that was before version 6
 	// beganUnderControl is false for a broadcast from before there were channel controls, which any old order would otherwise end.
 	control           ChannelControl

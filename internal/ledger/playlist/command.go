@@ -168,6 +168,10 @@ type Result struct {
 	Uploads *Uploads
 	// Entry answers Lease, Open and Decide, once the position is decided.
 	Entry *playview.Entry
+	// Visibility comes with the Entry that answers a Decide or a LookUp, and with a Lister.
+	Visibility Visibility
+	// Lister answers LookUp from version 8. It is the clock of the gateway whose listing stands, though the entry has left the playlist, or 0.
+	Lister uint64
 	// Reopened answers a Lease or an Open of a position that was opened before, or that another gateway has held.
 	Reopened bool
 	// Committed has an undecided position's parts. It answers Lease and Open, and comes with ErrOtherParts.

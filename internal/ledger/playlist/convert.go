@@ -56,7 +56,7 @@ func (r *Result) Encode() []byte {
 		Refusal: uint32(r.Refusal), Reopened: r.Reopened, DueInMs: uint64(r.DueIn.Milliseconds()),
 		Broadcast: r.Broadcast.Number, Next: uint64(r.Broadcast.Next),
 		Notices: pbconv.Slice(r.Notices, outbox.Notice.Proto), Dropped: r.Dropped, Refused: r.Refused,
-		Uploads: r.Uploads.proto(), Committed: r.Committed.Proto(),
+		Uploads: r.Uploads.proto(), Committed: r.Committed.Proto(), Visibility: uint32(r.Visibility), Lister: r.Lister,
 	}
 	if r.Entry != nil {
 		m.Entry = r.Entry.Proto()
@@ -72,7 +72,7 @@ func DecodeResult(data []byte) (Result, error) {
 		Refusal: playview.Refusal(m.Refusal), Reopened: m.Reopened, DueIn: time.Duration(m.DueInMs) * time.Millisecond,
 		Broadcast: playview.Broadcast{Number: m.Broadcast, Next: proof.Position(m.Next)},
 		Notices:   pbconv.Slice(m.Notices, outbox.NoticeOf), Dropped: m.Dropped, Refused: m.Refused,
-		Uploads: uploadsOf(m.Uploads), Committed: playview.CommittedPartsOf(m.Committed),
+		Uploads: uploadsOf(m.Uploads), Committed: playview.CommittedPartsOf(m.Committed), Visibility: Visibility(m.Visibility), Lister: m.Lister,
 	}
 	if m.Entry != nil {
 		r.Entry = new(playview.EntryOf(m.Entry))

@@ -183,13 +183,19 @@ func (m *Machine) lookUp(name string, cmd *pb.LookUp) Result {
 	if m.version < version7 || ch == nil {
 		return Result{Refusal: playview.ErrInvalid}
 	}
-	switch source, decided := ch.lookUp(proof.Position(cmd.Position)); source {
+	position := proof.Position(cmd.Position)
+	var r Result
+	switch source, decided := ch.lookUp(position); source {
 	case proof.Hash{}:
-		return Result{}
 	case pbconv.Hash(cmd.Digest):
-		return Result{Entry: decided, Reopened: true}
+		r = Result{Entry: decided, Reopened: true}
+	default:
+		return Result{Refusal: playview.ErrConflict}
 	}
-	return Result{Refusal: playview.ErrConflict}
+	if r.Lister = ch.listers.of(position); r.Entry != nil || r.Lister != 0 {
+		r.Visibility = ch.visibility(position)
+	}
+	return r
 }
 
 // channel returns the one that a command names. Only some commands may be the first about a channel.

@@ -44,6 +44,7 @@ func (m *Machine) Freeze() func(io.Writer) error {
 // detach has a copy of a channel stop sharing what commands change in place.
 func (ch *channel) detach() {
 	ch.pending, ch.uploadLog, ch.debuts = slices.Clone(ch.pending), ch.uploadLog.clone(), slices.Clone(ch.debuts)
+	ch.listers = slices.Clone(ch.listers)
 	ch.oldSenders, ch.old.uploads, ch.old.doubts = ch.oldSenders.clone(), slices.Clone(ch.old.uploads), slices.Clone(ch.old.doubts)
 }
 
@@ -120,7 +121,7 @@ func (ch *channel) proto() *pb.Channel {
 		Shown: ch.shown.change(playview.Cursor{}), Sources: sources, Pending: pbconv.Slice(ch.pending, slot.proto),
 		SenderConnected: ch.arbiter.connected.Proto(), SenderSince: uint64(ch.arbiter.since), SenderEnds: ch.arbiter.ends,
 		SenderSwitch: ch.arbiter.newest.Proto(), TakenOver: uint64(ch.arbiter.takenOver), Connections: ch.sessions.connections,
-		Uploads: ch.uploadLog.proto(), Unseen: ch.unseen.proto(), StartedUnixMs: ch.startedUnixMs,
+		Uploads: ch.uploadLog.proto(), Unseen: ch.unseen.proto(), ListedRanges: pbconv.Slice(ch.listers, listedRange.proto), StartedUnixMs: ch.startedUnixMs,
 		WrongOutputs: pbconv.Slice(ch.wrongOutputs, savedWrongOutput), PartsEnd: uint64(ch.partsEnd), RightParts: pbconv.Slice(ch.rightParts, playview.Withdrawal.Proto),
 	}
 }
@@ -135,7 +136,7 @@ func channelOf(m *pb.Channel) (*channel, error) {
 		announced: announced(m.Announced), resumes: m.Resumes, announcesGaps: m.AnnouncesGaps, debuts: pbconv.Slice(m.Debuts, debutOf),
 		control: controlOf(m.ChannelControl), beganUnderControl: m.BeganUnderControl, pending: pbconv.Slice(m.Pending, slotOf),
 		arbiter:   arbiter{connected: readingOf(m.SenderConnected), since: playview.Time(m.SenderSince), ends: m.SenderEnds, newest: SwitchOf(m.SenderSwitch), takenOver: playview.Time(m.TakenOver)},
-		uploadLog: uploadLogOf(m.Uploads), unseen: unseenUsageOf(m.Unseen), startedUnixMs: m.StartedUnixMs,
+		uploadLog: uploadLogOf(m.Uploads), unseen: unseenUsageOf(m.Unseen), listers: pbconv.Slice(m.ListedRanges, listedRangeOf), startedUnixMs: m.StartedUnixMs,
 		wrongOutputs: pbconv.Slice(m.WrongOutputs, savedWrongOutputOf), partsEnd: proof.Position(m.PartsEnd), rightParts: pbconv.Slice(m.RightParts, playview.WithdrawalOf),
 	}
 	shown, err := playview.DecodeChange(m.Shown)

@@ -5,6 +5,7 @@ import (
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/protocol/pbconv"
+	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -35,8 +36,14 @@ func (u *unseenUsage) forget(seen func(unseenListing) bool) {
 func (m *Machine) decide(ch *channel, hour uint32, seg *segment, cmd *pb.Decide) Result {
 	_, earlier := ch.lookUp(seg.Position)
 	r := ch.decide(m.now, hour, seg, cmd)
+	if r.Entry != nil {
+		r.Visibility = ch.visibility(seg.Position)
+	}
 	if earlier != nil || r.Entry == nil || r.Entry.Gap() {
 		return r
+	}
+	if m.version >= version.V8 {
+		ch.listers.add(m.now, seg.Position, seg.Ingested.Clock)
 	}
 	listing := unseenListing{Usage{hour, uint64(r.Entry.DurationMs), cmd.Price}, m.epoch, seg.Position}
 	if m.version < version7 {
@@ -65,9 +72,12 @@ func (m *Machine) forgetSeen(ch *channel) {
 func (m *Machine) leapAndUncount(ch *channel, broadcast uint64, reached proof.Position, out *Outcome) Result {
 	// With no outage since its listing, it is the sender's own leap that hides a segment. Recorders still get that.
 	hidden := slices.DeleteFunc(slices.Clone(ch.unseen.listings), func(l unseenListing) bool { return l.epoch == m.epoch })
-	hidden, next := append(hidden, ch.unseen.sum), ch.next()
+	hidden, first, next := append(hidden, ch.unseen.sum), ch.shown.First, ch.next()
 	r := m.leap(ch, broadcast, reached, out)
 	for _, l := range hidden {
+		if ch.shown.next() > next && l.epoch != 0 && l.position >= first {
+			ch.listers.remove(l.position)
+		}
 		if newest := &ch.usage.newest; ch.shown.next() > next && l.Hour != 0 && l.Hour == newest.Hour {
 			newest.Ms, newest.Price, ch.unseen = newest.Ms-l.Ms, newest.Price-l.Price, unseenUsage{}
 		}

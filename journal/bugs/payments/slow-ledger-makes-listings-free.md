@@ -14,16 +14,34 @@ A ledger that needs over a second for each read therefore answered none, and the
 
 **Cost.** One more goroutine for each bill that waits.
 
-## Open
+## What that left
 
-The same run with the fix had two such findings, where it had five, and listed over twice as many jobs. Their gateways logged the loss of the playlist group 4 and 14 s after the listing. One run of each shows no rate.
-A gateway that cannot read the playlist before the entry has left it, or within a minute, does not know whether anybody could see it. It flags the bill, and staff decide. `TestAListingIsChargedThoughItsGatewayThenLosesThePlaylistGroup` is marked.
+The same run with that fix had two such findings, where it had five. Their gateways logged the loss of the playlist group 4 and 14 s after the listing.
+A gateway that could not read the playlist before the entry had left it, or within a minute, did not know whether anybody could see it, and flagged the bill.
+
+**Second fix.** The playlist group says so, and the minute is deleted.
+
+1. The answer to a listing says whether it showed. That settles nearly every bill with no read, and replaces the gateway's guess from its previous position.
+2. If the listing waits behind an undecided position, or its answer is lost, the gateway reads the playlist for as long as the ledger would still take the charge.
+3. If the entry has left by then, or an outage came between, it asks the group. From version 8 the group keeps, for 20 minutes, which gateway listed each position. A leap removes the listings that it hides.
+
+The group keeps ranges of positions. A channel that stays at one gateway has one, of 32 bytes, and a listing adds nothing to the log. A gap, a move or a listing out of order starts another, up to 1,024.
 
 | Option | Why not |
 |---|---|
-| Charge on the listing's answer | A listing can wait behind an undecided position, and a long outage then removes it unseen. The account would pay for that |
-| Charge for an entry that has lately left the playlist | It may have left as soon as it showed |
-| Have the answer say whether the listing showed at once | It would pass the marked test. But in both findings an earlier position's answer came at the same instant, so the listing may have waited for it. Not built |
+| Charge on the listing's answer, shown or not | A listing can wait behind an undecided position, and a long outage then removes it unseen. The account would pay for that |
+| Only the first step | It passes the marked test, but in both findings the listing may have waited for an earlier one. A lost answer is not covered either |
+| Keep four bytes of each listing's proof | It is exact, but takes 2.4 kB a channel for 20 minutes, in every snapshot |
+| Keep a receipt until its gateway says that it has billed | It adds a field to every listing, and still needs a time limit for dead gateways |
+| Always ask the group | While ledger nodes of the last release lead, each listing would cost one more command |
+
+A range names a gateway, and not a listing. If one gateway offers two listings of a position, and the first one's answer was lost, only the second may be charged from the range.
+
+**Tests.** `TestAListingIsChargedThoughItsGatewayThenLosesThePlaylistGroup` has lost its mark. `TestAListingIsChargedThoughItsAnswerIsLostAndItHasLeftThePlaylist` goes through all three steps on real processes, and `listers_test.go` has the group's rules.
+
+**Cost.** A bill that waits keeps its segment in memory, now for as long as the outage. The gateway takes no new segment of that group meanwhile.
+
+**What stays.** A charge must reach the ledger. A gateway that dies first, or is cut off for 8 minutes while rounds go on, leaves its listing to the fund.
 
 ## The other finding
 
