@@ -549,6 +549,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [An account's last segment was taken, worked on unpaid, and became a gap](bugs/payments/dry-account-gets-gap.md)
 - [Four more suspicions, tried on real processes](bugs/payments/four-suspicions-tried.md)
 - [The fund kept a cheat's bond for prizes that it never repaid](bugs/payments/fund-keeps-the-bond-share-of-a-denied-refund.md)
+- [`funds.low` came with 99.5% of the deposit left](bugs/payments/funds-low-comes-too-soon.md)
 - [A result that was handed in late went unpaid if its account had run dry](bugs/payments/handed-in-result-finds-account-dry.md) *(replaced in part)*
 - [Jobs started up to 4 s after a suspension](bugs/payments/jobs-after-a-suspension.md)
 - [A result after its listing: work, or a copy?](bugs/payments/late-result-or-copy.md)

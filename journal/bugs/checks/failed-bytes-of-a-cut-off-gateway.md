@@ -21,6 +21,6 @@ At first a segment that goes on in parts kept the first rule, for fear that a re
 
 **Still open.** With no referee that has room, two colluders can still list those bytes. They are [withdrawn](plain-channels-keep-refuted-video.md) once the first gateway's dispute is heard.
 
-**Tests.** `TestBytesThatFailedAtAGatewayWhichReachesNobodyAreNotListedAtAnother` has lost its mark. The one that adds `ThatHasNoReferee` has it. `TestColludersShowNoPartOfASegmentThatMayHaveFailedAtAnotherGateway` is for parts. A tester's reading then found that one in parts whose end went to two gateways had been left out: `TestColludersListNoSegmentInPartsWhoseEndWentToTwoGateways`.
+**Tests.** `TestBytesThatFailedAtAGatewayWhichReachesNobodyAreNotListedAtAnother` has lost its mark. What stays is [a limit](../../decisions/checks/what-checks-cannot-promise.md), with a test of its bound. `TestColludersShowNoPartOfASegmentThatMayHaveFailedAtAnotherGateway` is for parts. A tester's reading then found that one in parts whose end went to two gateways had been left out: `TestColludersListNoSegmentInPartsWhoseEndWentToTwoGateways`.
 
 **Cost.** Up to half of a referee, for a second after a takeover.

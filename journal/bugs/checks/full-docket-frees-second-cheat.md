@@ -18,11 +18,11 @@ And a full node drops a ruling first, perhaps before a slow peer has copied it. 
 
 **Cost.** A dispute has one more field, of 32 bytes; older files have none, and count as one rival. A full node goes through its 4,096 records for each new dispute. Bytes whose dispute was crowded out are not barred at other gateways, but their maker is still accused there, so all of its work is checked.
 
-## Two workers that swap parts (open)
+## Two workers that swap parts (a limit)
 
 With no referee, one worker cheats and another checks it until their share is full. Then the second cheats, and is checked by the first. That dispute is not kept, so only the first is convicted.
 The wrong bytes are not listed. The second stays accused, so it is caught if it differs from anybody else, or cheats again once a referee is back. The two cannot choose each other as checkers.
-`TestTwoWorkersThatFillTheDisputeStoreAndSwapPartsAreBothHeard` shows the loss, and is marked as a known bug.
+`TestTwoWorkersThatFillTheDisputeStoreStayAccusedAndAreHeardAgainstAnyOtherRival` holds it to that.
 
 Other rules for what a pair keeps were tried, with room for 100 of its 1,000 differences. The table has how often, in 20 runs, the second worker's one offence was kept.
 

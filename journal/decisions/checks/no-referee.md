@@ -37,4 +37,4 @@ In the fleet with 300 channels, the checks of the accused use up all spare room,
 ## What stays
 
 A cheat still gets work if no other worker has room, if the gateway has under three workers, if three likely cheats are drawn together, or while others explain all its disputes.
-`TestACheatGetsNoWorkTenSecondsAfterItsCheckThoughNoRefereeIsThere` has three workers that are all needed, and keeps its mark.
+`TestWithNoRefereeACheatThatHasFailedACheckHasNothingListedAndIsBannedWhenOneReturns` has three workers that are all needed, and holds that to its bound.

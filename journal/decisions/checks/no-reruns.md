@@ -31,7 +31,7 @@ Cells rest on 3,500 to 12,500 jobs in the first two rows, on 1,300 or more in th
 
 ## The choice
 
-The look back stays, and the bug keeps its marked test, `TestNoShownPartFailsALaterCheck`.
+The look back stays, and the manual states [the limit](what-checks-cannot-promise.md).
 
 I expected every design to fail in the four fleets of the earlier table. The sample of 15% passed them all, and I nearly took it. But at 500 ms over half of the checks still end within the longest hold, and tripling the sample only makes up for the rest.
 So I added workers at 900 ms. The scenario `withdrawn-parts` has such a fleet. There it fails too, and no rate could pass: when every check is late, a part that appears on time proves that its job has none.

@@ -1,10 +1,14 @@
 # Where checks fall short of the brief, and why that stays
 
-Each of the first four has a marked test, which asserts the right behaviour.
+The first four are limits in the manual. Each has a test that holds it to its bound, in `limits_test.go` of the scheduler or `swap_test.go` of the dispute store.
+Each proof was attacked once more before that. Those attempts are arguments, with no new runs unless they give a figure.
 
 ## Shown parts can fail a later check
 
-[Four other designs were tried](no-reruns.md).
+[Four other designs were tried](no-reruns.md). The proof: a part that is shown unchecked may be wrong. If its worker then dies, a replacement must make the segment again, and its bytes differ.
+So a gateway must check every job, or ignore that evidence, or let a shown part fail.
+
+One more idea was to resume from the shown parts, so that nobody ever makes them again. An encoder's state is not in its output, so that splices two workers' bytes. It also only hides the wrong part.
 
 ## With no referee, a cheat gets work over 10 s after its check
 
@@ -14,22 +18,31 @@ So with no referee, a rule that stops the cheat stops its rival too. A sender ca
 
 An outside check counted 17 bans as late from the check, and none from the finding. I did not have its records, so I could not confirm that a referee was away in each.
 
-`TestACheatGetsNoWorkTenSecondsAfterItsCheckThoughNoRefereeIsThere`
+Could a gateway stand in for the referee? It could run one job itself, but then it decodes video that strangers send, which the design forbids. That is a referee under another name, and staff can already run one beside each gateway.
 
 ## Bytes that failed at a cut-off gateway can be listed at another
 
 It now takes a second gateway that has no referee with room. [The rule that closes that was built, and made gaps](../../bugs/checks/failed-bytes-of-a-cut-off-gateway.md).
 
-`TestBytesThatFailedAtAGatewayWhichReachesNobodyAreNotListedAtAnotherThatHasNoReferee`
+This is the weakest of the four, because it is a choice and not an impossibility. The second gateway sees the same whether the first saw a check fail, or saw it pass and died.
+With no referee it must list in both runs or in neither. To list in neither loses honest video at a failover, with no cheat anywhere.
+
+| Attempt | What it gives | Why not |
+|---|---|---|
+| Commit which jobs have a second copy, before that copy gets the trailer. The next gateway then needs a referee only for those | In the lab's model 255 of 4,065 jobs have one, or 6.3%. The 36 gaps of the strict rule would become about 8 segments that lack a rendition | It still loses honest video. It also puts a commit before each hedge's trailer, and so into the slowest waits |
+| Commit who has the job, and have the next gateway avoid them | The first cheat is out | Any two other colluders make the same bytes |
+| Have the first gateway tell its workers, who pass it on as they do bans | It covers a gateway that has lost only the ledger and its peers | The gateway can die between the comparison and any message |
+| Compare results only once the ledger has their hashes | No check ever fails unrecorded | The same wrong bytes are listed. It only renames the event |
+
+What decides it is that cheats gain nothing here. Two operators who are drawn together, with no referee, can list wrong bytes of any job. That a third worker had differed elsewhere does not raise their chance. It lowers their gain, since that dispute convicts one of the ring when it is heard.
 
 ## Of two workers that fill the docket and swap roles, one goes free
 
 It was proposed to keep one dispute against each of a pair. The docket does that already: each difference accuses both. But the second worker was right in all those that are kept.
 Its one offence looks like the others until a referee runs it, so a bounded docket can drop it, [whatever the rule](../../bugs/checks/full-docket-frees-second-cheat.md). Nothing wrong is listed, and it now takes a fleet that cannot do without the two.
 
-`TestTwoWorkersThatFillTheDisputeStoreAndSwapPartsAreBothHeard`
-
 A second reading agrees. The test's last dispute could be kept by keeping the newest, but the cheats choose the order.
+To keep only the receipts of the rest, at about 300 bytes each, does not help: a referee needs the source to tell which is wrong, and sources are not kept.
 
 ## The manual's other exceptions
 

@@ -4,12 +4,23 @@ Each of these was looked at again for a fix. They are arguments, with no new run
 
 | What happens | Why no fix is seen |
 |---|---|
-| An honest result that comes after its listing is paid only for 20 in time, so a worker that then leaves loses it | A copy of the listed rendition has the same bytes, and a receipt proves no work. To pay them all pays a worker that never transcodes. To hold the listing for them freezes viewers for any withholder. `TestAnHonestResultAfterItsListingIsPaidThoughItsWorkerThenLeaves` is marked |
+| An honest result that comes after its listing is paid only for 20 in time, so a worker that then leaves loses it | A copy of the listed rendition has the same bytes, and a receipt proves no work. To pay them all pays a worker that never transcodes. To hold the listing for them freezes viewers for any withholder. `TestAnHonestWorkerThatLeavesLosesOnlyTheResultThatCameAfterItsListing` holds the loss to that |
 | A result is unpaid if its gateway dies, or its link stays away for 2 minutes, after its ticket was made void | Only that gateway has the source against which to check it. To let the ticket stand pays every dead worker |
 | A tenant whose own workers would have made a gap is repaid for it, if the gateway or the ledger failed during that segment | What the workers would have done is not known. The record is the same as an honest tenant's, to whom P10 owes the refund. The tenant cannot cause the failure, and `fund limit` bounds what it gets |
 | A segment is bought at two gateways when the first falls silent | Nothing tells a slow gateway from a dead one. The account is charged once |
 
 The lab's audit [fails the last of these](second-purchases.md) unless the lab itself made the fault.
+
+### A second attempt on the late result
+
+The proof is that an honest late result and a copy are the same message. Two ideas change the message.
+
+| Idea | How far it goes |
+|---|---|
+| Pay for the pieces of output that came before the listing, which cannot be copies | It shrinks the loss to the last chunk's share, where the proof holds again. It fails on a low-latency channel, whose parts are public. It would also pay a withholder most of its price for nothing that could be used, and withholding is what makes viewers wait |
+| Have each worker also send a secret by-product of the work, such as a hash of the encoder's inner state, which is never published | This does tell the two apart, unless a colluder shares it. But ffmpeg gives out nothing that costs as much to derive as the encoding, and it would change every engine and the workers' protocol. It too pays for results that nobody could use |
+
+So the proof holds for today's engines, and not for every conceivable one. Neither idea was built. A result is earned by when it arrives, and the manual states that as a limit.
 
 ## The manual's other exceptions
 
