@@ -1,11 +1,16 @@
 # Every setting of a Tombola node, at its default. A file needs only the keys that it changes.
 #
-# A node reads ops, log and the section of its role. Paths are relative to this file.
+# A node reads ops, region, zone, log and the section of its role. Paths are relative to this file.
 # The variable TOMBOLA_<SECTION>_<KEY>, such as TOMBOLA_GATEWAY_MEMORY_MB, overrides a key.
 
 # The private port: /metrics, /healthz and /readyz for whoever can reach it, and
 # /debug/pprof for this machine alone. "" turns it off.
 ops: 127.0.0.1:9470
+
+# Where this machine is, such as eu-west-1 and eu-west-1a. Second copies of video go to another zone.
+# See docs/tasks/lay-out-zones.md.
+region: ""
+zone: ""
 
 log:
   # debug, info, warn or error.

@@ -1,5 +1,6 @@
 # East, with every leader, falls silent for good at 20 s. Four workers in the other regions begin to cheat around then.
 # The observer can wait at a lost gateway and miss a listing, so count gaps in the recording, with tools/losses.
+# Each region is one zone here, so second copies cross regions. With zones: 2 they stay, and east's channels lose their last segments.
 extends: regions.yaml
 duration_s: 70
 window_s: 2
@@ -13,8 +14,9 @@ workers:
 # Every listed segment is fetched again when it is the oldest.
 viewers: {count: 96, skew: 0, oldest_share: 1}
 sites:
-  east: {on: [ledger-1, ledger-2, gateway-1, gateway-2, referee-1, recorder-1, workers.east]}
-  west: {on: [ledger-3, ledger-4, gateway-3, gateway-4, referee-2, recorder-2, workers.west, workers.liars]}
+  east: {on: [ledger-1, ledger-2, gateway-1, gateway-2, referee-1, recorder-1, workers.east], zones: 1}
+  west: {on: [ledger-3, ledger-4, gateway-3, gateway-4, referee-2, recorder-2, workers.west, workers.liars], zones: 1}
+  asia: {zones: 1}
 faults:
   region: {do: [cut-off], on: [sites.east], at_s: 20, for_s: 48}
   # The lab ends every fault with the load. So these come back empty, and give the recording nothing.
@@ -26,3 +28,5 @@ targets:
   west: {field: gaps, max: 0, channels: west}
   asia: {field: gaps, max: 0, channels: asia}
   excused.P7: {max: 0}
+  allowances.fetch_holders_away.cases: {max: 0}
+  allowances.fetch_holders_died.cases: {max: 0}

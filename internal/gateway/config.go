@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/ingest/ports"
+	"github.com/tombola-live/tombola/internal/zones"
 )
 
 // Config is a gateway's settings.
@@ -57,6 +58,8 @@ type Config struct {
 	// WebhookSecret signs the requests to both, and must be set with either.
 	WebhookSecret string `yaml:"webhook_secret"`
 
+	// Location is where it runs.
+	Location zones.Location `yaml:"-"`
 	// Ready is called once the gateway can serve.
 	Ready func() `yaml:"-"`
 	// Health is given a check of whether it still can.

@@ -40,7 +40,7 @@ func (g *gateway) dropPinnedSenders() {
 func (g *gateway) withIngestLink(next http.Handler) http.Handler {
 	link := gatelink.Server{Name: g.id.Certificate.Name, Gateway: &g.Pipeline, Intake: g.intake, Health: g.Peers.Health}
 	link.OnCheckIn = func(name string, c gatelink.CheckIn) {
-		g.Channels.Ingests.NoteCheckIn(vitals.Ingest{Name: name, Run: c.Run, Encoders: c.Encoders}, time.Duration(c.SleptMs)*time.Millisecond)
+		g.Channels.Ingests.NoteCheckIn(vitals.Ingest{Name: name, Location: c.Location, Run: c.Run, Encoders: c.Encoders}, time.Duration(c.SleptMs)*time.Millisecond)
 	}
 	link.OnSegment = g.Channels.Ingests.NoteSegment
 	return link.Handler(next)

@@ -82,7 +82,7 @@ func open(config Config) (*gateway, error) {
 		g.Playlists.Announce = playlist.AnnounceAll
 	}
 	g.Store = segmentstore.New(segmentstore.Config{
-		Self: id.Certificate.Name, Identity: id, Network: network.Key,
+		Self: id.Certificate.Name, Identity: id, Network: network.Key, Location: config.Location,
 		LimitBytes: int64(sharesOf(config.MemoryMB).store), Window: config.Window, Clock: g.Playlists.Clock, Awake: g.cores.Awake,
 		Receiving: g.Link.Receiving, Recorded: g.mayBeRecorded, Unfetched: g.unfetched,
 	})

@@ -76,7 +76,7 @@ func Run(ctx context.Context, config Config) error {
 	core.Go(func() error { return g.Registry.Follow(life, g.apply) })
 	core.Go(func() error {
 		port := transport.NewLinkServer(g.trust, sharesOf(config.MemoryMB).link)
-		vitals := peers.WithForwarded(status.Handler(life, g.Incarnation.Key(), g.Peers, g.Fleet, port, g.Channels, g.Awake), g.uploads.Forwarded)
+		vitals := peers.WithForwarded(status.Handler(life, g.Incarnation.Key(), g.config.Location, g.Peers, g.Fleet, port, g.Channels, g.Awake), g.uploads.Forwarded)
 		vitals = peers.WithSeen(vitals, g.Playlists.RestoreEpoch(), g.live.LastSeen)
 		links := g.judgingFrames(g.Fleet.Protocol(work.Protocol), g.Fleet.Protocol(work.ProtocolWithoutParts),
 			fleet.Outdated(1), fleet.Outdated(2), g.Store.Protocol(), g.playlistRelays.Protocol())

@@ -11,6 +11,7 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/budget"
 	"github.com/tombola-live/tombola/internal/ingest/ports"
 	"github.com/tombola-live/tombola/internal/transport/certfile"
+	"github.com/tombola-live/tombola/internal/zones"
 )
 
 const leastMemoryMB = 128
@@ -39,6 +40,8 @@ type Config struct {
 	// DrainLimit is how long it keeps its encoders after a new process has taken over its ports.
 	DrainLimit time.Duration `yaml:"drain_limit"`
 
+	// Location is where it runs.
+	Location zones.Location `yaml:"-"`
 	// Ops is the address of the private port, or empty.
 	Ops string `yaml:"-"`
 	// TakeOver has it take the ports of a running process with the same name.

@@ -139,7 +139,7 @@ func (n *node) serveEncoders(ctx context.Context, bound *ports.Ports) error {
 func (n *node) checkIn(ctx context.Context) {
 	run, started := rand.Text(), n.server.Arrival()
 	describe := func() gatelink.CheckIn {
-		return gatelink.CheckIn{Run: run, Encoders: n.server.Limits.Encoders(), SleptMs: n.server.Unread(started).Milliseconds()}
+		return gatelink.CheckIn{Run: run, Location: n.config.Location, Encoders: n.server.Limits.Encoders(), SleptMs: n.server.Unread(started).Milliseconds()}
 	}
 	go pace.Repeat(ctx, askEvery, func() { n.gateways.Announce(ctx, describe()) })
 	// A process whose last word is that it has encoders is taken to have been lost with them.

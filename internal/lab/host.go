@@ -123,6 +123,11 @@ func (h *Host) start(ctx context.Context) error {
 			return err
 		}
 	}
+	for _, n := range h.Cluster.Nodes() {
+		if l := h.Plan.LocationOf(n.Name); l.Known() { // The last release would refuse these in its file.
+			n.Env = append(n.Env, "TOMBOLA_REGION="+l.Region, "TOMBOLA_ZONE="+l.Zone)
+		}
+	}
 	if err := cluster.Start(ctx, h.local(h.Cluster.Ledgers)...); err != nil {
 		return err
 	}

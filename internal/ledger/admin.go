@@ -20,7 +20,7 @@ func (s *service) GetNode(context.Context, *pb.GetNodeRequest) (*pb.GetNodeRespo
 	if disk := s.fullestDisk(); disk != nil {
 		reply.DiskFreeBytes, reply.DiskTotalBytes = disk.AvailBytes, disk.TotalBytes
 	}
-	reply.Seen = s.seen()
+	reply.Seen, reply.Region, reply.Zone = s.seen(), s.location.Region, s.location.Zone
 	for g := range raft.GroupID(1 + s.network.PlaylistGroups) {
 		status := s.node.Status(g)
 		if g == moneyGroup && status.Serving && !s.hasCopied() {

@@ -16,6 +16,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger/restore"
 	"github.com/tombola-live/tombola/internal/process/durable"
 	"github.com/tombola-live/tombola/internal/raft"
+	"github.com/tombola-live/tombola/internal/zones"
 )
 
 // Config is a ledger node's settings.
@@ -43,6 +44,8 @@ type Config struct {
 
 	// RequireArchiveDisk refuses to start with an archive on the disk of Dir, unless ArchiveMayShareDisk is set. The systemd unit sets it.
 	RequireArchiveDisk bool `yaml:"-"`
+	// Location is where it runs.
+	Location zones.Location `yaml:"-"`
 	// Ready, if set, is called once, when every group can first be served.
 	Ready func() `yaml:"-"`
 	// Health, if set, is given a cheap check of whether that still holds.

@@ -70,7 +70,7 @@ func run(ctx context.Context, cfg Config) error {
 	}
 	machine, playlists := money.New(), playlink.NewServer(network)
 	controls := &controlForwarder{control: playlists.Control, pending: map[string]playlist.ChannelControl{}}
-	s := &service{dir: cfg.Dir, name: id.Certificate.Name, network: network, secret: secret, machine: machine, playlists: playlists, controls: controls, leadershipBase: rand.Uint64()}
+	s := &service{dir: cfg.Dir, location: cfg.Location, name: id.Certificate.Name, network: network, secret: secret, machine: machine, playlists: playlists, controls: controls, leadershipBase: rand.Uint64()}
 	if err := s.openArchive(cfg); err != nil {
 		return fmt.Errorf("ledger.archive: %w", err)
 	}

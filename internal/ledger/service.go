@@ -19,6 +19,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger/roster"
 	"github.com/tombola-live/tombola/internal/raft"
 	"github.com/tombola-live/tombola/internal/transport"
+	"github.com/tombola-live/tombola/internal/zones"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -26,7 +27,8 @@ import (
 // A service answers the API. It checks and makes signatures; the machine decides all else.
 type service struct {
 	// dir is the node's folder.
-	dir string
+	dir      string
+	location zones.Location
 
 	name      string
 	network   *identity.Network

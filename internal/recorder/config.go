@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/tombola-live/tombola/internal/gateway/budget"
+	"github.com/tombola-live/tombola/internal/zones"
 )
 
 const leastMemoryMB = 128
@@ -32,6 +33,8 @@ type Config struct {
 	// MemoryMB bounds the process. 0 means a quarter of the machine's.
 	MemoryMB int `yaml:"memory_mb"`
 
+	// Location is where it runs.
+	Location zones.Location `yaml:"-"`
 	// Ready is called once the recorder follows the ledger.
 	Ready func() `yaml:"-"`
 	// Health is given a check of whether it still does.

@@ -121,6 +121,7 @@ func (p *process) follow(ctx context.Context) error {
 	follower := &Follower{
 		Recorder: p.Recorder, LinkAddress: p.config.AdvertiseLink, Store: p.claim, Nodes: p.ledger.Nodes,
 		Call: func(ctx context.Context, node string, r *v1.FollowRequest) (*v1.FollowResponse, error) {
+			r.Recorder.Region, r.Recorder.Zone = p.config.Location.Region, p.config.Location.Zone
 			return p.ledger.RecordersAt(node).Follow(ctx, r)
 		},
 		Fed: func(feed *v1.Feed) {

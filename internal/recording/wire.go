@@ -1,18 +1,31 @@
 package recording
 
 import (
+	"cmp"
 	"slices"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/rendezvous"
+	"github.com/tombola-live/tombola/internal/zones"
 	"github.com/tombola-live/tombola/proof"
 )
 
-// Order returns the recorders that are not absent, with the channel's owner first and its backup second.
+// Order returns the recorders that are not absent, with the channel's owner first and its backup second. That is in another zone, if it can be.
 func Order(recorders []*v1.Recorder, channel string) []*v1.Recorder {
 	present := slices.DeleteFunc(slices.Clone(recorders), (*v1.Recorder).GetAbsent)
 	rendezvous.Sort(present, channel, func(r *v1.Recorder) rendezvous.Node { return rendezvous.NodeOf(r.Name) })
+	if len(present) > 2 {
+		owner := zoneOf(present[0])
+		slices.SortStableFunc(present[1:], func(a, b *v1.Recorder) int {
+			return cmp.Compare(owner.PlacementAt(zoneOf(a)), owner.PlacementAt(zoneOf(b)))
+		})
+	}
 	return present
+}
+
+// zoneOf returns where a recorder says that it runs.
+func zoneOf(r *v1.Recorder) zones.Location {
+	return zones.Location{Region: r.GetRegion(), Zone: r.GetZone()}
 }
 
 // Proto returns the channel as the ledger's API has it.

@@ -83,7 +83,8 @@ export function showTable(at, page, o) {
   shown = page;
   // A channel's page leads back to the search, order and page from which it was opened.
   element("back").setAttribute("href", address(at.table === "channels" ? at : { table: "channels" }));
-  const { columns, search: hint } = tables[at.table];
+  const { columns: all, search: hint } = tables[at.table];
+  const columns = all.filter((c) => !c.optional || page.rows.some((row) => c.cell(row, o)));
   search.placeholder = `Search by ${hint}`;
   if (search.value !== place().q) search.value = place().q;
   patch(

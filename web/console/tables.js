@@ -6,7 +6,7 @@ import { html } from "./dom.js";
 import { decimal, duration, unknown, wait, whole } from "./format.js";
 
 /**
- * @typedef {{title: string, sort?: string, numeric?: boolean, cell: (row: Row, o: Overview) => Child}} Column
+ * @typedef {{title: string, sort?: string, numeric?: boolean, optional?: boolean, cell: (row: Row, o: Overview) => Child}} Column
  * @typedef {{title: string, search: string, columns: Column[]}} Table
  */
 
@@ -42,6 +42,9 @@ const size = (bytes) => (bytes < 2 ** 30 ? `${whole(bytes / 2 ** 20)} MiB` : `${
 
 /** @type {Column} */
 const health = { title: "State", cell: nodeState };
+
+/** It is left out of a page on which no node names one. @type {Column} */
+const zone = { title: "Zone", optional: true, cell: (r) => [r.region, r.zone].filter(Boolean).join("/") };
 
 /** @type {Column} */
 const operator = { title: "Operator", sort: "operator", cell: (r) => link("operators", "name", r.operator) };
@@ -262,6 +265,7 @@ export const tables = {
     columns: [
       name("Gateway"),
       health,
+      zone,
       { title: "URL", cell: (r) => r.url },
       ...gatewayFigures.map((column) => only((r) => r.answered, column)),
     ],
@@ -272,6 +276,7 @@ export const tables = {
     columns: [
       name("Process"),
       health,
+      zone,
       { title: "Host", cell: (r) => r.host },
       only((r) => !r.problem, number("Encoders", "encoders")),
     ],
@@ -287,6 +292,7 @@ export const tables = {
     columns: [
       name("Recorder"),
       health,
+      zone,
       { title: "Address", cell: (r) => r.address },
       { title: "Store", cell: (r) => (r.store === "folder" ? "a folder, only as safe as its disk" : "S3") },
       number("Channels", "channels"),
@@ -300,6 +306,7 @@ export const tables = {
     columns: [
       name("Node"),
       health,
+      zone,
       { title: "Address", cell: (r) => r.address },
       { title: "Leads", cell: (r) => leads(r.leads) },
       only((r) => r.problem !== "no answer", number("Round", "round")),

@@ -42,6 +42,7 @@ type Alert struct {
 // diagnose sets the alerts and the state. ledger is why the ledger's figures are old, if they are.
 func (s *Summary) diagnose(ledger error) {
 	s.State, s.Alerts = Healthy, []Alert{}
+	s.findZones()
 	s.diagnoseLedger(ledger)
 	s.diagnoseStorage()
 	if ledger == nil {
@@ -50,6 +51,7 @@ func (s *Summary) diagnose(ledger error) {
 		s.diagnoseGateways()
 		s.diagnoseIngests()
 		s.diagnoseRecorders()
+		s.diagnoseZones()
 		s.diagnoseFleet()
 		s.diagnoseEngines()
 		s.diagnoseAccounts()

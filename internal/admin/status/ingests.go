@@ -10,6 +10,7 @@ import (
 	"github.com/tombola-live/tombola/internal/admin/vitals"
 	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
+	"github.com/tombola-live/tombola/internal/zones"
 )
 
 // An ingest process checks in at every gateway each second. It is taken for lost after checkInMs.
@@ -21,6 +22,7 @@ const reachesNoGateway = "heard by no gateway"
 type Ingest struct {
 	Name string `json:"name"`
 	Host string `json:"host"`
+	zones.Location
 	// Problem is empty while it serves. It may be Unknown.
 	Problem  string `json:"problem"`
 	Encoders int    `json:"encoders"`
@@ -45,10 +47,10 @@ func (s *Summary) addCheckIns(reports map[string]*vitals.Report) {
 			left[heard.Run] = append(left[heard.Run], heard.Left...)
 		}
 	}
-	encoders, leftBy := map[string]int{}, map[string]vitals.Ingest{}
+	encoders, locations, leftBy := map[string]int{}, map[string]zones.Location{}, map[string]vitals.Ingest{}
 	for _, run := range newest {
 		if run.AgeMs < checkInMs {
-			encoders[run.Name] += run.Encoders
+			encoders[run.Name], locations[run.Name] = encoders[run.Name]+run.Encoders, run.Location
 			continue
 		}
 		for _, channel := range left[run.Run] {
@@ -67,7 +69,7 @@ func (s *Summary) addCheckIns(reports map[string]*vitals.Report) {
 	unheard := either(s.gatewaysListen(), reachesNoGateway, Unknown)
 	for i := range s.Ingests {
 		count, heard := encoders[s.Ingests[i].Name]
-		s.Ingests[i].Encoders, s.Ingests[i].Problem = count, either(heard, "", unheard)
+		s.Ingests[i].Encoders, s.Ingests[i].Problem, s.Ingests[i].Location = count, either(heard, "", unheard), locations[s.Ingests[i].Name]
 	}
 	slices.SortStableFunc(s.Ingests, func(a, b Ingest) int { return trueFirst(a.Problem != "", b.Problem != "") })
 }

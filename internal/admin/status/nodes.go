@@ -7,6 +7,7 @@ import (
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/admin/vitals"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
+	"github.com/tombola-live/tombola/internal/zones"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -21,6 +22,7 @@ type Gateway struct {
 	Name   string `json:"name"`
 	URL    string `json:"url"`
 	Absent bool   `json:"absent"`
+	zones.Location
 	// Problem is empty while it serves.
 	Problem string `json:"problem"`
 	// Unless it Answered, the figures below are unknown.
@@ -42,6 +44,7 @@ type Gateway struct {
 type LedgerNode struct {
 	Name    string `json:"name"`
 	Address string `json:"address"`
+	zones.Location
 	// Problem is empty while it serves every group.
 	Problem string `json:"problem"`
 	Round   uint64 `json:"round"`
@@ -60,6 +63,7 @@ const ampleDisk = 10 << 30
 
 func ledgerNode(member *tombolav1.Member, answer *tombolav1.GetNodeResponse) LedgerNode {
 	node := LedgerNode{Name: cmp.Or(member.Name, answer.GetName()), Address: member.Address, Round: answer.GetRound(), Leads: []uint32{}}
+	node.Region, node.Zone = answer.GetRegion(), answer.GetZone()
 	node.DiskFreeBytes, node.DiskTotalBytes = answer.GetDiskFreeBytes(), answer.GetDiskTotalBytes()
 	node.DiskLow = node.DiskFreeBytes < min(node.DiskTotalBytes/5, ampleDisk)
 	if a := answer.GetArchive(); a != nil {
@@ -101,7 +105,7 @@ func (s *Summary) addReports(reports map[string]*vitals.Report) {
 			continue
 		}
 		r := g.Report
-		g.Answered = true
+		g.Answered, g.Location = true, r.Location
 		g.Problem, g.Workers, g.Referees, g.HeldBytes = cmp.Or(r.Problem, g.Problem), r.Workers, r.Referees, r.HeldBytes
 		g.LastMinute = vitals.Combine(r.Recent)
 		recent = append(recent, r.Recent)

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/zones"
 )
 
 // A recorder that has segments of behindSeconds waiting has a store that is slow. deploy/alerts.yml has the same rule.
@@ -17,6 +18,7 @@ const behindSeconds = 60
 type Recorder struct {
 	Name    string `json:"name"`
 	Address string `json:"address"`
+	zones.Location
 	// Problem is empty, or "absent", "disk fails", "store fails" or "behind".
 	Problem  string `json:"problem"`
 	Channels uint32 `json:"channels"`
@@ -73,7 +75,7 @@ func (s *Summary) addRecorders(answers ...*tombolav1.ListRecordersResponse) {
 
 func recorderOf(r *tombolav1.Recorder) Recorder {
 	row := Recorder{
-		Name: r.Name, Address: r.LinkAddress, Channels: r.Channels, BehindSeconds: r.BehindMs / 1000, SpooledBytes: r.SpooledBytes,
+		Name: r.Name, Address: r.LinkAddress, Location: zones.Location{Region: r.Region, Zone: r.Zone}, Channels: r.Channels, BehindSeconds: r.BehindMs / 1000, SpooledBytes: r.SpooledBytes,
 		Store: either(r.StoreIsFolder, "folder", "s3"), lost: r.LostLately, erasureFailure: either(r.Absent, "", r.ErasureFailure),
 	}
 	switch {

@@ -28,6 +28,7 @@ type Summary struct {
 	Ingests     []Ingest       `json:"ingests"`
 	Referees    []Referee      `json:"referees"`
 	Recorders   []Recorder     `json:"recorders"`
+	Zones       []Zone         `json:"zones"`
 	Channels    []Channel      `json:"channels"`
 	Accounts    []Account      `json:"accounts"`
 	Operators   []Operator     `json:"operators"`

@@ -49,6 +49,7 @@ func (s *Summary) WriteText(w io.Writer, rows int) {
 	s.writeReferees(w, rows)
 	s.writeRecorders(w, rows)
 	s.writeLedgers(w, rows)
+	s.writeZones(w, rows)
 	s.writeReleases(w, rows)
 	table(w, rows, "CHANNEL\tACCOUNT\tSTATE\tNEXT\tLISTED\tGAPS", s.Channels, func(c Channel) []any {
 		return []any{c.Name, c.Account, c.describe(), c.Next, c.Listed, c.Gaps}

@@ -1,8 +1,11 @@
 package vitals
 
+import "github.com/tombola-live/tombola/internal/zones"
+
 // An Ingest is what an ingest process last told a gateway of itself.
 type Ingest struct {
 	Name string `json:"name"`
+	zones.Location
 	// Run tells apart two processes of one name, as during a hand-over.
 	Run      string `json:"run"`
 	Encoders int    `json:"encoders"`

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/zones"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -22,6 +23,7 @@ const (
 type Report struct {
 	// Run changes when the gateway restarts, and Total then starts again.
 	Incarnation proof.Key `json:"run"`
+	zones.Location
 	// Problem says why it cannot serve, if it cannot.
 	Problem string `json:"problem"`
 	// Linked has the keys of the workers and referees that are connected, less those that have stopped answering.

@@ -13,12 +13,16 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger"
 	"github.com/tombola-live/tombola/internal/recorder"
 	"github.com/tombola-live/tombola/internal/worker"
+	"github.com/tombola-live/tombola/internal/zones"
 )
 
 // A File holds every role's settings. A node reads the section of its own role; a referee reads Worker.
 type File struct {
 	// Ops is the address of the private port, or empty for none.
-	Ops      string            `yaml:"ops"`
+	Ops string `yaml:"ops"`
+	// Region and Zone say where the machine is. Both may be empty.
+	Region   string            `yaml:"region"`
+	Zone     string            `yaml:"zone"`
 	Log      Log               `yaml:"log"`
 	Ledger   ledger.Config     `yaml:"ledger"`
 	Gateway  gateway.Config    `yaml:"gateway"`
@@ -57,7 +61,12 @@ func Load(path string) (*File, error) {
 		}
 		f.anchor(filepath.Dir(path))
 	}
-	return f, override(reflect.ValueOf(f).Elem(), os.Environ())
+	if err := override(reflect.ValueOf(f).Elem(), os.Environ()); err != nil {
+		return nil, err
+	}
+	location, err := zones.Parse(f.Region, f.Zone)
+	f.Ledger.Location, f.Gateway.Location, f.Ingest.Location, f.Recorder.Location = location, location, location, location
+	return f, err
 }
 
 // anchor makes paths mean the same wherever the node is started from.

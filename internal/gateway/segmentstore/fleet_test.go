@@ -58,7 +58,7 @@ func (f *fleet) start(name string, limitBytes int64) *node {
 	id := identity.Issue(f.network, proof.RoleGateway, name)
 	n := &node{peer: Peer{name, listener.Addr().String(), id.Key()}}
 	n.Store = New(Config{
-		Self: name, Identity: id, Network: f.network.Key(), LimitBytes: cmp.Or(limitBytes, usualLimit), Window: 12 * time.Second,
+		Self: name, Location: locationIn(name), Identity: id, Network: f.network.Key(), LimitBytes: cmp.Or(limitBytes, usualLimit), Window: 12 * time.Second,
 		Awake: func() time.Duration { return time.Since(f.born) - time.Duration(n.slept.Load()) },
 		Clock: func(string) playview.Time { return playview.Time(f.clock.Load()) },
 	})

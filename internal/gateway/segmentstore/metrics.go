@@ -16,6 +16,8 @@ var (
 		Name: "tombola_store_single_copy_segments", Help: "Listed segments here for which no second holder can be found."})
 	copyFailures = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "tombola_store_copy_failures_total", Help: "New segments that no second gateway took."})
+	sameZoneCopies = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "tombola_store_same_zone_copies_total", Help: "New segments whose second copy is in this gateway's own zone, because no other took it."})
 	repairs = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "tombola_store_repairs_total", Help: "Segments copied again after their other holder was lost."})
 	slowPeers = promauto.NewCounter(prometheus.CounterOpts{

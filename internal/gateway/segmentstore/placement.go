@@ -1,10 +1,12 @@
 package segmentstore
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/rendezvous"
+	"github.com/tombola-live/tombola/internal/zones"
 )
 
 // A peer is in the same site if its round trip is within sameSite of the nearest one's.
@@ -27,25 +29,57 @@ func (s *Store) Near() (near []Peer) {
 	return near
 }
 
-// takers returns where a new segment's copy should go, best first. Its listing waits for the copy, so this site comes first.
-// Within it come those that are quick. Of them, the gateway that reads the channel would fetch the bytes anyway, but viewers who all read at one must not fill it.
-// Before both comes the partner that has the segment's earlier parts, if any.
+// takers returns where a new segment's copy should go, best first. Above all that is another zone, which must not fail together with this one.
+// Next comes the partner that has the segment's earlier parts, if any. Its listing waits for the copy, so then come the nearest, and of them the quick.
+// The gateway that reads the channel would fetch the bytes anyway, but viewers who all read at one must not fill it.
 func (s *Store) takers(seg *segment, partner incarnation) []*link {
-	links, reader, nearest := s.ranked(seg.channel), s.cache.reader(seg.channel), time.Hour
+	links, reader := s.ranked(seg.channel), s.cache.reader(seg.channel)
+	var nearest [zones.SameZone + 1]time.Duration
+	for i := range nearest {
+		nearest[i] = time.Hour
+	}
 	for _, l := range links {
-		nearest = min(nearest, l.distance())
+		placement := s.cfg.Location.PlacementAt(l.location)
+		nearest[placement] = min(nearest[placement], l.distance())
 	}
 	preferring(links, 1, func(l *link) bool { return l.name == reader && l.fill().underHalf() })
 	preferring(links, len(links), (*link).quick)
-	preferring(links, len(links), func(l *link) bool { return l.distance() <= nearest+sameSite })
+	preferring(links, len(links), func(l *link) bool { return l.distance() <= nearest[s.cfg.Location.PlacementAt(l.location)]+sameSite })
 	preferring(links, 1, func(l *link) bool { return l.incarnation == partner })
-	return preferring(links, searchDepth, seg.fitsAt)
+	sortAwayFrom(s.cfg.Location, links)
+	return preferring(zonesInTurn(preferring(links, len(links), seg.fitsAt)), searchDepth, seg.fitsAt)
 }
 
-// repairTakers keeps to the channel's order, since no playlist will name the taker.
+// sortAwayFrom puts first the links that are best for the copy of something at a location. It keeps the order of equals.
+func sortAwayFrom(first zones.Location, links []*link) {
+	slices.SortStableFunc(links, func(a, b *link) int { return cmp.Compare(first.PlacementAt(a.location), first.PlacementAt(b.location)) })
+}
+
+// zonesInTurn lets no zone have more than triesInAZone links ahead of another's.
+// A zone falls silent all at once, and its gateways must not be waited for one after another.
+func zonesInTurn(links []*link) []*link {
+	const triesInAZone = 2
+	ahead := map[zones.Location]int{}
+	return preferring(links, len(links), func(l *link) bool {
+		ahead[l.location]++
+		return !l.location.Known() || ahead[l.location] <= triesInAZone
+	})
+}
+
+// repairTakers keeps to the channel's order within each kind of zone, since no playlist will name the taker.
 func (s *Store) repairTakers(seg *segment) []*link {
 	links := slices.DeleteFunc(s.ranked(seg.channel), func(l *link) bool { return !seg.fitsAt(l) })
+	sortAwayFrom(s.cfg.Location, links)
 	return links[:min(len(links), searchDepth)]
+}
+
+// heirs returns who should get this gateway's copy when it stops. The other holder is the last resort: with no third gateway, it at least has the bytes.
+func (s *Store) heirs(seg *segment) []*link {
+	links := s.ranked(seg.channel)
+	if i := slices.IndexFunc(links, func(l *link) bool { return l.incarnation == seg.partner }); i >= 0 {
+		sortAwayFrom(links[i].location, links)
+	}
+	return preferring(links, searchDepth, func(l *link) bool { return l.incarnation != seg.partner && seg.fitsAt(l) })
 }
 
 func (seg *segment) fitsAt(l *link) bool { return l.answering() && l.fill().spare() >= seg.cost() }

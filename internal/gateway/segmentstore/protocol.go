@@ -3,6 +3,7 @@ package segmentstore
 import (
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/transport"
+	"github.com/tombola-live/tombola/internal/zones"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -32,12 +33,17 @@ type greeting struct {
 	name        string
 	incarnation incarnation
 	offered     fill
+	location    zones.Location
 }
 
 func (m *greeting) Fields(c *canon.Codec) {
 	c.String(&m.name)
 	canon.U64(c, &m.incarnation)
 	m.offered.Fields(c)
+	if c.More() {
+		c.String(&m.location.Region)
+		c.String(&m.location.Zone)
+	}
 }
 
 type fetchRequest struct {

@@ -57,9 +57,7 @@ func (s *Store) Drain(ctx context.Context) error {
 	// The others may not have room for all, so what has left the playlists goes last.
 	listed, removed := s.cache.inventory(s.cfg.Clock)
 	failed := s.inBulk(append(listed, removed...), func(seg *segment) bool {
-		// The partner is the last resort: with no third gateway, it at least has the bytes.
-		takers := preferring(s.ranked(seg.channel), searchDepth, func(l *link) bool { return l.incarnation != seg.partner && seg.fitsAt(l) })
-		_, err := copyTo(ctx, takers, seg, seg.partner, nil)
+		_, err := copyTo(ctx, s.heirs(seg), seg, seg.partner, nil)
 		return err == nil
 	})
 	if failed > 0 {

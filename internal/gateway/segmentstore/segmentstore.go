@@ -1,4 +1,4 @@
-// Package segmentstore keeps the bytes of listed segments in the memory of two gateways,
+// Package segmentstore keeps the bytes of listed segments in the memory of two gateways, in different zones if it can,
 // and lets any gateway fetch them.
 //
 // Nothing reaches a disk. A segment outlives one holder because the other copies it again.
@@ -21,6 +21,7 @@ import (
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/process/pace"
+	"github.com/tombola-live/tombola/internal/zones"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -41,6 +42,8 @@ type Config struct {
 	Self     string
 	Identity *identity.Identity
 	Network  proof.Key
+	// Location is where it runs. Copies go to other zones.
+	Location zones.Location
 	// LimitBytes bounds the held bytes. Those for viewers take what they leave, from a sixteenth to a quarter of it.
 	LimitBytes int64
 	// Window is how long a segment stays in its playlist.
@@ -146,6 +149,9 @@ func (s *Store) holdTwice(ctx context.Context, seg *segment) (holders [2]string,
 			}
 			return holders, fmt.Errorf("%w (%w)", ErrNoCopy, err)
 		}
+	}
+	if s.cfg.Location.PlacementAt(second.from.location) == zones.SameZone && !seg.part {
+		sameZoneCopies.Inc()
 	}
 	s.cache.copied(seg, second.from.incarnation)
 	return [2]string{s.cfg.Self, second.from.name}, nil

@@ -27,7 +27,7 @@ func (s *Store) serve(_ context.Context, conn *transport.Conn) error {
 	if peer.Role != proof.RoleGateway && peer.Role != proof.RoleRecorder {
 		return errors.New("only a gateway or a recorder may use the store")
 	}
-	err := conn.Send(kindGreeting, &greeting{s.cfg.Self, s.incarnation, s.offered()})
+	err := conn.Send(kindGreeting, &greeting{s.cfg.Self, s.incarnation, s.offered(), s.cfg.Location})
 	for err == nil {
 		var frame transport.Frame
 		if frame, err = conn.Next(); err == nil {

@@ -15,11 +15,12 @@ import (
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/internal/transport"
+	"github.com/tombola-live/tombola/internal/zones"
 	"github.com/tombola-live/tombola/proof"
 )
 
 // Handler answers `tombola status`, the console and other gateways until ctx ends.
-func Handler(ctx context.Context, incarnation proof.Key, watch *peers.Watch, workforce *fleet.Fleet, port *transport.Server, channels *Channels, awake func() time.Duration) http.Handler {
+func Handler(ctx context.Context, incarnation proof.Key, location zones.Location, watch *peers.Watch, workforce *fleet.Fleet, port *transport.Server, channels *Channels, awake func() time.Duration) http.Handler {
 	meter := vitals.NewMeter(prometheus.DefaultGatherer)
 	go meter.Run(ctx)
 	observe := func() { channels.Slept(time.Now(), awake()) }
@@ -27,7 +28,7 @@ func Handler(ctx context.Context, incarnation proof.Key, watch *peers.Watch, wor
 	report := func() vitals.Report {
 		observe()
 		report := meter.Read()
-		report.Incarnation = incarnation
+		report.Incarnation, report.Location = incarnation, location
 		if watch.Draining() {
 			report.Problem = "stopping"
 		} else if err := watch.Health(); err != nil {

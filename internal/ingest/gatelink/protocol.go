@@ -11,6 +11,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
+	"github.com/tombola-live/tombola/internal/zones"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -151,7 +152,8 @@ type CheckIn struct {
 	Run      string `json:"run"`
 	Encoders int    `json:"encoders"`
 	// SleptMs is how long it has been paused, in all.
-	SleptMs int64 `json:"slept_ms,omitempty"`
+	SleptMs  int64          `json:"slept_ms,omitempty"`
+	Location zones.Location `json:"location,omitzero"`
 }
 
 type checkedIn struct {

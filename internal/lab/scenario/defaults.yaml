@@ -177,6 +177,8 @@ sites:
     on: []            # As in links.
     share: 0          # The site also has this share of the gateways, workers and referees.
     round_trip_ms: 0  # To anywhere outside the site. Between two sites, the larger counts. With 0 it is only for faults.
+    zones: 0          # Its nodes name so many zones in their settings, SITE-1 and so on. With 0 they name none.
+    region: ""        # The region that they name with those. Empty is the site's name.
 
 # Pins nodes to cores. Everything else, the lab included, runs on the cores that are left.
 cpus:

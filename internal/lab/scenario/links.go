@@ -1,9 +1,13 @@
 package scenario
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
+
+	"github.com/tombola-live/tombola/internal/zones"
 )
 
 // Links is a group of nodes, each with a connection of its own.
@@ -25,6 +29,8 @@ type Site struct {
 	On          []string `yaml:"on"`
 	Share       float64  `yaml:"share"`
 	RoundTripMs float64  `yaml:"round_trip_ms"`
+	Zones       int      `yaml:"zones"`
+	Region      string   `yaml:"region"`
 }
 
 // A Link is a node's connection to the network, which all of its traffic shares. The zero Link is perfect.
@@ -92,6 +98,9 @@ func (p *Plan) planSites() error {
 		if site.Share < 0 || site.Share > 1 {
 			return fmt.Errorf("scenario %s: sites.%s.share must be from 0 to 1", p.Name, name)
 		}
+		if _, err := zones.Parse(site.Region, name); site.Zones < 0 || site.Zones > 0 && err != nil {
+			return fmt.Errorf("scenario %s: sites.%s needs zones of 0 or more, and a name and a region that are valid in a node's settings", p.Name, name)
+		}
 		if site.RoundTripMs < 0 || site.RoundTripMs == 0 && !p.strikes(sitePrefix+name) {
 			return fmt.Errorf("scenario %s: sites.%s.round_trip_ms must be above 0, unless a fault is on the site; null removes a site", p.Name, name)
 		}
@@ -115,6 +124,18 @@ func (p *Plan) planSites() error {
 		}
 	}
 	return nil
+}
+
+// LocationOf returns what a node's settings name. The nodes of each role are dealt among their site's zones in turn.
+func (p *Plan) LocationOf(node string) zones.Location {
+	role, _, _ := strings.Cut(node, "-")
+	for name, nodes := range p.siteNodes {
+		peers := slices.DeleteFunc(slices.Clone(nodes), func(other string) bool { return !strings.HasPrefix(other, role+"-") })
+		if site, i := p.Sites[name], slices.Index(peers, node); i >= 0 && site.Zones > 0 {
+			return zones.Location{Region: cmp.Or(site.Region, name), Zone: fmt.Sprint(name, "-", 1+i%site.Zones)}
+		}
+	}
+	return zones.Location{}
 }
 
 func (p *Plan) strikes(on string) bool {

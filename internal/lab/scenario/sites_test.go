@@ -20,3 +20,14 @@ func TestAFaultCanHitASiteOrTakeItsNodesInTurn(t *testing.T) {
 		require.Equal(t, time.Duration(10+3*i)*time.Second, p.Faults[1+i].At)
 	}
 }
+
+func TestASitesNodesAreDealtAmongItsZonesByRole(t *testing.T) {
+	p, err := load("smoke.yaml", "network.gateways=4",
+		"sites={east: {on: [ledger-1, gateway-1, gateway-2, gateway-3], zones: 2, round_trip_ms: 1}, west: {on: [gateway-4], zones: 1, region: far, round_trip_ms: 1}}")
+	require.NoError(t, err)
+	for node, want := range map[string]string{
+		"ledger-1": "east/east-1", "gateway-1": "east/east-1", "gateway-2": "east/east-2", "gateway-3": "east/east-1", "gateway-4": "far/west-1", "ledger-2": "",
+	} {
+		require.Equal(t, want, p.LocationOf(node).String(), node)
+	}
+}

@@ -126,12 +126,12 @@ func addListings(feed *pb.ChannelFeed, listed playlist.Feed, setting *pb.Recordi
 	feed.Heard, feed.Renditions = uint64(listed.Heard), setting.GetRenditions().GetNames()
 }
 
-// dropStalePairs empties the cache when a recorder has come or gone, or most of its channels are no longer active.
+// dropStalePairs empties the cache when a recorder has come, gone or moved, or most of its channels are no longer active.
 func (r *Roster) dropStalePairs(recorders []*pb.Recorder, active int) {
 	var present []string
 	for _, recorder := range recorders {
 		if !recorder.Absent {
-			present = append(present, recorder.Name)
+			present = append(present, recorder.Name, recorder.Region, recorder.Zone)
 		}
 	}
 	if !slices.Equal(present, r.present) || len(r.pairs) > 4*active {
