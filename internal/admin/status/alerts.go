@@ -2,6 +2,7 @@ package status
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -76,9 +77,14 @@ func (s *Summary) diagnoseLedger(err error) {
 	lost := namesOf(s.Ledgers, func(n LedgerNode) (string, bool) { return cmp.Or(n.Name, n.Address), n.Problem != "" })
 	dead := namesOf(s.Ledgers, func(n LedgerNode) (string, bool) { return cmp.Or(n.Name, n.Address), n.Problem == noAnswer })
 	restarted := namesOf(s.Ledgers, func(n LedgerNode) (string, bool) { return cmp.Or(n.Name, n.Address), n.Problem == recovering })
+	const leaderlessEffect = "The channels of a group without a leader are not listed, and get gaps."
+	const checkLinks = "If this lasts, check the links between its nodes, and their logs."
 	all := len(s.Ledgers)
 	quorum := all/2 + 1
 	switch spare := all - len(lost) - quorum; {
+	case errors.Is(err, errNoPlaylists):
+		s.alert(Degraded, "ledger", "The ledger's money group answers, but no node serves all of its playlist groups.",
+			leaderlessEffect, "This is usual for a moment after an outage. "+checkLinks)
 	case err != nil && spare >= 0:
 		s.alert(Degraded, "ledger", fmt.Sprintf("The ledger's nodes are up, but it could not be read: %v.", err),
 			"What is shown of channels and accounts is old.", "If this lasts, check the admin key and the nodes' logs.")
@@ -90,7 +96,7 @@ func (s *Summary) diagnoseLedger(err error) {
 			"No segment is listed and no channel plays.", either(len(dead) > 0, "Start or reconnect "+list(dead)+".", "Check the links between its nodes, and their logs."))
 	case spare < 0:
 		s.alert(Degraded, "ledger", "The ledger is coming out of an outage, or going into one: "+are(lost, "is", "are")+" not serving all of its groups.",
-			"The channels of a group without a leader are not listed, and get gaps.", "If this lasts, check the links between its nodes, and their logs.")
+			leaderlessEffect, checkLinks)
 	case len(lost) > 0 && spare == 0:
 		s.alert(AtRisk, "ledger", "The ledger is one failure from stopping: "+are(lost, "is", "are")+" not serving.",
 			"If another node fails, every channel stops.", "Bring "+list(lost)+" back, and restart no other node until then.")

@@ -176,3 +176,10 @@ func TestAnUpgradeNamesTheNodesThatHoldItUp(t *testing.T) {
 	v.Nodes[2].Connected = true
 	require.Regexp(t, "2 of 3 nodes .* End it with", v.DescribeUpgrade())
 }
+
+func TestAPlaylistGroupWithoutALeaderIsNotBlamedOnTheAdminKey(t *testing.T) {
+	a := healthy()
+	a.err = errNoPlaylists
+	require.Regexp(t, "^The network is degraded.\\n- The ledger's money group answers, but", a.text())
+	require.NotContains(t, a.text(), "admin key")
+}
