@@ -67,6 +67,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Streaming: the policies that were compared](decisions/gateways/streaming-tradeoffs.md)
 - [Transcoding while the segment arrives](decisions/gateways/streaming.md)
 - [Takeovers that do not double the work](decisions/gateways/takeovers.md) *(replaced in part)*
+- [Second copies go to another zone](decisions/gateways/zones.md)
 
 ### Ingest
 

@@ -1,6 +1,7 @@
 package ingest_test
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net/http"
@@ -10,6 +11,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+
+	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/ingest"
 )
 
 // This file plays uploaders whose numbers wrap, and who send each file as they make it.
@@ -31,12 +35,12 @@ func (u *uploads) asMade(name string, file []byte) int {
 }
 
 // streamInLaps returns the indexes of the files that are listed, in their order, and each file's status.
-func (u *uploads) streamInLaps(sender lossySender, files int, lost ...int) (listed, statuses []int) {
+func (u *uploads) streamInLaps(id string, sender lossySender, files int, lost ...int) (listed, statuses []int) {
 	var requests sync.WaitGroup
 	statuses = make([]int, files)
 	for i := range files {
 		if file := sender.file(i); !slices.Contains(lost, i) {
-			requests.Go(func() { statuses[i] = u.asMade(fmt.Sprintf("@1/%d.ts", i%sender.wrap), file) })
+			requests.Go(func() { statuses[i] = u.asMade(fmt.Sprint(id, i%sender.wrap, ".ts"), file) })
 		}
 		time.Sleep(2 * time.Second)
 	}
@@ -52,7 +56,7 @@ func TestNoLapOvertakesAStreamedFileThatWaitsBehindALostOne(t *testing.T) {
 				t.Run(fmt.Sprintf("laps of %d without %d to %d", wrap, first, second), func(t *testing.T) {
 					withUploads(t, func(u *uploads) {
 						files := 2*wrap + 6
-						listed, statuses := u.streamInLaps(lossySender{wrap: wrap, resetsClock: true}, files, first, second)
+						listed, statuses := u.streamInLaps("@1/", lossySender{wrap: wrap, resetsClock: true}, files, first, second)
 						assert.Equal(u.t, fmt.Sprint(positionsBut(files, first, second)), fmt.Sprint(listed), statuses)
 					})
 				})
@@ -63,13 +67,32 @@ func TestNoLapOvertakesAStreamedFileThatWaitsBehindALostOne(t *testing.T) {
 
 func TestAnOrderHoldsWhicheverFileOfALapIsArriving(t *testing.T) {
 	const wrap = 4
-	for _, resets := range []bool{false, true} {
+	for _, kind := range allKinds {
 		for during := wrap; during <= 2*wrap; during++ {
-			withUploads(t, func(u *uploads) {
-				time.AfterFunc(time.Duration(2*during+1)*time.Second, u.group.order)
-				listed, _ := u.streamInLaps(lossySender{wrap: wrap, resetsClock: resets}, 4*wrap)
-				assert.Len(u.t, listed, during, "timestamps are reset: %t", resets)
-			})
+			for _, into := range []time.Duration{400 * time.Millisecond, time.Second, 1800 * time.Millisecond} {
+				withUploads(t, func(u *uploads) {
+					// As a real gateway does, it takes each position at its first frame, and stops the broadcast when it hears of the order.
+					u.server = serve(leasing{member{u.group, 1}})
+					time.AfterFunc(time.Duration(2*during)*time.Second+into, func() {
+						u.group.order()
+						u.server.StopBroadcasts(func(string) error { return ingest.ErrEndedByOrder })
+					})
+					id := map[bool]string{true: "@1/"}[kind.hasID]
+					listed, _ := u.streamInLaps(id, lossySender{wrap: wrap, resetsClock: kind.resetsClock}, 4*wrap)
+					assert.Len(u.t, listed, during, "%+v", kind)
+				})
+			}
 		}
 	}
+}
+
+// A leasing gateway takes the position of a segment that is still arriving.
+type leasing struct{ member }
+
+func (l leasing) Submit(ctx context.Context, s ingest.Segment) (ingest.Result, error) {
+	if s.Stream.Snapshot().Trailer == nil {
+		early := l.segmentOf(s)
+		_, _ = l.apply(&pb.Command{Op: &pb.Command_Lease{Lease: &pb.Lease{Segment: early}}}, time.Now()) // Its Decide meets any refusal again.
+	}
+	return l.member.Submit(ctx, s)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
@@ -82,6 +83,9 @@ func (o *outsider) keptTime(f *playlist.UploadFile, arrived time.Time) bool {
 // numbersGoOn is for an outsider whose timestamps are reset. It has started again if it paused, or if it numbers afresh after any break.
 func (o *outsider) numbersGoOn(f *playlist.UploadFile, arrived time.Time) bool {
 	unsent := arrived.Sub(o.heard) - length(f)
+	if o.last.Hash == 0 {
+		unsent -= max(length(f), deadlines.SegmentLength) // The order met that file while it was arriving.
+	}
 	between, rose := numbersBetween(&o.last, f)
 	switch {
 	case f.Number == o.last.Number:

@@ -55,6 +55,7 @@ The last cannot be mended by any rule that infers gaps. A stall of a lap and a l
 | Any hole with room for a lap was lost files | A leap of 6 s in the second file got three gaps | The time must really have passed |
 | Any old file 0 could begin its film again | A retry of a wrap's 0 began a new broadcast, and listed gaps' video later. The old rules had this too | Not if timestamps ran on into it |
 | Numbers that keep up with the seconds are a clock's | So do a counter's, after two early losses | A broadcast that began at 0 or 1 counts |
+| An ended sender with reset timestamps had restarted if its 0 came over 1 s late | Real ffmpeg was back at once in 3 of 3 runs. The record dates a streamed file by its start, and the unit tests took no position until its end | The rest of that file is allowed for |
 | Confirming the owner again and again while a held file waits | No gain, and 20 more epochs | Dropped |
 
 ## What it costs
