@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -12,7 +13,6 @@ import (
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/gateway/registry"
 	"github.com/tombola-live/tombola/internal/protocol/push"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
 // startWithLastGateway has the first of three gateways list a segment of "news". It returns a way to ask it for that, and the nodes that it will outlive.
@@ -28,30 +28,33 @@ func startWithLastGateway(t *testing.T) (n *network, fetch func() error, others 
 	}, slices.Concat(n.Ledgers, n.Gateways[1:])
 }
 
-func TestTheLastLivingGatewayServesItsPublicSegmentsInAnOutage(t *testing.T) {
+func TestTheSurvivorsOfOneGatewayAndTheLedgerServeTheirPublicSegments(t *testing.T) {
 	t.Parallel()
-	_, fetch, others := startWithLastGateway(t)
+	for gateways, fault := range map[int]func(*cluster.Node){2: (*cluster.Node).Pause, 3: (*cluster.Node).Kill} {
+		t.Run(fmt.Sprint(gateways, " gateways"), func(t *testing.T) {
+			t.Parallel()
+			n := startNetwork(t, cluster.Spec{Ledgers: 1, Gateways: gateways})
+			status := n.listedSegment()
+			for _, node := range []*cluster.Node{n.Ledgers[0], n.Gateways[1]} {
+				fault(node)
+				defer node.Kill()
+			}
+			time.Sleep(registry.MaxAge + time.Second)
+			require.Equal(t, "200", status())
+		})
+	}
+}
+
+// It hears the same as one that is cut off while the others confirm a deletion. But it keeps its place in the balancer, and so its encoders.
+func TestTheLastOfThreeGatewaysServesNoSegmentInAnOutageAndStaysReady(t *testing.T) {
+	t.Parallel()
+	n, fetch, others := startWithLastGateway(t)
 	for _, node := range others {
 		node.Kill()
 	}
 	time.Sleep(2 * registry.MaxAge)
-	require.NoError(t, fetch(), "it takes the others' deaths for being cut off")
-}
-
-// So it is when machines lose their power.
-func TestTheLastLivingGatewayServesItsPublicSegmentsThoughTheLedgerFellSilent(t *testing.T) {
-	t.Parallel()
-	const symptom = "it takes the others' silence for being cut off"
-	if knownbug.Fails(t, symptom) {
-		return
-	}
-	_, fetch, others := startWithLastGateway(t)
-	for _, node := range others {
-		node.Pause()
-		defer node.Resume()
-	}
-	time.Sleep(2 * registry.MaxAge)
-	require.NoError(t, fetch(), symptom)
+	require.ErrorContains(t, fetch(), "503")
+	require.NoError(t, n.Gateways[0].Ready(t.Context()))
 }
 
 func TestTheLastLivingGatewayServesNothingThatWasDeletedWhileItSlept(t *testing.T) {
@@ -83,13 +86,11 @@ func TestGatewaysThatAreKilledWithTheLedgerCostTheOthersNoEncoder(t *testing.T) 
 	require.NoError(t, g.Ready(t.Context()))
 }
 
-func TestTheLastLivingGatewayServesNothingThatAReturnedLedgerDeletedWhileItSlept(t *testing.T) {
+func TestAGatewayServesNothingThatAReturnedLedgerDeletedWhileItSlept(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, cluster.Spec{Ledgers: 1, Gateways: 3})
 	status := n.listedSegment()
-	for _, node := range slices.Concat(n.Ledgers, n.Gateways[1:]) {
-		node.Kill()
-	}
+	n.Ledgers[0].Kill()
 	time.Sleep(registry.MaxAge)
 	require.Equal(t, "200", status())
 	n.Gateways[0].Pause()
@@ -99,4 +100,15 @@ func TestTheLastLivingGatewayServesNothingThatAReturnedLedgerDeletedWhileItSlept
 	n.Ledgers[0].Kill()
 	n.Gateways[0].Resume()
 	require.Equal(t, "503", status())
+}
+
+func TestADeletionIsConfirmedAtOnceAfterMostGatewaysHaveBeenStopped(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, cluster.Spec{Ledgers: 1, Gateways: 5, Workers: -1})
+	n.createChannel("news")
+	for _, g := range n.Gateways[1:] {
+		require.NoError(t, g.Stop(bounded(t)))
+	}
+	_, err := n.Admin.UpdateChannel(bounded(t), &tombolav1.UpdateChannelRequest{Name: "news", Delete: true})
+	require.NoError(t, err)
 }

@@ -75,19 +75,18 @@ func TestAGatewayThatIsCutOffFromTheLedgerHearsOfARevocationFromAnother(t *testi
 }
 
 // To the gateways this is an outage of the ledger, in which listed segments must still be served.
-func TestGatewaysThatAreCutOffTogetherServeNothingOfADeletedChannel(t *testing.T) {
+func TestADeletionIsNotConfirmedWhileTheGatewaysAreCutOffTogether(t *testing.T) {
 	t.Parallel()
-	const symptom = "its last segment is served"
-	if knownbug.Fails(t, symptom) {
-		return
-	}
 	n, relay := startWithCuttableGateways(t, "", "gateway-")
-	status := n.listedSegment()
+	status, api := n.listedSegment(), n.serveAPI()
 	relay.cut.Store(true)
 	defer relay.cut.Store(false)
-	_, err := n.Admin.UpdateChannel(bounded(t), &tombolav1.UpdateChannelRequest{Name: "news", Delete: true})
-	require.NoError(t, err)
-	require.NotEqual(t, "200", status(), symptom)
+	require.Contains(t, api.call(503, "DELETE /v1/channels/news")["detail"], "the change is made, but the gateways at "+n.Gateways[0].Link())
+	require.Equal(t, "200", status())
+	api.call(503, "GET /v1/channels/news")
+	relay.cut.Store(false)
+	api.call(404, "DELETE /v1/channels/news")
+	require.NotEqual(t, "200", status())
 }
 
 func TestALedgerNodeThatMissedARevocationAndHasNoLeaderTellsTheKeyNothing(t *testing.T) {

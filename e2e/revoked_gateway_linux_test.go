@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"errors"
-	"net/http"
 	"testing"
 	"time"
 
@@ -13,31 +12,24 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/registry"
 	"github.com/tombola-live/tombola/internal/gateway/segmentstore"
 	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/internal/protocol/push"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/proof"
 )
 
-func TestAGatewayThatMissedARevocationAndHasNoLedgerRefusesTheKey(t *testing.T) {
+func TestARevocationIsNotConfirmedWhileTheOnlyGatewayMayStillTakeTheKey(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "the revoked key was answered") {
-		return
-	}
-	n := startNetwork(t, cluster.Spec{Ledgers: 1, Gateways: 1, Workers: -1})
-	admin, err := identity.Load(n.AdminKey())
-	require.NoError(t, err)
-	gateway := n.Gateways[0]
-	gateway.Pause()
-	n.revokeAdmin()
+	n := startNetwork(t, cluster.Spec{Ledgers: 1, Gateways: 1})
+	n.listedSegment()
+	stolen := &tombolav1.Holder{Role: proof.RoleAdmin.String(), Name: "stolen"}
+	answer, revoke := n.stolenAdmin(n.Gateways[0], "/vitals/1")
+	n.Gateways[0].Pause()
+	_, err := n.Admin.Revoke(bounded(t), stolen)
+	require.True(t, client.Unconfirmed(err), err)
+	n.Gateways[0].Resume()
+	revoke()
 	n.Ledgers[0].Kill()
-	gateway.Resume()
-
-	transport := &http.Transport{TLSClientConfig: admin.ClientTLS(n.Network.Key, proof.RoleGateway, "http/1.1")}
-	defer transport.CloseIdleConnections()
-	response, err := (&http.Client{Transport: transport}).Get("https://" + gateway.Link() + "/vitals/1")
-	require.NoError(t, err)
-	defer response.Body.Close()
-	require.NotEqual(t, http.StatusOK, response.StatusCode, "the revoked key was answered")
+	require.Regexp(t, "^(403|closed)", answer())
 }
 
 // fetchAs returns a way to ask a gateway's link port for video, as a recorder of that name does.

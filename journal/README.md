@@ -311,6 +311,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [What playlists declare, and the time](decisions/viewers/playlist-tags.md) *(replaced in part)*
 - [The playlist says who may watch](decisions/viewers/private-playback.md)
 - [What stock players need](decisions/viewers/stock-players.md)
+- [A takedown needs most gateways, and so does serving in an outage](decisions/viewers/takedowns-by-majority.md)
 - [Where proofs fall short of the brief, and why that stays](decisions/viewers/what-proofs-cannot-promise.md)
 
 ## Bugs

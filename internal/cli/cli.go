@@ -12,6 +12,7 @@ import (
 	"connectrpc.com/connect"
 	"github.com/alecthomas/kong"
 
+	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/internal/version"
 )
 
@@ -107,7 +108,7 @@ func report(w io.Writer, err error, changes bool) int {
 	case !errors.As(err, &refusal):
 		fmt.Fprintln(w, "tombola:", err)
 		return exitFailed
-	case unanswered(err) && !changes:
+	case unanswered(err) && !changes, client.Unconfirmed(err):
 		fmt.Fprintln(w, "tombola:", refusal.Message())
 		return exitUnknown
 	case unanswered(err):

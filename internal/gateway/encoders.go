@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/admin/vitals"
+	"github.com/tombola-live/tombola/internal/gateway/health"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ingest/gatelink"
 )
@@ -29,11 +30,11 @@ func (g *gateway) routeEncoders() {
 	g.gateways.SetGateways(targets)
 }
 
-// dropPinnedSenders is called while this gateway is unfit for some channels. It drops those of their senders that can move only by
+// dropPinnedSenders is called while this gateway admits the senders of some channels no more. It drops those that can move only by
 // dialling again: uploaders, and the encoders at its own ports if it reaches no gateway to pass their streams to.
 func (g *gateway) dropPinnedSenders() {
-	g.intake.StopBroadcasts(g.Peers.WhyUnfit)
-	g.encoders.StopBroadcasts(g.Peers.WhyStranded)
+	g.intake.StopBroadcasts(func(channel string) error { return g.Peers.Refusal(health.Admit, channel) })
+	g.encoders.StopBroadcasts(func(channel string) error { return g.Peers.Refusal(health.KeepEncoders, channel) })
 }
 
 // withIngestLink adds to the link port's handler the requests of ingest processes.

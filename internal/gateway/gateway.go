@@ -28,7 +28,6 @@ import (
 	"github.com/tombola-live/tombola/internal/ingest/upload"
 	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/internal/ledger/disputes"
-	"github.com/tombola-live/tombola/internal/ledger/lifeline"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/transport"
@@ -115,7 +114,7 @@ func (g *gateway) join(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("join the network: %w", err)
 	}
-	g.Registry.Expect(started.GetLifeUnixMs())
+	g.Registry.Join(started.GetLifeUnixMs(), g.config.AdvertiseLink)
 	first, err := g.Registry.Sync(ctx)
 	if err != nil {
 		return err
@@ -129,7 +128,7 @@ func (g *gateway) join(ctx context.Context) error {
 	g.Peers = peers.New(peers.Config{
 		Network: g.Network.Key, Identity: g.id, URL: g.config.URL, Registry: g.Registry, Playlists: g.Playlists, Store: g.Store,
 		Awake: g.cores.Awake, HearsWorkers: g.Fleet.HearsWorkers, UnfiledVerdicts: g.Fleet.UnfiledVerdicts, Headroom: g.Admission.Headroom,
-		MeanWait: g.Admission.MeanWait, Lifelines: lifeline.NewWatch(g.Network, g.id),
+		MeanWait: g.Admission.MeanWait,
 		Channels: func() int { return new(g.Admission.Status()).Carried() },
 		Ration:   func() ration.Report { return g.Fleet.Load().Ration }, Evicted: g.Admission.Evicted,
 		ShareWith: func(reports []ration.Report, evicted []string) {

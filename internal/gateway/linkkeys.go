@@ -8,6 +8,7 @@ import (
 	"github.com/tombola-live/tombola/internal/admin/vitals"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ingest/gatelink"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -16,7 +17,7 @@ import (
 
 var (
 	errKeyRevoked = errors.New("this key is revoked; issue one under a new name")
-	errKeyInDoubt = errors.New("this gateway reaches neither the ledger nor another gateway, so it cannot tell whether the key is revoked")
+	errKeyInDoubt = errors.New("this gateway reaches neither the ledger nor most of the gateways, so it cannot tell whether the key is revoked")
 )
 
 // judgeKey waits for news after a pause. An admin, who can only read how the gateway fares, is told that even if none comes.
@@ -24,7 +25,7 @@ func (g *gateway) judgeKey(ctx context.Context, peer identity.Peer) error {
 	if peer.Role == proof.RoleNone {
 		return nil
 	}
-	informed := g.Peers.AwaitNews(ctx)
+	informed := g.Peers.AwaitWitnesses(ctx)
 	switch {
 	case g.Registry.Revoked(peer.Role, peer.Name):
 		return errKeyRevoked
@@ -34,11 +35,12 @@ func (g *gateway) judgeKey(ctx context.Context, peer identity.Peer) error {
 	return nil
 }
 
-// judgingRequests passes over questions about readiness, since their answers are the news that other gateways wait for.
+// judgingRequests passes over questions about readiness and takedowns, since other gateways wait for their answers.
+// It passes over check-ins too: an ingest process that takes itself for cut off fails its balancer, which drops its encoders.
 func (g *gateway) judgingRequests(next http.Handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		var err error
-		if !vitals.AsksForNews(r) {
+		if !vitals.AsksForNews(r) && !gatelink.IsCheckIn(r) {
 			err = g.judgeKey(r.Context(), transport.PeerOf(r.Context()))
 		}
 		switch {

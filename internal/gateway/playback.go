@@ -47,6 +47,9 @@ func (g *gateway) playback() *viewers.Router {
 	recorded := vod.New(g.Registry, recorders(), recorders(), g.memory)
 	recorded.Hold = vod.HoldPolicy{MaxHeld: g.live.MaxHeld / 2, Healthy: func() bool { return g.Peers.Health() == nil && !g.Peers.Draining() }}
 	routes := map[string]viewers.Route{"hls": recorded.WithThumbnails(withoutRefuted{g.live}), "vod": recorded}
-	gate := playauth.Gate{Registry: g.Registry, Current: g.live.Current, TryCurrent: g.live.TryCurrent, LastSeen: g.live.LastSeen, MoneyOutage: g.Peers.MoneyOutage, Date: g.Playlists.Date}
+	gate := playauth.Gate{
+		Registry: g.Registry, Current: g.live.Current, TryCurrent: g.live.TryCurrent, LastSeen: g.live.LastSeen,
+		Date: g.Playlists.Date, AwaitWitnesses: g.Peers.AwaitWitnesses, Allows: g.Peers.Allows,
+	}
 	return &viewers.Router{Routes: routes, Authorise: gate.Authorise, Stamp: gate.Stamp, Date: gate.Date, Turn: g.readers.Turn}
 }

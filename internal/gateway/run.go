@@ -9,10 +9,12 @@ import (
 	"net"
 	"net/http"
 	"runtime/debug"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tombola-live/tombola/internal/admin/vitals"
 	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/gateway/admission"
 	"github.com/tombola-live/tombola/internal/gateway/fleet"
@@ -29,6 +31,9 @@ import (
 
 // drainTimeout allows for a last segment's 6 s, and for handing on what the gateway holds.
 const drainTimeout = deadlines.Forget
+
+// leaveTimeout is short, since a ledger that is not told only takes the gateway for dead.
+const leaveTimeout = 500 * time.Millisecond
 
 // Run serves until ctx ends, then finishes what it has taken and hands on what it holds.
 func Run(ctx context.Context, config Config) error {
@@ -76,11 +81,11 @@ func Run(ctx context.Context, config Config) error {
 	core.Go(func() error { return g.Registry.Follow(life, g.apply) })
 	core.Go(func() error {
 		port := transport.NewLinkServer(g.trust, sharesOf(config.MemoryMB).link)
-		vitals := peers.WithForwarded(status.Handler(life, g.Incarnation.Key(), g.config.Location, g.Peers, g.Fleet, port, g.Channels, g.Awake), g.uploads.Forwarded)
-		vitals = peers.WithSeen(vitals, g.Playlists.RestoreEpoch(), g.live.LastSeen)
+		calls := peers.WithForwarded(status.Handler(life, g.Incarnation.Key(), g.config.Location, g.Peers, g.Fleet, port, g.Channels, g.Awake), g.uploads.Forwarded)
+		calls = vitals.WithTestimony(peers.WithSeen(calls, g.Playlists.RestoreEpoch(), g.live.LastSeen), g.Registry.Testify)
 		links := g.judgingFrames(g.Fleet.Protocol(work.Protocol), g.Fleet.Protocol(work.ProtocolWithoutParts),
 			fleet.Outdated(1), fleet.Outdated(2), g.Store.Protocol(), g.playlistRelays.Protocol())
-		return port.Serve(life, bound.link, g.id.ServerTLS(g.Network.Key), g.judgingRequests(g.withIngestLink(vitals)), links...)
+		return port.Serve(life, bound.link, g.id.ServerTLS(g.Network.Key), g.judgingRequests(g.withIngestLink(calls)), links...)
 	})
 
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -88,7 +93,17 @@ func Run(ctx context.Context, config Config) error {
 	context.AfterFunc(life, func() { cancel(context.Cause(life)) })
 	err = g.serve(ctx, bound)
 	stop()
+	defer g.leave()
 	return errors.Join(err, core.Wait())
+}
+
+// leave comes once nothing is served any more.
+func (g *gateway) leave() {
+	ctx, cancel := context.WithTimeout(context.Background(), leaveTimeout)
+	defer cancel()
+	if err := g.Registry.Leave(ctx, g.Incarnation.Key()); err != nil {
+		slog.Info("the ledger was not told that this gateway has stopped", "error", err)
+	}
 }
 
 // serve runs the public ports, and then drains.

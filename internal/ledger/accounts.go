@@ -24,7 +24,7 @@ func (s *service) FundAccount(ctx context.Context, r *pb.FundAccountRequest) (*p
 func (s *service) SetRateCap(ctx context.Context, r *pb.SetRateCapRequest) (*pb.Account, error) {
 	a, err := change[*pb.Account](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_SetRateCap{SetRateCap: r}})
 	if err == nil {
-		err = s.awaitGateways(ctx)
+		err = s.awaitLeases(ctx)
 	}
 	return a, err
 }
@@ -40,7 +40,9 @@ func (s *service) GetAccount(ctx context.Context, r *pb.GetAccountRequest) (*pb.
 func (s *service) UpdateAccount(ctx context.Context, r *pb.UpdateAccountRequest) (*pb.Account, error) {
 	a, err := change[*pb.Account](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_UpdateAccount{UpdateAccount: r}})
 	if err == nil && r.Suspended != nil {
-		err = cmp.Or(s.controls.await(ctx, ""), s.awaitGateways(ctx))
+		err = cmp.Or(s.controls.await(ctx, ""), s.awaitLeases(ctx))
+	} else if err == nil && len(r.NewOwner) > 0 {
+		err = s.awaitLeases(ctx)
 	}
 	return a, err
 }
@@ -82,8 +84,10 @@ func (s *service) UpdateChannel(ctx context.Context, r *pb.UpdateChannelRequest)
 	if err == nil && (r.Suspended != nil || r.End || r.Delete || money.ConcernsPlaylist(c)) {
 		err = s.controls.await(ctx, r.Name)
 	}
-	if err == nil && changesWhatIsAllowed(r) {
-		err = s.awaitGateways(ctx)
+	if err == nil && (r.Delete || r.Settings.GetPrivate()) {
+		err = s.awaitTakedown(ctx, s.machine.SyncVersion())
+	} else if err == nil && changesWhatIsAllowed(r) {
+		err = s.awaitLeases(ctx)
 	}
 	if err == nil && bytes.Equal(c.StreamKeyHash, r.StreamKeyHash) {
 		c = s.withPassphrase(c)
@@ -93,7 +97,7 @@ func (s *service) UpdateChannel(ctx context.Context, r *pb.UpdateChannelRequest)
 
 // changesWhatIsAllowed reports whether gateways would allow or refuse something wrongly, by copies that lack a change.
 func changesWhatIsAllowed(r *pb.UpdateChannelRequest) bool {
-	if r.Delete || r.Suspended != nil || len(r.StreamKeyHash) > 0 || r.AdoptCreation != nil {
+	if r.Suspended != nil || len(r.StreamKeyHash) > 0 || r.AdoptCreation != nil {
 		return true
 	}
 	s := r.Settings
@@ -107,7 +111,7 @@ func (s *service) awaitDeletion(ctx context.Context, r *pb.ListChannelsRequest) 
 	if withDeleted == nil {
 		return nil
 	}
-	return cmp.Or(s.controls.await(ctx, r.Name), s.awaitGateways(ctx))
+	return cmp.Or(s.controls.await(ctx, r.Name), s.awaitTakedown(ctx, cmp.Or(withDeleted.Channels[0].AccessVersion, s.machine.SyncVersion())))
 }
 
 func (s *service) ListChannels(ctx context.Context, r *pb.ListChannelsRequest) (*pb.ListChannelsResponse, error) {

@@ -1,81 +1,90 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"maps"
+	"log/slog"
 	"slices"
-	"sync"
+	"strings"
 	"time"
 
-	"github.com/tombola-live/tombola/internal/ledger/client"
+	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/ledger/witness"
 	"github.com/tombola-live/tombola/internal/process/pace"
-	"github.com/tombola-live/tombola/proof"
 )
 
-// A gateway acts on its copy of the money group for client.SyncLease after it asked for it. So a change that takes something away
-// returns only once each copy has it, or has lapsed. A copy that is fresh then has every such change that has returned.
-// See journal/decisions/viewers/changes-wait-for-gateways.md.
+// This file holds a change that takes something away until no gateway can act without it. Package witness has the rules.
 
-const copyPoll = 10 * time.Millisecond
+const (
+	confirmPoll, listPoll = 10 * time.Millisecond, 100 * time.Millisecond
+	// confirmLimit outlasts the wait for a silent half of the gateways, and ends before the API's and the command line's 15 s.
+	confirmLimit = 13 * time.Second
+)
 
-// gatewayCopies is what the leader has heard of those copies in its term. Its zero value is ready.
-type gatewayCopies struct {
-	mu    sync.Mutex
-	term  uint64
-	since time.Time
-	heard map[string]gatewayCopy
+// gatewayCopies is what this node has heard of the gateways' copies while it has led.
+type gatewayCopies struct{ witness.Tally }
+
+func (g *gatewayCopies) lead(term uint64) { g.Lead(time.Now(), term) }
+
+// An unconfirmedError names the gateways, by link address, that may not know of a change which is made.
+type unconfirmedError []string
+
+func (e unconfirmedError) Error() string {
+	return fmt.Sprintf("the change is made, but the gateways at %s have not confirmed it. If they are running, they may act on what they knew before, "+
+		"for up to %v from when they lost the ledger. Call again once they are back, or after that", strings.Join(e, ", "), witness.OutageLimit)
 }
 
-type gatewayCopy struct {
-	version uint64
-	asked   time.Time
-}
-
-// lead notes that this node leads in that term. An earlier leader gave its last lease before then.
-func (g *gatewayCopies) lead(term uint64) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if g.heard == nil || term > g.term {
-		g.term, g.since, g.heard = term, time.Now(), map[string]gatewayCopy{}
+// noteRead comes before the answer to a gateway's Sync.
+func (s *service) noteRead(name string, r *pb.SyncRequest) {
+	read := witness.Read{Address: cmp.Or(r.LinkAddress, s.machine.LinkAddress(name), name), Version: r.Version, Vouched: r.VouchedVersion, Mute: r.LinkAddress == ""}
+	if read.Left = len(r.LeavingRun) > 0; read.Left && s.machine.HasSuccessor(read.Address, r.LeavingRun) {
+		return
 	}
-}
-
-// note comes before the answer to a gateway that has this version.
-func (g *gatewayCopies) note(term uint64, gateway string, version uint64) {
-	g.lead(term)
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.heard[gateway] = gatewayCopy{version, time.Now()}
-}
-
-// behind returns the gateways that may be acting on a copy without this version. Of those that this leader has not heard, it knows the present ones.
-func (g *gatewayCopies) behind(version uint64, present []string) (names []string) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	all := map[string]gatewayCopy{}
-	for _, name := range present {
-		all[name] = gatewayCopy{asked: g.since}
-	}
-	maps.Copy(all, g.heard)
-	for name, c := range all {
-		if c.version < version && time.Since(c.asked) < client.SyncLease {
-			names = append(names, name)
-		}
-	}
-	return names
-}
-
-// awaitGateways follows a commit. It returns once no gateway acts on a copy from before that.
-func (s *service) awaitGateways(ctx context.Context) error {
-	version, present, committed := s.machine.SyncVersion(), s.machine.PresentGateways(), time.Now()
 	s.copies.lead(s.node.Status(moneyGroup).Term)
-	// A revoked gateway is given no more copies, and exits.
-	isAwaited := func(name string) bool { return !s.machine.Revoked(proof.RoleGateway, name) }
-	for time.Since(committed) < client.SyncLease && slices.ContainsFunc(s.copies.behind(version, present), isAwaited) {
-		if !pace.Sleep(ctx, copyPoll) {
-			return fmt.Errorf("the change is made, but not every gateway has heard of it yet: %w", ctx.Err())
+	s.copies.Note(time.Now(), read)
+}
+
+// awaitLeases follows a commit. It returns once each gateway has that, or holds a lapsed copy.
+// That is enough for all that a gateway does only under a lease: admitting, dispatching, and serving recordings.
+func (s *service) awaitLeases(ctx context.Context) error {
+	version, recent := s.machine.SyncVersion(), s.machine.RecentLinkAddresses()
+	return s.awaitGateways(ctx, func() []string { return s.copies.Leased(time.Now(), version, recent) })
+}
+
+// awaitTakedown is awaitLeases for what a gateway also does in an outage: serving listed segments, and taking keys.
+func (s *service) awaitTakedown(ctx context.Context, version uint64) error {
+	recent := s.machine.RecentLinkAddresses()
+	return s.awaitGateways(ctx, func() []string {
+		return s.copies.Unconfirmed(time.Now(), version, recent, s.machine.Witnesses())
+	})
+}
+
+func (s *service) awaitGateways(ctx context.Context, behind func() []string) error {
+	s.copies.lead(s.node.Status(moneyGroup).Term)
+	ctx, cancel := context.WithTimeout(ctx, confirmLimit)
+	defer cancel()
+	for addresses := behind(); len(addresses) > 0; addresses = behind() {
+		if !pace.Sleep(ctx, confirmPoll) {
+			return unconfirmedError(slices.Compact(slices.Sorted(slices.Values(addresses))))
 		}
 	}
 	return nil
+}
+
+// updateWitnesses keeps the list in step with the gateways that read the ledger.
+func (s *service) updateWitnesses(ctx context.Context) {
+	pace.Repeat(ctx, listPoll, func() {
+		status := s.node.Status(moneyGroup)
+		if !status.Leading || !s.machine.StoresWitnesses() {
+			return
+		}
+		s.copies.lead(status.Term)
+		if next := s.copies.NextList(time.Now(), s.machine.Witnesses()); next != nil {
+			if _, err := s.propose(ctx, &moneyv1.Command{Change: &moneyv1.Command_SetWitnesses{SetWitnesses: next}}); err != nil {
+				slog.Debug("the list of witnesses is unchanged", "error", err)
+			}
+		}
+	})
 }

@@ -28,7 +28,7 @@ func (s *service) Sync(ctx context.Context, r *pb.SyncRequest) (*pb.SyncResponse
 	peer := peerOf(ctx)
 	reply, err := current(ctx, s, func() (*pb.SyncResponse, error) {
 		if peer.Role == proof.RoleGateway {
-			s.copies.note(s.node.Status(moneyGroup).Term, peer.Name, r.Version)
+			s.noteRead(peer.Name, r)
 		}
 		return s.machine.Sync(r)
 	})

@@ -15,7 +15,6 @@ import (
 	api "github.com/tombola-live/tombola/api/tombola/v1/tombolav1connect"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/client"
-	"github.com/tombola-live/tombola/internal/ledger/lifeline"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/raft"
 	"github.com/tombola-live/tombola/internal/transport"
@@ -130,10 +129,6 @@ func (s *service) handler() http.Handler {
 	reads := &turns{queues: map[proof.Key]*turnQueue{}}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		peer, limit, timeout := transport.PeerOf(r.Context()), int64(maxRequestBytes), requestTimeout
-		if peer.Role == proof.RoleGateway && r.URL.Path == lifeline.Path {
-			lifeline.Serve(w, r)
-			return
-		}
 		if peer.Role == proof.RoleNone {
 			limit = maxStrangerRequestBytes
 		} else if r.URL.Path == api.LedgerServiceKeepEvidenceProcedure || r.URL.Path == api.DocketServiceFileDisputeProcedure {
@@ -180,6 +175,11 @@ func coded(err error) *connect.Error {
 	if unseen, ok := errors.AsType[*money.Unseen](err); ok {
 		answer := connect.NewError(connect.CodeAborted, err)
 		answer.Meta().Set(client.VersionHeader, strconv.FormatUint(unseen.Version, 10))
+		return answer
+	}
+	if errors.As(err, new(unconfirmedError)) {
+		answer := connect.NewError(connect.CodeUnavailable, err)
+		answer.Meta().Set(client.UnconfirmedHeader, "true")
 		return answer
 	}
 	if errors.Is(err, raft.ErrRefused) {

@@ -140,6 +140,7 @@ func run(ctx context.Context, cfg Config) error {
 		return nil
 	})
 	go s.forgetChannels(ctx)
+	go s.updateWitnesses(ctx)
 	s.trimFeeds()
 	go pace.Repeat(ctx, roster.CallEvery, s.trimFeeds)
 	peers := client.New(network, id)

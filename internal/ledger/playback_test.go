@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
-	"github.com/tombola-live/tombola/internal/ledger/client"
+	"github.com/tombola-live/tombola/internal/ledger/witness"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -43,7 +43,7 @@ func TestAChangeThatTakesSomethingAwayReturnsOnlyOnceTheGatewayHasIt(t *testing.
 		acknowledged := time.Now()
 		must(n.gateway.Sync(n.ctx, &pb.SyncRequest{Version: after}))
 		at := <-returned
-		require.True(t, at.After(acknowledged) || at.Sub(asked) >= client.SyncLease)
+		require.True(t, at.After(acknowledged) || at.Sub(asked) >= witness.Lease)
 	}
 	requireAwaited(func() { must(n.owner.SetRateCap(n.ctx, &pb.SetRateCapRequest{Account: "acme", RateCap: 50})) })
 	for _, r := range []*pb.UpdateChannelRequest{

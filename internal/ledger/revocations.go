@@ -3,6 +3,7 @@ package ledger
 import (
 	"context"
 	"slices"
+	"time"
 
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
@@ -28,10 +29,11 @@ func (s *service) Revoke(ctx context.Context, r *pb.Holder) (*pb.Holder, error) 
 	if err != nil {
 		return nil, err
 	}
-	if err := s.awaitGateways(ctx); err != nil {
+	committed := time.Now()
+	if err := s.awaitTakedown(ctx, s.machine.SyncVersion()); err != nil {
 		return nil, err
 	}
-	pace.Sleep(ctx, client.RevocationLease) // Meanwhile a gateway that is cut off from the ledger hears of it from the others.
+	pace.Sleep(ctx, client.RevocationLease-time.Since(committed))
 	return revoked, ctx.Err()
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 	"golang.org/x/time/rate"
 
+	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/recording"
 	"github.com/tombola-live/tombola/internal/recording/library"
@@ -174,6 +175,8 @@ func explain(err error) error {
 	case !ok:
 		slog.Error("an API call failed", "error", err)
 		return huma.Error500InternalServerError("the API could not read or write its folder; see its log")
+	case client.Unconfirmed(err):
+		return huma.Error503ServiceUnavailable(refusal.Message())
 	case ledgerStatuses[refusal.Code()] == 0:
 		slog.Warn("no answer from the ledger", "error", err)
 		return huma.Error503ServiceUnavailable("the ledger did not answer, so a change may or may not have been made; it is safe to call again")

@@ -10,9 +10,6 @@ import (
 
 const readinessPath, revokedPath = "/readiness/1", "/revoked/1"
 
-// NoWorkers is what Lacks says of a gateway that lacks nothing else.
-const NoWorkers = "it has no workers"
-
 // Readiness says what a gateway has, at this moment, of all that it needs to list a segment.
 // Gateways ask each other for it, to tell their own trouble from the whole network's.
 type Readiness struct {
@@ -31,7 +28,7 @@ type Readiness struct {
 	Ration ration.Report `json:"ration"`
 	// Evicted names the new channels that it has sent away for lack of workers.
 	Evicted []string `json:"evicted"`
-	// Registry is nil if it is stopping, or knows only version 6.
+	// Registry is for gateways of version 7. It is nil if it is stopping.
 	Registry *RegistryState `json:"registry,omitempty"`
 }
 
@@ -46,21 +43,6 @@ type RegistryState struct {
 // Reaches reports whether the gateway is in touch with a playlist group.
 func (r *Readiness) Reaches(group int) bool { return group < len(r.Groups) && r.Groups[group] }
 
-// Lacks says what keeps the gateway from serving the channels of a playlist group. It is empty if nothing does.
-func (r *Readiness) Lacks(group int) string {
-	switch {
-	case !r.Reaches(group):
-		return "it cannot reach the channel's playlist group"
-	case !r.Money:
-		return "it cannot reach the ledger's money group"
-	case !r.Copy:
-		return "it cannot reach another gateway to keep the second copy"
-	case !r.Workers:
-		return NoWorkers
-	}
-	return ""
-}
-
 // WithReadiness adds to next the answers to other gateways.
 func WithReadiness(next http.Handler, readiness func() Readiness, revoked func() [][2]string) http.Handler {
 	mux := http.NewServeMux()
@@ -70,9 +52,9 @@ func WithReadiness(next http.Handler, readiness func() Readiness, revoked func()
 	return mux
 }
 
-// AsksForNews reports whether a request is one of those that WithReadiness answers.
+// AsksForNews reports whether a request is one of those that WithReadiness or WithTestimony answers.
 func AsksForNews(r *http.Request) bool {
-	return r.URL.Path == readinessPath || r.URL.Path == revokedPath
+	return r.URL.Path == readinessPath || r.URL.Path == revokedPath || r.URL.Path == testimonyPath
 }
 
 // AskReadiness returns the readiness of the gateway with this link address. The client must call as a gateway.
@@ -81,6 +63,10 @@ func (c *Client) AskReadiness(ctx context.Context, address string) (*Readiness, 
 }
 
 // AskRevoked returns the role and name of each holder that a gateway refuses. The client must call as a gateway.
-func (c *Client) AskRevoked(ctx context.Context, address string) (*[][2]string, error) {
-	return get[[][2]string](ctx, c, address, revokedPath)
+func (c *Client) AskRevoked(ctx context.Context, address string) ([][2]string, error) {
+	revoked, err := get[[][2]string](ctx, c, address, revokedPath)
+	if err != nil {
+		return nil, err
+	}
+	return *revoked, nil
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/deadlines"
+	"github.com/tombola-live/tombola/internal/gateway/health"
 )
 
 const (
@@ -46,12 +47,12 @@ func (b *backlog) wait(now, end time.Time, down bool) time.Duration {
 // Turn says why a channel's segment with that end should not be bought here, or else how long it should wait before it asks again. A refusal
 // costs nothing, so it comes early. But in an outage that every gateway has, its sender would only ask them all, again and again.
 func (w *Watch) Turn(channel string, end time.Time) (wait time.Duration, err error) {
-	now := time.Now()
-	err = w.ShouldNotBuy(channel)
-	if now.Sub(end) >= deadlines.Gap && !w.Playlists.Down(channel) {
+	now, buy := time.Now(), w.Decide(health.Buy, channel)
+	switch overdue := now.Sub(end) >= deadlines.Gap; {
+	case overdue && (buy.Verdict == health.Go || buy.Cause != health.Playlist):
 		return 0, nil // It buys nothing, and opening it makes its gap.
-	} else if err != nil && (w.standing(channel).behind >= 0 || now.Sub(end) >= deadlines.Gap) {
-		return 0, err
+	case overdue, buy.Verdict == health.Refuse:
+		return 0, errorOf(health.Buy, buy.Cause)
 	}
-	return w.backlogs[w.Playlists.Group(channel)].wait(now, end, err != nil), nil
+	return w.backlogs[w.Playlists.Group(channel)].wait(now, end, buy.Verdict == health.Wait), nil
 }

@@ -8,6 +8,7 @@ import (
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/deadlines"
+	"github.com/tombola-live/tombola/internal/gateway/health"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
@@ -116,7 +117,7 @@ func (p *Pipeline) billListed(t *transcoding, renditions []playview.Rendition) {
 
 // chargeForLostRace is for a segment that another gateway has listed.
 func (p *Pipeline) chargeForLostRace(t *transcoding) v1.Book_Charge {
-	if t.cutShort() || t.claim.Lapsed() || p.Peers.ShouldNotBuy(t.Header.Channel) != nil {
+	if t.cutShort() || t.claim.Lapsed() || !p.Peers.Allows(health.Buy, t.Header.Channel) {
 		return refunded
 	}
 	return flagged
@@ -167,7 +168,7 @@ func (p *Pipeline) billUnfinished(t *transcoding, cause error) {
 	p.billLater(t, func(ctx context.Context) {
 		view, _ := p.readPast(ctx, t.Header)
 		shown, dropped := t.entryIn(view), view != nil && view.Next() <= t.Header.Position
-		if (dropped || shown != nil && (shown.Gap() || shown.DurationMs < t.input.Ms)) && p.Peers.Calm() {
+		if (dropped || shown != nil && (shown.Gap() || shown.DurationMs < t.input.Ms)) && p.Peers.Allows(health.BlameSender, t.Header.Channel) {
 			p.Fleet.Bill(t.work, nil, charged)
 		} else {
 			p.Fleet.Bill(t.work, nil, flagged)
@@ -187,7 +188,9 @@ func (p *Pipeline) sleptThrough(t *transcoding) bool {
 }
 
 // calm reports whether no trouble of the network's can be behind what the segment's sender did.
-func (p *Pipeline) calm(t *transcoding) bool { return p.Peers.Calm() && !t.claim.Lapsed() }
+func (p *Pipeline) calm(t *transcoding) bool {
+	return p.Peers.Allows(health.BlameSender, t.Header.Channel) && !t.claim.Lapsed()
+}
 
 func (t *transcoding) lost() bool {
 	select {

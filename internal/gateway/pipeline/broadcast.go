@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/deadlines"
+	"github.com/tombola-live/tombola/internal/gateway/health"
 	"github.com/tombola-live/tombola/internal/gateway/registry"
 	"github.com/tombola-live/tombola/internal/gateway/webhook"
 	"github.com/tombola-live/tombola/internal/ingest"
@@ -50,7 +51,7 @@ func (p *Pipeline) Authorize(ctx context.Context, r ingest.Request) (string, err
 			r.Protocol == ingest.ProtocolSRT && srt.Opens(r.StreamKey, c.SRTPassphrase))
 	}
 	// All but uploaders choose their gateways by themselves.
-	if err := p.Peers.WhyUnfit(name); err != nil && r.Protocol == ingest.ProtocolHTTP && opens() {
+	if err := p.Peers.Refusal(health.Admit, name); err != nil && r.Protocol == ingest.ProtocolHTTP && opens() {
 		return "", err
 	}
 	refuses := func() bool { return !opens() || p.Registry.Suspended(name) }
@@ -169,7 +170,7 @@ func (p *Pipeline) screen(ctx context.Context, s ingest.Start) (*registry.Channe
 	if p.Peers.Draining() {
 		return nil, errDraining
 	}
-	if err := p.Peers.WhyUnfit(s.Channel); err != nil && s.Delegated {
+	if err := p.Peers.Refusal(health.Admit, s.Channel); err != nil && s.Delegated {
 		return nil, err
 	}
 	if err := p.refuseStart(s.Channel, p.check(s.Channel)); err != nil {
@@ -184,7 +185,7 @@ func (p *Pipeline) screen(ctx context.Context, s ingest.Start) (*registry.Channe
 	switch {
 	case err != nil:
 		return nil, err
-	case !p.Registry.Fresh():
+	case !p.Peers.Allows(health.TrustRegistry, s.Channel):
 		return nil, errOutOfTouch
 	case p.Registry.Paused():
 		return nil, errPaused
@@ -259,7 +260,7 @@ func (p *Pipeline) Start(ctx context.Context, s ingest.Start) (_ playview.Broadc
 
 // End implements ingest.Pipeline.
 func (p *Pipeline) End(ctx context.Context, channel string, broadcast uint64, next proof.Position) error {
-	if !p.Registry.Fresh() && p.lastBroadcast(channel) != broadcast {
+	if !p.Peers.Allows(health.TrustRegistry, channel) && p.lastBroadcast(channel) != broadcast {
 		return errOutOfTouch // The key may have been rotated.
 	}
 	err := p.Playlists.End(ctx, channel, broadcast, next)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/tombola-live/tombola/internal/gateway/health"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -46,8 +47,7 @@ func (p *Pipeline) Abort(ctx context.Context, h *proof.Header) error {
 
 // Welcome implements gatelink.Gateway.
 func (p *Pipeline) Welcome(ctx context.Context, channel string) error {
-	own := p.Peers.Readiness()
-	if !p.Peers.Calm() || p.Peers.Lagging() || own.Lacks(p.Playlists.Group(channel)) != "" || own.Headroom <= 0 {
+	if !p.Peers.Allows(health.Welcome, channel) || p.Peers.Lagging() || p.Admission.Headroom() <= 0 {
 		return errNotCalm
 	}
 	defer p.Registry.Want(channel)()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/gateway/fleet"
+	"github.com/tombola-live/tombola/internal/gateway/health"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/process/pace"
@@ -157,7 +158,7 @@ func (p *Pipeline) passTrailer(ctx context.Context, t *transcoding, end segment.
 // awaitListable reports whether, by a deadline, the position is sure and all that a listing needs answers.
 func (p *Pipeline) awaitListable(ctx context.Context, t *transcoding, deadline time.Time) bool {
 	for t.claim.AwaitSure(ctx, deadline) {
-		if p.Peers.ShouldNotBuy(t.Header.Channel) == nil {
+		if p.Peers.Allows(health.Buy, t.Header.Channel) {
 			return true
 		} else if time.Now().After(deadline) || !pace.Sleep(ctx, retryEvery) {
 			break

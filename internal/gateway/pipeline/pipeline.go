@@ -9,6 +9,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/gateway/admission"
 	"github.com/tombola-live/tombola/internal/gateway/fleet"
+	"github.com/tombola-live/tombola/internal/gateway/health"
 	"github.com/tombola-live/tombola/internal/gateway/peers"
 	"github.com/tombola-live/tombola/internal/gateway/registry"
 	"github.com/tombola-live/tombola/internal/gateway/segmentstore"
@@ -80,7 +81,7 @@ func (p *Pipeline) state(channel string) *channelState {
 func (p *Pipeline) Grace() time.Duration { return p.Playlists.Grace() }
 
 // InTouch implements ingest.Gateway.
-func (p *Pipeline) InTouch(channel string) bool { return p.Peers.InTouch(channel) }
+func (p *Pipeline) InTouch(channel string) bool { return p.Peers.Allows(health.Reassure, channel) }
 
 // ReadPlaylist implements ingest.Pipeline.
 func (p *Pipeline) ReadPlaylist(ctx context.Context, channel string) (*playview.View, error) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/deadlines"
+	"github.com/tombola-live/tombola/internal/gateway/health"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/process/pace"
 )
@@ -47,7 +48,8 @@ func (p *Pipeline) run(ctx, arriving context.Context, a *arrival) (ingest.Result
 
 // process is a segment's whole path through the gateway, from its first frame or from its end.
 func (p *Pipeline) process(ctx, arriving context.Context, a *arrival) (ingest.Result, error) {
-	in, freshCopy := a.request(), p.Registry.Fresh()
+	in := a.request()
+	freshCopy := p.Peers.Allows(health.TrustRegistry, in.Header.Channel)
 	stopWatch := p.Peers.GapReports.Watch(a.request, p.ReportGap)
 	defer stopWatch()
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/deadlines"
+	"github.com/tombola-live/tombola/internal/gateway/health"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/proof"
@@ -117,9 +118,9 @@ func (p *Pipeline) await(ctx context.Context, s *submission, in *ingest.Segment)
 // letGo says why a caller should wait no longer. One that is not pinned can try another gateway at no loss.
 func (p *Pipeline) letGo(in *ingest.Segment) error {
 	if in.Pinned {
-		return p.Peers.WhyUnfit(in.Header.Channel)
+		return p.Peers.Refusal(health.Admit, in.Header.Channel)
 	}
-	return p.Peers.CannotList(in.Header.Channel)
+	return p.Peers.Refusal(health.List, in.Header.Channel)
 }
 
 // Drain returns once no segment is in flight.

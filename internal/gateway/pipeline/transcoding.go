@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/gateway/fleet"
+	"github.com/tombola-live/tombola/internal/gateway/health"
 	"github.com/tombola-live/tombola/internal/gateway/status"
 
 	"github.com/tombola-live/tombola/internal/gateway/registry"
@@ -139,10 +140,10 @@ func (p *Pipeline) awaitResult(t *transcoding) {
 		case <-check.C:
 			switch channel := t.Header.Channel; {
 			case t.phase.is(handedBack):
-			case p.Peers.WhyUnfit(channel) != nil && p.Peers.CannotList(channel) != nil:
+			case p.Peers.Refusal(health.Admit, channel) != nil && p.Peers.Refusal(health.List, channel) != nil:
 				t.phase.set(abandoned)
 				p.Fleet.Abandon(t.work)
-			case !t.in.Pinned && p.Peers.PassingOn():
+			case !t.in.Pinned && !p.Peers.Allows(health.KeepSegments, channel):
 				p.handBack(t)
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/gateway/gapreports"
+	"github.com/tombola-live/tombola/internal/gateway/health"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/process/pace"
@@ -31,7 +32,7 @@ func (p *Pipeline) awaitTurn(ctx context.Context, in *ingest.Segment) (segment.S
 		case in.Pinned, in.Local && p.Peers.Draining(): // These may have nowhere else to go.
 		case p.Peers.Draining():
 			return first, p.Peers.Refer(in.Header.Channel, errDraining)
-		case (!p.Fleet.HasWorkers() || p.Peers.PassingOn()) && (first.Trailer == nil || time.Since(end) < passOnFor):
+		case (!p.Fleet.HasWorkers() || !p.Peers.Allows(health.KeepSegments, in.Header.Channel)) && (first.Trailer == nil || time.Since(end) < passOnFor):
 			return first, errNoWorkers
 		}
 		wait, err := p.Peers.Turn(in.Header.Channel, end)
@@ -56,5 +57,5 @@ func (p *Pipeline) awaitTurn(ctx context.Context, in *ingest.Segment) (segment.S
 
 // mayPassBacklog reports whether the outage is over, and what is spare would carry all that wait. Passing them then costs them no listing.
 func (p *Pipeline) mayPassBacklog(channel string) bool {
-	return p.Peers.ShouldNotBuy(channel) == nil && int64(p.Admission.Headroom()) >= p.waiting.Load()
+	return p.Peers.Allows(health.Buy, channel) && int64(p.Admission.Headroom()) >= p.waiting.Load()
 }

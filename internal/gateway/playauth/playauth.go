@@ -4,7 +4,8 @@
 // channel's playlist, before its caller is answered, and a token is judged only by a copy that has reached the playlist's last one.
 // No clock takes part in that, but for the token's expiry. See journal/decisions/viewers/private-playback.md.
 //
-// A deletion or a turn to private also waits for every copy that is fresh. So such a copy can let in a viewer without a token.
+// A deletion or a turn to private also waits for every copy that is fresh, and for most gateways. So a copy that is fresh, or for which
+// most gateways vouch, can let in a viewer without a token.
 package playauth
 
 import (
@@ -13,10 +14,10 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/gateway/health"
 	"github.com/tombola-live/tombola/internal/gateway/registry"
 	"github.com/tombola-live/tombola/internal/gateway/viewers"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
-	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/protocol/playtoken"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -26,8 +27,6 @@ const (
 	refreshLimit = 3 * time.Second
 	// A viewer without a token waits at most recheckLimit, for news that the channel has turned public.
 	recheckLimit = 500 * time.Millisecond
-	// doubtPoll paces a gateway that cannot tell yet whether an outage is its own.
-	doubtPoll = 100 * time.Millisecond
 )
 
 var (
@@ -48,13 +47,16 @@ type Gate struct {
 	LastSeen func(channel string) (*playview.View, playview.Time)
 	// Date is the one that the network agrees on, since this machine's clock may be wrong.
 	Date func() time.Time
-	// MoneyOutage says whether no gateway reaches the money group, or only this one does not. Neither holds at first.
-	MoneyOutage func() (shared, own bool)
+	// AwaitWitnesses gives other gateways a moment to vouch for a copy that has lapsed.
+	AwaitWitnesses func(context.Context) bool
+	// Allows is the gateway's health. One that alone lacks the ledger may have missed withdrawals that others know of.
+	Allows func(action health.Action, channel string) bool
 }
 
 // Stamp is the router's step of that name.
 func (g Gate) Stamp(channel string) viewers.Stamp {
-	stamp := viewers.Stamp{Fresh: g.Registry.Fresh(), Copy: g.Registry.AccessChanges(channel)}
+	access := g.Registry.Access(channel)
+	stamp := viewers.Stamp{Fresh: access.Fresh, Current: access.Current, Copy: g.Registry.AccessChanges(channel)}
 	if view, _ := g.LastSeen(channel); view != nil {
 		stamp.Playlist = view.Access.Version
 	}
@@ -83,39 +85,35 @@ func (g Gate) Authorise(ctx context.Context, subject viewers.Subject, token stri
 	return access.PlaybackID, refusalOf(g.judge(access, view, subject, token))
 }
 
-// withoutToken asks the playlist unless a fresh copy says that the channel is public. If no gateway reaches the ledger, it goes by
-// the copy, so that listed segments can still be fetched. The router then sends only what was listed as public.
+// withoutToken asks the playlist unless a fresh copy says that the channel is public. If the ledger is out of reach, it goes by a copy
+// for which other gateways vouch, so that listed segments can still be fetched. The router then sends only what was listed as public.
 func (g Gate) withoutToken(ctx context.Context, channel string) error {
-	for began := time.Now(); ; {
-		access := g.Registry.Access(channel)
-		if access.Fresh && access.Known && !access.Private {
-			return nil
-		}
-		view, err := g.tryCurrent(ctx, channel)
-		shared, own := g.MoneyOutage()
-		switch {
-		case err == nil && view == nil && access.Private && !access.Fresh: // Only the money group can say whether it still is.
-			if access, err = g.refreshed(ctx, channel); err != nil {
-				return err
-			}
-			return judgeWithoutToken(access, nil)
-		case err == nil:
-			return judgeWithoutToken(access, view)
-		case access.Private && (access.Fresh || shared):
-			return viewers.ErrNoToken
-		case access.Deleted, own:
-			return errBehind
-		case !access.Known && !access.MayBeNew: // The copy has no room for it.
-			if view, err = g.Current(ctx, channel); err != nil {
-				return err
-			}
-			return judgeWithoutToken(access, view)
-		case shared, access.Fresh:
-			return nil
-		case time.Since(began) > registry.MaxAge || !pace.Sleep(ctx, doubtPoll):
-			return errBehind
+	access := g.Registry.Access(channel)
+	if access.Fresh && access.Known && !access.Private {
+		return nil
+	}
+	view, err := g.tryCurrent(ctx, channel)
+	if err == nil && view == nil && access.Private && !access.Fresh { // Only the money group can say whether it still is.
+		if access, err = g.refreshed(ctx, channel); err != nil {
+			return err
 		}
 	}
+	if err == nil {
+		return judgeWithoutToken(access, view)
+	}
+	g.AwaitWitnesses(ctx)
+	switch access = g.Registry.Access(channel); {
+	case !access.Current, access.Deleted, !access.Fresh && !g.Allows(health.ServeListed, channel):
+		return errBehind
+	case access.Private:
+		return viewers.ErrNoToken
+	case !access.Known && !access.MayBeNew: // The copy has no room for it.
+		if view, err = g.Current(ctx, channel); err != nil {
+			return err
+		}
+		return judgeWithoutToken(access, view)
+	}
+	return nil
 }
 
 func (g Gate) tryCurrent(ctx context.Context, channel string) (*playview.View, error) {
@@ -164,12 +162,13 @@ func (g Gate) judge(access registry.Access, view *playview.View, subject viewers
 		return errBehind // The playlist is still that of an earlier channel of this name.
 	case grant.ByOwner, !access.IsBuiltIn(grant.KeyID) && grant.Admin == "":
 		return nil
+	}
+	switch informed := g.Registry.KnowsRevocations(); {
 	case grant.Admin == "" && g.Registry.EndsUnnamedTokens():
 		return errMakerUnknown
 	case g.Registry.Revoked(proof.RoleAdmin, grant.Admin):
 		return errMakerRevoked
-	}
-	if shared, _ := g.MoneyOutage(); !access.Fresh && !shared {
+	case !informed:
 		return errBehind
 	}
 	return nil

@@ -11,10 +11,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/admin/vitals"
+	"github.com/tombola-live/tombola/internal/gateway/health"
 	"github.com/tombola-live/tombola/internal/gateway/registry"
 	"github.com/tombola-live/tombola/internal/gateway/viewers"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
+	"github.com/tombola-live/tombola/internal/ledger/witness"
 	"github.com/tombola-live/tombola/internal/protocol/playtoken"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
@@ -22,14 +25,16 @@ import (
 
 // A ledger has the channel "news". Either of its groups may be cut off.
 type ledger struct {
-	mu                                sync.Mutex
-	version, syncs                    uint64
-	creation                          uint64
-	keys                              []string
-	private, cutOff                   bool
-	deleted, noPlaylist, sharedOutage bool
-	access                            playview.Access
-	revoked                           []*v1.Holder
+	mu                             sync.Mutex
+	version, syncs                 uint64
+	creation                       uint64
+	keys                           []string
+	private, cutOff                bool
+	deleted, noPlaylist, ownOutage bool
+	// testimony is that of one of the two other gateways, if it answers.
+	testimony *vitals.Testimony
+	access    playview.Access
+	revoked   []*v1.Holder
 }
 
 func (l *ledger) Sync(context.Context, *v1.SyncRequest) (*v1.SyncResponse, error) {
@@ -42,7 +47,10 @@ func (l *ledger) Sync(context.Context, *v1.SyncRequest) (*v1.SyncResponse, error
 	for _, id := range l.keys {
 		account.SigningKeys = append(account.SigningKeys, &v1.SigningKey{Id: id, Secret: "secret of " + id, BuiltIn: id == "built-in"})
 	}
-	return &v1.SyncResponse{Version: l.version, Accounts: []*v1.Account{account}, Channels: []*v1.Channel{l.channel()}, Revoked: l.revoked}, nil
+	return &v1.SyncResponse{
+		Version: l.version, Accounts: []*v1.Account{account}, Channels: []*v1.Channel{l.channel()}, Revoked: l.revoked,
+		Witnesses: &v1.Witnesses{Addresses: []string{"a", "b", "c"}},
+	}, nil
 }
 
 func (l *ledger) channel() *v1.Channel {
@@ -83,14 +91,21 @@ func (l *ledger) gate(t *testing.T) Gate {
 	}
 	gate := Gate{
 		Registry: registry.New(l, 1<<20), Current: current, TryCurrent: current, Date: time.Now,
-		LastSeen:    func(string) (*playview.View, playview.Time) { return &playview.View{Access: l.access}, 0 },
-		MoneyOutage: func() (shared, own bool) { return l.sharedOutage, false },
+		LastSeen: func(string) (*playview.View, playview.Time) { return &playview.View{Access: l.access}, 0 },
+		Allows:   func(health.Action, string) bool { return !l.ownOutage },
+	}
+	gate.Registry.Join(0, "a")
+	gate.AwaitWitnesses = func(context.Context) bool {
+		if _, _, hear := gate.Registry.Question(); l.testimony != nil {
+			hear("b", l.testimony)
+		}
+		return gate.Registry.KnowsRevocations()
 	}
 	go gate.Registry.Follow(t.Context(), func(registry.Update) {}) //nolint:errcheck // It ends with the test.
 	return gate
 }
 
-func TestAStaleCopyLetsNobodyInWithoutATokenUnlessNoGatewayHasTheLedger(t *testing.T) {
+func TestAStaleCopyLetsNobodyInWithoutATokenUnlessMostGatewaysVouchForIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := new(ledger)
 		gate := l.gate(t)
@@ -107,8 +122,13 @@ func TestAStaleCopyLetsNobodyInWithoutATokenUnlessNoGatewayHasTheLedger(t *testi
 		l.restrict(func() { l.private, l.deleted = false, true })
 		l.noPlaylist = true
 		require.Equal(t, errBehind, ask())
-		l.sharedOutage = true
+		l.testimony = new(vitals.Testimony)
 		require.NoError(t, ask())
+		l.ownOutage = true
+		require.Equal(t, errBehind, ask(), "others reach the ledger")
+		l.ownOutage, l.testimony = false, &vitals.Testimony{Testimony: witness.Testimony{Closed: []string{"news"}}}
+		require.Equal(t, errBehind, ask(), "the other knows of the deletion")
+		l.testimony = new(vitals.Testimony)
 
 		l.change(func() { l.cutOff = false })
 		time.Sleep(time.Second)

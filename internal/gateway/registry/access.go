@@ -16,6 +16,8 @@ type Access struct {
 	Known, Private bool
 	// Fresh says that every deletion and turn to private that has returned is in here. Those wait for each fresh copy.
 	Fresh bool
+	// Current says the same, by that or by the word of other gateways.
+	Current bool
 	// Deleted says that the copy has lately seen the name deleted, and MayBeNew that it has room for the name and has never seen it.
 	Deleted, MayBeNew bool
 	PlaybackID        string
@@ -26,15 +28,16 @@ type Access struct {
 
 // Access returns what the copy says now.
 func (d *Registry) Access(channel string) Access {
-	v := d.view.Load() // A read stores its channels before its view, so these are at least as new.
-	fresh := time.Now().Before(v.freshUntil)
+	// A read stores its channels, then its view, and then tells the witness. So each of these is at least as new as the last.
+	fresh := d.Fresh()
+	current, v := fresh || d.witness.KnowsChannel(time.Now(), channel), d.view.Load()
 	c := d.Channel(channel)
 	if c == nil {
 		deleted, partial := d.channels.lacks(channel)
-		return Access{Fresh: fresh, Deleted: deleted, MayBeNew: !deleted && !partial}
+		return Access{Fresh: fresh, Current: current, Deleted: deleted, MayBeNew: !deleted && !partial}
 	}
 	return Access{
-		Version: v.version, Known: true, Private: c.Settings.GetPrivate(), Fresh: fresh,
+		Version: v.version, Known: true, Private: c.Settings.GetPrivate(), Fresh: fresh, Current: current,
 		PlaybackID: c.playbackID, CreationID: c.CreationID, keys: v.accounts[c.Account].GetSigningKeys(),
 	}
 }
@@ -45,7 +48,7 @@ func (d *Registry) AccessChanges(channel string) uint64 {
 	if c == nil {
 		return 0
 	}
-	return 1 + c.accessVersion + v.accounts[c.Account].GetRevocationVersion() + uint64(len(v.revoked))
+	return 1 + c.accessVersion + v.accounts[c.Account].GetRevocationVersion() + uint64(d.RevokedCount())
 }
 
 // HasSuccessor reports whether a playlist with this access is not that of the channel that has the name in the copy.

@@ -33,8 +33,5 @@ func (d *Registry) readSince(t time.Time) bool {
 // ReadAt returns when the copy was asked for.
 func (d *Registry) ReadAt() time.Time { return d.view.Load().freshUntil.Add(-MaxAge) }
 
-// Versions returns that of the copy, and that of its last read with news of a channel or of a revocation.
-func (d *Registry) Versions() (current, changedAt uint64) {
-	v := d.view.Load()
-	return v.version, v.changedAt
-}
+// ChangedAt returns the version of the copy's last read with news of a channel or of a revocation.
+func (d *Registry) ChangedAt() uint64 { return d.view.Load().changedAt }

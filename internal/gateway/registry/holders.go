@@ -16,3 +16,11 @@ func (d *Registry) Holders(self string) []*v1.Gateway {
 	}
 	return slices.DeleteFunc(inOrder(d.view.Load().gateways), func(g *v1.Gateway) bool { return d.Revoked(proof.RoleGateway, g.GetName()) })
 }
+
+// Rival returns the link address of another process that has taken over the name of this gateway, or "".
+func (d *Registry) Rival(self string) string {
+	if newest := d.view.Load().gateways[self].GetLinkAddress(); newest != d.address {
+		return newest
+	}
+	return ""
+}

@@ -17,6 +17,7 @@ import (
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/ledger/witness"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/proof"
@@ -25,7 +26,7 @@ import (
 
 const (
 	// MaxAge is the oldest that the copy may be while the gateway dispatches, counted from when it was asked for.
-	MaxAge    = client.SyncLease
+	MaxAge    = witness.Lease
 	syncEvery = 250 * time.Millisecond
 	// Unauthenticated peers can cause a Refresh, so those are paced.
 	refreshEvery = 20 * time.Millisecond
@@ -85,6 +86,11 @@ type Registry struct {
 	next atomic.Pointer[chan struct{}]
 	// hearsay has the revocations that another gateway knew of.
 	hearsay atomic.Pointer[[]Revocation]
+	life    int64
+	address string
+	witness *witness.Witness
+	// hasList says that the ledger has sent a list of witnesses.
+	hasList bool
 }
 
 // A view is the ledger as one read found it. It never changes, and shares with the next each map that has no news.
@@ -105,15 +111,18 @@ type view struct {
 
 // New returns an empty registry, whose channels may take that much memory.
 func New(ledger Ledger, bytes int) *Registry {
-	d := &Registry{ledger: ledger, channels: newShelf(bytes), hurry: make(chan struct{}, 1)}
+	d := &Registry{ledger: ledger, channels: newShelf(bytes), hurry: make(chan struct{}, 1), witness: witness.New(time.Now(), "")}
 	d.request.MaxChannels, d.request.Disputes = uint32(d.channels.most), new(v1.DisputeCursor)
 	d.view.Store(new(view))
 	d.next.Store(new(make(chan struct{})))
 	return d
 }
 
-// Expect names the life of the ledger that the registry is a copy of. It must come before Sync.
-func (d *Registry) Expect(life int64) { d.request.LifeUnixMs = life }
+// Join names the life of the ledger that the registry is a copy of, and the gateway's link address. It must come before any other use.
+func (d *Registry) Join(life int64, address string) {
+	d.life, d.address, d.witness = life, address, witness.New(time.Now(), address)
+	d.request.LifeUnixMs, d.request.LinkAddress = life, address
+}
 
 // An Update is what one read changed.
 type Update struct {
@@ -128,7 +137,7 @@ type Update struct {
 // Sync reads the ledger once. It must not run beside Follow.
 func (d *Registry) Sync(ctx context.Context) (Update, error) {
 	asked := time.Now()
-	d.request.Channels = d.channels.unanswered()
+	d.request.Channels, d.request.VouchedVersion = d.channels.unanswered(), d.witness.Vouched(asked)
 	changes, err := d.ledger.Sync(ctx, &d.request)
 	leftOut := changes.GetChannelsLeftOut()
 	if err == nil && leftOut {
@@ -163,6 +172,7 @@ func (d *Registry) Sync(ctx context.Context) (Update, error) {
 		revoked:     merged(old.revoked, changes.GetRevoked(), func(h *v1.Holder) [2]string { return [2]string{h.GetRole(), h.GetName()} }),
 		convictions: merged(old.convictions, changes.GetConvictions(), func(c *v1.Conviction) proof.Key { return proof.Key(c.GetWorker()) }),
 	})
+	d.tellWitness(asked, changes, leftOut)
 	return update, nil
 }
 
@@ -231,8 +241,8 @@ func (d *Registry) Follow(ctx context.Context, apply func(Update)) error {
 		if err == nil {
 			apply(update)
 		}
-		if len(update.GetChannels()) > 0 {
-			d.readSoon() // The call that changed one may be waiting, and the next read says that this copy has it.
+		if len(update.GetChannels())+len(update.GetRevoked()) > 0 || update.GetWitnesses() != nil {
+			d.readSoon() // The call that made the change may be waiting, and the next read says that this copy has it.
 		}
 		if close(done); connect.CodeOf(err) == connect.CodePermissionDenied || client.Restored(err) {
 			return err

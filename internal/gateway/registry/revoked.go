@@ -18,12 +18,13 @@ func (d *Registry) Revoked(role proof.Role, name string) bool {
 
 // EndsUnnamedTokens reports whether an admin is revoked that may have made playback tokens before they named their makers.
 func (d *Registry) EndsUnnamedTokens() bool {
-	for _, holder := range d.view.Load().revoked {
+	v := d.view.Load()
+	for _, holder := range v.revoked {
 		if holder.GetEndsUnnamedTokens() {
 			return true
 		}
 	}
-	return false
+	return slices.ContainsFunc(d.heard(v), func(r Revocation) bool { return r[0] == proof.RoleAdmin.String() && v.revoked[r] == nil })
 }
 
 func (d *Registry) heard(v *view) []Revocation {
@@ -44,8 +45,8 @@ func (d *Registry) Revocations() []Revocation {
 
 // HearOf takes the Revocations of another gateway. They are for good, so the longer of two lists has all of the other.
 func (d *Registry) HearOf(revoked []Revocation) {
-	if len(revoked) > d.RevokedCount() {
-		d.hearsay.Store(&revoked)
+	for known := d.hearsay.Load(); len(revoked) > d.RevokedCount() && !d.hearsay.CompareAndSwap(known, &revoked); {
+		known = d.hearsay.Load()
 	}
 }
 

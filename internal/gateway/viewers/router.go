@@ -29,7 +29,7 @@ type Subject struct {
 // A Stamp sums up what a gateway has heard of who may watch a channel, in its copy of the ledger and in the playlist.
 type Stamp struct {
 	Copy, Playlist uint64
-	Fresh          bool
+	Fresh, Current bool
 }
 
 // A Route serves the paths /ROUTE/NAME/FILE. An error that is no Refusal is shown as ErrNotCurrent.

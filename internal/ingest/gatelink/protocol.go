@@ -7,6 +7,7 @@ package gatelink
 
 import (
 	"errors"
+	"net/http"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/ingest"
@@ -41,6 +42,9 @@ const (
 	callHealth       call[map[string]ingest.HealthNews, nothing] = "/call/health"
 	callCheckIn      call[CheckIn, checkedIn]                    = "/call/check-in"
 )
+
+// IsCheckIn reports whether a request only says that an ingest process is alive.
+func IsCheckIn(r *http.Request) bool { return r.URL.Path == Prefix+string(callCheckIn) }
 
 // An envelope is a call's body.
 type envelope[Question any] struct {

@@ -3,6 +3,7 @@ package client
 
 import (
 	"cmp"
+	"errors"
 	"hash/maphash"
 	"net/http"
 	"slices"
@@ -23,8 +24,14 @@ const LeaderHeader = "Tombola-Leader"
 // A node that knows of no other leader waits a moment for one, so that the caller need not ask again and again.
 const SilentHeader = "Tombola-Silent"
 
-// SyncLease is how long a gateway may act on an answer to Sync, counted from when it asked.
-const SyncLease = 5 * time.Second
+// UnconfirmedHeader is set in the answer to a change that is made, but that too few gateways have confirmed. The client does not try again.
+const UnconfirmedHeader = "Tombola-Unconfirmed"
+
+// Unconfirmed reports whether a call got such an answer.
+func Unconfirmed(err error) bool {
+	answer, ok := errors.AsType[*connect.Error](err)
+	return ok && answer.Meta().Get(UnconfirmedHeader) != ""
+}
 
 // A Client finds the leader, and retries each call until its context ends. A refusal comes
 // back at once, as a connect error. It fills in an empty request_id, and is safe for concurrent use.

@@ -234,7 +234,7 @@ func (r *router) try(ctx context.Context, node string, original *http.Request, h
 	if err != nil {
 		return attempt{node: node, err: err}
 	}
-	if response.StatusCode >= statusCancelled && response.StatusCode != http.StatusNotImplemented {
+	if response.StatusCode >= statusCancelled && response.StatusCode != http.StatusNotImplemented && response.Header.Get(UnconfirmedHeader) == "" {
 		return attempt{node: node, err: errors.New(string(answer)), answered: true, hint: response.Header.Get(LeaderHeader)}
 	}
 	response.Body = io.NopCloser(bytes.NewReader(answer))

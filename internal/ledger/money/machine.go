@@ -67,6 +67,8 @@ type state struct {
 	gateways  map[string]*gateway
 	// present names the gateways that are not absent, in order.
 	present []string
+	// witnesses is nil until the first gateway has read a ledger of version 8. Its slices never change in place.
+	witnesses *pb.Witnesses
 	// active is how many workers were so at the last round. Only reads may depend on it.
 	active  int
 	revoked map[holder]*pb.Holder
@@ -292,6 +294,8 @@ func (s *state) apply(cmd *moneyv1.Command) (proto.Message, error) {
 		return s.release(c.ReleaseWithdrawals)
 	case *moneyv1.Command_StartRun:
 		return nil, s.startIncarnation(cmd.Caller.GetGateway(), c.StartRun)
+	case *moneyv1.Command_SetWitnesses:
+		return nil, s.setWitnesses(c.SetWitnesses)
 	case *moneyv1.Command_ListIngest:
 		return nil, s.listIngest(c.ListIngest)
 	case *moneyv1.Command_NoteRecordingStore:

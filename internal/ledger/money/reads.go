@@ -180,6 +180,8 @@ func (m *Machine) Sync(r *pb.SyncRequest) (*pb.SyncResponse, error) {
 				reply.Gateways = append(reply.Gateways, record)
 			case *pb.Engine:
 				reply.Engines = append(reply.Engines, record)
+			case *pb.Witnesses:
+				reply.Witnesses = record
 			case *pb.Holder:
 				reply.Revoked = append(reply.Revoked, record)
 			}

@@ -135,6 +135,8 @@ func (c change) stored() *moneyv1.Record {
 		stored.Record = &moneyv1.Record_Gateway{Gateway: record}
 	case *pb.Engine:
 		stored.Record = &moneyv1.Record_Engine{Engine: record}
+	case *pb.Witnesses:
+		stored.Record = &moneyv1.Record_Witnesses{Witnesses: record}
 	case *pb.Holder:
 		stored.Record = &moneyv1.Record_Revoked{Revoked: record}
 	}
@@ -246,6 +248,9 @@ func (s *state) restoreRecords(records []*moneyv1.Record) {
 		case *moneyv1.Record_Engine:
 			s.engines[r.Engine.Id] = r.Engine
 			s.feed.touchAt(stored.Version, r.Engine)
+		case *moneyv1.Record_Witnesses:
+			s.witnesses = r.Witnesses
+			s.feed.touchAt(stored.Version, r.Witnesses)
 		case *moneyv1.Record_Revoked:
 			s.revoked[holderOf(r.Revoked)] = r.Revoked
 			s.feed.touchAt(stored.Version, r.Revoked)

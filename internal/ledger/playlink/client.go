@@ -156,12 +156,18 @@ func (c *Client) TimeToTakeUp(channel string) time.Duration {
 // InTouch reports, for each group, whether its leader was heard a moment ago. An election or an outage makes it false.
 func (c *Client) InTouch() []bool {
 	heard := make([]bool, len(c.groups))
-	for i, g := range c.groups {
-		g.mu.Lock()
-		heard[i] = g.leader != nil && !g.down && g.silent <= hintAfter
-		g.mu.Unlock()
+	for group := range heard {
+		heard[group], _ = c.Reach(group)
 	}
 	return heard
+}
+
+// Reach is InTouch and Down for one group.
+func (c *Client) Reach(group int) (inTouch, down bool) {
+	g := c.groups[group]
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.leader != nil && !g.down && g.silent <= hintAfter, g.down
 }
 
 // Clock returns the newest time known of the channel's group, which is never ahead of the group's own.

@@ -1,0 +1,80 @@
+package peers
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/admin/vitals"
+	"github.com/tombola-live/tombola/internal/ledger/witness"
+	"github.com/tombola-live/tombola/internal/process/pace"
+)
+
+// This file asks other gateways to vouch for this one's copy of the ledger, while it cannot read the ledger itself.
+
+const (
+	// A gateway that wakes from a pause, or loses a witness, holds requests this long for an answer.
+	witnessPatience, witnessPoll = 2 * time.Second, 5 * time.Millisecond
+	// witnessEvery is how soon a waking gateway asks, and a witness that failed to answer is asked again.
+	witnessEvery = 100 * time.Millisecond
+)
+
+// askWitnesses runs until ctx ends. A witness that is silent holds up no question to another.
+func (w *Watch) askWitnesses(ctx context.Context) {
+	client := vitals.NewClient(w.Network, w.Identity)
+	defer client.Close()
+	var asking sync.Map
+	pace.Repeat(ctx, witnessEvery, func() {
+		if w.Registry.KnowsRevocations() {
+			w.informed.Store(int64(w.Awake()))
+		}
+		q, addresses, hear := w.Registry.Question()
+		for _, address := range addresses {
+			if _, busy := asking.LoadOrStore(address, true); !busy {
+				go func() {
+					defer asking.Delete(address)
+					if testimony, _ := askWitness(ctx, client, address, q); testimony != nil { // Others may be enough.
+						hear(address, testimony)
+					}
+				}()
+			}
+		}
+	})
+}
+
+func askWitness(ctx context.Context, client *vitals.Client, address string, q vitals.Question) (*vitals.Testimony, error) {
+	ctx, cancel := context.WithTimeout(ctx, witnessPatience)
+	defer cancel()
+	testimony, err := client.AskTestimony(ctx, address, q)
+	if !errors.Is(err, vitals.ErrRefused) {
+		return testimony, err
+	}
+	// A gateway of version 7 can say only whether any channel has changed.
+	r, err := client.AskReadiness(ctx, address)
+	if err != nil || r.Registry == nil {
+		return nil, err
+	}
+	testimony = &vitals.Testimony{Testimony: witness.Testimony{Age: time.Duration(r.Registry.AgeMs) * time.Millisecond, Incomplete: r.Registry.ChangedAt > q.Version}}
+	if r.Registry.Revoked > q.Revoked {
+		if testimony.Revoked, err = client.AskRevoked(ctx, address); err != nil {
+			return nil, err
+		}
+	}
+	return testimony, nil
+}
+
+// AwaitWitnesses reports whether the ledger, or enough other gateways, have lately said what is taken down. After a pause, it waits for that.
+func (w *Watch) AwaitWitnesses(ctx context.Context) bool {
+	for !w.Registry.KnowsRevocations() {
+		if w.since(&w.informed) > witnessPatience || !pace.Sleep(ctx, witnessPoll) {
+			return false
+		}
+	}
+	return true
+}
+
+// registryState is for gateways of version 7.
+func (w *Watch) registryState() *vitals.RegistryState {
+	return &vitals.RegistryState{AgeMs: time.Since(w.Registry.ReadAt()).Milliseconds(), Revoked: w.Registry.RevokedCount(), ChangedAt: w.Registry.ChangedAt()}
+}

@@ -1,0 +1,75 @@
+package money
+
+import (
+	"bytes"
+	"slices"
+
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/ledger/witness"
+	"github.com/tombola-live/tombola/internal/version"
+)
+
+// setWitnesses keeps the list in the feed, which brings it to gateways.
+func (s *state) setWitnesses(proposed *pb.Witnesses) error {
+	next := witness.Replace(s.witnesses, proposed, s.feed.version+1)
+	switch {
+	case next == nil:
+		return Refuse(Unmet, "the list of witnesses has changed since version %d", proposed.GetVersion())
+	case next.Version != s.witnesses.GetVersion():
+		s.feed.drop(s.witnesses)
+		s.witnesses = next
+		s.feed.touch(next)
+	case s.witnesses != nil:
+		s.witnesses.Former = next.Former
+	}
+	return nil
+}
+
+// StoresWitnesses reports whether the active version has the list.
+func (m *Machine) StoresWitnesses() bool { return m.ActiveVersion() >= version.V8 }
+
+// Witnesses returns the list. Before version 8 it has the gateways that are present.
+func (m *Machine) Witnesses() *pb.Witnesses {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	list := &pb.Witnesses{Version: m.witnesses.GetVersion(), Addresses: m.witnesses.GetAddresses(), Former: m.witnesses.GetFormer()}
+	if m.format < version.V8 {
+		for _, name := range m.present {
+			list.Addresses = append(list.Addresses, m.gateways[name].LinkAddress)
+		}
+	}
+	return list
+}
+
+// RecentLinkAddresses returns those of the gateways' incarnations that have lately started or reported.
+func (m *Machine) RecentLinkAddresses() (addresses []string) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	for _, name := range m.present {
+		for _, incarnation := range m.gateways[name].incarnations {
+			if m.round-incarnation.Heard <= roundsIn(m.rules, absentAfter) {
+				addresses = append(addresses, incarnation.Start.LinkAddress)
+			}
+		}
+	}
+	return addresses
+}
+
+// LinkAddress returns that of a gateway's newest incarnation, or "".
+func (m *Machine) LinkAddress(name string) string {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	if g := m.gateways[name]; g != nil {
+		return g.LinkAddress
+	}
+	return ""
+}
+
+// HasSuccessor reports whether a gateway is announced at this link address with another run.
+func (m *Machine) HasSuccessor(address string, run []byte) bool {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return slices.ContainsFunc(m.present, func(name string) bool {
+		return m.gateways[name].LinkAddress == address && !bytes.Equal(m.gateways[name].Run, run)
+	})
+}

@@ -1,0 +1,148 @@
+package witness
+
+import (
+	"flag"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+var seeds = flag.Uint64("seeds", 200, "how many simulated networks to run")
+
+// someTime is near one of the limits, where a wrong rule shows.
+func (w *world) someTime() time.Duration {
+	if w.IntN(40) == 0 {
+		return w.upTo(OutageLimit * 3 / 2)
+	}
+	return w.upTo([]time.Duration{time.Second, 2 * Lease, 2 * halfLimit, 3 * dropAfter}[w.IntN(4)])
+}
+
+func (w *world) startNew() { w.start(fmt.Sprint("g", len(w.gateways))) }
+
+func (w *world) outage(d time.Duration) {
+	w.leader = nil
+	w.after(d, func() {
+		if w.leader == nil {
+			w.elect()
+		}
+	})
+}
+
+// split cuts some gateways off from the ledger, and often from the other gateways too.
+func (w *world) split() {
+	var sides [2][]string
+	for _, g := range w.living() {
+		side := w.IntN(2)
+		sides[side] = append(sides[side], g.address)
+	}
+	d := w.someTime()
+	if w.cut(sides[0], []string{ledgerSide}, d); w.IntN(3) > 0 {
+		w.after(w.upTo(3*Lease)*time.Duration(w.IntN(2)), func() { w.cut(sides[0], sides[1], d) })
+	}
+}
+
+// resize takes the network toward that many gateways. Some of those that go are killed, and some are stopped.
+func (w *world) resize(size int) {
+	if all := w.living(); len(all) < size {
+		w.startNew()
+	} else if g := all[w.IntN(len(all))]; len(all) > size && w.IntN(2) == 0 {
+		w.stop(g)
+	} else if len(all) > size {
+		g.dead = true
+	}
+}
+
+func (w *world) fault() {
+	all := w.living()
+	if len(all) == 0 {
+		return
+	}
+	g, other := all[w.IntN(len(all))], all[w.IntN(len(all))]
+	switch w.IntN(10) {
+	case 0:
+		g.pausedUntil = max(g.pausedUntil, w.now+w.someTime())
+	case 1:
+		w.start(g.address)
+	case 2:
+		w.stop(g)
+		w.after(w.upTo(Lease), func() { w.start(g.address) })
+	case 3: // It is replaced elsewhere, and lives on out of reach.
+		w.cut([]string{g.address}, []string{ledgerSide}, w.someTime())
+		w.after(w.upTo(Lease), w.startNew)
+	case 4:
+		w.cuts[[2]string{g.address, other.address}] = w.now + w.someTime()
+	case 5:
+		w.cuts[[2]string{ledgerSide, g.address}] = w.now + w.someTime()
+	case 6:
+		w.outage(w.someTime())
+	case 7:
+		w.elect()
+	default:
+		w.split()
+	}
+}
+
+// play runs a network that grows to twice its size and shrinks again, twice, under faults and takedowns.
+func play(seed uint64) *world {
+	w := newWorld(seed)
+	w.lateOneIn = []int{0, 20, 200}[w.IntN(3)]
+	size := []int{1, 2, 3, 3, 3}[w.IntN(5)]
+	for range size {
+		w.startNew()
+	}
+	for step := 0; step < 200 && w.violation == ""; step++ {
+		switch w.IntN(6) {
+		case 0:
+			w.fault()
+		case 1:
+			w.resize(size << (step / 40 % 2))
+		case 2:
+			w.takeDown("")
+		default:
+			w.takeDown(fmt.Sprint("channel-", step))
+		}
+		w.run(w.upTo([]time.Duration{tick, time.Second, Lease}[w.IntN(3)]))
+		if w.IntN(30) == 0 {
+			w.run(w.someTime())
+		}
+	}
+	return w
+}
+
+// heal ends every fault. The gateways that were killed stay dead.
+func (w *world) heal() {
+	w.run(2 * Lease)
+	w.queue, w.lateOneIn = nil, 0
+	clear(w.cuts)
+	w.elect()
+	for _, g := range w.living() {
+		g.pausedUntil, g.reading = 0, false
+		w.every(&g.process, func() { w.read(g); w.ask(g); w.check(g) })
+	}
+}
+
+func TestNoConfirmedTakedownIsUndone(t *testing.T) {
+	var made, confirmed, vouched int
+	for seed := range *seeds {
+		w := play(seed)
+		require.Empty(t, w.violation, "seed %d", seed)
+		for _, d := range w.takedowns {
+			if made++; d.confirmed {
+				confirmed++
+			}
+		}
+		vouched += w.vouched
+
+		w.heal()
+		for healed, last := w.now, new(takedown); !last.confirmed && w.violation == ""; w.run(halfLimit) {
+			require.Less(t, w.now-healed, atMost(OutageLimit)+2*halfLimit, "seed %d: takedowns are held up for good", seed)
+			last = w.takeDown("last")
+		}
+		require.Empty(t, w.violation, "seed %d", seed)
+	}
+	t.Logf("%d of %d takedowns were confirmed, and gateways served by their witnesses in %d checks", confirmed, made, vouched)
+	require.Greater(t, 3*confirmed, made)
+	require.Greater(t, vouched, made)
+}
