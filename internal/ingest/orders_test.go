@@ -342,6 +342,31 @@ func TestAnOrderDoesNotHoldAgainstARestartThatReachesTheSameTimestampsAfterARest
 	})
 }
 
+func TestAnOrderOutlastsWrapsThoughItsSendersAddressKeepsChanging(t *testing.T) {
+	afterAnOrder(t, allKinds, inLaps, func(e *endedUploader) int {
+		for range 12 {
+			w := e.request(http.MethodPut, "/live/"+key+"/"+e.name(), bytes.NewReader(e.file(e.made)), "X-Forwarded-For", fmt.Sprint("203.0.113.", e.made))
+			assert.Equal(e.t, http.StatusConflict, w.Code)
+			e.lose(1)
+		}
+		return 0
+	})
+}
+
+func TestAnOrderDoesNotHoldAgainstAnotherEncoderWithResetTimestamps(t *testing.T) {
+	afterAnOrder(t, unknownKind, func(index int) int { return index }, func(e *endedUploader) int {
+		e.goOn(2)
+		e.requests.Go(func() { e.goOn(6) })
+		time.Sleep(time.Second)
+		for number := range 5 {
+			assert.Equal(e.t, http.StatusOK, e.put(number, e.file(100+number), "X-Forwarded-For", "203.0.113.7").Code)
+			time.Sleep(2 * time.Second)
+		}
+		time.Sleep(2 * time.Second)
+		return 5
+	})
+}
+
 func TestAnOrderOutlastsAFirstWrapThoughTimestampsAreReset(t *testing.T) {
 	afterAnOrder(t, allKinds, func(index int) int { return index % 10 }, func(e *endedUploader) int { e.goOn(6); return 0 })
 }

@@ -91,7 +91,8 @@ func (o *outsider) numbersGoOn(f *playlist.UploadFile, arrived time.Time) bool {
 	case f.Number == o.last.Number:
 		return false
 	case !rose && f.Number <= 1:
-		return unsent < dueSlack && f.Host == o.last.Host
+		onItsBeat := unsent.Abs() <= near/2 || o.last.Hash == 0
+		return unsent < dueSlack && (onItsBeat || f.Host == o.last.Host) // Off its beat and from elsewhere, it is another encoder's.
 	case unsent < playview.OffAir:
 		return true
 	}

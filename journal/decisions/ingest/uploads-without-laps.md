@@ -56,6 +56,7 @@ The last cannot be mended by any rule that infers gaps. A stall of a lap and a l
 | Any old file 0 could begin its film again | A retry of a wrap's 0 began a new broadcast, and listed gaps' video later. The old rules had this too | Not if timestamps ran on into it |
 | Numbers that keep up with the seconds are a clock's | So do a counter's, after two early losses | A broadcast that began at 0 or 1 counts |
 | An ended sender with reset timestamps had restarted if its 0 came over 1 s late | Real ffmpeg was back at once in 3 of 3 runs. The record dates a streamed file by its start, and the unit tests took no position until its end | The rest of that file is allowed for |
+| Its 0 from another address was another encoder's | Behind a proxy that changes addresses, it was back at its next wrap | Only if that 0 is also off its beat |
 | Confirming the owner again and again while a held file waits | No gain, and 20 more epochs | Dropped |
 
 ## What it costs
@@ -66,4 +67,5 @@ The last cannot be mended by any rule that infers gaps. A stall of a lap and a l
 - An ended id stays refused after a restart. The manual always asked for a new one at each start.
 - A pause in the timestamps that is longer than the whole broadcast so far gets gaps, since a lap could be hidden in it.
 
-**Left.** When all gateways wake at once, they take the channel from each other, and in 18 of 3,000 seeds a held file's gap came up to 3 s late. Numbers that do not wrap show it as often.
+**Left.** When all gateways wake at once and each holds some files, a held file's gap comes up to 3 s after that in about 1 seed of 100. Numbers that do not wrap show it as often, and the old rules did too.
+The likely cause is that the simulated kernel cannot date a held request, so the cursor looks fresh and the next file waits for one that another gateway has. I did not confirm that. Real ffmpeg through a 22 s pause on Linux had the right gaps.
