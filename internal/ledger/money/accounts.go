@@ -34,7 +34,7 @@ type account struct {
 
 func (a *account) scope() string { return accountScope + a.Name }
 
-func (s *state) createAccount(r *pb.CreateAccountRequest) (*pb.Account, error) {
+func (s *catalog) createAccount(r *pb.CreateAccountRequest) (*pb.Account, error) {
 	if err := cmp.Or(CheckName("account", r.Name), s.checkNewKey("owner", r.Owner)); err != nil {
 		return nil, err
 	}
@@ -64,39 +64,7 @@ func (s *state) createAccount(r *pb.CreateAccountRequest) (*pb.Account, error) {
 	return a, nil
 }
 
-// bringIn counts new money, unless it is none or too much.
-func (s *state) bringIn(amounts ...uint64) error {
-	total := s.funded
-	for _, amount := range amounts {
-		if amount > maxFunded-total {
-			return Refuse(Full, "that would take all money in the ledger past its limit of %d", uint64(maxFunded))
-		}
-		total += amount
-	}
-	if total == s.funded {
-		return Refuse(Invalid, "the amount to fund is 0")
-	}
-	s.funded = total
-	return nil
-}
-
-func (s *state) fundAccount(caller *moneyv1.Caller, r *pb.FundAccountRequest) (*pb.Account, error) {
-	a := s.accounts[r.Account]
-	return a.Account, s.transfer(caller, inward, a.scope(), r, func() error {
-		if err := s.bringIn(r.Deposit, r.Reserve); err != nil {
-			return err
-		}
-		a.Deposit += r.Deposit
-		a.Reserve += r.Reserve
-		a.Funded += r.Deposit + r.Reserve
-		s.collectDues(a)
-		s.countChange(inLogs4And5)
-		s.feed.touch(a.Account)
-		return nil
-	})
-}
-
-func (s *state) setRateCap(caller *moneyv1.Caller, r *pb.SetRateCapRequest) (*pb.Account, error) {
+func (s *catalog) setRateCap(caller *moneyv1.Caller, r *pb.SetRateCapRequest) (*pb.Account, error) {
 	a := s.accounts[r.Account]
 	return a.Account, s.once(caller, a.scope(), r, func() error {
 		a.RateCap = cmp.Or(r.RateCap, uint32(ticket.DefaultRateCap))
@@ -105,7 +73,7 @@ func (s *state) setRateCap(caller *moneyv1.Caller, r *pb.SetRateCapRequest) (*pb
 	})
 }
 
-func (s *state) updateAccount(caller *moneyv1.Caller, r *pb.UpdateAccountRequest) (*pb.Account, error) {
+func (s *catalog) updateAccount(caller *moneyv1.Caller, r *pb.UpdateAccountRequest) (*pb.Account, error) {
 	a := s.accounts[r.Account]
 	return a.Account, s.once(caller, a.scope(), r, func() error {
 		if len(r.NewOwner) > 0 {
@@ -141,26 +109,22 @@ func (s *state) updateAccount(caller *moneyv1.Caller, r *pb.UpdateAccountRequest
 	})
 }
 
-func (s *state) withdrawFunds(caller *moneyv1.Caller, r *pb.WithdrawFundsRequest) (*pb.Account, error) {
-	a := s.accounts[r.Account]
-	return a.Account, s.transfer(caller, outward, a.scope(), r, func() error {
-		if r.Deposit > a.Deposit || r.Reserve > a.Reserve {
-			return Refuse(Unmet, "account %q has a deposit of %d and a reserve of %d; the %d in escrow cannot be withdrawn",
-				a.Name, a.Deposit, a.Reserve, a.Escrow)
-		}
-		if err := cmp.Or(s.checkWithdrawal(r.Deposit+r.Reserve, a.withdrawals), checkNotFrozen(a.scope(), a.Frozen)); err != nil {
-			return err
-		}
-		s.lockFunds(a, r.RequestId, r.Deposit, r.Reserve)
-		s.countChange(inLogs4And5)
-		return nil
-	})
+func (s *catalog) accountFor(caller *moneyv1.Caller, name string, who access) (*account, error) {
+	a := s.accounts[name]
+	switch {
+	case a == nil:
+		return nil, Refuse(Unknown, "there is no account %.80q", name)
+	case !who.allows(caller, a.Owner):
+		return nil, Refuse(Denied, "this key does not own account %q; use its owner's key", name)
+	}
+	return a, nil
 }
 
-func (s *state) lockFunds(a *account, id string, deposit, reserve uint64) {
-	a.Deposit -= deposit
-	a.Reserve -= reserve
-	a.Unlocking += deposit + reserve
-	s.lock(&moneyv1.Unlock{RequestId: id, Amount: deposit + reserve, Holder: &moneyv1.Unlock_Account{Account: a.Name}})
-	s.feed.touch(a.Account)
+// checkOpen is like accountFor, but refuses a deleted account. Its owner can still see that, and withdraw a late refund.
+func (s *catalog) checkOpen(caller *moneyv1.Caller, name string, who access) error {
+	a, err := s.accountFor(caller, name, who)
+	if err == nil && a.Deleted {
+		return Refuse(Unknown, "account %q is deleted", name)
+	}
+	return err
 }

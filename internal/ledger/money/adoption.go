@@ -14,7 +14,7 @@ import (
 const maxAdopted = 16
 
 // adopt gives a channel, which may be changed, the recordings that are filed under a creation ID which a restore has lost.
-func (s *state) adopt(caller *moneyv1.Caller, c *pb.Channel, creationID uint64) error {
+func (s *catalog) adopt(caller *moneyv1.Caller, c *pb.Channel, creationID uint64) error {
 	switch {
 	case !isStaff(caller):
 		return Refuse(Denied, "only the admin may give a lost channel's recordings to another")

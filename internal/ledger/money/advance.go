@@ -12,7 +12,7 @@ import (
 // whoever owns the workers. See journal/decisions/payments/pledges.md.
 
 // advanceTo brings a dry account's deposit up to the price of a late result, and reports whether it did.
-func (s *state) advanceTo(a *account, incarnation []byte, order *pb.BuyBooksRequest_Order) bool {
+func (s *funds) advanceTo(a *account, incarnation []byte, order *pb.BuyBooksRequest_Order) bool {
 	lacking := order.Least - a.Deposit
 	if lacking > s.fund.Balance {
 		return false
@@ -29,7 +29,7 @@ func (s *state) advanceTo(a *account, incarnation []byte, order *pb.BuyBooksRequ
 	return true
 }
 
-func (s *state) addAdvance(a *account, amount uint64) {
+func (s *funds) addAdvance(a *account, amount uint64) {
 	s.fund.Balance -= amount
 	s.fund.Advanced += amount
 	a.Advanced += amount
@@ -37,7 +37,7 @@ func (s *state) addAdvance(a *account, amount uint64) {
 }
 
 // choosePledges returns slices that an order offers, at most one of each book, which add up to the amount. It returns nil if they fall short.
-func (s *state) choosePledges(incarnation []byte, order *pb.BuyBooksRequest_Order, amount uint64) map[*book]*pb.Slice {
+func (s *funds) choosePledges(incarnation []byte, order *pb.BuyBooksRequest_Order, amount uint64) map[*book]*pb.Slice {
 	chosen := map[*book]*pb.Slice{}
 	for _, offer := range order.Pledges {
 		b, pledge := s.book(offer.Book), &pb.Slice{Offset: offer.Offset, Size: min(offer.Size, amount)}
@@ -54,7 +54,7 @@ func (s *state) choosePledges(incarnation []byte, order *pb.BuyBooksRequest_Orde
 }
 
 // canPledge is false once the book is drawn, since a tenant would then pledge only its losers.
-func (s *state) canPledge(b *book, pledge *pb.Slice) bool {
+func (s *funds) canPledge(b *book, pledge *pb.Slice) bool {
 	if b.State != pb.Book_STATE_ESCROWED || b.Draw <= s.round || len(b.Pledges) >= MaxVoids {
 		return false
 	}
@@ -66,7 +66,7 @@ func endOf(s *pb.Slice) uint64 { return s.Offset + s.Size }
 
 // buyPledges is for a drawn book whose voids are final, and reports whether the fund has won it.
 // A pledged ticket that stands is its worker's. Its advance is then not spent, and comes back through the deposit.
-func (s *state) buyPledges(b *book) (won bool) {
+func (s *funds) buyPledges(b *book) (won bool) {
 	if len(b.Pledges) == 0 {
 		return false
 	}
@@ -93,7 +93,7 @@ func (s *state) buyPledges(b *book) (won bool) {
 
 // payForPledge cancels that much of an account's advance, and returns how much the fund could pay.
 // It pays though the advance has been repaid, or a tenant would repay whenever its slice had won.
-func (s *state) payForPledge(a *account, price uint64) uint64 {
+func (s *funds) payForPledge(a *account, price uint64) uint64 {
 	price = min(price, a.Advanced+s.fund.Balance)
 	if price > a.Advanced {
 		s.addAdvance(a, price-a.Advanced)
@@ -107,7 +107,7 @@ func (s *state) payForPledge(a *account, price uint64) uint64 {
 
 // collectDues follows every payment into an account's deposit or reserve.
 // The fund comes first, since the money may be its own advance, and the arrears those of the tenant's workers.
-func (s *state) collectDues(a *account) {
+func (s *funds) collectDues(a *account) {
 	amount := min(a.Advanced, a.Deposit)
 	a.Deposit -= amount
 	a.Advanced -= amount

@@ -17,7 +17,7 @@ func (a *account) hasUnpaid(id []byte) bool {
 }
 
 // keepAsArrears takes an order that its account cannot pay, and reports whether the ledger will pay its worker.
-func (s *state) keepAsArrears(incarnation []byte, order *pb.BuyBooksRequest_Order) bool {
+func (s *funds) keepAsArrears(incarnation []byte, order *pb.BuyBooksRequest_Order) bool {
 	a := s.accounts[order.Account]
 	if _, err := s.worker(order.EarnedBy); err != nil || !s.since(version7) || order.Least > maxFunded-s.fund.Arrears {
 		return false
@@ -34,7 +34,7 @@ func (s *state) keepAsArrears(incarnation []byte, order *pb.BuyBooksRequest_Orde
 }
 
 // payArrears fills the oldest orders that the account now has money for. Each gets a book that its worker wins in the next round.
-func (s *state) payArrears(a *account) {
+func (s *funds) payArrears(a *account) {
 	for len(a.unpaid) > 0 && a.Frozen == 0 && a.unpaid[0].Order.Least <= a.Deposit+a.Reserve {
 		run, order := a.unpaid[0].Run, a.unpaid[0].Order
 		a.unpaid = a.unpaid[1:]
@@ -56,7 +56,7 @@ func (s *state) payArrears(a *account) {
 }
 
 // advanceForArrears lends an account at most the amount, and only as much as pays whole orders.
-func (s *state) advanceForArrears(a *account, amount uint64) {
+func (s *funds) advanceForArrears(a *account, amount uint64) {
 	s.addAdvance(a, min(amount, s.fund.Balance))
 	s.payArrears(a)
 	s.collectDues(a)
@@ -69,7 +69,7 @@ func chargeOf(order *pb.BuyBooksRequest_Order) pb.Book_Charge {
 	return pb.Book_CHARGE_FLAGGED
 }
 
-func (s *state) allArrears() (all []*moneyv1.UnpaidOrder) {
+func (s *funds) allArrears() (all []*moneyv1.UnpaidOrder) {
 	if s.fund.Arrears > 0 {
 		for _, name := range keys(s.accounts) {
 			all = append(all, s.accounts[name].unpaid...)

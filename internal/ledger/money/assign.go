@@ -42,12 +42,12 @@ func Reach(k, gateways, workers int) int {
 	return min(max(k, enoughWorkers*gateways/max(workers, 1)), 4*k)
 }
 
-func (s *state) reach() int {
-	return Reach(int(s.rules.GatewaysPerWorker), len(s.present), s.active)
+func (s *funds) reach() int {
+	return Reach(int(s.rules.GatewaysPerWorker), len(s.membership.present), s.active)
 }
 
 // countActive runs once a round. Retired and banned keys are kept for ever, and serve no gateway.
-func (s *state) countActive() {
+func (s *funds) countActive() {
 	s.active = 0
 	for _, w := range s.workers {
 		if w.Standing == pb.Worker_STANDING_ACTIVE {

@@ -42,12 +42,12 @@ func (b *book) statement() *ticket.Book {
 }
 
 // buyBooks leaves the books unsigned, since the network's secret key is no part of the state.
-func (s *state) buyBooks(r *pb.BuyBooksRequest) (*pb.BuyBooksResponse, error) {
+func (s *funds) buyBooks(r *pb.BuyBooksRequest) (*pb.BuyBooksResponse, error) {
 	if len(r.Orders) > maxOrders {
 		return nil, Refuse(Invalid, "the request has %d orders; send at most %d at a time", len(r.Orders), maxOrders)
 	}
 	reply := &pb.BuyBooksResponse{Sales: make([]*pb.BuyBooksResponse_Sale, len(r.Orders))}
-	run := s.findRun(r.Run)
+	run := s.membership.findRun(r.Run)
 	for i, order := range r.Orders {
 		if hasPaidWhole(run, order.Id) { // It became arrears, and the run never heard that.
 			reply.Sales[i] = &pb.BuyBooksResponse_Sale{NoFunds: true, InArrears: true}
@@ -72,7 +72,7 @@ func (s *state) buyBooks(r *pb.BuyBooksRequest) (*pb.BuyBooksResponse, error) {
 }
 
 // sell returns no book and no error if the account cannot pay.
-func (s *state) sell(incarnation []byte, order *pb.BuyBooksRequest_Order) (*book, error) {
+func (s *funds) sell(incarnation []byte, order *pb.BuyBooksRequest_Order) (*book, error) {
 	a := s.accounts[order.Account]
 	switch b := s.book(order.Id); {
 	case b != nil && bytes.Equal(b.Run, incarnation) && b.Account == order.Account:
@@ -109,7 +109,7 @@ func (s *state) sell(incarnation []byte, order *pb.BuyBooksRequest_Order) (*book
 		b.FromReserve = false
 	}
 	funds := a.source(b)
-	shares := uint64(sharesPerGateway * max(len(s.present), plannedGateways))
+	shares := uint64(sharesPerGateway * max(len(s.membership.present), plannedGateways))
 	if b.Rerun && !b.FromReserve {
 		shares *= rerunShrink
 	}
@@ -120,7 +120,7 @@ func (s *state) sell(incarnation []byte, order *pb.BuyBooksRequest_Order) (*book
 }
 
 // openBook escrows one whose prize has been taken from its account.
-func (s *state) openBook(a *account, b *book) {
+func (s *funds) openBook(a *account, b *book) {
 	a.Escrow += b.Prize
 	s.books[ticket.BookID(b.Id)] = b
 	s.file(b, b.Draw)
@@ -152,12 +152,12 @@ func prize(funds, shares, least, most uint64) uint64 {
 	return min(size, most)
 }
 
-func (s *state) file(b *book, round uint64) {
+func (s *funds) file(b *book, round uint64) {
 	b.dueRound, b.dueIndex = round, len(s.due[round])
 	s.due[round] = append(s.due[round], b)
 }
 
-func (s *state) unfile(b *book) {
+func (s *funds) unfile(b *book) {
 	books := s.due[b.dueRound]
 	last := len(books) - 1
 	books[last].dueIndex = b.dueIndex
@@ -169,14 +169,14 @@ func (s *state) unfile(b *book) {
 	}
 }
 
-func (s *state) refile(b *book, round uint64) {
+func (s *funds) refile(b *book, round uint64) {
 	s.unfile(b)
 	s.file(b, round)
 }
 
 // settle takes a book's prize out of escrow. The book is remembered past its draw even if it
 // is settled before, or a late copy of its order would buy it again and revive its tickets.
-func (s *state) settle(b *book, outcome pb.Book_State) *account {
+func (s *funds) settle(b *book, outcome pb.Book_State) *account {
 	a := s.accounts[b.Account]
 	a.Escrow -= b.Prize
 	b.edit()
@@ -185,7 +185,7 @@ func (s *state) settle(b *book, outcome pb.Book_State) *account {
 	return a
 }
 
-func (s *state) giveBack(b *book) {
+func (s *funds) giveBack(b *book) {
 	a := s.settle(b, pb.Book_STATE_RETURNED)
 	a.Reserve += b.reservePart()
 	a.Deposit += b.Prize - b.reservePart()
@@ -194,7 +194,7 @@ func (s *state) giveBack(b *book) {
 	s.feed.touch(a.Account)
 }
 
-func (s *state) forget(b *book) {
+func (s *funds) forget(b *book) {
 	s.rememberIfPaidWhole(b)
 	s.unfile(b)
 	delete(s.books, ticket.BookID(b.Id))
@@ -207,4 +207,11 @@ func (w *worker) forgetPrize(b *book) {
 	if w.paidBy[b.payer()] -= b.Prize; w.paidBy[b.payer()] == 0 {
 		delete(w.paidBy, b.payer())
 	}
+}
+
+func (s *funds) book(id []byte) *book {
+	if len(id) != len(ticket.BookID{}) {
+		return nil
+	}
+	return s.books[ticket.BookID(id)]
 }

@@ -103,9 +103,9 @@ func (s *state) tryCarried(d *moneyv1.Decision, byName bool) CarryResult {
 	case *moneyv1.Command_RetireWorker:
 		return s.carryRetirement(c.RetireWorker)
 	case *moneyv1.Command_Revoke:
-		return resultOf(s.revoke(c.Revoke))
+		return resultOf(s.membership.revoke(c.Revoke))
 	case *moneyv1.Command_CommitTakedowns:
-		return resultOf(s.commitTakedowns(c.CommitTakedowns))
+		return resultOf(s.catalog.commitTakedowns(c.CommitTakedowns))
 	case *moneyv1.Command_CreateAccount:
 		return s.carryAccount(c.CreateAccount)
 	case *moneyv1.Command_UpdateAccount:
@@ -134,10 +134,10 @@ var restorer = &moneyv1.Caller{Admin: true}
 func (s *state) carriedID() string { return fmt.Sprint("carried at ", s.feed.version) }
 
 func (s *state) carryAccount(r *pb.CreateAccountRequest) CarryResult {
-	a := s.accounts[r.Name]
+	a := s.catalog.accounts[r.Name]
 	switch {
 	case a == nil:
-		return resultOf(s.createAccount(r))
+		return resultOf(s.catalog.createAccount(r))
 	case isOwner(FirstOwner(a.Account), a.Nonce, &moneyv1.Decision{Owner: r.Owner, Nonce: r.Nonce}):
 		return Carried
 	}
@@ -153,7 +153,7 @@ func (s *state) carryAccountUpdate(cmd *moneyv1.Command, subject Presence, byNam
 		return Namesake
 	}
 	r.RequestId = s.carriedID()
-	return resultOf(s.updateAccount(cmd.Caller, r))
+	return resultOf(s.catalog.updateAccount(cmd.Caller, r))
 }
 
 func (s *state) carryKeyRevocation(r *pb.RevokeSigningKeyRequest, subject Presence) CarryResult {
@@ -161,7 +161,7 @@ func (s *state) carryKeyRevocation(r *pb.RevokeSigningKeyRequest, subject Presen
 		return Namesake
 	}
 	if r.RequestId = s.carriedID(); subject == Present {
-		_, _ = s.revokeSigningKey(restorer, r) // It is refused if the ledger lacks the key, and no key can be made twice.
+		_, _ = s.catalog.revokeSigningKey(restorer, r) // It is refused if the ledger lacks the key, and no key can be made twice.
 	}
 	return Carried
 }

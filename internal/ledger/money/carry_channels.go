@@ -18,8 +18,8 @@ func nobodysKey() []byte { return make([]byte, len(proof.Hash{})) }
 func (m *Machine) Keyless() (names []string) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	for _, name := range keys(m.channels) {
-		if c := m.channels[name]; !c.Deleted && bytes.Equal(c.StreamKeyHash, nobodysKey()) {
+	for _, name := range keys(m.catalog.channels) {
+		if c := m.catalog.channels[name]; !c.Deleted && bytes.Equal(c.StreamKeyHash, nobodysKey()) {
 			names = append(names, name)
 		}
 	}
@@ -31,14 +31,14 @@ func (m *Machine) ResumesDeletedName(d *moneyv1.Decision) bool {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	r := CommandOf(d).GetUpdateChannel()
-	return r != nil && r.Suspended != nil && !*r.Suspended && m.channels[r.Name].GetDeleted()
+	return r != nil && r.Suspended != nil && !*r.Suspended && m.catalog.channels[r.Name].GetDeleted()
 }
 
 // isShutOut reports whether a caller is a former owner or a revoked admin. It may be a thief, so no key that it chose may begin to work.
 // One that it chose before it was shut out, on the same branch, is carried first, and goes on working as it did there.
 func (s *state) isShutOut(caller *moneyv1.Caller, a *account) bool {
 	if caller.GetAdmin() {
-		return caller.Holder != nil && s.revoked[holderOf(caller.Holder)] != nil
+		return caller.Holder != nil && s.membership.revoked[holderOf(caller.Holder)] != nil
 	}
 	wasOwner := slices.ContainsFunc(a.FormerOwners, func(o *pb.FormerOwner) bool { return bytes.Equal(o.Key, caller.GetKey()) })
 	return wasOwner && !bytes.Equal(a.Owner, caller.GetKey())
@@ -47,7 +47,7 @@ func (s *state) isShutOut(caller *moneyv1.Caller, a *account) bool {
 // carryChannel creates the very channel, whose id its recordings are filed under.
 func (s *state) carryChannel(cmd *moneyv1.Command, subject Presence) CarryResult {
 	c := cmd.GetCreateChannel()
-	a, old := s.accounts[c.Account], s.channels[c.Name]
+	a, old := s.catalog.accounts[c.Account], s.catalog.channels[c.Name]
 	switch {
 	case subject == Present:
 		return Carried
@@ -60,10 +60,10 @@ func (s *state) carryChannel(cmd *moneyv1.Command, subject Presence) CarryResult
 	case a.Deleted:
 		return Superseded
 	}
-	_, err := s.createChannel(cmd.Caller, proto.CloneOf(c))
+	_, err := s.catalog.createChannel(cmd.Caller, proto.CloneOf(c))
 	if err != nil { // The limits that allowed it may be lost.
 		clearLimits(c.Settings)
-		_, err = s.createChannel(nil, c)
+		_, err = s.catalog.createChannel(nil, c)
 	}
 	if err == nil && s.isShutOut(cmd.Caller, a) {
 		return s.changeCarried(&pb.UpdateChannelRequest{Name: c.Name, StreamKeyHash: nobodysKey()})
@@ -79,12 +79,12 @@ func clearLimits(s *pb.ChannelSettings) {
 
 func (s *state) changeCarried(r *pb.UpdateChannelRequest) CarryResult {
 	r.RequestId = s.carriedID()
-	return resultOf(s.updateChannel(restorer, r))
+	return resultOf(s.catalog.updateChannel(restorer, r))
 }
 
 func (s *state) carryChannelUpdate(d *moneyv1.Decision, cmd *moneyv1.Command, byName bool) CarryResult {
 	r := cmd.GetUpdateChannel()
-	c, subject := s.channels[r.Name], s.presence(d, cmd)
+	c, subject := s.catalog.channels[r.Name], s.presence(d, cmd)
 	// Later channels of a name inherit its suspension and staff's limits.
 	isInherited := r.Suspended != nil || hasLimit(r.Settings) && (byName || subject == Deleted)
 	switch {
@@ -114,7 +114,7 @@ func (s *state) carryOntoSubject(cmd *moneyv1.Command, c *pb.Channel) CarryResul
 	if shortensRetention(r, c) {
 		return NotCarried
 	}
-	if len(r.StreamKeyHash) > 0 && s.isShutOut(cmd.Caller, s.accounts[c.Account]) {
+	if len(r.StreamKeyHash) > 0 && s.isShutOut(cmd.Caller, s.catalog.accounts[c.Account]) {
 		r.StreamKeyHash = nobodysKey()
 	}
 	return s.changeCarried(r)

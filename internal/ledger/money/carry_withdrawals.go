@@ -29,17 +29,17 @@ func (s *state) withdrawalOf(d *moneyv1.Decision) *carriedWithdrawal {
 		return nil
 	}
 	if r := cmd.GetWithdrawFunds(); r != nil {
-		a := s.accounts[r.Account]
+		a := s.catalog.accounts[r.Account]
 		return &carriedWithdrawal{
 			scope: a.scope(), request: r, id: &r.RequestId, frozen: &a.Frozen, amount: r.Deposit + r.Reserve,
-			covered: r.Deposit <= a.Deposit && r.Reserve <= a.Reserve, lock: func() { s.lockFunds(a, r.RequestId, r.Deposit, r.Reserve) },
+			covered: r.Deposit <= a.Deposit && r.Reserve <= a.Reserve, lock: func() { s.funds.lockFunds(a, r.RequestId, r.Deposit, r.Reserve) },
 		}
 	}
 	if r := cmd.GetWithdrawEarnings(); r != nil {
-		o := s.operators[r.Operator]
+		o := s.funds.operators[r.Operator]
 		return &carriedWithdrawal{
 			scope: o.scope(), request: r, id: &r.RequestId, frozen: &o.Frozen, amount: r.Amount,
-			covered: r.Amount <= o.Balance, lock: func() { s.lockEarnings(o, r.RequestId, r.Amount) },
+			covered: r.Amount <= o.Balance, lock: func() { s.funds.lockEarnings(o, r.RequestId, r.Amount) },
 		}
 	}
 	return nil
@@ -82,16 +82,16 @@ func (s *state) noteFundWithdrawal(r *pb.UpdateFundRequest) bool {
 	}
 	s.transfers[scope] = append(s.transfers[scope], fingerprint(r)...)
 	// The rest of the request cannot be entered under that id again. It is refused if there is none.
-	_, _ = s.updateFund(restorer, &pb.UpdateFundRequest{RequestId: hex.EncodeToString(fingerprint(r)), Add: r.Add, Limits: r.Limits})
+	_, _ = s.funds.updateFund(restorer, &pb.UpdateFundRequest{RequestId: hex.EncodeToString(fingerprint(r)), Add: r.Add, Limits: r.Limits})
 	return true
 }
 
 // carryFundWithdrawal takes as much as the fund has. The decision is left as a withdrawal of the rest.
 func (s *state) carryFundWithdrawal(d *moneyv1.Decision) CarryResult {
 	r := CommandOf(d).GetUpdateFund()
-	taken := min(r.Withdraw, s.fund.Balance)
-	s.fund.Balance -= taken
-	s.fund.Withdrawn += taken
+	taken := min(r.Withdraw, s.funds.fund.Balance)
+	s.funds.fund.Balance -= taken
+	s.funds.fund.Withdrawn += taken
 	if taken == r.Withdraw {
 		return Carried
 	}

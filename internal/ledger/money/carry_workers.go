@@ -17,9 +17,9 @@ import (
 // Only its operator can join a worker again, and a cheat's never will. So a conviction brings its worker and its bond along.
 
 func (s *state) decisionToConvict(key []byte) *moneyv1.Decision {
-	w := s.workers[proof.Key(key)]
+	w := s.funds.workers[proof.Key(key)]
 	return &moneyv1.Decision{
-		Owner:   s.operators[w.Operator].Key,
+		Owner:   s.funds.operators[w.Operator].Key,
 		Convict: &pb.Worker{Key: w.Key, Operator: w.Operator, Rate: w.Rate, Bond: w.Bond, Salt: w.Salt},
 	}
 }
@@ -47,7 +47,7 @@ func (m *Machine) JoinsConvict(d *moneyv1.Decision) bool {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	key := CommandOf(d).GetJoinWorker().GetRequest().GetWorker()
-	if w, err := m.worker(key); err == nil {
+	if w, err := m.funds.worker(key); err == nil {
 		return w.Standing == pb.Worker_STANDING_BANNED
 	}
 	return key != nil && m.since(version7) && m.banWaitsFor(key)
@@ -72,15 +72,15 @@ func (s *state) carryConviction(d *moneyv1.Decision, c *pb.Conviction, replicate
 	if replicated && !s.since(version7) {
 		o = nil // Nodes of version 6 know nothing of it.
 	}
-	w, err := s.worker(c.Worker)
+	w, err := s.funds.worker(c.Worker)
 	if err != nil && o == nil {
 		return Waits // It is banned by the very command that enters its operator again, or joins it.
 	} else if err != nil {
 		// An overturn leaves it retired, so its bond goes back unless it joins again.
 		w = &worker{Worker: &pb.Worker{Key: c.Worker, Operator: o.Name, Rate: d.Convict.Rate, Salt: d.Convict.Salt, Standing: pb.Worker_STANDING_RETIRED}}
-		s.addWorker(w)
+		s.funds.addWorker(w)
 	}
-	if _, err := s.convict(c, true); err != nil {
+	if _, err := s.funds.convict(c, true); err != nil {
 		return Superseded // It was overturned, or the ban is for good already.
 	}
 	if o == nil || o.Name != w.Operator || w.HeldUntil == 0 {
@@ -94,7 +94,7 @@ func (s *state) carryConviction(d *moneyv1.Decision, c *pb.Conviction, replicate
 
 // operatorOfConvict returns nil unless the ledger has the very operator that a conviction's worker had.
 func (s *state) operatorOfConvict(d *moneyv1.Decision) *operator {
-	if o := s.operators[d.Convict.GetOperator()]; o != nil && bytes.Equal(o.Key, d.Owner) {
+	if o := s.funds.operators[d.Convict.GetOperator()]; o != nil && bytes.Equal(o.Key, d.Owner) {
 		return o
 	}
 	return nil
@@ -108,15 +108,15 @@ func (s *state) raiseHeldBond(o *operator, w *worker, to uint64) {
 	}
 	o.Balance -= more
 	w.Bond += more
-	held := s.holding(w)
+	held := s.funds.holding(w)
 	raised := proto.CloneOf(held)
 	raised.Held = w.Bond
-	s.held[slices.Index(s.held, held)], s.convictions[slices.Index(s.convictions, held)] = raised, raised
+	s.funds.held[slices.Index(s.funds.held, held)], s.funds.convictions[slices.Index(s.funds.convictions, held)] = raised, raised
 	s.feed.touch(w.Worker)
 }
 
 func (s *state) carryOverturn(r *pb.OverturnRequest) CarryResult {
-	c, err := s.overturn(r)
+	c, err := s.funds.overturn(r)
 	if refusal, ok := errors.AsType[*Refusal](err); ok && refusal.Reason == Unknown {
 		return Waits
 	}
@@ -124,18 +124,18 @@ func (s *state) carryOverturn(r *pb.OverturnRequest) CarryResult {
 }
 
 func (s *state) carryRetirement(r *pb.RetireWorkerRequest) CarryResult {
-	w, err := s.worker(r.Worker)
+	w, err := s.funds.worker(r.Worker)
 	if err != nil {
 		return Carried // Only its operator can join it.
 	}
-	if s.retire(w) != nil {
+	if s.funds.retire(w) != nil {
 		s.retireOnAcquittal(w)
 	}
 	return Carried
 }
 
 func (s *state) retireOnAcquittal(w *worker) {
-	if convict := s.convicts[string(w.Key)]; convict != nil {
+	if convict := s.funds.convicts[string(w.Key)]; convict != nil {
 		convict.Standing = pb.Worker_STANDING_RETIRED
 	}
 }

@@ -34,7 +34,7 @@ func checkChannel(c *pb.Channel) error {
 	return cmp.Or(checkAddedRenditions(c), checkRecording(c))
 }
 
-func (s *state) createChannel(caller *moneyv1.Caller, c *pb.Channel) (*pb.Channel, error) {
+func (s *catalog) createChannel(caller *moneyv1.Caller, c *pb.Channel) (*pb.Channel, error) {
 	if err := cmp.Or(CheckName("channel", c.Name), checkChannel(c)); err != nil {
 		return nil, err
 	}
@@ -91,7 +91,7 @@ func (s *state) createChannel(caller *moneyv1.Caller, c *pb.Channel) (*pb.Channe
 func creationsOf(c *pb.Channel) string { return "creations of channel " + c.Name }
 
 // createdBefore knows a late copy of a creation, though its key may have been replaced since.
-func (s *state) createdBefore(old *pb.Channel, keyHash []byte) bool {
+func (s *catalog) createdBefore(old *pb.Channel, keyHash []byte) bool {
 	seen := slices.Collect(slices.Chunk(s.requests[creationsOf(old)], len(keyHash)))
 	return slices.ContainsFunc(append(seen, old.StreamKeyHash), func(hash []byte) bool { return bytes.Equal(hash, keyHash) })
 }
@@ -105,7 +105,7 @@ func shedUnknown(c *pb.Channel) *pb.Channel {
 	return known
 }
 
-func (s *state) addChannel(c *pb.Channel) {
+func (s *catalog) addChannel(c *pb.Channel) {
 	s.channels[c.Name] = c
 	a := s.accounts[c.Account]
 	if a.channels = append(a.channels, c); c.Deleted {
@@ -114,7 +114,7 @@ func (s *state) addChannel(c *pb.Channel) {
 	s.order(c)
 }
 
-func (s *state) updateChannel(caller *moneyv1.Caller, r *pb.UpdateChannelRequest) (*pb.Channel, error) {
+func (s *catalog) updateChannel(caller *moneyv1.Caller, r *pb.UpdateChannelRequest) (*pb.Channel, error) {
 	c := s.channels[r.Name]
 	err := s.once(caller, s.accounts[c.Account].scope(), r, func() (err error) {
 		changed := proto.CloneOf(c)
@@ -159,7 +159,7 @@ func (s *state) updateChannel(caller *moneyv1.Caller, r *pb.UpdateChannelRequest
 	return s.channels[r.Name], err
 }
 
-func (s *state) replaceChannel(old, changed *pb.Channel) {
+func (s *catalog) replaceChannel(old, changed *pb.Channel) {
 	a := s.accounts[old.Account]
 	if changed.KeptUntil = 0; changed.Deleted && s.since(version5) {
 		changed.KeptUntil = s.round + roundsIn(s.rules, keptFor)

@@ -28,7 +28,7 @@ func ChargeRounds(r *pb.Rules) uint64 {
 }
 
 // awaitCharge files a prize that has just been paid for its refund. A gateway whose voids held the payment up has had that time for its charges too.
-func (s *state) awaitCharge(b *book) {
+func (s *funds) awaitCharge(b *book) {
 	s.accounts[b.Account].awaitingCharge += b.Prize
 	switch wait := ChargeRounds(s.rules); {
 	case !s.since(version7):
@@ -53,7 +53,7 @@ type payer struct {
 func (b *book) payer() payer { return payer{b.Account, b.Charge == pb.Book_CHARGE_REFUNDED} }
 
 // shareOf returns a payer's share of a bond, with no amount yet.
-func (s *state) shareOf(p payer) *moneyv1.Convict_Refund {
+func (s *funds) shareOf(p payer) *moneyv1.Convict_Refund {
 	switch {
 	case !p.refunded:
 		return &moneyv1.Convict_Refund{Account: p.account}
@@ -73,7 +73,7 @@ func hideCharge(b *pb.Book) *pb.Book {
 }
 
 // charge marks the books whose winning tickets are among the stubs.
-func (s *state) charge(stubs []*pb.Stub, mark pb.Book_Charge, entropy []byte) {
+func (s *funds) charge(stubs []*pb.Stub, mark pb.Book_Charge, entropy []byte) {
 	for _, stub := range stubs {
 		b := s.book(stub.Book)
 		if b == nil || !b.awaitsCharge() {
@@ -87,7 +87,7 @@ func (s *state) charge(stubs []*pb.Stub, mark pb.Book_Charge, entropy []byte) {
 }
 
 // mark sets a book's charge. A paid book whose charge is final has only to be forgotten.
-func (s *state) mark(b *book, charge pb.Book_Charge) {
+func (s *funds) mark(b *book, charge pb.Book_Charge) {
 	b.edit()
 	b.Charge = charge
 	if b.Payment != nil && !b.awaitsCharge() {
@@ -97,7 +97,7 @@ func (s *state) mark(b *book, charge pb.Book_Charge) {
 }
 
 // refundPrize makes the fund the payer of a prize that nobody has charged.
-func (s *state) refundPrize(b *book) {
+func (s *funds) refundPrize(b *book) {
 	a, w := s.accounts[b.Account], s.workers[proof.Key(b.Payment.Worker)]
 	s.owe(a, b, s.approvedPart(a, b, w))
 	w.forgetPrize(b)
@@ -109,7 +109,7 @@ func (s *state) refundPrize(b *book) {
 }
 
 // refundPrizesOf comes before a forfeit. An account could otherwise get a share of the bond for a prize, and then all of that prize.
-func (s *state) refundPrizesOf(w *worker) {
+func (s *funds) refundPrizesOf(w *worker) {
 	for _, round := range keys(s.due) {
 		if round > s.round+ChargeRounds(s.rules) {
 			break
@@ -123,7 +123,7 @@ func (s *state) refundPrizesOf(w *worker) {
 }
 
 // moveShareToFund gives the fund the share of a held bond that was set aside for a prize.
-func (s *state) moveShareToFund(convict *moneyv1.Convict, b *book) {
+func (s *funds) moveShareToFund(convict *moneyv1.Convict, b *book) {
 	i := slices.IndexFunc(convict.Refunds, func(r *moneyv1.Convict_Refund) bool { return r.Account == b.Account && r.Paid >= b.Prize })
 	if i < 0 {
 		return

@@ -13,9 +13,9 @@ import (
 func VoidRounds(r *pb.Rules) uint64 { return min(r.GetBookRounds(), r.GetClaimRounds()/2) }
 
 // unsettledRuns returns the first draw for which each incarnation may have more voids. One that has fallen silent behind its successor is dead.
-func (s *state) unsettledRuns() map[proof.Key]uint64 {
+func (s *funds) unsettledRuns() map[proof.Key]uint64 {
 	unsettled := map[proof.Key]uint64{}
-	for _, g := range s.gateways {
+	for _, g := range s.membership.gateways {
 		for _, run := range g.incarnations {
 			if run.Unsettled > 0 && (bytes.Equal(run.Start.Run, g.Run) || s.round-run.Heard <= supersededAfter) {
 				unsettled[proof.Key(run.Start.Run)] = run.Unsettled
@@ -26,7 +26,7 @@ func (s *state) unsettledRuns() map[proof.Key]uint64 {
 }
 
 // awaitVoids puts off a book that is due to be paid out, if it must wait, and reports whether it did.
-func (s *state) awaitVoids(b *book, unsettled map[proof.Key]uint64) bool {
+func (s *funds) awaitVoids(b *book, unsettled map[proof.Key]uint64) bool {
 	if b.State != pb.Book_STATE_ESCROWED || b.isHeld() || b.ForArrears || b.dueRound != b.Draw && !b.AwaitsVoids {
 		return false
 	}

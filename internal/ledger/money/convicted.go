@@ -12,10 +12,10 @@ import (
 func (m *Machine) HeldConviction(key proof.Key) *pb.Conviction {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	return m.heldConviction(key)
+	return m.funds.heldConviction(key)
 }
 
-func (s *state) heldConviction(key proof.Key) *pb.Conviction {
+func (s *funds) heldConviction(key proof.Key) *pb.Conviction {
 	if w := s.workers[key]; w != nil && w.HeldUntil > 0 {
 		return s.holding(w)
 	}
@@ -27,10 +27,10 @@ func (m *Machine) ConvictedOf(receipt *proof.Receipt) *pb.Conviction {
 	id := ConvictionID(receipt)
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	noted := m.convicts[string(receipt.Worker[:])].GetEvidence()
+	noted := m.funds.convicts[string(receipt.Worker[:])].GetEvidence()
 	// While the ledger is paused after a restore, the conviction may yet be overturned by a change that is to be repeated.
 	if m.paused() || !slices.ContainsFunc(noted, func(earlier []byte) bool { return bytes.Equal(earlier, id) }) {
 		return nil
 	}
-	return m.heldConviction(receipt.Worker)
+	return m.funds.heldConviction(receipt.Worker)
 }

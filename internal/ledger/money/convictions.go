@@ -34,7 +34,7 @@ func ConvictionID(receipt *proof.Receipt) []byte {
 }
 
 // convict bans a worker, and holds its bond or forfeits it at once.
-func (s *state) convict(c *pb.Conviction, hold bool) (*pb.Conviction, error) {
+func (s *funds) convict(c *pb.Conviction, hold bool) (*pb.Conviction, error) {
 	w := s.workers[proof.Key(c.Worker)]
 	if w.Standing == pb.Worker_STANDING_BANNED {
 		if w.HeldUntil > 0 && s.noteEvidence(w, c.Id) {
@@ -72,7 +72,7 @@ func (s *state) convict(c *pb.Conviction, hold bool) (*pb.Conviction, error) {
 func (m *Machine) Conviction(id []byte) *pb.Conviction {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	for _, c := range slices.Backward(m.convictions) {
+	for _, c := range slices.Backward(m.funds.convictions) {
 		if len(id) > 0 && bytes.Equal(c.Id, id) {
 			return c
 		}
@@ -81,7 +81,7 @@ func (m *Machine) Conviction(id []byte) *pb.Conviction {
 }
 
 // noteEvidence remembers evidence against a worker, and reports whether it is new.
-func (s *state) noteEvidence(w *worker, id []byte) bool {
+func (s *funds) noteEvidence(w *worker, id []byte) bool {
 	convict := s.convicts[string(w.Key)]
 	if convict == nil {
 		convict = &moneyv1.Convict{Worker: w.Key}
@@ -100,7 +100,7 @@ func (s *state) noteEvidence(w *worker, id []byte) bool {
 // refunds give accounts back what they paid a cheat, in proportion if the bond falls short.
 // Only half of the bond serves: a cheat could otherwise save it all by being its own customer.
 // They are worked out at the conviction, because the ledger forgets payments long before a hold ends.
-func (s *state) refunds(w *worker) (all []*moneyv1.Convict_Refund) {
+func (s *funds) refunds(w *worker) (all []*moneyv1.Convict_Refund) {
 	var paid uint64
 	for p, amount := range w.paidBy {
 		share := s.shareOf(p)
@@ -123,7 +123,7 @@ func (s *state) refunds(w *worker) (all []*moneyv1.Convict_Refund) {
 }
 
 // forfeit pays the refunds and burns the rest of the bond. The ban is then for good.
-func (s *state) forfeit(c *pb.Conviction, w *worker) {
+func (s *funds) forfeit(c *pb.Conviction, w *worker) {
 	s.refundPrizesOf(w)
 	for _, refund := range s.convicts[string(w.Key)].Refunds {
 		// A redo can leave less of the bond than there was at the conviction.
@@ -148,7 +148,7 @@ func (s *state) forfeit(c *pb.Conviction, w *worker) {
 	s.countChange(inLogs5)
 }
 
-func (s *state) suspect(o *operator) {
+func (s *funds) suspect(o *operator) {
 	if s.round < o.suspectedUntil {
 		return
 	}

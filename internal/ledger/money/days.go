@@ -16,7 +16,7 @@ const (
 )
 
 // today returns the record of an operator's day, to be added to. Commands without a date leave none.
-func (s *state) today(o *operator) *pb.Day {
+func (s *funds) today(o *operator) *pb.Day {
 	if s.now <= 0 {
 		return &pb.Day{}
 	}
@@ -33,7 +33,7 @@ func (o *operator) day(day uint32) *pb.Day {
 	return record
 }
 
-func (s *state) tally(tallies []*pb.ReportRequest_WorkerTally) {
+func (s *funds) tally(tallies []*pb.ReportRequest_WorkerTally) {
 	for _, t := range tallies {
 		if w, err := s.worker(t.Worker); err == nil {
 			o := s.operators[w.Operator]

@@ -14,8 +14,8 @@ import (
 // however long the gateway is away. See journal/decisions/payments/kept-debts.md.
 
 // takeOverDebt pays a late result for a run that has stopped. It ignores one that is malformed, which must not hold up the rest.
-func (s *state) takeOverDebt(d *pb.EarnedDebt) {
-	order, run := d.GetOrder(), s.findRun(d.GetRun())
+func (s *funds) takeOverDebt(d *pb.EarnedDebt) {
+	order, run := d.GetOrder(), s.membership.findRun(d.GetRun())
 	_, unknown := s.worker(order.GetEarnedBy())
 	wellFormed := unknown == nil && len(order.Id) == len(ticket.BookID{}) && order.Least > 0 && s.accounts[order.Account] != nil
 	if !wellFormed || !mayStillOwe(run, d) {
@@ -44,7 +44,7 @@ func hasPaidWhole(run *moneyv1.Runs_Run, book []byte) bool {
 }
 
 // payDebt uses the book that the run had bought for a debt, or else keeps it as arrears.
-func (s *state) payDebt(d *pb.EarnedDebt) {
+func (s *funds) payDebt(d *pb.EarnedDebt) {
 	order := d.Order
 	switch b := s.book(order.Id); {
 	case b == nil:
@@ -59,7 +59,7 @@ func (s *state) payDebt(d *pb.EarnedDebt) {
 }
 
 // giveWhole makes an order's worker the winner of its book, unless the run has done that.
-func (s *state) giveWhole(b *book, order *pb.BuyBooksRequest_Order) {
+func (s *funds) giveWhole(b *book, order *pb.BuyBooksRequest_Order) {
 	if b.awaitsCharge() && order.Charge != pb.Book_CHARGE_OPEN {
 		s.mark(b, chargeOf(order))
 	}
@@ -73,12 +73,12 @@ func (s *state) giveWhole(b *book, order *pb.BuyBooksRequest_Order) {
 }
 
 // tallyOrder counts as issued what the ledger pays with no ticket.
-func (s *state) tallyOrder(order *pb.BuyBooksRequest_Order) {
+func (s *funds) tallyOrder(order *pb.BuyBooksRequest_Order) {
 	s.tally([]*pb.ReportRequest_WorkerTally{{Worker: order.EarnedBy, Tally: &pb.Tally{Tickets: 1, Value: order.Least}}})
 }
 
 // followDebts takes a run's newest report, and the answer to its voids.
-func (s *state) followDebts(run *moneyv1.Runs_Run, r *pb.ReportRequest, answer *pb.ReportResponse) {
+func (s *funds) followDebts(run *moneyv1.Runs_Run, r *pb.ReportRequest, answer *pb.ReportResponse) {
 	if run.OwesFrom == 0 {
 		run.OwesFrom = r.Sequence + 1 // It began before version 7, when nothing was remembered.
 	}
@@ -97,11 +97,11 @@ func (s *state) followDebts(run *moneyv1.Runs_Run, r *pb.ReportRequest, answer *
 }
 
 // rememberIfPaidWhole comes before a book is forgotten. One that has paid a debt has a single ticket, and no void.
-func (s *state) rememberIfPaidWhole(b *book) {
+func (s *funds) rememberIfPaidWhole(b *book) {
 	if b.Payment == nil || b.Payment.Offset > 0 || b.VoidTotal > 0 {
 		return
 	}
-	if run := s.findRun(b.Run); run.GetOwesFrom() > 0 {
+	if run := s.membership.findRun(b.Run); run.GetOwesFrom() > 0 {
 		run.PaidWhole = append(run.PaidWhole, &moneyv1.Runs_BookMark{Report: run.Sequence + 1, Book: b.Id})
 	}
 }

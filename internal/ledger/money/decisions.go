@@ -25,10 +25,10 @@ func (s *state) decisionOf(cmd *moneyv1.Command) *moneyv1.Decision {
 	case cmd.GetApproveEngine() != nil && !cmd.Caller.Admin: // A referee asks at every start.
 		return nil
 	}
-	if a := s.accounts[s.accountNamed(cmd)]; a != nil {
+	if a := s.catalog.accounts[s.accountNamed(cmd)]; a != nil {
 		return &moneyv1.Decision{Owner: FirstOwner(a.Account), Nonce: a.Nonce, Creations: s.creationsAfter(cmd), ReplacedKey: s.keyReplacedBy(cmd)}
 	}
-	if o := s.operators[operatorNamed(cmd)]; o != nil {
+	if o := s.funds.operators[operatorNamed(cmd)]; o != nil {
 		return &moneyv1.Decision{Owner: o.Key}
 	}
 	return &moneyv1.Decision{}
@@ -58,17 +58,17 @@ func (s *state) accountNamed(cmd *moneyv1.Command) string {
 		cmd.GetFundAccount().GetAccount(), cmd.GetWithdrawFunds().GetAccount(), cmd.GetReviewRefunds().GetAccount(),
 		cmd.GetSetRateCap().GetAccount(), cmd.GetUpdateAccount().GetAccount(),
 		cmd.GetCreateSigningKey().GetAccount(), cmd.GetRevokeSigningKey().GetAccount(),
-		cmd.GetCreateChannel().GetAccount(), s.channels[cmd.GetUpdateChannel().GetName()].GetAccount(),
+		cmd.GetCreateChannel().GetAccount(), s.catalog.channels[cmd.GetUpdateChannel().GetName()].GetAccount(),
 	)
 }
 
 // keyReplacedBy returns nil unless a command sets an owner's key or a stream key.
 func (s *state) keyReplacedBy(cmd *moneyv1.Command) []byte {
-	if r := cmd.GetUpdateAccount(); len(r.GetNewOwner()) > 0 && s.accounts[r.Account] != nil {
-		return s.accounts[r.Account].Owner
+	if r := cmd.GetUpdateAccount(); len(r.GetNewOwner()) > 0 && s.catalog.accounts[r.Account] != nil {
+		return s.catalog.accounts[r.Account].Owner
 	}
 	if r := cmd.GetUpdateChannel(); len(r.GetStreamKeyHash()) > 0 {
-		return s.channels[r.Name].GetStreamKeyHash()
+		return s.catalog.channels[r.Name].GetStreamKeyHash()
 	}
 	return nil
 }
@@ -81,7 +81,7 @@ func (m *Machine) HasKeyReplacedBy(d *moneyv1.Decision) bool {
 }
 
 // creations returns the ids of the channels that have had a name, oldest first, and last this one's.
-func (s *state) creations(c *pb.Channel) (ids []uint64) {
+func (s *common) creations(c *pb.Channel) (ids []uint64) {
 	for keyHash := range slices.Chunk(s.requests[creationsOf(c)], len(proof.Hash{})) {
 		ids = append(ids, creationID(keyHash))
 	}
@@ -93,7 +93,7 @@ func (s *state) creations(c *pb.Channel) (ids []uint64) {
 
 // creationsAfter returns those of a command's channel, as they will be once it is applied.
 func (s *state) creationsAfter(cmd *moneyv1.Command) (ids []uint64) {
-	c := s.channels[ChannelNamed(cmd)]
+	c := s.catalog.channels[ChannelNamed(cmd)]
 	if c != nil {
 		ids = s.creations(c)
 	}
@@ -153,7 +153,7 @@ func (s *state) presence(d *moneyv1.Decision, cmd *moneyv1.Command) Presence {
 	if owner := s.ownerPresence(d, cmd); name == "" || owner != Present {
 		return owner
 	}
-	c := s.channels[name]
+	c := s.catalog.channels[name]
 	switch {
 	case c == nil, c.Deleted && len(d.Creations) == 0:
 		return Missing
@@ -174,7 +174,7 @@ func (s *state) presence(d *moneyv1.Decision, cmd *moneyv1.Command) Presence {
 // ownerPresence is that of the account or the operator that a decision names.
 func (s *state) ownerPresence(d *moneyv1.Decision, cmd *moneyv1.Command) Presence {
 	accountName, operatorName := s.accountNamed(cmd), operatorNamed(cmd)
-	switch a, o := s.accounts[accountName], s.operators[operatorName]; {
+	switch a, o := s.catalog.accounts[accountName], s.funds.operators[operatorName]; {
 	case a != nil && !isOwner(FirstOwner(a.Account), a.Nonce, d), o != nil && !bytes.Equal(o.Key, d.Owner):
 		return NameTaken
 	case a == nil && accountName != "", o == nil && operatorName != "":
@@ -188,7 +188,7 @@ func (m *Machine) DeletionImpliedBy(d *moneyv1.Decision) *moneyv1.Decision {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	cmd := CommandOf(d)
-	c := m.channels[ChannelNamed(cmd)]
+	c := m.catalog.channels[ChannelNamed(cmd)]
 	if c == nil || m.presence(d, cmd) != NameTaken || !slices.Contains(d.Creations, newestOf(m.creations(c))) {
 		return nil
 	}
@@ -201,7 +201,7 @@ func (m *Machine) AccountNeededBy(d *moneyv1.Decision) *moneyv1.Command {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	name := m.accountNamed(CommandOf(d))
-	if name == "" || m.accounts[name] != nil {
+	if name == "" || m.catalog.accounts[name] != nil {
 		return nil
 	}
 	return &moneyv1.Command{Change: &moneyv1.Command_CreateAccount{CreateAccount: &pb.CreateAccountRequest{Name: name, Owner: d.Owner, Nonce: d.Nonce}}}

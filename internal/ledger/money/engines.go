@@ -19,7 +19,7 @@ const (
 	enginesScope = "engines"
 )
 
-func (s *state) approveEngine(caller *moneyv1.Caller, r *pb.ApproveEngineRequest) (*pb.Engine, error) {
+func (s *membership) approveEngine(caller *moneyv1.Caller, r *pb.ApproveEngineRequest) (*pb.Engine, error) {
 	if err := CheckName("engine", r.Id); err != nil {
 		return nil, err
 	}
@@ -48,7 +48,7 @@ func (s *state) approveEngine(caller *moneyv1.Caller, r *pb.ApproveEngineRequest
 	})
 }
 
-func (s *state) retireEngine(caller *moneyv1.Caller, r *pb.RetireEngineRequest) (*pb.Engine, error) {
+func (s *membership) retireEngine(caller *moneyv1.Caller, r *pb.RetireEngineRequest) (*pb.Engine, error) {
 	e := s.engines[r.Id]
 	if e == nil {
 		return nil, Refuse(Unknown, "there is no engine %.80q; `tombola engine list` shows those that were approved", r.Id)
@@ -68,7 +68,7 @@ func (m *Machine) CheckApproved(engine string) error {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	switch {
-	case m.engines[engine] != nil:
+	case m.membership.engines[engine] != nil:
 		return nil
 	case m.paused():
 		return errPaused // A redo may yet approve it, and a referee drops a verdict that is refused for good.
@@ -80,16 +80,16 @@ func (m *Machine) CheckApproved(engine string) error {
 func (m *Machine) EngineRetired(engine string) bool {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	return m.engines[engine].GetRetired()
+	return m.membership.engines[engine].GetRetired()
 }
 
-func (s *state) allEngines() (all []*pb.Engine) {
+func (s *membership) allEngines() (all []*pb.Engine) {
 	for _, id := range keys(s.engines) {
 		all = append(all, s.engines[id])
 	}
 	return all
 }
 
-func (s *state) liveEngines() []*pb.Engine {
+func (s *membership) liveEngines() []*pb.Engine {
 	return slices.DeleteFunc(s.allEngines(), (*pb.Engine).GetRetired)
 }

@@ -62,16 +62,16 @@ func (s *state) setBy(cmd *moneyv1.Command) proto.Message {
 	case *moneyv1.Command_RetireWorker:
 		key = c.RetireWorker.Worker
 	}
-	if a := s.accounts[account]; a != nil {
+	if a := s.catalog.accounts[account]; a != nil {
 		return a.Account
 	}
-	if c := s.channels[channel]; c != nil {
+	if c := s.catalog.channels[channel]; c != nil {
 		return c
 	}
-	if w, err := s.worker(key); err == nil {
+	if w, err := s.funds.worker(key); err == nil {
 		return w.Worker
 	}
-	return s.engines[engine]
+	return s.membership.engines[engine]
 }
 
 // An Edit is a change to the settings of a record that exists. There can be only so many new ones.
@@ -88,19 +88,19 @@ func (m *Machine) EditOf(cmd *moneyv1.Command) Edit {
 	defer m.mu.RUnlock()
 	edited := m.setBy(cmd)
 	// Keys come and go without end, so a new one counts too. The built-in key is made again only after a revocation.
-	if key := cmd.GetCreateSigningKey(); key != nil && !key.BuiltIn && m.accounts[key.Account] != nil {
-		edited = m.accounts[key.Account].Account
+	if key := cmd.GetCreateSigningKey(); key != nil && !key.BuiltIn && m.catalog.accounts[key.Account] != nil {
+		edited = m.catalog.accounts[key.Account].Account
 	}
 	switch record := edited.(type) {
 	case *pb.Account:
-		a := m.accounts[record.Name]
+		a := m.catalog.accounts[record.Name]
 		return Edit{a.scope(), a.scope(), len(a.channels), isStaff(cmd.Caller)}
 	case *pb.Channel:
-		if a, create := m.accounts[record.Account], cmd.GetCreateChannel(); create == nil || create.Account == a.Name {
+		if a, create := m.catalog.accounts[record.Account], cmd.GetCreateChannel(); create == nil || create.Account == a.Name {
 			return Edit{"channel " + record.Name, a.scope(), len(a.channels), isStaff(cmd.Caller)}
 		}
 	case *pb.Worker:
-		if o, join := m.operators[record.Operator], cmd.GetJoinWorker(); join == nil || join.Request.GetOperator() == o.Name {
+		if o, join := m.funds.operators[record.Operator], cmd.GetJoinWorker(); join == nil || join.Request.GetOperator() == o.Name {
 			return Edit{standingOf(record.Key), o.scope(), len(o.workers), isStaff(cmd.Caller)}
 		}
 	}

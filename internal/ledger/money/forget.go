@@ -26,7 +26,7 @@ const (
 )
 
 // checkRoom says whether an account may have one more channel. old is the deleted one of that name, if any.
-func (s *state) checkRoom(a *account, name string, old *pb.Channel) error {
+func (s *catalog) checkRoom(a *account, name string, old *pb.Channel) error {
 	_, leaving := s.forgetting[name]
 	live := len(a.channels)
 	if s.since(version5) {
@@ -46,7 +46,7 @@ func (s *state) checkRoom(a *account, name string, old *pb.Channel) error {
 }
 
 // surplus returns the deleted channels whose records must go next, by account. Those of the account that has the most go first.
-func (s *state) surplus() (all [][]*pb.Channel) {
+func (s *catalog) surplus() (all [][]*pb.Channel) {
 	if len(s.channels) <= keptDeleted || s.lineage.WithdrawalsHeld {
 		return nil
 	}
@@ -69,17 +69,17 @@ func (s *state) surplus() (all [][]*pb.Channel) {
 func (m *Machine) Forgetting() (names []*moneyv1.Forgetting, more bool) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	return m.forgettingInOrder(), len(m.surplus()) > 0
+	return m.catalog.forgettingInOrder(), len(m.catalog.surplus()) > 0
 }
 
-func (s *state) forgettingInOrder() (names []*moneyv1.Forgetting) {
+func (s *catalog) forgettingInOrder() (names []*moneyv1.Forgetting) {
 	for _, name := range keys(s.forgetting) {
 		names = append(names, &moneyv1.Forgetting{Name: name, Below: s.forgetting[name]})
 	}
 	return names
 }
 
-func (s *state) forgetChannels(r *moneyv1.Forget) {
+func (s *catalog) forgetChannels(r *moneyv1.Forget) {
 	for _, gone := range r.Gone {
 		if s.forgetting[gone.Name] == gone.Below {
 			delete(s.forgetting, gone.Name)
@@ -91,7 +91,7 @@ func (s *state) forgetChannels(r *moneyv1.Forget) {
 }
 
 // dropRecords is the first step for some of one account's deleted channels.
-func (s *state) dropRecords(channels []*pb.Channel) {
+func (s *catalog) dropRecords(channels []*pb.Channel) {
 	a, dropped := s.accounts[channels[0].Account], map[*pb.Channel]bool{}
 	for _, c := range channels {
 		dropped[c], s.forgetting[c.Name] = true, c.Ends+a.Ends+1

@@ -31,7 +31,7 @@ func newFund() fund {
 	return fund{Fund: &pb.Fund{Limits: limits}, creditors: map[string]*account{}}
 }
 
-func (s *state) restoreFund(stored *pb.Fund, arrears []*moneyv1.UnpaidOrder) {
+func (s *funds) restoreFund(stored *pb.Fund, arrears []*moneyv1.UnpaidOrder) {
 	s.fund.Fund = cmp.Or(stored, s.fund.Fund)
 	for _, u := range arrears {
 		a := s.accounts[u.Order.Account]
@@ -48,13 +48,13 @@ func (s *state) restoreFund(stored *pb.Fund, arrears []*moneyv1.UnpaidOrder) {
 func (m *Machine) Fund() (*pb.GetFundResponse, error) {
 	return read(m, func() (*pb.GetFundResponse, error) {
 		var accounts []*pb.Account
-		for _, a := range m.accounts {
+		for _, a := range m.catalog.accounts {
 			if a.Owed > 0 || a.Advanced > 0 || a.Arrears > 0 {
 				accounts = append(accounts, a.Account)
 			}
 		}
 		slices.SortFunc(accounts, func(a, b *pb.Account) int { return cmp.Or(cmp.Compare(b.Owed, a.Owed), cmp.Compare(a.Name, b.Name)) })
-		return &pb.GetFundResponse{Fund: m.fund.Fund, Accounts: accounts[:min(len(accounts), maxFundAccounts)]}, nil
+		return &pb.GetFundResponse{Fund: m.funds.fund.Fund, Accounts: accounts[:min(len(accounts), maxFundAccounts)]}, nil
 	})
 }
 
@@ -62,10 +62,10 @@ func (m *Machine) Fund() (*pb.GetFundResponse, error) {
 func (m *Machine) FundTotals() *pb.Fund {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	return proto.CloneOf(m.fund.Fund)
+	return proto.CloneOf(m.funds.fund.Fund)
 }
 
-func (s *state) updateFund(caller *moneyv1.Caller, r *pb.UpdateFundRequest) (*pb.Fund, error) {
+func (s *funds) updateFund(caller *moneyv1.Caller, r *pb.UpdateFundRequest) (*pb.Fund, error) {
 	f := s.fund
 	return f.Fund, s.transfer(caller, inward, fundScope, r, func() error {
 		switch {
@@ -97,7 +97,7 @@ func (s *state) updateFund(caller *moneyv1.Caller, r *pb.UpdateFundRequest) (*pb
 const reviewed direction = "review of "
 
 // reviewOnce runs a review unless any admin has made it. Before version 7 its id was kept only among the caller's own.
-func (s *state) reviewOnce(caller *moneyv1.Caller, record string, r request, review func() error) error {
+func (s *funds) reviewOnce(caller *moneyv1.Caller, record string, r request, review func() error) error {
 	return s.once(caller, record, r, func() error {
 		switch _, made := s.makerOf(record, r); {
 		case !s.since(version7):
@@ -116,7 +116,7 @@ func (m *Machine) Reviewer(r *pb.ReviewRefundsRequest) (key []byte, made bool) {
 	return m.makerOf(accountScope+r.Account, r)
 }
 
-func (s *state) reviewRefunds(caller *moneyv1.Caller, r *pb.ReviewRefundsRequest) (*pb.Account, error) {
+func (s *funds) reviewRefunds(caller *moneyv1.Caller, r *pb.ReviewRefundsRequest) (*pb.Account, error) {
 	a := s.accounts[r.Account]
 	return a.Account, s.reviewOnce(caller, a.scope(), r, func() error {
 		// What is approved beyond the account's refunds is advanced for its arrears.
@@ -156,7 +156,7 @@ func (a *account) denyReserveFirst(denied uint64) {
 }
 
 // approvedPart returns how much of a prize may be refunded without asking staff, and counts that against the account's limit.
-func (s *state) approvedPart(a *account, b *book, w *worker) uint64 {
+func (s *funds) approvedPart(a *account, b *book, w *worker) uint64 {
 	if a.Trusted {
 		return b.Prize
 	}
@@ -175,12 +175,12 @@ func (s *state) approvedPart(a *account, b *book, w *worker) uint64 {
 }
 
 // highestRate goes by the bond too. That never shrinks with the rate, so a worker cannot hide what it asked by asking less since.
-func (s *state) highestRate(w *worker) uint64 {
+func (s *funds) highestRate(w *worker) uint64 {
 	return max(uint64(w.Rate), w.Bond/Bond(s.rules, ticket.Rate(1)))
 }
 
 // owe adds a book's prize to what its account is owed, and repays what it can.
-func (s *state) owe(a *account, b *book, approved uint64) {
+func (s *funds) owe(a *account, b *book, approved uint64) {
 	a.Owed += b.Prize
 	s.fund.Owed += b.Prize
 	a.Unapproved += b.Prize - approved
@@ -193,7 +193,7 @@ func (s *state) owe(a *account, b *book, approved uint64) {
 
 // takeBondShare gives the fund its share of a forfeited bond, for prizes that an account paid first.
 // As far as staff have denied that account's refunds, or have yet to approve them, the fund bore nothing, and passes the share on.
-func (s *state) takeBondShare(paidBy string, share uint64) {
+func (s *funds) takeBondShare(paidBy string, share uint64) {
 	s.fund.Balance += share
 	s.fund.Forfeits += share
 	a := s.accounts[paidBy]
@@ -211,7 +211,7 @@ func (s *state) takeBondShare(paidBy string, share uint64) {
 	s.repay(a)
 }
 
-func (s *state) repayCreditors() {
+func (s *funds) repayCreditors() {
 	if s.fund.Balance == 0 {
 		return
 	}
@@ -223,7 +223,7 @@ func (s *state) repayCreditors() {
 }
 
 // repay pays as much of an account's approved refunds as the fund has.
-func (s *state) repay(a *account) {
+func (s *funds) repay(a *account) {
 	amount := min(a.Owed-a.Unapproved, s.fund.Balance)
 	a.UnapprovedToReserve = min(a.UnapprovedToReserve, a.Unapproved) // An approval takes the deposit's refunds first.
 	toReserve := min(amount, a.OwedToReserve-a.UnapprovedToReserve)

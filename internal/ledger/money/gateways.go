@@ -10,7 +10,6 @@ import (
 
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
-	"github.com/tombola-live/tombola/proof"
 )
 
 const (
@@ -38,7 +37,7 @@ func (g *gateway) incarnation(key []byte) *moneyv1.Runs_Run {
 }
 
 // findRun returns the incarnation that has a key, of any gateway, or nil.
-func (s *state) findRun(key []byte) *moneyv1.Runs_Run {
+func (s *membership) findRun(key []byte) *moneyv1.Runs_Run {
 	for _, g := range s.gateways {
 		if run := g.incarnation(key); run != nil {
 			return run
@@ -47,7 +46,7 @@ func (s *state) findRun(key []byte) *moneyv1.Runs_Run {
 	return nil
 }
 
-func (s *state) checkIncarnation(name string, key []byte) error {
+func (s *membership) checkIncarnation(name string, key []byte) error {
 	if g := s.gateways[name]; g == nil || g.incarnation(key) == nil {
 		return Refuse(Denied, "key %.32x is not a recent run of gateway %q; start the run first", key, name)
 	}
@@ -67,7 +66,7 @@ func checkAddresses(r *pb.StartRunRequest) error {
 	return nil
 }
 
-func (s *state) startIncarnation(name string, r *pb.StartRunRequest) error {
+func (s *membership) startIncarnation(name string, r *pb.StartRunRequest) error {
 	if err := cmp.Or(s.checkNewKey("run", r.Run), checkAddresses(r)); err != nil {
 		return err
 	}
@@ -99,7 +98,7 @@ func (s *state) startIncarnation(name string, r *pb.StartRunRequest) error {
 }
 
 // announce makes an incarnation the one that workers and other gateways are sent to.
-func (s *state) announce(g *gateway, start *pb.StartRunRequest) {
+func (s *membership) announce(g *gateway, start *pb.StartRunRequest) {
 	g.Run, g.LinkAddress, g.Url, g.Absent = start.Run, start.LinkAddress, start.Url, false
 	g.RtmpPort, g.SrtPort, g.RtmpsPort = start.RtmpPort, start.SrtPort, start.RtmpsPort
 	g.IngestHost, g.CdnUrl, g.HttpsUrl = start.IngestHost, start.CdnUrl, start.HttpsUrl
@@ -107,13 +106,13 @@ func (s *state) announce(g *gateway, start *pb.StartRunRequest) {
 	s.feed.touch(g.Gateway)
 }
 
-func (s *state) markPresent(name string) {
+func (s *membership) markPresent(name string) {
 	if at, found := slices.BinarySearch(s.present, name); !found {
 		s.present = slices.Insert(s.present, at, name)
 	}
 }
 
-func (s *state) markAbsentees() {
+func (s *membership) markAbsentees() {
 	limit := roundsIn(s.rules, absentAfter)
 	s.present = slices.DeleteFunc(s.present, func(name string) bool {
 		g := s.gateways[name]
@@ -124,45 +123,10 @@ func (s *state) markAbsentees() {
 	})
 }
 
-func (s *state) report(name string, r *pb.ReportRequest) *pb.ReportResponse {
-	g := s.gateways[name]
-	incarnation := g.incarnation(r.Run)
-	incarnation.Heard = s.round
-	// The start of an incarnation that died at once can reach the log after its successor's.
-	if g.Absent || s.round-g.incarnation(g.Run).Heard > supersededAfter {
-		s.announce(g, incarnation.Start)
+func (s *membership) gatewaysNamed(names []string) []*pb.Gateway {
+	gateways := make([]*pb.Gateway, len(names))
+	for i, name := range names {
+		gateways[i] = s.gateways[name].Gateway
 	}
-	isNew := r.Sequence > incarnation.Sequence
-	if isNew {
-		if incarnation.Sequence = r.Sequence; s.since(version5) {
-			incarnation.Unsettled = r.Unsettled
-		}
-		s.tally(r.Tallies)
-		s.countPassed(r.Passed)
-	}
-	answer := s.voidOnce(incarnation, r)
-	if isNew && s.since(version7) {
-		s.followDebts(incarnation, r, answer)
-	}
-	return answer
-}
-
-// voidOnce gives a repeat its first answer. Its books may have been paid out since, and their voids would then seem to have come too late.
-func (s *state) voidOnce(incarnation *moneyv1.Runs_Run, r *pb.ReportRequest) *pb.ReportResponse {
-	if !s.since(version7) || len(r.Voids) == 0 || r.Sequence == 0 || r.Sequence < incarnation.Sequence {
-		return s.void(r.Run, r.Voids)
-	}
-	if hash := proof.Sum(encode(r)); !bytes.Equal(hash[:], incarnation.Answered) {
-		incarnation.Answered, incarnation.Answer = hash[:], s.void(r.Run, r.Voids)
-	}
-	return incarnation.Answer
-}
-
-func (s *state) countPassed(all []*pb.ReportRequest_Passed) {
-	for _, passed := range all {
-		if w, err := s.worker(passed.Worker); err == nil && w.Probation > 0 {
-			w.Probation -= min(passed.Jobs, w.Probation)
-			s.feed.touch(w.Worker)
-		}
-	}
+	return gateways
 }

@@ -10,5 +10,5 @@ import (
 func (m *Machine) Held() []*pb.Conviction {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	return slices.Clone(m.held)
+	return slices.Clone(m.funds.held)
 }

@@ -85,14 +85,14 @@ func (spans Spans) Count() (entries uint64) {
 func (spans Spans) newest() Spans { return spans[max(len(spans)-keptSpans, 0):] }
 
 // extendHistory replaces the mark, since hooks keep the old one.
-func (s *state) extendHistory(cmd *moneyv1.Command, entry []byte) {
+func (s *common) extendHistory(cmd *moneyv1.Command, entry []byte) {
 	h, sum := s.history, proof.Sum(entry)
 	hash := proof.Sum(slices.Concat(h.Mark.GetHash(), sum[:]))
 	h.Mark = &moneyv1.Mark{Count: h.Mark.GetCount() + 1, Leadership: cmd.Leadership, Hash: hash[:], Offline: cmd.GetRestore().GetReplay() != nil}
 	h.Applied = Spans(h.Applied).With(cmd.Leadership, h.Mark.Count).newest()
 }
 
-func (s *state) moment() *moneyv1.Moment {
+func (s *common) moment() *moneyv1.Moment {
 	return &moneyv1.Moment{Mark: s.history.Mark, Life: Name(s.lineage.Present), UnixMs: s.roundUnixMs}
 }
 

@@ -19,7 +19,7 @@ import (
 // repeat the job, and a long weekend can come between.
 const defaultHold = 7 * 24 * time.Hour
 
-func (s *state) holdBond(c *pb.Conviction, w *worker) {
+func (s *funds) holdBond(c *pb.Conviction, w *worker) {
 	w.HeldUntil = s.round + cmp.Or(s.rules.HoldRounds, roundsIn(s.rules, defaultHold))
 	c.Held, c.HeldUntil = w.Bond, w.HeldUntil
 	s.held = append(s.held, c)
@@ -27,7 +27,7 @@ func (s *state) holdBond(c *pb.Conviction, w *worker) {
 }
 
 // holding returns the conviction for which a worker's bond is held, or nil.
-func (s *state) holding(w *worker) *pb.Conviction {
+func (s *funds) holding(w *worker) *pb.Conviction {
 	for _, c := range s.held {
 		if bytes.Equal(c.Worker, w.Key) {
 			return c
@@ -40,7 +40,7 @@ func (s *state) holding(w *worker) *pb.Conviction {
 func (b *book) isHeld() bool { return b.winner != nil && len(b.Seed) > 0 }
 
 // holdWin keeps a drawn book for a convict. If it is still in escrow when the hold ends, it goes back to its account.
-func (s *state) holdWin(b *book, w *worker, offset uint64) {
+func (s *funds) holdWin(b *book, w *worker, offset uint64) {
 	if b.isHeld() {
 		return
 	}
@@ -55,14 +55,14 @@ func (s *state) holdWin(b *book, w *worker, offset uint64) {
 }
 
 // heldWins returns the books that wait for the end of a conviction's hold.
-func (s *state) heldWins(held *pb.Conviction) []*book {
+func (s *funds) heldWins(held *pb.Conviction) []*book {
 	return slices.DeleteFunc(slices.Clone(s.due[held.HeldUntil]), func(b *book) bool {
 		return !b.isHeld() || !bytes.Equal(b.winner.Worker, held.Worker)
 	})
 }
 
 // endHold returns a copy of the conviction, which has taken its place and may be changed.
-func (s *state) endHold(held *pb.Conviction) (*pb.Conviction, *worker) {
+func (s *funds) endHold(held *pb.Conviction) (*pb.Conviction, *worker) {
 	c, w := proto.CloneOf(held), s.workers[proof.Key(held.Worker)]
 	s.convictions[slices.Index(s.convictions, held)] = c
 	s.held = slices.DeleteFunc(s.held, func(other *pb.Conviction) bool { return other == held })
@@ -70,13 +70,13 @@ func (s *state) endHold(held *pb.Conviction) (*pb.Conviction, *worker) {
 	return c, w
 }
 
-func (s *state) forfeitDue() {
+func (s *funds) forfeitDue() {
 	for len(s.held) > 0 && s.held[0].HeldUntil <= s.round {
 		s.forfeit(s.endHold(s.held[0]))
 	}
 }
 
-func (s *state) overturn(r *pb.OverturnRequest) (*pb.Conviction, error) {
+func (s *funds) overturn(r *pb.OverturnRequest) (*pb.Conviction, error) {
 	for _, c := range slices.Backward(s.convictions) {
 		switch {
 		case len(r.Id) == 0 || !bytes.Equal(c.Id, r.Id):
@@ -92,7 +92,7 @@ func (s *state) overturn(r *pb.OverturnRequest) (*pb.Conviction, error) {
 	return nil, Refuse(Unknown, "there is no conviction %.16x", r.Id)
 }
 
-func (s *state) acquit(held *pb.Conviction) *pb.Conviction {
+func (s *funds) acquit(held *pb.Conviction) *pb.Conviction {
 	c, w := s.endHold(held)
 	convict := s.convicts[string(w.Key)]
 	c.Overturned, w.Standing, convict.Refunds = true, convict.Standing, nil

@@ -23,7 +23,7 @@ type Hooks struct {
 // Hook must come before the first command.
 func (m *Machine) Hook(hooks Hooks) { m.hooks = hooks }
 
-func (s *state) order(c *pb.Channel) {
+func (s *catalog) order(c *pb.Channel) {
 	a := s.accounts[c.Account]
 	if ends := c.Ends + a.Ends; ends > 0 && s.hooks.Order != nil {
 		s.hooks.Order(c.Name, ends, c.Suspended || a.Suspended)
@@ -38,7 +38,7 @@ func ConcernsPlaylist(c *pb.Channel) bool {
 	return c.AccessVersion > 0 || c.Settings.GetRecording().GetChangedUnixMs() > 0
 }
 
-func (s *state) orderChannels(a *account) {
+func (s *catalog) orderChannels(a *account) {
 	for _, c := range a.channels {
 		s.order(c)
 	}

@@ -10,7 +10,7 @@ import (
 
 // checkIDShows refuses a new request id that may look like another, since a repeat under it would move money again.
 // It is no rule of the log, which can have such ids from earlier releases.
-func (s *state) checkIDShows(cmd *moneyv1.Command) error {
+func (s *common) checkIDShows(cmd *moneyv1.Command) error {
 	r, record := transferOf(cmd)
 	if r == nil {
 		return nil

@@ -11,7 +11,7 @@ import (
 const maxIngests = 10_000
 
 // listIngest adds or replaces an ingest process's record.
-func (s *state) listIngest(record *pb.Ingest) error {
+func (s *membership) listIngest(record *pb.Ingest) error {
 	switch {
 	case record.Host == "" || len(record.Host) > maxAddress:
 		return Refuse(Invalid, "an ingest process's host must have from 1 to %d bytes", maxAddress)
@@ -25,7 +25,7 @@ func (s *state) listIngest(record *pb.Ingest) error {
 }
 
 // allIngests returns the records in order of name.
-func (s *state) allIngests() (all []*pb.Ingest) {
+func (s *membership) allIngests() (all []*pb.Ingest) {
 	for _, name := range keys(s.ingests) {
 		all = append(all, s.ingests[name])
 	}
@@ -33,7 +33,7 @@ func (s *state) allIngests() (all []*pb.Ingest) {
 }
 
 // listedIngests leaves out those that are revoked.
-func (s *state) listedIngests() []*pb.Ingest {
+func (s *membership) listedIngests() []*pb.Ingest {
 	return slices.DeleteFunc(s.allIngests(), func(i *pb.Ingest) bool { return s.revoked[holder{proof.RoleIngest.String(), i.Name}] != nil })
 }
 
@@ -41,12 +41,12 @@ func (s *state) listedIngests() []*pb.Ingest {
 func (m *Machine) Ingest(name string) *pb.Ingest {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	return m.ingests[name]
+	return m.membership.ingests[name]
 }
 
 // GatewaysForIngest answers an ingest process.
 func (m *Machine) GatewaysForIngest() (*pb.JoinIngestResponse, error) {
 	return read(m, func() (*pb.JoinIngestResponse, error) {
-		return &pb.JoinIngestResponse{Gateways: m.gatewaysNamed(slices.DeleteFunc(keys(m.gateways), m.removed))}, nil
+		return &pb.JoinIngestResponse{Gateways: m.membership.gatewaysNamed(slices.DeleteFunc(keys(m.membership.gateways), m.membership.removed))}, nil
 	})
 }

@@ -75,7 +75,7 @@ func (a *account) tighten(asked *pb.ChannelSettings) {
 }
 
 // inheritedBy returns the channel whose limits a new one starts with. old is the deleted one of its name, or nil.
-func (s *state) inheritedBy(caller *moneyv1.Caller, c, old *pb.Channel) *pb.Channel {
+func (s *catalog) inheritedBy(caller *moneyv1.Caller, c, old *pb.Channel) *pb.Channel {
 	switch a := s.accounts[c.Account]; {
 	case isStaff(caller) && s.since(version7): // Their cap on one channel is not meant for the next that they create.
 		return &pb.Channel{Limits: stricter(limitsOf(old), a.OwnLimits)}

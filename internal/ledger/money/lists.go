@@ -23,7 +23,7 @@ func page[R interface{ GetName() string }](records []R, after string, limit uint
 func (m *Machine) Accounts(r *pb.ListAccountsRequest) (*pb.ListAccountsResponse, error) {
 	return read(m, func() (*pb.ListAccountsResponse, error) {
 		reply := &pb.ListAccountsResponse{}
-		for _, a := range m.accounts {
+		for _, a := range m.catalog.accounts {
 			if !a.Deleted {
 				reply.Accounts = append(reply.Accounts, a.Account)
 			}
@@ -38,8 +38,8 @@ func (m *Machine) Accounts(r *pb.ListAccountsRequest) (*pb.ListAccountsResponse,
 func (m *Machine) Channels(caller *moneyv1.Caller, r *pb.ListChannelsRequest) (*pb.ListChannelsResponse, error) {
 	var channels []*pb.Channel
 	reply, err := read(m, func() (_ *pb.ListChannelsResponse, err error) {
-		channels, err = m.channelsFor(caller, r)
-		return &pb.ListChannelsResponse{Gateways: m.gatewaysNamed(m.present), Ingests: m.listedIngests()}, err
+		channels, err = m.catalog.channelsFor(caller, r)
+		return &pb.ListChannelsResponse{Gateways: m.membership.gatewaysNamed(m.membership.present), Ingests: m.membership.listedIngests()}, err
 	})
 	if err != nil {
 		return nil, err
@@ -51,12 +51,12 @@ func (m *Machine) Channels(caller *moneyv1.Caller, r *pb.ListChannelsRequest) (*
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	for _, c := range reply.Channels {
-		reply.Activities = append(reply.Activities, &pb.Activity{AccountSuspended: m.accounts[c.Account].Suspended})
+		reply.Activities = append(reply.Activities, &pb.Activity{AccountSuspended: m.catalog.accounts[c.Account].Suspended})
 	}
 	return reply, nil
 }
 
-func (s *state) channelsFor(caller *moneyv1.Caller, r *pb.ListChannelsRequest) ([]*pb.Channel, error) {
+func (s *catalog) channelsFor(caller *moneyv1.Caller, r *pb.ListChannelsRequest) ([]*pb.Channel, error) {
 	switch c := s.channels[r.Name]; {
 	case r.Name == "" && r.Account == "" && caller.GetAdmin():
 		return slices.Collect(maps.Values(s.channels)), nil

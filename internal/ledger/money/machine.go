@@ -1,5 +1,6 @@
 // Package money is the replicated state machine of accounts, books, draws, bonds and bans.
 //
+// Its state has three subjects: the catalog of accounts and channels, the membership of the network, and the funds.
 // It does no I/O, reads no clock and checks no signature. Time and randomness enter as commands.
 package money
 
@@ -10,11 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
-	pb "github.com/tombola-live/tombola/api/tombola/v1"
-	"github.com/tombola-live/tombola/internal/ledger/takedowns"
-	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/version"
-	"github.com/tombola-live/tombola/proof"
 )
 
 const (
@@ -35,99 +32,19 @@ type Machine struct {
 	state
 }
 
+// state is the three subjects, which share one log. Its own methods are those that span them:
+// permissions, the start of a round, snapshots, restores, and the change logs of earlier releases.
 type state struct {
-	hooks Hooks
-	// format is the active version, and that of the snapshots. The first command of a newer version raises it.
-	format uint32
-	// upgraded says that the rules of version 4 hold: for names, weak keys, limits and the ids of transfers.
-	upgraded bool
-	lineage  *moneyv1.Lineage
-	history  *moneyv1.History
-	recovery *moneyv1.Recovery
-	// now and version are of the command that is being applied, and redoing says that it is a change from a log.
-	now     int64
-	version uint32
-	redoing bool
-
-	rules       *pb.Rules
-	round       uint64
-	roundUnixMs int64
-	// seeds ends with the seed of round. Its bytes are never overwritten, so replies can share them.
-	seeds         []byte
-	funded, burnt uint64
-	// sealed holds the seeds of rounds to come that are fixed already. No read may show or depend on them.
-	sealed map[uint64]ticket.Seed
-
-	fund fund
-
-	accounts  map[string]*account
-	channels  map[string]*pb.Channel
-	operators map[string]*operator
-	workers   map[proof.Key]*worker
-	gateways  map[string]*gateway
-	// present names the gateways that are not absent, in order.
-	present []string
-	// witnesses is nil until the first gateway has read a ledger of version 8. Its slices never change in place.
-	witnesses *pb.Witnesses
-	// active is how many workers were so at the last round. Only reads may depend on it.
-	active  int
-	revoked map[holder]*pb.Holder
-	engines map[string]*pb.Engine
-	// ingests holds records that never change in place.
-	ingests map[string]*pb.Ingest
-	// recordingStore is nil until a recorder has named one, and never changes in place.
-	recordingStore *moneyv1.RecordingStore
-	takedowns      takedowns.Log
-	// callers is as in a Snapshot, and never changes in place.
-	callers []*pb.Holder
-
-	books map[ticket.BookID]*book
-	// due files each book under the next round in which something happens to it.
-	due map[uint64][]*book
-
-	unlocks     []*moneyv1.Unlock
-	convictions []*pb.Conviction
-	// held lists the convictions whose bonds are held. All holds are equally long, so the first ends first.
-	held     []*pb.Conviction
-	convicts map[string]*moneyv1.Convict
-	// The bytes of these two are never overwritten, so snapshots can share them.
-	requests, transfers map[string][]byte
-	feed                *feed
-	// debtors points to each debt, by its record's scope.
-	debtors map[string]*uint64
-
-	// These are as in a Snapshot.
-	forgetting       map[string]uint32
-	firstEnds        uint32
-	forgottenVersion uint64
+	*common
+	catalog    *catalog
+	membership *membership
+	funds      *funds
 }
 
 func newState() state {
-	return state{
-		format:    version5,
-		fund:      newFund(),
-		sealed:    map[uint64]ticket.Seed{},
-		accounts:  map[string]*account{},
-		channels:  map[string]*pb.Channel{},
-		operators: map[string]*operator{},
-		workers:   map[proof.Key]*worker{},
-		gateways:  map[string]*gateway{},
-		revoked:   map[holder]*pb.Holder{},
-		engines:   map[string]*pb.Engine{},
-		ingests:   map[string]*pb.Ingest{},
-		convicts:  map[string]*moneyv1.Convict{},
-		books:     map[ticket.BookID]*book{},
-		due:       map[uint64][]*book{},
-		requests:  map[string][]byte{},
-		transfers: map[string][]byte{},
-		lineage:   &moneyv1.Lineage{Present: &pb.Life{}},
-		history:   &moneyv1.History{},
-		recovery:  &moneyv1.Recovery{},
-		feed:      newFeed(),
-		debtors:   map[string]*uint64{},
-
-		forgetting: map[string]uint32{},
-	}
+	c := newCommon()
+	catalog, membership := newCatalog(c), newMembership(c)
+	return state{c, catalog, membership, newFunds(c, catalog.accounts, membership)}
 }
 
 // New returns a machine that waits for the command that founds it.
@@ -198,10 +115,10 @@ func (s *state) run(cmd *moneyv1.Command) Result {
 	if err := s.permit(cmd); err != nil {
 		return Result{Err: err}
 	}
-	s.noteCaller(cmd.Caller.GetHolder())
+	s.membership.noteCaller(cmd.Caller.GetHolder())
 	decision, logEdits := s.decisionOf(cmd), s.watch(cmd)
 	reply, err := s.apply(cmd)
-	if s.collectDebts(); err != nil {
+	if s.funds.collectDebts(); err != nil {
 		return Result{Err: err}
 	}
 	logEdits()
@@ -210,10 +127,6 @@ func (s *state) run(cmd *moneyv1.Command) Result {
 	}
 	return Result{Reply: proto.Clone(reply), Decision: decision}
 }
-
-// since reports whether the command that is being applied is of this version or a later one. A rule that
-// changes what a command does must ask it, so that a released log replays to the state that it gave.
-func (s *state) since(version uint32) bool { return s.version >= version }
 
 // raiseFormat runs just before the first command of a newer version, so at the same place in the log on every node.
 // What a version changes in the state that it inherits is done here.
@@ -232,53 +145,53 @@ func (s *state) apply(cmd *moneyv1.Command) (proto.Message, error) {
 	case *moneyv1.Command_Draw:
 		return nil, s.advance(c.Draw, cmd.UnarchivedFrom)
 	case *moneyv1.Command_CreateAccount:
-		return s.createAccount(c.CreateAccount)
+		return s.catalog.createAccount(c.CreateAccount)
 	case *moneyv1.Command_FundAccount:
-		return s.fundAccount(cmd.Caller, c.FundAccount)
+		return s.funds.fundAccount(cmd.Caller, c.FundAccount)
 	case *moneyv1.Command_SetRateCap:
-		return s.setRateCap(cmd.Caller, c.SetRateCap)
+		return s.catalog.setRateCap(cmd.Caller, c.SetRateCap)
 	case *moneyv1.Command_WithdrawFunds:
-		return s.withdrawFunds(cmd.Caller, c.WithdrawFunds)
+		return s.funds.withdrawFunds(cmd.Caller, c.WithdrawFunds)
 	case *moneyv1.Command_UpdateAccount:
-		return s.updateAccount(cmd.Caller, c.UpdateAccount)
+		return s.catalog.updateAccount(cmd.Caller, c.UpdateAccount)
 	case *moneyv1.Command_UpdateFund:
-		return s.updateFund(cmd.Caller, c.UpdateFund)
+		return s.funds.updateFund(cmd.Caller, c.UpdateFund)
 	case *moneyv1.Command_ReviewRefunds:
-		return s.reviewRefunds(cmd.Caller, c.ReviewRefunds)
+		return s.funds.reviewRefunds(cmd.Caller, c.ReviewRefunds)
 	case *moneyv1.Command_CreateChannel:
-		return s.createChannel(cmd.Caller, c.CreateChannel)
+		return s.catalog.createChannel(cmd.Caller, c.CreateChannel)
 	case *moneyv1.Command_UpdateChannel:
-		return s.updateChannel(cmd.Caller, c.UpdateChannel)
+		return s.catalog.updateChannel(cmd.Caller, c.UpdateChannel)
 	case *moneyv1.Command_CreateSigningKey:
-		return s.createSigningKey(cmd.Caller, c.CreateSigningKey)
+		return s.catalog.createSigningKey(cmd.Caller, c.CreateSigningKey)
 	case *moneyv1.Command_RevokeSigningKey:
-		return s.revokeSigningKey(cmd.Caller, c.RevokeSigningKey)
+		return s.catalog.revokeSigningKey(cmd.Caller, c.RevokeSigningKey)
 	case *moneyv1.Command_CreateOperator:
-		return s.createOperator(c.CreateOperator)
+		return s.funds.createOperator(c.CreateOperator)
 	case *moneyv1.Command_FundOperator:
-		return s.fundOperator(cmd.Caller, c.FundOperator)
+		return s.funds.fundOperator(cmd.Caller, c.FundOperator)
 	case *moneyv1.Command_WithdrawEarnings:
-		return s.withdrawEarnings(cmd.Caller, c.WithdrawEarnings)
+		return s.funds.withdrawEarnings(cmd.Caller, c.WithdrawEarnings)
 	case *moneyv1.Command_JoinWorker:
-		return s.joinWorker(cmd.Caller, c.JoinWorker)
+		return s.funds.joinWorker(cmd.Caller, c.JoinWorker)
 	case *moneyv1.Command_RetireWorker:
-		return s.retireWorker(cmd.Caller, c.RetireWorker)
+		return s.funds.retireWorker(cmd.Caller, c.RetireWorker)
 	case *moneyv1.Command_Redeem:
-		return s.redeem(c.Redeem)
+		return s.funds.redeem(c.Redeem)
 	case *moneyv1.Command_Convict:
-		return s.convict(c.Convict, s.since(firstHoldingVersion))
+		return s.funds.convict(c.Convict, s.since(firstHoldingVersion))
 	case *moneyv1.Command_Overturn:
-		return s.overturn(c.Overturn)
+		return s.funds.overturn(c.Overturn)
 	case *moneyv1.Command_ApproveEngine:
-		return s.approveEngine(cmd.Caller, c.ApproveEngine)
+		return s.membership.approveEngine(cmd.Caller, c.ApproveEngine)
 	case *moneyv1.Command_RetireEngine:
-		return s.retireEngine(cmd.Caller, c.RetireEngine)
+		return s.membership.retireEngine(cmd.Caller, c.RetireEngine)
 	case *moneyv1.Command_Revoke:
-		return s.revoke(c.Revoke)
+		return s.membership.revoke(c.Revoke)
 	case *moneyv1.Command_RaiseVersion:
 		return nil, nil
 	case *moneyv1.Command_Forget:
-		s.forgetChannels(c.Forget)
+		s.catalog.forgetChannels(c.Forget)
 		return nil, nil
 	case *moneyv1.Command_Restore:
 		s.restore(c.Restore.Replay)
@@ -293,21 +206,21 @@ func (s *state) apply(cmd *moneyv1.Command) (proto.Message, error) {
 	case *moneyv1.Command_ReleaseWithdrawals:
 		return s.release(c.ReleaseWithdrawals)
 	case *moneyv1.Command_StartRun:
-		return nil, s.startIncarnation(cmd.Caller.GetGateway(), c.StartRun)
+		return nil, s.membership.startIncarnation(cmd.Caller.GetGateway(), c.StartRun)
 	case *moneyv1.Command_SetWitnesses:
-		return nil, s.setWitnesses(c.SetWitnesses)
+		return nil, s.membership.setWitnesses(c.SetWitnesses)
 	case *moneyv1.Command_ListIngest:
-		return nil, s.listIngest(c.ListIngest)
+		return nil, s.membership.listIngest(c.ListIngest)
 	case *moneyv1.Command_NoteRecordingStore:
-		return nil, s.noteRecordingStore(c.NoteRecordingStore)
+		return nil, s.catalog.noteRecordingStore(c.NoteRecordingStore)
 	case *moneyv1.Command_CommitTakedowns:
-		return s.commitTakedowns(c.CommitTakedowns)
+		return s.catalog.commitTakedowns(c.CommitTakedowns)
 	case *moneyv1.Command_BuyBooks:
-		return s.buyBooks(c.BuyBooks)
+		return s.funds.buyBooks(c.BuyBooks)
 	case *moneyv1.Command_Lodge:
-		return s.registerTickets(c.Lodge), nil
+		return s.funds.registerTickets(c.Lodge), nil
 	case *moneyv1.Command_Report:
-		return s.report(cmd.Caller.GetGateway(), c.Report), nil
+		return s.funds.report(cmd.Caller.GetGateway(), c.Report), nil
 	}
 	panic(fmt.Sprintf("no handler for %T", cmd.Change))
 }

@@ -86,7 +86,7 @@ func Profiles(ladder []proof.Profile) []*pb.Profile {
 }
 
 // checkNewKey is for a key that is being registered.
-func (s *state) checkNewKey(what string, key []byte) error {
+func (s *common) checkNewKey(what string, key []byte) error {
 	err := checkKey(what, key)
 	if err == nil && s.upgraded && proof.Key(key).Weak() {
 		return Refuse(Invalid, "%s key %x is of small order, so anybody could sign for it; make one with `tombola key new`", what, key)

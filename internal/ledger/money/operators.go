@@ -6,6 +6,7 @@ import (
 
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/proof"
 )
 
 const (
@@ -26,7 +27,7 @@ type operator struct {
 
 func (o *operator) scope() string { return operatorScope + o.Name }
 
-func (s *state) createOperator(r *pb.CreateOperatorRequest) (*pb.Operator, error) {
+func (s *funds) createOperator(r *pb.CreateOperatorRequest) (*pb.Operator, error) {
 	if err := cmp.Or(CheckName("operator", r.Name), s.checkNewKey("operator", r.Key)); err != nil {
 		return nil, err
 	}
@@ -44,7 +45,7 @@ func (s *state) createOperator(r *pb.CreateOperatorRequest) (*pb.Operator, error
 	return o, nil
 }
 
-func (s *state) fundOperator(caller *moneyv1.Caller, r *pb.FundOperatorRequest) (*pb.Operator, error) {
+func (s *funds) fundOperator(caller *moneyv1.Caller, r *pb.FundOperatorRequest) (*pb.Operator, error) {
 	o := s.operators[r.Operator]
 	return o.Operator, s.transfer(caller, inward, o.scope(), r, func() error {
 		if err := s.bringIn(r.Amount); err != nil {
@@ -58,7 +59,7 @@ func (s *state) fundOperator(caller *moneyv1.Caller, r *pb.FundOperatorRequest) 
 	})
 }
 
-func (s *state) withdrawEarnings(caller *moneyv1.Caller, r *pb.WithdrawEarningsRequest) (*pb.Operator, error) {
+func (s *funds) withdrawEarnings(caller *moneyv1.Caller, r *pb.WithdrawEarningsRequest) (*pb.Operator, error) {
 	o := s.operators[r.Operator]
 	return o.Operator, s.transfer(caller, outward, o.scope(), r, func() error {
 		if r.Amount > o.Balance {
@@ -73,9 +74,33 @@ func (s *state) withdrawEarnings(caller *moneyv1.Caller, r *pb.WithdrawEarningsR
 	})
 }
 
-func (s *state) lockEarnings(o *operator, id string, amount uint64) {
+func (s *funds) lockEarnings(o *operator, id string, amount uint64) {
 	o.Balance -= amount
 	o.Unlocking += amount
 	s.today(o).Requested += amount
 	s.lock(&moneyv1.Unlock{RequestId: id, Amount: amount, Holder: &moneyv1.Unlock_Operator{Operator: o.Name}})
+}
+
+func (s *funds) operatorFor(caller *moneyv1.Caller, name string, who access) (*operator, error) {
+	o := s.operators[name]
+	switch {
+	case o == nil:
+		return nil, Refuse(Unknown, "there is no operator %.80q", name)
+	case !who.allows(caller, o.Key):
+		return nil, Refuse(Denied, "this key is not operator %q's; use that operator's key", name)
+	}
+	return o, nil
+}
+
+func (s *funds) unlocking(o *operator) (all []*pb.Unlocking) {
+	for _, u := range s.unlocks {
+		if u.GetOperator() == o.Name {
+			all = append(all, &pb.Unlocking{Round: u.Round, Amount: u.Amount})
+		} else if key := u.GetWorker(); key != nil {
+			if w := s.workers[proof.Key(key)]; w.Operator == o.Name && w.Standing == pb.Worker_STANDING_RETIRED {
+				all = append(all, &pb.Unlocking{Round: u.Round, Amount: w.Bond, Worker: key})
+			}
+		}
+	}
+	return all
 }

@@ -21,7 +21,7 @@ func FirstOwner(a *pb.Account) []byte {
 }
 
 // changeOwner leaves the account's channels as they are, since a channel's certificate is part of every proof that viewers hold.
-func (s *state) changeOwner(caller *moneyv1.Caller, a *account, r *pb.UpdateAccountRequest) error {
+func (s *catalog) changeOwner(caller *moneyv1.Caller, a *account, r *pb.UpdateAccountRequest) error {
 	if err := s.checkNewKey("owner", r.NewOwner); err != nil {
 		return err
 	}

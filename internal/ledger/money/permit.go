@@ -6,7 +6,6 @@ import (
 
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
-	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -41,68 +40,68 @@ func (s *state) permit(cmd *moneyv1.Command) (err error) {
 		return err
 	}
 	caller := cmd.Caller
-	if err := s.permitCaller(caller); err != nil {
+	if err := s.membership.permitCaller(caller); err != nil {
 		return err
 	}
 	switch c := cmd.Change.(type) {
 	case *moneyv1.Command_FundAccount:
-		err = s.checkOpen(caller, c.FundAccount.Account, ownerOrAdmin)
+		err = s.catalog.checkOpen(caller, c.FundAccount.Account, ownerOrAdmin)
 	case *moneyv1.Command_SetRateCap:
-		err = s.checkOpen(caller, c.SetRateCap.Account, ownerOrAdmin)
+		err = s.catalog.checkOpen(caller, c.SetRateCap.Account, ownerOrAdmin)
 	case *moneyv1.Command_UpdateAccount:
 		// A deletion is safe to repeat, and a deleted account may need an owner for a late refund.
 		mayBeDeleted := c.UpdateAccount.Delete || len(c.UpdateAccount.NewOwner) > 0
-		if _, err = s.accountFor(caller, c.UpdateAccount.Account, ownerOrAdmin); err == nil && !mayBeDeleted {
-			err = s.checkOpen(caller, c.UpdateAccount.Account, ownerOrAdmin)
+		if _, err = s.catalog.accountFor(caller, c.UpdateAccount.Account, ownerOrAdmin); err == nil && !mayBeDeleted {
+			err = s.catalog.checkOpen(caller, c.UpdateAccount.Account, ownerOrAdmin)
 		}
 	case *moneyv1.Command_WithdrawFunds:
-		_, err = s.accountFor(caller, c.WithdrawFunds.Account, ownerOnly)
+		_, err = s.catalog.accountFor(caller, c.WithdrawFunds.Account, ownerOnly)
 	case *moneyv1.Command_ReviewRefunds:
-		_, err = s.accountFor(caller, c.ReviewRefunds.Account, ownerOrAdmin)
+		_, err = s.catalog.accountFor(caller, c.ReviewRefunds.Account, ownerOrAdmin)
 	case *moneyv1.Command_CreateChannel:
-		err = s.checkOpen(caller, c.CreateChannel.Account, access(s.upgraded))
-		err = cmp.Or(err, permitPriority(caller, nil, c.CreateChannel.Settings), s.permitSettings(c.CreateChannel.Settings))
+		err = s.catalog.checkOpen(caller, c.CreateChannel.Account, access(s.upgraded))
+		err = cmp.Or(err, permitPriority(caller, nil, c.CreateChannel.Settings), s.catalog.permitSettings(c.CreateChannel.Settings))
 	case *moneyv1.Command_UpdateChannel:
-		channel := s.channels[c.UpdateChannel.Name]
+		channel := s.catalog.channels[c.UpdateChannel.Name]
 		if channel == nil || channel.Deleted && !c.UpdateChannel.Delete {
 			return errNoChannel(c.UpdateChannel.Name)
 		}
 		if c.UpdateChannel.Suspended != nil && !isStaff(caller) {
 			return Refuse(Denied, "only the admin may suspend or resume a channel")
 		}
-		_, err = s.accountFor(caller, channel.Account, ownerOrAdmin)
-		err = cmp.Or(err, permitPriority(caller, channel.Settings, c.UpdateChannel.Settings), s.permitSettings(c.UpdateChannel.Settings))
+		_, err = s.catalog.accountFor(caller, channel.Account, ownerOrAdmin)
+		err = cmp.Or(err, permitPriority(caller, channel.Settings, c.UpdateChannel.Settings), s.catalog.permitSettings(c.UpdateChannel.Settings))
 	case *moneyv1.Command_CreateSigningKey:
-		err = s.checkOpen(caller, c.CreateSigningKey.Account, ownerOrAdmin)
+		err = s.catalog.checkOpen(caller, c.CreateSigningKey.Account, ownerOrAdmin)
 	case *moneyv1.Command_RevokeSigningKey:
-		err = s.checkOpen(caller, c.RevokeSigningKey.Account, ownerOrAdmin)
+		err = s.catalog.checkOpen(caller, c.RevokeSigningKey.Account, ownerOrAdmin)
 	case *moneyv1.Command_FundOperator:
-		_, err = s.operatorFor(caller, c.FundOperator.Operator, ownerOrAdmin)
+		_, err = s.funds.operatorFor(caller, c.FundOperator.Operator, ownerOrAdmin)
 	case *moneyv1.Command_WithdrawEarnings:
-		_, err = s.operatorFor(caller, c.WithdrawEarnings.Operator, ownerOnly)
+		_, err = s.funds.operatorFor(caller, c.WithdrawEarnings.Operator, ownerOnly)
 	case *moneyv1.Command_JoinWorker:
-		_, err = s.operatorFor(caller, c.JoinWorker.Request.GetOperator(), ownerOnly)
+		_, err = s.funds.operatorFor(caller, c.JoinWorker.Request.GetOperator(), ownerOnly)
 	case *moneyv1.Command_RetireWorker:
 		var w *worker
-		if w, err = s.worker(c.RetireWorker.Worker); err == nil {
-			_, err = s.operatorFor(caller, w.Operator, ownerOnly)
+		if w, err = s.funds.worker(c.RetireWorker.Worker); err == nil {
+			_, err = s.funds.operatorFor(caller, w.Operator, ownerOnly)
 		}
 	case *moneyv1.Command_Redeem:
-		err = s.checkClaim(c.Redeem)
+		err = s.funds.checkClaim(c.Redeem)
 	case *moneyv1.Command_Convict:
-		if s.revoked[holder{proof.RoleReferee.String(), c.Convict.Referee}] != nil {
+		if s.membership.revoked[holder{proof.RoleReferee.String(), c.Convict.Referee}] != nil {
 			return Refuse(Denied, "the verdict is by referee %q, which is revoked", c.Convict.Referee)
 		}
 		// The worker may yet join again, and a referee drops a verdict once that has any other answer.
-		if _, err = s.worker(c.Convict.Worker); err != nil && s.paused() {
+		if _, err = s.funds.worker(c.Convict.Worker); err != nil && s.paused() {
 			err = errPaused
 		}
 	case *moneyv1.Command_BuyBooks:
-		err = s.checkIncarnation(caller.GetGateway(), c.BuyBooks.Run)
+		err = s.membership.checkIncarnation(caller.GetGateway(), c.BuyBooks.Run)
 	case *moneyv1.Command_Lodge:
-		err = s.checkStubs(caller.GetGateway(), c.Lodge.Request)
+		err = s.funds.checkStubs(caller.GetGateway(), c.Lodge.Request)
 	case *moneyv1.Command_Report:
-		err = s.checkIncarnation(caller.GetGateway(), c.Report.Run)
+		err = s.membership.checkIncarnation(caller.GetGateway(), c.Report.Run)
 	}
 	if err == nil && s.paused() {
 		err = s.permitWhilePaused(cmd)
@@ -110,59 +109,10 @@ func (s *state) permit(cmd *moneyv1.Command) (err error) {
 	if err == nil && s.awaitsRedo() {
 		err = s.permitBeforeRedo(cmd)
 	}
-	return cmp.Or(err, s.permitPlayback(cmd), s.checkSeen(cmd))
-}
-
-func (s *state) accountFor(caller *moneyv1.Caller, name string, who access) (*account, error) {
-	a := s.accounts[name]
-	switch {
-	case a == nil:
-		return nil, Refuse(Unknown, "there is no account %.80q", name)
-	case !who.allows(caller, a.Owner):
-		return nil, Refuse(Denied, "this key does not own account %q; use its owner's key", name)
-	}
-	return a, nil
-}
-
-// checkOpen is like accountFor, but refuses a deleted account. Its owner can still see that, and withdraw a late refund.
-func (s *state) checkOpen(caller *moneyv1.Caller, name string, who access) error {
-	a, err := s.accountFor(caller, name, who)
-	if err == nil && a.Deleted {
-		return Refuse(Unknown, "account %q is deleted", name)
-	}
-	return err
+	return cmp.Or(err, s.catalog.permitPlayback(cmd), s.checkSeen(cmd))
 }
 
 func errNoChannel(name string) error { return Refuse(Unknown, "there is no channel %.80q", name) }
-
-func (s *state) operatorFor(caller *moneyv1.Caller, name string, who access) (*operator, error) {
-	o := s.operators[name]
-	switch {
-	case o == nil:
-		return nil, Refuse(Unknown, "there is no operator %.80q", name)
-	case !who.allows(caller, o.Key):
-		return nil, Refuse(Denied, "this key is not operator %q's; use that operator's key", name)
-	}
-	return o, nil
-}
-
-func (s *state) worker(key []byte) (*worker, error) {
-	if err := checkKey("worker", key); err != nil {
-		return nil, err
-	}
-	w := s.workers[proof.Key(key)]
-	if w == nil {
-		return nil, Refuse(Unknown, "worker %x has not joined; its operator must join it first", key)
-	}
-	return w, nil
-}
-
-func (s *state) book(id []byte) *book {
-	if len(id) != len(ticket.BookID{}) {
-		return nil
-	}
-	return s.books[ticket.BookID(id)]
-}
 
 // permitPriority keeps an owner from putting its channel ahead of other accounts'.
 func permitPriority(caller *moneyv1.Caller, old, asked *pb.ChannelSettings) error {

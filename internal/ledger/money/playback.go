@@ -17,7 +17,7 @@ const maxSigningKeys = 16
 func PlaybackID(c *pb.Channel) string { return fmt.Sprintf("%s.%016x", c.Name, c.CreationId) }
 
 // permitPlayback refuses what older gateways would not enforce.
-func (s *state) permitPlayback(cmd *moneyv1.Command) error {
+func (s *catalog) permitPlayback(cmd *moneyv1.Command) error {
 	created, updated := cmd.GetCreateChannel().GetSettings(), cmd.GetUpdateChannel().GetSettings()
 	if s.format < version6 && (created.GetPrivate() || updated.GetPrivate() || cmd.GetCreateSigningKey() != nil) {
 		return Refuse(Unmet, "private playback needs version %d; finalize the network's upgrade first", version6)
@@ -27,14 +27,14 @@ func (s *state) permitPlayback(cmd *moneyv1.Command) error {
 
 // dateAccess must come just before a changed channel goes to the feed. old is nil under a new name.
 // Any change counts once a name has been private or deleted. Until then, the playlist group has nothing to refuse or hide.
-func (s *state) dateAccess(old, changed *pb.Channel) {
+func (s *catalog) dateAccess(old, changed *pb.Channel) {
 	if old.GetAccessVersion() > 0 || changed.Settings.GetPrivate() || changed.Recreated || changed.Deleted && s.since(version7) {
 		changed.AccessVersion = s.feed.version + 1
 	}
 }
 
 // accessVersion is the feed's version at the last change to who may watch a channel, or 0 if everybody always might.
-func (s *state) accessVersion(c *pb.Channel) uint64 {
+func (s *catalog) accessVersion(c *pb.Channel) uint64 {
 	if c.AccessVersion == 0 {
 		return 0
 	}
@@ -45,8 +45,8 @@ func (s *state) accessVersion(c *pb.Channel) uint64 {
 func (m *Machine) EachAccess(tell func(channel *pb.Channel, version uint64)) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	for _, c := range m.channels {
-		tell(c, m.accessVersion(c))
+	for _, c := range m.catalog.channels {
+		tell(c, m.catalog.accessVersion(c))
 	}
 }
 
@@ -76,7 +76,7 @@ func (a *account) checkRoomForKey() error {
 	return nil
 }
 
-func (s *state) createSigningKey(caller *moneyv1.Caller, r *pb.CreateSigningKeyRequest) (*pb.SigningKey, error) {
+func (s *catalog) createSigningKey(caller *moneyv1.Caller, r *pb.CreateSigningKeyRequest) (*pb.SigningKey, error) {
 	a := s.accounts[r.Account]
 	if key := BuiltInKey(a.Account); r.BuiltIn && key != nil {
 		return key, nil
@@ -107,7 +107,7 @@ func (s *state) createSigningKey(caller *moneyv1.Caller, r *pb.CreateSigningKeyR
 	return a.SigningKeys[i], nil
 }
 
-func (s *state) revokeSigningKey(caller *moneyv1.Caller, r *pb.RevokeSigningKeyRequest) (*pb.SigningKey, error) {
+func (s *catalog) revokeSigningKey(caller *moneyv1.Caller, r *pb.RevokeSigningKeyRequest) (*pb.SigningKey, error) {
 	a := s.accounts[r.Account]
 	return &pb.SigningKey{Id: r.Id}, s.once(caller, a.scope(), r, func() error {
 		i, err := a.signingKey(r.Id)

@@ -28,7 +28,7 @@ type Stats struct {
 func (m *Machine) Stats() Stats {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	return Stats{m.rules.GetRoundMs(), m.round, len(m.books), Name(m.lineage.Present), m.paused()}
+	return Stats{m.rules.GetRoundMs(), m.round, len(m.funds.books), Name(m.lineage.Present), m.paused()}
 }
 
 // read copies a reply that points into the state, before the state can change.
@@ -59,7 +59,7 @@ func readOn[M proto.Message](m *Machine, life int64, build func() (M, error)) (n
 // Account answers its owner or the admin.
 func (m *Machine) Account(caller *moneyv1.Caller, name string) (*pb.Account, error) {
 	return read(m, func() (*pb.Account, error) {
-		a, err := m.accountFor(caller, name, ownerOrAdmin)
+		a, err := m.catalog.accountFor(caller, name, ownerOrAdmin)
 		if err != nil {
 			return nil, err
 		}
@@ -70,47 +70,21 @@ func (m *Machine) Account(caller *moneyv1.Caller, name string) (*pb.Account, err
 // Operator answers that operator or the admin.
 func (m *Machine) Operator(caller *moneyv1.Caller, name string) (*pb.GetOperatorResponse, error) {
 	return read(m, func() (*pb.GetOperatorResponse, error) {
-		o, err := m.operatorFor(caller, name, ownerOrAdmin)
+		o, err := m.funds.operatorFor(caller, name, ownerOrAdmin)
 		if err != nil {
 			return nil, err
 		}
 		reply := &pb.GetOperatorResponse{
-			Operator: o.Operator, Workers: o.appendWorkers(nil), Engines: m.liveEngines(), Rules: m.rules, Rates: m.rates(),
-			Round: m.round, RoundUnixMs: m.roundUnixMs, Days: o.days, Unlocking: m.unlocking(o), WithdrawalsHeld: m.lineage.WithdrawalsHeld,
+			Operator: o.Operator, Workers: o.appendWorkers(nil), Engines: m.membership.liveEngines(), Rules: m.rules, Rates: m.funds.rates(),
+			Round: m.round, RoundUnixMs: m.roundUnixMs, Days: o.days, Unlocking: m.funds.unlocking(o), WithdrawalsHeld: m.lineage.WithdrawalsHeld,
 		}
-		for _, c := range m.convictions {
+		for _, c := range m.funds.convictions {
 			if c.Operator == name {
 				reply.Convictions = append(reply.Convictions, c)
 			}
 		}
 		return reply, nil
 	})
-}
-
-func (s *state) unlocking(o *operator) (all []*pb.Unlocking) {
-	for _, u := range s.unlocks {
-		if u.GetOperator() == o.Name {
-			all = append(all, &pb.Unlocking{Round: u.Round, Amount: u.Amount})
-		} else if key := u.GetWorker(); key != nil {
-			if w := s.workers[proof.Key(key)]; w.Operator == o.Name && w.Standing == pb.Worker_STANDING_RETIRED {
-				all = append(all, &pb.Unlocking{Round: u.Round, Amount: w.Bond, Worker: key})
-			}
-		}
-	}
-	return all
-}
-
-func (s *state) rates() (all []*pb.RateCount) {
-	counts := map[uint32]uint32{}
-	for _, w := range s.workers {
-		if w.Standing == pb.Worker_STANDING_ACTIVE {
-			counts[w.Rate]++
-		}
-	}
-	for _, rate := range keys(counts) {
-		all = append(all, &pb.RateCount{Rate: rate, Workers: counts[rate]})
-	}
-	return all
 }
 
 func (o *operator) appendWorkers(to []*pb.Worker) []*pb.Worker {
@@ -120,31 +94,23 @@ func (o *operator) appendWorkers(to []*pb.Worker) []*pb.Worker {
 	return to
 }
 
-func (s *state) gatewaysNamed(names []string) []*pb.Gateway {
-	gateways := make([]*pb.Gateway, len(names))
-	for i, name := range names {
-		gateways[i] = s.gateways[name].Gateway
-	}
-	return gateways
-}
-
 // Poll answers a referee or a worker that has joined. Only an active worker is given gateways.
 func (m *Machine) Poll(key proof.Key, referee bool, r *pb.PollRequest) (*pb.PollResponse, error) {
 	return readOn(m, r.LifeUnixMs, func() (*pb.PollResponse, error) {
-		reply := &pb.PollResponse{Rules: m.rules, Round: m.round, Engines: m.liveEngines(), LifeUnixMs: Name(m.lineage.Present)}
+		reply := &pb.PollResponse{Rules: m.rules, Round: m.round, Engines: m.membership.liveEngines(), LifeUnixMs: Name(m.lineage.Present)}
 		if referee {
-			reply.Gateways = m.gatewaysNamed(m.present)
+			reply.Gateways = m.membership.gatewaysNamed(m.membership.present)
 		} else {
-			w, err := m.worker(key[:])
+			w, err := m.funds.worker(key[:])
 			if err != nil {
 				return nil, err
 			}
 			reply.Worker = w.Worker
 			if w.Standing == pb.Worker_STANDING_ACTIVE {
-				reply.Gateways = m.gatewaysNamed(Assigned(w.Salt, m.present, m.reach()))
+				reply.Gateways = m.membership.gatewaysNamed(Assigned(w.Salt, m.membership.present, m.funds.reach()))
 			}
 		}
-		reply.Draws = m.draws(r.DrawsFrom)
+		reply.Draws = m.funds.draws(r.DrawsFrom)
 		return reply, nil
 	})
 }
@@ -156,12 +122,12 @@ func (m *Machine) Sync(r *pb.SyncRequest) (*pb.SyncResponse, error) {
 		if r.Version > m.feed.version {
 			return nil, Refuse(Unmet, "version %d is ahead of the ledger's %d, so the ledger was restored from a backup; start again from 0", r.Version, m.feed.version)
 		}
-		missed := r.Version > 0 && r.Version < m.forgottenVersion
+		missed := r.Version > 0 && r.Version < m.catalog.forgottenVersion
 		if missed && r.MaxChannels == 0 {
 			return nil, Refuse(Outlived, "a channel was deleted and forgotten since version %d; start again from 0", r.Version)
 		}
-		reply := &pb.SyncResponse{Version: m.feed.version, Rules: m.rules, Round: m.round, Draws: m.draws(r.DrawsFrom), Paused: m.paused()}
-		if reach := uint32(m.reach()); reach != m.rules.GatewaysPerWorker {
+		reply := &pb.SyncResponse{Version: m.feed.version, Rules: m.rules, Round: m.round, Draws: m.funds.draws(r.DrawsFrom), Paused: m.paused()}
+		if reach := uint32(m.funds.reach()); reach != m.rules.GatewaysPerWorker {
 			reply.Rules = proto.CloneOf(m.rules)
 			reply.Rules.GatewaysPerWorker = reach
 		}
@@ -190,7 +156,7 @@ func (m *Machine) Sync(r *pb.SyncRequest) (*pb.SyncResponse, error) {
 			channels = nil
 		}
 		for _, name := range r.Channels {
-			if c := m.channels[name]; c != nil {
+			if c := m.catalog.channels[name]; c != nil {
 				channels = append(channels, c)
 			}
 		}
@@ -212,37 +178,37 @@ func (m *Machine) Inspect(r *pb.InspectRequest) (*pb.InspectResponse, error) {
 		seeds       []byte
 	)
 	reply, err := read(m, func() (*pb.InspectResponse, error) {
-		convictions, seeds = slices.Clone(m.convictions), m.seeds
+		convictions, seeds = slices.Clone(m.funds.convictions), m.funds.seeds
 		reply := &pb.InspectResponse{
-			Rules: m.rules, Round: m.round, Funded: m.funded, Burnt: m.burnt, RoundUnixMs: m.roundUnixMs,
+			Rules: m.rules, Round: m.round, Funded: m.funds.funded, Burnt: m.funds.burnt, RoundUnixMs: m.roundUnixMs,
 			RestoredUnixMs: m.lineage.Present.RestoredUnixMs, WithdrawalsHeld: m.lineage.WithdrawalsHeld,
 			Paused: m.paused(), BackupUnixMs: m.recovery.BackupUnixMs,
-			Gateways: m.gatewaysNamed(slices.DeleteFunc(keys(m.gateways), m.removed)),
-			Ingests:  m.listedIngests(),
-			Revoked:  m.allRevoked(),
-			Callers:  m.callers,
-			Engines:  m.allEngines(),
-			Fund:     m.fund.Fund,
+			Gateways: m.membership.gatewaysNamed(slices.DeleteFunc(keys(m.membership.gateways), m.membership.removed)),
+			Ingests:  m.membership.listedIngests(),
+			Revoked:  m.membership.allRevoked(),
+			Callers:  m.membership.callers,
+			Engines:  m.membership.allEngines(),
+			Fund:     m.funds.fund.Fund,
 		}
 		if r.GatewaysHeard {
 			reply.GatewaysHeard = map[string]uint64{}
 			for _, g := range reply.Gateways {
-				reply.GatewaysHeard[g.Name] = m.gateways[g.Name].incarnation(g.Run).GetHeard()
+				reply.GatewaysHeard[g.Name] = m.membership.gateways[g.Name].incarnation(g.Run).GetHeard()
 			}
 		}
-		for _, name := range keys(m.accounts) {
-			reply.Accounts = append(reply.Accounts, m.accounts[name].Account)
+		for _, name := range keys(m.catalog.accounts) {
+			reply.Accounts = append(reply.Accounts, m.catalog.accounts[name].Account)
 		}
-		for _, name := range keys(m.operators) {
-			reply.Operators = append(reply.Operators, m.operators[name].Operator)
-			reply.Workers = m.operators[name].appendWorkers(reply.Workers)
+		for _, name := range keys(m.funds.operators) {
+			reply.Operators = append(reply.Operators, m.funds.operators[name].Operator)
+			reply.Workers = m.funds.operators[name].appendWorkers(reply.Workers)
 		}
 		if r.Channels {
-			channels = slices.AppendSeq(make([]*pb.Channel, 0, len(m.channels)), maps.Values(m.channels))
+			channels = slices.AppendSeq(make([]*pb.Channel, 0, len(m.catalog.channels)), maps.Values(m.catalog.channels))
 		}
 		if r.Books {
-			books, _ = m.dueBooks()
-			for _, u := range m.allArrears() {
+			books, _ = m.funds.dueBooks()
+			for _, u := range m.funds.allArrears() {
 				reply.Arrears = append(reply.Arrears, &pb.BuyBooksRequest{Run: u.Run, Orders: []*pb.BuyBooksRequest_Order{u.Order}})
 			}
 		}

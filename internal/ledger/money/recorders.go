@@ -11,7 +11,7 @@ func (m *Machine) RecorderFeed(takedowns *pb.TakedownCursor) (*pb.Feed, error) {
 	return read(m, func() (*pb.Feed, error) {
 		return &pb.Feed{
 			RestoreEpoch: restoreEpochOf(m.lineage.Present), EarlierEpochs: m.earlierEpochs(),
-			Gateways: m.gatewaysNamed(slices.DeleteFunc(keys(m.gateways), m.removed)), Revoked: m.allRevoked(), Takedowns: m.takedownFeed(takedowns),
+			Gateways: m.membership.gatewaysNamed(slices.DeleteFunc(keys(m.membership.gateways), m.membership.removed)), Revoked: m.membership.allRevoked(), Takedowns: m.catalog.takedownFeed(takedowns),
 		}, nil
 	})
 }
@@ -38,7 +38,7 @@ func (s *state) earlierEpochs() []uint64 {
 func (m *Machine) RecordedChannel(name string) *pb.Channel {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	if c := m.channels[name]; c.GetSettings().GetRecording() != nil && !c.Deleted {
+	if c := m.catalog.channels[name]; c.GetSettings().GetRecording() != nil && !c.Deleted {
 		return c
 	}
 	return nil

@@ -24,7 +24,7 @@ func RecordsRendition(s *pb.ChannelSettings, name string) bool {
 	return len(names) == 0 || slices.Contains(names, name)
 }
 
-func (s *state) permitRecording(asked *pb.ChannelSettings) error {
+func (s *catalog) permitRecording(asked *pb.ChannelSettings) error {
 	if asked.GetRecording() != nil && s.format < version6 {
 		return Refuse(Unmet, "recording needs version %d; finalize the network's upgrade first", version6)
 	}
@@ -60,7 +60,7 @@ func clearRecordedRenditions(current, asked *pb.ChannelSettings) {
 }
 
 // dateRecording notes when recording was turned on or off, or its renditions changed.
-func (s *state) dateRecording(old, changed *pb.Channel) {
+func (s *catalog) dateRecording(old, changed *pb.Channel) {
 	recording := changed.Settings.GetRecording()
 	if recording == nil {
 		return
@@ -92,20 +92,20 @@ func (m *Machine) Retention(r *pb.GetRetentionRequest) *pb.GetRetentionResponse 
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	retention := new(pb.GetRetentionResponse)
-	switch c := m.channels[r.Channel]; {
+	switch c := m.catalog.channels[r.Channel]; {
 	case c == nil || c.Account != r.Account:
 	case (c.CreationId == r.CreationId || slices.Contains(c.AdoptedCreations, r.CreationId)) && !c.Deleted:
 		if retention.State = pb.GetRetentionResponse_STATE_CURRENT; !m.lineage.WithdrawalsHeld {
 			retention.Days = c.Settings.GetRecording().GetRetentionDays()
 		}
-	case (m.hasHadCreation(c, r.CreationId) || slices.Contains(c.AdoptedCreations, r.CreationId) || m.wasDeletedSinceRestore(c)) && !m.lineage.WithdrawalsHeld:
+	case (m.catalog.hasHadCreation(c, r.CreationId) || slices.Contains(c.AdoptedCreations, r.CreationId) || m.catalog.wasDeletedSinceRestore(c)) && !m.lineage.WithdrawalsHeld:
 		retention.State = pb.GetRetentionResponse_STATE_DELETED
 	}
 	return retention
 }
 
 // noteDeletion leaves out one before the release, which may only have been carried over.
-func (s *state) noteDeletion(old, changed *pb.Channel) {
+func (s *catalog) noteDeletion(old, changed *pb.Channel) {
 	changed.DeletedAfterRestore = old.DeletedAfterRestore
 	if changed.Deleted && !old.Deleted && s.since(version7) && !s.lineage.WithdrawalsHeld {
 		changed.DeletedAfterRestore = restoreEpochOf(s.lineage.Present)
@@ -113,11 +113,11 @@ func (s *state) noteDeletion(old, changed *pb.Channel) {
 }
 
 // wasDeletedSinceRestore reports whether a name's deletion came after every creation that a restore can have lost.
-func (s *state) wasDeletedSinceRestore(c *pb.Channel) bool {
+func (s *catalog) wasDeletedSinceRestore(c *pb.Channel) bool {
 	return c.DeletedAfterRestore != 0 && c.DeletedAfterRestore == restoreEpochOf(s.lineage.Present)
 }
 
 // hasHadCreation reports whether a channel of this name ever had that id. One from before version 6 had 0.
-func (s *state) hasHadCreation(c *pb.Channel, id uint64) bool {
+func (s *catalog) hasHadCreation(c *pb.Channel, id uint64) bool {
 	return id == 0 || slices.Contains(s.creations(c), id)
 }

@@ -12,17 +12,17 @@ const maxStoreLocations, maxStoreTextBytes = 1000, 4096
 func (m *Machine) RecordingStore() *moneyv1.RecordingStore {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	return m.recordingStore
+	return m.catalog.recordingStore
 }
 
 // WouldNoteStore reports whether a recorder's store would add to the record.
 func (m *Machine) WouldNoteStore(id, location string) bool {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	return m.wouldNoteStore(id, location)
+	return m.catalog.wouldNoteStore(id, location)
 }
 
-func (s *state) wouldNoteStore(id, location string) bool {
+func (s *catalog) wouldNoteStore(id, location string) bool {
 	known := s.recordingStore
 	switch {
 	case s.format < version7, id == "", len(id)+len(location) > maxStoreTextBytes:
@@ -34,7 +34,7 @@ func (s *state) wouldNoteStore(id, location string) bool {
 }
 
 // noteRecordingStore never changes the ID, so that no recorder can take an empty folder or bucket for the network's store.
-func (s *state) noteRecordingStore(told *moneyv1.RecordingStore) error {
+func (s *catalog) noteRecordingStore(told *moneyv1.RecordingStore) error {
 	for _, location := range told.Locations {
 		if !s.wouldNoteStore(told.Id, location) {
 			return Refuse(Unmet, "the ledger has no use for this location of a store")

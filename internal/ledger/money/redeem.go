@@ -17,7 +17,7 @@ func errUnknownBook(id []byte) error {
 func (m *Machine) Issuer(id ticket.BookID) (proof.Key, error) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	b := m.books[id]
+	b := m.funds.books[id]
 	if b == nil {
 		return proof.Key{}, errUnknownBook(id[:])
 	}
@@ -28,14 +28,14 @@ func (m *Machine) Issuer(id ticket.BookID) (proof.Key, error) {
 func (m *Machine) Paid(c *moneyv1.Claim) *pb.Payment {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	if m.checkClaim(c) != nil {
+	if m.funds.checkClaim(c) != nil {
 		return nil
 	}
-	return m.book(c.Book).Payment
+	return m.funds.book(c.Book).Payment
 }
 
 // checkClaim passes a ticket that wins a prize in escrow, or has been paid it.
-func (s *state) checkClaim(c *moneyv1.Claim) error {
+func (s *funds) checkClaim(c *moneyv1.Claim) error {
 	b, slice := s.book(c.Book), sliceOf(c.Slice)
 	switch {
 	case b == nil:
@@ -60,12 +60,12 @@ func (s *state) checkClaim(c *moneyv1.Claim) error {
 	return err
 }
 
-func (s *state) redeem(c *moneyv1.Claim) (*pb.Payment, error) {
+func (s *funds) redeem(c *moneyv1.Claim) (*pb.Payment, error) {
 	return s.pay(s.book(c.Book), s.workers[proof.Key(c.Worker)], c.Slice.Offset)
 }
 
 // pay settles a drawn book with the holder of its winning ticket.
-func (s *state) pay(b *book, w *worker, offset uint64) (*pb.Payment, error) {
+func (s *funds) pay(b *book, w *worker, offset uint64) (*pb.Payment, error) {
 	if b.State == pb.Book_STATE_PAID {
 		return b.Payment, nil
 	}
@@ -82,7 +82,7 @@ func (s *state) pay(b *book, w *worker, offset uint64) (*pb.Payment, error) {
 	return b.Payment, nil
 }
 
-func (s *state) award(b *book, w *worker, offset uint64) {
+func (s *funds) award(b *book, w *worker, offset uint64) {
 	s.settle(b, pb.Book_STATE_PAID).Paid += b.Prize
 	b.Payment = &pb.Payment{Book: b.Id, Worker: w.Key, Amount: b.Prize, Round: s.round, Offset: offset}
 	o := s.operators[w.Operator]

@@ -20,8 +20,8 @@ const MaxStubs = 10_000
 
 // checkStubs refuses winners and losers alike. It passes those of an unknown book or worker,
 // which are ignored, so that they cannot hold up the rest.
-func (s *state) checkStubs(gateway string, r *pb.LodgeRequest) error {
-	if err := s.checkIncarnation(gateway, r.GetRun()); err != nil {
+func (s *funds) checkStubs(gateway string, r *pb.LodgeRequest) error {
+	if err := s.membership.checkIncarnation(gateway, r.GetRun()); err != nil {
 		return err
 	}
 	all := slices.Concat(r.Stubs, r.Charges, r.Flagged)
@@ -47,22 +47,22 @@ func (m *Machine) DropLosers(r *pb.LodgeRequest) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	r.Stubs = slices.DeleteFunc(r.Stubs, func(stub *pb.Stub) bool {
-		b := m.book(stub.GetBook())
-		return b != nil && m.loses(b, stub)
+		b := m.funds.book(stub.GetBook())
+		return b != nil && m.funds.loses(b, stub)
 	})
 	changesNothing := func(stub *pb.Stub) bool {
-		b := m.book(stub.GetBook())
-		return b != nil && (!b.awaitsCharge() || m.missesPoint(b, stub))
+		b := m.funds.book(stub.GetBook())
+		return b != nil && (!b.awaitsCharge() || m.funds.missesPoint(b, stub))
 	}
 	r.Charges, r.Flagged = slices.DeleteFunc(r.Charges, changesNothing), slices.DeleteFunc(r.Flagged, changesNothing)
 }
 
-func (s *state) loses(b *book, stub *pb.Stub) bool {
+func (s *funds) loses(b *book, stub *pb.Stub) bool {
 	return b.State != pb.Book_STATE_ESCROWED || b.isHeld() || s.missesPoint(b, stub)
 }
 
 // missesPoint is false while the book's seed is open.
-func (s *state) missesPoint(b *book, stub *pb.Stub) bool {
+func (s *funds) missesPoint(b *book, stub *pb.Stub) bool {
 	if b.Draw <= s.round {
 		return !sliceOf(stub).Covers(s.point(b))
 	}
@@ -70,7 +70,7 @@ func (s *state) missesPoint(b *book, stub *pb.Stub) bool {
 	return sealed && !sliceOf(stub).Covers(b.statement().Point(seed))
 }
 
-func (s *state) registerTickets(l *moneyv1.TicketRegistration) *pb.LodgeResponse {
+func (s *funds) registerTickets(l *moneyv1.TicketRegistration) *pb.LodgeResponse {
 	for _, stub := range l.Request.Stubs {
 		s.registerStub(stub, l.Entropy)
 	}
@@ -82,7 +82,7 @@ func (s *state) registerTickets(l *moneyv1.TicketRegistration) *pb.LodgeResponse
 	return &pb.LodgeResponse{}
 }
 
-func (s *state) registerStub(stub *pb.Stub, entropy []byte) {
+func (s *funds) registerStub(stub *pb.Stub, entropy []byte) {
 	b := s.book(stub.Book)
 	if b == nil || s.workers[proof.Key(stub.Worker)] == nil {
 		return
@@ -98,13 +98,13 @@ func (s *state) registerStub(stub *pb.Stub, entropy []byte) {
 }
 
 // seal fixes the seed of a round to come, unless that is done. One round's seed tells nothing of another's.
-func (s *state) seal(round uint64, entropy []byte) {
+func (s *funds) seal(round uint64, entropy []byte) {
 	if _, sealed := s.sealed[round]; !sealed && round > s.round {
 		s.sealed[round] = ticket.Seed(proof.Sum(append(binary.BigEndian.AppendUint64([]byte("tombola/seed/1\x00"), round), entropy...)))
 	}
 }
 
-func (s *state) payRegistered(b *book, winner *pb.Stub) {
+func (s *funds) payRegistered(b *book, winner *pb.Stub) {
 	// The one refusal is of a banned worker, and it settles or holds the book too.
 	_, _ = s.pay(b, s.workers[proof.Key(winner.Worker)], winner.Offset)
 }

@@ -45,7 +45,7 @@ func withID(seen, mark []byte) []byte {
 
 // unlessSeen runs change unless seen has the request, and returns seen with it.
 // A refused request is not remembered, so it can be tried again under the same id.
-func (s *state) unlessSeen(seen []byte, r request, change func() error) ([]byte, error) {
+func (s *common) unlessSeen(seen []byte, r request, change func() error) ([]byte, error) {
 	length := len(r.GetRequestId())
 	if s.since(version5) {
 		length = utf8.RuneCountInString(r.GetRequestId())
@@ -66,7 +66,7 @@ func (s *state) unlessSeen(seen []byte, r request, change func() error) ([]byte,
 }
 
 // once runs change unless it is among the caller's last requests on this record.
-func (s *state) once(caller *moneyv1.Caller, record string, r request, change func() error) error {
+func (s *common) once(caller *moneyv1.Caller, record string, r request, change func() error) error {
 	scope := string(caller.GetKey()) + record
 	seen, err := s.unlessSeen(s.requests[scope], r, change)
 	if err == nil {
@@ -76,7 +76,7 @@ func (s *state) once(caller *moneyv1.Caller, record string, r request, change fu
 }
 
 // makerOf returns the key of any caller for whom once has run this very request. It reads all scopes, so it is only for rare commands.
-func (s *state) makerOf(record string, r request) (key []byte, made bool) {
+func (s *common) makerOf(record string, r request) (key []byte, made bool) {
 	mark := fingerprint(r)
 	for scope, seen := range s.requests {
 		if strings.HasSuffix(scope, record) && bytes.Equal(withID(seen, mark), mark) {
@@ -95,7 +95,7 @@ const (
 )
 
 // transfer runs change unless any caller has ever made this request on this record.
-func (s *state) transfer(caller *moneyv1.Caller, way direction, record string, r request, change func() error) error {
+func (s *common) transfer(caller *moneyv1.Caller, way direction, record string, r request, change func() error) error {
 	if !s.upgraded {
 		return s.once(caller, record, r, change)
 	}

@@ -77,7 +77,7 @@ func (s *state) release(r *pb.ReleaseWithdrawalsRequest) (*pb.ReleaseWithdrawals
 	if s.lineage.WithdrawalsHeld {
 		s.endPause()
 		s.lineage.WithdrawalsHeld, s.recovery.BackupUnixMs = false, 0
-		s.relockBonds()
+		s.funds.relockBonds()
 	}
 	return &pb.ReleaseWithdrawalsResponse{}, nil
 }
@@ -94,29 +94,29 @@ func (s *state) endPause() *pb.ResumeResponse {
 // drawSealedRounds comes before any book is sold again. The entries that are missing may have made those seeds public,
 // and a worker that knew the seed of a new book's round would take only its winning ticket.
 func (s *state) drawSealedRounds() {
-	rounds := keys(s.sealed)
+	rounds := keys(s.funds.sealed)
 	if len(rounds) == 0 {
 		return
 	}
 	last := rounds[len(rounds)-1]
-	for entropy := s.sealed[last]; s.round < last; {
-		s.seal(s.round+1, entropy[:])
+	for entropy := s.funds.sealed[last]; s.round < last; {
+		s.funds.seal(s.round+1, entropy[:])
 		_ = s.advance(&pb.Draw{Round: s.round + 1, Seed: entropy[:]}, 0) // It is the very next round.
 	}
 }
 
 // postponeForfeits adds a round to the holds that would end now, since staff may have overturned them in entries that are lost.
 func (s *state) postponeForfeits() {
-	for i, held := range s.held {
+	for i, held := range s.funds.held {
 		if !s.lineage.WithdrawalsHeld || s.usesChangeLog() || held.HeldUntil > s.round {
 			return
 		}
-		later, w := proto.CloneOf(held), s.workers[proof.Key(held.Worker)]
+		later, w := proto.CloneOf(held), s.funds.workers[proof.Key(held.Worker)]
 		later.HeldUntil, w.HeldUntil = s.round+1, s.round+1
-		for _, b := range s.heldWins(held) {
-			s.refile(b, later.HeldUntil)
+		for _, b := range s.funds.heldWins(held) {
+			s.funds.refile(b, later.HeldUntil)
 		}
-		s.held[i], s.convictions[slices.Index(s.convictions, held)] = later, later
+		s.funds.held[i], s.funds.convictions[slices.Index(s.funds.convictions, held)] = later, later
 		s.feed.touch(w.Worker)
 	}
 }
@@ -128,7 +128,7 @@ func (s *state) permitWhilePaused(cmd *moneyv1.Command) error {
 	switch {
 	case cmd.GetBuyBooks() != nil:
 		return errPaused
-	case cmd.GetUpdateAccount().GetDelete() && !s.accounts[cmd.GetUpdateAccount().Account].Deleted:
+	case cmd.GetUpdateAccount().GetDelete() && !s.catalog.accounts[cmd.GetUpdateAccount().Account].Deleted:
 		return errNamesHeld // It may be empty only because a funding is missing.
 	case setsUp && !isStaff(cmd.Caller):
 		return errSetupHeld // Staff's newest limits may be missing.

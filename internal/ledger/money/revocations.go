@@ -16,7 +16,7 @@ type holder struct{ role, name string }
 
 func holderOf(h *pb.Holder) holder { return holder{h.Role, h.Name} }
 
-func (s *state) revoke(h *pb.Holder) (*pb.Holder, error) {
+func (s *membership) revoke(h *pb.Holder) (*pb.Holder, error) {
 	roles := []string{"ledger", "gateway", "referee", "admin"}
 	if s.since(version6) {
 		roles = append(roles, "ingest", "recorder")
@@ -47,11 +47,11 @@ func (s *state) revoke(h *pb.Holder) (*pb.Holder, error) {
 	return h, nil
 }
 
-func (s *state) removed(gateway string) bool {
+func (s *membership) removed(gateway string) bool {
 	return s.revoked[holder{proof.RoleGateway.String(), gateway}] != nil
 }
 
-func (s *state) allRevoked() []*pb.Holder {
+func (s *membership) allRevoked() []*pb.Holder {
 	return slices.SortedFunc(maps.Values(s.revoked), func(a, b *pb.Holder) int {
 		return cmp.Or(cmp.Compare(a.Role, b.Role), cmp.Compare(a.Name, b.Name))
 	})
@@ -63,7 +63,7 @@ func ErrRevoked(h *pb.Holder) error {
 }
 
 // permitCaller refuses a command that was let in just before its caller's revocation.
-func (s *state) permitCaller(caller *moneyv1.Caller) error {
+func (s *membership) permitCaller(caller *moneyv1.Caller) error {
 	if s.removed(caller.GetGateway()) {
 		return ErrRevoked(&pb.Holder{Role: proof.RoleGateway.String(), Name: caller.Gateway})
 	}
@@ -74,7 +74,7 @@ func (s *state) permitCaller(caller *moneyv1.Caller) error {
 }
 
 // noteCaller keeps a holder for staff who review the keys in use. Only the network's key can issue more of them.
-func (s *state) noteCaller(h *pb.Holder) {
+func (s *membership) noteCaller(h *pb.Holder) {
 	if h != nil && !slices.ContainsFunc(s.callers, func(known *pb.Holder) bool { return holderOf(known) == holderOf(h) }) {
 		s.callers = append(slices.Clip(s.callers), h)
 	}
@@ -87,20 +87,20 @@ func (m *Machine) KnowsHolders() bool { return m.ActiveVersion() >= version7 }
 func (m *Machine) AllRevoked() []*pb.Holder {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	return m.allRevoked()
+	return m.membership.allRevoked()
 }
 
 // Revoked reports whether the keys of this role and name are refused.
 func (m *Machine) Revoked(role proof.Role, name string) bool {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	return m.revoked[holder{role.String(), name}] != nil
+	return m.membership.revoked[holder{role.String(), name}] != nil
 }
 
 // Bonded reports whether a key is that of an active worker.
 func (m *Machine) Bonded(key proof.Key) bool {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	w := m.workers[key]
+	w := m.funds.workers[key]
 	return w != nil && w.Standing == pb.Worker_STANDING_ACTIVE
 }

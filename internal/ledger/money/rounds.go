@@ -35,26 +35,26 @@ func (s *state) advance(draw *pb.Draw, unarchivedFrom uint64) error {
 		s.resume(draw.Seed)
 	}
 	s.logWork(last)
-	seed, sealed := s.sealed[s.round]
+	seed, sealed := s.funds.sealed[s.round]
 	if !sealed {
 		seed = ticket.Seed(draw.Seed)
 	}
-	delete(s.sealed, s.round)
-	s.seeds = append(s.seeds, seed[:]...)
+	delete(s.funds.sealed, s.round)
+	s.funds.seeds = append(s.funds.seeds, seed[:]...)
 	if s.awaitsRedo() {
 		s.lineage.DeferredFrom = cmp.Or(s.lineage.DeferredFrom, s.round)
 	} else {
 		s.postponeForfeits()
-		s.settleDue()
-		s.unlockDue(draw.Accused, unarchivedFrom)
+		s.funds.settleDue()
+		s.funds.unlockDue(draw.Accused, unarchivedFrom)
 	}
-	s.markAbsentees()
-	s.countActive()
+	s.membership.markAbsentees()
+	s.funds.countActive()
 	return nil
 }
 
 // settleDue ends the holds and visits the books of this round, and of all that passed while the ledger was paused.
-func (s *state) settleDue() {
+func (s *funds) settleDue() {
 	s.forfeitDue()
 	unsettled := s.unsettledRuns()
 	for round := cmp.Or(s.lineage.DeferredFrom, s.round); round <= s.round; round++ {
@@ -75,7 +75,7 @@ func (s *state) settleDue() {
 }
 
 // keepLateSeeds gives their seeds to the books that were settled after their claim period, and so outlast the list.
-func (s *state) keepLateSeeds() {
+func (s *funds) keepLateSeeds() {
 	for _, b := range s.books {
 		if len(b.Seed) == 0 && b.State != pb.Book_STATE_ESCROWED && b.Draw+s.rules.ClaimRounds < s.round {
 			b.edit()
@@ -85,7 +85,7 @@ func (s *state) keepLateSeeds() {
 }
 
 // visit takes a book that is due to its next stage.
-func (s *state) visit(b *book) {
+func (s *funds) visit(b *book) {
 	if won := s.buyPledges(b); won {
 		return
 	}
@@ -106,7 +106,7 @@ func (s *state) visit(b *book) {
 	}
 }
 
-func (s *state) seed(round uint64) []byte { return seedBefore(s.seeds, s.round-round) }
+func (s *funds) seed(round uint64) []byte { return seedBefore(s.seeds, s.round-round) }
 
 // seedBefore returns the seed that came so many rounds before the last.
 func seedBefore(seeds []byte, rounds uint64) []byte {
@@ -123,12 +123,12 @@ func seedOf(b *pb.Book, seeds []byte, round uint64) []byte {
 }
 
 // point returns the winning point of a book that has been drawn.
-func (s *state) point(b *book) ticket.Amount {
+func (s *funds) point(b *book) ticket.Amount {
 	return b.statement().Point(ticket.Seed(seedOf(b.Book, s.seeds, s.round)))
 }
 
 // draws returns those from a round on that can still be claimed; none for round 0.
-func (s *state) draws(from uint64) (draws []*pb.Draw) {
+func (s *funds) draws(from uint64) (draws []*pb.Draw) {
 	if from == 0 {
 		return nil
 	}

@@ -31,7 +31,7 @@ func checkMeta(meta string) error {
 }
 
 // permitSettings refuses those that the network's version does not have yet.
-func (s *state) permitSettings(asked *pb.ChannelSettings) error {
+func (s *catalog) permitSettings(asked *pb.ChannelSettings) error {
 	if asked != nil && asked.LowLatency != nil && s.format < version6 {
 		return Refuse(Unmet, "low latency needs version %d; finalize the network's upgrade first", version6)
 	}

@@ -37,17 +37,17 @@ func (m *Machine) Freeze() func(io.Writer) error {
 }
 
 func (m *Machine) freeze() func(io.Writer) error {
-	live := &moneyv1.Snapshot{Version: m.format, Rules: m.rules, Round: m.round, Funded: m.funded, Burnt: m.burnt, Unlocks: m.unlocks}
+	live := &moneyv1.Snapshot{Version: m.format, Rules: m.rules, Round: m.round, Funded: m.funds.funded, Burnt: m.funds.burnt, Unlocks: m.funds.unlocks}
 	if m.upgraded {
 		live.Upgraded, live.Lineage, live.RoundUnixMs = true, m.lineage, m.roundUnixMs
 	}
 	if m.format >= version6 {
-		live.Fund, live.History, live.Recovery = m.fund.Fund, m.history, m.recovery
-		live.Ingests, live.Arrears = m.allIngests(), m.allArrears()
+		live.Fund, live.History, live.Recovery = m.funds.fund.Fund, m.history, m.recovery
+		live.Ingests, live.Arrears = m.membership.allIngests(), m.funds.allArrears()
 	}
-	live.RecordingStore, live.Callers = m.recordingStore, m.callers
-	live.Forgetting, live.FirstEnds, live.ForgottenVersion = m.forgettingInOrder(), m.firstEnds, m.forgottenVersion
-	channels := make([]change, 0, len(m.channels))
+	live.RecordingStore, live.Callers = m.catalog.recordingStore, m.membership.callers
+	live.Forgetting, live.FirstEnds, live.ForgottenVersion = m.catalog.forgettingInOrder(), m.catalog.firstEnds, m.catalog.forgottenVersion
+	channels := make([]change, 0, len(m.catalog.channels))
 	for change := range m.feed.since(0) {
 		if _, fixed := change.record.(*pb.Channel); fixed {
 			channels = append(channels, change)
@@ -55,24 +55,24 @@ func (m *Machine) freeze() func(io.Writer) error {
 			live.Records = append(live.Records, change.stored())
 		}
 	}
-	for _, name := range keys(m.operators) {
-		o := m.operators[name]
+	for _, name := range keys(m.funds.operators) {
+		o := m.funds.operators[name]
 		live.Operators = append(live.Operators, &moneyv1.OperatorState{Operator: o.Operator, SuspectedUntil: o.suspectedUntil, Days: o.days, UnloggedDays: o.unlogged})
 	}
-	for _, name := range keys(m.gateways) {
-		live.Runs = append(live.Runs, &moneyv1.Runs{Gateway: name, Runs: m.gateways[name].incarnations})
+	for _, name := range keys(m.membership.gateways) {
+		live.Runs = append(live.Runs, &moneyv1.Runs{Gateway: name, Runs: m.membership.gateways[name].incarnations})
 	}
-	for _, round := range keys(m.sealed) {
-		live.Sealed = append(live.Sealed, &pb.Draw{Round: round, Seed: new(m.sealed[round])[:]})
+	for _, round := range keys(m.funds.sealed) {
+		live.Sealed = append(live.Sealed, &pb.Draw{Round: round, Seed: new(m.funds.sealed[round])[:]})
 	}
-	for _, worker := range keys(m.convicts) {
-		live.Convicts = append(live.Convicts, m.convicts[worker])
+	for _, worker := range keys(m.funds.convicts) {
+		live.Convicts = append(live.Convicts, m.funds.convicts[worker])
 	}
-	live.OldestTakedownBatch = m.takedowns.Oldest
-	takedownBatches := slices.Clone(m.takedowns.Batches)
-	books, winners := m.dueBooks()
+	live.OldestTakedownBatch = m.catalog.takedowns.Oldest
+	takedownBatches := slices.Clone(m.catalog.takedowns.Batches)
+	books, winners := m.funds.dueBooks()
 	head, requests, transfers := encode(live), maps.Clone(m.requests), maps.Clone(m.transfers)
-	rest := &moneyv1.Snapshot{Seeds: m.seeds, Convictions: slices.Clone(m.convictions), Winners: winners}
+	rest := &moneyv1.Snapshot{Seeds: m.funds.seeds, Convictions: slices.Clone(m.funds.convictions), Winners: winners}
 
 	// Encoded messages in a row read as one, so the whole is never in memory.
 	return func(w io.Writer) error {
@@ -109,7 +109,7 @@ func (m *Machine) freeze() func(io.Writer) error {
 }
 
 // dueBooks returns every book and registered winner, in an order that every node agrees on.
-func (s *state) dueBooks() (all []*moneyv1.DueBooks, winners []*pb.Stub) {
+func (s *funds) dueBooks() (all []*moneyv1.DueBooks, winners []*pb.Stub) {
 	for _, round := range keys(s.due) {
 		due := &moneyv1.DueBooks{Round: round, Books: make([]*pb.Book, len(s.due[round]))}
 		for i, b := range s.due[round] {
@@ -158,56 +158,56 @@ func (m *Machine) Restore(snapshot []byte) error {
 	s.format = max(s.format, snap.Version)
 	s.hooks, s.upgraded, s.lineage, s.roundUnixMs = m.hooks, snap.Upgraded, cmp.Or(snap.Lineage, s.lineage), snap.RoundUnixMs
 	s.history, s.recovery = cmp.Or(snap.History, s.history), cmp.Or(snap.Recovery, s.recovery)
-	s.rules, s.round, s.seeds = snap.Rules, snap.Round, snap.Seeds
-	s.funded, s.burnt, s.convictions = snap.Funded, snap.Burnt, snap.Convictions
+	s.rules, s.round, s.funds.seeds = snap.Rules, snap.Round, snap.Seeds
+	s.funds.funded, s.funds.burnt, s.funds.convictions = snap.Funded, snap.Burnt, snap.Convictions
 	for _, c := range snap.Convictions {
 		if c.HeldUntil > 0 {
-			s.held = append(s.held, c)
+			s.funds.held = append(s.funds.held, c)
 		}
 	}
 	for _, c := range snap.Convicts {
-		s.convicts[string(c.Worker)] = c
+		s.funds.convicts[string(c.Worker)] = c
 	}
 	for _, o := range snap.Operators {
-		s.operators[o.Operator.Name] = &operator{Operator: o.Operator, suspectedUntil: o.SuspectedUntil, days: o.Days, unlogged: o.UnloggedDays}
+		s.funds.operators[o.Operator.Name] = &operator{Operator: o.Operator, suspectedUntil: o.SuspectedUntil, days: o.Days, unlogged: o.UnloggedDays}
 	}
 	s.restoreRecords(snap.Records)
-	s.takedowns.Batches, s.takedowns.Oldest = snap.TakedownBatches, snap.OldestTakedownBatch
-	s.recordingStore, s.callers = snap.RecordingStore, snap.Callers
+	s.catalog.takedowns.Batches, s.catalog.takedowns.Oldest = snap.TakedownBatches, snap.OldestTakedownBatch
+	s.catalog.recordingStore, s.membership.callers = snap.RecordingStore, snap.Callers
 	for _, record := range snap.Ingests {
-		s.ingests[record.Name] = record
+		s.membership.ingests[record.Name] = record
 	}
-	s.firstEnds, s.forgottenVersion, s.feed.version = snap.FirstEnds, snap.ForgottenVersion, max(s.feed.version, snap.ForgottenVersion)
+	s.catalog.firstEnds, s.catalog.forgottenVersion, s.feed.version = snap.FirstEnds, snap.ForgottenVersion, max(s.feed.version, snap.ForgottenVersion)
 	for _, f := range snap.Forgetting {
-		s.forgetting[f.Name] = f.Below
+		s.catalog.forgetting[f.Name] = f.Below
 	}
-	s.findDebtors()
-	s.restoreFund(snap.Fund, snap.Arrears)
-	s.countActive()
+	s.funds.findDebtors()
+	s.funds.restoreFund(snap.Fund, snap.Arrears)
+	s.funds.countActive()
 	for _, runs := range snap.Runs {
-		s.gateways[runs.Gateway].incarnations = runs.Runs
+		s.membership.gateways[runs.Gateway].incarnations = runs.Runs
 	}
 	for _, due := range snap.Books {
 		for _, stored := range due.Books {
 			b := &book{Book: stored}
-			s.books[ticket.BookID(b.Id)] = b
-			s.file(b, due.Round)
+			s.funds.books[ticket.BookID(b.Id)] = b
+			s.funds.file(b, due.Round)
 			if b.Payment != nil {
-				s.workers[proof.Key(b.Payment.Worker)].paidBy[b.payer()] += b.Prize
+				s.funds.workers[proof.Key(b.Payment.Worker)].paidBy[b.payer()] += b.Prize
 				if b.awaitsCharge() {
-					s.accounts[b.Account].awaitingCharge += b.Prize
+					s.catalog.accounts[b.Account].awaitingCharge += b.Prize
 				}
 			}
 		}
 	}
 	for _, draw := range snap.Sealed {
-		s.sealed[draw.Round] = ticket.Seed(draw.Seed)
+		s.funds.sealed[draw.Round] = ticket.Seed(draw.Seed)
 	}
 	for _, winner := range snap.Winners {
-		s.book(winner.Book).winner = winner
+		s.funds.book(winner.Book).winner = winner
 	}
 	for _, u := range snap.Unlocks {
-		s.enqueue(u)
+		s.funds.enqueue(u)
 	}
 	for _, requests := range snap.Requests {
 		s.requests[string(requests.Scope)] = requests.Seen
@@ -226,7 +226,7 @@ func (s *state) restoreRecords(records []*moneyv1.Record) {
 	// An account may have changed after its channels, which need it first.
 	for _, stored := range records {
 		if a := stored.GetAccount(); a != nil {
-			s.accounts[a.Name] = &account{Account: a}
+			s.catalog.accounts[a.Name] = &account{Account: a}
 		}
 	}
 	for _, stored := range records {
@@ -234,25 +234,25 @@ func (s *state) restoreRecords(records []*moneyv1.Record) {
 		case *moneyv1.Record_Account:
 			s.feed.touchAt(stored.Version, r.Account)
 		case *moneyv1.Record_Channel:
-			s.addChannel(r.Channel)
+			s.catalog.addChannel(r.Channel)
 			s.feed.touchAt(stored.Version, r.Channel)
 		case *moneyv1.Record_Worker:
-			s.addWorker(&worker{Worker: r.Worker})
+			s.funds.addWorker(&worker{Worker: r.Worker})
 			s.feed.touchAt(stored.Version, r.Worker)
 		case *moneyv1.Record_Gateway:
-			s.gateways[r.Gateway.Name] = &gateway{Gateway: r.Gateway}
+			s.membership.gateways[r.Gateway.Name] = &gateway{Gateway: r.Gateway}
 			if !r.Gateway.Absent {
-				s.markPresent(r.Gateway.Name)
+				s.membership.markPresent(r.Gateway.Name)
 			}
 			s.feed.touchAt(stored.Version, r.Gateway)
 		case *moneyv1.Record_Engine:
-			s.engines[r.Engine.Id] = r.Engine
+			s.membership.engines[r.Engine.Id] = r.Engine
 			s.feed.touchAt(stored.Version, r.Engine)
 		case *moneyv1.Record_Witnesses:
-			s.witnesses = r.Witnesses
+			s.membership.witnesses = r.Witnesses
 			s.feed.touchAt(stored.Version, r.Witnesses)
 		case *moneyv1.Record_Revoked:
-			s.revoked[holderOf(r.Revoked)] = r.Revoked
+			s.membership.revoked[holderOf(r.Revoked)] = r.Revoked
 			s.feed.touchAt(stored.Version, r.Revoked)
 		}
 	}

@@ -7,7 +7,7 @@ import (
 )
 
 // commitTakedowns names no channel, so a restore can carry it over whatever else it has lost.
-func (s *state) commitTakedowns(r *pb.CommitTakedownsRequest) (*pb.CommitTakedownsResponse, error) {
+func (s *catalog) commitTakedowns(r *pb.CommitTakedownsRequest) (*pb.CommitTakedownsResponse, error) {
 	if s.format < version.V8 { // Only a restore to a time before the upgrade gets here.
 		return nil, Refuse(Unmet, "takedowns need version %d", version.V8)
 	}
@@ -18,7 +18,7 @@ func (s *state) commitTakedowns(r *pb.CommitTakedownsRequest) (*pb.CommitTakedow
 	return &pb.CommitTakedownsResponse{}, nil
 }
 
-func (s *state) takedownFeed(copied *pb.TakedownCursor) *pb.TakedownFeed {
+func (s *catalog) takedownFeed(copied *pb.TakedownCursor) *pb.TakedownFeed {
 	if s.format < version.V8 {
 		return nil
 	}

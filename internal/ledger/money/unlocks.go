@@ -10,7 +10,7 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-func (s *state) checkWithdrawal(amount uint64, waiting int) error {
+func (s *funds) checkWithdrawal(amount uint64, waiting int) error {
 	switch {
 	case s.lineage.WithdrawalsHeld:
 		return errHeld
@@ -23,7 +23,7 @@ func (s *state) checkWithdrawal(amount uint64, waiting int) error {
 }
 
 // lock starts an unlock period. All are equally long, so the queue stays in order.
-func (s *state) lock(u *moneyv1.Unlock) {
+func (s *funds) lock(u *moneyv1.Unlock) {
 	u.Round, u.Entry = s.round+s.rules.UnlockRounds, s.history.Mark.GetCount()
 	if !s.since(version6) {
 		u.RequestId = ""
@@ -31,7 +31,7 @@ func (s *state) lock(u *moneyv1.Unlock) {
 	s.enqueue(u)
 }
 
-func (s *state) enqueue(u *moneyv1.Unlock) {
+func (s *funds) enqueue(u *moneyv1.Unlock) {
 	s.unlocks = append(s.unlocks, u)
 	switch h := u.Holder.(type) {
 	case *moneyv1.Unlock_Account:
@@ -45,7 +45,7 @@ func (s *state) enqueue(u *moneyv1.Unlock) {
 func (m *Machine) Retiring(accused func(proof.Key) bool) (keys [][]byte) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	for _, u := range m.unlocks {
+	for _, u := range m.funds.unlocks {
 		if u.Round > m.round+1 {
 			break
 		} else if key := u.GetWorker(); key != nil && accused(proof.Key(key)) {
@@ -57,7 +57,7 @@ func (m *Machine) Retiring(accused func(proof.Key) bool) (keys [][]byte) {
 
 // unlockDue starts the period again for a bond that a referee may yet find forfeit.
 // A withdrawal waits until the archive has its request, so that a restore finishes the same one under the same id.
-func (s *state) unlockDue(accused [][]byte, unarchivedFrom uint64) {
+func (s *funds) unlockDue(accused [][]byte, unarchivedFrom uint64) {
 	for !s.lineage.WithdrawalsHeld && len(s.unlocks) > 0 && s.unlocks[0].Round <= s.round {
 		if u := s.unlocks[0]; unarchivedFrom > 0 && u.Entry >= unarchivedFrom {
 			return
@@ -70,7 +70,7 @@ func (s *state) unlockDue(accused [][]byte, unarchivedFrom uint64) {
 	}
 }
 
-func (s *state) unlock(u *moneyv1.Unlock) {
+func (s *funds) unlock(u *moneyv1.Unlock) {
 	var withdrawn uint64
 	switch h := u.Holder.(type) {
 	case *moneyv1.Unlock_Account:
@@ -101,19 +101,19 @@ func (s *state) unlock(u *moneyv1.Unlock) {
 	s.countChange(inLogs4And5)
 }
 
-func (s *state) returnBond(w *worker) {
+func (s *funds) returnBond(w *worker) {
 	s.operators[w.Operator].Balance += w.Bond
 	w.Bond = 0
 	s.feed.touch(w.Worker)
 	s.countChange(inLogs5)
 }
 
-func (s *state) lockBond(w *worker) {
+func (s *funds) lockBond(w *worker) {
 	s.lock(&moneyv1.Unlock{Holder: &moneyv1.Unlock_Worker{Worker: w.Key}})
 }
 
 // relockBonds starts their period again after a pause, in which no verdict was taken.
-func (s *state) relockBonds() {
+func (s *funds) relockBonds() {
 	for _, u := range slices.Clone(s.unlocks) {
 		if key := u.GetWorker(); key != nil {
 			w := s.workers[proof.Key(key)]
@@ -123,6 +123,6 @@ func (s *state) relockBonds() {
 	}
 }
 
-func (s *state) cancelUnlock(w *worker) {
+func (s *funds) cancelUnlock(w *worker) {
 	s.unlocks = slices.DeleteFunc(s.unlocks, func(u *moneyv1.Unlock) bool { return bytes.Equal(u.GetWorker(), w.Key) })
 }

@@ -11,7 +11,7 @@ import (
 func TestRevokingAnAdminAgainAfterTheUpgradeEndsUnnamedTokens(t *testing.T) {
 	s := newState()
 	for _, s.version = range []uint32{version6, version6, version7, version7} {
-		_, err := s.revoke(&pb.Holder{Role: "admin", Name: "eve"})
+		_, err := s.membership.revoke(&pb.Holder{Role: "admin", Name: "eve"})
 		require.NoError(t, err)
 		var fed []bool
 		for change := range s.feed.since(0) {

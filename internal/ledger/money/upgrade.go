@@ -22,10 +22,10 @@ func (s *state) upgrade() {
 		}
 		s.transfers[string(way)+record] = append(s.transfers[string(way)+record], s.requests[scope]...)
 	}
-	for _, a := range s.accounts {
+	for _, a := range s.catalog.accounts {
 		if a.Suspended {
 			a.Ends++
-			s.orderChannels(a)
+			s.catalog.orderChannels(a)
 		}
 	}
 }
@@ -33,8 +33,8 @@ func (s *state) upgrade() {
 // carryCapsOver runs before the first command of version 5. The caps that a channel had before version 4 count
 // as staff's, and so bind the account's new channels too. A limit that staff have given the account since stays.
 func (s *state) carryCapsOver() {
-	for _, name := range keys(s.accounts) {
-		a := s.accounts[name]
+	for _, name := range keys(s.catalog.accounts) {
+		a := s.catalog.accounts[name]
 		given := proto.CloneOf(a.Limits)
 		for _, c := range a.channels {
 			if l := limitsOf(c); given == nil || c.Limits == nil {
@@ -53,10 +53,10 @@ func (s *state) carryCapsOver() {
 // ownerOf returns the key of the account or operator with this scope.
 func (s *state) ownerOf(record string) []byte {
 	if name, ok := strings.CutPrefix(record, accountScope); ok {
-		return s.accounts[name].Owner
+		return s.catalog.accounts[name].Owner
 	}
 	if name, ok := strings.CutPrefix(record, operatorScope); ok {
-		return s.operators[name].Key
+		return s.funds.operators[name].Key
 	}
 	return nil
 }

@@ -75,24 +75,24 @@ func (s *state) redo4(c *pb.Change) (*pb.RedoResponse, error) {
 // The winnings or refunds that a withdrawal took may be lost with the restore. Then it takes what there is.
 
 func (s *state) redo4WithdrawFunds(caller *moneyv1.Caller, r *pb.WithdrawFundsRequest) error {
-	a, err := s.accountFor(caller, r.Account, ownerOrAdmin)
+	a, err := s.catalog.accountFor(caller, r.Account, ownerOrAdmin)
 	if err != nil {
 		return err
 	}
 	return s.transfer(caller, outward, a.scope(), r, func() error {
 		deposit, reserve := min(r.Deposit, a.Deposit), min(r.Reserve, a.Reserve)
-		s.lockFunds(a, "", deposit, reserve)
+		s.funds.lockFunds(a, "", deposit, reserve)
 		return nil
 	})
 }
 
 func (s *state) redo4WithdrawEarnings(caller *moneyv1.Caller, r *pb.WithdrawEarningsRequest) error {
-	o, err := s.operatorFor(caller, r.Operator, ownerOrAdmin)
+	o, err := s.funds.operatorFor(caller, r.Operator, ownerOrAdmin)
 	if err != nil {
 		return err
 	}
 	return s.transfer(caller, outward, o.scope(), r, func() error {
-		s.lockEarnings(o, "", min(r.Amount, o.Balance))
+		s.funds.lockEarnings(o, "", min(r.Amount, o.Balance))
 		return nil
 	})
 }
@@ -104,14 +104,14 @@ func (s *state) redo4Payout(caller *moneyv1.Caller, id string, p *pb.Change_Payo
 		record = operatorScope + p.Operator
 	}
 	return s.transfer(caller, outward, record, &pb.WithdrawEarningsRequest{RequestId: "payout " + id}, func() error {
-		at := slices.IndexFunc(s.unlocks, func(u *moneyv1.Unlock) bool {
+		at := slices.IndexFunc(s.funds.unlocks, func(u *moneyv1.Unlock) bool {
 			return u.GetWorker() == nil && u.GetAccount() == p.Account && u.GetOperator() == p.Operator
 		})
 		if at < 0 {
 			return Refuse(Unknown, "%.80q has no withdrawal waiting; redo the withdrawal first", cmp.Or(p.Account, p.Operator))
 		}
-		s.unlock(s.unlocks[at])
-		s.unlocks = slices.Delete(s.unlocks, at, at+1)
+		s.funds.unlock(s.funds.unlocks[at])
+		s.funds.unlocks = slices.Delete(s.funds.unlocks, at, at+1)
 		return nil
 	})
 }

@@ -11,7 +11,7 @@ import (
 // One stays only if the logs lack a change, or are of a release that logged no prizes and no bonds.
 
 // lend brings the funds of the record with this scope up to an amount that is about to be taken from them.
-func (s *state) lend(scope string, funds, debt *uint64, amount uint64) {
+func (s *funds) lend(scope string, funds, debt *uint64, amount uint64) {
 	if amount > *funds {
 		*debt += amount - *funds
 		*funds, s.debtors[scope] = amount, debt
@@ -19,7 +19,7 @@ func (s *state) lend(scope string, funds, debt *uint64, amount uint64) {
 }
 
 // collectDebts follows every command, so nothing that comes to a debtor can be spent.
-func (s *state) collectDebts() {
+func (s *funds) collectDebts() {
 	for _, scope := range keys(s.debtors) {
 		debt := s.debtors[scope]
 		collect := func(funds *uint64) {
@@ -40,7 +40,7 @@ func (s *state) collectDebts() {
 }
 
 // recallBooks takes back a debtor's open books before they are paid. A life that lacked them has spent their money.
-func (s *state) recallBooks() {
+func (s *funds) recallBooks() {
 	for _, round := range keys(s.due) {
 		for _, b := range slices.Clone(s.due[round]) {
 			if a := s.accounts[b.Account]; b.State == pb.Book_STATE_ESCROWED && !b.isHeld() && a.Debt > a.Deposit+a.Reserve {
@@ -50,7 +50,7 @@ func (s *state) recallBooks() {
 	}
 }
 
-func (s *state) findDebtors() {
+func (s *funds) findDebtors() {
 	for _, a := range s.accounts {
 		if a.Debt > 0 {
 			s.debtors[a.scope()] = &a.Debt

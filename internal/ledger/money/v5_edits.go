@@ -32,7 +32,7 @@ func (s *state) watch(cmd *moneyv1.Command) (logEdits func()) {
 		named = append(differences(&pb.Channel{}, c.CreateChannel), "delegation", "ladder", "deleted")
 	case *moneyv1.Command_UpdateChannel:
 		channel, named = c.UpdateChannel.Name, editOfChannelUpdate(c.UpdateChannel).Fields
-		if account = s.channels[channel].Account; isStaff(cmd.Caller) {
+		if account = s.catalog.channels[channel].Account; isStaff(cmd.Caller) {
 			named = append(named, limitFields(c.UpdateChannel.Settings)...)
 		}
 	case *moneyv1.Command_ApproveEngine:
@@ -43,14 +43,14 @@ func (s *state) watch(cmd *moneyv1.Command) (logEdits func()) {
 	if named == nil && account == "" || !s.since(version5) || !s.usesChangeLog() {
 		return func() {}
 	}
-	a, version := s.accounts[account], s.feed.version
-	oldChannel, oldEngine := s.channels[channel], proto.CloneOf(s.engines[engine])
+	a, version := s.catalog.accounts[account], s.feed.version
+	oldChannel, oldEngine := s.catalog.channels[channel], proto.CloneOf(s.membership.engines[engine])
 	var oldAccount *pb.Account
 	if a != nil {
 		oldAccount = proto.CloneOf(a.Account)
 	}
 	return func() {
-		switch c, e := s.channels[channel], s.engines[engine]; {
+		switch c, e := s.catalog.channels[channel], s.membership.engines[engine]; {
 		case s.feed.version == version: // It was a repeat.
 		case e != nil:
 			s.logEdit(&pb.Change_Edit{Record: &pb.Change_Edit_Engine{Engine: &pb.Engine{Id: e.Id}}}, oldEngine, e, named)

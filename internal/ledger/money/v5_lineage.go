@@ -49,7 +49,7 @@ func gain(life *pb.Life, serial uint64) {
 }
 
 // noteLast lets a redo tell the changes that a backup has from later ones that were given their serials.
-func (s *state) noteLast(c *pb.Change) {
+func (s *common) noteLast(c *pb.Change) {
 	l := s.lineage
 	if l.LastChanges == nil {
 		l.LastChanges = map[int64]*pb.LastChange{}
@@ -94,7 +94,7 @@ func (s *state) outlive(name int64) {
 	if name <= Name(was) {
 		return
 	}
-	life := &pb.Life{RestoredUnixMs: was.RestoredUnixMs, BeganUnixMs: s.dateAfter(name, s.seed(s.round))}
+	life := &pb.Life{RestoredUnixMs: was.RestoredUnixMs, BeganUnixMs: s.dateAfter(name, s.funds.seed(s.round))}
 	for _, stamp := range s.lineage.Stamps {
 		if stamp.LifeUnixMs == Name(was) {
 			stamp.LifeUnixMs, stamp.Serial = Name(life), 0
@@ -104,7 +104,7 @@ func (s *state) outlive(name int64) {
 }
 
 // placeOf returns where a change stands among the names of lives. That is its life's name, or just before the life that outlive began in its stead.
-func (s *state) placeOf(c *pb.Change) int64 {
+func (s *common) placeOf(c *pb.Change) int64 {
 	place := LifeOf(c)
 	for _, life := range s.lineage.Earlier {
 		if c.LifeUnixMs != 0 && life.RestoredUnixMs == c.LifeUnixMs {
@@ -116,7 +116,7 @@ func (s *state) placeOf(c *pb.Change) int64 {
 
 // claim reports whether no newer change has set a setting since the restore, and if so stamps it with this one.
 // So the newest wins in whatever order the logs come, and over them all wins what is set while the ledger is paused.
-func (s *state) claim(setting string, c *pb.Change) bool {
+func (s *common) claim(setting string, c *pb.Change) bool {
 	if s.superseded(setting, c) {
 		return false
 	}
@@ -127,7 +127,7 @@ func (s *state) claim(setting string, c *pb.Change) bool {
 	return true
 }
 
-func (s *state) superseded(setting string, c *pb.Change) bool {
+func (s *common) superseded(setting string, c *pb.Change) bool {
 	stamp := s.lineage.Stamps[setting]
 	return cmp.Or(cmp.Compare(stamp.GetLifeUnixMs(), s.placeOf(c)), cmp.Compare(stamp.GetSerial(), c.Serial)) > 0
 }

@@ -19,20 +19,20 @@ const (
 	inLogs5
 )
 
-func (s *state) countChange(versions loggedIn) {
+func (s *common) countChange(versions loggedIn) {
 	if s.since(version5) && versions != inLogs4 || !s.since(version5) && s.upgraded && versions != inLogs5 {
 		s.log(&pb.Change{})
 	}
 }
 
-func (s *state) countRetirement(w *worker) {
+func (s *common) countRetirement(w *worker) {
 	if s.since(version5) {
 		s.log(&pb.Change{Change: &pb.Change_RetireWorker{RetireWorker: w.Key}})
 	}
 }
 
 // log gives a change its serial.
-func (s *state) log(c *pb.Change) {
+func (s *common) log(c *pb.Change) {
 	if !s.usesChangeLog() || s.redoing {
 		return
 	}
@@ -57,7 +57,7 @@ func (s *state) noteBackup() {
 }
 
 // addAndCountVoids counts only those of a book that a backup may have.
-func (s *state) addAndCountVoids(b *book, more []*pb.Slice) bool {
+func (s *common) addAndCountVoids(b *book, more []*pb.Slice) bool {
 	const perLine = 256
 	before := b.VoidTotal
 	taken := b.addVoids(more)
@@ -69,7 +69,7 @@ func (s *state) addAndCountVoids(b *book, more []*pb.Slice) bool {
 	return taken
 }
 
-func (s *state) noteWork(o *operator, day uint32) {
+func (s *common) noteWork(o *operator, day uint32) {
 	if s.version == version5 && s.now > 0 && !slices.Contains(o.unlogged, day) {
 		o.unlogged = append(o.unlogged, day)
 	}
@@ -83,8 +83,8 @@ func (s *state) logWork(lastRoundMs int64) {
 	if lastRoundMs/logWorkMs == s.now/logWorkMs {
 		return
 	}
-	for _, name := range keys(s.operators) {
-		o := s.operators[name]
+	for _, name := range keys(s.funds.operators) {
+		o := s.funds.operators[name]
 		for _, day := range o.days {
 			if slices.Contains(o.unlogged, day.Day) {
 				s.countChange(inLogs5)
@@ -96,7 +96,7 @@ func (s *state) logWork(lastRoundMs int64) {
 
 // redoWork keeps the later of two sums, in whatever order they come.
 func (s *state) redoWork(w *pb.Change_Work) error {
-	o, err := s.operatorFor(redoer, w.Operator, ownerOrAdmin)
+	o, err := s.funds.operatorFor(redoer, w.Operator, ownerOrAdmin)
 	if err != nil {
 		return err
 	}

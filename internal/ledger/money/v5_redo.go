@@ -38,8 +38,8 @@ func (s *state) redo(r *pb.RedoRequest) (*pb.RedoResponse, error) {
 		}
 	}
 	l.Redone = r.Last
-	s.collectDebts()
-	for scope, debt := range s.debtors {
+	s.funds.collectDebts()
+	for scope, debt := range s.funds.debtors {
 		reply.Debts[scope] = *debt
 	}
 	reply.Lives, reply.LastChanges, reply.Release = s.lives(), l.LastChanges, l.Release
@@ -84,23 +84,23 @@ func (s *state) redoChange(c *pb.Change) (err error) {
 			s.lineage.Release = c
 		}
 	case *pb.Change_CreateAccount:
-		if r, a := change.CreateAccount, s.accounts[change.CreateAccount.Name]; a == nil || !bytes.Equal(a.Owner, r.Owner) {
-			_, err = s.createAccount(r)
+		if r, a := change.CreateAccount, s.catalog.accounts[change.CreateAccount.Name]; a == nil || !bytes.Equal(a.Owner, r.Owner) {
+			_, err = s.catalog.createAccount(r)
 		}
 	case *pb.Change_CreateOperator:
-		_, err = s.createOperator(change.CreateOperator)
+		_, err = s.funds.createOperator(change.CreateOperator)
 	case *pb.Change_FundAccount:
-		if _, err = s.accountFor(redoer, change.FundAccount.Account, ownerOrAdmin); err == nil {
-			_, err = s.fundAccount(redoer, change.FundAccount)
+		if _, err = s.catalog.accountFor(redoer, change.FundAccount.Account, ownerOrAdmin); err == nil {
+			_, err = s.funds.fundAccount(redoer, change.FundAccount)
 		}
 	case *pb.Change_FundOperator:
-		if _, err = s.operatorFor(redoer, change.FundOperator.Operator, ownerOrAdmin); err == nil {
-			_, err = s.fundOperator(redoer, change.FundOperator)
+		if _, err = s.funds.operatorFor(redoer, change.FundOperator.Operator, ownerOrAdmin); err == nil {
+			_, err = s.funds.fundOperator(redoer, change.FundOperator)
 		}
 	case *pb.Change_Revoke:
-		_, err = s.revoke(change.Revoke)
+		_, err = s.membership.revoke(change.Revoke)
 	case *pb.Change_Overturn:
-		_, err = s.overturn(change.Overturn)
+		_, err = s.funds.overturn(change.Overturn)
 	case *pb.Change_Edit_:
 		return s.redoEdit(c, change.Edit)
 	case *pb.Change_UpdateAccount:

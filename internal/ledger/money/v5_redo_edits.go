@@ -31,18 +31,18 @@ func (s *state) redoEdit(c *pb.Change, e *pb.Change_Edit) (err error) {
 	switch record := e.Record.(type) {
 	case *pb.Change_Edit_Account:
 		var a *account
-		if a, err = s.accountFor(redoer, record.Account.Name, ownerOrAdmin); err == nil {
+		if a, err = s.catalog.accountFor(redoer, record.Account.Name, ownerOrAdmin); err == nil {
 			set(a.Account)
 			a.Ends += ends
-			s.orderChannels(a)
+			s.catalog.orderChannels(a)
 			s.feed.touch(a.Account)
 		}
 	case *pb.Change_Edit_Engine:
 		id := record.Engine.Id
 		if err = CheckName("engine", id); err == nil {
-			s.engines[id] = cmp.Or(s.engines[id], &pb.Engine{Id: id})
-			set(s.engines[id])
-			s.feed.touch(s.engines[id])
+			s.membership.engines[id] = cmp.Or(s.membership.engines[id], &pb.Engine{Id: id})
+			set(s.membership.engines[id])
+			s.feed.touch(s.membership.engines[id])
 		}
 	default:
 		err = s.redoChannelEdit(e, func(channel *pb.Channel) {
@@ -60,20 +60,20 @@ func (s *state) redoEdit(c *pb.Change, e *pb.Change_Edit) (err error) {
 
 func (s *state) redoChannelEdit(e *pb.Change_Edit, set func(*pb.Channel)) error {
 	logged := e.GetChannel()
-	old := s.channels[logged.GetName()]
+	old := s.catalog.channels[logged.GetName()]
 	// Another account can have had the name only once it was forgotten.
 	forgotten := e.Created && old.GetDeleted() && old.Account != logged.GetAccount()
 	switch {
 	case old == nil && e.Created, forgotten:
-		_, err := s.accountFor(redoer, logged.GetAccount(), ownerOrAdmin)
+		_, err := s.catalog.accountFor(redoer, logged.GetAccount(), ownerOrAdmin)
 		if err = cmp.Or(err, CheckName("channel", logged.GetName())); err == nil {
 			err = checkChannel(logged)
 		}
 		if err == nil && forgotten {
-			s.dropRecords([]*pb.Channel{old})
+			s.catalog.dropRecords([]*pb.Channel{old})
 		}
 		if err == nil {
-			s.addChannel(logged)
+			s.catalog.addChannel(logged)
 			s.feed.touch(logged)
 		}
 		return err
@@ -87,7 +87,7 @@ func (s *state) redoChannelEdit(e *pb.Change_Edit, set func(*pb.Channel)) error 
 	if err := checkChannel(changed); err != nil {
 		return err
 	}
-	s.replaceChannel(old, changed)
+	s.catalog.replaceChannel(old, changed)
 	return nil
 }
 
@@ -97,6 +97,6 @@ func (s *state) redoChannelUpdate(c *pb.Change, r *pb.UpdateChannelRequest) erro
 	if s.superseded(settingOf(e, "delegation"), c) {
 		return nil // Only a creation sets that, so the channel of this name is another.
 	}
-	e.GetChannel().Account = s.channels[r.Name].GetAccount()
+	e.GetChannel().Account = s.catalog.channels[r.Name].GetAccount()
 	return s.redoEdit(c, e)
 }

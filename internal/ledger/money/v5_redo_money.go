@@ -14,7 +14,7 @@ import (
 )
 
 func (s *state) redoWithdrawFunds(c *pb.Change, r *pb.WithdrawFundsRequest) error {
-	a, err := s.accountFor(redoer, r.Account, ownerOrAdmin)
+	a, err := s.catalog.accountFor(redoer, r.Account, ownerOrAdmin)
 	if err = cmp.Or(err, checkAmounts(r.Deposit, r.Reserve)); err != nil {
 		return err
 	}
@@ -27,13 +27,13 @@ func (s *state) redoWithdrawFunds(c *pb.Change, r *pb.WithdrawFundsRequest) erro
 }
 
 func (s *state) relockFunds(a *account, deposit, reserve uint64) {
-	s.lend(a.scope(), &a.Deposit, &a.Debt, deposit)
-	s.lend(a.scope(), &a.Reserve, &a.Debt, reserve)
-	s.lockFunds(a, "", deposit, reserve)
+	s.funds.lend(a.scope(), &a.Deposit, &a.Debt, deposit)
+	s.funds.lend(a.scope(), &a.Reserve, &a.Debt, reserve)
+	s.funds.lockFunds(a, "", deposit, reserve)
 }
 
 func (s *state) redoWithdrawEarnings(c *pb.Change, r *pb.WithdrawEarningsRequest) error {
-	o, err := s.operatorFor(redoer, r.Operator, ownerOrAdmin)
+	o, err := s.funds.operatorFor(redoer, r.Operator, ownerOrAdmin)
 	if err = cmp.Or(err, checkAmounts(r.Amount)); err != nil {
 		return err
 	}
@@ -46,8 +46,8 @@ func (s *state) redoWithdrawEarnings(c *pb.Change, r *pb.WithdrawEarningsRequest
 }
 
 func (s *state) relockEarnings(o *operator, amount uint64) {
-	s.lend(o.scope(), &o.Balance, &o.Debt, amount)
-	s.lockEarnings(o, "", amount)
+	s.funds.lend(o.scope(), &o.Balance, &o.Debt, amount)
+	s.funds.lockEarnings(o, "", amount)
 }
 
 func indexOfWithdrawal(all []*moneyv1.Unlock, account, operator string, amount uint64) int {
@@ -75,7 +75,7 @@ var errPaidTwice = Refuse(Taken, "the ledgers before and after a restore both pa
 // redoPayout ends the wait of a withdrawal. The money has left even if the logs lack that, so then it is taken now.
 // If they lack nothing, another life's payout has ended that wait.
 func (s *state) redoPayout(c *pb.Change, p *pb.Change_Payout) error {
-	a, o := s.accounts[p.Account], s.operators[p.Operator]
+	a, o := s.catalog.accounts[p.Account], s.funds.operators[p.Operator]
 	if (a == nil) == (o == nil) {
 		return Refuse(Unknown, "there is no account or operator %.80q", cmp.Or(p.Account, p.Operator))
 	}
@@ -84,20 +84,20 @@ func (s *state) redoPayout(c *pb.Change, p *pb.Change_Payout) error {
 		scope = o.scope()
 	}
 	payOut := func() error {
-		at := indexOfWithdrawal(s.unlocks, p.Account, p.Operator, p.Amount)
+		at := indexOfWithdrawal(s.funds.unlocks, p.Account, p.Operator, p.Amount)
 		if at < 0 && s.hasAllBefore(c) {
 			return errPaidTwice
 		}
 		if at < 0 {
-			if at = len(s.unlocks); a != nil {
+			if at = len(s.funds.unlocks); a != nil {
 				s.relockFunds(a, p.Amount, 0)
 			} else {
 				s.relockEarnings(o, p.Amount)
 			}
-			s.lineage.PaidEarly = append(s.lineage.PaidEarly, s.unlocks[at])
+			s.lineage.PaidEarly = append(s.lineage.PaidEarly, s.funds.unlocks[at])
 		}
-		s.unlock(s.unlocks[at])
-		s.unlocks = slices.Delete(s.unlocks, at, at+1)
+		s.funds.unlock(s.funds.unlocks[at])
+		s.funds.unlocks = slices.Delete(s.funds.unlocks, at, at+1)
 		return nil
 	}
 	if err := checkAmounts(p.Amount); err != nil {
@@ -112,19 +112,19 @@ func (s *state) redoPayout(c *pb.Change, p *pb.Change_Payout) error {
 
 // escrow takes the prize of a book that is not in escrow out of its account's funds.
 func (s *state) escrow(b *book) {
-	a := s.accounts[b.Account]
-	s.lend(a.scope(), a.source(b), &a.Debt, b.Prize)
+	a := s.catalog.accounts[b.Account]
+	s.funds.lend(a.scope(), a.source(b), &a.Debt, b.Prize)
 	*a.source(b) -= b.Prize
 	a.Escrow += b.Prize
-	if s.book(b.Id) == nil {
-		s.books[ticket.BookID(b.Id)] = b
-		s.file(b, s.round+1)
+	if s.funds.book(b.Id) == nil {
+		s.funds.books[ticket.BookID(b.Id)] = b
+		s.funds.file(b, s.round+1)
 	}
 	s.feed.touch(a.Account)
 }
 
 func (s *state) checkBook(b *pb.Book) error {
-	_, err := s.accountFor(redoer, b.GetAccount(), ownerOrAdmin)
+	_, err := s.catalog.accountFor(redoer, b.GetAccount(), ownerOrAdmin)
 	if len(b.GetId()) != len(ticket.BookID{}) || b.GetPrize() == 0 {
 		return Refuse(Invalid, "it names no book, or no prize")
 	}
@@ -134,7 +134,7 @@ func (s *state) checkBook(b *pb.Book) error {
 // unhold takes a book off its winner's held wins.
 func (s *state) unhold(b *book) {
 	if b.isHeld() {
-		w := s.workers[proof.Key(b.winner.Worker)]
+		w := s.funds.workers[proof.Key(b.winner.Worker)]
 		w.HeldWins -= min(b.Prize, w.HeldWins)
 		s.feed.touch(w.Worker)
 	}
@@ -145,24 +145,24 @@ func holdOf(book []byte) string { return "book " + hex.EncodeToString(book) }
 func (s *state) redoPrize(c *pb.Change, p *pb.Change_Prize) error {
 	// Its run is nobody's key, so none of its tickets can be redeemed.
 	logged := &book{Book: &pb.Book{Id: p.Book, Account: p.Account, Prize: p.Amount, FromReserve: p.FromReserve, Run: new(proof.Key)[:], Draw: s.round}}
-	w, err := s.worker(p.Worker)
+	w, err := s.funds.worker(p.Worker)
 	if err = cmp.Or(err, s.checkBook(logged.Book)); err != nil {
 		return err
 	}
 	if p.WasHeld {
 		s.claim(holdOf(p.Book), c)
 	}
-	switch b := s.book(p.Book); {
+	switch b := s.funds.book(p.Book); {
 	case b.isIn(pb.Book_STATE_PAID):
 	case b.isIn(pb.Book_STATE_ESCROWED):
 		s.unhold(b)
-		s.award(b, w, p.Offset)
+		s.funds.award(b, w, p.Offset)
 	case b != nil:
 		s.escrow(b)
-		s.award(b, w, p.Offset)
+		s.funds.award(b, w, p.Offset)
 	default:
 		s.escrow(logged)
-		s.award(logged, w, p.Offset)
+		s.funds.award(logged, w, p.Offset)
 		s.keepForRefund(logged)
 	}
 	return nil
@@ -171,40 +171,40 @@ func (s *state) redoPrize(c *pb.Change, p *pb.Change_Prize) error {
 // keepForRefund remembers a redone prize for as long as it would have been, since a conviction refunds those that are remembered.
 func (s *state) keepForRefund(b *book) {
 	if age := uint64(max(s.roundUnixMs-s.now, 0)) / uint64(s.rules.RoundMs); age < s.rules.ReceiptRounds {
-		s.refile(b, s.round+s.rules.ReceiptRounds-age)
+		s.funds.refile(b, s.round+s.rules.ReceiptRounds-age)
 	} else {
-		s.forget(b)
+		s.funds.forget(b)
 	}
 }
 
 func (b *book) isIn(state pb.Book_State) bool { return b != nil && b.State == state }
 
 func (s *state) redoReturnBook(id []byte) {
-	if b := s.book(id); b.isIn(pb.Book_STATE_ESCROWED) {
+	if b := s.funds.book(id); b.isIn(pb.Book_STATE_ESCROWED) {
 		s.unhold(b)
-		s.giveBack(b)
+		s.funds.giveBack(b)
 	}
 }
 
 func (s *state) redoVoids(v *pb.ReportRequest_Voids) error {
-	if b := s.book(v.Book); b.isIn(pb.Book_STATE_ESCROWED) && !b.isHeld() && !b.addVoids(v.Slices) {
+	if b := s.funds.book(v.Book); b.isIn(pb.Book_STATE_ESCROWED) && !b.isHeld() && !b.addVoids(v.Slices) {
 		return Refuse(Invalid, "book %x cannot take these voids", v.Book)
 	}
 	return nil
 }
 
 func (s *state) redoHeldPrize(c *pb.Change, h *pb.Change_HeldPrize) error {
-	w, err := s.worker(h.Winner.GetWorker())
+	w, err := s.funds.worker(h.Winner.GetWorker())
 	if err = cmp.Or(err, s.checkBook(h.Book), checkKey("run", h.Book.GetRun())); err != nil {
 		return err
 	}
-	b := s.book(h.Book.Id)
+	b := s.funds.book(h.Book.Id)
 	switch {
 	case len(h.Book.Seed) != seedBytes:
 		return Refuse(Invalid, "book %x has no seed", h.Book.Id)
 	case b != nil && (b.State != pb.Book_STATE_ESCROWED || b.isHeld()), s.superseded(holdOf(h.Book.Id), c):
 		return nil
-	case w.HeldUntil == 0 || !bytes.Equal(s.holding(w).Id, h.Conviction):
+	case w.HeldUntil == 0 || !bytes.Equal(s.funds.holding(w).Id, h.Conviction):
 		return Refuse(Unmet, "the bond of worker %x is not held for conviction %.16x", w.Key, h.Conviction)
 	case b == nil:
 		b = &book{Book: h.Book}
@@ -213,6 +213,6 @@ func (s *state) redoHeldPrize(c *pb.Change, h *pb.Change_HeldPrize) error {
 	}
 	b.edit()
 	b.Seed, b.winner = h.Book.Seed, nil
-	s.holdWin(b, w, h.Winner.Offset)
+	s.funds.holdWin(b, w, h.Winner.Offset)
 	return nil
 }

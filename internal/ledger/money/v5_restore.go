@@ -19,12 +19,12 @@ func EncodeV5(cmd *moneyv1.Command) []byte {
 }
 
 // awaitsRedo reports whether a ledger of version 5 is between a restore and its release. No money moved then.
-func (s *state) awaitsRedo() bool {
+func (s *common) awaitsRedo() bool {
 	return s.lineage.WithdrawalsHeld && s.since(version5) && s.usesChangeLog()
 }
 
 // usesChangeLog reports whether the command that is being applied is from before there were archives.
-func (s *state) usesChangeLog() bool { return !s.since(version6) }
+func (s *common) usesChangeLog() bool { return !s.since(version6) }
 
 func (s *state) restoreV5() {
 	l := s.lineage
@@ -43,9 +43,9 @@ func (s *state) releaseV5(r *pb.ReleaseWithdrawalsRequest) (*pb.ReleaseWithdrawa
 	l.WithdrawalsHeld, l.Redone, l.Release, l.Stamps, l.PaidEarly = false, false, nil, nil, nil
 	if paused {
 		s.countChange(inLogs5)
-		s.relockBonds()
-		s.recallBooks()
-		s.settleDue()
+		s.funds.relockBonds()
+		s.funds.recallBooks()
+		s.funds.settleDue()
 	}
 	return &pb.ReleaseWithdrawalsResponse{}, nil
 }
@@ -55,13 +55,13 @@ func (s *state) permitBeforeRedo(cmd *moneyv1.Command) error {
 	var refused bool
 	switch c := cmd.Change.(type) {
 	case *moneyv1.Command_Redeem:
-		refused = s.book(c.Redeem.Book).Payment == nil
+		refused = s.funds.book(c.Redeem.Book).Payment == nil
 	case *moneyv1.Command_Convict:
 		refused = true
 	case *moneyv1.Command_CreateAccount:
-		refused = s.accounts[c.CreateAccount.Name] == nil
+		refused = s.catalog.accounts[c.CreateAccount.Name] == nil
 	case *moneyv1.Command_CreateOperator:
-		refused = s.operators[c.CreateOperator.Name] == nil
+		refused = s.funds.operators[c.CreateOperator.Name] == nil
 	}
 	if refused {
 		return errPaused

@@ -3,7 +3,7 @@ package money
 // Frozen: only commands of version 6 reach this.
 
 // lendsUnpledged was for a result whose gateway could not reach the ledger in time to pledge its ticket.
-func (s *state) lendsUnpledged(a *account, lateWorker []byte, amount uint64) bool {
+func (s *funds) lendsUnpledged(a *account, lateWorker []byte, amount uint64) bool {
 	w, err := s.worker(lateWorker)
 	if err != nil || s.since(version7) {
 		return false

@@ -34,12 +34,12 @@ func CheckActive(cmd *moneyv1.Command, active uint32) error {
 func (m *Machine) PresentGateways() []string {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	return slices.Clone(m.present)
+	return slices.Clone(m.membership.present)
 }
 
 // GatewayNames has all that have ever joined.
 func (m *Machine) GatewayNames() []string {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	return keys(m.gateways)
+	return keys(m.membership.gateways)
 }

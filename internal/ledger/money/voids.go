@@ -22,7 +22,7 @@ func sliceOf[S span](s S) ticket.Slice {
 	return ticket.Slice{Offset: ticket.Amount(s.GetOffset()), Size: ticket.Amount(s.GetSize())}
 }
 
-func (s *state) void(incarnation []byte, reports []*pb.ReportRequest_Voids) *pb.ReportResponse {
+func (s *funds) void(incarnation []byte, reports []*pb.ReportRequest_Voids) *pb.ReportResponse {
 	reply := &pb.ReportResponse{}
 	for _, report := range reports {
 		switch b := s.book(report.Book); {

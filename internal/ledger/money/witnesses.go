@@ -10,7 +10,7 @@ import (
 )
 
 // setWitnesses keeps the list in the feed, which brings it to gateways.
-func (s *state) setWitnesses(proposed *pb.Witnesses) error {
+func (s *membership) setWitnesses(proposed *pb.Witnesses) error {
 	next := witness.Replace(s.witnesses, proposed, s.feed.version+1)
 	switch {
 	case next == nil:
@@ -32,10 +32,10 @@ func (m *Machine) StoresWitnesses() bool { return m.ActiveVersion() >= version.V
 func (m *Machine) Witnesses() *pb.Witnesses {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	list := &pb.Witnesses{Version: m.witnesses.GetVersion(), Addresses: m.witnesses.GetAddresses(), Former: m.witnesses.GetFormer()}
+	list := &pb.Witnesses{Version: m.membership.witnesses.GetVersion(), Addresses: m.membership.witnesses.GetAddresses(), Former: m.membership.witnesses.GetFormer()}
 	if m.format < version.V8 {
-		for _, name := range m.present {
-			list.Addresses = append(list.Addresses, m.gateways[name].LinkAddress)
+		for _, name := range m.membership.present {
+			list.Addresses = append(list.Addresses, m.membership.gateways[name].LinkAddress)
 		}
 	}
 	return list
@@ -45,8 +45,8 @@ func (m *Machine) Witnesses() *pb.Witnesses {
 func (m *Machine) RecentLinkAddresses() (addresses []string) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	for _, name := range m.present {
-		for _, incarnation := range m.gateways[name].incarnations {
+	for _, name := range m.membership.present {
+		for _, incarnation := range m.membership.gateways[name].incarnations {
 			if m.round-incarnation.Heard <= roundsIn(m.rules, absentAfter) {
 				addresses = append(addresses, incarnation.Start.LinkAddress)
 			}
@@ -59,7 +59,7 @@ func (m *Machine) RecentLinkAddresses() (addresses []string) {
 func (m *Machine) LinkAddress(name string) string {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	if g := m.gateways[name]; g != nil {
+	if g := m.membership.gateways[name]; g != nil {
 		return g.LinkAddress
 	}
 	return ""
@@ -69,7 +69,7 @@ func (m *Machine) LinkAddress(name string) string {
 func (m *Machine) HasSuccessor(address string, run []byte) bool {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	return slices.ContainsFunc(m.present, func(name string) bool {
-		return m.gateways[name].LinkAddress == address && !bytes.Equal(m.gateways[name].Run, run)
+	return slices.ContainsFunc(m.membership.present, func(name string) bool {
+		return m.membership.gateways[name].LinkAddress == address && !bytes.Equal(m.membership.gateways[name].Run, run)
 	})
 }

@@ -31,7 +31,7 @@ func errBanned(w *worker) error {
 	return Refuse(Unmet, "worker %x was convicted of wrong output, and is banned for good", w.Key)
 }
 
-func (s *state) joinWorker(caller *moneyv1.Caller, join *moneyv1.Join) (*pb.Worker, error) {
+func (s *funds) joinWorker(caller *moneyv1.Caller, join *moneyv1.Join) (*pb.Worker, error) {
 	r := join.Request
 	if err := s.checkNewKey("worker", r.Worker); err != nil {
 		return nil, err
@@ -54,7 +54,7 @@ func (s *state) joinWorker(caller *moneyv1.Caller, join *moneyv1.Join) (*pb.Work
 
 // activate sets a worker's rate and tops up its bond. A bond never shrinks with the rate,
 // or a cheat would lower its rate to take the bond out of reach.
-func (s *state) activate(o *operator, w *worker, rate ticket.Rate) error {
+func (s *funds) activate(o *operator, w *worker, rate ticket.Rate) error {
 	if w.Standing == pb.Worker_STANDING_BANNED {
 		return errBanned(w)
 	}
@@ -84,7 +84,7 @@ func (s *state) activate(o *operator, w *worker, rate ticket.Rate) error {
 	return nil
 }
 
-func (s *state) addWorker(w *worker) {
+func (s *funds) addWorker(w *worker) {
 	w.paidBy = map[payer]uint64{}
 	s.workers[proof.Key(w.Key)] = w
 	o := s.operators[w.Operator]
@@ -92,7 +92,7 @@ func (s *state) addWorker(w *worker) {
 	o.workers = slices.Insert(o.workers, at, w)
 }
 
-func (s *state) retireWorker(caller *moneyv1.Caller, r *pb.RetireWorkerRequest) (*pb.Worker, error) {
+func (s *funds) retireWorker(caller *moneyv1.Caller, r *pb.RetireWorkerRequest) (*pb.Worker, error) {
 	w := s.workers[proof.Key(r.Worker)]
 	if r.RequestId == "" || !s.since(version5) {
 		return w.Worker, s.retire(w)
@@ -100,7 +100,7 @@ func (s *state) retireWorker(caller *moneyv1.Caller, r *pb.RetireWorkerRequest) 
 	return w.Worker, s.once(caller, s.operators[w.Operator].scope(), r, func() error { return s.retire(w) })
 }
 
-func (s *state) retire(w *worker) error {
+func (s *funds) retire(w *worker) error {
 	switch w.Standing {
 	case pb.Worker_STANDING_BANNED:
 		return errBanned(w)
@@ -118,4 +118,28 @@ func (s *state) retire(w *worker) error {
 	}
 	s.countRetirement(w)
 	return nil
+}
+
+func (s *funds) worker(key []byte) (*worker, error) {
+	if err := checkKey("worker", key); err != nil {
+		return nil, err
+	}
+	w := s.workers[proof.Key(key)]
+	if w == nil {
+		return nil, Refuse(Unknown, "worker %x has not joined; its operator must join it first", key)
+	}
+	return w, nil
+}
+
+func (s *funds) rates() (all []*pb.RateCount) {
+	counts := map[uint32]uint32{}
+	for _, w := range s.workers {
+		if w.Standing == pb.Worker_STANDING_ACTIVE {
+			counts[w.Rate]++
+		}
+	}
+	for _, rate := range keys(counts) {
+		all = append(all, &pb.RateCount{Rate: rate, Workers: counts[rate]})
+	}
+	return all
 }

@@ -78,7 +78,7 @@ func edits() []mutant.Edit {
 		before("ledger/rounds.go", "accused := s.disputes.Accused()", fmt.Sprintf(`if active := s.machine.ActiveVersion(); active >= %d {
 			s.node.Propose(moneyGroup, append(money.Encode(&moneyv1.Command{Version: active}), %s...), func(any, error) {})
 		}`, Version, newField)),
-		before("ledger/money/machine.go", "rules       *pb.Rules", "appliedNext bool"),
+		before("ledger/money/common.go", "rules       *pb.Rules", "appliedNext bool"),
 		before("ledger/money/machine.go", "if tooOld := version.Check(cmd.Version);", fmt.Sprintf(`if cmd.Version == %d && cmd.Change == nil {
 			m.mu.Lock()
 			defer m.mu.Unlock()

@@ -1,0 +1,27 @@
+package money
+
+import (
+	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/ledger/takedowns"
+)
+
+// The catalog has the customers: their accounts, owners and signing keys, and their channels with all settings and limits.
+// It moves no money, and knows of no node.
+type catalog struct {
+	*common
+	accounts map[string]*account
+	channels map[string]*pb.Channel
+	// recordingStore is nil until a recorder has named one, and never changes in place.
+	recordingStore *moneyv1.RecordingStore
+	takedowns      takedowns.Log
+
+	// These are as in a Snapshot.
+	forgetting       map[string]uint32
+	firstEnds        uint32
+	forgottenVersion uint64
+}
+
+func newCatalog(c *common) *catalog {
+	return &catalog{common: c, accounts: map[string]*account{}, channels: map[string]*pb.Channel{}, forgetting: map[string]uint32{}}
+}
