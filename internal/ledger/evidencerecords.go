@@ -27,8 +27,6 @@ const (
 	evidenceRecordsEvery = time.Second
 	// evidenceRecordPatience is how long a referee, or a node that stops, waits for the archive's disk.
 	evidenceRecordPatience = 2 * time.Second
-	// An earlier release's restore would take such files for damaged ones.
-	evidenceRecordsVersion = 7
 )
 
 func evidenceDir(dir string) string { return filepath.Join(dir, "evidence") }
@@ -57,15 +55,13 @@ func (s *service) archiveEvidenceRecords(ctx context.Context) {
 		case <-time.After(evidenceRecordsEvery):
 		case done = <-s.evidenceRecordsDue:
 		}
-		if s.machine.ActiveVersion() >= evidenceRecordsVersion {
-			// A node that has lost its folder, or was restored from too little, may have the only copies in its archive.
-			areAll := s.serving() == nil && !s.machine.WithdrawalsHeld()
-			err := s.archive.KeepEvidenceRecords(s.evidenceRecords(), areAll)
-			if err != nil && !failing {
-				slog.Error("could not copy disputes and evidence to the archive", "error", err)
-			}
-			failing = err != nil
+		// A node that has lost its folder, or was restored from too little, may have the only copies in its archive.
+		areAll := s.serving() == nil && !s.machine.WithdrawalsHeld()
+		err := s.archive.KeepEvidenceRecords(s.evidenceRecords(), areAll)
+		if err != nil && !failing {
+			slog.Error("could not copy disputes and evidence to the archive", "error", err)
 		}
+		failing = err != nil
 		close(done)
 	}
 }

@@ -2,14 +2,12 @@ package ledger
 
 import (
 	"context"
-	"errors"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
-	"github.com/tombola-live/tombola/internal/ledger/money"
 )
 
 func (s *service) GetFund(ctx context.Context, _ *pb.GetFundRequest) (*pb.GetFundResponse, error) {
@@ -21,24 +19,7 @@ func (s *service) UpdateFund(ctx context.Context, r *pb.UpdateFundRequest) (*pb.
 }
 
 func (s *service) ReviewRefunds(ctx context.Context, r *pb.ReviewRefundsRequest) (*pb.Account, error) {
-	account, err := change[*pb.Account](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_ReviewRefunds{ReviewRefunds: r}})
-	if errors.As(err, new(*money.Refusal)) {
-		s.reviewers.Delete(r.String())
-	}
-	return account, err
-}
-
-// firstReviewer returns the key under which a review goes to the log. Version 6 knows a repeat only from the same key, so another admin's takes the first one's.
-func (s *service) firstReviewer(r *pb.ReviewRefundsRequest, caller []byte) []byte {
-	const firstVersionWithSharedIDs = 7
-	if s.machine.ActiveVersion() >= firstVersionWithSharedIDs {
-		return caller
-	}
-	if key, made := s.machine.Reviewer(r); made {
-		return key
-	}
-	key, _ := s.reviewers.LoadOrStore(r.String(), caller) // The first may not be applied yet.
-	return key.([]byte)
+	return change[*pb.Account](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_ReviewRefunds{ReviewRefunds: r}})
 }
 
 var (

@@ -3,7 +3,6 @@ package ledger
 import (
 	"context"
 	"log/slog"
-	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -50,8 +49,6 @@ type service struct {
 	edits              editPace
 	copies             gatewayCopies
 	revocations        client.Revocations
-	// reviewers has the key under which each review was first proposed here, until the upgrade is final.
-	reviewers sync.Map
 	// leader is only for revocations, so that they never wait behind evidence.
 	leader *client.Client
 	// disk is the folder's.
@@ -142,11 +139,8 @@ func (s *service) permit(ctx context.Context, cmd *moneyv1.Command) error {
 	tenant := cmd.Caller.GetTenant()
 	cmd.Caller = callerOf(ctx)
 	cmd.Caller.Tenant = tenant
-	if peer := peerOf(ctx); peer.Role != proof.RoleNone && peer.Role != proof.RoleGateway && s.machine.KnowsHolders() {
+	if peer := peerOf(ctx); peer.Role != proof.RoleNone && peer.Role != proof.RoleGateway {
 		cmd.Caller.Holder = holderOf(peer)
-	}
-	if r := cmd.GetReviewRefunds(); r != nil {
-		cmd.Caller.Key = s.firstReviewer(r, cmd.Caller.Key)
 	}
 	cmd.Caller.Seen, _ = ctx.Value(seenKey{}).(*uint64)
 	_, err := optimistic(ctx, s, func() (struct{}, error) { return struct{}{}, s.machine.Permit(cmd) })

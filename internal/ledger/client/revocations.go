@@ -7,8 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"connectrpc.com/connect"
-
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/identity"
 )
@@ -88,8 +86,7 @@ func (r *Revocations) fetch(list *revokedList) {
 	ctx, cancel := context.WithTimeout(context.Background(), listTimeout)
 	defer cancel()
 	reply, err := r.List(ctx, &pb.ListRevokedRequest{})
-	// A leader that knows only version 6 lacks the call. Until it is upgraded, each node goes by its own copy.
-	if err == nil || connect.CodeOf(err) == connect.CodeUnimplemented {
+	if err == nil {
 		list.holders = reply.GetRevoked()
 		return
 	}

@@ -109,13 +109,6 @@ func (s *funds) reviewOnce(caller *moneyv1.Caller, record string, r request, rev
 	})
 }
 
-// Reviewer returns the key of an admin who has made this very review.
-func (m *Machine) Reviewer(r *pb.ReviewRefundsRequest) (key []byte, made bool) {
-	m.mu.RLock()
-	defer m.mu.RUnlock()
-	return m.makerOf(accountScope+r.Account, r)
-}
-
 func (s *funds) reviewRefunds(caller *moneyv1.Caller, r *pb.ReviewRefundsRequest) (*pb.Account, error) {
 	a := s.accounts[r.Account]
 	return a.Account, s.reviewOnce(caller, a.scope(), r, func() error {

@@ -80,9 +80,6 @@ func (s *membership) noteCaller(h *pb.Holder) {
 	}
 }
 
-// KnowsHolders reports whether every node judges a command by its Caller.Holder.
-func (m *Machine) KnowsHolders() bool { return m.ActiveVersion() >= version7 }
-
 // AllRevoked returns the holders whose keys are refused.
 func (m *Machine) AllRevoked() []*pb.Holder {
 	m.mu.RLock()
