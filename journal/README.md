@@ -122,6 +122,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A new node copies the ledger as a learner that no entry records](decisions/ledger/learners.md)
 - [Leases: one commit after a segment's last byte](decisions/ledger/leases.md)
 - [What a commit costs](decisions/ledger/ledger-batching.md) *(replaced in part)*
+- [The ledger's two large packages, split by subject](decisions/ledger/ledger-by-subject.md)
 - [A ledger node under ten times the load](decisions/ledger/ledger-memory.md)
 - [A ledger node with a hundred gateways](decisions/ledger/ledger-packets.md) *(replaced in part)*
 - [Recovering a ledger node whose disk may be old](decisions/ledger/ledger-recovery.md)
