@@ -282,6 +282,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Unit tests that no slow machine can fail, and a shorter suite](decisions/tests-and-docs/simulated-clocks.md)
 - [The code against its standards and libraries](decisions/tests-and-docs/spec-review.md)
 - [A suite that passes every time](decisions/tests-and-docs/test-suite.md) *(replaced in part)*
+- [Two tiers of tests](decisions/tests-and-docs/two-tiers.md)
 - [The field's own words](decisions/tests-and-docs/words.md)
 
 ### Transcoding
