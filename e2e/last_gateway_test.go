@@ -112,3 +112,15 @@ func TestADeletionIsConfirmedAtOnceAfterMostGatewaysHaveBeenStopped(t *testing.T
 	_, err := n.Admin.UpdateChannel(bounded(t), &tombolav1.UpdateChannelRequest{Name: "news", Delete: true})
 	require.NoError(t, err)
 }
+
+// A balancer would drop the encoders of one that was not ready.
+func TestAnIngestProcessStaysReadyThoughTheLedgerAndMostGatewaysAreKilled(t *testing.T) {
+	t.Parallel()
+	n := startWithIngest(t, cluster.Spec{Ledgers: 1, Gateways: 3, Ingests: 1})
+	n.listedSegment()
+	for _, node := range slices.Concat(n.Ledgers, n.Gateways[1:]) {
+		node.Kill()
+	}
+	time.Sleep(3 * registry.MaxAge)
+	require.NoError(t, n.Ingests[0].Ready(t.Context()))
+}

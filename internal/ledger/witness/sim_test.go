@@ -3,6 +3,7 @@ package witness
 import (
 	"flag"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -145,4 +146,77 @@ func TestNoConfirmedTakedownIsUndone(t *testing.T) {
 	t.Logf("%d of %d takedowns were confirmed, and gateways served by their witnesses in %d checks", confirmed, made, vouched)
 	require.Greater(t, 3*confirmed, made)
 	require.Greater(t, vouched, made)
+}
+
+func settled(gateways int) *world {
+	w := newWorld(0)
+	for range gateways {
+		w.startNew()
+	}
+	w.run(Lease)
+	return w
+}
+
+// confirmation returns how long a takedown takes, if its caller tries again and again.
+func (w *world) confirmation() time.Duration {
+	for began := w.now; ; w.run(tick) {
+		if w.takeDown("news"); slices.ContainsFunc(w.takedowns, func(t *takedown) bool { return t.confirmed }) {
+			return w.now - began
+		}
+	}
+}
+
+func TestATakedownWaitsLongerTheMoreGatewaysHaveDied(t *testing.T) {
+	for _, c := range []struct {
+		gateways, dead int
+		wait           time.Duration
+	}{{3, 0, 0}, {3, 1, Lease}, {2, 1, halfLimit}, {6, 3, halfLimit}, {3, 2, OutageLimit}, {1, 1, OutageLimit}} {
+		w := settled(c.gateways)
+		for _, g := range w.living()[:c.dead] {
+			g.dead = true
+		}
+		require.InDelta(t, c.wait, w.confirmation(), float64(time.Second+c.wait/25), "%+v", c)
+	}
+}
+
+func TestGatewaysServeLongerInAnOutageTheMoreOfThemLive(t *testing.T) {
+	for _, c := range []struct {
+		gateways, dead int
+		serves         time.Duration
+	}{{1, 0, OutageLimit}, {2, 0, OutageLimit}, {3, 1, OutageLimit}, {6, 2, OutageLimit}, {2, 1, halfLimit}, {6, 3, halfLimit}, {3, 2, Lease}} {
+		w := settled(c.gateways)
+		for _, g := range w.living()[:c.dead] {
+			g.dead = true
+		}
+		w.outage(time.Hour)
+		began, g := w.now, w.living()[0]
+		for g.witness.KnowsChannel(w.clock(&g.process), "news") {
+			w.run(tick / 5)
+		}
+		require.InDelta(t, c.serves, w.now-began, float64(time.Second+c.serves/25), "%+v", c)
+	}
+}
+
+func TestTheListFollowsGatewaysThatComeAndGoButNotARollingRestart(t *testing.T) {
+	w := settled(3)
+	before := w.list
+	for _, g := range w.living() {
+		w.stop(g)
+		w.run(Lease)
+		w.start(g.address)
+	}
+	w.run(Lease)
+	require.Equal(t, before, w.list)
+
+	for range 3 {
+		w.startNew()
+	}
+	w.run(Lease)
+	require.Len(t, w.list.Addresses, 6)
+	for _, g := range w.living()[:3] {
+		g.dead = true
+	}
+	w.run(dropAfter + Lease)
+	require.Equal(t, []string{"g3", "g4", "g5"}, w.list.Addresses)
+	require.Less(t, w.confirmation(), time.Second)
 }

@@ -9,8 +9,12 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 )
 
-// dropAfter is how long a silent gateway stays on the list.
-const dropAfter = 30 * time.Second
+const (
+	// dropAfter is how long a silent gateway stays on the list.
+	dropAfter = 30 * time.Second
+	// One that has left stays for restartTime. Otherwise a rolling restart would shrink the list, and leave too much to one gateway.
+	restartTime = 10 * time.Second
+)
 
 // A Tally is what the ledger's leader has heard of the gateways' copies in its term. Its zero value is ready, and it is safe for concurrent use.
 type Tally struct {
@@ -122,7 +126,7 @@ func (t *Tally) NextList(now time.Time, list *pb.Witnesses) *pb.Witnesses {
 	slices.Sort(known)
 	wanted := slices.DeleteFunc(slices.Compact(known), func(address string) bool {
 		c := t.stateOf(address)
-		return c.Left || c.Mute || now.Sub(c.at) > dropAfter
+		return c.Mute || now.Sub(c.at) > dropAfter || c.Left && now.Sub(c.at) > restartTime
 	})
 	if len(list.GetFormer()) == 0 && slices.Equal(wanted, list.GetAddresses()) {
 		return nil
