@@ -598,6 +598,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Clips and thumbnails counted gaps that the playlist leaves out](bugs/recording/clip-cut-early.md)
 - [A clip was refused as over 128 MiB, though its MP4 would have had 125](bugs/recording/clip-refused-though-its-mp4-fits.md)
 - [One damaged pack stopped a channel's recording, listing and erasure](bugs/recording/damaged-pack.md)
+- [A deleted channel left files for a day](bugs/recording/deleted-channel-left-files.md)
 - [Deleting a clip took segments from the live recording](bugs/recording/deleted-clip-took-live-segments.md)
 - [The end of a deleted recording came back](bugs/recording/deleted-end-comes-back.md)
 - [A deleted channel's private video entered its namesake's recording](bugs/recording/deleted-video-enters-a-namesakes-recording.md)

@@ -2,6 +2,7 @@ package recorder
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -34,6 +35,17 @@ func (f indexFolder) hasTip(c recording.Channel) bool {
 // remove may fail. A channel that stays is found to be finished after the next start.
 func (f indexFolder) remove(c recording.Channel) { _ = os.RemoveAll(f.path(c, "")) }
 
+// removeRecording leaves only the channel's withdrawals.
+func (f indexFolder) removeRecording(c recording.Channel) (err error) {
+	files, _ := os.ReadDir(f.path(c, ""))
+	for _, file := range files {
+		if file.Name() != withdrawalsFile {
+			err = errors.Join(err, os.Remove(f.path(c, file.Name())))
+		}
+	}
+	return err
+}
+
 // loadIndexes takes what an earlier run left. A damaged folder stays until its channel is next recorded.
 func (r *Recorder) loadIndexes() {
 	channels, _ := os.ReadDir(r.Index)
@@ -60,6 +72,9 @@ func (r *Recorder) saveIndex(ctx context.Context, saved, tip recording.Tip) erro
 			return nil
 		}
 		firstNewPage = saved.FullPages()
+	}
+	if tip.Deleted {
+		return r.index.removeRecording(channel)
 	}
 	if err := r.index.write(channel, tipFile, tip.Encode()); err != nil {
 		return err

@@ -150,6 +150,26 @@ func (s *Store) Forget(ctx context.Context, ref Ref) error {
 	return nil
 }
 
+// ForgetChannel is for one that is deleted. It removes the folders of its recordings and clips that have no pack, such as a late
+// write leaves, and then its own if that is empty.
+func (s *Store) ForgetChannel(ctx context.Context, channel Channel) error {
+	firstClip := Ref{channel, FirstClip}
+	for _, first := range []Ref{firstClip, {channel, 1}} {
+		for ref, err := range s.refsLike(ctx, first) {
+			if err != nil {
+				return err
+			}
+			if _, err := s.Head(ctx, ref); !errors.Is(err, errNoPack) {
+				continue
+			}
+			if err := s.removeAll(ctx, ref, ""); err != nil {
+				return err
+			}
+		}
+	}
+	return cmp.Or(s.remove(ctx, firstClip.parentPrefix()), s.remove(ctx, channel.Prefix()))
+}
+
 // removeAll lists again until nothing is left, since a listing may have been cut short, and a late write may have landed.
 func (s *Store) removeAll(ctx context.Context, ref Ref, except string) error {
 	for removed := map[string]int{}; ; {

@@ -3,10 +3,12 @@ package library_test
 import (
 	"context"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/recording"
 	"github.com/tombola-live/tombola/internal/testutil/recordingtest"
 )
@@ -49,4 +51,22 @@ func TestAnotherRecorderErasesWhatOneDeletedJustBeforeItDied(t *testing.T) {
 	w.library = recordingtest.NewLibrary(store, store, w.ledger)
 	w.sweep()
 	require.NoFileExists(t, path)
+}
+
+func TestTwoSweepsLeaveNothingOfADeletedChannel(t *testing.T) {
+	w := newWorld(t)
+	w.record(news, 1, "s.")
+	w.record(news, 2, "s")
+	w.record(news, recording.FirstClip, "s.")
+	unfinished := recordingtest.Begin(t, w.store, news, recording.FirstClip+1).Write("s")
+	w.ledger.states[news] = pb.GetRetentionResponse_STATE_DELETED
+	folder := filepath.Join(w.store.Folder, news.Prefix())
+	w.sweep()
+	w.sweep()
+	require.NoDirExists(t, folder)
+
+	_, err := w.store.WriteMP4(t.Context(), unfinished.Head, [][]byte{[]byte("a late write")})
+	require.NoError(t, err)
+	w.sweep()
+	require.NoDirExists(t, folder)
 }

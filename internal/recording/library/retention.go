@@ -86,7 +86,7 @@ func (l *Library) sweepChannel(ctx context.Context, channel recording.Channel) e
 	ageOf := func(date uint64) time.Duration {
 		return time.Duration(retention.NowUnixMs-int64(date)) * time.Millisecond
 	}
-	return l.everyHead(ctx, channel, func(head *recording.Head, newest bool) error {
+	err = l.everyHead(ctx, channel, func(head *recording.Head, newest bool) error {
 		written = cmp.Or(head.Written, written) // One that has lost its date is older than the last one.
 		age := ageOf(written)
 		if !head.Deleted && isExpired(retention, head, age) {
@@ -101,6 +101,10 @@ func (l *Library) sweepChannel(ctx context.Context, channel recording.Channel) e
 		}
 		return nil
 	})
+	if err == nil && retention.State == pb.GetRetentionResponse_STATE_DELETED {
+		return l.store.ForgetChannel(ctx, channel)
+	}
+	return err
 }
 
 func isExpired(retention *pb.GetRetentionResponse, head *recording.Head, age time.Duration) bool {
@@ -115,11 +119,13 @@ func (l *Library) applyRetention(ctx context.Context, retention *pb.GetRetention
 	case head.Damaged && (expired || channelDeleted):
 		return l.store.Delete(ctx, head.Ref)
 	case head.Damaged: // Staff may yet put a good copy of the pack back, or restore an archived one.
-	case head.Deleted && age > day && (!newest || channelDeleted):
+	case head.IsTombstone() && channelDeleted: // Since the last sweep it has stopped the channel's recorders. Nobody can read what they write later.
+		return l.store.Forget(ctx, head.Ref)
+	case head.Deleted && age > day && !newest:
 		return l.store.Forget(ctx, head.Ref)
 	case head.Deleted, isUnfinishedClip(head) && age > time.Hour: // A deletion or a clip may have been interrupted.
 		return l.store.Delete(ctx, head.Ref)
-	case head.Manifest.Ready && expired, channelDeleted && !isUnfinishedClip(head):
+	case head.Manifest.Ready && expired, channelDeleted:
 		slog.Info("deleting a recording", "recording", head.Manifest.ID, "retention_days", retention.Days, "channel_deleted", channelDeleted)
 		return l.store.Delete(ctx, head.Ref)
 	}

@@ -1,6 +1,8 @@
 package recorder_test
 
 import (
+	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -30,5 +32,21 @@ func TestDeletingAClipOrAnOlderRecordingTakesNothingFromTheLiveOne(t *testing.T)
 		require.Equal(t, older.Next, live.First())
 		require.Equal(t, recording.Cursor{Position: w.listedCount("a")}, live.Next)
 		require.Zero(t, live.LostGaps)
+	})
+}
+
+func TestRecordersKeepNothingOfALiveRecordingThatIsErasedWithItsChannel(t *testing.T) {
+	inWorld(t, 2, func(t *testing.T, w *world) {
+		w.broadcast("a", 36*time.Second)
+		owner, _ := w.owner()
+		require.NoError(t, owner.Store.Delete(t.Context(), refOf("a", 1)))
+		time.Sleep(10 * time.Second)
+		require.NoError(t, owner.Store.Forget(t.Context(), refOf("a", 1)))
+		for _, n := range w.nodes {
+			files, _ := filepath.Glob(filepath.Join(n.disk, "index", "*", "*"))
+			require.Empty(t, slices.Concat(files, n.spooled()))
+		}
+		time.Sleep(5 * time.Minute)
+		require.Equal(t, []string{labelKey}, w.keys(), "it is written again, as gaps")
 	})
 }
