@@ -241,7 +241,7 @@ func (d *Registry) Follow(ctx context.Context, apply func(Update)) error {
 		if err == nil {
 			apply(update)
 		}
-		if len(update.GetChannels())+len(update.GetRevoked()) > 0 || update.GetWitnesses() != nil {
+		if len(update.GetChannels()) > 0 || update.GetWitnesses() != nil {
 			d.readSoon() // The call that made the change may be waiting, and the next read says that this copy has it.
 		}
 		if close(done); connect.CodeOf(err) == connect.CodePermissionDenied || client.Restored(err) {
