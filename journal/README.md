@@ -55,10 +55,11 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A gateway's memory: pace the collector by pointers](decisions/gateways/gateway-memory.md)
 - [What is left between a gateway and a bare relay](decisions/gateways/gateway-wakings.md)
 - [A gateway's memory goes into huge pages](decisions/gateways/huge-pages.md)
+- [One view of health, and one table](decisions/gateways/one-view-of-health.md)
 - [When a publisher leaves a gateway](decisions/gateways/publisher-failover.md) *(replaced in part)*
 - [Keeping the second copy of a segment's bytes](decisions/gateways/second-copy.md)
 - [Sending encoders away, and declaring gaps early](decisions/gateways/sending-encoders-away.md) *(replaced in part)*
-- [An outage that every gateway has](decisions/gateways/shared-outage.md)
+- [An outage that every gateway has](decisions/gateways/shared-outage.md) *(replaced in part)*
 - [Telling a slow gateway from one that is gone](decisions/gateways/slow-or-gone.md)
 - [A gateway that slows down moves its channels](decisions/gateways/slowed-gateway.md)
 - [Raw socket calls are gone](decisions/gateways/socket-calls.md)
@@ -301,7 +302,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 ### Viewers
 
 - [The shipped cache](decisions/viewers/cache-configuration.md)
-- [A change that takes something away waits for the gateways](decisions/viewers/changes-wait-for-gateways.md)
+- [A change that takes something away waits for the gateways](decisions/viewers/changes-wait-for-gateways.md) *(replaced in part)*
 - [One element for the watch page, the frame and a platform's own pages](decisions/viewers/embedding.md)
 - [Measuring the delay from a camera to a screen](decisions/viewers/glass-to-glass.md)
 - [Low-latency playlists](decisions/viewers/low-latency-playlists.md)
@@ -947,9 +948,9 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Listed segments got 503 while starved gateways restarted](bugs/viewers/fetches-fail-in-a-starved-restart.md)
 - [Fetches timed out at a gateway that had lost half of its CPU](bugs/viewers/fetches-time-out-in-a-squeeze.md)
 - [Behind the shipped cache, a frozen gateway stalled viewers for 7 s](bugs/viewers/frozen-gateway-behind-the-cache.md)
-- [A gateway that slept through a deletion serves the channel in the next outage](bugs/viewers/gateway-that-slept-through-a-deletion.md)
+- [A gateway that slept through a deletion serves the channel in the next outage](bugs/viewers/gateway-that-slept-through-a-deletion.md) *(replaced)*
 - [Go live falls a segment short](bugs/viewers/go-live-falls-a-segment-short.md)
-- [The last living gateway refuses public video in an outage](bugs/viewers/last-gateway-refuses-in-an-outage.md)
+- [The last living gateway refuses public video in an outage](bugs/viewers/last-gateway-refuses-in-an-outage.md) *(replaced)*
 - [A segment's last part was declared too short](bugs/viewers/last-part-declared-short.md)
 - [The shipped nginx ended viewers in an outage if one gateway was down](bugs/viewers/nginx-ends-viewers-in-an-outage.md)
 - [The shipped nginx logged playback tokens](bugs/viewers/nginx-logs-a-token.md)

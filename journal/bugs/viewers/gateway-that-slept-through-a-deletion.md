@@ -1,5 +1,7 @@
 # A gateway that slept through a deletion serves the channel in the next outage
 
+Replaced by [takedowns by majority](../../decisions/viewers/takedowns-by-majority.md).
+
 **Found by** a reading of [the rule for outages](../../decisions/viewers/changes-wait-for-gateways.md), and then shown on real processes. A gateway is paused, a deletion returns without it, the ledger dies, and the gateway wakes. It served the channel's last segments, though the gateway beside it knew better.
 
 **Cause.** It took any outage that its peers had too for a shared one, and never asked whether they had lost the ledger when it did.

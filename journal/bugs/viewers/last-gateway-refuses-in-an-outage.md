@@ -1,5 +1,7 @@
 # The last living gateway refuses public video in an outage
 
+Replaced by [takedowns by majority](../../decisions/viewers/takedowns-by-majority.md).
+
 **Found by** a tester, in 2 of 2 runs. With two of three ledger nodes and two of three gateways dead, the third answered 503 after 5 s for public segments that it held. `f416694f` served them.
 
 **Cause.** It is the price of a fix: a gateway that may have missed a deletion, or a turn to private, no longer goes by its old copy. This one could not tell the others' deaths from being cut off itself.

@@ -1,5 +1,7 @@
 # An outage that every gateway has
 
+Replaced in part by [one view of health](one-view-of-health.md).
+
 **Problem.** Gateways kept their encoders while the ledger had no quorum, but all failed `/readyz` at once. The manual's HAProxy then closed every encoder 2.8 s into the outage, and ffmpeg does not dial again.
 ffmpeg as a viewer quit at the first 503 for a playlist. A test with real ffmpeg behind HAProxy showed both.
 

@@ -1,5 +1,7 @@
 # A change that takes something away waits for the gateways
 
+Replaced in part by [takedowns by majority](takedowns-by-majority.md).
+
 ## The problem
 
 Testers showed four bugs with one cause. Just after the call had returned, a private channel was served with no token, a deleted one was served, and a channel that checks every job listed an unchecked one. The rate cap lagged too.
