@@ -48,7 +48,7 @@ func TestDeliberateFaultsAreCaught(t *testing.T) {
 			File: "internal/ledger/money/redeem.go", Old: "if b.State == pb.Book_STATE_PAID {", New: "if false {",
 		}}},
 		"leaving registered winners out of a snapshot": {"TestSeeds", "different money|registered win was not paid|win of book .* is gone|wrong holder of its winner|paid a convict's win|paid twice", []mutant.Edit{{
-			File: "internal/ledger/money/snapshot.go", Old: "s.book(winner.Book).winner = winner", New: "_ = winner",
+			File: "internal/ledger/money/snapshot.go", Old: "s.funds.book(winner.Book).winner = winner", New: "_ = winner",
 		}}},
 		"dropping stubs before their seed is sealed": {"TestSeeds", "registered win was not paid", []mutant.Edit{{
 			File: "internal/ledger/money/registertickets.go", Old: "return sealed && !", New: "return !sealed || !",
