@@ -2,6 +2,9 @@ package ingest_test
 
 import (
 	"context"
+	"net/http"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -103,4 +106,20 @@ func TestAChannelHasOneEndOnItsWayAndItOutlivesItsCallers(t *testing.T) {
 		require.Len(t, o.taken, 1)
 		assert.EqualValues(t, 3, <-o.taken)
 	})
+}
+
+// ffmpeg reads no answer, and sends its last playlist once.
+func TestAnUploadersFinishOutlastsAnOutage(t *testing.T) {
+	for _, outage := range []time.Duration{25 * time.Second, 10 * time.Minute} {
+		withUploads(t, func(u *uploads) {
+			var down atomic.Bool
+			at := u.beside(memberInOutage{member{u.group, 1}, &down})
+			at.send(0, 2)
+			down.Store(true)
+			time.AfterFunc(outage, func() { down.Store(false) })
+			answer := at.request(http.MethodPut, "/live/"+key+"/index.m3u8", strings.NewReader("#EXTM3U\n2.ts\n#EXT-X-ENDLIST\n"))
+			assert.Equal(t, http.StatusOK, answer.Code, "after %s: %s", outage, answer.Body)
+			assert.True(t, u.ended(), "after %s", outage)
+		})
+	}
 }

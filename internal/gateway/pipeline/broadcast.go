@@ -51,7 +51,7 @@ func (p *Pipeline) Authorize(ctx context.Context, r ingest.Request) (string, err
 			r.Protocol == ingest.ProtocolSRT && srt.Opens(r.StreamKey, c.SRTPassphrase))
 	}
 	// All but uploaders choose their gateways by themselves.
-	if err := p.Peers.Refusal(health.Admit, name); err != nil && r.Protocol == ingest.ProtocolHTTP && opens() {
+	if err := p.Peers.Refusal(health.Admit, name); err != nil && r.Capabilities().SendsFiles && opens() {
 		return "", err
 	}
 	refuses := func() bool { return !opens() || p.Registry.Suspended(name) }

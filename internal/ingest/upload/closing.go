@@ -60,7 +60,8 @@ func (c *channel) close(f *file) error {
 	if err := c.whenClosable(f, func() error { finished = c.finishedBroadcast(); return nil }); err != nil || finished.Number == 0 {
 		return err
 	}
-	if relieved, err := c.server.AwaitRelief(f.ctx, c.name, finished.Number); relieved || err != nil {
+	// After an outage, the end itself waits for any standby.
+	if relieved, err := c.server.AwaitRelief(f.ctx, c.name, finished.Number); relieved || err != nil && !errors.Is(err, ingest.ErrUnavailable) {
 		return err
 	}
 	return c.whenClosable(f, func() error { return c.end(f, finished.Number) })

@@ -26,6 +26,8 @@ const (
 	patience = 20 * time.Second
 	// askEvery spaces the calls of a group that does not answer.
 	askEvery = 100 * time.Millisecond
+	// askToCloseEvery is added for a closing playlist, once patience has run out.
+	askToCloseEvery = time.Second
 	// readAheadAfter is how long a body may lie unread for that. Where the kernel cannot date it, its 6 s begin so much too late.
 	readAheadAfter = 20 * time.Millisecond
 	// maxMoves bounds how often one request follows its channel to another owner.
@@ -119,7 +121,10 @@ func (s *Server) route(w http.ResponseWriter, r *request) error {
 // mayWaitForGroup says why a request that has waited since then should wait no more for its playlist group.
 func (s *Server) mayWaitForGroup(r *request, began time.Time) error {
 	if s.Awake().Sub(began) > patience {
-		return errNoGroup
+		if !r.closing {
+			return errNoGroup
+		}
+		time.Sleep(askToCloseEvery) // ffmpeg says only once that it has finished, so that waits out any outage.
 	}
 	_, err := s.Pipeline.Authorize(r.ctx, r.Request) // This gateway may have begun to send its encoders away.
 	return err
