@@ -22,4 +22,4 @@ A network's only gateway, and gateways that hear each other, go by their copies 
 It still says what state it is in, and lists recorders and disputes. [Those calls](../../decisions/staff/who-judges-a-revoked-key.md#what-stays) give no video, money or secret, and an outage needs them.
 Such a node sees just what it would if nothing had been revoked. So it can refuse the revoked key only by refusing every key in every outage, or if a revocation waits for every node, and then one dead node would keep a stolen key alive.
 
-`TestALedgerNodeThatMissedARevocationAndHasNoLeaderTellsTheKeyNothing`.
+`TestALedgerNodeThatMissedARevocationAndHasNoLeaderTellsTheKeyOnlyItsOwnState` asserts that bound, and [takedowns by majority](../../decisions/viewers/takedowns-by-majority.md) closed the rest.
