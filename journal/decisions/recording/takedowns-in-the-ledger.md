@@ -52,3 +52,4 @@ The first version searched the whole newest batch for a repeat. That took 0.7 ms
 - Between the upgrade and `finalize`, nothing keeps withdrawn video out of a backup. Deletions from before `finalize` are known only if their tombstones were still there.
 - If the ledger's archives lose a deletion, and the store is then put back to before it, the recording returns. That takes two restores, and the loss of every archive's newest files.
 - A tenant who deletes very many clips shortens the time that the log covers. That can only make an older backup be refused.
+- If the backup has a deleted recording as live, the channel's next recording begins with gaps for all positions since the backup: 154 in a tester's run. The ledger does not know where the deleted one ended, and the rest may really be lost.
