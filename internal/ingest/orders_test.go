@@ -367,6 +367,19 @@ func TestAnOrderDoesNotHoldAgainstAnotherEncoderWithResetTimestamps(t *testing.T
 	})
 }
 
+func TestAnOrderAfterAnUploadersOwnEndDoesNotBarItsID(t *testing.T) {
+	withUploads(t, func(u *uploads) {
+		for show := range 2 {
+			for number := range 3 {
+				assert.Equal(u.t, http.StatusOK, u.as("camera", number, 1000-500*show+number))
+				time.Sleep(2 * time.Second)
+			}
+			u.okAs("@camera/index.m3u8", []byte("#EXTM3U\n2.ts\n#EXT-X-ENDLIST\n"))
+			u.group.order()
+		}
+	})
+}
+
 func TestAnOrderOutlastsAFirstWrapThoughTimestampsAreReset(t *testing.T) {
 	afterAnOrder(t, allKinds, func(index int) int { return index % 10 }, func(e *endedUploader) int { e.goOn(6); return 0 })
 }

@@ -30,7 +30,7 @@ const (
 	refused standing = iota
 	// replaced lasts until the sender on air has stopped.
 	replaced
-	// orderedOff is for one that was waiting for the channel at `channel end`. It lasts for as long as its files go on.
+	// orderedOff is for any that was about at `channel end`. It lasts for as long as its files go on.
 	orderedOff
 	// ended is for the one that was on air then. It holds against its id too, even after a restart.
 	ended
@@ -206,8 +206,8 @@ func (h *history) obeyOrders(uploads *playlist.Uploads, now time.Time) {
 				o.raise(orderedOff)
 			}
 		}
-		if run := h.run(); len(run) > 0 { // Before version 8 the group keeps no list.
-			h.oust(&run.last().File, run.last().arrived).raise(ended)
+		if run := h.run(); len(run) > 0 { // The group's list lacks one that had already ended, and is empty before version 8.
+			h.oust(&run.last().File, run.last().arrived).raise(orderedOff)
 		}
 	}
 	for _, e := range uploads.EndedUploaders {

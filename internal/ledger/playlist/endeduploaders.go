@@ -74,7 +74,7 @@ func (all endedUploaders) at(unixMs uint64) []EndedUploader {
 func (m *Machine) noteOrder(ch *channel) {
 	u := &ch.uploadLog
 	u.ordered = u.broadcast == ch.broadcast.Number
-	if m.version < version.V8 || !u.ordered || len(u.records) == 0 {
+	if m.version < version.V8 || !u.ordered || ch.phase == ended || len(u.records) == 0 {
 		return
 	}
 	if last := ch.describeUpload(m.now, &u.records[len(u.records)-1]); last.Broadcast == u.broadcast {
