@@ -367,19 +367,23 @@ func playSeeds(t *testing.T, send func(*simulation), kinds ...faultKind) {
 	for seed := *firstUploadSeed; seed < *firstUploadSeed+*uploadSeeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) {
-				s := &simulation{simNetwork: newSimNetwork(t, seed), dice: dice{rand.New(rand.NewPCG(seed, 1))}, faultKinds: kinds}
-				s.hasHeirs = true
-				s.play(send)
-				if broken := s.check(); !assert.Empty(t, broken) {
-					for _, f := range s.files {
-						if f.index == 0 {
-							t.Logf("film %d: %+v", f.film, f.simEncoder)
-						}
-					}
-					t.Log("\n" + strings.Join(s.events, "\n"))
-				}
-			})
+			playSeed(t, seed, send, kinds...)
 		})
 	}
+}
+
+func playSeed(t *testing.T, seed uint64, send func(*simulation), kinds ...faultKind) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &simulation{simNetwork: newSimNetwork(t, seed), dice: dice{rand.New(rand.NewPCG(seed, 1))}, faultKinds: kinds}
+		s.hasHeirs = true
+		s.play(send)
+		if broken := s.check(); !assert.Empty(t, broken) {
+			for _, f := range s.files {
+				if f.index == 0 {
+					t.Logf("film %d: %+v", f.film, f.simEncoder)
+				}
+			}
+			t.Log("\n" + strings.Join(s.events, "\n"))
+		}
+	})
 }
