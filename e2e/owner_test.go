@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
+	"github.com/tombola-live/tombola/proof"
 )
 
 func TestStaffGiveAnAccountWhoseKeyIsLostANewOwner(t *testing.T) {
@@ -31,4 +32,19 @@ func TestStaffGiveAnAccountWhoseKeyIsLostANewOwner(t *testing.T) {
 	require.Equal(t, first, customer.call(200, "GET /v1/accounts/acme")["former_owners"].([]any)[0].(object)["key"])
 	require.Equal(t, 200, n.pushClip(streamKey), "its channels go on")
 	require.Equal(t, 200, n.pushClip(customer.call(201, `POST /v1/channels {"name": "news", "account": "acme"}`)["stream_key"].(string)))
+}
+
+func TestAFormerOwnersKeySignsNoMoreVideo(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, cluster.Spec{Ledgers: 1, Workers: 2})
+	thief := n.broadcaster("news", n.Gateways...)
+	require.NoError(t, thief.next().pushTo(t, thief.sender).err)
+
+	n.tombola("account", "set-owner", "news", "--owner", proof.NewSigner().Key().String(), "--reason", "the key was stolen").ok()
+	const refusal = "no longer owns its account"
+	for _, g := range n.Gateways {
+		require.ErrorContains(t, thief.next().pushTo(t, thief.via(g)).err, refusal, g.Name)
+		_, err := thief.via(g).Start(bounded(t))
+		require.ErrorContains(t, err, refusal, g.Name)
+	}
 }

@@ -54,8 +54,11 @@ func (p *Pipeline) markParts(t *transcoding, chunk segment.Snapshot, hasher *pro
 	}
 	if t.in.Delegated {
 		p.Incarnation.Sign(p.Network.Key, mark)
-	} else if mark.Signed = *chunk.Mark; !t.channel.Certificate.Broadcaster.Signs(p.Network.Key, mark) {
-		return errUnsigned(t.Header.Channel)
+	} else {
+		mark.Signed = *chunk.Mark
+		if err := p.checkSigned(t.channel, "segment", mark); err != nil {
+			return err
+		}
 	}
 	for finishesNext() {
 		p.addPart(t, proof.Part{Mark: mark}, soFar)

@@ -25,7 +25,7 @@ var keys = prooftest.NewSigners()
 // markClip takes a source through a gateway, frame by frame. The marks are signed by signer or, if that is nil, by the gateway.
 func markClip(t *testing.T, signer *proof.Signer) (*Pipeline, *transcoding, *validate.Expectation, error) {
 	network, chain, data := keys.Network.Key(), keys.Prove("news", 7, true), clip.Segment(0)
-	p := &Pipeline{Network: &identity.Network{Key: network, Engine: engine.Builtin}, Incarnation: identity.Issue(keys.Network, proof.RoleRun, "gateway-1")}
+	p := &Pipeline{Registry: registry.New(nil, 1<<20), Network: &identity.Network{Key: network, Engine: engine.Builtin}, Incarnation: identity.Issue(keys.Network, proof.RoleRun, "gateway-1")}
 	statement, delegated := chain.Source, signer == nil
 	if statement.Hash = proof.Sum(data); delegated {
 		p.Incarnation.Sign(network, &statement)

@@ -25,7 +25,7 @@ func (p *Pipeline) accept(ctx context.Context, in *ingest.Segment) (*transcoding
 	}
 	channel, view, err := p.asBroadcast(ctx, &in.Header, channel)
 	if errors.Is(err, playview.ErrFenced) && !p.genuine(in, first) {
-		err = errUnsigned(in.Header.Channel)
+		err = errUnsigned("segment", in.Header.Channel)
 	}
 	if err != nil {
 		return nil, err

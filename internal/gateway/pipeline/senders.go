@@ -2,7 +2,6 @@ package pipeline
 
 import (
 	"context"
-	"fmt"
 
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/media/segment"
@@ -44,8 +43,8 @@ func (p *Pipeline) CheckOrder(ctx context.Context, name string, order proof.Stat
 		p.Registry.Refresh(ctx) // The channel may have been made the publisher's only moments ago.
 	}
 	channel, err := p.channel(name, order == nil)
-	if err == nil && order != nil && !channel.Certificate.Broadcaster.Signs(p.Network.Key, order) {
-		return fmt.Errorf("%w: the request is not signed by the key of channel %q's account", ingest.ErrUnauthorized, name)
+	if err == nil && order != nil {
+		return p.checkSigned(channel, "request", order)
 	}
 	return err
 }

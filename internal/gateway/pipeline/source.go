@@ -16,10 +16,25 @@ func (p *Pipeline) checkHeader(channel *registry.Channel, in *ingest.Segment) er
 	switch h := &in.Header; {
 	case h.NominalMs == 0 || h.NominalMs > proof.MaxDurationMs:
 		return fmt.Errorf("%w segment: its header says %d ms; it must be from 1 to %d", ingest.ErrMalformed, h.NominalMs, proof.MaxDurationMs)
-	case !in.Delegated && !channel.Certificate.Broadcaster.Signs(p.Network.Key, h):
-		return errUnsigned(h.Channel)
+	case !in.Delegated:
+		return p.checkSigned(channel, "segment", h)
 	}
 	return nil
+}
+
+// checkSigned is the one test of what a publisher has signed. what names the statement, for errors.
+func (p *Pipeline) checkSigned(channel *registry.Channel, what string, statement proof.Statement) error {
+	switch name := channel.Certificate.Name; {
+	case p.Registry.OwnerReplaced(channel):
+		return fmt.Errorf("%w: channel %q was created under a key that no longer owns its account; to publish, delete it and create it again", ingest.ErrUnauthorized, name)
+	case !channel.Certificate.Broadcaster.Signs(p.Network.Key, statement):
+		return errUnsigned(what, name)
+	}
+	return nil
+}
+
+func errUnsigned(what, channel string) error {
+	return fmt.Errorf("%w: the %s is not signed by the key of channel %q's account", ingest.ErrUnauthorized, what, channel)
 }
 
 func malformed(cause error) error {
@@ -35,12 +50,8 @@ func (p *Pipeline) genuine(in *ingest.Segment, now segment.Snapshot) bool {
 	if err != nil || now.Err != nil {
 		return false
 	}
-	signer, key := &channel.Certificate.Broadcaster, p.Network.Key
-	return in.Delegated || signer.Signs(key, &in.Header) || now.Trailer != nil && now.Trailer.Source.Follows(&in.Header) && signer.Signs(key, &now.Trailer.Source)
-}
-
-func errUnsigned(channel string) error {
-	return fmt.Errorf("%w: the segment is not signed by the key of channel %q's account", ingest.ErrUnauthorized, channel)
+	signed := func(statement proof.Statement) bool { return p.checkSigned(channel, "segment", statement) == nil }
+	return in.Delegated || signed(&in.Header) || now.Trailer != nil && now.Trailer.Source.Follows(&in.Header) && signed(&now.Trailer.Source)
 }
 
 // A reading has kept up with a source's chunks, so that little is left to do at its trailer. The zero value has read nothing.
@@ -54,8 +65,8 @@ func (p *Pipeline) checkSource(channel *registry.Channel, in *ingest.Segment, en
 	switch statement := &end.Trailer.Source; {
 	case in.Delegated:
 		return p.signSource(&in.Header, end.Prefix, *end.Trailer, r)
-	case !channel.Certificate.Broadcaster.Signs(p.Network.Key, statement):
-		return nil, errUnsigned(in.Header.Channel)
+	case p.checkSigned(channel, "segment", statement) != nil:
+		return nil, errUnsigned("segment", in.Header.Channel)
 	case !statement.Follows(&in.Header):
 		return nil, fmt.Errorf("%w segment: its trailer does not match its header", ingest.ErrMalformed)
 	case statement.Hash != r.hasher.Sum(end.Data):
