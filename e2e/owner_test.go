@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"encoding/json"
 	"os"
 	"path/filepath"
 	"testing"
@@ -47,4 +48,65 @@ func TestAFormerOwnersKeySignsNoMoreVideo(t *testing.T) {
 		_, err := thief.via(g).Start(bounded(t))
 		require.ErrorContains(t, err, refusal, g.Name)
 	}
+}
+
+func TestANewOwnerStopsAThiefsWithdrawals(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, cluster.Spec{Ledgers: 1, Gateways: 1})
+	for _, c := range []struct{ kind, amount, field, key string }{
+		{"account", "--deposit", "deposit", n.AccountKey("north")},
+		{"operator", "--amount", "balance", n.OperatorKey("north")},
+	} {
+		run := func(verb string, args ...string) exited {
+			return n.tombola(append([]string{c.kind, verb, "north"}, args...)...)
+		}
+		holds := func(free, unlocking int) {
+			var shown map[string]any
+			require.NoError(t, json.Unmarshal([]byte(run("show", "--json").ok()), &shown))
+			require.Equal(t, []any{float64(free), float64(unlocking)}, []any{shown[c.field], shown["unlocking"]}, c.kind)
+		}
+		run("create").ok()
+		run("fund", "--id", "invoice", c.amount, "1000").ok()
+		run("withdraw", "--id", "theft", c.amount, "900").ok()
+		run("cancel-withdrawals", "--key", c.key).fails(1, "admin")
+		run("set-owner", "--reason", "stolen").fails(1, "move that file away")
+		stolen := filepath.Join(t.TempDir(), "stolen.key")
+		require.NoError(t, os.Rename(c.key, stolen))
+
+		require.Regexp(t, `(?s)Former owner .*: stolen\n.*Cancelled +withdrawal "theft" of 900`, run("set-owner", "--reason", "stolen").ok())
+		holds(1000, 0)
+		run("withdraw", "--id", "again", c.amount, "1", "--key", stolen).fails(1, "this key")
+		run("withdraw", "--id", "theft", c.amount, "900").fails(1, "staff have cancelled")
+
+		run("withdraw", "--id", "first", c.amount, "10").ok()
+		run("withdraw", "--id", "second", c.amount, "20").ok()
+		heir := proof.NewSigner().Key().String()
+		run("set-owner", "--owner", heir, "--reason", "sold", "--keep-withdrawals").ok()
+		require.Regexp(t, "Not cancelled +30", run("set-owner", "--owner", heir, "--reason", "a repeat").ok())
+		holds(970, 30)
+		run("cancel-withdrawals", "--id", "third").fails(1, "no withdrawal")
+		run("cancel-withdrawals", "--id", "first").ok()
+		run("cancel-withdrawals", "--id", "first").ok()
+		holds(980, 20)
+		require.Contains(t, run("cancel-withdrawals", "--json").ok(), `"id": "second"`)
+		holds(1000, 0)
+	}
+}
+
+func TestAWithdrawalFromBeforeFinalizeCanBeCancelledOnlyAfterIt(t *testing.T) {
+	t.Parallel()
+	f := unpackReleased(t)
+	f.start()
+	f.await("account", "create", "robbed")
+	f.run("account", "fund", "robbed", "--id", "invoice", "--deposit", "70", "--reserve", "30").ok()
+	f.run("account", "withdraw", "robbed", "--id", "theft", "--deposit", "70", "--reserve", "30").ok()
+	heir := proof.NewSigner().Key().String()
+	f.run("account", "set-owner", "robbed", "--owner", heir, "--reason", "stolen").fails(1, "the owner is changed, but withdrawals of 100 may still be unlocking")
+	f.run("account", "cancel-withdrawals", "robbed").fails(1, "upgrade finalize")
+	f.run("operator", "create", "robbed").ok()
+	f.run("operator", "set-owner", "robbed", "--owner", heir, "--reason", "stolen").fails(1, "upgrade finalize")
+
+	f.await("upgrade", "finalize")
+	f.run("account", "cancel-withdrawals", "robbed").ok()
+	require.Regexp(t, `Deposit +100\n`, f.run("account", "show", "robbed").ok())
 }

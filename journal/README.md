@@ -267,6 +267,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Lost and leaked keys](decisions/staff/lost-and-leaked-keys.md)
 - [The record of slow segments](decisions/staff/slow-segments.md)
 - [Whom the console blames](decisions/staff/status-blame.md) *(replaced in part)*
+- [A stolen owner's key](decisions/staff/stolen-owner-keys.md)
 - [What a customer's token may do](decisions/staff/tenants.md)
 - [Delivering events](decisions/staff/webhook-delivery.md)
 - [Who judges a revoked key](decisions/staff/who-judges-a-revoked-key.md)

@@ -12,17 +12,18 @@ import (
 )
 
 type accountCommands struct {
-	Create   accountCreate   `cmd:"" help:"Create an account. Needs the admin key."`
-	Fund     accountFund     `cmd:"" help:"Add to an account's deposit and reserve. Needs the admin key."`
-	Show     accountShow     `cmd:"" help:"Show an account's balances."`
-	Cap      accountCap      `cmd:"" help:"Set the highest rate that an account pays."`
-	Limit    accountLimit    `cmd:"" help:"Set or lift the limits of the channels that are created from now on. Needs the admin key."`
-	Withdraw accountWithdraw `cmd:"" help:"Take money out, after the unlock period. Needs the owner's key."`
-	SetOwner accountSetOwner `cmd:"" help:"Give an account another owner, as when its key is lost. Needs the admin key."`
-	List     accountList     `cmd:"" help:"List accounts. Needs the admin key."`
-	Suspend  accountSuspend  `cmd:"" help:"End its channels' broadcasts, and refuse new ones. Needs the admin key."`
-	Resume   accountResume   `cmd:"" help:"Lift a suspension. Needs the admin key."`
-	Delete   accountDelete   `cmd:"" help:"Delete an account that has no channels and no money. Needs the admin key."`
+	Create            accountCreate            `cmd:"" help:"Create an account. Needs the admin key."`
+	Fund              accountFund              `cmd:"" help:"Add to an account's deposit and reserve. Needs the admin key."`
+	Show              accountShow              `cmd:"" help:"Show an account's balances."`
+	Cap               accountCap               `cmd:"" help:"Set the highest rate that an account pays."`
+	Limit             accountLimit             `cmd:"" help:"Set or lift the limits of the channels that are created from now on. Needs the admin key."`
+	Withdraw          accountWithdraw          `cmd:"" help:"Take money out, after the unlock period. Needs the owner's key."`
+	SetOwner          accountSetOwner          `cmd:"" help:"Give an account another owner, as when its key is lost or stolen. Needs the admin key."`
+	CancelWithdrawals accountCancelWithdrawals `cmd:"" help:"Put back the money that is unlocking. Needs the admin key."`
+	List              accountList              `cmd:"" help:"List accounts. Needs the admin key."`
+	Suspend           accountSuspend           `cmd:"" help:"End its channels' broadcasts, and refuse new ones. Needs the admin key."`
+	Resume            accountResume            `cmd:"" help:"Lift a suspension. Needs the admin key."`
+	Delete            accountDelete            `cmd:"" help:"Delete an account that has no channels and no money. Needs the admin key."`
 }
 
 type accountResult struct {

@@ -8,31 +8,36 @@ import (
 	"strings"
 
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/admin/manage"
 	"github.com/tombola-live/tombola/proof"
 )
 
 type operatorCommands struct {
-	Create    operatorCreate    `cmd:"" help:"Create an operator. Needs the admin key."`
-	Fund      operatorFund      `cmd:"" help:"Add to the balance that an operator's bonds come from. Needs the admin key."`
-	Show      operatorShow      `cmd:"" help:"Show an operator's balance and workers."`
-	Statement operatorStatement `cmd:"" help:"Account for all that an operator has brought in and won."`
-	Withdraw  operatorWithdraw  `cmd:"" help:"Take money out, after the unlock period. Needs the operator's key."`
+	Create            operatorCreate            `cmd:"" help:"Create an operator. Needs the admin key."`
+	Fund              operatorFund              `cmd:"" help:"Add to the balance that an operator's bonds come from. Needs the admin key."`
+	Show              operatorShow              `cmd:"" help:"Show an operator's balance and workers."`
+	Statement         operatorStatement         `cmd:"" help:"Account for all that an operator has brought in and won."`
+	Withdraw          operatorWithdraw          `cmd:"" help:"Take money out, after the unlock period. Needs the operator's key."`
+	SetOwner          operatorSetOwner          `cmd:"" help:"Give an operator another key, as when its key is lost or stolen. Needs the admin key."`
+	CancelWithdrawals operatorCancelWithdrawals `cmd:"" help:"Put back the money that is unlocking. Needs the admin key."`
 }
 
 type operatorResult struct {
-	Name      string         `json:"name"`
-	Key       string         `json:"key"`
-	KeyFile   string         `json:"key_file,omitempty"`
-	Balance   uint64         `json:"balance"`
-	Unlocking uint64         `json:"unlocking"`
-	Withdrawn uint64         `json:"withdrawn"`
-	Debt      uint64         `json:"debt,omitempty"`
-	Frozen    uint64         `json:"frozen,omitempty"`
-	Workers   []workerResult `json:"workers,omitempty"`
+	Name         string               `json:"name"`
+	Key          string               `json:"key"`
+	KeyFile      string               `json:"key_file,omitempty"`
+	Balance      uint64               `json:"balance"`
+	Unlocking    uint64               `json:"unlocking"`
+	Withdrawn    uint64               `json:"withdrawn"`
+	Debt         uint64               `json:"debt,omitempty"`
+	Frozen       uint64               `json:"frozen,omitempty"`
+	Workers      []workerResult       `json:"workers,omitempty"`
+	FormerOwners []manage.FormerOwner `json:"former_owners,omitempty"`
 }
 
 func (r operatorResult) Print(w io.Writer) {
 	lines(w, "Operator", r.Name, "Public key", r.Key, "Key file", r.KeyFile, "Balance", r.Balance, "Unlocking", r.Unlocking, "Withdrawn", r.Withdrawn, "Debt", debt(r.Debt), "Frozen", frozen(r.Frozen))
+	printFormerOwners(w, r.FormerOwners)
 	if len(r.Workers) > 0 {
 		fmt.Fprintln(w, "\nWORKER\tSTANDING\tRATE\tBOND\tPROBATION\tWON")
 	}
@@ -45,7 +50,10 @@ func (r operatorResult) Print(w io.Writer) {
 }
 
 func describeOperator(o *tombolav1.Operator) operatorResult {
-	return operatorResult{Name: o.Name, Key: hex.EncodeToString(o.Key), Balance: o.Balance, Unlocking: o.Unlocking, Withdrawn: o.Withdrawn, Debt: o.Debt, Frozen: o.Frozen}
+	return operatorResult{
+		Name: o.Name, Key: hex.EncodeToString(o.Key), Balance: o.Balance, Unlocking: o.Unlocking, Withdrawn: o.Withdrawn, Debt: o.Debt, Frozen: o.Frozen,
+		FormerOwners: manage.DescribeFormerOwners(o.FormerKeys),
+	}
 }
 
 func (o Output) printOperator(w io.Writer, operator *tombolav1.Operator, err error) error {

@@ -26,6 +26,10 @@ func (s *service) WithdrawEarnings(ctx context.Context, r *pb.WithdrawEarningsRe
 	return change[*pb.Operator](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_WithdrawEarnings{WithdrawEarnings: r}})
 }
 
+func (s *service) SetOperatorKey(ctx context.Context, r *pb.SetOperatorKeyRequest) (*pb.Operator, error) {
+	return change[*pb.Operator](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_SetOperatorKey{SetOperatorKey: r}})
+}
+
 func (s *service) GetOperator(ctx context.Context, r *pb.GetOperatorRequest) (*pb.GetOperatorResponse, error) {
 	return current(ctx, s, func() (*pb.GetOperatorResponse, error) { return s.machine.Operator(callerOf(ctx), r.Operator) })
 }

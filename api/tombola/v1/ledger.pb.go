@@ -1476,6 +1476,261 @@ func (x *WithdrawEarningsRequest) GetAmount() uint64 {
 	return 0
 }
 
+type SetOperatorKeyRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Operator      string                 `protobuf:"bytes,1,opt,name=operator,proto3" json:"operator,omitempty"`
+	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Reason        string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetOperatorKeyRequest) Reset() {
+	*x = SetOperatorKeyRequest{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetOperatorKeyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetOperatorKeyRequest) ProtoMessage() {}
+
+func (x *SetOperatorKeyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetOperatorKeyRequest.ProtoReflect.Descriptor instead.
+func (*SetOperatorKeyRequest) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *SetOperatorKeyRequest) GetOperator() string {
+	if x != nil {
+		return x.Operator
+	}
+	return ""
+}
+
+func (x *SetOperatorKeyRequest) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *SetOperatorKeyRequest) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+// It names an account or an operator.
+type ListWithdrawalsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Account       string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	Operator      string                 `protobuf:"bytes,2,opt,name=operator,proto3" json:"operator,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListWithdrawalsRequest) Reset() {
+	*x = ListWithdrawalsRequest{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListWithdrawalsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListWithdrawalsRequest) ProtoMessage() {}
+
+func (x *ListWithdrawalsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListWithdrawalsRequest.ProtoReflect.Descriptor instead.
+func (*ListWithdrawalsRequest) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *ListWithdrawalsRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *ListWithdrawalsRequest) GetOperator() string {
+	if x != nil {
+		return x.Operator
+	}
+	return ""
+}
+
+type ListWithdrawalsResponse struct {
+	state         protoimpl.MessageState                `protogen:"open.v1"`
+	Withdrawals   []*ListWithdrawalsResponse_Withdrawal `protobuf:"bytes,1,rep,name=withdrawals,proto3" json:"withdrawals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListWithdrawalsResponse) Reset() {
+	*x = ListWithdrawalsResponse{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListWithdrawalsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListWithdrawalsResponse) ProtoMessage() {}
+
+func (x *ListWithdrawalsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListWithdrawalsResponse.ProtoReflect.Descriptor instead.
+func (*ListWithdrawalsResponse) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *ListWithdrawalsResponse) GetWithdrawals() []*ListWithdrawalsResponse_Withdrawal {
+	if x != nil {
+		return x.Withdrawals
+	}
+	return nil
+}
+
+// It names an account or an operator.
+type CancelWithdrawalRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Account  string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	Operator string                 `protobuf:"bytes,2,opt,name=operator,proto3" json:"operator,omitempty"`
+	// The withdrawal's request_id. Nobody can withdraw under it again.
+	WithdrawalId  string `protobuf:"bytes,3,opt,name=withdrawal_id,json=withdrawalId,proto3" json:"withdrawal_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CancelWithdrawalRequest) Reset() {
+	*x = CancelWithdrawalRequest{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CancelWithdrawalRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CancelWithdrawalRequest) ProtoMessage() {}
+
+func (x *CancelWithdrawalRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CancelWithdrawalRequest.ProtoReflect.Descriptor instead.
+func (*CancelWithdrawalRequest) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *CancelWithdrawalRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *CancelWithdrawalRequest) GetOperator() string {
+	if x != nil {
+		return x.Operator
+	}
+	return ""
+}
+
+func (x *CancelWithdrawalRequest) GetWithdrawalId() string {
+	if x != nil {
+		return x.WithdrawalId
+	}
+	return ""
+}
+
+type CancelWithdrawalResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CancelWithdrawalResponse) Reset() {
+	*x = CancelWithdrawalResponse{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CancelWithdrawalResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CancelWithdrawalResponse) ProtoMessage() {}
+
+func (x *CancelWithdrawalResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CancelWithdrawalResponse.ProtoReflect.Descriptor instead.
+func (*CancelWithdrawalResponse) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{24}
+}
+
 type JoinWorkerRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -1491,7 +1746,7 @@ type JoinWorkerRequest struct {
 
 func (x *JoinWorkerRequest) Reset() {
 	*x = JoinWorkerRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[20]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1503,7 +1758,7 @@ func (x *JoinWorkerRequest) String() string {
 func (*JoinWorkerRequest) ProtoMessage() {}
 
 func (x *JoinWorkerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[20]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1516,7 +1771,7 @@ func (x *JoinWorkerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinWorkerRequest.ProtoReflect.Descriptor instead.
 func (*JoinWorkerRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *JoinWorkerRequest) GetRequestId() string {
@@ -1565,7 +1820,7 @@ type RetireWorkerRequest struct {
 
 func (x *RetireWorkerRequest) Reset() {
 	*x = RetireWorkerRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[21]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1577,7 +1832,7 @@ func (x *RetireWorkerRequest) String() string {
 func (*RetireWorkerRequest) ProtoMessage() {}
 
 func (x *RetireWorkerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[21]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1590,7 +1845,7 @@ func (x *RetireWorkerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireWorkerRequest.ProtoReflect.Descriptor instead.
 func (*RetireWorkerRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RetireWorkerRequest) GetWorker() []byte {
@@ -1620,7 +1875,7 @@ type PollRequest struct {
 
 func (x *PollRequest) Reset() {
 	*x = PollRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[22]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1632,7 +1887,7 @@ func (x *PollRequest) String() string {
 func (*PollRequest) ProtoMessage() {}
 
 func (x *PollRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[22]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1645,7 +1900,7 @@ func (x *PollRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollRequest.ProtoReflect.Descriptor instead.
 func (*PollRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PollRequest) GetDrawsFrom() uint64 {
@@ -1683,7 +1938,7 @@ type PollResponse struct {
 
 func (x *PollResponse) Reset() {
 	*x = PollResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[23]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1695,7 +1950,7 @@ func (x *PollResponse) String() string {
 func (*PollResponse) ProtoMessage() {}
 
 func (x *PollResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[23]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1708,7 +1963,7 @@ func (x *PollResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollResponse.ProtoReflect.Descriptor instead.
 func (*PollResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *PollResponse) GetRules() *Rules {
@@ -1770,7 +2025,7 @@ type RedeemRequest struct {
 
 func (x *RedeemRequest) Reset() {
 	*x = RedeemRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[24]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1782,7 +2037,7 @@ func (x *RedeemRequest) String() string {
 func (*RedeemRequest) ProtoMessage() {}
 
 func (x *RedeemRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[24]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1795,7 +2050,7 @@ func (x *RedeemRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedeemRequest.ProtoReflect.Descriptor instead.
 func (*RedeemRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RedeemRequest) GetTicket() []byte {
@@ -1819,7 +2074,7 @@ type ConvictRequest struct {
 
 func (x *ConvictRequest) Reset() {
 	*x = ConvictRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[25]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1831,7 +2086,7 @@ func (x *ConvictRequest) String() string {
 func (*ConvictRequest) ProtoMessage() {}
 
 func (x *ConvictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[25]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1844,7 +2099,7 @@ func (x *ConvictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConvictRequest.ProtoReflect.Descriptor instead.
 func (*ConvictRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ConvictRequest) GetReceipt() []byte {
@@ -1882,7 +2137,7 @@ type WithdrawOutputRequest struct {
 
 func (x *WithdrawOutputRequest) Reset() {
 	*x = WithdrawOutputRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[26]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1894,7 +2149,7 @@ func (x *WithdrawOutputRequest) String() string {
 func (*WithdrawOutputRequest) ProtoMessage() {}
 
 func (x *WithdrawOutputRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[26]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1907,7 +2162,7 @@ func (x *WithdrawOutputRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawOutputRequest.ProtoReflect.Descriptor instead.
 func (*WithdrawOutputRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *WithdrawOutputRequest) GetReceipt() []byte {
@@ -1939,7 +2194,7 @@ type WithdrawOutputResponse struct {
 
 func (x *WithdrawOutputResponse) Reset() {
 	*x = WithdrawOutputResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[27]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1951,7 +2206,7 @@ func (x *WithdrawOutputResponse) String() string {
 func (*WithdrawOutputResponse) ProtoMessage() {}
 
 func (x *WithdrawOutputResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[27]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1964,7 +2219,7 @@ func (x *WithdrawOutputResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawOutputResponse.ProtoReflect.Descriptor instead.
 func (*WithdrawOutputResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 type OverturnRequest struct {
@@ -1977,7 +2232,7 @@ type OverturnRequest struct {
 
 func (x *OverturnRequest) Reset() {
 	*x = OverturnRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[28]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1989,7 +2244,7 @@ func (x *OverturnRequest) String() string {
 func (*OverturnRequest) ProtoMessage() {}
 
 func (x *OverturnRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[28]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2002,7 +2257,7 @@ func (x *OverturnRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverturnRequest.ProtoReflect.Descriptor instead.
 func (*OverturnRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *OverturnRequest) GetId() []byte {
@@ -2020,7 +2275,7 @@ type KeepEvidenceResponse struct {
 
 func (x *KeepEvidenceResponse) Reset() {
 	*x = KeepEvidenceResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[29]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2032,7 +2287,7 @@ func (x *KeepEvidenceResponse) String() string {
 func (*KeepEvidenceResponse) ProtoMessage() {}
 
 func (x *KeepEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[29]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2045,7 +2300,7 @@ func (x *KeepEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*KeepEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 type GetEvidenceRequest struct {
@@ -2059,7 +2314,7 @@ type GetEvidenceRequest struct {
 
 func (x *GetEvidenceRequest) Reset() {
 	*x = GetEvidenceRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[30]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2071,7 +2326,7 @@ func (x *GetEvidenceRequest) String() string {
 func (*GetEvidenceRequest) ProtoMessage() {}
 
 func (x *GetEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[30]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2084,7 +2339,7 @@ func (x *GetEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*GetEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetEvidenceRequest) GetConviction() []byte {
@@ -2119,7 +2374,7 @@ type StartRunRequest struct {
 
 func (x *StartRunRequest) Reset() {
 	*x = StartRunRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[31]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2131,7 +2386,7 @@ func (x *StartRunRequest) String() string {
 func (*StartRunRequest) ProtoMessage() {}
 
 func (x *StartRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[31]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2144,7 +2399,7 @@ func (x *StartRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRunRequest.ProtoReflect.Descriptor instead.
 func (*StartRunRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *StartRunRequest) GetRun() []byte {
@@ -2222,7 +2477,7 @@ type StartRunResponse struct {
 
 func (x *StartRunResponse) Reset() {
 	*x = StartRunResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[32]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2234,7 +2489,7 @@ func (x *StartRunResponse) String() string {
 func (*StartRunResponse) ProtoMessage() {}
 
 func (x *StartRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[32]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2247,7 +2502,7 @@ func (x *StartRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRunResponse.ProtoReflect.Descriptor instead.
 func (*StartRunResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *StartRunResponse) GetCertificate() []byte {
@@ -2289,7 +2544,7 @@ type SyncRequest struct {
 
 func (x *SyncRequest) Reset() {
 	*x = SyncRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[33]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2301,7 +2556,7 @@ func (x *SyncRequest) String() string {
 func (*SyncRequest) ProtoMessage() {}
 
 func (x *SyncRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[33]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2314,7 +2569,7 @@ func (x *SyncRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncRequest.ProtoReflect.Descriptor instead.
 func (*SyncRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SyncRequest) GetVersion() uint64 {
@@ -2416,7 +2671,7 @@ type SyncResponse struct {
 
 func (x *SyncResponse) Reset() {
 	*x = SyncResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[34]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2428,7 +2683,7 @@ func (x *SyncResponse) String() string {
 func (*SyncResponse) ProtoMessage() {}
 
 func (x *SyncResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[34]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2441,7 +2696,7 @@ func (x *SyncResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncResponse.ProtoReflect.Descriptor instead.
 func (*SyncResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SyncResponse) GetVersion() uint64 {
@@ -2574,7 +2829,7 @@ type BuyBooksRequest struct {
 
 func (x *BuyBooksRequest) Reset() {
 	*x = BuyBooksRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[35]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2586,7 +2841,7 @@ func (x *BuyBooksRequest) String() string {
 func (*BuyBooksRequest) ProtoMessage() {}
 
 func (x *BuyBooksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[35]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2599,7 +2854,7 @@ func (x *BuyBooksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyBooksRequest.ProtoReflect.Descriptor instead.
 func (*BuyBooksRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *BuyBooksRequest) GetRun() []byte {
@@ -2626,7 +2881,7 @@ type BuyBooksResponse struct {
 
 func (x *BuyBooksResponse) Reset() {
 	*x = BuyBooksResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[36]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2638,7 +2893,7 @@ func (x *BuyBooksResponse) String() string {
 func (*BuyBooksResponse) ProtoMessage() {}
 
 func (x *BuyBooksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[36]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2651,7 +2906,7 @@ func (x *BuyBooksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyBooksResponse.ProtoReflect.Descriptor instead.
 func (*BuyBooksResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *BuyBooksResponse) GetSales() []*BuyBooksResponse_Sale {
@@ -2674,7 +2929,7 @@ type Stub struct {
 
 func (x *Stub) Reset() {
 	*x = Stub{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[37]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2686,7 +2941,7 @@ func (x *Stub) String() string {
 func (*Stub) ProtoMessage() {}
 
 func (x *Stub) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[37]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2699,7 +2954,7 @@ func (x *Stub) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stub.ProtoReflect.Descriptor instead.
 func (*Stub) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Stub) GetBook() []byte {
@@ -2747,7 +3002,7 @@ type LodgeRequest struct {
 
 func (x *LodgeRequest) Reset() {
 	*x = LodgeRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[38]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2759,7 +3014,7 @@ func (x *LodgeRequest) String() string {
 func (*LodgeRequest) ProtoMessage() {}
 
 func (x *LodgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[38]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2772,7 +3027,7 @@ func (x *LodgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LodgeRequest.ProtoReflect.Descriptor instead.
 func (*LodgeRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *LodgeRequest) GetRun() []byte {
@@ -2827,7 +3082,7 @@ type EarnedDebt struct {
 
 func (x *EarnedDebt) Reset() {
 	*x = EarnedDebt{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[39]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2839,7 +3094,7 @@ func (x *EarnedDebt) String() string {
 func (*EarnedDebt) ProtoMessage() {}
 
 func (x *EarnedDebt) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[39]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2852,7 +3107,7 @@ func (x *EarnedDebt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarnedDebt.ProtoReflect.Descriptor instead.
 func (*EarnedDebt) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *EarnedDebt) GetRun() []byte {
@@ -2898,7 +3153,7 @@ type LodgeResponse struct {
 
 func (x *LodgeResponse) Reset() {
 	*x = LodgeResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[40]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2910,7 +3165,7 @@ func (x *LodgeResponse) String() string {
 func (*LodgeResponse) ProtoMessage() {}
 
 func (x *LodgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[40]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2923,7 +3178,7 @@ func (x *LodgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LodgeResponse.ProtoReflect.Descriptor instead.
 func (*LodgeResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 type ReportRequest struct {
@@ -2946,7 +3201,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[41]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2958,7 +3213,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[41]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2971,7 +3226,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ReportRequest) GetRun() []byte {
@@ -3035,7 +3290,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[42]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3047,7 +3302,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[42]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3060,7 +3315,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ReportResponse) GetTooLate() [][]byte {
@@ -3088,7 +3343,7 @@ type InspectRequest struct {
 
 func (x *InspectRequest) Reset() {
 	*x = InspectRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[43]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3100,7 +3355,7 @@ func (x *InspectRequest) String() string {
 func (*InspectRequest) ProtoMessage() {}
 
 func (x *InspectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[43]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3113,7 +3368,7 @@ func (x *InspectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
 func (*InspectRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *InspectRequest) GetBooks() bool {
@@ -3180,7 +3435,7 @@ type InspectResponse struct {
 
 func (x *InspectResponse) Reset() {
 	*x = InspectResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[44]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3192,7 +3447,7 @@ func (x *InspectResponse) String() string {
 func (*InspectResponse) ProtoMessage() {}
 
 func (x *InspectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[44]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3205,7 +3460,7 @@ func (x *InspectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectResponse.ProtoReflect.Descriptor instead.
 func (*InspectResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *InspectResponse) GetRules() *Rules {
@@ -3388,7 +3643,7 @@ type ApproveEngineRequest struct {
 
 func (x *ApproveEngineRequest) Reset() {
 	*x = ApproveEngineRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[45]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3400,7 +3655,7 @@ func (x *ApproveEngineRequest) String() string {
 func (*ApproveEngineRequest) ProtoMessage() {}
 
 func (x *ApproveEngineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[45]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3413,7 +3668,7 @@ func (x *ApproveEngineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApproveEngineRequest.ProtoReflect.Descriptor instead.
 func (*ApproveEngineRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ApproveEngineRequest) GetRequestId() string {
@@ -3447,7 +3702,7 @@ type RetireEngineRequest struct {
 
 func (x *RetireEngineRequest) Reset() {
 	*x = RetireEngineRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[46]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3459,7 +3714,7 @@ func (x *RetireEngineRequest) String() string {
 func (*RetireEngineRequest) ProtoMessage() {}
 
 func (x *RetireEngineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[46]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3472,7 +3727,7 @@ func (x *RetireEngineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireEngineRequest.ProtoReflect.Descriptor instead.
 func (*RetireEngineRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *RetireEngineRequest) GetRequestId() string {
@@ -3502,7 +3757,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[47]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3514,7 +3769,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[47]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3527,7 +3782,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{47}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Member) GetName() string {
@@ -3553,7 +3808,7 @@ type Members struct {
 
 func (x *Members) Reset() {
 	*x = Members{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[48]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3565,7 +3820,7 @@ func (x *Members) String() string {
 func (*Members) ProtoMessage() {}
 
 func (x *Members) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[48]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3578,7 +3833,7 @@ func (x *Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Members.ProtoReflect.Descriptor instead.
 func (*Members) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{48}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Members) GetMembers() []*Member {
@@ -3596,7 +3851,7 @@ type ListMembersRequest struct {
 
 func (x *ListMembersRequest) Reset() {
 	*x = ListMembersRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[49]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3608,7 +3863,7 @@ func (x *ListMembersRequest) String() string {
 func (*ListMembersRequest) ProtoMessage() {}
 
 func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[49]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3621,7 +3876,7 @@ func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersRequest.ProtoReflect.Descriptor instead.
 func (*ListMembersRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{49}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 type RemoveMemberRequest struct {
@@ -3633,7 +3888,7 @@ type RemoveMemberRequest struct {
 
 func (x *RemoveMemberRequest) Reset() {
 	*x = RemoveMemberRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[50]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3645,7 +3900,7 @@ func (x *RemoveMemberRequest) String() string {
 func (*RemoveMemberRequest) ProtoMessage() {}
 
 func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[50]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3658,7 +3913,7 @@ func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMemberRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{50}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *RemoveMemberRequest) GetName() string {
@@ -3676,7 +3931,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[51]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3688,7 +3943,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[51]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3701,7 +3956,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{51}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{56}
 }
 
 type BackupResponse struct {
@@ -3713,7 +3968,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[52]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3725,7 +3980,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[52]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3738,7 +3993,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{52}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *BackupResponse) GetBackup() []byte {
@@ -3793,7 +4048,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[53]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3805,7 +4060,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[53]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3818,7 +4073,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{53}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Change) GetRestoredUnixMs() int64 {
@@ -4252,7 +4507,7 @@ type Life struct {
 
 func (x *Life) Reset() {
 	*x = Life{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[54]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4264,7 +4519,7 @@ func (x *Life) String() string {
 func (*Life) ProtoMessage() {}
 
 func (x *Life) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[54]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4277,7 +4532,7 @@ func (x *Life) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Life.ProtoReflect.Descriptor instead.
 func (*Life) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{54}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Life) GetRestoredUnixMs() int64 {
@@ -4322,7 +4577,7 @@ type RedoRequest struct {
 
 func (x *RedoRequest) Reset() {
 	*x = RedoRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[55]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4334,7 +4589,7 @@ func (x *RedoRequest) String() string {
 func (*RedoRequest) ProtoMessage() {}
 
 func (x *RedoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[55]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4347,7 +4602,7 @@ func (x *RedoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedoRequest.ProtoReflect.Descriptor instead.
 func (*RedoRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{55}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *RedoRequest) GetChange() *Change {
@@ -4390,7 +4645,7 @@ type RedoResponse struct {
 
 func (x *RedoResponse) Reset() {
 	*x = RedoResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[56]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4402,7 +4657,7 @@ func (x *RedoResponse) String() string {
 func (*RedoResponse) ProtoMessage() {}
 
 func (x *RedoResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[56]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4415,7 +4670,7 @@ func (x *RedoResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedoResponse.ProtoReflect.Descriptor instead.
 func (*RedoResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{56}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *RedoResponse) GetRefusals() []*RedoResponse_Refusal {
@@ -4472,7 +4727,7 @@ type LastChange struct {
 
 func (x *LastChange) Reset() {
 	*x = LastChange{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[57]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4484,7 +4739,7 @@ func (x *LastChange) String() string {
 func (*LastChange) ProtoMessage() {}
 
 func (x *LastChange) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[57]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4497,7 +4752,7 @@ func (x *LastChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastChange.ProtoReflect.Descriptor instead.
 func (*LastChange) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{57}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *LastChange) GetSerial() uint64 {
@@ -4524,7 +4779,7 @@ type ReleaseWithdrawalsRequest struct {
 
 func (x *ReleaseWithdrawalsRequest) Reset() {
 	*x = ReleaseWithdrawalsRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[58]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4536,7 +4791,7 @@ func (x *ReleaseWithdrawalsRequest) String() string {
 func (*ReleaseWithdrawalsRequest) ProtoMessage() {}
 
 func (x *ReleaseWithdrawalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[58]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4549,7 +4804,7 @@ func (x *ReleaseWithdrawalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseWithdrawalsRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseWithdrawalsRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{58}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ReleaseWithdrawalsRequest) GetOnlyIfRedone() bool {
@@ -4567,7 +4822,7 @@ type ReleaseWithdrawalsResponse struct {
 
 func (x *ReleaseWithdrawalsResponse) Reset() {
 	*x = ReleaseWithdrawalsResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[59]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4579,7 +4834,7 @@ func (x *ReleaseWithdrawalsResponse) String() string {
 func (*ReleaseWithdrawalsResponse) ProtoMessage() {}
 
 func (x *ReleaseWithdrawalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[59]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4592,7 +4847,7 @@ func (x *ReleaseWithdrawalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseWithdrawalsResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseWithdrawalsResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{59}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{64}
 }
 
 type ResumeRequest struct {
@@ -4603,7 +4858,7 @@ type ResumeRequest struct {
 
 func (x *ResumeRequest) Reset() {
 	*x = ResumeRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[60]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4615,7 +4870,7 @@ func (x *ResumeRequest) String() string {
 func (*ResumeRequest) ProtoMessage() {}
 
 func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[60]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4628,7 +4883,7 @@ func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeRequest.ProtoReflect.Descriptor instead.
 func (*ResumeRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{60}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{65}
 }
 
 type ResumeResponse struct {
@@ -4642,7 +4897,7 @@ type ResumeResponse struct {
 
 func (x *ResumeResponse) Reset() {
 	*x = ResumeResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[61]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4654,7 +4909,7 @@ func (x *ResumeResponse) String() string {
 func (*ResumeResponse) ProtoMessage() {}
 
 func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[61]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4667,7 +4922,7 @@ func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeResponse.ProtoReflect.Descriptor instead.
 func (*ResumeResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{61}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ResumeResponse) GetWithdrawalsHeld() bool {
@@ -4695,7 +4950,7 @@ type AwaitArchiveRequest struct {
 
 func (x *AwaitArchiveRequest) Reset() {
 	*x = AwaitArchiveRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[62]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4707,7 +4962,7 @@ func (x *AwaitArchiveRequest) String() string {
 func (*AwaitArchiveRequest) ProtoMessage() {}
 
 func (x *AwaitArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[62]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4720,7 +4975,7 @@ func (x *AwaitArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitArchiveRequest.ProtoReflect.Descriptor instead.
 func (*AwaitArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{62}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *AwaitArchiveRequest) GetCount() uint64 {
@@ -4745,7 +5000,7 @@ type AwaitArchiveResponse struct {
 
 func (x *AwaitArchiveResponse) Reset() {
 	*x = AwaitArchiveResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[63]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4757,7 +5012,7 @@ func (x *AwaitArchiveResponse) String() string {
 func (*AwaitArchiveResponse) ProtoMessage() {}
 
 func (x *AwaitArchiveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[63]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4770,7 +5025,7 @@ func (x *AwaitArchiveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitArchiveResponse.ProtoReflect.Descriptor instead.
 func (*AwaitArchiveResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{63}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{68}
 }
 
 type ListRevokedRequest struct {
@@ -4781,7 +5036,7 @@ type ListRevokedRequest struct {
 
 func (x *ListRevokedRequest) Reset() {
 	*x = ListRevokedRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[64]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4793,7 +5048,7 @@ func (x *ListRevokedRequest) String() string {
 func (*ListRevokedRequest) ProtoMessage() {}
 
 func (x *ListRevokedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[64]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4806,7 +5061,7 @@ func (x *ListRevokedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevokedRequest.ProtoReflect.Descriptor instead.
 func (*ListRevokedRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{64}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{69}
 }
 
 type ListRevokedResponse struct {
@@ -4818,7 +5073,7 @@ type ListRevokedResponse struct {
 
 func (x *ListRevokedResponse) Reset() {
 	*x = ListRevokedResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[65]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4830,7 +5085,7 @@ func (x *ListRevokedResponse) String() string {
 func (*ListRevokedResponse) ProtoMessage() {}
 
 func (x *ListRevokedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[65]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4843,7 +5098,7 @@ func (x *ListRevokedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevokedResponse.ProtoReflect.Descriptor instead.
 func (*ListRevokedResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{65}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ListRevokedResponse) GetRevoked() []*Holder {
@@ -4861,7 +5116,7 @@ type GetNodeRequest struct {
 
 func (x *GetNodeRequest) Reset() {
 	*x = GetNodeRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[66]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4873,7 +5128,7 @@ func (x *GetNodeRequest) String() string {
 func (*GetNodeRequest) ProtoMessage() {}
 
 func (x *GetNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[66]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4886,7 +5141,7 @@ func (x *GetNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{66}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{71}
 }
 
 type GetNodeResponse struct {
@@ -4916,7 +5171,7 @@ type GetNodeResponse struct {
 
 func (x *GetNodeResponse) Reset() {
 	*x = GetNodeResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[67]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4928,7 +5183,7 @@ func (x *GetNodeResponse) String() string {
 func (*GetNodeResponse) ProtoMessage() {}
 
 func (x *GetNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[67]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4941,7 +5196,7 @@ func (x *GetNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeResponse.ProtoReflect.Descriptor instead.
 func (*GetNodeResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{67}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *GetNodeResponse) GetName() string {
@@ -5036,7 +5291,7 @@ type GetVersionsRequest struct {
 
 func (x *GetVersionsRequest) Reset() {
 	*x = GetVersionsRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[68]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5048,7 +5303,7 @@ func (x *GetVersionsRequest) String() string {
 func (*GetVersionsRequest) ProtoMessage() {}
 
 func (x *GetVersionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[68]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5061,7 +5316,7 @@ func (x *GetVersionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVersionsRequest.ProtoReflect.Descriptor instead.
 func (*GetVersionsRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{68}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{73}
 }
 
 type RaiseVersionRequest struct {
@@ -5073,7 +5328,7 @@ type RaiseVersionRequest struct {
 
 func (x *RaiseVersionRequest) Reset() {
 	*x = RaiseVersionRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[69]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5085,7 +5340,7 @@ func (x *RaiseVersionRequest) String() string {
 func (*RaiseVersionRequest) ProtoMessage() {}
 
 func (x *RaiseVersionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[69]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5098,7 +5353,7 @@ func (x *RaiseVersionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseVersionRequest.ProtoReflect.Descriptor instead.
 func (*RaiseVersionRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{69}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *RaiseVersionRequest) GetVersion() uint32 {
@@ -5120,7 +5375,7 @@ type Versions struct {
 
 func (x *Versions) Reset() {
 	*x = Versions{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[70]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5132,7 +5387,7 @@ func (x *Versions) String() string {
 func (*Versions) ProtoMessage() {}
 
 func (x *Versions) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[70]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5145,7 +5400,7 @@ func (x *Versions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Versions.ProtoReflect.Descriptor instead.
 func (*Versions) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{70}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Versions) GetActive() uint32 {
@@ -5175,7 +5430,7 @@ type Activity_Usage struct {
 
 func (x *Activity_Usage) Reset() {
 	*x = Activity_Usage{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[71]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5187,7 +5442,7 @@ func (x *Activity_Usage) String() string {
 func (*Activity_Usage) ProtoMessage() {}
 
 func (x *Activity_Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[71]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5224,6 +5479,58 @@ func (x *Activity_Usage) GetPrice() uint64 {
 	return 0
 }
 
+type ListWithdrawalsResponse_Withdrawal struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Amount        uint64                 `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListWithdrawalsResponse_Withdrawal) Reset() {
+	*x = ListWithdrawalsResponse_Withdrawal{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[77]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListWithdrawalsResponse_Withdrawal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListWithdrawalsResponse_Withdrawal) ProtoMessage() {}
+
+func (x *ListWithdrawalsResponse_Withdrawal) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[77]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListWithdrawalsResponse_Withdrawal.ProtoReflect.Descriptor instead.
+func (*ListWithdrawalsResponse_Withdrawal) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{22, 0}
+}
+
+func (x *ListWithdrawalsResponse_Withdrawal) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *ListWithdrawalsResponse_Withdrawal) GetAmount() uint64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
 type BuyBooksRequest_Order struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 16 random bytes. An order with the id of a book that exists returns that book.
@@ -5249,7 +5556,7 @@ type BuyBooksRequest_Order struct {
 
 func (x *BuyBooksRequest_Order) Reset() {
 	*x = BuyBooksRequest_Order{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[72]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5261,7 +5568,7 @@ func (x *BuyBooksRequest_Order) String() string {
 func (*BuyBooksRequest_Order) ProtoMessage() {}
 
 func (x *BuyBooksRequest_Order) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[72]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5274,7 +5581,7 @@ func (x *BuyBooksRequest_Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyBooksRequest_Order.ProtoReflect.Descriptor instead.
 func (*BuyBooksRequest_Order) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{35, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{40, 0}
 }
 
 func (x *BuyBooksRequest_Order) GetId() []byte {
@@ -5367,7 +5674,7 @@ type BuyBooksResponse_Sale struct {
 
 func (x *BuyBooksResponse_Sale) Reset() {
 	*x = BuyBooksResponse_Sale{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[73]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5379,7 +5686,7 @@ func (x *BuyBooksResponse_Sale) String() string {
 func (*BuyBooksResponse_Sale) ProtoMessage() {}
 
 func (x *BuyBooksResponse_Sale) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[73]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5392,7 +5699,7 @@ func (x *BuyBooksResponse_Sale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyBooksResponse_Sale.ProtoReflect.Descriptor instead.
 func (*BuyBooksResponse_Sale) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{36, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{41, 0}
 }
 
 func (x *BuyBooksResponse_Sale) GetBook() []byte {
@@ -5448,7 +5755,7 @@ type BuyBooksResponse_Balance struct {
 
 func (x *BuyBooksResponse_Balance) Reset() {
 	*x = BuyBooksResponse_Balance{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[74]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5460,7 +5767,7 @@ func (x *BuyBooksResponse_Balance) String() string {
 func (*BuyBooksResponse_Balance) ProtoMessage() {}
 
 func (x *BuyBooksResponse_Balance) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[74]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5473,7 +5780,7 @@ func (x *BuyBooksResponse_Balance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyBooksResponse_Balance.ProtoReflect.Descriptor instead.
 func (*BuyBooksResponse_Balance) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{36, 1}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{41, 1}
 }
 
 func (x *BuyBooksResponse_Balance) GetDeposit() uint64 {
@@ -5501,7 +5808,7 @@ type ReportRequest_Voids struct {
 
 func (x *ReportRequest_Voids) Reset() {
 	*x = ReportRequest_Voids{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[75]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5513,7 +5820,7 @@ func (x *ReportRequest_Voids) String() string {
 func (*ReportRequest_Voids) ProtoMessage() {}
 
 func (x *ReportRequest_Voids) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[75]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5526,7 +5833,7 @@ func (x *ReportRequest_Voids) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest_Voids.ProtoReflect.Descriptor instead.
 func (*ReportRequest_Voids) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{41, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{46, 0}
 }
 
 func (x *ReportRequest_Voids) GetBook() []byte {
@@ -5554,7 +5861,7 @@ type ReportRequest_Passed struct {
 
 func (x *ReportRequest_Passed) Reset() {
 	*x = ReportRequest_Passed{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[76]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5566,7 +5873,7 @@ func (x *ReportRequest_Passed) String() string {
 func (*ReportRequest_Passed) ProtoMessage() {}
 
 func (x *ReportRequest_Passed) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[76]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5579,7 +5886,7 @@ func (x *ReportRequest_Passed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest_Passed.ProtoReflect.Descriptor instead.
 func (*ReportRequest_Passed) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{41, 1}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{46, 1}
 }
 
 func (x *ReportRequest_Passed) GetWorker() []byte {
@@ -5607,7 +5914,7 @@ type ReportRequest_WorkerTally struct {
 
 func (x *ReportRequest_WorkerTally) Reset() {
 	*x = ReportRequest_WorkerTally{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[77]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5619,7 +5926,7 @@ func (x *ReportRequest_WorkerTally) String() string {
 func (*ReportRequest_WorkerTally) ProtoMessage() {}
 
 func (x *ReportRequest_WorkerTally) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[77]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5632,7 +5939,7 @@ func (x *ReportRequest_WorkerTally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest_WorkerTally.ProtoReflect.Descriptor instead.
 func (*ReportRequest_WorkerTally) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{41, 2}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{46, 2}
 }
 
 func (x *ReportRequest_WorkerTally) GetWorker() []byte {
@@ -5661,7 +5968,7 @@ type Change_Payout struct {
 
 func (x *Change_Payout) Reset() {
 	*x = Change_Payout{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[79]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5673,7 +5980,7 @@ func (x *Change_Payout) String() string {
 func (*Change_Payout) ProtoMessage() {}
 
 func (x *Change_Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[79]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5686,7 +5993,7 @@ func (x *Change_Payout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Payout.ProtoReflect.Descriptor instead.
 func (*Change_Payout) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{53, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{58, 0}
 }
 
 func (x *Change_Payout) GetAccount() string {
@@ -5730,7 +6037,7 @@ type Change_Edit struct {
 
 func (x *Change_Edit) Reset() {
 	*x = Change_Edit{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[80]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5742,7 +6049,7 @@ func (x *Change_Edit) String() string {
 func (*Change_Edit) ProtoMessage() {}
 
 func (x *Change_Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[80]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5755,7 +6062,7 @@ func (x *Change_Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Edit.ProtoReflect.Descriptor instead.
 func (*Change_Edit) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{53, 1}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{58, 1}
 }
 
 func (x *Change_Edit) GetRecord() isChange_Edit_Record {
@@ -5846,7 +6153,7 @@ type Change_Prize struct {
 
 func (x *Change_Prize) Reset() {
 	*x = Change_Prize{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[81]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5858,7 +6165,7 @@ func (x *Change_Prize) String() string {
 func (*Change_Prize) ProtoMessage() {}
 
 func (x *Change_Prize) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[81]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5871,7 +6178,7 @@ func (x *Change_Prize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Prize.ProtoReflect.Descriptor instead.
 func (*Change_Prize) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{53, 2}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{58, 2}
 }
 
 func (x *Change_Prize) GetBook() []byte {
@@ -5943,7 +6250,7 @@ type Change_HeldPrize struct {
 
 func (x *Change_HeldPrize) Reset() {
 	*x = Change_HeldPrize{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[82]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5955,7 +6262,7 @@ func (x *Change_HeldPrize) String() string {
 func (*Change_HeldPrize) ProtoMessage() {}
 
 func (x *Change_HeldPrize) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[82]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5968,7 +6275,7 @@ func (x *Change_HeldPrize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_HeldPrize.ProtoReflect.Descriptor instead.
 func (*Change_HeldPrize) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{53, 3}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{58, 3}
 }
 
 func (x *Change_HeldPrize) GetBook() *Book {
@@ -6003,7 +6310,7 @@ type Change_Convict struct {
 
 func (x *Change_Convict) Reset() {
 	*x = Change_Convict{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[83]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6015,7 +6322,7 @@ func (x *Change_Convict) String() string {
 func (*Change_Convict) ProtoMessage() {}
 
 func (x *Change_Convict) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[83]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6028,7 +6335,7 @@ func (x *Change_Convict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Convict.ProtoReflect.Descriptor instead.
 func (*Change_Convict) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{53, 4}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{58, 4}
 }
 
 func (x *Change_Convict) GetConviction() *Conviction {
@@ -6058,7 +6365,7 @@ type Change_Work struct {
 
 func (x *Change_Work) Reset() {
 	*x = Change_Work{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[84]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6070,7 +6377,7 @@ func (x *Change_Work) String() string {
 func (*Change_Work) ProtoMessage() {}
 
 func (x *Change_Work) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[84]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6083,7 +6390,7 @@ func (x *Change_Work) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Work.ProtoReflect.Descriptor instead.
 func (*Change_Work) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{53, 5}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{58, 5}
 }
 
 func (x *Change_Work) GetOperator() string {
@@ -6118,7 +6425,7 @@ type Change_Lives struct {
 
 func (x *Change_Lives) Reset() {
 	*x = Change_Lives{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[85]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6130,7 +6437,7 @@ func (x *Change_Lives) String() string {
 func (*Change_Lives) ProtoMessage() {}
 
 func (x *Change_Lives) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[85]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6143,7 +6450,7 @@ func (x *Change_Lives) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Lives.ProtoReflect.Descriptor instead.
 func (*Change_Lives) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{53, 6}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{58, 6}
 }
 
 func (x *Change_Lives) GetLives() []*Life {
@@ -6171,7 +6478,7 @@ type Life_Gap struct {
 
 func (x *Life_Gap) Reset() {
 	*x = Life_Gap{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[87]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6183,7 +6490,7 @@ func (x *Life_Gap) String() string {
 func (*Life_Gap) ProtoMessage() {}
 
 func (x *Life_Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[87]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6196,7 +6503,7 @@ func (x *Life_Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Life_Gap.ProtoReflect.Descriptor instead.
 func (*Life_Gap) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{54, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{59, 0}
 }
 
 func (x *Life_Gap) GetFirst() uint64 {
@@ -6224,7 +6531,7 @@ type RedoResponse_Refusal struct {
 
 func (x *RedoResponse_Refusal) Reset() {
 	*x = RedoResponse_Refusal{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[88]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6236,7 +6543,7 @@ func (x *RedoResponse_Refusal) String() string {
 func (*RedoResponse_Refusal) ProtoMessage() {}
 
 func (x *RedoResponse_Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[88]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6249,7 +6556,7 @@ func (x *RedoResponse_Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedoResponse_Refusal.ProtoReflect.Descriptor instead.
 func (*RedoResponse_Refusal) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{56, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{61, 0}
 }
 
 func (x *RedoResponse_Refusal) GetIndex() uint32 {
@@ -6281,7 +6588,7 @@ type GetNodeResponse_Group struct {
 
 func (x *GetNodeResponse_Group) Reset() {
 	*x = GetNodeResponse_Group{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[91]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6293,7 +6600,7 @@ func (x *GetNodeResponse_Group) String() string {
 func (*GetNodeResponse_Group) ProtoMessage() {}
 
 func (x *GetNodeResponse_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[91]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6306,7 +6613,7 @@ func (x *GetNodeResponse_Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeResponse_Group.ProtoReflect.Descriptor instead.
 func (*GetNodeResponse_Group) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{67, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{72, 0}
 }
 
 func (x *GetNodeResponse_Group) GetId() uint32 {
@@ -6358,7 +6665,7 @@ type GetNodeResponse_Archive struct {
 
 func (x *GetNodeResponse_Archive) Reset() {
 	*x = GetNodeResponse_Archive{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[92]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6370,7 +6677,7 @@ func (x *GetNodeResponse_Archive) String() string {
 func (*GetNodeResponse_Archive) ProtoMessage() {}
 
 func (x *GetNodeResponse_Archive) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[92]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6383,7 +6690,7 @@ func (x *GetNodeResponse_Archive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeResponse_Archive.ProtoReflect.Descriptor instead.
 func (*GetNodeResponse_Archive) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{67, 1}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{72, 1}
 }
 
 func (x *GetNodeResponse_Archive) GetSharesDisk() bool {
@@ -6425,7 +6732,7 @@ type Versions_Node struct {
 
 func (x *Versions_Node) Reset() {
 	*x = Versions_Node{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[93]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6437,7 +6744,7 @@ func (x *Versions_Node) String() string {
 func (*Versions_Node) ProtoMessage() {}
 
 func (x *Versions_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[93]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6450,7 +6757,7 @@ func (x *Versions_Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Versions_Node.ProtoReflect.Descriptor instead.
 func (*Versions_Node) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{70, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{75, 0}
 }
 
 func (x *Versions_Node) GetRole() string {
@@ -6635,7 +6942,26 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12\x16\n" +
-	"\x06amount\x18\x03 \x01(\x04R\x06amount\"\x94\x01\n" +
+	"\x06amount\x18\x03 \x01(\x04R\x06amount\"]\n" +
+	"\x15SetOperatorKeyRequest\x12\x1a\n" +
+	"\boperator\x18\x01 \x01(\tR\boperator\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\x12\x16\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"N\n" +
+	"\x16ListWithdrawalsRequest\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x1a\n" +
+	"\boperator\x18\x02 \x01(\tR\boperator\"\xb0\x01\n" +
+	"\x17ListWithdrawalsResponse\x12P\n" +
+	"\vwithdrawals\x18\x01 \x03(\v2..tombola.v1.ListWithdrawalsResponse.WithdrawalR\vwithdrawals\x1aC\n" +
+	"\n" +
+	"Withdrawal\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\tR\trequestId\x12\x16\n" +
+	"\x06amount\x18\x02 \x01(\x04R\x06amount\"t\n" +
+	"\x17CancelWithdrawalRequest\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x1a\n" +
+	"\boperator\x18\x02 \x01(\tR\boperator\x12#\n" +
+	"\rwithdrawal_id\x18\x03 \x01(\tR\fwithdrawalId\"\x1a\n" +
+	"\x18CancelWithdrawalResponse\"\x94\x01\n" +
 	"\x11JoinWorkerRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x1a\n" +
@@ -7020,7 +7346,7 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"mismatched\x18\x06 \x01(\bR\n" +
 	"mismatched\x12\x17\n" +
-	"\amay_lag\x18\a \x01(\bR\x06mayLag2\xf3\x19\n" +
+	"\amay_lag\x18\a \x01(\bR\x06mayLag2\xf9\x1b\n" +
 	"\rLedgerService\x12F\n" +
 	"\rCreateAccount\x12 .tombola.v1.CreateAccountRequest\x1a\x13.tombola.v1.Account\x12B\n" +
 	"\vFundAccount\x12\x1e.tombola.v1.FundAccountRequest\x1a\x13.tombola.v1.Account\x12@\n" +
@@ -7044,7 +7370,10 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x10WithdrawEarnings\x12#.tombola.v1.WithdrawEarningsRequest\x1a\x14.tombola.v1.Operator\x12?\n" +
 	"\n" +
 	"JoinWorker\x12\x1d.tombola.v1.JoinWorkerRequest\x1a\x12.tombola.v1.Worker\x12C\n" +
-	"\fRetireWorker\x12\x1f.tombola.v1.RetireWorkerRequest\x1a\x12.tombola.v1.Worker\x129\n" +
+	"\fRetireWorker\x12\x1f.tombola.v1.RetireWorkerRequest\x1a\x12.tombola.v1.Worker\x12I\n" +
+	"\x0eSetOperatorKey\x12!.tombola.v1.SetOperatorKeyRequest\x1a\x14.tombola.v1.Operator\x12Z\n" +
+	"\x0fListWithdrawals\x12\".tombola.v1.ListWithdrawalsRequest\x1a#.tombola.v1.ListWithdrawalsResponse\x12]\n" +
+	"\x10CancelWithdrawal\x12#.tombola.v1.CancelWithdrawalRequest\x1a$.tombola.v1.CancelWithdrawalResponse\x129\n" +
 	"\x04Poll\x12\x17.tombola.v1.PollRequest\x1a\x18.tombola.v1.PollResponse\x128\n" +
 	"\x06Redeem\x12\x19.tombola.v1.RedeemRequest\x1a\x13.tombola.v1.Payment\x12=\n" +
 	"\aConvict\x12\x1a.tombola.v1.ConvictRequest\x1a\x16.tombola.v1.Conviction\x12W\n" +
@@ -7087,346 +7416,359 @@ func file_tombola_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_tombola_v1_ledger_proto_rawDescData
 }
 
-var file_tombola_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 94)
+var file_tombola_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 100)
 var file_tombola_v1_ledger_proto_goTypes = []any{
-	(*CreateAccountRequest)(nil),       // 0: tombola.v1.CreateAccountRequest
-	(*FundAccountRequest)(nil),         // 1: tombola.v1.FundAccountRequest
-	(*SetRateCapRequest)(nil),          // 2: tombola.v1.SetRateCapRequest
-	(*GetAccountRequest)(nil),          // 3: tombola.v1.GetAccountRequest
-	(*WithdrawFundsRequest)(nil),       // 4: tombola.v1.WithdrawFundsRequest
-	(*UpdateAccountRequest)(nil),       // 5: tombola.v1.UpdateAccountRequest
-	(*ListAccountsRequest)(nil),        // 6: tombola.v1.ListAccountsRequest
-	(*ListAccountsResponse)(nil),       // 7: tombola.v1.ListAccountsResponse
-	(*CreateChannelRequest)(nil),       // 8: tombola.v1.CreateChannelRequest
-	(*UpdateChannelRequest)(nil),       // 9: tombola.v1.UpdateChannelRequest
-	(*ListChannelsRequest)(nil),        // 10: tombola.v1.ListChannelsRequest
-	(*ListChannelsResponse)(nil),       // 11: tombola.v1.ListChannelsResponse
-	(*Activity)(nil),                   // 12: tombola.v1.Activity
-	(*CreateOperatorRequest)(nil),      // 13: tombola.v1.CreateOperatorRequest
-	(*FundOperatorRequest)(nil),        // 14: tombola.v1.FundOperatorRequest
-	(*GetOperatorRequest)(nil),         // 15: tombola.v1.GetOperatorRequest
-	(*GetOperatorResponse)(nil),        // 16: tombola.v1.GetOperatorResponse
-	(*Unlocking)(nil),                  // 17: tombola.v1.Unlocking
-	(*RateCount)(nil),                  // 18: tombola.v1.RateCount
-	(*WithdrawEarningsRequest)(nil),    // 19: tombola.v1.WithdrawEarningsRequest
-	(*JoinWorkerRequest)(nil),          // 20: tombola.v1.JoinWorkerRequest
-	(*RetireWorkerRequest)(nil),        // 21: tombola.v1.RetireWorkerRequest
-	(*PollRequest)(nil),                // 22: tombola.v1.PollRequest
-	(*PollResponse)(nil),               // 23: tombola.v1.PollResponse
-	(*RedeemRequest)(nil),              // 24: tombola.v1.RedeemRequest
-	(*ConvictRequest)(nil),             // 25: tombola.v1.ConvictRequest
-	(*WithdrawOutputRequest)(nil),      // 26: tombola.v1.WithdrawOutputRequest
-	(*WithdrawOutputResponse)(nil),     // 27: tombola.v1.WithdrawOutputResponse
-	(*OverturnRequest)(nil),            // 28: tombola.v1.OverturnRequest
-	(*KeepEvidenceResponse)(nil),       // 29: tombola.v1.KeepEvidenceResponse
-	(*GetEvidenceRequest)(nil),         // 30: tombola.v1.GetEvidenceRequest
-	(*StartRunRequest)(nil),            // 31: tombola.v1.StartRunRequest
-	(*StartRunResponse)(nil),           // 32: tombola.v1.StartRunResponse
-	(*SyncRequest)(nil),                // 33: tombola.v1.SyncRequest
-	(*SyncResponse)(nil),               // 34: tombola.v1.SyncResponse
-	(*BuyBooksRequest)(nil),            // 35: tombola.v1.BuyBooksRequest
-	(*BuyBooksResponse)(nil),           // 36: tombola.v1.BuyBooksResponse
-	(*Stub)(nil),                       // 37: tombola.v1.Stub
-	(*LodgeRequest)(nil),               // 38: tombola.v1.LodgeRequest
-	(*EarnedDebt)(nil),                 // 39: tombola.v1.EarnedDebt
-	(*LodgeResponse)(nil),              // 40: tombola.v1.LodgeResponse
-	(*ReportRequest)(nil),              // 41: tombola.v1.ReportRequest
-	(*ReportResponse)(nil),             // 42: tombola.v1.ReportResponse
-	(*InspectRequest)(nil),             // 43: tombola.v1.InspectRequest
-	(*InspectResponse)(nil),            // 44: tombola.v1.InspectResponse
-	(*ApproveEngineRequest)(nil),       // 45: tombola.v1.ApproveEngineRequest
-	(*RetireEngineRequest)(nil),        // 46: tombola.v1.RetireEngineRequest
-	(*Member)(nil),                     // 47: tombola.v1.Member
-	(*Members)(nil),                    // 48: tombola.v1.Members
-	(*ListMembersRequest)(nil),         // 49: tombola.v1.ListMembersRequest
-	(*RemoveMemberRequest)(nil),        // 50: tombola.v1.RemoveMemberRequest
-	(*BackupRequest)(nil),              // 51: tombola.v1.BackupRequest
-	(*BackupResponse)(nil),             // 52: tombola.v1.BackupResponse
-	(*Change)(nil),                     // 53: tombola.v1.Change
-	(*Life)(nil),                       // 54: tombola.v1.Life
-	(*RedoRequest)(nil),                // 55: tombola.v1.RedoRequest
-	(*RedoResponse)(nil),               // 56: tombola.v1.RedoResponse
-	(*LastChange)(nil),                 // 57: tombola.v1.LastChange
-	(*ReleaseWithdrawalsRequest)(nil),  // 58: tombola.v1.ReleaseWithdrawalsRequest
-	(*ReleaseWithdrawalsResponse)(nil), // 59: tombola.v1.ReleaseWithdrawalsResponse
-	(*ResumeRequest)(nil),              // 60: tombola.v1.ResumeRequest
-	(*ResumeResponse)(nil),             // 61: tombola.v1.ResumeResponse
-	(*AwaitArchiveRequest)(nil),        // 62: tombola.v1.AwaitArchiveRequest
-	(*AwaitArchiveResponse)(nil),       // 63: tombola.v1.AwaitArchiveResponse
-	(*ListRevokedRequest)(nil),         // 64: tombola.v1.ListRevokedRequest
-	(*ListRevokedResponse)(nil),        // 65: tombola.v1.ListRevokedResponse
-	(*GetNodeRequest)(nil),             // 66: tombola.v1.GetNodeRequest
-	(*GetNodeResponse)(nil),            // 67: tombola.v1.GetNodeResponse
-	(*GetVersionsRequest)(nil),         // 68: tombola.v1.GetVersionsRequest
-	(*RaiseVersionRequest)(nil),        // 69: tombola.v1.RaiseVersionRequest
-	(*Versions)(nil),                   // 70: tombola.v1.Versions
-	(*Activity_Usage)(nil),             // 71: tombola.v1.Activity.Usage
-	(*BuyBooksRequest_Order)(nil),      // 72: tombola.v1.BuyBooksRequest.Order
-	(*BuyBooksResponse_Sale)(nil),      // 73: tombola.v1.BuyBooksResponse.Sale
-	(*BuyBooksResponse_Balance)(nil),   // 74: tombola.v1.BuyBooksResponse.Balance
-	(*ReportRequest_Voids)(nil),        // 75: tombola.v1.ReportRequest.Voids
-	(*ReportRequest_Passed)(nil),       // 76: tombola.v1.ReportRequest.Passed
-	(*ReportRequest_WorkerTally)(nil),  // 77: tombola.v1.ReportRequest.WorkerTally
-	nil,                                // 78: tombola.v1.InspectResponse.GatewaysHeardEntry
-	(*Change_Payout)(nil),              // 79: tombola.v1.Change.Payout
-	(*Change_Edit)(nil),                // 80: tombola.v1.Change.Edit
-	(*Change_Prize)(nil),               // 81: tombola.v1.Change.Prize
-	(*Change_HeldPrize)(nil),           // 82: tombola.v1.Change.HeldPrize
-	(*Change_Convict)(nil),             // 83: tombola.v1.Change.Convict
-	(*Change_Work)(nil),                // 84: tombola.v1.Change.Work
-	(*Change_Lives)(nil),               // 85: tombola.v1.Change.Lives
-	nil,                                // 86: tombola.v1.Change.Convict.RefundsEntry
-	(*Life_Gap)(nil),                   // 87: tombola.v1.Life.Gap
-	(*RedoResponse_Refusal)(nil),       // 88: tombola.v1.RedoResponse.Refusal
-	nil,                                // 89: tombola.v1.RedoResponse.DebtsEntry
-	nil,                                // 90: tombola.v1.RedoResponse.LastChangesEntry
-	(*GetNodeResponse_Group)(nil),      // 91: tombola.v1.GetNodeResponse.Group
-	(*GetNodeResponse_Archive)(nil),    // 92: tombola.v1.GetNodeResponse.Archive
-	(*Versions_Node)(nil),              // 93: tombola.v1.Versions.Node
-	(*ChannelSettings)(nil),            // 94: tombola.v1.ChannelSettings
-	(*Account)(nil),                    // 95: tombola.v1.Account
-	(*Profile)(nil),                    // 96: tombola.v1.Profile
-	(*Channel)(nil),                    // 97: tombola.v1.Channel
-	(*Gateway)(nil),                    // 98: tombola.v1.Gateway
-	(*Ingest)(nil),                     // 99: tombola.v1.Ingest
-	(*Operator)(nil),                   // 100: tombola.v1.Operator
-	(*Worker)(nil),                     // 101: tombola.v1.Worker
-	(*Engine)(nil),                     // 102: tombola.v1.Engine
-	(*Rules)(nil),                      // 103: tombola.v1.Rules
-	(*Conviction)(nil),                 // 104: tombola.v1.Conviction
-	(*Day)(nil),                        // 105: tombola.v1.Day
-	(*Draw)(nil),                       // 106: tombola.v1.Draw
-	(*DisputeCursor)(nil),              // 107: tombola.v1.DisputeCursor
-	(*Holder)(nil),                     // 108: tombola.v1.Holder
-	(*DisputeNews)(nil),                // 109: tombola.v1.DisputeNews
-	(*Witnesses)(nil),                  // 110: tombola.v1.Witnesses
-	(*Book)(nil),                       // 111: tombola.v1.Book
-	(*Fund)(nil),                       // 112: tombola.v1.Fund
-	(Book_Charge)(0),                   // 113: tombola.v1.Book.Charge
-	(*Slice)(nil),                      // 114: tombola.v1.Slice
-	(*Tally)(nil),                      // 115: tombola.v1.Tally
-	(*GetFundRequest)(nil),             // 116: tombola.v1.GetFundRequest
-	(*UpdateFundRequest)(nil),          // 117: tombola.v1.UpdateFundRequest
-	(*ReviewRefundsRequest)(nil),       // 118: tombola.v1.ReviewRefundsRequest
-	(*Evidence)(nil),                   // 119: tombola.v1.Evidence
-	(*JoinIngestRequest)(nil),          // 120: tombola.v1.JoinIngestRequest
-	(*GetFundResponse)(nil),            // 121: tombola.v1.GetFundResponse
-	(*Payment)(nil),                    // 122: tombola.v1.Payment
-	(*JoinIngestResponse)(nil),         // 123: tombola.v1.JoinIngestResponse
+	(*CreateAccountRequest)(nil),               // 0: tombola.v1.CreateAccountRequest
+	(*FundAccountRequest)(nil),                 // 1: tombola.v1.FundAccountRequest
+	(*SetRateCapRequest)(nil),                  // 2: tombola.v1.SetRateCapRequest
+	(*GetAccountRequest)(nil),                  // 3: tombola.v1.GetAccountRequest
+	(*WithdrawFundsRequest)(nil),               // 4: tombola.v1.WithdrawFundsRequest
+	(*UpdateAccountRequest)(nil),               // 5: tombola.v1.UpdateAccountRequest
+	(*ListAccountsRequest)(nil),                // 6: tombola.v1.ListAccountsRequest
+	(*ListAccountsResponse)(nil),               // 7: tombola.v1.ListAccountsResponse
+	(*CreateChannelRequest)(nil),               // 8: tombola.v1.CreateChannelRequest
+	(*UpdateChannelRequest)(nil),               // 9: tombola.v1.UpdateChannelRequest
+	(*ListChannelsRequest)(nil),                // 10: tombola.v1.ListChannelsRequest
+	(*ListChannelsResponse)(nil),               // 11: tombola.v1.ListChannelsResponse
+	(*Activity)(nil),                           // 12: tombola.v1.Activity
+	(*CreateOperatorRequest)(nil),              // 13: tombola.v1.CreateOperatorRequest
+	(*FundOperatorRequest)(nil),                // 14: tombola.v1.FundOperatorRequest
+	(*GetOperatorRequest)(nil),                 // 15: tombola.v1.GetOperatorRequest
+	(*GetOperatorResponse)(nil),                // 16: tombola.v1.GetOperatorResponse
+	(*Unlocking)(nil),                          // 17: tombola.v1.Unlocking
+	(*RateCount)(nil),                          // 18: tombola.v1.RateCount
+	(*WithdrawEarningsRequest)(nil),            // 19: tombola.v1.WithdrawEarningsRequest
+	(*SetOperatorKeyRequest)(nil),              // 20: tombola.v1.SetOperatorKeyRequest
+	(*ListWithdrawalsRequest)(nil),             // 21: tombola.v1.ListWithdrawalsRequest
+	(*ListWithdrawalsResponse)(nil),            // 22: tombola.v1.ListWithdrawalsResponse
+	(*CancelWithdrawalRequest)(nil),            // 23: tombola.v1.CancelWithdrawalRequest
+	(*CancelWithdrawalResponse)(nil),           // 24: tombola.v1.CancelWithdrawalResponse
+	(*JoinWorkerRequest)(nil),                  // 25: tombola.v1.JoinWorkerRequest
+	(*RetireWorkerRequest)(nil),                // 26: tombola.v1.RetireWorkerRequest
+	(*PollRequest)(nil),                        // 27: tombola.v1.PollRequest
+	(*PollResponse)(nil),                       // 28: tombola.v1.PollResponse
+	(*RedeemRequest)(nil),                      // 29: tombola.v1.RedeemRequest
+	(*ConvictRequest)(nil),                     // 30: tombola.v1.ConvictRequest
+	(*WithdrawOutputRequest)(nil),              // 31: tombola.v1.WithdrawOutputRequest
+	(*WithdrawOutputResponse)(nil),             // 32: tombola.v1.WithdrawOutputResponse
+	(*OverturnRequest)(nil),                    // 33: tombola.v1.OverturnRequest
+	(*KeepEvidenceResponse)(nil),               // 34: tombola.v1.KeepEvidenceResponse
+	(*GetEvidenceRequest)(nil),                 // 35: tombola.v1.GetEvidenceRequest
+	(*StartRunRequest)(nil),                    // 36: tombola.v1.StartRunRequest
+	(*StartRunResponse)(nil),                   // 37: tombola.v1.StartRunResponse
+	(*SyncRequest)(nil),                        // 38: tombola.v1.SyncRequest
+	(*SyncResponse)(nil),                       // 39: tombola.v1.SyncResponse
+	(*BuyBooksRequest)(nil),                    // 40: tombola.v1.BuyBooksRequest
+	(*BuyBooksResponse)(nil),                   // 41: tombola.v1.BuyBooksResponse
+	(*Stub)(nil),                               // 42: tombola.v1.Stub
+	(*LodgeRequest)(nil),                       // 43: tombola.v1.LodgeRequest
+	(*EarnedDebt)(nil),                         // 44: tombola.v1.EarnedDebt
+	(*LodgeResponse)(nil),                      // 45: tombola.v1.LodgeResponse
+	(*ReportRequest)(nil),                      // 46: tombola.v1.ReportRequest
+	(*ReportResponse)(nil),                     // 47: tombola.v1.ReportResponse
+	(*InspectRequest)(nil),                     // 48: tombola.v1.InspectRequest
+	(*InspectResponse)(nil),                    // 49: tombola.v1.InspectResponse
+	(*ApproveEngineRequest)(nil),               // 50: tombola.v1.ApproveEngineRequest
+	(*RetireEngineRequest)(nil),                // 51: tombola.v1.RetireEngineRequest
+	(*Member)(nil),                             // 52: tombola.v1.Member
+	(*Members)(nil),                            // 53: tombola.v1.Members
+	(*ListMembersRequest)(nil),                 // 54: tombola.v1.ListMembersRequest
+	(*RemoveMemberRequest)(nil),                // 55: tombola.v1.RemoveMemberRequest
+	(*BackupRequest)(nil),                      // 56: tombola.v1.BackupRequest
+	(*BackupResponse)(nil),                     // 57: tombola.v1.BackupResponse
+	(*Change)(nil),                             // 58: tombola.v1.Change
+	(*Life)(nil),                               // 59: tombola.v1.Life
+	(*RedoRequest)(nil),                        // 60: tombola.v1.RedoRequest
+	(*RedoResponse)(nil),                       // 61: tombola.v1.RedoResponse
+	(*LastChange)(nil),                         // 62: tombola.v1.LastChange
+	(*ReleaseWithdrawalsRequest)(nil),          // 63: tombola.v1.ReleaseWithdrawalsRequest
+	(*ReleaseWithdrawalsResponse)(nil),         // 64: tombola.v1.ReleaseWithdrawalsResponse
+	(*ResumeRequest)(nil),                      // 65: tombola.v1.ResumeRequest
+	(*ResumeResponse)(nil),                     // 66: tombola.v1.ResumeResponse
+	(*AwaitArchiveRequest)(nil),                // 67: tombola.v1.AwaitArchiveRequest
+	(*AwaitArchiveResponse)(nil),               // 68: tombola.v1.AwaitArchiveResponse
+	(*ListRevokedRequest)(nil),                 // 69: tombola.v1.ListRevokedRequest
+	(*ListRevokedResponse)(nil),                // 70: tombola.v1.ListRevokedResponse
+	(*GetNodeRequest)(nil),                     // 71: tombola.v1.GetNodeRequest
+	(*GetNodeResponse)(nil),                    // 72: tombola.v1.GetNodeResponse
+	(*GetVersionsRequest)(nil),                 // 73: tombola.v1.GetVersionsRequest
+	(*RaiseVersionRequest)(nil),                // 74: tombola.v1.RaiseVersionRequest
+	(*Versions)(nil),                           // 75: tombola.v1.Versions
+	(*Activity_Usage)(nil),                     // 76: tombola.v1.Activity.Usage
+	(*ListWithdrawalsResponse_Withdrawal)(nil), // 77: tombola.v1.ListWithdrawalsResponse.Withdrawal
+	(*BuyBooksRequest_Order)(nil),              // 78: tombola.v1.BuyBooksRequest.Order
+	(*BuyBooksResponse_Sale)(nil),              // 79: tombola.v1.BuyBooksResponse.Sale
+	(*BuyBooksResponse_Balance)(nil),           // 80: tombola.v1.BuyBooksResponse.Balance
+	(*ReportRequest_Voids)(nil),                // 81: tombola.v1.ReportRequest.Voids
+	(*ReportRequest_Passed)(nil),               // 82: tombola.v1.ReportRequest.Passed
+	(*ReportRequest_WorkerTally)(nil),          // 83: tombola.v1.ReportRequest.WorkerTally
+	nil,                                        // 84: tombola.v1.InspectResponse.GatewaysHeardEntry
+	(*Change_Payout)(nil),                      // 85: tombola.v1.Change.Payout
+	(*Change_Edit)(nil),                        // 86: tombola.v1.Change.Edit
+	(*Change_Prize)(nil),                       // 87: tombola.v1.Change.Prize
+	(*Change_HeldPrize)(nil),                   // 88: tombola.v1.Change.HeldPrize
+	(*Change_Convict)(nil),                     // 89: tombola.v1.Change.Convict
+	(*Change_Work)(nil),                        // 90: tombola.v1.Change.Work
+	(*Change_Lives)(nil),                       // 91: tombola.v1.Change.Lives
+	nil,                                        // 92: tombola.v1.Change.Convict.RefundsEntry
+	(*Life_Gap)(nil),                           // 93: tombola.v1.Life.Gap
+	(*RedoResponse_Refusal)(nil),               // 94: tombola.v1.RedoResponse.Refusal
+	nil,                                        // 95: tombola.v1.RedoResponse.DebtsEntry
+	nil,                                        // 96: tombola.v1.RedoResponse.LastChangesEntry
+	(*GetNodeResponse_Group)(nil),              // 97: tombola.v1.GetNodeResponse.Group
+	(*GetNodeResponse_Archive)(nil),            // 98: tombola.v1.GetNodeResponse.Archive
+	(*Versions_Node)(nil),                      // 99: tombola.v1.Versions.Node
+	(*ChannelSettings)(nil),                    // 100: tombola.v1.ChannelSettings
+	(*Account)(nil),                            // 101: tombola.v1.Account
+	(*Profile)(nil),                            // 102: tombola.v1.Profile
+	(*Channel)(nil),                            // 103: tombola.v1.Channel
+	(*Gateway)(nil),                            // 104: tombola.v1.Gateway
+	(*Ingest)(nil),                             // 105: tombola.v1.Ingest
+	(*Operator)(nil),                           // 106: tombola.v1.Operator
+	(*Worker)(nil),                             // 107: tombola.v1.Worker
+	(*Engine)(nil),                             // 108: tombola.v1.Engine
+	(*Rules)(nil),                              // 109: tombola.v1.Rules
+	(*Conviction)(nil),                         // 110: tombola.v1.Conviction
+	(*Day)(nil),                                // 111: tombola.v1.Day
+	(*Draw)(nil),                               // 112: tombola.v1.Draw
+	(*DisputeCursor)(nil),                      // 113: tombola.v1.DisputeCursor
+	(*Holder)(nil),                             // 114: tombola.v1.Holder
+	(*DisputeNews)(nil),                        // 115: tombola.v1.DisputeNews
+	(*Witnesses)(nil),                          // 116: tombola.v1.Witnesses
+	(*Book)(nil),                               // 117: tombola.v1.Book
+	(*Fund)(nil),                               // 118: tombola.v1.Fund
+	(Book_Charge)(0),                           // 119: tombola.v1.Book.Charge
+	(*Slice)(nil),                              // 120: tombola.v1.Slice
+	(*Tally)(nil),                              // 121: tombola.v1.Tally
+	(*GetFundRequest)(nil),                     // 122: tombola.v1.GetFundRequest
+	(*UpdateFundRequest)(nil),                  // 123: tombola.v1.UpdateFundRequest
+	(*ReviewRefundsRequest)(nil),               // 124: tombola.v1.ReviewRefundsRequest
+	(*Evidence)(nil),                           // 125: tombola.v1.Evidence
+	(*JoinIngestRequest)(nil),                  // 126: tombola.v1.JoinIngestRequest
+	(*GetFundResponse)(nil),                    // 127: tombola.v1.GetFundResponse
+	(*Payment)(nil),                            // 128: tombola.v1.Payment
+	(*JoinIngestResponse)(nil),                 // 129: tombola.v1.JoinIngestResponse
 }
 var file_tombola_v1_ledger_proto_depIdxs = []int32{
-	94,  // 0: tombola.v1.UpdateAccountRequest.limits:type_name -> tombola.v1.ChannelSettings
-	95,  // 1: tombola.v1.ListAccountsResponse.accounts:type_name -> tombola.v1.Account
-	96,  // 2: tombola.v1.CreateChannelRequest.ladder:type_name -> tombola.v1.Profile
-	94,  // 3: tombola.v1.CreateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
-	96,  // 4: tombola.v1.UpdateChannelRequest.ladder:type_name -> tombola.v1.Profile
-	94,  // 5: tombola.v1.UpdateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
-	97,  // 6: tombola.v1.ListChannelsResponse.channels:type_name -> tombola.v1.Channel
-	98,  // 7: tombola.v1.ListChannelsResponse.gateways:type_name -> tombola.v1.Gateway
+	100, // 0: tombola.v1.UpdateAccountRequest.limits:type_name -> tombola.v1.ChannelSettings
+	101, // 1: tombola.v1.ListAccountsResponse.accounts:type_name -> tombola.v1.Account
+	102, // 2: tombola.v1.CreateChannelRequest.ladder:type_name -> tombola.v1.Profile
+	100, // 3: tombola.v1.CreateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
+	102, // 4: tombola.v1.UpdateChannelRequest.ladder:type_name -> tombola.v1.Profile
+	100, // 5: tombola.v1.UpdateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
+	103, // 6: tombola.v1.ListChannelsResponse.channels:type_name -> tombola.v1.Channel
+	104, // 7: tombola.v1.ListChannelsResponse.gateways:type_name -> tombola.v1.Gateway
 	12,  // 8: tombola.v1.ListChannelsResponse.activities:type_name -> tombola.v1.Activity
-	99,  // 9: tombola.v1.ListChannelsResponse.ingests:type_name -> tombola.v1.Ingest
-	71,  // 10: tombola.v1.Activity.usage:type_name -> tombola.v1.Activity.Usage
-	71,  // 11: tombola.v1.Activity.latest:type_name -> tombola.v1.Activity.Usage
-	100, // 12: tombola.v1.GetOperatorResponse.operator:type_name -> tombola.v1.Operator
-	101, // 13: tombola.v1.GetOperatorResponse.workers:type_name -> tombola.v1.Worker
-	102, // 14: tombola.v1.GetOperatorResponse.engines:type_name -> tombola.v1.Engine
-	103, // 15: tombola.v1.GetOperatorResponse.rules:type_name -> tombola.v1.Rules
-	104, // 16: tombola.v1.GetOperatorResponse.convictions:type_name -> tombola.v1.Conviction
-	105, // 17: tombola.v1.GetOperatorResponse.days:type_name -> tombola.v1.Day
+	105, // 9: tombola.v1.ListChannelsResponse.ingests:type_name -> tombola.v1.Ingest
+	76,  // 10: tombola.v1.Activity.usage:type_name -> tombola.v1.Activity.Usage
+	76,  // 11: tombola.v1.Activity.latest:type_name -> tombola.v1.Activity.Usage
+	106, // 12: tombola.v1.GetOperatorResponse.operator:type_name -> tombola.v1.Operator
+	107, // 13: tombola.v1.GetOperatorResponse.workers:type_name -> tombola.v1.Worker
+	108, // 14: tombola.v1.GetOperatorResponse.engines:type_name -> tombola.v1.Engine
+	109, // 15: tombola.v1.GetOperatorResponse.rules:type_name -> tombola.v1.Rules
+	110, // 16: tombola.v1.GetOperatorResponse.convictions:type_name -> tombola.v1.Conviction
+	111, // 17: tombola.v1.GetOperatorResponse.days:type_name -> tombola.v1.Day
 	17,  // 18: tombola.v1.GetOperatorResponse.unlocking:type_name -> tombola.v1.Unlocking
 	18,  // 19: tombola.v1.GetOperatorResponse.rates:type_name -> tombola.v1.RateCount
-	103, // 20: tombola.v1.PollResponse.rules:type_name -> tombola.v1.Rules
-	106, // 21: tombola.v1.PollResponse.draws:type_name -> tombola.v1.Draw
-	101, // 22: tombola.v1.PollResponse.worker:type_name -> tombola.v1.Worker
-	98,  // 23: tombola.v1.PollResponse.gateways:type_name -> tombola.v1.Gateway
-	102, // 24: tombola.v1.PollResponse.engines:type_name -> tombola.v1.Engine
-	107, // 25: tombola.v1.SyncRequest.disputes:type_name -> tombola.v1.DisputeCursor
-	103, // 26: tombola.v1.SyncResponse.rules:type_name -> tombola.v1.Rules
-	106, // 27: tombola.v1.SyncResponse.draws:type_name -> tombola.v1.Draw
-	95,  // 28: tombola.v1.SyncResponse.accounts:type_name -> tombola.v1.Account
-	97,  // 29: tombola.v1.SyncResponse.channels:type_name -> tombola.v1.Channel
-	101, // 30: tombola.v1.SyncResponse.workers:type_name -> tombola.v1.Worker
-	98,  // 31: tombola.v1.SyncResponse.gateways:type_name -> tombola.v1.Gateway
-	102, // 32: tombola.v1.SyncResponse.engines:type_name -> tombola.v1.Engine
-	108, // 33: tombola.v1.SyncResponse.revoked:type_name -> tombola.v1.Holder
-	109, // 34: tombola.v1.SyncResponse.disputes:type_name -> tombola.v1.DisputeNews
-	104, // 35: tombola.v1.SyncResponse.convictions:type_name -> tombola.v1.Conviction
-	110, // 36: tombola.v1.SyncResponse.witnesses:type_name -> tombola.v1.Witnesses
-	72,  // 37: tombola.v1.BuyBooksRequest.orders:type_name -> tombola.v1.BuyBooksRequest.Order
-	73,  // 38: tombola.v1.BuyBooksResponse.sales:type_name -> tombola.v1.BuyBooksResponse.Sale
-	37,  // 39: tombola.v1.LodgeRequest.stubs:type_name -> tombola.v1.Stub
-	37,  // 40: tombola.v1.LodgeRequest.charges:type_name -> tombola.v1.Stub
-	37,  // 41: tombola.v1.LodgeRequest.flagged:type_name -> tombola.v1.Stub
-	39,  // 42: tombola.v1.LodgeRequest.debts:type_name -> tombola.v1.EarnedDebt
-	72,  // 43: tombola.v1.EarnedDebt.order:type_name -> tombola.v1.BuyBooksRequest.Order
-	75,  // 44: tombola.v1.ReportRequest.voids:type_name -> tombola.v1.ReportRequest.Voids
-	76,  // 45: tombola.v1.ReportRequest.passed:type_name -> tombola.v1.ReportRequest.Passed
-	77,  // 46: tombola.v1.ReportRequest.tallies:type_name -> tombola.v1.ReportRequest.WorkerTally
-	103, // 47: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
-	95,  // 48: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
-	100, // 49: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
-	101, // 50: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
-	98,  // 51: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
-	104, // 52: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
-	97,  // 53: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
-	111, // 54: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
-	106, // 55: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
-	102, // 56: tombola.v1.InspectResponse.engines:type_name -> tombola.v1.Engine
-	112, // 57: tombola.v1.InspectResponse.fund:type_name -> tombola.v1.Fund
-	108, // 58: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
-	78,  // 59: tombola.v1.InspectResponse.gateways_heard:type_name -> tombola.v1.InspectResponse.GatewaysHeardEntry
-	99,  // 60: tombola.v1.InspectResponse.ingests:type_name -> tombola.v1.Ingest
-	108, // 61: tombola.v1.InspectResponse.callers:type_name -> tombola.v1.Holder
-	35,  // 62: tombola.v1.InspectResponse.arrears:type_name -> tombola.v1.BuyBooksRequest
-	47,  // 63: tombola.v1.Members.members:type_name -> tombola.v1.Member
-	0,   // 64: tombola.v1.Change.create_account:type_name -> tombola.v1.CreateAccountRequest
-	13,  // 65: tombola.v1.Change.create_operator:type_name -> tombola.v1.CreateOperatorRequest
-	1,   // 66: tombola.v1.Change.fund_account:type_name -> tombola.v1.FundAccountRequest
-	14,  // 67: tombola.v1.Change.fund_operator:type_name -> tombola.v1.FundOperatorRequest
-	4,   // 68: tombola.v1.Change.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
-	19,  // 69: tombola.v1.Change.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
-	79,  // 70: tombola.v1.Change.payout:type_name -> tombola.v1.Change.Payout
-	108, // 71: tombola.v1.Change.revoke:type_name -> tombola.v1.Holder
-	28,  // 72: tombola.v1.Change.overturn:type_name -> tombola.v1.OverturnRequest
-	5,   // 73: tombola.v1.Change.update_account:type_name -> tombola.v1.UpdateAccountRequest
-	9,   // 74: tombola.v1.Change.update_channel:type_name -> tombola.v1.UpdateChannelRequest
-	80,  // 75: tombola.v1.Change.edit:type_name -> tombola.v1.Change.Edit
-	81,  // 76: tombola.v1.Change.prize:type_name -> tombola.v1.Change.Prize
-	82,  // 77: tombola.v1.Change.held_prize:type_name -> tombola.v1.Change.HeldPrize
-	101, // 78: tombola.v1.Change.join_worker:type_name -> tombola.v1.Worker
-	83,  // 79: tombola.v1.Change.convict:type_name -> tombola.v1.Change.Convict
-	104, // 80: tombola.v1.Change.more_evidence:type_name -> tombola.v1.Conviction
-	85,  // 81: tombola.v1.Change.follows:type_name -> tombola.v1.Change.Lives
-	75,  // 82: tombola.v1.Change.void_tickets:type_name -> tombola.v1.ReportRequest.Voids
-	84,  // 83: tombola.v1.Change.work:type_name -> tombola.v1.Change.Work
-	87,  // 84: tombola.v1.Life.gaps:type_name -> tombola.v1.Life.Gap
-	53,  // 85: tombola.v1.RedoRequest.change:type_name -> tombola.v1.Change
-	53,  // 86: tombola.v1.RedoRequest.changes:type_name -> tombola.v1.Change
-	88,  // 87: tombola.v1.RedoResponse.refusals:type_name -> tombola.v1.RedoResponse.Refusal
-	54,  // 88: tombola.v1.RedoResponse.lives:type_name -> tombola.v1.Life
-	89,  // 89: tombola.v1.RedoResponse.debts:type_name -> tombola.v1.RedoResponse.DebtsEntry
-	90,  // 90: tombola.v1.RedoResponse.last_changes:type_name -> tombola.v1.RedoResponse.LastChangesEntry
-	53,  // 91: tombola.v1.RedoResponse.release:type_name -> tombola.v1.Change
-	108, // 92: tombola.v1.ListRevokedResponse.revoked:type_name -> tombola.v1.Holder
-	91,  // 93: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
-	108, // 94: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
-	92,  // 95: tombola.v1.GetNodeResponse.archive:type_name -> tombola.v1.GetNodeResponse.Archive
-	93,  // 96: tombola.v1.Versions.nodes:type_name -> tombola.v1.Versions.Node
-	37,  // 97: tombola.v1.BuyBooksRequest.Order.pledges:type_name -> tombola.v1.Stub
-	113, // 98: tombola.v1.BuyBooksRequest.Order.charge:type_name -> tombola.v1.Book.Charge
-	74,  // 99: tombola.v1.BuyBooksResponse.Sale.balance:type_name -> tombola.v1.BuyBooksResponse.Balance
-	114, // 100: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
-	115, // 101: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
-	95,  // 102: tombola.v1.Change.Edit.account:type_name -> tombola.v1.Account
-	97,  // 103: tombola.v1.Change.Edit.channel:type_name -> tombola.v1.Channel
-	102, // 104: tombola.v1.Change.Edit.engine:type_name -> tombola.v1.Engine
-	111, // 105: tombola.v1.Change.HeldPrize.book:type_name -> tombola.v1.Book
-	37,  // 106: tombola.v1.Change.HeldPrize.winner:type_name -> tombola.v1.Stub
-	104, // 107: tombola.v1.Change.Convict.conviction:type_name -> tombola.v1.Conviction
-	86,  // 108: tombola.v1.Change.Convict.refunds:type_name -> tombola.v1.Change.Convict.RefundsEntry
-	115, // 109: tombola.v1.Change.Work.tally:type_name -> tombola.v1.Tally
-	54,  // 110: tombola.v1.Change.Lives.lives:type_name -> tombola.v1.Life
-	57,  // 111: tombola.v1.RedoResponse.LastChangesEntry.value:type_name -> tombola.v1.LastChange
-	47,  // 112: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
-	0,   // 113: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
-	1,   // 114: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
-	2,   // 115: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
-	3,   // 116: tombola.v1.LedgerService.GetAccount:input_type -> tombola.v1.GetAccountRequest
-	4,   // 117: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
-	5,   // 118: tombola.v1.LedgerService.UpdateAccount:input_type -> tombola.v1.UpdateAccountRequest
-	6,   // 119: tombola.v1.LedgerService.ListAccounts:input_type -> tombola.v1.ListAccountsRequest
-	116, // 120: tombola.v1.LedgerService.GetFund:input_type -> tombola.v1.GetFundRequest
-	117, // 121: tombola.v1.LedgerService.UpdateFund:input_type -> tombola.v1.UpdateFundRequest
-	118, // 122: tombola.v1.LedgerService.ReviewRefunds:input_type -> tombola.v1.ReviewRefundsRequest
-	8,   // 123: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
-	9,   // 124: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
-	10,  // 125: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
-	13,  // 126: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
-	14,  // 127: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
-	15,  // 128: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
-	19,  // 129: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
-	20,  // 130: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
-	21,  // 131: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
-	22,  // 132: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
-	24,  // 133: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
-	25,  // 134: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
-	26,  // 135: tombola.v1.LedgerService.WithdrawOutput:input_type -> tombola.v1.WithdrawOutputRequest
-	28,  // 136: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
-	119, // 137: tombola.v1.LedgerService.KeepEvidence:input_type -> tombola.v1.Evidence
-	30,  // 138: tombola.v1.LedgerService.GetEvidence:input_type -> tombola.v1.GetEvidenceRequest
-	31,  // 139: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
-	33,  // 140: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
-	35,  // 141: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
-	38,  // 142: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
-	41,  // 143: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
-	43,  // 144: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
-	45,  // 145: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
-	46,  // 146: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
-	108, // 147: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
-	64,  // 148: tombola.v1.LedgerService.ListRevoked:input_type -> tombola.v1.ListRevokedRequest
-	66,  // 149: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
-	49,  // 150: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
-	47,  // 151: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
-	50,  // 152: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
-	68,  // 153: tombola.v1.LedgerService.GetVersions:input_type -> tombola.v1.GetVersionsRequest
-	69,  // 154: tombola.v1.LedgerService.RaiseVersion:input_type -> tombola.v1.RaiseVersionRequest
-	51,  // 155: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
-	62,  // 156: tombola.v1.LedgerService.AwaitArchive:input_type -> tombola.v1.AwaitArchiveRequest
-	60,  // 157: tombola.v1.LedgerService.Resume:input_type -> tombola.v1.ResumeRequest
-	58,  // 158: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
-	120, // 159: tombola.v1.LedgerService.JoinIngest:input_type -> tombola.v1.JoinIngestRequest
-	95,  // 160: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
-	95,  // 161: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
-	95,  // 162: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
-	95,  // 163: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
-	95,  // 164: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
-	95,  // 165: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
-	7,   // 166: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
-	121, // 167: tombola.v1.LedgerService.GetFund:output_type -> tombola.v1.GetFundResponse
-	112, // 168: tombola.v1.LedgerService.UpdateFund:output_type -> tombola.v1.Fund
-	95,  // 169: tombola.v1.LedgerService.ReviewRefunds:output_type -> tombola.v1.Account
-	97,  // 170: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
-	97,  // 171: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
-	11,  // 172: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
-	100, // 173: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
-	100, // 174: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
-	16,  // 175: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
-	100, // 176: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
-	101, // 177: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
-	101, // 178: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
-	23,  // 179: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
-	122, // 180: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
-	104, // 181: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
-	27,  // 182: tombola.v1.LedgerService.WithdrawOutput:output_type -> tombola.v1.WithdrawOutputResponse
-	104, // 183: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
-	29,  // 184: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
-	119, // 185: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
-	32,  // 186: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
-	34,  // 187: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
-	36,  // 188: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
-	40,  // 189: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
-	42,  // 190: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
-	44,  // 191: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
-	102, // 192: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
-	102, // 193: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
-	108, // 194: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
-	65,  // 195: tombola.v1.LedgerService.ListRevoked:output_type -> tombola.v1.ListRevokedResponse
-	67,  // 196: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
-	48,  // 197: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
-	48,  // 198: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
-	48,  // 199: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
-	70,  // 200: tombola.v1.LedgerService.GetVersions:output_type -> tombola.v1.Versions
-	70,  // 201: tombola.v1.LedgerService.RaiseVersion:output_type -> tombola.v1.Versions
-	52,  // 202: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
-	63,  // 203: tombola.v1.LedgerService.AwaitArchive:output_type -> tombola.v1.AwaitArchiveResponse
-	61,  // 204: tombola.v1.LedgerService.Resume:output_type -> tombola.v1.ResumeResponse
-	59,  // 205: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
-	123, // 206: tombola.v1.LedgerService.JoinIngest:output_type -> tombola.v1.JoinIngestResponse
-	160, // [160:207] is the sub-list for method output_type
-	113, // [113:160] is the sub-list for method input_type
-	113, // [113:113] is the sub-list for extension type_name
-	113, // [113:113] is the sub-list for extension extendee
-	0,   // [0:113] is the sub-list for field type_name
+	77,  // 20: tombola.v1.ListWithdrawalsResponse.withdrawals:type_name -> tombola.v1.ListWithdrawalsResponse.Withdrawal
+	109, // 21: tombola.v1.PollResponse.rules:type_name -> tombola.v1.Rules
+	112, // 22: tombola.v1.PollResponse.draws:type_name -> tombola.v1.Draw
+	107, // 23: tombola.v1.PollResponse.worker:type_name -> tombola.v1.Worker
+	104, // 24: tombola.v1.PollResponse.gateways:type_name -> tombola.v1.Gateway
+	108, // 25: tombola.v1.PollResponse.engines:type_name -> tombola.v1.Engine
+	113, // 26: tombola.v1.SyncRequest.disputes:type_name -> tombola.v1.DisputeCursor
+	109, // 27: tombola.v1.SyncResponse.rules:type_name -> tombola.v1.Rules
+	112, // 28: tombola.v1.SyncResponse.draws:type_name -> tombola.v1.Draw
+	101, // 29: tombola.v1.SyncResponse.accounts:type_name -> tombola.v1.Account
+	103, // 30: tombola.v1.SyncResponse.channels:type_name -> tombola.v1.Channel
+	107, // 31: tombola.v1.SyncResponse.workers:type_name -> tombola.v1.Worker
+	104, // 32: tombola.v1.SyncResponse.gateways:type_name -> tombola.v1.Gateway
+	108, // 33: tombola.v1.SyncResponse.engines:type_name -> tombola.v1.Engine
+	114, // 34: tombola.v1.SyncResponse.revoked:type_name -> tombola.v1.Holder
+	115, // 35: tombola.v1.SyncResponse.disputes:type_name -> tombola.v1.DisputeNews
+	110, // 36: tombola.v1.SyncResponse.convictions:type_name -> tombola.v1.Conviction
+	116, // 37: tombola.v1.SyncResponse.witnesses:type_name -> tombola.v1.Witnesses
+	78,  // 38: tombola.v1.BuyBooksRequest.orders:type_name -> tombola.v1.BuyBooksRequest.Order
+	79,  // 39: tombola.v1.BuyBooksResponse.sales:type_name -> tombola.v1.BuyBooksResponse.Sale
+	42,  // 40: tombola.v1.LodgeRequest.stubs:type_name -> tombola.v1.Stub
+	42,  // 41: tombola.v1.LodgeRequest.charges:type_name -> tombola.v1.Stub
+	42,  // 42: tombola.v1.LodgeRequest.flagged:type_name -> tombola.v1.Stub
+	44,  // 43: tombola.v1.LodgeRequest.debts:type_name -> tombola.v1.EarnedDebt
+	78,  // 44: tombola.v1.EarnedDebt.order:type_name -> tombola.v1.BuyBooksRequest.Order
+	81,  // 45: tombola.v1.ReportRequest.voids:type_name -> tombola.v1.ReportRequest.Voids
+	82,  // 46: tombola.v1.ReportRequest.passed:type_name -> tombola.v1.ReportRequest.Passed
+	83,  // 47: tombola.v1.ReportRequest.tallies:type_name -> tombola.v1.ReportRequest.WorkerTally
+	109, // 48: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
+	101, // 49: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
+	106, // 50: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
+	107, // 51: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
+	104, // 52: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
+	110, // 53: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
+	103, // 54: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
+	117, // 55: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
+	112, // 56: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
+	108, // 57: tombola.v1.InspectResponse.engines:type_name -> tombola.v1.Engine
+	118, // 58: tombola.v1.InspectResponse.fund:type_name -> tombola.v1.Fund
+	114, // 59: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
+	84,  // 60: tombola.v1.InspectResponse.gateways_heard:type_name -> tombola.v1.InspectResponse.GatewaysHeardEntry
+	105, // 61: tombola.v1.InspectResponse.ingests:type_name -> tombola.v1.Ingest
+	114, // 62: tombola.v1.InspectResponse.callers:type_name -> tombola.v1.Holder
+	40,  // 63: tombola.v1.InspectResponse.arrears:type_name -> tombola.v1.BuyBooksRequest
+	52,  // 64: tombola.v1.Members.members:type_name -> tombola.v1.Member
+	0,   // 65: tombola.v1.Change.create_account:type_name -> tombola.v1.CreateAccountRequest
+	13,  // 66: tombola.v1.Change.create_operator:type_name -> tombola.v1.CreateOperatorRequest
+	1,   // 67: tombola.v1.Change.fund_account:type_name -> tombola.v1.FundAccountRequest
+	14,  // 68: tombola.v1.Change.fund_operator:type_name -> tombola.v1.FundOperatorRequest
+	4,   // 69: tombola.v1.Change.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
+	19,  // 70: tombola.v1.Change.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
+	85,  // 71: tombola.v1.Change.payout:type_name -> tombola.v1.Change.Payout
+	114, // 72: tombola.v1.Change.revoke:type_name -> tombola.v1.Holder
+	33,  // 73: tombola.v1.Change.overturn:type_name -> tombola.v1.OverturnRequest
+	5,   // 74: tombola.v1.Change.update_account:type_name -> tombola.v1.UpdateAccountRequest
+	9,   // 75: tombola.v1.Change.update_channel:type_name -> tombola.v1.UpdateChannelRequest
+	86,  // 76: tombola.v1.Change.edit:type_name -> tombola.v1.Change.Edit
+	87,  // 77: tombola.v1.Change.prize:type_name -> tombola.v1.Change.Prize
+	88,  // 78: tombola.v1.Change.held_prize:type_name -> tombola.v1.Change.HeldPrize
+	107, // 79: tombola.v1.Change.join_worker:type_name -> tombola.v1.Worker
+	89,  // 80: tombola.v1.Change.convict:type_name -> tombola.v1.Change.Convict
+	110, // 81: tombola.v1.Change.more_evidence:type_name -> tombola.v1.Conviction
+	91,  // 82: tombola.v1.Change.follows:type_name -> tombola.v1.Change.Lives
+	81,  // 83: tombola.v1.Change.void_tickets:type_name -> tombola.v1.ReportRequest.Voids
+	90,  // 84: tombola.v1.Change.work:type_name -> tombola.v1.Change.Work
+	93,  // 85: tombola.v1.Life.gaps:type_name -> tombola.v1.Life.Gap
+	58,  // 86: tombola.v1.RedoRequest.change:type_name -> tombola.v1.Change
+	58,  // 87: tombola.v1.RedoRequest.changes:type_name -> tombola.v1.Change
+	94,  // 88: tombola.v1.RedoResponse.refusals:type_name -> tombola.v1.RedoResponse.Refusal
+	59,  // 89: tombola.v1.RedoResponse.lives:type_name -> tombola.v1.Life
+	95,  // 90: tombola.v1.RedoResponse.debts:type_name -> tombola.v1.RedoResponse.DebtsEntry
+	96,  // 91: tombola.v1.RedoResponse.last_changes:type_name -> tombola.v1.RedoResponse.LastChangesEntry
+	58,  // 92: tombola.v1.RedoResponse.release:type_name -> tombola.v1.Change
+	114, // 93: tombola.v1.ListRevokedResponse.revoked:type_name -> tombola.v1.Holder
+	97,  // 94: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
+	114, // 95: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
+	98,  // 96: tombola.v1.GetNodeResponse.archive:type_name -> tombola.v1.GetNodeResponse.Archive
+	99,  // 97: tombola.v1.Versions.nodes:type_name -> tombola.v1.Versions.Node
+	42,  // 98: tombola.v1.BuyBooksRequest.Order.pledges:type_name -> tombola.v1.Stub
+	119, // 99: tombola.v1.BuyBooksRequest.Order.charge:type_name -> tombola.v1.Book.Charge
+	80,  // 100: tombola.v1.BuyBooksResponse.Sale.balance:type_name -> tombola.v1.BuyBooksResponse.Balance
+	120, // 101: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
+	121, // 102: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
+	101, // 103: tombola.v1.Change.Edit.account:type_name -> tombola.v1.Account
+	103, // 104: tombola.v1.Change.Edit.channel:type_name -> tombola.v1.Channel
+	108, // 105: tombola.v1.Change.Edit.engine:type_name -> tombola.v1.Engine
+	117, // 106: tombola.v1.Change.HeldPrize.book:type_name -> tombola.v1.Book
+	42,  // 107: tombola.v1.Change.HeldPrize.winner:type_name -> tombola.v1.Stub
+	110, // 108: tombola.v1.Change.Convict.conviction:type_name -> tombola.v1.Conviction
+	92,  // 109: tombola.v1.Change.Convict.refunds:type_name -> tombola.v1.Change.Convict.RefundsEntry
+	121, // 110: tombola.v1.Change.Work.tally:type_name -> tombola.v1.Tally
+	59,  // 111: tombola.v1.Change.Lives.lives:type_name -> tombola.v1.Life
+	62,  // 112: tombola.v1.RedoResponse.LastChangesEntry.value:type_name -> tombola.v1.LastChange
+	52,  // 113: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
+	0,   // 114: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
+	1,   // 115: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
+	2,   // 116: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
+	3,   // 117: tombola.v1.LedgerService.GetAccount:input_type -> tombola.v1.GetAccountRequest
+	4,   // 118: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
+	5,   // 119: tombola.v1.LedgerService.UpdateAccount:input_type -> tombola.v1.UpdateAccountRequest
+	6,   // 120: tombola.v1.LedgerService.ListAccounts:input_type -> tombola.v1.ListAccountsRequest
+	122, // 121: tombola.v1.LedgerService.GetFund:input_type -> tombola.v1.GetFundRequest
+	123, // 122: tombola.v1.LedgerService.UpdateFund:input_type -> tombola.v1.UpdateFundRequest
+	124, // 123: tombola.v1.LedgerService.ReviewRefunds:input_type -> tombola.v1.ReviewRefundsRequest
+	8,   // 124: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
+	9,   // 125: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
+	10,  // 126: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
+	13,  // 127: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
+	14,  // 128: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
+	15,  // 129: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
+	19,  // 130: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
+	25,  // 131: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
+	26,  // 132: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
+	20,  // 133: tombola.v1.LedgerService.SetOperatorKey:input_type -> tombola.v1.SetOperatorKeyRequest
+	21,  // 134: tombola.v1.LedgerService.ListWithdrawals:input_type -> tombola.v1.ListWithdrawalsRequest
+	23,  // 135: tombola.v1.LedgerService.CancelWithdrawal:input_type -> tombola.v1.CancelWithdrawalRequest
+	27,  // 136: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
+	29,  // 137: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
+	30,  // 138: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
+	31,  // 139: tombola.v1.LedgerService.WithdrawOutput:input_type -> tombola.v1.WithdrawOutputRequest
+	33,  // 140: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
+	125, // 141: tombola.v1.LedgerService.KeepEvidence:input_type -> tombola.v1.Evidence
+	35,  // 142: tombola.v1.LedgerService.GetEvidence:input_type -> tombola.v1.GetEvidenceRequest
+	36,  // 143: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
+	38,  // 144: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
+	40,  // 145: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
+	43,  // 146: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
+	46,  // 147: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
+	48,  // 148: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
+	50,  // 149: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
+	51,  // 150: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
+	114, // 151: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
+	69,  // 152: tombola.v1.LedgerService.ListRevoked:input_type -> tombola.v1.ListRevokedRequest
+	71,  // 153: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
+	54,  // 154: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
+	52,  // 155: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
+	55,  // 156: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
+	73,  // 157: tombola.v1.LedgerService.GetVersions:input_type -> tombola.v1.GetVersionsRequest
+	74,  // 158: tombola.v1.LedgerService.RaiseVersion:input_type -> tombola.v1.RaiseVersionRequest
+	56,  // 159: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
+	67,  // 160: tombola.v1.LedgerService.AwaitArchive:input_type -> tombola.v1.AwaitArchiveRequest
+	65,  // 161: tombola.v1.LedgerService.Resume:input_type -> tombola.v1.ResumeRequest
+	63,  // 162: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
+	126, // 163: tombola.v1.LedgerService.JoinIngest:input_type -> tombola.v1.JoinIngestRequest
+	101, // 164: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
+	101, // 165: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
+	101, // 166: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
+	101, // 167: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
+	101, // 168: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
+	101, // 169: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
+	7,   // 170: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
+	127, // 171: tombola.v1.LedgerService.GetFund:output_type -> tombola.v1.GetFundResponse
+	118, // 172: tombola.v1.LedgerService.UpdateFund:output_type -> tombola.v1.Fund
+	101, // 173: tombola.v1.LedgerService.ReviewRefunds:output_type -> tombola.v1.Account
+	103, // 174: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
+	103, // 175: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
+	11,  // 176: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
+	106, // 177: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
+	106, // 178: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
+	16,  // 179: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
+	106, // 180: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
+	107, // 181: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
+	107, // 182: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
+	106, // 183: tombola.v1.LedgerService.SetOperatorKey:output_type -> tombola.v1.Operator
+	22,  // 184: tombola.v1.LedgerService.ListWithdrawals:output_type -> tombola.v1.ListWithdrawalsResponse
+	24,  // 185: tombola.v1.LedgerService.CancelWithdrawal:output_type -> tombola.v1.CancelWithdrawalResponse
+	28,  // 186: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
+	128, // 187: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
+	110, // 188: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
+	32,  // 189: tombola.v1.LedgerService.WithdrawOutput:output_type -> tombola.v1.WithdrawOutputResponse
+	110, // 190: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
+	34,  // 191: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
+	125, // 192: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
+	37,  // 193: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
+	39,  // 194: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
+	41,  // 195: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
+	45,  // 196: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
+	47,  // 197: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
+	49,  // 198: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
+	108, // 199: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
+	108, // 200: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
+	114, // 201: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
+	70,  // 202: tombola.v1.LedgerService.ListRevoked:output_type -> tombola.v1.ListRevokedResponse
+	72,  // 203: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
+	53,  // 204: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
+	53,  // 205: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
+	53,  // 206: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
+	75,  // 207: tombola.v1.LedgerService.GetVersions:output_type -> tombola.v1.Versions
+	75,  // 208: tombola.v1.LedgerService.RaiseVersion:output_type -> tombola.v1.Versions
+	57,  // 209: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
+	68,  // 210: tombola.v1.LedgerService.AwaitArchive:output_type -> tombola.v1.AwaitArchiveResponse
+	66,  // 211: tombola.v1.LedgerService.Resume:output_type -> tombola.v1.ResumeResponse
+	64,  // 212: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
+	129, // 213: tombola.v1.LedgerService.JoinIngest:output_type -> tombola.v1.JoinIngestResponse
+	164, // [164:214] is the sub-list for method output_type
+	114, // [114:164] is the sub-list for method input_type
+	114, // [114:114] is the sub-list for extension type_name
+	114, // [114:114] is the sub-list for extension extendee
+	0,   // [0:114] is the sub-list for field type_name
 }
 
 func init() { file_tombola_v1_ledger_proto_init() }
@@ -7440,8 +7782,8 @@ func file_tombola_v1_ledger_proto_init() {
 	file_tombola_v1_records_proto_init()
 	file_tombola_v1_ledger_proto_msgTypes[5].OneofWrappers = []any{}
 	file_tombola_v1_ledger_proto_msgTypes[9].OneofWrappers = []any{}
-	file_tombola_v1_ledger_proto_msgTypes[33].OneofWrappers = []any{}
-	file_tombola_v1_ledger_proto_msgTypes[53].OneofWrappers = []any{
+	file_tombola_v1_ledger_proto_msgTypes[38].OneofWrappers = []any{}
+	file_tombola_v1_ledger_proto_msgTypes[58].OneofWrappers = []any{
 		(*Change_CreateAccount)(nil),
 		(*Change_CreateOperator)(nil),
 		(*Change_FundAccount)(nil),
@@ -7467,7 +7809,7 @@ func file_tombola_v1_ledger_proto_init() {
 		(*Change_VoidTickets)(nil),
 		(*Change_Work_)(nil),
 	}
-	file_tombola_v1_ledger_proto_msgTypes[80].OneofWrappers = []any{
+	file_tombola_v1_ledger_proto_msgTypes[86].OneofWrappers = []any{
 		(*Change_Edit_Account)(nil),
 		(*Change_Edit_Channel)(nil),
 		(*Change_Edit_Engine)(nil),
@@ -7478,7 +7820,7 @@ func file_tombola_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_v1_ledger_proto_rawDesc), len(file_tombola_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   94,
+			NumMessages:   100,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1274,8 +1274,10 @@ type Operator struct {
 	// All that the admin has paid in.
 	Funded uint64 `protobuf:"varint,6,opt,name=funded,proto3" json:"funded,omitempty"`
 	// As in Account.
-	Debt          uint64 `protobuf:"varint,7,opt,name=debt,proto3" json:"debt,omitempty"`
-	Frozen        uint64 `protobuf:"varint,30,opt,name=frozen,proto3" json:"frozen,omitempty"`
+	Debt   uint64 `protobuf:"varint,7,opt,name=debt,proto3" json:"debt,omitempty"`
+	Frozen uint64 `protobuf:"varint,30,opt,name=frozen,proto3" json:"frozen,omitempty"`
+	// Oldest first.
+	FormerKeys    []*FormerOwner `protobuf:"bytes,40,rep,name=former_keys,json=formerKeys,proto3" json:"former_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1364,6 +1366,13 @@ func (x *Operator) GetFrozen() uint64 {
 		return x.Frozen
 	}
 	return 0
+}
+
+func (x *Operator) GetFormerKeys() []*FormerOwner {
+	if x != nil {
+		return x.FormerKeys
+	}
+	return nil
 }
 
 type Worker struct {
@@ -2713,7 +2722,7 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\n" +
 	"\b_privateB\x0e\n" +
 	"\f_low_latencyB\a\n" +
-	"\x05_meta\"\xca\x01\n" +
+	"\x05_meta\"\x8a\x02\n" +
 	"\bOperator\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x18\n" +
@@ -2722,7 +2731,9 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\twithdrawn\x18\x05 \x01(\x04R\twithdrawn\x12\x16\n" +
 	"\x06funded\x18\x06 \x01(\x04R\x06funded\x12\x12\n" +
 	"\x04debt\x18\a \x01(\x04R\x04debt\x12\x16\n" +
-	"\x06frozen\x18\x1e \x01(\x04R\x06frozen\"\x9d\x03\n" +
+	"\x06frozen\x18\x1e \x01(\x04R\x06frozen\x12>\n" +
+	"\vformer_keys\x18( \x03(\v2\x17.tombola.v1.FormerOwnerB\x04\x88\xb5\x18\bR\n" +
+	"formerKeys\"\x9d\x03\n" +
 	"\x06Worker\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12\x12\n" +
@@ -2917,20 +2928,21 @@ var file_tombola_v1_records_proto_depIdxs = []int32{
 	10, // 5: tombola.v1.Channel.settings:type_name -> tombola.v1.ChannelSettings
 	9,  // 6: tombola.v1.Channel.limits:type_name -> tombola.v1.Limits
 	26, // 7: tombola.v1.ChannelSettings.recording:type_name -> tombola.v1.RecordingSettings
-	0,  // 8: tombola.v1.Worker.standing:type_name -> tombola.v1.Worker.Standing
-	17, // 9: tombola.v1.Book.voids:type_name -> tombola.v1.Slice
-	1,  // 10: tombola.v1.Book.state:type_name -> tombola.v1.Book.State
-	19, // 11: tombola.v1.Book.payment:type_name -> tombola.v1.Payment
-	2,  // 12: tombola.v1.Book.charge:type_name -> tombola.v1.Book.Charge
-	17, // 13: tombola.v1.Book.pledges:type_name -> tombola.v1.Slice
-	24, // 14: tombola.v1.Tally.voids:type_name -> tombola.v1.Tally.Void
-	22, // 15: tombola.v1.Day.tally:type_name -> tombola.v1.Tally
-	3,  // 16: tombola.v1.Tally.Void.cause:type_name -> tombola.v1.Tally.Cause
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	6,  // 8: tombola.v1.Operator.former_keys:type_name -> tombola.v1.FormerOwner
+	0,  // 9: tombola.v1.Worker.standing:type_name -> tombola.v1.Worker.Standing
+	17, // 10: tombola.v1.Book.voids:type_name -> tombola.v1.Slice
+	1,  // 11: tombola.v1.Book.state:type_name -> tombola.v1.Book.State
+	19, // 12: tombola.v1.Book.payment:type_name -> tombola.v1.Payment
+	2,  // 13: tombola.v1.Book.charge:type_name -> tombola.v1.Book.Charge
+	17, // 14: tombola.v1.Book.pledges:type_name -> tombola.v1.Slice
+	24, // 15: tombola.v1.Tally.voids:type_name -> tombola.v1.Tally.Void
+	22, // 16: tombola.v1.Day.tally:type_name -> tombola.v1.Tally
+	3,  // 17: tombola.v1.Tally.Void.cause:type_name -> tombola.v1.Tally.Cause
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_tombola_v1_records_proto_init() }

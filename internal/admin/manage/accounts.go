@@ -48,6 +48,15 @@ type FormerOwner struct {
 	Reason     string    `json:"reason"`
 }
 
+// DescribeFormerOwners is for an account's or an operator's.
+func DescribeFormerOwners(owners []*pb.FormerOwner) (described []FormerOwner) {
+	for _, o := range owners {
+		replaced := time.UnixMilli(o.ReplacedUnixMs).UTC().Truncate(time.Second)
+		described = append(described, FormerOwner{hex.EncodeToString(o.Key), replaced, hex.EncodeToString(o.ReplacedBy), o.Reason})
+	}
+	return described
+}
+
 // AccountLimits are the most that an owner may give a new channel. A cap of 0 is none.
 type AccountLimits struct {
 	Priority     int32  `json:"priority"`
@@ -73,10 +82,7 @@ func describeAccount(a *pb.Account) Account {
 		PledgesSold: a.PledgesSold, PledgesWon: a.PledgesWon, Arrears: a.Arrears,
 		Limits: AccountLimits{a.Limits.GetPriority(), a.Limits.GetMaxPixels(), a.Limits.GetMaxFrameRate(), a.Limits.GetMaxKbps()},
 	}
-	for _, o := range a.FormerOwners {
-		replaced := time.UnixMilli(o.ReplacedUnixMs).UTC().Truncate(time.Second)
-		r.FormerOwners = append(r.FormerOwners, FormerOwner{hex.EncodeToString(o.Key), replaced, hex.EncodeToString(o.ReplacedBy), o.Reason})
-	}
+	r.FormerOwners = append(r.FormerOwners, DescribeFormerOwners(a.FormerOwners)...)
 	if a.Deleted {
 		r.State = "deleted"
 	} else if a.Suspended {

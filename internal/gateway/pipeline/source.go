@@ -62,11 +62,15 @@ type reading struct {
 
 // checkSource binds a segment that has ended to its broadcaster.
 func (p *Pipeline) checkSource(channel *registry.Channel, in *ingest.Segment, end segment.Snapshot, r *reading) (*fleet.Source, error) {
-	switch statement := &end.Trailer.Source; {
+	statement := &end.Trailer.Source
+	if !in.Delegated {
+		if err := p.checkSigned(channel, "segment", statement); err != nil {
+			return nil, err
+		}
+	}
+	switch {
 	case in.Delegated:
 		return p.signSource(&in.Header, end.Prefix, *end.Trailer, r)
-	case p.checkSigned(channel, "segment", statement) != nil:
-		return nil, errUnsigned("segment", in.Header.Channel)
 	case !statement.Follows(&in.Header):
 		return nil, fmt.Errorf("%w segment: its trailer does not match its header", ingest.ErrMalformed)
 	case statement.Hash != r.hasher.Sum(end.Data):

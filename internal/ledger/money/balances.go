@@ -5,6 +5,7 @@ import (
 
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/version"
 )
 
 // This file moves money into and out of accounts.
@@ -43,6 +44,9 @@ func (s *funds) fundAccount(caller *moneyv1.Caller, r *pb.FundAccountRequest) (*
 
 func (s *funds) withdrawFunds(caller *moneyv1.Caller, r *pb.WithdrawFundsRequest) (*pb.Account, error) {
 	a := s.accounts[r.Account]
+	if err := s.checkNotCancelled(a.scope(), r.RequestId); err != nil {
+		return nil, err
+	}
 	return a.Account, s.transfer(caller, outward, a.scope(), r, func() error {
 		if r.Deposit > a.Deposit || r.Reserve > a.Reserve {
 			return Refuse(Unmet, "account %q has a deposit of %d and a reserve of %d; the %d in escrow cannot be withdrawn",
@@ -61,6 +65,10 @@ func (s *funds) lockFunds(a *account, id string, deposit, reserve uint64) {
 	a.Deposit -= deposit
 	a.Reserve -= reserve
 	a.Unlocking += deposit + reserve
-	s.lock(&moneyv1.Unlock{RequestId: id, Amount: deposit + reserve, Holder: &moneyv1.Unlock_Account{Account: a.Name}})
+	u := &moneyv1.Unlock{RequestId: id, Amount: deposit + reserve, Holder: &moneyv1.Unlock_Account{Account: a.Name}}
+	if s.since(version.V8) {
+		u.Reserve = reserve
+	}
+	s.lock(u)
 	s.feed.touch(a.Account)
 }

@@ -9,6 +9,7 @@ import (
 
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/version"
 )
 
 // A restore may leave entries out: those past a hole in the archives, or of another branch. It carries some of their decisions over.
@@ -110,6 +111,8 @@ func (s *state) tryCarried(d *moneyv1.Decision, byName bool) CarryResult {
 		return s.carryAccount(c.CreateAccount)
 	case *moneyv1.Command_UpdateAccount:
 		return s.carryAccountUpdate(cmd, s.presence(d, cmd), byName)
+	case *moneyv1.Command_SetOperatorKey:
+		return s.carryOperatorKey(cmd, s.presence(d, cmd))
 	case *moneyv1.Command_RevokeSigningKey:
 		return s.carryKeyRevocation(c.RevokeSigningKey, s.presence(d, cmd))
 	case *moneyv1.Command_CreateChannel:
@@ -154,6 +157,21 @@ func (s *state) carryAccountUpdate(cmd *moneyv1.Command, subject Presence, byNam
 	}
 	r.RequestId = s.carriedID()
 	return resultOf(s.catalog.updateAccount(cmd.Caller, r))
+}
+
+func (s *state) carryOperatorKey(cmd *moneyv1.Command, subject Presence) CarryResult {
+	switch r := cmd.GetSetOperatorKey(); {
+	case s.format < version.V8: // The restore is to a time before the upgrade.
+		return NotCarried
+	case subject == Missing:
+		return Waits
+	case subject == NameTaken:
+		return Namesake
+	case isAmong(s.funds.operators[r.Operator].FormerKeys, r.Key):
+		return Superseded
+	default:
+		return resultOf(s.funds.setOperatorKey(cmd.Caller, r))
+	}
 }
 
 func (s *state) carryKeyRevocation(r *pb.RevokeSigningKeyRequest, subject Presence) CarryResult {

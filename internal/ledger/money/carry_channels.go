@@ -2,7 +2,6 @@ package money
 
 import (
 	"bytes"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -40,8 +39,7 @@ func (s *state) isShutOut(caller *moneyv1.Caller, a *account) bool {
 	if caller.GetAdmin() {
 		return caller.Holder != nil && s.membership.revoked[holderOf(caller.Holder)] != nil
 	}
-	wasOwner := slices.ContainsFunc(a.FormerOwners, func(o *pb.FormerOwner) bool { return bytes.Equal(o.Key, caller.GetKey()) })
-	return wasOwner && !bytes.Equal(a.Owner, caller.GetKey())
+	return isAmong(a.FormerOwners, caller.GetKey()) && !bytes.Equal(a.Owner, caller.GetKey())
 }
 
 // carryChannel creates the very channel, whose id its recordings are filed under.

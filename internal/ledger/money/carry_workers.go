@@ -19,7 +19,7 @@ import (
 func (s *state) decisionToConvict(key []byte) *moneyv1.Decision {
 	w := s.funds.workers[proof.Key(key)]
 	return &moneyv1.Decision{
-		Owner:   s.funds.operators[w.Operator].Key,
+		Owner:   s.funds.operators[w.Operator].firstKey(),
 		Convict: &pb.Worker{Key: w.Key, Operator: w.Operator, Rate: w.Rate, Bond: w.Bond, Salt: w.Salt},
 	}
 }
@@ -94,7 +94,7 @@ func (s *state) carryConviction(d *moneyv1.Decision, c *pb.Conviction, replicate
 
 // operatorOfConvict returns nil unless the ledger has the very operator that a conviction's worker had.
 func (s *state) operatorOfConvict(d *moneyv1.Decision) *operator {
-	if o := s.funds.operators[d.Convict.GetOperator()]; o != nil && bytes.Equal(o.Key, d.Owner) {
+	if o := s.funds.operators[d.Convict.GetOperator()]; o != nil && bytes.Equal(o.firstKey(), d.Owner) {
 		return o
 	}
 	return nil

@@ -44,6 +44,8 @@ func ClausesOf(d *moneyv1.Decision) []Clause {
 		s.add(Lasting, streamKeyOf+c.CreateChannel.Name, &moneyv1.Command{Caller: cmd.Caller, Change: c})
 	case *moneyv1.Command_RetireWorker:
 		s.add(Lasting, serviceOf+string(c.RetireWorker.Worker), &moneyv1.Command{Change: c})
+	case *moneyv1.Command_SetOperatorKey:
+		s.add(Replaceable, "key of operator "+c.SetOperatorKey.Operator, &moneyv1.Command{Caller: cmd.Caller, Change: c})
 	case *moneyv1.Command_JoinWorker:
 		s.add(Ordinary, serviceOf+string(c.JoinWorker.Request.GetWorker()), &moneyv1.Command{Change: c})
 	case *moneyv1.Command_CreateAccount, *moneyv1.Command_WithdrawFunds, *moneyv1.Command_WithdrawEarnings,

@@ -29,7 +29,7 @@ func (s *state) decisionOf(cmd *moneyv1.Command) *moneyv1.Decision {
 		return &moneyv1.Decision{Owner: FirstOwner(a.Account), Nonce: a.Nonce, Creations: s.creationsAfter(cmd), ReplacedKey: s.keyReplacedBy(cmd)}
 	}
 	if o := s.funds.operators[operatorNamed(cmd)]; o != nil {
-		return &moneyv1.Decision{Owner: o.Key}
+		return &moneyv1.Decision{Owner: o.firstKey(), ReplacedKey: s.keyReplacedBy(cmd)}
 	}
 	return &moneyv1.Decision{}
 }
@@ -44,7 +44,10 @@ func CommandOf(d *moneyv1.Decision) *moneyv1.Command {
 }
 
 func operatorNamed(cmd *moneyv1.Command) string {
-	return cmp.Or(cmd.GetFundOperator().GetOperator(), cmd.GetWithdrawEarnings().GetOperator())
+	return cmp.Or(
+		cmd.GetFundOperator().GetOperator(), cmd.GetWithdrawEarnings().GetOperator(),
+		cmd.GetSetOperatorKey().GetOperator(), cmd.GetCancelWithdrawal().GetOperator(),
+	)
 }
 
 // ChannelNamed returns "" unless a command creates or changes a channel.
@@ -56,16 +59,19 @@ func ChannelNamed(cmd *moneyv1.Command) string {
 func (s *state) accountNamed(cmd *moneyv1.Command) string {
 	return cmp.Or(
 		cmd.GetFundAccount().GetAccount(), cmd.GetWithdrawFunds().GetAccount(), cmd.GetReviewRefunds().GetAccount(),
-		cmd.GetSetRateCap().GetAccount(), cmd.GetUpdateAccount().GetAccount(),
+		cmd.GetSetRateCap().GetAccount(), cmd.GetUpdateAccount().GetAccount(), cmd.GetCancelWithdrawal().GetAccount(),
 		cmd.GetCreateSigningKey().GetAccount(), cmd.GetRevokeSigningKey().GetAccount(),
 		cmd.GetCreateChannel().GetAccount(), s.catalog.channels[cmd.GetUpdateChannel().GetName()].GetAccount(),
 	)
 }
 
-// keyReplacedBy returns nil unless a command sets an owner's key or a stream key.
+// keyReplacedBy returns nil unless a command sets an owner's key, an operator's or a stream key.
 func (s *state) keyReplacedBy(cmd *moneyv1.Command) []byte {
 	if r := cmd.GetUpdateAccount(); len(r.GetNewOwner()) > 0 && s.catalog.accounts[r.Account] != nil {
 		return s.catalog.accounts[r.Account].Owner
+	}
+	if o := s.funds.operators[cmd.GetSetOperatorKey().GetOperator()]; o != nil {
+		return o.Key
 	}
 	if r := cmd.GetUpdateChannel(); len(r.GetStreamKeyHash()) > 0 {
 		return s.catalog.channels[r.Name].GetStreamKeyHash()
@@ -175,7 +181,7 @@ func (s *state) presence(d *moneyv1.Decision, cmd *moneyv1.Command) Presence {
 func (s *state) ownerPresence(d *moneyv1.Decision, cmd *moneyv1.Command) Presence {
 	accountName, operatorName := s.accountNamed(cmd), operatorNamed(cmd)
 	switch a, o := s.catalog.accounts[accountName], s.funds.operators[operatorName]; {
-	case a != nil && !isOwner(FirstOwner(a.Account), a.Nonce, d), o != nil && !bytes.Equal(o.Key, d.Owner):
+	case a != nil && !isOwner(FirstOwner(a.Account), a.Nonce, d), o != nil && !bytes.Equal(o.firstKey(), d.Owner):
 		return NameTaken
 	case a == nil && accountName != "", o == nil && operatorName != "":
 		return Missing

@@ -172,6 +172,10 @@ func (s *state) apply(cmd *moneyv1.Command) (proto.Message, error) {
 		return s.funds.fundOperator(cmd.Caller, c.FundOperator)
 	case *moneyv1.Command_WithdrawEarnings:
 		return s.funds.withdrawEarnings(cmd.Caller, c.WithdrawEarnings)
+	case *moneyv1.Command_SetOperatorKey:
+		return s.funds.setOperatorKey(cmd.Caller, c.SetOperatorKey)
+	case *moneyv1.Command_CancelWithdrawal:
+		return s.cancelWithdrawal(cmd.Caller, c.CancelWithdrawal)
 	case *moneyv1.Command_JoinWorker:
 		return s.funds.joinWorker(cmd.Caller, c.JoinWorker)
 	case *moneyv1.Command_RetireWorker:

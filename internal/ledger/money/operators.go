@@ -61,6 +61,9 @@ func (s *funds) fundOperator(caller *moneyv1.Caller, r *pb.FundOperatorRequest) 
 
 func (s *funds) withdrawEarnings(caller *moneyv1.Caller, r *pb.WithdrawEarningsRequest) (*pb.Operator, error) {
 	o := s.operators[r.Operator]
+	if err := s.checkNotCancelled(o.scope(), r.RequestId); err != nil {
+		return nil, err
+	}
 	return o.Operator, s.transfer(caller, outward, o.scope(), r, func() error {
 		if r.Amount > o.Balance {
 			return Refuse(Unmet, "operator %q has a balance of %d; to withdraw a bond, retire its worker first", o.Name, o.Balance)

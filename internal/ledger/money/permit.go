@@ -77,6 +77,8 @@ func (s *state) permit(cmd *moneyv1.Command) (err error) {
 		err = s.catalog.checkOpen(caller, c.RevokeSigningKey.Account, ownerOrAdmin)
 	case *moneyv1.Command_FundOperator:
 		_, err = s.funds.operatorFor(caller, c.FundOperator.Operator, ownerOrAdmin)
+	case *moneyv1.Command_SetOperatorKey:
+		_, err = s.funds.operatorFor(caller, c.SetOperatorKey.Operator, ownerOrAdmin)
 	case *moneyv1.Command_WithdrawEarnings:
 		_, err = s.funds.operatorFor(caller, c.WithdrawEarnings.Operator, ownerOnly)
 	case *moneyv1.Command_JoinWorker:

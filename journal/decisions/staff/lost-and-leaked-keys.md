@@ -22,6 +22,8 @@ The mark is in a file of its own, since rewriting the token's file could undo a 
 
 ## Staff can change an account's owner
 
+What becomes of the old key's withdrawals and signatures is replaced by [a stolen owner's key](stolen-owner-keys.md).
+
 **Problem.** Only the owner may withdraw. If the API's folder was lost, so were its accounts' deposits.
 
 `UpdateAccount` takes a new owner and a reason, and the account keeps each former key with the time and the admin's key. The first of them is what tokens and restores know the account by.

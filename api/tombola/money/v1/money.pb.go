@@ -77,6 +77,8 @@ type Command struct {
 	//	*Command_CommitTakedowns
 	//	*Command_SetWitnesses
 	//	*Command_Resume
+	//	*Command_SetOperatorKey
+	//	*Command_CancelWithdrawal
 	Change        isCommand_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -505,6 +507,24 @@ func (x *Command) GetResume() *v1.ResumeRequest {
 	return nil
 }
 
+func (x *Command) GetSetOperatorKey() *v1.SetOperatorKeyRequest {
+	if x != nil {
+		if x, ok := x.Change.(*Command_SetOperatorKey); ok {
+			return x.SetOperatorKey
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetCancelWithdrawal() *v1.CancelWithdrawalRequest {
+	if x != nil {
+		if x, ok := x.Change.(*Command_CancelWithdrawal); ok {
+			return x.CancelWithdrawal
+		}
+	}
+	return nil
+}
+
 type isCommand_Change interface {
 	isCommand_Change()
 }
@@ -676,6 +696,14 @@ type Command_Resume struct {
 	Resume *v1.ResumeRequest `protobuf:"bytes,150,opt,name=resume,proto3,oneof"`
 }
 
+type Command_SetOperatorKey struct {
+	SetOperatorKey *v1.SetOperatorKeyRequest `protobuf:"bytes,160,opt,name=set_operator_key,json=setOperatorKey,proto3,oneof"`
+}
+
+type Command_CancelWithdrawal struct {
+	CancelWithdrawal *v1.CancelWithdrawalRequest `protobuf:"bytes,161,opt,name=cancel_withdrawal,json=cancelWithdrawal,proto3,oneof"`
+}
+
 func (*Command_Found) isCommand_Change() {}
 
 func (*Command_Draw) isCommand_Change() {}
@@ -753,6 +781,10 @@ func (*Command_CommitTakedowns) isCommand_Change() {}
 func (*Command_SetWitnesses) isCommand_Change() {}
 
 func (*Command_Resume) isCommand_Change() {}
+
+func (*Command_SetOperatorKey) isCommand_Change() {}
+
+func (*Command_CancelWithdrawal) isCommand_Change() {}
 
 // Forget frees the names that their playlist groups have dropped, and drops the records of more deleted channels if there are too many.
 type Forget struct {
@@ -2148,8 +2180,10 @@ type Unlock struct {
 	//	*Unlock_Worker
 	Holder isUnlock_Holder `protobuf_oneof:"holder"`
 	// Since version 6: the id of the withdrawal, and the count of the entry that began the wait.
-	RequestId     string `protobuf:"bytes,6,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Entry         uint64 `protobuf:"varint,7,opt,name=entry,proto3" json:"entry,omitempty"`
+	RequestId string `protobuf:"bytes,6,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Entry     uint64 `protobuf:"varint,7,opt,name=entry,proto3" json:"entry,omitempty"`
+	// The part of an account's amount that came from its reserve.
+	Reserve       uint64 `protobuf:"varint,20,opt,name=reserve,proto3" json:"reserve,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2242,6 +2276,13 @@ func (x *Unlock) GetRequestId() string {
 func (x *Unlock) GetEntry() uint64 {
 	if x != nil {
 		return x.Entry
+	}
+	return 0
+}
+
+func (x *Unlock) GetReserve() uint64 {
+	if x != nil {
+		return x.Reserve
 	}
 	return 0
 }
@@ -2626,7 +2667,7 @@ var File_tombola_money_v1_money_proto protoreflect.FileDescriptor
 
 const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctombola/money/v1/money.proto\x12\x10tombola.money.v1\x1a\x1etombola/money/v1/history.proto\x1a tombola/options/v1/options.proto\x1a\x15tombola/v1/fund.proto\x1a\x17tombola/v1/ingest.proto\x1a\x17tombola/v1/ledger.proto\x1a\x18tombola/v1/library.proto\x1a\x19tombola/v1/playback.proto\x1a\x18tombola/v1/records.proto\"\xce\x15\n" +
+	"\x1ctombola/money/v1/money.proto\x12\x10tombola.money.v1\x1a\x1etombola/money/v1/history.proto\x1a tombola/options/v1/options.proto\x1a\x15tombola/v1/fund.proto\x1a\x17tombola/v1/ingest.proto\x1a\x17tombola/v1/ledger.proto\x1a\x18tombola/v1/library.proto\x1a\x19tombola/v1/playback.proto\x1a\x18tombola/v1/records.proto\"\xff\x16\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x120\n" +
 	"\x06caller\x18\x02 \x01(\v2\x18.tombola.money.v1.CallerR\x06caller\x12\x17\n" +
@@ -2678,7 +2719,9 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\rraise_version\x18Z \x01(\v2\x1f.tombola.v1.RaiseVersionRequestH\x00R\fraiseVersion\x12U\n" +
 	"\x10commit_takedowns\x18y \x01(\v2\".tombola.v1.CommitTakedownsRequestB\x04\x88\xb5\x18\bH\x00R\x0fcommitTakedowns\x12C\n" +
 	"\rset_witnesses\x18\x8c\x01 \x01(\v2\x15.tombola.v1.WitnessesB\x04\x88\xb5\x18\bH\x00R\fsetWitnesses\x12:\n" +
-	"\x06resume\x18\x96\x01 \x01(\v2\x19.tombola.v1.ResumeRequestB\x04\x88\xb5\x18\bH\x00R\x06resumeB\b\n" +
+	"\x06resume\x18\x96\x01 \x01(\v2\x19.tombola.v1.ResumeRequestB\x04\x88\xb5\x18\bH\x00R\x06resume\x12T\n" +
+	"\x10set_operator_key\x18\xa0\x01 \x01(\v2!.tombola.v1.SetOperatorKeyRequestB\x04\x88\xb5\x18\bH\x00R\x0esetOperatorKey\x12Y\n" +
+	"\x11cancel_withdrawal\x18\xa1\x01 \x01(\v2#.tombola.v1.CancelWithdrawalRequestB\x04\x88\xb5\x18\bH\x00R\x10cancelWithdrawalB\b\n" +
 	"\x06change\":\n" +
 	"\x06Forget\x120\n" +
 	"\x04gone\x18\x01 \x03(\v2\x1c.tombola.money.v1.ForgettingR\x04gone\"6\n" +
@@ -2821,7 +2864,7 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\x04book\x18\x02 \x01(\fR\x04book\"H\n" +
 	"\bDueBooks\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12&\n" +
-	"\x05books\x18\x02 \x03(\v2\x10.tombola.v1.BookR\x05books\"\xc9\x01\n" +
+	"\x05books\x18\x02 \x03(\v2\x10.tombola.v1.BookR\x05books\"\xe9\x01\n" +
 	"\x06Unlock\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x04R\x06amount\x12\x1a\n" +
@@ -2830,7 +2873,8 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\x06worker\x18\x05 \x01(\fH\x00R\x06worker\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x06 \x01(\tR\trequestId\x12\x14\n" +
-	"\x05entry\x18\a \x01(\x04R\x05entryB\b\n" +
+	"\x05entry\x18\a \x01(\x04R\x05entry\x12\x1e\n" +
+	"\areserve\x18\x14 \x01(\x04B\x04\x88\xb5\x18\bR\areserveB\b\n" +
 	"\x06holder\"4\n" +
 	"\bRequests\x12\x14\n" +
 	"\x05scope\x18\x01 \x01(\fR\x05scope\x12\x12\n" +
@@ -2908,28 +2952,30 @@ var file_tombola_money_v1_money_proto_goTypes = []any{
 	(*v1.CommitTakedownsRequest)(nil),    // 55: tombola.v1.CommitTakedownsRequest
 	(*v1.Witnesses)(nil),                 // 56: tombola.v1.Witnesses
 	(*v1.ResumeRequest)(nil),             // 57: tombola.v1.ResumeRequest
-	(*Replay)(nil),                       // 58: tombola.money.v1.Replay
-	(*v1.JoinWorkerRequest)(nil),         // 59: tombola.v1.JoinWorkerRequest
-	(*v1.Slice)(nil),                     // 60: tombola.v1.Slice
-	(*v1.LodgeRequest)(nil),              // 61: tombola.v1.LodgeRequest
-	(*v1.Stub)(nil),                      // 62: tombola.v1.Stub
-	(*v1.Fund)(nil),                      // 63: tombola.v1.Fund
-	(*History)(nil),                      // 64: tombola.money.v1.History
-	(*Recovery)(nil),                     // 65: tombola.money.v1.Recovery
-	(*v1.Life)(nil),                      // 66: tombola.v1.Life
-	(*v1.Change)(nil),                    // 67: tombola.v1.Change
-	(v1.Worker_Standing)(0),              // 68: tombola.v1.Worker.Standing
-	(*v1.Account)(nil),                   // 69: tombola.v1.Account
-	(*v1.Worker)(nil),                    // 70: tombola.v1.Worker
-	(*v1.Gateway)(nil),                   // 71: tombola.v1.Gateway
-	(*v1.Engine)(nil),                    // 72: tombola.v1.Engine
-	(*v1.Operator)(nil),                  // 73: tombola.v1.Operator
-	(*v1.Day)(nil),                       // 74: tombola.v1.Day
-	(*v1.BuyBooksRequest_Order)(nil),     // 75: tombola.v1.BuyBooksRequest.Order
-	(*v1.Book)(nil),                      // 76: tombola.v1.Book
-	(*v1.LastChange)(nil),                // 77: tombola.v1.LastChange
-	(*v1.ReportResponse)(nil),            // 78: tombola.v1.ReportResponse
-	(*v1.EarnedDebt)(nil),                // 79: tombola.v1.EarnedDebt
+	(*v1.SetOperatorKeyRequest)(nil),     // 58: tombola.v1.SetOperatorKeyRequest
+	(*v1.CancelWithdrawalRequest)(nil),   // 59: tombola.v1.CancelWithdrawalRequest
+	(*Replay)(nil),                       // 60: tombola.money.v1.Replay
+	(*v1.JoinWorkerRequest)(nil),         // 61: tombola.v1.JoinWorkerRequest
+	(*v1.Slice)(nil),                     // 62: tombola.v1.Slice
+	(*v1.LodgeRequest)(nil),              // 63: tombola.v1.LodgeRequest
+	(*v1.Stub)(nil),                      // 64: tombola.v1.Stub
+	(*v1.Fund)(nil),                      // 65: tombola.v1.Fund
+	(*History)(nil),                      // 66: tombola.money.v1.History
+	(*Recovery)(nil),                     // 67: tombola.money.v1.Recovery
+	(*v1.Life)(nil),                      // 68: tombola.v1.Life
+	(*v1.Change)(nil),                    // 69: tombola.v1.Change
+	(v1.Worker_Standing)(0),              // 70: tombola.v1.Worker.Standing
+	(*v1.Account)(nil),                   // 71: tombola.v1.Account
+	(*v1.Worker)(nil),                    // 72: tombola.v1.Worker
+	(*v1.Gateway)(nil),                   // 73: tombola.v1.Gateway
+	(*v1.Engine)(nil),                    // 74: tombola.v1.Engine
+	(*v1.Operator)(nil),                  // 75: tombola.v1.Operator
+	(*v1.Day)(nil),                       // 76: tombola.v1.Day
+	(*v1.BuyBooksRequest_Order)(nil),     // 77: tombola.v1.BuyBooksRequest.Order
+	(*v1.Book)(nil),                      // 78: tombola.v1.Book
+	(*v1.LastChange)(nil),                // 79: tombola.v1.LastChange
+	(*v1.ReportResponse)(nil),            // 80: tombola.v1.ReportResponse
+	(*v1.EarnedDebt)(nil),                // 81: tombola.v1.EarnedDebt
 }
 var file_tombola_money_v1_money_proto_depIdxs = []int32{
 	3,  // 0: tombola.money.v1.Command.caller:type_name -> tombola.money.v1.Caller
@@ -2972,65 +3018,67 @@ var file_tombola_money_v1_money_proto_depIdxs = []int32{
 	55, // 37: tombola.money.v1.Command.commit_takedowns:type_name -> tombola.v1.CommitTakedownsRequest
 	56, // 38: tombola.money.v1.Command.set_witnesses:type_name -> tombola.v1.Witnesses
 	57, // 39: tombola.money.v1.Command.resume:type_name -> tombola.v1.ResumeRequest
-	2,  // 40: tombola.money.v1.Forget.gone:type_name -> tombola.money.v1.Forgetting
-	41, // 41: tombola.money.v1.Caller.holder:type_name -> tombola.v1.Holder
-	58, // 42: tombola.money.v1.Restore.replay:type_name -> tombola.money.v1.Replay
-	59, // 43: tombola.money.v1.Join.request:type_name -> tombola.v1.JoinWorkerRequest
-	60, // 44: tombola.money.v1.Claim.slice:type_name -> tombola.v1.Slice
-	61, // 45: tombola.money.v1.TicketRegistration.request:type_name -> tombola.v1.LodgeRequest
-	25, // 46: tombola.money.v1.Snapshot.rules:type_name -> tombola.v1.Rules
-	12, // 47: tombola.money.v1.Snapshot.records:type_name -> tombola.money.v1.Record
-	13, // 48: tombola.money.v1.Snapshot.operators:type_name -> tombola.money.v1.OperatorState
-	15, // 49: tombola.money.v1.Snapshot.runs:type_name -> tombola.money.v1.Runs
-	16, // 50: tombola.money.v1.Snapshot.books:type_name -> tombola.money.v1.DueBooks
-	17, // 51: tombola.money.v1.Snapshot.unlocks:type_name -> tombola.money.v1.Unlock
-	37, // 52: tombola.money.v1.Snapshot.convictions:type_name -> tombola.v1.Conviction
-	18, // 53: tombola.money.v1.Snapshot.requests:type_name -> tombola.money.v1.Requests
-	26, // 54: tombola.money.v1.Snapshot.sealed:type_name -> tombola.v1.Draw
-	62, // 55: tombola.money.v1.Snapshot.winners:type_name -> tombola.v1.Stub
-	11, // 56: tombola.money.v1.Snapshot.convicts:type_name -> tombola.money.v1.Convict
-	18, // 57: tombola.money.v1.Snapshot.transfers:type_name -> tombola.money.v1.Requests
-	10, // 58: tombola.money.v1.Snapshot.lineage:type_name -> tombola.money.v1.Lineage
-	2,  // 59: tombola.money.v1.Snapshot.forgetting:type_name -> tombola.money.v1.Forgetting
-	63, // 60: tombola.money.v1.Snapshot.fund:type_name -> tombola.v1.Fund
-	64, // 61: tombola.money.v1.Snapshot.history:type_name -> tombola.money.v1.History
-	65, // 62: tombola.money.v1.Snapshot.recovery:type_name -> tombola.money.v1.Recovery
-	53, // 63: tombola.money.v1.Snapshot.ingests:type_name -> tombola.v1.Ingest
-	14, // 64: tombola.money.v1.Snapshot.arrears:type_name -> tombola.money.v1.UnpaidOrder
-	5,  // 65: tombola.money.v1.Snapshot.recording_store:type_name -> tombola.money.v1.RecordingStore
-	41, // 66: tombola.money.v1.Snapshot.callers:type_name -> tombola.v1.Holder
-	66, // 67: tombola.money.v1.Lineage.present:type_name -> tombola.v1.Life
-	66, // 68: tombola.money.v1.Lineage.earlier:type_name -> tombola.v1.Life
-	20, // 69: tombola.money.v1.Lineage.stamps:type_name -> tombola.money.v1.Lineage.StampsEntry
-	17, // 70: tombola.money.v1.Lineage.paid_early:type_name -> tombola.money.v1.Unlock
-	21, // 71: tombola.money.v1.Lineage.last_changes:type_name -> tombola.money.v1.Lineage.LastChangesEntry
-	67, // 72: tombola.money.v1.Lineage.release:type_name -> tombola.v1.Change
-	22, // 73: tombola.money.v1.Convict.refunds:type_name -> tombola.money.v1.Convict.Refund
-	68, // 74: tombola.money.v1.Convict.standing:type_name -> tombola.v1.Worker.Standing
-	69, // 75: tombola.money.v1.Record.account:type_name -> tombola.v1.Account
-	31, // 76: tombola.money.v1.Record.channel:type_name -> tombola.v1.Channel
-	70, // 77: tombola.money.v1.Record.worker:type_name -> tombola.v1.Worker
-	71, // 78: tombola.money.v1.Record.gateway:type_name -> tombola.v1.Gateway
-	72, // 79: tombola.money.v1.Record.engine:type_name -> tombola.v1.Engine
-	41, // 80: tombola.money.v1.Record.revoked:type_name -> tombola.v1.Holder
-	56, // 81: tombola.money.v1.Record.witnesses:type_name -> tombola.v1.Witnesses
-	73, // 82: tombola.money.v1.OperatorState.operator:type_name -> tombola.v1.Operator
-	74, // 83: tombola.money.v1.OperatorState.days:type_name -> tombola.v1.Day
-	75, // 84: tombola.money.v1.UnpaidOrder.order:type_name -> tombola.v1.BuyBooksRequest.Order
-	23, // 85: tombola.money.v1.Runs.runs:type_name -> tombola.money.v1.Runs.Run
-	76, // 86: tombola.money.v1.DueBooks.books:type_name -> tombola.v1.Book
-	19, // 87: tombola.money.v1.Lineage.StampsEntry.value:type_name -> tombola.money.v1.Lineage.Stamp
-	77, // 88: tombola.money.v1.Lineage.LastChangesEntry.value:type_name -> tombola.v1.LastChange
-	38, // 89: tombola.money.v1.Runs.Run.start:type_name -> tombola.v1.StartRunRequest
-	78, // 90: tombola.money.v1.Runs.Run.answer:type_name -> tombola.v1.ReportResponse
-	24, // 91: tombola.money.v1.Runs.Run.untaken_voids:type_name -> tombola.money.v1.Runs.BookMark
-	24, // 92: tombola.money.v1.Runs.Run.paid_whole:type_name -> tombola.money.v1.Runs.BookMark
-	79, // 93: tombola.money.v1.Runs.Run.debts_awaiting_voids:type_name -> tombola.v1.EarnedDebt
-	94, // [94:94] is the sub-list for method output_type
-	94, // [94:94] is the sub-list for method input_type
-	94, // [94:94] is the sub-list for extension type_name
-	94, // [94:94] is the sub-list for extension extendee
-	0,  // [0:94] is the sub-list for field type_name
+	58, // 40: tombola.money.v1.Command.set_operator_key:type_name -> tombola.v1.SetOperatorKeyRequest
+	59, // 41: tombola.money.v1.Command.cancel_withdrawal:type_name -> tombola.v1.CancelWithdrawalRequest
+	2,  // 42: tombola.money.v1.Forget.gone:type_name -> tombola.money.v1.Forgetting
+	41, // 43: tombola.money.v1.Caller.holder:type_name -> tombola.v1.Holder
+	60, // 44: tombola.money.v1.Restore.replay:type_name -> tombola.money.v1.Replay
+	61, // 45: tombola.money.v1.Join.request:type_name -> tombola.v1.JoinWorkerRequest
+	62, // 46: tombola.money.v1.Claim.slice:type_name -> tombola.v1.Slice
+	63, // 47: tombola.money.v1.TicketRegistration.request:type_name -> tombola.v1.LodgeRequest
+	25, // 48: tombola.money.v1.Snapshot.rules:type_name -> tombola.v1.Rules
+	12, // 49: tombola.money.v1.Snapshot.records:type_name -> tombola.money.v1.Record
+	13, // 50: tombola.money.v1.Snapshot.operators:type_name -> tombola.money.v1.OperatorState
+	15, // 51: tombola.money.v1.Snapshot.runs:type_name -> tombola.money.v1.Runs
+	16, // 52: tombola.money.v1.Snapshot.books:type_name -> tombola.money.v1.DueBooks
+	17, // 53: tombola.money.v1.Snapshot.unlocks:type_name -> tombola.money.v1.Unlock
+	37, // 54: tombola.money.v1.Snapshot.convictions:type_name -> tombola.v1.Conviction
+	18, // 55: tombola.money.v1.Snapshot.requests:type_name -> tombola.money.v1.Requests
+	26, // 56: tombola.money.v1.Snapshot.sealed:type_name -> tombola.v1.Draw
+	64, // 57: tombola.money.v1.Snapshot.winners:type_name -> tombola.v1.Stub
+	11, // 58: tombola.money.v1.Snapshot.convicts:type_name -> tombola.money.v1.Convict
+	18, // 59: tombola.money.v1.Snapshot.transfers:type_name -> tombola.money.v1.Requests
+	10, // 60: tombola.money.v1.Snapshot.lineage:type_name -> tombola.money.v1.Lineage
+	2,  // 61: tombola.money.v1.Snapshot.forgetting:type_name -> tombola.money.v1.Forgetting
+	65, // 62: tombola.money.v1.Snapshot.fund:type_name -> tombola.v1.Fund
+	66, // 63: tombola.money.v1.Snapshot.history:type_name -> tombola.money.v1.History
+	67, // 64: tombola.money.v1.Snapshot.recovery:type_name -> tombola.money.v1.Recovery
+	53, // 65: tombola.money.v1.Snapshot.ingests:type_name -> tombola.v1.Ingest
+	14, // 66: tombola.money.v1.Snapshot.arrears:type_name -> tombola.money.v1.UnpaidOrder
+	5,  // 67: tombola.money.v1.Snapshot.recording_store:type_name -> tombola.money.v1.RecordingStore
+	41, // 68: tombola.money.v1.Snapshot.callers:type_name -> tombola.v1.Holder
+	68, // 69: tombola.money.v1.Lineage.present:type_name -> tombola.v1.Life
+	68, // 70: tombola.money.v1.Lineage.earlier:type_name -> tombola.v1.Life
+	20, // 71: tombola.money.v1.Lineage.stamps:type_name -> tombola.money.v1.Lineage.StampsEntry
+	17, // 72: tombola.money.v1.Lineage.paid_early:type_name -> tombola.money.v1.Unlock
+	21, // 73: tombola.money.v1.Lineage.last_changes:type_name -> tombola.money.v1.Lineage.LastChangesEntry
+	69, // 74: tombola.money.v1.Lineage.release:type_name -> tombola.v1.Change
+	22, // 75: tombola.money.v1.Convict.refunds:type_name -> tombola.money.v1.Convict.Refund
+	70, // 76: tombola.money.v1.Convict.standing:type_name -> tombola.v1.Worker.Standing
+	71, // 77: tombola.money.v1.Record.account:type_name -> tombola.v1.Account
+	31, // 78: tombola.money.v1.Record.channel:type_name -> tombola.v1.Channel
+	72, // 79: tombola.money.v1.Record.worker:type_name -> tombola.v1.Worker
+	73, // 80: tombola.money.v1.Record.gateway:type_name -> tombola.v1.Gateway
+	74, // 81: tombola.money.v1.Record.engine:type_name -> tombola.v1.Engine
+	41, // 82: tombola.money.v1.Record.revoked:type_name -> tombola.v1.Holder
+	56, // 83: tombola.money.v1.Record.witnesses:type_name -> tombola.v1.Witnesses
+	75, // 84: tombola.money.v1.OperatorState.operator:type_name -> tombola.v1.Operator
+	76, // 85: tombola.money.v1.OperatorState.days:type_name -> tombola.v1.Day
+	77, // 86: tombola.money.v1.UnpaidOrder.order:type_name -> tombola.v1.BuyBooksRequest.Order
+	23, // 87: tombola.money.v1.Runs.runs:type_name -> tombola.money.v1.Runs.Run
+	78, // 88: tombola.money.v1.DueBooks.books:type_name -> tombola.v1.Book
+	19, // 89: tombola.money.v1.Lineage.StampsEntry.value:type_name -> tombola.money.v1.Lineage.Stamp
+	79, // 90: tombola.money.v1.Lineage.LastChangesEntry.value:type_name -> tombola.v1.LastChange
+	38, // 91: tombola.money.v1.Runs.Run.start:type_name -> tombola.v1.StartRunRequest
+	80, // 92: tombola.money.v1.Runs.Run.answer:type_name -> tombola.v1.ReportResponse
+	24, // 93: tombola.money.v1.Runs.Run.untaken_voids:type_name -> tombola.money.v1.Runs.BookMark
+	24, // 94: tombola.money.v1.Runs.Run.paid_whole:type_name -> tombola.money.v1.Runs.BookMark
+	81, // 95: tombola.money.v1.Runs.Run.debts_awaiting_voids:type_name -> tombola.v1.EarnedDebt
+	96, // [96:96] is the sub-list for method output_type
+	96, // [96:96] is the sub-list for method input_type
+	96, // [96:96] is the sub-list for extension type_name
+	96, // [96:96] is the sub-list for extension extendee
+	0,  // [0:96] is the sub-list for field type_name
 }
 
 func init() { file_tombola_money_v1_money_proto_init() }
@@ -3079,6 +3127,8 @@ func file_tombola_money_v1_money_proto_init() {
 		(*Command_CommitTakedowns)(nil),
 		(*Command_SetWitnesses)(nil),
 		(*Command_Resume)(nil),
+		(*Command_SetOperatorKey)(nil),
+		(*Command_CancelWithdrawal)(nil),
 	}
 	file_tombola_money_v1_money_proto_msgTypes[3].OneofWrappers = []any{}
 	file_tombola_money_v1_money_proto_msgTypes[12].OneofWrappers = []any{

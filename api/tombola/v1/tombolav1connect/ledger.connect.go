@@ -89,6 +89,15 @@ const (
 	// LedgerServiceRetireWorkerProcedure is the fully-qualified name of the LedgerService's
 	// RetireWorker RPC.
 	LedgerServiceRetireWorkerProcedure = "/tombola.v1.LedgerService/RetireWorker"
+	// LedgerServiceSetOperatorKeyProcedure is the fully-qualified name of the LedgerService's
+	// SetOperatorKey RPC.
+	LedgerServiceSetOperatorKeyProcedure = "/tombola.v1.LedgerService/SetOperatorKey"
+	// LedgerServiceListWithdrawalsProcedure is the fully-qualified name of the LedgerService's
+	// ListWithdrawals RPC.
+	LedgerServiceListWithdrawalsProcedure = "/tombola.v1.LedgerService/ListWithdrawals"
+	// LedgerServiceCancelWithdrawalProcedure is the fully-qualified name of the LedgerService's
+	// CancelWithdrawal RPC.
+	LedgerServiceCancelWithdrawalProcedure = "/tombola.v1.LedgerService/CancelWithdrawal"
 	// LedgerServicePollProcedure is the fully-qualified name of the LedgerService's Poll RPC.
 	LedgerServicePollProcedure = "/tombola.v1.LedgerService/Poll"
 	// LedgerServiceRedeemProcedure is the fully-qualified name of the LedgerService's Redeem RPC.
@@ -201,6 +210,12 @@ type LedgerServiceClient interface {
 	JoinWorker(context.Context, *v1.JoinWorkerRequest) (*v1.Worker, error)
 	// Operator.
 	RetireWorker(context.Context, *v1.RetireWorkerRequest) (*v1.Worker, error)
+	// Admin. A key that the operator has had before is refused.
+	SetOperatorKey(context.Context, *v1.SetOperatorKeyRequest) (*v1.Operator, error)
+	// Admin. Those that are waiting out the unlock period, oldest first.
+	ListWithdrawals(context.Context, *v1.ListWithdrawalsRequest) (*v1.ListWithdrawalsResponse, error)
+	// Admin. Puts the money back where it came from. One that has unlocked is "not_found".
+	CancelWithdrawal(context.Context, *v1.CancelWithdrawalRequest) (*v1.CancelWithdrawalResponse, error)
 	// Worker or referee. Any node that is in touch with the leader answers, perhaps a moment behind.
 	Poll(context.Context, *v1.PollRequest) (*v1.PollResponse, error)
 	// The ticket's worker, or a gateway for it. A ticket that has been paid gets its receipt again.
@@ -390,6 +405,24 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			httpClient,
 			baseURL+LedgerServiceRetireWorkerProcedure,
 			connect.WithSchema(ledgerServiceMethods.ByName("RetireWorker")),
+			connect.WithClientOptions(opts...),
+		),
+		setOperatorKey: connect.NewClient[v1.SetOperatorKeyRequest, v1.Operator](
+			httpClient,
+			baseURL+LedgerServiceSetOperatorKeyProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("SetOperatorKey")),
+			connect.WithClientOptions(opts...),
+		),
+		listWithdrawals: connect.NewClient[v1.ListWithdrawalsRequest, v1.ListWithdrawalsResponse](
+			httpClient,
+			baseURL+LedgerServiceListWithdrawalsProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("ListWithdrawals")),
+			connect.WithClientOptions(opts...),
+		),
+		cancelWithdrawal: connect.NewClient[v1.CancelWithdrawalRequest, v1.CancelWithdrawalResponse](
+			httpClient,
+			baseURL+LedgerServiceCancelWithdrawalProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("CancelWithdrawal")),
 			connect.WithClientOptions(opts...),
 		),
 		poll: connect.NewClient[v1.PollRequest, v1.PollResponse](
@@ -584,6 +617,9 @@ type ledgerServiceClient struct {
 	withdrawEarnings   *connect.Client[v1.WithdrawEarningsRequest, v1.Operator]
 	joinWorker         *connect.Client[v1.JoinWorkerRequest, v1.Worker]
 	retireWorker       *connect.Client[v1.RetireWorkerRequest, v1.Worker]
+	setOperatorKey     *connect.Client[v1.SetOperatorKeyRequest, v1.Operator]
+	listWithdrawals    *connect.Client[v1.ListWithdrawalsRequest, v1.ListWithdrawalsResponse]
+	cancelWithdrawal   *connect.Client[v1.CancelWithdrawalRequest, v1.CancelWithdrawalResponse]
 	poll               *connect.Client[v1.PollRequest, v1.PollResponse]
 	redeem             *connect.Client[v1.RedeemRequest, v1.Payment]
 	convict            *connect.Client[v1.ConvictRequest, v1.Conviction]
@@ -779,6 +815,33 @@ func (c *ledgerServiceClient) JoinWorker(ctx context.Context, req *v1.JoinWorker
 // RetireWorker calls tombola.v1.LedgerService.RetireWorker.
 func (c *ledgerServiceClient) RetireWorker(ctx context.Context, req *v1.RetireWorkerRequest) (*v1.Worker, error) {
 	response, err := c.retireWorker.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SetOperatorKey calls tombola.v1.LedgerService.SetOperatorKey.
+func (c *ledgerServiceClient) SetOperatorKey(ctx context.Context, req *v1.SetOperatorKeyRequest) (*v1.Operator, error) {
+	response, err := c.setOperatorKey.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListWithdrawals calls tombola.v1.LedgerService.ListWithdrawals.
+func (c *ledgerServiceClient) ListWithdrawals(ctx context.Context, req *v1.ListWithdrawalsRequest) (*v1.ListWithdrawalsResponse, error) {
+	response, err := c.listWithdrawals.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// CancelWithdrawal calls tombola.v1.LedgerService.CancelWithdrawal.
+func (c *ledgerServiceClient) CancelWithdrawal(ctx context.Context, req *v1.CancelWithdrawalRequest) (*v1.CancelWithdrawalResponse, error) {
+	response, err := c.cancelWithdrawal.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1078,6 +1141,12 @@ type LedgerServiceHandler interface {
 	JoinWorker(context.Context, *v1.JoinWorkerRequest) (*v1.Worker, error)
 	// Operator.
 	RetireWorker(context.Context, *v1.RetireWorkerRequest) (*v1.Worker, error)
+	// Admin. A key that the operator has had before is refused.
+	SetOperatorKey(context.Context, *v1.SetOperatorKeyRequest) (*v1.Operator, error)
+	// Admin. Those that are waiting out the unlock period, oldest first.
+	ListWithdrawals(context.Context, *v1.ListWithdrawalsRequest) (*v1.ListWithdrawalsResponse, error)
+	// Admin. Puts the money back where it came from. One that has unlocked is "not_found".
+	CancelWithdrawal(context.Context, *v1.CancelWithdrawalRequest) (*v1.CancelWithdrawalResponse, error)
 	// Worker or referee. Any node that is in touch with the leader answers, perhaps a moment behind.
 	Poll(context.Context, *v1.PollRequest) (*v1.PollResponse, error)
 	// The ticket's worker, or a gateway for it. A ticket that has been paid gets its receipt again.
@@ -1263,6 +1332,24 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		LedgerServiceRetireWorkerProcedure,
 		svc.RetireWorker,
 		connect.WithSchema(ledgerServiceMethods.ByName("RetireWorker")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceSetOperatorKeyHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceSetOperatorKeyProcedure,
+		svc.SetOperatorKey,
+		connect.WithSchema(ledgerServiceMethods.ByName("SetOperatorKey")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceListWithdrawalsHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceListWithdrawalsProcedure,
+		svc.ListWithdrawals,
+		connect.WithSchema(ledgerServiceMethods.ByName("ListWithdrawals")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceCancelWithdrawalHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceCancelWithdrawalProcedure,
+		svc.CancelWithdrawal,
+		connect.WithSchema(ledgerServiceMethods.ByName("CancelWithdrawal")),
 		connect.WithHandlerOptions(opts...),
 	)
 	ledgerServicePollHandler := connect.NewUnaryHandlerSimple(
@@ -1473,6 +1560,12 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceJoinWorkerHandler.ServeHTTP(w, r)
 		case LedgerServiceRetireWorkerProcedure:
 			ledgerServiceRetireWorkerHandler.ServeHTTP(w, r)
+		case LedgerServiceSetOperatorKeyProcedure:
+			ledgerServiceSetOperatorKeyHandler.ServeHTTP(w, r)
+		case LedgerServiceListWithdrawalsProcedure:
+			ledgerServiceListWithdrawalsHandler.ServeHTTP(w, r)
+		case LedgerServiceCancelWithdrawalProcedure:
+			ledgerServiceCancelWithdrawalHandler.ServeHTTP(w, r)
 		case LedgerServicePollProcedure:
 			ledgerServicePollHandler.ServeHTTP(w, r)
 		case LedgerServiceRedeemProcedure:
@@ -1612,6 +1705,18 @@ func (UnimplementedLedgerServiceHandler) JoinWorker(context.Context, *v1.JoinWor
 
 func (UnimplementedLedgerServiceHandler) RetireWorker(context.Context, *v1.RetireWorkerRequest) (*v1.Worker, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.LedgerService.RetireWorker is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) SetOperatorKey(context.Context, *v1.SetOperatorKeyRequest) (*v1.Operator, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.LedgerService.SetOperatorKey is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) ListWithdrawals(context.Context, *v1.ListWithdrawalsRequest) (*v1.ListWithdrawalsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.LedgerService.ListWithdrawals is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) CancelWithdrawal(context.Context, *v1.CancelWithdrawalRequest) (*v1.CancelWithdrawalResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.LedgerService.CancelWithdrawal is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) Poll(context.Context, *v1.PollRequest) (*v1.PollResponse, error) {

@@ -1,0 +1,16 @@
+package ledger
+
+import (
+	"context"
+
+	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+)
+
+func (s *service) ListWithdrawals(ctx context.Context, r *pb.ListWithdrawalsRequest) (*pb.ListWithdrawalsResponse, error) {
+	return current(ctx, s, func() (*pb.ListWithdrawalsResponse, error) { return s.machine.Withdrawals(callerOf(ctx), r) })
+}
+
+func (s *service) CancelWithdrawal(ctx context.Context, r *pb.CancelWithdrawalRequest) (*pb.CancelWithdrawalResponse, error) {
+	return change[*pb.CancelWithdrawalResponse](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_CancelWithdrawal{CancelWithdrawal: r}})
+}
