@@ -82,7 +82,7 @@ func (s *Summary) diagnoseLedger(err error) {
 	all := len(s.Ledgers)
 	quorum := all/2 + 1
 	switch spare := all - len(lost) - quorum; {
-	case errors.Is(err, errNoPlaylists):
+	case errors.Is(err, errNoPlaylists) && all-len(dead) >= quorum:
 		s.alert(Degraded, "ledger", "The ledger's money group answers, but no node serves all of its playlist groups.",
 			leaderlessEffect, "This is usual for a moment after an outage. "+checkLinks)
 	case err != nil && spare >= 0:
