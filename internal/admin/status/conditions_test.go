@@ -183,6 +183,6 @@ func TestAPlaylistGroupWithoutALeaderIsNotBlamedOnTheAdminKey(t *testing.T) {
 	require.Regexp(t, "^The network is degraded.\\n- The ledger's money group answers, but", a.text())
 	require.NotContains(t, a.text(), "admin key")
 
-	a.ledgers[0].Problem, a.ledgers[1].Problem = noAnswer, noAnswer
+	a.ledgers[0].Problem, a.ledgers[1].Problem, a.ledgers[2].Problem = noAnswer, noAnswer, noAnswer
 	require.Contains(t, a.text(), "The ledger does not answer", "it died during the read")
 }
