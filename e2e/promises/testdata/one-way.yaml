@@ -11,3 +11,4 @@ faults:
 targets:
   allowances.result_lost.share: {max: 0.05}
   allowances.void_not_filed.cases: {max: 0}
+  allowances.charge_unknown.cases: {max: 24}
