@@ -110,6 +110,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Shocks, lossy lines and RTMP load in the lab](decisions/lab/lab-shocks.md)
 - [Starving a machine on purpose, and calling a run off](decisions/lab/lab-squeeze.md)
 - [Measuring from outside](decisions/lab/lab.md)
+- [Regions, and one Raft group without a quorum](decisions/lab/regions-and-muted-groups.md)
 - [Unsound runs, and a count for every excuse](decisions/lab/unsound-runs-and-counted-excuses.md)
 
 ### Ledger
@@ -280,6 +281,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [What the manual leaves out](decisions/tests-and-docs/manual.md)
 - [Each timed test gets cores of its own](decisions/tests-and-docs/own-cores.md)
 - [What a panic does](decisions/tests-and-docs/panics.md)
+- [Names that a reader would search for](decisions/tests-and-docs/searchable-names.md)
 - [A second reading, and a check from outside](decisions/tests-and-docs/second-reading.md)
 - [Unit tests that no slow machine can fail, and a shorter suite](decisions/tests-and-docs/simulated-clocks.md)
 - [The code against its standards and libraries](decisions/tests-and-docs/spec-review.md)
