@@ -77,6 +77,7 @@ func TestEventsGetNewIDsAfterARestore(t *testing.T) {
 	}
 	s := n.status()
 	require.Contains(t, fmt.Sprint(s.Alerts), "Withdrawals are held")
+	require.Regexp(t, `paused, because .* backup of 20\d\d-.*tombola ledger resume`, fmt.Sprint(s.Alerts))
 	require.NotZero(t, s.Ledgers[0].DiskFreeBytes)
 	n.tombola("ledger", "release").ok()
 	require.Equal(t, http.StatusOK, n.pushClip(key))

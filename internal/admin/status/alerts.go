@@ -119,10 +119,7 @@ func (s *Summary) diagnoseStorage() {
 	}
 	s.diagnoseArchives()
 	s.diagnoseFrozen()
-	if s.withdrawalsHeld {
-		s.alert(AtRisk, "", "Withdrawals are held, because the ledger was restored from a backup.", "Nobody can take money out. If entries may be missing, no channel can broadcast either.",
-			"Enter again what `tombola ledger restore` has listed, and then run `tombola ledger release`.")
-	}
+	s.diagnoseRestore()
 }
 
 func (s *Summary) diagnoseGateways() {

@@ -194,6 +194,9 @@ func TestEachTroubleHasOneAlert(t *testing.T) {
 		{func(a *answers) { a.disk(11<<30, 1<<40) }, Healthy, "", ""},
 		{func(a *answers) { a.state.WithdrawalsHeld = true }, AtRisk, "Withdrawals are held", ""},
 		{func(a *answers) {
+			a.state.WithdrawalsHeld, a.state.Paused, a.state.BackupUnixMs = true, true, 1_800_000_000_000
+		}, Down, "restored from a backup of 2027-01-15T08:00:00Z", ""},
+		{func(a *answers) {
 			a.state.Accounts[1].Deposit = 0
 			a.reports["g0"].Troubles = map[string]vitals.Trouble{"news": {Kind: "no-funds"}}
 		}, Customer, "The account z has run dry.", noFunds},

@@ -37,7 +37,7 @@ type Summary struct {
 	Convictions []Conviction   `json:"convictions"`
 	Versions    Versions       `json:"versions"`
 
-	withdrawalsHeld bool
+	restore restoreState
 	// recordedChannels counts those that have been on air lately.
 	recordedChannels uint32
 	// frozen names the accounts and operators that are.

@@ -33,7 +33,7 @@ func orderOf(c *tombolav1.Channel, renditions []proof.Profile) order {
 
 // Summarize joins the money group's state, channels included, with the playlist groups'.
 func Summarize(state *tombolav1.InspectResponse, playlists []playlist.Summary) *Summary {
-	s := &Summary{Round: state.Round, Totals: Totals{Funded: state.Funded, Burnt: state.Burnt, Fund: fundOf(state.Fund)}, Gateways: []Gateway{}, withdrawalsHeld: state.WithdrawalsHeld}
+	s := &Summary{Round: state.Round, Totals: Totals{Funded: state.Funded, Burnt: state.Burnt, Fund: fundOf(state.Fund)}, Gateways: []Gateway{}, restore: restoreStateOf(state)}
 	s.roundMs = uint64(state.Rules.GetRoundMs())
 	for _, g := range state.Gateways {
 		s.Gateways = append(s.Gateways, Gateway{
