@@ -174,10 +174,12 @@ func requireRefutedPartWithdrawn(t *testing.T, resend func(*arrival, *pushclient
 	resend(a, b.via(next))
 	v := n.viewer(b.channel)
 	v.await(next, partsRendition, a.Position+1)
-	eventually(t, "the wrong part to be withdrawn", func() bool {
-		_, err := v.get(next, fmt.Sprintf("%s/%d.0.ts", partsRendition, a.Position))
-		return err != nil && regexp.MustCompile(`\b410\b`).MatchString(err.Error())
-	})
+	for _, rung := range proof.DefaultLadder() { // Each needs a verdict of its own.
+		eventually(t, "the wrong part of "+rung.Name+" to be withdrawn", func() bool {
+			_, err := v.get(next, fmt.Sprintf("%s/%d.0.ts", rung.Name, a.Position))
+			return err != nil && regexp.MustCompile(`\b410\b`).MatchString(err.Error())
+		})
+	}
 	parts := v.parts(next, a.Position)
 	require.Len(t, parts, 6)
 	require.Nil(t, parts[5], "another output went on from the cheat's")

@@ -46,6 +46,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 
 ### Gateways
 
+- [A segment's request, states and result](decisions/gateways/a-segments-life.md)
 - [After a lost gateway or a blackout: order the backlog](decisions/gateways/backlogs.md)
 - [Buying each rendition once](decisions/gateways/buying-once.md)
 - [Each garbage collection gets more cores](decisions/gateways/cores-for-the-collector.md)

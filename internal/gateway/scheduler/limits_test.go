@@ -58,22 +58,25 @@ func TestWithNoRefereeACheatThatHasFailedACheckHasNothingListedAndIsBannedWhenOn
 // With a referee that has room, not even two can: see TestBytesThatFailedAtAGatewayWhichReachesNobodyAreNotListedAtAnother.
 func TestWithNoRefereeBytesThatFailedAtACutOffGatewayAreListedOnlyIfTwoOperatorsMakeThemAgain(t *testing.T) {
 	for name, c := range map[string]struct {
-		operators [2]string
-		liars     int
-	}{"one cheat": {[2]string{"a", "b"}, 1}, "two cheats of one operator": {[2]string{"a", "a"}, 2}} {
+		// cheats has the operator of each. One more worker is honest.
+		cheats  []string
+		mayList bool
+	}{"one cheat": {[]string{"a"}, false}, "two of one operator": {[]string{"a", "a"}, false}, "two operators": {[]string{"a", "b"}, true}} {
+		var wrong, accused int
 		for seed := range uint64(10) {
-			w := seeded(seed, 0, 0)
-			for i, operator := range append(c.operators[:], "honest") {
-				if f := w.join(Member{Operator: operator}, false); i < c.liars {
-					f.answer = lie
-				}
+			w := seeded(seed, 1, 0)
+			for _, operator := range c.cheats {
+				w.join(Member{Operator: operator}, false).answer = lie
 			}
 			w.run(time.Second)
-			o := w.whole(0, resent)
+			tracker := new(countingTracker)
+			o := w.whole(0, resent, func(o *outcome) { o.DisputeTracker = tracker })
 			w.until(t, func() bool { return o.done })
-			_, wrong := count([]*outcome{o})
-			require.Zero(t, wrong, name)
+			_, listed := count([]*outcome{o})
+			wrong, accused = wrong+listed, accused+tracker.accused
 		}
+		require.Positive(t, accused, "%s: no cheat met the honest worker", name)
+		require.Equal(t, c.mayList, wrong > 0, name)
 	}
 }
 
