@@ -40,6 +40,7 @@ Six gateways and 48 channels on three shared cores, with no stolen time. A segme
 |---|---|---|---|---|---|
 | `zone-lost`, nothing | 3 | 0 | 12, 12, 12 | 0 | 7, 14, 13 |
 | `zone-lost`, zones | 3 | 0 | **0, 0, 0** | 0 | 14, 10, 17 |
+| `region-lost`, nothing | 1 | 0 | 26 | 3 | 43 |
 | `region-lost`, two zones in each region | 1 | 0 | 26 | 4, all of the lost region's channels | 44 |
 | `region-lost`, each region one zone | 3 | 0 | **0, 0, 0** | **0** | 42, 39, 53 |
 
