@@ -74,7 +74,7 @@ Old and new ran in turn, on three cores of a shared machine. The new build had o
 
 The wait and the CPU are as they were. **The most memory is about a tenth higher, and this change is the cause.** The commits just before and after it had 132, 134 and 133 MB against 145, 149 and 149. On a busy machine they had 143 and 145 against 147 and 150.
 In one profiled pair both allocated the same, 182 and 184 MB, but the new build had made 15 collections and the old 14. So it may only be where the last collection falls in a run of 36 s.
-That is not proven, and something may be kept for longer. The heap profiles sample every 4 MB, which is too coarse to say. A longer run at real sizes would tell.
+In one pair of 96 s the collector's goal was 99 MB for both, so the live heap is the same there. The peak was still higher, 164 MB against 153, and that is not explained. No run was made at real sizes.
 
 ## Options that lost
 
