@@ -159,6 +159,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [What the fixes since `21d8135` cost](decisions/measurements/cost-of-the-fixes.md)
 - [What the fund, the archive and the new formats cost](decisions/measurements/cost-of-the-new-mechanisms.md)
 - [What the fixes since `f416694f` cost](decisions/measurements/cost-of-version-7.md)
+- [What the reshaping and the fixes of version 8 cost](decisions/measurements/cost-of-version-8.md)
 - [Failures at peak](decisions/measurements/failover-at-peak.md) *(replaced in part)*
 - [What each way in costs, in delay and CPU](decisions/measurements/ingest-delay-and-cost.md)
 - [All of Kestrel at real sizes](decisions/measurements/kestrel-peak.md)

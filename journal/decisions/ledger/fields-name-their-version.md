@@ -36,3 +36,8 @@ The folders come from a run of the released program with a restore, two convicti
 The active version is never below `Oldest`, so data of version 6 goes to 7 with its first command. Two known issues that needed version 6 to be active went with that. I had not foreseen that a backup of an early release now also gets version 7's leap, so that its live playlists are empty after a restore, as any other's are.
 
 `Encode` had used `Oldest` as the least version of a command. That would have changed the bytes of the entry that `ledger create` adds at every release, for no reason, so it now stays at 6.
+
+## Left: an old node drops new fields
+
+A ledger node of `6ed46092` ignores a field that it does not know. So, by reading, `recording adopt` would report success and change nothing while such a node leads.
+[A patch](old-node-drops-fields.patch) begins the cure: nodes say which version they know, and the client refuses an answer that ignored a field. It is not wired in, and has not been run.

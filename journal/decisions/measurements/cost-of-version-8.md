@@ -1,0 +1,25 @@
+# What the reshaping and the fixes of version 8 cost
+
+**The question.** The segment's state, the sender, the view of health and the money machine were all reshaped at once, and takedowns, zones and
+archives gained work. Is the reference load slower for it?
+
+**Method.** `half-kestrel` on an otherwise idle virtual machine of 32 cores, with `6ed46092` and `abf90d4e` in turn, each under its own lab.
+Every run had 90,000 segments, none incomplete, and a clean audit. *Held back* is the time for which the machine's cores waited for the host's.
+
+| Run | Build | Held back, s | Wait in ms: p50 | p99 | p99.9 | Gateways' cores | Ledger's | Workers' | Audience's | A gateway's MB |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | `6ed46092` | 93 | 40.5 | 214.4 | 374 | 7.28 | 2.31 | 4.20 | 2.43 | 1,142 |
+| 2 | `abf90d4e` | 133 | 39.5 | 87.6 | 169 | 7.17 | 2.39 | 4.45 | 2.50 | 1,134 |
+| 3 | `6ed46092` | 27 | 37.4 | 80.0 | 167 | 6.70 | 2.23 | 4.16 | 2.32 | 1,127 |
+| 4 | `abf90d4e` | 85 | 38.5 | 86.6 | 225 | 7.04 | 2.34 | 4.32 | 2.45 | 1,135 |
+| 5 | `6ed46092` | 1 | 37.5 | 79.4 | 140 | 5.78 | 2.02 | 3.79 | 2.16 | 1,132 |
+| 6 | `abf90d4e` | 3 | 37.7 | 83.9 | 174 | 6.29 | 2.18 | 3.99 | 2.26 | 1,132 |
+
+**The answer is not clear.** The new build's medians lie inside the old one's range, but the host's interference set that range. In the one quiet pair
+the new build is behind: by 4 ms at p99, 34 ms at p99.9, and 9% in the gateways' CPU. The workers and the audience, whose code hardly changed, also took 5% more
+there, so about half of that may be the machine. It needs more quiet pairs, and a profile if the gap stays.
+
+Memory is the same at this size, though [`smoke` shows 7 to 12% more](../gateways/a-segments-life.md).
+The new build failed 1, 10 and 0 of 318,000 requests of viewers, and the old 0, 1 and 1. The ten were not traced.
+
+**Size.** `internal/` has 151,216 lines without tests, against 144,465. The mechanisms that were deleted were smaller than the fixes that came with them.
