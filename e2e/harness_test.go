@@ -53,7 +53,11 @@ func startNetwork(t *testing.T, spec cluster.Spec) *network {
 	t.Helper()
 	spec.Ledgers, spec.Gateways = cmp.Or(spec.Ledgers, 3), cmp.Or(spec.Gateways, 2)
 	spec.Referees, spec.Workers = cmp.Or(spec.Referees, 1), cmp.Or(spec.Workers, 3)
-	spec.Rules = cmp.Or(spec.Rules, quickRules())
+	if spec.Rules == nil {
+		spec.Rules = quickRules()
+		// A worker draws its gateways by chance, and three workers leave one of four gateways without any in one run of 16.
+		spec.Rules.GatewaysPerWorker = max(spec.Rules.GatewaysPerWorker, uint32(max(0, spec.Gateways)))
+	}
 	customize := spec.Customize
 	spec.Customize = func(n *cluster.Node) {
 		if n.Role == cluster.Worker || n.Role == cluster.Referee {

@@ -824,6 +824,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 ### Tests and docs
 
 - [A broken build passed the audit by chance](bugs/tests-and-docs/a-broken-build-passed-by-chance.md)
+- [A test's gateway drew no worker](bugs/tests-and-docs/a-gateway-drew-no-worker.md)
 - [The audit did not know arrears](bugs/tests-and-docs/audit-does-not-know-arrears.md)
 - [The documents disagreed in thirteen places](bugs/tests-and-docs/documents-disagreed.md)
 - [Tests that had been eased after they failed](bugs/tests-and-docs/eased-tests.md)
