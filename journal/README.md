@@ -603,6 +603,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Recorders took a bare mount point for their store](bugs/recording/bare-mount-point.md)
 - [Clips and thumbnails counted gaps that the playlist leaves out](bugs/recording/clip-cut-early.md)
 - [A clip was refused as over 128 MiB, though its MP4 would have had 125](bugs/recording/clip-refused-though-its-mp4-fits.md)
+- [Clips failed during an upgrade in random order](bugs/recording/clips-fail-during-an-upgrade.md)
 - [One damaged pack stopped a channel's recording, listing and erasure](bugs/recording/damaged-pack.md)
 - [A deleted channel left files for a day](bugs/recording/deleted-channel-left-files.md)
 - [Deleting a clip took segments from the live recording](bugs/recording/deleted-clip-took-live-segments.md)

@@ -42,3 +42,8 @@ The last was the surprise: in the scenario that kills a gateway and a worker, th
 It still checks that only one gateway charges for a position.
 
 `check_by_convict` is not added to its rule's checked cases. Otherwise each ban would thin out the share that bounds `check_interrupted`.
+
+## The bounds
+
+`e2e/promises` bounds all six, and `kestrel` and `cheats` do not yet. The first bound on `charge_unknown` was 12. `one-way` then had 3 and 6 cases in two runs, so it got 24 before it could fail by chance.
+The bounds on `voids_awaited` and `check_by_convict` are slack, since no small run has had a case. `half-kestrel` had 3, 2 and 0 of the second.
