@@ -57,3 +57,14 @@ One loop for all three was the plan. But an upload does not pass through the sen
 ## Not done
 
 The link's JSON calls are not on Connect. Nodes upgrade in any order, so both ends would have to keep the old calls for a release, and Connect has no interim reply for the heartbeat that tells a slow gateway from a cut-off one.
+
+## Speed
+
+60 RTMP channels for 20 s on three cores, run in turn. "After" has all of the release's other changes too. The ingest process's CPU was not read.
+
+| | Before | After |
+|---|---|---|
+| Wait p50, ms | 72.3; 70.7; 72.6 | 67.6; 68.8; 66.7 |
+| p99 | 117.3; 116.5; 113.2 | 117.6; 121.0; 116.1 |
+| p99.9 | 127.1; 148.3; 117.6 | 127.7; 130.2; 145.3 |
+| Gateways' cores | 0.28; 0.29; 0.24 | 0.26; 0.31; 0.24 |

@@ -40,3 +40,23 @@ One channel may have all that is spare, up to 12 segments. Many together get onl
 - The first rule lent two segments for each spare channel, and forgot the three that had left unasked. With real 720p on three cores, seven segments then took 4.7 s, and one run lost a rendition. It now lends two fewer.
 - A last segment of a few frames waited a whole turn, so I made a short segment's turn come sooner. One slow worker then lost that segment. It now asks for room like any other.
 - The answer first had 500 ms. The three segments before it have taken the idle connections, so it needs a new one, which is three round trips.
+
+## On real video
+
+Real 720p by RTMP, with the whole network on three cores of a busy machine. "After" is the first rule for lending.
+
+| Stall | Before: longest wait | After |
+|---|---|---|
+| 8 s | 3.3 s, no gap | 4.0 s, no gap |
+| 16 s | 6.9 s, no gap | 6.2 s and one rendition lost; 6.2 s and no gap |
+| 16 s, a worker of one core (lint shared the cores in both runs) | 13.9 s; 4 gaps in two renditions | 14.4 s; 11 gaps in three renditions, with two segments missing even at 240p |
+
+The last row lost video, so the final rule was run on that case too: a stall of 16 s, and a worker of one core. The four runs were side by side, on three cores each.
+
+| | `6ed46092` | The final rule |
+|---|---|---|
+| Renditions that became gaps | 17; 7 | 5; 5 |
+| Seconds listed in some rendition, of 52 | 52; 52 | 52; 52 |
+| Longest wait, s | 7.5; 10.9 | 12.3; 11.4 |
+
+No video is lost, though one run had a gap at 240p. With no room, the backlog is still listed well past its 6 s, and later than before.
