@@ -23,3 +23,15 @@ Memory is the same at this size, though [`smoke` shows 7 to 12% more](../gateway
 The new build failed 1, 10 and 0 of 318,000 requests of viewers, and the old 0, 1 and 1. The ten were not traced.
 
 **Size.** `internal/` has 151,216 lines without tests, against 144,465. The mechanisms that were deleted were smaller than the fixes that came with them.
+
+## An outside check of the promises
+
+Two runs of 76 s on `d33bc786`, with cheats: one with faults in every kind of node, and one with faults of gateways alone. These rules broke. Each also broke on `6ed46092`, and no case was traced.
+
+| Rule | Every kind | Gateways |
+|---|---|---|
+| No shown part fails a later check | 20 of 110 | 28 of 88 |
+| No task reaches a worker 500 ms after its position was shown | 15 of 6,599 | 25 of 6,804 |
+| Only signers of wrong output are convicted, which the check cannot judge for a cheat in parts | 1 of 4 | 1 of 4 |
+| A rendition is bought by one gateway | 0 | 12 of 4,678 |
+| An upload is bought in one broadcast | 0 | 4 of 1,460 |
