@@ -1,6 +1,11 @@
 package proof
 
-import "github.com/tombola-live/tombola/proof/canon"
+import (
+	"strings"
+	"time"
+
+	"github.com/tombola-live/tombola/proof/canon"
+)
 
 // A Role is what the network's key vouches for in a Certificate.
 type Role uint8
@@ -31,7 +36,35 @@ type Certificate struct {
 	Role Role
 	Key  Key
 	Name string
+	// Expires is when it stops vouching for live video, in Unix seconds, or 0 for never. Only the role RoleRun has one.
+	Expires int64
 	Signed
+}
+
+// CertificateLife is how long a gateway's certificate lasts. It outlasts any outage of the ledger, and a viewer's clock that is days ahead.
+const CertificateLife = 7 * 24 * time.Hour
+
+// The expiry is written after the name, which has no spaces. So a verifier that knows of no expiry still takes the certificate,
+// and the network never has to issue a second one without it.
+const expiryPrefix = " until "
+
+func (s *Certificate) expiry() string { return time.Unix(s.Expires, 0).UTC().Format(time.RFC3339) }
+
+func (s *Certificate) label() string {
+	if s.Expires == 0 {
+		return s.Name
+	}
+	return s.Name + expiryPrefix + s.expiry()
+}
+
+func (s *Certificate) setLabel(label string) {
+	if name, date, found := strings.Cut(label, expiryPrefix); found {
+		expires, _ := time.Parse(time.RFC3339, date)
+		if s.Name, s.Expires = name, expires.Unix(); s.label() == label {
+			return
+		}
+	}
+	s.Name, s.Expires = label, 0
 }
 
 // Tag implements Statement.
@@ -41,7 +74,10 @@ func (*Certificate) Tag() string { return "tombola/certificate/1" }
 func (s *Certificate) Fields(c *canon.Codec) {
 	canon.U8(c, &s.Role)
 	s.Key.Fields(c)
-	c.String(&s.Name)
+	label := s.label()
+	if c.String(&label); c.Decoding() {
+		s.setLabel(label)
+	}
 	c.Fixed(s.Signature[:])
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -47,6 +48,9 @@ type Segment struct {
 	Position  Position
 	Rendition string
 	Hash      Hash
+	// LiveAt is the viewer's clock, if the segment is from a live playlist. The gateway's certificate must not have expired by then.
+	// It is zero for a recording, whose manifest vouches for its proofs.
+	LiveAt time.Time
 }
 
 // Verify checks every link from the network's key to the segment, and names the first that fails.
@@ -64,6 +68,9 @@ func (p *Proof) verifyInput(network Key, seg Segment, input Statement) error {
 	}
 	if p.Gateway.Role != RoleRun || !network.Signs(network, &p.Gateway) {
 		return errors.New("the gateway is not certified by this network's key")
+	}
+	if g := &p.Gateway; g.Expires != 0 && seg.LiveAt.Unix() > g.Expires {
+		return fmt.Errorf("the gateway's certificate expired at %s, so this is old or forged video, unless this device's clock is wrong", g.expiry())
 	}
 	if p.Channel.Name != seg.Channel || p.Source.Channel != seg.Channel {
 		return fmt.Errorf("the proof is not for channel %q", seg.Channel)

@@ -3,12 +3,14 @@ package ledger
 import (
 	"context"
 	"crypto/rand"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
+	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -20,8 +22,26 @@ func (s *service) StartRun(ctx context.Context, r *pb.StartRunRequest) (*pb.Star
 	if _, err := change[proto.Message](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_StartRun{StartRun: r}}); err != nil {
 		return nil, err
 	}
-	certificate := &proof.Certificate{Role: proof.RoleRun, Key: proof.Key(r.Run), Name: peerOf(ctx).Name}
-	return &pb.StartRunResponse{Certificate: s.sign(certificate), LifeUnixMs: s.machine.Stats().Life}, nil
+	return &pb.StartRunResponse{Certificate: s.certifyRun(peerOf(ctx).Name, r.Run), LifeUnixMs: s.machine.Stats().Life}, nil
+}
+
+func (s *service) RenewRun(ctx context.Context, r *pb.RenewRunRequest) (*pb.RenewRunResponse, error) {
+	name := peerOf(ctx).Name
+	return current(ctx, s, func() (*pb.RenewRunResponse, error) {
+		if err := s.machine.CheckRun(name, r.Run); err != nil {
+			return nil, err
+		}
+		return &pb.RenewRunResponse{Certificate: s.certifyRun(name, r.Run)}, nil
+	})
+}
+
+// certifyRun sets no expiry while a gateway of version 7 may run, since that would never renew.
+func (s *service) certifyRun(name string, run []byte) []byte {
+	certificate := &proof.Certificate{Role: proof.RoleRun, Key: proof.Key(run), Name: name}
+	if s.machine.ActiveVersion() >= version.V8 {
+		certificate.Expires = time.UnixMilli(s.playlists.Date()).Add(proof.CertificateLife).Unix()
+	}
+	return s.sign(certificate)
 }
 
 func (s *service) Sync(ctx context.Context, r *pb.SyncRequest) (*pb.SyncResponse, error) {

@@ -70,6 +70,7 @@ var callers = map[string][]proof.Role{
 	api.LedgerServiceGetEvidenceProcedure:        {proof.RoleNone, proof.RoleAdmin, proof.RoleLedger},
 	api.LedgerServiceOverturnProcedure:           admin,
 	api.LedgerServiceStartRunProcedure:           gateway,
+	api.LedgerServiceRenewRunProcedure:           gateway,
 	api.LedgerServiceJoinIngestProcedure:         {proof.RoleIngest},
 	api.LedgerServiceSyncProcedure:               {proof.RoleGateway, proof.RoleAdmin},
 	api.LedgerServiceBuyBooksProcedure:           gateway,

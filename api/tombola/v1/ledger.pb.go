@@ -2519,6 +2519,95 @@ func (x *StartRunResponse) GetLifeUnixMs() int64 {
 	return 0
 }
 
+type RenewRunRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Run           []byte                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RenewRunRequest) Reset() {
+	*x = RenewRunRequest{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RenewRunRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RenewRunRequest) ProtoMessage() {}
+
+func (x *RenewRunRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RenewRunRequest.ProtoReflect.Descriptor instead.
+func (*RenewRunRequest) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *RenewRunRequest) GetRun() []byte {
+	if x != nil {
+		return x.Run
+	}
+	return nil
+}
+
+type RenewRunResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in StartRunResponse.
+	Certificate   []byte `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RenewRunResponse) Reset() {
+	*x = RenewRunResponse{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RenewRunResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RenewRunResponse) ProtoMessage() {}
+
+func (x *RenewRunResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RenewRunResponse.ProtoReflect.Descriptor instead.
+func (*RenewRunResponse) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *RenewRunResponse) GetCertificate() []byte {
+	if x != nil {
+		return x.Certificate
+	}
+	return nil
+}
+
 type SyncRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The version of the last response; 0 for everything.
@@ -2544,7 +2633,7 @@ type SyncRequest struct {
 
 func (x *SyncRequest) Reset() {
 	*x = SyncRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[38]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2556,7 +2645,7 @@ func (x *SyncRequest) String() string {
 func (*SyncRequest) ProtoMessage() {}
 
 func (x *SyncRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[38]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2569,7 +2658,7 @@ func (x *SyncRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncRequest.ProtoReflect.Descriptor instead.
 func (*SyncRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SyncRequest) GetVersion() uint64 {
@@ -2671,7 +2760,7 @@ type SyncResponse struct {
 
 func (x *SyncResponse) Reset() {
 	*x = SyncResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[39]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2683,7 +2772,7 @@ func (x *SyncResponse) String() string {
 func (*SyncResponse) ProtoMessage() {}
 
 func (x *SyncResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[39]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2696,7 +2785,7 @@ func (x *SyncResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncResponse.ProtoReflect.Descriptor instead.
 func (*SyncResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SyncResponse) GetVersion() uint64 {
@@ -2829,7 +2918,7 @@ type BuyBooksRequest struct {
 
 func (x *BuyBooksRequest) Reset() {
 	*x = BuyBooksRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[40]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2841,7 +2930,7 @@ func (x *BuyBooksRequest) String() string {
 func (*BuyBooksRequest) ProtoMessage() {}
 
 func (x *BuyBooksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[40]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2854,7 +2943,7 @@ func (x *BuyBooksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyBooksRequest.ProtoReflect.Descriptor instead.
 func (*BuyBooksRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *BuyBooksRequest) GetRun() []byte {
@@ -2881,7 +2970,7 @@ type BuyBooksResponse struct {
 
 func (x *BuyBooksResponse) Reset() {
 	*x = BuyBooksResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[41]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2893,7 +2982,7 @@ func (x *BuyBooksResponse) String() string {
 func (*BuyBooksResponse) ProtoMessage() {}
 
 func (x *BuyBooksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[41]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2906,7 +2995,7 @@ func (x *BuyBooksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyBooksResponse.ProtoReflect.Descriptor instead.
 func (*BuyBooksResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *BuyBooksResponse) GetSales() []*BuyBooksResponse_Sale {
@@ -2929,7 +3018,7 @@ type Stub struct {
 
 func (x *Stub) Reset() {
 	*x = Stub{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[42]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2941,7 +3030,7 @@ func (x *Stub) String() string {
 func (*Stub) ProtoMessage() {}
 
 func (x *Stub) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[42]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2954,7 +3043,7 @@ func (x *Stub) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stub.ProtoReflect.Descriptor instead.
 func (*Stub) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Stub) GetBook() []byte {
@@ -3002,7 +3091,7 @@ type LodgeRequest struct {
 
 func (x *LodgeRequest) Reset() {
 	*x = LodgeRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[43]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3014,7 +3103,7 @@ func (x *LodgeRequest) String() string {
 func (*LodgeRequest) ProtoMessage() {}
 
 func (x *LodgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[43]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3027,7 +3116,7 @@ func (x *LodgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LodgeRequest.ProtoReflect.Descriptor instead.
 func (*LodgeRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *LodgeRequest) GetRun() []byte {
@@ -3082,7 +3171,7 @@ type EarnedDebt struct {
 
 func (x *EarnedDebt) Reset() {
 	*x = EarnedDebt{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[44]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3094,7 +3183,7 @@ func (x *EarnedDebt) String() string {
 func (*EarnedDebt) ProtoMessage() {}
 
 func (x *EarnedDebt) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[44]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3107,7 +3196,7 @@ func (x *EarnedDebt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarnedDebt.ProtoReflect.Descriptor instead.
 func (*EarnedDebt) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *EarnedDebt) GetRun() []byte {
@@ -3153,7 +3242,7 @@ type LodgeResponse struct {
 
 func (x *LodgeResponse) Reset() {
 	*x = LodgeResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[45]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3165,7 +3254,7 @@ func (x *LodgeResponse) String() string {
 func (*LodgeResponse) ProtoMessage() {}
 
 func (x *LodgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[45]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3178,7 +3267,7 @@ func (x *LodgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LodgeResponse.ProtoReflect.Descriptor instead.
 func (*LodgeResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 type ReportRequest struct {
@@ -3201,7 +3290,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[46]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3213,7 +3302,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[46]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3226,7 +3315,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ReportRequest) GetRun() []byte {
@@ -3290,7 +3379,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[47]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3302,7 +3391,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[47]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3315,7 +3404,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{47}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ReportResponse) GetTooLate() [][]byte {
@@ -3343,7 +3432,7 @@ type InspectRequest struct {
 
 func (x *InspectRequest) Reset() {
 	*x = InspectRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[48]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3355,7 +3444,7 @@ func (x *InspectRequest) String() string {
 func (*InspectRequest) ProtoMessage() {}
 
 func (x *InspectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[48]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3368,7 +3457,7 @@ func (x *InspectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
 func (*InspectRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{48}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *InspectRequest) GetBooks() bool {
@@ -3435,7 +3524,7 @@ type InspectResponse struct {
 
 func (x *InspectResponse) Reset() {
 	*x = InspectResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[49]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3447,7 +3536,7 @@ func (x *InspectResponse) String() string {
 func (*InspectResponse) ProtoMessage() {}
 
 func (x *InspectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[49]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3460,7 +3549,7 @@ func (x *InspectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectResponse.ProtoReflect.Descriptor instead.
 func (*InspectResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{49}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *InspectResponse) GetRules() *Rules {
@@ -3643,7 +3732,7 @@ type ApproveEngineRequest struct {
 
 func (x *ApproveEngineRequest) Reset() {
 	*x = ApproveEngineRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[50]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3655,7 +3744,7 @@ func (x *ApproveEngineRequest) String() string {
 func (*ApproveEngineRequest) ProtoMessage() {}
 
 func (x *ApproveEngineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[50]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3668,7 +3757,7 @@ func (x *ApproveEngineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApproveEngineRequest.ProtoReflect.Descriptor instead.
 func (*ApproveEngineRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{50}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ApproveEngineRequest) GetRequestId() string {
@@ -3702,7 +3791,7 @@ type RetireEngineRequest struct {
 
 func (x *RetireEngineRequest) Reset() {
 	*x = RetireEngineRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[51]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3714,7 +3803,7 @@ func (x *RetireEngineRequest) String() string {
 func (*RetireEngineRequest) ProtoMessage() {}
 
 func (x *RetireEngineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[51]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3727,7 +3816,7 @@ func (x *RetireEngineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireEngineRequest.ProtoReflect.Descriptor instead.
 func (*RetireEngineRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{51}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *RetireEngineRequest) GetRequestId() string {
@@ -3757,7 +3846,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[52]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3769,7 +3858,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[52]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3782,7 +3871,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{52}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Member) GetName() string {
@@ -3808,7 +3897,7 @@ type Members struct {
 
 func (x *Members) Reset() {
 	*x = Members{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[53]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3820,7 +3909,7 @@ func (x *Members) String() string {
 func (*Members) ProtoMessage() {}
 
 func (x *Members) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[53]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3833,7 +3922,7 @@ func (x *Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Members.ProtoReflect.Descriptor instead.
 func (*Members) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{53}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Members) GetMembers() []*Member {
@@ -3851,7 +3940,7 @@ type ListMembersRequest struct {
 
 func (x *ListMembersRequest) Reset() {
 	*x = ListMembersRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[54]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3863,7 +3952,7 @@ func (x *ListMembersRequest) String() string {
 func (*ListMembersRequest) ProtoMessage() {}
 
 func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[54]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3876,7 +3965,7 @@ func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersRequest.ProtoReflect.Descriptor instead.
 func (*ListMembersRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{54}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{56}
 }
 
 type RemoveMemberRequest struct {
@@ -3888,7 +3977,7 @@ type RemoveMemberRequest struct {
 
 func (x *RemoveMemberRequest) Reset() {
 	*x = RemoveMemberRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[55]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3900,7 +3989,7 @@ func (x *RemoveMemberRequest) String() string {
 func (*RemoveMemberRequest) ProtoMessage() {}
 
 func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[55]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3913,7 +4002,7 @@ func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMemberRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{55}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *RemoveMemberRequest) GetName() string {
@@ -3931,7 +4020,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[56]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3943,7 +4032,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[56]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3956,7 +4045,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{56}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{58}
 }
 
 type BackupResponse struct {
@@ -3968,7 +4057,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[57]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3980,7 +4069,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[57]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3993,7 +4082,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{57}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *BackupResponse) GetBackup() []byte {
@@ -4048,7 +4137,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[58]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4060,7 +4149,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[58]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4073,7 +4162,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{58}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Change) GetRestoredUnixMs() int64 {
@@ -4507,7 +4596,7 @@ type Life struct {
 
 func (x *Life) Reset() {
 	*x = Life{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[59]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4519,7 +4608,7 @@ func (x *Life) String() string {
 func (*Life) ProtoMessage() {}
 
 func (x *Life) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[59]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4532,7 +4621,7 @@ func (x *Life) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Life.ProtoReflect.Descriptor instead.
 func (*Life) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{59}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Life) GetRestoredUnixMs() int64 {
@@ -4577,7 +4666,7 @@ type RedoRequest struct {
 
 func (x *RedoRequest) Reset() {
 	*x = RedoRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[60]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4589,7 +4678,7 @@ func (x *RedoRequest) String() string {
 func (*RedoRequest) ProtoMessage() {}
 
 func (x *RedoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[60]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4602,7 +4691,7 @@ func (x *RedoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedoRequest.ProtoReflect.Descriptor instead.
 func (*RedoRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{60}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *RedoRequest) GetChange() *Change {
@@ -4645,7 +4734,7 @@ type RedoResponse struct {
 
 func (x *RedoResponse) Reset() {
 	*x = RedoResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[61]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4657,7 +4746,7 @@ func (x *RedoResponse) String() string {
 func (*RedoResponse) ProtoMessage() {}
 
 func (x *RedoResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[61]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4670,7 +4759,7 @@ func (x *RedoResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedoResponse.ProtoReflect.Descriptor instead.
 func (*RedoResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{61}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *RedoResponse) GetRefusals() []*RedoResponse_Refusal {
@@ -4727,7 +4816,7 @@ type LastChange struct {
 
 func (x *LastChange) Reset() {
 	*x = LastChange{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[62]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4739,7 +4828,7 @@ func (x *LastChange) String() string {
 func (*LastChange) ProtoMessage() {}
 
 func (x *LastChange) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[62]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4752,7 +4841,7 @@ func (x *LastChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastChange.ProtoReflect.Descriptor instead.
 func (*LastChange) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{62}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *LastChange) GetSerial() uint64 {
@@ -4779,7 +4868,7 @@ type ReleaseWithdrawalsRequest struct {
 
 func (x *ReleaseWithdrawalsRequest) Reset() {
 	*x = ReleaseWithdrawalsRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[63]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4791,7 +4880,7 @@ func (x *ReleaseWithdrawalsRequest) String() string {
 func (*ReleaseWithdrawalsRequest) ProtoMessage() {}
 
 func (x *ReleaseWithdrawalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[63]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4804,7 +4893,7 @@ func (x *ReleaseWithdrawalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseWithdrawalsRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseWithdrawalsRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{63}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ReleaseWithdrawalsRequest) GetOnlyIfRedone() bool {
@@ -4822,7 +4911,7 @@ type ReleaseWithdrawalsResponse struct {
 
 func (x *ReleaseWithdrawalsResponse) Reset() {
 	*x = ReleaseWithdrawalsResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[64]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4834,7 +4923,7 @@ func (x *ReleaseWithdrawalsResponse) String() string {
 func (*ReleaseWithdrawalsResponse) ProtoMessage() {}
 
 func (x *ReleaseWithdrawalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[64]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4847,7 +4936,7 @@ func (x *ReleaseWithdrawalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseWithdrawalsResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseWithdrawalsResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{64}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{66}
 }
 
 type ResumeRequest struct {
@@ -4858,7 +4947,7 @@ type ResumeRequest struct {
 
 func (x *ResumeRequest) Reset() {
 	*x = ResumeRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[65]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4870,7 +4959,7 @@ func (x *ResumeRequest) String() string {
 func (*ResumeRequest) ProtoMessage() {}
 
 func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[65]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4883,7 +4972,7 @@ func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeRequest.ProtoReflect.Descriptor instead.
 func (*ResumeRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{65}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{67}
 }
 
 type ResumeResponse struct {
@@ -4897,7 +4986,7 @@ type ResumeResponse struct {
 
 func (x *ResumeResponse) Reset() {
 	*x = ResumeResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[66]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4909,7 +4998,7 @@ func (x *ResumeResponse) String() string {
 func (*ResumeResponse) ProtoMessage() {}
 
 func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[66]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4922,7 +5011,7 @@ func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeResponse.ProtoReflect.Descriptor instead.
 func (*ResumeResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{66}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ResumeResponse) GetWithdrawalsHeld() bool {
@@ -4950,7 +5039,7 @@ type AwaitArchiveRequest struct {
 
 func (x *AwaitArchiveRequest) Reset() {
 	*x = AwaitArchiveRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[67]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4962,7 +5051,7 @@ func (x *AwaitArchiveRequest) String() string {
 func (*AwaitArchiveRequest) ProtoMessage() {}
 
 func (x *AwaitArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[67]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4975,7 +5064,7 @@ func (x *AwaitArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitArchiveRequest.ProtoReflect.Descriptor instead.
 func (*AwaitArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{67}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *AwaitArchiveRequest) GetCount() uint64 {
@@ -5000,7 +5089,7 @@ type AwaitArchiveResponse struct {
 
 func (x *AwaitArchiveResponse) Reset() {
 	*x = AwaitArchiveResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[68]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5012,7 +5101,7 @@ func (x *AwaitArchiveResponse) String() string {
 func (*AwaitArchiveResponse) ProtoMessage() {}
 
 func (x *AwaitArchiveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[68]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5025,7 +5114,7 @@ func (x *AwaitArchiveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitArchiveResponse.ProtoReflect.Descriptor instead.
 func (*AwaitArchiveResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{68}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{70}
 }
 
 type ListRevokedRequest struct {
@@ -5036,7 +5125,7 @@ type ListRevokedRequest struct {
 
 func (x *ListRevokedRequest) Reset() {
 	*x = ListRevokedRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[69]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5048,7 +5137,7 @@ func (x *ListRevokedRequest) String() string {
 func (*ListRevokedRequest) ProtoMessage() {}
 
 func (x *ListRevokedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[69]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5061,7 +5150,7 @@ func (x *ListRevokedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevokedRequest.ProtoReflect.Descriptor instead.
 func (*ListRevokedRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{69}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{71}
 }
 
 type ListRevokedResponse struct {
@@ -5073,7 +5162,7 @@ type ListRevokedResponse struct {
 
 func (x *ListRevokedResponse) Reset() {
 	*x = ListRevokedResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[70]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5085,7 +5174,7 @@ func (x *ListRevokedResponse) String() string {
 func (*ListRevokedResponse) ProtoMessage() {}
 
 func (x *ListRevokedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[70]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5098,7 +5187,7 @@ func (x *ListRevokedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevokedResponse.ProtoReflect.Descriptor instead.
 func (*ListRevokedResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{70}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ListRevokedResponse) GetRevoked() []*Holder {
@@ -5116,7 +5205,7 @@ type GetNodeRequest struct {
 
 func (x *GetNodeRequest) Reset() {
 	*x = GetNodeRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[71]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5128,7 +5217,7 @@ func (x *GetNodeRequest) String() string {
 func (*GetNodeRequest) ProtoMessage() {}
 
 func (x *GetNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[71]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5141,7 +5230,7 @@ func (x *GetNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{71}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{73}
 }
 
 type GetNodeResponse struct {
@@ -5171,7 +5260,7 @@ type GetNodeResponse struct {
 
 func (x *GetNodeResponse) Reset() {
 	*x = GetNodeResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[72]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5183,7 +5272,7 @@ func (x *GetNodeResponse) String() string {
 func (*GetNodeResponse) ProtoMessage() {}
 
 func (x *GetNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[72]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5196,7 +5285,7 @@ func (x *GetNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeResponse.ProtoReflect.Descriptor instead.
 func (*GetNodeResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{72}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *GetNodeResponse) GetName() string {
@@ -5291,7 +5380,7 @@ type GetVersionsRequest struct {
 
 func (x *GetVersionsRequest) Reset() {
 	*x = GetVersionsRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[73]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5303,7 +5392,7 @@ func (x *GetVersionsRequest) String() string {
 func (*GetVersionsRequest) ProtoMessage() {}
 
 func (x *GetVersionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[73]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5316,7 +5405,7 @@ func (x *GetVersionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVersionsRequest.ProtoReflect.Descriptor instead.
 func (*GetVersionsRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{73}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{75}
 }
 
 type RaiseVersionRequest struct {
@@ -5328,7 +5417,7 @@ type RaiseVersionRequest struct {
 
 func (x *RaiseVersionRequest) Reset() {
 	*x = RaiseVersionRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[74]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5340,7 +5429,7 @@ func (x *RaiseVersionRequest) String() string {
 func (*RaiseVersionRequest) ProtoMessage() {}
 
 func (x *RaiseVersionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[74]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5353,7 +5442,7 @@ func (x *RaiseVersionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseVersionRequest.ProtoReflect.Descriptor instead.
 func (*RaiseVersionRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{74}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *RaiseVersionRequest) GetVersion() uint32 {
@@ -5375,7 +5464,7 @@ type Versions struct {
 
 func (x *Versions) Reset() {
 	*x = Versions{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[75]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5387,7 +5476,7 @@ func (x *Versions) String() string {
 func (*Versions) ProtoMessage() {}
 
 func (x *Versions) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[75]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5400,7 +5489,7 @@ func (x *Versions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Versions.ProtoReflect.Descriptor instead.
 func (*Versions) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{75}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Versions) GetActive() uint32 {
@@ -5430,7 +5519,7 @@ type Activity_Usage struct {
 
 func (x *Activity_Usage) Reset() {
 	*x = Activity_Usage{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[76]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5442,7 +5531,7 @@ func (x *Activity_Usage) String() string {
 func (*Activity_Usage) ProtoMessage() {}
 
 func (x *Activity_Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[76]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5489,7 +5578,7 @@ type ListWithdrawalsResponse_Withdrawal struct {
 
 func (x *ListWithdrawalsResponse_Withdrawal) Reset() {
 	*x = ListWithdrawalsResponse_Withdrawal{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[77]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5501,7 +5590,7 @@ func (x *ListWithdrawalsResponse_Withdrawal) String() string {
 func (*ListWithdrawalsResponse_Withdrawal) ProtoMessage() {}
 
 func (x *ListWithdrawalsResponse_Withdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[77]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5556,7 +5645,7 @@ type BuyBooksRequest_Order struct {
 
 func (x *BuyBooksRequest_Order) Reset() {
 	*x = BuyBooksRequest_Order{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[78]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5568,7 +5657,7 @@ func (x *BuyBooksRequest_Order) String() string {
 func (*BuyBooksRequest_Order) ProtoMessage() {}
 
 func (x *BuyBooksRequest_Order) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[78]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5581,7 +5670,7 @@ func (x *BuyBooksRequest_Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyBooksRequest_Order.ProtoReflect.Descriptor instead.
 func (*BuyBooksRequest_Order) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{40, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{42, 0}
 }
 
 func (x *BuyBooksRequest_Order) GetId() []byte {
@@ -5674,7 +5763,7 @@ type BuyBooksResponse_Sale struct {
 
 func (x *BuyBooksResponse_Sale) Reset() {
 	*x = BuyBooksResponse_Sale{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[79]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5686,7 +5775,7 @@ func (x *BuyBooksResponse_Sale) String() string {
 func (*BuyBooksResponse_Sale) ProtoMessage() {}
 
 func (x *BuyBooksResponse_Sale) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[79]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5699,7 +5788,7 @@ func (x *BuyBooksResponse_Sale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyBooksResponse_Sale.ProtoReflect.Descriptor instead.
 func (*BuyBooksResponse_Sale) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{41, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{43, 0}
 }
 
 func (x *BuyBooksResponse_Sale) GetBook() []byte {
@@ -5755,7 +5844,7 @@ type BuyBooksResponse_Balance struct {
 
 func (x *BuyBooksResponse_Balance) Reset() {
 	*x = BuyBooksResponse_Balance{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[80]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5767,7 +5856,7 @@ func (x *BuyBooksResponse_Balance) String() string {
 func (*BuyBooksResponse_Balance) ProtoMessage() {}
 
 func (x *BuyBooksResponse_Balance) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[80]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5780,7 +5869,7 @@ func (x *BuyBooksResponse_Balance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyBooksResponse_Balance.ProtoReflect.Descriptor instead.
 func (*BuyBooksResponse_Balance) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{41, 1}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{43, 1}
 }
 
 func (x *BuyBooksResponse_Balance) GetDeposit() uint64 {
@@ -5808,7 +5897,7 @@ type ReportRequest_Voids struct {
 
 func (x *ReportRequest_Voids) Reset() {
 	*x = ReportRequest_Voids{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[81]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5820,7 +5909,7 @@ func (x *ReportRequest_Voids) String() string {
 func (*ReportRequest_Voids) ProtoMessage() {}
 
 func (x *ReportRequest_Voids) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[81]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5833,7 +5922,7 @@ func (x *ReportRequest_Voids) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest_Voids.ProtoReflect.Descriptor instead.
 func (*ReportRequest_Voids) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{46, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{48, 0}
 }
 
 func (x *ReportRequest_Voids) GetBook() []byte {
@@ -5861,7 +5950,7 @@ type ReportRequest_Passed struct {
 
 func (x *ReportRequest_Passed) Reset() {
 	*x = ReportRequest_Passed{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[82]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5873,7 +5962,7 @@ func (x *ReportRequest_Passed) String() string {
 func (*ReportRequest_Passed) ProtoMessage() {}
 
 func (x *ReportRequest_Passed) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[82]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5886,7 +5975,7 @@ func (x *ReportRequest_Passed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest_Passed.ProtoReflect.Descriptor instead.
 func (*ReportRequest_Passed) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{46, 1}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{48, 1}
 }
 
 func (x *ReportRequest_Passed) GetWorker() []byte {
@@ -5914,7 +6003,7 @@ type ReportRequest_WorkerTally struct {
 
 func (x *ReportRequest_WorkerTally) Reset() {
 	*x = ReportRequest_WorkerTally{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[83]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5926,7 +6015,7 @@ func (x *ReportRequest_WorkerTally) String() string {
 func (*ReportRequest_WorkerTally) ProtoMessage() {}
 
 func (x *ReportRequest_WorkerTally) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[83]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5939,7 +6028,7 @@ func (x *ReportRequest_WorkerTally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest_WorkerTally.ProtoReflect.Descriptor instead.
 func (*ReportRequest_WorkerTally) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{46, 2}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{48, 2}
 }
 
 func (x *ReportRequest_WorkerTally) GetWorker() []byte {
@@ -5968,7 +6057,7 @@ type Change_Payout struct {
 
 func (x *Change_Payout) Reset() {
 	*x = Change_Payout{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[85]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5980,7 +6069,7 @@ func (x *Change_Payout) String() string {
 func (*Change_Payout) ProtoMessage() {}
 
 func (x *Change_Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[85]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5993,7 +6082,7 @@ func (x *Change_Payout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Payout.ProtoReflect.Descriptor instead.
 func (*Change_Payout) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{58, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{60, 0}
 }
 
 func (x *Change_Payout) GetAccount() string {
@@ -6037,7 +6126,7 @@ type Change_Edit struct {
 
 func (x *Change_Edit) Reset() {
 	*x = Change_Edit{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[86]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6049,7 +6138,7 @@ func (x *Change_Edit) String() string {
 func (*Change_Edit) ProtoMessage() {}
 
 func (x *Change_Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[86]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6062,7 +6151,7 @@ func (x *Change_Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Edit.ProtoReflect.Descriptor instead.
 func (*Change_Edit) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{58, 1}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{60, 1}
 }
 
 func (x *Change_Edit) GetRecord() isChange_Edit_Record {
@@ -6153,7 +6242,7 @@ type Change_Prize struct {
 
 func (x *Change_Prize) Reset() {
 	*x = Change_Prize{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[87]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6165,7 +6254,7 @@ func (x *Change_Prize) String() string {
 func (*Change_Prize) ProtoMessage() {}
 
 func (x *Change_Prize) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[87]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6178,7 +6267,7 @@ func (x *Change_Prize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Prize.ProtoReflect.Descriptor instead.
 func (*Change_Prize) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{58, 2}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{60, 2}
 }
 
 func (x *Change_Prize) GetBook() []byte {
@@ -6250,7 +6339,7 @@ type Change_HeldPrize struct {
 
 func (x *Change_HeldPrize) Reset() {
 	*x = Change_HeldPrize{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[88]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6262,7 +6351,7 @@ func (x *Change_HeldPrize) String() string {
 func (*Change_HeldPrize) ProtoMessage() {}
 
 func (x *Change_HeldPrize) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[88]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6275,7 +6364,7 @@ func (x *Change_HeldPrize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_HeldPrize.ProtoReflect.Descriptor instead.
 func (*Change_HeldPrize) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{58, 3}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{60, 3}
 }
 
 func (x *Change_HeldPrize) GetBook() *Book {
@@ -6310,7 +6399,7 @@ type Change_Convict struct {
 
 func (x *Change_Convict) Reset() {
 	*x = Change_Convict{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[89]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6322,7 +6411,7 @@ func (x *Change_Convict) String() string {
 func (*Change_Convict) ProtoMessage() {}
 
 func (x *Change_Convict) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[89]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6335,7 +6424,7 @@ func (x *Change_Convict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Convict.ProtoReflect.Descriptor instead.
 func (*Change_Convict) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{58, 4}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{60, 4}
 }
 
 func (x *Change_Convict) GetConviction() *Conviction {
@@ -6365,7 +6454,7 @@ type Change_Work struct {
 
 func (x *Change_Work) Reset() {
 	*x = Change_Work{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[90]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6377,7 +6466,7 @@ func (x *Change_Work) String() string {
 func (*Change_Work) ProtoMessage() {}
 
 func (x *Change_Work) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[90]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6390,7 +6479,7 @@ func (x *Change_Work) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Work.ProtoReflect.Descriptor instead.
 func (*Change_Work) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{58, 5}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{60, 5}
 }
 
 func (x *Change_Work) GetOperator() string {
@@ -6425,7 +6514,7 @@ type Change_Lives struct {
 
 func (x *Change_Lives) Reset() {
 	*x = Change_Lives{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[91]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6437,7 +6526,7 @@ func (x *Change_Lives) String() string {
 func (*Change_Lives) ProtoMessage() {}
 
 func (x *Change_Lives) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[91]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6450,7 +6539,7 @@ func (x *Change_Lives) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Lives.ProtoReflect.Descriptor instead.
 func (*Change_Lives) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{58, 6}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{60, 6}
 }
 
 func (x *Change_Lives) GetLives() []*Life {
@@ -6478,7 +6567,7 @@ type Life_Gap struct {
 
 func (x *Life_Gap) Reset() {
 	*x = Life_Gap{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[93]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6490,7 +6579,7 @@ func (x *Life_Gap) String() string {
 func (*Life_Gap) ProtoMessage() {}
 
 func (x *Life_Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[93]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6503,7 +6592,7 @@ func (x *Life_Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Life_Gap.ProtoReflect.Descriptor instead.
 func (*Life_Gap) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{59, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{61, 0}
 }
 
 func (x *Life_Gap) GetFirst() uint64 {
@@ -6531,7 +6620,7 @@ type RedoResponse_Refusal struct {
 
 func (x *RedoResponse_Refusal) Reset() {
 	*x = RedoResponse_Refusal{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[94]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6543,7 +6632,7 @@ func (x *RedoResponse_Refusal) String() string {
 func (*RedoResponse_Refusal) ProtoMessage() {}
 
 func (x *RedoResponse_Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[94]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6556,7 +6645,7 @@ func (x *RedoResponse_Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedoResponse_Refusal.ProtoReflect.Descriptor instead.
 func (*RedoResponse_Refusal) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{61, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{63, 0}
 }
 
 func (x *RedoResponse_Refusal) GetIndex() uint32 {
@@ -6588,7 +6677,7 @@ type GetNodeResponse_Group struct {
 
 func (x *GetNodeResponse_Group) Reset() {
 	*x = GetNodeResponse_Group{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[97]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6600,7 +6689,7 @@ func (x *GetNodeResponse_Group) String() string {
 func (*GetNodeResponse_Group) ProtoMessage() {}
 
 func (x *GetNodeResponse_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[97]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6613,7 +6702,7 @@ func (x *GetNodeResponse_Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeResponse_Group.ProtoReflect.Descriptor instead.
 func (*GetNodeResponse_Group) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{72, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{74, 0}
 }
 
 func (x *GetNodeResponse_Group) GetId() uint32 {
@@ -6665,7 +6754,7 @@ type GetNodeResponse_Archive struct {
 
 func (x *GetNodeResponse_Archive) Reset() {
 	*x = GetNodeResponse_Archive{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[98]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6677,7 +6766,7 @@ func (x *GetNodeResponse_Archive) String() string {
 func (*GetNodeResponse_Archive) ProtoMessage() {}
 
 func (x *GetNodeResponse_Archive) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[98]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6690,7 +6779,7 @@ func (x *GetNodeResponse_Archive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeResponse_Archive.ProtoReflect.Descriptor instead.
 func (*GetNodeResponse_Archive) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{72, 1}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{74, 1}
 }
 
 func (x *GetNodeResponse_Archive) GetSharesDisk() bool {
@@ -6732,7 +6821,7 @@ type Versions_Node struct {
 
 func (x *Versions_Node) Reset() {
 	*x = Versions_Node{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[99]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6744,7 +6833,7 @@ func (x *Versions_Node) String() string {
 func (*Versions_Node) ProtoMessage() {}
 
 func (x *Versions_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[99]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6757,7 +6846,7 @@ func (x *Versions_Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Versions_Node.ProtoReflect.Descriptor instead.
 func (*Versions_Node) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{75, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{77, 0}
 }
 
 func (x *Versions_Node) GetRole() string {
@@ -7021,7 +7110,11 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x10StartRunResponse\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12 \n" +
 	"\flife_unix_ms\x18\x02 \x01(\x03R\n" +
-	"lifeUnixMs\"\xe4\x02\n" +
+	"lifeUnixMs\"#\n" +
+	"\x0fRenewRunRequest\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\fR\x03run\"4\n" +
+	"\x10RenewRunResponse\x12 \n" +
+	"\vcertificate\x18\x01 \x01(\fR\vcertificate\"\xe4\x02\n" +
 	"\vSyncRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
@@ -7346,7 +7439,7 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"mismatched\x18\x06 \x01(\bR\n" +
 	"mismatched\x12\x17\n" +
-	"\amay_lag\x18\a \x01(\bR\x06mayLag2\xf9\x1b\n" +
+	"\amay_lag\x18\a \x01(\bR\x06mayLag2\xc0\x1c\n" +
 	"\rLedgerService\x12F\n" +
 	"\rCreateAccount\x12 .tombola.v1.CreateAccountRequest\x1a\x13.tombola.v1.Account\x12B\n" +
 	"\vFundAccount\x12\x1e.tombola.v1.FundAccountRequest\x1a\x13.tombola.v1.Account\x12@\n" +
@@ -7381,7 +7474,8 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\bOverturn\x12\x1b.tombola.v1.OverturnRequest\x1a\x16.tombola.v1.Conviction\x12F\n" +
 	"\fKeepEvidence\x12\x14.tombola.v1.Evidence\x1a .tombola.v1.KeepEvidenceResponse\x12C\n" +
 	"\vGetEvidence\x12\x1e.tombola.v1.GetEvidenceRequest\x1a\x14.tombola.v1.Evidence\x12E\n" +
-	"\bStartRun\x12\x1b.tombola.v1.StartRunRequest\x1a\x1c.tombola.v1.StartRunResponse\x129\n" +
+	"\bStartRun\x12\x1b.tombola.v1.StartRunRequest\x1a\x1c.tombola.v1.StartRunResponse\x12E\n" +
+	"\bRenewRun\x12\x1b.tombola.v1.RenewRunRequest\x1a\x1c.tombola.v1.RenewRunResponse\x129\n" +
 	"\x04Sync\x12\x17.tombola.v1.SyncRequest\x1a\x18.tombola.v1.SyncResponse\x12E\n" +
 	"\bBuyBooks\x12\x1b.tombola.v1.BuyBooksRequest\x1a\x1c.tombola.v1.BuyBooksResponse\x12<\n" +
 	"\x05Lodge\x12\x18.tombola.v1.LodgeRequest\x1a\x19.tombola.v1.LodgeResponse\x12?\n" +
@@ -7416,7 +7510,7 @@ func file_tombola_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_tombola_v1_ledger_proto_rawDescData
 }
 
-var file_tombola_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 100)
+var file_tombola_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 102)
 var file_tombola_v1_ledger_proto_goTypes = []any{
 	(*CreateAccountRequest)(nil),               // 0: tombola.v1.CreateAccountRequest
 	(*FundAccountRequest)(nil),                 // 1: tombola.v1.FundAccountRequest
@@ -7456,214 +7550,216 @@ var file_tombola_v1_ledger_proto_goTypes = []any{
 	(*GetEvidenceRequest)(nil),                 // 35: tombola.v1.GetEvidenceRequest
 	(*StartRunRequest)(nil),                    // 36: tombola.v1.StartRunRequest
 	(*StartRunResponse)(nil),                   // 37: tombola.v1.StartRunResponse
-	(*SyncRequest)(nil),                        // 38: tombola.v1.SyncRequest
-	(*SyncResponse)(nil),                       // 39: tombola.v1.SyncResponse
-	(*BuyBooksRequest)(nil),                    // 40: tombola.v1.BuyBooksRequest
-	(*BuyBooksResponse)(nil),                   // 41: tombola.v1.BuyBooksResponse
-	(*Stub)(nil),                               // 42: tombola.v1.Stub
-	(*LodgeRequest)(nil),                       // 43: tombola.v1.LodgeRequest
-	(*EarnedDebt)(nil),                         // 44: tombola.v1.EarnedDebt
-	(*LodgeResponse)(nil),                      // 45: tombola.v1.LodgeResponse
-	(*ReportRequest)(nil),                      // 46: tombola.v1.ReportRequest
-	(*ReportResponse)(nil),                     // 47: tombola.v1.ReportResponse
-	(*InspectRequest)(nil),                     // 48: tombola.v1.InspectRequest
-	(*InspectResponse)(nil),                    // 49: tombola.v1.InspectResponse
-	(*ApproveEngineRequest)(nil),               // 50: tombola.v1.ApproveEngineRequest
-	(*RetireEngineRequest)(nil),                // 51: tombola.v1.RetireEngineRequest
-	(*Member)(nil),                             // 52: tombola.v1.Member
-	(*Members)(nil),                            // 53: tombola.v1.Members
-	(*ListMembersRequest)(nil),                 // 54: tombola.v1.ListMembersRequest
-	(*RemoveMemberRequest)(nil),                // 55: tombola.v1.RemoveMemberRequest
-	(*BackupRequest)(nil),                      // 56: tombola.v1.BackupRequest
-	(*BackupResponse)(nil),                     // 57: tombola.v1.BackupResponse
-	(*Change)(nil),                             // 58: tombola.v1.Change
-	(*Life)(nil),                               // 59: tombola.v1.Life
-	(*RedoRequest)(nil),                        // 60: tombola.v1.RedoRequest
-	(*RedoResponse)(nil),                       // 61: tombola.v1.RedoResponse
-	(*LastChange)(nil),                         // 62: tombola.v1.LastChange
-	(*ReleaseWithdrawalsRequest)(nil),          // 63: tombola.v1.ReleaseWithdrawalsRequest
-	(*ReleaseWithdrawalsResponse)(nil),         // 64: tombola.v1.ReleaseWithdrawalsResponse
-	(*ResumeRequest)(nil),                      // 65: tombola.v1.ResumeRequest
-	(*ResumeResponse)(nil),                     // 66: tombola.v1.ResumeResponse
-	(*AwaitArchiveRequest)(nil),                // 67: tombola.v1.AwaitArchiveRequest
-	(*AwaitArchiveResponse)(nil),               // 68: tombola.v1.AwaitArchiveResponse
-	(*ListRevokedRequest)(nil),                 // 69: tombola.v1.ListRevokedRequest
-	(*ListRevokedResponse)(nil),                // 70: tombola.v1.ListRevokedResponse
-	(*GetNodeRequest)(nil),                     // 71: tombola.v1.GetNodeRequest
-	(*GetNodeResponse)(nil),                    // 72: tombola.v1.GetNodeResponse
-	(*GetVersionsRequest)(nil),                 // 73: tombola.v1.GetVersionsRequest
-	(*RaiseVersionRequest)(nil),                // 74: tombola.v1.RaiseVersionRequest
-	(*Versions)(nil),                           // 75: tombola.v1.Versions
-	(*Activity_Usage)(nil),                     // 76: tombola.v1.Activity.Usage
-	(*ListWithdrawalsResponse_Withdrawal)(nil), // 77: tombola.v1.ListWithdrawalsResponse.Withdrawal
-	(*BuyBooksRequest_Order)(nil),              // 78: tombola.v1.BuyBooksRequest.Order
-	(*BuyBooksResponse_Sale)(nil),              // 79: tombola.v1.BuyBooksResponse.Sale
-	(*BuyBooksResponse_Balance)(nil),           // 80: tombola.v1.BuyBooksResponse.Balance
-	(*ReportRequest_Voids)(nil),                // 81: tombola.v1.ReportRequest.Voids
-	(*ReportRequest_Passed)(nil),               // 82: tombola.v1.ReportRequest.Passed
-	(*ReportRequest_WorkerTally)(nil),          // 83: tombola.v1.ReportRequest.WorkerTally
-	nil,                                        // 84: tombola.v1.InspectResponse.GatewaysHeardEntry
-	(*Change_Payout)(nil),                      // 85: tombola.v1.Change.Payout
-	(*Change_Edit)(nil),                        // 86: tombola.v1.Change.Edit
-	(*Change_Prize)(nil),                       // 87: tombola.v1.Change.Prize
-	(*Change_HeldPrize)(nil),                   // 88: tombola.v1.Change.HeldPrize
-	(*Change_Convict)(nil),                     // 89: tombola.v1.Change.Convict
-	(*Change_Work)(nil),                        // 90: tombola.v1.Change.Work
-	(*Change_Lives)(nil),                       // 91: tombola.v1.Change.Lives
-	nil,                                        // 92: tombola.v1.Change.Convict.RefundsEntry
-	(*Life_Gap)(nil),                           // 93: tombola.v1.Life.Gap
-	(*RedoResponse_Refusal)(nil),               // 94: tombola.v1.RedoResponse.Refusal
-	nil,                                        // 95: tombola.v1.RedoResponse.DebtsEntry
-	nil,                                        // 96: tombola.v1.RedoResponse.LastChangesEntry
-	(*GetNodeResponse_Group)(nil),              // 97: tombola.v1.GetNodeResponse.Group
-	(*GetNodeResponse_Archive)(nil),            // 98: tombola.v1.GetNodeResponse.Archive
-	(*Versions_Node)(nil),                      // 99: tombola.v1.Versions.Node
-	(*ChannelSettings)(nil),                    // 100: tombola.v1.ChannelSettings
-	(*Account)(nil),                            // 101: tombola.v1.Account
-	(*Profile)(nil),                            // 102: tombola.v1.Profile
-	(*Channel)(nil),                            // 103: tombola.v1.Channel
-	(*Gateway)(nil),                            // 104: tombola.v1.Gateway
-	(*Ingest)(nil),                             // 105: tombola.v1.Ingest
-	(*Operator)(nil),                           // 106: tombola.v1.Operator
-	(*Worker)(nil),                             // 107: tombola.v1.Worker
-	(*Engine)(nil),                             // 108: tombola.v1.Engine
-	(*Rules)(nil),                              // 109: tombola.v1.Rules
-	(*Conviction)(nil),                         // 110: tombola.v1.Conviction
-	(*Day)(nil),                                // 111: tombola.v1.Day
-	(*Draw)(nil),                               // 112: tombola.v1.Draw
-	(*DisputeCursor)(nil),                      // 113: tombola.v1.DisputeCursor
-	(*Holder)(nil),                             // 114: tombola.v1.Holder
-	(*DisputeNews)(nil),                        // 115: tombola.v1.DisputeNews
-	(*Witnesses)(nil),                          // 116: tombola.v1.Witnesses
-	(*Book)(nil),                               // 117: tombola.v1.Book
-	(*Fund)(nil),                               // 118: tombola.v1.Fund
-	(Book_Charge)(0),                           // 119: tombola.v1.Book.Charge
-	(*Slice)(nil),                              // 120: tombola.v1.Slice
-	(*Tally)(nil),                              // 121: tombola.v1.Tally
-	(*GetFundRequest)(nil),                     // 122: tombola.v1.GetFundRequest
-	(*UpdateFundRequest)(nil),                  // 123: tombola.v1.UpdateFundRequest
-	(*ReviewRefundsRequest)(nil),               // 124: tombola.v1.ReviewRefundsRequest
-	(*Evidence)(nil),                           // 125: tombola.v1.Evidence
-	(*JoinIngestRequest)(nil),                  // 126: tombola.v1.JoinIngestRequest
-	(*GetFundResponse)(nil),                    // 127: tombola.v1.GetFundResponse
-	(*Payment)(nil),                            // 128: tombola.v1.Payment
-	(*JoinIngestResponse)(nil),                 // 129: tombola.v1.JoinIngestResponse
+	(*RenewRunRequest)(nil),                    // 38: tombola.v1.RenewRunRequest
+	(*RenewRunResponse)(nil),                   // 39: tombola.v1.RenewRunResponse
+	(*SyncRequest)(nil),                        // 40: tombola.v1.SyncRequest
+	(*SyncResponse)(nil),                       // 41: tombola.v1.SyncResponse
+	(*BuyBooksRequest)(nil),                    // 42: tombola.v1.BuyBooksRequest
+	(*BuyBooksResponse)(nil),                   // 43: tombola.v1.BuyBooksResponse
+	(*Stub)(nil),                               // 44: tombola.v1.Stub
+	(*LodgeRequest)(nil),                       // 45: tombola.v1.LodgeRequest
+	(*EarnedDebt)(nil),                         // 46: tombola.v1.EarnedDebt
+	(*LodgeResponse)(nil),                      // 47: tombola.v1.LodgeResponse
+	(*ReportRequest)(nil),                      // 48: tombola.v1.ReportRequest
+	(*ReportResponse)(nil),                     // 49: tombola.v1.ReportResponse
+	(*InspectRequest)(nil),                     // 50: tombola.v1.InspectRequest
+	(*InspectResponse)(nil),                    // 51: tombola.v1.InspectResponse
+	(*ApproveEngineRequest)(nil),               // 52: tombola.v1.ApproveEngineRequest
+	(*RetireEngineRequest)(nil),                // 53: tombola.v1.RetireEngineRequest
+	(*Member)(nil),                             // 54: tombola.v1.Member
+	(*Members)(nil),                            // 55: tombola.v1.Members
+	(*ListMembersRequest)(nil),                 // 56: tombola.v1.ListMembersRequest
+	(*RemoveMemberRequest)(nil),                // 57: tombola.v1.RemoveMemberRequest
+	(*BackupRequest)(nil),                      // 58: tombola.v1.BackupRequest
+	(*BackupResponse)(nil),                     // 59: tombola.v1.BackupResponse
+	(*Change)(nil),                             // 60: tombola.v1.Change
+	(*Life)(nil),                               // 61: tombola.v1.Life
+	(*RedoRequest)(nil),                        // 62: tombola.v1.RedoRequest
+	(*RedoResponse)(nil),                       // 63: tombola.v1.RedoResponse
+	(*LastChange)(nil),                         // 64: tombola.v1.LastChange
+	(*ReleaseWithdrawalsRequest)(nil),          // 65: tombola.v1.ReleaseWithdrawalsRequest
+	(*ReleaseWithdrawalsResponse)(nil),         // 66: tombola.v1.ReleaseWithdrawalsResponse
+	(*ResumeRequest)(nil),                      // 67: tombola.v1.ResumeRequest
+	(*ResumeResponse)(nil),                     // 68: tombola.v1.ResumeResponse
+	(*AwaitArchiveRequest)(nil),                // 69: tombola.v1.AwaitArchiveRequest
+	(*AwaitArchiveResponse)(nil),               // 70: tombola.v1.AwaitArchiveResponse
+	(*ListRevokedRequest)(nil),                 // 71: tombola.v1.ListRevokedRequest
+	(*ListRevokedResponse)(nil),                // 72: tombola.v1.ListRevokedResponse
+	(*GetNodeRequest)(nil),                     // 73: tombola.v1.GetNodeRequest
+	(*GetNodeResponse)(nil),                    // 74: tombola.v1.GetNodeResponse
+	(*GetVersionsRequest)(nil),                 // 75: tombola.v1.GetVersionsRequest
+	(*RaiseVersionRequest)(nil),                // 76: tombola.v1.RaiseVersionRequest
+	(*Versions)(nil),                           // 77: tombola.v1.Versions
+	(*Activity_Usage)(nil),                     // 78: tombola.v1.Activity.Usage
+	(*ListWithdrawalsResponse_Withdrawal)(nil), // 79: tombola.v1.ListWithdrawalsResponse.Withdrawal
+	(*BuyBooksRequest_Order)(nil),              // 80: tombola.v1.BuyBooksRequest.Order
+	(*BuyBooksResponse_Sale)(nil),              // 81: tombola.v1.BuyBooksResponse.Sale
+	(*BuyBooksResponse_Balance)(nil),           // 82: tombola.v1.BuyBooksResponse.Balance
+	(*ReportRequest_Voids)(nil),                // 83: tombola.v1.ReportRequest.Voids
+	(*ReportRequest_Passed)(nil),               // 84: tombola.v1.ReportRequest.Passed
+	(*ReportRequest_WorkerTally)(nil),          // 85: tombola.v1.ReportRequest.WorkerTally
+	nil,                                        // 86: tombola.v1.InspectResponse.GatewaysHeardEntry
+	(*Change_Payout)(nil),                      // 87: tombola.v1.Change.Payout
+	(*Change_Edit)(nil),                        // 88: tombola.v1.Change.Edit
+	(*Change_Prize)(nil),                       // 89: tombola.v1.Change.Prize
+	(*Change_HeldPrize)(nil),                   // 90: tombola.v1.Change.HeldPrize
+	(*Change_Convict)(nil),                     // 91: tombola.v1.Change.Convict
+	(*Change_Work)(nil),                        // 92: tombola.v1.Change.Work
+	(*Change_Lives)(nil),                       // 93: tombola.v1.Change.Lives
+	nil,                                        // 94: tombola.v1.Change.Convict.RefundsEntry
+	(*Life_Gap)(nil),                           // 95: tombola.v1.Life.Gap
+	(*RedoResponse_Refusal)(nil),               // 96: tombola.v1.RedoResponse.Refusal
+	nil,                                        // 97: tombola.v1.RedoResponse.DebtsEntry
+	nil,                                        // 98: tombola.v1.RedoResponse.LastChangesEntry
+	(*GetNodeResponse_Group)(nil),              // 99: tombola.v1.GetNodeResponse.Group
+	(*GetNodeResponse_Archive)(nil),            // 100: tombola.v1.GetNodeResponse.Archive
+	(*Versions_Node)(nil),                      // 101: tombola.v1.Versions.Node
+	(*ChannelSettings)(nil),                    // 102: tombola.v1.ChannelSettings
+	(*Account)(nil),                            // 103: tombola.v1.Account
+	(*Profile)(nil),                            // 104: tombola.v1.Profile
+	(*Channel)(nil),                            // 105: tombola.v1.Channel
+	(*Gateway)(nil),                            // 106: tombola.v1.Gateway
+	(*Ingest)(nil),                             // 107: tombola.v1.Ingest
+	(*Operator)(nil),                           // 108: tombola.v1.Operator
+	(*Worker)(nil),                             // 109: tombola.v1.Worker
+	(*Engine)(nil),                             // 110: tombola.v1.Engine
+	(*Rules)(nil),                              // 111: tombola.v1.Rules
+	(*Conviction)(nil),                         // 112: tombola.v1.Conviction
+	(*Day)(nil),                                // 113: tombola.v1.Day
+	(*Draw)(nil),                               // 114: tombola.v1.Draw
+	(*DisputeCursor)(nil),                      // 115: tombola.v1.DisputeCursor
+	(*Holder)(nil),                             // 116: tombola.v1.Holder
+	(*DisputeNews)(nil),                        // 117: tombola.v1.DisputeNews
+	(*Witnesses)(nil),                          // 118: tombola.v1.Witnesses
+	(*Book)(nil),                               // 119: tombola.v1.Book
+	(*Fund)(nil),                               // 120: tombola.v1.Fund
+	(Book_Charge)(0),                           // 121: tombola.v1.Book.Charge
+	(*Slice)(nil),                              // 122: tombola.v1.Slice
+	(*Tally)(nil),                              // 123: tombola.v1.Tally
+	(*GetFundRequest)(nil),                     // 124: tombola.v1.GetFundRequest
+	(*UpdateFundRequest)(nil),                  // 125: tombola.v1.UpdateFundRequest
+	(*ReviewRefundsRequest)(nil),               // 126: tombola.v1.ReviewRefundsRequest
+	(*Evidence)(nil),                           // 127: tombola.v1.Evidence
+	(*JoinIngestRequest)(nil),                  // 128: tombola.v1.JoinIngestRequest
+	(*GetFundResponse)(nil),                    // 129: tombola.v1.GetFundResponse
+	(*Payment)(nil),                            // 130: tombola.v1.Payment
+	(*JoinIngestResponse)(nil),                 // 131: tombola.v1.JoinIngestResponse
 }
 var file_tombola_v1_ledger_proto_depIdxs = []int32{
-	100, // 0: tombola.v1.UpdateAccountRequest.limits:type_name -> tombola.v1.ChannelSettings
-	101, // 1: tombola.v1.ListAccountsResponse.accounts:type_name -> tombola.v1.Account
-	102, // 2: tombola.v1.CreateChannelRequest.ladder:type_name -> tombola.v1.Profile
-	100, // 3: tombola.v1.CreateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
-	102, // 4: tombola.v1.UpdateChannelRequest.ladder:type_name -> tombola.v1.Profile
-	100, // 5: tombola.v1.UpdateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
-	103, // 6: tombola.v1.ListChannelsResponse.channels:type_name -> tombola.v1.Channel
-	104, // 7: tombola.v1.ListChannelsResponse.gateways:type_name -> tombola.v1.Gateway
+	102, // 0: tombola.v1.UpdateAccountRequest.limits:type_name -> tombola.v1.ChannelSettings
+	103, // 1: tombola.v1.ListAccountsResponse.accounts:type_name -> tombola.v1.Account
+	104, // 2: tombola.v1.CreateChannelRequest.ladder:type_name -> tombola.v1.Profile
+	102, // 3: tombola.v1.CreateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
+	104, // 4: tombola.v1.UpdateChannelRequest.ladder:type_name -> tombola.v1.Profile
+	102, // 5: tombola.v1.UpdateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
+	105, // 6: tombola.v1.ListChannelsResponse.channels:type_name -> tombola.v1.Channel
+	106, // 7: tombola.v1.ListChannelsResponse.gateways:type_name -> tombola.v1.Gateway
 	12,  // 8: tombola.v1.ListChannelsResponse.activities:type_name -> tombola.v1.Activity
-	105, // 9: tombola.v1.ListChannelsResponse.ingests:type_name -> tombola.v1.Ingest
-	76,  // 10: tombola.v1.Activity.usage:type_name -> tombola.v1.Activity.Usage
-	76,  // 11: tombola.v1.Activity.latest:type_name -> tombola.v1.Activity.Usage
-	106, // 12: tombola.v1.GetOperatorResponse.operator:type_name -> tombola.v1.Operator
-	107, // 13: tombola.v1.GetOperatorResponse.workers:type_name -> tombola.v1.Worker
-	108, // 14: tombola.v1.GetOperatorResponse.engines:type_name -> tombola.v1.Engine
-	109, // 15: tombola.v1.GetOperatorResponse.rules:type_name -> tombola.v1.Rules
-	110, // 16: tombola.v1.GetOperatorResponse.convictions:type_name -> tombola.v1.Conviction
-	111, // 17: tombola.v1.GetOperatorResponse.days:type_name -> tombola.v1.Day
+	107, // 9: tombola.v1.ListChannelsResponse.ingests:type_name -> tombola.v1.Ingest
+	78,  // 10: tombola.v1.Activity.usage:type_name -> tombola.v1.Activity.Usage
+	78,  // 11: tombola.v1.Activity.latest:type_name -> tombola.v1.Activity.Usage
+	108, // 12: tombola.v1.GetOperatorResponse.operator:type_name -> tombola.v1.Operator
+	109, // 13: tombola.v1.GetOperatorResponse.workers:type_name -> tombola.v1.Worker
+	110, // 14: tombola.v1.GetOperatorResponse.engines:type_name -> tombola.v1.Engine
+	111, // 15: tombola.v1.GetOperatorResponse.rules:type_name -> tombola.v1.Rules
+	112, // 16: tombola.v1.GetOperatorResponse.convictions:type_name -> tombola.v1.Conviction
+	113, // 17: tombola.v1.GetOperatorResponse.days:type_name -> tombola.v1.Day
 	17,  // 18: tombola.v1.GetOperatorResponse.unlocking:type_name -> tombola.v1.Unlocking
 	18,  // 19: tombola.v1.GetOperatorResponse.rates:type_name -> tombola.v1.RateCount
-	77,  // 20: tombola.v1.ListWithdrawalsResponse.withdrawals:type_name -> tombola.v1.ListWithdrawalsResponse.Withdrawal
-	109, // 21: tombola.v1.PollResponse.rules:type_name -> tombola.v1.Rules
-	112, // 22: tombola.v1.PollResponse.draws:type_name -> tombola.v1.Draw
-	107, // 23: tombola.v1.PollResponse.worker:type_name -> tombola.v1.Worker
-	104, // 24: tombola.v1.PollResponse.gateways:type_name -> tombola.v1.Gateway
-	108, // 25: tombola.v1.PollResponse.engines:type_name -> tombola.v1.Engine
-	113, // 26: tombola.v1.SyncRequest.disputes:type_name -> tombola.v1.DisputeCursor
-	109, // 27: tombola.v1.SyncResponse.rules:type_name -> tombola.v1.Rules
-	112, // 28: tombola.v1.SyncResponse.draws:type_name -> tombola.v1.Draw
-	101, // 29: tombola.v1.SyncResponse.accounts:type_name -> tombola.v1.Account
-	103, // 30: tombola.v1.SyncResponse.channels:type_name -> tombola.v1.Channel
-	107, // 31: tombola.v1.SyncResponse.workers:type_name -> tombola.v1.Worker
-	104, // 32: tombola.v1.SyncResponse.gateways:type_name -> tombola.v1.Gateway
-	108, // 33: tombola.v1.SyncResponse.engines:type_name -> tombola.v1.Engine
-	114, // 34: tombola.v1.SyncResponse.revoked:type_name -> tombola.v1.Holder
-	115, // 35: tombola.v1.SyncResponse.disputes:type_name -> tombola.v1.DisputeNews
-	110, // 36: tombola.v1.SyncResponse.convictions:type_name -> tombola.v1.Conviction
-	116, // 37: tombola.v1.SyncResponse.witnesses:type_name -> tombola.v1.Witnesses
-	78,  // 38: tombola.v1.BuyBooksRequest.orders:type_name -> tombola.v1.BuyBooksRequest.Order
-	79,  // 39: tombola.v1.BuyBooksResponse.sales:type_name -> tombola.v1.BuyBooksResponse.Sale
-	42,  // 40: tombola.v1.LodgeRequest.stubs:type_name -> tombola.v1.Stub
-	42,  // 41: tombola.v1.LodgeRequest.charges:type_name -> tombola.v1.Stub
-	42,  // 42: tombola.v1.LodgeRequest.flagged:type_name -> tombola.v1.Stub
-	44,  // 43: tombola.v1.LodgeRequest.debts:type_name -> tombola.v1.EarnedDebt
-	78,  // 44: tombola.v1.EarnedDebt.order:type_name -> tombola.v1.BuyBooksRequest.Order
-	81,  // 45: tombola.v1.ReportRequest.voids:type_name -> tombola.v1.ReportRequest.Voids
-	82,  // 46: tombola.v1.ReportRequest.passed:type_name -> tombola.v1.ReportRequest.Passed
-	83,  // 47: tombola.v1.ReportRequest.tallies:type_name -> tombola.v1.ReportRequest.WorkerTally
-	109, // 48: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
-	101, // 49: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
-	106, // 50: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
-	107, // 51: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
-	104, // 52: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
-	110, // 53: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
-	103, // 54: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
-	117, // 55: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
-	112, // 56: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
-	108, // 57: tombola.v1.InspectResponse.engines:type_name -> tombola.v1.Engine
-	118, // 58: tombola.v1.InspectResponse.fund:type_name -> tombola.v1.Fund
-	114, // 59: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
-	84,  // 60: tombola.v1.InspectResponse.gateways_heard:type_name -> tombola.v1.InspectResponse.GatewaysHeardEntry
-	105, // 61: tombola.v1.InspectResponse.ingests:type_name -> tombola.v1.Ingest
-	114, // 62: tombola.v1.InspectResponse.callers:type_name -> tombola.v1.Holder
-	40,  // 63: tombola.v1.InspectResponse.arrears:type_name -> tombola.v1.BuyBooksRequest
-	52,  // 64: tombola.v1.Members.members:type_name -> tombola.v1.Member
+	79,  // 20: tombola.v1.ListWithdrawalsResponse.withdrawals:type_name -> tombola.v1.ListWithdrawalsResponse.Withdrawal
+	111, // 21: tombola.v1.PollResponse.rules:type_name -> tombola.v1.Rules
+	114, // 22: tombola.v1.PollResponse.draws:type_name -> tombola.v1.Draw
+	109, // 23: tombola.v1.PollResponse.worker:type_name -> tombola.v1.Worker
+	106, // 24: tombola.v1.PollResponse.gateways:type_name -> tombola.v1.Gateway
+	110, // 25: tombola.v1.PollResponse.engines:type_name -> tombola.v1.Engine
+	115, // 26: tombola.v1.SyncRequest.disputes:type_name -> tombola.v1.DisputeCursor
+	111, // 27: tombola.v1.SyncResponse.rules:type_name -> tombola.v1.Rules
+	114, // 28: tombola.v1.SyncResponse.draws:type_name -> tombola.v1.Draw
+	103, // 29: tombola.v1.SyncResponse.accounts:type_name -> tombola.v1.Account
+	105, // 30: tombola.v1.SyncResponse.channels:type_name -> tombola.v1.Channel
+	109, // 31: tombola.v1.SyncResponse.workers:type_name -> tombola.v1.Worker
+	106, // 32: tombola.v1.SyncResponse.gateways:type_name -> tombola.v1.Gateway
+	110, // 33: tombola.v1.SyncResponse.engines:type_name -> tombola.v1.Engine
+	116, // 34: tombola.v1.SyncResponse.revoked:type_name -> tombola.v1.Holder
+	117, // 35: tombola.v1.SyncResponse.disputes:type_name -> tombola.v1.DisputeNews
+	112, // 36: tombola.v1.SyncResponse.convictions:type_name -> tombola.v1.Conviction
+	118, // 37: tombola.v1.SyncResponse.witnesses:type_name -> tombola.v1.Witnesses
+	80,  // 38: tombola.v1.BuyBooksRequest.orders:type_name -> tombola.v1.BuyBooksRequest.Order
+	81,  // 39: tombola.v1.BuyBooksResponse.sales:type_name -> tombola.v1.BuyBooksResponse.Sale
+	44,  // 40: tombola.v1.LodgeRequest.stubs:type_name -> tombola.v1.Stub
+	44,  // 41: tombola.v1.LodgeRequest.charges:type_name -> tombola.v1.Stub
+	44,  // 42: tombola.v1.LodgeRequest.flagged:type_name -> tombola.v1.Stub
+	46,  // 43: tombola.v1.LodgeRequest.debts:type_name -> tombola.v1.EarnedDebt
+	80,  // 44: tombola.v1.EarnedDebt.order:type_name -> tombola.v1.BuyBooksRequest.Order
+	83,  // 45: tombola.v1.ReportRequest.voids:type_name -> tombola.v1.ReportRequest.Voids
+	84,  // 46: tombola.v1.ReportRequest.passed:type_name -> tombola.v1.ReportRequest.Passed
+	85,  // 47: tombola.v1.ReportRequest.tallies:type_name -> tombola.v1.ReportRequest.WorkerTally
+	111, // 48: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
+	103, // 49: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
+	108, // 50: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
+	109, // 51: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
+	106, // 52: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
+	112, // 53: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
+	105, // 54: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
+	119, // 55: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
+	114, // 56: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
+	110, // 57: tombola.v1.InspectResponse.engines:type_name -> tombola.v1.Engine
+	120, // 58: tombola.v1.InspectResponse.fund:type_name -> tombola.v1.Fund
+	116, // 59: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
+	86,  // 60: tombola.v1.InspectResponse.gateways_heard:type_name -> tombola.v1.InspectResponse.GatewaysHeardEntry
+	107, // 61: tombola.v1.InspectResponse.ingests:type_name -> tombola.v1.Ingest
+	116, // 62: tombola.v1.InspectResponse.callers:type_name -> tombola.v1.Holder
+	42,  // 63: tombola.v1.InspectResponse.arrears:type_name -> tombola.v1.BuyBooksRequest
+	54,  // 64: tombola.v1.Members.members:type_name -> tombola.v1.Member
 	0,   // 65: tombola.v1.Change.create_account:type_name -> tombola.v1.CreateAccountRequest
 	13,  // 66: tombola.v1.Change.create_operator:type_name -> tombola.v1.CreateOperatorRequest
 	1,   // 67: tombola.v1.Change.fund_account:type_name -> tombola.v1.FundAccountRequest
 	14,  // 68: tombola.v1.Change.fund_operator:type_name -> tombola.v1.FundOperatorRequest
 	4,   // 69: tombola.v1.Change.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
 	19,  // 70: tombola.v1.Change.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
-	85,  // 71: tombola.v1.Change.payout:type_name -> tombola.v1.Change.Payout
-	114, // 72: tombola.v1.Change.revoke:type_name -> tombola.v1.Holder
+	87,  // 71: tombola.v1.Change.payout:type_name -> tombola.v1.Change.Payout
+	116, // 72: tombola.v1.Change.revoke:type_name -> tombola.v1.Holder
 	33,  // 73: tombola.v1.Change.overturn:type_name -> tombola.v1.OverturnRequest
 	5,   // 74: tombola.v1.Change.update_account:type_name -> tombola.v1.UpdateAccountRequest
 	9,   // 75: tombola.v1.Change.update_channel:type_name -> tombola.v1.UpdateChannelRequest
-	86,  // 76: tombola.v1.Change.edit:type_name -> tombola.v1.Change.Edit
-	87,  // 77: tombola.v1.Change.prize:type_name -> tombola.v1.Change.Prize
-	88,  // 78: tombola.v1.Change.held_prize:type_name -> tombola.v1.Change.HeldPrize
-	107, // 79: tombola.v1.Change.join_worker:type_name -> tombola.v1.Worker
-	89,  // 80: tombola.v1.Change.convict:type_name -> tombola.v1.Change.Convict
-	110, // 81: tombola.v1.Change.more_evidence:type_name -> tombola.v1.Conviction
-	91,  // 82: tombola.v1.Change.follows:type_name -> tombola.v1.Change.Lives
-	81,  // 83: tombola.v1.Change.void_tickets:type_name -> tombola.v1.ReportRequest.Voids
-	90,  // 84: tombola.v1.Change.work:type_name -> tombola.v1.Change.Work
-	93,  // 85: tombola.v1.Life.gaps:type_name -> tombola.v1.Life.Gap
-	58,  // 86: tombola.v1.RedoRequest.change:type_name -> tombola.v1.Change
-	58,  // 87: tombola.v1.RedoRequest.changes:type_name -> tombola.v1.Change
-	94,  // 88: tombola.v1.RedoResponse.refusals:type_name -> tombola.v1.RedoResponse.Refusal
-	59,  // 89: tombola.v1.RedoResponse.lives:type_name -> tombola.v1.Life
-	95,  // 90: tombola.v1.RedoResponse.debts:type_name -> tombola.v1.RedoResponse.DebtsEntry
-	96,  // 91: tombola.v1.RedoResponse.last_changes:type_name -> tombola.v1.RedoResponse.LastChangesEntry
-	58,  // 92: tombola.v1.RedoResponse.release:type_name -> tombola.v1.Change
-	114, // 93: tombola.v1.ListRevokedResponse.revoked:type_name -> tombola.v1.Holder
-	97,  // 94: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
-	114, // 95: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
-	98,  // 96: tombola.v1.GetNodeResponse.archive:type_name -> tombola.v1.GetNodeResponse.Archive
-	99,  // 97: tombola.v1.Versions.nodes:type_name -> tombola.v1.Versions.Node
-	42,  // 98: tombola.v1.BuyBooksRequest.Order.pledges:type_name -> tombola.v1.Stub
-	119, // 99: tombola.v1.BuyBooksRequest.Order.charge:type_name -> tombola.v1.Book.Charge
-	80,  // 100: tombola.v1.BuyBooksResponse.Sale.balance:type_name -> tombola.v1.BuyBooksResponse.Balance
-	120, // 101: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
-	121, // 102: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
-	101, // 103: tombola.v1.Change.Edit.account:type_name -> tombola.v1.Account
-	103, // 104: tombola.v1.Change.Edit.channel:type_name -> tombola.v1.Channel
-	108, // 105: tombola.v1.Change.Edit.engine:type_name -> tombola.v1.Engine
-	117, // 106: tombola.v1.Change.HeldPrize.book:type_name -> tombola.v1.Book
-	42,  // 107: tombola.v1.Change.HeldPrize.winner:type_name -> tombola.v1.Stub
-	110, // 108: tombola.v1.Change.Convict.conviction:type_name -> tombola.v1.Conviction
-	92,  // 109: tombola.v1.Change.Convict.refunds:type_name -> tombola.v1.Change.Convict.RefundsEntry
-	121, // 110: tombola.v1.Change.Work.tally:type_name -> tombola.v1.Tally
-	59,  // 111: tombola.v1.Change.Lives.lives:type_name -> tombola.v1.Life
-	62,  // 112: tombola.v1.RedoResponse.LastChangesEntry.value:type_name -> tombola.v1.LastChange
-	52,  // 113: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
+	88,  // 76: tombola.v1.Change.edit:type_name -> tombola.v1.Change.Edit
+	89,  // 77: tombola.v1.Change.prize:type_name -> tombola.v1.Change.Prize
+	90,  // 78: tombola.v1.Change.held_prize:type_name -> tombola.v1.Change.HeldPrize
+	109, // 79: tombola.v1.Change.join_worker:type_name -> tombola.v1.Worker
+	91,  // 80: tombola.v1.Change.convict:type_name -> tombola.v1.Change.Convict
+	112, // 81: tombola.v1.Change.more_evidence:type_name -> tombola.v1.Conviction
+	93,  // 82: tombola.v1.Change.follows:type_name -> tombola.v1.Change.Lives
+	83,  // 83: tombola.v1.Change.void_tickets:type_name -> tombola.v1.ReportRequest.Voids
+	92,  // 84: tombola.v1.Change.work:type_name -> tombola.v1.Change.Work
+	95,  // 85: tombola.v1.Life.gaps:type_name -> tombola.v1.Life.Gap
+	60,  // 86: tombola.v1.RedoRequest.change:type_name -> tombola.v1.Change
+	60,  // 87: tombola.v1.RedoRequest.changes:type_name -> tombola.v1.Change
+	96,  // 88: tombola.v1.RedoResponse.refusals:type_name -> tombola.v1.RedoResponse.Refusal
+	61,  // 89: tombola.v1.RedoResponse.lives:type_name -> tombola.v1.Life
+	97,  // 90: tombola.v1.RedoResponse.debts:type_name -> tombola.v1.RedoResponse.DebtsEntry
+	98,  // 91: tombola.v1.RedoResponse.last_changes:type_name -> tombola.v1.RedoResponse.LastChangesEntry
+	60,  // 92: tombola.v1.RedoResponse.release:type_name -> tombola.v1.Change
+	116, // 93: tombola.v1.ListRevokedResponse.revoked:type_name -> tombola.v1.Holder
+	99,  // 94: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
+	116, // 95: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
+	100, // 96: tombola.v1.GetNodeResponse.archive:type_name -> tombola.v1.GetNodeResponse.Archive
+	101, // 97: tombola.v1.Versions.nodes:type_name -> tombola.v1.Versions.Node
+	44,  // 98: tombola.v1.BuyBooksRequest.Order.pledges:type_name -> tombola.v1.Stub
+	121, // 99: tombola.v1.BuyBooksRequest.Order.charge:type_name -> tombola.v1.Book.Charge
+	82,  // 100: tombola.v1.BuyBooksResponse.Sale.balance:type_name -> tombola.v1.BuyBooksResponse.Balance
+	122, // 101: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
+	123, // 102: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
+	103, // 103: tombola.v1.Change.Edit.account:type_name -> tombola.v1.Account
+	105, // 104: tombola.v1.Change.Edit.channel:type_name -> tombola.v1.Channel
+	110, // 105: tombola.v1.Change.Edit.engine:type_name -> tombola.v1.Engine
+	119, // 106: tombola.v1.Change.HeldPrize.book:type_name -> tombola.v1.Book
+	44,  // 107: tombola.v1.Change.HeldPrize.winner:type_name -> tombola.v1.Stub
+	112, // 108: tombola.v1.Change.Convict.conviction:type_name -> tombola.v1.Conviction
+	94,  // 109: tombola.v1.Change.Convict.refunds:type_name -> tombola.v1.Change.Convict.RefundsEntry
+	123, // 110: tombola.v1.Change.Work.tally:type_name -> tombola.v1.Tally
+	61,  // 111: tombola.v1.Change.Lives.lives:type_name -> tombola.v1.Life
+	64,  // 112: tombola.v1.RedoResponse.LastChangesEntry.value:type_name -> tombola.v1.LastChange
+	54,  // 113: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
 	0,   // 114: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
 	1,   // 115: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
 	2,   // 116: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
@@ -7671,9 +7767,9 @@ var file_tombola_v1_ledger_proto_depIdxs = []int32{
 	4,   // 118: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
 	5,   // 119: tombola.v1.LedgerService.UpdateAccount:input_type -> tombola.v1.UpdateAccountRequest
 	6,   // 120: tombola.v1.LedgerService.ListAccounts:input_type -> tombola.v1.ListAccountsRequest
-	122, // 121: tombola.v1.LedgerService.GetFund:input_type -> tombola.v1.GetFundRequest
-	123, // 122: tombola.v1.LedgerService.UpdateFund:input_type -> tombola.v1.UpdateFundRequest
-	124, // 123: tombola.v1.LedgerService.ReviewRefunds:input_type -> tombola.v1.ReviewRefundsRequest
+	124, // 121: tombola.v1.LedgerService.GetFund:input_type -> tombola.v1.GetFundRequest
+	125, // 122: tombola.v1.LedgerService.UpdateFund:input_type -> tombola.v1.UpdateFundRequest
+	126, // 123: tombola.v1.LedgerService.ReviewRefunds:input_type -> tombola.v1.ReviewRefundsRequest
 	8,   // 124: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
 	9,   // 125: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
 	10,  // 126: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
@@ -7691,81 +7787,83 @@ var file_tombola_v1_ledger_proto_depIdxs = []int32{
 	30,  // 138: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
 	31,  // 139: tombola.v1.LedgerService.WithdrawOutput:input_type -> tombola.v1.WithdrawOutputRequest
 	33,  // 140: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
-	125, // 141: tombola.v1.LedgerService.KeepEvidence:input_type -> tombola.v1.Evidence
+	127, // 141: tombola.v1.LedgerService.KeepEvidence:input_type -> tombola.v1.Evidence
 	35,  // 142: tombola.v1.LedgerService.GetEvidence:input_type -> tombola.v1.GetEvidenceRequest
 	36,  // 143: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
-	38,  // 144: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
-	40,  // 145: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
-	43,  // 146: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
-	46,  // 147: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
-	48,  // 148: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
-	50,  // 149: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
-	51,  // 150: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
-	114, // 151: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
-	69,  // 152: tombola.v1.LedgerService.ListRevoked:input_type -> tombola.v1.ListRevokedRequest
-	71,  // 153: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
-	54,  // 154: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
-	52,  // 155: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
-	55,  // 156: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
-	73,  // 157: tombola.v1.LedgerService.GetVersions:input_type -> tombola.v1.GetVersionsRequest
-	74,  // 158: tombola.v1.LedgerService.RaiseVersion:input_type -> tombola.v1.RaiseVersionRequest
-	56,  // 159: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
-	67,  // 160: tombola.v1.LedgerService.AwaitArchive:input_type -> tombola.v1.AwaitArchiveRequest
-	65,  // 161: tombola.v1.LedgerService.Resume:input_type -> tombola.v1.ResumeRequest
-	63,  // 162: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
-	126, // 163: tombola.v1.LedgerService.JoinIngest:input_type -> tombola.v1.JoinIngestRequest
-	101, // 164: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
-	101, // 165: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
-	101, // 166: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
-	101, // 167: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
-	101, // 168: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
-	101, // 169: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
-	7,   // 170: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
-	127, // 171: tombola.v1.LedgerService.GetFund:output_type -> tombola.v1.GetFundResponse
-	118, // 172: tombola.v1.LedgerService.UpdateFund:output_type -> tombola.v1.Fund
-	101, // 173: tombola.v1.LedgerService.ReviewRefunds:output_type -> tombola.v1.Account
-	103, // 174: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
-	103, // 175: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
-	11,  // 176: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
-	106, // 177: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
-	106, // 178: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
-	16,  // 179: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
-	106, // 180: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
-	107, // 181: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
-	107, // 182: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
-	106, // 183: tombola.v1.LedgerService.SetOperatorKey:output_type -> tombola.v1.Operator
-	22,  // 184: tombola.v1.LedgerService.ListWithdrawals:output_type -> tombola.v1.ListWithdrawalsResponse
-	24,  // 185: tombola.v1.LedgerService.CancelWithdrawal:output_type -> tombola.v1.CancelWithdrawalResponse
-	28,  // 186: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
-	128, // 187: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
-	110, // 188: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
-	32,  // 189: tombola.v1.LedgerService.WithdrawOutput:output_type -> tombola.v1.WithdrawOutputResponse
-	110, // 190: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
-	34,  // 191: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
-	125, // 192: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
-	37,  // 193: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
-	39,  // 194: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
-	41,  // 195: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
-	45,  // 196: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
-	47,  // 197: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
-	49,  // 198: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
-	108, // 199: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
-	108, // 200: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
-	114, // 201: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
-	70,  // 202: tombola.v1.LedgerService.ListRevoked:output_type -> tombola.v1.ListRevokedResponse
-	72,  // 203: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
-	53,  // 204: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
-	53,  // 205: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
-	53,  // 206: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
-	75,  // 207: tombola.v1.LedgerService.GetVersions:output_type -> tombola.v1.Versions
-	75,  // 208: tombola.v1.LedgerService.RaiseVersion:output_type -> tombola.v1.Versions
-	57,  // 209: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
-	68,  // 210: tombola.v1.LedgerService.AwaitArchive:output_type -> tombola.v1.AwaitArchiveResponse
-	66,  // 211: tombola.v1.LedgerService.Resume:output_type -> tombola.v1.ResumeResponse
-	64,  // 212: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
-	129, // 213: tombola.v1.LedgerService.JoinIngest:output_type -> tombola.v1.JoinIngestResponse
-	164, // [164:214] is the sub-list for method output_type
-	114, // [114:164] is the sub-list for method input_type
+	38,  // 144: tombola.v1.LedgerService.RenewRun:input_type -> tombola.v1.RenewRunRequest
+	40,  // 145: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
+	42,  // 146: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
+	45,  // 147: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
+	48,  // 148: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
+	50,  // 149: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
+	52,  // 150: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
+	53,  // 151: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
+	116, // 152: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
+	71,  // 153: tombola.v1.LedgerService.ListRevoked:input_type -> tombola.v1.ListRevokedRequest
+	73,  // 154: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
+	56,  // 155: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
+	54,  // 156: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
+	57,  // 157: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
+	75,  // 158: tombola.v1.LedgerService.GetVersions:input_type -> tombola.v1.GetVersionsRequest
+	76,  // 159: tombola.v1.LedgerService.RaiseVersion:input_type -> tombola.v1.RaiseVersionRequest
+	58,  // 160: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
+	69,  // 161: tombola.v1.LedgerService.AwaitArchive:input_type -> tombola.v1.AwaitArchiveRequest
+	67,  // 162: tombola.v1.LedgerService.Resume:input_type -> tombola.v1.ResumeRequest
+	65,  // 163: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
+	128, // 164: tombola.v1.LedgerService.JoinIngest:input_type -> tombola.v1.JoinIngestRequest
+	103, // 165: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
+	103, // 166: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
+	103, // 167: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
+	103, // 168: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
+	103, // 169: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
+	103, // 170: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
+	7,   // 171: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
+	129, // 172: tombola.v1.LedgerService.GetFund:output_type -> tombola.v1.GetFundResponse
+	120, // 173: tombola.v1.LedgerService.UpdateFund:output_type -> tombola.v1.Fund
+	103, // 174: tombola.v1.LedgerService.ReviewRefunds:output_type -> tombola.v1.Account
+	105, // 175: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
+	105, // 176: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
+	11,  // 177: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
+	108, // 178: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
+	108, // 179: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
+	16,  // 180: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
+	108, // 181: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
+	109, // 182: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
+	109, // 183: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
+	108, // 184: tombola.v1.LedgerService.SetOperatorKey:output_type -> tombola.v1.Operator
+	22,  // 185: tombola.v1.LedgerService.ListWithdrawals:output_type -> tombola.v1.ListWithdrawalsResponse
+	24,  // 186: tombola.v1.LedgerService.CancelWithdrawal:output_type -> tombola.v1.CancelWithdrawalResponse
+	28,  // 187: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
+	130, // 188: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
+	112, // 189: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
+	32,  // 190: tombola.v1.LedgerService.WithdrawOutput:output_type -> tombola.v1.WithdrawOutputResponse
+	112, // 191: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
+	34,  // 192: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
+	127, // 193: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
+	37,  // 194: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
+	39,  // 195: tombola.v1.LedgerService.RenewRun:output_type -> tombola.v1.RenewRunResponse
+	41,  // 196: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
+	43,  // 197: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
+	47,  // 198: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
+	49,  // 199: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
+	51,  // 200: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
+	110, // 201: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
+	110, // 202: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
+	116, // 203: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
+	72,  // 204: tombola.v1.LedgerService.ListRevoked:output_type -> tombola.v1.ListRevokedResponse
+	74,  // 205: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
+	55,  // 206: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
+	55,  // 207: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
+	55,  // 208: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
+	77,  // 209: tombola.v1.LedgerService.GetVersions:output_type -> tombola.v1.Versions
+	77,  // 210: tombola.v1.LedgerService.RaiseVersion:output_type -> tombola.v1.Versions
+	59,  // 211: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
+	70,  // 212: tombola.v1.LedgerService.AwaitArchive:output_type -> tombola.v1.AwaitArchiveResponse
+	68,  // 213: tombola.v1.LedgerService.Resume:output_type -> tombola.v1.ResumeResponse
+	66,  // 214: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
+	131, // 215: tombola.v1.LedgerService.JoinIngest:output_type -> tombola.v1.JoinIngestResponse
+	165, // [165:216] is the sub-list for method output_type
+	114, // [114:165] is the sub-list for method input_type
 	114, // [114:114] is the sub-list for extension type_name
 	114, // [114:114] is the sub-list for extension extendee
 	0,   // [0:114] is the sub-list for field type_name
@@ -7782,8 +7880,8 @@ func file_tombola_v1_ledger_proto_init() {
 	file_tombola_v1_records_proto_init()
 	file_tombola_v1_ledger_proto_msgTypes[5].OneofWrappers = []any{}
 	file_tombola_v1_ledger_proto_msgTypes[9].OneofWrappers = []any{}
-	file_tombola_v1_ledger_proto_msgTypes[38].OneofWrappers = []any{}
-	file_tombola_v1_ledger_proto_msgTypes[58].OneofWrappers = []any{
+	file_tombola_v1_ledger_proto_msgTypes[40].OneofWrappers = []any{}
+	file_tombola_v1_ledger_proto_msgTypes[60].OneofWrappers = []any{
 		(*Change_CreateAccount)(nil),
 		(*Change_CreateOperator)(nil),
 		(*Change_FundAccount)(nil),
@@ -7809,7 +7907,7 @@ func file_tombola_v1_ledger_proto_init() {
 		(*Change_VoidTickets)(nil),
 		(*Change_Work_)(nil),
 	}
-	file_tombola_v1_ledger_proto_msgTypes[86].OneofWrappers = []any{
+	file_tombola_v1_ledger_proto_msgTypes[88].OneofWrappers = []any{
 		(*Change_Edit_Account)(nil),
 		(*Change_Edit_Channel)(nil),
 		(*Change_Edit_Engine)(nil),
@@ -7820,7 +7918,7 @@ func file_tombola_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_v1_ledger_proto_rawDesc), len(file_tombola_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   100,
+			NumMessages:   102,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -117,6 +117,8 @@ const (
 	LedgerServiceGetEvidenceProcedure = "/tombola.v1.LedgerService/GetEvidence"
 	// LedgerServiceStartRunProcedure is the fully-qualified name of the LedgerService's StartRun RPC.
 	LedgerServiceStartRunProcedure = "/tombola.v1.LedgerService/StartRun"
+	// LedgerServiceRenewRunProcedure is the fully-qualified name of the LedgerService's RenewRun RPC.
+	LedgerServiceRenewRunProcedure = "/tombola.v1.LedgerService/RenewRun"
 	// LedgerServiceSyncProcedure is the fully-qualified name of the LedgerService's Sync RPC.
 	LedgerServiceSyncProcedure = "/tombola.v1.LedgerService/Sync"
 	// LedgerServiceBuyBooksProcedure is the fully-qualified name of the LedgerService's BuyBooks RPC.
@@ -238,6 +240,8 @@ type LedgerServiceClient interface {
 	GetEvidence(context.Context, *v1.GetEvidenceRequest) (*v1.Evidence, error)
 	// Gateway.
 	StartRun(context.Context, *v1.StartRunRequest) (*v1.StartRunResponse, error)
+	// Certifies the caller's current run again, with a later expiry. It changes nothing in the ledger.
+	RenewRun(context.Context, *v1.RenewRunRequest) (*v1.RenewRunResponse, error)
 	// Gateway or admin. A linearizable read.
 	Sync(context.Context, *v1.SyncRequest) (*v1.SyncResponse, error)
 	// Gateway.
@@ -473,6 +477,12 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(ledgerServiceMethods.ByName("StartRun")),
 			connect.WithClientOptions(opts...),
 		),
+		renewRun: connect.NewClient[v1.RenewRunRequest, v1.RenewRunResponse](
+			httpClient,
+			baseURL+LedgerServiceRenewRunProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("RenewRun")),
+			connect.WithClientOptions(opts...),
+		),
 		sync: connect.NewClient[v1.SyncRequest, v1.SyncResponse](
 			httpClient,
 			baseURL+LedgerServiceSyncProcedure,
@@ -628,6 +638,7 @@ type ledgerServiceClient struct {
 	keepEvidence       *connect.Client[v1.Evidence, v1.KeepEvidenceResponse]
 	getEvidence        *connect.Client[v1.GetEvidenceRequest, v1.Evidence]
 	startRun           *connect.Client[v1.StartRunRequest, v1.StartRunResponse]
+	renewRun           *connect.Client[v1.RenewRunRequest, v1.RenewRunResponse]
 	sync               *connect.Client[v1.SyncRequest, v1.SyncResponse]
 	buyBooks           *connect.Client[v1.BuyBooksRequest, v1.BuyBooksResponse]
 	lodge              *connect.Client[v1.LodgeRequest, v1.LodgeResponse]
@@ -920,6 +931,15 @@ func (c *ledgerServiceClient) StartRun(ctx context.Context, req *v1.StartRunRequ
 	return nil, err
 }
 
+// RenewRun calls tombola.v1.LedgerService.RenewRun.
+func (c *ledgerServiceClient) RenewRun(ctx context.Context, req *v1.RenewRunRequest) (*v1.RenewRunResponse, error) {
+	response, err := c.renewRun.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Sync calls tombola.v1.LedgerService.Sync.
 func (c *ledgerServiceClient) Sync(ctx context.Context, req *v1.SyncRequest) (*v1.SyncResponse, error) {
 	response, err := c.sync.CallUnary(ctx, connect.NewRequest(req))
@@ -1169,6 +1189,8 @@ type LedgerServiceHandler interface {
 	GetEvidence(context.Context, *v1.GetEvidenceRequest) (*v1.Evidence, error)
 	// Gateway.
 	StartRun(context.Context, *v1.StartRunRequest) (*v1.StartRunResponse, error)
+	// Certifies the caller's current run again, with a later expiry. It changes nothing in the ledger.
+	RenewRun(context.Context, *v1.RenewRunRequest) (*v1.RenewRunResponse, error)
 	// Gateway or admin. A linearizable read.
 	Sync(context.Context, *v1.SyncRequest) (*v1.SyncResponse, error)
 	// Gateway.
@@ -1400,6 +1422,12 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(ledgerServiceMethods.ByName("StartRun")),
 		connect.WithHandlerOptions(opts...),
 	)
+	ledgerServiceRenewRunHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceRenewRunProcedure,
+		svc.RenewRun,
+		connect.WithSchema(ledgerServiceMethods.ByName("RenewRun")),
+		connect.WithHandlerOptions(opts...),
+	)
 	ledgerServiceSyncHandler := connect.NewUnaryHandlerSimple(
 		LedgerServiceSyncProcedure,
 		svc.Sync,
@@ -1582,6 +1610,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceGetEvidenceHandler.ServeHTTP(w, r)
 		case LedgerServiceStartRunProcedure:
 			ledgerServiceStartRunHandler.ServeHTTP(w, r)
+		case LedgerServiceRenewRunProcedure:
+			ledgerServiceRenewRunHandler.ServeHTTP(w, r)
 		case LedgerServiceSyncProcedure:
 			ledgerServiceSyncHandler.ServeHTTP(w, r)
 		case LedgerServiceBuyBooksProcedure:
@@ -1749,6 +1779,10 @@ func (UnimplementedLedgerServiceHandler) GetEvidence(context.Context, *v1.GetEvi
 
 func (UnimplementedLedgerServiceHandler) StartRun(context.Context, *v1.StartRunRequest) (*v1.StartRunResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.LedgerService.StartRun is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) RenewRun(context.Context, *v1.RenewRunRequest) (*v1.RenewRunResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.LedgerService.RenewRun is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) Sync(context.Context, *v1.SyncRequest) (*v1.SyncResponse, error) {
