@@ -91,7 +91,7 @@ func TestWhatIsMissingWaitsForEver(t *testing.T) {
 	s.Write(&record.Inspection{Ledger: &tombolav1.InspectResponse{}})
 	r := s.report(t)
 
-	require.Equal(t, Counts{Segments: 100, Incomplete: 3, Gaps: 1, Refused: 1}, r.Counts)
+	require.Equal(t, Counts{Segments: 100, Incomplete: 3, Gaps: 1, Refused: 1, Late: 3, LateAfterReaction: 3}, r.Counts)
 	text, err := json.Marshal(r.WaitMs)
 	require.NoError(t, err)
 	require.JSONEq(t, `{"p50": 400, "p99": null, "p999": null, "max": null}`, string(text))
@@ -105,6 +105,17 @@ func TestWhatIsMissingWaitsForEver(t *testing.T) {
 	require.NoError(t, r.conclude(verdict))
 	require.Contains(t, r.Targets, Verdict{"allowances.result_lost.cases", 2, "at most 0", false})
 	require.NoError(t, xml.Unmarshal(r.Plot(), new(struct{})))
+}
+
+func TestLateSegmentsAreAlsoCountedFromFourSecondsAfterTheFirstFault(t *testing.T) {
+	s := newScript(t, 0, "faults.freeze={do: [pause], on: [gateway-1], at_s: 2, for_s: 1}")
+	s.segment(0, record.Listed, milli, milli, milli, 450*milli)
+	s.segment(1, record.Listed, milli, milli, milli, 451*milli)
+	s.Write(&record.Segment{Channel: 2, Due: 5999 * milli, Outcome: record.Overloaded})
+	s.Write(&record.Segment{Channel: 3, Due: 6 * time.Second, Outcome: record.Overloaded})
+	s.inspect(nil)
+	r := s.report(t)
+	require.Equal(t, []int{3, 1}, []int{r.Late, r.LateAfterReaction})
 }
 
 func TestWorkPayStallsAndCheats(t *testing.T) {

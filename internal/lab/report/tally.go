@@ -10,6 +10,13 @@ import (
 // maxErrors bounds the different texts that are counted.
 const maxErrors = 50
 
+const (
+	// lateWait is the wait above which a segment is late.
+	lateWait = 450 * time.Millisecond
+	// reactionTime is how long the network has to react to a run's first fault, which no design can hide.
+	reactionTime = 4 * time.Second
+)
+
 // A tally sums up the segments that were due after the warm-up. Those of several hosts add up.
 type tally struct {
 	Wait, Floor, Late histogram
@@ -34,6 +41,9 @@ type Counts struct {
 	Incomplete int `json:"incomplete"`
 	Gaps       int `json:"gaps"`
 	Refused    int `json:"refused"`
+	// Late segments waited over 450 ms, or were incomplete. LateAfterReaction counts those due from 4 s after the first fault.
+	Late              int `json:"late"`
+	LateAfterReaction int `json:"late_after_reaction"`
 }
 
 func (c *Counts) add(other Counts) {
@@ -41,6 +51,8 @@ func (c *Counts) add(other Counts) {
 	c.Incomplete += other.Incomplete
 	c.Gaps += other.Gaps
 	c.Refused += other.Refused
+	c.Late += other.Late
+	c.LateAfterReaction += other.LateAfterReaction
 }
 
 // A second counts the segments that were due in it, and the renditions that were first seen in it.
@@ -89,7 +101,7 @@ func (f *facts) waitOf(e *record.Segment) (wait time.Duration, listed []int) {
 	return wait, listed
 }
 
-func countOf(e *record.Segment, listed []int) Counts {
+func (f *facts) countOf(e *record.Segment, wait time.Duration, listed []int) Counts {
 	c := Counts{Segments: 1}
 	if refused(e) {
 		c.Refused++
@@ -98,6 +110,12 @@ func countOf(e *record.Segment, listed []int) Counts {
 	}
 	if len(listed) < renditions {
 		c.Incomplete++
+	}
+	if wait > lateWait {
+		c.Late++
+		if len(f.plan.Faults) == 0 || e.Due >= f.plan.Faults[0].At+reactionTime {
+			c.LateAfterReaction++
+		}
 	}
 	return c
 }
@@ -129,10 +147,11 @@ func (f *facts) tally() *tally {
 			t.Late.add(e.Sent - e.Due)
 		}
 		w.Wait.add(min(record.Never, wait.Truncate(time.Millisecond)+time.Millisecond))
-		w.add(countOf(e, listed))
+		counts := f.countOf(e, wait, listed)
+		w.add(counts)
 		for _, scope := range t.Scopes {
 			if scope.scope.Covers(c.Group, e.Due) {
-				scope.count(e.Channel, countOf(e, listed), wait, floor)
+				scope.count(e.Channel, counts, wait, floor)
 			}
 		}
 		if sec.Segments++; wait/2 > floor {

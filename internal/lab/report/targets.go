@@ -128,6 +128,7 @@ func (r *Report) Summarize(w io.Writer) {
 	line("scenario", "%s, seed %d", r.Scenario, r.Seed)
 	line("segments", "%d, of which %d incomplete (%d gaps, %d refused); %.0f jobs/s", r.Segments, r.Incomplete, r.Gaps, r.Refused, r.JobsPerS)
 	line("wait ms", "%v", r.WaitMs)
+	line("late", "%d waited over %v, %d of them from %v after the first fault", r.Late, lateWait, r.LateAfterReaction, reactionTime)
 	r.StagesMs.summarize(line)
 	r.summarizeAudience(line)
 	line("floor ms", "%v", r.FloorMs)
