@@ -25,7 +25,7 @@ func TestVerifyNamesTheBrokenLink(t *testing.T) {
 		t.Run(c.Name, func(t *testing.T) {
 			p, err := proof.Parse(canon.Marshal(c.Proof))
 			require.NoError(t, err)
-			err = p.Verify(c.Network, proof.Segment{Channel: c.Channel, Position: c.Position, Rendition: c.Rendition, Hash: proof.Sum(c.Data)})
+			err = p.Verify(c.Network, c.Segment())
 			if c.Want == "" {
 				require.NoError(t, err)
 			} else {

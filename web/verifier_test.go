@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 	"github.com/stretchr/testify/require"
@@ -41,13 +42,13 @@ func TestBrowserAndGoAgreeOnProofs(t *testing.T) {
 	add := func(c prooftest.Case, raw []byte) {
 		p, err := proof.Parse(raw)
 		if err == nil {
-			err = p.Verify(c.Network, proof.Segment{Channel: c.Channel, Position: c.Position, Rendition: c.Rendition, Hash: proof.Sum(c.Data)})
+			err = p.Verify(c.Network, c.Segment())
 		}
 		if want = append(want, ""); err != nil {
 			want[len(want)-1] = err.Error()
 		}
 		cases = append(cases, map[string]any{
-			"network": c.Network, "channel": c.Channel, "position": c.Position, "rendition": c.Rendition, "proof": raw, "data": c.Data,
+			"network": c.Network, "channel": c.Channel, "position": c.Position, "rendition": c.Rendition, "proof": raw, "data": c.Data, "liveAt": c.LiveAt,
 		})
 	}
 	for _, c := range prooftest.Cases() {
@@ -88,6 +89,25 @@ func TestBrowserAndGoAgreeOnParts(t *testing.T) {
 		}
 	}
 	require.Equal(t, want, judge(t, cases))
+}
+
+func TestThePlayerHoldsALivePartsCertificateAgainstItsClock(t *testing.T) {
+	t.Parallel()
+	signers, good := prooftest.NewSigners(), prooftest.PartCases()[0]
+	media, p, err := proof.ParsePart(good.Served)
+	require.NoError(t, err)
+	expiringIn := func(left time.Duration) any {
+		p.Gateway.Expires = time.Now().Add(left).Unix()
+		signers.Network.Sign(good.Network, &p.Gateway)
+		good.Served = slices.Concat(media, p.Packets())
+		return struct {
+			prooftest.PartCase
+			Previous any `json:"previous"`
+		}{PartCase: good}
+	}
+	verdicts := judge(t, []any{expiringIn(time.Hour), expiringIn(-time.Hour)})
+	require.Empty(t, verdicts[0])
+	require.Contains(t, verdicts[1], "certificate expired")
 }
 
 func TestAPartMustBeOfTheSameSourceAsTheOneBeforeIt(t *testing.T) {

@@ -107,7 +107,7 @@ func (n *network) populate() {
 	started := must(n.gateway.StartRun(ctx, &pb.StartRunRequest{Run: bytesOf(n.incarnation.Key()), LinkAddress: "gateway.invalid:1", Url: "http://gateway.invalid"}))
 	var certificate proof.Certificate
 	n.signed(started.Certificate, &certificate)
-	require.Equal(n, proof.Certificate{Role: proof.RoleRun, Key: n.incarnation.Key(), Name: "gateway", Signed: certificate.Signed}, certificate)
+	require.Equal(n, proof.Certificate{Role: proof.RoleRun, Key: n.incarnation.Key(), Name: "gateway", Expires: certificate.Expires, Signed: certificate.Signed}, certificate)
 }
 
 func (n *network) path(name string) string { return filepath.Join(n.dir, name) }

@@ -97,7 +97,7 @@ func (f *follower) sourceNamedBy(ctx context.Context, position proof.Position, u
 	rendition := f.renditionAt(u)
 	origin, _ := p.Origin(rendition)
 	name := f.base.ResolveReference(&url.URL{Path: fmt.Sprintf("%s/%d-%s.ts", rendition, position, origin.Hash)})
-	signed := proof.Segment{Channel: f.channel, Position: position, Rendition: rendition, Hash: origin.Hash}
+	signed := proof.Segment{Channel: f.channel, Position: position, Rendition: rendition, Hash: origin.Hash, LiveAt: f.Now()}
 	if u.String() == name.String() && p.Verify(f.Network, signed) == nil {
 		f.proofs[position] = p
 		return &p.Source, nil
@@ -155,7 +155,7 @@ func (f *follower) checkBytes(ctx context.Context, media *livePlaylist, position
 	if err != nil {
 		return Segment{}, err
 	}
-	got := proof.Segment{Channel: f.channel, Position: position, Rendition: f.renditionAt(u), Hash: proof.Sum(segment.body)}
+	got := proof.Segment{Channel: f.channel, Position: position, Rendition: f.renditionAt(u), Hash: proof.Sum(segment.body), LiveAt: f.Now()}
 	origin, _ := p.Origin(got.Rendition)
 	if err := p.Verify(f.Network, got); err != nil {
 		signed := got

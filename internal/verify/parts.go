@@ -94,7 +94,7 @@ func (f *follower) provePart(listed listedPart, served []byte) (*passedPart, err
 	if err != nil {
 		return nil, err
 	}
-	got := proof.Segment{Channel: f.channel, Position: listed.position, Rendition: f.result.Name, Hash: proof.Sum(media)}
+	got := proof.Segment{Channel: f.channel, Position: listed.position, Rendition: f.result.Name, Hash: proof.Sum(media), LiveAt: f.Now()}
 	if err := p.Verify(f.Network, got, listed.index); err != nil {
 		return nil, err
 	}

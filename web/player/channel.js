@@ -162,7 +162,7 @@ export class Channel {
    * @param {(at: Attempt) => Promise<Uint8Array<ArrayBuffer>>} getBytes
    */
   verify(signal, rendition, position, getBytes) {
-    const wanted = { ...this.#identity, position, rendition };
+    const wanted = { ...this.#identity, position, rendition, liveAt: Date.now() };
     this.#gotPart = false;
     return this.#gateways.withFailover(signal, async (at) => {
       const [bytes, proof] = await Promise.all([getBytes(at), download(at, `${position}.proof`)]);
@@ -194,7 +194,7 @@ export class Channel {
    * @returns {{bytes: Uint8Array, verdict: PartVerdict}}
    */
   verifyPart({ previous, ...place }, served) {
-    const wanted = { ...this.#identity, ...place };
+    const wanted = { ...this.#identity, ...place, liveAt: Date.now() };
     this.#gotPart = true;
     return orRefuse(wanted, this.#onRefused, () => {
       const { media, ...verdict } = verifyPart(wanted, served);

@@ -40,7 +40,7 @@ export function recorded(time, now, { ready, endDate }, onAir) {
 }
 
 /**
- * A wrong clock changes only what this says. It never stops the video.
+ * A clock that is wrong by less than the life of a gateway's certificate changes only what this says.
  * @param {number} time when the frame on screen was captured, by the signed time of its segment, or 0
  * @param {number} now
  * @param {number} lagMs how much of its age is the viewer's own doing, by pausing or seeking

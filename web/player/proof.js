@@ -15,7 +15,8 @@ export const audioRendition = "audio";
 
 /**
  * What a viewer asked for. None of it comes from the proof.
- * @typedef {{network: string, channel: string, position: number, rendition: string}} Wanted
+ * `liveAt` is the viewer's clock in Unix ms, for live video. The gateway's certificate must not have expired by then.
+ * @typedef {{network: string, channel: string, position: number, rendition: string, liveAt?: number}} Wanted
  *
  * Who vouched for a segment. Keys and the hash are hex. The source and the audio have an empty worker and engine.
  * `madeAs` is the rendition that the bytes were made for, which may be listed under other names too.
@@ -156,7 +157,10 @@ export class StatementReader extends Reader {
   }
 
   certificate() {
-    return this.statement("certificate", () => ({ role: this.uint(1), key: this.id(), name: this.string() }));
+    return this.statement("certificate", () => {
+      const [role, key, [name, expiry]] = [this.uint(1), this.id(), this.string().split(" until ")];
+      return { role, key, name, expiry };
+    });
   }
 
   seal() {
@@ -307,6 +311,10 @@ function verifyInput(wanted, { channel, delegation, source, gateway }) {
   check(
     gateway.role === roleRun && signs(wanted.network, gateway),
     "the gateway is not certified by this network's key",
+  );
+  check(
+    !gateway.expiry || Math.floor((wanted.liveAt ?? 0) / 1000) <= Date.parse(gateway.expiry) / 1000,
+    `the gateway's certificate expired at ${gateway.expiry}, so this is old or forged video, unless this device's clock is wrong`,
   );
   check(
     channel.name === wanted.channel && source.channel === wanted.channel,

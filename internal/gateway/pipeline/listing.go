@@ -98,7 +98,7 @@ func (p *Pipeline) seal(t *transcoding, renditions []rendition) []byte {
 
 // sealChain returns all of a proof but its source, for the renditions of a source or a part with that digest.
 func (p *Pipeline) sealChain(t *transcoding, input proof.Hash, renditions []rendition) *proof.Proof {
-	sealed := &proof.Proof{Channel: t.channel.Certificate, Gateway: *p.Incarnation.Certificate}
+	sealed := &proof.Proof{Channel: t.channel.Certificate, Gateway: *p.certificate()}
 	if t.delegated {
 		sealed.Delegation = t.channel.Delegation
 	}

@@ -41,6 +41,8 @@ type Pipeline struct {
 	// Awake times a sender's silence.
 	Awake func() time.Duration
 
+	// renewed replaces the incarnation's first certificate in proofs.
+	renewed atomic.Pointer[proof.Certificate]
 	// channels holds a *channelState for each channel of the registry that has been sent here, or been ended.
 	channels sync.Map
 	// submissions holds a *submission for each submissionKey that is on its way through.

@@ -3,6 +3,7 @@ package prooftest
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tombola-live/tombola/proof"
 )
@@ -18,6 +19,13 @@ type Case struct {
 	Data      []byte
 	// Want is part of the error, or empty if the segment is good.
 	Want string
+	// LiveAt is the viewer's clock in Unix ms, or 0 for a recording.
+	LiveAt int64
+}
+
+// Segment returns what the viewer expects.
+func (c Case) Segment() proof.Segment {
+	return proof.Segment{Channel: c.Channel, Position: c.Position, Rendition: c.Rendition, Hash: proof.Sum(c.Data), LiveAt: time.UnixMilli(c.LiveAt)}
 }
 
 // Cases breaks each link of the chain in turn, in proofs of each version.
@@ -29,7 +37,7 @@ func casesOf(version uint8) (cases []Case) {
 	network, good, forged := s.Network.Key(), []byte("the 720p output"), []byte("something else")
 	add := func(name, want string, delegated bool, change func(*Case, *proof.Proof)) {
 		p := s.Prove("news", 7, delegated, good, []byte("the 480p output"))
-		c := Case{fmt.Sprint(name, ", version ", version), network, p, "news", 7, "720p", good, want}
+		c := Case{fmt.Sprint(name, ", version ", version), network, p, "news", 7, "720p", good, want, Time}
 		change(&c, p)
 		cases = append(cases, c)
 	}
@@ -38,6 +46,18 @@ func casesOf(version uint8) (cases []Case) {
 
 	add("signed by the broadcaster", "", false, func(*Case, *proof.Proof) {})
 	add("signed under a delegation", "", true, func(*Case, *proof.Proof) {})
+	addExpiring := func(name, want string, liveAt int64, change func(*proof.Certificate)) {
+		add(name, want, true, func(c *Case, p *proof.Proof) {
+			c.LiveAt, p.Gateway.Expires = liveAt, Time/1000
+			s.Network.Sign(network, &p.Gateway)
+			change(&p.Gateway)
+		})
+	}
+	addExpiring("a certificate in its last second", "", Time+999, func(*proof.Certificate) {})
+	addExpiring("an expired certificate", "expired at 2027-01-15T08:00:00Z", Time+1000, func(*proof.Certificate) {})
+	addExpiring("an expired certificate in a recording", "", 0, func(*proof.Certificate) {})
+	addExpiring("an expiry that was put off", "not certified", Time+1000, func(c *proof.Certificate) { c.Expires++ })
+	addExpiring("an expiry that was removed", "not certified", Time+1000, func(c *proof.Certificate) { c.Expires = 0 })
 	add("a rendition with a cap on its frame rate", "", false, func(_ *Case, p *proof.Proof) {
 		p.Receipts[0].Job.Profile.MaxFrameRate = 30
 		resign(p)

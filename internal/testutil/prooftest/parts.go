@@ -3,6 +3,7 @@ package prooftest
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"github.com/tombola-live/tombola/proof"
 )
@@ -16,6 +17,7 @@ type PartCase struct {
 	Index     int            `json:"index"`
 	Rendition string         `json:"rendition"`
 	Served    []byte         `json:"served"`
+	LiveAt    int64          `json:"liveAt"`
 	// Want is part of the error, or empty if the part is good.
 	Want string `json:"-"`
 }
@@ -26,7 +28,7 @@ func (c PartCase) Verify() error {
 	if err != nil {
 		return err
 	}
-	return p.Verify(c.Network, proof.Segment{Channel: c.Channel, Position: c.Position, Rendition: c.Rendition, Hash: proof.Sum(media)}, c.Index)
+	return p.Verify(c.Network, proof.Segment{Channel: c.Channel, Position: c.Position, Rendition: c.Rendition, Hash: proof.Sum(media), LiveAt: time.UnixMilli(c.LiveAt)}, c.Index)
 }
 
 // provePart signs the chain for part 2 of a segment's first rendition.
@@ -58,7 +60,7 @@ func PartCases() (cases []PartCase) {
 	whole := s.Prove("news", 7, false, good)
 	// A change has the media in Served. The proof is added to that afterwards.
 	add := func(name, want string, delegated bool, change func(*PartCase, *proof.PartProof)) {
-		c, p := PartCase{name, network, "news", 7, 2, "720p", good, want}, s.provePart(s.Prove("news", 7, delegated, good))
+		c, p := PartCase{name, network, "news", 7, 2, "720p", good, Time, want}, s.provePart(s.Prove("news", 7, delegated, good))
 		change(&c, p)
 		c.Served = slices.Concat(c.Served, p.Packets())
 		cases = append(cases, c)
@@ -86,6 +88,10 @@ func PartCases() (cases []PartCase) {
 	add("another rendition", "no receipt", false, func(c *PartCase, _ *proof.PartProof) { c.Rendition = "480p" })
 	add("another network", "not signed by this network", false, func(c *PartCase, _ *proof.PartProof) { c.Network = stranger.Key() })
 	add("a gateway that certified itself", "gateway is not certified", false, func(_ *PartCase, p *proof.PartProof) { s.Gateway.Sign(network, &p.Gateway) })
+	add("an expired certificate", "certificate expired", false, func(_ *PartCase, p *proof.PartProof) {
+		p.Gateway.Expires = Time/1000 - 1
+		s.Network.Sign(network, &p.Gateway)
+	})
 	add("a gateway's mark without a delegation", "source is not signed", true, func(_ *PartCase, p *proof.PartProof) { p.Delegation = nil })
 	add("a delegation that the gateway signed", "did not delegate", true, func(_ *PartCase, p *proof.PartProof) { s.Gateway.Sign(network, p.Delegation) })
 	add("a stranger's mark", "source is not signed", false, func(_ *PartCase, p *proof.PartProof) { stranger.Sign(network, p.Part.Mark) })
@@ -135,7 +141,7 @@ func PartCases() (cases []PartCase) {
 	add("a ninth part", malformed, false, func(c *PartCase, p *proof.PartProof) { c.Index, p.Part.Index = 8, 8; s.signPart(p) })
 	served := cases[0].Served
 	addServed := func(name string, pieces ...[]byte) {
-		cases = append(cases, PartCase{name, network, "news", 7, 2, "720p", bytes.Join(pieces, nil), malformed})
+		cases = append(cases, PartCase{name, network, "news", 7, 2, "720p", bytes.Join(pieces, nil), Time, malformed})
 	}
 	addServed("nothing")
 	addServed("no proof", good)

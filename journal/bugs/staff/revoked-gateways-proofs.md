@@ -1,5 +1,7 @@
 # A revoked gateway's proofs verify
 
+Replaced by [expiring certificates](../../decisions/viewers/expiring-certificates.md).
+
 **Found by** a reading of the code. A proof is checked against the network's key and nothing else. That is what lets a recording verify years later, offline, and a player verify through a CDN that it does not trust. So a thief with a gateway's key and the CDN can forge a delegated channel.
 
 **The attempt.** [The patch](revoked-gateways-proofs.patch) gives the viewer a dated list of revoked gateways, and tries five rules on five real proofs. The gateway was revoked a month ago. The thief holds the CDN, so it picks the list, and it signs the segment's date.
