@@ -309,6 +309,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [The shipped cache](decisions/viewers/cache-configuration.md)
 - [A change that takes something away waits for the gateways](decisions/viewers/changes-wait-for-gateways.md) *(replaced in part)*
 - [One element for the watch page, the frame and a platform's own pages](decisions/viewers/embedding.md)
+- [A gateway's certificate expires, and no verifier breaks](decisions/viewers/expiring-certificates.md)
 - [Measuring the delay from a camera to a screen](decisions/viewers/glass-to-glass.md)
 - [Low-latency playlists](decisions/viewers/low-latency-playlists.md)
 - [One part target for a broadcast](decisions/viewers/part-target.md)
@@ -809,7 +810,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [One channel's `Retry-After` or 410 silenced every gateway](bugs/staff/retry-after-holds-all.md)
 - [A console and an API outlived their admin key](bugs/staff/revoked-admin-key-goes-on-serving.md)
 - [A revoked admin key made money after the ledger restarted](bugs/staff/revoked-admin-makes-money.md)
-- [A revoked gateway's proofs verify](bugs/staff/revoked-gateways-proofs.md)
+- [A revoked gateway's proofs verify](bugs/staff/revoked-gateways-proofs.md) *(replaced)*
 - [A broadcast could list video and make no event](bugs/staff/short-broadcast-without-events.md)
 - [The network's state improved a minute into a gateway's outage](bugs/staff/state-improves-in-an-outage.md)
 - [Without the ledger, `worker status` said that it had earned 0](bugs/staff/status-says-earned-0.md)

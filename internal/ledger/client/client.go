@@ -75,8 +75,13 @@ func New(network *identity.Network, id *identity.Identity) *Client {
 		return slices.SortedFunc(slices.Values(network.Nodes()), func(a, b string) int { return cmp.Compare(maphash.String(seed, a), maphash.String(seed, b)) })
 	}
 	leader := newRouter(calls, shuffled)
-	c.LedgerServiceClient = tombolav1connect.NewLedgerServiceClient(leader, "https://ledger", options()...)
-	c.PlaybackServiceClient = tombolav1connect.NewPlaybackServiceClient(leader, "https://ledger", options()...)
+	settings := options()
+	// Nodes are written to work beside the last release. Staff and owners can ask for anything.
+	if id.Certificate == nil || id.Certificate.Role == proof.RoleAdmin {
+		settings = append(settings, connect.WithInterceptors(connect.UnaryInterceptorFunc(avoidOldNodes)))
+	}
+	c.LedgerServiceClient = tombolav1connect.NewLedgerServiceClient(leader, "https://ledger", settings...)
+	c.PlaybackServiceClient = tombolav1connect.NewPlaybackServiceClient(leader, "https://ledger", settings...)
 	return c
 }
 

@@ -220,7 +220,7 @@ func explainOutage(next connect.UnaryFunc) connect.UnaryFunc {
 
 // try reads the whole response, because a node can also stop halfway through one.
 func (r *router) try(ctx context.Context, node string, original *http.Request, header http.Header, body []byte) attempt {
-	request, err := http.NewRequestWithContext(ctx, original.Method, "https://"+node+original.URL.Path, bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, original.Method, "https://"+node+prefixOf(ctx)+original.URL.Path, bytes.NewReader(body))
 	if err != nil {
 		return attempt{node: node, err: err}
 	}

@@ -37,7 +37,14 @@ The active version is never below `Oldest`, so data of version 6 goes to 7 with 
 
 `Encode` had used `Oldest` as the least version of a command. That would have changed the bytes of the entry that `ledger create` adds at every release, for no reason, so it now stays at 6.
 
-## Left: an old node drops new fields
+## An old node drops new fields
 
-A ledger node of `6ed46092` ignores a field that it does not know. So, by reading, `recording adopt` would report success and change nothing while such a node leads.
-[A patch](old-node-drops-fields.patch) begins the cure: nodes say which version they know, and the client refuses an answer that ignored a field. It is not wired in, and has not been run.
+A ledger node of `6ed46092` ignores a field that it does not know, does the rest, and reports success. Every new setting of a channel would meet that during an upgrade.
+
+| Option | Result |
+|---|---|
+| Each caller first reads the active version | One more call, which every new command must remember |
+| Nodes name their version in the answer, and the client complains ([the patch](old-node-drops-fields.patch)) | True, but late: the channel has been made, without its setting |
+| **A request with a new field goes to a path that begins `/v8`** | The old node answers 404 and does nothing. It follows from the field's option, so nobody has to remember it |
+
+Only staff's and owners' calls do this. Gateways and other nodes send new fields that an old node may safely drop.
