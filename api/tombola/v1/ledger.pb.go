@@ -5252,8 +5252,10 @@ type GetNodeResponse struct {
 	// It has started, and has yet to hear from its peers what its disk may have lost.
 	Recovering bool `protobuf:"varint,70,opt,name=recovering,proto3" json:"recovering,omitempty"`
 	// Where it runs, from its settings. Both may be empty.
-	Zone          string `protobuf:"bytes,30,opt,name=zone,proto3" json:"zone,omitempty"`
-	Region        string `protobuf:"bytes,31,opt,name=region,proto3" json:"region,omitempty"`
+	Zone   string `protobuf:"bytes,30,opt,name=zone,proto3" json:"zone,omitempty"`
+	Region string `protobuf:"bytes,31,opt,name=region,proto3" json:"region,omitempty"`
+	// Why it leads only if no other node is better off, or empty.
+	PassedOver    string `protobuf:"bytes,32,opt,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5368,6 +5370,13 @@ func (x *GetNodeResponse) GetZone() string {
 func (x *GetNodeResponse) GetRegion() string {
 	if x != nil {
 		return x.Region
+	}
+	return ""
+}
+
+func (x *GetNodeResponse) GetPassedOver() string {
+	if x != nil {
+		return x.PassedOver
 	}
 	return ""
 }
@@ -7397,7 +7406,7 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x12ListRevokedRequest\"C\n" +
 	"\x13ListRevokedResponse\x12,\n" +
 	"\arevoked\x18\x01 \x03(\v2\x12.tombola.v1.HolderR\arevoked\"\x10\n" +
-	"\x0eGetNodeRequest\"\xcb\x05\n" +
+	"\x0eGetNodeRequest\"\xec\x05\n" +
 	"\x0fGetNodeResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x129\n" +
 	"\x06groups\x18\x02 \x03(\v2!.tombola.v1.GetNodeResponse.GroupR\x06groups\x12\x14\n" +
@@ -7412,7 +7421,9 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"recovering\x18F \x01(\bR\n" +
 	"recovering\x12\x12\n" +
 	"\x04zone\x18\x1e \x01(\tR\x04zone\x12\x16\n" +
-	"\x06region\x18\x1f \x01(\tR\x06region\x1a\x8b\x01\n" +
+	"\x06region\x18\x1f \x01(\tR\x06region\x12\x1f\n" +
+	"\vpassed_over\x18  \x01(\tR\n" +
+	"passedOver\x1a\x8b\x01\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x18\n" +
