@@ -104,10 +104,15 @@ type Recorder struct {
 	// Why the store still has some video that was deleted, if it has.
 	ErasureFailure string `protobuf:"bytes,16,opt,name=erasure_failure,json=erasureFailure,proto3" json:"erasure_failure,omitempty"`
 	// Where it runs, from its settings. Both may be empty.
-	Zone          string `protobuf:"bytes,30,opt,name=zone,proto3" json:"zone,omitempty"`
-	Region        string `protobuf:"bytes,31,opt,name=region,proto3" json:"region,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Zone   string `protobuf:"bytes,30,opt,name=zone,proto3" json:"zone,omitempty"`
+	Region string `protobuf:"bytes,31,opt,name=region,proto3" json:"region,omitempty"`
+	// Since version 8. It takes the sources of segments that were not listed.
+	KeepsSources bool `protobuf:"varint,40,opt,name=keeps_sources,json=keepsSources,proto3" json:"keeps_sources,omitempty"`
+	// The size of those that wait on its disk, and how many it has had no room for in the last ten minutes or so.
+	KeptSourceBytes      uint64 `protobuf:"varint,41,opt,name=kept_source_bytes,json=keptSourceBytes,proto3" json:"kept_source_bytes,omitempty"`
+	SourcesDroppedLately uint32 `protobuf:"varint,42,opt,name=sources_dropped_lately,json=sourcesDroppedLately,proto3" json:"sources_dropped_lately,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Recorder) Reset() {
@@ -264,6 +269,27 @@ func (x *Recorder) GetRegion() string {
 		return x.Region
 	}
 	return ""
+}
+
+func (x *Recorder) GetKeepsSources() bool {
+	if x != nil {
+		return x.KeepsSources
+	}
+	return false
+}
+
+func (x *Recorder) GetKeptSourceBytes() uint64 {
+	if x != nil {
+		return x.KeptSourceBytes
+	}
+	return 0
+}
+
+func (x *Recorder) GetSourcesDroppedLately() uint32 {
+	if x != nil {
+		return x.SourcesDroppedLately
+	}
+	return 0
 }
 
 // A Cursor is a place in all that a channel has ever listed.
@@ -1162,7 +1188,7 @@ var File_tombola_v1_recorder_proto protoreflect.FileDescriptor
 const file_tombola_v1_recorder_proto_rawDesc = "" +
 	"\n" +
 	"\x19tombola/v1/recorder.proto\x12\n" +
-	"tombola.v1\x1a\x17tombola/v1/ledger.proto\x1a\x18tombola/v1/records.proto\"\xad\x04\n" +
+	"tombola.v1\x1a\x17tombola/v1/ledger.proto\x1a\x18tombola/v1/records.proto\"\xb4\x05\n" +
 	"\bRecorder\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06absent\x18\x02 \x01(\bR\x06absent\x12\x1b\n" +
@@ -1184,7 +1210,10 @@ const file_tombola_v1_recorder_proto_rawDesc = "" +
 	"\funfetched_ms\x18\x0f \x01(\x04R\vunfetchedMs\x12'\n" +
 	"\x0ferasure_failure\x18\x10 \x01(\tR\x0eerasureFailure\x12\x12\n" +
 	"\x04zone\x18\x1e \x01(\tR\x04zone\x12\x16\n" +
-	"\x06region\x18\x1f \x01(\tR\x06region\"I\n" +
+	"\x06region\x18\x1f \x01(\tR\x06region\x12#\n" +
+	"\rkeeps_sources\x18( \x01(\bR\fkeepsSources\x12*\n" +
+	"\x11kept_source_bytes\x18) \x01(\x04R\x0fkeptSourceBytes\x124\n" +
+	"\x16sources_dropped_lately\x18* \x01(\rR\x14sourcesDroppedLately\"I\n" +
 	"\x06Cursor\x12#\n" +
 	"\rrestore_epoch\x18\x01 \x01(\x04R\frestoreEpoch\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\"`\n" +
