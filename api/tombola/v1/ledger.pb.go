@@ -926,6 +926,8 @@ type Activity struct {
 	Latest *Activity_Usage `protobuf:"bytes,7,opt,name=latest,proto3" json:"latest,omitempty"`
 	// When it came on air. It is 0 while it is off air.
 	StartedUnixMs uint64 `protobuf:"varint,8,opt,name=started_unix_ms,json=startedUnixMs,proto3" json:"started_unix_ms,omitempty"`
+	// Its sender is away, and its reconnect window keeps the playlist open.
+	Reconnecting  bool `protobuf:"varint,70,opt,name=reconnecting,proto3" json:"reconnecting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1016,6 +1018,149 @@ func (x *Activity) GetStartedUnixMs() uint64 {
 	return 0
 }
 
+func (x *Activity) GetReconnecting() bool {
+	if x != nil {
+		return x.Reconnecting
+	}
+	return false
+}
+
+// A PostCueRequest has timed metadata or an ad break listed with a channel's next segment.
+type PostCueRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Channel string                 `protobuf:"bytes,1,opt,name=channel,proto3" json:"channel,omitempty"`
+	// A random number, not zero. A repeat of it adds nothing.
+	Id uint64 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	// Types that are valid to be assigned to Cue:
+	//
+	//	*PostCueRequest_Metadata
+	//	*PostCueRequest_AdBreakMs
+	Cue           isPostCueRequest_Cue `protobuf_oneof:"cue"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PostCueRequest) Reset() {
+	*x = PostCueRequest{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PostCueRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PostCueRequest) ProtoMessage() {}
+
+func (x *PostCueRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PostCueRequest.ProtoReflect.Descriptor instead.
+func (*PostCueRequest) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *PostCueRequest) GetChannel() string {
+	if x != nil {
+		return x.Channel
+	}
+	return ""
+}
+
+func (x *PostCueRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *PostCueRequest) GetCue() isPostCueRequest_Cue {
+	if x != nil {
+		return x.Cue
+	}
+	return nil
+}
+
+func (x *PostCueRequest) GetMetadata() string {
+	if x != nil {
+		if x, ok := x.Cue.(*PostCueRequest_Metadata); ok {
+			return x.Metadata
+		}
+	}
+	return ""
+}
+
+func (x *PostCueRequest) GetAdBreakMs() uint32 {
+	if x != nil {
+		if x, ok := x.Cue.(*PostCueRequest_AdBreakMs); ok {
+			return x.AdBreakMs
+		}
+	}
+	return 0
+}
+
+type isPostCueRequest_Cue interface {
+	isPostCueRequest_Cue()
+}
+
+type PostCueRequest_Metadata struct {
+	Metadata string `protobuf:"bytes,3,opt,name=metadata,proto3,oneof"`
+}
+
+type PostCueRequest_AdBreakMs struct {
+	AdBreakMs uint32 `protobuf:"varint,4,opt,name=ad_break_ms,json=adBreakMs,proto3,oneof"`
+}
+
+func (*PostCueRequest_Metadata) isPostCueRequest_Cue() {}
+
+func (*PostCueRequest_AdBreakMs) isPostCueRequest_Cue() {}
+
+type PostCueResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PostCueResponse) Reset() {
+	*x = PostCueResponse{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PostCueResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PostCueResponse) ProtoMessage() {}
+
+func (x *PostCueResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PostCueResponse.ProtoReflect.Descriptor instead.
+func (*PostCueResponse) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{14}
+}
+
 type CreateOperatorRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1026,7 +1171,7 @@ type CreateOperatorRequest struct {
 
 func (x *CreateOperatorRequest) Reset() {
 	*x = CreateOperatorRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[13]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1038,7 +1183,7 @@ func (x *CreateOperatorRequest) String() string {
 func (*CreateOperatorRequest) ProtoMessage() {}
 
 func (x *CreateOperatorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[13]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1051,7 +1196,7 @@ func (x *CreateOperatorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateOperatorRequest.ProtoReflect.Descriptor instead.
 func (*CreateOperatorRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CreateOperatorRequest) GetName() string {
@@ -1079,7 +1224,7 @@ type FundOperatorRequest struct {
 
 func (x *FundOperatorRequest) Reset() {
 	*x = FundOperatorRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[14]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1091,7 +1236,7 @@ func (x *FundOperatorRequest) String() string {
 func (*FundOperatorRequest) ProtoMessage() {}
 
 func (x *FundOperatorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[14]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1104,7 +1249,7 @@ func (x *FundOperatorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FundOperatorRequest.ProtoReflect.Descriptor instead.
 func (*FundOperatorRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FundOperatorRequest) GetRequestId() string {
@@ -1137,7 +1282,7 @@ type GetOperatorRequest struct {
 
 func (x *GetOperatorRequest) Reset() {
 	*x = GetOperatorRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[15]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1149,7 +1294,7 @@ func (x *GetOperatorRequest) String() string {
 func (*GetOperatorRequest) ProtoMessage() {}
 
 func (x *GetOperatorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[15]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1162,7 +1307,7 @@ func (x *GetOperatorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOperatorRequest.ProtoReflect.Descriptor instead.
 func (*GetOperatorRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetOperatorRequest) GetOperator() string {
@@ -1198,7 +1343,7 @@ type GetOperatorResponse struct {
 
 func (x *GetOperatorResponse) Reset() {
 	*x = GetOperatorResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[16]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1210,7 +1355,7 @@ func (x *GetOperatorResponse) String() string {
 func (*GetOperatorResponse) ProtoMessage() {}
 
 func (x *GetOperatorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[16]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1223,7 +1368,7 @@ func (x *GetOperatorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOperatorResponse.ProtoReflect.Descriptor instead.
 func (*GetOperatorResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetOperatorResponse) GetOperator() *Operator {
@@ -1315,7 +1460,7 @@ type Unlocking struct {
 
 func (x *Unlocking) Reset() {
 	*x = Unlocking{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[17]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1327,7 +1472,7 @@ func (x *Unlocking) String() string {
 func (*Unlocking) ProtoMessage() {}
 
 func (x *Unlocking) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[17]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1340,7 +1485,7 @@ func (x *Unlocking) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unlocking.ProtoReflect.Descriptor instead.
 func (*Unlocking) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Unlocking) GetRound() uint64 {
@@ -1374,7 +1519,7 @@ type RateCount struct {
 
 func (x *RateCount) Reset() {
 	*x = RateCount{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[18]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1386,7 +1531,7 @@ func (x *RateCount) String() string {
 func (*RateCount) ProtoMessage() {}
 
 func (x *RateCount) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[18]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1399,7 +1544,7 @@ func (x *RateCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RateCount.ProtoReflect.Descriptor instead.
 func (*RateCount) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RateCount) GetRate() uint32 {
@@ -1427,7 +1572,7 @@ type WithdrawEarningsRequest struct {
 
 func (x *WithdrawEarningsRequest) Reset() {
 	*x = WithdrawEarningsRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[19]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1439,7 +1584,7 @@ func (x *WithdrawEarningsRequest) String() string {
 func (*WithdrawEarningsRequest) ProtoMessage() {}
 
 func (x *WithdrawEarningsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[19]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1452,7 +1597,7 @@ func (x *WithdrawEarningsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawEarningsRequest.ProtoReflect.Descriptor instead.
 func (*WithdrawEarningsRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *WithdrawEarningsRequest) GetRequestId() string {
@@ -1487,7 +1632,7 @@ type SetOperatorKeyRequest struct {
 
 func (x *SetOperatorKeyRequest) Reset() {
 	*x = SetOperatorKeyRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[20]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1499,7 +1644,7 @@ func (x *SetOperatorKeyRequest) String() string {
 func (*SetOperatorKeyRequest) ProtoMessage() {}
 
 func (x *SetOperatorKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[20]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1512,7 +1657,7 @@ func (x *SetOperatorKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetOperatorKeyRequest.ProtoReflect.Descriptor instead.
 func (*SetOperatorKeyRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SetOperatorKeyRequest) GetOperator() string {
@@ -1547,7 +1692,7 @@ type ListWithdrawalsRequest struct {
 
 func (x *ListWithdrawalsRequest) Reset() {
 	*x = ListWithdrawalsRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[21]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1559,7 +1704,7 @@ func (x *ListWithdrawalsRequest) String() string {
 func (*ListWithdrawalsRequest) ProtoMessage() {}
 
 func (x *ListWithdrawalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[21]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1572,7 +1717,7 @@ func (x *ListWithdrawalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWithdrawalsRequest.ProtoReflect.Descriptor instead.
 func (*ListWithdrawalsRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListWithdrawalsRequest) GetAccount() string {
@@ -1598,7 +1743,7 @@ type ListWithdrawalsResponse struct {
 
 func (x *ListWithdrawalsResponse) Reset() {
 	*x = ListWithdrawalsResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[22]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1610,7 +1755,7 @@ func (x *ListWithdrawalsResponse) String() string {
 func (*ListWithdrawalsResponse) ProtoMessage() {}
 
 func (x *ListWithdrawalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[22]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1623,7 +1768,7 @@ func (x *ListWithdrawalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWithdrawalsResponse.ProtoReflect.Descriptor instead.
 func (*ListWithdrawalsResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListWithdrawalsResponse) GetWithdrawals() []*ListWithdrawalsResponse_Withdrawal {
@@ -1646,7 +1791,7 @@ type CancelWithdrawalRequest struct {
 
 func (x *CancelWithdrawalRequest) Reset() {
 	*x = CancelWithdrawalRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[23]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +1803,7 @@ func (x *CancelWithdrawalRequest) String() string {
 func (*CancelWithdrawalRequest) ProtoMessage() {}
 
 func (x *CancelWithdrawalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[23]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1671,7 +1816,7 @@ func (x *CancelWithdrawalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelWithdrawalRequest.ProtoReflect.Descriptor instead.
 func (*CancelWithdrawalRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CancelWithdrawalRequest) GetAccount() string {
@@ -1703,7 +1848,7 @@ type CancelWithdrawalResponse struct {
 
 func (x *CancelWithdrawalResponse) Reset() {
 	*x = CancelWithdrawalResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[24]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1715,7 +1860,7 @@ func (x *CancelWithdrawalResponse) String() string {
 func (*CancelWithdrawalResponse) ProtoMessage() {}
 
 func (x *CancelWithdrawalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[24]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1728,7 +1873,7 @@ func (x *CancelWithdrawalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelWithdrawalResponse.ProtoReflect.Descriptor instead.
 func (*CancelWithdrawalResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 type JoinWorkerRequest struct {
@@ -1746,7 +1891,7 @@ type JoinWorkerRequest struct {
 
 func (x *JoinWorkerRequest) Reset() {
 	*x = JoinWorkerRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[25]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1758,7 +1903,7 @@ func (x *JoinWorkerRequest) String() string {
 func (*JoinWorkerRequest) ProtoMessage() {}
 
 func (x *JoinWorkerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[25]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1771,7 +1916,7 @@ func (x *JoinWorkerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinWorkerRequest.ProtoReflect.Descriptor instead.
 func (*JoinWorkerRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *JoinWorkerRequest) GetRequestId() string {
@@ -1820,7 +1965,7 @@ type RetireWorkerRequest struct {
 
 func (x *RetireWorkerRequest) Reset() {
 	*x = RetireWorkerRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[26]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1832,7 +1977,7 @@ func (x *RetireWorkerRequest) String() string {
 func (*RetireWorkerRequest) ProtoMessage() {}
 
 func (x *RetireWorkerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[26]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1845,7 +1990,7 @@ func (x *RetireWorkerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireWorkerRequest.ProtoReflect.Descriptor instead.
 func (*RetireWorkerRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RetireWorkerRequest) GetWorker() []byte {
@@ -1875,7 +2020,7 @@ type PollRequest struct {
 
 func (x *PollRequest) Reset() {
 	*x = PollRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[27]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1887,7 +2032,7 @@ func (x *PollRequest) String() string {
 func (*PollRequest) ProtoMessage() {}
 
 func (x *PollRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[27]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1900,7 +2045,7 @@ func (x *PollRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollRequest.ProtoReflect.Descriptor instead.
 func (*PollRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *PollRequest) GetDrawsFrom() uint64 {
@@ -1938,7 +2083,7 @@ type PollResponse struct {
 
 func (x *PollResponse) Reset() {
 	*x = PollResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[28]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1950,7 +2095,7 @@ func (x *PollResponse) String() string {
 func (*PollResponse) ProtoMessage() {}
 
 func (x *PollResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[28]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1963,7 +2108,7 @@ func (x *PollResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollResponse.ProtoReflect.Descriptor instead.
 func (*PollResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *PollResponse) GetRules() *Rules {
@@ -2025,7 +2170,7 @@ type RedeemRequest struct {
 
 func (x *RedeemRequest) Reset() {
 	*x = RedeemRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[29]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2037,7 +2182,7 @@ func (x *RedeemRequest) String() string {
 func (*RedeemRequest) ProtoMessage() {}
 
 func (x *RedeemRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[29]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2050,7 +2195,7 @@ func (x *RedeemRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedeemRequest.ProtoReflect.Descriptor instead.
 func (*RedeemRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RedeemRequest) GetTicket() []byte {
@@ -2074,7 +2219,7 @@ type ConvictRequest struct {
 
 func (x *ConvictRequest) Reset() {
 	*x = ConvictRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[30]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2086,7 +2231,7 @@ func (x *ConvictRequest) String() string {
 func (*ConvictRequest) ProtoMessage() {}
 
 func (x *ConvictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[30]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2099,7 +2244,7 @@ func (x *ConvictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConvictRequest.ProtoReflect.Descriptor instead.
 func (*ConvictRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ConvictRequest) GetReceipt() []byte {
@@ -2137,7 +2282,7 @@ type WithdrawOutputRequest struct {
 
 func (x *WithdrawOutputRequest) Reset() {
 	*x = WithdrawOutputRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[31]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2149,7 +2294,7 @@ func (x *WithdrawOutputRequest) String() string {
 func (*WithdrawOutputRequest) ProtoMessage() {}
 
 func (x *WithdrawOutputRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[31]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2162,7 +2307,7 @@ func (x *WithdrawOutputRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawOutputRequest.ProtoReflect.Descriptor instead.
 func (*WithdrawOutputRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *WithdrawOutputRequest) GetReceipt() []byte {
@@ -2194,7 +2339,7 @@ type WithdrawOutputResponse struct {
 
 func (x *WithdrawOutputResponse) Reset() {
 	*x = WithdrawOutputResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[32]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2206,7 +2351,7 @@ func (x *WithdrawOutputResponse) String() string {
 func (*WithdrawOutputResponse) ProtoMessage() {}
 
 func (x *WithdrawOutputResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[32]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2219,7 +2364,7 @@ func (x *WithdrawOutputResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawOutputResponse.ProtoReflect.Descriptor instead.
 func (*WithdrawOutputResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 type OverturnRequest struct {
@@ -2232,7 +2377,7 @@ type OverturnRequest struct {
 
 func (x *OverturnRequest) Reset() {
 	*x = OverturnRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[33]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2244,7 +2389,7 @@ func (x *OverturnRequest) String() string {
 func (*OverturnRequest) ProtoMessage() {}
 
 func (x *OverturnRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[33]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2257,7 +2402,7 @@ func (x *OverturnRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverturnRequest.ProtoReflect.Descriptor instead.
 func (*OverturnRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *OverturnRequest) GetId() []byte {
@@ -2275,7 +2420,7 @@ type KeepEvidenceResponse struct {
 
 func (x *KeepEvidenceResponse) Reset() {
 	*x = KeepEvidenceResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[34]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2287,7 +2432,7 @@ func (x *KeepEvidenceResponse) String() string {
 func (*KeepEvidenceResponse) ProtoMessage() {}
 
 func (x *KeepEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[34]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2300,7 +2445,7 @@ func (x *KeepEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*KeepEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 type GetEvidenceRequest struct {
@@ -2314,7 +2459,7 @@ type GetEvidenceRequest struct {
 
 func (x *GetEvidenceRequest) Reset() {
 	*x = GetEvidenceRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[35]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2326,7 +2471,7 @@ func (x *GetEvidenceRequest) String() string {
 func (*GetEvidenceRequest) ProtoMessage() {}
 
 func (x *GetEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[35]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2339,7 +2484,7 @@ func (x *GetEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*GetEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetEvidenceRequest) GetConviction() []byte {
@@ -2374,7 +2519,7 @@ type StartRunRequest struct {
 
 func (x *StartRunRequest) Reset() {
 	*x = StartRunRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[36]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2386,7 +2531,7 @@ func (x *StartRunRequest) String() string {
 func (*StartRunRequest) ProtoMessage() {}
 
 func (x *StartRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[36]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2399,7 +2544,7 @@ func (x *StartRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRunRequest.ProtoReflect.Descriptor instead.
 func (*StartRunRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *StartRunRequest) GetRun() []byte {
@@ -2477,7 +2622,7 @@ type StartRunResponse struct {
 
 func (x *StartRunResponse) Reset() {
 	*x = StartRunResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[37]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2489,7 +2634,7 @@ func (x *StartRunResponse) String() string {
 func (*StartRunResponse) ProtoMessage() {}
 
 func (x *StartRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[37]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2502,7 +2647,7 @@ func (x *StartRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRunResponse.ProtoReflect.Descriptor instead.
 func (*StartRunResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *StartRunResponse) GetCertificate() []byte {
@@ -2528,7 +2673,7 @@ type RenewRunRequest struct {
 
 func (x *RenewRunRequest) Reset() {
 	*x = RenewRunRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[38]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2540,7 +2685,7 @@ func (x *RenewRunRequest) String() string {
 func (*RenewRunRequest) ProtoMessage() {}
 
 func (x *RenewRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[38]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2553,7 +2698,7 @@ func (x *RenewRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRunRequest.ProtoReflect.Descriptor instead.
 func (*RenewRunRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RenewRunRequest) GetRun() []byte {
@@ -2573,7 +2718,7 @@ type RenewRunResponse struct {
 
 func (x *RenewRunResponse) Reset() {
 	*x = RenewRunResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[39]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2585,7 +2730,7 @@ func (x *RenewRunResponse) String() string {
 func (*RenewRunResponse) ProtoMessage() {}
 
 func (x *RenewRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[39]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2598,7 +2743,7 @@ func (x *RenewRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRunResponse.ProtoReflect.Descriptor instead.
 func (*RenewRunResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RenewRunResponse) GetCertificate() []byte {
@@ -2633,7 +2778,7 @@ type SyncRequest struct {
 
 func (x *SyncRequest) Reset() {
 	*x = SyncRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[40]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2645,7 +2790,7 @@ func (x *SyncRequest) String() string {
 func (*SyncRequest) ProtoMessage() {}
 
 func (x *SyncRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[40]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2658,7 +2803,7 @@ func (x *SyncRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncRequest.ProtoReflect.Descriptor instead.
 func (*SyncRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *SyncRequest) GetVersion() uint64 {
@@ -2760,7 +2905,7 @@ type SyncResponse struct {
 
 func (x *SyncResponse) Reset() {
 	*x = SyncResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[41]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2772,7 +2917,7 @@ func (x *SyncResponse) String() string {
 func (*SyncResponse) ProtoMessage() {}
 
 func (x *SyncResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[41]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2785,7 +2930,7 @@ func (x *SyncResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncResponse.ProtoReflect.Descriptor instead.
 func (*SyncResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SyncResponse) GetVersion() uint64 {
@@ -2918,7 +3063,7 @@ type BuyBooksRequest struct {
 
 func (x *BuyBooksRequest) Reset() {
 	*x = BuyBooksRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[42]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2930,7 +3075,7 @@ func (x *BuyBooksRequest) String() string {
 func (*BuyBooksRequest) ProtoMessage() {}
 
 func (x *BuyBooksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[42]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2943,7 +3088,7 @@ func (x *BuyBooksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyBooksRequest.ProtoReflect.Descriptor instead.
 func (*BuyBooksRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *BuyBooksRequest) GetRun() []byte {
@@ -2970,7 +3115,7 @@ type BuyBooksResponse struct {
 
 func (x *BuyBooksResponse) Reset() {
 	*x = BuyBooksResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[43]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2982,7 +3127,7 @@ func (x *BuyBooksResponse) String() string {
 func (*BuyBooksResponse) ProtoMessage() {}
 
 func (x *BuyBooksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[43]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2995,7 +3140,7 @@ func (x *BuyBooksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyBooksResponse.ProtoReflect.Descriptor instead.
 func (*BuyBooksResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *BuyBooksResponse) GetSales() []*BuyBooksResponse_Sale {
@@ -3018,7 +3163,7 @@ type Stub struct {
 
 func (x *Stub) Reset() {
 	*x = Stub{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[44]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3030,7 +3175,7 @@ func (x *Stub) String() string {
 func (*Stub) ProtoMessage() {}
 
 func (x *Stub) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[44]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3043,7 +3188,7 @@ func (x *Stub) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stub.ProtoReflect.Descriptor instead.
 func (*Stub) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Stub) GetBook() []byte {
@@ -3091,7 +3236,7 @@ type LodgeRequest struct {
 
 func (x *LodgeRequest) Reset() {
 	*x = LodgeRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[45]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3103,7 +3248,7 @@ func (x *LodgeRequest) String() string {
 func (*LodgeRequest) ProtoMessage() {}
 
 func (x *LodgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[45]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3116,7 +3261,7 @@ func (x *LodgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LodgeRequest.ProtoReflect.Descriptor instead.
 func (*LodgeRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *LodgeRequest) GetRun() []byte {
@@ -3171,7 +3316,7 @@ type EarnedDebt struct {
 
 func (x *EarnedDebt) Reset() {
 	*x = EarnedDebt{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[46]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3183,7 +3328,7 @@ func (x *EarnedDebt) String() string {
 func (*EarnedDebt) ProtoMessage() {}
 
 func (x *EarnedDebt) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[46]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3196,7 +3341,7 @@ func (x *EarnedDebt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarnedDebt.ProtoReflect.Descriptor instead.
 func (*EarnedDebt) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *EarnedDebt) GetRun() []byte {
@@ -3242,7 +3387,7 @@ type LodgeResponse struct {
 
 func (x *LodgeResponse) Reset() {
 	*x = LodgeResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[47]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3254,7 +3399,7 @@ func (x *LodgeResponse) String() string {
 func (*LodgeResponse) ProtoMessage() {}
 
 func (x *LodgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[47]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3267,7 +3412,7 @@ func (x *LodgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LodgeResponse.ProtoReflect.Descriptor instead.
 func (*LodgeResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{47}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 type ReportRequest struct {
@@ -3290,7 +3435,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[48]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3302,7 +3447,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[48]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3315,7 +3460,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{48}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ReportRequest) GetRun() []byte {
@@ -3379,7 +3524,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[49]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3391,7 +3536,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[49]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3404,7 +3549,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{49}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ReportResponse) GetTooLate() [][]byte {
@@ -3432,7 +3577,7 @@ type InspectRequest struct {
 
 func (x *InspectRequest) Reset() {
 	*x = InspectRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[50]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3444,7 +3589,7 @@ func (x *InspectRequest) String() string {
 func (*InspectRequest) ProtoMessage() {}
 
 func (x *InspectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[50]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3457,7 +3602,7 @@ func (x *InspectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
 func (*InspectRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{50}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *InspectRequest) GetBooks() bool {
@@ -3524,7 +3669,7 @@ type InspectResponse struct {
 
 func (x *InspectResponse) Reset() {
 	*x = InspectResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[51]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3536,7 +3681,7 @@ func (x *InspectResponse) String() string {
 func (*InspectResponse) ProtoMessage() {}
 
 func (x *InspectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[51]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3549,7 +3694,7 @@ func (x *InspectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectResponse.ProtoReflect.Descriptor instead.
 func (*InspectResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{51}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *InspectResponse) GetRules() *Rules {
@@ -3732,7 +3877,7 @@ type ApproveEngineRequest struct {
 
 func (x *ApproveEngineRequest) Reset() {
 	*x = ApproveEngineRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[52]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3744,7 +3889,7 @@ func (x *ApproveEngineRequest) String() string {
 func (*ApproveEngineRequest) ProtoMessage() {}
 
 func (x *ApproveEngineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[52]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3757,7 +3902,7 @@ func (x *ApproveEngineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApproveEngineRequest.ProtoReflect.Descriptor instead.
 func (*ApproveEngineRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{52}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ApproveEngineRequest) GetRequestId() string {
@@ -3791,7 +3936,7 @@ type RetireEngineRequest struct {
 
 func (x *RetireEngineRequest) Reset() {
 	*x = RetireEngineRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[53]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3803,7 +3948,7 @@ func (x *RetireEngineRequest) String() string {
 func (*RetireEngineRequest) ProtoMessage() {}
 
 func (x *RetireEngineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[53]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3816,7 +3961,7 @@ func (x *RetireEngineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireEngineRequest.ProtoReflect.Descriptor instead.
 func (*RetireEngineRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{53}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *RetireEngineRequest) GetRequestId() string {
@@ -3846,7 +3991,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[54]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3858,7 +4003,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[54]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3871,7 +4016,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{54}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Member) GetName() string {
@@ -3897,7 +4042,7 @@ type Members struct {
 
 func (x *Members) Reset() {
 	*x = Members{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[55]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3909,7 +4054,7 @@ func (x *Members) String() string {
 func (*Members) ProtoMessage() {}
 
 func (x *Members) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[55]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3922,7 +4067,7 @@ func (x *Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Members.ProtoReflect.Descriptor instead.
 func (*Members) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{55}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Members) GetMembers() []*Member {
@@ -3940,7 +4085,7 @@ type ListMembersRequest struct {
 
 func (x *ListMembersRequest) Reset() {
 	*x = ListMembersRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[56]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3952,7 +4097,7 @@ func (x *ListMembersRequest) String() string {
 func (*ListMembersRequest) ProtoMessage() {}
 
 func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[56]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3965,7 +4110,7 @@ func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersRequest.ProtoReflect.Descriptor instead.
 func (*ListMembersRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{56}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{58}
 }
 
 type RemoveMemberRequest struct {
@@ -3977,7 +4122,7 @@ type RemoveMemberRequest struct {
 
 func (x *RemoveMemberRequest) Reset() {
 	*x = RemoveMemberRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[57]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3989,7 +4134,7 @@ func (x *RemoveMemberRequest) String() string {
 func (*RemoveMemberRequest) ProtoMessage() {}
 
 func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[57]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4002,7 +4147,7 @@ func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMemberRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{57}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *RemoveMemberRequest) GetName() string {
@@ -4020,7 +4165,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[58]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4032,7 +4177,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[58]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4045,7 +4190,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{58}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{60}
 }
 
 type BackupResponse struct {
@@ -4057,7 +4202,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[59]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4069,7 +4214,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[59]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4082,7 +4227,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{59}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *BackupResponse) GetBackup() []byte {
@@ -4137,7 +4282,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[60]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4149,7 +4294,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[60]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4162,7 +4307,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{60}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Change) GetRestoredUnixMs() int64 {
@@ -4596,7 +4741,7 @@ type Life struct {
 
 func (x *Life) Reset() {
 	*x = Life{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[61]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4608,7 +4753,7 @@ func (x *Life) String() string {
 func (*Life) ProtoMessage() {}
 
 func (x *Life) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[61]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4621,7 +4766,7 @@ func (x *Life) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Life.ProtoReflect.Descriptor instead.
 func (*Life) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{61}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Life) GetRestoredUnixMs() int64 {
@@ -4666,7 +4811,7 @@ type RedoRequest struct {
 
 func (x *RedoRequest) Reset() {
 	*x = RedoRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[62]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4678,7 +4823,7 @@ func (x *RedoRequest) String() string {
 func (*RedoRequest) ProtoMessage() {}
 
 func (x *RedoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[62]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4691,7 +4836,7 @@ func (x *RedoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedoRequest.ProtoReflect.Descriptor instead.
 func (*RedoRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{62}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *RedoRequest) GetChange() *Change {
@@ -4734,7 +4879,7 @@ type RedoResponse struct {
 
 func (x *RedoResponse) Reset() {
 	*x = RedoResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[63]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4746,7 +4891,7 @@ func (x *RedoResponse) String() string {
 func (*RedoResponse) ProtoMessage() {}
 
 func (x *RedoResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[63]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4759,7 +4904,7 @@ func (x *RedoResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedoResponse.ProtoReflect.Descriptor instead.
 func (*RedoResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{63}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *RedoResponse) GetRefusals() []*RedoResponse_Refusal {
@@ -4816,7 +4961,7 @@ type LastChange struct {
 
 func (x *LastChange) Reset() {
 	*x = LastChange{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[64]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4828,7 +4973,7 @@ func (x *LastChange) String() string {
 func (*LastChange) ProtoMessage() {}
 
 func (x *LastChange) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[64]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4841,7 +4986,7 @@ func (x *LastChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastChange.ProtoReflect.Descriptor instead.
 func (*LastChange) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{64}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *LastChange) GetSerial() uint64 {
@@ -4868,7 +5013,7 @@ type ReleaseWithdrawalsRequest struct {
 
 func (x *ReleaseWithdrawalsRequest) Reset() {
 	*x = ReleaseWithdrawalsRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[65]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4880,7 +5025,7 @@ func (x *ReleaseWithdrawalsRequest) String() string {
 func (*ReleaseWithdrawalsRequest) ProtoMessage() {}
 
 func (x *ReleaseWithdrawalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[65]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4893,7 +5038,7 @@ func (x *ReleaseWithdrawalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseWithdrawalsRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseWithdrawalsRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{65}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ReleaseWithdrawalsRequest) GetOnlyIfRedone() bool {
@@ -4911,7 +5056,7 @@ type ReleaseWithdrawalsResponse struct {
 
 func (x *ReleaseWithdrawalsResponse) Reset() {
 	*x = ReleaseWithdrawalsResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[66]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4923,7 +5068,7 @@ func (x *ReleaseWithdrawalsResponse) String() string {
 func (*ReleaseWithdrawalsResponse) ProtoMessage() {}
 
 func (x *ReleaseWithdrawalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[66]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4936,7 +5081,7 @@ func (x *ReleaseWithdrawalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseWithdrawalsResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseWithdrawalsResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{66}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{68}
 }
 
 type ResumeRequest struct {
@@ -4947,7 +5092,7 @@ type ResumeRequest struct {
 
 func (x *ResumeRequest) Reset() {
 	*x = ResumeRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[67]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4959,7 +5104,7 @@ func (x *ResumeRequest) String() string {
 func (*ResumeRequest) ProtoMessage() {}
 
 func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[67]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4972,7 +5117,7 @@ func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeRequest.ProtoReflect.Descriptor instead.
 func (*ResumeRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{67}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{69}
 }
 
 type ResumeResponse struct {
@@ -4986,7 +5131,7 @@ type ResumeResponse struct {
 
 func (x *ResumeResponse) Reset() {
 	*x = ResumeResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[68]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4998,7 +5143,7 @@ func (x *ResumeResponse) String() string {
 func (*ResumeResponse) ProtoMessage() {}
 
 func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[68]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5011,7 +5156,7 @@ func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeResponse.ProtoReflect.Descriptor instead.
 func (*ResumeResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{68}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ResumeResponse) GetWithdrawalsHeld() bool {
@@ -5039,7 +5184,7 @@ type AwaitArchiveRequest struct {
 
 func (x *AwaitArchiveRequest) Reset() {
 	*x = AwaitArchiveRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[69]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5051,7 +5196,7 @@ func (x *AwaitArchiveRequest) String() string {
 func (*AwaitArchiveRequest) ProtoMessage() {}
 
 func (x *AwaitArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[69]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5064,7 +5209,7 @@ func (x *AwaitArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitArchiveRequest.ProtoReflect.Descriptor instead.
 func (*AwaitArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{69}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *AwaitArchiveRequest) GetCount() uint64 {
@@ -5089,7 +5234,7 @@ type AwaitArchiveResponse struct {
 
 func (x *AwaitArchiveResponse) Reset() {
 	*x = AwaitArchiveResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[70]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5101,7 +5246,7 @@ func (x *AwaitArchiveResponse) String() string {
 func (*AwaitArchiveResponse) ProtoMessage() {}
 
 func (x *AwaitArchiveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[70]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5114,7 +5259,7 @@ func (x *AwaitArchiveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitArchiveResponse.ProtoReflect.Descriptor instead.
 func (*AwaitArchiveResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{70}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{72}
 }
 
 type ListRevokedRequest struct {
@@ -5125,7 +5270,7 @@ type ListRevokedRequest struct {
 
 func (x *ListRevokedRequest) Reset() {
 	*x = ListRevokedRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[71]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5137,7 +5282,7 @@ func (x *ListRevokedRequest) String() string {
 func (*ListRevokedRequest) ProtoMessage() {}
 
 func (x *ListRevokedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[71]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5150,7 +5295,7 @@ func (x *ListRevokedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevokedRequest.ProtoReflect.Descriptor instead.
 func (*ListRevokedRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{71}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{73}
 }
 
 type ListRevokedResponse struct {
@@ -5162,7 +5307,7 @@ type ListRevokedResponse struct {
 
 func (x *ListRevokedResponse) Reset() {
 	*x = ListRevokedResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[72]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5174,7 +5319,7 @@ func (x *ListRevokedResponse) String() string {
 func (*ListRevokedResponse) ProtoMessage() {}
 
 func (x *ListRevokedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[72]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5187,7 +5332,7 @@ func (x *ListRevokedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevokedResponse.ProtoReflect.Descriptor instead.
 func (*ListRevokedResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{72}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ListRevokedResponse) GetRevoked() []*Holder {
@@ -5205,7 +5350,7 @@ type GetNodeRequest struct {
 
 func (x *GetNodeRequest) Reset() {
 	*x = GetNodeRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[73]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5217,7 +5362,7 @@ func (x *GetNodeRequest) String() string {
 func (*GetNodeRequest) ProtoMessage() {}
 
 func (x *GetNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[73]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5230,7 +5375,7 @@ func (x *GetNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{73}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{75}
 }
 
 type GetNodeResponse struct {
@@ -5262,7 +5407,7 @@ type GetNodeResponse struct {
 
 func (x *GetNodeResponse) Reset() {
 	*x = GetNodeResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[74]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5274,7 +5419,7 @@ func (x *GetNodeResponse) String() string {
 func (*GetNodeResponse) ProtoMessage() {}
 
 func (x *GetNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[74]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5287,7 +5432,7 @@ func (x *GetNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeResponse.ProtoReflect.Descriptor instead.
 func (*GetNodeResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{74}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *GetNodeResponse) GetName() string {
@@ -5389,7 +5534,7 @@ type GetVersionsRequest struct {
 
 func (x *GetVersionsRequest) Reset() {
 	*x = GetVersionsRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[75]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5401,7 +5546,7 @@ func (x *GetVersionsRequest) String() string {
 func (*GetVersionsRequest) ProtoMessage() {}
 
 func (x *GetVersionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[75]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5414,7 +5559,7 @@ func (x *GetVersionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVersionsRequest.ProtoReflect.Descriptor instead.
 func (*GetVersionsRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{75}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{77}
 }
 
 type RaiseVersionRequest struct {
@@ -5426,7 +5571,7 @@ type RaiseVersionRequest struct {
 
 func (x *RaiseVersionRequest) Reset() {
 	*x = RaiseVersionRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[76]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5438,7 +5583,7 @@ func (x *RaiseVersionRequest) String() string {
 func (*RaiseVersionRequest) ProtoMessage() {}
 
 func (x *RaiseVersionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[76]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5451,7 +5596,7 @@ func (x *RaiseVersionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseVersionRequest.ProtoReflect.Descriptor instead.
 func (*RaiseVersionRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{76}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *RaiseVersionRequest) GetVersion() uint32 {
@@ -5473,7 +5618,7 @@ type Versions struct {
 
 func (x *Versions) Reset() {
 	*x = Versions{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[77]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5485,7 +5630,7 @@ func (x *Versions) String() string {
 func (*Versions) ProtoMessage() {}
 
 func (x *Versions) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[77]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5498,7 +5643,7 @@ func (x *Versions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Versions.ProtoReflect.Descriptor instead.
 func (*Versions) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{77}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *Versions) GetActive() uint32 {
@@ -5528,7 +5673,7 @@ type Activity_Usage struct {
 
 func (x *Activity_Usage) Reset() {
 	*x = Activity_Usage{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[78]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5540,7 +5685,7 @@ func (x *Activity_Usage) String() string {
 func (*Activity_Usage) ProtoMessage() {}
 
 func (x *Activity_Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[78]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5587,7 +5732,7 @@ type ListWithdrawalsResponse_Withdrawal struct {
 
 func (x *ListWithdrawalsResponse_Withdrawal) Reset() {
 	*x = ListWithdrawalsResponse_Withdrawal{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[79]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5599,7 +5744,7 @@ func (x *ListWithdrawalsResponse_Withdrawal) String() string {
 func (*ListWithdrawalsResponse_Withdrawal) ProtoMessage() {}
 
 func (x *ListWithdrawalsResponse_Withdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[79]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5612,7 +5757,7 @@ func (x *ListWithdrawalsResponse_Withdrawal) ProtoReflect() protoreflect.Message
 
 // Deprecated: Use ListWithdrawalsResponse_Withdrawal.ProtoReflect.Descriptor instead.
 func (*ListWithdrawalsResponse_Withdrawal) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{22, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{24, 0}
 }
 
 func (x *ListWithdrawalsResponse_Withdrawal) GetRequestId() string {
@@ -5654,7 +5799,7 @@ type BuyBooksRequest_Order struct {
 
 func (x *BuyBooksRequest_Order) Reset() {
 	*x = BuyBooksRequest_Order{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[80]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5666,7 +5811,7 @@ func (x *BuyBooksRequest_Order) String() string {
 func (*BuyBooksRequest_Order) ProtoMessage() {}
 
 func (x *BuyBooksRequest_Order) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[80]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5679,7 +5824,7 @@ func (x *BuyBooksRequest_Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyBooksRequest_Order.ProtoReflect.Descriptor instead.
 func (*BuyBooksRequest_Order) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{42, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{44, 0}
 }
 
 func (x *BuyBooksRequest_Order) GetId() []byte {
@@ -5772,7 +5917,7 @@ type BuyBooksResponse_Sale struct {
 
 func (x *BuyBooksResponse_Sale) Reset() {
 	*x = BuyBooksResponse_Sale{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[81]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5784,7 +5929,7 @@ func (x *BuyBooksResponse_Sale) String() string {
 func (*BuyBooksResponse_Sale) ProtoMessage() {}
 
 func (x *BuyBooksResponse_Sale) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[81]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5797,7 +5942,7 @@ func (x *BuyBooksResponse_Sale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyBooksResponse_Sale.ProtoReflect.Descriptor instead.
 func (*BuyBooksResponse_Sale) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{43, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{45, 0}
 }
 
 func (x *BuyBooksResponse_Sale) GetBook() []byte {
@@ -5853,7 +5998,7 @@ type BuyBooksResponse_Balance struct {
 
 func (x *BuyBooksResponse_Balance) Reset() {
 	*x = BuyBooksResponse_Balance{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[82]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5865,7 +6010,7 @@ func (x *BuyBooksResponse_Balance) String() string {
 func (*BuyBooksResponse_Balance) ProtoMessage() {}
 
 func (x *BuyBooksResponse_Balance) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[82]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5878,7 +6023,7 @@ func (x *BuyBooksResponse_Balance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyBooksResponse_Balance.ProtoReflect.Descriptor instead.
 func (*BuyBooksResponse_Balance) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{43, 1}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{45, 1}
 }
 
 func (x *BuyBooksResponse_Balance) GetDeposit() uint64 {
@@ -5906,7 +6051,7 @@ type ReportRequest_Voids struct {
 
 func (x *ReportRequest_Voids) Reset() {
 	*x = ReportRequest_Voids{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[83]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5918,7 +6063,7 @@ func (x *ReportRequest_Voids) String() string {
 func (*ReportRequest_Voids) ProtoMessage() {}
 
 func (x *ReportRequest_Voids) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[83]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5931,7 +6076,7 @@ func (x *ReportRequest_Voids) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest_Voids.ProtoReflect.Descriptor instead.
 func (*ReportRequest_Voids) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{48, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{50, 0}
 }
 
 func (x *ReportRequest_Voids) GetBook() []byte {
@@ -5959,7 +6104,7 @@ type ReportRequest_Passed struct {
 
 func (x *ReportRequest_Passed) Reset() {
 	*x = ReportRequest_Passed{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[84]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5971,7 +6116,7 @@ func (x *ReportRequest_Passed) String() string {
 func (*ReportRequest_Passed) ProtoMessage() {}
 
 func (x *ReportRequest_Passed) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[84]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5984,7 +6129,7 @@ func (x *ReportRequest_Passed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest_Passed.ProtoReflect.Descriptor instead.
 func (*ReportRequest_Passed) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{48, 1}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{50, 1}
 }
 
 func (x *ReportRequest_Passed) GetWorker() []byte {
@@ -6012,7 +6157,7 @@ type ReportRequest_WorkerTally struct {
 
 func (x *ReportRequest_WorkerTally) Reset() {
 	*x = ReportRequest_WorkerTally{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[85]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6024,7 +6169,7 @@ func (x *ReportRequest_WorkerTally) String() string {
 func (*ReportRequest_WorkerTally) ProtoMessage() {}
 
 func (x *ReportRequest_WorkerTally) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[85]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6037,7 +6182,7 @@ func (x *ReportRequest_WorkerTally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest_WorkerTally.ProtoReflect.Descriptor instead.
 func (*ReportRequest_WorkerTally) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{48, 2}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{50, 2}
 }
 
 func (x *ReportRequest_WorkerTally) GetWorker() []byte {
@@ -6066,7 +6211,7 @@ type Change_Payout struct {
 
 func (x *Change_Payout) Reset() {
 	*x = Change_Payout{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[87]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6078,7 +6223,7 @@ func (x *Change_Payout) String() string {
 func (*Change_Payout) ProtoMessage() {}
 
 func (x *Change_Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[87]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6091,7 +6236,7 @@ func (x *Change_Payout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Payout.ProtoReflect.Descriptor instead.
 func (*Change_Payout) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{60, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{62, 0}
 }
 
 func (x *Change_Payout) GetAccount() string {
@@ -6135,7 +6280,7 @@ type Change_Edit struct {
 
 func (x *Change_Edit) Reset() {
 	*x = Change_Edit{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[88]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6147,7 +6292,7 @@ func (x *Change_Edit) String() string {
 func (*Change_Edit) ProtoMessage() {}
 
 func (x *Change_Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[88]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6160,7 +6305,7 @@ func (x *Change_Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Edit.ProtoReflect.Descriptor instead.
 func (*Change_Edit) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{60, 1}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{62, 1}
 }
 
 func (x *Change_Edit) GetRecord() isChange_Edit_Record {
@@ -6251,7 +6396,7 @@ type Change_Prize struct {
 
 func (x *Change_Prize) Reset() {
 	*x = Change_Prize{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[89]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6263,7 +6408,7 @@ func (x *Change_Prize) String() string {
 func (*Change_Prize) ProtoMessage() {}
 
 func (x *Change_Prize) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[89]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6276,7 +6421,7 @@ func (x *Change_Prize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Prize.ProtoReflect.Descriptor instead.
 func (*Change_Prize) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{60, 2}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{62, 2}
 }
 
 func (x *Change_Prize) GetBook() []byte {
@@ -6348,7 +6493,7 @@ type Change_HeldPrize struct {
 
 func (x *Change_HeldPrize) Reset() {
 	*x = Change_HeldPrize{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[90]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6360,7 +6505,7 @@ func (x *Change_HeldPrize) String() string {
 func (*Change_HeldPrize) ProtoMessage() {}
 
 func (x *Change_HeldPrize) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[90]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6373,7 +6518,7 @@ func (x *Change_HeldPrize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_HeldPrize.ProtoReflect.Descriptor instead.
 func (*Change_HeldPrize) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{60, 3}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{62, 3}
 }
 
 func (x *Change_HeldPrize) GetBook() *Book {
@@ -6408,7 +6553,7 @@ type Change_Convict struct {
 
 func (x *Change_Convict) Reset() {
 	*x = Change_Convict{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[91]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6420,7 +6565,7 @@ func (x *Change_Convict) String() string {
 func (*Change_Convict) ProtoMessage() {}
 
 func (x *Change_Convict) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[91]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6433,7 +6578,7 @@ func (x *Change_Convict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Convict.ProtoReflect.Descriptor instead.
 func (*Change_Convict) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{60, 4}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{62, 4}
 }
 
 func (x *Change_Convict) GetConviction() *Conviction {
@@ -6463,7 +6608,7 @@ type Change_Work struct {
 
 func (x *Change_Work) Reset() {
 	*x = Change_Work{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[92]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6475,7 +6620,7 @@ func (x *Change_Work) String() string {
 func (*Change_Work) ProtoMessage() {}
 
 func (x *Change_Work) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[92]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6488,7 +6633,7 @@ func (x *Change_Work) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Work.ProtoReflect.Descriptor instead.
 func (*Change_Work) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{60, 5}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{62, 5}
 }
 
 func (x *Change_Work) GetOperator() string {
@@ -6523,7 +6668,7 @@ type Change_Lives struct {
 
 func (x *Change_Lives) Reset() {
 	*x = Change_Lives{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[93]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6535,7 +6680,7 @@ func (x *Change_Lives) String() string {
 func (*Change_Lives) ProtoMessage() {}
 
 func (x *Change_Lives) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[93]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6548,7 +6693,7 @@ func (x *Change_Lives) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Lives.ProtoReflect.Descriptor instead.
 func (*Change_Lives) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{60, 6}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{62, 6}
 }
 
 func (x *Change_Lives) GetLives() []*Life {
@@ -6576,7 +6721,7 @@ type Life_Gap struct {
 
 func (x *Life_Gap) Reset() {
 	*x = Life_Gap{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[95]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6588,7 +6733,7 @@ func (x *Life_Gap) String() string {
 func (*Life_Gap) ProtoMessage() {}
 
 func (x *Life_Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[95]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6601,7 +6746,7 @@ func (x *Life_Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Life_Gap.ProtoReflect.Descriptor instead.
 func (*Life_Gap) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{61, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{63, 0}
 }
 
 func (x *Life_Gap) GetFirst() uint64 {
@@ -6629,7 +6774,7 @@ type RedoResponse_Refusal struct {
 
 func (x *RedoResponse_Refusal) Reset() {
 	*x = RedoResponse_Refusal{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[96]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6641,7 +6786,7 @@ func (x *RedoResponse_Refusal) String() string {
 func (*RedoResponse_Refusal) ProtoMessage() {}
 
 func (x *RedoResponse_Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[96]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6654,7 +6799,7 @@ func (x *RedoResponse_Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedoResponse_Refusal.ProtoReflect.Descriptor instead.
 func (*RedoResponse_Refusal) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{63, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{65, 0}
 }
 
 func (x *RedoResponse_Refusal) GetIndex() uint32 {
@@ -6686,7 +6831,7 @@ type GetNodeResponse_Group struct {
 
 func (x *GetNodeResponse_Group) Reset() {
 	*x = GetNodeResponse_Group{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[99]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6698,7 +6843,7 @@ func (x *GetNodeResponse_Group) String() string {
 func (*GetNodeResponse_Group) ProtoMessage() {}
 
 func (x *GetNodeResponse_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[99]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6711,7 +6856,7 @@ func (x *GetNodeResponse_Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeResponse_Group.ProtoReflect.Descriptor instead.
 func (*GetNodeResponse_Group) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{74, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{76, 0}
 }
 
 func (x *GetNodeResponse_Group) GetId() uint32 {
@@ -6763,7 +6908,7 @@ type GetNodeResponse_Archive struct {
 
 func (x *GetNodeResponse_Archive) Reset() {
 	*x = GetNodeResponse_Archive{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[100]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6775,7 +6920,7 @@ func (x *GetNodeResponse_Archive) String() string {
 func (*GetNodeResponse_Archive) ProtoMessage() {}
 
 func (x *GetNodeResponse_Archive) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[100]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6788,7 +6933,7 @@ func (x *GetNodeResponse_Archive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeResponse_Archive.ProtoReflect.Descriptor instead.
 func (*GetNodeResponse_Archive) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{74, 1}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{76, 1}
 }
 
 func (x *GetNodeResponse_Archive) GetSharesDisk() bool {
@@ -6830,7 +6975,7 @@ type Versions_Node struct {
 
 func (x *Versions_Node) Reset() {
 	*x = Versions_Node{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[101]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6842,7 +6987,7 @@ func (x *Versions_Node) String() string {
 func (*Versions_Node) ProtoMessage() {}
 
 func (x *Versions_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[101]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6855,7 +7000,7 @@ func (x *Versions_Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Versions_Node.ProtoReflect.Descriptor instead.
 func (*Versions_Node) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{77, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{79, 0}
 }
 
 func (x *Versions_Node) GetRole() string {
@@ -6992,7 +7137,7 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"activities\x18\x04 \x03(\v2\x14.tombola.v1.ActivityR\n" +
 	"activities\x12,\n" +
-	"\aingests\x18n \x03(\v2\x12.tombola.v1.IngestR\aingests\"\xf6\x02\n" +
+	"\aingests\x18n \x03(\v2\x12.tombola.v1.IngestR\aingests\"\x9a\x03\n" +
 	"\bActivity\x12\x1c\n" +
 	"\tbroadcast\x18\x01 \x01(\x04R\tbroadcast\x12\x15\n" +
 	"\x06on_air\x18\x02 \x01(\bR\x05onAir\x12#\n" +
@@ -7001,11 +7146,19 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x05usage\x18\x05 \x03(\v2\x1a.tombola.v1.Activity.UsageR\x05usage\x12+\n" +
 	"\x11account_suspended\x18\x06 \x01(\bR\x10accountSuspended\x122\n" +
 	"\x06latest\x18\a \x01(\v2\x1a.tombola.v1.Activity.UsageR\x06latest\x12&\n" +
-	"\x0fstarted_unix_ms\x18\b \x01(\x04R\rstartedUnixMs\x1aA\n" +
+	"\x0fstarted_unix_ms\x18\b \x01(\x04R\rstartedUnixMs\x12\"\n" +
+	"\freconnecting\x18F \x01(\bR\freconnecting\x1aA\n" +
 	"\x05Usage\x12\x12\n" +
 	"\x04hour\x18\x01 \x01(\rR\x04hour\x12\x0e\n" +
 	"\x02ms\x18\x02 \x01(\x04R\x02ms\x12\x14\n" +
-	"\x05price\x18\x03 \x01(\x04R\x05price\"=\n" +
+	"\x05price\x18\x03 \x01(\x04R\x05price\"\x81\x01\n" +
+	"\x0ePostCueRequest\x12\x18\n" +
+	"\achannel\x18\x01 \x01(\tR\achannel\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x1c\n" +
+	"\bmetadata\x18\x03 \x01(\tH\x00R\bmetadata\x12 \n" +
+	"\vad_break_ms\x18\x04 \x01(\rH\x00R\tadBreakMsB\x05\n" +
+	"\x03cue\"\x11\n" +
+	"\x0fPostCueResponse\"=\n" +
 	"\x15CreateOperatorRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\"h\n" +
@@ -7521,7 +7674,7 @@ func file_tombola_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_tombola_v1_ledger_proto_rawDescData
 }
 
-var file_tombola_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 102)
+var file_tombola_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 104)
 var file_tombola_v1_ledger_proto_goTypes = []any{
 	(*CreateAccountRequest)(nil),               // 0: tombola.v1.CreateAccountRequest
 	(*FundAccountRequest)(nil),                 // 1: tombola.v1.FundAccountRequest
@@ -7536,241 +7689,243 @@ var file_tombola_v1_ledger_proto_goTypes = []any{
 	(*ListChannelsRequest)(nil),                // 10: tombola.v1.ListChannelsRequest
 	(*ListChannelsResponse)(nil),               // 11: tombola.v1.ListChannelsResponse
 	(*Activity)(nil),                           // 12: tombola.v1.Activity
-	(*CreateOperatorRequest)(nil),              // 13: tombola.v1.CreateOperatorRequest
-	(*FundOperatorRequest)(nil),                // 14: tombola.v1.FundOperatorRequest
-	(*GetOperatorRequest)(nil),                 // 15: tombola.v1.GetOperatorRequest
-	(*GetOperatorResponse)(nil),                // 16: tombola.v1.GetOperatorResponse
-	(*Unlocking)(nil),                          // 17: tombola.v1.Unlocking
-	(*RateCount)(nil),                          // 18: tombola.v1.RateCount
-	(*WithdrawEarningsRequest)(nil),            // 19: tombola.v1.WithdrawEarningsRequest
-	(*SetOperatorKeyRequest)(nil),              // 20: tombola.v1.SetOperatorKeyRequest
-	(*ListWithdrawalsRequest)(nil),             // 21: tombola.v1.ListWithdrawalsRequest
-	(*ListWithdrawalsResponse)(nil),            // 22: tombola.v1.ListWithdrawalsResponse
-	(*CancelWithdrawalRequest)(nil),            // 23: tombola.v1.CancelWithdrawalRequest
-	(*CancelWithdrawalResponse)(nil),           // 24: tombola.v1.CancelWithdrawalResponse
-	(*JoinWorkerRequest)(nil),                  // 25: tombola.v1.JoinWorkerRequest
-	(*RetireWorkerRequest)(nil),                // 26: tombola.v1.RetireWorkerRequest
-	(*PollRequest)(nil),                        // 27: tombola.v1.PollRequest
-	(*PollResponse)(nil),                       // 28: tombola.v1.PollResponse
-	(*RedeemRequest)(nil),                      // 29: tombola.v1.RedeemRequest
-	(*ConvictRequest)(nil),                     // 30: tombola.v1.ConvictRequest
-	(*WithdrawOutputRequest)(nil),              // 31: tombola.v1.WithdrawOutputRequest
-	(*WithdrawOutputResponse)(nil),             // 32: tombola.v1.WithdrawOutputResponse
-	(*OverturnRequest)(nil),                    // 33: tombola.v1.OverturnRequest
-	(*KeepEvidenceResponse)(nil),               // 34: tombola.v1.KeepEvidenceResponse
-	(*GetEvidenceRequest)(nil),                 // 35: tombola.v1.GetEvidenceRequest
-	(*StartRunRequest)(nil),                    // 36: tombola.v1.StartRunRequest
-	(*StartRunResponse)(nil),                   // 37: tombola.v1.StartRunResponse
-	(*RenewRunRequest)(nil),                    // 38: tombola.v1.RenewRunRequest
-	(*RenewRunResponse)(nil),                   // 39: tombola.v1.RenewRunResponse
-	(*SyncRequest)(nil),                        // 40: tombola.v1.SyncRequest
-	(*SyncResponse)(nil),                       // 41: tombola.v1.SyncResponse
-	(*BuyBooksRequest)(nil),                    // 42: tombola.v1.BuyBooksRequest
-	(*BuyBooksResponse)(nil),                   // 43: tombola.v1.BuyBooksResponse
-	(*Stub)(nil),                               // 44: tombola.v1.Stub
-	(*LodgeRequest)(nil),                       // 45: tombola.v1.LodgeRequest
-	(*EarnedDebt)(nil),                         // 46: tombola.v1.EarnedDebt
-	(*LodgeResponse)(nil),                      // 47: tombola.v1.LodgeResponse
-	(*ReportRequest)(nil),                      // 48: tombola.v1.ReportRequest
-	(*ReportResponse)(nil),                     // 49: tombola.v1.ReportResponse
-	(*InspectRequest)(nil),                     // 50: tombola.v1.InspectRequest
-	(*InspectResponse)(nil),                    // 51: tombola.v1.InspectResponse
-	(*ApproveEngineRequest)(nil),               // 52: tombola.v1.ApproveEngineRequest
-	(*RetireEngineRequest)(nil),                // 53: tombola.v1.RetireEngineRequest
-	(*Member)(nil),                             // 54: tombola.v1.Member
-	(*Members)(nil),                            // 55: tombola.v1.Members
-	(*ListMembersRequest)(nil),                 // 56: tombola.v1.ListMembersRequest
-	(*RemoveMemberRequest)(nil),                // 57: tombola.v1.RemoveMemberRequest
-	(*BackupRequest)(nil),                      // 58: tombola.v1.BackupRequest
-	(*BackupResponse)(nil),                     // 59: tombola.v1.BackupResponse
-	(*Change)(nil),                             // 60: tombola.v1.Change
-	(*Life)(nil),                               // 61: tombola.v1.Life
-	(*RedoRequest)(nil),                        // 62: tombola.v1.RedoRequest
-	(*RedoResponse)(nil),                       // 63: tombola.v1.RedoResponse
-	(*LastChange)(nil),                         // 64: tombola.v1.LastChange
-	(*ReleaseWithdrawalsRequest)(nil),          // 65: tombola.v1.ReleaseWithdrawalsRequest
-	(*ReleaseWithdrawalsResponse)(nil),         // 66: tombola.v1.ReleaseWithdrawalsResponse
-	(*ResumeRequest)(nil),                      // 67: tombola.v1.ResumeRequest
-	(*ResumeResponse)(nil),                     // 68: tombola.v1.ResumeResponse
-	(*AwaitArchiveRequest)(nil),                // 69: tombola.v1.AwaitArchiveRequest
-	(*AwaitArchiveResponse)(nil),               // 70: tombola.v1.AwaitArchiveResponse
-	(*ListRevokedRequest)(nil),                 // 71: tombola.v1.ListRevokedRequest
-	(*ListRevokedResponse)(nil),                // 72: tombola.v1.ListRevokedResponse
-	(*GetNodeRequest)(nil),                     // 73: tombola.v1.GetNodeRequest
-	(*GetNodeResponse)(nil),                    // 74: tombola.v1.GetNodeResponse
-	(*GetVersionsRequest)(nil),                 // 75: tombola.v1.GetVersionsRequest
-	(*RaiseVersionRequest)(nil),                // 76: tombola.v1.RaiseVersionRequest
-	(*Versions)(nil),                           // 77: tombola.v1.Versions
-	(*Activity_Usage)(nil),                     // 78: tombola.v1.Activity.Usage
-	(*ListWithdrawalsResponse_Withdrawal)(nil), // 79: tombola.v1.ListWithdrawalsResponse.Withdrawal
-	(*BuyBooksRequest_Order)(nil),              // 80: tombola.v1.BuyBooksRequest.Order
-	(*BuyBooksResponse_Sale)(nil),              // 81: tombola.v1.BuyBooksResponse.Sale
-	(*BuyBooksResponse_Balance)(nil),           // 82: tombola.v1.BuyBooksResponse.Balance
-	(*ReportRequest_Voids)(nil),                // 83: tombola.v1.ReportRequest.Voids
-	(*ReportRequest_Passed)(nil),               // 84: tombola.v1.ReportRequest.Passed
-	(*ReportRequest_WorkerTally)(nil),          // 85: tombola.v1.ReportRequest.WorkerTally
-	nil,                                        // 86: tombola.v1.InspectResponse.GatewaysHeardEntry
-	(*Change_Payout)(nil),                      // 87: tombola.v1.Change.Payout
-	(*Change_Edit)(nil),                        // 88: tombola.v1.Change.Edit
-	(*Change_Prize)(nil),                       // 89: tombola.v1.Change.Prize
-	(*Change_HeldPrize)(nil),                   // 90: tombola.v1.Change.HeldPrize
-	(*Change_Convict)(nil),                     // 91: tombola.v1.Change.Convict
-	(*Change_Work)(nil),                        // 92: tombola.v1.Change.Work
-	(*Change_Lives)(nil),                       // 93: tombola.v1.Change.Lives
-	nil,                                        // 94: tombola.v1.Change.Convict.RefundsEntry
-	(*Life_Gap)(nil),                           // 95: tombola.v1.Life.Gap
-	(*RedoResponse_Refusal)(nil),               // 96: tombola.v1.RedoResponse.Refusal
-	nil,                                        // 97: tombola.v1.RedoResponse.DebtsEntry
-	nil,                                        // 98: tombola.v1.RedoResponse.LastChangesEntry
-	(*GetNodeResponse_Group)(nil),              // 99: tombola.v1.GetNodeResponse.Group
-	(*GetNodeResponse_Archive)(nil),            // 100: tombola.v1.GetNodeResponse.Archive
-	(*Versions_Node)(nil),                      // 101: tombola.v1.Versions.Node
-	(*ChannelSettings)(nil),                    // 102: tombola.v1.ChannelSettings
-	(*Account)(nil),                            // 103: tombola.v1.Account
-	(*Profile)(nil),                            // 104: tombola.v1.Profile
-	(*Channel)(nil),                            // 105: tombola.v1.Channel
-	(*Gateway)(nil),                            // 106: tombola.v1.Gateway
-	(*Ingest)(nil),                             // 107: tombola.v1.Ingest
-	(*Operator)(nil),                           // 108: tombola.v1.Operator
-	(*Worker)(nil),                             // 109: tombola.v1.Worker
-	(*Engine)(nil),                             // 110: tombola.v1.Engine
-	(*Rules)(nil),                              // 111: tombola.v1.Rules
-	(*Conviction)(nil),                         // 112: tombola.v1.Conviction
-	(*Day)(nil),                                // 113: tombola.v1.Day
-	(*Draw)(nil),                               // 114: tombola.v1.Draw
-	(*DisputeCursor)(nil),                      // 115: tombola.v1.DisputeCursor
-	(*Holder)(nil),                             // 116: tombola.v1.Holder
-	(*DisputeNews)(nil),                        // 117: tombola.v1.DisputeNews
-	(*Witnesses)(nil),                          // 118: tombola.v1.Witnesses
-	(*Book)(nil),                               // 119: tombola.v1.Book
-	(*Fund)(nil),                               // 120: tombola.v1.Fund
-	(Book_Charge)(0),                           // 121: tombola.v1.Book.Charge
-	(*Slice)(nil),                              // 122: tombola.v1.Slice
-	(*Tally)(nil),                              // 123: tombola.v1.Tally
-	(*GetFundRequest)(nil),                     // 124: tombola.v1.GetFundRequest
-	(*UpdateFundRequest)(nil),                  // 125: tombola.v1.UpdateFundRequest
-	(*ReviewRefundsRequest)(nil),               // 126: tombola.v1.ReviewRefundsRequest
-	(*Evidence)(nil),                           // 127: tombola.v1.Evidence
-	(*JoinIngestRequest)(nil),                  // 128: tombola.v1.JoinIngestRequest
-	(*GetFundResponse)(nil),                    // 129: tombola.v1.GetFundResponse
-	(*Payment)(nil),                            // 130: tombola.v1.Payment
-	(*JoinIngestResponse)(nil),                 // 131: tombola.v1.JoinIngestResponse
+	(*PostCueRequest)(nil),                     // 13: tombola.v1.PostCueRequest
+	(*PostCueResponse)(nil),                    // 14: tombola.v1.PostCueResponse
+	(*CreateOperatorRequest)(nil),              // 15: tombola.v1.CreateOperatorRequest
+	(*FundOperatorRequest)(nil),                // 16: tombola.v1.FundOperatorRequest
+	(*GetOperatorRequest)(nil),                 // 17: tombola.v1.GetOperatorRequest
+	(*GetOperatorResponse)(nil),                // 18: tombola.v1.GetOperatorResponse
+	(*Unlocking)(nil),                          // 19: tombola.v1.Unlocking
+	(*RateCount)(nil),                          // 20: tombola.v1.RateCount
+	(*WithdrawEarningsRequest)(nil),            // 21: tombola.v1.WithdrawEarningsRequest
+	(*SetOperatorKeyRequest)(nil),              // 22: tombola.v1.SetOperatorKeyRequest
+	(*ListWithdrawalsRequest)(nil),             // 23: tombola.v1.ListWithdrawalsRequest
+	(*ListWithdrawalsResponse)(nil),            // 24: tombola.v1.ListWithdrawalsResponse
+	(*CancelWithdrawalRequest)(nil),            // 25: tombola.v1.CancelWithdrawalRequest
+	(*CancelWithdrawalResponse)(nil),           // 26: tombola.v1.CancelWithdrawalResponse
+	(*JoinWorkerRequest)(nil),                  // 27: tombola.v1.JoinWorkerRequest
+	(*RetireWorkerRequest)(nil),                // 28: tombola.v1.RetireWorkerRequest
+	(*PollRequest)(nil),                        // 29: tombola.v1.PollRequest
+	(*PollResponse)(nil),                       // 30: tombola.v1.PollResponse
+	(*RedeemRequest)(nil),                      // 31: tombola.v1.RedeemRequest
+	(*ConvictRequest)(nil),                     // 32: tombola.v1.ConvictRequest
+	(*WithdrawOutputRequest)(nil),              // 33: tombola.v1.WithdrawOutputRequest
+	(*WithdrawOutputResponse)(nil),             // 34: tombola.v1.WithdrawOutputResponse
+	(*OverturnRequest)(nil),                    // 35: tombola.v1.OverturnRequest
+	(*KeepEvidenceResponse)(nil),               // 36: tombola.v1.KeepEvidenceResponse
+	(*GetEvidenceRequest)(nil),                 // 37: tombola.v1.GetEvidenceRequest
+	(*StartRunRequest)(nil),                    // 38: tombola.v1.StartRunRequest
+	(*StartRunResponse)(nil),                   // 39: tombola.v1.StartRunResponse
+	(*RenewRunRequest)(nil),                    // 40: tombola.v1.RenewRunRequest
+	(*RenewRunResponse)(nil),                   // 41: tombola.v1.RenewRunResponse
+	(*SyncRequest)(nil),                        // 42: tombola.v1.SyncRequest
+	(*SyncResponse)(nil),                       // 43: tombola.v1.SyncResponse
+	(*BuyBooksRequest)(nil),                    // 44: tombola.v1.BuyBooksRequest
+	(*BuyBooksResponse)(nil),                   // 45: tombola.v1.BuyBooksResponse
+	(*Stub)(nil),                               // 46: tombola.v1.Stub
+	(*LodgeRequest)(nil),                       // 47: tombola.v1.LodgeRequest
+	(*EarnedDebt)(nil),                         // 48: tombola.v1.EarnedDebt
+	(*LodgeResponse)(nil),                      // 49: tombola.v1.LodgeResponse
+	(*ReportRequest)(nil),                      // 50: tombola.v1.ReportRequest
+	(*ReportResponse)(nil),                     // 51: tombola.v1.ReportResponse
+	(*InspectRequest)(nil),                     // 52: tombola.v1.InspectRequest
+	(*InspectResponse)(nil),                    // 53: tombola.v1.InspectResponse
+	(*ApproveEngineRequest)(nil),               // 54: tombola.v1.ApproveEngineRequest
+	(*RetireEngineRequest)(nil),                // 55: tombola.v1.RetireEngineRequest
+	(*Member)(nil),                             // 56: tombola.v1.Member
+	(*Members)(nil),                            // 57: tombola.v1.Members
+	(*ListMembersRequest)(nil),                 // 58: tombola.v1.ListMembersRequest
+	(*RemoveMemberRequest)(nil),                // 59: tombola.v1.RemoveMemberRequest
+	(*BackupRequest)(nil),                      // 60: tombola.v1.BackupRequest
+	(*BackupResponse)(nil),                     // 61: tombola.v1.BackupResponse
+	(*Change)(nil),                             // 62: tombola.v1.Change
+	(*Life)(nil),                               // 63: tombola.v1.Life
+	(*RedoRequest)(nil),                        // 64: tombola.v1.RedoRequest
+	(*RedoResponse)(nil),                       // 65: tombola.v1.RedoResponse
+	(*LastChange)(nil),                         // 66: tombola.v1.LastChange
+	(*ReleaseWithdrawalsRequest)(nil),          // 67: tombola.v1.ReleaseWithdrawalsRequest
+	(*ReleaseWithdrawalsResponse)(nil),         // 68: tombola.v1.ReleaseWithdrawalsResponse
+	(*ResumeRequest)(nil),                      // 69: tombola.v1.ResumeRequest
+	(*ResumeResponse)(nil),                     // 70: tombola.v1.ResumeResponse
+	(*AwaitArchiveRequest)(nil),                // 71: tombola.v1.AwaitArchiveRequest
+	(*AwaitArchiveResponse)(nil),               // 72: tombola.v1.AwaitArchiveResponse
+	(*ListRevokedRequest)(nil),                 // 73: tombola.v1.ListRevokedRequest
+	(*ListRevokedResponse)(nil),                // 74: tombola.v1.ListRevokedResponse
+	(*GetNodeRequest)(nil),                     // 75: tombola.v1.GetNodeRequest
+	(*GetNodeResponse)(nil),                    // 76: tombola.v1.GetNodeResponse
+	(*GetVersionsRequest)(nil),                 // 77: tombola.v1.GetVersionsRequest
+	(*RaiseVersionRequest)(nil),                // 78: tombola.v1.RaiseVersionRequest
+	(*Versions)(nil),                           // 79: tombola.v1.Versions
+	(*Activity_Usage)(nil),                     // 80: tombola.v1.Activity.Usage
+	(*ListWithdrawalsResponse_Withdrawal)(nil), // 81: tombola.v1.ListWithdrawalsResponse.Withdrawal
+	(*BuyBooksRequest_Order)(nil),              // 82: tombola.v1.BuyBooksRequest.Order
+	(*BuyBooksResponse_Sale)(nil),              // 83: tombola.v1.BuyBooksResponse.Sale
+	(*BuyBooksResponse_Balance)(nil),           // 84: tombola.v1.BuyBooksResponse.Balance
+	(*ReportRequest_Voids)(nil),                // 85: tombola.v1.ReportRequest.Voids
+	(*ReportRequest_Passed)(nil),               // 86: tombola.v1.ReportRequest.Passed
+	(*ReportRequest_WorkerTally)(nil),          // 87: tombola.v1.ReportRequest.WorkerTally
+	nil,                                        // 88: tombola.v1.InspectResponse.GatewaysHeardEntry
+	(*Change_Payout)(nil),                      // 89: tombola.v1.Change.Payout
+	(*Change_Edit)(nil),                        // 90: tombola.v1.Change.Edit
+	(*Change_Prize)(nil),                       // 91: tombola.v1.Change.Prize
+	(*Change_HeldPrize)(nil),                   // 92: tombola.v1.Change.HeldPrize
+	(*Change_Convict)(nil),                     // 93: tombola.v1.Change.Convict
+	(*Change_Work)(nil),                        // 94: tombola.v1.Change.Work
+	(*Change_Lives)(nil),                       // 95: tombola.v1.Change.Lives
+	nil,                                        // 96: tombola.v1.Change.Convict.RefundsEntry
+	(*Life_Gap)(nil),                           // 97: tombola.v1.Life.Gap
+	(*RedoResponse_Refusal)(nil),               // 98: tombola.v1.RedoResponse.Refusal
+	nil,                                        // 99: tombola.v1.RedoResponse.DebtsEntry
+	nil,                                        // 100: tombola.v1.RedoResponse.LastChangesEntry
+	(*GetNodeResponse_Group)(nil),              // 101: tombola.v1.GetNodeResponse.Group
+	(*GetNodeResponse_Archive)(nil),            // 102: tombola.v1.GetNodeResponse.Archive
+	(*Versions_Node)(nil),                      // 103: tombola.v1.Versions.Node
+	(*ChannelSettings)(nil),                    // 104: tombola.v1.ChannelSettings
+	(*Account)(nil),                            // 105: tombola.v1.Account
+	(*Profile)(nil),                            // 106: tombola.v1.Profile
+	(*Channel)(nil),                            // 107: tombola.v1.Channel
+	(*Gateway)(nil),                            // 108: tombola.v1.Gateway
+	(*Ingest)(nil),                             // 109: tombola.v1.Ingest
+	(*Operator)(nil),                           // 110: tombola.v1.Operator
+	(*Worker)(nil),                             // 111: tombola.v1.Worker
+	(*Engine)(nil),                             // 112: tombola.v1.Engine
+	(*Rules)(nil),                              // 113: tombola.v1.Rules
+	(*Conviction)(nil),                         // 114: tombola.v1.Conviction
+	(*Day)(nil),                                // 115: tombola.v1.Day
+	(*Draw)(nil),                               // 116: tombola.v1.Draw
+	(*DisputeCursor)(nil),                      // 117: tombola.v1.DisputeCursor
+	(*Holder)(nil),                             // 118: tombola.v1.Holder
+	(*DisputeNews)(nil),                        // 119: tombola.v1.DisputeNews
+	(*Witnesses)(nil),                          // 120: tombola.v1.Witnesses
+	(*Book)(nil),                               // 121: tombola.v1.Book
+	(*Fund)(nil),                               // 122: tombola.v1.Fund
+	(Book_Charge)(0),                           // 123: tombola.v1.Book.Charge
+	(*Slice)(nil),                              // 124: tombola.v1.Slice
+	(*Tally)(nil),                              // 125: tombola.v1.Tally
+	(*GetFundRequest)(nil),                     // 126: tombola.v1.GetFundRequest
+	(*UpdateFundRequest)(nil),                  // 127: tombola.v1.UpdateFundRequest
+	(*ReviewRefundsRequest)(nil),               // 128: tombola.v1.ReviewRefundsRequest
+	(*Evidence)(nil),                           // 129: tombola.v1.Evidence
+	(*JoinIngestRequest)(nil),                  // 130: tombola.v1.JoinIngestRequest
+	(*GetFundResponse)(nil),                    // 131: tombola.v1.GetFundResponse
+	(*Payment)(nil),                            // 132: tombola.v1.Payment
+	(*JoinIngestResponse)(nil),                 // 133: tombola.v1.JoinIngestResponse
 }
 var file_tombola_v1_ledger_proto_depIdxs = []int32{
-	102, // 0: tombola.v1.UpdateAccountRequest.limits:type_name -> tombola.v1.ChannelSettings
-	103, // 1: tombola.v1.ListAccountsResponse.accounts:type_name -> tombola.v1.Account
-	104, // 2: tombola.v1.CreateChannelRequest.ladder:type_name -> tombola.v1.Profile
-	102, // 3: tombola.v1.CreateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
-	104, // 4: tombola.v1.UpdateChannelRequest.ladder:type_name -> tombola.v1.Profile
-	102, // 5: tombola.v1.UpdateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
-	105, // 6: tombola.v1.ListChannelsResponse.channels:type_name -> tombola.v1.Channel
-	106, // 7: tombola.v1.ListChannelsResponse.gateways:type_name -> tombola.v1.Gateway
+	104, // 0: tombola.v1.UpdateAccountRequest.limits:type_name -> tombola.v1.ChannelSettings
+	105, // 1: tombola.v1.ListAccountsResponse.accounts:type_name -> tombola.v1.Account
+	106, // 2: tombola.v1.CreateChannelRequest.ladder:type_name -> tombola.v1.Profile
+	104, // 3: tombola.v1.CreateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
+	106, // 4: tombola.v1.UpdateChannelRequest.ladder:type_name -> tombola.v1.Profile
+	104, // 5: tombola.v1.UpdateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
+	107, // 6: tombola.v1.ListChannelsResponse.channels:type_name -> tombola.v1.Channel
+	108, // 7: tombola.v1.ListChannelsResponse.gateways:type_name -> tombola.v1.Gateway
 	12,  // 8: tombola.v1.ListChannelsResponse.activities:type_name -> tombola.v1.Activity
-	107, // 9: tombola.v1.ListChannelsResponse.ingests:type_name -> tombola.v1.Ingest
-	78,  // 10: tombola.v1.Activity.usage:type_name -> tombola.v1.Activity.Usage
-	78,  // 11: tombola.v1.Activity.latest:type_name -> tombola.v1.Activity.Usage
-	108, // 12: tombola.v1.GetOperatorResponse.operator:type_name -> tombola.v1.Operator
-	109, // 13: tombola.v1.GetOperatorResponse.workers:type_name -> tombola.v1.Worker
-	110, // 14: tombola.v1.GetOperatorResponse.engines:type_name -> tombola.v1.Engine
-	111, // 15: tombola.v1.GetOperatorResponse.rules:type_name -> tombola.v1.Rules
-	112, // 16: tombola.v1.GetOperatorResponse.convictions:type_name -> tombola.v1.Conviction
-	113, // 17: tombola.v1.GetOperatorResponse.days:type_name -> tombola.v1.Day
-	17,  // 18: tombola.v1.GetOperatorResponse.unlocking:type_name -> tombola.v1.Unlocking
-	18,  // 19: tombola.v1.GetOperatorResponse.rates:type_name -> tombola.v1.RateCount
-	79,  // 20: tombola.v1.ListWithdrawalsResponse.withdrawals:type_name -> tombola.v1.ListWithdrawalsResponse.Withdrawal
-	111, // 21: tombola.v1.PollResponse.rules:type_name -> tombola.v1.Rules
-	114, // 22: tombola.v1.PollResponse.draws:type_name -> tombola.v1.Draw
-	109, // 23: tombola.v1.PollResponse.worker:type_name -> tombola.v1.Worker
-	106, // 24: tombola.v1.PollResponse.gateways:type_name -> tombola.v1.Gateway
-	110, // 25: tombola.v1.PollResponse.engines:type_name -> tombola.v1.Engine
-	115, // 26: tombola.v1.SyncRequest.disputes:type_name -> tombola.v1.DisputeCursor
-	111, // 27: tombola.v1.SyncResponse.rules:type_name -> tombola.v1.Rules
-	114, // 28: tombola.v1.SyncResponse.draws:type_name -> tombola.v1.Draw
-	103, // 29: tombola.v1.SyncResponse.accounts:type_name -> tombola.v1.Account
-	105, // 30: tombola.v1.SyncResponse.channels:type_name -> tombola.v1.Channel
-	109, // 31: tombola.v1.SyncResponse.workers:type_name -> tombola.v1.Worker
-	106, // 32: tombola.v1.SyncResponse.gateways:type_name -> tombola.v1.Gateway
-	110, // 33: tombola.v1.SyncResponse.engines:type_name -> tombola.v1.Engine
-	116, // 34: tombola.v1.SyncResponse.revoked:type_name -> tombola.v1.Holder
-	117, // 35: tombola.v1.SyncResponse.disputes:type_name -> tombola.v1.DisputeNews
-	112, // 36: tombola.v1.SyncResponse.convictions:type_name -> tombola.v1.Conviction
-	118, // 37: tombola.v1.SyncResponse.witnesses:type_name -> tombola.v1.Witnesses
-	80,  // 38: tombola.v1.BuyBooksRequest.orders:type_name -> tombola.v1.BuyBooksRequest.Order
-	81,  // 39: tombola.v1.BuyBooksResponse.sales:type_name -> tombola.v1.BuyBooksResponse.Sale
-	44,  // 40: tombola.v1.LodgeRequest.stubs:type_name -> tombola.v1.Stub
-	44,  // 41: tombola.v1.LodgeRequest.charges:type_name -> tombola.v1.Stub
-	44,  // 42: tombola.v1.LodgeRequest.flagged:type_name -> tombola.v1.Stub
-	46,  // 43: tombola.v1.LodgeRequest.debts:type_name -> tombola.v1.EarnedDebt
-	80,  // 44: tombola.v1.EarnedDebt.order:type_name -> tombola.v1.BuyBooksRequest.Order
-	83,  // 45: tombola.v1.ReportRequest.voids:type_name -> tombola.v1.ReportRequest.Voids
-	84,  // 46: tombola.v1.ReportRequest.passed:type_name -> tombola.v1.ReportRequest.Passed
-	85,  // 47: tombola.v1.ReportRequest.tallies:type_name -> tombola.v1.ReportRequest.WorkerTally
-	111, // 48: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
-	103, // 49: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
-	108, // 50: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
-	109, // 51: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
-	106, // 52: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
-	112, // 53: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
-	105, // 54: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
-	119, // 55: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
-	114, // 56: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
-	110, // 57: tombola.v1.InspectResponse.engines:type_name -> tombola.v1.Engine
-	120, // 58: tombola.v1.InspectResponse.fund:type_name -> tombola.v1.Fund
-	116, // 59: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
-	86,  // 60: tombola.v1.InspectResponse.gateways_heard:type_name -> tombola.v1.InspectResponse.GatewaysHeardEntry
-	107, // 61: tombola.v1.InspectResponse.ingests:type_name -> tombola.v1.Ingest
-	116, // 62: tombola.v1.InspectResponse.callers:type_name -> tombola.v1.Holder
-	42,  // 63: tombola.v1.InspectResponse.arrears:type_name -> tombola.v1.BuyBooksRequest
-	54,  // 64: tombola.v1.Members.members:type_name -> tombola.v1.Member
+	109, // 9: tombola.v1.ListChannelsResponse.ingests:type_name -> tombola.v1.Ingest
+	80,  // 10: tombola.v1.Activity.usage:type_name -> tombola.v1.Activity.Usage
+	80,  // 11: tombola.v1.Activity.latest:type_name -> tombola.v1.Activity.Usage
+	110, // 12: tombola.v1.GetOperatorResponse.operator:type_name -> tombola.v1.Operator
+	111, // 13: tombola.v1.GetOperatorResponse.workers:type_name -> tombola.v1.Worker
+	112, // 14: tombola.v1.GetOperatorResponse.engines:type_name -> tombola.v1.Engine
+	113, // 15: tombola.v1.GetOperatorResponse.rules:type_name -> tombola.v1.Rules
+	114, // 16: tombola.v1.GetOperatorResponse.convictions:type_name -> tombola.v1.Conviction
+	115, // 17: tombola.v1.GetOperatorResponse.days:type_name -> tombola.v1.Day
+	19,  // 18: tombola.v1.GetOperatorResponse.unlocking:type_name -> tombola.v1.Unlocking
+	20,  // 19: tombola.v1.GetOperatorResponse.rates:type_name -> tombola.v1.RateCount
+	81,  // 20: tombola.v1.ListWithdrawalsResponse.withdrawals:type_name -> tombola.v1.ListWithdrawalsResponse.Withdrawal
+	113, // 21: tombola.v1.PollResponse.rules:type_name -> tombola.v1.Rules
+	116, // 22: tombola.v1.PollResponse.draws:type_name -> tombola.v1.Draw
+	111, // 23: tombola.v1.PollResponse.worker:type_name -> tombola.v1.Worker
+	108, // 24: tombola.v1.PollResponse.gateways:type_name -> tombola.v1.Gateway
+	112, // 25: tombola.v1.PollResponse.engines:type_name -> tombola.v1.Engine
+	117, // 26: tombola.v1.SyncRequest.disputes:type_name -> tombola.v1.DisputeCursor
+	113, // 27: tombola.v1.SyncResponse.rules:type_name -> tombola.v1.Rules
+	116, // 28: tombola.v1.SyncResponse.draws:type_name -> tombola.v1.Draw
+	105, // 29: tombola.v1.SyncResponse.accounts:type_name -> tombola.v1.Account
+	107, // 30: tombola.v1.SyncResponse.channels:type_name -> tombola.v1.Channel
+	111, // 31: tombola.v1.SyncResponse.workers:type_name -> tombola.v1.Worker
+	108, // 32: tombola.v1.SyncResponse.gateways:type_name -> tombola.v1.Gateway
+	112, // 33: tombola.v1.SyncResponse.engines:type_name -> tombola.v1.Engine
+	118, // 34: tombola.v1.SyncResponse.revoked:type_name -> tombola.v1.Holder
+	119, // 35: tombola.v1.SyncResponse.disputes:type_name -> tombola.v1.DisputeNews
+	114, // 36: tombola.v1.SyncResponse.convictions:type_name -> tombola.v1.Conviction
+	120, // 37: tombola.v1.SyncResponse.witnesses:type_name -> tombola.v1.Witnesses
+	82,  // 38: tombola.v1.BuyBooksRequest.orders:type_name -> tombola.v1.BuyBooksRequest.Order
+	83,  // 39: tombola.v1.BuyBooksResponse.sales:type_name -> tombola.v1.BuyBooksResponse.Sale
+	46,  // 40: tombola.v1.LodgeRequest.stubs:type_name -> tombola.v1.Stub
+	46,  // 41: tombola.v1.LodgeRequest.charges:type_name -> tombola.v1.Stub
+	46,  // 42: tombola.v1.LodgeRequest.flagged:type_name -> tombola.v1.Stub
+	48,  // 43: tombola.v1.LodgeRequest.debts:type_name -> tombola.v1.EarnedDebt
+	82,  // 44: tombola.v1.EarnedDebt.order:type_name -> tombola.v1.BuyBooksRequest.Order
+	85,  // 45: tombola.v1.ReportRequest.voids:type_name -> tombola.v1.ReportRequest.Voids
+	86,  // 46: tombola.v1.ReportRequest.passed:type_name -> tombola.v1.ReportRequest.Passed
+	87,  // 47: tombola.v1.ReportRequest.tallies:type_name -> tombola.v1.ReportRequest.WorkerTally
+	113, // 48: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
+	105, // 49: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
+	110, // 50: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
+	111, // 51: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
+	108, // 52: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
+	114, // 53: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
+	107, // 54: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
+	121, // 55: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
+	116, // 56: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
+	112, // 57: tombola.v1.InspectResponse.engines:type_name -> tombola.v1.Engine
+	122, // 58: tombola.v1.InspectResponse.fund:type_name -> tombola.v1.Fund
+	118, // 59: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
+	88,  // 60: tombola.v1.InspectResponse.gateways_heard:type_name -> tombola.v1.InspectResponse.GatewaysHeardEntry
+	109, // 61: tombola.v1.InspectResponse.ingests:type_name -> tombola.v1.Ingest
+	118, // 62: tombola.v1.InspectResponse.callers:type_name -> tombola.v1.Holder
+	44,  // 63: tombola.v1.InspectResponse.arrears:type_name -> tombola.v1.BuyBooksRequest
+	56,  // 64: tombola.v1.Members.members:type_name -> tombola.v1.Member
 	0,   // 65: tombola.v1.Change.create_account:type_name -> tombola.v1.CreateAccountRequest
-	13,  // 66: tombola.v1.Change.create_operator:type_name -> tombola.v1.CreateOperatorRequest
+	15,  // 66: tombola.v1.Change.create_operator:type_name -> tombola.v1.CreateOperatorRequest
 	1,   // 67: tombola.v1.Change.fund_account:type_name -> tombola.v1.FundAccountRequest
-	14,  // 68: tombola.v1.Change.fund_operator:type_name -> tombola.v1.FundOperatorRequest
+	16,  // 68: tombola.v1.Change.fund_operator:type_name -> tombola.v1.FundOperatorRequest
 	4,   // 69: tombola.v1.Change.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
-	19,  // 70: tombola.v1.Change.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
-	87,  // 71: tombola.v1.Change.payout:type_name -> tombola.v1.Change.Payout
-	116, // 72: tombola.v1.Change.revoke:type_name -> tombola.v1.Holder
-	33,  // 73: tombola.v1.Change.overturn:type_name -> tombola.v1.OverturnRequest
+	21,  // 70: tombola.v1.Change.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
+	89,  // 71: tombola.v1.Change.payout:type_name -> tombola.v1.Change.Payout
+	118, // 72: tombola.v1.Change.revoke:type_name -> tombola.v1.Holder
+	35,  // 73: tombola.v1.Change.overturn:type_name -> tombola.v1.OverturnRequest
 	5,   // 74: tombola.v1.Change.update_account:type_name -> tombola.v1.UpdateAccountRequest
 	9,   // 75: tombola.v1.Change.update_channel:type_name -> tombola.v1.UpdateChannelRequest
-	88,  // 76: tombola.v1.Change.edit:type_name -> tombola.v1.Change.Edit
-	89,  // 77: tombola.v1.Change.prize:type_name -> tombola.v1.Change.Prize
-	90,  // 78: tombola.v1.Change.held_prize:type_name -> tombola.v1.Change.HeldPrize
-	109, // 79: tombola.v1.Change.join_worker:type_name -> tombola.v1.Worker
-	91,  // 80: tombola.v1.Change.convict:type_name -> tombola.v1.Change.Convict
-	112, // 81: tombola.v1.Change.more_evidence:type_name -> tombola.v1.Conviction
-	93,  // 82: tombola.v1.Change.follows:type_name -> tombola.v1.Change.Lives
-	83,  // 83: tombola.v1.Change.void_tickets:type_name -> tombola.v1.ReportRequest.Voids
-	92,  // 84: tombola.v1.Change.work:type_name -> tombola.v1.Change.Work
-	95,  // 85: tombola.v1.Life.gaps:type_name -> tombola.v1.Life.Gap
-	60,  // 86: tombola.v1.RedoRequest.change:type_name -> tombola.v1.Change
-	60,  // 87: tombola.v1.RedoRequest.changes:type_name -> tombola.v1.Change
-	96,  // 88: tombola.v1.RedoResponse.refusals:type_name -> tombola.v1.RedoResponse.Refusal
-	61,  // 89: tombola.v1.RedoResponse.lives:type_name -> tombola.v1.Life
-	97,  // 90: tombola.v1.RedoResponse.debts:type_name -> tombola.v1.RedoResponse.DebtsEntry
-	98,  // 91: tombola.v1.RedoResponse.last_changes:type_name -> tombola.v1.RedoResponse.LastChangesEntry
-	60,  // 92: tombola.v1.RedoResponse.release:type_name -> tombola.v1.Change
-	116, // 93: tombola.v1.ListRevokedResponse.revoked:type_name -> tombola.v1.Holder
-	99,  // 94: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
-	116, // 95: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
-	100, // 96: tombola.v1.GetNodeResponse.archive:type_name -> tombola.v1.GetNodeResponse.Archive
-	101, // 97: tombola.v1.Versions.nodes:type_name -> tombola.v1.Versions.Node
-	44,  // 98: tombola.v1.BuyBooksRequest.Order.pledges:type_name -> tombola.v1.Stub
-	121, // 99: tombola.v1.BuyBooksRequest.Order.charge:type_name -> tombola.v1.Book.Charge
-	82,  // 100: tombola.v1.BuyBooksResponse.Sale.balance:type_name -> tombola.v1.BuyBooksResponse.Balance
-	122, // 101: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
-	123, // 102: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
-	103, // 103: tombola.v1.Change.Edit.account:type_name -> tombola.v1.Account
-	105, // 104: tombola.v1.Change.Edit.channel:type_name -> tombola.v1.Channel
-	110, // 105: tombola.v1.Change.Edit.engine:type_name -> tombola.v1.Engine
-	119, // 106: tombola.v1.Change.HeldPrize.book:type_name -> tombola.v1.Book
-	44,  // 107: tombola.v1.Change.HeldPrize.winner:type_name -> tombola.v1.Stub
-	112, // 108: tombola.v1.Change.Convict.conviction:type_name -> tombola.v1.Conviction
-	94,  // 109: tombola.v1.Change.Convict.refunds:type_name -> tombola.v1.Change.Convict.RefundsEntry
-	123, // 110: tombola.v1.Change.Work.tally:type_name -> tombola.v1.Tally
-	61,  // 111: tombola.v1.Change.Lives.lives:type_name -> tombola.v1.Life
-	64,  // 112: tombola.v1.RedoResponse.LastChangesEntry.value:type_name -> tombola.v1.LastChange
-	54,  // 113: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
+	90,  // 76: tombola.v1.Change.edit:type_name -> tombola.v1.Change.Edit
+	91,  // 77: tombola.v1.Change.prize:type_name -> tombola.v1.Change.Prize
+	92,  // 78: tombola.v1.Change.held_prize:type_name -> tombola.v1.Change.HeldPrize
+	111, // 79: tombola.v1.Change.join_worker:type_name -> tombola.v1.Worker
+	93,  // 80: tombola.v1.Change.convict:type_name -> tombola.v1.Change.Convict
+	114, // 81: tombola.v1.Change.more_evidence:type_name -> tombola.v1.Conviction
+	95,  // 82: tombola.v1.Change.follows:type_name -> tombola.v1.Change.Lives
+	85,  // 83: tombola.v1.Change.void_tickets:type_name -> tombola.v1.ReportRequest.Voids
+	94,  // 84: tombola.v1.Change.work:type_name -> tombola.v1.Change.Work
+	97,  // 85: tombola.v1.Life.gaps:type_name -> tombola.v1.Life.Gap
+	62,  // 86: tombola.v1.RedoRequest.change:type_name -> tombola.v1.Change
+	62,  // 87: tombola.v1.RedoRequest.changes:type_name -> tombola.v1.Change
+	98,  // 88: tombola.v1.RedoResponse.refusals:type_name -> tombola.v1.RedoResponse.Refusal
+	63,  // 89: tombola.v1.RedoResponse.lives:type_name -> tombola.v1.Life
+	99,  // 90: tombola.v1.RedoResponse.debts:type_name -> tombola.v1.RedoResponse.DebtsEntry
+	100, // 91: tombola.v1.RedoResponse.last_changes:type_name -> tombola.v1.RedoResponse.LastChangesEntry
+	62,  // 92: tombola.v1.RedoResponse.release:type_name -> tombola.v1.Change
+	118, // 93: tombola.v1.ListRevokedResponse.revoked:type_name -> tombola.v1.Holder
+	101, // 94: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
+	118, // 95: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
+	102, // 96: tombola.v1.GetNodeResponse.archive:type_name -> tombola.v1.GetNodeResponse.Archive
+	103, // 97: tombola.v1.Versions.nodes:type_name -> tombola.v1.Versions.Node
+	46,  // 98: tombola.v1.BuyBooksRequest.Order.pledges:type_name -> tombola.v1.Stub
+	123, // 99: tombola.v1.BuyBooksRequest.Order.charge:type_name -> tombola.v1.Book.Charge
+	84,  // 100: tombola.v1.BuyBooksResponse.Sale.balance:type_name -> tombola.v1.BuyBooksResponse.Balance
+	124, // 101: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
+	125, // 102: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
+	105, // 103: tombola.v1.Change.Edit.account:type_name -> tombola.v1.Account
+	107, // 104: tombola.v1.Change.Edit.channel:type_name -> tombola.v1.Channel
+	112, // 105: tombola.v1.Change.Edit.engine:type_name -> tombola.v1.Engine
+	121, // 106: tombola.v1.Change.HeldPrize.book:type_name -> tombola.v1.Book
+	46,  // 107: tombola.v1.Change.HeldPrize.winner:type_name -> tombola.v1.Stub
+	114, // 108: tombola.v1.Change.Convict.conviction:type_name -> tombola.v1.Conviction
+	96,  // 109: tombola.v1.Change.Convict.refunds:type_name -> tombola.v1.Change.Convict.RefundsEntry
+	125, // 110: tombola.v1.Change.Work.tally:type_name -> tombola.v1.Tally
+	63,  // 111: tombola.v1.Change.Lives.lives:type_name -> tombola.v1.Life
+	66,  // 112: tombola.v1.RedoResponse.LastChangesEntry.value:type_name -> tombola.v1.LastChange
+	56,  // 113: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
 	0,   // 114: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
 	1,   // 115: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
 	2,   // 116: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
@@ -7778,101 +7933,101 @@ var file_tombola_v1_ledger_proto_depIdxs = []int32{
 	4,   // 118: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
 	5,   // 119: tombola.v1.LedgerService.UpdateAccount:input_type -> tombola.v1.UpdateAccountRequest
 	6,   // 120: tombola.v1.LedgerService.ListAccounts:input_type -> tombola.v1.ListAccountsRequest
-	124, // 121: tombola.v1.LedgerService.GetFund:input_type -> tombola.v1.GetFundRequest
-	125, // 122: tombola.v1.LedgerService.UpdateFund:input_type -> tombola.v1.UpdateFundRequest
-	126, // 123: tombola.v1.LedgerService.ReviewRefunds:input_type -> tombola.v1.ReviewRefundsRequest
+	126, // 121: tombola.v1.LedgerService.GetFund:input_type -> tombola.v1.GetFundRequest
+	127, // 122: tombola.v1.LedgerService.UpdateFund:input_type -> tombola.v1.UpdateFundRequest
+	128, // 123: tombola.v1.LedgerService.ReviewRefunds:input_type -> tombola.v1.ReviewRefundsRequest
 	8,   // 124: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
 	9,   // 125: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
 	10,  // 126: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
-	13,  // 127: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
-	14,  // 128: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
-	15,  // 129: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
-	19,  // 130: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
-	25,  // 131: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
-	26,  // 132: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
-	20,  // 133: tombola.v1.LedgerService.SetOperatorKey:input_type -> tombola.v1.SetOperatorKeyRequest
-	21,  // 134: tombola.v1.LedgerService.ListWithdrawals:input_type -> tombola.v1.ListWithdrawalsRequest
-	23,  // 135: tombola.v1.LedgerService.CancelWithdrawal:input_type -> tombola.v1.CancelWithdrawalRequest
-	27,  // 136: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
-	29,  // 137: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
-	30,  // 138: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
-	31,  // 139: tombola.v1.LedgerService.WithdrawOutput:input_type -> tombola.v1.WithdrawOutputRequest
-	33,  // 140: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
-	127, // 141: tombola.v1.LedgerService.KeepEvidence:input_type -> tombola.v1.Evidence
-	35,  // 142: tombola.v1.LedgerService.GetEvidence:input_type -> tombola.v1.GetEvidenceRequest
-	36,  // 143: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
-	38,  // 144: tombola.v1.LedgerService.RenewRun:input_type -> tombola.v1.RenewRunRequest
-	40,  // 145: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
-	42,  // 146: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
-	45,  // 147: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
-	48,  // 148: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
-	50,  // 149: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
-	52,  // 150: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
-	53,  // 151: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
-	116, // 152: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
-	71,  // 153: tombola.v1.LedgerService.ListRevoked:input_type -> tombola.v1.ListRevokedRequest
-	73,  // 154: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
-	56,  // 155: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
-	54,  // 156: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
-	57,  // 157: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
-	75,  // 158: tombola.v1.LedgerService.GetVersions:input_type -> tombola.v1.GetVersionsRequest
-	76,  // 159: tombola.v1.LedgerService.RaiseVersion:input_type -> tombola.v1.RaiseVersionRequest
-	58,  // 160: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
-	69,  // 161: tombola.v1.LedgerService.AwaitArchive:input_type -> tombola.v1.AwaitArchiveRequest
-	67,  // 162: tombola.v1.LedgerService.Resume:input_type -> tombola.v1.ResumeRequest
-	65,  // 163: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
-	128, // 164: tombola.v1.LedgerService.JoinIngest:input_type -> tombola.v1.JoinIngestRequest
-	103, // 165: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
-	103, // 166: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
-	103, // 167: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
-	103, // 168: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
-	103, // 169: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
-	103, // 170: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
+	15,  // 127: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
+	16,  // 128: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
+	17,  // 129: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
+	21,  // 130: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
+	27,  // 131: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
+	28,  // 132: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
+	22,  // 133: tombola.v1.LedgerService.SetOperatorKey:input_type -> tombola.v1.SetOperatorKeyRequest
+	23,  // 134: tombola.v1.LedgerService.ListWithdrawals:input_type -> tombola.v1.ListWithdrawalsRequest
+	25,  // 135: tombola.v1.LedgerService.CancelWithdrawal:input_type -> tombola.v1.CancelWithdrawalRequest
+	29,  // 136: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
+	31,  // 137: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
+	32,  // 138: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
+	33,  // 139: tombola.v1.LedgerService.WithdrawOutput:input_type -> tombola.v1.WithdrawOutputRequest
+	35,  // 140: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
+	129, // 141: tombola.v1.LedgerService.KeepEvidence:input_type -> tombola.v1.Evidence
+	37,  // 142: tombola.v1.LedgerService.GetEvidence:input_type -> tombola.v1.GetEvidenceRequest
+	38,  // 143: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
+	40,  // 144: tombola.v1.LedgerService.RenewRun:input_type -> tombola.v1.RenewRunRequest
+	42,  // 145: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
+	44,  // 146: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
+	47,  // 147: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
+	50,  // 148: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
+	52,  // 149: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
+	54,  // 150: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
+	55,  // 151: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
+	118, // 152: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
+	73,  // 153: tombola.v1.LedgerService.ListRevoked:input_type -> tombola.v1.ListRevokedRequest
+	75,  // 154: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
+	58,  // 155: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
+	56,  // 156: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
+	59,  // 157: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
+	77,  // 158: tombola.v1.LedgerService.GetVersions:input_type -> tombola.v1.GetVersionsRequest
+	78,  // 159: tombola.v1.LedgerService.RaiseVersion:input_type -> tombola.v1.RaiseVersionRequest
+	60,  // 160: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
+	71,  // 161: tombola.v1.LedgerService.AwaitArchive:input_type -> tombola.v1.AwaitArchiveRequest
+	69,  // 162: tombola.v1.LedgerService.Resume:input_type -> tombola.v1.ResumeRequest
+	67,  // 163: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
+	130, // 164: tombola.v1.LedgerService.JoinIngest:input_type -> tombola.v1.JoinIngestRequest
+	105, // 165: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
+	105, // 166: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
+	105, // 167: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
+	105, // 168: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
+	105, // 169: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
+	105, // 170: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
 	7,   // 171: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
-	129, // 172: tombola.v1.LedgerService.GetFund:output_type -> tombola.v1.GetFundResponse
-	120, // 173: tombola.v1.LedgerService.UpdateFund:output_type -> tombola.v1.Fund
-	103, // 174: tombola.v1.LedgerService.ReviewRefunds:output_type -> tombola.v1.Account
-	105, // 175: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
-	105, // 176: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
+	131, // 172: tombola.v1.LedgerService.GetFund:output_type -> tombola.v1.GetFundResponse
+	122, // 173: tombola.v1.LedgerService.UpdateFund:output_type -> tombola.v1.Fund
+	105, // 174: tombola.v1.LedgerService.ReviewRefunds:output_type -> tombola.v1.Account
+	107, // 175: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
+	107, // 176: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
 	11,  // 177: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
-	108, // 178: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
-	108, // 179: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
-	16,  // 180: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
-	108, // 181: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
-	109, // 182: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
-	109, // 183: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
-	108, // 184: tombola.v1.LedgerService.SetOperatorKey:output_type -> tombola.v1.Operator
-	22,  // 185: tombola.v1.LedgerService.ListWithdrawals:output_type -> tombola.v1.ListWithdrawalsResponse
-	24,  // 186: tombola.v1.LedgerService.CancelWithdrawal:output_type -> tombola.v1.CancelWithdrawalResponse
-	28,  // 187: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
-	130, // 188: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
-	112, // 189: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
-	32,  // 190: tombola.v1.LedgerService.WithdrawOutput:output_type -> tombola.v1.WithdrawOutputResponse
-	112, // 191: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
-	34,  // 192: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
-	127, // 193: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
-	37,  // 194: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
-	39,  // 195: tombola.v1.LedgerService.RenewRun:output_type -> tombola.v1.RenewRunResponse
-	41,  // 196: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
-	43,  // 197: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
-	47,  // 198: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
-	49,  // 199: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
-	51,  // 200: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
-	110, // 201: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
-	110, // 202: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
-	116, // 203: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
-	72,  // 204: tombola.v1.LedgerService.ListRevoked:output_type -> tombola.v1.ListRevokedResponse
-	74,  // 205: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
-	55,  // 206: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
-	55,  // 207: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
-	55,  // 208: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
-	77,  // 209: tombola.v1.LedgerService.GetVersions:output_type -> tombola.v1.Versions
-	77,  // 210: tombola.v1.LedgerService.RaiseVersion:output_type -> tombola.v1.Versions
-	59,  // 211: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
-	70,  // 212: tombola.v1.LedgerService.AwaitArchive:output_type -> tombola.v1.AwaitArchiveResponse
-	68,  // 213: tombola.v1.LedgerService.Resume:output_type -> tombola.v1.ResumeResponse
-	66,  // 214: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
-	131, // 215: tombola.v1.LedgerService.JoinIngest:output_type -> tombola.v1.JoinIngestResponse
+	110, // 178: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
+	110, // 179: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
+	18,  // 180: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
+	110, // 181: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
+	111, // 182: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
+	111, // 183: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
+	110, // 184: tombola.v1.LedgerService.SetOperatorKey:output_type -> tombola.v1.Operator
+	24,  // 185: tombola.v1.LedgerService.ListWithdrawals:output_type -> tombola.v1.ListWithdrawalsResponse
+	26,  // 186: tombola.v1.LedgerService.CancelWithdrawal:output_type -> tombola.v1.CancelWithdrawalResponse
+	30,  // 187: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
+	132, // 188: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
+	114, // 189: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
+	34,  // 190: tombola.v1.LedgerService.WithdrawOutput:output_type -> tombola.v1.WithdrawOutputResponse
+	114, // 191: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
+	36,  // 192: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
+	129, // 193: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
+	39,  // 194: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
+	41,  // 195: tombola.v1.LedgerService.RenewRun:output_type -> tombola.v1.RenewRunResponse
+	43,  // 196: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
+	45,  // 197: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
+	49,  // 198: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
+	51,  // 199: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
+	53,  // 200: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
+	112, // 201: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
+	112, // 202: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
+	118, // 203: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
+	74,  // 204: tombola.v1.LedgerService.ListRevoked:output_type -> tombola.v1.ListRevokedResponse
+	76,  // 205: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
+	57,  // 206: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
+	57,  // 207: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
+	57,  // 208: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
+	79,  // 209: tombola.v1.LedgerService.GetVersions:output_type -> tombola.v1.Versions
+	79,  // 210: tombola.v1.LedgerService.RaiseVersion:output_type -> tombola.v1.Versions
+	61,  // 211: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
+	72,  // 212: tombola.v1.LedgerService.AwaitArchive:output_type -> tombola.v1.AwaitArchiveResponse
+	70,  // 213: tombola.v1.LedgerService.Resume:output_type -> tombola.v1.ResumeResponse
+	68,  // 214: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
+	133, // 215: tombola.v1.LedgerService.JoinIngest:output_type -> tombola.v1.JoinIngestResponse
 	165, // [165:216] is the sub-list for method output_type
 	114, // [114:165] is the sub-list for method input_type
 	114, // [114:114] is the sub-list for extension type_name
@@ -7891,8 +8046,12 @@ func file_tombola_v1_ledger_proto_init() {
 	file_tombola_v1_records_proto_init()
 	file_tombola_v1_ledger_proto_msgTypes[5].OneofWrappers = []any{}
 	file_tombola_v1_ledger_proto_msgTypes[9].OneofWrappers = []any{}
-	file_tombola_v1_ledger_proto_msgTypes[40].OneofWrappers = []any{}
-	file_tombola_v1_ledger_proto_msgTypes[60].OneofWrappers = []any{
+	file_tombola_v1_ledger_proto_msgTypes[13].OneofWrappers = []any{
+		(*PostCueRequest_Metadata)(nil),
+		(*PostCueRequest_AdBreakMs)(nil),
+	}
+	file_tombola_v1_ledger_proto_msgTypes[42].OneofWrappers = []any{}
+	file_tombola_v1_ledger_proto_msgTypes[62].OneofWrappers = []any{
 		(*Change_CreateAccount)(nil),
 		(*Change_CreateOperator)(nil),
 		(*Change_FundAccount)(nil),
@@ -7918,7 +8077,7 @@ func file_tombola_v1_ledger_proto_init() {
 		(*Change_VoidTickets)(nil),
 		(*Change_Work_)(nil),
 	}
-	file_tombola_v1_ledger_proto_msgTypes[88].OneofWrappers = []any{
+	file_tombola_v1_ledger_proto_msgTypes[90].OneofWrappers = []any{
 		(*Change_Edit_Account)(nil),
 		(*Change_Edit_Channel)(nil),
 		(*Change_Edit_Engine)(nil),
@@ -7929,7 +8088,7 @@ func file_tombola_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_v1_ledger_proto_rawDesc), len(file_tombola_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   102,
+			NumMessages:   104,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

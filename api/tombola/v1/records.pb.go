@@ -1151,7 +1151,13 @@ type ChannelSettings struct {
 	LowLatency *bool              `protobuf:"varint,60,opt,name=low_latency,json=lowLatency,proto3,oneof" json:"low_latency,omitempty"`
 	Recording  *RecordingSettings `protobuf:"bytes,45,opt,name=recording,proto3" json:"recording,omitempty"`
 	// The platform's own data: a JSON object of strings, of up to 1,024 bytes.
-	Meta          *string `protobuf:"bytes,70,opt,name=meta,proto3,oneof" json:"meta,omitempty"`
+	Meta *string `protobuf:"bytes,70,opt,name=meta,proto3,oneof" json:"meta,omitempty"`
+	// How long the playlist stays open after the sender has left, up to 1,800.
+	ReconnectWindowS *uint32 `protobuf:"varint,80,opt,name=reconnect_window_s,json=reconnectWindowS,proto3,oneof" json:"reconnect_window_s,omitempty"`
+	// Show a still picture meanwhile.
+	Slate *bool `protobuf:"varint,81,opt,name=slate,proto3,oneof" json:"slate,omitempty"`
+	// That picture, as an H.264 keyframe. If it is empty, the default is shown.
+	SlatePicture  []byte `protobuf:"bytes,82,opt,name=slate_picture,json=slatePicture,proto3,oneof" json:"slate_picture,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1261,6 +1267,27 @@ func (x *ChannelSettings) GetMeta() string {
 		return *x.Meta
 	}
 	return ""
+}
+
+func (x *ChannelSettings) GetReconnectWindowS() uint32 {
+	if x != nil && x.ReconnectWindowS != nil {
+		return *x.ReconnectWindowS
+	}
+	return 0
+}
+
+func (x *ChannelSettings) GetSlate() bool {
+	if x != nil && x.Slate != nil {
+		return *x.Slate
+	}
+	return false
+}
+
+func (x *ChannelSettings) GetSlatePicture() []byte {
+	if x != nil {
+		return x.SlatePicture
+	}
+	return nil
 }
 
 type Operator struct {
@@ -2696,7 +2723,7 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\bmax_kbps\x18\x03 \x01(\rR\amaxKbps\x12\x1a\n" +
 	"\bpriority\x18\x04 \x01(\x11R\bpriority\x12\x1f\n" +
 	"\vladder_size\x18\x05 \x01(\x04R\n" +
-	"ladderSize\"\xe0\x04\n" +
+	"ladderSize\"\x9d\x06\n" +
 	"\x0fChannelSettings\x12(\n" +
 	"\rcheck_percent\x18\x01 \x01(\rH\x00R\fcheckPercent\x88\x01\x01\x12.\n" +
 	"\x10source_rendition\x18\x02 \x01(\bH\x01R\x0fsourceRendition\x88\x01\x01\x12,\n" +
@@ -2711,7 +2738,11 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\vlow_latency\x18< \x01(\bH\bR\n" +
 	"lowLatency\x88\x01\x01\x12;\n" +
 	"\trecording\x18- \x01(\v2\x1d.tombola.v1.RecordingSettingsR\trecording\x12\x17\n" +
-	"\x04meta\x18F \x01(\tH\tR\x04meta\x88\x01\x01B\x10\n" +
+	"\x04meta\x18F \x01(\tH\tR\x04meta\x88\x01\x01\x127\n" +
+	"\x12reconnect_window_s\x18P \x01(\rB\x04\x88\xb5\x18\bH\n" +
+	"R\x10reconnectWindowS\x88\x01\x01\x12\x1f\n" +
+	"\x05slate\x18Q \x01(\bB\x04\x88\xb5\x18\bH\vR\x05slate\x88\x01\x01\x12.\n" +
+	"\rslate_picture\x18R \x01(\fB\x04\x88\xb5\x18\bH\fR\fslatePicture\x88\x01\x01B\x10\n" +
 	"\x0e_check_percentB\x13\n" +
 	"\x11_source_renditionB\x12\n" +
 	"\x10_audio_renditionB\v\n" +
@@ -2722,7 +2753,10 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\n" +
 	"\b_privateB\x0e\n" +
 	"\f_low_latencyB\a\n" +
-	"\x05_meta\"\x8a\x02\n" +
+	"\x05_metaB\x15\n" +
+	"\x13_reconnect_window_sB\b\n" +
+	"\x06_slateB\x10\n" +
+	"\x0e_slate_picture\"\x8a\x02\n" +
 	"\bOperator\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x18\n" +

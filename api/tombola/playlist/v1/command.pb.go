@@ -9,6 +9,7 @@
 package playlistv1
 
 import (
+	_ "github.com/tombola-live/tombola/api/tombola/options/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -180,6 +181,8 @@ type Command struct {
 	//	*Command_ConfirmWithdrawal
 	//	*Command_Handshake
 	//	*Command_LookUp
+	//	*Command_AddSlate
+	//	*Command_Post
 	Op            isCommand_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -455,6 +458,24 @@ func (x *Command) GetLookUp() *LookUp {
 	return nil
 }
 
+func (x *Command) GetAddSlate() *AddSlate {
+	if x != nil {
+		if x, ok := x.Op.(*Command_AddSlate); ok {
+			return x.AddSlate
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetPost() *Post {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Post); ok {
+			return x.Post
+		}
+	}
+	return nil
+}
+
 type isCommand_Op interface {
 	isCommand_Op()
 }
@@ -548,6 +569,14 @@ type Command_LookUp struct {
 	LookUp *LookUp `protobuf:"bytes,55,opt,name=look_up,json=lookUp,oneof"`
 }
 
+type Command_AddSlate struct {
+	AddSlate *AddSlate `protobuf:"bytes,70,opt,name=add_slate,json=addSlate,oneof"`
+}
+
+type Command_Post struct {
+	Post *Post `protobuf:"bytes,71,opt,name=post,oneof"`
+}
+
 func (*Command_Lease) isCommand_Op() {}
 
 func (*Command_Open) isCommand_Op() {}
@@ -591,6 +620,10 @@ func (*Command_ConfirmWithdrawal) isCommand_Op() {}
 func (*Command_Handshake) isCommand_Op() {}
 
 func (*Command_LookUp) isCommand_Op() {}
+
+func (*Command_AddSlate) isCommand_Op() {}
+
+func (*Command_Post) isCommand_Op() {}
 
 // Restored has every channel leap past the positions that the lost ledger can have used.
 type Restored struct {
@@ -855,7 +888,8 @@ type Decide struct {
 	PartsSeen uint32  `protobuf:"varint,11,opt,name=parts_seen,json=partsSeen" json:"parts_seen,omitempty"`
 	Parts     []*Part `protobuf:"bytes,12,rep,name=parts" json:"parts,omitempty"`
 	// How much longer the media lasts than its publisher has said. Usage counts that from version 7.
-	UnstatedMs    uint32 `protobuf:"varint,13,opt,name=unstated_ms,json=unstatedMs" json:"unstated_ms,omitempty"`
+	UnstatedMs    uint32             `protobuf:"varint,13,opt,name=unstated_ms,json=unstatedMs" json:"unstated_ms,omitempty"`
+	Reconnect     *ReconnectSettings `protobuf:"bytes,70,opt,name=reconnect" json:"reconnect,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -974,6 +1008,198 @@ func (x *Decide) GetUnstatedMs() uint32 {
 	return 0
 }
 
+func (x *Decide) GetReconnect() *ReconnectSettings {
+	if x != nil {
+		return x.Reconnect
+	}
+	return nil
+}
+
+// ReconnectSettings are a channel's settings for the time after its sender has left, as the gateway that lists a segment knows them.
+type ReconnectSettings struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	WindowS       uint32                 `protobuf:"varint,1,opt,name=window_s,json=windowS" json:"window_s,omitempty"`
+	Slate         bool                   `protobuf:"varint,2,opt,name=slate" json:"slate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReconnectSettings) Reset() {
+	*x = ReconnectSettings{}
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReconnectSettings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReconnectSettings) ProtoMessage() {}
+
+func (x *ReconnectSettings) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReconnectSettings.ProtoReflect.Descriptor instead.
+func (*ReconnectSettings) Descriptor() ([]byte, []int) {
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ReconnectSettings) GetWindowS() uint32 {
+	if x != nil {
+		return x.WindowS
+	}
+	return 0
+}
+
+func (x *ReconnectSettings) GetSlate() bool {
+	if x != nil {
+		return x.Slate
+	}
+	return false
+}
+
+// AddSlate lists a slate at the channel's next position, if its sender has left and its playlist is still open.
+type AddSlate struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Segment       *Segment               `protobuf:"bytes,1,opt,name=segment" json:"segment,omitempty"`
+	Listing       *Listing               `protobuf:"bytes,2,opt,name=listing" json:"listing,omitempty"`
+	Until         uint64                 `protobuf:"varint,3,opt,name=until" json:"until,omitempty"`
+	Reconnect     *ReconnectSettings     `protobuf:"bytes,4,opt,name=reconnect" json:"reconnect,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddSlate) Reset() {
+	*x = AddSlate{}
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddSlate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddSlate) ProtoMessage() {}
+
+func (x *AddSlate) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddSlate.ProtoReflect.Descriptor instead.
+func (*AddSlate) Descriptor() ([]byte, []int) {
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *AddSlate) GetSegment() *Segment {
+	if x != nil {
+		return x.Segment
+	}
+	return nil
+}
+
+func (x *AddSlate) GetListing() *Listing {
+	if x != nil {
+		return x.Listing
+	}
+	return nil
+}
+
+func (x *AddSlate) GetUntil() uint64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+func (x *AddSlate) GetReconnect() *ReconnectSettings {
+	if x != nil {
+		return x.Reconnect
+	}
+	return nil
+}
+
+// Post has a cue listed with the next segment that begins.
+type Post struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A random number, not zero. A repeat of it adds nothing.
+	Id  uint64 `protobuf:"fixed64,1,opt,name=id" json:"id,omitempty"`
+	Cue *Cue   `protobuf:"bytes,2,opt,name=cue" json:"cue,omitempty"`
+	// That of the channel's Access.
+	CreationId    uint64 `protobuf:"fixed64,3,opt,name=creation_id,json=creationId" json:"creation_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Post) Reset() {
+	*x = Post{}
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Post) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Post) ProtoMessage() {}
+
+func (x *Post) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Post.ProtoReflect.Descriptor instead.
+func (*Post) Descriptor() ([]byte, []int) {
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Post) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Post) GetCue() *Cue {
+	if x != nil {
+		return x.Cue
+	}
+	return nil
+}
+
+func (x *Post) GetCreationId() uint64 {
+	if x != nil {
+		return x.CreationId
+	}
+	return 0
+}
+
 // AddPart commits the next part of a segment that is undecided. Only the position's holder may, and a Decide brings the last.
 type AddPart struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -992,7 +1218,7 @@ type AddPart struct {
 
 func (x *AddPart) Reset() {
 	*x = AddPart{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[7]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +1230,7 @@ func (x *AddPart) String() string {
 func (*AddPart) ProtoMessage() {}
 
 func (x *AddPart) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[7]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +1243,7 @@ func (x *AddPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddPart.ProtoReflect.Descriptor instead.
 func (*AddPart) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{7}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AddPart) GetSegment() *Segment {
@@ -1084,7 +1310,7 @@ type Withdraw struct {
 
 func (x *Withdraw) Reset() {
 	*x = Withdraw{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[8]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1096,7 +1322,7 @@ func (x *Withdraw) String() string {
 func (*Withdraw) ProtoMessage() {}
 
 func (x *Withdraw) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[8]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1109,7 +1335,7 @@ func (x *Withdraw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdraw.ProtoReflect.Descriptor instead.
 func (*Withdraw) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{8}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Withdraw) GetPosition() uint64 {
@@ -1150,7 +1376,7 @@ type GapReport struct {
 
 func (x *GapReport) Reset() {
 	*x = GapReport{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[9]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1162,7 +1388,7 @@ func (x *GapReport) String() string {
 func (*GapReport) ProtoMessage() {}
 
 func (x *GapReport) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[9]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1175,7 +1401,7 @@ func (x *GapReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GapReport.ProtoReflect.Descriptor instead.
 func (*GapReport) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{9}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GapReport) GetSegment() *Segment {
@@ -1195,7 +1421,7 @@ type Dispute struct {
 
 func (x *Dispute) Reset() {
 	*x = Dispute{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[10]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1207,7 +1433,7 @@ func (x *Dispute) String() string {
 func (*Dispute) ProtoMessage() {}
 
 func (x *Dispute) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[10]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1220,7 +1446,7 @@ func (x *Dispute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dispute.ProtoReflect.Descriptor instead.
 func (*Dispute) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{10}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Dispute) GetSegment() *Segment {
@@ -1241,7 +1467,7 @@ type LookUp struct {
 
 func (x *LookUp) Reset() {
 	*x = LookUp{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[11]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1253,7 +1479,7 @@ func (x *LookUp) String() string {
 func (*LookUp) ProtoMessage() {}
 
 func (x *LookUp) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[11]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1266,7 +1492,7 @@ func (x *LookUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookUp.ProtoReflect.Descriptor instead.
 func (*LookUp) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{11}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LookUp) GetPosition() uint64 {
@@ -1293,7 +1519,7 @@ type Abort struct {
 
 func (x *Abort) Reset() {
 	*x = Abort{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[12]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1305,7 +1531,7 @@ func (x *Abort) String() string {
 func (*Abort) ProtoMessage() {}
 
 func (x *Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[12]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1318,7 +1544,7 @@ func (x *Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abort.ProtoReflect.Descriptor instead.
 func (*Abort) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{12}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Abort) GetSegment() *Segment {
@@ -1349,7 +1575,7 @@ type Start struct {
 
 func (x *Start) Reset() {
 	*x = Start{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[13]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1361,7 +1587,7 @@ func (x *Start) String() string {
 func (*Start) ProtoMessage() {}
 
 func (x *Start) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[13]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1374,7 +1600,7 @@ func (x *Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Start.ProtoReflect.Descriptor instead.
 func (*Start) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{13}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Start) GetNonce() []byte {
@@ -1438,7 +1664,7 @@ type Handshake struct {
 
 func (x *Handshake) Reset() {
 	*x = Handshake{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[14]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1450,7 +1676,7 @@ func (x *Handshake) String() string {
 func (*Handshake) ProtoMessage() {}
 
 func (x *Handshake) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[14]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1463,7 +1689,7 @@ func (x *Handshake) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handshake.ProtoReflect.Descriptor instead.
 func (*Handshake) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{14}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Handshake) GetSession() uint64 {
@@ -1497,7 +1723,7 @@ type Sender struct {
 
 func (x *Sender) Reset() {
 	*x = Sender{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[15]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1509,7 +1735,7 @@ func (x *Sender) String() string {
 func (*Sender) ProtoMessage() {}
 
 func (x *Sender) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[15]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1522,7 +1748,7 @@ func (x *Sender) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sender.ProtoReflect.Descriptor instead.
 func (*Sender) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{15}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Sender) GetUnreadMs() uint32 {
@@ -1587,7 +1813,7 @@ type Switch struct {
 
 func (x *Switch) Reset() {
 	*x = Switch{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[16]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1599,7 +1825,7 @@ func (x *Switch) String() string {
 func (*Switch) ProtoMessage() {}
 
 func (x *Switch) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[16]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1612,7 +1838,7 @@ func (x *Switch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Switch.ProtoReflect.Descriptor instead.
 func (*Switch) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{16}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Switch) GetReason() uint32 {
@@ -1656,7 +1882,7 @@ type End struct {
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[17]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1668,7 +1894,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[17]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1681,7 +1907,7 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{17}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *End) GetBroadcast() uint64 {
@@ -1716,7 +1942,7 @@ type Skip struct {
 
 func (x *Skip) Reset() {
 	*x = Skip{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[18]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1728,7 +1954,7 @@ func (x *Skip) String() string {
 func (*Skip) ProtoMessage() {}
 
 func (x *Skip) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[18]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1741,7 +1967,7 @@ func (x *Skip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Skip.ProtoReflect.Descriptor instead.
 func (*Skip) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{18}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Skip) GetBroadcast() uint64 {
@@ -1769,7 +1995,7 @@ type Leap struct {
 
 func (x *Leap) Reset() {
 	*x = Leap{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[19]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +2007,7 @@ func (x *Leap) String() string {
 func (*Leap) ProtoMessage() {}
 
 func (x *Leap) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[19]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +2020,7 @@ func (x *Leap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leap.ProtoReflect.Descriptor instead.
 func (*Leap) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{19}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Leap) GetBroadcast() uint64 {
@@ -1828,7 +2054,7 @@ type ChannelControl struct {
 
 func (x *ChannelControl) Reset() {
 	*x = ChannelControl{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[20]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1840,7 +2066,7 @@ func (x *ChannelControl) String() string {
 func (*ChannelControl) ProtoMessage() {}
 
 func (x *ChannelControl) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[20]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1853,7 +2079,7 @@ func (x *ChannelControl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChannelControl.ProtoReflect.Descriptor instead.
 func (*ChannelControl) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{20}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ChannelControl) GetEnds() uint64 {
@@ -1909,7 +2135,7 @@ type Forget struct {
 
 func (x *Forget) Reset() {
 	*x = Forget{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[21]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1921,7 +2147,7 @@ func (x *Forget) String() string {
 func (*Forget) ProtoMessage() {}
 
 func (x *Forget) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[21]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1934,7 +2160,7 @@ func (x *Forget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forget.ProtoReflect.Descriptor instead.
 func (*Forget) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{21}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Forget) GetEnds() uint64 {
@@ -1954,7 +2180,7 @@ type Collect struct {
 
 func (x *Collect) Reset() {
 	*x = Collect{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[22]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1966,7 +2192,7 @@ func (x *Collect) String() string {
 func (*Collect) ProtoMessage() {}
 
 func (x *Collect) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[22]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1979,7 +2205,7 @@ func (x *Collect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collect.ProtoReflect.Descriptor instead.
 func (*Collect) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{22}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Collect) GetAnswers() []*Collect_Answer {
@@ -1998,7 +2224,7 @@ type Announce struct {
 
 func (x *Announce) Reset() {
 	*x = Announce{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[23]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2010,7 +2236,7 @@ func (x *Announce) String() string {
 func (*Announce) ProtoMessage() {}
 
 func (x *Announce) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[23]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2023,7 +2249,7 @@ func (x *Announce) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announce.ProtoReflect.Descriptor instead.
 func (*Announce) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{23}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{26}
 }
 
 // Report asks for a notice about the account or the worker that stands in the channel's place.
@@ -2039,7 +2265,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[24]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2051,7 +2277,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[24]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2064,7 +2290,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{24}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Report) GetTurn() uint32 {
@@ -2107,7 +2333,7 @@ type DeliveredEvent struct {
 
 func (x *DeliveredEvent) Reset() {
 	*x = DeliveredEvent{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[25]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2119,7 +2345,7 @@ func (x *DeliveredEvent) String() string {
 func (*DeliveredEvent) ProtoMessage() {}
 
 func (x *DeliveredEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[25]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2132,7 +2358,7 @@ func (x *DeliveredEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliveredEvent.ProtoReflect.Descriptor instead.
 func (*DeliveredEvent) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{25}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DeliveredEvent) GetBroadcast() uint64 {
@@ -2173,14 +2399,16 @@ type Result struct {
 	// A playlist.Visibility. It answers a Decide and a LookUp.
 	Visibility uint32 `protobuf:"varint,12,opt,name=visibility" json:"visibility,omitempty"`
 	// Answers a LookUp, from version 8: the clock of the gateway whose listing stands, though the entry may have left the playlist.
-	Lister        uint64 `protobuf:"fixed64,13,opt,name=lister" json:"lister,omitempty"`
+	Lister uint64 `protobuf:"fixed64,13,opt,name=lister" json:"lister,omitempty"`
+	// Answers a Lease or an Open, from version 8: the cues that the position's listing must carry.
+	Cues          []*Cue `protobuf:"bytes,70,rep,name=cues" json:"cues,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[26]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2192,7 +2420,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[26]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2205,7 +2433,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{26}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Result) GetRefusal() uint32 {
@@ -2299,6 +2527,13 @@ func (x *Result) GetLister() uint64 {
 	return 0
 }
 
+func (x *Result) GetCues() []*Cue {
+	if x != nil {
+		return x.Cues
+	}
+	return nil
+}
+
 type Collect_Answer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Number        uint64                 `protobuf:"varint,1,opt,name=number" json:"number,omitempty"`
@@ -2310,7 +2545,7 @@ type Collect_Answer struct {
 
 func (x *Collect_Answer) Reset() {
 	*x = Collect_Answer{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[27]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2322,7 +2557,7 @@ func (x *Collect_Answer) String() string {
 func (*Collect_Answer) ProtoMessage() {}
 
 func (x *Collect_Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[27]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2335,7 +2570,7 @@ func (x *Collect_Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collect_Answer.ProtoReflect.Descriptor instead.
 func (*Collect_Answer) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{22, 0}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{25, 0}
 }
 
 func (x *Collect_Answer) GetNumber() uint64 {
@@ -2363,7 +2598,7 @@ var File_tombola_playlist_v1_command_proto protoreflect.FileDescriptor
 
 const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\n" +
-	"!tombola/playlist/v1/command.proto\x12\x13tombola.playlist.v1\x1a\x1ftombola/playlist/v1/parts.proto\x1a\"tombola/playlist/v1/playlist.proto\x1a!tombola/playlist/v1/uploads.proto\"\xc5\x02\n" +
+	"!tombola/playlist/v1/command.proto\x12\x13tombola.playlist.v1\x1a tombola/options/v1/options.proto\x1a\x1ftombola/playlist/v1/parts.proto\x1a\"tombola/playlist/v1/playlist.proto\x1a!tombola/playlist/v1/uploads.proto\"\xc5\x02\n" +
 	"\x05Batch\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x12\x16\n" +
@@ -2373,7 +2608,7 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\x04hour\x18\x06 \x01(\rR\x04hour\x12\x17\n" +
 	"\aunix_ms\x18\a \x01(\x04R\x06unixMs\x128\n" +
 	"\bcommands\x18\b \x03(\v2\x1c.tombola.playlist.v1.CommandR\bcommands\x129\n" +
-	"\brestored\x18\t \x01(\v2\x1d.tombola.playlist.v1.RestoredR\brestored\"\xac\v\n" +
+	"\brestored\x18\t \x01(\v2\x1d.tombola.playlist.v1.RestoredR\brestored\"\xa7\f\n" +
 	"\aCommand\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x06R\x05clock\x12\x19\n" +
@@ -2403,7 +2638,9 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\bwithdraw\x18\x1c \x01(\v2\x1d.tombola.playlist.v1.WithdrawH\x00R\bwithdraw\x12P\n" +
 	"\x12confirm_withdrawal\x18\x1d \x01(\v2\x1f.tombola.playlist.v1.WithdrawalH\x00R\x11confirmWithdrawal\x12>\n" +
 	"\thandshake\x182 \x01(\v2\x1e.tombola.playlist.v1.HandshakeH\x00R\thandshake\x126\n" +
-	"\alook_up\x187 \x01(\v2\x1b.tombola.playlist.v1.LookUpH\x00R\x06lookUpB\x04\n" +
+	"\alook_up\x187 \x01(\v2\x1b.tombola.playlist.v1.LookUpH\x00R\x06lookUp\x12B\n" +
+	"\tadd_slate\x18F \x01(\v2\x1d.tombola.playlist.v1.AddSlateB\x04\x88\xb5\x18\bH\x00R\baddSlate\x125\n" +
+	"\x04post\x18G \x01(\v2\x19.tombola.playlist.v1.PostB\x04\x88\xb5\x18\bH\x00R\x04postB\x04\n" +
 	"\x02op\":\n" +
 	"\bRestored\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -2420,7 +2657,7 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\asegment\x18\x01 \x01(\v2\x1c.tombola.playlist.v1.SegmentR\asegment\"R\n" +
 	"\x04Open\x126\n" +
 	"\asegment\x18\x01 \x01(\v2\x1c.tombola.playlist.v1.SegmentR\asegment\x12\x12\n" +
-	"\x04sole\x18\x02 \x01(\bR\x04sole\"\x8f\x03\n" +
+	"\x04sole\x18\x02 \x01(\bR\x04sole\"\xdb\x03\n" +
 	"\x06Decide\x126\n" +
 	"\asegment\x18\x01 \x01(\v2\x1c.tombola.playlist.v1.SegmentR\asegment\x12\x12\n" +
 	"\x04sole\x18\x02 \x01(\bR\x04sole\x126\n" +
@@ -2436,7 +2673,21 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"parts_seen\x18\v \x01(\rR\tpartsSeen\x12/\n" +
 	"\x05parts\x18\f \x03(\v2\x19.tombola.playlist.v1.PartR\x05parts\x12\x1f\n" +
 	"\vunstated_ms\x18\r \x01(\rR\n" +
-	"unstatedMs\"\x86\x02\n" +
+	"unstatedMs\x12J\n" +
+	"\treconnect\x18F \x01(\v2&.tombola.playlist.v1.ReconnectSettingsB\x04\x88\xb5\x18\bR\treconnect\"D\n" +
+	"\x11ReconnectSettings\x12\x19\n" +
+	"\bwindow_s\x18\x01 \x01(\rR\awindowS\x12\x14\n" +
+	"\x05slate\x18\x02 \x01(\bR\x05slate\"\xd6\x01\n" +
+	"\bAddSlate\x126\n" +
+	"\asegment\x18\x01 \x01(\v2\x1c.tombola.playlist.v1.SegmentR\asegment\x126\n" +
+	"\alisting\x18\x02 \x01(\v2\x1c.tombola.playlist.v1.ListingR\alisting\x12\x14\n" +
+	"\x05until\x18\x03 \x01(\x04R\x05until\x12D\n" +
+	"\treconnect\x18\x04 \x01(\v2&.tombola.playlist.v1.ReconnectSettingsR\treconnect\"c\n" +
+	"\x04Post\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12*\n" +
+	"\x03cue\x18\x02 \x01(\v2\x18.tombola.playlist.v1.CueR\x03cue\x12\x1f\n" +
+	"\vcreation_id\x18\x03 \x01(\x06R\n" +
+	"creationId\"\x86\x02\n" +
 	"\aAddPart\x126\n" +
 	"\asegment\x18\x01 \x01(\v2\x1c.tombola.playlist.v1.SegmentR\asegment\x12-\n" +
 	"\x04part\x18\x02 \x01(\v2\x19.tombola.playlist.v1.PartR\x04part\x124\n" +
@@ -2523,7 +2774,7 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\x0eDeliveredEvent\x12\x1c\n" +
 	"\tbroadcast\x18\x01 \x01(\x04R\tbroadcast\x12\x12\n" +
 	"\x04turn\x18\x02 \x01(\rR\x04turn\x12\x14\n" +
-	"\x05times\x18\x03 \x01(\rR\x05times\"\xdc\x03\n" +
+	"\x05times\x18\x03 \x01(\rR\x05times\"\x8a\x04\n" +
 	"\x06Result\x12\x18\n" +
 	"\arefusal\x18\x01 \x01(\rR\arefusal\x120\n" +
 	"\x05entry\x18\x02 \x01(\v2\x1a.tombola.playlist.v1.EntryR\x05entry\x12\x1a\n" +
@@ -2540,7 +2791,8 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\n" +
 	"visibility\x18\f \x01(\rR\n" +
 	"visibility\x12\x16\n" +
-	"\x06lister\x18\r \x01(\x06R\x06listerBKZBgithub.com/tombola-live/tombola/api/tombola/playlist/v1;playlistv1\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
+	"\x06lister\x18\r \x01(\x06R\x06lister\x12,\n" +
+	"\x04cues\x18F \x03(\v2\x18.tombola.playlist.v1.CueR\x04cuesBKZBgithub.com/tombola-live/tombola/api/tombola/playlist/v1;playlistv1\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_tombola_playlist_v1_command_proto_rawDescOnce sync.Once
@@ -2554,106 +2806,118 @@ func file_tombola_playlist_v1_command_proto_rawDescGZIP() []byte {
 	return file_tombola_playlist_v1_command_proto_rawDescData
 }
 
-var file_tombola_playlist_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_tombola_playlist_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_tombola_playlist_v1_command_proto_goTypes = []any{
-	(*Batch)(nil),          // 0: tombola.playlist.v1.Batch
-	(*Command)(nil),        // 1: tombola.playlist.v1.Command
-	(*Restored)(nil),       // 2: tombola.playlist.v1.Restored
-	(*Segment)(nil),        // 3: tombola.playlist.v1.Segment
-	(*Lease)(nil),          // 4: tombola.playlist.v1.Lease
-	(*Open)(nil),           // 5: tombola.playlist.v1.Open
-	(*Decide)(nil),         // 6: tombola.playlist.v1.Decide
-	(*AddPart)(nil),        // 7: tombola.playlist.v1.AddPart
-	(*Withdraw)(nil),       // 8: tombola.playlist.v1.Withdraw
-	(*GapReport)(nil),      // 9: tombola.playlist.v1.GapReport
-	(*Dispute)(nil),        // 10: tombola.playlist.v1.Dispute
-	(*LookUp)(nil),         // 11: tombola.playlist.v1.LookUp
-	(*Abort)(nil),          // 12: tombola.playlist.v1.Abort
-	(*Start)(nil),          // 13: tombola.playlist.v1.Start
-	(*Handshake)(nil),      // 14: tombola.playlist.v1.Handshake
-	(*Sender)(nil),         // 15: tombola.playlist.v1.Sender
-	(*Switch)(nil),         // 16: tombola.playlist.v1.Switch
-	(*End)(nil),            // 17: tombola.playlist.v1.End
-	(*Skip)(nil),           // 18: tombola.playlist.v1.Skip
-	(*Leap)(nil),           // 19: tombola.playlist.v1.Leap
-	(*ChannelControl)(nil), // 20: tombola.playlist.v1.ChannelControl
-	(*Forget)(nil),         // 21: tombola.playlist.v1.Forget
-	(*Collect)(nil),        // 22: tombola.playlist.v1.Collect
-	(*Announce)(nil),       // 23: tombola.playlist.v1.Announce
-	(*Report)(nil),         // 24: tombola.playlist.v1.Report
-	(*DeliveredEvent)(nil), // 25: tombola.playlist.v1.DeliveredEvent
-	(*Result)(nil),         // 26: tombola.playlist.v1.Result
-	(*Collect_Answer)(nil), // 27: tombola.playlist.v1.Collect.Answer
-	(*Reading)(nil),        // 28: tombola.playlist.v1.Reading
-	(*UploadClaim)(nil),    // 29: tombola.playlist.v1.UploadClaim
-	(*Withdrawal)(nil),     // 30: tombola.playlist.v1.Withdrawal
-	(*UploadPart)(nil),     // 31: tombola.playlist.v1.UploadPart
-	(*Listing)(nil),        // 32: tombola.playlist.v1.Listing
-	(*Part)(nil),           // 33: tombola.playlist.v1.Part
-	(*PartInput)(nil),      // 34: tombola.playlist.v1.PartInput
-	(*Rung)(nil),           // 35: tombola.playlist.v1.Rung
-	(*Access)(nil),         // 36: tombola.playlist.v1.Access
-	(*RecordingOrder)(nil), // 37: tombola.playlist.v1.RecordingOrder
-	(*RecordingLog)(nil),   // 38: tombola.playlist.v1.RecordingLog
-	(*Entry)(nil),          // 39: tombola.playlist.v1.Entry
-	(*Notice)(nil),         // 40: tombola.playlist.v1.Notice
-	(*Uploads)(nil),        // 41: tombola.playlist.v1.Uploads
-	(*CommittedParts)(nil), // 42: tombola.playlist.v1.CommittedParts
+	(*Batch)(nil),             // 0: tombola.playlist.v1.Batch
+	(*Command)(nil),           // 1: tombola.playlist.v1.Command
+	(*Restored)(nil),          // 2: tombola.playlist.v1.Restored
+	(*Segment)(nil),           // 3: tombola.playlist.v1.Segment
+	(*Lease)(nil),             // 4: tombola.playlist.v1.Lease
+	(*Open)(nil),              // 5: tombola.playlist.v1.Open
+	(*Decide)(nil),            // 6: tombola.playlist.v1.Decide
+	(*ReconnectSettings)(nil), // 7: tombola.playlist.v1.ReconnectSettings
+	(*AddSlate)(nil),          // 8: tombola.playlist.v1.AddSlate
+	(*Post)(nil),              // 9: tombola.playlist.v1.Post
+	(*AddPart)(nil),           // 10: tombola.playlist.v1.AddPart
+	(*Withdraw)(nil),          // 11: tombola.playlist.v1.Withdraw
+	(*GapReport)(nil),         // 12: tombola.playlist.v1.GapReport
+	(*Dispute)(nil),           // 13: tombola.playlist.v1.Dispute
+	(*LookUp)(nil),            // 14: tombola.playlist.v1.LookUp
+	(*Abort)(nil),             // 15: tombola.playlist.v1.Abort
+	(*Start)(nil),             // 16: tombola.playlist.v1.Start
+	(*Handshake)(nil),         // 17: tombola.playlist.v1.Handshake
+	(*Sender)(nil),            // 18: tombola.playlist.v1.Sender
+	(*Switch)(nil),            // 19: tombola.playlist.v1.Switch
+	(*End)(nil),               // 20: tombola.playlist.v1.End
+	(*Skip)(nil),              // 21: tombola.playlist.v1.Skip
+	(*Leap)(nil),              // 22: tombola.playlist.v1.Leap
+	(*ChannelControl)(nil),    // 23: tombola.playlist.v1.ChannelControl
+	(*Forget)(nil),            // 24: tombola.playlist.v1.Forget
+	(*Collect)(nil),           // 25: tombola.playlist.v1.Collect
+	(*Announce)(nil),          // 26: tombola.playlist.v1.Announce
+	(*Report)(nil),            // 27: tombola.playlist.v1.Report
+	(*DeliveredEvent)(nil),    // 28: tombola.playlist.v1.DeliveredEvent
+	(*Result)(nil),            // 29: tombola.playlist.v1.Result
+	(*Collect_Answer)(nil),    // 30: tombola.playlist.v1.Collect.Answer
+	(*Reading)(nil),           // 31: tombola.playlist.v1.Reading
+	(*UploadClaim)(nil),       // 32: tombola.playlist.v1.UploadClaim
+	(*Withdrawal)(nil),        // 33: tombola.playlist.v1.Withdrawal
+	(*UploadPart)(nil),        // 34: tombola.playlist.v1.UploadPart
+	(*Listing)(nil),           // 35: tombola.playlist.v1.Listing
+	(*Part)(nil),              // 36: tombola.playlist.v1.Part
+	(*Cue)(nil),               // 37: tombola.playlist.v1.Cue
+	(*PartInput)(nil),         // 38: tombola.playlist.v1.PartInput
+	(*Rung)(nil),              // 39: tombola.playlist.v1.Rung
+	(*Access)(nil),            // 40: tombola.playlist.v1.Access
+	(*RecordingOrder)(nil),    // 41: tombola.playlist.v1.RecordingOrder
+	(*RecordingLog)(nil),      // 42: tombola.playlist.v1.RecordingLog
+	(*Entry)(nil),             // 43: tombola.playlist.v1.Entry
+	(*Notice)(nil),            // 44: tombola.playlist.v1.Notice
+	(*Uploads)(nil),           // 45: tombola.playlist.v1.Uploads
+	(*CommittedParts)(nil),    // 46: tombola.playlist.v1.CommittedParts
 }
 var file_tombola_playlist_v1_command_proto_depIdxs = []int32{
-	28, // 0: tombola.playlist.v1.Batch.readings:type_name -> tombola.playlist.v1.Reading
+	31, // 0: tombola.playlist.v1.Batch.readings:type_name -> tombola.playlist.v1.Reading
 	1,  // 1: tombola.playlist.v1.Batch.commands:type_name -> tombola.playlist.v1.Command
 	2,  // 2: tombola.playlist.v1.Batch.restored:type_name -> tombola.playlist.v1.Restored
 	4,  // 3: tombola.playlist.v1.Command.lease:type_name -> tombola.playlist.v1.Lease
 	5,  // 4: tombola.playlist.v1.Command.open:type_name -> tombola.playlist.v1.Open
 	6,  // 5: tombola.playlist.v1.Command.decide:type_name -> tombola.playlist.v1.Decide
-	9,  // 6: tombola.playlist.v1.Command.gap_report:type_name -> tombola.playlist.v1.GapReport
-	10, // 7: tombola.playlist.v1.Command.dispute:type_name -> tombola.playlist.v1.Dispute
-	12, // 8: tombola.playlist.v1.Command.abort:type_name -> tombola.playlist.v1.Abort
-	13, // 9: tombola.playlist.v1.Command.start:type_name -> tombola.playlist.v1.Start
-	17, // 10: tombola.playlist.v1.Command.end:type_name -> tombola.playlist.v1.End
-	18, // 11: tombola.playlist.v1.Command.skip:type_name -> tombola.playlist.v1.Skip
-	19, // 12: tombola.playlist.v1.Command.leap:type_name -> tombola.playlist.v1.Leap
-	20, // 13: tombola.playlist.v1.Command.channel_control:type_name -> tombola.playlist.v1.ChannelControl
-	21, // 14: tombola.playlist.v1.Command.forget:type_name -> tombola.playlist.v1.Forget
-	22, // 15: tombola.playlist.v1.Command.collect:type_name -> tombola.playlist.v1.Collect
-	23, // 16: tombola.playlist.v1.Command.announce:type_name -> tombola.playlist.v1.Announce
-	24, // 17: tombola.playlist.v1.Command.report:type_name -> tombola.playlist.v1.Report
-	25, // 18: tombola.playlist.v1.Command.delivered_event:type_name -> tombola.playlist.v1.DeliveredEvent
-	29, // 19: tombola.playlist.v1.Command.upload_claim:type_name -> tombola.playlist.v1.UploadClaim
-	7,  // 20: tombola.playlist.v1.Command.add_part:type_name -> tombola.playlist.v1.AddPart
-	8,  // 21: tombola.playlist.v1.Command.withdraw:type_name -> tombola.playlist.v1.Withdraw
-	30, // 22: tombola.playlist.v1.Command.confirm_withdrawal:type_name -> tombola.playlist.v1.Withdrawal
-	14, // 23: tombola.playlist.v1.Command.handshake:type_name -> tombola.playlist.v1.Handshake
-	11, // 24: tombola.playlist.v1.Command.look_up:type_name -> tombola.playlist.v1.LookUp
-	31, // 25: tombola.playlist.v1.Segment.part:type_name -> tombola.playlist.v1.UploadPart
-	3,  // 26: tombola.playlist.v1.Lease.segment:type_name -> tombola.playlist.v1.Segment
-	3,  // 27: tombola.playlist.v1.Open.segment:type_name -> tombola.playlist.v1.Segment
-	3,  // 28: tombola.playlist.v1.Decide.segment:type_name -> tombola.playlist.v1.Segment
-	32, // 29: tombola.playlist.v1.Decide.listing:type_name -> tombola.playlist.v1.Listing
-	33, // 30: tombola.playlist.v1.Decide.parts:type_name -> tombola.playlist.v1.Part
-	3,  // 31: tombola.playlist.v1.AddPart.segment:type_name -> tombola.playlist.v1.Segment
-	33, // 32: tombola.playlist.v1.AddPart.part:type_name -> tombola.playlist.v1.Part
-	34, // 33: tombola.playlist.v1.AddPart.input:type_name -> tombola.playlist.v1.PartInput
-	3,  // 34: tombola.playlist.v1.GapReport.segment:type_name -> tombola.playlist.v1.Segment
-	3,  // 35: tombola.playlist.v1.Dispute.segment:type_name -> tombola.playlist.v1.Segment
-	3,  // 36: tombola.playlist.v1.Abort.segment:type_name -> tombola.playlist.v1.Segment
-	35, // 37: tombola.playlist.v1.Start.ladder:type_name -> tombola.playlist.v1.Rung
-	15, // 38: tombola.playlist.v1.Start.sender:type_name -> tombola.playlist.v1.Sender
-	16, // 39: tombola.playlist.v1.Sender.switch:type_name -> tombola.playlist.v1.Switch
-	36, // 40: tombola.playlist.v1.ChannelControl.access:type_name -> tombola.playlist.v1.Access
-	37, // 41: tombola.playlist.v1.ChannelControl.recording:type_name -> tombola.playlist.v1.RecordingOrder
-	38, // 42: tombola.playlist.v1.ChannelControl.recording_log:type_name -> tombola.playlist.v1.RecordingLog
-	27, // 43: tombola.playlist.v1.Collect.answers:type_name -> tombola.playlist.v1.Collect.Answer
-	39, // 44: tombola.playlist.v1.Result.entry:type_name -> tombola.playlist.v1.Entry
-	40, // 45: tombola.playlist.v1.Result.notices:type_name -> tombola.playlist.v1.Notice
-	41, // 46: tombola.playlist.v1.Result.uploads:type_name -> tombola.playlist.v1.Uploads
-	42, // 47: tombola.playlist.v1.Result.committed:type_name -> tombola.playlist.v1.CommittedParts
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	12, // 6: tombola.playlist.v1.Command.gap_report:type_name -> tombola.playlist.v1.GapReport
+	13, // 7: tombola.playlist.v1.Command.dispute:type_name -> tombola.playlist.v1.Dispute
+	15, // 8: tombola.playlist.v1.Command.abort:type_name -> tombola.playlist.v1.Abort
+	16, // 9: tombola.playlist.v1.Command.start:type_name -> tombola.playlist.v1.Start
+	20, // 10: tombola.playlist.v1.Command.end:type_name -> tombola.playlist.v1.End
+	21, // 11: tombola.playlist.v1.Command.skip:type_name -> tombola.playlist.v1.Skip
+	22, // 12: tombola.playlist.v1.Command.leap:type_name -> tombola.playlist.v1.Leap
+	23, // 13: tombola.playlist.v1.Command.channel_control:type_name -> tombola.playlist.v1.ChannelControl
+	24, // 14: tombola.playlist.v1.Command.forget:type_name -> tombola.playlist.v1.Forget
+	25, // 15: tombola.playlist.v1.Command.collect:type_name -> tombola.playlist.v1.Collect
+	26, // 16: tombola.playlist.v1.Command.announce:type_name -> tombola.playlist.v1.Announce
+	27, // 17: tombola.playlist.v1.Command.report:type_name -> tombola.playlist.v1.Report
+	28, // 18: tombola.playlist.v1.Command.delivered_event:type_name -> tombola.playlist.v1.DeliveredEvent
+	32, // 19: tombola.playlist.v1.Command.upload_claim:type_name -> tombola.playlist.v1.UploadClaim
+	10, // 20: tombola.playlist.v1.Command.add_part:type_name -> tombola.playlist.v1.AddPart
+	11, // 21: tombola.playlist.v1.Command.withdraw:type_name -> tombola.playlist.v1.Withdraw
+	33, // 22: tombola.playlist.v1.Command.confirm_withdrawal:type_name -> tombola.playlist.v1.Withdrawal
+	17, // 23: tombola.playlist.v1.Command.handshake:type_name -> tombola.playlist.v1.Handshake
+	14, // 24: tombola.playlist.v1.Command.look_up:type_name -> tombola.playlist.v1.LookUp
+	8,  // 25: tombola.playlist.v1.Command.add_slate:type_name -> tombola.playlist.v1.AddSlate
+	9,  // 26: tombola.playlist.v1.Command.post:type_name -> tombola.playlist.v1.Post
+	34, // 27: tombola.playlist.v1.Segment.part:type_name -> tombola.playlist.v1.UploadPart
+	3,  // 28: tombola.playlist.v1.Lease.segment:type_name -> tombola.playlist.v1.Segment
+	3,  // 29: tombola.playlist.v1.Open.segment:type_name -> tombola.playlist.v1.Segment
+	3,  // 30: tombola.playlist.v1.Decide.segment:type_name -> tombola.playlist.v1.Segment
+	35, // 31: tombola.playlist.v1.Decide.listing:type_name -> tombola.playlist.v1.Listing
+	36, // 32: tombola.playlist.v1.Decide.parts:type_name -> tombola.playlist.v1.Part
+	7,  // 33: tombola.playlist.v1.Decide.reconnect:type_name -> tombola.playlist.v1.ReconnectSettings
+	3,  // 34: tombola.playlist.v1.AddSlate.segment:type_name -> tombola.playlist.v1.Segment
+	35, // 35: tombola.playlist.v1.AddSlate.listing:type_name -> tombola.playlist.v1.Listing
+	7,  // 36: tombola.playlist.v1.AddSlate.reconnect:type_name -> tombola.playlist.v1.ReconnectSettings
+	37, // 37: tombola.playlist.v1.Post.cue:type_name -> tombola.playlist.v1.Cue
+	3,  // 38: tombola.playlist.v1.AddPart.segment:type_name -> tombola.playlist.v1.Segment
+	36, // 39: tombola.playlist.v1.AddPart.part:type_name -> tombola.playlist.v1.Part
+	38, // 40: tombola.playlist.v1.AddPart.input:type_name -> tombola.playlist.v1.PartInput
+	3,  // 41: tombola.playlist.v1.GapReport.segment:type_name -> tombola.playlist.v1.Segment
+	3,  // 42: tombola.playlist.v1.Dispute.segment:type_name -> tombola.playlist.v1.Segment
+	3,  // 43: tombola.playlist.v1.Abort.segment:type_name -> tombola.playlist.v1.Segment
+	39, // 44: tombola.playlist.v1.Start.ladder:type_name -> tombola.playlist.v1.Rung
+	18, // 45: tombola.playlist.v1.Start.sender:type_name -> tombola.playlist.v1.Sender
+	19, // 46: tombola.playlist.v1.Sender.switch:type_name -> tombola.playlist.v1.Switch
+	40, // 47: tombola.playlist.v1.ChannelControl.access:type_name -> tombola.playlist.v1.Access
+	41, // 48: tombola.playlist.v1.ChannelControl.recording:type_name -> tombola.playlist.v1.RecordingOrder
+	42, // 49: tombola.playlist.v1.ChannelControl.recording_log:type_name -> tombola.playlist.v1.RecordingLog
+	30, // 50: tombola.playlist.v1.Collect.answers:type_name -> tombola.playlist.v1.Collect.Answer
+	43, // 51: tombola.playlist.v1.Result.entry:type_name -> tombola.playlist.v1.Entry
+	44, // 52: tombola.playlist.v1.Result.notices:type_name -> tombola.playlist.v1.Notice
+	45, // 53: tombola.playlist.v1.Result.uploads:type_name -> tombola.playlist.v1.Uploads
+	46, // 54: tombola.playlist.v1.Result.committed:type_name -> tombola.playlist.v1.CommittedParts
+	37, // 55: tombola.playlist.v1.Result.cues:type_name -> tombola.playlist.v1.Cue
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_tombola_playlist_v1_command_proto_init() }
@@ -2687,6 +2951,8 @@ func file_tombola_playlist_v1_command_proto_init() {
 		(*Command_ConfirmWithdrawal)(nil),
 		(*Command_Handshake)(nil),
 		(*Command_LookUp)(nil),
+		(*Command_AddSlate)(nil),
+		(*Command_Post)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2694,7 +2960,7 @@ func file_tombola_playlist_v1_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_playlist_v1_command_proto_rawDesc), len(file_tombola_playlist_v1_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

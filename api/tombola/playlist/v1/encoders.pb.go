@@ -210,8 +210,10 @@ func (x *EncoderReport) GetCutEarlyMs() uint32 {
 }
 
 type EncoderReports struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Reports       []*EncoderReport       `protobuf:"bytes,1,rep,name=reports" json:"reports,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Reports []*EncoderReport       `protobuf:"bytes,1,rep,name=reports" json:"reports,omitempty"`
+	// The clock of a gateway that asks which slates it should make, or 0.
+	SlateMaker    uint64 `protobuf:"fixed64,2,opt,name=slate_maker,json=slateMaker" json:"slate_maker,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -251,6 +253,13 @@ func (x *EncoderReports) GetReports() []*EncoderReport {
 		return x.Reports
 	}
 	return nil
+}
+
+func (x *EncoderReports) GetSlateMaker() uint64 {
+	if x != nil {
+		return x.SlateMaker
+	}
+	return 0
 }
 
 // An AirStatus describes a channel's newest broadcast, and its sender.
@@ -537,6 +546,7 @@ func (x *AirStatus) GetNeedsKeyframe() bool {
 type AirStatuses struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Statuses      []*AirStatus           `protobuf:"bytes,1,rep,name=statuses" json:"statuses,omitempty"`
+	Slates        []*SlateOrder          `protobuf:"bytes,2,rep,name=slates" json:"slates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -578,6 +588,83 @@ func (x *AirStatuses) GetStatuses() []*AirStatus {
 	return nil
 }
 
+func (x *AirStatuses) GetSlates() []*SlateOrder {
+	if x != nil {
+		return x.Slates
+	}
+	return nil
+}
+
+// A SlateOrder asks a gateway for a channel's next slate.
+type SlateOrder struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Channel   string                 `protobuf:"bytes,1,opt,name=channel" json:"channel,omitempty"`
+	Broadcast uint64                 `protobuf:"varint,2,opt,name=broadcast" json:"broadcast,omitempty"`
+	Position  uint64                 `protobuf:"varint,3,opt,name=position" json:"position,omitempty"`
+	// Counts the slates before it since the sender left.
+	Index         uint32 `protobuf:"varint,4,opt,name=index" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SlateOrder) Reset() {
+	*x = SlateOrder{}
+	mi := &file_tombola_playlist_v1_encoders_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SlateOrder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SlateOrder) ProtoMessage() {}
+
+func (x *SlateOrder) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_playlist_v1_encoders_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SlateOrder.ProtoReflect.Descriptor instead.
+func (*SlateOrder) Descriptor() ([]byte, []int) {
+	return file_tombola_playlist_v1_encoders_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SlateOrder) GetChannel() string {
+	if x != nil {
+		return x.Channel
+	}
+	return ""
+}
+
+func (x *SlateOrder) GetBroadcast() uint64 {
+	if x != nil {
+		return x.Broadcast
+	}
+	return 0
+}
+
+func (x *SlateOrder) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *SlateOrder) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 var File_tombola_playlist_v1_encoders_proto protoreflect.FileDescriptor
 
 const file_tombola_playlist_v1_encoders_proto_rawDesc = "" +
@@ -603,9 +690,11 @@ const file_tombola_playlist_v1_encoders_proto_rawDesc = "" +
 	"cut_before\x18\x0f \x01(\x04R\tcutBefore\x12'\n" +
 	"\x10since_cut_due_ms\x18\x10 \x01(\rR\rsinceCutDueMs\x12 \n" +
 	"\fcut_early_ms\x18\x11 \x01(\rR\n" +
-	"cutEarlyMs\"N\n" +
+	"cutEarlyMs\"o\n" +
 	"\x0eEncoderReports\x12<\n" +
-	"\areports\x18\x01 \x03(\v2\".tombola.playlist.v1.EncoderReportR\areports\"\xa6\a\n" +
+	"\areports\x18\x01 \x03(\v2\".tombola.playlist.v1.EncoderReportR\areports\x12\x1f\n" +
+	"\vslate_maker\x18\x02 \x01(\x06R\n" +
+	"slateMaker\"\xa6\a\n" +
 	"\tAirStatus\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x1c\n" +
 	"\tbroadcast\x18\x02 \x01(\x04R\tbroadcast\x12\x12\n" +
@@ -639,9 +728,16 @@ const file_tombola_playlist_v1_encoders_proto_rawDesc = "" +
 	"\fvideo_before\x18\x18 \x01(\x04R\vvideoBefore\x12(\n" +
 	"\x10last_segments_ms\x18\x19 \x03(\rR\x0elastSegmentsMs\x12)\n" +
 	"\x10frequent_uploads\x18\x1a \x01(\bR\x0ffrequentUploads\x12%\n" +
-	"\x0eneeds_keyframe\x18\x1b \x01(\bR\rneedsKeyframe\"I\n" +
+	"\x0eneeds_keyframe\x18\x1b \x01(\bR\rneedsKeyframe\"\x82\x01\n" +
 	"\vAirStatuses\x12:\n" +
-	"\bstatuses\x18\x01 \x03(\v2\x1e.tombola.playlist.v1.AirStatusR\bstatusesBKZBgithub.com/tombola-live/tombola/api/tombola/playlist/v1;playlistv1\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
+	"\bstatuses\x18\x01 \x03(\v2\x1e.tombola.playlist.v1.AirStatusR\bstatuses\x127\n" +
+	"\x06slates\x18\x02 \x03(\v2\x1f.tombola.playlist.v1.SlateOrderR\x06slates\"v\n" +
+	"\n" +
+	"SlateOrder\x12\x18\n" +
+	"\achannel\x18\x01 \x01(\tR\achannel\x12\x1c\n" +
+	"\tbroadcast\x18\x02 \x01(\x04R\tbroadcast\x12\x1a\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x14\n" +
+	"\x05index\x18\x04 \x01(\rR\x05indexBKZBgithub.com/tombola-live/tombola/api/tombola/playlist/v1;playlistv1\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_tombola_playlist_v1_encoders_proto_rawDescOnce sync.Once
@@ -655,22 +751,24 @@ func file_tombola_playlist_v1_encoders_proto_rawDescGZIP() []byte {
 	return file_tombola_playlist_v1_encoders_proto_rawDescData
 }
 
-var file_tombola_playlist_v1_encoders_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_tombola_playlist_v1_encoders_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_tombola_playlist_v1_encoders_proto_goTypes = []any{
 	(*EncoderReport)(nil),  // 0: tombola.playlist.v1.EncoderReport
 	(*EncoderReports)(nil), // 1: tombola.playlist.v1.EncoderReports
 	(*AirStatus)(nil),      // 2: tombola.playlist.v1.AirStatus
 	(*AirStatuses)(nil),    // 3: tombola.playlist.v1.AirStatuses
+	(*SlateOrder)(nil),     // 4: tombola.playlist.v1.SlateOrder
 }
 var file_tombola_playlist_v1_encoders_proto_depIdxs = []int32{
 	0, // 0: tombola.playlist.v1.EncoderReports.reports:type_name -> tombola.playlist.v1.EncoderReport
 	0, // 1: tombola.playlist.v1.AirStatus.encoders:type_name -> tombola.playlist.v1.EncoderReport
 	2, // 2: tombola.playlist.v1.AirStatuses.statuses:type_name -> tombola.playlist.v1.AirStatus
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4, // 3: tombola.playlist.v1.AirStatuses.slates:type_name -> tombola.playlist.v1.SlateOrder
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_tombola_playlist_v1_encoders_proto_init() }
@@ -684,7 +782,7 @@ func file_tombola_playlist_v1_encoders_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_playlist_v1_encoders_proto_rawDesc), len(file_tombola_playlist_v1_encoders_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -9,6 +9,7 @@
 package playlistv1
 
 import (
+	_ "github.com/tombola-live/tombola/api/tombola/options/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -213,13 +214,19 @@ func (x *Rendition) GetResultId() []byte {
 
 // A Listing says what a segment became, and where its bytes are. With no renditions, the segment is a gap.
 type Listing struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Renditions    []*Rendition           `protobuf:"bytes,1,rep,name=renditions" json:"renditions,omitempty"`
-	Proof         []byte                 `protobuf:"bytes,2,opt,name=proof" json:"proof,omitempty"`
-	FirstHolder   string                 `protobuf:"bytes,3,opt,name=first_holder,json=firstHolder" json:"first_holder,omitempty"`
-	SecondHolder  string                 `protobuf:"bytes,4,opt,name=second_holder,json=secondHolder" json:"second_holder,omitempty"`
-	UnixMs        uint64                 `protobuf:"varint,5,opt,name=unix_ms,json=unixMs" json:"unix_ms,omitempty"`
-	Captions      uint32                 `protobuf:"varint,6,opt,name=captions" json:"captions,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Renditions   []*Rendition           `protobuf:"bytes,1,rep,name=renditions" json:"renditions,omitempty"`
+	Proof        []byte                 `protobuf:"bytes,2,opt,name=proof" json:"proof,omitempty"`
+	FirstHolder  string                 `protobuf:"bytes,3,opt,name=first_holder,json=firstHolder" json:"first_holder,omitempty"`
+	SecondHolder string                 `protobuf:"bytes,4,opt,name=second_holder,json=secondHolder" json:"second_holder,omitempty"`
+	UnixMs       uint64                 `protobuf:"varint,5,opt,name=unix_ms,json=unixMs" json:"unix_ms,omitempty"`
+	Captions     uint32                 `protobuf:"varint,6,opt,name=captions" json:"captions,omitempty"`
+	// It stands in for a sender that has left.
+	Slate bool `protobuf:"varint,70,opt,name=slate" json:"slate,omitempty"`
+	// The starts and ends of ad breaks that its proof has.
+	BreakCues []*Cue `protobuf:"bytes,71,rep,name=break_cues,json=breakCues" json:"break_cues,omitempty"`
+	// The group fills this in, if a break ends where the segment begins.
+	EndedBreak    *EndedBreak `protobuf:"bytes,72,opt,name=ended_break,json=endedBreak" json:"ended_break,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -296,6 +303,144 @@ func (x *Listing) GetCaptions() uint32 {
 	return 0
 }
 
+func (x *Listing) GetSlate() bool {
+	if x != nil {
+		return x.Slate
+	}
+	return false
+}
+
+func (x *Listing) GetBreakCues() []*Cue {
+	if x != nil {
+		return x.BreakCues
+	}
+	return nil
+}
+
+func (x *Listing) GetEndedBreak() *EndedBreak {
+	if x != nil {
+		return x.EndedBreak
+	}
+	return nil
+}
+
+// A Cue is an item of timed metadata, or the start or end of an ad break.
+type Cue struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A proof.CueKind.
+	Kind uint32 `protobuf:"varint,1,opt,name=kind" json:"kind,omitempty"`
+	// An ID3 tag, or a section of SCTE-35.
+	Data []byte `protobuf:"bytes,2,opt,name=data" json:"data,omitempty"`
+	// How long a break that starts is planned to last, or 0.
+	PlannedMs     uint32 `protobuf:"varint,3,opt,name=planned_ms,json=plannedMs" json:"planned_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Cue) Reset() {
+	*x = Cue{}
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Cue) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Cue) ProtoMessage() {}
+
+func (x *Cue) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Cue.ProtoReflect.Descriptor instead.
+func (*Cue) Descriptor() ([]byte, []int) {
+	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Cue) GetKind() uint32 {
+	if x != nil {
+		return x.Kind
+	}
+	return 0
+}
+
+func (x *Cue) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *Cue) GetPlannedMs() uint32 {
+	if x != nil {
+		return x.PlannedMs
+	}
+	return 0
+}
+
+// An EndedBreak names an ad break by the position and the date of its first segment.
+type EndedBreak struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Position      uint64                 `protobuf:"varint,1,opt,name=position" json:"position,omitempty"`
+	UnixMs        uint64                 `protobuf:"varint,2,opt,name=unix_ms,json=unixMs" json:"unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndedBreak) Reset() {
+	*x = EndedBreak{}
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndedBreak) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndedBreak) ProtoMessage() {}
+
+func (x *EndedBreak) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndedBreak.ProtoReflect.Descriptor instead.
+func (*EndedBreak) Descriptor() ([]byte, []int) {
+	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *EndedBreak) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *EndedBreak) GetUnixMs() uint64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
 // An Entry is the final decision about one position.
 type Entry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -306,14 +451,16 @@ type Entry struct {
 	// When the holders may drop the bytes.
 	Until uint64 `protobuf:"varint,5,opt,name=until" json:"until,omitempty"`
 	// The channel was private when the entry was shown.
-	Private       bool `protobuf:"varint,30,opt,name=private" json:"private,omitempty"`
+	Private bool `protobuf:"varint,30,opt,name=private" json:"private,omitempty"`
+	// It is the first after a pause through which the reconnect window kept the playlist open.
+	Reconnected   bool `protobuf:"varint,70,opt,name=reconnected" json:"reconnected,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[3]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -325,7 +472,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[3]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -338,7 +485,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{3}
+	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Entry) GetPosition() uint64 {
@@ -383,6 +530,13 @@ func (x *Entry) GetPrivate() bool {
 	return false
 }
 
+func (x *Entry) GetReconnected() bool {
+	if x != nil {
+		return x.Reconnected
+	}
+	return false
+}
+
 // Access is the money group's last word on who may watch a channel, with that group's version then.
 type Access struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -400,7 +554,7 @@ type Access struct {
 
 func (x *Access) Reset() {
 	*x = Access{}
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[4]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -412,7 +566,7 @@ func (x *Access) String() string {
 func (*Access) ProtoMessage() {}
 
 func (x *Access) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[4]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -425,7 +579,7 @@ func (x *Access) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Access.ProtoReflect.Descriptor instead.
 func (*Access) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{4}
+	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Access) GetVersion() uint64 {
@@ -490,8 +644,10 @@ type Change struct {
 	// The positions before this may be overdue. From version 7.
 	Undated uint64 `protobuf:"varint,13,opt,name=undated" json:"undated,omitempty"`
 	// Of the entries before `first` that have no discontinuity: the gaps, and all that have no picture. From version 7.
-	SoundHoles   uint64  `protobuf:"varint,14,opt,name=sound_holes,json=soundHoles" json:"sound_holes,omitempty"`
-	PictureHoles uint64  `protobuf:"varint,15,opt,name=picture_holes,json=pictureHoles" json:"picture_holes,omitempty"`
+	SoundHoles   uint64 `protobuf:"varint,14,opt,name=sound_holes,json=soundHoles" json:"sound_holes,omitempty"`
+	PictureHoles uint64 `protobuf:"varint,15,opt,name=picture_holes,json=pictureHoles" json:"picture_holes,omitempty"`
+	// The sender is away, and the reconnect window keeps the playlist open.
+	Reconnecting bool    `protobuf:"varint,70,opt,name=reconnecting" json:"reconnecting,omitempty"`
 	Access       *Access `protobuf:"bytes,30,opt,name=access" json:"access,omitempty"`
 	// Only a recorder's feed has it.
 	RecordingLog  *RecordingLog `protobuf:"bytes,31,opt,name=recording_log,json=recordingLog" json:"recording_log,omitempty"`
@@ -501,7 +657,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[5]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -513,7 +669,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[5]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -526,7 +682,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{5}
+	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Change) GetRevision() uint64 {
@@ -634,6 +790,13 @@ func (x *Change) GetPictureHoles() uint64 {
 	return 0
 }
 
+func (x *Change) GetReconnecting() bool {
+	if x != nil {
+		return x.Reconnecting
+	}
+	return false
+}
+
 func (x *Change) GetAccess() *Access {
 	if x != nil {
 		return x.Access
@@ -663,7 +826,7 @@ type RecordingOrder struct {
 
 func (x *RecordingOrder) Reset() {
 	*x = RecordingOrder{}
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[6]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -675,7 +838,7 @@ func (x *RecordingOrder) String() string {
 func (*RecordingOrder) ProtoMessage() {}
 
 func (x *RecordingOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[6]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -688,7 +851,7 @@ func (x *RecordingOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordingOrder.ProtoReflect.Descriptor instead.
 func (*RecordingOrder) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{6}
+	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RecordingOrder) GetChangedUnixMs() int64 {
@@ -730,7 +893,7 @@ type RecordingLog struct {
 
 func (x *RecordingLog) Reset() {
 	*x = RecordingLog{}
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[7]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -742,7 +905,7 @@ func (x *RecordingLog) String() string {
 func (*RecordingLog) ProtoMessage() {}
 
 func (x *RecordingLog) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[7]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -755,7 +918,7 @@ func (x *RecordingLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordingLog.ProtoReflect.Descriptor instead.
 func (*RecordingLog) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{7}
+	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RecordingLog) GetChangedUnixMs() int64 {
@@ -793,7 +956,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[8]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -805,7 +968,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[8]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -818,7 +981,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{8}
+	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Notice) GetNumber() uint64 {
@@ -917,7 +1080,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[9]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -929,7 +1092,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[9]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -942,7 +1105,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{9}
+	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Reading) GetClock() uint64 {
@@ -972,7 +1135,7 @@ type RecordingLog_Step struct {
 
 func (x *RecordingLog_Step) Reset() {
 	*x = RecordingLog_Step{}
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[10]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -984,7 +1147,7 @@ func (x *RecordingLog_Step) String() string {
 func (*RecordingLog_Step) ProtoMessage() {}
 
 func (x *RecordingLog_Step) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[10]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -997,7 +1160,7 @@ func (x *RecordingLog_Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordingLog_Step.ProtoReflect.Descriptor instead.
 func (*RecordingLog_Step) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{7, 0}
+	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{9, 0}
 }
 
 func (x *RecordingLog_Step) GetFrom() uint64 {
@@ -1032,7 +1195,7 @@ var File_tombola_playlist_v1_playlist_proto protoreflect.FileDescriptor
 
 const file_tombola_playlist_v1_playlist_proto_rawDesc = "" +
 	"\n" +
-	"\"tombola/playlist/v1/playlist.proto\x12\x13tombola.playlist.v1\x1a\x1ftombola/playlist/v1/parts.proto\"l\n" +
+	"\"tombola/playlist/v1/playlist.proto\x12\x13tombola.playlist.v1\x1a tombola/options/v1/options.proto\x1a\x1ftombola/playlist/v1/parts.proto\"l\n" +
 	"\x04Rung\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\rR\x06height\x12\x12\n" +
@@ -1050,7 +1213,7 @@ const file_tombola_playlist_v1_playlist_proto_rawDesc = "" +
 	"\x05flags\x18\b \x01(\rR\x05flags\x12&\n" +
 	"\x0fpart_result_ids\x18\t \x01(\fR\rpartResultIds\x12\x1b\n" +
 	"\tresult_id\x18\n" +
-	" \x01(\fR\bresultId\"\xdc\x01\n" +
+	" \x01(\fR\bresultId\"\xff\x02\n" +
 	"\aListing\x12>\n" +
 	"\n" +
 	"renditions\x18\x01 \x03(\v2\x1e.tombola.playlist.v1.RenditionR\n" +
@@ -1059,7 +1222,21 @@ const file_tombola_playlist_v1_playlist_proto_rawDesc = "" +
 	"\ffirst_holder\x18\x03 \x01(\tR\vfirstHolder\x12#\n" +
 	"\rsecond_holder\x18\x04 \x01(\tR\fsecondHolder\x12\x17\n" +
 	"\aunix_ms\x18\x05 \x01(\x04R\x06unixMs\x12\x1a\n" +
-	"\bcaptions\x18\x06 \x01(\rR\bcaptions\"\xd2\x01\n" +
+	"\bcaptions\x18\x06 \x01(\rR\bcaptions\x12\x1a\n" +
+	"\x05slate\x18F \x01(\bB\x04\x88\xb5\x18\bR\x05slate\x12=\n" +
+	"\n" +
+	"break_cues\x18G \x03(\v2\x18.tombola.playlist.v1.CueB\x04\x88\xb5\x18\bR\tbreakCues\x12F\n" +
+	"\vended_break\x18H \x01(\v2\x1f.tombola.playlist.v1.EndedBreakB\x04\x88\xb5\x18\bR\n" +
+	"endedBreak\"L\n" +
+	"\x03Cue\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x12\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1d\n" +
+	"\n" +
+	"planned_ms\x18\x03 \x01(\rR\tplannedMs\"A\n" +
+	"\n" +
+	"EndedBreak\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x17\n" +
+	"\aunix_ms\x18\x02 \x01(\x04R\x06unixMs\"\xfa\x01\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1f\n" +
 	"\vduration_ms\x18\x02 \x01(\rR\n" +
@@ -1067,7 +1244,8 @@ const file_tombola_playlist_v1_playlist_proto_rawDesc = "" +
 	"\rdiscontinuity\x18\x03 \x01(\bR\rdiscontinuity\x126\n" +
 	"\alisting\x18\x04 \x01(\v2\x1c.tombola.playlist.v1.ListingR\alisting\x12\x14\n" +
 	"\x05until\x18\x05 \x01(\x04R\x05until\x12\x18\n" +
-	"\aprivate\x18\x1e \x01(\bR\aprivate\"\xb2\x01\n" +
+	"\aprivate\x18\x1e \x01(\bR\aprivate\x12&\n" +
+	"\vreconnected\x18F \x01(\bB\x04\x88\xb5\x18\bR\vreconnected\"\xb2\x01\n" +
 	"\x06Access\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x18\n" +
 	"\aprivate\x18\x02 \x01(\bR\aprivate\x12\x1f\n" +
@@ -1075,7 +1253,7 @@ const file_tombola_playlist_v1_playlist_proto_rawDesc = "" +
 	"creationId\x12\x1b\n" +
 	"\tfirst_own\x18\x04 \x01(\x04R\bfirstOwn\x12\x18\n" +
 	"\adeleted\x18\x05 \x01(\bR\adeleted\x12\x1c\n" +
-	"\trecreated\x18\x06 \x01(\bR\trecreated\"\x9d\x05\n" +
+	"\trecreated\x18\x06 \x01(\bR\trecreated\"\xc7\x05\n" +
 	"\x06Change\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12(\n" +
@@ -1094,7 +1272,8 @@ const file_tombola_playlist_v1_playlist_proto_rawDesc = "" +
 	"\aundated\x18\r \x01(\x04R\aundated\x12\x1f\n" +
 	"\vsound_holes\x18\x0e \x01(\x04R\n" +
 	"soundHoles\x12#\n" +
-	"\rpicture_holes\x18\x0f \x01(\x04R\fpictureHoles\x123\n" +
+	"\rpicture_holes\x18\x0f \x01(\x04R\fpictureHoles\x12(\n" +
+	"\freconnecting\x18F \x01(\bB\x04\x88\xb5\x18\bR\freconnecting\x123\n" +
 	"\x06access\x18\x1e \x01(\v2\x1b.tombola.playlist.v1.AccessR\x06access\x12F\n" +
 	"\rrecording_log\x18\x1f \x01(\v2!.tombola.playlist.v1.RecordingLogR\frecordingLog\"~\n" +
 	"\x0eRecordingOrder\x12&\n" +
@@ -1144,37 +1323,41 @@ func file_tombola_playlist_v1_playlist_proto_rawDescGZIP() []byte {
 	return file_tombola_playlist_v1_playlist_proto_rawDescData
 }
 
-var file_tombola_playlist_v1_playlist_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_tombola_playlist_v1_playlist_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_tombola_playlist_v1_playlist_proto_goTypes = []any{
 	(*Rung)(nil),              // 0: tombola.playlist.v1.Rung
 	(*Rendition)(nil),         // 1: tombola.playlist.v1.Rendition
 	(*Listing)(nil),           // 2: tombola.playlist.v1.Listing
-	(*Entry)(nil),             // 3: tombola.playlist.v1.Entry
-	(*Access)(nil),            // 4: tombola.playlist.v1.Access
-	(*Change)(nil),            // 5: tombola.playlist.v1.Change
-	(*RecordingOrder)(nil),    // 6: tombola.playlist.v1.RecordingOrder
-	(*RecordingLog)(nil),      // 7: tombola.playlist.v1.RecordingLog
-	(*Notice)(nil),            // 8: tombola.playlist.v1.Notice
-	(*Reading)(nil),           // 9: tombola.playlist.v1.Reading
-	(*RecordingLog_Step)(nil), // 10: tombola.playlist.v1.RecordingLog.Step
-	(*Part)(nil),              // 11: tombola.playlist.v1.Part
-	(*Withdrawal)(nil),        // 12: tombola.playlist.v1.Withdrawal
+	(*Cue)(nil),               // 3: tombola.playlist.v1.Cue
+	(*EndedBreak)(nil),        // 4: tombola.playlist.v1.EndedBreak
+	(*Entry)(nil),             // 5: tombola.playlist.v1.Entry
+	(*Access)(nil),            // 6: tombola.playlist.v1.Access
+	(*Change)(nil),            // 7: tombola.playlist.v1.Change
+	(*RecordingOrder)(nil),    // 8: tombola.playlist.v1.RecordingOrder
+	(*RecordingLog)(nil),      // 9: tombola.playlist.v1.RecordingLog
+	(*Notice)(nil),            // 10: tombola.playlist.v1.Notice
+	(*Reading)(nil),           // 11: tombola.playlist.v1.Reading
+	(*RecordingLog_Step)(nil), // 12: tombola.playlist.v1.RecordingLog.Step
+	(*Part)(nil),              // 13: tombola.playlist.v1.Part
+	(*Withdrawal)(nil),        // 14: tombola.playlist.v1.Withdrawal
 }
 var file_tombola_playlist_v1_playlist_proto_depIdxs = []int32{
 	1,  // 0: tombola.playlist.v1.Listing.renditions:type_name -> tombola.playlist.v1.Rendition
-	2,  // 1: tombola.playlist.v1.Entry.listing:type_name -> tombola.playlist.v1.Listing
-	0,  // 2: tombola.playlist.v1.Change.ladder:type_name -> tombola.playlist.v1.Rung
-	3,  // 3: tombola.playlist.v1.Change.entries:type_name -> tombola.playlist.v1.Entry
-	11, // 4: tombola.playlist.v1.Change.parts:type_name -> tombola.playlist.v1.Part
-	12, // 5: tombola.playlist.v1.Change.withdrawals:type_name -> tombola.playlist.v1.Withdrawal
-	4,  // 6: tombola.playlist.v1.Change.access:type_name -> tombola.playlist.v1.Access
-	7,  // 7: tombola.playlist.v1.Change.recording_log:type_name -> tombola.playlist.v1.RecordingLog
-	10, // 8: tombola.playlist.v1.RecordingLog.steps:type_name -> tombola.playlist.v1.RecordingLog.Step
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	3,  // 1: tombola.playlist.v1.Listing.break_cues:type_name -> tombola.playlist.v1.Cue
+	4,  // 2: tombola.playlist.v1.Listing.ended_break:type_name -> tombola.playlist.v1.EndedBreak
+	2,  // 3: tombola.playlist.v1.Entry.listing:type_name -> tombola.playlist.v1.Listing
+	0,  // 4: tombola.playlist.v1.Change.ladder:type_name -> tombola.playlist.v1.Rung
+	5,  // 5: tombola.playlist.v1.Change.entries:type_name -> tombola.playlist.v1.Entry
+	13, // 6: tombola.playlist.v1.Change.parts:type_name -> tombola.playlist.v1.Part
+	14, // 7: tombola.playlist.v1.Change.withdrawals:type_name -> tombola.playlist.v1.Withdrawal
+	6,  // 8: tombola.playlist.v1.Change.access:type_name -> tombola.playlist.v1.Access
+	9,  // 9: tombola.playlist.v1.Change.recording_log:type_name -> tombola.playlist.v1.RecordingLog
+	12, // 10: tombola.playlist.v1.RecordingLog.steps:type_name -> tombola.playlist.v1.RecordingLog.Step
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_tombola_playlist_v1_playlist_proto_init() }
@@ -1189,7 +1372,7 @@ func file_tombola_playlist_v1_playlist_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_playlist_v1_playlist_proto_rawDesc), len(file_tombola_playlist_v1_playlist_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -229,9 +229,11 @@ type Channel struct {
 	// Since version 7.
 	RightParts []*Withdrawal `protobuf:"bytes,29,rep,name=right_parts,json=rightParts" json:"right_parts,omitempty"`
 	// One for each of the last sessions. Since version 7.
-	Connections   []uint64       `protobuf:"fixed64,50,rep,packed,name=connections" json:"connections,omitempty"`
-	Unseen        *UnseenUsage   `protobuf:"bytes,60,opt,name=unseen" json:"unseen,omitempty"`
-	ListedRanges  []*ListedRange `protobuf:"bytes,61,rep,name=listed_ranges,json=listedRanges" json:"listed_ranges,omitempty"`
+	Connections   []uint64        `protobuf:"fixed64,50,rep,packed,name=connections" json:"connections,omitempty"`
+	Unseen        *UnseenUsage    `protobuf:"bytes,60,opt,name=unseen" json:"unseen,omitempty"`
+	ListedRanges  []*ListedRange  `protobuf:"bytes,61,rep,name=listed_ranges,json=listedRanges" json:"listed_ranges,omitempty"`
+	Reconnect     *ReconnectState `protobuf:"bytes,70,opt,name=reconnect" json:"reconnect,omitempty"`
+	Cues          *CueQueue       `protobuf:"bytes,71,opt,name=cues" json:"cues,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -486,6 +488,20 @@ func (x *Channel) GetUnseen() *UnseenUsage {
 func (x *Channel) GetListedRanges() []*ListedRange {
 	if x != nil {
 		return x.ListedRanges
+	}
+	return nil
+}
+
+func (x *Channel) GetReconnect() *ReconnectState {
+	if x != nil {
+		return x.Reconnect
+	}
+	return nil
+}
+
+func (x *Channel) GetCues() *CueQueue {
+	if x != nil {
+		return x.Cues
 	}
 	return nil
 }
@@ -1008,6 +1024,166 @@ func (x *History) GetPrices() []uint64 {
 	return nil
 }
 
+type ReconnectState struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Settings      *ReconnectSettings     `protobuf:"bytes,1,opt,name=settings" json:"settings,omitempty"`
+	Finished      uint64                 `protobuf:"varint,2,opt,name=finished" json:"finished,omitempty"`
+	Paused        bool                   `protobuf:"varint,3,opt,name=paused" json:"paused,omitempty"`
+	AnnouncedAs   uint64                 `protobuf:"varint,4,opt,name=announced_as,json=announcedAs" json:"announced_as,omitempty"`
+	Slates        uint32                 `protobuf:"varint,5,opt,name=slates" json:"slates,omitempty"`
+	SlatesFrom    uint64                 `protobuf:"varint,6,opt,name=slates_from,json=slatesFrom" json:"slates_from,omitempty"`
+	SlatesUntil   uint64                 `protobuf:"varint,7,opt,name=slates_until,json=slatesUntil" json:"slates_until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReconnectState) Reset() {
+	*x = ReconnectState{}
+	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReconnectState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReconnectState) ProtoMessage() {}
+
+func (x *ReconnectState) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReconnectState.ProtoReflect.Descriptor instead.
+func (*ReconnectState) Descriptor() ([]byte, []int) {
+	return file_tombola_playlist_v1_snapshot_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ReconnectState) GetSettings() *ReconnectSettings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+func (x *ReconnectState) GetFinished() uint64 {
+	if x != nil {
+		return x.Finished
+	}
+	return 0
+}
+
+func (x *ReconnectState) GetPaused() bool {
+	if x != nil {
+		return x.Paused
+	}
+	return false
+}
+
+func (x *ReconnectState) GetAnnouncedAs() uint64 {
+	if x != nil {
+		return x.AnnouncedAs
+	}
+	return 0
+}
+
+func (x *ReconnectState) GetSlates() uint32 {
+	if x != nil {
+		return x.Slates
+	}
+	return 0
+}
+
+func (x *ReconnectState) GetSlatesFrom() uint64 {
+	if x != nil {
+		return x.SlatesFrom
+	}
+	return 0
+}
+
+func (x *ReconnectState) GetSlatesUntil() uint64 {
+	if x != nil {
+		return x.SlatesUntil
+	}
+	return 0
+}
+
+type CueQueue struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Posts         []*CueQueue_Posted     `protobuf:"bytes,1,rep,name=posts" json:"posts,omitempty"`
+	OpenBreak     *EndedBreak            `protobuf:"bytes,2,opt,name=open_break,json=openBreak" json:"open_break,omitempty"`
+	PlannedMs     uint32                 `protobuf:"varint,3,opt,name=planned_ms,json=plannedMs" json:"planned_ms,omitempty"`
+	ElapsedMs     uint64                 `protobuf:"varint,4,opt,name=elapsed_ms,json=elapsedMs" json:"elapsed_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CueQueue) Reset() {
+	*x = CueQueue{}
+	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CueQueue) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CueQueue) ProtoMessage() {}
+
+func (x *CueQueue) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CueQueue.ProtoReflect.Descriptor instead.
+func (*CueQueue) Descriptor() ([]byte, []int) {
+	return file_tombola_playlist_v1_snapshot_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *CueQueue) GetPosts() []*CueQueue_Posted {
+	if x != nil {
+		return x.Posts
+	}
+	return nil
+}
+
+func (x *CueQueue) GetOpenBreak() *EndedBreak {
+	if x != nil {
+		return x.OpenBreak
+	}
+	return nil
+}
+
+func (x *CueQueue) GetPlannedMs() uint32 {
+	if x != nil {
+		return x.PlannedMs
+	}
+	return 0
+}
+
+func (x *CueQueue) GetElapsedMs() uint64 {
+	if x != nil {
+		return x.ElapsedMs
+	}
+	return 0
+}
+
 type Outbox_Letter struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Notice        *Notice                `protobuf:"bytes,1,opt,name=notice" json:"notice,omitempty"`
@@ -1020,7 +1196,7 @@ type Outbox_Letter struct {
 
 func (x *Outbox_Letter) Reset() {
 	*x = Outbox_Letter{}
-	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[9]
+	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1032,7 +1208,7 @@ func (x *Outbox_Letter) String() string {
 func (*Outbox_Letter) ProtoMessage() {}
 
 func (x *Outbox_Letter) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[9]
+	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1264,7 @@ type Outbox_Mention struct {
 
 func (x *Outbox_Mention) Reset() {
 	*x = Outbox_Mention{}
-	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[10]
+	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1100,7 +1276,7 @@ func (x *Outbox_Mention) String() string {
 func (*Outbox_Mention) ProtoMessage() {}
 
 func (x *Outbox_Mention) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[10]
+	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1144,6 +1320,75 @@ func (x *Outbox_Mention) GetUntil() uint64 {
 	return 0
 }
 
+type CueQueue_Posted struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"fixed64,1,opt,name=id" json:"id,omitempty"`
+	At    uint64                 `protobuf:"varint,2,opt,name=at" json:"at,omitempty"`
+	Cue   *Cue                   `protobuf:"bytes,3,opt,name=cue" json:"cue,omitempty"`
+	// One more than the position that carries it, or 0.
+	Carrier       uint64 `protobuf:"varint,4,opt,name=carrier" json:"carrier,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CueQueue_Posted) Reset() {
+	*x = CueQueue_Posted{}
+	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CueQueue_Posted) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CueQueue_Posted) ProtoMessage() {}
+
+func (x *CueQueue_Posted) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CueQueue_Posted.ProtoReflect.Descriptor instead.
+func (*CueQueue_Posted) Descriptor() ([]byte, []int) {
+	return file_tombola_playlist_v1_snapshot_proto_rawDescGZIP(), []int{10, 0}
+}
+
+func (x *CueQueue_Posted) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *CueQueue_Posted) GetAt() uint64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *CueQueue_Posted) GetCue() *Cue {
+	if x != nil {
+		return x.Cue
+	}
+	return nil
+}
+
+func (x *CueQueue_Posted) GetCarrier() uint64 {
+	if x != nil {
+		return x.Carrier
+	}
+	return 0
+}
+
 var File_tombola_playlist_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_tombola_playlist_v1_snapshot_proto_rawDesc = "" +
@@ -1173,8 +1418,7 @@ const file_tombola_playlist_v1_snapshot_proto_rawDesc = "" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x12\n" +
 	"\x04turn\x18\x02 \x01(\rR\x04turn\x12\x14\n" +
 	"\x05times\x18\x03 \x01(\rR\x05times\x12\x14\n" +
-	"\x05until\x18\x04 \x01(\x04R\x05until\"\xda\n" +
-	"\n" +
+	"\x05until\x18\x04 \x01(\x04R\x05until\"\xdc\v\n" +
 	"\aChannel\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06nonces\x18\x02 \x03(\fR\x06nonces\x12\x1a\n" +
@@ -1211,7 +1455,9 @@ const file_tombola_playlist_v1_snapshot_proto_rawDesc = "" +
 	"rightParts\x12 \n" +
 	"\vconnections\x182 \x03(\x06R\vconnections\x128\n" +
 	"\x06unseen\x18< \x01(\v2 .tombola.playlist.v1.UnseenUsageR\x06unseen\x12K\n" +
-	"\rlisted_ranges\x18= \x03(\v2 .tombola.playlist.v1.ListedRangeB\x04\x88\xb5\x18\bR\flistedRanges\"Y\n" +
+	"\rlisted_ranges\x18= \x03(\v2 .tombola.playlist.v1.ListedRangeB\x04\x88\xb5\x18\bR\flistedRanges\x12G\n" +
+	"\treconnect\x18F \x01(\v2#.tombola.playlist.v1.ReconnectStateB\x04\x88\xb5\x18\bR\treconnect\x127\n" +
+	"\x04cues\x18G \x01(\v2\x1d.tombola.playlist.v1.CueQueueB\x04\x88\xb5\x18\bR\x04cues\"Y\n" +
 	"\vListedRange\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x16\n" +
@@ -1261,7 +1507,29 @@ const file_tombola_playlist_v1_snapshot_proto_rawDesc = "" +
 	"\aHistory\x12\x14\n" +
 	"\x05hours\x18\x01 \x03(\rR\x05hours\x12\x0e\n" +
 	"\x02ms\x18\x02 \x03(\x04R\x02ms\x12\x16\n" +
-	"\x06prices\x18\x03 \x03(\x04R\x06pricesBKZBgithub.com/tombola-live/tombola/api/tombola/playlist/v1;playlistv1\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
+	"\x06prices\x18\x03 \x03(\x04R\x06prices\"\x87\x02\n" +
+	"\x0eReconnectState\x12B\n" +
+	"\bsettings\x18\x01 \x01(\v2&.tombola.playlist.v1.ReconnectSettingsR\bsettings\x12\x1a\n" +
+	"\bfinished\x18\x02 \x01(\x04R\bfinished\x12\x16\n" +
+	"\x06paused\x18\x03 \x01(\bR\x06paused\x12!\n" +
+	"\fannounced_as\x18\x04 \x01(\x04R\vannouncedAs\x12\x16\n" +
+	"\x06slates\x18\x05 \x01(\rR\x06slates\x12\x1f\n" +
+	"\vslates_from\x18\x06 \x01(\x04R\n" +
+	"slatesFrom\x12!\n" +
+	"\fslates_until\x18\a \x01(\x04R\vslatesUntil\"\xb4\x02\n" +
+	"\bCueQueue\x12:\n" +
+	"\x05posts\x18\x01 \x03(\v2$.tombola.playlist.v1.CueQueue.PostedR\x05posts\x12>\n" +
+	"\n" +
+	"open_break\x18\x02 \x01(\v2\x1f.tombola.playlist.v1.EndedBreakR\topenBreak\x12\x1d\n" +
+	"\n" +
+	"planned_ms\x18\x03 \x01(\rR\tplannedMs\x12\x1d\n" +
+	"\n" +
+	"elapsed_ms\x18\x04 \x01(\x04R\telapsedMs\x1an\n" +
+	"\x06Posted\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x0e\n" +
+	"\x02at\x18\x02 \x01(\x04R\x02at\x12*\n" +
+	"\x03cue\x18\x03 \x01(\v2\x18.tombola.playlist.v1.CueR\x03cue\x12\x18\n" +
+	"\acarrier\x18\x04 \x01(\x04R\acarrierBKZBgithub.com/tombola-live/tombola/api/tombola/playlist/v1;playlistv1\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_tombola_playlist_v1_snapshot_proto_rawDescOnce sync.Once
@@ -1275,61 +1543,73 @@ func file_tombola_playlist_v1_snapshot_proto_rawDescGZIP() []byte {
 	return file_tombola_playlist_v1_snapshot_proto_rawDescData
 }
 
-var file_tombola_playlist_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_tombola_playlist_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_tombola_playlist_v1_snapshot_proto_goTypes = []any{
-	(*Snapshot)(nil),       // 0: tombola.playlist.v1.Snapshot
-	(*Outbox)(nil),         // 1: tombola.playlist.v1.Outbox
-	(*Channel)(nil),        // 2: tombola.playlist.v1.Channel
-	(*ListedRange)(nil),    // 3: tombola.playlist.v1.ListedRange
-	(*WrongOutput)(nil),    // 4: tombola.playlist.v1.WrongOutput
-	(*UnseenUsage)(nil),    // 5: tombola.playlist.v1.UnseenUsage
-	(*Slot)(nil),           // 6: tombola.playlist.v1.Slot
-	(*Debut)(nil),          // 7: tombola.playlist.v1.Debut
-	(*History)(nil),        // 8: tombola.playlist.v1.History
-	(*Outbox_Letter)(nil),  // 9: tombola.playlist.v1.Outbox.Letter
-	(*Outbox_Mention)(nil), // 10: tombola.playlist.v1.Outbox.Mention
-	(*Restored)(nil),       // 11: tombola.playlist.v1.Restored
-	(*Rung)(nil),           // 12: tombola.playlist.v1.Rung
-	(*ChannelControl)(nil), // 13: tombola.playlist.v1.ChannelControl
-	(*Reading)(nil),        // 14: tombola.playlist.v1.Reading
-	(*UploadLog)(nil),      // 15: tombola.playlist.v1.UploadLog
-	(*Switch)(nil),         // 16: tombola.playlist.v1.Switch
-	(*Withdrawal)(nil),     // 17: tombola.playlist.v1.Withdrawal
-	(*Entry)(nil),          // 18: tombola.playlist.v1.Entry
-	(*UploadPart)(nil),     // 19: tombola.playlist.v1.UploadPart
-	(*CommittedParts)(nil), // 20: tombola.playlist.v1.CommittedParts
-	(*Notice)(nil),         // 21: tombola.playlist.v1.Notice
+	(*Snapshot)(nil),          // 0: tombola.playlist.v1.Snapshot
+	(*Outbox)(nil),            // 1: tombola.playlist.v1.Outbox
+	(*Channel)(nil),           // 2: tombola.playlist.v1.Channel
+	(*ListedRange)(nil),       // 3: tombola.playlist.v1.ListedRange
+	(*WrongOutput)(nil),       // 4: tombola.playlist.v1.WrongOutput
+	(*UnseenUsage)(nil),       // 5: tombola.playlist.v1.UnseenUsage
+	(*Slot)(nil),              // 6: tombola.playlist.v1.Slot
+	(*Debut)(nil),             // 7: tombola.playlist.v1.Debut
+	(*History)(nil),           // 8: tombola.playlist.v1.History
+	(*ReconnectState)(nil),    // 9: tombola.playlist.v1.ReconnectState
+	(*CueQueue)(nil),          // 10: tombola.playlist.v1.CueQueue
+	(*Outbox_Letter)(nil),     // 11: tombola.playlist.v1.Outbox.Letter
+	(*Outbox_Mention)(nil),    // 12: tombola.playlist.v1.Outbox.Mention
+	(*CueQueue_Posted)(nil),   // 13: tombola.playlist.v1.CueQueue.Posted
+	(*Restored)(nil),          // 14: tombola.playlist.v1.Restored
+	(*Rung)(nil),              // 15: tombola.playlist.v1.Rung
+	(*ChannelControl)(nil),    // 16: tombola.playlist.v1.ChannelControl
+	(*Reading)(nil),           // 17: tombola.playlist.v1.Reading
+	(*UploadLog)(nil),         // 18: tombola.playlist.v1.UploadLog
+	(*Switch)(nil),            // 19: tombola.playlist.v1.Switch
+	(*Withdrawal)(nil),        // 20: tombola.playlist.v1.Withdrawal
+	(*Entry)(nil),             // 21: tombola.playlist.v1.Entry
+	(*UploadPart)(nil),        // 22: tombola.playlist.v1.UploadPart
+	(*CommittedParts)(nil),    // 23: tombola.playlist.v1.CommittedParts
+	(*ReconnectSettings)(nil), // 24: tombola.playlist.v1.ReconnectSettings
+	(*EndedBreak)(nil),        // 25: tombola.playlist.v1.EndedBreak
+	(*Notice)(nil),            // 26: tombola.playlist.v1.Notice
+	(*Cue)(nil),               // 27: tombola.playlist.v1.Cue
 }
 var file_tombola_playlist_v1_snapshot_proto_depIdxs = []int32{
 	1,  // 0: tombola.playlist.v1.Snapshot.outbox:type_name -> tombola.playlist.v1.Outbox
 	2,  // 1: tombola.playlist.v1.Snapshot.channels:type_name -> tombola.playlist.v1.Channel
-	11, // 2: tombola.playlist.v1.Snapshot.restored:type_name -> tombola.playlist.v1.Restored
-	9,  // 3: tombola.playlist.v1.Outbox.letters:type_name -> tombola.playlist.v1.Outbox.Letter
-	10, // 4: tombola.playlist.v1.Outbox.mentions:type_name -> tombola.playlist.v1.Outbox.Mention
-	12, // 5: tombola.playlist.v1.Channel.ladder:type_name -> tombola.playlist.v1.Rung
+	14, // 2: tombola.playlist.v1.Snapshot.restored:type_name -> tombola.playlist.v1.Restored
+	11, // 3: tombola.playlist.v1.Outbox.letters:type_name -> tombola.playlist.v1.Outbox.Letter
+	12, // 4: tombola.playlist.v1.Outbox.mentions:type_name -> tombola.playlist.v1.Outbox.Mention
+	15, // 5: tombola.playlist.v1.Channel.ladder:type_name -> tombola.playlist.v1.Rung
 	7,  // 6: tombola.playlist.v1.Channel.debuts:type_name -> tombola.playlist.v1.Debut
 	8,  // 7: tombola.playlist.v1.Channel.usage:type_name -> tombola.playlist.v1.History
-	13, // 8: tombola.playlist.v1.Channel.channel_control:type_name -> tombola.playlist.v1.ChannelControl
+	16, // 8: tombola.playlist.v1.Channel.channel_control:type_name -> tombola.playlist.v1.ChannelControl
 	6,  // 9: tombola.playlist.v1.Channel.pending:type_name -> tombola.playlist.v1.Slot
-	14, // 10: tombola.playlist.v1.Channel.sender_connected:type_name -> tombola.playlist.v1.Reading
-	15, // 11: tombola.playlist.v1.Channel.uploads:type_name -> tombola.playlist.v1.UploadLog
-	16, // 12: tombola.playlist.v1.Channel.sender_switch:type_name -> tombola.playlist.v1.Switch
+	17, // 10: tombola.playlist.v1.Channel.sender_connected:type_name -> tombola.playlist.v1.Reading
+	18, // 11: tombola.playlist.v1.Channel.uploads:type_name -> tombola.playlist.v1.UploadLog
+	19, // 12: tombola.playlist.v1.Channel.sender_switch:type_name -> tombola.playlist.v1.Switch
 	4,  // 13: tombola.playlist.v1.Channel.wrong_outputs:type_name -> tombola.playlist.v1.WrongOutput
-	17, // 14: tombola.playlist.v1.Channel.right_parts:type_name -> tombola.playlist.v1.Withdrawal
+	20, // 14: tombola.playlist.v1.Channel.right_parts:type_name -> tombola.playlist.v1.Withdrawal
 	5,  // 15: tombola.playlist.v1.Channel.unseen:type_name -> tombola.playlist.v1.UnseenUsage
 	3,  // 16: tombola.playlist.v1.Channel.listed_ranges:type_name -> tombola.playlist.v1.ListedRange
-	17, // 17: tombola.playlist.v1.WrongOutput.withdrawal:type_name -> tombola.playlist.v1.Withdrawal
-	5,  // 18: tombola.playlist.v1.UnseenUsage.listings:type_name -> tombola.playlist.v1.UnseenUsage
-	18, // 19: tombola.playlist.v1.Slot.entry:type_name -> tombola.playlist.v1.Entry
-	14, // 20: tombola.playlist.v1.Slot.ingested:type_name -> tombola.playlist.v1.Reading
-	19, // 21: tombola.playlist.v1.Slot.binding:type_name -> tombola.playlist.v1.UploadPart
-	20, // 22: tombola.playlist.v1.Slot.committed:type_name -> tombola.playlist.v1.CommittedParts
-	21, // 23: tombola.playlist.v1.Outbox.Letter.notice:type_name -> tombola.playlist.v1.Notice
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	9,  // 17: tombola.playlist.v1.Channel.reconnect:type_name -> tombola.playlist.v1.ReconnectState
+	10, // 18: tombola.playlist.v1.Channel.cues:type_name -> tombola.playlist.v1.CueQueue
+	20, // 19: tombola.playlist.v1.WrongOutput.withdrawal:type_name -> tombola.playlist.v1.Withdrawal
+	5,  // 20: tombola.playlist.v1.UnseenUsage.listings:type_name -> tombola.playlist.v1.UnseenUsage
+	21, // 21: tombola.playlist.v1.Slot.entry:type_name -> tombola.playlist.v1.Entry
+	17, // 22: tombola.playlist.v1.Slot.ingested:type_name -> tombola.playlist.v1.Reading
+	22, // 23: tombola.playlist.v1.Slot.binding:type_name -> tombola.playlist.v1.UploadPart
+	23, // 24: tombola.playlist.v1.Slot.committed:type_name -> tombola.playlist.v1.CommittedParts
+	24, // 25: tombola.playlist.v1.ReconnectState.settings:type_name -> tombola.playlist.v1.ReconnectSettings
+	13, // 26: tombola.playlist.v1.CueQueue.posts:type_name -> tombola.playlist.v1.CueQueue.Posted
+	25, // 27: tombola.playlist.v1.CueQueue.open_break:type_name -> tombola.playlist.v1.EndedBreak
+	26, // 28: tombola.playlist.v1.Outbox.Letter.notice:type_name -> tombola.playlist.v1.Notice
+	27, // 29: tombola.playlist.v1.CueQueue.Posted.cue:type_name -> tombola.playlist.v1.Cue
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_tombola_playlist_v1_snapshot_proto_init() }
@@ -1347,7 +1627,7 @@ func file_tombola_playlist_v1_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_playlist_v1_snapshot_proto_rawDesc), len(file_tombola_playlist_v1_snapshot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
