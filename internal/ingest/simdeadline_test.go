@@ -22,7 +22,7 @@ const reachedFor = 300 * time.Millisecond
 func (n *simNetwork) expect(g *simGateway, what string, ingested time.Time, shown func() bool) {
 	inTheWay := func(f *fault) bool {
 		concerns := g == nil || f.kind == outage || n.gateways[f.gateway] == g
-		return concerns && f.kind != cutFromPeers && f.until.After(time.Now().Add(-reachedFor-n.gapGrace))
+		return concerns && f.kind != cutFromPeers && f.until.After(time.Now().Add(-reachedFor))
 	}
 	read := func() (over bool) {
 		n.mu.Lock()
@@ -40,7 +40,7 @@ func (n *simNetwork) expect(g *simGateway, what string, ingested time.Time, show
 	}
 	n.background.Go(func() {
 		const commit = 60 * time.Millisecond // A resend's date may differ by that.
-		for wait := max(time.Until(ingested.Add(deadlines.Gap+commit+n.gapGrace)), reachedFor+n.gapGrace); n.sleep(wait) && !read(); {
+		for wait := max(time.Until(ingested.Add(deadlines.Gap+commit)), reachedFor); n.sleep(wait) && !read(); {
 			wait = 10 * time.Millisecond
 		}
 	})

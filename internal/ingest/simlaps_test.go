@@ -11,7 +11,6 @@ import (
 
 	"github.com/tombola-live/tombola/internal/ingest/segmenter"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
 // This file plays uploaders whose numbers wrap so soon that a fault outlasts a lap.
@@ -69,7 +68,6 @@ func TestUploadsWhoseNumbersWrapWithinAnOutageKeepTheirOrderAndTheirCount(t *tes
 
 func TestUploadsWhoseNumbersWrapWithinAPauseOfAllGatewaysKeepTheirOrderAndTheirCount(t *testing.T) {
 	playSeeds(t, func(s *simulation) {
-		s.gapGrace = 3 * time.Second // See the next test.
 		s.sendInLapsThrough(false, s.pauseAll)
 		if s.files[0].streams { // The pause splits the files that are arriving.
 			s.checkNoneIsRefused()
@@ -80,9 +78,6 @@ func TestUploadsWhoseNumbersWrapWithinAPauseOfAllGatewaysKeepTheirOrderAndTheirC
 }
 
 func TestGapsAreInTimeWhenAllGatewaysWakeWithUploadsInHand(t *testing.T) {
-	if knownbug.Fails(t, "is neither listed nor a gap") {
-		return
-	}
 	for try := 0; try < 200 && !t.Failed(); try++ { // It depends on which goroutine runs first.
 		playSeed(t, []uint64{133, 453}[try%2], func(s *simulation) { s.sendInLapsThrough(false, s.pauseAll) })
 	}

@@ -83,8 +83,6 @@ type simNetwork struct {
 	background sync.WaitGroup
 	// A call waits for the ledger for up to callPatience. A segment takes the workers at least leastWork.
 	callPatience, leastWork time.Duration
-	// gapGrace is how late a gap may be shown, for the tests of a known issue.
-	gapGrace time.Duration
 
 	mu       sync.Mutex
 	delays   *rand.Rand

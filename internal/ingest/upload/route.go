@@ -98,12 +98,14 @@ func (s *Server) route(w http.ResponseWriter, r *request) error {
 			moves = 0 // An owner that has failed cannot be replaced until the group answers.
 			continue
 		case name == s.name:
+			heldUp := c.ifHeldUpHere(r, name, watch)
 			err = c.serve(w, r)
+			heldUp.Stop()
 		case r.role == owner:
 			return errMoved
 		default:
 			sent := s.ArrivalBefore(0, 0)
-			slowAnswer := c.ifHeldUpHere(r, watch)
+			slowAnswer := c.ifHeldUpHere(r, name, watch)
 			err = c.forwardToOwner(w, r, name)
 			slowAnswer.Stop()
 			if ownFault := s.Unread(sent) > overtaking && moves < maxExcuses; !ownFault {

@@ -67,5 +67,6 @@ The last cannot be mended by any rule that infers gaps. A stall of a lap and a l
 - An ended id stays refused after a restart. The manual always asked for a new one at each start.
 - A pause in the timestamps that is longer than the whole broadcast so far gets gaps, since a lap could be hidden in it.
 
-**Left.** When all gateways wake at once and each holds some files, a held file's gap comes up to 3 s after that in about 1 seed of 100. `TestGapsAreInTimeWhenAllGatewaysWakeWithUploadsInHand` is marked for it, and with 3 s of grace 5,000 seeds of 5,000 pass. Numbers that do not wrap show it as often, and the old rules did too.
-The likely cause is that the simulated kernel cannot date a held request, so the cursor looks fresh and the next file waits for one that another gateway has. I did not confirm that. Real ffmpeg through a 22 s pause on Linux had the right gaps.
+**Late gaps after a pause of all gateways, since cured.** A held file's gap came up to 3 s late in about 1 seed of 100. The waking gateway still took itself for the owner, and could not date its files, as happens over HTTP/2. So its cursor looked fresh, and each file waited 3 s for one that another gateway had already placed.
+A file that a paused gateway forwards was already watched for its gap, and one that it serves itself was not. Both now are. `TestGapsAreInTimeWhenAllGatewaysWakeWithUploadsInHand` failed within 0.3 s before, and passes its 200 tries. All simulations of uploads pass 1,200 seeds with the 3 s of grace removed.
+Real ffmpeg through a 22 s pause on Linux had the right gaps.
