@@ -83,7 +83,7 @@ func Run(ctx context.Context, config Config) error {
 	core.Go(func() error {
 		port := transport.NewLinkServer(g.trust, sharesOf(config.MemoryMB).link)
 		calls := peers.WithForwarded(status.Handler(life, g.Incarnation.Key(), g.config.Location, g.Peers, g.Fleet, port, g.Channels, g.Awake), g.uploads.Forwarded)
-		calls = vitals.WithTestimony(peers.WithSeen(calls, g.Playlists.RestoreEpoch(), g.live.LastSeen), g.Registry.Testify)
+		calls = vitals.WithTestimony(peers.WithSeen(calls, g.Playlists.RestoreEpoch(), g.live.LastSeen), g.Peers.Testify)
 		links := g.judgingFrames(g.Fleet.Protocol(work.Protocol), g.Fleet.Protocol(work.ProtocolWithoutParts),
 			fleet.Outdated(1), fleet.Outdated(2), g.Store.Protocol(), g.playlistRelays.Protocol())
 		return port.Serve(life, bound.link, g.id.ServerTLS(g.Network.Key), g.judgingRequests(g.withIngestLink(calls)), links...)

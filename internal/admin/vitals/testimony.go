@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"net/http"
 
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/ledger/witness"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -24,6 +25,15 @@ type Testimony struct {
 	witness.Testimony
 	// Revoked has the role and name of every revoked holder, unless the asker has as many.
 	Revoked [][2]string `json:"revoked,omitempty"`
+	// Refuted has the outputs that the witness has lately learnt are wrong.
+	Refuted []RefutedOutput `json:"refuted,omitempty"`
+}
+
+// A RefutedOutput is one that a referee has found wrong.
+type RefutedOutput struct {
+	Channel  string            `json:"channel"`
+	Position proof.Position    `json:"position"`
+	ResultID playview.ResultID `json:"result_id"`
 }
 
 // WithTestimony adds to next the answers to those questions. testify returns nil if its copy is of another life of the ledger.

@@ -36,6 +36,8 @@ type Config struct {
 	HearsWorkers func() bool
 	// UnfiledVerdicts returns the referees' verdicts that the ledger may lack, against at most so many cheats.
 	UnfiledVerdicts func(cheats int) []*work.Verdict
+	// OnRefuted is given each output that a witness says is wrong, before that witness counts.
+	OnRefuted func(vitals.RefutedOutput)
 	// Headroom is how many more channels would be admitted, and Channels how many there are.
 	Headroom, Channels func() int
 	// MeanWait is how long its segments now wait after their last byte.
@@ -54,6 +56,7 @@ type Watch struct {
 
 	startedAt time.Time
 	survey    *survey
+	refuted   refutedLog
 	draining  atomic.Bool
 	// These are by Awake: when the money group last answered, when another gateway did, and when the registry last knew of all takedowns.
 	moneyHeard, copyHeard, informed atomic.Int64

@@ -35,6 +35,9 @@ func (w *Watch) askWitnesses(ctx context.Context) {
 				go func() {
 					defer asking.Delete(address)
 					if testimony, _ := askWitness(ctx, client, address, q); testimony != nil { // Others may be enough.
+						for _, output := range testimony.Refuted {
+							w.OnRefuted(output)
+						}
 						hear(address, testimony)
 					}
 				}()

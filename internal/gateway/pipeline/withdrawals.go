@@ -8,6 +8,7 @@ import (
 	"time"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/admin/vitals"
 	"github.com/tombola-live/tombola/internal/gateway/scheduler"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
@@ -33,17 +34,22 @@ func (p *Pipeline) Refuted(channel string) []playview.Withdrawal {
 	return nil
 }
 
-func (p *Pipeline) noteRefuted(h *proof.Header, ids []playview.ResultID) {
-	state := p.state(h.Channel)
+// NoteRefuted stops this gateway from serving an output, and has it tell the gateways for which it is a witness.
+func (p *Pipeline) NoteRefuted(output vitals.RefutedOutput) {
+	state := p.state(output.Channel)
 	state.mu.Lock()
 	defer state.mu.Unlock()
-	refuted := slices.Clone(p.Refuted(h.Channel))
-	for _, id := range ids {
-		if w := (playview.Withdrawal{Position: h.Position, ResultID: id}); !slices.Contains(refuted, w) {
-			refuted = append(refuted, w)
-		}
+	refuted, w := p.Refuted(output.Channel), playview.Withdrawal{Position: output.Position, ResultID: output.ResultID}
+	if !slices.Contains(refuted, w) {
+		state.refuted.Store(new(append(slices.Clone(refuted[max(len(refuted)+1-refutedKept, 0):]), w)))
+		p.Peers.NoteRefuted(output)
 	}
-	state.refuted.Store(new(refuted[max(len(refuted)-refutedKept, 0):]))
+}
+
+func (p *Pipeline) noteRefuted(h *proof.Header, ids []playview.ResultID) {
+	for _, id := range ids {
+		p.NoteRefuted(vitals.RefutedOutput{Channel: h.Channel, Position: h.Position, ResultID: id})
+	}
 }
 
 func (p *Pipeline) withdrawConvicted(convictions []*v1.Conviction) {

@@ -72,10 +72,27 @@ The estimate had been 250 lines in and 300 out. Lists that change, promises and 
 ## What it leaves
 
 - **Before `finalize`** the ledger cannot store the list, so both sides count the gateways that are present. A gateway of version 7 is asked for its readiness instead, and makes no promise.
-- **A withdrawal reports success to nobody,** so there is nothing to hold back. A conviction counts as a takedown of its channel in a witness's answer. Most gateways that are cut off together from the ledger and the referee can still serve a withdrawn segment.
+- **A withdrawal** cannot reach a majority that hears nobody who knows of it. See below.
 - **A restore** brings the list that its archives had. A gateway of the old life that never hears of the restore is covered only if the list has not changed since.
 - **A node still tells a revoked key its own state** if it reaches nobody who knows. It sees the same whether or not the key was revoked, and `status` needs that answer in just such an outage. No majority helps: the answer matters most when there is none.
 - A machine that is frozen together with its monotonic clock wakes with leases that it takes for good.
+
+## Withdrawals
+
+A witness's answer first named only the channel of a cheat's one conviction. A cheat usually has several wrong outputs, and a gateway passed a verdict on only until its worker was banned.
+So a gateway whose own witness knew that an output was wrong went on serving it through an outage. `TestAGatewayRefusesAnOutputThatOnlyItsWitnessKnowsIsWrong` showed that for 90 s.
+An answer now names each output that the witness has learnt is wrong in the last 11 minutes, up to 256, and the asker answers 410 for just those. It then tells its own askers.
+
+What is left cannot be cured. Take two runs. In the first, the ledger, the referee and a minority of the gateways die. In the second they live beyond a cut, and withdraw a segment.
+The other gateways get the same messages in both, so they act the same. P9 has them serve in the first, so they serve in the second.
+
+| Option | Why not |
+|---|---|
+| Hold the referee's call until most gateways know, as a deletion's is | That changes only what the caller is told. A deletion's video is served in just the same case, and its caller hears "not confirmed". No user is told of a withdrawal, by a call or an event, so nobody is told anything false. And the conviction must not wait, because of P7 |
+| Serve nothing of a low-latency channel by a lapsed copy | It ends P9 for those channels in every outage, and a plain channel's output can be withdrawn too |
+| Serve only outputs that no verdict can still reach | Any gateway can open a dispute later, so the cut-off ones cannot know which those are |
+
+`TestGatewaysThatAreCutOffTogetherServeNoWithdrawnOutput` is marked for it. The bound is the 10 minutes for which witnesses count.
 
 ## Wrong guesses
 
