@@ -78,7 +78,7 @@ func (q *inquiry) needsAnotherPeer() bool {
 		return true
 	}
 	// If the next one is slow too, the trouble is this gateway's link, and a second request would add to it.
-	return time.Since(q.lastAskedAt) > q.patience && q.unasked[0].prompt()
+	return time.Since(q.lastAskedAt) > q.patience && q.unasked[0].prompt() && !q.unasked[0].ownLink.full()
 }
 
 // askNextPeer sends the request to the first unasked peer that can take it, if there is one.
@@ -178,6 +178,7 @@ func (s *Store) fetch(ctx context.Context, channel string, hash proof.Hash, hold
 // Silent peers of either kind go last.
 func fetchOrder(named, others []*link) []*link {
 	preferring(named, 1, (*link).prompt) // A request waits behind this gateway's copies on its link.
+	preferring(named, 1, (*link).hasBandwidth)
 	// A copy passes over gateways that are full, so any that answers may have it. Silent ones only make up searchDepth.
 	answering := 0
 	for _, l := range others {

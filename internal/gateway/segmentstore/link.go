@@ -52,10 +52,11 @@ type pending struct {
 // A link carries this gateway's requests to one incarnation of one peer.
 type link struct {
 	greeting
-	conn   *transport.Conn
-	awake  func() time.Duration
-	node   rendezvous.Node
-	closed atomic.Bool // written under mu
+	conn    *transport.Conn
+	awake   func() time.Duration
+	ownLink *ownLink
+	node    rendezvous.Node
+	closed  atomic.Bool // written under mu
 
 	mu      sync.Mutex
 	pending []pending // oldest first, which is the order of the answers
@@ -65,6 +66,8 @@ type link struct {
 	told                      fill
 	// slowAt is when the last slow answer came.
 	slowAt time.Time
+	// sparedUntil is until when the peer has asked to be spared media.
+	sparedUntil time.Time
 }
 
 // send reports whether the request went out, in which case exactly one answer will follow.
@@ -90,7 +93,13 @@ func (l *link) silence() time.Duration {
 	return min(l.awake()-l.owes, time.Since(l.conn.Heard())) - l.roundTrip
 }
 
-func (l *link) answering() bool { return l.silence() < silenceTimeout }
+// answering, like tend, bears more while this gateway's own link is full, since that silences every peer for a while. Sending a copy again would only add to it.
+func (l *link) answering() bool {
+	if l.ownLink.full() {
+		return l.silence() < lostAfter
+	}
+	return l.silence() < silenceTimeout
+}
 
 // queued returns how long the oldest request has waited, which is about how long a new one would.
 func (l *link) queued() time.Duration {
@@ -132,7 +141,7 @@ func (l *link) tend() (alive bool) {
 	} else if silence == 0 && time.Since(l.conn.Heard()) > pingAfter {
 		l.send(request{kind: kindPing}, nil)
 	}
-	return silence < lostAfter
+	return silence < lostAfter || l.ownLink.full() && !l.closed.Load()
 }
 
 // read hands out answers until the link fails, then fails those still owed.

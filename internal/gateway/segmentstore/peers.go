@@ -124,7 +124,7 @@ func (s *Store) dial(ctx context.Context, p *peer) (*link, error) {
 		return nil, err
 	}
 	defer context.AfterFunc(ctx, conn.Close)()
-	l, start := &link{conn: conn, awake: s.cfg.Awake, node: rendezvous.NodeOf(p.Name), leastRoundTrip: silenceTimeout}, time.Now()
+	l, start := &link{conn: conn, awake: s.cfg.Awake, ownLink: &s.ownLink, node: rendezvous.NodeOf(p.Name), leastRoundTrip: silenceTimeout}, time.Now()
 	frame, err := conn.Next()
 	if err == nil {
 		err = frame.Decode(&l.greeting)

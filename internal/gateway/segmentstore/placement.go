@@ -44,6 +44,7 @@ func (s *Store) takers(seg *segment, partner incarnation) []*link {
 	}
 	preferring(links, 1, func(l *link) bool { return l.name == reader && l.fill().underHalf() })
 	preferring(links, len(links), (*link).quick)
+	preferring(links, len(links), (*link).hasBandwidth)
 	preferring(links, len(links), func(l *link) bool { return l.distance() <= nearest[s.cfg.Location.PlacementAt(l.location)]+sameSite })
 	preferring(links, 1, func(l *link) bool { return l.incarnation == partner })
 	sortAwayFrom(s.cfg.Location, links)
@@ -69,6 +70,7 @@ func zonesInTurn(links []*link) []*link {
 // repairTakers keeps to the channel's order within each kind of zone, since no playlist will name the taker.
 func (s *Store) repairTakers(seg *segment) []*link {
 	links := slices.DeleteFunc(s.ranked(seg.channel), func(l *link) bool { return !seg.fitsAt(l) })
+	preferring(links, len(links), (*link).hasBandwidth)
 	sortAwayFrom(s.cfg.Location, links)
 	return links[:min(len(links), searchDepth)]
 }

@@ -27,6 +27,7 @@ const (
 	kindYes   // after kindFetch, the payload is the blob
 	kindNo
 	kindHeartbeat // a long copy is still arriving
+	kindLinkFull  // the asker's own link is short of room. An older gateway answers no
 )
 
 type greeting struct {

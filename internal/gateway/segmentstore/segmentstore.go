@@ -81,6 +81,9 @@ type Store struct {
 	draining    atomic.Bool
 	fetches     singleflight.Group
 	bulk        *semaphore.Weighted
+	// served has the *transport.Conn of each gateway that has dialled this one.
+	served  sync.Map
+	ownLink ownLink
 
 	// life ends with Run, which then waits for tasks.
 	life  context.Context

@@ -27,6 +27,10 @@ func (s *Store) serve(_ context.Context, conn *transport.Conn) error {
 	if peer.Role != proof.RoleGateway && peer.Role != proof.RoleRecorder {
 		return errors.New("only a gateway or a recorder may use the store")
 	}
+	if peer.Role == proof.RoleGateway {
+		s.served.Store(conn, nil)
+		defer s.served.Delete(conn)
+	}
 	err := conn.Send(kindGreeting, &greeting{s.cfg.Self, s.incarnation, s.offered(), s.cfg.Location})
 	for err == nil {
 		var frame transport.Frame
@@ -44,6 +48,9 @@ func (s *Store) respond(conn *transport.Conn, frame transport.Frame) error {
 	}
 	switch frame.Kind {
 	case kindPing:
+		return s.reply(conn, true)
+	case kindLinkFull:
+		s.spare(gateway)
 		return s.reply(conn, true)
 	case kindFetch:
 		var m fetchRequest

@@ -1,0 +1,63 @@
+package segmentstore
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/transport"
+)
+
+// Most of what crosses a gateway's link can cross another's instead: the copies that others leave with it, and their fetches.
+// So a gateway whose link is short of room asks to be spared those. It still takes what no other gateway can.
+
+const (
+	// sparedFor is how long a call of AskToBeSpared holds.
+	sparedFor = 5 * time.Second
+	// What a full link dropped has been sent again after fullLinkLingers.
+	fullLinkLingers = time.Second
+)
+
+// An ownLink has when this gateway's own link was last full.
+type ownLink struct{ fullAt atomic.Pointer[time.Time] }
+
+func (o *ownLink) full() bool {
+	at := o.fullAt.Load()
+	return at != nil && time.Since(*at) < fullLinkLingers
+}
+
+// OwnLinkFull says that this gateway's own link is full just now, so that its peers are not taken for silent. Call it for as long as that lasts.
+func (s *Store) OwnLinkFull() { s.ownLink.fullAt.Store(new(time.Now())) }
+
+// AskToBeSpared has the other gateways leave their copies elsewhere, and fetch from the other holder, for five seconds.
+func (s *Store) AskToBeSpared() {
+	for _, l := range s.links() {
+		l.send(request{kind: kindLinkFull}, nil)
+	}
+}
+
+func (s *Store) spare(gateway string) {
+	for _, l := range s.links() {
+		if l.name == gateway {
+			l.mu.Lock()
+			l.sparedUntil = time.Now().Add(sparedFor)
+			l.mu.Unlock()
+		}
+	}
+}
+
+func (l *link) hasBandwidth() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return time.Now().After(l.sparedUntil)
+}
+
+// Conns returns the connections with other gateways, whichever end dialled.
+func (s *Store) Conns() (conns []*transport.Conn) {
+	for _, l := range s.links() {
+		conns = append(conns, l.conn)
+	}
+	for conn := range s.served.Range {
+		conns = append(conns, conn.(*transport.Conn))
+	}
+	return conns
+}

@@ -1,0 +1,62 @@
+package segmentstore
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/process/pace"
+	"github.com/tombola-live/tombola/internal/testutil/simnet"
+)
+
+func TestAGatewayThatAsksToBeSparedGetsNoCopiesForAWhile(t *testing.T) {
+	simnet.Test(t, func(t *testing.T) {
+		f := newFleet(t, 3)
+		narrow := f.favourite("g0", "news").name
+		f.nodes[narrow].AskToBeSpared()
+		time.Sleep(linkPoll)
+		require.NotEqual(t, narrow, f.hold("g0", "news", 100).holders[1])
+		time.Sleep(sparedFor)
+		require.Equal(t, narrow, f.hold("g0", "news", 100).holders[1])
+	})
+}
+
+func TestASparedGatewayStillTakesWhatNoOtherCan(t *testing.T) {
+	simnet.Test(t, func(t *testing.T) {
+		f := newFleet(t, 2)
+		f.nodes["g1"].AskToBeSpared()
+		time.Sleep(linkPoll)
+		require.Equal(t, "g1", f.hold("g0", "news", 100).holders[1])
+	})
+}
+
+func TestAFetchGoesToTheHolderThatIsNotSpared(t *testing.T) {
+	simnet.Test(t, func(t *testing.T) {
+		f := newFleet(t, 3)
+		h := f.hold("g1", "news", 100)
+		f.nodes["g1"].AskToBeSpared()
+		time.Sleep(linkPoll)
+		a, err := f.nodes[f.nodes["g1"].ranked("news")[1].name].fetch(t.Context(), "news", h.blobs[0].Hash, h.holders)
+		require.NoError(t, err)
+		require.Equal(t, h.holders[1], a.from.name)
+	})
+}
+
+func TestAFullLinkSendsNoCopyTwice(t *testing.T) {
+	simnet.Test(t, func(t *testing.T) {
+		f := newFleet(t, 3)
+		earlier := f.hold("g0", "news", 100)
+		go pace.Repeat(t.Context(), 100*time.Millisecond, f.nodes["g0"].OwnLinkFull)
+		time.Sleep(time.Second)
+
+		// A packet that is lost twice holds its link up for about this long.
+		time.AfterFunc(800*time.Millisecond, f.pause(earlier.holders[1]))
+		require.Equal(t, earlier.holders, f.hold("g0", "news", 100).holders)
+
+		resume := f.pause(earlier.holders[1])
+		time.Sleep(3 * time.Second)
+		resume()
+		require.ElementsMatch(t, earlier.holders[:], f.holdersOf(earlier), "no repair")
+	})
+}
