@@ -3517,9 +3517,11 @@ type ReportResponse struct {
 	// Books whose voids were refused because they had been drawn, and were not waiting for them.
 	TooLate [][]byte `protobuf:"bytes,1,rep,name=too_late,json=tooLate,proto3" json:"too_late,omitempty"`
 	// Books of another run, with a void outside them, or with over 4,096 separate voids.
-	Refused       [][]byte `protobuf:"bytes,2,rep,name=refused,proto3" json:"refused,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Refused [][]byte `protobuf:"bytes,2,rep,name=refused,proto3" json:"refused,omitempty"`
+	// The number of the last entry of the cell's queue that the money group has. It is never stored.
+	StandbyHandedOver uint64 `protobuf:"varint,200,opt,name=standby_handed_over,json=standbyHandedOver,proto3" json:"standby_handed_over,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReportResponse) Reset() {
@@ -3564,6 +3566,13 @@ func (x *ReportResponse) GetRefused() [][]byte {
 		return x.Refused
 	}
 	return nil
+}
+
+func (x *ReportResponse) GetStandbyHandedOver() uint64 {
+	if x != nil {
+		return x.StandbyHandedOver
+	}
+	return 0
 }
 
 type InspectRequest struct {
@@ -3639,6 +3648,8 @@ type InspectResponse struct {
 	// With books: those that the ledger still remembers, and their draws.
 	Books []*Book `protobuf:"bytes,9,rep,name=books,proto3" json:"books,omitempty"`
 	Draws []*Draw `protobuf:"bytes,10,rep,name=draws,proto3" json:"draws,omitempty"`
+	// With books: the part of each account's deposit that only the cell may spend. It covers the books that the cell has yet to hand over.
+	Standby map[string]uint64 `protobuf:"bytes,200,rep,name=standby,proto3" json:"standby,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// All money ever brought in, and all that convictions destroyed.
 	Funded uint64 `protobuf:"varint,11,opt,name=funded,proto3" json:"funded,omitempty"`
 	Burnt  uint64 `protobuf:"varint,12,opt,name=burnt,proto3" json:"burnt,omitempty"`
@@ -3763,6 +3774,13 @@ func (x *InspectResponse) GetBooks() []*Book {
 func (x *InspectResponse) GetDraws() []*Draw {
 	if x != nil {
 		return x.Draws
+	}
+	return nil
+}
+
+func (x *InspectResponse) GetStandby() map[string]uint64 {
+	if x != nil {
+		return x.Standby
 	}
 	return nil
 }
@@ -6211,7 +6229,7 @@ type Change_Payout struct {
 
 func (x *Change_Payout) Reset() {
 	*x = Change_Payout{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[89]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6223,7 +6241,7 @@ func (x *Change_Payout) String() string {
 func (*Change_Payout) ProtoMessage() {}
 
 func (x *Change_Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[89]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6280,7 +6298,7 @@ type Change_Edit struct {
 
 func (x *Change_Edit) Reset() {
 	*x = Change_Edit{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[90]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6292,7 +6310,7 @@ func (x *Change_Edit) String() string {
 func (*Change_Edit) ProtoMessage() {}
 
 func (x *Change_Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[90]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6396,7 +6414,7 @@ type Change_Prize struct {
 
 func (x *Change_Prize) Reset() {
 	*x = Change_Prize{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[91]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6408,7 +6426,7 @@ func (x *Change_Prize) String() string {
 func (*Change_Prize) ProtoMessage() {}
 
 func (x *Change_Prize) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[91]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6493,7 +6511,7 @@ type Change_HeldPrize struct {
 
 func (x *Change_HeldPrize) Reset() {
 	*x = Change_HeldPrize{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[92]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6505,7 +6523,7 @@ func (x *Change_HeldPrize) String() string {
 func (*Change_HeldPrize) ProtoMessage() {}
 
 func (x *Change_HeldPrize) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[92]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6553,7 +6571,7 @@ type Change_Convict struct {
 
 func (x *Change_Convict) Reset() {
 	*x = Change_Convict{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[93]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6565,7 +6583,7 @@ func (x *Change_Convict) String() string {
 func (*Change_Convict) ProtoMessage() {}
 
 func (x *Change_Convict) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[93]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6608,7 +6626,7 @@ type Change_Work struct {
 
 func (x *Change_Work) Reset() {
 	*x = Change_Work{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[94]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6620,7 +6638,7 @@ func (x *Change_Work) String() string {
 func (*Change_Work) ProtoMessage() {}
 
 func (x *Change_Work) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[94]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6668,7 +6686,7 @@ type Change_Lives struct {
 
 func (x *Change_Lives) Reset() {
 	*x = Change_Lives{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[95]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6680,7 +6698,7 @@ func (x *Change_Lives) String() string {
 func (*Change_Lives) ProtoMessage() {}
 
 func (x *Change_Lives) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[95]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6721,7 +6739,7 @@ type Life_Gap struct {
 
 func (x *Life_Gap) Reset() {
 	*x = Life_Gap{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[97]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6733,7 +6751,7 @@ func (x *Life_Gap) String() string {
 func (*Life_Gap) ProtoMessage() {}
 
 func (x *Life_Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[97]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6774,7 +6792,7 @@ type RedoResponse_Refusal struct {
 
 func (x *RedoResponse_Refusal) Reset() {
 	*x = RedoResponse_Refusal{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[98]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6786,7 +6804,7 @@ func (x *RedoResponse_Refusal) String() string {
 func (*RedoResponse_Refusal) ProtoMessage() {}
 
 func (x *RedoResponse_Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[98]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6831,7 +6849,7 @@ type GetNodeResponse_Group struct {
 
 func (x *GetNodeResponse_Group) Reset() {
 	*x = GetNodeResponse_Group{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[101]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6843,7 +6861,7 @@ func (x *GetNodeResponse_Group) String() string {
 func (*GetNodeResponse_Group) ProtoMessage() {}
 
 func (x *GetNodeResponse_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[101]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6908,7 +6926,7 @@ type GetNodeResponse_Archive struct {
 
 func (x *GetNodeResponse_Archive) Reset() {
 	*x = GetNodeResponse_Archive{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[102]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6920,7 +6938,7 @@ func (x *GetNodeResponse_Archive) String() string {
 func (*GetNodeResponse_Archive) ProtoMessage() {}
 
 func (x *GetNodeResponse_Archive) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[102]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6975,7 +6993,7 @@ type Versions_Node struct {
 
 func (x *Versions_Node) Reset() {
 	*x = Versions_Node{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[103]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6987,7 +7005,7 @@ func (x *Versions_Node) String() string {
 func (*Versions_Node) ProtoMessage() {}
 
 func (x *Versions_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[103]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7375,14 +7393,15 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x04jobs\x18\x02 \x01(\rR\x04jobs\x1aN\n" +
 	"\vWorkerTally\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\fR\x06worker\x12'\n" +
-	"\x05tally\x18\x02 \x01(\v2\x11.tombola.v1.TallyR\x05tally\"E\n" +
+	"\x05tally\x18\x02 \x01(\v2\x11.tombola.v1.TallyR\x05tally\"|\n" +
 	"\x0eReportResponse\x12\x19\n" +
 	"\btoo_late\x18\x01 \x03(\fR\atooLate\x12\x18\n" +
-	"\arefused\x18\x02 \x03(\fR\arefused\"i\n" +
+	"\arefused\x18\x02 \x03(\fR\arefused\x125\n" +
+	"\x13standby_handed_over\x18\xc8\x01 \x01(\x04B\x04\x88\xb5\x18\bR\x11standbyHandedOver\"i\n" +
 	"\x0eInspectRequest\x12\x14\n" +
 	"\x05books\x18\x01 \x01(\bR\x05books\x12\x1a\n" +
 	"\bchannels\x18\x02 \x01(\bR\bchannels\x12%\n" +
-	"\x0egateways_heard\x18F \x01(\bR\rgatewaysHeard\"\xe4\b\n" +
+	"\x0egateways_heard\x18F \x01(\bR\rgatewaysHeard\"\xe5\t\n" +
 	"\x0fInspectResponse\x12'\n" +
 	"\x05rules\x18\x01 \x01(\v2\x11.tombola.v1.RulesR\x05rules\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12/\n" +
@@ -7394,7 +7413,8 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\bchannels\x18\b \x03(\v2\x13.tombola.v1.ChannelR\bchannels\x12&\n" +
 	"\x05books\x18\t \x03(\v2\x10.tombola.v1.BookR\x05books\x12&\n" +
 	"\x05draws\x18\n" +
-	" \x03(\v2\x10.tombola.v1.DrawR\x05draws\x12\x16\n" +
+	" \x03(\v2\x10.tombola.v1.DrawR\x05draws\x12C\n" +
+	"\astandby\x18\xc8\x01 \x03(\v2(.tombola.v1.InspectResponse.StandbyEntryR\astandby\x12\x16\n" +
 	"\x06funded\x18\v \x01(\x04R\x06funded\x12\x14\n" +
 	"\x05burnt\x18\f \x01(\x04R\x05burnt\x12,\n" +
 	"\aengines\x18\r \x03(\v2\x12.tombola.v1.EngineR\aengines\x12(\n" +
@@ -7408,7 +7428,10 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\acallers\x18\x82\x01 \x03(\v2\x12.tombola.v1.HolderR\acallers\x126\n" +
 	"\aarrears\x18\xbe\x01 \x03(\v2\x1b.tombola.v1.BuyBooksRequestR\aarrears\x12\x16\n" +
 	"\x06paused\x18\x11 \x01(\bR\x06paused\x12$\n" +
-	"\x0ebackup_unix_ms\x18\x12 \x01(\x03R\fbackupUnixMs\x1a@\n" +
+	"\x0ebackup_unix_ms\x18\x12 \x01(\x03R\fbackupUnixMs\x1a:\n" +
+	"\fStandbyEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a@\n" +
 	"\x12GatewaysHeardEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"g\n" +
@@ -7674,7 +7697,7 @@ func file_tombola_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_tombola_v1_ledger_proto_rawDescData
 }
 
-var file_tombola_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 104)
+var file_tombola_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 105)
 var file_tombola_v1_ledger_proto_goTypes = []any{
 	(*CreateAccountRequest)(nil),               // 0: tombola.v1.CreateAccountRequest
 	(*FundAccountRequest)(nil),                 // 1: tombola.v1.FundAccountRequest
@@ -7764,92 +7787,93 @@ var file_tombola_v1_ledger_proto_goTypes = []any{
 	(*ReportRequest_Voids)(nil),                // 85: tombola.v1.ReportRequest.Voids
 	(*ReportRequest_Passed)(nil),               // 86: tombola.v1.ReportRequest.Passed
 	(*ReportRequest_WorkerTally)(nil),          // 87: tombola.v1.ReportRequest.WorkerTally
-	nil,                                        // 88: tombola.v1.InspectResponse.GatewaysHeardEntry
-	(*Change_Payout)(nil),                      // 89: tombola.v1.Change.Payout
-	(*Change_Edit)(nil),                        // 90: tombola.v1.Change.Edit
-	(*Change_Prize)(nil),                       // 91: tombola.v1.Change.Prize
-	(*Change_HeldPrize)(nil),                   // 92: tombola.v1.Change.HeldPrize
-	(*Change_Convict)(nil),                     // 93: tombola.v1.Change.Convict
-	(*Change_Work)(nil),                        // 94: tombola.v1.Change.Work
-	(*Change_Lives)(nil),                       // 95: tombola.v1.Change.Lives
-	nil,                                        // 96: tombola.v1.Change.Convict.RefundsEntry
-	(*Life_Gap)(nil),                           // 97: tombola.v1.Life.Gap
-	(*RedoResponse_Refusal)(nil),               // 98: tombola.v1.RedoResponse.Refusal
-	nil,                                        // 99: tombola.v1.RedoResponse.DebtsEntry
-	nil,                                        // 100: tombola.v1.RedoResponse.LastChangesEntry
-	(*GetNodeResponse_Group)(nil),              // 101: tombola.v1.GetNodeResponse.Group
-	(*GetNodeResponse_Archive)(nil),            // 102: tombola.v1.GetNodeResponse.Archive
-	(*Versions_Node)(nil),                      // 103: tombola.v1.Versions.Node
-	(*ChannelSettings)(nil),                    // 104: tombola.v1.ChannelSettings
-	(*Account)(nil),                            // 105: tombola.v1.Account
-	(*Profile)(nil),                            // 106: tombola.v1.Profile
-	(*Channel)(nil),                            // 107: tombola.v1.Channel
-	(*Gateway)(nil),                            // 108: tombola.v1.Gateway
-	(*Ingest)(nil),                             // 109: tombola.v1.Ingest
-	(*Operator)(nil),                           // 110: tombola.v1.Operator
-	(*Worker)(nil),                             // 111: tombola.v1.Worker
-	(*Engine)(nil),                             // 112: tombola.v1.Engine
-	(*Rules)(nil),                              // 113: tombola.v1.Rules
-	(*Conviction)(nil),                         // 114: tombola.v1.Conviction
-	(*Day)(nil),                                // 115: tombola.v1.Day
-	(*Draw)(nil),                               // 116: tombola.v1.Draw
-	(*DisputeCursor)(nil),                      // 117: tombola.v1.DisputeCursor
-	(*Holder)(nil),                             // 118: tombola.v1.Holder
-	(*DisputeNews)(nil),                        // 119: tombola.v1.DisputeNews
-	(*Witnesses)(nil),                          // 120: tombola.v1.Witnesses
-	(*Book)(nil),                               // 121: tombola.v1.Book
-	(*Fund)(nil),                               // 122: tombola.v1.Fund
-	(Book_Charge)(0),                           // 123: tombola.v1.Book.Charge
-	(*Slice)(nil),                              // 124: tombola.v1.Slice
-	(*Tally)(nil),                              // 125: tombola.v1.Tally
-	(*GetFundRequest)(nil),                     // 126: tombola.v1.GetFundRequest
-	(*UpdateFundRequest)(nil),                  // 127: tombola.v1.UpdateFundRequest
-	(*ReviewRefundsRequest)(nil),               // 128: tombola.v1.ReviewRefundsRequest
-	(*Evidence)(nil),                           // 129: tombola.v1.Evidence
-	(*JoinIngestRequest)(nil),                  // 130: tombola.v1.JoinIngestRequest
-	(*GetFundResponse)(nil),                    // 131: tombola.v1.GetFundResponse
-	(*Payment)(nil),                            // 132: tombola.v1.Payment
-	(*JoinIngestResponse)(nil),                 // 133: tombola.v1.JoinIngestResponse
+	nil,                                        // 88: tombola.v1.InspectResponse.StandbyEntry
+	nil,                                        // 89: tombola.v1.InspectResponse.GatewaysHeardEntry
+	(*Change_Payout)(nil),                      // 90: tombola.v1.Change.Payout
+	(*Change_Edit)(nil),                        // 91: tombola.v1.Change.Edit
+	(*Change_Prize)(nil),                       // 92: tombola.v1.Change.Prize
+	(*Change_HeldPrize)(nil),                   // 93: tombola.v1.Change.HeldPrize
+	(*Change_Convict)(nil),                     // 94: tombola.v1.Change.Convict
+	(*Change_Work)(nil),                        // 95: tombola.v1.Change.Work
+	(*Change_Lives)(nil),                       // 96: tombola.v1.Change.Lives
+	nil,                                        // 97: tombola.v1.Change.Convict.RefundsEntry
+	(*Life_Gap)(nil),                           // 98: tombola.v1.Life.Gap
+	(*RedoResponse_Refusal)(nil),               // 99: tombola.v1.RedoResponse.Refusal
+	nil,                                        // 100: tombola.v1.RedoResponse.DebtsEntry
+	nil,                                        // 101: tombola.v1.RedoResponse.LastChangesEntry
+	(*GetNodeResponse_Group)(nil),              // 102: tombola.v1.GetNodeResponse.Group
+	(*GetNodeResponse_Archive)(nil),            // 103: tombola.v1.GetNodeResponse.Archive
+	(*Versions_Node)(nil),                      // 104: tombola.v1.Versions.Node
+	(*ChannelSettings)(nil),                    // 105: tombola.v1.ChannelSettings
+	(*Account)(nil),                            // 106: tombola.v1.Account
+	(*Profile)(nil),                            // 107: tombola.v1.Profile
+	(*Channel)(nil),                            // 108: tombola.v1.Channel
+	(*Gateway)(nil),                            // 109: tombola.v1.Gateway
+	(*Ingest)(nil),                             // 110: tombola.v1.Ingest
+	(*Operator)(nil),                           // 111: tombola.v1.Operator
+	(*Worker)(nil),                             // 112: tombola.v1.Worker
+	(*Engine)(nil),                             // 113: tombola.v1.Engine
+	(*Rules)(nil),                              // 114: tombola.v1.Rules
+	(*Conviction)(nil),                         // 115: tombola.v1.Conviction
+	(*Day)(nil),                                // 116: tombola.v1.Day
+	(*Draw)(nil),                               // 117: tombola.v1.Draw
+	(*DisputeCursor)(nil),                      // 118: tombola.v1.DisputeCursor
+	(*Holder)(nil),                             // 119: tombola.v1.Holder
+	(*DisputeNews)(nil),                        // 120: tombola.v1.DisputeNews
+	(*Witnesses)(nil),                          // 121: tombola.v1.Witnesses
+	(*Book)(nil),                               // 122: tombola.v1.Book
+	(*Fund)(nil),                               // 123: tombola.v1.Fund
+	(Book_Charge)(0),                           // 124: tombola.v1.Book.Charge
+	(*Slice)(nil),                              // 125: tombola.v1.Slice
+	(*Tally)(nil),                              // 126: tombola.v1.Tally
+	(*GetFundRequest)(nil),                     // 127: tombola.v1.GetFundRequest
+	(*UpdateFundRequest)(nil),                  // 128: tombola.v1.UpdateFundRequest
+	(*ReviewRefundsRequest)(nil),               // 129: tombola.v1.ReviewRefundsRequest
+	(*Evidence)(nil),                           // 130: tombola.v1.Evidence
+	(*JoinIngestRequest)(nil),                  // 131: tombola.v1.JoinIngestRequest
+	(*GetFundResponse)(nil),                    // 132: tombola.v1.GetFundResponse
+	(*Payment)(nil),                            // 133: tombola.v1.Payment
+	(*JoinIngestResponse)(nil),                 // 134: tombola.v1.JoinIngestResponse
 }
 var file_tombola_v1_ledger_proto_depIdxs = []int32{
-	104, // 0: tombola.v1.UpdateAccountRequest.limits:type_name -> tombola.v1.ChannelSettings
-	105, // 1: tombola.v1.ListAccountsResponse.accounts:type_name -> tombola.v1.Account
-	106, // 2: tombola.v1.CreateChannelRequest.ladder:type_name -> tombola.v1.Profile
-	104, // 3: tombola.v1.CreateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
-	106, // 4: tombola.v1.UpdateChannelRequest.ladder:type_name -> tombola.v1.Profile
-	104, // 5: tombola.v1.UpdateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
-	107, // 6: tombola.v1.ListChannelsResponse.channels:type_name -> tombola.v1.Channel
-	108, // 7: tombola.v1.ListChannelsResponse.gateways:type_name -> tombola.v1.Gateway
+	105, // 0: tombola.v1.UpdateAccountRequest.limits:type_name -> tombola.v1.ChannelSettings
+	106, // 1: tombola.v1.ListAccountsResponse.accounts:type_name -> tombola.v1.Account
+	107, // 2: tombola.v1.CreateChannelRequest.ladder:type_name -> tombola.v1.Profile
+	105, // 3: tombola.v1.CreateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
+	107, // 4: tombola.v1.UpdateChannelRequest.ladder:type_name -> tombola.v1.Profile
+	105, // 5: tombola.v1.UpdateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
+	108, // 6: tombola.v1.ListChannelsResponse.channels:type_name -> tombola.v1.Channel
+	109, // 7: tombola.v1.ListChannelsResponse.gateways:type_name -> tombola.v1.Gateway
 	12,  // 8: tombola.v1.ListChannelsResponse.activities:type_name -> tombola.v1.Activity
-	109, // 9: tombola.v1.ListChannelsResponse.ingests:type_name -> tombola.v1.Ingest
+	110, // 9: tombola.v1.ListChannelsResponse.ingests:type_name -> tombola.v1.Ingest
 	80,  // 10: tombola.v1.Activity.usage:type_name -> tombola.v1.Activity.Usage
 	80,  // 11: tombola.v1.Activity.latest:type_name -> tombola.v1.Activity.Usage
-	110, // 12: tombola.v1.GetOperatorResponse.operator:type_name -> tombola.v1.Operator
-	111, // 13: tombola.v1.GetOperatorResponse.workers:type_name -> tombola.v1.Worker
-	112, // 14: tombola.v1.GetOperatorResponse.engines:type_name -> tombola.v1.Engine
-	113, // 15: tombola.v1.GetOperatorResponse.rules:type_name -> tombola.v1.Rules
-	114, // 16: tombola.v1.GetOperatorResponse.convictions:type_name -> tombola.v1.Conviction
-	115, // 17: tombola.v1.GetOperatorResponse.days:type_name -> tombola.v1.Day
+	111, // 12: tombola.v1.GetOperatorResponse.operator:type_name -> tombola.v1.Operator
+	112, // 13: tombola.v1.GetOperatorResponse.workers:type_name -> tombola.v1.Worker
+	113, // 14: tombola.v1.GetOperatorResponse.engines:type_name -> tombola.v1.Engine
+	114, // 15: tombola.v1.GetOperatorResponse.rules:type_name -> tombola.v1.Rules
+	115, // 16: tombola.v1.GetOperatorResponse.convictions:type_name -> tombola.v1.Conviction
+	116, // 17: tombola.v1.GetOperatorResponse.days:type_name -> tombola.v1.Day
 	19,  // 18: tombola.v1.GetOperatorResponse.unlocking:type_name -> tombola.v1.Unlocking
 	20,  // 19: tombola.v1.GetOperatorResponse.rates:type_name -> tombola.v1.RateCount
 	81,  // 20: tombola.v1.ListWithdrawalsResponse.withdrawals:type_name -> tombola.v1.ListWithdrawalsResponse.Withdrawal
-	113, // 21: tombola.v1.PollResponse.rules:type_name -> tombola.v1.Rules
-	116, // 22: tombola.v1.PollResponse.draws:type_name -> tombola.v1.Draw
-	111, // 23: tombola.v1.PollResponse.worker:type_name -> tombola.v1.Worker
-	108, // 24: tombola.v1.PollResponse.gateways:type_name -> tombola.v1.Gateway
-	112, // 25: tombola.v1.PollResponse.engines:type_name -> tombola.v1.Engine
-	117, // 26: tombola.v1.SyncRequest.disputes:type_name -> tombola.v1.DisputeCursor
-	113, // 27: tombola.v1.SyncResponse.rules:type_name -> tombola.v1.Rules
-	116, // 28: tombola.v1.SyncResponse.draws:type_name -> tombola.v1.Draw
-	105, // 29: tombola.v1.SyncResponse.accounts:type_name -> tombola.v1.Account
-	107, // 30: tombola.v1.SyncResponse.channels:type_name -> tombola.v1.Channel
-	111, // 31: tombola.v1.SyncResponse.workers:type_name -> tombola.v1.Worker
-	108, // 32: tombola.v1.SyncResponse.gateways:type_name -> tombola.v1.Gateway
-	112, // 33: tombola.v1.SyncResponse.engines:type_name -> tombola.v1.Engine
-	118, // 34: tombola.v1.SyncResponse.revoked:type_name -> tombola.v1.Holder
-	119, // 35: tombola.v1.SyncResponse.disputes:type_name -> tombola.v1.DisputeNews
-	114, // 36: tombola.v1.SyncResponse.convictions:type_name -> tombola.v1.Conviction
-	120, // 37: tombola.v1.SyncResponse.witnesses:type_name -> tombola.v1.Witnesses
+	114, // 21: tombola.v1.PollResponse.rules:type_name -> tombola.v1.Rules
+	117, // 22: tombola.v1.PollResponse.draws:type_name -> tombola.v1.Draw
+	112, // 23: tombola.v1.PollResponse.worker:type_name -> tombola.v1.Worker
+	109, // 24: tombola.v1.PollResponse.gateways:type_name -> tombola.v1.Gateway
+	113, // 25: tombola.v1.PollResponse.engines:type_name -> tombola.v1.Engine
+	118, // 26: tombola.v1.SyncRequest.disputes:type_name -> tombola.v1.DisputeCursor
+	114, // 27: tombola.v1.SyncResponse.rules:type_name -> tombola.v1.Rules
+	117, // 28: tombola.v1.SyncResponse.draws:type_name -> tombola.v1.Draw
+	106, // 29: tombola.v1.SyncResponse.accounts:type_name -> tombola.v1.Account
+	108, // 30: tombola.v1.SyncResponse.channels:type_name -> tombola.v1.Channel
+	112, // 31: tombola.v1.SyncResponse.workers:type_name -> tombola.v1.Worker
+	109, // 32: tombola.v1.SyncResponse.gateways:type_name -> tombola.v1.Gateway
+	113, // 33: tombola.v1.SyncResponse.engines:type_name -> tombola.v1.Engine
+	119, // 34: tombola.v1.SyncResponse.revoked:type_name -> tombola.v1.Holder
+	120, // 35: tombola.v1.SyncResponse.disputes:type_name -> tombola.v1.DisputeNews
+	115, // 36: tombola.v1.SyncResponse.convictions:type_name -> tombola.v1.Conviction
+	121, // 37: tombola.v1.SyncResponse.witnesses:type_name -> tombola.v1.Witnesses
 	82,  // 38: tombola.v1.BuyBooksRequest.orders:type_name -> tombola.v1.BuyBooksRequest.Order
 	83,  // 39: tombola.v1.BuyBooksResponse.sales:type_name -> tombola.v1.BuyBooksResponse.Sale
 	46,  // 40: tombola.v1.LodgeRequest.stubs:type_name -> tombola.v1.Stub
@@ -7860,179 +7884,180 @@ var file_tombola_v1_ledger_proto_depIdxs = []int32{
 	85,  // 45: tombola.v1.ReportRequest.voids:type_name -> tombola.v1.ReportRequest.Voids
 	86,  // 46: tombola.v1.ReportRequest.passed:type_name -> tombola.v1.ReportRequest.Passed
 	87,  // 47: tombola.v1.ReportRequest.tallies:type_name -> tombola.v1.ReportRequest.WorkerTally
-	113, // 48: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
-	105, // 49: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
-	110, // 50: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
-	111, // 51: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
-	108, // 52: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
-	114, // 53: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
-	107, // 54: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
-	121, // 55: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
-	116, // 56: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
-	112, // 57: tombola.v1.InspectResponse.engines:type_name -> tombola.v1.Engine
-	122, // 58: tombola.v1.InspectResponse.fund:type_name -> tombola.v1.Fund
-	118, // 59: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
-	88,  // 60: tombola.v1.InspectResponse.gateways_heard:type_name -> tombola.v1.InspectResponse.GatewaysHeardEntry
-	109, // 61: tombola.v1.InspectResponse.ingests:type_name -> tombola.v1.Ingest
-	118, // 62: tombola.v1.InspectResponse.callers:type_name -> tombola.v1.Holder
-	44,  // 63: tombola.v1.InspectResponse.arrears:type_name -> tombola.v1.BuyBooksRequest
-	56,  // 64: tombola.v1.Members.members:type_name -> tombola.v1.Member
-	0,   // 65: tombola.v1.Change.create_account:type_name -> tombola.v1.CreateAccountRequest
-	15,  // 66: tombola.v1.Change.create_operator:type_name -> tombola.v1.CreateOperatorRequest
-	1,   // 67: tombola.v1.Change.fund_account:type_name -> tombola.v1.FundAccountRequest
-	16,  // 68: tombola.v1.Change.fund_operator:type_name -> tombola.v1.FundOperatorRequest
-	4,   // 69: tombola.v1.Change.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
-	21,  // 70: tombola.v1.Change.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
-	89,  // 71: tombola.v1.Change.payout:type_name -> tombola.v1.Change.Payout
-	118, // 72: tombola.v1.Change.revoke:type_name -> tombola.v1.Holder
-	35,  // 73: tombola.v1.Change.overturn:type_name -> tombola.v1.OverturnRequest
-	5,   // 74: tombola.v1.Change.update_account:type_name -> tombola.v1.UpdateAccountRequest
-	9,   // 75: tombola.v1.Change.update_channel:type_name -> tombola.v1.UpdateChannelRequest
-	90,  // 76: tombola.v1.Change.edit:type_name -> tombola.v1.Change.Edit
-	91,  // 77: tombola.v1.Change.prize:type_name -> tombola.v1.Change.Prize
-	92,  // 78: tombola.v1.Change.held_prize:type_name -> tombola.v1.Change.HeldPrize
-	111, // 79: tombola.v1.Change.join_worker:type_name -> tombola.v1.Worker
-	93,  // 80: tombola.v1.Change.convict:type_name -> tombola.v1.Change.Convict
-	114, // 81: tombola.v1.Change.more_evidence:type_name -> tombola.v1.Conviction
-	95,  // 82: tombola.v1.Change.follows:type_name -> tombola.v1.Change.Lives
-	85,  // 83: tombola.v1.Change.void_tickets:type_name -> tombola.v1.ReportRequest.Voids
-	94,  // 84: tombola.v1.Change.work:type_name -> tombola.v1.Change.Work
-	97,  // 85: tombola.v1.Life.gaps:type_name -> tombola.v1.Life.Gap
-	62,  // 86: tombola.v1.RedoRequest.change:type_name -> tombola.v1.Change
-	62,  // 87: tombola.v1.RedoRequest.changes:type_name -> tombola.v1.Change
-	98,  // 88: tombola.v1.RedoResponse.refusals:type_name -> tombola.v1.RedoResponse.Refusal
-	63,  // 89: tombola.v1.RedoResponse.lives:type_name -> tombola.v1.Life
-	99,  // 90: tombola.v1.RedoResponse.debts:type_name -> tombola.v1.RedoResponse.DebtsEntry
-	100, // 91: tombola.v1.RedoResponse.last_changes:type_name -> tombola.v1.RedoResponse.LastChangesEntry
-	62,  // 92: tombola.v1.RedoResponse.release:type_name -> tombola.v1.Change
-	118, // 93: tombola.v1.ListRevokedResponse.revoked:type_name -> tombola.v1.Holder
-	101, // 94: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
-	118, // 95: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
-	102, // 96: tombola.v1.GetNodeResponse.archive:type_name -> tombola.v1.GetNodeResponse.Archive
-	103, // 97: tombola.v1.Versions.nodes:type_name -> tombola.v1.Versions.Node
-	46,  // 98: tombola.v1.BuyBooksRequest.Order.pledges:type_name -> tombola.v1.Stub
-	123, // 99: tombola.v1.BuyBooksRequest.Order.charge:type_name -> tombola.v1.Book.Charge
-	84,  // 100: tombola.v1.BuyBooksResponse.Sale.balance:type_name -> tombola.v1.BuyBooksResponse.Balance
-	124, // 101: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
-	125, // 102: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
-	105, // 103: tombola.v1.Change.Edit.account:type_name -> tombola.v1.Account
-	107, // 104: tombola.v1.Change.Edit.channel:type_name -> tombola.v1.Channel
-	112, // 105: tombola.v1.Change.Edit.engine:type_name -> tombola.v1.Engine
-	121, // 106: tombola.v1.Change.HeldPrize.book:type_name -> tombola.v1.Book
-	46,  // 107: tombola.v1.Change.HeldPrize.winner:type_name -> tombola.v1.Stub
-	114, // 108: tombola.v1.Change.Convict.conviction:type_name -> tombola.v1.Conviction
-	96,  // 109: tombola.v1.Change.Convict.refunds:type_name -> tombola.v1.Change.Convict.RefundsEntry
-	125, // 110: tombola.v1.Change.Work.tally:type_name -> tombola.v1.Tally
-	63,  // 111: tombola.v1.Change.Lives.lives:type_name -> tombola.v1.Life
-	66,  // 112: tombola.v1.RedoResponse.LastChangesEntry.value:type_name -> tombola.v1.LastChange
-	56,  // 113: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
-	0,   // 114: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
-	1,   // 115: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
-	2,   // 116: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
-	3,   // 117: tombola.v1.LedgerService.GetAccount:input_type -> tombola.v1.GetAccountRequest
-	4,   // 118: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
-	5,   // 119: tombola.v1.LedgerService.UpdateAccount:input_type -> tombola.v1.UpdateAccountRequest
-	6,   // 120: tombola.v1.LedgerService.ListAccounts:input_type -> tombola.v1.ListAccountsRequest
-	126, // 121: tombola.v1.LedgerService.GetFund:input_type -> tombola.v1.GetFundRequest
-	127, // 122: tombola.v1.LedgerService.UpdateFund:input_type -> tombola.v1.UpdateFundRequest
-	128, // 123: tombola.v1.LedgerService.ReviewRefunds:input_type -> tombola.v1.ReviewRefundsRequest
-	8,   // 124: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
-	9,   // 125: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
-	10,  // 126: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
-	15,  // 127: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
-	16,  // 128: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
-	17,  // 129: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
-	21,  // 130: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
-	27,  // 131: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
-	28,  // 132: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
-	22,  // 133: tombola.v1.LedgerService.SetOperatorKey:input_type -> tombola.v1.SetOperatorKeyRequest
-	23,  // 134: tombola.v1.LedgerService.ListWithdrawals:input_type -> tombola.v1.ListWithdrawalsRequest
-	25,  // 135: tombola.v1.LedgerService.CancelWithdrawal:input_type -> tombola.v1.CancelWithdrawalRequest
-	29,  // 136: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
-	31,  // 137: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
-	32,  // 138: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
-	33,  // 139: tombola.v1.LedgerService.WithdrawOutput:input_type -> tombola.v1.WithdrawOutputRequest
-	35,  // 140: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
-	129, // 141: tombola.v1.LedgerService.KeepEvidence:input_type -> tombola.v1.Evidence
-	37,  // 142: tombola.v1.LedgerService.GetEvidence:input_type -> tombola.v1.GetEvidenceRequest
-	38,  // 143: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
-	40,  // 144: tombola.v1.LedgerService.RenewRun:input_type -> tombola.v1.RenewRunRequest
-	42,  // 145: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
-	44,  // 146: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
-	47,  // 147: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
-	50,  // 148: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
-	52,  // 149: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
-	54,  // 150: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
-	55,  // 151: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
-	118, // 152: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
-	73,  // 153: tombola.v1.LedgerService.ListRevoked:input_type -> tombola.v1.ListRevokedRequest
-	75,  // 154: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
-	58,  // 155: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
-	56,  // 156: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
-	59,  // 157: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
-	77,  // 158: tombola.v1.LedgerService.GetVersions:input_type -> tombola.v1.GetVersionsRequest
-	78,  // 159: tombola.v1.LedgerService.RaiseVersion:input_type -> tombola.v1.RaiseVersionRequest
-	60,  // 160: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
-	71,  // 161: tombola.v1.LedgerService.AwaitArchive:input_type -> tombola.v1.AwaitArchiveRequest
-	69,  // 162: tombola.v1.LedgerService.Resume:input_type -> tombola.v1.ResumeRequest
-	67,  // 163: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
-	130, // 164: tombola.v1.LedgerService.JoinIngest:input_type -> tombola.v1.JoinIngestRequest
-	105, // 165: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
-	105, // 166: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
-	105, // 167: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
-	105, // 168: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
-	105, // 169: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
-	105, // 170: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
-	7,   // 171: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
-	131, // 172: tombola.v1.LedgerService.GetFund:output_type -> tombola.v1.GetFundResponse
-	122, // 173: tombola.v1.LedgerService.UpdateFund:output_type -> tombola.v1.Fund
-	105, // 174: tombola.v1.LedgerService.ReviewRefunds:output_type -> tombola.v1.Account
-	107, // 175: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
-	107, // 176: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
-	11,  // 177: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
-	110, // 178: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
-	110, // 179: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
-	18,  // 180: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
-	110, // 181: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
-	111, // 182: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
-	111, // 183: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
-	110, // 184: tombola.v1.LedgerService.SetOperatorKey:output_type -> tombola.v1.Operator
-	24,  // 185: tombola.v1.LedgerService.ListWithdrawals:output_type -> tombola.v1.ListWithdrawalsResponse
-	26,  // 186: tombola.v1.LedgerService.CancelWithdrawal:output_type -> tombola.v1.CancelWithdrawalResponse
-	30,  // 187: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
-	132, // 188: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
-	114, // 189: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
-	34,  // 190: tombola.v1.LedgerService.WithdrawOutput:output_type -> tombola.v1.WithdrawOutputResponse
-	114, // 191: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
-	36,  // 192: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
-	129, // 193: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
-	39,  // 194: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
-	41,  // 195: tombola.v1.LedgerService.RenewRun:output_type -> tombola.v1.RenewRunResponse
-	43,  // 196: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
-	45,  // 197: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
-	49,  // 198: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
-	51,  // 199: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
-	53,  // 200: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
-	112, // 201: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
-	112, // 202: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
-	118, // 203: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
-	74,  // 204: tombola.v1.LedgerService.ListRevoked:output_type -> tombola.v1.ListRevokedResponse
-	76,  // 205: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
-	57,  // 206: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
-	57,  // 207: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
-	57,  // 208: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
-	79,  // 209: tombola.v1.LedgerService.GetVersions:output_type -> tombola.v1.Versions
-	79,  // 210: tombola.v1.LedgerService.RaiseVersion:output_type -> tombola.v1.Versions
-	61,  // 211: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
-	72,  // 212: tombola.v1.LedgerService.AwaitArchive:output_type -> tombola.v1.AwaitArchiveResponse
-	70,  // 213: tombola.v1.LedgerService.Resume:output_type -> tombola.v1.ResumeResponse
-	68,  // 214: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
-	133, // 215: tombola.v1.LedgerService.JoinIngest:output_type -> tombola.v1.JoinIngestResponse
-	165, // [165:216] is the sub-list for method output_type
-	114, // [114:165] is the sub-list for method input_type
-	114, // [114:114] is the sub-list for extension type_name
-	114, // [114:114] is the sub-list for extension extendee
-	0,   // [0:114] is the sub-list for field type_name
+	114, // 48: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
+	106, // 49: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
+	111, // 50: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
+	112, // 51: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
+	109, // 52: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
+	115, // 53: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
+	108, // 54: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
+	122, // 55: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
+	117, // 56: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
+	88,  // 57: tombola.v1.InspectResponse.standby:type_name -> tombola.v1.InspectResponse.StandbyEntry
+	113, // 58: tombola.v1.InspectResponse.engines:type_name -> tombola.v1.Engine
+	123, // 59: tombola.v1.InspectResponse.fund:type_name -> tombola.v1.Fund
+	119, // 60: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
+	89,  // 61: tombola.v1.InspectResponse.gateways_heard:type_name -> tombola.v1.InspectResponse.GatewaysHeardEntry
+	110, // 62: tombola.v1.InspectResponse.ingests:type_name -> tombola.v1.Ingest
+	119, // 63: tombola.v1.InspectResponse.callers:type_name -> tombola.v1.Holder
+	44,  // 64: tombola.v1.InspectResponse.arrears:type_name -> tombola.v1.BuyBooksRequest
+	56,  // 65: tombola.v1.Members.members:type_name -> tombola.v1.Member
+	0,   // 66: tombola.v1.Change.create_account:type_name -> tombola.v1.CreateAccountRequest
+	15,  // 67: tombola.v1.Change.create_operator:type_name -> tombola.v1.CreateOperatorRequest
+	1,   // 68: tombola.v1.Change.fund_account:type_name -> tombola.v1.FundAccountRequest
+	16,  // 69: tombola.v1.Change.fund_operator:type_name -> tombola.v1.FundOperatorRequest
+	4,   // 70: tombola.v1.Change.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
+	21,  // 71: tombola.v1.Change.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
+	90,  // 72: tombola.v1.Change.payout:type_name -> tombola.v1.Change.Payout
+	119, // 73: tombola.v1.Change.revoke:type_name -> tombola.v1.Holder
+	35,  // 74: tombola.v1.Change.overturn:type_name -> tombola.v1.OverturnRequest
+	5,   // 75: tombola.v1.Change.update_account:type_name -> tombola.v1.UpdateAccountRequest
+	9,   // 76: tombola.v1.Change.update_channel:type_name -> tombola.v1.UpdateChannelRequest
+	91,  // 77: tombola.v1.Change.edit:type_name -> tombola.v1.Change.Edit
+	92,  // 78: tombola.v1.Change.prize:type_name -> tombola.v1.Change.Prize
+	93,  // 79: tombola.v1.Change.held_prize:type_name -> tombola.v1.Change.HeldPrize
+	112, // 80: tombola.v1.Change.join_worker:type_name -> tombola.v1.Worker
+	94,  // 81: tombola.v1.Change.convict:type_name -> tombola.v1.Change.Convict
+	115, // 82: tombola.v1.Change.more_evidence:type_name -> tombola.v1.Conviction
+	96,  // 83: tombola.v1.Change.follows:type_name -> tombola.v1.Change.Lives
+	85,  // 84: tombola.v1.Change.void_tickets:type_name -> tombola.v1.ReportRequest.Voids
+	95,  // 85: tombola.v1.Change.work:type_name -> tombola.v1.Change.Work
+	98,  // 86: tombola.v1.Life.gaps:type_name -> tombola.v1.Life.Gap
+	62,  // 87: tombola.v1.RedoRequest.change:type_name -> tombola.v1.Change
+	62,  // 88: tombola.v1.RedoRequest.changes:type_name -> tombola.v1.Change
+	99,  // 89: tombola.v1.RedoResponse.refusals:type_name -> tombola.v1.RedoResponse.Refusal
+	63,  // 90: tombola.v1.RedoResponse.lives:type_name -> tombola.v1.Life
+	100, // 91: tombola.v1.RedoResponse.debts:type_name -> tombola.v1.RedoResponse.DebtsEntry
+	101, // 92: tombola.v1.RedoResponse.last_changes:type_name -> tombola.v1.RedoResponse.LastChangesEntry
+	62,  // 93: tombola.v1.RedoResponse.release:type_name -> tombola.v1.Change
+	119, // 94: tombola.v1.ListRevokedResponse.revoked:type_name -> tombola.v1.Holder
+	102, // 95: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
+	119, // 96: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
+	103, // 97: tombola.v1.GetNodeResponse.archive:type_name -> tombola.v1.GetNodeResponse.Archive
+	104, // 98: tombola.v1.Versions.nodes:type_name -> tombola.v1.Versions.Node
+	46,  // 99: tombola.v1.BuyBooksRequest.Order.pledges:type_name -> tombola.v1.Stub
+	124, // 100: tombola.v1.BuyBooksRequest.Order.charge:type_name -> tombola.v1.Book.Charge
+	84,  // 101: tombola.v1.BuyBooksResponse.Sale.balance:type_name -> tombola.v1.BuyBooksResponse.Balance
+	125, // 102: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
+	126, // 103: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
+	106, // 104: tombola.v1.Change.Edit.account:type_name -> tombola.v1.Account
+	108, // 105: tombola.v1.Change.Edit.channel:type_name -> tombola.v1.Channel
+	113, // 106: tombola.v1.Change.Edit.engine:type_name -> tombola.v1.Engine
+	122, // 107: tombola.v1.Change.HeldPrize.book:type_name -> tombola.v1.Book
+	46,  // 108: tombola.v1.Change.HeldPrize.winner:type_name -> tombola.v1.Stub
+	115, // 109: tombola.v1.Change.Convict.conviction:type_name -> tombola.v1.Conviction
+	97,  // 110: tombola.v1.Change.Convict.refunds:type_name -> tombola.v1.Change.Convict.RefundsEntry
+	126, // 111: tombola.v1.Change.Work.tally:type_name -> tombola.v1.Tally
+	63,  // 112: tombola.v1.Change.Lives.lives:type_name -> tombola.v1.Life
+	66,  // 113: tombola.v1.RedoResponse.LastChangesEntry.value:type_name -> tombola.v1.LastChange
+	56,  // 114: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
+	0,   // 115: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
+	1,   // 116: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
+	2,   // 117: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
+	3,   // 118: tombola.v1.LedgerService.GetAccount:input_type -> tombola.v1.GetAccountRequest
+	4,   // 119: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
+	5,   // 120: tombola.v1.LedgerService.UpdateAccount:input_type -> tombola.v1.UpdateAccountRequest
+	6,   // 121: tombola.v1.LedgerService.ListAccounts:input_type -> tombola.v1.ListAccountsRequest
+	127, // 122: tombola.v1.LedgerService.GetFund:input_type -> tombola.v1.GetFundRequest
+	128, // 123: tombola.v1.LedgerService.UpdateFund:input_type -> tombola.v1.UpdateFundRequest
+	129, // 124: tombola.v1.LedgerService.ReviewRefunds:input_type -> tombola.v1.ReviewRefundsRequest
+	8,   // 125: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
+	9,   // 126: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
+	10,  // 127: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
+	15,  // 128: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
+	16,  // 129: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
+	17,  // 130: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
+	21,  // 131: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
+	27,  // 132: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
+	28,  // 133: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
+	22,  // 134: tombola.v1.LedgerService.SetOperatorKey:input_type -> tombola.v1.SetOperatorKeyRequest
+	23,  // 135: tombola.v1.LedgerService.ListWithdrawals:input_type -> tombola.v1.ListWithdrawalsRequest
+	25,  // 136: tombola.v1.LedgerService.CancelWithdrawal:input_type -> tombola.v1.CancelWithdrawalRequest
+	29,  // 137: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
+	31,  // 138: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
+	32,  // 139: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
+	33,  // 140: tombola.v1.LedgerService.WithdrawOutput:input_type -> tombola.v1.WithdrawOutputRequest
+	35,  // 141: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
+	130, // 142: tombola.v1.LedgerService.KeepEvidence:input_type -> tombola.v1.Evidence
+	37,  // 143: tombola.v1.LedgerService.GetEvidence:input_type -> tombola.v1.GetEvidenceRequest
+	38,  // 144: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
+	40,  // 145: tombola.v1.LedgerService.RenewRun:input_type -> tombola.v1.RenewRunRequest
+	42,  // 146: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
+	44,  // 147: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
+	47,  // 148: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
+	50,  // 149: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
+	52,  // 150: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
+	54,  // 151: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
+	55,  // 152: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
+	119, // 153: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
+	73,  // 154: tombola.v1.LedgerService.ListRevoked:input_type -> tombola.v1.ListRevokedRequest
+	75,  // 155: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
+	58,  // 156: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
+	56,  // 157: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
+	59,  // 158: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
+	77,  // 159: tombola.v1.LedgerService.GetVersions:input_type -> tombola.v1.GetVersionsRequest
+	78,  // 160: tombola.v1.LedgerService.RaiseVersion:input_type -> tombola.v1.RaiseVersionRequest
+	60,  // 161: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
+	71,  // 162: tombola.v1.LedgerService.AwaitArchive:input_type -> tombola.v1.AwaitArchiveRequest
+	69,  // 163: tombola.v1.LedgerService.Resume:input_type -> tombola.v1.ResumeRequest
+	67,  // 164: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
+	131, // 165: tombola.v1.LedgerService.JoinIngest:input_type -> tombola.v1.JoinIngestRequest
+	106, // 166: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
+	106, // 167: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
+	106, // 168: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
+	106, // 169: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
+	106, // 170: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
+	106, // 171: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
+	7,   // 172: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
+	132, // 173: tombola.v1.LedgerService.GetFund:output_type -> tombola.v1.GetFundResponse
+	123, // 174: tombola.v1.LedgerService.UpdateFund:output_type -> tombola.v1.Fund
+	106, // 175: tombola.v1.LedgerService.ReviewRefunds:output_type -> tombola.v1.Account
+	108, // 176: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
+	108, // 177: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
+	11,  // 178: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
+	111, // 179: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
+	111, // 180: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
+	18,  // 181: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
+	111, // 182: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
+	112, // 183: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
+	112, // 184: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
+	111, // 185: tombola.v1.LedgerService.SetOperatorKey:output_type -> tombola.v1.Operator
+	24,  // 186: tombola.v1.LedgerService.ListWithdrawals:output_type -> tombola.v1.ListWithdrawalsResponse
+	26,  // 187: tombola.v1.LedgerService.CancelWithdrawal:output_type -> tombola.v1.CancelWithdrawalResponse
+	30,  // 188: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
+	133, // 189: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
+	115, // 190: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
+	34,  // 191: tombola.v1.LedgerService.WithdrawOutput:output_type -> tombola.v1.WithdrawOutputResponse
+	115, // 192: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
+	36,  // 193: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
+	130, // 194: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
+	39,  // 195: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
+	41,  // 196: tombola.v1.LedgerService.RenewRun:output_type -> tombola.v1.RenewRunResponse
+	43,  // 197: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
+	45,  // 198: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
+	49,  // 199: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
+	51,  // 200: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
+	53,  // 201: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
+	113, // 202: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
+	113, // 203: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
+	119, // 204: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
+	74,  // 205: tombola.v1.LedgerService.ListRevoked:output_type -> tombola.v1.ListRevokedResponse
+	76,  // 206: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
+	57,  // 207: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
+	57,  // 208: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
+	57,  // 209: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
+	79,  // 210: tombola.v1.LedgerService.GetVersions:output_type -> tombola.v1.Versions
+	79,  // 211: tombola.v1.LedgerService.RaiseVersion:output_type -> tombola.v1.Versions
+	61,  // 212: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
+	72,  // 213: tombola.v1.LedgerService.AwaitArchive:output_type -> tombola.v1.AwaitArchiveResponse
+	70,  // 214: tombola.v1.LedgerService.Resume:output_type -> tombola.v1.ResumeResponse
+	68,  // 215: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
+	134, // 216: tombola.v1.LedgerService.JoinIngest:output_type -> tombola.v1.JoinIngestResponse
+	166, // [166:217] is the sub-list for method output_type
+	115, // [115:166] is the sub-list for method input_type
+	115, // [115:115] is the sub-list for extension type_name
+	115, // [115:115] is the sub-list for extension extendee
+	0,   // [0:115] is the sub-list for field type_name
 }
 
 func init() { file_tombola_v1_ledger_proto_init() }
@@ -8077,7 +8102,7 @@ func file_tombola_v1_ledger_proto_init() {
 		(*Change_VoidTickets)(nil),
 		(*Change_Work_)(nil),
 	}
-	file_tombola_v1_ledger_proto_msgTypes[90].OneofWrappers = []any{
+	file_tombola_v1_ledger_proto_msgTypes[91].OneofWrappers = []any{
 		(*Change_Edit_Account)(nil),
 		(*Change_Edit_Channel)(nil),
 		(*Change_Edit_Engine)(nil),
@@ -8088,7 +8113,7 @@ func file_tombola_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_v1_ledger_proto_rawDesc), len(file_tombola_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   104,
+			NumMessages:   105,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

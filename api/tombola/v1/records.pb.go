@@ -1934,7 +1934,9 @@ type Book struct {
 	// The ledger opened it itself, to pay arrears. No gateway has it.
 	ForArrears bool `protobuf:"varint,62,opt,name=for_arrears,json=forArrears,proto3" json:"for_arrears,omitempty"`
 	// What the reserve gave of such a prize. The deposit gave the rest.
-	ReservePart   uint64 `protobuf:"varint,63,opt,name=reserve_part,json=reservePart,proto3" json:"reserve_part,omitempty"`
+	ReservePart uint64 `protobuf:"varint,63,opt,name=reserve_part,json=reservePart,proto3" json:"reserve_part,omitempty"`
+	// If the cell sold it from standby money: the round in which the money group heard of it.
+	HandedOver    uint64 `protobuf:"varint,200,opt,name=handed_over,json=handedOver,proto3" json:"handed_over,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2084,6 +2086,13 @@ func (x *Book) GetForArrears() bool {
 func (x *Book) GetReservePart() uint64 {
 	if x != nil {
 		return x.ReservePart
+	}
+	return 0
+}
+
+func (x *Book) GetHandedOver() uint64 {
+	if x != nil {
+		return x.HandedOver
 	}
 	return 0
 }
@@ -2817,7 +2826,7 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x13ends_unnamed_tokens\x18\x03 \x01(\bR\x11endsUnnamedTokens\"3\n" +
 	"\x05Slice\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x04R\x04size\"\xeb\x05\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\"\x93\x06\n" +
 	"\x04Book\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x10\n" +
@@ -2838,7 +2847,9 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\apledges\x18= \x03(\v2\x11.tombola.v1.SliceR\apledges\x12\x1f\n" +
 	"\vfor_arrears\x18> \x01(\bR\n" +
 	"forArrears\x12!\n" +
-	"\freserve_part\x18? \x01(\x04R\vreservePart\"V\n" +
+	"\freserve_part\x18? \x01(\x04R\vreservePart\x12&\n" +
+	"\vhanded_over\x18\xc8\x01 \x01(\x04B\x04\x88\xb5\x18\bR\n" +
+	"handedOver\"V\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eSTATE_ESCROWED\x10\x01\x12\x0e\n" +

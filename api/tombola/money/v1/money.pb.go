@@ -73,6 +73,7 @@ type Command struct {
 	//	*Command_RevokeSigningKey
 	//	*Command_ListIngest
 	//	*Command_NoteRecordingStore
+	//	*Command_ExchangeStandby
 	//	*Command_RaiseVersion
 	//	*Command_CommitTakedowns
 	//	*Command_SetWitnesses
@@ -471,6 +472,15 @@ func (x *Command) GetNoteRecordingStore() *RecordingStore {
 	return nil
 }
 
+func (x *Command) GetExchangeStandby() *StandbyExchange {
+	if x != nil {
+		if x, ok := x.Change.(*Command_ExchangeStandby); ok {
+			return x.ExchangeStandby
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetRaiseVersion() *v1.RaiseVersionRequest {
 	if x != nil {
 		if x, ok := x.Change.(*Command_RaiseVersion); ok {
@@ -678,6 +688,10 @@ type Command_NoteRecordingStore struct {
 	NoteRecordingStore *RecordingStore `protobuf:"bytes,120,opt,name=note_recording_store,json=noteRecordingStore,proto3,oneof"`
 }
 
+type Command_ExchangeStandby struct {
+	ExchangeStandby *StandbyExchange `protobuf:"bytes,200,opt,name=exchange_standby,json=exchangeStandby,proto3,oneof"`
+}
+
 type Command_RaiseVersion struct {
 	// It is the first command of the version that it names.
 	RaiseVersion *v1.RaiseVersionRequest `protobuf:"bytes,90,opt,name=raise_version,json=raiseVersion,proto3,oneof"`
@@ -773,6 +787,8 @@ func (*Command_RevokeSigningKey) isCommand_Change() {}
 func (*Command_ListIngest) isCommand_Change() {}
 
 func (*Command_NoteRecordingStore) isCommand_Change() {}
+
+func (*Command_ExchangeStandby) isCommand_Change() {}
 
 func (*Command_RaiseVersion) isCommand_Change() {}
 
@@ -1250,6 +1266,177 @@ func (x *TicketRegistration) GetEntropy() []byte {
 	return nil
 }
 
+type StandbyExchange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Without the stubs that the leader knew to be losers.
+	Request *v1.ExchangeStandbyRequest `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	// As in TicketRegistration.
+	Entropy []byte `protobuf:"bytes,2,opt,name=entropy,proto3" json:"entropy,omitempty"`
+	// What the leader would add to the cell's allowances.
+	Grants        []*v1.StandbyAmount `protobuf:"bytes,3,rep,name=grants,proto3" json:"grants,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StandbyExchange) Reset() {
+	*x = StandbyExchange{}
+	mi := &file_tombola_money_v1_money_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StandbyExchange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StandbyExchange) ProtoMessage() {}
+
+func (x *StandbyExchange) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_money_v1_money_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StandbyExchange.ProtoReflect.Descriptor instead.
+func (*StandbyExchange) Descriptor() ([]byte, []int) {
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *StandbyExchange) GetRequest() *v1.ExchangeStandbyRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *StandbyExchange) GetEntropy() []byte {
+	if x != nil {
+		return x.Entropy
+	}
+	return nil
+}
+
+func (x *StandbyExchange) GetGrants() []*v1.StandbyAmount {
+	if x != nil {
+		return x.Grants
+	}
+	return nil
+}
+
+// Standby is what the money group knows of the cell's standby money.
+type Standby struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The part of each deposit that only the cell may spend, by account.
+	SetAside map[string]uint64 `protobuf:"bytes,1,rep,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The Life of the cell's last reset.
+	LifeUnixMs int64 `protobuf:"varint,2,opt,name=life_unix_ms,json=lifeUnixMs,proto3" json:"life_unix_ms,omitempty"`
+	// The number of the last entry that the cell has handed over.
+	HandedOver uint64 `protobuf:"varint,3,opt,name=handed_over,json=handedOver,proto3" json:"handed_over,omitempty"`
+	// The newest. They have no amounts once the cell has seen them.
+	Grants *v1.StandbyGrants `protobuf:"bytes,4,opt,name=grants,proto3" json:"grants,omitempty"`
+	// The round of the last exchange, and whether the cell had more entries then.
+	Heard   uint64 `protobuf:"varint,5,opt,name=heard,proto3" json:"heard,omitempty"`
+	Backlog bool   `protobuf:"varint,6,opt,name=backlog,proto3" json:"backlog,omitempty"`
+	// The last round in which the cell and all of its gateways were silent, and may have been working on standby money.
+	CutOff uint64 `protobuf:"varint,7,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
+	// Between a restore and the cell's reset: the first round whose seed workers are not told.
+	SecretFrom    uint64 `protobuf:"varint,8,opt,name=secret_from,json=secretFrom,proto3" json:"secret_from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Standby) Reset() {
+	*x = Standby{}
+	mi := &file_tombola_money_v1_money_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Standby) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Standby) ProtoMessage() {}
+
+func (x *Standby) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_money_v1_money_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Standby.ProtoReflect.Descriptor instead.
+func (*Standby) Descriptor() ([]byte, []int) {
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Standby) GetSetAside() map[string]uint64 {
+	if x != nil {
+		return x.SetAside
+	}
+	return nil
+}
+
+func (x *Standby) GetLifeUnixMs() int64 {
+	if x != nil {
+		return x.LifeUnixMs
+	}
+	return 0
+}
+
+func (x *Standby) GetHandedOver() uint64 {
+	if x != nil {
+		return x.HandedOver
+	}
+	return 0
+}
+
+func (x *Standby) GetGrants() *v1.StandbyGrants {
+	if x != nil {
+		return x.Grants
+	}
+	return nil
+}
+
+func (x *Standby) GetHeard() uint64 {
+	if x != nil {
+		return x.Heard
+	}
+	return 0
+}
+
+func (x *Standby) GetBacklog() bool {
+	if x != nil {
+		return x.Backlog
+	}
+	return false
+}
+
+func (x *Standby) GetCutOff() uint64 {
+	if x != nil {
+		return x.CutOff
+	}
+	return 0
+}
+
+func (x *Standby) GetSecretFrom() uint64 {
+	if x != nil {
+		return x.SecretFrom
+	}
+	return 0
+}
+
 // Version 1 had no sealed seeds and no winners, and its records were in order of version.
 // Version 2 had no engines and no convicts. Version 3 had nothing after convicts.
 type Snapshot struct {
@@ -1294,6 +1481,7 @@ type Snapshot struct {
 	RecordingStore *RecordingStore `protobuf:"bytes,120,opt,name=recording_store,json=recordingStore,proto3" json:"recording_store,omitempty"`
 	// Since version 7. Each Caller.holder that a permitted command has had, in the order of their first.
 	Callers []*v1.Holder `protobuf:"bytes,130,rep,name=callers,proto3" json:"callers,omitempty"`
+	Standby *Standby     `protobuf:"bytes,200,opt,name=standby,proto3" json:"standby,omitempty"`
 	// Each batch is an encoded CommitTakedownsRequest, and the first has the number oldest_takedown_batch.
 	TakedownBatches     [][]byte `protobuf:"bytes,121,rep,name=takedown_batches,json=takedownBatches,proto3" json:"takedown_batches,omitempty"`
 	OldestTakedownBatch uint64   `protobuf:"varint,122,opt,name=oldest_takedown_batch,json=oldestTakedownBatch,proto3" json:"oldest_takedown_batch,omitempty"`
@@ -1303,7 +1491,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[9]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1315,7 +1503,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[9]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1328,7 +1516,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{9}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Snapshot) GetVersion() uint32 {
@@ -1541,6 +1729,13 @@ func (x *Snapshot) GetCallers() []*v1.Holder {
 	return nil
 }
 
+func (x *Snapshot) GetStandby() *Standby {
+	if x != nil {
+		return x.Standby
+	}
+	return nil
+}
+
 func (x *Snapshot) GetTakedownBatches() [][]byte {
 	if x != nil {
 		return x.TakedownBatches
@@ -1585,7 +1780,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[10]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1597,7 +1792,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[10]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1610,7 +1805,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{10}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Lineage) GetPresent() *v1.Life {
@@ -1713,7 +1908,7 @@ type Convict struct {
 
 func (x *Convict) Reset() {
 	*x = Convict{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[11]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1725,7 +1920,7 @@ func (x *Convict) String() string {
 func (*Convict) ProtoMessage() {}
 
 func (x *Convict) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[11]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1738,7 +1933,7 @@ func (x *Convict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Convict.ProtoReflect.Descriptor instead.
 func (*Convict) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{11}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Convict) GetWorker() []byte {
@@ -1789,7 +1984,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[12]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1801,7 +1996,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[12]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1814,7 +2009,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{12}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Record) GetVersion() uint64 {
@@ -1954,7 +2149,7 @@ type OperatorState struct {
 
 func (x *OperatorState) Reset() {
 	*x = OperatorState{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[13]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1966,7 +2161,7 @@ func (x *OperatorState) String() string {
 func (*OperatorState) ProtoMessage() {}
 
 func (x *OperatorState) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[13]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1979,7 +2174,7 @@ func (x *OperatorState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperatorState.ProtoReflect.Descriptor instead.
 func (*OperatorState) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{13}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *OperatorState) GetOperator() *v1.Operator {
@@ -2021,7 +2216,7 @@ type UnpaidOrder struct {
 
 func (x *UnpaidOrder) Reset() {
 	*x = UnpaidOrder{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[14]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2033,7 +2228,7 @@ func (x *UnpaidOrder) String() string {
 func (*UnpaidOrder) ProtoMessage() {}
 
 func (x *UnpaidOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[14]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2046,7 +2241,7 @@ func (x *UnpaidOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnpaidOrder.ProtoReflect.Descriptor instead.
 func (*UnpaidOrder) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{14}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *UnpaidOrder) GetRun() []byte {
@@ -2073,7 +2268,7 @@ type Runs struct {
 
 func (x *Runs) Reset() {
 	*x = Runs{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[15]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2085,7 +2280,7 @@ func (x *Runs) String() string {
 func (*Runs) ProtoMessage() {}
 
 func (x *Runs) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[15]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2098,7 +2293,7 @@ func (x *Runs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Runs.ProtoReflect.Descriptor instead.
 func (*Runs) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{15}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Runs) GetGateway() string {
@@ -2126,7 +2321,7 @@ type DueBooks struct {
 
 func (x *DueBooks) Reset() {
 	*x = DueBooks{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[16]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2138,7 +2333,7 @@ func (x *DueBooks) String() string {
 func (*DueBooks) ProtoMessage() {}
 
 func (x *DueBooks) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[16]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2151,7 +2346,7 @@ func (x *DueBooks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DueBooks.ProtoReflect.Descriptor instead.
 func (*DueBooks) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{16}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DueBooks) GetRound() uint64 {
@@ -2190,7 +2385,7 @@ type Unlock struct {
 
 func (x *Unlock) Reset() {
 	*x = Unlock{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[17]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2202,7 +2397,7 @@ func (x *Unlock) String() string {
 func (*Unlock) ProtoMessage() {}
 
 func (x *Unlock) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[17]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2215,7 +2410,7 @@ func (x *Unlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unlock.ProtoReflect.Descriptor instead.
 func (*Unlock) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{17}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Unlock) GetRound() uint64 {
@@ -2321,7 +2516,7 @@ type Requests struct {
 
 func (x *Requests) Reset() {
 	*x = Requests{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[18]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2333,7 +2528,7 @@ func (x *Requests) String() string {
 func (*Requests) ProtoMessage() {}
 
 func (x *Requests) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[18]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2346,7 +2541,7 @@ func (x *Requests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Requests.ProtoReflect.Descriptor instead.
 func (*Requests) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{18}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Requests) GetScope() []byte {
@@ -2374,7 +2569,7 @@ type Lineage_Stamp struct {
 
 func (x *Lineage_Stamp) Reset() {
 	*x = Lineage_Stamp{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[19]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2386,7 +2581,7 @@ func (x *Lineage_Stamp) String() string {
 func (*Lineage_Stamp) ProtoMessage() {}
 
 func (x *Lineage_Stamp) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[19]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2399,7 +2594,7 @@ func (x *Lineage_Stamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage_Stamp.ProtoReflect.Descriptor instead.
 func (*Lineage_Stamp) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{10, 0}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *Lineage_Stamp) GetLifeUnixMs() int64 {
@@ -2431,7 +2626,7 @@ type Convict_Refund struct {
 
 func (x *Convict_Refund) Reset() {
 	*x = Convict_Refund{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[22]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2443,7 +2638,7 @@ func (x *Convict_Refund) String() string {
 func (*Convict_Refund) ProtoMessage() {}
 
 func (x *Convict_Refund) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[22]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2456,7 +2651,7 @@ func (x *Convict_Refund) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Convict_Refund.ProtoReflect.Descriptor instead.
 func (*Convict_Refund) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{11, 0}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *Convict_Refund) GetAccount() string {
@@ -2512,7 +2707,7 @@ type Runs_Run struct {
 
 func (x *Runs_Run) Reset() {
 	*x = Runs_Run{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[23]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2524,7 +2719,7 @@ func (x *Runs_Run) String() string {
 func (*Runs_Run) ProtoMessage() {}
 
 func (x *Runs_Run) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[23]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2537,7 +2732,7 @@ func (x *Runs_Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Runs_Run.ProtoReflect.Descriptor instead.
 func (*Runs_Run) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{15, 0}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{17, 0}
 }
 
 func (x *Runs_Run) GetStart() *v1.StartRunRequest {
@@ -2621,7 +2816,7 @@ type Runs_BookMark struct {
 
 func (x *Runs_BookMark) Reset() {
 	*x = Runs_BookMark{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[24]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2633,7 +2828,7 @@ func (x *Runs_BookMark) String() string {
 func (*Runs_BookMark) ProtoMessage() {}
 
 func (x *Runs_BookMark) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[24]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2646,7 +2841,7 @@ func (x *Runs_BookMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Runs_BookMark.ProtoReflect.Descriptor instead.
 func (*Runs_BookMark) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{15, 1}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{17, 1}
 }
 
 func (x *Runs_BookMark) GetReport() uint64 {
@@ -2667,7 +2862,7 @@ var File_tombola_money_v1_money_proto protoreflect.FileDescriptor
 
 const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctombola/money/v1/money.proto\x12\x10tombola.money.v1\x1a\x1etombola/money/v1/history.proto\x1a tombola/options/v1/options.proto\x1a\x15tombola/v1/fund.proto\x1a\x17tombola/v1/ingest.proto\x1a\x17tombola/v1/ledger.proto\x1a\x18tombola/v1/library.proto\x1a\x19tombola/v1/playback.proto\x1a\x18tombola/v1/records.proto\"\xff\x16\n" +
+	"\x1ctombola/money/v1/money.proto\x12\x10tombola.money.v1\x1a\x1etombola/money/v1/history.proto\x1a tombola/options/v1/options.proto\x1a\x15tombola/v1/fund.proto\x1a\x17tombola/v1/ingest.proto\x1a\x17tombola/v1/ledger.proto\x1a\x18tombola/v1/library.proto\x1a\x19tombola/v1/playback.proto\x1a\x18tombola/v1/records.proto\x1a\x18tombola/v1/standby.proto\"\xd6\x17\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x120\n" +
 	"\x06caller\x18\x02 \x01(\v2\x18.tombola.money.v1.CallerR\x06caller\x12\x17\n" +
@@ -2715,7 +2910,8 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\x12revoke_signing_key\x18Q \x01(\v2#.tombola.v1.RevokeSigningKeyRequestH\x00R\x10revokeSigningKey\x125\n" +
 	"\vlist_ingest\x18n \x01(\v2\x12.tombola.v1.IngestH\x00R\n" +
 	"listIngest\x12T\n" +
-	"\x14note_recording_store\x18x \x01(\v2 .tombola.money.v1.RecordingStoreH\x00R\x12noteRecordingStore\x12F\n" +
+	"\x14note_recording_store\x18x \x01(\v2 .tombola.money.v1.RecordingStoreH\x00R\x12noteRecordingStore\x12U\n" +
+	"\x10exchange_standby\x18\xc8\x01 \x01(\v2!.tombola.money.v1.StandbyExchangeB\x04\x88\xb5\x18\bH\x00R\x0fexchangeStandby\x12F\n" +
 	"\rraise_version\x18Z \x01(\v2\x1f.tombola.v1.RaiseVersionRequestH\x00R\fraiseVersion\x12U\n" +
 	"\x10commit_takedowns\x18y \x01(\v2\".tombola.v1.CommitTakedownsRequestB\x04\x88\xb5\x18\bH\x00R\x0fcommitTakedowns\x12C\n" +
 	"\rset_witnesses\x18\x8c\x01 \x01(\v2\x15.tombola.v1.WitnessesB\x04\x88\xb5\x18\bH\x00R\fsetWitnesses\x12:\n" +
@@ -2752,7 +2948,26 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\x03run\x18\x04 \x01(\fR\x03run\"b\n" +
 	"\x12TicketRegistration\x122\n" +
 	"\arequest\x18\x01 \x01(\v2\x18.tombola.v1.LodgeRequestR\arequest\x12\x18\n" +
-	"\aentropy\x18\x02 \x01(\fR\aentropy\"\xc4\v\n" +
+	"\aentropy\x18\x02 \x01(\fR\aentropy\"\x9c\x01\n" +
+	"\x0fStandbyExchange\x12<\n" +
+	"\arequest\x18\x01 \x01(\v2\".tombola.v1.ExchangeStandbyRequestR\arequest\x12\x18\n" +
+	"\aentropy\x18\x02 \x01(\fR\aentropy\x121\n" +
+	"\x06grants\x18\x03 \x03(\v2\x19.tombola.v1.StandbyAmountR\x06grants\"\xec\x02\n" +
+	"\aStandby\x12D\n" +
+	"\tset_aside\x18\x01 \x03(\v2'.tombola.money.v1.Standby.SetAsideEntryR\bsetAside\x12 \n" +
+	"\flife_unix_ms\x18\x02 \x01(\x03R\n" +
+	"lifeUnixMs\x12\x1f\n" +
+	"\vhanded_over\x18\x03 \x01(\x04R\n" +
+	"handedOver\x121\n" +
+	"\x06grants\x18\x04 \x01(\v2\x19.tombola.v1.StandbyGrantsR\x06grants\x12\x14\n" +
+	"\x05heard\x18\x05 \x01(\x04R\x05heard\x12\x18\n" +
+	"\abacklog\x18\x06 \x01(\bR\abacklog\x12\x17\n" +
+	"\acut_off\x18\a \x01(\x04R\x06cutOff\x12\x1f\n" +
+	"\vsecret_from\x18\b \x01(\x04R\n" +
+	"secretFrom\x1a;\n" +
+	"\rSetAsideEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x80\f\n" +
 	"\bSnapshot\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12'\n" +
 	"\x05rules\x18\x02 \x01(\v2\x11.tombola.v1.RulesR\x05rules\x12\x14\n" +
@@ -2787,7 +3002,8 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\aingests\x18n \x03(\v2\x12.tombola.v1.IngestR\aingests\x128\n" +
 	"\aarrears\x18\xbe\x01 \x03(\v2\x1d.tombola.money.v1.UnpaidOrderR\aarrears\x12I\n" +
 	"\x0frecording_store\x18x \x01(\v2 .tombola.money.v1.RecordingStoreR\x0erecordingStore\x12-\n" +
-	"\acallers\x18\x82\x01 \x03(\v2\x12.tombola.v1.HolderR\acallers\x12/\n" +
+	"\acallers\x18\x82\x01 \x03(\v2\x12.tombola.v1.HolderR\acallers\x12:\n" +
+	"\astandby\x18\xc8\x01 \x01(\v2\x19.tombola.money.v1.StandbyB\x04\x88\xb5\x18\bR\astandby\x12/\n" +
 	"\x10takedown_batches\x18y \x03(\fB\x04\x88\xb5\x18\bR\x0ftakedownBatches\x128\n" +
 	"\x15oldest_takedown_batch\x18z \x01(\x04B\x04\x88\xb5\x18\bR\x13oldestTakedownBatch\"\xac\x06\n" +
 	"\aLineage\x12*\n" +
@@ -2892,7 +3108,7 @@ func file_tombola_money_v1_money_proto_rawDescGZIP() []byte {
 	return file_tombola_money_v1_money_proto_rawDescData
 }
 
-var file_tombola_money_v1_money_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_tombola_money_v1_money_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_tombola_money_v1_money_proto_goTypes = []any{
 	(*Command)(nil),                      // 0: tombola.money.v1.Command
 	(*Forget)(nil),                       // 1: tombola.money.v1.Forget
@@ -2903,182 +3119,194 @@ var file_tombola_money_v1_money_proto_goTypes = []any{
 	(*Join)(nil),                         // 6: tombola.money.v1.Join
 	(*Claim)(nil),                        // 7: tombola.money.v1.Claim
 	(*TicketRegistration)(nil),           // 8: tombola.money.v1.TicketRegistration
-	(*Snapshot)(nil),                     // 9: tombola.money.v1.Snapshot
-	(*Lineage)(nil),                      // 10: tombola.money.v1.Lineage
-	(*Convict)(nil),                      // 11: tombola.money.v1.Convict
-	(*Record)(nil),                       // 12: tombola.money.v1.Record
-	(*OperatorState)(nil),                // 13: tombola.money.v1.OperatorState
-	(*UnpaidOrder)(nil),                  // 14: tombola.money.v1.UnpaidOrder
-	(*Runs)(nil),                         // 15: tombola.money.v1.Runs
-	(*DueBooks)(nil),                     // 16: tombola.money.v1.DueBooks
-	(*Unlock)(nil),                       // 17: tombola.money.v1.Unlock
-	(*Requests)(nil),                     // 18: tombola.money.v1.Requests
-	(*Lineage_Stamp)(nil),                // 19: tombola.money.v1.Lineage.Stamp
-	nil,                                  // 20: tombola.money.v1.Lineage.StampsEntry
-	nil,                                  // 21: tombola.money.v1.Lineage.LastChangesEntry
-	(*Convict_Refund)(nil),               // 22: tombola.money.v1.Convict.Refund
-	(*Runs_Run)(nil),                     // 23: tombola.money.v1.Runs.Run
-	(*Runs_BookMark)(nil),                // 24: tombola.money.v1.Runs.BookMark
-	(*v1.Rules)(nil),                     // 25: tombola.v1.Rules
-	(*v1.Draw)(nil),                      // 26: tombola.v1.Draw
-	(*v1.CreateAccountRequest)(nil),      // 27: tombola.v1.CreateAccountRequest
-	(*v1.FundAccountRequest)(nil),        // 28: tombola.v1.FundAccountRequest
-	(*v1.SetRateCapRequest)(nil),         // 29: tombola.v1.SetRateCapRequest
-	(*v1.WithdrawFundsRequest)(nil),      // 30: tombola.v1.WithdrawFundsRequest
-	(*v1.Channel)(nil),                   // 31: tombola.v1.Channel
-	(*v1.UpdateChannelRequest)(nil),      // 32: tombola.v1.UpdateChannelRequest
-	(*v1.CreateOperatorRequest)(nil),     // 33: tombola.v1.CreateOperatorRequest
-	(*v1.FundOperatorRequest)(nil),       // 34: tombola.v1.FundOperatorRequest
-	(*v1.WithdrawEarningsRequest)(nil),   // 35: tombola.v1.WithdrawEarningsRequest
-	(*v1.RetireWorkerRequest)(nil),       // 36: tombola.v1.RetireWorkerRequest
-	(*v1.Conviction)(nil),                // 37: tombola.v1.Conviction
-	(*v1.StartRunRequest)(nil),           // 38: tombola.v1.StartRunRequest
-	(*v1.BuyBooksRequest)(nil),           // 39: tombola.v1.BuyBooksRequest
-	(*v1.ReportRequest)(nil),             // 40: tombola.v1.ReportRequest
-	(*v1.Holder)(nil),                    // 41: tombola.v1.Holder
-	(*v1.ApproveEngineRequest)(nil),      // 42: tombola.v1.ApproveEngineRequest
-	(*v1.RetireEngineRequest)(nil),       // 43: tombola.v1.RetireEngineRequest
-	(*v1.OverturnRequest)(nil),           // 44: tombola.v1.OverturnRequest
-	(*v1.UpdateAccountRequest)(nil),      // 45: tombola.v1.UpdateAccountRequest
-	(*v1.RedoRequest)(nil),               // 46: tombola.v1.RedoRequest
-	(*v1.ReleaseWithdrawalsRequest)(nil), // 47: tombola.v1.ReleaseWithdrawalsRequest
-	(*v1.BackupRequest)(nil),             // 48: tombola.v1.BackupRequest
-	(*v1.UpdateFundRequest)(nil),         // 49: tombola.v1.UpdateFundRequest
-	(*v1.ReviewRefundsRequest)(nil),      // 50: tombola.v1.ReviewRefundsRequest
-	(*v1.CreateSigningKeyRequest)(nil),   // 51: tombola.v1.CreateSigningKeyRequest
-	(*v1.RevokeSigningKeyRequest)(nil),   // 52: tombola.v1.RevokeSigningKeyRequest
-	(*v1.Ingest)(nil),                    // 53: tombola.v1.Ingest
-	(*v1.RaiseVersionRequest)(nil),       // 54: tombola.v1.RaiseVersionRequest
-	(*v1.CommitTakedownsRequest)(nil),    // 55: tombola.v1.CommitTakedownsRequest
-	(*v1.Witnesses)(nil),                 // 56: tombola.v1.Witnesses
-	(*v1.ResumeRequest)(nil),             // 57: tombola.v1.ResumeRequest
-	(*v1.SetOperatorKeyRequest)(nil),     // 58: tombola.v1.SetOperatorKeyRequest
-	(*v1.CancelWithdrawalRequest)(nil),   // 59: tombola.v1.CancelWithdrawalRequest
-	(*Replay)(nil),                       // 60: tombola.money.v1.Replay
-	(*v1.JoinWorkerRequest)(nil),         // 61: tombola.v1.JoinWorkerRequest
-	(*v1.Slice)(nil),                     // 62: tombola.v1.Slice
-	(*v1.LodgeRequest)(nil),              // 63: tombola.v1.LodgeRequest
-	(*v1.Stub)(nil),                      // 64: tombola.v1.Stub
-	(*v1.Fund)(nil),                      // 65: tombola.v1.Fund
-	(*History)(nil),                      // 66: tombola.money.v1.History
-	(*Recovery)(nil),                     // 67: tombola.money.v1.Recovery
-	(*v1.Life)(nil),                      // 68: tombola.v1.Life
-	(*v1.Change)(nil),                    // 69: tombola.v1.Change
-	(v1.Worker_Standing)(0),              // 70: tombola.v1.Worker.Standing
-	(*v1.Account)(nil),                   // 71: tombola.v1.Account
-	(*v1.Worker)(nil),                    // 72: tombola.v1.Worker
-	(*v1.Gateway)(nil),                   // 73: tombola.v1.Gateway
-	(*v1.Engine)(nil),                    // 74: tombola.v1.Engine
-	(*v1.Operator)(nil),                  // 75: tombola.v1.Operator
-	(*v1.Day)(nil),                       // 76: tombola.v1.Day
-	(*v1.BuyBooksRequest_Order)(nil),     // 77: tombola.v1.BuyBooksRequest.Order
-	(*v1.Book)(nil),                      // 78: tombola.v1.Book
-	(*v1.LastChange)(nil),                // 79: tombola.v1.LastChange
-	(*v1.ReportResponse)(nil),            // 80: tombola.v1.ReportResponse
-	(*v1.EarnedDebt)(nil),                // 81: tombola.v1.EarnedDebt
+	(*StandbyExchange)(nil),              // 9: tombola.money.v1.StandbyExchange
+	(*Standby)(nil),                      // 10: tombola.money.v1.Standby
+	(*Snapshot)(nil),                     // 11: tombola.money.v1.Snapshot
+	(*Lineage)(nil),                      // 12: tombola.money.v1.Lineage
+	(*Convict)(nil),                      // 13: tombola.money.v1.Convict
+	(*Record)(nil),                       // 14: tombola.money.v1.Record
+	(*OperatorState)(nil),                // 15: tombola.money.v1.OperatorState
+	(*UnpaidOrder)(nil),                  // 16: tombola.money.v1.UnpaidOrder
+	(*Runs)(nil),                         // 17: tombola.money.v1.Runs
+	(*DueBooks)(nil),                     // 18: tombola.money.v1.DueBooks
+	(*Unlock)(nil),                       // 19: tombola.money.v1.Unlock
+	(*Requests)(nil),                     // 20: tombola.money.v1.Requests
+	nil,                                  // 21: tombola.money.v1.Standby.SetAsideEntry
+	(*Lineage_Stamp)(nil),                // 22: tombola.money.v1.Lineage.Stamp
+	nil,                                  // 23: tombola.money.v1.Lineage.StampsEntry
+	nil,                                  // 24: tombola.money.v1.Lineage.LastChangesEntry
+	(*Convict_Refund)(nil),               // 25: tombola.money.v1.Convict.Refund
+	(*Runs_Run)(nil),                     // 26: tombola.money.v1.Runs.Run
+	(*Runs_BookMark)(nil),                // 27: tombola.money.v1.Runs.BookMark
+	(*v1.Rules)(nil),                     // 28: tombola.v1.Rules
+	(*v1.Draw)(nil),                      // 29: tombola.v1.Draw
+	(*v1.CreateAccountRequest)(nil),      // 30: tombola.v1.CreateAccountRequest
+	(*v1.FundAccountRequest)(nil),        // 31: tombola.v1.FundAccountRequest
+	(*v1.SetRateCapRequest)(nil),         // 32: tombola.v1.SetRateCapRequest
+	(*v1.WithdrawFundsRequest)(nil),      // 33: tombola.v1.WithdrawFundsRequest
+	(*v1.Channel)(nil),                   // 34: tombola.v1.Channel
+	(*v1.UpdateChannelRequest)(nil),      // 35: tombola.v1.UpdateChannelRequest
+	(*v1.CreateOperatorRequest)(nil),     // 36: tombola.v1.CreateOperatorRequest
+	(*v1.FundOperatorRequest)(nil),       // 37: tombola.v1.FundOperatorRequest
+	(*v1.WithdrawEarningsRequest)(nil),   // 38: tombola.v1.WithdrawEarningsRequest
+	(*v1.RetireWorkerRequest)(nil),       // 39: tombola.v1.RetireWorkerRequest
+	(*v1.Conviction)(nil),                // 40: tombola.v1.Conviction
+	(*v1.StartRunRequest)(nil),           // 41: tombola.v1.StartRunRequest
+	(*v1.BuyBooksRequest)(nil),           // 42: tombola.v1.BuyBooksRequest
+	(*v1.ReportRequest)(nil),             // 43: tombola.v1.ReportRequest
+	(*v1.Holder)(nil),                    // 44: tombola.v1.Holder
+	(*v1.ApproveEngineRequest)(nil),      // 45: tombola.v1.ApproveEngineRequest
+	(*v1.RetireEngineRequest)(nil),       // 46: tombola.v1.RetireEngineRequest
+	(*v1.OverturnRequest)(nil),           // 47: tombola.v1.OverturnRequest
+	(*v1.UpdateAccountRequest)(nil),      // 48: tombola.v1.UpdateAccountRequest
+	(*v1.RedoRequest)(nil),               // 49: tombola.v1.RedoRequest
+	(*v1.ReleaseWithdrawalsRequest)(nil), // 50: tombola.v1.ReleaseWithdrawalsRequest
+	(*v1.BackupRequest)(nil),             // 51: tombola.v1.BackupRequest
+	(*v1.UpdateFundRequest)(nil),         // 52: tombola.v1.UpdateFundRequest
+	(*v1.ReviewRefundsRequest)(nil),      // 53: tombola.v1.ReviewRefundsRequest
+	(*v1.CreateSigningKeyRequest)(nil),   // 54: tombola.v1.CreateSigningKeyRequest
+	(*v1.RevokeSigningKeyRequest)(nil),   // 55: tombola.v1.RevokeSigningKeyRequest
+	(*v1.Ingest)(nil),                    // 56: tombola.v1.Ingest
+	(*v1.RaiseVersionRequest)(nil),       // 57: tombola.v1.RaiseVersionRequest
+	(*v1.CommitTakedownsRequest)(nil),    // 58: tombola.v1.CommitTakedownsRequest
+	(*v1.Witnesses)(nil),                 // 59: tombola.v1.Witnesses
+	(*v1.ResumeRequest)(nil),             // 60: tombola.v1.ResumeRequest
+	(*v1.SetOperatorKeyRequest)(nil),     // 61: tombola.v1.SetOperatorKeyRequest
+	(*v1.CancelWithdrawalRequest)(nil),   // 62: tombola.v1.CancelWithdrawalRequest
+	(*Replay)(nil),                       // 63: tombola.money.v1.Replay
+	(*v1.JoinWorkerRequest)(nil),         // 64: tombola.v1.JoinWorkerRequest
+	(*v1.Slice)(nil),                     // 65: tombola.v1.Slice
+	(*v1.LodgeRequest)(nil),              // 66: tombola.v1.LodgeRequest
+	(*v1.ExchangeStandbyRequest)(nil),    // 67: tombola.v1.ExchangeStandbyRequest
+	(*v1.StandbyAmount)(nil),             // 68: tombola.v1.StandbyAmount
+	(*v1.StandbyGrants)(nil),             // 69: tombola.v1.StandbyGrants
+	(*v1.Stub)(nil),                      // 70: tombola.v1.Stub
+	(*v1.Fund)(nil),                      // 71: tombola.v1.Fund
+	(*History)(nil),                      // 72: tombola.money.v1.History
+	(*Recovery)(nil),                     // 73: tombola.money.v1.Recovery
+	(*v1.Life)(nil),                      // 74: tombola.v1.Life
+	(*v1.Change)(nil),                    // 75: tombola.v1.Change
+	(v1.Worker_Standing)(0),              // 76: tombola.v1.Worker.Standing
+	(*v1.Account)(nil),                   // 77: tombola.v1.Account
+	(*v1.Worker)(nil),                    // 78: tombola.v1.Worker
+	(*v1.Gateway)(nil),                   // 79: tombola.v1.Gateway
+	(*v1.Engine)(nil),                    // 80: tombola.v1.Engine
+	(*v1.Operator)(nil),                  // 81: tombola.v1.Operator
+	(*v1.Day)(nil),                       // 82: tombola.v1.Day
+	(*v1.BuyBooksRequest_Order)(nil),     // 83: tombola.v1.BuyBooksRequest.Order
+	(*v1.Book)(nil),                      // 84: tombola.v1.Book
+	(*v1.LastChange)(nil),                // 85: tombola.v1.LastChange
+	(*v1.ReportResponse)(nil),            // 86: tombola.v1.ReportResponse
+	(*v1.EarnedDebt)(nil),                // 87: tombola.v1.EarnedDebt
 }
 var file_tombola_money_v1_money_proto_depIdxs = []int32{
-	3,  // 0: tombola.money.v1.Command.caller:type_name -> tombola.money.v1.Caller
-	25, // 1: tombola.money.v1.Command.found:type_name -> tombola.v1.Rules
-	26, // 2: tombola.money.v1.Command.draw:type_name -> tombola.v1.Draw
-	27, // 3: tombola.money.v1.Command.create_account:type_name -> tombola.v1.CreateAccountRequest
-	28, // 4: tombola.money.v1.Command.fund_account:type_name -> tombola.v1.FundAccountRequest
-	29, // 5: tombola.money.v1.Command.set_rate_cap:type_name -> tombola.v1.SetRateCapRequest
-	30, // 6: tombola.money.v1.Command.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
-	31, // 7: tombola.money.v1.Command.create_channel:type_name -> tombola.v1.Channel
-	32, // 8: tombola.money.v1.Command.update_channel:type_name -> tombola.v1.UpdateChannelRequest
-	33, // 9: tombola.money.v1.Command.create_operator:type_name -> tombola.v1.CreateOperatorRequest
-	34, // 10: tombola.money.v1.Command.fund_operator:type_name -> tombola.v1.FundOperatorRequest
-	35, // 11: tombola.money.v1.Command.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
-	6,  // 12: tombola.money.v1.Command.join_worker:type_name -> tombola.money.v1.Join
-	36, // 13: tombola.money.v1.Command.retire_worker:type_name -> tombola.v1.RetireWorkerRequest
-	7,  // 14: tombola.money.v1.Command.redeem:type_name -> tombola.money.v1.Claim
-	37, // 15: tombola.money.v1.Command.convict:type_name -> tombola.v1.Conviction
-	38, // 16: tombola.money.v1.Command.start_run:type_name -> tombola.v1.StartRunRequest
-	39, // 17: tombola.money.v1.Command.buy_books:type_name -> tombola.v1.BuyBooksRequest
-	40, // 18: tombola.money.v1.Command.report:type_name -> tombola.v1.ReportRequest
-	8,  // 19: tombola.money.v1.Command.lodge:type_name -> tombola.money.v1.TicketRegistration
-	41, // 20: tombola.money.v1.Command.revoke:type_name -> tombola.v1.Holder
-	42, // 21: tombola.money.v1.Command.approve_engine:type_name -> tombola.v1.ApproveEngineRequest
-	43, // 22: tombola.money.v1.Command.retire_engine:type_name -> tombola.v1.RetireEngineRequest
-	44, // 23: tombola.money.v1.Command.overturn:type_name -> tombola.v1.OverturnRequest
-	45, // 24: tombola.money.v1.Command.update_account:type_name -> tombola.v1.UpdateAccountRequest
-	4,  // 25: tombola.money.v1.Command.restore:type_name -> tombola.money.v1.Restore
-	46, // 26: tombola.money.v1.Command.redo:type_name -> tombola.v1.RedoRequest
-	47, // 27: tombola.money.v1.Command.release_withdrawals:type_name -> tombola.v1.ReleaseWithdrawalsRequest
-	48, // 28: tombola.money.v1.Command.backup:type_name -> tombola.v1.BackupRequest
-	1,  // 29: tombola.money.v1.Command.forget:type_name -> tombola.money.v1.Forget
-	49, // 30: tombola.money.v1.Command.update_fund:type_name -> tombola.v1.UpdateFundRequest
-	50, // 31: tombola.money.v1.Command.review_refunds:type_name -> tombola.v1.ReviewRefundsRequest
-	51, // 32: tombola.money.v1.Command.create_signing_key:type_name -> tombola.v1.CreateSigningKeyRequest
-	52, // 33: tombola.money.v1.Command.revoke_signing_key:type_name -> tombola.v1.RevokeSigningKeyRequest
-	53, // 34: tombola.money.v1.Command.list_ingest:type_name -> tombola.v1.Ingest
-	5,  // 35: tombola.money.v1.Command.note_recording_store:type_name -> tombola.money.v1.RecordingStore
-	54, // 36: tombola.money.v1.Command.raise_version:type_name -> tombola.v1.RaiseVersionRequest
-	55, // 37: tombola.money.v1.Command.commit_takedowns:type_name -> tombola.v1.CommitTakedownsRequest
-	56, // 38: tombola.money.v1.Command.set_witnesses:type_name -> tombola.v1.Witnesses
-	57, // 39: tombola.money.v1.Command.resume:type_name -> tombola.v1.ResumeRequest
-	58, // 40: tombola.money.v1.Command.set_operator_key:type_name -> tombola.v1.SetOperatorKeyRequest
-	59, // 41: tombola.money.v1.Command.cancel_withdrawal:type_name -> tombola.v1.CancelWithdrawalRequest
-	2,  // 42: tombola.money.v1.Forget.gone:type_name -> tombola.money.v1.Forgetting
-	41, // 43: tombola.money.v1.Caller.holder:type_name -> tombola.v1.Holder
-	60, // 44: tombola.money.v1.Restore.replay:type_name -> tombola.money.v1.Replay
-	61, // 45: tombola.money.v1.Join.request:type_name -> tombola.v1.JoinWorkerRequest
-	62, // 46: tombola.money.v1.Claim.slice:type_name -> tombola.v1.Slice
-	63, // 47: tombola.money.v1.TicketRegistration.request:type_name -> tombola.v1.LodgeRequest
-	25, // 48: tombola.money.v1.Snapshot.rules:type_name -> tombola.v1.Rules
-	12, // 49: tombola.money.v1.Snapshot.records:type_name -> tombola.money.v1.Record
-	13, // 50: tombola.money.v1.Snapshot.operators:type_name -> tombola.money.v1.OperatorState
-	15, // 51: tombola.money.v1.Snapshot.runs:type_name -> tombola.money.v1.Runs
-	16, // 52: tombola.money.v1.Snapshot.books:type_name -> tombola.money.v1.DueBooks
-	17, // 53: tombola.money.v1.Snapshot.unlocks:type_name -> tombola.money.v1.Unlock
-	37, // 54: tombola.money.v1.Snapshot.convictions:type_name -> tombola.v1.Conviction
-	18, // 55: tombola.money.v1.Snapshot.requests:type_name -> tombola.money.v1.Requests
-	26, // 56: tombola.money.v1.Snapshot.sealed:type_name -> tombola.v1.Draw
-	64, // 57: tombola.money.v1.Snapshot.winners:type_name -> tombola.v1.Stub
-	11, // 58: tombola.money.v1.Snapshot.convicts:type_name -> tombola.money.v1.Convict
-	18, // 59: tombola.money.v1.Snapshot.transfers:type_name -> tombola.money.v1.Requests
-	10, // 60: tombola.money.v1.Snapshot.lineage:type_name -> tombola.money.v1.Lineage
-	2,  // 61: tombola.money.v1.Snapshot.forgetting:type_name -> tombola.money.v1.Forgetting
-	65, // 62: tombola.money.v1.Snapshot.fund:type_name -> tombola.v1.Fund
-	66, // 63: tombola.money.v1.Snapshot.history:type_name -> tombola.money.v1.History
-	67, // 64: tombola.money.v1.Snapshot.recovery:type_name -> tombola.money.v1.Recovery
-	53, // 65: tombola.money.v1.Snapshot.ingests:type_name -> tombola.v1.Ingest
-	14, // 66: tombola.money.v1.Snapshot.arrears:type_name -> tombola.money.v1.UnpaidOrder
-	5,  // 67: tombola.money.v1.Snapshot.recording_store:type_name -> tombola.money.v1.RecordingStore
-	41, // 68: tombola.money.v1.Snapshot.callers:type_name -> tombola.v1.Holder
-	68, // 69: tombola.money.v1.Lineage.present:type_name -> tombola.v1.Life
-	68, // 70: tombola.money.v1.Lineage.earlier:type_name -> tombola.v1.Life
-	20, // 71: tombola.money.v1.Lineage.stamps:type_name -> tombola.money.v1.Lineage.StampsEntry
-	17, // 72: tombola.money.v1.Lineage.paid_early:type_name -> tombola.money.v1.Unlock
-	21, // 73: tombola.money.v1.Lineage.last_changes:type_name -> tombola.money.v1.Lineage.LastChangesEntry
-	69, // 74: tombola.money.v1.Lineage.release:type_name -> tombola.v1.Change
-	22, // 75: tombola.money.v1.Convict.refunds:type_name -> tombola.money.v1.Convict.Refund
-	70, // 76: tombola.money.v1.Convict.standing:type_name -> tombola.v1.Worker.Standing
-	71, // 77: tombola.money.v1.Record.account:type_name -> tombola.v1.Account
-	31, // 78: tombola.money.v1.Record.channel:type_name -> tombola.v1.Channel
-	72, // 79: tombola.money.v1.Record.worker:type_name -> tombola.v1.Worker
-	73, // 80: tombola.money.v1.Record.gateway:type_name -> tombola.v1.Gateway
-	74, // 81: tombola.money.v1.Record.engine:type_name -> tombola.v1.Engine
-	41, // 82: tombola.money.v1.Record.revoked:type_name -> tombola.v1.Holder
-	56, // 83: tombola.money.v1.Record.witnesses:type_name -> tombola.v1.Witnesses
-	75, // 84: tombola.money.v1.OperatorState.operator:type_name -> tombola.v1.Operator
-	76, // 85: tombola.money.v1.OperatorState.days:type_name -> tombola.v1.Day
-	77, // 86: tombola.money.v1.UnpaidOrder.order:type_name -> tombola.v1.BuyBooksRequest.Order
-	23, // 87: tombola.money.v1.Runs.runs:type_name -> tombola.money.v1.Runs.Run
-	78, // 88: tombola.money.v1.DueBooks.books:type_name -> tombola.v1.Book
-	19, // 89: tombola.money.v1.Lineage.StampsEntry.value:type_name -> tombola.money.v1.Lineage.Stamp
-	79, // 90: tombola.money.v1.Lineage.LastChangesEntry.value:type_name -> tombola.v1.LastChange
-	38, // 91: tombola.money.v1.Runs.Run.start:type_name -> tombola.v1.StartRunRequest
-	80, // 92: tombola.money.v1.Runs.Run.answer:type_name -> tombola.v1.ReportResponse
-	24, // 93: tombola.money.v1.Runs.Run.untaken_voids:type_name -> tombola.money.v1.Runs.BookMark
-	24, // 94: tombola.money.v1.Runs.Run.paid_whole:type_name -> tombola.money.v1.Runs.BookMark
-	81, // 95: tombola.money.v1.Runs.Run.debts_awaiting_voids:type_name -> tombola.v1.EarnedDebt
-	96, // [96:96] is the sub-list for method output_type
-	96, // [96:96] is the sub-list for method input_type
-	96, // [96:96] is the sub-list for extension type_name
-	96, // [96:96] is the sub-list for extension extendee
-	0,  // [0:96] is the sub-list for field type_name
+	3,   // 0: tombola.money.v1.Command.caller:type_name -> tombola.money.v1.Caller
+	28,  // 1: tombola.money.v1.Command.found:type_name -> tombola.v1.Rules
+	29,  // 2: tombola.money.v1.Command.draw:type_name -> tombola.v1.Draw
+	30,  // 3: tombola.money.v1.Command.create_account:type_name -> tombola.v1.CreateAccountRequest
+	31,  // 4: tombola.money.v1.Command.fund_account:type_name -> tombola.v1.FundAccountRequest
+	32,  // 5: tombola.money.v1.Command.set_rate_cap:type_name -> tombola.v1.SetRateCapRequest
+	33,  // 6: tombola.money.v1.Command.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
+	34,  // 7: tombola.money.v1.Command.create_channel:type_name -> tombola.v1.Channel
+	35,  // 8: tombola.money.v1.Command.update_channel:type_name -> tombola.v1.UpdateChannelRequest
+	36,  // 9: tombola.money.v1.Command.create_operator:type_name -> tombola.v1.CreateOperatorRequest
+	37,  // 10: tombola.money.v1.Command.fund_operator:type_name -> tombola.v1.FundOperatorRequest
+	38,  // 11: tombola.money.v1.Command.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
+	6,   // 12: tombola.money.v1.Command.join_worker:type_name -> tombola.money.v1.Join
+	39,  // 13: tombola.money.v1.Command.retire_worker:type_name -> tombola.v1.RetireWorkerRequest
+	7,   // 14: tombola.money.v1.Command.redeem:type_name -> tombola.money.v1.Claim
+	40,  // 15: tombola.money.v1.Command.convict:type_name -> tombola.v1.Conviction
+	41,  // 16: tombola.money.v1.Command.start_run:type_name -> tombola.v1.StartRunRequest
+	42,  // 17: tombola.money.v1.Command.buy_books:type_name -> tombola.v1.BuyBooksRequest
+	43,  // 18: tombola.money.v1.Command.report:type_name -> tombola.v1.ReportRequest
+	8,   // 19: tombola.money.v1.Command.lodge:type_name -> tombola.money.v1.TicketRegistration
+	44,  // 20: tombola.money.v1.Command.revoke:type_name -> tombola.v1.Holder
+	45,  // 21: tombola.money.v1.Command.approve_engine:type_name -> tombola.v1.ApproveEngineRequest
+	46,  // 22: tombola.money.v1.Command.retire_engine:type_name -> tombola.v1.RetireEngineRequest
+	47,  // 23: tombola.money.v1.Command.overturn:type_name -> tombola.v1.OverturnRequest
+	48,  // 24: tombola.money.v1.Command.update_account:type_name -> tombola.v1.UpdateAccountRequest
+	4,   // 25: tombola.money.v1.Command.restore:type_name -> tombola.money.v1.Restore
+	49,  // 26: tombola.money.v1.Command.redo:type_name -> tombola.v1.RedoRequest
+	50,  // 27: tombola.money.v1.Command.release_withdrawals:type_name -> tombola.v1.ReleaseWithdrawalsRequest
+	51,  // 28: tombola.money.v1.Command.backup:type_name -> tombola.v1.BackupRequest
+	1,   // 29: tombola.money.v1.Command.forget:type_name -> tombola.money.v1.Forget
+	52,  // 30: tombola.money.v1.Command.update_fund:type_name -> tombola.v1.UpdateFundRequest
+	53,  // 31: tombola.money.v1.Command.review_refunds:type_name -> tombola.v1.ReviewRefundsRequest
+	54,  // 32: tombola.money.v1.Command.create_signing_key:type_name -> tombola.v1.CreateSigningKeyRequest
+	55,  // 33: tombola.money.v1.Command.revoke_signing_key:type_name -> tombola.v1.RevokeSigningKeyRequest
+	56,  // 34: tombola.money.v1.Command.list_ingest:type_name -> tombola.v1.Ingest
+	5,   // 35: tombola.money.v1.Command.note_recording_store:type_name -> tombola.money.v1.RecordingStore
+	9,   // 36: tombola.money.v1.Command.exchange_standby:type_name -> tombola.money.v1.StandbyExchange
+	57,  // 37: tombola.money.v1.Command.raise_version:type_name -> tombola.v1.RaiseVersionRequest
+	58,  // 38: tombola.money.v1.Command.commit_takedowns:type_name -> tombola.v1.CommitTakedownsRequest
+	59,  // 39: tombola.money.v1.Command.set_witnesses:type_name -> tombola.v1.Witnesses
+	60,  // 40: tombola.money.v1.Command.resume:type_name -> tombola.v1.ResumeRequest
+	61,  // 41: tombola.money.v1.Command.set_operator_key:type_name -> tombola.v1.SetOperatorKeyRequest
+	62,  // 42: tombola.money.v1.Command.cancel_withdrawal:type_name -> tombola.v1.CancelWithdrawalRequest
+	2,   // 43: tombola.money.v1.Forget.gone:type_name -> tombola.money.v1.Forgetting
+	44,  // 44: tombola.money.v1.Caller.holder:type_name -> tombola.v1.Holder
+	63,  // 45: tombola.money.v1.Restore.replay:type_name -> tombola.money.v1.Replay
+	64,  // 46: tombola.money.v1.Join.request:type_name -> tombola.v1.JoinWorkerRequest
+	65,  // 47: tombola.money.v1.Claim.slice:type_name -> tombola.v1.Slice
+	66,  // 48: tombola.money.v1.TicketRegistration.request:type_name -> tombola.v1.LodgeRequest
+	67,  // 49: tombola.money.v1.StandbyExchange.request:type_name -> tombola.v1.ExchangeStandbyRequest
+	68,  // 50: tombola.money.v1.StandbyExchange.grants:type_name -> tombola.v1.StandbyAmount
+	21,  // 51: tombola.money.v1.Standby.set_aside:type_name -> tombola.money.v1.Standby.SetAsideEntry
+	69,  // 52: tombola.money.v1.Standby.grants:type_name -> tombola.v1.StandbyGrants
+	28,  // 53: tombola.money.v1.Snapshot.rules:type_name -> tombola.v1.Rules
+	14,  // 54: tombola.money.v1.Snapshot.records:type_name -> tombola.money.v1.Record
+	15,  // 55: tombola.money.v1.Snapshot.operators:type_name -> tombola.money.v1.OperatorState
+	17,  // 56: tombola.money.v1.Snapshot.runs:type_name -> tombola.money.v1.Runs
+	18,  // 57: tombola.money.v1.Snapshot.books:type_name -> tombola.money.v1.DueBooks
+	19,  // 58: tombola.money.v1.Snapshot.unlocks:type_name -> tombola.money.v1.Unlock
+	40,  // 59: tombola.money.v1.Snapshot.convictions:type_name -> tombola.v1.Conviction
+	20,  // 60: tombola.money.v1.Snapshot.requests:type_name -> tombola.money.v1.Requests
+	29,  // 61: tombola.money.v1.Snapshot.sealed:type_name -> tombola.v1.Draw
+	70,  // 62: tombola.money.v1.Snapshot.winners:type_name -> tombola.v1.Stub
+	13,  // 63: tombola.money.v1.Snapshot.convicts:type_name -> tombola.money.v1.Convict
+	20,  // 64: tombola.money.v1.Snapshot.transfers:type_name -> tombola.money.v1.Requests
+	12,  // 65: tombola.money.v1.Snapshot.lineage:type_name -> tombola.money.v1.Lineage
+	2,   // 66: tombola.money.v1.Snapshot.forgetting:type_name -> tombola.money.v1.Forgetting
+	71,  // 67: tombola.money.v1.Snapshot.fund:type_name -> tombola.v1.Fund
+	72,  // 68: tombola.money.v1.Snapshot.history:type_name -> tombola.money.v1.History
+	73,  // 69: tombola.money.v1.Snapshot.recovery:type_name -> tombola.money.v1.Recovery
+	56,  // 70: tombola.money.v1.Snapshot.ingests:type_name -> tombola.v1.Ingest
+	16,  // 71: tombola.money.v1.Snapshot.arrears:type_name -> tombola.money.v1.UnpaidOrder
+	5,   // 72: tombola.money.v1.Snapshot.recording_store:type_name -> tombola.money.v1.RecordingStore
+	44,  // 73: tombola.money.v1.Snapshot.callers:type_name -> tombola.v1.Holder
+	10,  // 74: tombola.money.v1.Snapshot.standby:type_name -> tombola.money.v1.Standby
+	74,  // 75: tombola.money.v1.Lineage.present:type_name -> tombola.v1.Life
+	74,  // 76: tombola.money.v1.Lineage.earlier:type_name -> tombola.v1.Life
+	23,  // 77: tombola.money.v1.Lineage.stamps:type_name -> tombola.money.v1.Lineage.StampsEntry
+	19,  // 78: tombola.money.v1.Lineage.paid_early:type_name -> tombola.money.v1.Unlock
+	24,  // 79: tombola.money.v1.Lineage.last_changes:type_name -> tombola.money.v1.Lineage.LastChangesEntry
+	75,  // 80: tombola.money.v1.Lineage.release:type_name -> tombola.v1.Change
+	25,  // 81: tombola.money.v1.Convict.refunds:type_name -> tombola.money.v1.Convict.Refund
+	76,  // 82: tombola.money.v1.Convict.standing:type_name -> tombola.v1.Worker.Standing
+	77,  // 83: tombola.money.v1.Record.account:type_name -> tombola.v1.Account
+	34,  // 84: tombola.money.v1.Record.channel:type_name -> tombola.v1.Channel
+	78,  // 85: tombola.money.v1.Record.worker:type_name -> tombola.v1.Worker
+	79,  // 86: tombola.money.v1.Record.gateway:type_name -> tombola.v1.Gateway
+	80,  // 87: tombola.money.v1.Record.engine:type_name -> tombola.v1.Engine
+	44,  // 88: tombola.money.v1.Record.revoked:type_name -> tombola.v1.Holder
+	59,  // 89: tombola.money.v1.Record.witnesses:type_name -> tombola.v1.Witnesses
+	81,  // 90: tombola.money.v1.OperatorState.operator:type_name -> tombola.v1.Operator
+	82,  // 91: tombola.money.v1.OperatorState.days:type_name -> tombola.v1.Day
+	83,  // 92: tombola.money.v1.UnpaidOrder.order:type_name -> tombola.v1.BuyBooksRequest.Order
+	26,  // 93: tombola.money.v1.Runs.runs:type_name -> tombola.money.v1.Runs.Run
+	84,  // 94: tombola.money.v1.DueBooks.books:type_name -> tombola.v1.Book
+	22,  // 95: tombola.money.v1.Lineage.StampsEntry.value:type_name -> tombola.money.v1.Lineage.Stamp
+	85,  // 96: tombola.money.v1.Lineage.LastChangesEntry.value:type_name -> tombola.v1.LastChange
+	41,  // 97: tombola.money.v1.Runs.Run.start:type_name -> tombola.v1.StartRunRequest
+	86,  // 98: tombola.money.v1.Runs.Run.answer:type_name -> tombola.v1.ReportResponse
+	27,  // 99: tombola.money.v1.Runs.Run.untaken_voids:type_name -> tombola.money.v1.Runs.BookMark
+	27,  // 100: tombola.money.v1.Runs.Run.paid_whole:type_name -> tombola.money.v1.Runs.BookMark
+	87,  // 101: tombola.money.v1.Runs.Run.debts_awaiting_voids:type_name -> tombola.v1.EarnedDebt
+	102, // [102:102] is the sub-list for method output_type
+	102, // [102:102] is the sub-list for method input_type
+	102, // [102:102] is the sub-list for extension type_name
+	102, // [102:102] is the sub-list for extension extendee
+	0,   // [0:102] is the sub-list for field type_name
 }
 
 func init() { file_tombola_money_v1_money_proto_init() }
@@ -3123,6 +3351,7 @@ func file_tombola_money_v1_money_proto_init() {
 		(*Command_RevokeSigningKey)(nil),
 		(*Command_ListIngest)(nil),
 		(*Command_NoteRecordingStore)(nil),
+		(*Command_ExchangeStandby)(nil),
 		(*Command_RaiseVersion)(nil),
 		(*Command_CommitTakedowns)(nil),
 		(*Command_SetWitnesses)(nil),
@@ -3131,7 +3360,7 @@ func file_tombola_money_v1_money_proto_init() {
 		(*Command_CancelWithdrawal)(nil),
 	}
 	file_tombola_money_v1_money_proto_msgTypes[3].OneofWrappers = []any{}
-	file_tombola_money_v1_money_proto_msgTypes[12].OneofWrappers = []any{
+	file_tombola_money_v1_money_proto_msgTypes[14].OneofWrappers = []any{
 		(*Record_Account)(nil),
 		(*Record_Channel)(nil),
 		(*Record_Worker)(nil),
@@ -3140,7 +3369,7 @@ func file_tombola_money_v1_money_proto_init() {
 		(*Record_Revoked)(nil),
 		(*Record_Witnesses)(nil),
 	}
-	file_tombola_money_v1_money_proto_msgTypes[17].OneofWrappers = []any{
+	file_tombola_money_v1_money_proto_msgTypes[19].OneofWrappers = []any{
 		(*Unlock_Account)(nil),
 		(*Unlock_Operator)(nil),
 		(*Unlock_Worker)(nil),
@@ -3151,7 +3380,7 @@ func file_tombola_money_v1_money_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_money_v1_money_proto_rawDesc), len(file_tombola_money_v1_money_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
