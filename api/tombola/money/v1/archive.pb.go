@@ -44,6 +44,7 @@ type Batch struct {
 	// Archives of version 6 may lack them.
 	Sessions       []*Batch_Session       `protobuf:"bytes,10,rep,name=sessions,proto3" json:"sessions,omitempty"`
 	EndedUploaders []*Batch_EndedUploader `protobuf:"bytes,20,rep,name=ended_uploaders,json=endedUploaders,proto3" json:"ended_uploaders,omitempty"`
+	CellEntries    []*Batch_CellEntry     `protobuf:"bytes,30,rep,name=cell_entries,json=cellEntries,proto3" json:"cell_entries,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -158,6 +159,13 @@ func (x *Batch) GetSessions() []*Batch_Session {
 func (x *Batch) GetEndedUploaders() []*Batch_EndedUploader {
 	if x != nil {
 		return x.EndedUploaders
+	}
+	return nil
+}
+
+func (x *Batch) GetCellEntries() []*Batch_CellEntry {
+	if x != nil {
+		return x.CellEntries
 	}
 	return nil
 }
@@ -767,6 +775,67 @@ func (x *Batch_EndedUploader) GetUploader() []byte {
 	return nil
 }
 
+// A CellEntry is a command of the cell's, with the hash of the state before it and the count after it.
+type Batch_CellEntry struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Follows       []byte                 `protobuf:"bytes,1,opt,name=follows,proto3" json:"follows,omitempty"`
+	Count         uint64                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	Command       []byte                 `protobuf:"bytes,3,opt,name=command,proto3" json:"command,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Batch_CellEntry) Reset() {
+	*x = Batch_CellEntry{}
+	mi := &file_tombola_money_v1_archive_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Batch_CellEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Batch_CellEntry) ProtoMessage() {}
+
+func (x *Batch_CellEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_money_v1_archive_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Batch_CellEntry.ProtoReflect.Descriptor instead.
+func (*Batch_CellEntry) Descriptor() ([]byte, []int) {
+	return file_tombola_money_v1_archive_proto_rawDescGZIP(), []int{0, 5}
+}
+
+func (x *Batch_CellEntry) GetFollows() []byte {
+	if x != nil {
+		return x.Follows
+	}
+	return nil
+}
+
+func (x *Batch_CellEntry) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *Batch_CellEntry) GetCommand() []byte {
+	if x != nil {
+		return x.Command
+	}
+	return nil
+}
+
 type BackupPart_Head struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Moment         *Moment                `protobuf:"bytes,1,opt,name=moment,proto3" json:"moment,omitempty"`
@@ -778,7 +847,7 @@ type BackupPart_Head struct {
 
 func (x *BackupPart_Head) Reset() {
 	*x = BackupPart_Head{}
-	mi := &file_tombola_money_v1_archive_proto_msgTypes[10]
+	mi := &file_tombola_money_v1_archive_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +859,7 @@ func (x *BackupPart_Head) String() string {
 func (*BackupPart_Head) ProtoMessage() {}
 
 func (x *BackupPart_Head) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_archive_proto_msgTypes[10]
+	mi := &file_tombola_money_v1_archive_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +900,8 @@ var File_tombola_money_v1_archive_proto protoreflect.FileDescriptor
 
 const file_tombola_money_v1_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x1etombola/money/v1/archive.proto\x12\x10tombola.money.v1\x1a\x1etombola/money/v1/history.proto\x1a\x17tombola/v1/docket.proto\"\xee\b\n" +
+	"\x1etombola/money/v1/archive.proto\x12\x10tombola.money.v1\x1a\x1etombola/money/v1/history.proto\x1a\x17tombola/v1/docket.proto\"\x8b\n" +
+	"\n" +
 	"\x05Batch\x120\n" +
 	"\afollows\x18\x01 \x01(\v2\x16.tombola.money.v1.MarkR\afollows\x127\n" +
 	"\aentries\x18\x02 \x03(\v2\x1d.tombola.money.v1.Batch.EntryR\aentries\x12*\n" +
@@ -846,7 +916,8 @@ const file_tombola_money_v1_archive_proto_rawDesc = "" +
 	"\asettled\x18\t \x03(\fR\asettled\x12;\n" +
 	"\bsessions\x18\n" +
 	" \x03(\v2\x1f.tombola.money.v1.Batch.SessionR\bsessions\x12N\n" +
-	"\x0fended_uploaders\x18\x14 \x03(\v2%.tombola.money.v1.Batch.EndedUploaderR\x0eendedUploaders\x1ay\n" +
+	"\x0fended_uploaders\x18\x14 \x03(\v2%.tombola.money.v1.Batch.EndedUploaderR\x0eendedUploaders\x12D\n" +
+	"\fcell_entries\x18\x1e \x03(\v2!.tombola.money.v1.Batch.CellEntryR\vcellEntries\x1ay\n" +
 	"\x05Entry\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\fR\acommand\x12\x1e\n" +
 	"\n" +
@@ -875,7 +946,11 @@ const file_tombola_money_v1_archive_proto_rawDesc = "" +
 	"connection\x1aE\n" +
 	"\rEndedUploader\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x1a\n" +
-	"\buploader\x18\x02 \x01(\fR\buploader\"a\n" +
+	"\buploader\x18\x02 \x01(\fR\buploader\x1aU\n" +
+	"\tCellEntry\x12\x18\n" +
+	"\afollows\x18\x01 \x01(\fR\afollows\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\x12\x18\n" +
+	"\acommand\x18\x03 \x01(\fR\acommand\"a\n" +
 	"\x06Moment\x12*\n" +
 	"\x04mark\x18\x01 \x01(\v2\x16.tombola.money.v1.MarkR\x04mark\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x03R\x04life\x12\x17\n" +
@@ -912,7 +987,7 @@ func file_tombola_money_v1_archive_proto_rawDescGZIP() []byte {
 	return file_tombola_money_v1_archive_proto_rawDescData
 }
 
-var file_tombola_money_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_tombola_money_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_tombola_money_v1_archive_proto_goTypes = []any{
 	(*Batch)(nil),               // 0: tombola.money.v1.Batch
 	(*Moment)(nil),              // 1: tombola.money.v1.Moment
@@ -924,34 +999,36 @@ var file_tombola_money_v1_archive_proto_goTypes = []any{
 	(*Batch_Usage)(nil),         // 7: tombola.money.v1.Batch.Usage
 	(*Batch_Session)(nil),       // 8: tombola.money.v1.Batch.Session
 	(*Batch_EndedUploader)(nil), // 9: tombola.money.v1.Batch.EndedUploader
-	(*BackupPart_Head)(nil),     // 10: tombola.money.v1.BackupPart.Head
-	(*Mark)(nil),                // 11: tombola.money.v1.Mark
-	(*v1.Dispute)(nil),          // 12: tombola.v1.Dispute
-	(*v1.Evidence)(nil),         // 13: tombola.v1.Evidence
-	(*Decision)(nil),            // 14: tombola.money.v1.Decision
-	(*History)(nil),             // 15: tombola.money.v1.History
+	(*Batch_CellEntry)(nil),     // 10: tombola.money.v1.Batch.CellEntry
+	(*BackupPart_Head)(nil),     // 11: tombola.money.v1.BackupPart.Head
+	(*Mark)(nil),                // 12: tombola.money.v1.Mark
+	(*v1.Dispute)(nil),          // 13: tombola.v1.Dispute
+	(*v1.Evidence)(nil),         // 14: tombola.v1.Evidence
+	(*Decision)(nil),            // 15: tombola.money.v1.Decision
+	(*History)(nil),             // 16: tombola.money.v1.History
 }
 var file_tombola_money_v1_archive_proto_depIdxs = []int32{
-	11, // 0: tombola.money.v1.Batch.follows:type_name -> tombola.money.v1.Mark
+	12, // 0: tombola.money.v1.Batch.follows:type_name -> tombola.money.v1.Mark
 	5,  // 1: tombola.money.v1.Batch.entries:type_name -> tombola.money.v1.Batch.Entry
 	1,  // 2: tombola.money.v1.Batch.end:type_name -> tombola.money.v1.Moment
 	6,  // 3: tombola.money.v1.Batch.delivered:type_name -> tombola.money.v1.Batch.Delivered
 	7,  // 4: tombola.money.v1.Batch.usage:type_name -> tombola.money.v1.Batch.Usage
 	8,  // 5: tombola.money.v1.Batch.sessions:type_name -> tombola.money.v1.Batch.Session
 	9,  // 6: tombola.money.v1.Batch.ended_uploaders:type_name -> tombola.money.v1.Batch.EndedUploader
-	11, // 7: tombola.money.v1.Moment.mark:type_name -> tombola.money.v1.Mark
-	10, // 8: tombola.money.v1.BackupPart.head:type_name -> tombola.money.v1.BackupPart.Head
-	12, // 9: tombola.money.v1.EvidenceRecord.dispute:type_name -> tombola.v1.Dispute
-	13, // 10: tombola.money.v1.EvidenceRecord.evidence:type_name -> tombola.v1.Evidence
-	3,  // 11: tombola.money.v1.Restored.evidence_records:type_name -> tombola.money.v1.EvidenceRecord
-	14, // 12: tombola.money.v1.Batch.Entry.decision:type_name -> tombola.money.v1.Decision
-	1,  // 13: tombola.money.v1.BackupPart.Head.moment:type_name -> tombola.money.v1.Moment
-	15, // 14: tombola.money.v1.BackupPart.Head.history:type_name -> tombola.money.v1.History
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	10, // 7: tombola.money.v1.Batch.cell_entries:type_name -> tombola.money.v1.Batch.CellEntry
+	12, // 8: tombola.money.v1.Moment.mark:type_name -> tombola.money.v1.Mark
+	11, // 9: tombola.money.v1.BackupPart.head:type_name -> tombola.money.v1.BackupPart.Head
+	13, // 10: tombola.money.v1.EvidenceRecord.dispute:type_name -> tombola.v1.Dispute
+	14, // 11: tombola.money.v1.EvidenceRecord.evidence:type_name -> tombola.v1.Evidence
+	3,  // 12: tombola.money.v1.Restored.evidence_records:type_name -> tombola.money.v1.EvidenceRecord
+	15, // 13: tombola.money.v1.Batch.Entry.decision:type_name -> tombola.money.v1.Decision
+	1,  // 14: tombola.money.v1.BackupPart.Head.moment:type_name -> tombola.money.v1.Moment
+	16, // 15: tombola.money.v1.BackupPart.Head.history:type_name -> tombola.money.v1.History
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_tombola_money_v1_archive_proto_init() }
@@ -966,7 +1043,7 @@ func file_tombola_money_v1_archive_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_money_v1_archive_proto_rawDesc), len(file_tombola_money_v1_archive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
