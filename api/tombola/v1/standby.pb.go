@@ -570,8 +570,8 @@ const file_tombola_v1_standby_proto_rawDesc = "" +
 	"\vhanded_over\x18\x02 \x01(\x04R\n" +
 	"handedOver\x121\n" +
 	"\x06grants\x18\x03 \x01(\v2\x19.tombola.v1.StandbyGrantsR\x06grants\x121\n" +
-	"\x06limits\x18\x04 \x03(\v2\x19.tombola.v1.StandbyAmountR\x06limits2]\n" +
-	"\x0eStandbyService\x12K\n" +
+	"\x06limits\x18\x04 \x03(\v2\x19.tombola.v1.StandbyAmountR\x06limits2a\n" +
+	"\x12CellStandbyService\x12K\n" +
 	"\n" +
 	"UseStandby\x12\x1d.tombola.v1.UseStandbyRequest\x1a\x1e.tombola.v1.UseStandbyResponse2q\n" +
 	"\x13StandbyFundsService\x12Z\n" +
@@ -620,9 +620,9 @@ var file_tombola_v1_standby_proto_depIdxs = []int32{
 	3,  // 11: tombola.v1.ExchangeStandbyRequest.entries:type_name -> tombola.v1.StandbyEntry
 	4,  // 12: tombola.v1.ExchangeStandbyResponse.grants:type_name -> tombola.v1.StandbyGrants
 	2,  // 13: tombola.v1.ExchangeStandbyResponse.limits:type_name -> tombola.v1.StandbyAmount
-	0,  // 14: tombola.v1.StandbyService.UseStandby:input_type -> tombola.v1.UseStandbyRequest
+	0,  // 14: tombola.v1.CellStandbyService.UseStandby:input_type -> tombola.v1.UseStandbyRequest
 	5,  // 15: tombola.v1.StandbyFundsService.ExchangeStandby:input_type -> tombola.v1.ExchangeStandbyRequest
-	1,  // 16: tombola.v1.StandbyService.UseStandby:output_type -> tombola.v1.UseStandbyResponse
+	1,  // 16: tombola.v1.CellStandbyService.UseStandby:output_type -> tombola.v1.UseStandbyResponse
 	6,  // 17: tombola.v1.StandbyFundsService.ExchangeStandby:output_type -> tombola.v1.ExchangeStandbyResponse
 	16, // [16:18] is the sub-list for method output_type
 	14, // [14:16] is the sub-list for method input_type

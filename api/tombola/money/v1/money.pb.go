@@ -36,6 +36,8 @@ type Command struct {
 	Leadership uint64 `protobuf:"fixed64,50,opt,name=leadership,proto3" json:"leadership,omitempty"`
 	// Since version 6, with a draw: the count of the first entry that the leader's archive lacks, or 0.
 	UnarchivedFrom uint64 `protobuf:"varint,51,opt,name=unarchived_from,json=unarchivedFrom,proto3" json:"unarchived_from,omitempty"`
+	// With update_channel, if that is the request of a cell's order.
+	CellEnds *CellEnds `protobuf:"bytes,170,opt,name=cell_ends,json=cellEnds,proto3" json:"cell_ends,omitempty"`
 	// Types that are valid to be assigned to Change:
 	//
 	//	*Command_Found
@@ -148,6 +150,13 @@ func (x *Command) GetUnarchivedFrom() uint64 {
 		return x.UnarchivedFrom
 	}
 	return 0
+}
+
+func (x *Command) GetCellEnds() *CellEnds {
+	if x != nil {
+		return x.CellEnds
+	}
+	return nil
 }
 
 func (x *Command) GetChange() isCommand_Change {
@@ -802,6 +811,59 @@ func (*Command_SetOperatorKey) isCommand_Change() {}
 
 func (*Command_CancelWithdrawal) isCommand_Change() {}
 
+// CellEnds are the sum of the ends of a channel and its account: as the cell knew it, and from its order on.
+type CellEnds struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Before        uint32                 `protobuf:"varint,1,opt,name=before,proto3" json:"before,omitempty"`
+	After         uint32                 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CellEnds) Reset() {
+	*x = CellEnds{}
+	mi := &file_tombola_money_v1_money_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CellEnds) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CellEnds) ProtoMessage() {}
+
+func (x *CellEnds) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_money_v1_money_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CellEnds.ProtoReflect.Descriptor instead.
+func (*CellEnds) Descriptor() ([]byte, []int) {
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *CellEnds) GetBefore() uint32 {
+	if x != nil {
+		return x.Before
+	}
+	return 0
+}
+
+func (x *CellEnds) GetAfter() uint32 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
 // Forget frees the names that their playlist groups have dropped, and drops the records of more deleted channels if there are too many.
 type Forget struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -812,7 +874,7 @@ type Forget struct {
 
 func (x *Forget) Reset() {
 	*x = Forget{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[1]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -824,7 +886,7 @@ func (x *Forget) String() string {
 func (*Forget) ProtoMessage() {}
 
 func (x *Forget) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[1]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -837,7 +899,7 @@ func (x *Forget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forget.ProtoReflect.Descriptor instead.
 func (*Forget) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{1}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Forget) GetGone() []*Forgetting {
@@ -859,7 +921,7 @@ type Forgetting struct {
 
 func (x *Forgetting) Reset() {
 	*x = Forgetting{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[2]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -871,7 +933,7 @@ func (x *Forgetting) String() string {
 func (*Forgetting) ProtoMessage() {}
 
 func (x *Forgetting) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[2]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -884,7 +946,7 @@ func (x *Forgetting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forgetting.ProtoReflect.Descriptor instead.
 func (*Forgetting) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{2}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Forgetting) GetName() string {
@@ -919,7 +981,7 @@ type Caller struct {
 
 func (x *Caller) Reset() {
 	*x = Caller{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[3]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -931,7 +993,7 @@ func (x *Caller) String() string {
 func (*Caller) ProtoMessage() {}
 
 func (x *Caller) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[3]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -944,7 +1006,7 @@ func (x *Caller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Caller.ProtoReflect.Descriptor instead.
 func (*Caller) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{3}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Caller) GetKey() []byte {
@@ -1000,7 +1062,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[4]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1012,7 +1074,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[4]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1025,7 +1087,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{4}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Restore) GetReplay() *Replay {
@@ -1048,7 +1110,7 @@ type RecordingStore struct {
 
 func (x *RecordingStore) Reset() {
 	*x = RecordingStore{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[5]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1060,7 +1122,7 @@ func (x *RecordingStore) String() string {
 func (*RecordingStore) ProtoMessage() {}
 
 func (x *RecordingStore) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[5]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,7 +1135,7 @@ func (x *RecordingStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordingStore.ProtoReflect.Descriptor instead.
 func (*RecordingStore) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{5}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RecordingStore) GetId() string {
@@ -1100,7 +1162,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[6]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1112,7 +1174,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[6]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1125,7 +1187,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{6}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Join) GetRequest() *v1.JoinWorkerRequest {
@@ -1156,7 +1218,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[7]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1168,7 +1230,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[7]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1181,7 +1243,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{7}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Claim) GetBook() []byte {
@@ -1224,7 +1286,7 @@ type TicketRegistration struct {
 
 func (x *TicketRegistration) Reset() {
 	*x = TicketRegistration{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[8]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1236,7 +1298,7 @@ func (x *TicketRegistration) String() string {
 func (*TicketRegistration) ProtoMessage() {}
 
 func (x *TicketRegistration) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[8]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1249,7 +1311,7 @@ func (x *TicketRegistration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TicketRegistration.ProtoReflect.Descriptor instead.
 func (*TicketRegistration) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{8}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TicketRegistration) GetRequest() *v1.LodgeRequest {
@@ -1280,7 +1342,7 @@ type StandbyExchange struct {
 
 func (x *StandbyExchange) Reset() {
 	*x = StandbyExchange{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[9]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1292,7 +1354,7 @@ func (x *StandbyExchange) String() string {
 func (*StandbyExchange) ProtoMessage() {}
 
 func (x *StandbyExchange) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[9]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1305,7 +1367,7 @@ func (x *StandbyExchange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandbyExchange.ProtoReflect.Descriptor instead.
 func (*StandbyExchange) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{9}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StandbyExchange) GetRequest() *v1.ExchangeStandbyRequest {
@@ -1353,7 +1415,7 @@ type Standby struct {
 
 func (x *Standby) Reset() {
 	*x = Standby{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[10]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1365,7 +1427,7 @@ func (x *Standby) String() string {
 func (*Standby) ProtoMessage() {}
 
 func (x *Standby) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[10]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1378,7 +1440,7 @@ func (x *Standby) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standby.ProtoReflect.Descriptor instead.
 func (*Standby) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{10}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Standby) GetSetAside() map[string]uint64 {
@@ -1491,7 +1553,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[11]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1503,7 +1565,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[11]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1516,7 +1578,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{11}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Snapshot) GetVersion() uint32 {
@@ -1780,7 +1842,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[12]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1792,7 +1854,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[12]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1805,7 +1867,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{12}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Lineage) GetPresent() *v1.Life {
@@ -1908,7 +1970,7 @@ type Convict struct {
 
 func (x *Convict) Reset() {
 	*x = Convict{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[13]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1920,7 +1982,7 @@ func (x *Convict) String() string {
 func (*Convict) ProtoMessage() {}
 
 func (x *Convict) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[13]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1933,7 +1995,7 @@ func (x *Convict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Convict.ProtoReflect.Descriptor instead.
 func (*Convict) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{13}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Convict) GetWorker() []byte {
@@ -1984,7 +2046,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[14]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1996,7 +2058,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[14]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2009,7 +2071,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{14}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Record) GetVersion() uint64 {
@@ -2149,7 +2211,7 @@ type OperatorState struct {
 
 func (x *OperatorState) Reset() {
 	*x = OperatorState{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[15]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2161,7 +2223,7 @@ func (x *OperatorState) String() string {
 func (*OperatorState) ProtoMessage() {}
 
 func (x *OperatorState) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[15]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2174,7 +2236,7 @@ func (x *OperatorState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperatorState.ProtoReflect.Descriptor instead.
 func (*OperatorState) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{15}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *OperatorState) GetOperator() *v1.Operator {
@@ -2216,7 +2278,7 @@ type UnpaidOrder struct {
 
 func (x *UnpaidOrder) Reset() {
 	*x = UnpaidOrder{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[16]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2228,7 +2290,7 @@ func (x *UnpaidOrder) String() string {
 func (*UnpaidOrder) ProtoMessage() {}
 
 func (x *UnpaidOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[16]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2241,7 +2303,7 @@ func (x *UnpaidOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnpaidOrder.ProtoReflect.Descriptor instead.
 func (*UnpaidOrder) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{16}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *UnpaidOrder) GetRun() []byte {
@@ -2268,7 +2330,7 @@ type Runs struct {
 
 func (x *Runs) Reset() {
 	*x = Runs{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[17]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2280,7 +2342,7 @@ func (x *Runs) String() string {
 func (*Runs) ProtoMessage() {}
 
 func (x *Runs) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[17]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2293,7 +2355,7 @@ func (x *Runs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Runs.ProtoReflect.Descriptor instead.
 func (*Runs) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{17}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Runs) GetGateway() string {
@@ -2321,7 +2383,7 @@ type DueBooks struct {
 
 func (x *DueBooks) Reset() {
 	*x = DueBooks{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[18]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2333,7 +2395,7 @@ func (x *DueBooks) String() string {
 func (*DueBooks) ProtoMessage() {}
 
 func (x *DueBooks) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[18]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2346,7 +2408,7 @@ func (x *DueBooks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DueBooks.ProtoReflect.Descriptor instead.
 func (*DueBooks) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{18}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DueBooks) GetRound() uint64 {
@@ -2385,7 +2447,7 @@ type Unlock struct {
 
 func (x *Unlock) Reset() {
 	*x = Unlock{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[19]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2397,7 +2459,7 @@ func (x *Unlock) String() string {
 func (*Unlock) ProtoMessage() {}
 
 func (x *Unlock) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[19]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2410,7 +2472,7 @@ func (x *Unlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unlock.ProtoReflect.Descriptor instead.
 func (*Unlock) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{19}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Unlock) GetRound() uint64 {
@@ -2516,7 +2578,7 @@ type Requests struct {
 
 func (x *Requests) Reset() {
 	*x = Requests{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[20]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2528,7 +2590,7 @@ func (x *Requests) String() string {
 func (*Requests) ProtoMessage() {}
 
 func (x *Requests) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[20]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2541,7 +2603,7 @@ func (x *Requests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Requests.ProtoReflect.Descriptor instead.
 func (*Requests) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{20}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Requests) GetScope() []byte {
@@ -2569,7 +2631,7 @@ type Lineage_Stamp struct {
 
 func (x *Lineage_Stamp) Reset() {
 	*x = Lineage_Stamp{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[22]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2581,7 +2643,7 @@ func (x *Lineage_Stamp) String() string {
 func (*Lineage_Stamp) ProtoMessage() {}
 
 func (x *Lineage_Stamp) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[22]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2594,7 +2656,7 @@ func (x *Lineage_Stamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage_Stamp.ProtoReflect.Descriptor instead.
 func (*Lineage_Stamp) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{12, 0}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *Lineage_Stamp) GetLifeUnixMs() int64 {
@@ -2626,7 +2688,7 @@ type Convict_Refund struct {
 
 func (x *Convict_Refund) Reset() {
 	*x = Convict_Refund{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[25]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2638,7 +2700,7 @@ func (x *Convict_Refund) String() string {
 func (*Convict_Refund) ProtoMessage() {}
 
 func (x *Convict_Refund) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[25]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2651,7 +2713,7 @@ func (x *Convict_Refund) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Convict_Refund.ProtoReflect.Descriptor instead.
 func (*Convict_Refund) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{13, 0}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{14, 0}
 }
 
 func (x *Convict_Refund) GetAccount() string {
@@ -2707,7 +2769,7 @@ type Runs_Run struct {
 
 func (x *Runs_Run) Reset() {
 	*x = Runs_Run{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[26]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2719,7 +2781,7 @@ func (x *Runs_Run) String() string {
 func (*Runs_Run) ProtoMessage() {}
 
 func (x *Runs_Run) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[26]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2732,7 +2794,7 @@ func (x *Runs_Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Runs_Run.ProtoReflect.Descriptor instead.
 func (*Runs_Run) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{17, 0}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{18, 0}
 }
 
 func (x *Runs_Run) GetStart() *v1.StartRunRequest {
@@ -2816,7 +2878,7 @@ type Runs_BookMark struct {
 
 func (x *Runs_BookMark) Reset() {
 	*x = Runs_BookMark{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[27]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2828,7 +2890,7 @@ func (x *Runs_BookMark) String() string {
 func (*Runs_BookMark) ProtoMessage() {}
 
 func (x *Runs_BookMark) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[27]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2841,7 +2903,7 @@ func (x *Runs_BookMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Runs_BookMark.ProtoReflect.Descriptor instead.
 func (*Runs_BookMark) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{17, 1}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{18, 1}
 }
 
 func (x *Runs_BookMark) GetReport() uint64 {
@@ -2862,7 +2924,7 @@ var File_tombola_money_v1_money_proto protoreflect.FileDescriptor
 
 const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctombola/money/v1/money.proto\x12\x10tombola.money.v1\x1a\x1etombola/money/v1/history.proto\x1a tombola/options/v1/options.proto\x1a\x15tombola/v1/fund.proto\x1a\x17tombola/v1/ingest.proto\x1a\x17tombola/v1/ledger.proto\x1a\x18tombola/v1/library.proto\x1a\x19tombola/v1/playback.proto\x1a\x18tombola/v1/records.proto\x1a\x18tombola/v1/standby.proto\"\xd6\x17\n" +
+	"\x1ctombola/money/v1/money.proto\x12\x10tombola.money.v1\x1a\x1etombola/money/v1/history.proto\x1a tombola/options/v1/options.proto\x1a\x15tombola/v1/fund.proto\x1a\x17tombola/v1/ingest.proto\x1a\x17tombola/v1/ledger.proto\x1a\x18tombola/v1/library.proto\x1a\x19tombola/v1/playback.proto\x1a\x18tombola/v1/records.proto\x1a\x18tombola/v1/standby.proto\"\x96\x18\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x120\n" +
 	"\x06caller\x18\x02 \x01(\v2\x18.tombola.money.v1.CallerR\x06caller\x12\x17\n" +
@@ -2870,7 +2932,8 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\n" +
 	"leadership\x182 \x01(\x06R\n" +
 	"leadership\x12'\n" +
-	"\x0funarchived_from\x183 \x01(\x04R\x0eunarchivedFrom\x12)\n" +
+	"\x0funarchived_from\x183 \x01(\x04R\x0eunarchivedFrom\x12>\n" +
+	"\tcell_ends\x18\xaa\x01 \x01(\v2\x1a.tombola.money.v1.CellEndsB\x04\x88\xb5\x18\bR\bcellEnds\x12)\n" +
 	"\x05found\x18\x03 \x01(\v2\x11.tombola.v1.RulesH\x00R\x05found\x12&\n" +
 	"\x04draw\x18\x04 \x01(\v2\x10.tombola.v1.DrawH\x00R\x04draw\x12I\n" +
 	"\x0ecreate_account\x18\x05 \x01(\v2 .tombola.v1.CreateAccountRequestH\x00R\rcreateAccount\x12C\n" +
@@ -2918,7 +2981,10 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\x06resume\x18\x96\x01 \x01(\v2\x19.tombola.v1.ResumeRequestB\x04\x88\xb5\x18\bH\x00R\x06resume\x12T\n" +
 	"\x10set_operator_key\x18\xa0\x01 \x01(\v2!.tombola.v1.SetOperatorKeyRequestB\x04\x88\xb5\x18\bH\x00R\x0esetOperatorKey\x12Y\n" +
 	"\x11cancel_withdrawal\x18\xa1\x01 \x01(\v2#.tombola.v1.CancelWithdrawalRequestB\x04\x88\xb5\x18\bH\x00R\x10cancelWithdrawalB\b\n" +
-	"\x06change\":\n" +
+	"\x06change\"8\n" +
+	"\bCellEnds\x12\x16\n" +
+	"\x06before\x18\x01 \x01(\rR\x06before\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\rR\x05after\":\n" +
 	"\x06Forget\x120\n" +
 	"\x04gone\x18\x01 \x03(\v2\x1c.tombola.money.v1.ForgettingR\x04gone\"6\n" +
 	"\n" +
@@ -3108,205 +3174,207 @@ func file_tombola_money_v1_money_proto_rawDescGZIP() []byte {
 	return file_tombola_money_v1_money_proto_rawDescData
 }
 
-var file_tombola_money_v1_money_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_tombola_money_v1_money_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_tombola_money_v1_money_proto_goTypes = []any{
 	(*Command)(nil),                      // 0: tombola.money.v1.Command
-	(*Forget)(nil),                       // 1: tombola.money.v1.Forget
-	(*Forgetting)(nil),                   // 2: tombola.money.v1.Forgetting
-	(*Caller)(nil),                       // 3: tombola.money.v1.Caller
-	(*Restore)(nil),                      // 4: tombola.money.v1.Restore
-	(*RecordingStore)(nil),               // 5: tombola.money.v1.RecordingStore
-	(*Join)(nil),                         // 6: tombola.money.v1.Join
-	(*Claim)(nil),                        // 7: tombola.money.v1.Claim
-	(*TicketRegistration)(nil),           // 8: tombola.money.v1.TicketRegistration
-	(*StandbyExchange)(nil),              // 9: tombola.money.v1.StandbyExchange
-	(*Standby)(nil),                      // 10: tombola.money.v1.Standby
-	(*Snapshot)(nil),                     // 11: tombola.money.v1.Snapshot
-	(*Lineage)(nil),                      // 12: tombola.money.v1.Lineage
-	(*Convict)(nil),                      // 13: tombola.money.v1.Convict
-	(*Record)(nil),                       // 14: tombola.money.v1.Record
-	(*OperatorState)(nil),                // 15: tombola.money.v1.OperatorState
-	(*UnpaidOrder)(nil),                  // 16: tombola.money.v1.UnpaidOrder
-	(*Runs)(nil),                         // 17: tombola.money.v1.Runs
-	(*DueBooks)(nil),                     // 18: tombola.money.v1.DueBooks
-	(*Unlock)(nil),                       // 19: tombola.money.v1.Unlock
-	(*Requests)(nil),                     // 20: tombola.money.v1.Requests
-	nil,                                  // 21: tombola.money.v1.Standby.SetAsideEntry
-	(*Lineage_Stamp)(nil),                // 22: tombola.money.v1.Lineage.Stamp
-	nil,                                  // 23: tombola.money.v1.Lineage.StampsEntry
-	nil,                                  // 24: tombola.money.v1.Lineage.LastChangesEntry
-	(*Convict_Refund)(nil),               // 25: tombola.money.v1.Convict.Refund
-	(*Runs_Run)(nil),                     // 26: tombola.money.v1.Runs.Run
-	(*Runs_BookMark)(nil),                // 27: tombola.money.v1.Runs.BookMark
-	(*v1.Rules)(nil),                     // 28: tombola.v1.Rules
-	(*v1.Draw)(nil),                      // 29: tombola.v1.Draw
-	(*v1.CreateAccountRequest)(nil),      // 30: tombola.v1.CreateAccountRequest
-	(*v1.FundAccountRequest)(nil),        // 31: tombola.v1.FundAccountRequest
-	(*v1.SetRateCapRequest)(nil),         // 32: tombola.v1.SetRateCapRequest
-	(*v1.WithdrawFundsRequest)(nil),      // 33: tombola.v1.WithdrawFundsRequest
-	(*v1.Channel)(nil),                   // 34: tombola.v1.Channel
-	(*v1.UpdateChannelRequest)(nil),      // 35: tombola.v1.UpdateChannelRequest
-	(*v1.CreateOperatorRequest)(nil),     // 36: tombola.v1.CreateOperatorRequest
-	(*v1.FundOperatorRequest)(nil),       // 37: tombola.v1.FundOperatorRequest
-	(*v1.WithdrawEarningsRequest)(nil),   // 38: tombola.v1.WithdrawEarningsRequest
-	(*v1.RetireWorkerRequest)(nil),       // 39: tombola.v1.RetireWorkerRequest
-	(*v1.Conviction)(nil),                // 40: tombola.v1.Conviction
-	(*v1.StartRunRequest)(nil),           // 41: tombola.v1.StartRunRequest
-	(*v1.BuyBooksRequest)(nil),           // 42: tombola.v1.BuyBooksRequest
-	(*v1.ReportRequest)(nil),             // 43: tombola.v1.ReportRequest
-	(*v1.Holder)(nil),                    // 44: tombola.v1.Holder
-	(*v1.ApproveEngineRequest)(nil),      // 45: tombola.v1.ApproveEngineRequest
-	(*v1.RetireEngineRequest)(nil),       // 46: tombola.v1.RetireEngineRequest
-	(*v1.OverturnRequest)(nil),           // 47: tombola.v1.OverturnRequest
-	(*v1.UpdateAccountRequest)(nil),      // 48: tombola.v1.UpdateAccountRequest
-	(*v1.RedoRequest)(nil),               // 49: tombola.v1.RedoRequest
-	(*v1.ReleaseWithdrawalsRequest)(nil), // 50: tombola.v1.ReleaseWithdrawalsRequest
-	(*v1.BackupRequest)(nil),             // 51: tombola.v1.BackupRequest
-	(*v1.UpdateFundRequest)(nil),         // 52: tombola.v1.UpdateFundRequest
-	(*v1.ReviewRefundsRequest)(nil),      // 53: tombola.v1.ReviewRefundsRequest
-	(*v1.CreateSigningKeyRequest)(nil),   // 54: tombola.v1.CreateSigningKeyRequest
-	(*v1.RevokeSigningKeyRequest)(nil),   // 55: tombola.v1.RevokeSigningKeyRequest
-	(*v1.Ingest)(nil),                    // 56: tombola.v1.Ingest
-	(*v1.RaiseVersionRequest)(nil),       // 57: tombola.v1.RaiseVersionRequest
-	(*v1.CommitTakedownsRequest)(nil),    // 58: tombola.v1.CommitTakedownsRequest
-	(*v1.Witnesses)(nil),                 // 59: tombola.v1.Witnesses
-	(*v1.ResumeRequest)(nil),             // 60: tombola.v1.ResumeRequest
-	(*v1.SetOperatorKeyRequest)(nil),     // 61: tombola.v1.SetOperatorKeyRequest
-	(*v1.CancelWithdrawalRequest)(nil),   // 62: tombola.v1.CancelWithdrawalRequest
-	(*Replay)(nil),                       // 63: tombola.money.v1.Replay
-	(*v1.JoinWorkerRequest)(nil),         // 64: tombola.v1.JoinWorkerRequest
-	(*v1.Slice)(nil),                     // 65: tombola.v1.Slice
-	(*v1.LodgeRequest)(nil),              // 66: tombola.v1.LodgeRequest
-	(*v1.ExchangeStandbyRequest)(nil),    // 67: tombola.v1.ExchangeStandbyRequest
-	(*v1.StandbyAmount)(nil),             // 68: tombola.v1.StandbyAmount
-	(*v1.StandbyGrants)(nil),             // 69: tombola.v1.StandbyGrants
-	(*v1.Stub)(nil),                      // 70: tombola.v1.Stub
-	(*v1.Fund)(nil),                      // 71: tombola.v1.Fund
-	(*History)(nil),                      // 72: tombola.money.v1.History
-	(*Recovery)(nil),                     // 73: tombola.money.v1.Recovery
-	(*v1.Life)(nil),                      // 74: tombola.v1.Life
-	(*v1.Change)(nil),                    // 75: tombola.v1.Change
-	(v1.Worker_Standing)(0),              // 76: tombola.v1.Worker.Standing
-	(*v1.Account)(nil),                   // 77: tombola.v1.Account
-	(*v1.Worker)(nil),                    // 78: tombola.v1.Worker
-	(*v1.Gateway)(nil),                   // 79: tombola.v1.Gateway
-	(*v1.Engine)(nil),                    // 80: tombola.v1.Engine
-	(*v1.Operator)(nil),                  // 81: tombola.v1.Operator
-	(*v1.Day)(nil),                       // 82: tombola.v1.Day
-	(*v1.BuyBooksRequest_Order)(nil),     // 83: tombola.v1.BuyBooksRequest.Order
-	(*v1.Book)(nil),                      // 84: tombola.v1.Book
-	(*v1.LastChange)(nil),                // 85: tombola.v1.LastChange
-	(*v1.ReportResponse)(nil),            // 86: tombola.v1.ReportResponse
-	(*v1.EarnedDebt)(nil),                // 87: tombola.v1.EarnedDebt
+	(*CellEnds)(nil),                     // 1: tombola.money.v1.CellEnds
+	(*Forget)(nil),                       // 2: tombola.money.v1.Forget
+	(*Forgetting)(nil),                   // 3: tombola.money.v1.Forgetting
+	(*Caller)(nil),                       // 4: tombola.money.v1.Caller
+	(*Restore)(nil),                      // 5: tombola.money.v1.Restore
+	(*RecordingStore)(nil),               // 6: tombola.money.v1.RecordingStore
+	(*Join)(nil),                         // 7: tombola.money.v1.Join
+	(*Claim)(nil),                        // 8: tombola.money.v1.Claim
+	(*TicketRegistration)(nil),           // 9: tombola.money.v1.TicketRegistration
+	(*StandbyExchange)(nil),              // 10: tombola.money.v1.StandbyExchange
+	(*Standby)(nil),                      // 11: tombola.money.v1.Standby
+	(*Snapshot)(nil),                     // 12: tombola.money.v1.Snapshot
+	(*Lineage)(nil),                      // 13: tombola.money.v1.Lineage
+	(*Convict)(nil),                      // 14: tombola.money.v1.Convict
+	(*Record)(nil),                       // 15: tombola.money.v1.Record
+	(*OperatorState)(nil),                // 16: tombola.money.v1.OperatorState
+	(*UnpaidOrder)(nil),                  // 17: tombola.money.v1.UnpaidOrder
+	(*Runs)(nil),                         // 18: tombola.money.v1.Runs
+	(*DueBooks)(nil),                     // 19: tombola.money.v1.DueBooks
+	(*Unlock)(nil),                       // 20: tombola.money.v1.Unlock
+	(*Requests)(nil),                     // 21: tombola.money.v1.Requests
+	nil,                                  // 22: tombola.money.v1.Standby.SetAsideEntry
+	(*Lineage_Stamp)(nil),                // 23: tombola.money.v1.Lineage.Stamp
+	nil,                                  // 24: tombola.money.v1.Lineage.StampsEntry
+	nil,                                  // 25: tombola.money.v1.Lineage.LastChangesEntry
+	(*Convict_Refund)(nil),               // 26: tombola.money.v1.Convict.Refund
+	(*Runs_Run)(nil),                     // 27: tombola.money.v1.Runs.Run
+	(*Runs_BookMark)(nil),                // 28: tombola.money.v1.Runs.BookMark
+	(*v1.Rules)(nil),                     // 29: tombola.v1.Rules
+	(*v1.Draw)(nil),                      // 30: tombola.v1.Draw
+	(*v1.CreateAccountRequest)(nil),      // 31: tombola.v1.CreateAccountRequest
+	(*v1.FundAccountRequest)(nil),        // 32: tombola.v1.FundAccountRequest
+	(*v1.SetRateCapRequest)(nil),         // 33: tombola.v1.SetRateCapRequest
+	(*v1.WithdrawFundsRequest)(nil),      // 34: tombola.v1.WithdrawFundsRequest
+	(*v1.Channel)(nil),                   // 35: tombola.v1.Channel
+	(*v1.UpdateChannelRequest)(nil),      // 36: tombola.v1.UpdateChannelRequest
+	(*v1.CreateOperatorRequest)(nil),     // 37: tombola.v1.CreateOperatorRequest
+	(*v1.FundOperatorRequest)(nil),       // 38: tombola.v1.FundOperatorRequest
+	(*v1.WithdrawEarningsRequest)(nil),   // 39: tombola.v1.WithdrawEarningsRequest
+	(*v1.RetireWorkerRequest)(nil),       // 40: tombola.v1.RetireWorkerRequest
+	(*v1.Conviction)(nil),                // 41: tombola.v1.Conviction
+	(*v1.StartRunRequest)(nil),           // 42: tombola.v1.StartRunRequest
+	(*v1.BuyBooksRequest)(nil),           // 43: tombola.v1.BuyBooksRequest
+	(*v1.ReportRequest)(nil),             // 44: tombola.v1.ReportRequest
+	(*v1.Holder)(nil),                    // 45: tombola.v1.Holder
+	(*v1.ApproveEngineRequest)(nil),      // 46: tombola.v1.ApproveEngineRequest
+	(*v1.RetireEngineRequest)(nil),       // 47: tombola.v1.RetireEngineRequest
+	(*v1.OverturnRequest)(nil),           // 48: tombola.v1.OverturnRequest
+	(*v1.UpdateAccountRequest)(nil),      // 49: tombola.v1.UpdateAccountRequest
+	(*v1.RedoRequest)(nil),               // 50: tombola.v1.RedoRequest
+	(*v1.ReleaseWithdrawalsRequest)(nil), // 51: tombola.v1.ReleaseWithdrawalsRequest
+	(*v1.BackupRequest)(nil),             // 52: tombola.v1.BackupRequest
+	(*v1.UpdateFundRequest)(nil),         // 53: tombola.v1.UpdateFundRequest
+	(*v1.ReviewRefundsRequest)(nil),      // 54: tombola.v1.ReviewRefundsRequest
+	(*v1.CreateSigningKeyRequest)(nil),   // 55: tombola.v1.CreateSigningKeyRequest
+	(*v1.RevokeSigningKeyRequest)(nil),   // 56: tombola.v1.RevokeSigningKeyRequest
+	(*v1.Ingest)(nil),                    // 57: tombola.v1.Ingest
+	(*v1.RaiseVersionRequest)(nil),       // 58: tombola.v1.RaiseVersionRequest
+	(*v1.CommitTakedownsRequest)(nil),    // 59: tombola.v1.CommitTakedownsRequest
+	(*v1.Witnesses)(nil),                 // 60: tombola.v1.Witnesses
+	(*v1.ResumeRequest)(nil),             // 61: tombola.v1.ResumeRequest
+	(*v1.SetOperatorKeyRequest)(nil),     // 62: tombola.v1.SetOperatorKeyRequest
+	(*v1.CancelWithdrawalRequest)(nil),   // 63: tombola.v1.CancelWithdrawalRequest
+	(*Replay)(nil),                       // 64: tombola.money.v1.Replay
+	(*v1.JoinWorkerRequest)(nil),         // 65: tombola.v1.JoinWorkerRequest
+	(*v1.Slice)(nil),                     // 66: tombola.v1.Slice
+	(*v1.LodgeRequest)(nil),              // 67: tombola.v1.LodgeRequest
+	(*v1.ExchangeStandbyRequest)(nil),    // 68: tombola.v1.ExchangeStandbyRequest
+	(*v1.StandbyAmount)(nil),             // 69: tombola.v1.StandbyAmount
+	(*v1.StandbyGrants)(nil),             // 70: tombola.v1.StandbyGrants
+	(*v1.Stub)(nil),                      // 71: tombola.v1.Stub
+	(*v1.Fund)(nil),                      // 72: tombola.v1.Fund
+	(*History)(nil),                      // 73: tombola.money.v1.History
+	(*Recovery)(nil),                     // 74: tombola.money.v1.Recovery
+	(*v1.Life)(nil),                      // 75: tombola.v1.Life
+	(*v1.Change)(nil),                    // 76: tombola.v1.Change
+	(v1.Worker_Standing)(0),              // 77: tombola.v1.Worker.Standing
+	(*v1.Account)(nil),                   // 78: tombola.v1.Account
+	(*v1.Worker)(nil),                    // 79: tombola.v1.Worker
+	(*v1.Gateway)(nil),                   // 80: tombola.v1.Gateway
+	(*v1.Engine)(nil),                    // 81: tombola.v1.Engine
+	(*v1.Operator)(nil),                  // 82: tombola.v1.Operator
+	(*v1.Day)(nil),                       // 83: tombola.v1.Day
+	(*v1.BuyBooksRequest_Order)(nil),     // 84: tombola.v1.BuyBooksRequest.Order
+	(*v1.Book)(nil),                      // 85: tombola.v1.Book
+	(*v1.LastChange)(nil),                // 86: tombola.v1.LastChange
+	(*v1.ReportResponse)(nil),            // 87: tombola.v1.ReportResponse
+	(*v1.EarnedDebt)(nil),                // 88: tombola.v1.EarnedDebt
 }
 var file_tombola_money_v1_money_proto_depIdxs = []int32{
-	3,   // 0: tombola.money.v1.Command.caller:type_name -> tombola.money.v1.Caller
-	28,  // 1: tombola.money.v1.Command.found:type_name -> tombola.v1.Rules
-	29,  // 2: tombola.money.v1.Command.draw:type_name -> tombola.v1.Draw
-	30,  // 3: tombola.money.v1.Command.create_account:type_name -> tombola.v1.CreateAccountRequest
-	31,  // 4: tombola.money.v1.Command.fund_account:type_name -> tombola.v1.FundAccountRequest
-	32,  // 5: tombola.money.v1.Command.set_rate_cap:type_name -> tombola.v1.SetRateCapRequest
-	33,  // 6: tombola.money.v1.Command.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
-	34,  // 7: tombola.money.v1.Command.create_channel:type_name -> tombola.v1.Channel
-	35,  // 8: tombola.money.v1.Command.update_channel:type_name -> tombola.v1.UpdateChannelRequest
-	36,  // 9: tombola.money.v1.Command.create_operator:type_name -> tombola.v1.CreateOperatorRequest
-	37,  // 10: tombola.money.v1.Command.fund_operator:type_name -> tombola.v1.FundOperatorRequest
-	38,  // 11: tombola.money.v1.Command.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
-	6,   // 12: tombola.money.v1.Command.join_worker:type_name -> tombola.money.v1.Join
-	39,  // 13: tombola.money.v1.Command.retire_worker:type_name -> tombola.v1.RetireWorkerRequest
-	7,   // 14: tombola.money.v1.Command.redeem:type_name -> tombola.money.v1.Claim
-	40,  // 15: tombola.money.v1.Command.convict:type_name -> tombola.v1.Conviction
-	41,  // 16: tombola.money.v1.Command.start_run:type_name -> tombola.v1.StartRunRequest
-	42,  // 17: tombola.money.v1.Command.buy_books:type_name -> tombola.v1.BuyBooksRequest
-	43,  // 18: tombola.money.v1.Command.report:type_name -> tombola.v1.ReportRequest
-	8,   // 19: tombola.money.v1.Command.lodge:type_name -> tombola.money.v1.TicketRegistration
-	44,  // 20: tombola.money.v1.Command.revoke:type_name -> tombola.v1.Holder
-	45,  // 21: tombola.money.v1.Command.approve_engine:type_name -> tombola.v1.ApproveEngineRequest
-	46,  // 22: tombola.money.v1.Command.retire_engine:type_name -> tombola.v1.RetireEngineRequest
-	47,  // 23: tombola.money.v1.Command.overturn:type_name -> tombola.v1.OverturnRequest
-	48,  // 24: tombola.money.v1.Command.update_account:type_name -> tombola.v1.UpdateAccountRequest
-	4,   // 25: tombola.money.v1.Command.restore:type_name -> tombola.money.v1.Restore
-	49,  // 26: tombola.money.v1.Command.redo:type_name -> tombola.v1.RedoRequest
-	50,  // 27: tombola.money.v1.Command.release_withdrawals:type_name -> tombola.v1.ReleaseWithdrawalsRequest
-	51,  // 28: tombola.money.v1.Command.backup:type_name -> tombola.v1.BackupRequest
-	1,   // 29: tombola.money.v1.Command.forget:type_name -> tombola.money.v1.Forget
-	52,  // 30: tombola.money.v1.Command.update_fund:type_name -> tombola.v1.UpdateFundRequest
-	53,  // 31: tombola.money.v1.Command.review_refunds:type_name -> tombola.v1.ReviewRefundsRequest
-	54,  // 32: tombola.money.v1.Command.create_signing_key:type_name -> tombola.v1.CreateSigningKeyRequest
-	55,  // 33: tombola.money.v1.Command.revoke_signing_key:type_name -> tombola.v1.RevokeSigningKeyRequest
-	56,  // 34: tombola.money.v1.Command.list_ingest:type_name -> tombola.v1.Ingest
-	5,   // 35: tombola.money.v1.Command.note_recording_store:type_name -> tombola.money.v1.RecordingStore
-	9,   // 36: tombola.money.v1.Command.exchange_standby:type_name -> tombola.money.v1.StandbyExchange
-	57,  // 37: tombola.money.v1.Command.raise_version:type_name -> tombola.v1.RaiseVersionRequest
-	58,  // 38: tombola.money.v1.Command.commit_takedowns:type_name -> tombola.v1.CommitTakedownsRequest
-	59,  // 39: tombola.money.v1.Command.set_witnesses:type_name -> tombola.v1.Witnesses
-	60,  // 40: tombola.money.v1.Command.resume:type_name -> tombola.v1.ResumeRequest
-	61,  // 41: tombola.money.v1.Command.set_operator_key:type_name -> tombola.v1.SetOperatorKeyRequest
-	62,  // 42: tombola.money.v1.Command.cancel_withdrawal:type_name -> tombola.v1.CancelWithdrawalRequest
-	2,   // 43: tombola.money.v1.Forget.gone:type_name -> tombola.money.v1.Forgetting
-	44,  // 44: tombola.money.v1.Caller.holder:type_name -> tombola.v1.Holder
-	63,  // 45: tombola.money.v1.Restore.replay:type_name -> tombola.money.v1.Replay
-	64,  // 46: tombola.money.v1.Join.request:type_name -> tombola.v1.JoinWorkerRequest
-	65,  // 47: tombola.money.v1.Claim.slice:type_name -> tombola.v1.Slice
-	66,  // 48: tombola.money.v1.TicketRegistration.request:type_name -> tombola.v1.LodgeRequest
-	67,  // 49: tombola.money.v1.StandbyExchange.request:type_name -> tombola.v1.ExchangeStandbyRequest
-	68,  // 50: tombola.money.v1.StandbyExchange.grants:type_name -> tombola.v1.StandbyAmount
-	21,  // 51: tombola.money.v1.Standby.set_aside:type_name -> tombola.money.v1.Standby.SetAsideEntry
-	69,  // 52: tombola.money.v1.Standby.grants:type_name -> tombola.v1.StandbyGrants
-	28,  // 53: tombola.money.v1.Snapshot.rules:type_name -> tombola.v1.Rules
-	14,  // 54: tombola.money.v1.Snapshot.records:type_name -> tombola.money.v1.Record
-	15,  // 55: tombola.money.v1.Snapshot.operators:type_name -> tombola.money.v1.OperatorState
-	17,  // 56: tombola.money.v1.Snapshot.runs:type_name -> tombola.money.v1.Runs
-	18,  // 57: tombola.money.v1.Snapshot.books:type_name -> tombola.money.v1.DueBooks
-	19,  // 58: tombola.money.v1.Snapshot.unlocks:type_name -> tombola.money.v1.Unlock
-	40,  // 59: tombola.money.v1.Snapshot.convictions:type_name -> tombola.v1.Conviction
-	20,  // 60: tombola.money.v1.Snapshot.requests:type_name -> tombola.money.v1.Requests
-	29,  // 61: tombola.money.v1.Snapshot.sealed:type_name -> tombola.v1.Draw
-	70,  // 62: tombola.money.v1.Snapshot.winners:type_name -> tombola.v1.Stub
-	13,  // 63: tombola.money.v1.Snapshot.convicts:type_name -> tombola.money.v1.Convict
-	20,  // 64: tombola.money.v1.Snapshot.transfers:type_name -> tombola.money.v1.Requests
-	12,  // 65: tombola.money.v1.Snapshot.lineage:type_name -> tombola.money.v1.Lineage
-	2,   // 66: tombola.money.v1.Snapshot.forgetting:type_name -> tombola.money.v1.Forgetting
-	71,  // 67: tombola.money.v1.Snapshot.fund:type_name -> tombola.v1.Fund
-	72,  // 68: tombola.money.v1.Snapshot.history:type_name -> tombola.money.v1.History
-	73,  // 69: tombola.money.v1.Snapshot.recovery:type_name -> tombola.money.v1.Recovery
-	56,  // 70: tombola.money.v1.Snapshot.ingests:type_name -> tombola.v1.Ingest
-	16,  // 71: tombola.money.v1.Snapshot.arrears:type_name -> tombola.money.v1.UnpaidOrder
-	5,   // 72: tombola.money.v1.Snapshot.recording_store:type_name -> tombola.money.v1.RecordingStore
-	44,  // 73: tombola.money.v1.Snapshot.callers:type_name -> tombola.v1.Holder
-	10,  // 74: tombola.money.v1.Snapshot.standby:type_name -> tombola.money.v1.Standby
-	74,  // 75: tombola.money.v1.Lineage.present:type_name -> tombola.v1.Life
-	74,  // 76: tombola.money.v1.Lineage.earlier:type_name -> tombola.v1.Life
-	23,  // 77: tombola.money.v1.Lineage.stamps:type_name -> tombola.money.v1.Lineage.StampsEntry
-	19,  // 78: tombola.money.v1.Lineage.paid_early:type_name -> tombola.money.v1.Unlock
-	24,  // 79: tombola.money.v1.Lineage.last_changes:type_name -> tombola.money.v1.Lineage.LastChangesEntry
-	75,  // 80: tombola.money.v1.Lineage.release:type_name -> tombola.v1.Change
-	25,  // 81: tombola.money.v1.Convict.refunds:type_name -> tombola.money.v1.Convict.Refund
-	76,  // 82: tombola.money.v1.Convict.standing:type_name -> tombola.v1.Worker.Standing
-	77,  // 83: tombola.money.v1.Record.account:type_name -> tombola.v1.Account
-	34,  // 84: tombola.money.v1.Record.channel:type_name -> tombola.v1.Channel
-	78,  // 85: tombola.money.v1.Record.worker:type_name -> tombola.v1.Worker
-	79,  // 86: tombola.money.v1.Record.gateway:type_name -> tombola.v1.Gateway
-	80,  // 87: tombola.money.v1.Record.engine:type_name -> tombola.v1.Engine
-	44,  // 88: tombola.money.v1.Record.revoked:type_name -> tombola.v1.Holder
-	59,  // 89: tombola.money.v1.Record.witnesses:type_name -> tombola.v1.Witnesses
-	81,  // 90: tombola.money.v1.OperatorState.operator:type_name -> tombola.v1.Operator
-	82,  // 91: tombola.money.v1.OperatorState.days:type_name -> tombola.v1.Day
-	83,  // 92: tombola.money.v1.UnpaidOrder.order:type_name -> tombola.v1.BuyBooksRequest.Order
-	26,  // 93: tombola.money.v1.Runs.runs:type_name -> tombola.money.v1.Runs.Run
-	84,  // 94: tombola.money.v1.DueBooks.books:type_name -> tombola.v1.Book
-	22,  // 95: tombola.money.v1.Lineage.StampsEntry.value:type_name -> tombola.money.v1.Lineage.Stamp
-	85,  // 96: tombola.money.v1.Lineage.LastChangesEntry.value:type_name -> tombola.v1.LastChange
-	41,  // 97: tombola.money.v1.Runs.Run.start:type_name -> tombola.v1.StartRunRequest
-	86,  // 98: tombola.money.v1.Runs.Run.answer:type_name -> tombola.v1.ReportResponse
-	27,  // 99: tombola.money.v1.Runs.Run.untaken_voids:type_name -> tombola.money.v1.Runs.BookMark
-	27,  // 100: tombola.money.v1.Runs.Run.paid_whole:type_name -> tombola.money.v1.Runs.BookMark
-	87,  // 101: tombola.money.v1.Runs.Run.debts_awaiting_voids:type_name -> tombola.v1.EarnedDebt
-	102, // [102:102] is the sub-list for method output_type
-	102, // [102:102] is the sub-list for method input_type
-	102, // [102:102] is the sub-list for extension type_name
-	102, // [102:102] is the sub-list for extension extendee
-	0,   // [0:102] is the sub-list for field type_name
+	4,   // 0: tombola.money.v1.Command.caller:type_name -> tombola.money.v1.Caller
+	1,   // 1: tombola.money.v1.Command.cell_ends:type_name -> tombola.money.v1.CellEnds
+	29,  // 2: tombola.money.v1.Command.found:type_name -> tombola.v1.Rules
+	30,  // 3: tombola.money.v1.Command.draw:type_name -> tombola.v1.Draw
+	31,  // 4: tombola.money.v1.Command.create_account:type_name -> tombola.v1.CreateAccountRequest
+	32,  // 5: tombola.money.v1.Command.fund_account:type_name -> tombola.v1.FundAccountRequest
+	33,  // 6: tombola.money.v1.Command.set_rate_cap:type_name -> tombola.v1.SetRateCapRequest
+	34,  // 7: tombola.money.v1.Command.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
+	35,  // 8: tombola.money.v1.Command.create_channel:type_name -> tombola.v1.Channel
+	36,  // 9: tombola.money.v1.Command.update_channel:type_name -> tombola.v1.UpdateChannelRequest
+	37,  // 10: tombola.money.v1.Command.create_operator:type_name -> tombola.v1.CreateOperatorRequest
+	38,  // 11: tombola.money.v1.Command.fund_operator:type_name -> tombola.v1.FundOperatorRequest
+	39,  // 12: tombola.money.v1.Command.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
+	7,   // 13: tombola.money.v1.Command.join_worker:type_name -> tombola.money.v1.Join
+	40,  // 14: tombola.money.v1.Command.retire_worker:type_name -> tombola.v1.RetireWorkerRequest
+	8,   // 15: tombola.money.v1.Command.redeem:type_name -> tombola.money.v1.Claim
+	41,  // 16: tombola.money.v1.Command.convict:type_name -> tombola.v1.Conviction
+	42,  // 17: tombola.money.v1.Command.start_run:type_name -> tombola.v1.StartRunRequest
+	43,  // 18: tombola.money.v1.Command.buy_books:type_name -> tombola.v1.BuyBooksRequest
+	44,  // 19: tombola.money.v1.Command.report:type_name -> tombola.v1.ReportRequest
+	9,   // 20: tombola.money.v1.Command.lodge:type_name -> tombola.money.v1.TicketRegistration
+	45,  // 21: tombola.money.v1.Command.revoke:type_name -> tombola.v1.Holder
+	46,  // 22: tombola.money.v1.Command.approve_engine:type_name -> tombola.v1.ApproveEngineRequest
+	47,  // 23: tombola.money.v1.Command.retire_engine:type_name -> tombola.v1.RetireEngineRequest
+	48,  // 24: tombola.money.v1.Command.overturn:type_name -> tombola.v1.OverturnRequest
+	49,  // 25: tombola.money.v1.Command.update_account:type_name -> tombola.v1.UpdateAccountRequest
+	5,   // 26: tombola.money.v1.Command.restore:type_name -> tombola.money.v1.Restore
+	50,  // 27: tombola.money.v1.Command.redo:type_name -> tombola.v1.RedoRequest
+	51,  // 28: tombola.money.v1.Command.release_withdrawals:type_name -> tombola.v1.ReleaseWithdrawalsRequest
+	52,  // 29: tombola.money.v1.Command.backup:type_name -> tombola.v1.BackupRequest
+	2,   // 30: tombola.money.v1.Command.forget:type_name -> tombola.money.v1.Forget
+	53,  // 31: tombola.money.v1.Command.update_fund:type_name -> tombola.v1.UpdateFundRequest
+	54,  // 32: tombola.money.v1.Command.review_refunds:type_name -> tombola.v1.ReviewRefundsRequest
+	55,  // 33: tombola.money.v1.Command.create_signing_key:type_name -> tombola.v1.CreateSigningKeyRequest
+	56,  // 34: tombola.money.v1.Command.revoke_signing_key:type_name -> tombola.v1.RevokeSigningKeyRequest
+	57,  // 35: tombola.money.v1.Command.list_ingest:type_name -> tombola.v1.Ingest
+	6,   // 36: tombola.money.v1.Command.note_recording_store:type_name -> tombola.money.v1.RecordingStore
+	10,  // 37: tombola.money.v1.Command.exchange_standby:type_name -> tombola.money.v1.StandbyExchange
+	58,  // 38: tombola.money.v1.Command.raise_version:type_name -> tombola.v1.RaiseVersionRequest
+	59,  // 39: tombola.money.v1.Command.commit_takedowns:type_name -> tombola.v1.CommitTakedownsRequest
+	60,  // 40: tombola.money.v1.Command.set_witnesses:type_name -> tombola.v1.Witnesses
+	61,  // 41: tombola.money.v1.Command.resume:type_name -> tombola.v1.ResumeRequest
+	62,  // 42: tombola.money.v1.Command.set_operator_key:type_name -> tombola.v1.SetOperatorKeyRequest
+	63,  // 43: tombola.money.v1.Command.cancel_withdrawal:type_name -> tombola.v1.CancelWithdrawalRequest
+	3,   // 44: tombola.money.v1.Forget.gone:type_name -> tombola.money.v1.Forgetting
+	45,  // 45: tombola.money.v1.Caller.holder:type_name -> tombola.v1.Holder
+	64,  // 46: tombola.money.v1.Restore.replay:type_name -> tombola.money.v1.Replay
+	65,  // 47: tombola.money.v1.Join.request:type_name -> tombola.v1.JoinWorkerRequest
+	66,  // 48: tombola.money.v1.Claim.slice:type_name -> tombola.v1.Slice
+	67,  // 49: tombola.money.v1.TicketRegistration.request:type_name -> tombola.v1.LodgeRequest
+	68,  // 50: tombola.money.v1.StandbyExchange.request:type_name -> tombola.v1.ExchangeStandbyRequest
+	69,  // 51: tombola.money.v1.StandbyExchange.grants:type_name -> tombola.v1.StandbyAmount
+	22,  // 52: tombola.money.v1.Standby.set_aside:type_name -> tombola.money.v1.Standby.SetAsideEntry
+	70,  // 53: tombola.money.v1.Standby.grants:type_name -> tombola.v1.StandbyGrants
+	29,  // 54: tombola.money.v1.Snapshot.rules:type_name -> tombola.v1.Rules
+	15,  // 55: tombola.money.v1.Snapshot.records:type_name -> tombola.money.v1.Record
+	16,  // 56: tombola.money.v1.Snapshot.operators:type_name -> tombola.money.v1.OperatorState
+	18,  // 57: tombola.money.v1.Snapshot.runs:type_name -> tombola.money.v1.Runs
+	19,  // 58: tombola.money.v1.Snapshot.books:type_name -> tombola.money.v1.DueBooks
+	20,  // 59: tombola.money.v1.Snapshot.unlocks:type_name -> tombola.money.v1.Unlock
+	41,  // 60: tombola.money.v1.Snapshot.convictions:type_name -> tombola.v1.Conviction
+	21,  // 61: tombola.money.v1.Snapshot.requests:type_name -> tombola.money.v1.Requests
+	30,  // 62: tombola.money.v1.Snapshot.sealed:type_name -> tombola.v1.Draw
+	71,  // 63: tombola.money.v1.Snapshot.winners:type_name -> tombola.v1.Stub
+	14,  // 64: tombola.money.v1.Snapshot.convicts:type_name -> tombola.money.v1.Convict
+	21,  // 65: tombola.money.v1.Snapshot.transfers:type_name -> tombola.money.v1.Requests
+	13,  // 66: tombola.money.v1.Snapshot.lineage:type_name -> tombola.money.v1.Lineage
+	3,   // 67: tombola.money.v1.Snapshot.forgetting:type_name -> tombola.money.v1.Forgetting
+	72,  // 68: tombola.money.v1.Snapshot.fund:type_name -> tombola.v1.Fund
+	73,  // 69: tombola.money.v1.Snapshot.history:type_name -> tombola.money.v1.History
+	74,  // 70: tombola.money.v1.Snapshot.recovery:type_name -> tombola.money.v1.Recovery
+	57,  // 71: tombola.money.v1.Snapshot.ingests:type_name -> tombola.v1.Ingest
+	17,  // 72: tombola.money.v1.Snapshot.arrears:type_name -> tombola.money.v1.UnpaidOrder
+	6,   // 73: tombola.money.v1.Snapshot.recording_store:type_name -> tombola.money.v1.RecordingStore
+	45,  // 74: tombola.money.v1.Snapshot.callers:type_name -> tombola.v1.Holder
+	11,  // 75: tombola.money.v1.Snapshot.standby:type_name -> tombola.money.v1.Standby
+	75,  // 76: tombola.money.v1.Lineage.present:type_name -> tombola.v1.Life
+	75,  // 77: tombola.money.v1.Lineage.earlier:type_name -> tombola.v1.Life
+	24,  // 78: tombola.money.v1.Lineage.stamps:type_name -> tombola.money.v1.Lineage.StampsEntry
+	20,  // 79: tombola.money.v1.Lineage.paid_early:type_name -> tombola.money.v1.Unlock
+	25,  // 80: tombola.money.v1.Lineage.last_changes:type_name -> tombola.money.v1.Lineage.LastChangesEntry
+	76,  // 81: tombola.money.v1.Lineage.release:type_name -> tombola.v1.Change
+	26,  // 82: tombola.money.v1.Convict.refunds:type_name -> tombola.money.v1.Convict.Refund
+	77,  // 83: tombola.money.v1.Convict.standing:type_name -> tombola.v1.Worker.Standing
+	78,  // 84: tombola.money.v1.Record.account:type_name -> tombola.v1.Account
+	35,  // 85: tombola.money.v1.Record.channel:type_name -> tombola.v1.Channel
+	79,  // 86: tombola.money.v1.Record.worker:type_name -> tombola.v1.Worker
+	80,  // 87: tombola.money.v1.Record.gateway:type_name -> tombola.v1.Gateway
+	81,  // 88: tombola.money.v1.Record.engine:type_name -> tombola.v1.Engine
+	45,  // 89: tombola.money.v1.Record.revoked:type_name -> tombola.v1.Holder
+	60,  // 90: tombola.money.v1.Record.witnesses:type_name -> tombola.v1.Witnesses
+	82,  // 91: tombola.money.v1.OperatorState.operator:type_name -> tombola.v1.Operator
+	83,  // 92: tombola.money.v1.OperatorState.days:type_name -> tombola.v1.Day
+	84,  // 93: tombola.money.v1.UnpaidOrder.order:type_name -> tombola.v1.BuyBooksRequest.Order
+	27,  // 94: tombola.money.v1.Runs.runs:type_name -> tombola.money.v1.Runs.Run
+	85,  // 95: tombola.money.v1.DueBooks.books:type_name -> tombola.v1.Book
+	23,  // 96: tombola.money.v1.Lineage.StampsEntry.value:type_name -> tombola.money.v1.Lineage.Stamp
+	86,  // 97: tombola.money.v1.Lineage.LastChangesEntry.value:type_name -> tombola.v1.LastChange
+	42,  // 98: tombola.money.v1.Runs.Run.start:type_name -> tombola.v1.StartRunRequest
+	87,  // 99: tombola.money.v1.Runs.Run.answer:type_name -> tombola.v1.ReportResponse
+	28,  // 100: tombola.money.v1.Runs.Run.untaken_voids:type_name -> tombola.money.v1.Runs.BookMark
+	28,  // 101: tombola.money.v1.Runs.Run.paid_whole:type_name -> tombola.money.v1.Runs.BookMark
+	88,  // 102: tombola.money.v1.Runs.Run.debts_awaiting_voids:type_name -> tombola.v1.EarnedDebt
+	103, // [103:103] is the sub-list for method output_type
+	103, // [103:103] is the sub-list for method input_type
+	103, // [103:103] is the sub-list for extension type_name
+	103, // [103:103] is the sub-list for extension extendee
+	0,   // [0:103] is the sub-list for field type_name
 }
 
 func init() { file_tombola_money_v1_money_proto_init() }
@@ -3359,8 +3427,8 @@ func file_tombola_money_v1_money_proto_init() {
 		(*Command_SetOperatorKey)(nil),
 		(*Command_CancelWithdrawal)(nil),
 	}
-	file_tombola_money_v1_money_proto_msgTypes[3].OneofWrappers = []any{}
-	file_tombola_money_v1_money_proto_msgTypes[14].OneofWrappers = []any{
+	file_tombola_money_v1_money_proto_msgTypes[4].OneofWrappers = []any{}
+	file_tombola_money_v1_money_proto_msgTypes[15].OneofWrappers = []any{
 		(*Record_Account)(nil),
 		(*Record_Channel)(nil),
 		(*Record_Worker)(nil),
@@ -3369,7 +3437,7 @@ func file_tombola_money_v1_money_proto_init() {
 		(*Record_Revoked)(nil),
 		(*Record_Witnesses)(nil),
 	}
-	file_tombola_money_v1_money_proto_msgTypes[19].OneofWrappers = []any{
+	file_tombola_money_v1_money_proto_msgTypes[20].OneofWrappers = []any{
 		(*Unlock_Account)(nil),
 		(*Unlock_Operator)(nil),
 		(*Unlock_Worker)(nil),
@@ -3380,7 +3448,7 @@ func file_tombola_money_v1_money_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_money_v1_money_proto_rawDesc), len(file_tombola_money_v1_money_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

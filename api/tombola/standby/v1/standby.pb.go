@@ -127,8 +127,8 @@ type Snapshot struct {
 	Allowances map[string]uint64 `protobuf:"bytes,5,rep,name=allowances,proto3" json:"allowances,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The one that has been silent for longest comes first.
 	Runs []*Run `protobuf:"bytes,6,rep,name=runs,proto3" json:"runs,omitempty"`
-	// The entries that the money group has not acknowledged, oldest first.
-	Queue         []*v1.StandbyEntry `protobuf:"bytes,7,rep,name=queue,proto3" json:"queue,omitempty"`
+	// The encoded StandbyEntries that the money group has not acknowledged. Their numbers are consecutive, and end with last_entry.
+	Queue         [][]byte `protobuf:"bytes,7,rep,name=queue,proto3" json:"queue,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -205,7 +205,7 @@ func (x *Snapshot) GetRuns() []*Run {
 	return nil
 }
 
-func (x *Snapshot) GetQueue() []*v1.StandbyEntry {
+func (x *Snapshot) GetQueue() [][]byte {
 	if x != nil {
 		return x.Queue
 	}
@@ -290,7 +290,7 @@ const file_tombola_standby_v1_standby_proto_rawDesc = "" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x121\n" +
 	"\x03use\x18\x02 \x01(\v2\x1d.tombola.v1.UseStandbyRequestH\x00R\x03use\x12=\n" +
 	"\x06answer\x18\x03 \x01(\v2#.tombola.v1.ExchangeStandbyResponseH\x00R\x06answerB\b\n" +
-	"\x06change\"\xf7\x02\n" +
+	"\x06change\"\xdd\x02\n" +
 	"\bSnapshot\x12 \n" +
 	"\flife_unix_ms\x18\x01 \x01(\x03R\n" +
 	"lifeUnixMs\x12\x1d\n" +
@@ -303,8 +303,8 @@ const file_tombola_standby_v1_standby_proto_rawDesc = "" +
 	"\n" +
 	"allowances\x18\x05 \x03(\v2,.tombola.standby.v1.Snapshot.AllowancesEntryR\n" +
 	"allowances\x12+\n" +
-	"\x04runs\x18\x06 \x03(\v2\x17.tombola.standby.v1.RunR\x04runs\x12.\n" +
-	"\x05queue\x18\a \x03(\v2\x18.tombola.v1.StandbyEntryR\x05queue\x1a=\n" +
+	"\x04runs\x18\x06 \x03(\v2\x17.tombola.standby.v1.RunR\x04runs\x12\x14\n" +
+	"\x05queue\x18\a \x03(\fR\x05queue\x1a=\n" +
 	"\x0fAllowancesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x85\x01\n" +
@@ -334,21 +334,19 @@ var file_tombola_standby_v1_standby_proto_goTypes = []any{
 	nil,                                // 3: tombola.standby.v1.Snapshot.AllowancesEntry
 	(*v1.UseStandbyRequest)(nil),       // 4: tombola.v1.UseStandbyRequest
 	(*v1.ExchangeStandbyResponse)(nil), // 5: tombola.v1.ExchangeStandbyResponse
-	(*v1.StandbyEntry)(nil),            // 6: tombola.v1.StandbyEntry
-	(*v1.UseStandbyResponse)(nil),      // 7: tombola.v1.UseStandbyResponse
+	(*v1.UseStandbyResponse)(nil),      // 6: tombola.v1.UseStandbyResponse
 }
 var file_tombola_standby_v1_standby_proto_depIdxs = []int32{
 	4, // 0: tombola.standby.v1.Command.use:type_name -> tombola.v1.UseStandbyRequest
 	5, // 1: tombola.standby.v1.Command.answer:type_name -> tombola.v1.ExchangeStandbyResponse
 	3, // 2: tombola.standby.v1.Snapshot.allowances:type_name -> tombola.standby.v1.Snapshot.AllowancesEntry
 	2, // 3: tombola.standby.v1.Snapshot.runs:type_name -> tombola.standby.v1.Run
-	6, // 4: tombola.standby.v1.Snapshot.queue:type_name -> tombola.v1.StandbyEntry
-	7, // 5: tombola.standby.v1.Run.answer:type_name -> tombola.v1.UseStandbyResponse
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	6, // 4: tombola.standby.v1.Run.answer:type_name -> tombola.v1.UseStandbyResponse
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_tombola_standby_v1_standby_proto_init() }

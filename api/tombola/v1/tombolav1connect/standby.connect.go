@@ -22,8 +22,8 @@ import (
 const _ = connect.IsAtLeastVersion1_13_0
 
 const (
-	// StandbyServiceName is the fully-qualified name of the StandbyService service.
-	StandbyServiceName = "tombola.v1.StandbyService"
+	// CellStandbyServiceName is the fully-qualified name of the CellStandbyService service.
+	CellStandbyServiceName = "tombola.v1.CellStandbyService"
 	// StandbyFundsServiceName is the fully-qualified name of the StandbyFundsService service.
 	StandbyFundsServiceName = "tombola.v1.StandbyFundsService"
 )
@@ -36,47 +36,47 @@ const (
 // reflection-formatted method names, remove the leading slash and convert the remaining slash to a
 // period.
 const (
-	// StandbyServiceUseStandbyProcedure is the fully-qualified name of the StandbyService's UseStandby
-	// RPC.
-	StandbyServiceUseStandbyProcedure = "/tombola.v1.StandbyService/UseStandby"
+	// CellStandbyServiceUseStandbyProcedure is the fully-qualified name of the CellStandbyService's
+	// UseStandby RPC.
+	CellStandbyServiceUseStandbyProcedure = "/tombola.v1.CellStandbyService/UseStandby"
 	// StandbyFundsServiceExchangeStandbyProcedure is the fully-qualified name of the
 	// StandbyFundsService's ExchangeStandby RPC.
 	StandbyFundsServiceExchangeStandbyProcedure = "/tombola.v1.StandbyFundsService/ExchangeStandby"
 )
 
-// StandbyServiceClient is a client for the tombola.v1.StandbyService service.
-type StandbyServiceClient interface {
+// CellStandbyServiceClient is a client for the tombola.v1.CellStandbyService service.
+type CellStandbyServiceClient interface {
 	// Gateway. It stands in for BuyBooks, Lodge and Report. A run makes one call at a time, and repeats it until it has an answer.
 	UseStandby(context.Context, *v1.UseStandbyRequest) (*v1.UseStandbyResponse, error)
 }
 
-// NewStandbyServiceClient constructs a client for the tombola.v1.StandbyService service. By
+// NewCellStandbyServiceClient constructs a client for the tombola.v1.CellStandbyService service. By
 // default, it uses the Connect protocol with the binary Protobuf Codec, asks for gzipped responses,
 // and sends uncompressed requests. To use the gRPC or gRPC-Web protocols, supply the
 // connect.WithGRPC() or connect.WithGRPCWeb() options.
 //
 // The URL supplied here should be the base URL for the Connect or gRPC server (for example,
 // http://api.acme.com or https://acme.com/grpc).
-func NewStandbyServiceClient(httpClient connect.HTTPClient, baseURL string, opts ...connect.ClientOption) StandbyServiceClient {
+func NewCellStandbyServiceClient(httpClient connect.HTTPClient, baseURL string, opts ...connect.ClientOption) CellStandbyServiceClient {
 	baseURL = strings.TrimRight(baseURL, "/")
-	standbyServiceMethods := v1.File_tombola_v1_standby_proto.Services().ByName("StandbyService").Methods()
-	return &standbyServiceClient{
+	cellStandbyServiceMethods := v1.File_tombola_v1_standby_proto.Services().ByName("CellStandbyService").Methods()
+	return &cellStandbyServiceClient{
 		useStandby: connect.NewClient[v1.UseStandbyRequest, v1.UseStandbyResponse](
 			httpClient,
-			baseURL+StandbyServiceUseStandbyProcedure,
-			connect.WithSchema(standbyServiceMethods.ByName("UseStandby")),
+			baseURL+CellStandbyServiceUseStandbyProcedure,
+			connect.WithSchema(cellStandbyServiceMethods.ByName("UseStandby")),
 			connect.WithClientOptions(opts...),
 		),
 	}
 }
 
-// standbyServiceClient implements StandbyServiceClient.
-type standbyServiceClient struct {
+// cellStandbyServiceClient implements CellStandbyServiceClient.
+type cellStandbyServiceClient struct {
 	useStandby *connect.Client[v1.UseStandbyRequest, v1.UseStandbyResponse]
 }
 
-// UseStandby calls tombola.v1.StandbyService.UseStandby.
-func (c *standbyServiceClient) UseStandby(ctx context.Context, req *v1.UseStandbyRequest) (*v1.UseStandbyResponse, error) {
+// UseStandby calls tombola.v1.CellStandbyService.UseStandby.
+func (c *cellStandbyServiceClient) UseStandby(ctx context.Context, req *v1.UseStandbyRequest) (*v1.UseStandbyResponse, error) {
 	response, err := c.useStandby.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
@@ -84,40 +84,40 @@ func (c *standbyServiceClient) UseStandby(ctx context.Context, req *v1.UseStandb
 	return nil, err
 }
 
-// StandbyServiceHandler is an implementation of the tombola.v1.StandbyService service.
-type StandbyServiceHandler interface {
+// CellStandbyServiceHandler is an implementation of the tombola.v1.CellStandbyService service.
+type CellStandbyServiceHandler interface {
 	// Gateway. It stands in for BuyBooks, Lodge and Report. A run makes one call at a time, and repeats it until it has an answer.
 	UseStandby(context.Context, *v1.UseStandbyRequest) (*v1.UseStandbyResponse, error)
 }
 
-// NewStandbyServiceHandler builds an HTTP handler from the service implementation. It returns the
-// path on which to mount the handler and the handler itself.
+// NewCellStandbyServiceHandler builds an HTTP handler from the service implementation. It returns
+// the path on which to mount the handler and the handler itself.
 //
 // By default, handlers support the Connect, gRPC, and gRPC-Web protocols with the binary Protobuf
 // and JSON codecs. They also support gzip compression.
-func NewStandbyServiceHandler(svc StandbyServiceHandler, opts ...connect.HandlerOption) (string, http.Handler) {
-	standbyServiceMethods := v1.File_tombola_v1_standby_proto.Services().ByName("StandbyService").Methods()
-	standbyServiceUseStandbyHandler := connect.NewUnaryHandlerSimple(
-		StandbyServiceUseStandbyProcedure,
+func NewCellStandbyServiceHandler(svc CellStandbyServiceHandler, opts ...connect.HandlerOption) (string, http.Handler) {
+	cellStandbyServiceMethods := v1.File_tombola_v1_standby_proto.Services().ByName("CellStandbyService").Methods()
+	cellStandbyServiceUseStandbyHandler := connect.NewUnaryHandlerSimple(
+		CellStandbyServiceUseStandbyProcedure,
 		svc.UseStandby,
-		connect.WithSchema(standbyServiceMethods.ByName("UseStandby")),
+		connect.WithSchema(cellStandbyServiceMethods.ByName("UseStandby")),
 		connect.WithHandlerOptions(opts...),
 	)
-	return "/tombola.v1.StandbyService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	return "/tombola.v1.CellStandbyService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
-		case StandbyServiceUseStandbyProcedure:
-			standbyServiceUseStandbyHandler.ServeHTTP(w, r)
+		case CellStandbyServiceUseStandbyProcedure:
+			cellStandbyServiceUseStandbyHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
 	})
 }
 
-// UnimplementedStandbyServiceHandler returns CodeUnimplemented from all methods.
-type UnimplementedStandbyServiceHandler struct{}
+// UnimplementedCellStandbyServiceHandler returns CodeUnimplemented from all methods.
+type UnimplementedCellStandbyServiceHandler struct{}
 
-func (UnimplementedStandbyServiceHandler) UseStandby(context.Context, *v1.UseStandbyRequest) (*v1.UseStandbyResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.StandbyService.UseStandby is not implemented"))
+func (UnimplementedCellStandbyServiceHandler) UseStandby(context.Context, *v1.UseStandbyRequest) (*v1.UseStandbyResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.CellStandbyService.UseStandby is not implemented"))
 }
 
 // StandbyFundsServiceClient is a client for the tombola.v1.StandbyFundsService service.
