@@ -382,6 +382,10 @@ func TestOnlyTheUploaderOnAirIsListedAndLosesNothingThoughItsNumbersLeapPastARep
 	playStory(t, 861)
 }
 
+func TestOnlyTheUploaderOnAirIsListedAndLosesNothingThoughItReachesTheTimesOfOneThatWasEndedLongAgo(t *testing.T) {
+	playStory(t, 1680)
+}
+
 func playStory(t *testing.T, seed uint64) {
 	synctest.Test(t, func(t *testing.T) {
 		s := &story{t: t, group: newGroup(new(pipeline)), began: time.Now(), dice: dice{rand.New(rand.NewPCG(seed, 0))}}

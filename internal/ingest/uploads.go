@@ -205,8 +205,13 @@ func (b *Broadcast) InPositions(first proof.Position, cut func()) {
 	b.submitter.upload.resumed = false
 }
 
-// SkipPositions makes gaps of the next few, as soon as a later one is opened.
-func (b *Broadcast) SkipPositions(count int) { b.submitter.positions().skip(count) }
+// SkipPositions makes gaps of the next few, as soon as a later one is opened. They stand for all the time until the next frame.
+func (b *Broadcast) SkipPositions(count int) {
+	if count > 0 {
+		b.submitter.positions().skip(count)
+		b.Feed(func() error { b.cutter.segmenter.SkipToNextFrame(); return nil })
+	}
+}
 
 // AwaitPositions returns once the playlist group has opened or refused the newest segment that has ended.
 func (b *Broadcast) AwaitPositions() {

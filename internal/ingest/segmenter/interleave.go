@@ -71,6 +71,8 @@ type interleaver struct {
 	inherited bool
 	// reached, once set, is where the frames that have been released end.
 	reached *ticks
+	// afterLoss says that uploads are missing before the next frame.
+	afterLoss bool
 }
 
 // Expect says which tracks the stream has declared. Its first segment waits for them.
@@ -290,6 +292,10 @@ func (s *Segmenter) leaps(q *queued) bool {
 	}
 	gap := q.at - min(q.sound.Idle, s.soundLead()) - *m.reached
 	*m.reached = max(*m.reached, q.at+q.length)
+	if m.afterLoss {
+		m.afterLoss = false
+		return gap > video.step()+jitter
+	}
 	if video.begun() && video.steps[1] == 0 {
 		return gap > maxLength // Its pace is not known yet.
 	}

@@ -122,6 +122,9 @@ func (u *Upload) Sum(sum uint32, from, to int) uint32 {
 	return sum
 }
 
+// SkipToNextFrame says that uploads are missing here. Their time is left out, however short, and is not filled with the last picture.
+func (s *Segmenter) SkipToNextFrame() { s.interleaver.afterLoss = true }
+
 // AddUploadSoFar adds an unfinished upload's frames from an index on.
 func (s *Segmenter) AddUploadSoFar(u *Upload, from int) error {
 	for _, f := range u.frames[from:] {

@@ -63,12 +63,18 @@ func (o *outsider) mayHaveMade(f *playlist.UploadFile, arrived, now time.Time) b
 		return wentOn || o.last.Hash == 0
 	case resetsClock(&o.last, f) && (f.Number != o.last.Number || !wentOn):
 		return sameSeries(&o.last, f) && o.numbersGoOn(f, arrived)
-	case hole(&o.last, f) < 0 && hole(&o.last, f) >= -o.sentSince-tolerance(&o.last), adjoins(&o.last, f):
+	case o.mayHaveOvertaken(f, silence), adjoins(&o.last, f):
 		return true
 	case o.isUnderOrder() && o.followed && (!wentOn || silence >= playview.Silence):
 		return o.keptTime(f, arrived) // Its successor's timestamps pass through the same range, but later.
 	}
 	return mayFollow(&o.last, f, silence) || o.isUnderOrder() && o.keptTime(f, arrived)
+}
+
+// mayHaveOvertaken reports whether a file may be an earlier one of the outsider's, held up or retried. Long after its last, such timestamps are another encoder's.
+func (o *outsider) mayHaveOvertaken(f *playlist.UploadFile, silence time.Duration) bool {
+	isEarlier := hole(&o.last, f) < 0 && hole(&o.last, f) >= -o.sentSince-tolerance(&o.last)
+	return isEarlier && (!o.followed || silence < playview.Silence)
 }
 
 // keptTime reports whether a file has just the timestamps that the outsider would have reached by now. They wrap each day.
@@ -119,7 +125,10 @@ func (o *outsider) advanceTo(f *playlist.UploadFile) time.Duration {
 
 // hear follows the outsider to one of its files.
 func (o *outsider) hear(f *playlist.UploadFile, arrived time.Time) {
-	if sameSeries(&o.last, f) && o.isNewest(f, arrived) || sameFile(&o.last, f) {
+	if !sameSeries(&o.last, f) && !sameFile(&o.last, f) {
+		return // A file with another kind of name does not show that this sender goes on.
+	}
+	if o.isNewest(f, arrived) || sameFile(&o.last, f) {
 		o.sentSince = min(o.sentSince+max(f.End.Sub(o.last.End), 0), longestReorder)
 		o.last = *f
 	}

@@ -122,7 +122,7 @@ func (r run) missing(f *playlist.UploadFile, arrived, now time.Time) int {
 	}
 	last := r.last()
 	each := usualLength(&last.File, f)
-	if r.mayBeNamedByClock() { // A clock's seconds are too coarse to show a missing file by themselves.
+	if !r.countsFiles() { // A clock's seconds are too coarse to show a missing file by themselves.
 		return min(r.missingByName(f), filesIn(arrived.Sub(last.arrived)-length(f), each))
 	}
 	return min(r.missingByName(f), filesIn(r.elapsed(now), each)+playlist.RememberedUploads)
@@ -162,7 +162,18 @@ func (r run) missingByName(f *playlist.UploadFile) int {
 	return count
 }
 
-func (r run) countsFiles() bool { return r.beginsACount() || !r.mayBeNamedByClock() }
+func (r run) countsFiles() bool {
+	return r.beginsACount() || r.countsPastSixty() || !r.mayBeNamedByClock()
+}
+
+// countsPastSixty reports whether a step of one has led to a number that is no date, and ends as no time of day does.
+// A count shows that within the files that are remembered, once its first is forgotten.
+func (r run) countsPastSixty() bool {
+	return r.anyStep(func(before run, e *entry) bool {
+		n := e.File.Number
+		return n == before.last().File.Number+1 && n%100 >= 60 && n < largestCount
+	})
+}
 
 // mayBeNamedByClock reports whether the numbers have kept up with the seconds of their media.
 func (r run) mayBeNamedByClock() bool {

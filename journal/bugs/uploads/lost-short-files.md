@@ -1,0 +1,23 @@
+# Three faults around a lost file
+
+**Found by** a tester who lost files of 1 s at random, and by one story in 2,000 of the uploaders' simulation.
+
+| What showed | Cause | Fix |
+|---|---|---|
+| After the gap, the last picture came again for 1 s, with silence | The owner of the upload made a gap, and the segmenter did not know. A hole of up to 1 s in the timestamps is no pause to it, so it filled that time as well. Holes of 2 s never showed it | Making a gap tells the segmenter to leave the time out |
+| With reset timestamps, a file that was lost in a stall got no gap | Numbers of 1 s files keep up with a clock, so a step of two counted as a loss only if the next file also came late. After a stall all come at once | A broadcast that began at 0 or 1 counts its files. The rule existed, but this path did not ask it. It lapses once the first of 64 remembered files is forgotten, and by then a count has reached a number that ends in 60 or more, as no clock's does |
+| A healthy uploader was refused for good, as if it had been ended | See below | Two changes to what an ended uploader is known by |
+
+## The story
+
+An uploader was ended, and stopped at 92 s of its timestamps. Two minutes later another, with two variants, reached the same timestamps.
+
+1. Its refused variant's files were taken for late files of the ended one, which had been silent for 90 s. That made the ended one seem to be sending again.
+2. The file before 92 s was lost. The next began just where the ended one had stopped, and so was taken for that one's.
+
+Now an earlier file is an outsider's only within a minute of its last, once another broadcast has followed it. That alone did not pass the story: the variant's file at 92 s woke the outsider in the same way.
+So a file with another kind of name no longer shows that an outsider goes on.
+
+**Tests.** `shortfiles_test.go`, and the story of seed 1680.
+
+**A first fix** for the second fault remembered in the gateway how the broadcast began. A gateway that took over later would not have known.
