@@ -25,3 +25,25 @@ Tombola buys it again and the fund bears the first purchase, so P10 holds. The a
 | A starved ledger, with a patch that was not kept | 32 second purchases | In both segments that it printed, the first gateway had all results, could not lodge their tickets, and let go at 3.5 and 3.8 s, as designed. The squeeze came from outside the lab, so the audit knew of no fault. No account was charged twice |
 | The same again | A task read 6.9 s after ingest | Its cancel was read 2 ms later, so the two had probably waited together. It made no result |
 | A starved host | A segment's first task read at 7.6 s | The lab, which holds the workers, ran 7.6 s late at p99, and two workers read their tasks within 22 ms. The record has no time of sending, so a wait in their sockets is an inference. The link's writer drops a task that is past its time, or whose lease is unsure after a pause |
+
+## A gateway that is frozen for 300 ms, unknown to the lab
+
+A script stopped one gateway after another until the ledger called it silent. "Bought once" failed in three runs of four: 4 segments in 32 freezes, of 13,496.
+All four have one shape. In ms from the segment's last byte:
+
+| | |
+|---|---|
+| 28 to 38 | The workers send their results. The gateway has just frozen, or does before it lists them |
+| 302 to 356 | The sender gives up on it |
+| 312 to 374 | The next gateway buys the segment |
+| 794 to 953 | It has all its results, and lists them |
+
+This is the case that no design avoids, and no rule of money broke: the account was charged once. The audit excuses the same freeze when the lab makes it.
+
+| Option | Why not |
+|---|---|
+| The second gateway waits to see whether the first wakes | If that one is dead, every channel of it pays the wait. The wait is the number that matters |
+| It asks the worker for the first result | The receipt and the ticket are the first gateway's, whose check of it is not known. A cheat that had been caught there would be listed |
+| Excuse it in the audit | The rule is stricter than the promise on purpose, and has caught real waste |
+
+Nothing was changed. The first gateway wakes with its results before the second has any, and may no longer list them. If it could, these segments would wait about 450 ms less.
