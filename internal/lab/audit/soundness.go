@@ -25,5 +25,10 @@ func (a *audit) whyUnsound() []string {
 		reasons = append(reasons, fmt.Sprintf("the machine stood still %d times for over %s, at most for %s from %s, so no finding on time can be trusted",
 			count, transit, at(longest.Length()), at(longest.Began)))
 	}
+	for i, w := range a.run.Workers {
+		if a.bans[uint32(i)] != nil && !a.honest(uint32(i)) && len(a.findings[uint32(i)]) == 0 {
+			reasons = append(reasons, fmt.Sprintf("%s was banned, and the record has no referee's finding from which to count its 10 s", w.Name))
+		}
+	}
 	return reasons
 }

@@ -42,3 +42,14 @@ func TestALateGapOfAPositionThatNeverOpenedHasNoDateOfOpening(t *testing.T) {
 	require.Len(t, violations, 1)
 	assert.Contains(t, violations[0].Evidence, "position 1 was never seen to open, and was due at 8s")
 }
+
+func TestABanWhoseFindingIsMissingMakesARunUnsound(t *testing.T) {
+	w := newWorld(t)
+	w.catch()
+	finding := w.events[len(w.events)-1]
+	add(w, &record.Ban{Worker: other, After: sec, By: 2 * sec})
+	assert.Empty(t, w.audit(t).Unsound)
+
+	w.drop(finding)
+	assert.Len(t, w.audit(t).Unsound, 1)
+}

@@ -8,8 +8,9 @@ import (
 )
 
 // watchDispute records a referee's findings as the second of its two runs of a dispute ends.
+// One of those runs also makes the renditions that the accused made beside the disputed one.
 func (a *agent) watchDispute(offer *worker.Offer, r engine.Rendition) engine.Rendition {
-	if len(offer.Task.Claims) == 0 {
+	if len(offer.Task.Claims) == 0 || r.Profile.Name != offer.Job.Profile.Name {
 		return r
 	}
 	done := r.Done
