@@ -3,6 +3,8 @@ package lab
 import (
 	"context"
 	"fmt"
+	"log/slog"
+	"os/exec"
 	"slices"
 	"sync"
 	"time"
@@ -66,6 +68,28 @@ func (h *Host) topUp(ctx context.Context) {
 			})
 			if e.Received = h.clock.Now(); err != nil {
 				e.Error = err.Error()
+			}
+			h.record.Write(e)
+		})
+	}
+	calls.Wait()
+}
+
+// suspendChannels uses the command that staff would, since that knows whom to call in an outage.
+func (h *Host) suspendChannels(ctx context.Context) {
+	var calls sync.WaitGroup
+	for _, s := range h.Plan.Suspensions {
+		calls.Go(func() {
+			if !h.clock.Sleep(ctx, s.At) {
+				return
+			}
+			c := &h.Plan.Channels[s.Channel]
+			e := &record.Suspension{Channel: uint32(c.Index), Sent: h.clock.Now()}
+			output, err := exec.CommandContext(ctx, h.Cluster.Binary, "channel", "suspend", c.Name,
+				"--account", h.Plan.Accounts[c.Account].Name, "--dir", string(h.Cluster.Folder)).CombinedOutput()
+			if e.Received = h.clock.Now(); err != nil {
+				e.Error = fmt.Sprintf("%v: %s", err, output)
+				slog.Warn("a suspension failed", "channel", c.Name, "error", e.Error)
 			}
 			h.record.Write(e)
 		})

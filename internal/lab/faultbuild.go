@@ -40,7 +40,7 @@ func (e sourceEdit) write(dir string, overlay map[string]string) error {
 // BuildFaults builds both programs into a run's folder, if the plan's faults need code inside a node.
 // The source is any folder of the repository.
 func BuildFaults(ctx context.Context, plan *scenario.Plan, source, dir string) error {
-	if !plan.Has(scenario.WrongClock) && !plan.Has(scenario.MuteGroup) {
+	if !plan.Has(scenario.WrongClock, scenario.MuteGroup, scenario.HideMoney) {
 		return nil
 	}
 	out, err := filepath.Abs(filepath.Join(dir, faultBuildDir))
@@ -60,6 +60,9 @@ func BuildFaults(ctx context.Context, plan *scenario.Plan, source, dir string) e
 	if plan.Has(scenario.MuteGroup) {
 		err = errors.Join(err, muteGroupEdit(filepath.Dir(goMod)).write(out, overlay))
 	}
+	if plan.Has(scenario.HideMoney) {
+		err = errors.Join(err, hideMoneyEdit(filepath.Dir(goMod)).write(out, overlay))
+	}
 	description, _ := json.Marshal(map[string]any{"Replace": overlay}) // Strings always encode.
 	if err := errors.Join(err, os.WriteFile(filepath.Join(out, "overlay.json"), description, 0o644)); err != nil {
 		return err
@@ -75,7 +78,7 @@ func goTool(ctx context.Context, dir string, args ...string) (string, error) {
 	cmd.Dir = dir
 	output, err := cmd.CombinedOutput()
 	if err != nil {
-		return "", fmt.Errorf("the faults wrong-clock and mute-group need Go and the repository: go %s in %s: %w: %s", args[0], dir, err, output)
+		return "", fmt.Errorf("the faults wrong-clock, mute-group and hide-money need Go and the repository: go %s in %s: %w: %s", args[0], dir, err, output)
 	}
 	return string(bytes.TrimSpace(output)), nil
 }

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strconv"
 	"sync"
 	"syscall"
 	"time"
@@ -113,7 +114,9 @@ func (h *Host) fault(ctx context.Context, n *node, f scenario.Fault) (err error)
 		wait()
 		return nil
 	case scenario.MuteGroup:
-		return h.muteGroup(n.Node, f.RaftGroup, wait)
+		return h.mute(n.Node, strconv.Itoa(f.RaftGroup), wait)
+	case scenario.HideMoney:
+		return h.mute(n.Node, moneyCalls, wait)
 	case scenario.CutOff:
 		return h.drop(ctx, record.Cut{Nodes: []string{n.Name}}, wait)
 	case scenario.OldDisk:

@@ -211,6 +211,7 @@ func (h *Host) play(ctx context.Context) error {
 	load.Go(func() error { return h.profile(loading) })
 	if h.isAdmin() {
 		load.Go(func() error { h.topUp(loading); return nil })
+		load.Go(func() error { h.suspendChannels(loading); return nil })
 		load.Go(func() error { h.inspectOften(loading); return nil })
 		load.Go(func() error { return h.measureFloor(loading) })
 	}

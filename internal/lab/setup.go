@@ -107,7 +107,7 @@ func Open(dir, binary string) (s *Setup, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s is not a prepared folder: %w", dir, err)
 	}
-	if s.Cluster, err = cluster.Open(filepath.Join(dir, "cluster"), binary); err == nil && s.Plan.Has(scenario.MuteGroup) {
+	if s.Cluster, err = cluster.Open(filepath.Join(dir, "cluster"), binary); err == nil && s.Plan.Has(scenario.MuteGroup, scenario.HideMoney) {
 		s.allowMuting()
 	}
 	return s, err

@@ -13,6 +13,8 @@ import (
 type view struct {
 	sent, received record.Time
 	round          ticket.Round
+	// standby is the part of each deposit that only the cell may spend.
+	standby map[string]uint64
 }
 
 // ledgerHistory follows the inspections.
@@ -45,7 +47,7 @@ func bookID(b *tombolav1.Book) (id ticket.BookID) {
 }
 
 func (a *audit) inspect(e *record.Inspection) {
-	h, v := &a.ledger, view{e.Sent, e.Received, ticket.Round(e.Ledger.Round)}
+	h, v := &a.ledger, view{e.Sent, e.Received, ticket.Round(e.Ledger.Round), e.Ledger.Standby}
 	var lastRound ticket.Round
 	if len(h.views) == 0 {
 		h.funded, h.lastFree, h.paidBy, h.won = map[string][]funded{}, map[proof.Key]record.Time{}, map[string]uint64{}, map[string]uint64{}

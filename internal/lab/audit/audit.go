@@ -51,6 +51,7 @@ func Run(dir string) (_ *Result, err error) {
 	}
 	a.checkDebts()
 	a.checkFunding()
+	a.checkUnreported()
 	a.checkBans()
 	result := a.result()
 	result.Unsound = a.whyUnsound()

@@ -25,6 +25,8 @@ type book struct {
 	// last is the ledger's newest account of it, from views[lastView], or nil.
 	last     *tombolav1.Book
 	lastView int
+	// firstView is the first that showed it.
+	firstView int
 	// unpaid is when the last inspection began that showed it unpaid.
 	unpaid record.Time
 	// voids are the last that were seen; the draw drops them.
@@ -82,6 +84,7 @@ func (a *audit) checkBooks(dir string) error {
 
 func (b *book) check() {
 	b.checkTickets()
+	b.noteUnreported()
 	b.checkRedemptions()
 	b.checkVoids()
 	b.checkUnearned()
@@ -98,7 +101,9 @@ func (b *book) describe(t *issued) string {
 
 func (b *book) noteState(state *tombolav1.Book, index int) {
 	now := b.ledger.views[index]
-	if old := b.last; old != nil {
+	if old := b.last; old == nil {
+		b.firstView = index
+	} else {
 		if old.State == tombolav1.Book_STATE_PAID && b.breaks(winSurvives, state.State != old.State || !proto.Equal(old.Payment, state.Payment)) {
 			b.report(winSurvives, "%s was paid in round %d, but at %s it is %s with receipt {%v}", b, old.Payment.GetRound(), at(now.received), state.State, state.Payment)
 		}

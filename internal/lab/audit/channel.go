@@ -32,6 +32,8 @@ type channel struct {
 	// partReads are in the order in which they were sent, once they have been checked.
 	partReads    []partRead
 	partFailures []*record.PartFetch
+	// suspension is nil unless staff suspended it.
+	suspension *record.Suspension
 }
 
 // A slot is one position. It has several segments if a new broadcast took it over.
@@ -120,6 +122,8 @@ func (a *audit) checkChannels(dir string) error {
 		case *record.Capture:
 			c := of(e.Channel)
 			c.captures = append(c.captures, e)
+		case *record.Suspension:
+			of(e.Channel).suspension = e
 		case *record.Intrusion:
 			of(e.Channel).checkIntrusion(e)
 		case *record.Fetch:
@@ -192,6 +196,7 @@ func (c *channel) check() error {
 	c.checkPartFailures()
 	c.checkDeaths()
 	c.checkOnAir(slots)
+	c.checkSuspension(slots)
 	c.checkRecordings(slots)
 	return nil
 }

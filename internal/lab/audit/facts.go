@@ -46,7 +46,9 @@ type audit struct {
 	quickest map[uint8]time.Duration
 	ledger   ledgerHistory
 	debts    debts
-	mishaps  map[segmentKey][]*record.Mishap
+	// unreported adds up the prizes of the books that an inspection lacked, though their tickets were out.
+	unreported map[accountView]uint64
+	mishaps    map[segmentKey][]*record.Mishap
 	// vanished is by channel. These mishaps have no Segment.
 	vanished map[uint32][]*record.Mishap
 }
@@ -67,8 +69,8 @@ func newAudit(run *record.Run) *audit {
 		cheated: map[uint32]record.Time{}, findings: map[uint32][]*record.Finding{},
 		disconnects: map[link][]record.Time{}, linkStalls: map[link][]span{}, covered: map[record.TaskKey]bool{},
 		doubts: map[record.TaskKey]allowance{}, uses: map[record.TaskKey]use{}, quickest: map[uint8]time.Duration{},
-		takeovers: map[record.TaskKey]*takeover{},
-		debts:     debts{paid: map[debtKey]bool{}, byTicket: map[record.TaskKey]*debt{}},
+		takeovers: map[record.TaskKey]*takeover{}, unreported: map[accountView]uint64{},
+		debts: debts{paid: map[debtKey]bool{}, byTicket: map[record.TaskKey]*debt{}},
 	}
 	for i, w := range run.Workers {
 		a.workers[w.Key], a.isWorker[w.Name] = uint32(i), !w.Referee
@@ -104,6 +106,8 @@ func (a *audit) sortFile(path string) error {
 		case *record.Segment:
 			ofChannel(e.Channel, true, e)
 		case *record.Capture:
+			ofChannel(e.Channel, true, e)
+		case *record.Suspension:
 			ofChannel(e.Channel, true, e)
 		case *record.Intrusion:
 			ofRequest(&e.Request, e)

@@ -83,7 +83,7 @@ func (a *audit) ledgerSplit(from, to record.Time) bool {
 
 // cutFromLedger reports whether a node was cut from a ledger node, which may have led, between two times.
 func (a *audit) cutFromLedger(node string, from, to record.Time) bool {
-	return a.faulted(node, from, to, "cut-off") || a.parted(node, from, to, a.run.Ledgers...)
+	return a.faulted(node, from, to, "cut-off") || a.parted(node, from, to, a.run.Ledgers...) || a.countFaulted(a.run.Ledgers, from, to, "hide-money") > 0
 }
 
 // ledgerChanged reports whether a ledger node failed or returned between two times.

@@ -69,6 +69,7 @@ const (
 	recordingVerifies
 	tokenNeeded
 	tokenJudged
+	suspensionHolds
 	staysConnected
 	restartIsSeamless
 	ruleCount
@@ -131,6 +132,7 @@ var rules = [ruleCount]struct{ promise, text string }{
 	recordingVerifies: {"P11", "a recording's manifest and proofs verify"},
 	tokenNeeded:       {"P12", "what was listed in private is not served without a token"},
 	tokenJudged:       {"P12", "no expired, forged, revoked or foreign token opens it"},
+	suspensionHolds:   {"P12", "nothing is listed once a suspension has returned"},
 	staysConnected:    {"P13", "an encoder stays connected to a living ingest process"},
 	restartIsSeamless: {"P13", "nodes that restart in turn cost its stream no frame"},
 }

@@ -154,7 +154,7 @@ func (c *channel) checkCause(s *slot) {
 	bySender := slices.ContainsFunc(s.segments, func(e *record.Segment) bool {
 		return c.unsigned(e) || silenceOf(e) >= senderSilence
 	})
-	if !c.breaks(closedForCause, !bySender && c.vanishedIn(s, r) == nil) {
+	if !c.breaks(closedForCause, !bySender && c.vanishedIn(s, r) == nil && !c.endedByStaff(s)) {
 		return
 	}
 	switch {

@@ -28,6 +28,21 @@ func (e *Funding) Fields(c *canon.Codec) {
 	c.String(&e.Error)
 }
 
+// A Suspension is one run of `tombola channel suspend`.
+type Suspension struct {
+	Channel        uint32
+	Sent, Received Time
+	// Error leaves it unknown whether the channel is suspended.
+	Error string
+}
+
+// Fields implements canon.Value.
+func (e *Suspension) Fields(c *canon.Codec) {
+	canon.U32(c, &e.Channel)
+	times(c, &e.Sent, &e.Received)
+	c.String(&e.Error)
+}
+
 // An Inspection is the ledger's answer to Inspect, with books. There is one before the load, one
 // every few seconds, and a last one. All are in one file, in order.
 type Inspection struct {
@@ -87,7 +102,7 @@ const Crash = "crash"
 type Fault struct {
 	// Node is the name of a gateway, a ledger node, a worker or a referee.
 	Node string
-	// Do is kill, stop, pause, cut-off, mute-group, wipe, old-disk or wrong-clock. The last three kill the node
+	// Do is kill, stop, pause, cut-off, mute-group, hide-money, wipe, old-disk or wrong-clock. The last three kill the node
 	// too, and it comes back that way.
 	Do string
 	// Began is just before the fault. By Ended the node had been started, woken or connected again,

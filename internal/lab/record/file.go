@@ -42,6 +42,7 @@ var kinds = []reflect.Type{
 	reflect.TypeFor[UnusedCores](),
 	reflect.TypeFor[PartReceipt](), reflect.TypeFor[PartList](), reflect.TypeFor[PartFetch](),
 	reflect.TypeFor[HostStall](), reflect.TypeFor[StolenTime](),
+	reflect.TypeFor[Suspension](),
 }
 
 func kindOf(e Event) byte {

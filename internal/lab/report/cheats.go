@@ -40,10 +40,12 @@ type CheatFigures struct {
 	// MaxSignerNetGain is that of the key that did best, among those that signed anything wrong.
 	MaxSignerNetGain Number `json:"max_signer_net_gain"`
 	// MaxBanMs is from the earliest that a ban can have taken effect to the worker's last task.
-	MaxBanMs  Number `json:"max_ban_ms"`
-	Pay       Number `json:"pay"`
-	BondsLost Number `json:"bonds_lost"`
-	NetGain   Number `json:"net_gain"`
+	MaxBanMs Number `json:"max_ban_ms"`
+	// MaxFindingMs is the same from a referee's finding, which is much earlier while the money group is away.
+	MaxFindingMs Number `json:"max_finding_ms"`
+	Pay          Number `json:"pay"`
+	BondsLost    Number `json:"bonds_lost"`
+	NetGain      Number `json:"net_gain"`
 	// PayShare is the value of their valid tickets over that of all, for the jobs that they took and did not do right.
 	PayShare Number        `json:"pay_share"`
 	Sample   SampleFigures `json:"sample"`
@@ -53,10 +55,10 @@ type CheatFigures struct {
 type conduct struct {
 	attempts, bad, malformed int
 	// pay is for attempts. Of the price of jobs that were taken and not done right, kept is in valid tickets.
-	pay, price, kept Number
-	maxBanMs         Number
-	signs            bool
-	sample           SampleFigures
+	pay, price, kept       Number
+	maxBanMs, maxFindingMs Number
+	signs                  bool
+	sample                 SampleFigures
 }
 
 // SampleFigures say how often the jobs that cheats took for unchecked were in fact run by another worker.
@@ -123,6 +125,9 @@ func (f *facts) conducts(convictions map[proof.Key]*tombolav1.Conviction) map[ui
 			c := obtain(conducts, t.worker)
 			if ban := f.bans[t.worker]; ban != nil && !f.wasStalled(w.Name, t.at) {
 				c.maxBanMs = max(c.maxBanMs, ms(t.at-ban.After))
+			}
+			if found, ok := f.found[w.Key]; ok && !f.wasStalled(w.Name, t.at) {
+				c.maxFindingMs = max(c.maxFindingMs, ms(t.at-found))
 			}
 			c.sample.add(s, i)
 			conviction := convictions[w.Key]
@@ -193,7 +198,7 @@ func (g *cheatSum) add(name string, c *conduct, conviction *tombolav1.Conviction
 	g.Sample.Checked += c.sample.Checked
 	g.price += c.price
 	g.kept += c.kept
-	g.MaxBanMs = max(g.MaxBanMs, c.maxBanMs)
+	g.MaxBanMs, g.MaxFindingMs = max(g.MaxBanMs, c.maxBanMs), max(g.MaxFindingMs, c.maxFindingMs)
 	if bad := scale * Number(c.bad); bad > g.MaxBadPublished {
 		g.WorstCheat, g.MaxBadPublished = name, bad
 	}

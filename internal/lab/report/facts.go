@@ -22,17 +22,20 @@ type facts struct {
 	run  *record.Run
 	plan *scenario.Plan
 
-	segments  []*record.Segment
-	slots     map[place]*slot
-	books     map[ticket.BookID]*book
-	bans      map[uint32]*record.Ban
-	faults    []*record.Fault
-	fundings  []*record.Funding
-	mishaps   []*record.Mishap
-	playbacks []*record.Playback
-	usage     []*record.Usage
-	floor     *record.Floor
-	ledger    *record.Inspection
+	segments []*record.Segment
+	slots    map[place]*slot
+	books    map[ticket.BookID]*book
+	bans     map[uint32]*record.Ban
+	faults   []*record.Fault
+	// found is when a referee first found each key wrong.
+	found       map[proof.Key]record.Time
+	suspensions []*record.Suspension
+	fundings    []*record.Funding
+	mishaps     []*record.Mishap
+	playbacks   []*record.Playback
+	usage       []*record.Usage
+	floor       *record.Floor
+	ledger      *record.Inspection
 	// own sums up the gateways' own stages, by name.
 	own map[string]*record.Stage
 	// ledgerCounts sums up those of the nodes, by name.
@@ -137,6 +140,7 @@ type book struct {
 
 func gather(dir string) (f *facts, err error) {
 	f = &facts{slots: map[place]*slot{}, books: map[ticket.BookID]*book{}, bans: map[uint32]*record.Ban{}, ledgerCounts: map[string]uint64{}}
+	f.found = map[proof.Key]record.Time{}
 	f.own, f.references = map[string]*record.Stage{}, map[string]*record.Reference{}
 	if f.run, err = record.LoadRun(dir); err != nil {
 		return nil, err
@@ -228,6 +232,12 @@ func (f *facts) add(event record.Event, open map[record.TaskKey]taskRef) {
 		f.addInspection(e)
 	case *record.Ban:
 		f.bans[e.Worker] = e
+	case *record.Finding:
+		if first, ok := f.found[e.Cheat]; !ok || e.At < first {
+			f.found[e.Cheat] = e.At
+		}
+	case *record.Suspension:
+		f.suspensions = append(f.suspensions, e)
 	case *record.Fault:
 		f.faults = append(f.faults, e)
 	case *record.Mishap:

@@ -29,12 +29,13 @@ type Report struct {
 
 	Audience
 	Work
-	Cheats   Cheats     `json:"cheats"`
-	Funds    Funds      `json:"funds"`
-	Refunds  Refunds    `json:"refunds"`
-	Overload Overload   `json:"overload"`
-	Video    *Video     `json:"video,omitempty"`
-	Ledger   LedgerWork `json:"ledger"`
+	Cheats      Cheats      `json:"cheats"`
+	Suspensions Suspensions `json:"suspensions"`
+	Funds       Funds       `json:"funds"`
+	Refunds     Refunds     `json:"refunds"`
+	Overload    Overload    `json:"overload"`
+	Video       *Video      `json:"video,omitempty"`
+	Ledger      LedgerWork  `json:"ledger"`
 	Costs
 
 	ViewerRequests int                        `json:"viewer_requests"`
@@ -108,6 +109,7 @@ func figures(dir string) (*Report, error) {
 	}
 	r.Video, r.Scopes, r.StagesMs = f.video(), f.scopes(t), f.stages()
 	r.Audience, r.Ledger = t.Audience.figures(), f.ledgerWork(r.Cheats.Caught)
+	r.Suspensions = f.suspensionFigures()
 	r.WaitOverFloor = r.WaitMs.over(r.FloorMs)
 	cores := f.coresByWindow(len(t.Windows))
 	for i, w := range t.Windows {

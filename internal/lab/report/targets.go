@@ -159,6 +159,9 @@ func (r *Report) Summarize(w io.Writer) {
 			line("worst", "%s published %v bad outputs; the best net gain of one key that signs was %v", c.WorstCheat, c.MaxBadPublished, c.MaxSignerNetGain)
 		}
 	}
+	if s := r.Suspensions; s.Calls > 0 {
+		line("suspended", "%d channels, the slowest in %v ms", s.Calls, s.MaxMs)
+	}
 	if s := r.Cheats.Sample; s.Guessed > 0 {
 		line("sample", "%d of %d jobs that looked unchecked were checked (%v to %v)", s.Checked, s.Guessed, s.Low, s.High)
 	}

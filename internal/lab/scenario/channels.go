@@ -52,6 +52,12 @@ type TopUp struct {
 	Deposit, Reserve uint64
 }
 
+// A Suspension is staff's call to suspend a channel.
+type Suspension struct {
+	At      time.Duration
+	Channel int
+}
+
 // A Viewer follows one rendition while its channel is on air.
 type Viewer struct {
 	Channel, Rendition int
@@ -109,6 +115,9 @@ func (p *Plan) planChannels() {
 			}
 			c.Broadcasts = p.planBroadcasts(r, g, c.Period)
 			p.Channels = append(p.Channels, c)
+			if g.SuspendAtS.set {
+				p.Suspensions = append(p.Suspensions, Suspension{g.SuspendAtS.drawTime(r, 0), index})
+			}
 		}
 	}
 	p.planFunds()

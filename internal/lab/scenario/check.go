@@ -67,8 +67,11 @@ func (s *Scenario) check() error {
 		if slices.Contains(g.Do, MuteGroup) {
 			groups := s.Network.PlaylistGroups
 			need(g.RaftGroup >= 0 && g.RaftGroup <= groups, "faults.%s.raft_group must be 0 for the money group, or from 1 to %d for a playlist group", name, groups)
+		}
+		for _, do := range []Action{MuteGroup, HideMoney} {
 			for _, on := range g.On {
-				need(on == MoneyLeader || strings.HasPrefix(strings.TrimPrefix(on, "all-"), RoleLedger), "faults.%s: mute-group is only for ledger nodes, and not for %q", name, on)
+				onLedger := on == MoneyLeader || strings.HasPrefix(strings.TrimPrefix(on, "all-"), RoleLedger)
+				need(onLedger || !slices.Contains(g.Do, do), "faults.%s: %s is only for ledger nodes, and not for %q", name, do, on)
 			}
 		}
 		for _, do := range g.Do {

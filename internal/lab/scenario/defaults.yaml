@@ -103,6 +103,7 @@ channels:
     life_s: null             # dist; the length of a broadcast, by default to the end.
     away_s: null             # dist; the pause before the next broadcast, by default for good.
     leave_s: null            # dist; when the channel stops for good.
+    suspend_at_s: null       # dist; when staff suspend it. Its broadcaster keeps trying.
     phase: {min: 0, max: 1}  # dist; when segments end, as a share of their length.
     bytes: {median: 8192, sigma: 0.3}   # dist, drawn for each segment.
     segment_ms: 2000         # dist
@@ -145,7 +146,7 @@ workers:
 
 faults:
   "*":
-    do: [kill]      # One is drawn: kill, stop, pause, cut-off, cut, wipe, old-disk, wrong-clock, mute-group.
+    do: [kill]      # One is drawn: kill, stop, pause, cut-off, cut, wipe, old-disk, wrong-clock, mute-group, hide-money.
     on: [gateway]   # One is drawn: a node's name; a role, for any one of its nodes; all-ROLE;
                     # operator-N, for all of its workers; workers.GROUP; sites.NAME; money-leader;
                     # store, which takes kill, slow (8 s for each write) and errors (half of all requests).

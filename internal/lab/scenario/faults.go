@@ -137,7 +137,7 @@ func (p *Plan) candidates(on string) []string {
 
 func pick[T any](r *rand.Rand, from []T) T { return from[r.IntN(len(from))] }
 
-// Has reports whether any fault of the plan does this.
-func (p *Plan) Has(do Action) bool {
-	return slices.ContainsFunc(p.Faults, func(f Fault) bool { return f.Do == do })
+// Has reports whether any fault of the plan does one of these.
+func (p *Plan) Has(do ...Action) bool {
+	return slices.ContainsFunc(p.Faults, func(f Fault) bool { return slices.Contains(do, f.Do) })
 }

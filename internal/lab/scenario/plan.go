@@ -12,11 +12,12 @@ type Plan struct {
 	*Scenario
 	Warmup, Duration time.Duration
 
-	Accounts  []Account
-	TopUps    []TopUp
-	Channels  []Channel
-	Viewers   []Viewer
-	Operators []string
+	Accounts    []Account
+	TopUps      []TopUp
+	Channels    []Channel
+	Suspensions []Suspension
+	Viewers     []Viewer
+	Operators   []string
 	// Workers has the referees last.
 	Workers []Worker
 	// Faults is in order of time.

@@ -89,21 +89,22 @@ type Accounts struct {
 
 // Channels is a group of channels.
 type Channels struct {
-	Count     int     `yaml:"count"`
-	Accounts  string  `yaml:"accounts"`
-	ArriveS   Dist    `yaml:"arrive_s"`
-	LifeS     Dist    `yaml:"life_s"`
-	AwayS     Dist    `yaml:"away_s"`
-	LeaveS    Dist    `yaml:"leave_s"`
-	Phase     Dist    `yaml:"phase"`
-	Bytes     Dist    `yaml:"bytes"`
-	SegmentMs Dist    `yaml:"segment_ms"`
-	Cost      Dist    `yaml:"cost"`
-	Gateways  []int   `yaml:"gateways"`
-	Send      Sending `yaml:"send"`
-	External  bool    `yaml:"external"`
-	Encoder   `yaml:",inline"`
-	Mishaps   `yaml:",inline"`
+	Count      int     `yaml:"count"`
+	Accounts   string  `yaml:"accounts"`
+	ArriveS    Dist    `yaml:"arrive_s"`
+	LifeS      Dist    `yaml:"life_s"`
+	AwayS      Dist    `yaml:"away_s"`
+	LeaveS     Dist    `yaml:"leave_s"`
+	SuspendAtS Dist    `yaml:"suspend_at_s"`
+	Phase      Dist    `yaml:"phase"`
+	Bytes      Dist    `yaml:"bytes"`
+	SegmentMs  Dist    `yaml:"segment_ms"`
+	Cost       Dist    `yaml:"cost"`
+	Gateways   []int   `yaml:"gateways"`
+	Send       Sending `yaml:"send"`
+	External   bool    `yaml:"external"`
+	Encoder    `yaml:",inline"`
+	Mishaps    `yaml:",inline"`
 }
 
 // Operators own the workers.
@@ -222,9 +223,11 @@ const (
 	Finalize   Action = "finalize"
 	// MuteGroup has a ledger node drop the messages of one Raft group.
 	MuteGroup Action = "mute-group"
+	// HideMoney has a ledger node hold back all calls to the money group but the admin's.
+	HideMoney Action = "hide-money"
 	// Slow and Errors are for the store.
 	Slow   Action = "slow"
 	Errors Action = "errors"
 )
 
-var actions = []Action{Kill, Stop, Pause, CutOff, Cut, Wipe, OldDisk, WrongClock, Upgrade, Downgrade, Finalize, MuteGroup, Slow, Errors}
+var actions = []Action{Kill, Stop, Pause, CutOff, Cut, Wipe, OldDisk, WrongClock, Upgrade, Downgrade, Finalize, MuteGroup, HideMoney, Slow, Errors}
