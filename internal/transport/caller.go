@@ -87,6 +87,7 @@ func (l *callLink) run(ctx context.Context, address string, config *tls.Config) 
 	if err := l.conn.DropUnacknowledged(callSilence); err != nil {
 		return err
 	}
+	l.conn.Expedite()
 	for close(l.ready); ; {
 		_, head, headers, body, err := l.conn.nextCall()
 		if err != nil {

@@ -89,6 +89,7 @@ func serveCalls(ctx context.Context, conn *Conn, handler http.Handler) error {
 	if conn.Peer().Role == proof.RoleNone {
 		return errors.New("only a key with a role may use the call link")
 	}
+	conn.Expedite()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	var cancels sync.Map // by ID

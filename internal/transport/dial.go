@@ -12,7 +12,13 @@ import (
 var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 2 * time.Second, Interval: time.Second, Count: 15}
 
 // DialContext makes the connection under a link. Only simnet replaces it.
-var DialContext = (&net.Dialer{Timeout: handshakeTimeout, KeepAliveConfig: keepAlive}).DialContext
+var DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := (&net.Dialer{Timeout: handshakeTimeout, KeepAliveConfig: keepAlive}).DialContext(ctx, network, address)
+	if err == nil {
+		ResendSoon(conn)
+	}
+	return conn, err
+}
 
 // Dial opens a link. The config comes from Identity.ClientTLS, and names one protocol, or the versions of one.
 func Dial(ctx context.Context, address string, config *tls.Config, limits Limits) (*Conn, error) {

@@ -173,6 +173,7 @@ func (l *tlsListener) run() {
 			_ = raw.Close()
 			continue
 		}
+		ResendSoon(raw)
 		go l.greet(newSocket(raw), origin, l.server.handshakes.Acquire(origin, func() { _ = raw.Close() }))
 	}
 }

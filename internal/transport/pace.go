@@ -27,7 +27,9 @@ func (c *Conn) LimitUnsent() error {
 // lineCounts are a connection's packets so far, and its round trips.
 type lineCounts struct {
 	sent, resent, came, cameAfterHole uint32
-	trip, shortestTrip                time.Duration
+	// resentNeedlessly counts those of which the peer got two.
+	resentNeedlessly   uint32
+	trip, shortestTrip time.Duration
 }
 
 func (w wire) count() (n lineCounts) {

@@ -10,8 +10,10 @@ func setAckTimeout(fd int, timeout time.Duration) error {
 	return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RXT_CONNDROPTIME, int(timeout.Seconds()))
 }
 
-// limitBackOff has no option to set here.
+// These three have no option to set here.
 func limitBackOff(int) {}
+func resendSoon(int)   {}
+func sendFirst(int)    {}
 
 // arrived returns how many bytes have come on a socket, read or not. It misses those of a read that has yet to return.
 func arrived(fd int, taken uint64) uint64 {

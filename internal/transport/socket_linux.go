@@ -11,10 +11,21 @@ func setAckTimeout(fd int, timeout time.Duration) error {
 }
 
 // limitBackOff keeps a connection that shares a full link from falling silent for seconds, by doubling its timeout at each loss.
-// A kernel that lacks an option does without: the second came with Linux 6.15.
+// It needs Linux 6.15. The connection then also gives up on a silent peer after seconds, and not minutes.
 func limitBackOff(fd int) {
-	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1)
 	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, 1000)
+}
+
+// resendSoon shortens the wait before a lost packet is sent again, which needs Linux 6.15. Under CUBIC that wait does not double either, while few packets are out.
+func resendSoon(fd int) {
+	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1)
+	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, int(leastResendWait.Microseconds()))
+}
+
+// sendFirst puts a socket's packets ahead of others in this machine's own queue, if that is pfifo_fast or fq. fq_codel does so unasked.
+func sendFirst(fd int) {
+	const interactive = 6 // The highest that needs no privilege.
+	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PRIORITY, interactive)
 }
 
 // arrived returns how many bytes have come on a socket, read or not.
@@ -32,7 +43,8 @@ func count(fd int) lineCounts {
 		return lineCounts{}
 	}
 	return lineCounts{
-		sent: info.Data_segs_out, resent: info.Total_retrans, came: info.Data_segs_in, cameAfterHole: info.Rcv_ooopack,
+		sent: info.Data_segs_out, resent: info.Total_retrans, resentNeedlessly: info.Dsack_dups,
+		came: info.Data_segs_in, cameAfterHole: info.Rcv_ooopack,
 		trip: time.Duration(info.Rtt) * time.Microsecond, shortestTrip: time.Duration(info.Min_rtt) * time.Microsecond,
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"net"
 	"time"
+
+	"github.com/tombola-live/tombola/internal/transport"
 )
 
 // dial makes a connection that takes its unsent bytes with it when it is closed. The kernel would otherwise go on
@@ -12,6 +14,7 @@ func dial(ctx context.Context, network, address string) (net.Conn, error) {
 	conn, err := (&net.Dialer{Timeout: 2 * time.Second}).DialContext(ctx, network, address)
 	if err == nil {
 		_ = conn.(*net.TCPConn).SetLinger(0) // It fails only for a connection that is broken already.
+		transport.ResendSoon(conn)
 	}
 	return conn, err
 }

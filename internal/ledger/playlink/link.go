@@ -79,6 +79,14 @@ func (c *Client) keepaliveSenders(into []*keepaliveSender) []*keepaliveSender {
 	return into
 }
 
+// Conns returns the connections with ledger nodes.
+func (c *Client) Conns() (conns []*transport.Conn) {
+	for _, p := range c.keepaliveSenders(nil) {
+		conns = append(conns, p.conn)
+	}
+	return conns
+}
+
 func (c *Client) tickLinks(elapsed time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -96,6 +104,7 @@ func (c *Client) tickLinks(elapsed time.Duration) {
 
 // use reads a connection until it fails.
 func (c *Client) use(ctx context.Context, l *link, conn *transport.Conn) error {
+	conn.Expedite()
 	r := receiver{client: c, keepaliveSender: &keepaliveSender{conn: conn}}
 	c.mu.Lock()
 	*l = link{keepaliveSender: r.keepaliveSender, name: conn.Peer().Name}

@@ -232,6 +232,7 @@ func (s *Server) serve(_ context.Context, conn *transport.Conn) error {
 	if conn.Peer().Role != proof.RoleGateway {
 		return errors.New("only a gateway may use the playlist link")
 	}
+	conn.Expedite()
 	l := &gatewayLink{conn: conn}
 	s.mu.Lock()
 	s.links[conn] = l
