@@ -52,6 +52,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Each garbage collection gets more cores](decisions/gateways/cores-for-the-collector.md)
 - [A gateway's cost: fewer messages lost, and memory won](decisions/gateways/fewer-messages.md)
 - [Gateway CPU at full bitrate](decisions/gateways/full-bitrate.md) *(replaced in part)*
+- [A gateway whose own link is full](decisions/gateways/full-link.md)
 - [Gateway CPU and memory](decisions/gateways/gateway-cpu.md) *(replaced in part)*
 - [A gateway's memory: pace the collector by pointers](decisions/gateways/gateway-memory.md)
 - [What is left between a gateway and a bare relay](decisions/gateways/gateway-wakings.md)

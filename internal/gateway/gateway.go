@@ -125,10 +125,11 @@ func (g *gateway) join(ctx context.Context) error {
 		Registry: g.Registry, Ledger: g.ledger, Events: g.Events, DisputeTracker: g.disputes, Memory: g.memory, OnVerdict: g.WithdrawRefuted,
 	})
 	g.Fleet.KeepDebtsIn(filepath.Join(g.config.dir(), "debts.v1"))
+	g.OwnLink = g.newLinkMonitor()
 	g.Peers = peers.New(peers.Config{
 		Network: g.Network.Key, Identity: g.id, URL: g.config.URL, Registry: g.Registry, Playlists: g.Playlists, Store: g.Store,
 		Awake: g.cores.Awake, HearsWorkers: g.Fleet.HearsWorkers, UnfiledVerdicts: g.Fleet.UnfiledVerdicts, Headroom: g.Admission.Headroom,
-		MeanWait: g.Admission.MeanWait, OnRefuted: g.NoteRefuted,
+		MeanWait: func() time.Duration { return max(g.Admission.MeanWait(), delaysInAWait*g.OwnLink.Delay()) }, OnRefuted: g.NoteRefuted,
 		Channels: func() int { return new(g.Admission.Status()).Carried() },
 		Ration:   func() ration.Report { return g.Fleet.Load().Ration }, Evicted: g.Admission.Evicted,
 		ShareWith: func(reports []ration.Report, evicted []string) {

@@ -51,5 +51,5 @@ func (g *gateway) playback() *viewers.Router {
 		Registry: g.Registry, Current: g.live.Current, TryCurrent: g.live.TryCurrent, LastSeen: g.live.LastSeen,
 		Date: g.Playlists.Date, AwaitWitnesses: g.Peers.AwaitWitnesses, Allows: g.Peers.Allows,
 	}
-	return &viewers.Router{Routes: routes, Authorise: gate.Authorise, Stamp: gate.Stamp, Date: gate.Date, Turn: g.readers.Turn}
+	return &viewers.Router{Routes: routes, Authorise: gate.Authorise, Stamp: gate.Stamp, Date: gate.Date, Turn: g.readers.Turn, Room: g.OwnLink.AwaitRoom}
 }

@@ -65,7 +65,7 @@ func Run(ctx context.Context, config Config) error {
 	life, stop := context.WithCancel(context.WithoutCancel(ctx))
 	core, life := errgroup.WithContext(life)
 	for _, loop := range []func(context.Context){
-		g.Fleet.Run, g.gateways.Run, paceCollector, hugepages.Run,
+		g.Fleet.Run, g.OwnLink.Run, g.gateways.Run, paceCollector, hugepages.Run,
 		func(ctx context.Context) { g.RenewCertificate(ctx, g.ledger, g.Playlists.Date) },
 		func(ctx context.Context) { g.Events.Run(ctx, g.Playlists) },
 		func(ctx context.Context) { g.Peers.Run(ctx, g.dropPinnedSenders) },

@@ -203,6 +203,9 @@ func (f *Fleet) LineTrouble() string {
 // Afford says what share of the bytes of all whole ladders the gateway's link and memory can take. Ladders are trimmed to that.
 func (f *Fleet) Afford(share float64) { f.leave(func() { f.scheduler.Afford(share) }) }
 
+// OwnLinkFull says that the gateway's own link is full just now, so that its workers are neither hedged nor blamed for that.
+func (f *Fleet) OwnLinkFull() { f.leave(f.scheduler.OwnLinkFull) }
+
 // ShareWith takes what other gateways ask of their workers.
 func (f *Fleet) ShareWith(others []ration.Report) { f.leave(func() { f.scheduler.ShareWith(others) }) }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/admission"
 	"github.com/tombola-live/tombola/internal/gateway/fleet"
 	"github.com/tombola-live/tombola/internal/gateway/health"
+	"github.com/tombola-live/tombola/internal/gateway/ownlink"
 	"github.com/tombola-live/tombola/internal/gateway/peers"
 	"github.com/tombola-live/tombola/internal/gateway/registry"
 	"github.com/tombola-live/tombola/internal/gateway/segmentstore"
@@ -35,6 +36,7 @@ type Pipeline struct {
 	Peers       *peers.Watch
 	Admission   *admission.Controller
 	Link        *admission.LinkMeter
+	OwnLink     *ownlink.Monitor
 	Channels    *status.Channels
 	Auth        webhook.Endpoint
 	Events      *webhook.Events

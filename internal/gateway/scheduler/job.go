@@ -176,7 +176,7 @@ func (s *Scheduler) wasRescued(t *task) bool {
 }
 
 func (s *Scheduler) loadExplainsLag(t *task) bool {
-	return s.full(s.partOfWorker(t.worker)) && !t.withholds()
+	return s.linkFullUntil.After(t.chunks[0].sentAt) || s.full(s.partOfWorker(t.worker)) && !t.withholds()
 }
 
 // isStuck reports whether the job has running tasks, and all are far behind.

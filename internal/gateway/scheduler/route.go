@@ -227,9 +227,9 @@ func (s *Scheduler) burst() float64 {
 	return float64(min(max(len(s.segments), leastBurst), hedgeBurst))
 }
 
-// mayHedge reports whether the fleet has room to spare, and the budget a hedge. A job that is stuck takes its turn for room like any other.
+// mayHedge reports whether the fleet and the link have room to spare, and the budget a hedge. A job that is stuck takes its turn for room like any other.
 func (s *Scheduler) mayHedge(j *job) bool {
-	return !s.full(s.partOf(j.seg.request.RateCap)) && s.hedges >= 1 || j.isStuck() && s.hedges > -s.burst()/2
+	return !s.ownLinkIsFull() && !s.full(s.partOf(j.seg.request.RateCap)) && s.hedges >= 1 || j.isStuck() && s.hedges > -s.burst()/2
 }
 
 // choose returns a worker for the first of the jobs, and those of them that it should take.

@@ -90,8 +90,10 @@ type Scheduler struct {
 	freshUntil, sweptAt, plannedAt, pumpedAt time.Time
 	// laggedAt is when the gateway last stalled, or read its messages late.
 	laggedAt time.Time
-	pauses   pause.Clock
-	market   work.Market
+	// linkFullUntil is until when workers' lateness is put down to the gateway's own link.
+	linkFullUntil time.Time
+	pauses        pause.Clock
+	market        work.Market
 
 	known             map[proof.Key]*Worker
 	workers, referees []*Worker          // those that are linked

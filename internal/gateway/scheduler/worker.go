@@ -128,7 +128,7 @@ func (s *Scheduler) Disconnect(w *Worker) {
 	if s.engines[w.Engine]--; s.engines[w.Engine] == 0 {
 		delete(s.engines, w.Engine)
 	}
-	if len(w.attempts) > 0 && !slices.ContainsFunc(w.attempts, func(a *attempt) bool { return a.heldUp(s.now) }) {
+	if len(w.attempts) > 0 && !s.ownLinkIsFull() && !slices.ContainsFunc(w.attempts, func(a *attempt) bool { return a.heldUp(s.now) }) {
 		s.fail(w, 1)
 	}
 	s.reassign(w, "link lost")
@@ -268,7 +268,11 @@ func (s *Scheduler) silence(w *Worker, since time.Time) time.Duration {
 func (s *Scheduler) Responds(w *Worker) bool { return s.silence(w, w.heardAt) < pingAfter+briefSilence }
 
 func (s *Scheduler) quiet(w *Worker) bool {
-	return s.silence(w, w.quietFrom) >= w.longestGap+max(work.HeartbeatEvery, w.longestGap/2)
+	limit := w.longestGap + max(work.HeartbeatEvery, w.longestGap/2)
+	if s.ownLinkIsFull() {
+		limit = max(limit, silenceOnFullLink)
+	}
+	return s.silence(w, w.quietFrom) >= limit
 }
 
 // Excuse takes a delay of the gateway's own out of the worker's time.
@@ -330,8 +334,9 @@ func (s *Scheduler) stall(w *Worker) {
 	if w.state = silent; len(w.attempts) == 0 {
 		return
 	}
-	s.Counts.Stalls++
-	s.fail(w, 1)
+	if s.Counts.Stalls++; !s.ownLinkIsFull() {
+		s.fail(w, 1)
+	}
 	w.stalled = true
 	s.ping(w)
 	// An operator's machines often fail together, so each must answer before it gets another job.

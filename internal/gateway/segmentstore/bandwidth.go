@@ -51,6 +51,17 @@ func (l *link) hasBandwidth() bool {
 	return time.Now().After(l.sparedUntil)
 }
 
+// OthersHaveBandwidth reports whether there are other gateways, and most of them have not asked to be spared.
+func (s *Store) OthersHaveBandwidth() bool {
+	links, have := s.links(), 0
+	for _, l := range links {
+		if l.hasBandwidth() {
+			have++
+		}
+	}
+	return 2*have > len(links)
+}
+
 // Conns returns the connections with other gateways, whichever end dialled.
 func (s *Store) Conns() (conns []*transport.Conn) {
 	for _, l := range s.links() {

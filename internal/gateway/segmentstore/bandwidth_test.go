@@ -28,6 +28,8 @@ func TestASparedGatewayStillTakesWhatNoOtherCan(t *testing.T) {
 		f.nodes["g1"].AskToBeSpared()
 		time.Sleep(linkPoll)
 		require.Equal(t, "g1", f.hold("g0", "news", 100).holders[1])
+		require.False(t, f.nodes["g0"].OthersHaveBandwidth())
+		require.True(t, f.nodes["g1"].OthersHaveBandwidth())
 	})
 }
 

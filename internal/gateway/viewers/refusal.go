@@ -46,9 +46,10 @@ var (
 )
 
 var (
-	errMethod  = Refuse(http.StatusMethodNotAllowed, "only GET and HEAD are allowed here")
-	errOddPath = Refuse(http.StatusNotFound, "there is no such file; paths are in lower case, and have no escapes")
-	errBusy    = Refuse(http.StatusServiceUnavailable, "this gateway has more viewers than CPU for them; try again, or try another gateway")
+	errMethod   = Refuse(http.StatusMethodNotAllowed, "only GET and HEAD are allowed here")
+	errOddPath  = Refuse(http.StatusNotFound, "there is no such file; paths are in lower case, and have no escapes")
+	errLinkFull = Refuse(http.StatusServiceUnavailable, "this gateway's link is full; try again, or try another gateway")
+	errBusy     = Refuse(http.StatusServiceUnavailable, "this gateway has more viewers than CPU for them; try again, or try another gateway")
 )
 
 func (r *Request) refuse(err error) {

@@ -65,10 +65,13 @@ func (r *Request) HasToken() bool { return r.token != "" }
 // ResponseHeader is for headers such as Vary. Send sets those of type and caching.
 func (r *Request) ResponseHeader() http.Header { return r.w.Header() }
 
-// AwaitTurn returns when there is CPU for an answer of this size. Send calls it if the route has not.
+// AwaitTurn returns when there is bandwidth and CPU for an answer of this size. Send calls it if the route has not.
 func (r *Request) AwaitTurn(bytes int) error {
 	if r.Method == http.MethodHead {
 		bytes = 0
+	}
+	if room := r.router.Room; room != nil && room(r.Context(), bytes) != nil {
+		return errLinkFull
 	}
 	if r.router.Turn(r.Request, r.Subject.Channel, bytes) != nil {
 		return errBusy

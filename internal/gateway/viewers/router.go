@@ -53,6 +53,8 @@ type Router struct {
 	Date func() time.Time
 	// Turn returns when there is CPU for an answer of this size.
 	Turn func(r *http.Request, channel string, bytes int) error
+	// Room, if set, returns when the gateway's link has room for it.
+	Room func(ctx context.Context, bytes int) error
 }
 
 // Mount adds the router's paths to a mux.
