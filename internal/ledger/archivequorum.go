@@ -29,13 +29,28 @@ func (s *service) awaitArchiveOf(ctx context.Context, name string, entry *moneyv
 	if name == s.name {
 		return s.archive.Await(ctx, entry.Count)
 	}
+	address, err := s.addressOf(name)
+	if err == nil {
+		_, err = s.leader.Node(address).AwaitArchive(ctx, &pb.AwaitArchiveRequest{Count: entry.Count, Leadership: entry.Leadership})
+	}
+	return err
+}
+
+func (s *service) awaitCellArchiveOf(ctx context.Context, name string, entry *moneyv1.Mark) error {
+	address, err := s.addressOf(name)
+	if err == nil {
+		_, err = s.leader.CellNode(address).AwaitCellArchive(ctx, &pb.AwaitCellArchiveRequest{Count: entry.Count})
+	}
+	return err
+}
+
+func (s *service) addressOf(name string) (string, error) {
 	members := s.node.Members()
 	at := slices.IndexFunc(members, func(m raft.Member) bool { return m.Name == name })
 	if at < 0 {
-		return errors.New("it has been removed")
+		return "", errors.New("it has been removed")
 	}
-	_, err := s.leader.Node(members[at].Address).AwaitArchive(ctx, &pb.AwaitArchiveRequest{Count: entry.Count, Leadership: entry.Leadership})
-	return err
+	return members[at].Address, nil
 }
 
 func (s *service) AwaitArchive(ctx context.Context, r *pb.AwaitArchiveRequest) (*pb.AwaitArchiveResponse, error) {

@@ -37,6 +37,7 @@ func (s *service) openArchive(cfg Config) (err error) {
 		Members: s.memberNames, Freeze: s.freeze, Usage: s.recentUsage(),
 	})
 	s.archives = archive.NewQuorum(s.archivingNodes, s.awaitArchiveOf)
+	s.cellArchives = archive.NewQuorum(s.memberNames, s.awaitCellArchiveOf)
 	s.playlists.UploaderEnded = s.archiveEndedUploader
 	if s.archiveSharesDisk = !cfg.ArchiveMayShareDisk && isOneDisk(cfg.Dir, cfg.archiveDir()); s.archiveSharesDisk {
 		if cfg.RequireArchiveDisk {
@@ -71,7 +72,7 @@ func (s *service) freeze() *archive.Frozen {
 		return nil
 	}
 	groups := []func(io.Writer) error{nil}
-	for _, m := range s.playlists.Machines() {
+	for _, m := range s.cell.Machine.Share(s.playlists.Machines()) {
 		groups = append(groups, m.Freeze())
 	}
 	state := &archive.Frozen{Groups: groups}

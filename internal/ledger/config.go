@@ -12,6 +12,7 @@ import (
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/ledger/cell"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/ledger/restore"
 	"github.com/tombola-live/tombola/internal/process/durable"
@@ -123,10 +124,14 @@ func Restore(dir, self string, members []raft.Member, file []byte) error {
 	if err != nil {
 		return err
 	}
+	backup, err := cell.ExtendBackup(restored.Backup)
+	if err != nil {
+		return err
+	}
 	if err := os.MkdirAll(logDir(dir), 0o700); err != nil {
 		return err
 	}
-	if err := raft.Restore(logDir(dir), self, members, restored.Backup, money.RestoreCommand(restored.Backup)); err != nil {
+	if err := raft.Restore(logDir(dir), self, members, backup, money.RestoreCommand(restored.Backup)); err != nil {
 		return err
 	}
 	return restoreEvidenceRecords(dir, restored)

@@ -19,16 +19,31 @@ func (s *service) Convict(ctx context.Context, r *pb.ConvictRequest) (*pb.Convic
 	if status := s.node.Status(moneyGroup); !status.Leading {
 		return nil, &raft.NotLeaderError{Leader: status.Leader}
 	}
-	var receipt proof.Receipt
-	if canon.Unmarshal(r.Receipt, &receipt) == nil && s.machine.ConvictedOf(&receipt) != nil {
+	if s.convictedOf(r) != nil {
 		if err := s.readIndex(ctx); err != nil {
 			return nil, err
 		}
-		if conviction := s.machine.ConvictedOf(&receipt); conviction != nil {
+		if conviction := s.convictedOf(r); conviction != nil {
 			return conviction, s.awaitConvictionArchived(ctx)
 		}
 	}
-	return s.convict(ctx, r)
+	conviction, err := s.convictionBy(ctx, r)
+	if err == nil {
+		err = s.checkEngine(ctx, r)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return change[*pb.Conviction](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_Convict{Convict: conviction}})
+}
+
+// convictedOf returns the held conviction to which a verdict would add nothing, or nil.
+func (s *service) convictedOf(r *pb.ConvictRequest) *pb.Conviction {
+	var receipt proof.Receipt
+	if canon.Unmarshal(r.Receipt, &receipt) != nil {
+		return nil
+	}
+	return s.machine.ConvictedOf(&receipt)
 }
 
 // awaitConvictionArchived keeps a referee from dropping a verdict whose conviction a restore could lose. A gateway keeps none.
@@ -39,7 +54,8 @@ func (s *service) awaitConvictionArchived(ctx context.Context) error {
 	return s.awaitArchives(ctx)
 }
 
-func (s *service) convict(ctx context.Context, r *pb.ConvictRequest) (*pb.Conviction, error) {
+// convictionBy checks a verdict's signatures, and returns the conviction that it asks for.
+func (s *service) convictionBy(ctx context.Context, r *pb.ConvictRequest) (*pb.Conviction, error) {
 	referee := peerOf(ctx)
 	if len(r.RefereeCertificate) > 0 {
 		var c proof.Certificate
@@ -61,11 +77,17 @@ func (s *service) convict(ctx context.Context, r *pb.ConvictRequest) (*pb.Convic
 	case receipt.Output == verdict.Output:
 		return nil, money.Refuse(money.Invalid, "the receipt and the verdict agree")
 	}
-	if _, err := optimistic(ctx, s, func() (struct{}, error) { return struct{}{}, s.machine.CheckApproved(receipt.Job.Engine) }); err != nil {
-		return nil, err
+	return &pb.Conviction{Id: money.ConvictionID(&receipt), Worker: receipt.Worker[:], Receipt: r.Receipt, Verdict: r.Verdict, Referee: referee.Name}, nil
+}
+
+// checkEngine refuses a verdict whose engine was never approved. It follows convictionBy.
+func (s *service) checkEngine(ctx context.Context, r *pb.ConvictRequest) error {
+	var receipt proof.Receipt
+	if err := canon.Unmarshal(r.Receipt, &receipt); err != nil {
+		return err
 	}
-	conviction := &pb.Conviction{Id: money.ConvictionID(&receipt), Worker: receipt.Worker[:], Receipt: r.Receipt, Verdict: r.Verdict, Referee: referee.Name}
-	return change[*pb.Conviction](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_Convict{Convict: conviction}})
+	_, err := optimistic(ctx, s, func() (struct{}, error) { return struct{}{}, s.machine.CheckApproved(receipt.Job.Engine) })
+	return err
 }
 
 // WithdrawOutput is how a verdict reaches viewers and recordings if no gateway that heard it survives.

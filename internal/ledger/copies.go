@@ -28,12 +28,14 @@ type gatewayCopies struct{ witness.Tally }
 
 func (g *gatewayCopies) lead(term uint64) { g.Lead(time.Now(), term) }
 
-// An unconfirmedError names the gateways, by link address, that may not know of a change which is made.
-type unconfirmedError []string
+// An unconfirmedError says who may not know of a change which is made, and for how long they can go on without the money group.
+type unconfirmedError struct {
+	cause string
+	limit time.Duration
+}
 
 func (e unconfirmedError) Error() string {
-	return fmt.Sprintf("the change is made, but the gateways at %s have not confirmed it. If they are running, they may act on what they knew before, "+
-		"for up to %v from when they lost the ledger. Call again once they are back, or after that", strings.Join(e, ", "), witness.OutageLimit)
+	return fmt.Sprintf("%s, for up to %v from when they lost the ledger. Call again once they are back, or after that", e.cause, e.limit)
 }
 
 // noteRead comes before the answer to a gateway's Sync.
@@ -50,24 +52,38 @@ func (s *service) noteRead(name string, r *pb.SyncRequest) {
 // That is enough for all that a gateway does only under a lease: admitting, dispatching, and serving recordings.
 func (s *service) awaitLeases(ctx context.Context) error {
 	version, recent := s.machine.SyncVersion(), s.machine.RecentLinkAddresses()
-	return s.awaitGateways(ctx, func() []string { return s.copies.Leased(time.Now(), version, recent) })
+	return s.awaitCopies(ctx, version, recent, func() []string { return nil })
 }
 
 // awaitTakedown is awaitLeases for what a gateway also does in an outage: serving listed segments, and taking keys.
 func (s *service) awaitTakedown(ctx context.Context, version uint64) error {
 	recent := s.machine.RecentLinkAddresses()
-	return s.awaitGateways(ctx, func() []string {
+	return s.awaitCopies(ctx, version, recent, func() []string {
 		return s.copies.Unconfirmed(time.Now(), version, recent, s.machine.Witnesses())
 	})
 }
 
-func (s *service) awaitGateways(ctx context.Context, behind func() []string) error {
+// awaitCopies waits for the money group's leases, then for the cell's, and then until no gateway is unaware.
+// In that order, the cell's floor stops only gateways that have lost the money group while it was up.
+func (s *service) awaitCopies(ctx context.Context, version uint64, recent []string, unaware func() []string) error {
 	s.copies.lead(s.node.Status(moneyGroup).Term)
 	ctx, cancel := context.WithTimeout(ctx, confirmLimit)
 	defer cancel()
+	if err := awaitGateways(ctx, func() []string { return s.copies.Leased(time.Now(), version, recent) }); err != nil {
+		return err
+	}
+	if err := s.raiseFloor(ctx, version); err != nil {
+		return err
+	}
+	return awaitGateways(ctx, unaware)
+}
+
+// awaitGateways waits until behind returns no link address.
+func awaitGateways(ctx context.Context, behind func() []string) error {
 	for addresses := behind(); len(addresses) > 0; addresses = behind() {
 		if !pace.Sleep(ctx, confirmPoll) {
-			return unconfirmedError(slices.Compact(slices.Sorted(slices.Values(addresses))))
+			return unconfirmedError{fmt.Sprintf("the change is made, but the gateways at %s have not confirmed it. If they are running, they may act on what they knew before",
+				strings.Join(slices.Compact(slices.Sorted(slices.Values(addresses))), ", ")), witness.OutageLimit}
 		}
 	}
 	return nil

@@ -64,11 +64,18 @@ func (s *service) Sync(ctx context.Context, r *pb.SyncRequest) (*pb.SyncResponse
 	if r.Version > 0 {
 		reply.Convictions = s.heldConvictions(reply.Workers)
 	}
-	if r.Disputes != nil {
-		reply.Disputes = s.disputes.News(r.Disputes)
-		reply.Disputes.SilentNodes = s.node.SilentMembers()
-	}
+	reply.Disputes = s.disputeNews(r.Disputes)
 	return reply, nil
+}
+
+// disputeNews returns nil for a gateway that has not asked.
+func (s *service) disputeNews(cursor *pb.DisputeCursor) *pb.DisputeNews {
+	if cursor == nil {
+		return nil
+	}
+	news := s.disputes.News(cursor)
+	news.SilentNodes = s.node.SilentMembers()
+	return news
 }
 
 func (s *service) BuyBooks(ctx context.Context, r *pb.BuyBooksRequest) (*pb.BuyBooksResponse, error) {

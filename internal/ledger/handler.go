@@ -15,6 +15,7 @@ import (
 
 	api "github.com/tombola-live/tombola/api/tombola/v1/tombolav1connect"
 	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/ledger/cell"
 	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/raft"
@@ -97,6 +98,14 @@ var callers = map[string][]proof.Role{
 	api.PlaybackServiceRevokeSigningKeyProcedure:    owner,
 	api.PlaybackServiceCreatePlaybackTokenProcedure: owner,
 
+	api.CellServiceReadCellProcedure:          gateway,
+	api.CellServiceFileVerdictProcedure:       {proof.RoleReferee, proof.RoleGateway},
+	api.CellServiceStopChannelProcedure:       admin,
+	api.CellServiceRaiseFloorProcedure:        {proof.RoleLedger},
+	api.CellServiceListRevokedInCellProcedure: {proof.RoleLedger, proof.RoleRecorder},
+	api.CellServiceAwaitCellArchiveProcedure:  {proof.RoleLedger},
+	api.ReportServiceReportCellProcedure:      {proof.RoleLedger},
+
 	api.RecorderServiceFollowProcedure:           {proof.RoleRecorder},
 	api.RecorderServiceListRecordersProcedure:    {proof.RoleGateway, proof.RoleAdmin},
 	api.LibraryServiceGetRetentionProcedure:      {proof.RoleRecorder},
@@ -130,6 +139,8 @@ func (s *service) handler() http.Handler {
 	methods.Handle(api.NewPlaybackServiceHandler(s, options))
 	methods.Handle(api.NewRecorderServiceHandler(s, options))
 	methods.Handle(api.NewLibraryServiceHandler(s, options))
+	methods.Handle(api.NewCellServiceHandler(s, options))
+	methods.Handle(api.NewReportServiceHandler(s, options))
 	methods.Handle(api.NewDocketServiceHandler(s.disputes, options))
 	reads := &turns{queues: map[proof.Key]*turnQueue{}}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -158,8 +169,8 @@ func (s *service) intercept(next connect.UnaryFunc) connect.UnaryFunc {
 		if role, roles := peerOf(ctx).Role, callers[procedure]; !slices.Contains(roles, role) {
 			err = money.Refuse(money.Denied, "%s needs a key with one of the roles %v, and this key's is %v", method, roles, role)
 		} else if err = awaitTurn(ctx, procedure); err == nil {
-			s.awaitLeader(ctx, request.Header())
-			if err = s.checkKey(ctx, keyChecks[procedure]); err == nil {
+			s.awaitLeader(ctx, groupOf(procedure), request.Header())
+			if err = s.checkKey(ctx, keyCheckOf(procedure)); err == nil {
 				response, err = next(ctx, request)
 			}
 		}
@@ -171,6 +182,14 @@ func (s *service) intercept(next connect.UnaryFunc) connect.UnaryFunc {
 		callsTotal.WithLabelValues(method, answer.Code().String()).Inc()
 		return nil, answer
 	}
+}
+
+// groupOf returns the group whose leader answers a method, if it needs one.
+func groupOf(procedure string) raft.GroupID {
+	if strings.HasPrefix(procedure, "/tombola.v1.Cell") {
+		return cell.Group
+	}
+	return moneyGroup
 }
 
 // coded makes all but refusals "unavailable", on which the client tries again.

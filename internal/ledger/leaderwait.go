@@ -24,28 +24,28 @@ type leaderWatch struct {
 }
 
 // watchLeader returns a channel that is closed once this node knows of another leader than now, or after leaderWait.
-func (s *service) watchLeader() <-chan struct{} {
-	w := &s.leaderWatch
+func (s *service) watchLeader(g raft.GroupID) <-chan struct{} {
+	w := &s.leaderWatches[g]
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.changed == nil {
 		w.changed = make(chan struct{})
 		go func(was raft.Status, began time.Time) {
-			for s.node.Status(moneyGroup) == was && time.Since(began) < leaderWait {
+			for s.node.Status(g) == was && time.Since(began) < leaderWait {
 				time.Sleep(core.TickInterval)
 			}
 			w.mu.Lock()
 			defer w.mu.Unlock()
 			close(w.changed)
 			w.changed = nil
-		}(s.node.Status(moneyGroup), time.Now())
+		}(s.node.Status(g), time.Now())
 	}
 	return w.changed
 }
 
 // awaitLeader holds a repeated call while this node could only say "no leader", or name one that has not answered the caller.
 // Callers would otherwise spin through the nodes just when those have an election to hold, or are short of CPU.
-func (s *service) awaitLeader(ctx context.Context, header http.Header) {
+func (s *service) awaitLeader(ctx context.Context, g raft.GroupID, header http.Header) {
 	if len(header.Values(client.SilentHeader)) == 0 {
 		return
 	}
@@ -53,7 +53,7 @@ func (s *service) awaitLeader(ctx context.Context, header http.Header) {
 	ctx, cancel := context.WithTimeout(ctx, leaderWait)
 	defer cancel()
 	for ctx.Err() == nil {
-		changed, status := s.watchLeader(), s.node.Status(moneyGroup)
+		changed, status := s.watchLeader(g), s.node.Status(g)
 		if status.Leading || status.Leader.Name != "" && status.Leader.Name != s.name && !slices.Contains(silent, status.Leader.Address) {
 			return
 		}

@@ -17,6 +17,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/gateway/cores"
 	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/ledger/cell"
 	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/internal/ledger/disputes"
 	"github.com/tombola-live/tombola/internal/ledger/money"
@@ -75,6 +76,8 @@ func run(ctx context.Context, cfg Config) error {
 		return fmt.Errorf("ledger.archive: %w", err)
 	}
 	machine.Hook(money.Hooks{Applied: s.archive.Append, Unlocked: logUnlocked, Order: controls.add, Ending: controls.ending, Access: controls.setAccess})
+	cellMachine := cell.New()
+	cellMachine.Hooks = cell.Hooks{Applied: s.archive.AppendCell, Jumped: s.archive.CellJumped}
 	playlists.OnDelivered, playlists.ActiveVersion = s.archiveDelivered, machine.ActiveVersion
 	playlists.Started, playlists.SessionShown, playlists.LastRestore = s.archiveStart, s.archiveSession, s.lastRestore()
 	if cfg.Wall != nil {
@@ -92,7 +95,7 @@ func run(ctx context.Context, cfg Config) error {
 	node, err := raft.Open(raft.Config{
 		Dir: logDir(cfg.Dir), Identity: id, Network: network, KnownPeers: knownPeers, SpreadRate: cfg.spreadRate(),
 		OtherWrite: func() time.Duration { return s.archive.Status().Waited },
-		Machines:   append([]raft.Machine{machine}, playlists.Machines()...),
+		Machines:   append([]raft.Machine{machine}, cellMachine.Share(playlists.Machines())...),
 	})
 	if err != nil {
 		return err
@@ -102,8 +105,9 @@ func run(ctx context.Context, cfg Config) error {
 	s.evidenceRecordsDue = make(chan chan struct{})
 	s.edits.paidUntil = map[string]time.Time{}
 	s.roster = roster.New()
-	s.leader, s.revocations.List = client.New(network, id), s.listRevokedAtLeader
+	s.leader, s.revocations.List = client.New(network, id), s.listRevoked
 	defer s.leader.Close()
+	s.cell = s.newCellServer(cellMachine)
 	s.port = transport.NewServer(s.trust)
 	if cfg.Health != nil {
 		cfg.Health(s.serving)
@@ -141,6 +145,8 @@ func run(ctx context.Context, cfg Config) error {
 	})
 	go s.forgetChannels(ctx)
 	go s.updateWitnesses(ctx)
+	go s.cell.Run(ctx)
+	go s.briefCell(ctx)
 	s.trimFeeds()
 	go pace.Repeat(ctx, roster.CallEvery, s.trimFeeds)
 	peers := client.New(network, id)

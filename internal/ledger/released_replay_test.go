@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/ledger/cell"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/raft"
@@ -30,7 +31,7 @@ func requireReplays(t *testing.T, n *network, backups ...string) {
 		backup := must(os.ReadFile(n.path(name)))
 		var machines []raft.Machine
 		require.NoError(t, raft.ReplayBackup(backup, must(storage.DecodeBackup(backup)).Network, func(groups int) []raft.Machine {
-			machines = append([]raft.Machine{money.New()}, playlink.NewServer(&identity.Network{PlaylistGroups: groups - 1}).Machines()...)
+			machines = append([]raft.Machine{money.New()}, cell.New().Share(playlink.NewServer(&identity.Network{PlaylistGroups: groups - 1}).Machines())...)
 			return machines
 		}))
 		require.Greater(t, len(machines), 1)

@@ -19,6 +19,7 @@ import (
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger"
+	"github.com/tombola-live/tombola/internal/ledger/cell"
 	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
@@ -98,7 +99,7 @@ func TestAReleasedLedgerKeepsItsInvoicesAndCaps(t *testing.T) {
 // open replays a backup with no node.
 func (n *network) open(backup []byte) (*money.Machine, *playlink.Server) {
 	m, groups := money.New(), playlink.NewServer(n.public)
-	require.NoError(n, raft.ReplayBackup(backup, n.public.Key, func(int) []raft.Machine { return append([]raft.Machine{m}, groups.Machines()...) }))
+	require.NoError(n, raft.ReplayBackup(backup, n.public.Key, func(int) []raft.Machine { return append([]raft.Machine{m}, cell.New().Share(groups.Machines())...) }))
 	return m, groups
 }
 

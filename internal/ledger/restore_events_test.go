@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tombola-live/tombola/internal/ledger/cell"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/ledger/playlist/outbox"
@@ -19,7 +20,9 @@ func TestARestoreKeepsAnEventUntilTheWebhookHasTakenIt(t *testing.T) {
 	restored := func() map[outbox.Notice]bool {
 		groups := playlink.NewServer(n.public)
 		out := must(restore.Run(restore.Request{FS: vfs.Default, Network: n.secret.Signer, Paths: []string{n.path(n.leader().Name + "/archive")}}))
-		require.NoError(t, raft.ReplayBackup(out.Backup, n.public.Key, func(int) []raft.Machine { return append([]raft.Machine{money.New()}, groups.Machines()...) }))
+		require.NoError(t, raft.ReplayBackup(out.Backup, n.public.Key, func(int) []raft.Machine {
+			return append([]raft.Machine{money.New()}, cell.New().Share(groups.Machines())...)
+		}))
 		return groups.WaitingNotices()
 	}
 	gateway := playlink.NewClient(n.public, n.gateway.Identity)

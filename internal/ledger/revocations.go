@@ -9,6 +9,7 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	api "github.com/tombola-live/tombola/api/tombola/v1/tombolav1connect"
 	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/ledger/cell"
 	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/process/pace"
@@ -27,6 +28,11 @@ func (s *service) Revoke(ctx context.Context, r *pb.Holder) (*pb.Holder, error) 
 	}
 	revoked, err := change[*pb.Holder](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_Revoke{Revoke: r}})
 	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, confirmLimit)
+	defer cancel()
+	if err := s.raiseFloor(ctx, 0); err != nil { // The cell's list is used too.
 		return nil, err
 	}
 	committed := time.Now()
@@ -49,6 +55,8 @@ type keyCheck int
 const (
 	// byReadIndex is for a method that only the leader answers.
 	byReadIndex keyCheck = iota
+	// byCellReadIndex is for one that only the cell's leader answers.
+	byCellReadIndex
 	// byMethod saves the busiest of those a round: each begins with a read index, or is refused where its command is applied.
 	byMethod
 	// byLeadersList is for a method that any node answers.
@@ -58,7 +66,15 @@ const (
 	byLeadersListIfAny
 )
 
-// keyChecks has the methods that are not checked by a read index.
+func keyCheckOf(procedure string) keyCheck {
+	how, listed := keyChecks[procedure]
+	if !listed && groupOf(procedure) == cell.Group {
+		return byCellReadIndex
+	}
+	return how
+}
+
+// keyChecks has the methods that are not checked by a read index of their group.
 var keyChecks = map[string]keyCheck{
 	api.LedgerServiceSyncProcedure:        byMethod,
 	api.LedgerServiceBuyBooksProcedure:    byMethod,
@@ -71,6 +87,7 @@ var keyChecks = map[string]keyCheck{
 	api.LedgerServiceWithdrawOutputProcedure:     byLeadersList,
 	api.LedgerServiceKeepEvidenceProcedure:       byLeadersList,
 	api.LedgerServiceAwaitArchiveProcedure:       byLeadersList,
+	api.CellServiceAwaitCellArchiveProcedure:     byLeadersList,
 	api.LedgerServiceGetEvidenceProcedure:        byLeadersList,
 	api.LibraryServiceAnnounceRecordingProcedure: byLeadersList,
 	api.LibraryServiceConfirmWithdrawalProcedure: byLeadersList,
@@ -91,6 +108,8 @@ func (s *service) checkKey(ctx context.Context, how keyCheck) (err error) {
 	case peer.Role == proof.RoleNone, how == byMethod:
 	case how == byReadIndex:
 		err = s.readIndex(ctx)
+	case how == byCellReadIndex:
+		err = s.cellReadIndex(ctx)
 	case how == byLeadersList:
 		revoked, err = s.revocations.Revoked(ctx, peer)
 	default:
@@ -114,16 +133,24 @@ func (s *service) withKeyCheck(protocol transport.Protocol) transport.Protocol {
 	return protocol
 }
 
-// listRevokedAtLeader makes one attempt, at the leader that this node knows.
-func (s *service) listRevokedAtLeader(ctx context.Context, r *pb.ListRevokedRequest) (*pb.ListRevokedResponse, error) {
-	switch leader := s.node.Status(moneyGroup).Leader; leader.Name {
-	case "":
-		return nil, &raft.NotLeaderError{}
-	case s.name:
-		return s.ListRevoked(ctx, r)
-	default:
-		return s.leader.Node(leader.Address).ListRevoked(ctx, r)
-	}
+// listRevoked makes one attempt at each leader that this node knows, the money group's and the cell's.
+func (s *service) listRevoked(ctx context.Context, r *pb.ListRevokedRequest) (*pb.ListRevokedResponse, error) {
+	return client.MoneyOrCell(ctx, client.RevokedHeadStart, func(ctx context.Context) (*pb.ListRevokedResponse, error) {
+		switch leader := s.node.Status(moneyGroup).Leader; leader.Name {
+		case "":
+			return nil, &raft.NotLeaderError{}
+		case s.name:
+			return s.ListRevoked(ctx, r)
+		default:
+			return s.leader.Node(leader.Address).ListRevoked(ctx, r)
+		}
+	}, func(ctx context.Context) (*pb.ListRevokedResponse, error) {
+		leader := s.node.Status(cell.Group).Leader
+		if leader.Name == "" {
+			return nil, &raft.NotLeaderError{}
+		}
+		return s.leader.CellNode(leader.Address).ListRevokedInCell(ctx, r)
+	})
 }
 
 func holderOf(peer identity.Peer) *pb.Holder {

@@ -11,6 +11,7 @@ import (
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/archive"
+	"github.com/tombola-live/tombola/internal/ledger/cell"
 	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/internal/ledger/disputes"
 	"github.com/tombola-live/tombola/internal/ledger/money"
@@ -35,6 +36,7 @@ type service struct {
 	node      *raft.Node
 	machine   *money.Machine
 	playlists *playlink.Server
+	cell      *cell.Server
 	roster    *roster.Roster
 	evidence  evidenceFolder
 	// evidenceRecordsDue takes a channel, which is closed once the archive has been brought up to date.
@@ -42,14 +44,16 @@ type service struct {
 	disputes           *disputes.Store
 	archive            *archive.Writer
 	archives           *archive.Quorum
+	cellArchives       *archive.Quorum
 	controls           *controlForwarder
 	port               *transport.Server
 	voids              voidWait
-	leaderWatch        leaderWatch
-	edits              editPace
-	copies             gatewayCopies
-	revocations        client.Revocations
-	// leader is only for revocations, so that they never wait behind evidence.
+	// leaderWatches are those of the money group and of the cell.
+	leaderWatches [cell.Group + 1]leaderWatch
+	edits         editPace
+	copies        gatewayCopies
+	revocations   client.Revocations
+	// leader is only for small calls, so that they never wait behind evidence.
 	leader *client.Client
 	// disk is the folder's.
 	disk, archiveDisk atomic.Pointer[vfs.DiskUsage]

@@ -33,3 +33,20 @@ func BackupOf(network proof.Key, snapshots [][]byte) []byte {
 	}
 	return b.Encode()
 }
+
+// ExtendBackup replays one group of a backup to a new machine. It returns the backup with the command that next then returns, unless that is nil.
+func ExtendBackup(backup []byte, g GroupID, m Machine, next func() []byte) ([]byte, error) {
+	b, err := storage.DecodeBackup(backup)
+	if err != nil || int(g) >= len(b.Groups) {
+		return backup, err
+	}
+	if err := b.Groups[g].Replay(m); err != nil {
+		return nil, err
+	}
+	cmd := next()
+	if cmd == nil {
+		return backup, nil
+	}
+	b.Groups[g].Commit(cmd)
+	return b.Encode(), nil
+}

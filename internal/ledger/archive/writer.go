@@ -76,6 +76,8 @@ type Writer struct {
 	saved uint64
 	// awaited is the highest count that Await has been given.
 	awaited uint64
+	// These are the counts of the cell's entries: the last that was appended, saved, and awaited.
+	cellNewest, cellSaved, cellAwaited uint64
 	// changed is closed and replaced when saved or an error changes.
 	changed               chan struct{}
 	entriesErr, backupErr error
@@ -86,8 +88,9 @@ type Writer struct {
 
 // A chain is entries with none missing between them. They can be restored once it has a backup.
 type chain struct {
-	synced    uint64
-	hasBackup bool
+	// synced and cellSynced are the counts of its last entries on the disk.
+	synced, cellSynced uint64
+	hasBackup          bool
 	// files has the paths of its newest backup, and then of the entries after that.
 	files []string
 }
@@ -112,10 +115,7 @@ func (w *Writer) Append(follows *moneyv1.Mark, entry *moneyv1.Batch_Entry, after
 	if jumped {
 		w.breakChain()
 	}
-	if w.queuedBytes += len(entry.Command); w.queuedBytes > maxQueuedBytes {
-		w.queue, w.queuedBytes = nil, len(entry.Command)
-		w.failEntries(errHung)
-	}
+	w.makeRoom(len(entry.Command))
 	if jumped || len(w.queue) == 0 {
 		w.queue = append(w.queue, &moneyv1.Batch{Follows: follows})
 	}
@@ -123,6 +123,14 @@ func (w *Writer) Append(follows *moneyv1.Mark, entry *moneyv1.Batch_Entry, after
 	batch.Entries, batch.End, w.newest = append(batch.Entries, entry), after, after
 	if entry.Decision != nil || after.Mark.Count == w.awaited {
 		wake(w.entriesDue)
+	}
+}
+
+// makeRoom drops all that waits, if that many more bytes are too many.
+func (w *Writer) makeRoom(bytes int) {
+	if w.queuedBytes += bytes; w.queuedBytes > maxQueuedBytes {
+		w.queue, w.news.CellEntries, w.queuedBytes = nil, nil, bytes
+		w.failEntries(errHung)
 	}
 }
 
@@ -161,7 +169,7 @@ func (w *Writer) failEntries(err error) {
 
 func (w *Writer) announce() {
 	if w.chain.hasBackup {
-		w.saved = max(w.saved, w.chain.synced)
+		w.saved, w.cellSaved = max(w.saved, w.chain.synced), max(w.cellSaved, w.chain.cellSynced)
 	}
 	close(w.changed)
 	w.changed = make(chan struct{})
@@ -176,14 +184,21 @@ func (w *Writer) Newest() *moneyv1.Mark {
 
 // Await returns once this folder can restore the entry with this count, which the node may have yet to apply.
 func (w *Writer) Await(ctx context.Context, count uint64) error {
-	for {
-		w.mu.Lock()
-		saved, changed, err := w.saved, w.changed, w.blocker()
-		if w.awaited = max(w.awaited, count); saved < count && count <= w.newest.GetMark().GetCount() {
+	return w.await(ctx, func() bool {
+		if w.awaited = max(w.awaited, count); w.saved < count && count <= w.newest.GetMark().GetCount() {
 			wake(w.entriesDue)
 		}
+		return w.saved >= count
+	})
+}
+
+// await calls isSaved with the lock held.
+func (w *Writer) await(ctx context.Context, isSaved func() bool) error {
+	for {
+		w.mu.Lock()
+		saved, changed, err := isSaved(), w.changed, w.blocker()
 		w.mu.Unlock()
-		if saved >= count {
+		if saved {
 			return nil
 		} else if err != nil {
 			return err
@@ -267,7 +282,7 @@ func (w *Writer) writeEntries(ctx context.Context) {
 }
 
 func (w *Writer) flush(file *entriesFile) error {
-	batches, chain := w.take()
+	batches, chain, cellCount := w.take()
 	if len(batches) == 0 {
 		return nil
 	}
@@ -291,7 +306,7 @@ func (w *Writer) flush(file *entriesFile) error {
 		slog.Info("the archive is being written again", "dir", w.Dir)
 		wake(w.backupDue)
 	}
-	chain.synced, w.entriesErr = batches[len(batches)-1].End.Mark.Count, nil
+	chain.synced, chain.cellSynced, w.entriesErr = batches[len(batches)-1].End.Mark.Count, cellCount, nil
 	if w.blocker() == nil {
 		w.waitingSince = time.Time{}
 	}
@@ -309,14 +324,14 @@ func (w *Writer) noteFile(of *chain, path string) []string {
 	return of.files
 }
 
-// take empties the queue, and returns the chain that its last entry belongs to.
-func (w *Writer) take() ([]*moneyv1.Batch, *chain) {
+// take empties the queue. It also returns the chain that its last entry belongs to, and the count of the cell's last.
+func (w *Writer) take() ([]*moneyv1.Batch, *chain, uint64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	batches := w.queue
 	if len(batches) == 0 {
 		if w.newest == nil || proto.Size(w.news) == 0 {
-			return nil, nil
+			return nil, nil, 0
 		}
 		batches = []*moneyv1.Batch{{Follows: w.newest.Mark, End: w.newest}}
 	}
@@ -324,7 +339,7 @@ func (w *Writer) take() ([]*moneyv1.Batch, *chain) {
 	proto.Merge(last, w.news)
 	w.queue, w.queuedBytes, w.news = nil, 0, &moneyv1.Batch{}
 	w.waitingSince = cmp.Or(w.waitingSince, time.Now())
-	return batches, w.chain
+	return batches, w.chain, w.cellNewest
 }
 
 // An entriesFile is the open one, if there is one.

@@ -13,6 +13,7 @@ import (
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/ledger/cell"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
@@ -60,7 +61,9 @@ func (s *saga) restoredUsage(to string) map[string]uint64 { return s.usageIn(s.r
 
 func (s *saga) usageIn(backup []byte) map[string]uint64 {
 	groups, used := playlink.NewServer(&identity.Network{PlaylistGroups: 1}), map[string]uint64{}
-	machines := func(int) []raft.Machine { return append([]raft.Machine{money.New()}, groups.Machines()...) }
+	machines := func(int) []raft.Machine {
+		return append([]raft.Machine{money.New()}, cell.New().Share(groups.Machines())...)
+	}
 	require.NoError(s, raft.ReplayBackup(backup, s.network.Key(), machines))
 	for channel, history := range groups.MachineOf("").Histories() {
 		total := history.Recent()[0]

@@ -11,6 +11,7 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/archive"
+	"github.com/tombola-live/tombola/internal/ledger/cell"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
@@ -25,6 +26,9 @@ type ledger struct {
 	network   proof.Key
 	money     *money.Machine
 	playlists *playlink.Server
+	cell      *cell.Machine
+	// warnings are about the cell's entries.
+	warnings []string
 	// started has the channels that have begun a broadcast since the backup.
 	started map[string]bool
 	// These two are by channel.
@@ -36,12 +40,12 @@ type ledger struct {
 
 // reset makes new machines for so many groups.
 func (l *ledger) reset(groups int) []raft.Machine {
-	l.money, l.playlists = money.New(), playlink.NewServer(&identity.Network{PlaylistGroups: groups - 1})
+	l.money, l.cell, l.playlists = money.New(), cell.New(), playlink.NewServer(&identity.Network{PlaylistGroups: groups - 1})
 	return l.machines()
 }
 
 func (l *ledger) machines() []raft.Machine {
-	return append([]raft.Machine{l.money}, l.playlists.Machines()...)
+	return append([]raft.Machine{l.money}, l.cell.Share(l.playlists.Machines())...)
 }
 
 func (l *ledger) snapshots() (all [][]byte, err error) {
@@ -78,7 +82,7 @@ func replay(network proof.Key, set *archive.Set, end *archive.End) (*ledger, err
 	if err := set.Replay(end, l.money); err != nil {
 		return nil, err
 	}
-	delivered, settled := deliveries{}, notices{}
+	delivered, settled, ofCell := deliveries{}, notices{}, cellEntries{next: map[string][]byte{}}
 	applied := money.Spans(l.money.History().Applied)
 	err = set.Batches(end.Base.Head.Moment.Mark.Count, func(b *moneyv1.Batch) {
 		if !applied.Has(b.End.Mark) {
@@ -88,6 +92,7 @@ func replay(network proof.Key, set *archive.Set, end *archive.End) (*ledger, err
 			l.playlists.MachineOf(u.Channel).RaiseUsage(u.Channel, playlist.Usage{Hour: u.Hour, Ms: u.Ms, Price: u.Price})
 		}
 		settled.add(b)
+		ofCell.add(b.CellEntries, l.cell.Mark().GetCount())
 		for _, channel := range b.Started {
 			l.started[channel] = true
 		}
@@ -95,6 +100,9 @@ func replay(network proof.Key, set *archive.Set, end *archive.End) (*ledger, err
 			delivered.add(outbox.DeliveredEvent{Channel: d.Channel, Broadcast: d.Broadcast, Times: d.Resumes, OnAir: d.OnAir, Convicted: d.Convicted})
 		}
 	})
+	if err == nil {
+		l.warnings, err = ofCell.replay(l.cell)
+	}
 	err = cmp.Or(err, l.repost(settled))
 	l.catchUp(delivered)
 	return l, err

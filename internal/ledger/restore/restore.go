@@ -128,7 +128,7 @@ func replayArchives(r Request, set *archive.Set, files *files) (*Outcome, error)
 	if r.Reached != nil {
 		r.Reached(ledger.money)
 	}
-	out := &Outcome{End: describe(end), Warnings: append(warnings, doubts(set, end, left)...)}
+	out := &Outcome{End: describe(end), Warnings: append(append(warnings, ledger.warnings...), doubts(set, end, left)...)}
 	out.Replayed, out.LeftOut = end.Mark.Count-end.Base.Head.Moment.Mark.Count, left.Entries.Count()
 	out.Whole = len(left.Entries)+len(out.Warnings) == 0
 	found := &moneyv1.Replay{NewestLife: set.NewestDate(), LeftOut: left.Entries}

@@ -45,6 +45,9 @@ const driftParts = 50
 // atLeast returns the least that another machine's clock can have counted, while this one's counted d.
 func atLeast(d time.Duration) time.Duration { return d - d/driftParts }
 
+// HasLapsed reports whether a lease that this machine gave at that time has run out on its holder's clock.
+func HasLapsed(given, now time.Time) bool { return atLeast(now.Sub(given)) >= Lease }
+
 // atMost returns the most.
 func atMost(d time.Duration) time.Duration { return d + d/(driftParts-1) }
 

@@ -1,0 +1,54 @@
+package cell
+
+import (
+	"maps"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/ledger/witness"
+)
+
+// Leases is what the cell's leader knows of those that gateways hold. It reads no clock, and its zero value is ready.
+type Leases struct {
+	term uint64
+	// inherited is when an earlier leader gave its last, at the latest. It is zero if none had any out.
+	inherited time.Time
+	// given is by the gateway's run key.
+	given map[string]lease
+}
+
+type lease struct {
+	at      time.Time
+	version uint64
+}
+
+// Lead notes that this node leads in that term. It must come before the other methods. leasing is the machine's.
+func (l *Leases) Lead(now time.Time, term uint64, leasing bool) {
+	if l.given != nil && term <= l.term {
+		return
+	}
+	if *l = (Leases{term: term, given: map[string]lease{}}); leasing {
+		l.inherited = now
+	}
+}
+
+// Note must come before the answer to a gateway's read. A read that gets no lease still tells that its copy is newer.
+func (l *Leases) Note(now time.Time, run []byte, version uint64, leased bool) {
+	held, holds := l.given[string(run)]
+	if leased {
+		held.at = now
+	}
+	if held.version = max(held.version, version); holds || leased {
+		l.given[string(run)] = held
+	}
+}
+
+// AnyBelow reports whether a gateway may have a lease on a copy that is older than this version.
+func (l *Leases) AnyBelow(now time.Time, version uint64) bool {
+	maps.DeleteFunc(l.given, func(_ string, held lease) bool { return witness.HasLapsed(held.at, now) })
+	for _, held := range l.given {
+		if held.version < version {
+			return true
+		}
+	}
+	return version > 0 && !l.inherited.IsZero() && !witness.HasLapsed(l.inherited, now)
+}

@@ -1,0 +1,146 @@
+package cell
+
+import (
+	"bytes"
+	"math"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	cellv1 "github.com/tombola-live/tombola/api/tombola/cell/v1"
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/ledger/money"
+)
+
+// This file has the bans and orders that the cell commits by itself, and keeps until the money group has them.
+
+const (
+	// endsLeap is by how much an order raises a channel's count of ends. The money group may be alive and ending the channel too.
+	// Its counts stay below the order's, so none lifts a suspension or ends a later broadcast before the two are merged.
+	endsLeap = 1024
+	// maxHeld bounds the bans, and the orders. Every lease comes with them.
+	maxHeld = 10_000
+	// reportSize keeps a report well within the time for one call.
+	reportSize = 64
+)
+
+func (m *Machine) ban(b *cellv1.Ban) error {
+	switch {
+	case m.covers(b.Conviction):
+	case len(m.state.Bans) >= maxHeld:
+		return money.Refuse(money.Full, "the cell holds its limit of %d bans", maxHeld)
+	default:
+		m.state.Bans = append(m.state.Bans, b)
+	}
+	return nil
+}
+
+// Covers reports whether a verdict would add nothing: the cell has had it, or holds its worker for the money group already.
+func (m *Machine) Covers(c *pb.Conviction) bool {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.covers(c)
+}
+
+func (m *Machine) covers(c *pb.Conviction) bool {
+	return slices.ContainsFunc(m.state.Bans, func(b *cellv1.Ban) bool {
+		return bytes.Equal(b.Conviction.Id, c.Id) || b.MoneyVersion == 0 && bytes.Equal(b.Conviction.Worker, c.Worker)
+	})
+}
+
+func (m *Machine) indexOfBan(id []byte) int {
+	return slices.IndexFunc(m.state.Bans, func(b *cellv1.Ban) bool { return bytes.Equal(b.Conviction.Id, id) })
+}
+
+// order takes one whose EndsBefore and Suspended are as the leader's copy of the money group has them, and returns it whole.
+func (m *Machine) order(asked *pb.CellOrder) (*pb.CellOrder, error) {
+	s, o := m.state, proto.CloneOf(asked)
+	for _, earlier := range s.Orders {
+		switch e := earlier.Order; {
+		case e.Request.Name != o.Request.Name:
+		case bytes.Equal(e.Admin, o.Admin) && proto.Equal(e.Request, o.Request):
+			return e, nil
+		case e.Ends > o.EndsBefore:
+			o.EndsBefore, o.Suspended = e.Ends, o.Suspended || e.Suspended
+		}
+	}
+	// The copy may be behind an order that has been dropped, so each order leaps past all others.
+	from := max(o.EndsBefore, s.HighestEnds)
+	if len(s.Orders) >= maxHeld || from > math.MaxUint32/2 {
+		return nil, money.Refuse(money.Full, "the cell can take no more orders until the money group is back")
+	}
+	o.Ends, o.Suspended = from+endsLeap, o.Suspended || o.Request.GetSuspended()
+	s.Orders, s.HighestEnds = append(s.Orders, &cellv1.Order{Order: o}), o.Ends
+	return o, nil
+}
+
+// Orders returns all that the cell holds, oldest first.
+func (m *Machine) Orders() (orders []*pb.CellOrder) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	for _, o := range m.state.Orders {
+		orders = append(orders, o.Order)
+	}
+	return orders
+}
+
+// Report returns the oldest of what the money group may lack, and a function that turns its answer into the command that settles them.
+// The report is nil if there is nothing.
+func (m *Machine) Report() (*pb.ReportCellRequest, func(*pb.ReportCellResponse) *cellv1.Settle) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	report, all := new(pb.ReportCellRequest), new(cellv1.Settle)
+	for _, b := range m.state.Bans {
+		if b.MoneyVersion == 0 && len(all.Bans) < reportSize {
+			report.Verdicts, all.Bans = append(report.Verdicts, b.Verdict), append(all.Bans, b.Conviction.Id)
+		}
+	}
+	for _, o := range m.state.Orders {
+		if o.MoneyVersion == 0 && len(all.Orders) < reportSize {
+			report.Orders, all.Orders = append(report.Orders, o.Order), append(all.Orders, o.Order.Ends)
+		}
+	}
+	if len(all.Bans)+len(all.Orders) == 0 {
+		return nil, nil
+	}
+	return report, func(taken *pb.ReportCellResponse) *cellv1.Settle {
+		return &cellv1.Settle{
+			LifeUnixMs: taken.LifeUnixMs, Version: taken.Version,
+			Bans: all.Bans[:min(int(taken.Verdicts), len(all.Bans))], Orders: all.Orders[:min(int(taken.Orders), len(all.Orders))],
+		}
+	}
+}
+
+func (m *Machine) settle(taken *cellv1.Settle) {
+	if taken.LifeUnixMs != m.life() {
+		return
+	}
+	s := m.state
+	for _, id := range taken.Bans {
+		if i := m.indexOfBan(id); i >= 0 && s.Bans[i].MoneyVersion == 0 {
+			s.Bans[i] = &cellv1.Ban{Conviction: s.Bans[i].Conviction, Verdict: s.Bans[i].Verdict, MoneyVersion: taken.Version}
+		}
+	}
+	for i, o := range s.Orders {
+		if o.MoneyVersion == 0 && slices.Contains(taken.Orders, o.Order.Ends) {
+			s.Orders[i] = &cellv1.Order{Order: o.Order, MoneyVersion: taken.Version}
+		}
+	}
+}
+
+// settledFloor returns the floor that would drop all that the money group has taken, or nil if there is nothing to drop.
+func (m *Machine) settledFloor() *cellv1.Floor {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	floor := &cellv1.Floor{LifeUnixMs: m.life()}
+	for _, b := range m.state.Bans {
+		floor.Version = max(floor.Version, b.MoneyVersion)
+	}
+	for _, o := range m.state.Orders {
+		floor.Version = max(floor.Version, o.MoneyVersion)
+	}
+	if floor.Version == 0 {
+		return nil
+	}
+	return floor
+}

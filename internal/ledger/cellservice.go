@@ -1,0 +1,122 @@
+package ledger
+
+import (
+	"context"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/ledger/cell"
+	"github.com/tombola-live/tombola/internal/ledger/client"
+	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/version"
+	"github.com/tombola-live/tombola/proof"
+	"github.com/tombola-live/tombola/proof/canon"
+)
+
+// This file answers CellService. None of it waits for the money group.
+
+// maxVerdictsPerRead bounds the signatures that one read makes the leader verify.
+const maxVerdictsPerRead = 32
+
+func (s *service) newCellServer(machine *cell.Machine) *cell.Server {
+	return cell.NewServer(cell.Config{
+		Node: s.node, Machine: machine, Date: s.playlists.Date, Report: s.leader.Reports.ReportCell, Control: s.playlists.Control,
+		Active: func() bool { return machine.Mark() != nil || s.machine.ActiveVersion() >= version.V8 },
+	})
+}
+
+// cellReadIndex is readIndex for the cell.
+func (s *service) cellReadIndex(ctx context.Context) error {
+	err := s.cell.ReadIndex(ctx)
+	if peer := peerOf(ctx); err == nil && s.cell.Machine.IsRevoked(peer.Role, peer.Name) {
+		return money.ErrRevoked(holderOf(peer))
+	}
+	return err
+}
+
+// errCellIsNew refuses what needs the revoked keys.
+var errCellIsNew = money.Refuse(money.Unmet, "the cell has yet to hear from the money group, which needs version 8")
+
+func (s *service) ReadCell(ctx context.Context, r *pb.ReadCellRequest) (*pb.ReadCellResponse, error) {
+	for _, verdict := range r.Verdicts[:min(len(r.Verdicts), maxVerdictsPerRead)] {
+		if _, err := s.FileVerdict(ctx, verdict); err != nil && !client.Refused(coded(err)) {
+			return nil, err
+		}
+	}
+	news, err := s.cell.Read(ctx, r)
+	if err == nil {
+		news.Disputes = s.disputeNews(r.Disputes)
+	}
+	return news, err
+}
+
+func (s *service) FileVerdict(ctx context.Context, r *pb.ConvictRequest) (*pb.FileVerdictResponse, error) {
+	var receipt proof.Receipt
+	if canon.Unmarshal(r.Receipt, &receipt) == nil && s.cell.Machine.Covers(&pb.Conviction{Id: money.ConvictionID(&receipt), Worker: receipt.Worker[:]}) {
+		return &pb.FileVerdictResponse{}, nil
+	}
+	if len(r.RefereeCertificate) == 0 {
+		return nil, money.Refuse(money.Invalid, "the cell passes a verdict on, so it needs the certificate of the referee that signed it")
+	}
+	conviction, err := s.convictionBy(ctx, r)
+	switch {
+	case err != nil:
+		return nil, err
+	case s.cell.Machine.IsRevoked(proof.RoleReferee, conviction.Referee):
+		return nil, money.Refuse(money.Denied, "the verdict is by referee %q, which is revoked", conviction.Referee)
+	}
+	return &pb.FileVerdictResponse{}, s.cell.Ban(ctx, conviction, r)
+}
+
+// StopChannel knows the channel from this node's replica of the money group, however far behind that is.
+func (s *service) StopChannel(ctx context.Context, r *pb.UpdateChannelRequest) (*pb.ListChannelsResponse, error) {
+	if !client.OnlyStops(r) || r.RequestId == "" {
+		return nil, money.Refuse(money.Invalid, "the cell takes only staff's orders to end or suspend a channel, with a request_id")
+	}
+	if s.cell.Machine.Life() == 0 {
+		return nil, errCellIsNew
+	}
+	caller := callerOf(ctx)
+	reply, err := s.machine.Channels(caller, &pb.ListChannelsRequest{Name: r.Name})
+	if err != nil {
+		return nil, err
+	}
+	channel := proto.CloneOf(reply.Channels[0])
+	account, err := s.machine.Account(caller, channel.Account)
+	if err != nil {
+		return nil, err
+	}
+	order, err := s.cell.Stop(ctx, &pb.CellOrder{Request: r, Admin: caller.Key, EndsBefore: channel.Ends + account.Ends, Suspended: channel.Suspended || account.Suspended})
+	if err == nil {
+		err = s.cellArchives.Await(ctx, &moneyv1.Mark{Count: s.cell.Machine.Mark().Count})
+	}
+	if err != nil {
+		return nil, err
+	}
+	channel.Suspended, reply.Channels[0] = order.Suspended, channel
+	if summary, _, err := s.playlists.Describe(r.Name); err == nil {
+		reply.Activities[0].Broadcast, reply.Activities[0].OnAir = summary.Broadcast, summary.OnAir
+	}
+	return reply, nil
+}
+
+func (s *service) RaiseFloor(ctx context.Context, r *pb.RaiseFloorRequest) (*pb.RaiseFloorResponse, error) {
+	if slices.ContainsFunc(r.Convictions, func(c *pb.Conviction) bool { return len(c.Worker) != len(proof.Key{}) }) {
+		return nil, money.Refuse(money.Invalid, "a conviction names no worker")
+	}
+	return &pb.RaiseFloorResponse{}, s.cell.RaiseFloor(ctx, r)
+}
+
+func (s *service) ListRevokedInCell(context.Context, *pb.ListRevokedRequest) (*pb.ListRevokedResponse, error) {
+	if s.cell.Machine.Life() == 0 {
+		return nil, errCellIsNew
+	}
+	return &pb.ListRevokedResponse{Revoked: s.cell.Machine.Revoked()}, nil
+}
+
+func (s *service) AwaitCellArchive(ctx context.Context, r *pb.AwaitCellArchiveRequest) (*pb.AwaitArchiveResponse, error) {
+	return &pb.AwaitArchiveResponse{}, s.archive.AwaitCell(ctx, r.Count)
+}
