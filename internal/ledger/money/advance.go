@@ -13,7 +13,7 @@ import (
 
 // advanceTo brings a dry account's deposit up to the price of a late result, and reports whether it did.
 func (s *funds) advanceTo(a *account, incarnation []byte, order *pb.BuyBooksRequest_Order) bool {
-	lacking := order.Least - a.Deposit
+	lacking := order.Least - s.spendable(a)
 	if lacking > s.fund.Balance {
 		return false
 	}
@@ -108,7 +108,7 @@ func (s *funds) payForPledge(a *account, price uint64) uint64 {
 // collectDues follows every payment into an account's deposit or reserve.
 // The fund comes first, since the money may be its own advance, and the arrears those of the tenant's workers.
 func (s *funds) collectDues(a *account) {
-	amount := min(a.Advanced, a.Deposit)
+	amount := min(a.Advanced, s.spendable(a))
 	a.Deposit -= amount
 	a.Advanced -= amount
 	s.fund.Advanced -= amount

@@ -35,13 +35,13 @@ func (s *funds) keepAsArrears(incarnation []byte, order *pb.BuyBooksRequest_Orde
 
 // payArrears fills the oldest orders that the account now has money for. Each gets a book that its worker wins in the next round.
 func (s *funds) payArrears(a *account) {
-	for len(a.unpaid) > 0 && a.Frozen == 0 && a.unpaid[0].Order.Least <= a.Deposit+a.Reserve {
+	for len(a.unpaid) > 0 && a.Frozen == 0 && a.unpaid[0].Order.Least <= s.spendable(a)+a.Reserve {
 		run, order := a.unpaid[0].Run, a.unpaid[0].Order
 		a.unpaid = a.unpaid[1:]
 		a.Arrears -= order.Least
 		s.fund.Arrears -= order.Least
 
-		fromDeposit := min(order.Least, a.Deposit)
+		fromDeposit := min(order.Least, s.spendable(a))
 		a.Deposit -= fromDeposit
 		a.Reserve -= order.Least - fromDeposit
 		s.openBook(a, &book{

@@ -41,10 +41,14 @@ func (b *book) statement() *ticket.Book {
 	return &ticket.Book{ID: ticket.BookID(b.Id), Gateway: proof.Key(b.Run), Prize: ticket.Amount(b.Prize), Draw: ticket.Round(b.Draw)}
 }
 
+func errTooManyOrders(count int) error {
+	return Refuse(Invalid, "the request has %d orders; send at most %d at a time", count, maxOrders)
+}
+
 // buyBooks leaves the books unsigned, since the network's secret key is no part of the state.
 func (s *funds) buyBooks(r *pb.BuyBooksRequest) (*pb.BuyBooksResponse, error) {
 	if len(r.Orders) > maxOrders {
-		return nil, Refuse(Invalid, "the request has %d orders; send at most %d at a time", len(r.Orders), maxOrders)
+		return nil, errTooManyOrders(len(r.Orders))
 	}
 	reply := &pb.BuyBooksResponse{Sales: make([]*pb.BuyBooksResponse_Sale, len(r.Orders))}
 	run := s.membership.findRun(r.Run)
@@ -92,17 +96,19 @@ func (s *funds) sell(incarnation []byte, order *pb.BuyBooksRequest_Order) (*book
 		return nil, fmt.Errorf("the draw must be in rounds %d to %d, not %d", s.round+1, s.round+s.rules.BookRounds, order.Draw)
 	case a.Frozen > 0:
 		return nil, nil
+	case s.spendable(a) < order.Least && s.awaitsRelease(a):
+		return nil, fmt.Errorf("the cell is about to release standby money of account %q; try again", a.Name)
 	case len(s.books) >= maxBooks:
 		return nil, fmt.Errorf("the ledger has its limit of %d books", maxBooks)
 	}
 	b := &book{Book: &pb.Book{
 		Id: order.Id, Account: a.Name, Run: incarnation, Draw: order.Draw, State: pb.Book_STATE_ESCROWED,
-		Rerun: order.Rerun, FromReserve: order.Rerun && a.Deposit < order.Least,
+		Rerun: order.Rerun, FromReserve: order.Rerun && s.spendable(a) < order.Least,
 	}}
 	if s.since(version6) {
 		b.Charge = pb.Book_CHARGE_OPEN
 	}
-	if *a.source(b) < order.Least {
+	if s.available(a, b) < order.Least {
 		if !s.advanceTo(a, incarnation, order) {
 			return nil, nil
 		}
@@ -113,7 +119,7 @@ func (s *funds) sell(incarnation []byte, order *pb.BuyBooksRequest_Order) (*book
 	if b.Rerun && !b.FromReserve {
 		shares *= rerunShrink
 	}
-	b.Prize = prize(*funds, shares, order.Least, order.Most)
+	b.Prize = min(Prize(*funds, shares, order.Least, order.Most), s.available(a, b))
 	*funds -= b.Prize
 	s.openBook(a, b)
 	return b, nil
@@ -134,6 +140,14 @@ func (a *account) source(b *book) *uint64 {
 	return &a.Deposit
 }
 
+// available returns how much of its source a book may take.
+func (s *funds) available(a *account, b *book) uint64 {
+	if b.FromReserve {
+		return a.Reserve
+	}
+	return s.spendable(a)
+}
+
 // reservePart is how much of the prize goes back to the reserve.
 func (b *book) reservePart() uint64 {
 	if b.FromReserve {
@@ -142,9 +156,9 @@ func (b *book) reservePart() uint64 {
 	return b.ReservePart
 }
 
-// prize is one share of the funds, in whole multiples of least so that a small book has no
+// Prize is one share of the funds, in whole multiples of least so that a small book has no
 // useless end. The last book also takes what would be too little for another.
-func prize(funds, shares, least, most uint64) uint64 {
+func Prize(funds, shares, least, most uint64) uint64 {
 	size := max(funds/shares/least, 1) * least
 	if funds-size < least {
 		size = funds

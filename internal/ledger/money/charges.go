@@ -33,10 +33,10 @@ func (s *funds) awaitCharge(b *book) {
 	switch wait := ChargeRounds(s.rules); {
 	case !s.since(version7):
 		s.refile(b, s.round+wait)
-	case s.round >= b.Draw+max(wait, VoidRounds(s.rules)):
+	case s.round >= b.closesAt()+max(wait, VoidRounds(s.rules)):
 		s.refundPrize(b)
 	default:
-		s.refile(b, max(b.Draw+wait, s.round+min(wait, roundsIn(s.rules, leastChargeWait))))
+		s.refile(b, max(b.closesAt()+wait, s.round+min(wait, roundsIn(s.rules, leastChargeWait))))
 	}
 }
 

@@ -12,12 +12,13 @@ import (
 // VoidRounds is the longest that a drawn book waits for a gateway that may be dead. It leaves half of the time for a claim.
 func VoidRounds(r *pb.Rules) uint64 { return min(r.GetBookRounds(), r.GetClaimRounds()/2) }
 
-// unsettledRuns returns the first draw for which each incarnation may have more voids. One that has fallen silent behind its successor is dead.
+// unsettledRuns returns the first draw for which each incarnation may have more voids. One that has fallen silent behind its successor is dead,
+// but the cell may still have its last voids.
 func (s *funds) unsettledRuns() map[proof.Key]uint64 {
 	unsettled := map[proof.Key]uint64{}
 	for _, g := range s.membership.gateways {
 		for _, run := range g.incarnations {
-			if run.Unsettled > 0 && (bytes.Equal(run.Start.Run, g.Run) || s.round-run.Heard <= supersededAfter) {
+			if run.Unsettled > 0 && (bytes.Equal(run.Start.Run, g.Run) || s.round-run.Heard <= supersededAfter || s.cellIsBehind()) {
 				unsettled[proof.Key(run.Start.Run)] = run.Unsettled
 			}
 		}
@@ -31,7 +32,8 @@ func (s *funds) awaitVoids(b *book, unsettled map[proof.Key]uint64) bool {
 		return false
 	}
 	from, open := unsettled[proof.Key(b.Run)]
-	if !open || from > b.Draw || s.round >= b.Draw+VoidRounds(s.rules) {
+	open = open && from <= b.Draw || b.HandedOver > 0 && s.cellIsBehind()
+	if !open || s.round >= b.closesAt()+VoidRounds(s.rules) {
 		return false
 	}
 	if !b.AwaitsVoids {

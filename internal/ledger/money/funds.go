@@ -36,6 +36,8 @@ type funds struct {
 	// held lists the convictions whose bonds are held. All holds are equally long, so the first ends first.
 	held     []*pb.Conviction
 	convicts map[string]*moneyv1.Convict
+	// standby is nil until the cell's first exchange.
+	standby *moneyv1.Standby
 	// debtors points to each debt, by its record's scope.
 	debtors map[string]*uint64
 }

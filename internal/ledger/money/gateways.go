@@ -112,11 +112,12 @@ func (s *membership) markPresent(name string) {
 	}
 }
 
-func (s *membership) markAbsentees() {
+// markAbsentees counts no silence from before the round in which the cell was last cut off.
+func (s *membership) markAbsentees(cutOff uint64) {
 	limit := roundsIn(s.rules, absentAfter)
 	s.present = slices.DeleteFunc(s.present, func(name string) bool {
 		g := s.gateways[name]
-		if g.Absent = s.round-g.incarnation(g.Run).Heard > limit; g.Absent {
+		if g.Absent = s.round-max(g.incarnation(g.Run).Heard, cutOff) > limit; g.Absent {
 			s.feed.touch(g.Gateway)
 		}
 		return g.Absent

@@ -36,8 +36,10 @@ func (s *funds) holding(w *worker) *pb.Conviction {
 	return nil
 }
 
-// isHeld reports whether a book waits for the end of its winner's hold.
-func (b *book) isHeld() bool { return b.winner != nil && len(b.Seed) > 0 }
+// isHeld reports whether a book waits for the end of its winner's hold. One that the cell handed over after its draw has its seed sooner.
+func (b *book) isHeld() bool {
+	return b.winner != nil && len(b.Seed) > 0 && (b.HandedOver == 0 || !b.AwaitsVoids)
+}
 
 // holdWin keeps a drawn book for a convict. If it is still in escrow when the hold ends, it goes back to its account.
 func (s *funds) holdWin(b *book, w *worker, offset uint64) {

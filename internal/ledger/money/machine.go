@@ -54,7 +54,7 @@ func New() *Machine { return &Machine{state: newState()} }
 func Encode(cmd *moneyv1.Command) []byte {
 	return encode(&moneyv1.Command{
 		Version: max(cmd.Version, version6), Caller: cmd.Caller, UnixMs: cmd.UnixMs, Change: cmd.Change,
-		Leadership: cmd.Leadership, UnarchivedFrom: cmd.UnarchivedFrom,
+		Leadership: cmd.Leadership, UnarchivedFrom: cmd.UnarchivedFrom, CellEnds: cmd.CellEnds,
 	})
 }
 
@@ -223,6 +223,8 @@ func (s *state) apply(cmd *moneyv1.Command) (proto.Message, error) {
 		return s.funds.buyBooks(c.BuyBooks)
 	case *moneyv1.Command_Lodge:
 		return s.funds.registerTickets(c.Lodge), nil
+	case *moneyv1.Command_ExchangeStandby:
+		return s.exchangeStandby(c.ExchangeStandby), nil
 	case *moneyv1.Command_Report:
 		return s.funds.report(cmd.Caller.GetGateway(), c.Report), nil
 	}

@@ -208,6 +208,7 @@ func (m *Machine) Inspect(r *pb.InspectRequest) (*pb.InspectResponse, error) {
 		}
 		if r.Books {
 			books, _ = m.funds.dueBooks()
+			reply.Standby = m.funds.standby.GetSetAside()
 			for _, u := range m.funds.allArrears() {
 				reply.Arrears = append(reply.Arrears, &pb.BuyBooksRequest{Run: u.Run, Orders: []*pb.BuyBooksRequest_Order{u.Order}})
 			}

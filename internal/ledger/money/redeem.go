@@ -9,7 +9,10 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-func errUnknownBook(id []byte) error {
+func (s *funds) errUnknownBook(id []byte) error {
+	if s.cellIsBehind() {
+		return Refuse(Early, "there is no book %.16x yet; it may be one of standby money, which the cell has yet to hand over", id)
+	}
 	return Refuse(Unknown, "there is no book %.16x; if there was, it was paid or given back, and has been forgotten", id)
 }
 
@@ -19,7 +22,7 @@ func (m *Machine) Issuer(id ticket.BookID) (proof.Key, error) {
 	defer m.mu.RUnlock()
 	b := m.funds.books[id]
 	if b == nil {
-		return proof.Key{}, errUnknownBook(id[:])
+		return proof.Key{}, m.funds.errUnknownBook(id[:])
 	}
 	return proof.Key(b.Run), nil
 }
@@ -39,7 +42,7 @@ func (s *funds) checkClaim(c *moneyv1.Claim) error {
 	b, slice := s.book(c.Book), sliceOf(c.Slice)
 	switch {
 	case b == nil:
-		return errUnknownBook(c.Book)
+		return s.errUnknownBook(c.Book)
 	case !bytes.Equal(b.Run, c.Run) || !slice.Within(ticket.Amount(b.Prize)):
 		return Refuse(Invalid, "the ticket is not one of book %x", b.Id)
 	case b.Draw > s.round:
@@ -47,7 +50,7 @@ func (s *funds) checkClaim(c *moneyv1.Claim) error {
 	case !slice.Covers(s.point(b)):
 		return Refuse(Unmet, "the ticket did not win book %x", b.Id)
 	case b.AwaitsVoids:
-		return Refuse(Early, "book %x is paid once its gateway has reported its voids, and by round %d at the latest", b.Id, b.Draw+VoidRounds(s.rules))
+		return Refuse(Early, "book %x is paid once its gateway has reported its voids, and by round %d at the latest", b.Id, b.closesAt()+VoidRounds(s.rules))
 	case b.State == pb.Book_STATE_RETURNED:
 		return Refuse(Unmet, "the prize of book %x went back: its ticket was void, was a banned worker's, or was not claimed in time", b.Id)
 	case b.Payment != nil && (!bytes.Equal(b.Payment.Worker, c.Worker) || b.Payment.Offset != c.Slice.Offset):

@@ -24,21 +24,38 @@ func (s *funds) checkStubs(gateway string, r *pb.LodgeRequest) error {
 	if err := s.membership.checkIncarnation(gateway, r.GetRun()); err != nil {
 		return err
 	}
-	all := slices.Concat(r.Stubs, r.Charges, r.Flagged)
-	if count := max(len(all), len(r.Debts)); count > MaxStubs {
+	if err := checkStubsForm(r); err != nil {
+		return err
+	}
+	for _, stub := range slices.Concat(r.Stubs, r.Charges, r.Flagged) {
+		if s.isForeign(r.Run, stub) {
+			return Refuse(Invalid, "a stub is not this run's part of book %x", stub.Book)
+		}
+	}
+	return nil
+}
+
+// CountStubs counts those of all kinds.
+func CountStubs(r *pb.LodgeRequest) int {
+	return len(r.GetStubs()) + len(r.GetCharges()) + len(r.GetFlagged())
+}
+
+func checkStubsForm(r *pb.LodgeRequest) error {
+	if count := max(CountStubs(r), len(r.GetDebts())); count > MaxStubs {
 		return Refuse(Invalid, "the request has %d stubs; send at most %d at a time", count, MaxStubs)
 	}
-	for _, stub := range r.Stubs {
+	for _, stub := range r.GetStubs() {
 		if err := checkKey("worker", stub.GetWorker()); err != nil {
 			return err
 		}
 	}
-	for _, stub := range all {
-		if b := s.book(stub.GetBook()); b != nil && (!bytes.Equal(b.Run, r.Run) || !sliceOf(stub).Within(ticket.Amount(b.Prize))) {
-			return Refuse(Invalid, "a stub is not this run's part of book %x", b.Id)
-		}
-	}
 	return nil
+}
+
+// isForeign reports whether a stub is of another incarnation's book, or lies outside its book.
+func (s *funds) isForeign(incarnation []byte, stub *pb.Stub) bool {
+	b := s.book(stub.GetBook())
+	return b != nil && (!bytes.Equal(b.Run, incarnation) || !sliceOf(stub).Within(ticket.Amount(b.Prize)))
 }
 
 // DropLosers takes the stubs that can never win out of a request, which keeps them out of the log.

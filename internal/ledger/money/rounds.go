@@ -48,7 +48,7 @@ func (s *state) advance(draw *pb.Draw, unarchivedFrom uint64) error {
 		s.funds.settleDue()
 		s.funds.unlockDue(draw.Accused, unarchivedFrom)
 	}
-	s.membership.markAbsentees()
+	s.membership.markAbsentees(s.funds.noteCutOff())
 	s.funds.countActive()
 	return nil
 }
@@ -102,7 +102,7 @@ func (s *funds) visit(b *book) {
 		// A worker may hold a ticket that its gateway did not live to register.
 		b.edit()
 		b.Voids, b.AwaitsVoids = nil, false
-		s.refile(b, b.Draw+s.rules.ClaimRounds+1)
+		s.refile(b, b.closesAt()+s.rules.ClaimRounds+1)
 	}
 }
 
@@ -133,7 +133,7 @@ func (s *funds) draws(from uint64) (draws []*pb.Draw) {
 		return nil
 	}
 	oldest := s.round - min(s.round, s.rules.ClaimRounds)
-	for round := max(from, oldest); round <= s.round && len(draws) < maxDraws; round++ {
+	for round := max(from, oldest); round <= s.publicRound() && len(draws) < maxDraws; round++ {
 		draws = append(draws, &pb.Draw{Round: round, Seed: s.seed(round)})
 	}
 	return draws

@@ -68,6 +68,7 @@ func (m *Machine) freeze() func(io.Writer) error {
 	for _, worker := range keys(m.funds.convicts) {
 		live.Convicts = append(live.Convicts, m.funds.convicts[worker])
 	}
+	live.Standby = m.funds.standby
 	live.OldestTakedownBatch = m.catalog.takedowns.Oldest
 	takedownBatches := slices.Clone(m.catalog.takedowns.Batches)
 	books, winners := m.funds.dueBooks()
@@ -181,6 +182,7 @@ func (m *Machine) Restore(snapshot []byte) error {
 	for _, f := range snap.Forgetting {
 		s.catalog.forgetting[f.Name] = f.Below
 	}
+	s.funds.standby = snap.Standby
 	s.funds.findDebtors()
 	s.funds.restoreFund(snap.Fund, snap.Arrears)
 	s.funds.countActive()

@@ -1,0 +1,95 @@
+package money
+
+import (
+	"cmp"
+	"slices"
+
+	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+)
+
+// This file decides how much of each deposit is set aside for the cell.
+
+const (
+	// standbyPerChannel, times an account's rate cap, pays for 330 s of 2160p60 with every job checked.
+	standbyPerChannel = 10_000
+	// An account with less than leastStandbyDeposit times its rate cap has nothing set aside, so that it can spend its last coin.
+	// At the default cap that is under three minutes of 720p30.
+	leastStandbyDeposit = 200
+	// maxStandbyChanges bounds the grants, and the limits, of one exchange.
+	maxStandbyChanges = 5000
+)
+
+// standbyWanted returns how much should be set aside of an account's deposit, once a withdrawal has left it: half, or what its channels can spend.
+func (a *account) standbyWanted(withdrawal uint64) uint64 {
+	deposit, rate := a.Deposit-min(withdrawal, a.Deposit), uint64(a.RateCap)
+	if deposit < leastStandbyDeposit*rate || a.Frozen > 0 {
+		return 0
+	}
+	return min(deposit/2, uint64(len(a.channels)-len(a.deleted))*standbyPerChannel*rate)
+}
+
+// A standby may be a third above what is wanted, or a quarter below, so that an account that spends does not change it all the time.
+func tooMuchStandby(setAside, wanted uint64) bool   { return setAside > wanted+wanted/3 }
+func tooLittleStandby(setAside, wanted uint64) bool { return setAside < wanted-wanted/4 }
+
+// awaitsRelease reports whether the cell is about to give back some of an account's deposit.
+func (s *funds) awaitsRelease(a *account) bool {
+	return !s.cellIsBehind() && tooMuchStandby(s.standby.GetSetAside()[a.Name], a.standbyWanted(0))
+}
+
+// StandbyBlocks reports whether a withdrawal from an account's deposit must wait for the cell to release some of it.
+func (m *Machine) StandbyBlocks(name string, withdrawal uint64) bool {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	a := m.funds.accounts[name]
+	return a != nil && withdrawal <= a.Deposit && withdrawal > m.funds.spendable(a)
+}
+
+// A StandbyPlan is the leader's part of an exchange with the cell.
+type StandbyPlan struct {
+	// Exchange is the command to commit, but for its entropy. It is nil if that would change nothing, and Answer is then the reply.
+	Exchange *moneyv1.StandbyExchange
+	Answer   *pb.ExchangeStandbyResponse
+	// Limits go in the reply in either case.
+	Limits []*pb.StandbyAmount
+}
+
+// PlanStandby answers the cell's request, from which it drops the stubs that can never win.
+// The withdrawals, by account, are those that StandbyBlocks.
+func (m *Machine) PlanStandby(r *pb.ExchangeStandbyRequest, withdrawals map[string]uint64) (plan StandbyPlan, err error) {
+	for _, entry := range r.Entries {
+		if entry.Tickets != nil {
+			m.DropLosers(entry.Tickets)
+		}
+	}
+	plan.Answer, err = read(m, func() (*pb.ExchangeStandbyResponse, error) {
+		f, cell := m.funds, m.funds.standby
+		var grants []*pb.StandbyAmount
+		if grants, plan.Limits = f.standbyChanges(withdrawals); !m.mayGrant(r) {
+			grants = nil
+		}
+		if cell == nil || cell.Heard != m.round || cell.Backlog != r.Backlog || len(r.Entries)+len(grants) > 0 || f.sawGrants(r) {
+			plan.Exchange = &moneyv1.StandbyExchange{Request: r, Grants: grants}
+		}
+		return f.standbyAnswer(), nil
+	})
+	return plan, err
+}
+
+func (s *funds) standbyChanges(withdrawals map[string]uint64) (grants, limits []*pb.StandbyAmount) {
+	for name, a := range s.accounts {
+		switch setAside, wanted := s.standby.GetSetAside()[name], a.standbyWanted(withdrawals[name]); {
+		case tooMuchStandby(setAside, wanted):
+			limits = append(limits, &pb.StandbyAmount{Account: name, Amount: wanted})
+		case tooLittleStandby(setAside, wanted):
+			grants = append(grants, &pb.StandbyAmount{Account: name, Amount: wanted - setAside})
+		}
+	}
+	return firstByAccount(grants), firstByAccount(limits)
+}
+
+func firstByAccount(amounts []*pb.StandbyAmount) []*pb.StandbyAmount {
+	slices.SortFunc(amounts, func(a, b *pb.StandbyAmount) int { return cmp.Compare(a.Account, b.Account) })
+	return amounts[:min(len(amounts), maxStandbyChanges)]
+}
