@@ -57,7 +57,7 @@ type account struct {
 
 func (a *account) idle() bool {
 	unused := time.Since(a.usedAt)
-	return (unused > idleAfter || a.poor && unused > poorIdleAfter) && a.promised+a.spare == 0 && !a.first.ordered && !a.rerun.ordered
+	return (unused > idleAfter || a.poor && unused > poorIdleAfter) && a.promised+a.spare == 0 && !a.first.awaitsBook() && !a.rerun.awaitsBook()
 }
 
 // held is what a new segment may not take. While the ledger has plenty, a spare can wait for the next book.
@@ -75,11 +75,20 @@ func (a *account) pool(rerun bool) *pool {
 	return &a.first
 }
 
+// A seller is where books are bought.
+type seller int
+
+const (
+	fromMoney seller = iota
+	fromCell
+	sellers
+)
+
 // A pool holds an account's open books of one kind, oldest first.
 type pool struct {
 	books     []*book
-	ordered   bool
-	refusedAt time.Time
+	ordered   [sellers]bool
+	refusedAt [sellers]time.Time
 	// spent has been issued since the last order.
 	spent     ticket.Amount
 	since     time.Time
@@ -95,7 +104,9 @@ func (k *pool) left() (sum ticket.Amount) {
 	return sum
 }
 
-func (k *pool) dry() bool { return time.Since(k.refusedAt) < askAgainAfter }
+func (k *pool) dry(from seller) bool { return time.Since(k.refusedAt[from]) < askAgainAfter }
+
+func (k *pool) awaitsBook() bool { return k.ordered[fromMoney] || k.ordered[fromCell] }
 
 // Expect notes that an account is about to have segments, so that its books are bought ahead.
 func (p *Payer) Expect(name string, need Need) {
@@ -172,30 +183,48 @@ func (p *Payer) awaitBooks(ctx context.Context, name string, enough func() (firs
 	ctx, cancel := context.WithTimeoutCause(ctx, patience, errNoTickets)
 	defer cancel()
 	for {
-		switch first, rerun := enough(); {
+		first, rerun := enough()
+		a, away := p.accounts[name], p.buysFromCell()
+		dry := func(from seller) bool { return !first && a.first.dry(from) || !rerun && a.rerun.dry(from) }
+		switch {
 		case first && rerun:
 			return nil
-		case !first && p.accounts[name].first.dry(), !rerun && p.accounts[name].rerun.dry():
+		case dry(fromMoney):
 			return fmt.Errorf("%w: account %q cannot pay for a segment and its checks; add to its deposit", ingest.ErrNoFunds, name)
+		case away && dry(fromCell):
+			return errNoStandby
 		case p.stopping:
 			return errNoTickets
-		case !p.await(ctx, &p.buying):
+		case !p.await(ctx, p.errandFor(&p.buying, away)):
 			return context.Cause(ctx)
 		}
 	}
 }
 
-// buy looks at every account, since a trailer may need new tickets and the next book cannot wait for the next segment.
-func (p *Payer) buy(ctx context.Context) (err error) {
-	covers, orders := p.orderCovers()
+// addOrders looks at every account, since a trailer may need new tickets and the next book cannot wait for the next segment.
+func (p *Payer) addOrders(orders []*v1.BuyBooksRequest_Order, from seller) []*v1.BuyBooksRequest_Order {
 	for name, a := range p.accounts {
 		// Re-runs come first, or an account's last coins could all go to jobs that cannot be checked.
 		for _, rerun := range []bool{true, false} {
-			if len(orders) < maxOrders && p.wants(a, rerun) {
-				orders = append(orders, p.order(name, a, rerun))
+			if len(orders) < maxOrders && p.wants(a, rerun, from) {
+				orders = append(orders, p.order(name, a, rerun, from))
 			}
 		}
 	}
+	return orders
+}
+
+// saleAt returns nil if the order had no answer.
+func saleAt(sales []*v1.BuyBooksResponse_Sale, order int) *v1.BuyBooksResponse_Sale {
+	if order < len(sales) {
+		return sales[order]
+	}
+	return nil
+}
+
+func (p *Payer) buy(ctx context.Context) (err error) {
+	covers, orders := p.orderCovers()
+	orders = p.addOrders(orders, fromMoney)
 	var bought *v1.BuyBooksResponse
 	if len(orders) > 0 {
 		p.ordering = ticket.Round(slices.MinFunc(orders, func(a, b *v1.BuyBooksRequest_Order) int { return cmp.Compare(a.Draw, b.Draw) }).Draw)
@@ -205,24 +234,23 @@ func (p *Payer) buy(ctx context.Context) (err error) {
 		})
 		p.ordering = 0
 	}
-	sales := append(bought.GetSales(), make([]*v1.BuyBooksResponse_Sale, len(orders))...)
 	for i, order := range orders {
-		if i < len(covers) {
-			p.takeCover(covers[i], sales[i])
+		if sale := saleAt(bought.GetSales(), i); i < len(covers) {
+			p.takeCover(covers[i], sale)
 		} else {
-			p.take(order, sales[i])
+			p.take(order, sale)
 		}
 	}
 	return err
 }
 
-func (p *Payer) wants(a *account, rerun bool) bool {
+func (p *Payer) wants(a *account, rerun bool, from seller) bool {
 	k, low := a.pool(rerun), a.need.All+a.held()
 	if a.poor {
 		low += a.need.Spare
 	}
 	switch {
-	case p.stopping || k.ordered || k.dry():
+	case p.stopping || k.ordered[from] || k.dry(from):
 		return false
 	case len(k.books) == 0:
 		return true
@@ -234,14 +262,14 @@ func (p *Payer) wants(a *account, rerun bool) bool {
 }
 
 // ending reports whether it is time to buy the book that follows one.
-func (p *Payer) ending(b *book) bool { return b.Draw <= p.round+p.margin()+p.lead() }
+func (p *Payer) ending(b *book) bool { return b.Draw <= p.latestRound()+p.margin()+p.lead() }
 
-func (p *Payer) order(name string, a *account, rerun bool) *v1.BuyBooksRequest_Order {
+func (p *Payer) order(name string, a *account, rerun bool, from seller) *v1.BuyBooksRequest_Order {
 	k, now := a.pool(rerun), time.Now()
 	if k.spent > 0 {
 		k.perSecond = float64(k.spent) / max(now.Sub(k.since), 2*time.Second).Seconds()
 	}
-	k.ordered, k.spent, k.since = true, 0, now
+	k.ordered[from], k.spent, k.since = true, 0, now
 
 	least, floor, perSecond := a.need.All, firstBookSegments*a.need.All, max(k.perSecond, float64(a.need.All)/2)
 	if rerun {
@@ -258,11 +286,11 @@ func (p *Payer) order(name string, a *account, rerun bool) *v1.BuyBooksRequest_O
 	// What is void of a book comes back only at its draw, so a small one must not wait as long as the one that is asked for.
 	likely := min(most, cmp.Or(k.granted, most))
 	lasts := ticket.Round(2*float64(likely)/perSecond/roundTime.Seconds()) + 2*p.lead()
-
-	return &v1.BuyBooksRequest_Order{
-		Id: p.newID(), Account: name, Rerun: rerun, Least: uint64(least), Most: uint64(most),
-		Draw: uint64(p.round + min(lasts, usable) + p.margin()),
+	draw := min(p.workersRound()+lasts, p.round+usable) + p.margin()
+	if from == fromCell {
+		draw = p.standbyDraw()
 	}
+	return &v1.BuyBooksRequest_Order{Id: p.newID(), Account: name, Rerun: rerun, Least: uint64(least), Most: uint64(most), Draw: uint64(draw)}
 }
 
 func (p *Payer) newID() []byte {
@@ -280,15 +308,21 @@ func (p *Payer) lead() ticket.Round { return max(1, p.margin()/3) }
 
 // take ends an order. The sale is nil if the ledger gave no answer to it.
 func (p *Payer) take(order *v1.BuyBooksRequest_Order, sale *v1.BuyBooksResponse_Sale) {
-	a := p.accounts[order.GetAccount()]
-	k := a.pool(order.GetRerun())
-	if k.ordered = false; sale.GetNoFunds() {
-		k.refusedAt = time.Now()
+	k := p.accounts[order.GetAccount()].pool(order.GetRerun())
+	if k.ordered[fromMoney] = false; sale.GetNoFunds() {
+		k.refusedAt[fromMoney] = time.Now()
 		p.lowFunds(order.GetAccount(), true)
 	}
+	p.addBook(order, sale)
+}
+
+// addBook puts a sale's book in its pool, and returns the prize. That is 0 if there is no new book.
+func (p *Payer) addBook(order *v1.BuyBooksRequest_Order, sale *v1.BuyBooksResponse_Sale) ticket.Amount {
+	a := p.accounts[order.GetAccount()]
+	k := a.pool(order.GetRerun())
 	bought, ok := p.bought(sale)
 	if !ok {
-		return
+		return 0
 	}
 	// The ledger grants less than was asked as an account's funds run low.
 	if !sale.GetFromReserve() {
@@ -306,6 +340,7 @@ func (p *Payer) take(order *v1.BuyBooksRequest_Order, sale *v1.BuyBooksResponse_
 	}
 	k.books = append(k.books, p.open(bought, lanes, order.GetAccount(), sale))
 	p.closeBooks(a, p.stopping)
+	return bought.Prize
 }
 
 // bought returns a sale's book, if it has a new one.

@@ -63,7 +63,7 @@ func (p *Payer) MayVoid(d work.Debt, draw ticket.Round) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	c := p.covers[d]
-	return c != nil && len(c.books) > 0 || draw <= p.round+voidRounds
+	return c != nil && len(c.books) > 0 || draw <= p.latestRound()+voidRounds
 }
 
 // Repay is Issue for a debt. It uses the debt's cover, if that has its book.
@@ -99,7 +99,7 @@ func (p *Payer) orderCovers() (covers []*cover, orders []*v1.BuyBooksRequest_Ord
 	for _, c := range p.covers {
 		if len(orders) == maxOrders/2 || p.stopping {
 			break
-		} else if c.inArrears || c.dry() || len(c.books) > 0 && (c.kept != nil || !p.ending(c.books[0])) {
+		} else if c.inArrears || c.dry(fromMoney) || len(c.books) > 0 && (c.kept != nil || !p.ending(c.books[0])) {
 			continue
 		}
 		order := p.coverOrder(c)
@@ -125,7 +125,7 @@ func (p *Payer) takeCover(c *cover, sale *v1.BuyBooksResponse_Sale) {
 	}
 	bought, ok := p.bought(sale)
 	if !ok {
-		c.refusedAt = time.Now()
+		c.refusedAt[fromMoney] = time.Now()
 		return
 	}
 	b := p.open(bought, 1, c.Account, sale)
@@ -144,8 +144,8 @@ func (p *Payer) takeCover(c *cover, sale *v1.BuyBooksResponse_Sale) {
 // retryCovers lets the covers of accounts that have changed ask again, so that they come before any new segment.
 func (p *Payer) retryCovers(changed []*v1.Account) {
 	for _, c := range p.covers {
-		if c.dry() && slices.ContainsFunc(changed, func(a *v1.Account) bool { return a.GetName() == c.Account }) {
-			c.refusedAt = time.Time{}
+		if c.dry(fromMoney) && slices.ContainsFunc(changed, func(a *v1.Account) bool { return a.GetName() == c.Account }) {
+			c.refusedAt[fromMoney] = time.Time{}
 		}
 	}
 }

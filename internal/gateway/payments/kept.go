@@ -91,6 +91,17 @@ func (p *Payer) Keep(d work.Debt, charge v1.Book_Charge) {
 	p.keeping.hurry()
 }
 
+// noteVoidsQueued frees the kept debts that waited for a report with these voids, since the cell has taken them in its place.
+func (p *Payer) noteVoidsQueued(voids []*v1.ReportRequest_Voids) {
+	for _, c := range p.covers {
+		if c.kept.GetVoidingReport() > 0 && hasVoid(voids, &c.First) {
+			c.kept = proto.CloneOf(c.kept) // A request may be sharing it.
+			c.kept.VoidingReport = 0
+			p.keeping.hurry()
+		}
+	}
+}
+
 // firstUnanswered returns the sequence of the report that is on its way, or else of the next.
 func (p *Payer) firstUnanswered() uint64 {
 	if p.unanswered != nil {

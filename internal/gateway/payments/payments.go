@@ -46,6 +46,8 @@ type Payer struct {
 	buying, registration, keeping errand
 
 	mu       sync.Mutex
+	cell     cellAccount
+	outage   outage
 	random   *rand.Rand
 	round    ticket.Round
 	accounts map[string]*account
@@ -77,19 +79,32 @@ type Payer struct {
 func New(ledger Ledger, incarnation proof.Key, rules *v1.Rules, random rand.Source, lowFunds func(account string, none bool)) *Payer {
 	return &Payer{
 		ledger: ledger, incarnation: incarnation, rules: rules, random: rand.New(random), lowFunds: lowFunds,
-		buying: errand{now: make(chan struct{}, 1), ran: make(chan struct{})}, registration: errand{now: make(chan struct{}, 1), ran: make(chan struct{})},
-		keeping: errand{now: make(chan struct{}, 1), ran: make(chan struct{})}, covers: map[work.Debt]*cover{},
+		buying: errand{signals: newSignals()}, registration: errand{signals: newSignals()}, keeping: errand{signals: newSignals()},
+		cell: cellAccount{errand: errand{signals: newSignals()}}, covers: map[work.Debt]*cover{},
 		accounts: map[string]*account{}, books: map[ticket.BookID]*book{}, unsaid: map[*book][]*v1.Slice{}, tallies: map[proof.Key]*v1.Tally{},
 	}
 }
 
 // An errand is run at intervals, and at once if somebody waits for it.
 type errand struct {
+	signals
+	// began is set while it runs. The payer's lock guards it.
+	began time.Time
+	// batches is its interval in multiples of batchEvery, if it is above 1.
+	batches atomic.Int64
+}
+
+type signals struct {
 	now chan struct{}
 	// ran is closed when the next run ends. The payer's lock guards it.
 	ran chan struct{}
-	// batches is its interval in multiples of batchEvery, if it is above 1.
-	batches atomic.Int64
+}
+
+func newSignals() signals { return signals{now: make(chan struct{}, 1), ran: make(chan struct{})} }
+
+func (e *errand) wake() {
+	close(e.ran)
+	e.ran = make(chan struct{})
 }
 
 func (e *errand) hurry() {
@@ -101,7 +116,9 @@ func (e *errand) hurry() {
 
 // SetGateways says how many the network has.
 func (p *Payer) SetGateways(count int) {
-	p.registration.batches.Store(int64(min(count/gatewaysPerBatch, mostBatches)))
+	batches := int64(min(count/gatewaysPerBatch, mostBatches))
+	p.registration.batches.Store(batches)
+	p.cell.errand.batches.Store(batches)
 }
 
 // Run buys books, registers tickets and keeps debts until ctx ends.
@@ -110,8 +127,12 @@ func (p *Payer) Run(ctx context.Context) {
 	go p.repeat(ctx, &p.keeping, p.writeDebts, "could not write to gateway.dir, so only memory has what this gateway owes its workers", time.Second)
 	var errands sync.WaitGroup
 	errands.Go(func() { p.handOverInherited(ctx) })
-	errands.Go(func() { p.repeat(ctx, &p.buying, p.buy, "the ledger refused to sell books", batchEvery) })
-	p.repeat(ctx, &p.registration, p.registerTickets, "the ledger refused to take tickets, so nothing can be listed", time.Second)
+	buy, register := unlessCell(p.buysFromCell, p.buy), unlessCell(p.registersWithCell, p.registerTickets)
+	errands.Go(func() { p.repeat(ctx, &p.buying, buy, "the ledger refused to sell books", batchEvery) })
+	errands.Go(func() {
+		p.repeat(ctx, &p.cell.errand, p.callCell, "the cell refused to stand in for the money group", time.Second)
+	})
+	p.repeat(ctx, &p.registration, register, "the ledger refused to take tickets, so nothing can be listed", time.Second)
 	errands.Wait()
 }
 
@@ -123,12 +144,13 @@ func (p *Payer) repeat(ctx context.Context, e *errand, run func(context.Context)
 		case <-ctx.Done():
 		}
 		p.mu.Lock()
-		if err := run(ctx); err != nil && ctx.Err() == nil {
+		e.began = time.Now()
+		err := run(ctx)
+		if e.began = (time.Time{}); err != nil && ctx.Err() == nil {
 			slog.Error(refused, "error", err)
 			p.unlocked(func() { pace.Sleep(ctx, rest) })
 		}
-		close(e.ran)
-		e.ran = make(chan struct{})
+		e.wake()
 		p.mu.Unlock()
 	}
 }
@@ -216,9 +238,10 @@ func (p *Payer) Totals() (issued, voided ticket.Amount) {
 func (p *Payer) Advance(round ticket.Round, changed []*v1.Account) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.hearMoney()
 	for _, account := range changed {
 		if a := p.accounts[account.GetName()]; a != nil {
-			a.first.refusedAt, a.rerun.refusedAt = time.Time{}, time.Time{}
+			a.first.refusedAt[fromMoney], a.rerun.refusedAt[fromMoney] = time.Time{}, time.Time{}
 		}
 	}
 	if p.retryCovers(changed); round == p.round {
@@ -226,16 +249,21 @@ func (p *Payer) Advance(round ticket.Round, changed []*v1.Account) {
 	}
 	p.round = round
 	p.standing = slices.DeleteFunc(p.standing, func(l lateVoids) bool { return time.Since(l.at) > standingFor })
+	p.closeDue()
+	for id, b := range p.books {
+		if b.Draw <= round && b.Draw < p.settled {
+			delete(p.books, id)
+		}
+	}
+}
+
+// closeDue closes the books that are near their draws, and those of idle accounts.
+func (p *Payer) closeDue() {
 	p.closeCovers(false)
 	for name, a := range p.accounts {
 		idle := a.idle()
 		if p.closeBooks(a, idle); idle {
 			delete(p.accounts, name)
-		}
-	}
-	for id, b := range p.books {
-		if b.Draw <= round && b.Draw < p.settled {
-			delete(p.books, id)
 		}
 	}
 }

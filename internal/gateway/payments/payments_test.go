@@ -135,7 +135,7 @@ func blank() *v1.ReportRequest { return &v1.ReportRequest{} }
 func (s *shop) nextRound() {
 	_ = s.Report(context.Background(), blank) // A shop never fails.
 	for _, a := range s.accounts {
-		for _, at := range []*time.Time{&a.neededAt, &a.usedAt, &a.first.since, &a.rerun.since, &a.first.refusedAt, &a.rerun.refusedAt} {
+		for _, at := range []*time.Time{&a.neededAt, &a.usedAt, &a.first.since, &a.rerun.since, &a.first.refusedAt[fromMoney], &a.rerun.refusedAt[fromMoney]} {
 			*at = at.Add(-2 * time.Second)
 		}
 	}

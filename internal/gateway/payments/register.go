@@ -75,11 +75,18 @@ func (p *Payer) Charge(tickets []*work.Pay, kind v1.Book_Charge) {
 	}
 }
 
-// registerTickets gives the ledger a stub of each new ticket, so that a win outlives this process and its worker's disk.
-// Charges ride along. Listings wait for the stubs and not for the charges, so the stubs go first.
-func (p *Payer) registerTickets(ctx context.Context) (err error) {
+// A registration has the oldest tickets and charges that the ledger lacks. It ends at these counts of each.
+type registration struct {
+	request         *v1.LodgeRequest
+	end, chargesEnd int
+}
+
+func (r registration) empty() bool { return money.CountStubs(r.request) == 0 }
+
+// nextRegistration has charges ride along. Listings wait for the stubs and not for the charges, so the stubs go first.
+func (p *Payer) nextRegistration() registration {
 	batch := p.unregistered[:min(len(p.unregistered), money.MaxStubs)]
-	request, end := &v1.LodgeRequest{Run: p.incarnation[:]}, p.registered+len(batch)
+	request := &v1.LodgeRequest{Run: p.incarnation[:]}
 	for _, s := range batch {
 		if !s.void {
 			request.Stubs = append(request.Stubs, &v1.Stub{Book: s.Book[:], Offset: uint64(s.Offset), Size: uint64(s.Size), Worker: s.Worker[:]})
@@ -89,7 +96,6 @@ func (p *Payer) registerTickets(ctx context.Context) (err error) {
 		}
 	}
 	charges := p.charges[:min(len(p.charges), money.MaxStubs-len(request.Stubs))]
-	chargesEnd := p.charged + len(charges)
 	for _, c := range charges {
 		if c.kind == v1.Book_CHARGE_CHARGED {
 			request.Charges = append(request.Charges, c.Stub)
@@ -97,20 +103,29 @@ func (p *Payer) registerTickets(ctx context.Context) (err error) {
 			request.Flagged = append(request.Flagged, c.Stub)
 		}
 	}
-	if len(request.Stubs)+len(charges) > 0 {
-		p.unlocked(func() { _, err = p.ledger.Lodge(ctx, request) })
+	return registration{request, p.registered + len(batch), p.charged + len(charges)}
+}
+
+// noteRegistered allows for the same ones having been registered meanwhile: with the cell, or by a gateway that stops.
+func (p *Payer) noteRegistered(r registration) {
+	if r.end > p.registered {
+		p.unregistered, p.registered = slices.Delete(p.unregistered, 0, r.end-p.registered), r.end
 	}
-	if err != nil {
-		return err
+	if r.chargesEnd > p.charged {
+		p.charges, p.charged = slices.Delete(p.charges, 0, r.chargesEnd-p.charged), r.chargesEnd
 	}
-	// A gateway that stops may have registered these meanwhile.
-	if end > p.registered {
-		p.unregistered, p.registered = slices.Delete(p.unregistered, 0, end-p.registered), end
+}
+
+// registerTickets gives the money group a stub of each new ticket, so that a win outlives this process and its worker's disk.
+func (p *Payer) registerTickets(ctx context.Context) (err error) {
+	next := p.nextRegistration()
+	if !next.empty() {
+		p.unlocked(func() { _, err = p.ledger.Lodge(ctx, next.request) })
 	}
-	if chargesEnd > p.charged {
-		p.charges, p.charged = slices.Delete(p.charges, 0, chargesEnd-p.charged), chargesEnd
+	if err == nil {
+		p.noteRegistered(next)
 	}
-	return nil
+	return err
 }
 
 // registerAll is for a gateway that stops.
@@ -129,7 +144,7 @@ func (p *Payer) AwaitRegistered(ctx context.Context, jobs []proof.Hash) error {
 		if first {
 			registerWaits.Inc()
 		}
-		if !p.await(ctx, &p.registration) {
+		if !p.await(ctx, p.errandFor(&p.registration, p.registersWithCell())) {
 			return fmt.Errorf("%w: it could not register its tickets with the ledger", ingest.ErrUnavailable)
 		}
 	}

@@ -45,7 +45,7 @@ func TestABookThatIsSmallerThanWasAskedIsNoSignOfLowFunds(t *testing.T) {
 		s, low := newShop(0), false
 		s.lowFunds = func(_ string, none bool) { low = !none }
 		s.Expect("a", need)
-		order := s.order("a", s.accounts["a"], false)
+		order := s.order("a", s.accounts["a"], false, fromMoney)
 		book := ticket.Book{ID: ticket.BookID(order.GetId()), Prize: need.All, Draw: ticket.Round(order.GetDraw())}
 		s.take(order, &v1.BuyBooksResponse_Sale{Book: canon.Marshal(&book), Balance: &v1.BuyBooksResponse_Balance{Deposit: deposit}})
 		require.Equal(t, want, low, deposit)

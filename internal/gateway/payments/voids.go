@@ -57,9 +57,9 @@ func (p *Payer) Voided(t *ticket.Ticket) (pending, stands bool) {
 // voidingReport returns the sequence of the report that has a ticket's void, or will. It is 0 once that is answered.
 func (p *Payer) voidingReport(t *ticket.Ticket) uint64 {
 	switch {
-	case slices.ContainsFunc(p.unanswered.GetVoids(), func(v *v1.ReportRequest_Voids) bool { return voidsWhole(v, t) }):
+	case hasVoid(p.unanswered.GetVoids(), t):
 		return p.reports
-	case voidsWhole(&v1.ReportRequest_Voids{Book: t.Book[:], Slices: p.unsaid[p.books[t.Book]]}, t):
+	case voidsWhole(&v1.ReportRequest_Voids{Book: t.Book[:], Slices: p.unsaid[p.books[t.Book]]}, t), p.cell.unanswered != nil && hasVoid(p.cell.unanswered.request.Voids, t):
 		return p.reports + 1
 	}
 	return 0
@@ -67,6 +67,10 @@ func (p *Payer) voidingReport(t *ticket.Ticket) uint64 {
 
 func (p *Payer) stands(t *ticket.Ticket) bool {
 	return slices.ContainsFunc(p.standing, func(l lateVoids) bool { return voidsWhole(l.ReportRequest_Voids, t) })
+}
+
+func hasVoid(voids []*v1.ReportRequest_Voids, t *ticket.Ticket) bool {
+	return slices.ContainsFunc(voids, func(v *v1.ReportRequest_Voids) bool { return voidsWhole(v, t) })
 }
 
 func voidsWhole(v *v1.ReportRequest_Voids, t *ticket.Ticket) bool {
@@ -100,7 +104,7 @@ func (p *Payer) closeBooks(a *account, all bool) {
 
 func (p *Payer) closePool(k *pool, all bool) {
 	k.books = slices.DeleteFunc(k.books, func(b *book) bool {
-		if all || b.Draw <= p.round+p.margin() {
+		if all || b.Draw <= p.latestRound()+p.margin() {
 			p.close(b)
 		}
 		return b.lanes == nil
@@ -117,7 +121,7 @@ func (p *Payer) Report(ctx context.Context, begin func() *v1.ReportRequest) erro
 		if err != nil {
 			return err
 		}
-		p.acknowledged(request, slices.Concat(reply.GetTooLate(), reply.GetRefused()))
+		p.acknowledged(request, reply)
 		if late := len(reply.GetTooLate()); late > 0 {
 			slog.Warn("voids reached the ledger after their books were paid out, so their tickets stand", "books", late)
 		}
@@ -146,22 +150,20 @@ func (p *Payer) nextReport(begin func() *v1.ReportRequest) (request *v1.ReportRe
 
 // fill adds one report's worth of voids, and reports whether there are more. No open book is drawn before the round given.
 func (p *Payer) fill(request *v1.ReportRequest, open ticket.Round) (more bool) {
-	taken := 0
-	for b, voids := range p.unsaid {
-		if more = taken >= voidsPerReport; more {
-			open = min(open, b.Draw)
-			continue
+	direct := !p.registersWithCell()
+	if direct {
+		for b, voids := range p.takeVoids() {
+			request.Voids = append(request.Voids, &v1.ReportRequest_Voids{Book: b.ID[:], Slices: voids})
 		}
-		request.Voids, taken = append(request.Voids, &v1.ReportRequest_Voids{Book: b.ID[:], Slices: voids}), taken+len(voids)
-		delete(p.unsaid, b)
+	}
+	untold := p.firstDrawAtCell()
+	for b := range p.unsaid {
+		untold, more = min(untold, b.Draw), direct
 	}
 	if p.reports++; p.reports%tallyEvery == 0 || p.stopping {
-		for worker, tally := range p.tallies {
-			request.Tallies = append(request.Tallies, &v1.ReportRequest_WorkerTally{Worker: worker[:], Tally: tally})
-		}
-		clear(p.tallies)
+		request.Tallies = p.takeTallies()
 	}
-	if p.stopping && !more {
+	if open = min(open, untold); p.stopping && untold == noDraw {
 		open = 0 // The books are closed for good.
 	}
 	request.Run, request.Sequence, request.Unsettled = p.incarnation[:], p.reports, min(request.Unsettled, uint64(open))
@@ -169,12 +171,35 @@ func (p *Payer) fill(request *v1.ReportRequest, open ticket.Round) (more bool) {
 	return more
 }
 
-func (p *Payer) acknowledged(request *v1.ReportRequest, untaken [][]byte) {
+// takeVoids returns one report's worth.
+func (p *Payer) takeVoids() map[*book][]*v1.Slice {
+	taken, count := map[*book][]*v1.Slice{}, 0
+	for b, voids := range p.unsaid {
+		if count >= voidsPerReport {
+			break
+		}
+		taken[b], count = voids, count+len(voids)
+		delete(p.unsaid, b)
+	}
+	return taken
+}
+
+func (p *Payer) takeTallies() (all []*v1.ReportRequest_WorkerTally) {
+	for worker, tally := range p.tallies {
+		all = append(all, &v1.ReportRequest_WorkerTally{Worker: worker[:], Tally: tally})
+	}
+	clear(p.tallies)
+	return all
+}
+
+func (p *Payer) acknowledged(request *v1.ReportRequest, reply *v1.ReportResponse) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.noteHandedOver(reply.GetStandbyHandedOver())
 	if request != p.unanswered {
 		return
 	}
+	untaken := slices.Concat(reply.GetTooLate(), reply.GetRefused())
 	for _, voids := range request.Voids {
 		if slices.ContainsFunc(untaken, func(book []byte) bool { return bytes.Equal(book, voids.Book) }) {
 			p.standing = append(p.standing, lateVoids{voids, time.Now()})
@@ -194,7 +219,7 @@ func (p *Payer) Close(ctx context.Context, begin func() *v1.ReportRequest) error
 	for _, a := range p.accounts {
 		p.closeBooks(a, true)
 	}
-	var err error
-	p.unlocked(func() { err = p.Report(ctx, begin) })
+	err := p.flushToCell(ctx)
+	p.unlocked(func() { err = errors.Join(err, p.Report(ctx, begin)) })
 	return errors.Join(err, p.registerAll(ctx), p.handOver(ctx, p.keptDebts()))
 }
