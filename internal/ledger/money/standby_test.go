@@ -71,7 +71,8 @@ func TestNobodyButTheCellSpendsStandbyMoney(t *testing.T) {
 	w := newCellWorld(t)
 	w.advance(10) // The cell is silent.
 	w.refused(money.Unmet, as("small"), &pb.WithdrawFundsRequest{RequestId: "1", Account: "small", Deposit: smallDeposit/2 + 1})
-	for w.buy("g0", w.order("small", 10_000, 1e6)) != nil {
+	for range 10 {
+		w.buy("g0", w.order("small", 10_000, 1e6))
 	}
 	require.EqualValues(t, smallDeposit/2, w.account("small").Deposit)
 
