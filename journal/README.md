@@ -203,6 +203,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A dry account pledges its void ticket for an advance](decisions/payments/pledges.md) *(replaced in part)*
 - [Prices by CPU, and sources that are refused](decisions/payments/prices.md)
 - [The audit excuses no new second purchase](decisions/payments/second-purchases.md)
+- [Standby money: the cell sells books from a part of each deposit](decisions/payments/standby-money.md)
 - [How a worker keeps its tickets](decisions/payments/ticket-log.md)
 - [Books of tickets, with exactly one winner](decisions/payments/tickets.md)
 - [Results that wait unread](decisions/payments/unread-results.md) *(replaced)*
