@@ -47,6 +47,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 ### Gateways
 
 - [A segment's request, states and result](decisions/gateways/a-segments-life.md)
+- [A gateway that is much slower than most is avoided](decisions/gateways/avoiding-slow-gateways.md)
 - [After a lost gateway or a blackout: order the backlog](decisions/gateways/backlogs.md)
 - [Buying each rendition once](decisions/gateways/buying-once.md)
 - [Each garbage collection gets more cores](decisions/gateways/cores-for-the-collector.md)
@@ -63,7 +64,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Sending encoders away, and declaring gaps early](decisions/gateways/sending-encoders-away.md) *(replaced in part)*
 - [An outage that every gateway has](decisions/gateways/shared-outage.md) *(replaced in part)*
 - [Telling a slow gateway from one that is gone](decisions/gateways/slow-or-gone.md)
-- [A gateway that slows down moves its channels](decisions/gateways/slowed-gateway.md)
+- [A gateway that slows down moves its channels](decisions/gateways/slowed-gateway.md) *(replaced)*
 - [Raw socket calls are gone](decisions/gateways/socket-calls.md)
 - [A smaller store, which also counts viewers' downloads](decisions/gateways/store-by-channel.md)
 - [Pushing a segment while it arrives](decisions/gateways/streaming-push.md)

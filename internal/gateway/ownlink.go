@@ -6,9 +6,6 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/ownlink"
 )
 
-// A segment's end crosses the gateway's link about this many times.
-const delaysInAWait = 5
-
 func (g *gateway) newLinkMonitor() *ownlink.Monitor {
 	return ownlink.New(ownlink.Config{
 		Conns: func() (conns []ownlink.Conn) {

@@ -68,7 +68,11 @@ func kindOf(err error) refusalKind {
 	return refusalKinds[len(refusalKinds)-1]
 }
 
-func countRefusal(err error) { refusals.WithLabelValues(kindOf(err).code).Inc() }
+func countRefusal(err error) {
+	if !errors.Is(err, ErrMoved) {
+		refusals.WithLabelValues(kindOf(err).code).Inc()
+	}
+}
 
 // RefusalFrom rebuilds a gateway's error from its code and its text. An unknown code is ErrUnavailable.
 func RefusalFrom(code, text string) error {

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 )
 
@@ -14,6 +15,9 @@ type Referral struct {
 
 func (r *Referral) Error() string { return r.Err.Error() }
 func (r *Referral) Unwrap() error { return r.Err }
+
+// ErrMoved is the Err of a Referral that sends a channel to a quicker gateway. Nothing is lost, so it is not counted, or shown to a broadcaster.
+var ErrMoved = fmt.Errorf("%w: it is much slower than another just now", ErrUnavailable)
 
 // retryAfter is how many seconds a client is asked to wait when no gateway has room.
 const retryAfter = "2"

@@ -91,7 +91,7 @@ type Troubles struct {
 // Report gives the cause of a gap or a refusal to the log, to the channel's status, and to the encoder that is on air, if its
 // protocol can carry one. The channel must be one that Authorize returned. Whatever a Pipeline refuses is reported for it.
 func (s *Server) Report(channel string, cause error) {
-	if !s.Troubles.note(channel, cause, "a channel has trouble") {
+	if errors.Is(cause, ErrMoved) || !s.Troubles.note(channel, cause, "a channel has trouble") {
 		return
 	}
 	if r := s.onAirFor(channel); r != nil {

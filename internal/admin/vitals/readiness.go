@@ -22,8 +22,10 @@ type Readiness struct {
 	// Headroom is how many more channels it would admit, and Channels how many it has.
 	Headroom int `json:"headroom"`
 	Channels int `json:"channels"`
-	// WaitMs is how long its segments wait after their last byte, or 0 if too few are waiting to tell.
+	// WaitMs is how long its machine has lately held segments up. Version 7 states their mean wait instead.
 	WaitMs int64 `json:"wait_ms"`
+	// Avoided says that it is sending its channels and viewers to others for that.
+	Avoided bool `json:"avoided,omitempty"`
 	// Ration is what it asks of its workers.
 	Ration ration.Report `json:"ration"`
 	// Evicted names the new channels that it has sent away for lack of workers.

@@ -27,6 +27,8 @@ type Report struct {
 	zones.Location
 	// Problem says why it cannot serve, if it cannot.
 	Problem string `json:"problem"`
+	// Avoided says why it is sending its channels and viewers to other gateways, if it is.
+	Avoided string `json:"avoided,omitempty"`
 	// Linked has the keys of the workers and referees that are connected, less those that have stopped answering.
 	Linked []proof.Key `json:"linked"`
 	// RefereeNames has the names of those referees.

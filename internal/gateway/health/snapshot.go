@@ -29,6 +29,8 @@ const (
 	Key
 	// Calm is a network in which no gateway has lately been full, slow, stopping or out of touch.
 	Calm
+	// Speed is a machine that is about as quick as most gateways'.
+	Speed
 	dependencies
 )
 
@@ -154,6 +156,14 @@ func (s Snapshot) With(own Silences) Snapshot {
 	return s
 }
 
+// WithSlowness returns the snapshot with the state of a Slowness as that of Speed. One that no move would help counts as Up.
+func (s Snapshot) WithSlowness(state State) Snapshot {
+	if s.silences[Speed], s.downHere[Speed] = None, state == DownHere; state == Unknown || state == DownHere {
+		s.silences[Speed] = Brief
+	}
+	return s
+}
+
 // Silences returns this gateway's.
 func (s Snapshot) Silences() Silences { return s.silences }
 
@@ -188,6 +198,7 @@ var lacks = [dependencies]string{
 	Lease:      "its copy of the ledger has lapsed",
 	Key:        "another gateway has started with its key",
 	Calm:       "the network has lately had trouble",
+	Speed:      "it is much slower than most gateways",
 }
 
 // Lack says, of a gateway, that it lacks the dependency.

@@ -6,6 +6,8 @@ type Action int
 const (
 	// Admit is taking a channel's senders. A refusal sends them to another gateway.
 	Admit Action = iota
+	// Keep is beginning a segment whose sender could as well use another gateway.
+	Keep
 	// Buy is starting paid work on a segment.
 	Buy
 	// List is going on with a segment that has been bought. A refusal lets its sender try another gateway.
@@ -56,7 +58,7 @@ var (
 	ledgerNeeds  = []Dependency{Playlist, Money}
 	commitNeeds  = []Dependency{Playlist, Money, SecondCopy}
 	balanceNeeds = []Dependency{Key, Playlist, Money, SecondCopy} // A gateway with no workers can still serve viewers.
-	welcomeNeeds = []Dependency{Playlist, Money, SecondCopy, Workers, Calm}
+	welcomeNeeds = []Dependency{Playlist, Money, SecondCopy, Workers, Calm, Speed}
 )
 
 const together, apart = true, false
@@ -64,6 +66,7 @@ const together, apart = true, false
 var table = [...]rule{
 	// Its columns are: needs, after, together, and then unknown, down here, stranded, down everywhere.
 	Admit:          {listingNeeds, Brief, together, Go, Refuse, Refuse, Go},
+	Keep:           {[]Dependency{Speed}, Brief, apart, Wait, Refuse, Refuse, Go},
 	Buy:            {commitNeeds, Long, together, Refuse, Refuse, Refuse, Wait},
 	List:           {commitNeeds, Lost, together, Refuse, Refuse, Refuse, Wait},
 	Serve:          {[]Dependency{Playlist}, Brief, apart, Wait, Refuse, Refuse, Wait},

@@ -45,7 +45,7 @@ func (w *Watch) snapshot(group int) health.Snapshot {
 	}
 	own[health.Lease] = silence(false, false, !w.Registry.Fresh())
 	own[health.Calm] = silence(w.Draining(), false, false)
-	return s.With(own)
+	return s.With(own).WithSlowness(w.slow.read().State())
 }
 
 func silence(brief, long, lost bool) health.Silence {

@@ -40,8 +40,10 @@ type Config struct {
 	OnRefuted func(vitals.RefutedOutput)
 	// Headroom is how many more channels would be admitted, and Channels how many there are.
 	Headroom, Channels func() int
-	// MeanWait is how long its segments now wait after their last byte.
-	MeanWait func() time.Duration
+	// Backlog is how long messages now wait unread in the process's sockets.
+	Backlog func(now time.Time) time.Duration
+	// LinkDelay is how long packets now queue on its own link.
+	LinkDelay func() time.Duration
 	// Ration and Evicted are for its Readiness. ShareWith is given those of the other gateways.
 	Evicted   func() []string
 	Ration    func() ration.Report
@@ -56,6 +58,7 @@ type Watch struct {
 
 	startedAt time.Time
 	survey    *survey
+	slow      *slowWatch
 	refuted   refutedLog
 	draining  atomic.Bool
 	// These are by Awake: when the money group last answered, when another gateway did, and when the registry last knew of all takedowns.
@@ -72,12 +75,17 @@ type Watch struct {
 // New returns a watch, which asks nobody until it is run.
 func New(config Config) *Watch {
 	w := &Watch{Config: config, GapReports: gapreports.NewTable(config.Playlists), startedAt: time.Now(), survey: newSurvey(), backlogs: make([]backlog, config.Playlists.Groups())}
+	w.slow = newSlowWatch(w.delays, func() int { return len(w.Registry.Gateways()) - 1 })
 	w.snapshots.Store(new(make([]health.Snapshot, len(w.backlogs))))
 	w.settled = make([]atomic.Pointer[chan struct{}], len(w.backlogs))
 	for group := range w.settled {
 		w.settled[group].Store(new(make(chan struct{})))
 	}
 	return w
+}
+
+func (w *Watch) delays(now time.Time) health.Delays {
+	return health.Delays{health.Backlog: w.Backlog(now), health.FullLink: w.LinkDelay()}
 }
 
 func (w *Watch) others() []*v1.Gateway {
@@ -98,9 +106,10 @@ func (w *Watch) Readiness() vitals.Readiness {
 	if w.Draining() {
 		return vitals.Readiness{}
 	}
+	slowness := w.slow.read()
 	return vitals.Readiness{
 		Money: w.since(&w.moneyHeard) <= moneyLong, Groups: w.Playlists.InTouch(), Copy: w.Store.InTouch(), Workers: w.HearsWorkers(),
-		Headroom: w.Headroom(), Channels: w.Channels(), WaitMs: w.statedWait().Milliseconds(),
+		Headroom: w.Headroom(), Channels: w.Channels(), WaitMs: slowness.Delay().Milliseconds(), Avoided: !slowness.avoidedSince.IsZero(),
 		Ration: w.Ration(), Evicted: w.Evicted(), Registry: w.registryState(),
 	}
 }

@@ -15,7 +15,7 @@ import (
 	"github.com/tombola-live/tombola/internal/process/pace"
 )
 
-// A gateway asks one other every askEvery, or askedPeers while it cannot tell whose a trouble is, or is stopping.
+// A gateway asks one other every askEvery, or askedPeers while it cannot tell whose a trouble is, is avoided, or is stopping.
 const askEvery, askTimeout, askedPeers = 250 * time.Millisecond, 500 * time.Millisecond, 4
 
 // Run polls the other gateways until ctx ends. It calls whileRefusing for as long as this gateway admits the senders of some channels no more.
@@ -23,12 +23,13 @@ func (w *Watch) Run(ctx context.Context, whileRefusing func()) {
 	client := vitals.NewClient(w.Network, w.Identity)
 	defer client.Close()
 	go w.askWitnesses(ctx)
+	go w.watchSlowness(ctx, client)
 	o := &observer{Watch: w, last: w.Awake(), hadLedger: time.Now(), refusing: map[string]bool{}}
 	pace.Repeat(ctx, askEvery, func() {
 		defer w.wakeReaders()
 		own, others := o.own(), w.others()
 		asked := 1
-		if w.undecided(own) || w.Draining() {
+		if w.undecided(own) || w.Draining() || w.Avoided() != "" {
 			asked = askedPeers
 		}
 		replies := w.ask(ctx, client, own, others, asked)
@@ -61,19 +62,41 @@ type reply struct {
 	refused bool
 }
 
+// someOf picks up to so many gateways at random.
+func someOf(gateways []*v1.Gateway, count int) []*v1.Gateway {
+	picked := slices.Clone(gateways)
+	rand.Shuffle(len(picked), func(i, j int) { picked[i], picked[j] = picked[j], picked[i] })
+	return picked[:min(len(picked), count)]
+}
+
+// askOne notes a gateway's answer.
+func (w *Watch) askOne(ctx context.Context, client *vitals.Client, peer *v1.Gateway) reply {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	asked, address := time.Now(), peer.GetLinkAddress()
+	answer, err := client.AskReadiness(ctx, address)
+	if answer != nil {
+		w.survey.note(time.Now(), peer.GetUrl(), answer) // A segment that waits for the verdict must find this gateway's room.
+	}
+	if w.slow.note(peer.GetName(), asked, answer) && answer == nil {
+		w.survey.note(time.Now(), peer.GetUrl(), nil)
+	}
+	return reply{answer, address, errors.Is(err, syscall.ECONNREFUSED)}
+}
+
 // ask returns the replies of a few gateways, picked at random.
 func (w *Watch) ask(ctx context.Context, client *vitals.Client, own *vitals.Readiness, others []*v1.Gateway, asked int) []reply {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	replies := make([]reply, min(len(others), asked))
+	picked := someOf(others, asked)
+	replies := make([]reply, len(picked))
 	var asks sync.WaitGroup
 	var relaying sync.Mutex
-	for i, picked := range rand.Perm(len(others))[:len(replies)] {
+	for i, peer := range picked {
 		asks.Go(func() {
-			address := others[picked].GetLinkAddress()
-			answer, err := client.AskReadiness(ctx, address)
-			replies[i] = reply{answer, address, errors.Is(err, syscall.ECONNREFUSED)}
-			if w.survey.note(time.Now(), others[picked].GetUrl(), answer); answer == nil {
+			replies[i] = w.askOne(ctx, client, peer)
+			answer, address := replies[i].Readiness, replies[i].address
+			if answer == nil {
 				return
 			}
 			// The first to reach a group that this gateway lacks is given its positions. They go before verdicts, since they have less time.

@@ -29,10 +29,8 @@ type survey struct {
 	answers map[string]answer
 	// referrals is by channel. An uploader asks again with each file, and each change of gateway would start a new broadcast.
 	referrals map[string]referral
-	// advisedAt is when a channel was last advised to move for a missing rendition, and movedAt when one was sent to a quicker gateway.
-	advisedAt, movedAt time.Time
-	// slowSince is zero unless this gateway is slow.
-	slowSince time.Time
+	// advisedAt is when a channel was last advised to move for a missing rendition.
+	advisedAt time.Time
 	// moves is by channel.
 	moves map[string]*move
 }
@@ -43,7 +41,7 @@ func newSurvey() *survey {
 
 type answer struct {
 	headroom, channels int
-	wait               time.Duration
+	avoided            bool
 	ration             ration.Report
 	evicted            []string
 	at                 time.Time
@@ -78,12 +76,16 @@ func (s *survey) emptiest(least, own int, suits func(answer) bool) (url string) 
 
 func anyGateway(answer) bool { return true }
 
+func isNotAvoided(a answer) bool { return !a.avoided }
+
 // pick returns a gateway for a channel, and whether any has answered.
 func (s *survey) pick(now time.Time, channel string, own int) (url string, known bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if url = s.referrals[channel].url; s.answers[url].at.IsZero() {
-		url = s.emptiest(1, own, anyGateway)
+		if url = s.emptiest(1, own, isNotAvoided); url == "" {
+			url = s.emptiest(1, own, anyGateway)
+		}
 	}
 	s.referrals[channel] = referral{url, now}
 	return url, len(s.answers) > 0
@@ -97,7 +99,7 @@ func (s *survey) advise(now time.Time, own int) string {
 		return ""
 	}
 	s.advisedAt = now
-	return s.emptiest(ample, own, anyGateway)
+	return s.emptiest(ample, own, isNotAvoided)
 }
 
 // note takes a gateway's answer. One that is in trouble has none.
@@ -105,11 +107,10 @@ func (s *survey) note(now time.Time, url string, r *vitals.Readiness) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch {
-	case r == nil && !s.slowSince.IsZero(): // This gateway's own link may have lost it.
 	case r == nil || !r.Money || !r.Copy || !r.Workers:
 		delete(s.answers, url)
 	default:
-		s.answers[url] = answer{r.Headroom, r.Channels, time.Duration(r.WaitMs) * time.Millisecond, r.Ration, r.Evicted, now}
+		s.answers[url] = answer{r.Headroom, r.Channels, r.Avoided, r.Ration, r.Evicted, now}
 	}
 }
 
@@ -128,7 +129,7 @@ func (s *survey) expire(now time.Time) {
 	defer s.mu.Unlock()
 	maps.DeleteFunc(s.answers, func(_ string, a answer) bool { return now.Sub(a.at) > answerLife })
 	maps.DeleteFunc(s.referrals, func(_ string, r referral) bool { return now.Sub(r.at) > referralLife })
-	maps.DeleteFunc(s.moves, func(_ string, m *move) bool { return now.Sub(m.at) > laggingFor })
+	maps.DeleteFunc(s.moves, func(_ string, m *move) bool { return now.Sub(m.at) > leftAloneFor })
 }
 
 func (w *Watch) pick(channel string) (url string, known bool) {

@@ -47,7 +47,7 @@ func (p *Pipeline) Abort(ctx context.Context, h *proof.Header) error {
 
 // Welcome implements gatelink.Gateway.
 func (p *Pipeline) Welcome(ctx context.Context, channel string) error {
-	if !p.Peers.Allows(health.Welcome, channel) || p.Peers.Lagging() || p.Admission.Headroom() <= 0 {
+	if !p.Peers.Allows(health.Welcome, channel) || p.Admission.Headroom() <= 0 {
 		return errNotCalm
 	}
 	defer p.Registry.Want(channel)()

@@ -25,6 +25,8 @@ func (p *Pipeline) conclude(t *transcoding, entry *playview.Entry, renditions []
 	}
 	if r.Partial && !t.in.Pinned && (t.result.Cut > 0 || p.Fleet.LineTrouble() != "") {
 		r.Elsewhere = p.Peers.Advise()
+	} else if t.cameWhole && !t.in.Pinned {
+		r.Elsewhere = p.Peers.AdviseIfAvoided(t.Header)
 	}
 	r.Concealed = len(t.result.Outputs) > 0 && validate.Concealed(t.result.Outputs[0].Data)
 	p.Admission.Listed(t.Header.Channel, level, len(t.source.Whole.Data), bytes)

@@ -34,7 +34,7 @@ func (p *Pipeline) accept(ctx context.Context, in *ingest.Segment) (*transcoding
 	if err != nil {
 		return nil, err
 	}
-	if t.source == nil {
+	if t.cameWhole = t.source != nil; !t.cameWhole {
 		err = malformed(t.outline.Extend(first.Prefix))
 	}
 	if err := cmp.Or(err, p.checkInput(t, t.source)); err != nil {

@@ -68,6 +68,8 @@ type intake struct {
 	// input is what has been checked, and so what the workers have. source is nil until the trailer.
 	input  segment.Prefix
 	source *fleet.Source
+	// cameWhole says that it had its trailer from the start.
+	cameWhole bool
 	// inParts says that workers are asked for parts, and marked has those that input finishes.
 	inParts bool
 	marked  []*scheduler.Part

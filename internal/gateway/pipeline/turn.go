@@ -17,7 +17,7 @@ import (
 // awaitTurn says why this gateway should not begin a segment, or waits until it should.
 func (p *Pipeline) awaitTurn(ctx context.Context, in *ingest.Segment) (segment.Snapshot, error) {
 	if !in.Pinned {
-		if err := p.Peers.ReferIfLagging(&in.Header, in.Stream.Snapshot().Trailer != nil); err != nil {
+		if err := p.Peers.ReferIfAvoided(ctx, &in.Header, in.Stream.Snapshot().Trailer != nil); err != nil {
 			return segment.Snapshot{}, err
 		}
 	}

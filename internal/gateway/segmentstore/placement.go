@@ -19,10 +19,10 @@ func (s *Store) ranked(channel string) []*link {
 	return links
 }
 
-// Near returns the other gateways of this site to which there is a link.
+// Near returns the other gateways of this site to which there is a link, less those that have asked to be spared.
 func (s *Store) Near() (near []Peer) {
 	for _, p := range s.others() {
-		if l := p.link.Load(); l != nil && !l.closed.Load() && l.distance() <= sameSite {
+		if l := p.link.Load(); l != nil && !l.closed.Load() && l.distance() <= sameSite && l.hasBandwidth() {
 			near = append(near, p.Peer)
 		}
 	}

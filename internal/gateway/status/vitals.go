@@ -28,7 +28,7 @@ func Handler(ctx context.Context, incarnation proof.Key, location zones.Location
 	report := func() vitals.Report {
 		observe()
 		report := meter.Read()
-		report.Incarnation, report.Location = incarnation, location
+		report.Incarnation, report.Location, report.Avoided = incarnation, location, watch.Avoided()
 		if watch.Draining() {
 			report.Problem = "stopping"
 		} else if err := watch.Health(); err != nil {

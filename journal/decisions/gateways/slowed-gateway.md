@@ -1,5 +1,7 @@
 # A gateway that slows down moves its channels
 
+Replaced by [A gateway that is much slower than most is avoided](avoiding-slow-gateways.md).
+
 ## The problem
 
 In [`kestrel-peak` on 155 machines](../measurements/kestrel-peak.md), 858 of 360,000 segments were incomplete, nearly all at 8 of the 150 gateways. Their hosts had lost up to 1.1 of 4 cores to other tenants, and their traffic crosses a tunnel that needs those cores.

@@ -1,0 +1,99 @@
+package health
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const ms = time.Millisecond
+
+// fresh returns answers that have just come.
+func fresh(delays ...time.Duration) (peers []PeerDelay) {
+	for _, delay := range delays {
+		peers = append(peers, PeerDelay{Delay: delay})
+	}
+	return peers
+}
+
+func steadyPeers(count int) []PeerDelay { return make([]PeerDelay, count) }
+
+func slowBy(delays Delays, peers []PeerDelay, others int) *Slowness {
+	s := new(Slowness)
+	s.Observe(0, delays)
+	s.Compare(peers, others)
+	return s
+}
+
+func TestAGatewayIsAvoidedOnlyIfItIsMuchSlowerThanMost(t *testing.T) {
+	froze, stale := Delays{Freeze: 300 * ms}, slices.Repeat([]PeerDelay{{Age: time.Second}}, 7)
+	for name, c := range map[string]struct {
+		own    Delays
+		peers  []PeerDelay
+		others int
+		want   State
+	}{
+		"it alone froze":                     {froze, steadyPeers(7), 7, DownHere},
+		"one of two":                         {froze, steadyPeers(1), 1, DownHere},
+		"one of a hundred":                   {froze, steadyPeers(Compared), 99, DownHere},
+		"the only gateway":                   {froze, nil, 0, DownEverywhere},
+		"a short hitch":                      {Delays{Freeze: 70 * ms, Backlog: 200 * ms}, steadyPeers(7), 7, Up},
+		"short of CPU":                       {Delays{Backlog: 300 * ms}, steadyPeers(7), 7, DownHere},
+		"all froze":                          {froze, fresh(280*ms, 250*ms), 2, DownEverywhere},
+		"most are nearly as slow":            {froze, fresh(0, 0, 0, 110*ms, 110*ms, 110*ms, 110*ms), 7, DownEverywhere},
+		"its peers have yet to answer":       {froze, stale, 7, Unknown},
+		"a full link needs no new answer":    {Delays{FullLink: 200 * ms}, stale, 7, DownHere},
+		"the second slowest of eight":        {froze, append(steadyPeers(6), fresh(400*ms)...), 7, DownHere},
+		"the third slowest of eight":         {froze, append(steadyPeers(5), fresh(400*ms, 400*ms)...), 7, DownEverywhere},
+		"two others are silent":              {froze, append(steadyPeers(5), PeerDelay{Silent: true}, PeerDelay{Silent: true}), 7, DownEverywhere},
+		"a slower one has long since mended": {froze, append(steadyPeers(3), PeerDelay{Delay: 400 * ms, Age: 4 * time.Second}, PeerDelay{}), 4, DownHere},
+	} {
+		require.Equal(t, c.want, slowBy(c.own, c.peers, c.others).State(), name)
+	}
+}
+
+func TestPeersThatDoNotAnswerAfterAFreezeMayHaveFrozenToo(t *testing.T) {
+	stale := slices.Repeat([]PeerDelay{{Age: time.Second}}, 7)
+	s := slowBy(Delays{Freeze: 300 * ms}, stale, 7)
+	s.Observe(answerWithin, Delays{})
+	s.Compare(stale, 7)
+	require.Equal(t, DownEverywhere, s.State())
+}
+
+func TestAtMostAFifthOfTheGatewaysAreAvoided(t *testing.T) {
+	for gateways, most := range map[int]int{2: 1, 3: 1, 5: 1, 8: 2, 10: 2, 150: 30} {
+		delays := make([]time.Duration, gateways)
+		for i := range max((gateways-1)/2, 1) {
+			delays[i] = time.Duration(900-i) * ms
+		}
+		avoided := 0
+		for i, own := range delays {
+			if slowBy(Delays{Freeze: own}, fresh(slices.Delete(slices.Clone(delays), i, i+1)...), gateways-1).State() == DownHere {
+				avoided++
+			}
+		}
+		require.Equal(t, most, avoided, "of %d", gateways)
+	}
+}
+
+func TestAGatewayIsAvoidedForLongerAfterALongerFreeze(t *testing.T) {
+	for freeze, want := range map[time.Duration]time.Duration{100 * ms: 14 * time.Second, time.Second: 37 * time.Second, time.Hour: 37 * time.Second} {
+		s, lasted := slowBy(Delays{Freeze: freeze}, steadyPeers(2), 2), time.Duration(0)
+		for ; s.State() == DownHere; lasted += round {
+			s.Observe(round, Delays{})
+			s.Compare(steadyPeers(2), 2)
+		}
+		require.InDelta(t, want, lasted, float64(time.Second/2), freeze)
+		require.Equal(t, Slowness{}, *s)
+	}
+}
+
+func TestAnAvoidedGatewayTakesChannelsAgainOnceMostAreAsSlow(t *testing.T) {
+	s := slowBy(Delays{Freeze: 300 * ms}, steadyPeers(2), 2)
+	require.Equal(t, Refuse, Snapshot{}.WithSlowness(s.State()).Decide(Keep).Verdict)
+	require.Equal(t, Refuse, Snapshot{}.WithSlowness(s.State()).Decide(Welcome).Verdict)
+	s.Compare(fresh(200*ms, 200*ms), 2)
+	require.Equal(t, Go, Snapshot{}.WithSlowness(s.State()).Decide(Keep).Verdict)
+}

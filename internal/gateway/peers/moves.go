@@ -1,0 +1,83 @@
+package peers
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/tombola-live/tombola/internal/gateway/health"
+	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/process/pace"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// This file moves channels off a gateway that is avoided. A segment is refused before anything is bought for it, so a move costs nothing.
+
+const (
+	// verdictPoll is how often a new segment looks whether the other gateways have answered.
+	verdictPoll = 5 * time.Millisecond
+	// A sender that has brought a refused segment back has nowhere else to go. It is left alone for leftAloneFor.
+	leftAloneFor = 20 * time.Second
+)
+
+var moves = promauto.NewCounter(prometheus.CounterOpts{
+	Name: "tombola_gateway_channels_moved_total", Help: "Times that the gateway sent a channel to a quicker one, because it is avoided.",
+})
+
+// A move is a channel's last refusal for this gateway's slowness.
+type move struct {
+	position proof.Position
+	at       time.Time
+	cameBack bool
+}
+
+// ReferIfAvoided refuses a segment that has just begun, and names a steady gateway. It keeps one that is whole, which would have to be sent again.
+func (w *Watch) ReferIfAvoided(ctx context.Context, h *proof.Header, whole bool) error {
+	if w.survey.cameBack(h) || whole {
+		return nil
+	}
+	verdict := w.Decide(health.Keep, h.Channel).Verdict
+	for verdict == health.Wait && pace.Sleep(ctx, verdictPoll) {
+		verdict = w.Decide(health.Keep, h.Channel).Verdict
+	}
+	if verdict != health.Refuse {
+		return nil
+	}
+	if url := w.survey.move(time.Now(), h); url != "" {
+		return &ingest.Referral{Err: ingest.ErrMoved, URL: url}
+	}
+	return nil
+}
+
+// AdviseIfAvoided returns the gateway that should get the segments after a whole one, or "".
+func (w *Watch) AdviseIfAvoided(h *proof.Header) string {
+	if w.Decide(health.Keep, h.Channel).Verdict != health.Refuse || w.survey.cameBack(h) {
+		return ""
+	}
+	return w.survey.move(time.Now(), h)
+}
+
+// move returns the gateway that a channel should go to, or "". One that is on air needs only some headroom, however many went before it.
+func (s *survey) move(now time.Time, h *proof.Header) (url string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if url = s.emptiest(1, math.MaxInt, isNotAvoided); url != "" {
+		s.moves[h.Channel] = &move{position: h.Position, at: now}
+		moves.Inc()
+	}
+	return url
+}
+
+// cameBack reports whether a channel's sender has lately brought a refused segment back.
+func (s *survey) cameBack(h *proof.Header) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	m := s.moves[h.Channel]
+	if m != nil && m.position == h.Position {
+		m.cameBack = true
+	}
+	return m != nil && m.cameBack
+}

@@ -1,0 +1,82 @@
+package peers
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/admin/vitals"
+	"github.com/tombola-live/tombola/internal/gateway/health"
+	"github.com/tombola-live/tombola/proof"
+)
+
+func withRoom(headroom int) *vitals.Readiness {
+	return &vitals.Readiness{Money: true, Copy: true, Workers: true, Headroom: headroom}
+}
+
+// startedSlowWatch has one other gateway. Nothing measures for it, so each sleep of its test is a freeze.
+func startedSlowWatch(delays health.Delays) *slowWatch {
+	s := newSlowWatch(func(time.Time) health.Delays { return delays }, func() int { return 1 })
+	s.note("peer", time.Now(), withRoom(1))
+	s.measure()
+	return s
+}
+
+func TestAFreezeShowsToTheFirstRequestAfterIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startedSlowWatch(health.Delays{})
+		asked := time.Now()
+		time.Sleep(time.Second)
+		require.Equal(t, 980*time.Millisecond, s.read().Delay(), "a peer that asks must hear of it")
+		require.Len(t, s.onsets, 1)
+
+		s.note("peer", asked, withRoom(1))
+		require.Equal(t, health.Unknown, s.measure().State(), "that answer may be from before a freeze that both had")
+		require.False(t, s.note("peer", asked, nil), "its own freeze has timed the question out")
+		s.note("peer", time.Now(), withRoom(1))
+		require.Equal(t, "its process has frozen, with a delay of 980 ms", s.measure().reason())
+		require.Equal(t, time.Now(), s.read().avoidedSince)
+		require.Len(t, s.turned, 1)
+	})
+}
+
+func TestAGatewayWhoseFullLinkLosesAnswersStaysAvoided(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startedSlowWatch(health.Delays{health.FullLink: 200 * time.Millisecond})
+		require.False(t, s.note("peer", time.Now(), nil))
+		require.Equal(t, health.DownHere, s.measure().State())
+	})
+}
+
+func TestChannelsMoveToAGatewayThatIsNotAvoidedAndHasRoom(t *testing.T) {
+	s, now := newSurvey(), time.Now()
+	avoided := withRoom(100)
+	avoided.Avoided = true
+	s.note(now, "full", withRoom(0))
+	s.note(now, "avoided", avoided)
+	require.Empty(t, s.move(now, &proof.Header{Channel: "a"}))
+	url, _ := s.pick(now, "of a gateway that stops", 0)
+	require.Equal(t, "avoided", url)
+
+	s.note(now, "steady", withRoom(1))
+	for _, channel := range []string{"a", "b", "c"} {
+		require.Equal(t, "steady", s.move(now, &proof.Header{Channel: channel}), "channels that are on air need only some room")
+	}
+	url, _ = s.pick(now, "new", 0)
+	require.Equal(t, "steady", url)
+}
+
+func TestASenderThatBringsARefusedSegmentBackIsLeftAloneForAWhile(t *testing.T) {
+	s, now := newSurvey(), time.Now()
+	s.note(now, "steady", withRoom(1))
+	for _, channel := range []string{"stays", "moves"} {
+		require.NotEmpty(t, s.move(now, &proof.Header{Channel: channel, Position: 1}))
+	}
+	require.True(t, s.cameBack(&proof.Header{Channel: "stays", Position: 1}))
+	require.True(t, s.cameBack(&proof.Header{Channel: "stays", Position: 2}), "its next segment")
+	require.False(t, s.cameBack(&proof.Header{Channel: "moves", Position: 2}), "one that moved, and has returned since")
+	s.expire(now.Add(2 * leftAloneFor))
+	require.False(t, s.cameBack(&proof.Header{Channel: "stays", Position: 30}))
+}
