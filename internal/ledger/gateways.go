@@ -83,17 +83,21 @@ func (s *service) BuyBooks(ctx context.Context, r *pb.BuyBooksRequest) (*pb.BuyB
 	if err != nil {
 		return nil, err
 	}
-	for _, sale := range reply.Sales {
+	return reply, s.signBooks(reply.Sales)
+}
+
+func (s *service) signBooks(sales []*pb.BuyBooksResponse_Sale) error {
+	for _, sale := range sales {
 		if len(sale.Book) == 0 {
 			continue
 		}
 		var book ticket.Book
 		if err := canon.Unmarshal(sale.Book, &book); err != nil {
-			return nil, err
+			return err
 		}
 		sale.Book = s.sign(&book)
 	}
-	return reply, nil
+	return nil
 }
 
 // Lodge commits even when no stub is left, or its speed would tell that none will win.
@@ -113,6 +117,7 @@ func (s *service) Report(ctx context.Context, r *pb.ReportRequest) (*pb.ReportRe
 	reply, err := change[*pb.ReportResponse](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_Report{Report: r}})
 	if err == nil {
 		s.voids.note(peerOf(ctx).Name, r.GetUnsettled())
+		reply.StandbyHandedOver = s.machine.StandbyHandedOver()
 	}
 	return reply, err
 }

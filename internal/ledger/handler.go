@@ -106,6 +106,9 @@ var callers = map[string][]proof.Role{
 	api.CellServiceAwaitCellArchiveProcedure:  {proof.RoleLedger},
 	api.ReportServiceReportCellProcedure:      {proof.RoleLedger},
 
+	api.CellStandbyServiceUseStandbyProcedure:       gateway,
+	api.StandbyFundsServiceExchangeStandbyProcedure: {proof.RoleLedger},
+
 	api.RecorderServiceFollowProcedure:           {proof.RoleRecorder},
 	api.RecorderServiceListRecordersProcedure:    {proof.RoleGateway, proof.RoleAdmin},
 	api.LibraryServiceGetRetentionProcedure:      {proof.RoleRecorder},
@@ -140,6 +143,8 @@ func (s *service) handler() http.Handler {
 	methods.Handle(api.NewRecorderServiceHandler(s, options))
 	methods.Handle(api.NewLibraryServiceHandler(s, options))
 	methods.Handle(api.NewCellServiceHandler(s, options))
+	methods.Handle(api.NewCellStandbyServiceHandler(s, options))
+	methods.Handle(api.NewStandbyFundsServiceHandler(s, options))
 	methods.Handle(api.NewReportServiceHandler(s, options))
 	methods.Handle(api.NewDocketServiceHandler(s.disputes, options))
 	reads := &turns{queues: map[proof.Key]*turnQueue{}}

@@ -147,6 +147,7 @@ func run(ctx context.Context, cfg Config) error {
 	go s.updateWitnesses(ctx)
 	go s.cell.Run(ctx)
 	go s.briefCell(ctx)
+	go s.exchangeStandby(ctx)
 	s.trimFeeds()
 	go pace.Repeat(ctx, roster.CallEvery, s.trimFeeds)
 	peers := client.New(network, id)

@@ -47,6 +47,7 @@ type service struct {
 	cellArchives       *archive.Quorum
 	controls           *controlForwarder
 	port               *transport.Server
+	withdrawals        blockedWithdrawals
 	voids              voidWait
 	// leaderWatches are those of the money group and of the cell.
 	leaderWatches [cell.Group + 1]leaderWatch

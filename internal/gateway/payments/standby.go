@@ -75,8 +75,12 @@ type queuedCall struct {
 	sold  bool
 }
 
-// UseCell comes before Run. The life is the ledger's when this gateway joined.
-func (p *Payer) UseCell(cell Cell, life int64) { p.cell.Cell, p.cell.life = cell, life }
+// UseCell comes before the first Ride. The life is the ledger's when this gateway joined.
+func (p *Payer) UseCell(cell Cell, life int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.cell.Cell, p.cell.life = cell, life
+}
 
 // Ride says that the money group is silent, and that the cell answers. Books close as if the rounds went on, since they may.
 func (p *Payer) Ride() {

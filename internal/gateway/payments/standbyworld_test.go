@@ -74,7 +74,7 @@ func newCellWorld(ctx context.Context, t *testing.T, seed uint64, rules *v1.Rule
 		w.must(&moneyv1.Caller{Key: named("op")}, &moneyv1.Command{Change: &moneyv1.Command_JoinWorker{JoinWorker: &moneyv1.Join{Request: join}}})
 	}
 	w.loops.Go(func() { pace.Repeat(ctx, time.Duration(rules.RoundMs)*time.Millisecond, w.draw) })
-	propose := func(_ context.Context, command []byte) (proto.Message, error) { return w.cell.Apply(0, command) }
+	propose := func(_ context.Context, command []byte) (proto.Message, error) { return w.cell.Apply(command) }
 	w.loops.Go(func() {
 		standby.Exchanger{State: &w.cell, Leading: func() bool { return true }, Propose: propose, Call: w.exchange}.Run(ctx)
 	})
@@ -208,7 +208,7 @@ func (g *cellGateway) Report(ctx context.Context, r *v1.ReportRequest) (*v1.Repo
 
 func (g *cellGateway) UseStandby(ctx context.Context, r *v1.UseStandbyRequest) (*v1.UseStandbyResponse, error) {
 	return retried(ctx, g.w, func() bool { return false }, func() (*v1.UseStandbyResponse, error) {
-		reply, err := g.w.cell.Apply(0, standby.Encode(&standbyv1.Command{Gateway: g.caller.Gateway, Change: &standbyv1.Command_Use{Use: r}}))
+		reply, err := g.w.cell.Apply(standby.Encode(&standbyv1.Command{Gateway: g.caller.Gateway, Change: &standbyv1.Command_Use{Use: r}}))
 		return reply.(*v1.UseStandbyResponse), err
 	})
 }

@@ -7,7 +7,6 @@ package cell
 
 import (
 	"fmt"
-	"io"
 	"slices"
 	"sync"
 	"time"
@@ -16,7 +15,7 @@ import (
 
 	cellv1 "github.com/tombola-live/tombola/api/tombola/cell/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
-	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/ledger/standby"
 	"github.com/tombola-live/tombola/internal/protocol/pbconv"
 	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof"
@@ -24,15 +23,6 @@ import (
 
 // RideLimit is how long after its last read of the money group a gateway may work on the cell's leases.
 const RideLimit = 330 * time.Second
-
-// A Part is a state machine that shares the cell's log. It does its own locking.
-type Part interface {
-	Apply(unixMs int64, command []byte) (proto.Message, error)
-	// Freeze is as in raft.Machine.
-	Freeze() func(io.Writer) error
-	// Restore is given no bytes for an empty state.
-	Restore(snapshot []byte) error
-}
 
 // Hooks run inside Apply and Restore, so they must be quick and must not call the machine.
 type Hooks struct {
@@ -45,8 +35,9 @@ type Hooks struct {
 // A Machine is a cell's state. Its reads are safe beside Apply. Its records are replaced and never changed in place, so callers must not change them.
 type Machine struct {
 	// Hooks must be set before the first command.
-	Hooks   Hooks
-	standby Part
+	Hooks Hooks
+	// Standby shares the log, and does its own locking.
+	Standby standby.State
 
 	mu    sync.RWMutex
 	state *cellv1.Snapshot
@@ -111,10 +102,7 @@ func (m *Machine) apply(cmd *cellv1.Command) (proto.Message, error) {
 	case *cellv1.Command_Restore:
 		m.restore()
 	case *cellv1.Command_Standby:
-		if m.standby == nil {
-			return nil, money.Refuse(money.Unmet, "this cell keeps no standby money")
-		}
-		return m.standby.Apply(cmd.UnixMs, c.Standby)
+		return m.Standby.Apply(c.Standby)
 	}
 	return nil, nil
 }

@@ -62,10 +62,7 @@ func (s shared) Freeze() func(io.Writer) error {
 	if m.state.Mark == nil {
 		return writePlaylists
 	}
-	state, writeStandby := proto.CloneOf(m.state), func(io.Writer) error { return nil }
-	if m.standby != nil {
-		writeStandby = m.standby.Freeze()
-	}
+	state, writeStandby := proto.CloneOf(m.state), m.Standby.Freeze()
 	return func(w io.Writer) error {
 		_, err := w.Write([]byte{firstByte})
 		_, stateErr := protodelim.MarshalTo(w, state)
@@ -103,10 +100,8 @@ func (s shared) Restore(snapshot []byte) error {
 func (m *Machine) load(state *cellv1.Snapshot, standby []byte) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.standby != nil {
-		if err := m.standby.Restore(standby); err != nil {
-			return err
-		}
+	if err := m.Standby.Restore(standby); err != nil {
+		return err
 	}
 	if m.state = state; state.Mark != nil && m.Hooks.Jumped != nil {
 		m.Hooks.Jumped()

@@ -39,10 +39,13 @@ type Client struct {
 	tombolav1connect.LedgerServiceClient
 	tombolav1connect.PlaybackServiceClient
 	// Cell finds the cell's leader. Reports is for that leader's calls of the money group.
-	Cell      tombolav1connect.CellServiceClient
-	Reports   tombolav1connect.ReportServiceClient
-	transport *http.Transport
-	network   *identity.Network
+	Cell    tombolav1connect.CellServiceClient
+	Reports tombolav1connect.ReportServiceClient
+	// Standby and StandbyFunds are the same two for standby money.
+	Standby      tombolav1connect.CellStandbyServiceClient
+	StandbyFunds tombolav1connect.StandbyFundsServiceClient
+	transport    *http.Transport
+	network      *identity.Network
 	// caller is set for a key with a role.
 	caller *transport.Caller
 }
@@ -88,6 +91,8 @@ func New(network *identity.Network, id *identity.Identity) *Client {
 	c.Reports = tombolav1connect.NewReportServiceClient(leader, "https://ledger", options()...)
 	cellLeader := newRouter(calls, shuffled)
 	c.Cell = tombolav1connect.NewCellServiceClient(cellLeader, "https://ledger", options()...)
+	c.Standby = tombolav1connect.NewCellStandbyServiceClient(cellLeader, "https://ledger", options()...)
+	c.StandbyFunds = tombolav1connect.NewStandbyFundsServiceClient(leader, "https://ledger", options()...)
 	return c
 }
 

@@ -56,8 +56,7 @@ func (s *funds) withdrawFunds(caller *moneyv1.Caller, r *pb.WithdrawFundsRequest
 			return err
 		}
 		if r.Deposit > s.spendable(a) {
-			return Refuse(Unmet, "only %d of the deposit of account %q can be withdrawn now; the rest is standby money, "+
-				"which the ledger's cell has yet to release, so try again later", s.spendable(a), a.Name)
+			return ErrStandbyNotReleased
 		}
 		s.lockFunds(a, r.RequestId, r.Deposit, r.Reserve)
 		s.countChange(inLogs4And5)

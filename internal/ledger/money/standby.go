@@ -23,6 +23,10 @@ const (
 	farthestDraw = 24 * time.Hour
 )
 
+// ErrStandbyNotReleased refuses a withdrawal that needs what is set aside for the cell.
+var ErrStandbyNotReleased = Refuse(Unmet, "up to half of the deposit is standby money, which the ledger's cell has not released; "+
+	"withdraw less, or try again once `tombola status` shows every ledger group with a leader")
+
 // spendable returns the part of an account's deposit that is not set aside for the cell.
 func (s *funds) spendable(a *account) uint64 {
 	return a.Deposit - min(s.standby.GetSetAside()[a.Name], a.Deposit)
@@ -37,9 +41,9 @@ func (s *funds) silentSince(round uint64) bool {
 	return s.round-round > max(supersededAfter, roundsIn(s.rules, cellSilence))
 }
 
-// cellIsBehind reports whether the cell may have books, tickets or voids that the money group lacks.
+// cellIsBehind reports whether the cell may have books, tickets or voids that the money group lacks. It takes none before its first reset.
 func (s *funds) cellIsBehind() bool {
-	return s.standby != nil && (s.standby.Backlog || s.silentSince(s.standby.Heard) || s.standbyFenced())
+	return s.standby.GetLifeUnixMs() != 0 && (s.standby.Backlog || s.silentSince(s.standby.Heard) || s.standbyFenced())
 }
 
 // noteCutOff returns the last round in which the whole cell may have been at work out of reach.

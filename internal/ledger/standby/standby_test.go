@@ -85,7 +85,7 @@ func (w *world) answer(r *pb.ExchangeStandbyRequest) *pb.ExchangeStandbyResponse
 
 func (w *world) hear(answer *pb.ExchangeStandbyResponse) {
 	before, news := w.snapshot(), w.cell.IsNews(answer)
-	_, err := w.cell.Apply(0, Encode(&standbyv1.Command{Change: &standbyv1.Command_Answer{Answer: answer}}))
+	_, err := w.cell.Apply(Encode(&standbyv1.Command{Change: &standbyv1.Command_Answer{Answer: answer}}))
 	require.NoError(w, err)
 	require.True(w, news || bytes.Equal(before, w.snapshot()), "an answer that is no news changed the cell")
 }
@@ -108,7 +108,7 @@ func (w *world) newCall(most uint64) *pb.UseStandbyRequest {
 }
 
 func (w *world) use(r *pb.UseStandbyRequest) error {
-	reply, err := w.cell.Apply(0, Encode(&standbyv1.Command{Gateway: "g0", Change: &standbyv1.Command_Use{Use: r}}))
+	reply, err := w.cell.Apply(Encode(&standbyv1.Command{Gateway: "g0", Change: &standbyv1.Command_Use{Use: r}}))
 	for _, sale := range reply.(*pb.UseStandbyResponse).GetSales() {
 		var book ticket.Book
 		if canon.Unmarshal(sale.Book, &book) == nil {

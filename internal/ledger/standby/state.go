@@ -54,7 +54,7 @@ func encode(m proto.Message) []byte {
 }
 
 // Apply runs a command. The reply to a gateway's is a *pb.UseStandbyResponse, whose books are not signed yet.
-func (s *State) Apply(_ int64, command []byte) (proto.Message, error) {
+func (s *State) Apply(command []byte) (proto.Message, error) {
 	var cmd standbyv1.Command
 	if err := proto.Unmarshal(command, &cmd); err != nil {
 		return nil, fmt.Errorf("a standby command is damaged: %w", err)

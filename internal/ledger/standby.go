@@ -1,0 +1,110 @@
+package ledger
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"sync"
+	"time"
+
+	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
+	standbyv1 "github.com/tombola-live/tombola/api/tombola/standby/v1"
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/ledger/standby"
+	"github.com/tombola-live/tombola/internal/process/pace"
+	"github.com/tombola-live/tombola/internal/protocol/ticket"
+)
+
+// This file has both ends of standby money: the cell's, which gateways call, and the money group's, which the cell calls.
+
+const (
+	// releasePatience allows for an election in the cell, and for a few of its exchanges.
+	releasePatience, releasePoll = 5 * time.Second, 10 * time.Millisecond
+	// archivePatience is how long entries wait for the archives before the cell is told to drop them. A disk that hangs must not stop the handover.
+	archivePatience = time.Second
+)
+
+// UseStandby is the cell's.
+func (s *service) UseStandby(ctx context.Context, r *pb.UseStandbyRequest) (*pb.UseStandbyResponse, error) {
+	if err := money.CheckStandbyUse(r); err != nil {
+		return nil, err
+	}
+	if s.cell.Machine.Life() == 0 {
+		r.LifeUnixMs = 0 // The cell has been restored, and may have sold its allowances already.
+	}
+	reply, err := s.cell.ProposeStandby(ctx, standby.Encode(&standbyv1.Command{Gateway: peerOf(ctx).Name, Change: &standbyv1.Command_Use{Use: r}}))
+	if err != nil {
+		return nil, err
+	}
+	answer := reply.(*pb.UseStandbyResponse)
+	return answer, s.signBooks(answer.Sales)
+}
+
+// exchangeStandby runs on every node, and acts while that leads the cell.
+func (s *service) exchangeStandby(ctx context.Context) {
+	standby.Exchanger{
+		State: &s.cell.Machine.Standby, Propose: s.cell.ProposeStandby, Call: s.leader.StandbyFunds.ExchangeStandby,
+		Leading: func() bool { return s.cell.Leading() && s.cell.Active() },
+	}.Run(ctx)
+}
+
+// ExchangeStandby is the money group's.
+func (s *service) ExchangeStandby(ctx context.Context, r *pb.ExchangeStandbyRequest) (*pb.ExchangeStandbyResponse, error) {
+	plan, err := s.machine.PlanStandby(r, s.withdrawals.byAccount())
+	if err != nil {
+		return nil, err
+	}
+	if plan.Exchange != nil {
+		plan.Exchange.Entropy = make([]byte, len(ticket.Seed{}))
+		rand.Read(plan.Exchange.Entropy)
+		reply, err := s.propose(ctx, &moneyv1.Command{Change: &moneyv1.Command_ExchangeStandby{ExchangeStandby: plan.Exchange}})
+		if err != nil {
+			return nil, err
+		}
+		plan.Answer = reply.(*pb.ExchangeStandbyResponse)
+	}
+	if len(r.Entries) > 0 {
+		ctx, cancel := context.WithTimeout(ctx, archivePatience)
+		defer cancel()
+		_ = s.awaitArchives(ctx) // Each node reports its own archive's failure.
+	}
+	plan.Answer.Limits = plan.Limits
+	return plan.Answer, nil
+}
+
+// WithdrawFunds has the cell release the standby money that it needs.
+func (s *memberService) WithdrawFunds(ctx context.Context, r *pb.WithdrawFundsRequest) (*pb.Account, error) {
+	patience, cancel := context.WithTimeout(ctx, releasePatience)
+	defer cancel()
+	defer s.withdrawals.remove(r)
+	for {
+		account, err := s.service.WithdrawFunds(ctx, r)
+		if !errors.Is(err, money.ErrStandbyNotReleased) {
+			return account, err
+		}
+		for s.withdrawals.add(r); ; {
+			if !pace.Sleep(patience, releasePoll) {
+				return nil, err
+			} else if !s.machine.StandbyBlocks(r.Account, r.Deposit) {
+				break
+			}
+		}
+	}
+}
+
+// blockedWithdrawals are those that wait on this node for the cell to release standby money. The zero value is ready.
+type blockedWithdrawals struct{ requests sync.Map }
+
+func (b *blockedWithdrawals) add(r *pb.WithdrawFundsRequest) { b.requests.Store(r, nil) }
+
+func (b *blockedWithdrawals) remove(r *pb.WithdrawFundsRequest) { b.requests.Delete(r) }
+
+func (b *blockedWithdrawals) byAccount() map[string]uint64 {
+	sums := map[string]uint64{}
+	for request := range b.requests.Range {
+		r := request.(*pb.WithdrawFundsRequest)
+		sums[r.Account] += r.Deposit
+	}
+	return sums
+}
