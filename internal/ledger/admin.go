@@ -17,6 +17,7 @@ func (s *service) Inspect(ctx context.Context, r *pb.InspectRequest) (*pb.Inspec
 func (s *service) GetNode(context.Context, *pb.GetNodeRequest) (*pb.GetNodeResponse, error) {
 	reply := &pb.GetNodeResponse{Name: s.name, Round: s.machine.Stats().Round, DiskHung: s.node.Status(moneyGroup).Stalled}
 	reply.Archive, reply.Recovering = s.describeArchive(), s.node.Recovering()
+	reply.PassedOver = s.node.PassedOver()
 	if disk := s.fullestDisk(); disk != nil {
 		reply.DiskFreeBytes, reply.DiskTotalBytes = disk.AvailBytes, disk.TotalBytes
 	}

@@ -161,6 +161,7 @@ func (n *Node) keepTime(ctx, running context.Context) error {
 	ending := ctx.Done()
 	var deadline <-chan time.Time
 	n.contact(running)
+	ticked := time.Now()
 	for leads := true; leads || deadline == nil; {
 		select {
 		case <-tick:
@@ -168,6 +169,8 @@ func (n *Node) keepTime(ctx, running context.Context) error {
 				if n.cfg.OtherWrite != nil {
 					c.SetOtherWrite(n.cfg.OtherWrite())
 				}
+				c.TickIsLate(time.Since(ticked) - core.TickInterval)
+				ticked = time.Now()
 				c.Tick()
 				leads = c.Leads()
 			})
@@ -308,6 +311,12 @@ func (n *Node) SetReach(gateways int) { n.event(func(c *core.Core) { c.SetReach(
 
 // SetBusy says what share of the node's CPU is in use. One that is full hands groups to nodes that are not.
 func (n *Node) SetBusy(share float64) { n.event(func(c *core.Core) { c.SetBusy(int(100 * share)) }) }
+
+// PassedOver says why the node leads only if no other is better off, or returns "".
+func (n *Node) PassedOver() (why string) {
+	n.event(func(c *core.Core) { why = c.PassedOver() })
+	return why
+}
 
 // Status is cheap enough to call for every request.
 func (n *Node) Status(g GroupID) Status { return *n.appliers[g].status.Load() }

@@ -308,7 +308,7 @@ export const tables = {
       health,
       zone,
       { title: "Address", cell: (r) => r.address },
-      { title: "Leads", cell: (r) => leads(r.leads) },
+      { title: "Leads", cell: (r) => leads(r.leads) + (r.avoided ? ` (avoided: ${r.avoided})` : "") },
       only((r) => r.problem !== "no answer", number("Round", "round")),
       only((r) => r.disk_total_bytes, {
         ...number("Disk free", "disk_free_bytes"),

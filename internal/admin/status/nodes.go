@@ -48,6 +48,8 @@ type LedgerNode struct {
 	// Problem is empty while it serves every group.
 	Problem string `json:"problem"`
 	Round   uint64 `json:"round"`
+	// Avoided says why it leads only if no other node is better off, or is empty.
+	Avoided string `json:"avoided"`
 	// Leads has the numbers of groups; 0 is money.
 	Leads []uint32 `json:"leads"`
 	// Both are 0 unless it answered. DiskLow says that it should be given more room.
@@ -63,7 +65,7 @@ const ampleDisk = 10 << 30
 
 func ledgerNode(member *tombolav1.Member, answer *tombolav1.GetNodeResponse) LedgerNode {
 	node := LedgerNode{Name: cmp.Or(member.Name, answer.GetName()), Address: member.Address, Round: answer.GetRound(), Leads: []uint32{}}
-	node.Region, node.Zone = answer.GetRegion(), answer.GetZone()
+	node.Region, node.Zone, node.Avoided = answer.GetRegion(), answer.GetZone(), answer.GetPassedOver()
 	node.DiskFreeBytes, node.DiskTotalBytes = answer.GetDiskFreeBytes(), answer.GetDiskTotalBytes()
 	node.DiskLow = node.DiskFreeBytes < min(node.DiskTotalBytes/5, ampleDisk)
 	if a := answer.GetArchive(); a != nil {

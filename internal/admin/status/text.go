@@ -89,7 +89,11 @@ func (s *Summary) writeLedgers(w io.Writer, rows int) {
 		if n.Problem == noAnswer {
 			return []any{cmp.Or(n.Name, "-"), n.Problem, "-", "-", n.Address, "-", "-"}
 		}
-		return []any{n.Name, cmp.Or(n.Problem, "up"), n.Round, n.Leads, n.Address, size(n.DiskFreeBytes), n.Archive.describe()}
+		state := "up"
+		if n.Avoided != "" {
+			state = "up, but avoided as leader: " + n.Avoided
+		}
+		return []any{n.Name, cmp.Or(n.Problem, state), n.Round, n.Leads, n.Address, size(n.DiskFreeBytes), n.Archive.describe()}
 	})
 }
 

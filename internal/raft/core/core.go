@@ -84,6 +84,7 @@ type Core struct {
 	writing, next *batch
 	disk          diskSpeed
 	congestion    congestion
+	freezes       freezes
 	cpu           cpuUse
 	learner       learner
 }
@@ -98,7 +99,7 @@ type peer struct {
 	// heard is the tick of the last hello; fitSince is when they began to say Fit without a break.
 	heard, fitSince   int
 	informed, fit     bool
-	congested         bool
+	passedOver        bool
 	followed          uint64
 	spreadRate, reach int
 	writeTicks, busy  int
@@ -172,7 +173,7 @@ func (c *Core) greet() {
 	c.packetTo("").Hello = &Hello{
 		Informed: c.informed(), Fit: c.Recovered() && c.willing() && !c.disk.lagging, Wanted: c.wanted, Followed: c.followed,
 		SpreadRate: uint64(c.ownSpreadRate()), Reach: uint32(c.reach), WriteTicks: uint32(c.disk.longest), Blank: c.blank(), Committed: c.applied(),
-		Congested: c.congested(), Busy: uint8(c.cpu.busy), Tick: uint64(c.ticks), Echoes: c.echoes(), Learner: c.ownLearner(),
+		PassedOver: c.congested() || c.froze(), Busy: uint8(c.cpu.busy), Tick: uint64(c.ticks), Echoes: c.echoes(), Learner: c.ownLearner(),
 	}
 }
 
@@ -301,7 +302,7 @@ func (c *Core) greeted(p *peer, hello *Hello) {
 	}
 	p.heard, p.informed, p.fit, p.followed = c.ticks, hello.Informed, hello.Fit, hello.Followed
 	p.spreadRate, p.reach, p.writeTicks = int(hello.SpreadRate), int(hello.Reach), int(hello.WriteTicks)
-	p.congested, p.busy = hello.Congested, int(hello.Busy)
+	p.passedOver, p.busy = hello.PassedOver, int(hello.Busy)
 	c.timeRoundTrip(p, hello)
 	c.hearOfLearner(p, hello)
 	c.want(hello.Wanted)

@@ -1,10 +1,6 @@
 package core
 
-import (
-	"cmp"
-	"slices"
-	"time"
-)
+import "time"
 
 // A leader whose link is full is still heard, so no follower stands, but every commit waits in that link's queue.
 // It times one round of heartbeats after another. A large command holds up a round or two, and a standing queue holds up all.
@@ -66,20 +62,6 @@ func (g *group) tickProbe() {
 	}
 }
 
-// congestedLast keeps the order of the others. Among the congested a move would gain nothing, so this node comes first of those.
-func (c *Core) congestedLast(members []Member) []Member {
-	rank := func(m Member) int {
-		switch p := c.peers[idOf(m.Name)]; {
-		case m.Name == c.name && c.congested():
-			return 1
-		case m.Name != c.name && p != nil && p.congested:
-			return 2
-		}
-		return 0
-	}
-	return slices.SortedStableFunc(slices.Values(members), func(a, b Member) int { return cmp.Compare(rank(a), rank(b)) })
-}
-
 // shouldStepDown is for a transfer that has failed, as one does over a full link. The others must be able to commit without this node.
 func (g *group) shouldStepDown() bool {
 	c, others := g.core, 0
@@ -88,5 +70,5 @@ func (g *group) shouldStepDown() bool {
 			others++
 		}
 	}
-	return c.linkIsFull() && !c.peers[g.lead.transferee].congested && 2*others > len(g.membership.Members)
+	return c.linkIsFull() && !c.peers[g.lead.transferee].passedOver && 2*others > len(g.membership.Members)
 }

@@ -53,8 +53,8 @@ type Hello struct {
 	Blank bool
 	// Committed is the last entry that it has applied, in each group.
 	Committed []EntryID
-	// Congested says that its link was full when it last led.
-	Congested bool
+	// PassedOver says that its link was full when it last led, or that it has frozen of late.
+	PassedOver bool
 	// Busy is the percentage of its CPU that is in use.
 	Busy uint8
 	// Tick is its count of them. Echoes let each peer time the round trip.
@@ -84,7 +84,7 @@ func (h *Hello) Fields(c *canon.Codec) {
 	canon.U32(c, &h.WriteTicks)
 	c.Bool(&h.Blank)
 	canon.List(c, &h.Committed, MaxGroups)
-	c.Bool(&h.Congested)
+	c.Bool(&h.PassedOver)
 	canon.U8(c, &h.Busy)
 	canon.U64(c, &h.Tick)
 	canon.List(c, &h.Echoes, 2*MaxMembers)

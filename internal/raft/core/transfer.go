@@ -1,6 +1,9 @@
 package core
 
 import (
+	"cmp"
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 )
@@ -55,7 +58,7 @@ func (g *group) chooseTransferee() (transferee uint64) {
 	leaving := !c.willing() || !c.wanted.has(c.id)
 	mayStay := !leaving && !c.disk.lagging && c.unreached < unreachedTicks
 	var best uint64
-	for _, m := range c.congestedLast(g.candidates()) {
+	for _, m := range c.passedOverLast(g.candidates()) {
 		id := idOf(m.Name)
 		if id == c.id {
 			if mayStay {
@@ -80,6 +83,20 @@ func (g *group) chooseTransferee() (transferee uint64) {
 		}
 	}
 	return transferee
+}
+
+// passedOverLast keeps the order of the others. Among those passed over a move would gain nothing, so this node comes first of those.
+func (c *Core) passedOverLast(members []Member) []Member {
+	rank := func(m Member) int {
+		switch p := c.peers[idOf(m.Name)]; {
+		case m.Name == c.name && (c.congested() || c.yieldsForFreeze()):
+			return 1
+		case m.Name != c.name && p != nil && p.passedOver:
+			return 2
+		}
+		return 0
+	}
+	return slices.SortedStableFunc(slices.Values(members), func(a, b Member) int { return cmp.Compare(rank(a), rank(b)) })
 }
 
 func (g *group) progressOf(member uint64) (progress tracker.Progress) {

@@ -66,13 +66,17 @@ func (h *host) start() {
 	}
 	h.process = p
 	var tick func()
+	var missed time.Duration
 	tick = func() {
 		if h.process != p {
 			return
 		}
 		h.fillLink()
-		if !p.paused && !h.clockStopped {
-			h.do((*core.Core).Tick)
+		if p.paused {
+			missed += core.TickInterval
+		} else if !h.clockStopped {
+			h.do(func(c *core.Core) { c.TickIsLate(missed); c.Tick() })
+			missed = 0
 		}
 		w.after(time.Duration(h.clockRate*float64(core.TickInterval)), tick)
 	}

@@ -29,7 +29,7 @@ func (w *world) send(from *host, p *core.Packet) {
 		w.note("snapshot sent", from, p.To)
 		from.later(w.upTo(50*time.Millisecond), func(c *core.Core) { c.SnapshotSent(p) })
 	}
-	if p.Hello != nil && p.Hello.Congested {
+	if p.Hello != nil && p.Hello.PassedOver && from.core.PassedOver() == "its link was full" {
 		w.counts["congested"]++
 	}
 	for _, to := range w.hosts {
