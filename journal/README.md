@@ -84,6 +84,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A picture may not change inside a segment](decisions/ingest/picture-changes.md)
 - [An ingest process passes its TCP sockets on, and pins its SRT callers](decisions/ingest/port-hand-over.md)
 - [Streams that ffmpeg plays and Tombola did not](decisions/ingest/quirks.md)
+- [A reconnect window is the playlist group's, and each listing brings the setting](decisions/ingest/reconnect-window.md)
 - [Timestamp repair moves time, and drops no frame](decisions/ingest/repair-moves-time.md)
 - [A backlog leaves together if the gateway has room for it](decisions/ingest/room-for-a-backlog.md)
 - [Reading RTMP near its floor](decisions/ingest/rtmp-reads.md)

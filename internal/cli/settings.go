@@ -17,10 +17,11 @@ import (
 
 // Settings holds the flags that `channel create` and `channel set` share. One that was not given is nil.
 type Settings struct {
-	CheckPercent    *uint32 `help:"The share of jobs that run again under another operator, from 5, which is the default, to 100." placeholder:"N"`
-	SourceRendition *bool   `help:"Also list the source itself, from the next broadcast." negatable:""`
-	AudioRendition  *bool   `help:"Also list the sound alone, from the next broadcast." negatable:""`
-	LowLatency      *bool   `help:"Also list each segment in parts, while it is made. Shown video can then be withdrawn." negatable:""`
+	CheckPercent     *uint32 `help:"The share of jobs that run again under another operator, from 5, which is the default, to 100." placeholder:"N"`
+	SourceRendition  *bool   `help:"Also list the source itself, from the next broadcast." negatable:""`
+	AudioRendition   *bool   `help:"Also list the sound alone, from the next broadcast." negatable:""`
+	LowLatency       *bool   `help:"Also list each segment in parts, while it is made. Shown video can then be withdrawn." negatable:""`
+	ReconnectWindowS *uint32 `name:"reconnect-window-s" help:"Keep the playlist open for this many seconds after the encoder has left, up to 1800. The default is 0." placeholder:"SECONDS"`
 	RecordingSettings
 	Meta *meta `help:"Your own strings, as a JSON object of up to 1,024 bytes. It replaces all that the channel had." placeholder:"JSON"`
 
@@ -38,17 +39,18 @@ type Limits struct {
 
 func (s Settings) record() *tombolav1.ChannelSettings {
 	return &tombolav1.ChannelSettings{
-		CheckPercent:    s.CheckPercent,
-		SourceRendition: s.SourceRendition,
-		AudioRendition:  s.AudioRendition,
-		LowLatency:      s.LowLatency,
-		Private:         s.PlaybackPolicy.Private(),
-		Priority:        s.Priority,
-		MaxPixels:       (*uint32)(s.MaxPixels),
-		MaxFrameRate:    s.MaxFrameRate,
-		MaxKbps:         s.MaxKbps,
-		Recording:       s.change().Record(),
-		Meta:            (*manage.Meta)(s.Meta).Record(),
+		CheckPercent:     s.CheckPercent,
+		SourceRendition:  s.SourceRendition,
+		AudioRendition:   s.AudioRendition,
+		LowLatency:       s.LowLatency,
+		ReconnectWindowS: s.ReconnectWindowS,
+		Private:          s.PlaybackPolicy.Private(),
+		Priority:         s.Priority,
+		MaxPixels:        (*uint32)(s.MaxPixels),
+		MaxFrameRate:     s.MaxFrameRate,
+		MaxKbps:          s.MaxKbps,
+		Recording:        s.change().Record(),
+		Meta:             (*manage.Meta)(s.Meta).Record(),
 	}
 }
 
@@ -60,6 +62,7 @@ func printSettings(w io.Writer, r manage.Channel) {
 		"Source rendition", r.SourceRendition,
 		"Audio rendition", r.AudioRendition,
 		"Low latency", r.LowLatency,
+		"Reconnect window", fmt.Sprintf("%d s", r.ReconnectWindowS),
 		"Recording", describeRecordingSettings(r.Recording),
 		"Priority", r.Priority,
 		"Most pixels", orNoCap(r.MaxPixels),

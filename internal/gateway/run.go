@@ -61,6 +61,7 @@ func Run(ctx context.Context, config Config) error {
 		defer prometheus.Unregister(metrics)
 	}
 
+	g.Store.Playlist = g.live.TryCurrent
 	// The core outlives ctx, because draining needs it.
 	life, stop := context.WithCancel(context.WithoutCancel(ctx))
 	core, life := errgroup.WithContext(life)

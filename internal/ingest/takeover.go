@@ -153,7 +153,7 @@ func (r *role) hasRival() bool {
 		return local.encoder.ctx.Err() == nil
 	}
 	view := r.encoder.server.ReadPlaylist(r.encoder.ctx, r.encoder.channel, rivalCheck)
-	if view == nil || view.Ended || len(view.Entries) == 0 {
+	if view == nil || view.Ended || view.Reconnecting || len(view.Entries) == 0 {
 		return false
 	}
 	newest := &view.Entries[len(view.Entries)-1]

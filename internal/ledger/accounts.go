@@ -128,7 +128,7 @@ func (s *service) ListChannels(ctx context.Context, r *pb.ListChannelsRequest) (
 		}
 		a := reply.Activities[i]
 		a.Broadcast, a.OnAir, a.NextPosition, a.Gaps = summary.Broadcast, summary.OnAir, uint64(summary.Next), summary.Gaps
-		a.StartedUnixMs = summary.StartedUnixMs
+		a.StartedUnixMs, a.Reconnecting = summary.StartedUnixMs, summary.Reconnecting
 		if u := usage.Latest(); u.Ms > 0 {
 			a.Latest = &pb.Activity_Usage{Hour: u.Hour, Ms: u.Ms, Price: u.Price}
 		}

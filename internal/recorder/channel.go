@@ -31,6 +31,8 @@ type view struct {
 	recordedSince, turnedOff playview.Time
 	// stretches say the same exactly, as far back as they reach.
 	stretches []playlist.Stretch
+	// reconnecting says that the channel's reconnect window keeps its playlist open.
+	reconnecting bool
 	// othersHeld is the first segment that another recorder may yet store, or nil.
 	othersHeld *recording.Cursor
 }
@@ -93,7 +95,7 @@ func (c *channel) apply(whole *v1.Feed, feed *v1.ChannelFeed) (added []*segment,
 		c.lastListed = c.epochSeen
 	}
 	c.owned, c.backedUp = feed.RecorderRole == v1.ChannelFeed_RECORDER_ROLE_OWNER, feed.RecorderRole == v1.ChannelFeed_RECORDER_ROLE_BACKUP
-	c.clock, c.othersHeld = playview.Time(feed.Clock), nil
+	c.clock, c.othersHeld, c.reconnecting = playview.Time(feed.Clock), nil, change.Reconnecting
 	if feed.OthersHeld != nil {
 		c.othersHeld = new(recording.CursorFromProto(feed.OthersHeld))
 	}
@@ -256,7 +258,7 @@ func later(a, b time.Time) time.Time {
 
 // finished reports whether there is nothing more to do for the channel. A backup stays for as long as it may have to end the recording.
 func (c *channel) finished() bool {
-	if len(c.queue) > 0 || len(c.withdrawals.pending) > 0 || len(c.withdrawals.fedSince) > 0 || c.repairing || c.clock < c.lastListed.Add(2*grace) {
+	if len(c.queue) > 0 || len(c.withdrawals.pending) > 0 || len(c.withdrawals.fedSince) > 0 || c.repairing || c.reconnecting || c.clock < c.lastListed.Add(2*grace) {
 		return false
 	}
 	return !c.owned || c.tipIsCurrent() && !isOpen(c.tip)

@@ -114,7 +114,7 @@ func (v *view) graceIsOver(head *recording.Head) bool {
 	if head.Next.RestoreEpoch != v.next.RestoreEpoch {
 		last = v.epochSeen // The clock has gone back, and the ledger's outage is not the broadcaster's.
 	}
-	return v.clock > last.Add(grace) && !v.othersMayFill(head.Next, v.next)
+	return v.clock > last.Add(grace) && !v.reconnecting && !v.othersMayFill(head.Next, v.next)
 }
 
 func (v *view) stretchAt(c recording.Cursor) (_ playlist.Stretch, found bool) {
@@ -196,7 +196,7 @@ func (p *plan) goesOnWith(seg *segment) bool {
 	if wasTurnedOff := missed > 0 && seg.recordedSince > p.lastListed; wasTurnedOff {
 		return false
 	}
-	return seg.at <= p.lastListed.Add(grace)+missed*nominalMs
+	return seg.entry.Reconnected || seg.at <= p.lastListed.Add(grace)+missed*nominalMs
 }
 
 // end makes the pack its recording's last. The positions up to a cursor were its too, but for those that were listed while recording was off.

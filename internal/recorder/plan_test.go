@@ -31,3 +31,12 @@ func TestAHoleOfAnyLengthTakesADayOfGapsAtMost(t *testing.T) {
 	require.True(t, p.steps[len(p.steps)-2].entry.Discontinuity)
 	require.Equal(t, far.cursor().Next(), p.next)
 }
+
+func TestARecordingGoesOnThroughAReconnectWindow(t *testing.T) {
+	for _, inWindow := range []bool{true, false} {
+		late := &view{clock: 300_000, reconnecting: inWindow}
+		require.Equal(t, !inWindow, planPack(new(recording.Head), nil, late, 1).ends)
+		back := &segment{listed: listed{at: 300_000, entry: playview.Entry{Reconnected: inWindow}}, place: inMemory}
+		require.Equal(t, !inWindow, planPack(new(recording.Head), []*segment{back}, &view{clock: 300_000}, 1).ends)
+	}
+}

@@ -19,6 +19,8 @@ type ChannelChange struct {
 	AudioRendition  *bool   `json:"audio_rendition,omitempty" doc:"Also list the sound alone, from the next broadcast."`
 	LowLatency      *bool   `json:"low_latency,omitempty" doc:"Also list each segment in parts while it is made, at low_latency_url. Shown video can then be withdrawn. The default is false."`
 
+	ReconnectWindowS *uint32 `json:"reconnect_window_s,omitempty" maximum:"1800" doc:"Keep the playlist open for this many seconds after the encoder has left, however it left. If it returns, there is one broadcast and one recording. The default is 0."`
+
 	Recording manage.RecordingChange `json:"recording,omitzero" required:"false"`
 	Meta      *manage.Meta           `json:"meta,omitempty" doc:"Your own strings, up to 1,024 bytes as JSON. It replaces all that the channel had, so {} clears it."`
 
@@ -55,6 +57,7 @@ func (c ChannelChange) record() ([]*pb.Profile, *pb.ChannelSettings, error) {
 	settings := c.Limits.record()
 	settings.Private, settings.LowLatency = c.PlaybackPolicy.Private(), c.LowLatency
 	settings.CheckPercent, settings.SourceRendition, settings.AudioRendition = c.CheckPercent, c.SourceRendition, c.AudioRendition
+	settings.ReconnectWindowS = c.ReconnectWindowS
 	settings.Recording, settings.Meta = c.Recording.Record(), c.Meta.Record()
 	return manage.Profiles(rungs), settings, nil
 }

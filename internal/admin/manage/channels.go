@@ -39,6 +39,9 @@ type Channel struct {
 	LowLatency    bool   `json:"low_latency"`
 	LowLatencyURL string `json:"low_latency_url,omitempty" doc:"The playlist with parts, if the channel has low_latency."`
 
+	ReconnectWindowS uint32 `json:"reconnect_window_s"`
+	Reconnecting     bool   `json:"reconnecting" doc:"Its encoder has left, and it is live only because of its reconnect window."`
+
 	PlaybackPolicy PlaybackPolicy `json:"playback_policy" enum:"public,signed"`
 	PlaybackID     string         `json:"playback_id" doc:"The sub of its playback tokens. A later channel of the same name has another."`
 
@@ -64,8 +67,8 @@ func describeChannel(c *pb.Channel, activity *pb.Activity, gateways addresses) C
 	r.PlaybackPolicy, r.PlaybackID = policyOf(c.Settings), money.PlaybackID(c)
 	if c.Suspended || activity.GetAccountSuspended() {
 		r.State = "suspended"
-	} else if activity.GetOnAir() {
-		r.State = "live"
+	} else if activity.GetOnAir() || activity.GetReconnecting() {
+		r.State, r.Reconnecting = "live", activity.GetReconnecting()
 		if started := activity.GetStartedUnixMs(); started != 0 {
 			r.StartedAt = time.UnixMilli(int64(started)).UTC()
 		}
@@ -94,6 +97,7 @@ func (r *Channel) describeSettings(s *pb.ChannelSettings) {
 	r.CheckPercent, r.Priority = cmp.Or(s.GetCheckPercent(), money.LeastCheckPercent), s.GetPriority()
 	r.SourceRendition, r.AudioRendition, r.LowLatency = s.GetSourceRendition(), s.GetAudioRendition(), s.GetLowLatency()
 	r.MaxPixels, r.MaxFrameRate, r.MaxKbps = s.GetMaxPixels(), s.GetMaxFrameRate(), s.GetMaxKbps()
+	r.ReconnectWindowS = s.GetReconnectWindowS()
 	r.Recording, r.Meta = describeRecordingSettings(s.GetRecording()), metaOf(s)
 }
 

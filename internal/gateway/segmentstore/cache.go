@@ -64,6 +64,8 @@ func (seg *segment) blob(hash proof.Hash) int {
 type shelf struct {
 	segments []*segment
 	reader   string
+	// check is nil until its playlist is first read.
+	check *playlistCheck
 }
 
 // replacement returns the first held segment that pushes seg out of the last few of its playlist, or nil.
@@ -78,7 +80,7 @@ func (sh *shelf) replacement(seg *segment) *segment {
 
 // mayBeListed reports whether a held segment may be in its playlist.
 func (sh *shelf) mayBeListed(seg *segment, now playview.Time) bool {
-	return now < seg.until || now < seg.until.Add(playview.Overstay) && sh.replacement(seg) == nil
+	return now < seg.until || sh.mayOverstay(seg, now, 0) && sh.replacement(seg) == nil
 }
 
 // expired reports whether no viewer can need a segment. One that has overstayed lingers while its replacement is listed.
@@ -86,7 +88,7 @@ func (sh *shelf) expired(seg *segment, now playview.Time) bool {
 	if now <= seg.lingerUntil {
 		return seg.absorbed
 	}
-	if !seg.held || now > seg.until.Add(playview.Overstay+lingerMargin) {
+	if !seg.held || !sh.mayOverstay(seg, now, lingerMargin) {
 		return true
 	}
 	later := sh.replacement(seg)

@@ -26,6 +26,7 @@ func (s *Store) sweep() {
 			alive = append(alive, l.incarnation)
 		}
 	}
+	s.checkPlaylists()
 	orphans := s.cache.sweep(s.cfg.Clock, alive)
 	heldBytes.Set(float64(s.cache.heldBytes.Load()))
 	cachedBytes.Set(float64(s.cache.spareBytes.Load()))

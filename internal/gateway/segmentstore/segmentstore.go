@@ -72,6 +72,9 @@ type incarnation uint64
 
 // A Store is one gateway's share of the bytes.
 type Store struct {
+	// Playlist reads a channel's, and returns nil for one that has none. Without it, no segment is kept through a reconnect window. Set it before Run.
+	Playlist func(ctx context.Context, channel string) (*playview.View, error)
+
 	cfg         Config
 	incarnation incarnation
 	tls         *tls.Config

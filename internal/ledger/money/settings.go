@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -16,6 +17,9 @@ const maxMetaBytes = 1024
 func checkSettings(s *pb.ChannelSettings) error {
 	if p := s.GetCheckPercent(); p != 0 && (p < LeastCheckPercent || p > 100) {
 		return Refuse(Invalid, "the check rate is %d%%; it must be from %d to 100", p, LeastCheckPercent)
+	}
+	if window, most := s.GetReconnectWindowS(), uint32(playview.MaxReconnectWindow.Seconds()); window > most {
+		return Refuse(Invalid, "the reconnect window is %d s; it must be from 0 to %d", window, most)
 	}
 	return checkMeta(s.GetMeta())
 }

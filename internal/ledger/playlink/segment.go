@@ -286,6 +286,7 @@ type Offer struct {
 	UnstatedMs        uint32
 	PartsSeen         int
 	Parts             []playview.Part
+	Reconnect         playlist.ReconnectSettings
 	// Expires, if set, is when the listing gets playview.ErrStale if the leader has not yet proposed it.
 	Expires time.Time
 }
@@ -302,7 +303,7 @@ func (cl *Claim) Decide(ctx context.Context, offer Offer) (playview.Entry, error
 	decide := &pb.Decide{
 		Segment: open.GetOpen().Segment, Sole: open.GetOpen().Sole, Listing: offer.Listing.Proto(), Until: uint64(offer.Until), Price: offer.Price,
 		Checked: offer.Checked, Refereed: offer.Refereed, PartsSeen: uint32(offer.PartsSeen), Parts: playview.PartsProto(offer.Parts),
-		UnstatedMs: offer.UnstatedMs,
+		UnstatedMs: offer.UnstatedMs, Reconnect: offer.Reconnect.Proto(),
 	}
 	if !offer.Expires.IsZero() {
 		decide.Expires = cl.client.reading(offer.Expires).Ms

@@ -89,8 +89,8 @@ func (ch *channel) nextDue(version uint32) playview.Time {
 	if ch.phase == onAir {
 		due = ch.heard.Add(playview.Silence)
 	}
-	due = min(due, ch.uploadLog.expires(), ch.fatesExpire())
-	if ch.announced == announcedOnAir {
+	due = min(due, ch.uploadLog.expires(), ch.fatesExpire(), ch.reconnectDue())
+	if ch.announced == announcedOnAir && !ch.waitsForSender() {
 		due = min(due, ch.heard.Add(playview.OffAir))
 	}
 	for i := range ch.pending {
@@ -122,8 +122,10 @@ func (ch *channel) advance(now playview.Time, version uint32, shown func(*playvi
 	s := &ch.shown
 	old, oldest, next := s.Header, s.oldest(), s.next()
 	ch.show(version, shown)
+	ch.advanceReconnect(now)
+	s.Reconnecting = ch.reconnect.paused
 	// A lease alone does not bring a silent broadcast back, since its segment may yet be refused.
-	s.Ended = ch.phase != onAir && (len(ch.pending) == 0 || old.Ended && ch.phase == silent)
+	s.Ended = ch.phase != onAir && !ch.waitsForSender() && (len(ch.pending) == 0 || old.Ended && ch.phase == silent)
 	newParts := ch.showOpenParts(version)
 	if newParts || s.next() > next {
 		ch.withdrawSpoiled(next, s.next())
@@ -136,7 +138,7 @@ func (ch *channel) advance(now playview.Time, version uint32, shown func(*playvi
 	s.Ladder, s.Broadcast, s.Access = ch.ladder, ch.broadcast.Number, ch.control.Access
 	s.Undated = min(s.Undated, ch.next()) // An order may have freed that position.
 	sameEntries := !moved && !newParts && s.oldest() == oldest && s.Undated == old.Undated
-	sameHeader := s.Ended == old.Ended && s.Broadcast == old.Broadcast && s.Access == old.Access && slices.Equal(s.Ladder, old.Ladder)
+	sameHeader := s.Ended == old.Ended && s.Reconnecting == old.Reconnecting && s.Broadcast == old.Broadcast && s.Access == old.Access && slices.Equal(s.Ladder, old.Ladder)
 	if sameEntries && sameHeader {
 		return false
 	}
@@ -167,6 +169,7 @@ func (ch *channel) show(version uint32, shown func(*playview.Entry)) {
 	for ; n < len(ch.pending) && ch.pending[n].decided; n++ {
 		s := &ch.pending[n]
 		s.entry.Time, s.entry.Private = ch.shown.date(&s.entry, version), ch.control.Access.Private
+		ch.markReconnected(&s.entry)
 		ch.showLastParts(s, version)
 		ch.shown.add(&s.entry, s.source)
 		ch.recordShown(s, version)

@@ -54,6 +54,7 @@ type channel struct {
 	arbiter   arbiter
 	uploadLog uploadLog
 	sessions  sessionLog
+	reconnect reconnectState
 
 	// Only logs before version 6 use these.
 	old        oldChannel
@@ -171,6 +172,7 @@ func (ch *channel) begin(now playview.Time, cmd *start) {
 	}
 	ch.broadcast = playview.Broadcast{Number: max(ch.broadcast.Number+1, cmd.LeastNumber), Next: ch.next()}
 	ch.ladder, ch.phase, ch.heard, ch.beganUnderControl = cmd.Ladder, onAir, now, true
+	ch.reconnect.finished = 0
 }
 
 // lastShouldHaveEnded reports whether the last position is leased, and its segment is past its nominal end.

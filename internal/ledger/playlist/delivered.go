@@ -10,7 +10,7 @@ func (ch *channel) hasAnnounced(t outbox.DeliveredEvent) bool {
 	if !ch.hasBroadcast() || ch.announced >= unlisted {
 		return ch.hasBroadcast() && ch.broadcast.Number > t.Broadcast
 	}
-	return outbox.DeliveredEvent{Broadcast: ch.broadcast.Number, Times: ch.resumes, OnAir: ch.announced == announcedOnAir}.Compare(t) >= 0
+	return outbox.DeliveredEvent{Broadcast: ch.publicNumber(), Times: ch.resumes, OnAir: ch.announced == announcedOnAir}.Compare(t) >= 0
 }
 
 // catchUp runs DeliveredEvent. It drops the notices that the service has had, and ends a broadcast that the group has forgotten.
@@ -26,7 +26,7 @@ func (m *Machine) catchUp(t outbox.DeliveredEvent, out *Outcome) {
 		ch.announced, ch.debuts = announcedOver, nil
 		defer m.settle(ch, out)
 	}
-	if ch != nil && ch.broadcast.Number == t.Broadcast && ch.phase != ended {
+	if ch != nil && ch.publicNumber() == t.Broadcast && ch.phase != ended {
 		// A publisher may go on with it, so it is lost or resumed by the usual rule.
 		if ch.announced, ch.resumes = announcedOnAir, t.Times; !t.OnAir {
 			ch.announced, ch.heard = announcedLost, min(ch.heard, m.now-min(m.now, playview.Time(0).Add(playview.OffAir)))

@@ -39,6 +39,9 @@ const (
 )
 
 func (m *Machine) announce(ch *channel, broadcast uint64, turn outbox.Turn) {
+	if broadcast == ch.broadcast.Number {
+		broadcast = ch.publicNumber()
+	}
 	backup := ch.arbiter.newest.Backup && (turn == outbox.Started || turn == outbox.Resumed)
 	m.post(outbox.Notice{Subject: ch.name, Broadcast: broadcast, Turn: turn, Times: ch.resumes, Backup: backup})
 }
@@ -48,7 +51,7 @@ func (ch *channel) sending(now playview.Time) bool {
 }
 
 func (m *Machine) start(ch *channel, cmd *start) Result {
-	last, wasOnAir := ch.broadcast.Number, ch.hasBroadcast() && ch.sending(m.now)
+	last, wasOnAir := ch.broadcast.Number, ch.hasBroadcast() && (ch.sending(m.now) || ch.waitsForSender())
 	result := m.announceStart(ch, cmd, ch.start)
 	if ch.broadcast.Number != last && !wasOnAir {
 		ch.startedUnixMs = m.date
@@ -60,12 +63,17 @@ func (m *Machine) start(ch *channel, cmd *start) Result {
 func (m *Machine) announceStart(ch *channel, cmd *start, run func(playview.Time, *start) Result) Result {
 	last, lastSender := ch.broadcast, ch.arbiter.newest
 	succeeds := ch.announced == announcedOnAir || ch.announced == unlistedSuccessor && ch.sending(m.now)
+	lastNumber, continues := ch.publicNumber(), ch.continuesBroadcast(cmd)
 	result := run(m.now, cmd)
 	if ch.broadcast.Number == last.Number {
 		return result
 	}
-	if ch.announced == announcedOnAir {
-		m.announce(ch, last.Number, outbox.Replaced)
+	if continues {
+		ch.reconnect.announcedAs = lastNumber
+		return result
+	}
+	if ch.reconnect.announcedAs = 0; ch.announced == announcedOnAir {
+		m.announce(ch, lastNumber, outbox.Replaced)
 	}
 	m.putOff(ch, last, lastSender.Backup, ch.announced, ch.broadcast.Next)
 	ch.announcesGaps = cmd.Announce != AnnounceNothing
@@ -103,8 +111,9 @@ func (m *Machine) announceAll(out *Outcome) {
 }
 
 func (m *Machine) end(ch *channel, cmd *pb.End) Result {
+	m.noteEnd(ch, cmd)
 	result := ch.end(m.now, cmd)
-	if result.Refusal != 0 {
+	if result.Refusal != 0 || ch.waitsForSender() && ch.announced == announcedOnAir {
 		return result
 	}
 	turn, later := outbox.Finished, unlistedFinished
@@ -156,6 +165,10 @@ func (m *Machine) announceNewest(ch *channel, turn outbox.Turn) {
 func (m *Machine) noteSilence(ch *channel) {
 	m.noteFirstListing(ch)
 	switch sending := ch.sending(m.now); {
+	case ch.announced == announcedOnAir && ch.waitsForSender():
+	case ch.announced == announcedOnAir && ch.reconnect.finished != 0: // Its reconnect window has closed.
+		ch.announced = announcedOver
+		m.announce(ch, ch.broadcast.Number, outbox.Finished)
 	case ch.announced == announcedOnAir && !sending:
 		ch.announced = announcedLost
 		m.announce(ch, ch.broadcast.Number, outbox.Lost)

@@ -25,6 +25,8 @@ type Summary struct {
 	LostMs uint64
 	// StartedUnixMs is when it came on air, or 0 if it is off air. A change of encoder keeps it. Only Describe sets it.
 	StartedUnixMs uint64
+	// Reconnecting says that it is off air, and within its reconnect window. Only Describe sets it, and then StartedUnixMs too.
+	Reconnecting bool
 }
 
 // Fields implements canon.Value.
@@ -61,7 +63,8 @@ func (m *Machine) Describe(channel string) (Summary, History) {
 		return Summary{Channel: channel}, ch.usage
 	}
 	s := ch.summary(m.now)
-	if s.OnAir {
+	s.Broadcast, s.Reconnecting = ch.publicNumber(), ch.reconnect.paused && !s.OnAir
+	if s.OnAir || s.Reconnecting {
 		s.StartedUnixMs = ch.startedUnixMs
 	}
 	return s, ch.usage

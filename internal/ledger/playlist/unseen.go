@@ -44,6 +44,7 @@ func (m *Machine) decide(ch *channel, hour uint32, seg *segment, cmd *pb.Decide)
 	}
 	if m.version >= version.V8 {
 		ch.listers.add(m.now, seg.Position, seg.Ingested.Clock)
+		ch.takeReconnectSettings(cmd.Reconnect)
 	}
 	listing := unseenListing{Usage{hour, uint64(r.Entry.DurationMs), cmd.Price}, m.epoch, seg.Position}
 	if m.version < version7 {

@@ -2,6 +2,7 @@ package playlist
 
 import (
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -26,6 +27,8 @@ type window struct {
 	// nextDate is when the last entry ends, or 0 if it has no date.
 	nextDate uint64
 	parts    []encodedPart
+	// reconnectWindow is the channel's. The last entries overstay for that much longer.
+	reconnectWindow time.Duration
 	// forgotten is nil unless the node keeps those entries.
 	forgotten *[]forgottenEntry
 }

@@ -57,10 +57,10 @@ func renditionOf(m *pb.Rendition) Rendition {
 
 // Proto encodes the entry.
 func (e *Entry) Proto() *pb.Entry {
-	return &pb.Entry{Position: uint64(e.Position), DurationMs: e.DurationMs, Discontinuity: e.Discontinuity, Listing: e.Listing.Proto(), Until: uint64(e.Until), Private: e.Private}
+	return &pb.Entry{Position: uint64(e.Position), DurationMs: e.DurationMs, Discontinuity: e.Discontinuity, Listing: e.Listing.Proto(), Until: uint64(e.Until), Private: e.Private, Reconnected: e.Reconnected}
 }
 
 // EntryOf decodes an entry.
 func EntryOf(m *pb.Entry) Entry {
-	return Entry{Position: proof.Position(m.GetPosition()), DurationMs: m.GetDurationMs(), Discontinuity: m.GetDiscontinuity(), Listing: ListingOf(m.GetListing()), Until: Time(m.GetUntil()), Private: m.GetPrivate()}
+	return Entry{Position: proof.Position(m.GetPosition()), DurationMs: m.GetDurationMs(), Discontinuity: m.GetDiscontinuity(), Listing: ListingOf(m.GetListing()), Until: Time(m.GetUntil()), Private: m.GetPrivate(), Reconnected: m.GetReconnected()}
 }

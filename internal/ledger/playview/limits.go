@@ -16,11 +16,13 @@ const (
 	MaxAhead = 128
 	// OffAir is how long a broadcast may open nothing and still count as on air. It allows for uploads of 10 s each.
 	OffAir = 12 * time.Second
+	// MaxReconnectWindow is the longest that a channel may have its playlist wait for a sender.
+	MaxReconnectWindow = 30 * time.Minute
 )
 
 // Stock players stop for good at a live playlist that is empty. So while it is open, its last MinEntries stay listed
 // past their Until, for up to Overstay: until later ones replace them, or the encoder's silence ends the broadcast.
-// Their holders keep the bytes for that long.
+// A reconnect window is added to that. Their holders keep the bytes for that long.
 const (
 	MinEntries = 3
 	Overstay   = Silence

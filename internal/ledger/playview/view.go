@@ -26,6 +26,8 @@ type Entry struct {
 	Until Time
 	// Private says that the channel was so when the entry was shown. It then needs a token for good.
 	Private bool
+	// Reconnected says that it follows a pause through which the reconnect window kept the playlist open.
+	Reconnected bool
 }
 
 // A View is what viewers see of a channel. It never changes once it is handed out.
@@ -47,6 +49,8 @@ type View struct {
 	Broadcast uint64
 	// Ended says that the newest broadcast is over, and that all of its positions are decided.
 	Ended bool
+	// Reconnecting says that the sender has left, and that the reconnect window keeps the playlist open. The next sender's first entry clears it.
+	Reconnecting bool
 	// Revision counts the channel's changes, so that two views can be ordered.
 	Revision uint64
 	Access   Access
