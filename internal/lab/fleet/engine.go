@@ -58,7 +58,7 @@ func (a *agent) Start(h *proof.Header, renditions []engine.Rendition, progress e
 
 func (a *agent) startHonest(h *proof.Header, jobs []job, renditions []engine.Rendition, progress engine.Progress) engine.Transcoder {
 	if a.network.Engine == engine.FFmpeg {
-		return a.builtin.Start(h, renditions, progress)
+		return a.startMetered(h, renditions, progress)
 	}
 	if a.scenario.RealVideo() {
 		progress = thin(renditions, progress)

@@ -118,3 +118,24 @@ type UnusedCores struct {
 
 // Fields implements canon.Value.
 func (e *UnusedCores) Fields(c *canon.Codec) { times(c, &e.Idle, &e.Stolen) }
+
+// An EngineRun is one start of ffmpeg on a worker or a referee, for some renditions of a segment.
+type EngineRun struct {
+	Worker   uint32
+	Channel  uint32
+	Position proof.Position
+	// Renditions has a bit for the index of each.
+	Renditions   uint8
+	Began, Ended Time
+	// CPU is up to its last output, so without its exit.
+	CPU time.Duration
+}
+
+// Fields implements canon.Value.
+func (e *EngineRun) Fields(c *canon.Codec) {
+	canon.U32(c, &e.Worker)
+	canon.U32(c, &e.Channel)
+	canon.U64(c, &e.Position)
+	canon.U8(c, &e.Renditions)
+	times(c, &e.Began, &e.Ended, &e.CPU)
+}

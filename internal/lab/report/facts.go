@@ -41,6 +41,7 @@ type facts struct {
 	// ledgerCounts sums up those of the nodes, by name.
 	ledgerCounts map[string]uint64
 	unusedCores  *record.UnusedCores
+	engineRuns   []*record.EngineRun
 	host         hostFacts
 	// references is by clip, and remade counts the segments of real video whose outputs were made again.
 	references map[string]*record.Reference
@@ -263,6 +264,8 @@ func (f *facts) add(event record.Event, open map[record.TaskKey]taskRef) {
 		f.host.stolen, f.host.coreTime = f.host.stolen+e.Stolen, f.host.coreTime+e.Of
 	case *record.UnusedCores:
 		f.unusedCores = e
+	case *record.EngineRun:
+		f.engineRuns = append(f.engineRuns, e)
 	case *record.Examination:
 		if e.Remade {
 			f.remade++

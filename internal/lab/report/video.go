@@ -17,6 +17,8 @@ type Video struct {
 	// IdleCores and StolenCores are those of the workers' that ran nothing, and that the host of a virtual machine took.
 	IdleCores   Number `json:"idle_cores"`
 	StolenCores Number `json:"stolen_cores"`
+	// BusyCores says what the rest did.
+	BusyCores BusyCores `json:"busy_cores"`
 	// WholeOverFit is the highest WholeLoad of any window, and WholeOverRealTime the same against ladders that run in real time.
 	WholeOverFit      Number `json:"whole_over_fit"`
 	WholeOverRealTime Number `json:"whole_over_real_time"`
@@ -136,6 +138,7 @@ func (f *facts) video() *Video {
 			g.Whole++
 		}
 	}
+	v.BusyCores = f.busyCores(v.WorkerCores-v.IdleCores-v.StolenCores, func(channel uint32) bool { return channels[channel] != nil && channels[channel].incomplete == 0 })
 	for name, g := range v.Groups {
 		g.WaitMs, g.Fit = waits[name].quantiles(), v.WorkerCores/g.ContinuousCores
 		g.WaitOverFloor = g.WaitMs.over(Quantiles{g.FloorMs, g.FloorMs, g.FloorMs, g.FloorMs})
@@ -197,6 +200,9 @@ func (v *Video) summarize(line func(label, format string, args ...any)) {
 	}
 	line("capacity", "%v of what fits %v cores as continuous ladders was whole, and %v of what fits in real time; %v cores were idle, and %v stolen",
 		v.WholeOverFit, v.WorkerCores, v.WholeOverRealTime, v.IdleCores, v.StolenCores)
+	b := v.BusyCores
+	line("cores", "%v made the ladders of whole channels and %v those of others; %v ran them again on workers and %v on referees; %v went to all else",
+		b.WholeLadders, b.OtherLadders, b.Reruns, b.Referees, b.Rest)
 	line("admitted", "%v of the channels and %v of the segments were whole; %d of %d listed segments were made again",
 		v.AdmittedChannelsWhole, v.AdmittedSegmentsWhole, v.Remade, v.Listed)
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/lab/record"
 	"github.com/tombola-live/tombola/internal/lab/scenario"
+	"github.com/tombola-live/tombola/proof"
 )
 
 func TestVideoIsHeldAgainstFFmpegAlone(t *testing.T) {
@@ -34,4 +35,29 @@ func TestVideoIsHeldAgainstFFmpegAlone(t *testing.T) {
 	require.InDelta(t, 0.12, float64(r.Video.WholeOverRealTime), 1e-9)
 	require.Equal(t, []Number{1.5, 0.5}, []Number{r.Video.IdleCores, r.Video.StolenCores})
 	require.Equal(t, []Number{0.6, 0.6}, []Number{r.Video.AdmittedChannelsWhole, r.Video.AdmittedSegmentsWhole})
+}
+
+func TestEveryBusyCoreIsAccountedFor(t *testing.T) {
+	const ladder, top, referee = 0b1111, 0b0001, 2
+	s := newScript(t, 0)
+	resolved, err := scenario.Resolve("../../../scenarios/real-video-steady.yaml", []string{"duration_s=2", "window_s=2", "channels.main.count=2"})
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(s.dir, scenario.FileName), resolved, 0o600))
+	require.NoError(t, record.Run{
+		Ladder: proof.DefaultLadder(), Gateways: []string{"gateway-1"}, Accounts: []record.Account{{Name: "a"}}, Channels: make([]record.Channel, 2),
+		Workers: []record.Worker{{Strategy: "honest"}, {Strategy: "honest"}, referee: {Strategy: "honest", Referee: true}},
+	}.Save(s.dir))
+	s.Write(&record.Reference{Clip: "720p30-4000k", ContinuousCPU: time.Second, Cores: 4})
+	s.Write(&record.UnusedCores{Idle: time.Second})
+	s.segment(0, record.Unknown, milli, milli, milli, milli)
+	s.segment(1, record.Unknown, milli, milli, milli)
+	for _, run := range []record.EngineRun{
+		{Worker: 1, Renditions: top, Began: 0, Ended: time.Second, CPU: 500 * milli},
+		{Renditions: ladder, Began: milli, Ended: time.Second, CPU: 2 * time.Second},
+		{Worker: referee, Renditions: top, Began: 0, Ended: time.Second, CPU: 250 * milli},
+		{Channel: 1, Renditions: ladder &^ top, Began: -time.Second, Ended: time.Second, CPU: 3 * time.Second},
+	} {
+		s.Write(&run)
+	}
+	require.Equal(t, BusyCores{WholeLadders: 1, OtherLadders: 0.75, Reruns: 0.25, Referees: 0.125, Rest: 1.375}, s.report(t).Video.BusyCores)
 }
