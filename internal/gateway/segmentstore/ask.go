@@ -30,7 +30,7 @@ func ask(ctx context.Context, links []*link, patience time.Duration, requestFor 
 		return answer{}, cmp.Or(ctx.Err(), errNoLink)
 	}
 	q := &inquiry{unasked: links, requestFor: requestFor, patience: patience, answers: make(chan answer, len(links)), failure: errRefused}
-	poll := time.NewTicker(2 * linkPoll)
+	poll := time.NewTicker(linkPoll)
 	defer poll.Stop()
 	for {
 		if q.needsAnotherPeer() {
@@ -63,6 +63,7 @@ type inquiry struct {
 	// awaited holds the peers that have been asked, and have not answered.
 	unasked, awaited []*link
 	lastAskedAt      time.Time
+	hedgeDelay       time.Duration
 	// failure is the error to return if nobody says yes: the latest that was no refusal, or else errRefused.
 	failure error
 }
@@ -74,11 +75,19 @@ func (q *inquiry) needsAnotherPeer() bool {
 	if len(q.unasked) == 0 {
 		return false
 	}
-	if !q.awaitsLivePeer() {
+	if !q.awaitsLivePeer() || q.shouldHedge() {
 		return true
 	}
 	// If the next one is slow too, the trouble is this gateway's link, and a second request would add to it.
 	return time.Since(q.lastAskedAt) > q.patience && q.unasked[0].prompt() && !q.unasked[0].ownLink.full()
+}
+
+// shouldHedge gives up sooner on a peer that may have frozen, if the next is as good. A peer that is hedged is not quick
+// for a while, so when all are slow each is hedged at most once in that time.
+func (q *inquiry) shouldHedge() bool {
+	first, next := q.awaited[0], q.unasked[0]
+	asGood := next.quick() && next.hasBandwidth() && next.placement <= first.placement && next.distance() <= first.distance()+sameSite
+	return len(q.awaited) == 1 && first.silence() >= q.hedgeDelay && asGood && !first.ownLink.full()
 }
 
 // askNextPeer sends the request to the first unasked peer that can take it, if there is one.
@@ -91,14 +100,16 @@ func (q *inquiry) askNextPeer(ctx context.Context) {
 			q.failure = errSilent // The answer would come too late, and hold up those behind it.
 			continue
 		}
-		if !l.send(q.requestFor(l), q.answers) {
+		r := q.requestFor(l)
+		if !l.send(r, q.answers) {
 			q.failure = errNoLink
 			continue
 		}
 		if len(q.awaited) > 0 {
 			slowPeers.Inc()
+			q.awaited[len(q.awaited)-1].noteSlow()
 		}
-		q.awaited, q.lastAskedAt = append(q.awaited, l), time.Now()
+		q.awaited, q.lastAskedAt, q.hedgeDelay = append(q.awaited, l), time.Now(), r.hedgeDelay()
 		return
 	}
 }
@@ -177,7 +188,7 @@ func (s *Store) fetch(ctx context.Context, channel string, hash proof.Hash, hold
 // fetchOrder returns the peers to ask: the named holders, and then the others in the order in which copies are handed on.
 // Silent peers of either kind go last.
 func fetchOrder(named, others []*link) []*link {
-	preferring(named, 1, (*link).prompt) // A request waits behind this gateway's copies on its link.
+	preferring(named, 1, (*link).quick) // A request waits behind this gateway's copies on its link.
 	preferring(named, 1, (*link).hasBandwidth)
 	// A copy passes over gateways that are full, so any that answers may have it. Silent ones only make up searchDepth.
 	answering := 0

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/rendezvous"
 	"github.com/tombola-live/tombola/internal/transport"
+	"github.com/tombola-live/tombola/internal/zones"
 	"github.com/tombola-live/tombola/proof/canon"
 )
 
@@ -18,8 +19,11 @@ const (
 	// After lostAfter, a peer's copies are made again. Any sooner would take the CPU from the segments that move here from it.
 	// hangUpAfter ends its link, so that a healed network is not left to TCP's back-off.
 	lostAfter, hangUpAfter = 1200 * time.Millisecond, 5 * time.Second
-	// A peer whose answer took slowAnswer past its round trip is passed over for slowMemory, if another can take the copy.
+	// A peer that was hedged, or whose answer took slowAnswer past its round trip, is passed over for slowMemory, if another can take the copy.
 	slowAnswer, slowMemory = 400 * time.Millisecond, 10 * time.Second
+	// A request is hedged once its peer has been silent for hedgeAfter, which is longer than between the heartbeats of a copy that is arriving.
+	// A hedge of a large copy costs more, so that also gets the time that its bytes take at hedgeBytesPerSecond, up to silenceTimeout in all.
+	hedgeAfter, hedgeBytesPerSecond = heartbeatInterval + 20*time.Millisecond, 25_000_000
 	// pingAfter is how long a link may be idle.
 	pingAfter  = 750 * time.Millisecond
 	maxPending = 8192
@@ -44,6 +48,15 @@ type request struct {
 	payload [][]byte
 }
 
+// hedgeDelay returns how long the request's peer may be silent before another is asked too.
+func (r request) hedgeDelay() time.Duration {
+	bytes := 0
+	for _, part := range r.payload {
+		bytes += len(part)
+	}
+	return hedgeAfter + time.Duration(bytes)*time.Second/hedgeBytesPerSecond
+}
+
 type pending struct {
 	sent    time.Time
 	answers chan<- answer // has room, or is nil
@@ -55,8 +68,10 @@ type link struct {
 	conn    *transport.Conn
 	awake   func() time.Duration
 	ownLink *ownLink
-	node    rendezvous.Node
-	closed  atomic.Bool // written under mu
+	// placement says how safe a copy of this gateway's is there.
+	placement zones.Placement
+	node      rendezvous.Node
+	closed    atomic.Bool // written under mu
 
 	mu      sync.Mutex
 	pending []pending // oldest first, which is the order of the answers
@@ -64,7 +79,7 @@ type link struct {
 	owes                      time.Duration
 	roundTrip, leastRoundTrip time.Duration
 	told                      fill
-	// slowAt is when the last slow answer came.
+	// slowAt is when it was last found slow.
 	slowAt time.Time
 	// sparedUntil is until when the peer has asked to be spared media.
 	sparedUntil time.Time
@@ -118,7 +133,13 @@ func (l *link) quick() bool {
 	l.mu.Lock()
 	wasSlow := time.Since(l.slowAt) < slowMemory
 	l.mu.Unlock()
-	return !wasSlow && l.prompt()
+	return !wasSlow && l.prompt() && l.silence() < hedgeAfter
+}
+
+func (l *link) noteSlow() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.slowAt = time.Now()
 }
 
 func (l *link) distance() time.Duration {

@@ -136,6 +136,7 @@ func (s *Store) dial(ctx context.Context, p *peer) (*link, error) {
 		conn.Close()
 		return nil, err
 	}
+	l.placement = s.cfg.Location.PlacementAt(l.location)
 	l.told, l.roundTrip = l.offered, min(time.Since(start), silenceTimeout)
 	return l, nil
 }

@@ -1,0 +1,69 @@
+package segmentstore
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/testutil/simnet"
+)
+
+func TestACopyToAFrozenPeerIsHedgedByItsSize(t *testing.T) {
+	simnet.Test(t, func(t *testing.T) {
+		for bytes, want := range map[int]time.Duration{100: hedgeAfter, 2_000_000: 150 * time.Millisecond, 8_000_000: silenceTimeout} {
+			f := newFleet(t, 3)
+			frozen := f.favourite("g0", "news").name
+			f.pause(frozen)
+			start := time.Now()
+			require.NotEqual(t, frozen, f.hold("g0", "news", bytes).holders[1])
+			require.WithinRange(t, time.Now(), start.Add(want), start.Add(want+2*linkPoll), "%d bytes", bytes)
+		}
+	})
+}
+
+func TestAPeerThatFrozeBrieflyIsPassedOverForAWhile(t *testing.T) {
+	simnet.Test(t, func(t *testing.T) {
+		f := newFleet(t, 3)
+		frozen := f.favourite("g0", "news").name
+		time.AfterFunc(150*time.Millisecond, f.pause(frozen))
+		f.hold("g0", "news", 100)
+		time.Sleep(time.Second)
+		require.NotEqual(t, frozen, f.hold("g0", "news", 100).holders[1])
+		time.Sleep(slowMemory)
+		require.Equal(t, frozen, f.hold("g0", "news", 100).holders[1])
+	})
+}
+
+func TestAFetchFromAFrozenHolderIsHedged(t *testing.T) {
+	simnet.Test(t, func(t *testing.T) {
+		f := newFleet(t, 3)
+		h := f.hold("g0", "news", 100)
+		f.pause("g0")
+		start := time.Now()
+		f.requireGets(f.nodes["g0"].ranked("news")[1].name, h)
+		require.LessOrEqual(t, time.Since(start), hedgeAfter+2*linkPoll)
+	})
+}
+
+func TestNoCopyIsHedgedIntoItsOwnZone(t *testing.T) {
+	inZones(t, "east.a.1 east.a.2 east.b.1", func(f *fleet) {
+		time.AfterFunc(150*time.Millisecond, f.pause("east.b.1"))
+		require.Equal(t, "east.b.1", f.hold("east.a.1", "news", 100).holders[1])
+	})
+}
+
+func TestWhenEveryPeerIsSlowFewCopiesAreHedged(t *testing.T) {
+	simnet.Test(t, func(t *testing.T) {
+		f, extra := newFleet(t, 4), 0
+		for range 20 {
+			for _, name := range []string{"g1", "g2", "g3"} {
+				time.AfterFunc(120*time.Millisecond, f.pause(name))
+			}
+			h := f.hold("g0", "news", 100)
+			time.Sleep(100 * time.Millisecond)
+			extra += len(f.holdersOf(h)) - 2
+		}
+		require.LessOrEqual(t, extra, 2)
+	})
+}
