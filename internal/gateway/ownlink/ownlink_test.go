@@ -161,6 +161,18 @@ func TestWhatOnlyLooksLikeCongestionIsNone(t *testing.T) {
 	}
 }
 
+func TestTheEndOfACutIsNoCongestion(t *testing.T) {
+	onRig(t, func(r *rig) {
+		lastHeard := time.Now()
+		r.change = func(c *fakeConn) { c.path.Resent, c.heard = c.path.Resent+1, lastHeard }
+		r.run(time.Second)
+		r.change = func(c *fakeConn) { c.path.Resent += 5 }
+		require.Zero(t, r.run(2*readEvery).full)
+		r.change = nil
+		require.Zero(t, r.run(time.Second).full)
+	})
+}
+
 func TestADeepQueueCountsOnlyUntilItBeginsToDrain(t *testing.T) {
 	onRig(t, func(r *rig) {
 		r.change = func(c *fakeConn) { c.path.Queue = time.Second }

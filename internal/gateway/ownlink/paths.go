@@ -10,8 +10,13 @@ import (
 
 // This file turns the kernel's counts for each connection into what the path to each node has lately shown.
 
-// window is how many readings a judgement rests on. Fewer have too few packets to show a loss.
-const window = 4
+const (
+	// window is how many readings a judgement rests on. Fewer have too few packets to show a loss.
+	window = 4
+	// A connection that has been resending for cutAfter readings with no answer was cut, which says nothing of the link's room.
+	// It is no witness until it has been heard in mendedAfter more, in which it sends again what the cut dropped.
+	cutAfter, mendedAfter = 5, 3
+)
 
 // A Conn is a connection with a ledger node or another gateway.
 type Conn interface {
@@ -26,23 +31,34 @@ type paths struct {
 	recent []map[identity.Peer]health.Path
 }
 
+// A reading has a connection's counts from when it was last heard.
 type reading struct {
 	transport.Path
 	heard time.Time
+	// unanswered counts the readings since then at which it had resent something, and mending those that are still to be left out.
+	unanswered, mending int
 }
 
-// read asks the kernel only about the connections that have been heard since it last did.
 func (p *paths) read(conns []Conn) {
 	next, shown := make(map[Conn]reading, len(conns)), map[identity.Peer]health.Path{}
 	for _, conn := range conns {
 		was, known := p.last[conn]
-		if next[conn] = was; known && !conn.Heard().After(was.heard) {
-			continue
-		}
-		now := reading{conn.Path(), conn.Heard()}
-		if next[conn] = now; known && now.Received != 0 { // A connection that has closed has no counts.
+		now := reading{Path: conn.Path(), heard: conn.Heard()}
+		switch {
+		case !known, now.Received == 0: // A connection that has closed has no counts.
+		case !now.heard.After(was.heard):
+			if now.Resent != was.Resent {
+				was.unanswered++
+			}
+			now = was
+		case was.unanswered >= cutAfter:
+			now.mending = mendedAfter
+		case was.mending > 0:
+			now.mending = was.mending - 1
+		default:
 			shown[conn.Peer()] = sum(shown[conn.Peer()], between(was.Path, now.Path))
 		}
+		next[conn] = now
 	}
 	p.last, p.recent = next, append(p.recent[max(len(p.recent)+1-window, 0):], shown)
 }
