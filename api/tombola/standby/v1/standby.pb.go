@@ -127,8 +127,10 @@ type Snapshot struct {
 	Allowances map[string]uint64 `protobuf:"bytes,5,rep,name=allowances,proto3" json:"allowances,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The one that has been silent for longest comes first.
 	Runs []*Run `protobuf:"bytes,6,rep,name=runs,proto3" json:"runs,omitempty"`
-	// The encoded StandbyEntries that the money group has not acknowledged. Their numbers are consecutive, and end with last_entry.
-	Queue         [][]byte `protobuf:"bytes,7,rep,name=queue,proto3" json:"queue,omitempty"`
+	// The encoded PackedEntries that the money group has not acknowledged. Their numbers are consecutive, and end with last_entry.
+	Queue [][]byte `protobuf:"bytes,7,rep,name=queue,proto3" json:"queue,omitempty"`
+	// The ids of books and the keys of workers that those name.
+	Ids           [][]byte `protobuf:"bytes,8,rep,name=ids,proto3" json:"ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -212,6 +214,83 @@ func (x *Snapshot) GetQueue() [][]byte {
 	return nil
 }
 
+func (x *Snapshot) GetIds() [][]byte {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+// A PackedEntry has an entry's stubs as numbers: the index of the book's id, the offset, the size, and for a ticket the index of its worker's key.
+type PackedEntry struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Without its stubs.
+	Entry         *v1.StandbyEntry `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
+	Stubs         []uint64         `protobuf:"varint,2,rep,packed,name=stubs,proto3" json:"stubs,omitempty"`
+	Charges       []uint64         `protobuf:"varint,3,rep,packed,name=charges,proto3" json:"charges,omitempty"`
+	Flagged       []uint64         `protobuf:"varint,4,rep,packed,name=flagged,proto3" json:"flagged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PackedEntry) Reset() {
+	*x = PackedEntry{}
+	mi := &file_tombola_standby_v1_standby_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PackedEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PackedEntry) ProtoMessage() {}
+
+func (x *PackedEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_standby_v1_standby_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PackedEntry.ProtoReflect.Descriptor instead.
+func (*PackedEntry) Descriptor() ([]byte, []int) {
+	return file_tombola_standby_v1_standby_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PackedEntry) GetEntry() *v1.StandbyEntry {
+	if x != nil {
+		return x.Entry
+	}
+	return nil
+}
+
+func (x *PackedEntry) GetStubs() []uint64 {
+	if x != nil {
+		return x.Stubs
+	}
+	return nil
+}
+
+func (x *PackedEntry) GetCharges() []uint64 {
+	if x != nil {
+		return x.Charges
+	}
+	return nil
+}
+
+func (x *PackedEntry) GetFlagged() []uint64 {
+	if x != nil {
+		return x.Flagged
+	}
+	return nil
+}
+
 // A Run has the answer to a gateway's newest call, for a repeat of it.
 type Run struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -225,7 +304,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_tombola_standby_v1_standby_proto_msgTypes[2]
+	mi := &file_tombola_standby_v1_standby_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -237,7 +316,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_standby_v1_standby_proto_msgTypes[2]
+	mi := &file_tombola_standby_v1_standby_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -250,7 +329,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_tombola_standby_v1_standby_proto_rawDescGZIP(), []int{2}
+	return file_tombola_standby_v1_standby_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Run) GetGateway() string {
@@ -290,7 +369,7 @@ const file_tombola_standby_v1_standby_proto_rawDesc = "" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x121\n" +
 	"\x03use\x18\x02 \x01(\v2\x1d.tombola.v1.UseStandbyRequestH\x00R\x03use\x12=\n" +
 	"\x06answer\x18\x03 \x01(\v2#.tombola.v1.ExchangeStandbyResponseH\x00R\x06answerB\b\n" +
-	"\x06change\"\xdd\x02\n" +
+	"\x06change\"\xef\x02\n" +
 	"\bSnapshot\x12 \n" +
 	"\flife_unix_ms\x18\x01 \x01(\x03R\n" +
 	"lifeUnixMs\x12\x1d\n" +
@@ -304,10 +383,16 @@ const file_tombola_standby_v1_standby_proto_rawDesc = "" +
 	"allowances\x18\x05 \x03(\v2,.tombola.standby.v1.Snapshot.AllowancesEntryR\n" +
 	"allowances\x12+\n" +
 	"\x04runs\x18\x06 \x03(\v2\x17.tombola.standby.v1.RunR\x04runs\x12\x14\n" +
-	"\x05queue\x18\a \x03(\fR\x05queue\x1a=\n" +
+	"\x05queue\x18\a \x03(\fR\x05queue\x12\x10\n" +
+	"\x03ids\x18\b \x03(\fR\x03ids\x1a=\n" +
 	"\x0fAllowancesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x85\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x87\x01\n" +
+	"\vPackedEntry\x12.\n" +
+	"\x05entry\x18\x01 \x01(\v2\x18.tombola.v1.StandbyEntryR\x05entry\x12\x14\n" +
+	"\x05stubs\x18\x02 \x03(\x04R\x05stubs\x12\x18\n" +
+	"\acharges\x18\x03 \x03(\x04R\acharges\x12\x18\n" +
+	"\aflagged\x18\x04 \x03(\x04R\aflagged\"\x85\x01\n" +
 	"\x03Run\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1a\n" +
@@ -326,27 +411,30 @@ func file_tombola_standby_v1_standby_proto_rawDescGZIP() []byte {
 	return file_tombola_standby_v1_standby_proto_rawDescData
 }
 
-var file_tombola_standby_v1_standby_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_tombola_standby_v1_standby_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_tombola_standby_v1_standby_proto_goTypes = []any{
 	(*Command)(nil),                    // 0: tombola.standby.v1.Command
 	(*Snapshot)(nil),                   // 1: tombola.standby.v1.Snapshot
-	(*Run)(nil),                        // 2: tombola.standby.v1.Run
-	nil,                                // 3: tombola.standby.v1.Snapshot.AllowancesEntry
-	(*v1.UseStandbyRequest)(nil),       // 4: tombola.v1.UseStandbyRequest
-	(*v1.ExchangeStandbyResponse)(nil), // 5: tombola.v1.ExchangeStandbyResponse
-	(*v1.UseStandbyResponse)(nil),      // 6: tombola.v1.UseStandbyResponse
+	(*PackedEntry)(nil),                // 2: tombola.standby.v1.PackedEntry
+	(*Run)(nil),                        // 3: tombola.standby.v1.Run
+	nil,                                // 4: tombola.standby.v1.Snapshot.AllowancesEntry
+	(*v1.UseStandbyRequest)(nil),       // 5: tombola.v1.UseStandbyRequest
+	(*v1.ExchangeStandbyResponse)(nil), // 6: tombola.v1.ExchangeStandbyResponse
+	(*v1.StandbyEntry)(nil),            // 7: tombola.v1.StandbyEntry
+	(*v1.UseStandbyResponse)(nil),      // 8: tombola.v1.UseStandbyResponse
 }
 var file_tombola_standby_v1_standby_proto_depIdxs = []int32{
-	4, // 0: tombola.standby.v1.Command.use:type_name -> tombola.v1.UseStandbyRequest
-	5, // 1: tombola.standby.v1.Command.answer:type_name -> tombola.v1.ExchangeStandbyResponse
-	3, // 2: tombola.standby.v1.Snapshot.allowances:type_name -> tombola.standby.v1.Snapshot.AllowancesEntry
-	2, // 3: tombola.standby.v1.Snapshot.runs:type_name -> tombola.standby.v1.Run
-	6, // 4: tombola.standby.v1.Run.answer:type_name -> tombola.v1.UseStandbyResponse
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	5, // 0: tombola.standby.v1.Command.use:type_name -> tombola.v1.UseStandbyRequest
+	6, // 1: tombola.standby.v1.Command.answer:type_name -> tombola.v1.ExchangeStandbyResponse
+	4, // 2: tombola.standby.v1.Snapshot.allowances:type_name -> tombola.standby.v1.Snapshot.AllowancesEntry
+	3, // 3: tombola.standby.v1.Snapshot.runs:type_name -> tombola.standby.v1.Run
+	7, // 4: tombola.standby.v1.PackedEntry.entry:type_name -> tombola.v1.StandbyEntry
+	8, // 5: tombola.standby.v1.Run.answer:type_name -> tombola.v1.UseStandbyResponse
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_tombola_standby_v1_standby_proto_init() }
@@ -364,7 +452,7 @@ func file_tombola_standby_v1_standby_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_standby_v1_standby_proto_rawDesc), len(file_tombola_standby_v1_standby_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
