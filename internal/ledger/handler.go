@@ -72,6 +72,7 @@ var callers = map[string][]proof.Role{
 	api.LedgerServiceGetEvidenceProcedure:        {proof.RoleNone, proof.RoleAdmin, proof.RoleLedger},
 	api.LedgerServiceOverturnProcedure:           admin,
 	api.LedgerServiceStartRunProcedure:           gateway,
+	api.LedgerServiceGetSlatePictureProcedure:    gateway,
 	api.LedgerServiceRenewRunProcedure:           gateway,
 	api.LedgerServiceJoinIngestProcedure:         {proof.RoleIngest},
 	api.LedgerServiceSyncProcedure:               {proof.RoleGateway, proof.RoleAdmin},
@@ -152,7 +153,7 @@ func (s *service) handler() http.Handler {
 		r.URL.Path = strings.TrimPrefix(r.URL.Path, client.NewFieldsPrefix)
 		peer, limit, timeout := transport.PeerOf(r.Context()), int64(maxRequestBytes), requestTimeout
 		if peer.Role == proof.RoleNone {
-			limit = maxStrangerRequestBytes
+			limit = maxStrangerRequestBytes + roomForSlatePicture(r.URL.Path)
 		} else if r.URL.Path == api.LedgerServiceKeepEvidenceProcedure || r.URL.Path == api.DocketServiceFileDisputeProcedure {
 			limit, timeout = maxEvidenceRequestBytes, client.EvidenceTimeout(maxEvidenceRequestBytes)
 		}

@@ -1025,6 +1025,103 @@ func (x *Activity) GetReconnecting() bool {
 	return false
 }
 
+type GetSlatePictureRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Account string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	// As a channel's settings have it.
+	Hash          []byte `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetSlatePictureRequest) Reset() {
+	*x = GetSlatePictureRequest{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetSlatePictureRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetSlatePictureRequest) ProtoMessage() {}
+
+func (x *GetSlatePictureRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetSlatePictureRequest.ProtoReflect.Descriptor instead.
+func (*GetSlatePictureRequest) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *GetSlatePictureRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *GetSlatePictureRequest) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+type GetSlatePictureResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keyframe      []byte                 `protobuf:"bytes,1,opt,name=keyframe,proto3" json:"keyframe,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetSlatePictureResponse) Reset() {
+	*x = GetSlatePictureResponse{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetSlatePictureResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetSlatePictureResponse) ProtoMessage() {}
+
+func (x *GetSlatePictureResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetSlatePictureResponse.ProtoReflect.Descriptor instead.
+func (*GetSlatePictureResponse) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *GetSlatePictureResponse) GetKeyframe() []byte {
+	if x != nil {
+		return x.Keyframe
+	}
+	return nil
+}
+
 // A PostCueRequest has timed metadata or an ad break listed with a channel's next segment.
 type PostCueRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1042,7 +1139,7 @@ type PostCueRequest struct {
 
 func (x *PostCueRequest) Reset() {
 	*x = PostCueRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[13]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1054,7 +1151,7 @@ func (x *PostCueRequest) String() string {
 func (*PostCueRequest) ProtoMessage() {}
 
 func (x *PostCueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[13]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1067,7 +1164,7 @@ func (x *PostCueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostCueRequest.ProtoReflect.Descriptor instead.
 func (*PostCueRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PostCueRequest) GetChannel() string {
@@ -1133,7 +1230,7 @@ type PostCueResponse struct {
 
 func (x *PostCueResponse) Reset() {
 	*x = PostCueResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[14]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1145,7 +1242,7 @@ func (x *PostCueResponse) String() string {
 func (*PostCueResponse) ProtoMessage() {}
 
 func (x *PostCueResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[14]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1158,7 +1255,7 @@ func (x *PostCueResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostCueResponse.ProtoReflect.Descriptor instead.
 func (*PostCueResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 type CreateOperatorRequest struct {
@@ -1171,7 +1268,7 @@ type CreateOperatorRequest struct {
 
 func (x *CreateOperatorRequest) Reset() {
 	*x = CreateOperatorRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[15]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1183,7 +1280,7 @@ func (x *CreateOperatorRequest) String() string {
 func (*CreateOperatorRequest) ProtoMessage() {}
 
 func (x *CreateOperatorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[15]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1196,7 +1293,7 @@ func (x *CreateOperatorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateOperatorRequest.ProtoReflect.Descriptor instead.
 func (*CreateOperatorRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CreateOperatorRequest) GetName() string {
@@ -1224,7 +1321,7 @@ type FundOperatorRequest struct {
 
 func (x *FundOperatorRequest) Reset() {
 	*x = FundOperatorRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[16]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1236,7 +1333,7 @@ func (x *FundOperatorRequest) String() string {
 func (*FundOperatorRequest) ProtoMessage() {}
 
 func (x *FundOperatorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[16]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1249,7 +1346,7 @@ func (x *FundOperatorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FundOperatorRequest.ProtoReflect.Descriptor instead.
 func (*FundOperatorRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FundOperatorRequest) GetRequestId() string {
@@ -1282,7 +1379,7 @@ type GetOperatorRequest struct {
 
 func (x *GetOperatorRequest) Reset() {
 	*x = GetOperatorRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[17]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1294,7 +1391,7 @@ func (x *GetOperatorRequest) String() string {
 func (*GetOperatorRequest) ProtoMessage() {}
 
 func (x *GetOperatorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[17]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1307,7 +1404,7 @@ func (x *GetOperatorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOperatorRequest.ProtoReflect.Descriptor instead.
 func (*GetOperatorRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetOperatorRequest) GetOperator() string {
@@ -1343,7 +1440,7 @@ type GetOperatorResponse struct {
 
 func (x *GetOperatorResponse) Reset() {
 	*x = GetOperatorResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[18]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1355,7 +1452,7 @@ func (x *GetOperatorResponse) String() string {
 func (*GetOperatorResponse) ProtoMessage() {}
 
 func (x *GetOperatorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[18]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1368,7 +1465,7 @@ func (x *GetOperatorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOperatorResponse.ProtoReflect.Descriptor instead.
 func (*GetOperatorResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetOperatorResponse) GetOperator() *Operator {
@@ -1460,7 +1557,7 @@ type Unlocking struct {
 
 func (x *Unlocking) Reset() {
 	*x = Unlocking{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[19]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1472,7 +1569,7 @@ func (x *Unlocking) String() string {
 func (*Unlocking) ProtoMessage() {}
 
 func (x *Unlocking) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[19]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1485,7 +1582,7 @@ func (x *Unlocking) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unlocking.ProtoReflect.Descriptor instead.
 func (*Unlocking) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Unlocking) GetRound() uint64 {
@@ -1519,7 +1616,7 @@ type RateCount struct {
 
 func (x *RateCount) Reset() {
 	*x = RateCount{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[20]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1531,7 +1628,7 @@ func (x *RateCount) String() string {
 func (*RateCount) ProtoMessage() {}
 
 func (x *RateCount) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[20]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1544,7 +1641,7 @@ func (x *RateCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RateCount.ProtoReflect.Descriptor instead.
 func (*RateCount) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RateCount) GetRate() uint32 {
@@ -1572,7 +1669,7 @@ type WithdrawEarningsRequest struct {
 
 func (x *WithdrawEarningsRequest) Reset() {
 	*x = WithdrawEarningsRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[21]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1584,7 +1681,7 @@ func (x *WithdrawEarningsRequest) String() string {
 func (*WithdrawEarningsRequest) ProtoMessage() {}
 
 func (x *WithdrawEarningsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[21]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1597,7 +1694,7 @@ func (x *WithdrawEarningsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawEarningsRequest.ProtoReflect.Descriptor instead.
 func (*WithdrawEarningsRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *WithdrawEarningsRequest) GetRequestId() string {
@@ -1632,7 +1729,7 @@ type SetOperatorKeyRequest struct {
 
 func (x *SetOperatorKeyRequest) Reset() {
 	*x = SetOperatorKeyRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[22]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1644,7 +1741,7 @@ func (x *SetOperatorKeyRequest) String() string {
 func (*SetOperatorKeyRequest) ProtoMessage() {}
 
 func (x *SetOperatorKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[22]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1657,7 +1754,7 @@ func (x *SetOperatorKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetOperatorKeyRequest.ProtoReflect.Descriptor instead.
 func (*SetOperatorKeyRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SetOperatorKeyRequest) GetOperator() string {
@@ -1692,7 +1789,7 @@ type ListWithdrawalsRequest struct {
 
 func (x *ListWithdrawalsRequest) Reset() {
 	*x = ListWithdrawalsRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[23]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1704,7 +1801,7 @@ func (x *ListWithdrawalsRequest) String() string {
 func (*ListWithdrawalsRequest) ProtoMessage() {}
 
 func (x *ListWithdrawalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[23]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1717,7 +1814,7 @@ func (x *ListWithdrawalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWithdrawalsRequest.ProtoReflect.Descriptor instead.
 func (*ListWithdrawalsRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListWithdrawalsRequest) GetAccount() string {
@@ -1743,7 +1840,7 @@ type ListWithdrawalsResponse struct {
 
 func (x *ListWithdrawalsResponse) Reset() {
 	*x = ListWithdrawalsResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[24]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1755,7 +1852,7 @@ func (x *ListWithdrawalsResponse) String() string {
 func (*ListWithdrawalsResponse) ProtoMessage() {}
 
 func (x *ListWithdrawalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[24]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1768,7 +1865,7 @@ func (x *ListWithdrawalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWithdrawalsResponse.ProtoReflect.Descriptor instead.
 func (*ListWithdrawalsResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListWithdrawalsResponse) GetWithdrawals() []*ListWithdrawalsResponse_Withdrawal {
@@ -1791,7 +1888,7 @@ type CancelWithdrawalRequest struct {
 
 func (x *CancelWithdrawalRequest) Reset() {
 	*x = CancelWithdrawalRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[25]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1803,7 +1900,7 @@ func (x *CancelWithdrawalRequest) String() string {
 func (*CancelWithdrawalRequest) ProtoMessage() {}
 
 func (x *CancelWithdrawalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[25]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1816,7 +1913,7 @@ func (x *CancelWithdrawalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelWithdrawalRequest.ProtoReflect.Descriptor instead.
 func (*CancelWithdrawalRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CancelWithdrawalRequest) GetAccount() string {
@@ -1848,7 +1945,7 @@ type CancelWithdrawalResponse struct {
 
 func (x *CancelWithdrawalResponse) Reset() {
 	*x = CancelWithdrawalResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[26]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1860,7 +1957,7 @@ func (x *CancelWithdrawalResponse) String() string {
 func (*CancelWithdrawalResponse) ProtoMessage() {}
 
 func (x *CancelWithdrawalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[26]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1873,7 +1970,7 @@ func (x *CancelWithdrawalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelWithdrawalResponse.ProtoReflect.Descriptor instead.
 func (*CancelWithdrawalResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 type JoinWorkerRequest struct {
@@ -1891,7 +1988,7 @@ type JoinWorkerRequest struct {
 
 func (x *JoinWorkerRequest) Reset() {
 	*x = JoinWorkerRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[27]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1903,7 +2000,7 @@ func (x *JoinWorkerRequest) String() string {
 func (*JoinWorkerRequest) ProtoMessage() {}
 
 func (x *JoinWorkerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[27]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1916,7 +2013,7 @@ func (x *JoinWorkerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinWorkerRequest.ProtoReflect.Descriptor instead.
 func (*JoinWorkerRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *JoinWorkerRequest) GetRequestId() string {
@@ -1965,7 +2062,7 @@ type RetireWorkerRequest struct {
 
 func (x *RetireWorkerRequest) Reset() {
 	*x = RetireWorkerRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[28]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1977,7 +2074,7 @@ func (x *RetireWorkerRequest) String() string {
 func (*RetireWorkerRequest) ProtoMessage() {}
 
 func (x *RetireWorkerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[28]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1990,7 +2087,7 @@ func (x *RetireWorkerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireWorkerRequest.ProtoReflect.Descriptor instead.
 func (*RetireWorkerRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RetireWorkerRequest) GetWorker() []byte {
@@ -2020,7 +2117,7 @@ type PollRequest struct {
 
 func (x *PollRequest) Reset() {
 	*x = PollRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[29]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2032,7 +2129,7 @@ func (x *PollRequest) String() string {
 func (*PollRequest) ProtoMessage() {}
 
 func (x *PollRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[29]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2045,7 +2142,7 @@ func (x *PollRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollRequest.ProtoReflect.Descriptor instead.
 func (*PollRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *PollRequest) GetDrawsFrom() uint64 {
@@ -2083,7 +2180,7 @@ type PollResponse struct {
 
 func (x *PollResponse) Reset() {
 	*x = PollResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[30]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2095,7 +2192,7 @@ func (x *PollResponse) String() string {
 func (*PollResponse) ProtoMessage() {}
 
 func (x *PollResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[30]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2108,7 +2205,7 @@ func (x *PollResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollResponse.ProtoReflect.Descriptor instead.
 func (*PollResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *PollResponse) GetRules() *Rules {
@@ -2170,7 +2267,7 @@ type RedeemRequest struct {
 
 func (x *RedeemRequest) Reset() {
 	*x = RedeemRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[31]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2182,7 +2279,7 @@ func (x *RedeemRequest) String() string {
 func (*RedeemRequest) ProtoMessage() {}
 
 func (x *RedeemRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[31]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2195,7 +2292,7 @@ func (x *RedeemRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedeemRequest.ProtoReflect.Descriptor instead.
 func (*RedeemRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RedeemRequest) GetTicket() []byte {
@@ -2219,7 +2316,7 @@ type ConvictRequest struct {
 
 func (x *ConvictRequest) Reset() {
 	*x = ConvictRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[32]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2231,7 +2328,7 @@ func (x *ConvictRequest) String() string {
 func (*ConvictRequest) ProtoMessage() {}
 
 func (x *ConvictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[32]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2244,7 +2341,7 @@ func (x *ConvictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConvictRequest.ProtoReflect.Descriptor instead.
 func (*ConvictRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ConvictRequest) GetReceipt() []byte {
@@ -2282,7 +2379,7 @@ type WithdrawOutputRequest struct {
 
 func (x *WithdrawOutputRequest) Reset() {
 	*x = WithdrawOutputRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[33]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2294,7 +2391,7 @@ func (x *WithdrawOutputRequest) String() string {
 func (*WithdrawOutputRequest) ProtoMessage() {}
 
 func (x *WithdrawOutputRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[33]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2307,7 +2404,7 @@ func (x *WithdrawOutputRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawOutputRequest.ProtoReflect.Descriptor instead.
 func (*WithdrawOutputRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *WithdrawOutputRequest) GetReceipt() []byte {
@@ -2339,7 +2436,7 @@ type WithdrawOutputResponse struct {
 
 func (x *WithdrawOutputResponse) Reset() {
 	*x = WithdrawOutputResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[34]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2351,7 +2448,7 @@ func (x *WithdrawOutputResponse) String() string {
 func (*WithdrawOutputResponse) ProtoMessage() {}
 
 func (x *WithdrawOutputResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[34]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2364,7 +2461,7 @@ func (x *WithdrawOutputResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawOutputResponse.ProtoReflect.Descriptor instead.
 func (*WithdrawOutputResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 type OverturnRequest struct {
@@ -2377,7 +2474,7 @@ type OverturnRequest struct {
 
 func (x *OverturnRequest) Reset() {
 	*x = OverturnRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[35]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2389,7 +2486,7 @@ func (x *OverturnRequest) String() string {
 func (*OverturnRequest) ProtoMessage() {}
 
 func (x *OverturnRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[35]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2402,7 +2499,7 @@ func (x *OverturnRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverturnRequest.ProtoReflect.Descriptor instead.
 func (*OverturnRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *OverturnRequest) GetId() []byte {
@@ -2420,7 +2517,7 @@ type KeepEvidenceResponse struct {
 
 func (x *KeepEvidenceResponse) Reset() {
 	*x = KeepEvidenceResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[36]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2432,7 +2529,7 @@ func (x *KeepEvidenceResponse) String() string {
 func (*KeepEvidenceResponse) ProtoMessage() {}
 
 func (x *KeepEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[36]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2445,7 +2542,7 @@ func (x *KeepEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*KeepEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 type GetEvidenceRequest struct {
@@ -2459,7 +2556,7 @@ type GetEvidenceRequest struct {
 
 func (x *GetEvidenceRequest) Reset() {
 	*x = GetEvidenceRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[37]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2471,7 +2568,7 @@ func (x *GetEvidenceRequest) String() string {
 func (*GetEvidenceRequest) ProtoMessage() {}
 
 func (x *GetEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[37]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2484,7 +2581,7 @@ func (x *GetEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*GetEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetEvidenceRequest) GetConviction() []byte {
@@ -2519,7 +2616,7 @@ type StartRunRequest struct {
 
 func (x *StartRunRequest) Reset() {
 	*x = StartRunRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[38]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2531,7 +2628,7 @@ func (x *StartRunRequest) String() string {
 func (*StartRunRequest) ProtoMessage() {}
 
 func (x *StartRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[38]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2544,7 +2641,7 @@ func (x *StartRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRunRequest.ProtoReflect.Descriptor instead.
 func (*StartRunRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *StartRunRequest) GetRun() []byte {
@@ -2622,7 +2719,7 @@ type StartRunResponse struct {
 
 func (x *StartRunResponse) Reset() {
 	*x = StartRunResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[39]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2634,7 +2731,7 @@ func (x *StartRunResponse) String() string {
 func (*StartRunResponse) ProtoMessage() {}
 
 func (x *StartRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[39]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2647,7 +2744,7 @@ func (x *StartRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRunResponse.ProtoReflect.Descriptor instead.
 func (*StartRunResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *StartRunResponse) GetCertificate() []byte {
@@ -2673,7 +2770,7 @@ type RenewRunRequest struct {
 
 func (x *RenewRunRequest) Reset() {
 	*x = RenewRunRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[40]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2685,7 +2782,7 @@ func (x *RenewRunRequest) String() string {
 func (*RenewRunRequest) ProtoMessage() {}
 
 func (x *RenewRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[40]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2698,7 +2795,7 @@ func (x *RenewRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRunRequest.ProtoReflect.Descriptor instead.
 func (*RenewRunRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RenewRunRequest) GetRun() []byte {
@@ -2718,7 +2815,7 @@ type RenewRunResponse struct {
 
 func (x *RenewRunResponse) Reset() {
 	*x = RenewRunResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[41]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2730,7 +2827,7 @@ func (x *RenewRunResponse) String() string {
 func (*RenewRunResponse) ProtoMessage() {}
 
 func (x *RenewRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[41]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2743,7 +2840,7 @@ func (x *RenewRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRunResponse.ProtoReflect.Descriptor instead.
 func (*RenewRunResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RenewRunResponse) GetCertificate() []byte {
@@ -2778,7 +2875,7 @@ type SyncRequest struct {
 
 func (x *SyncRequest) Reset() {
 	*x = SyncRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[42]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2790,7 +2887,7 @@ func (x *SyncRequest) String() string {
 func (*SyncRequest) ProtoMessage() {}
 
 func (x *SyncRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[42]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2803,7 +2900,7 @@ func (x *SyncRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncRequest.ProtoReflect.Descriptor instead.
 func (*SyncRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *SyncRequest) GetVersion() uint64 {
@@ -2905,7 +3002,7 @@ type SyncResponse struct {
 
 func (x *SyncResponse) Reset() {
 	*x = SyncResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[43]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2917,7 +3014,7 @@ func (x *SyncResponse) String() string {
 func (*SyncResponse) ProtoMessage() {}
 
 func (x *SyncResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[43]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2930,7 +3027,7 @@ func (x *SyncResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncResponse.ProtoReflect.Descriptor instead.
 func (*SyncResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *SyncResponse) GetVersion() uint64 {
@@ -3063,7 +3160,7 @@ type BuyBooksRequest struct {
 
 func (x *BuyBooksRequest) Reset() {
 	*x = BuyBooksRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[44]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3075,7 +3172,7 @@ func (x *BuyBooksRequest) String() string {
 func (*BuyBooksRequest) ProtoMessage() {}
 
 func (x *BuyBooksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[44]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3088,7 +3185,7 @@ func (x *BuyBooksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyBooksRequest.ProtoReflect.Descriptor instead.
 func (*BuyBooksRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *BuyBooksRequest) GetRun() []byte {
@@ -3115,7 +3212,7 @@ type BuyBooksResponse struct {
 
 func (x *BuyBooksResponse) Reset() {
 	*x = BuyBooksResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[45]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3127,7 +3224,7 @@ func (x *BuyBooksResponse) String() string {
 func (*BuyBooksResponse) ProtoMessage() {}
 
 func (x *BuyBooksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[45]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3140,7 +3237,7 @@ func (x *BuyBooksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyBooksResponse.ProtoReflect.Descriptor instead.
 func (*BuyBooksResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *BuyBooksResponse) GetSales() []*BuyBooksResponse_Sale {
@@ -3163,7 +3260,7 @@ type Stub struct {
 
 func (x *Stub) Reset() {
 	*x = Stub{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[46]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3175,7 +3272,7 @@ func (x *Stub) String() string {
 func (*Stub) ProtoMessage() {}
 
 func (x *Stub) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[46]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3188,7 +3285,7 @@ func (x *Stub) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stub.ProtoReflect.Descriptor instead.
 func (*Stub) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Stub) GetBook() []byte {
@@ -3236,7 +3333,7 @@ type LodgeRequest struct {
 
 func (x *LodgeRequest) Reset() {
 	*x = LodgeRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[47]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3248,7 +3345,7 @@ func (x *LodgeRequest) String() string {
 func (*LodgeRequest) ProtoMessage() {}
 
 func (x *LodgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[47]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3261,7 +3358,7 @@ func (x *LodgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LodgeRequest.ProtoReflect.Descriptor instead.
 func (*LodgeRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{47}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *LodgeRequest) GetRun() []byte {
@@ -3316,7 +3413,7 @@ type EarnedDebt struct {
 
 func (x *EarnedDebt) Reset() {
 	*x = EarnedDebt{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[48]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3328,7 +3425,7 @@ func (x *EarnedDebt) String() string {
 func (*EarnedDebt) ProtoMessage() {}
 
 func (x *EarnedDebt) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[48]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3341,7 +3438,7 @@ func (x *EarnedDebt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarnedDebt.ProtoReflect.Descriptor instead.
 func (*EarnedDebt) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{48}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *EarnedDebt) GetRun() []byte {
@@ -3387,7 +3484,7 @@ type LodgeResponse struct {
 
 func (x *LodgeResponse) Reset() {
 	*x = LodgeResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[49]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3399,7 +3496,7 @@ func (x *LodgeResponse) String() string {
 func (*LodgeResponse) ProtoMessage() {}
 
 func (x *LodgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[49]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3412,7 +3509,7 @@ func (x *LodgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LodgeResponse.ProtoReflect.Descriptor instead.
 func (*LodgeResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{49}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 type ReportRequest struct {
@@ -3435,7 +3532,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[50]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3447,7 +3544,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[50]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3460,7 +3557,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{50}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ReportRequest) GetRun() []byte {
@@ -3526,7 +3623,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[51]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3538,7 +3635,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[51]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3551,7 +3648,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{51}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ReportResponse) GetTooLate() [][]byte {
@@ -3586,7 +3683,7 @@ type InspectRequest struct {
 
 func (x *InspectRequest) Reset() {
 	*x = InspectRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[52]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3598,7 +3695,7 @@ func (x *InspectRequest) String() string {
 func (*InspectRequest) ProtoMessage() {}
 
 func (x *InspectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[52]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3611,7 +3708,7 @@ func (x *InspectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
 func (*InspectRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{52}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *InspectRequest) GetBooks() bool {
@@ -3680,7 +3777,7 @@ type InspectResponse struct {
 
 func (x *InspectResponse) Reset() {
 	*x = InspectResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[53]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3692,7 +3789,7 @@ func (x *InspectResponse) String() string {
 func (*InspectResponse) ProtoMessage() {}
 
 func (x *InspectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[53]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3705,7 +3802,7 @@ func (x *InspectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectResponse.ProtoReflect.Descriptor instead.
 func (*InspectResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{53}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *InspectResponse) GetRules() *Rules {
@@ -3895,7 +3992,7 @@ type ApproveEngineRequest struct {
 
 func (x *ApproveEngineRequest) Reset() {
 	*x = ApproveEngineRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[54]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3907,7 +4004,7 @@ func (x *ApproveEngineRequest) String() string {
 func (*ApproveEngineRequest) ProtoMessage() {}
 
 func (x *ApproveEngineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[54]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3920,7 +4017,7 @@ func (x *ApproveEngineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApproveEngineRequest.ProtoReflect.Descriptor instead.
 func (*ApproveEngineRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{54}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ApproveEngineRequest) GetRequestId() string {
@@ -3954,7 +4051,7 @@ type RetireEngineRequest struct {
 
 func (x *RetireEngineRequest) Reset() {
 	*x = RetireEngineRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[55]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3966,7 +4063,7 @@ func (x *RetireEngineRequest) String() string {
 func (*RetireEngineRequest) ProtoMessage() {}
 
 func (x *RetireEngineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[55]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3979,7 +4076,7 @@ func (x *RetireEngineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireEngineRequest.ProtoReflect.Descriptor instead.
 func (*RetireEngineRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{55}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *RetireEngineRequest) GetRequestId() string {
@@ -4009,7 +4106,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[56]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4021,7 +4118,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[56]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4034,7 +4131,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{56}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Member) GetName() string {
@@ -4060,7 +4157,7 @@ type Members struct {
 
 func (x *Members) Reset() {
 	*x = Members{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[57]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4072,7 +4169,7 @@ func (x *Members) String() string {
 func (*Members) ProtoMessage() {}
 
 func (x *Members) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[57]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4085,7 +4182,7 @@ func (x *Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Members.ProtoReflect.Descriptor instead.
 func (*Members) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{57}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Members) GetMembers() []*Member {
@@ -4103,7 +4200,7 @@ type ListMembersRequest struct {
 
 func (x *ListMembersRequest) Reset() {
 	*x = ListMembersRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[58]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4115,7 +4212,7 @@ func (x *ListMembersRequest) String() string {
 func (*ListMembersRequest) ProtoMessage() {}
 
 func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[58]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4128,7 +4225,7 @@ func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersRequest.ProtoReflect.Descriptor instead.
 func (*ListMembersRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{58}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{60}
 }
 
 type RemoveMemberRequest struct {
@@ -4140,7 +4237,7 @@ type RemoveMemberRequest struct {
 
 func (x *RemoveMemberRequest) Reset() {
 	*x = RemoveMemberRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[59]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4152,7 +4249,7 @@ func (x *RemoveMemberRequest) String() string {
 func (*RemoveMemberRequest) ProtoMessage() {}
 
 func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[59]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4165,7 +4262,7 @@ func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMemberRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{59}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *RemoveMemberRequest) GetName() string {
@@ -4183,7 +4280,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[60]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4195,7 +4292,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[60]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4208,7 +4305,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{60}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{62}
 }
 
 type BackupResponse struct {
@@ -4220,7 +4317,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[61]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4232,7 +4329,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[61]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4245,7 +4342,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{61}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *BackupResponse) GetBackup() []byte {
@@ -4300,7 +4397,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[62]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4312,7 +4409,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[62]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4325,7 +4422,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{62}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Change) GetRestoredUnixMs() int64 {
@@ -4759,7 +4856,7 @@ type Life struct {
 
 func (x *Life) Reset() {
 	*x = Life{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[63]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4771,7 +4868,7 @@ func (x *Life) String() string {
 func (*Life) ProtoMessage() {}
 
 func (x *Life) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[63]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4784,7 +4881,7 @@ func (x *Life) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Life.ProtoReflect.Descriptor instead.
 func (*Life) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{63}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Life) GetRestoredUnixMs() int64 {
@@ -4829,7 +4926,7 @@ type RedoRequest struct {
 
 func (x *RedoRequest) Reset() {
 	*x = RedoRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[64]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4841,7 +4938,7 @@ func (x *RedoRequest) String() string {
 func (*RedoRequest) ProtoMessage() {}
 
 func (x *RedoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[64]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4854,7 +4951,7 @@ func (x *RedoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedoRequest.ProtoReflect.Descriptor instead.
 func (*RedoRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{64}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *RedoRequest) GetChange() *Change {
@@ -4897,7 +4994,7 @@ type RedoResponse struct {
 
 func (x *RedoResponse) Reset() {
 	*x = RedoResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[65]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4909,7 +5006,7 @@ func (x *RedoResponse) String() string {
 func (*RedoResponse) ProtoMessage() {}
 
 func (x *RedoResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[65]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4922,7 +5019,7 @@ func (x *RedoResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedoResponse.ProtoReflect.Descriptor instead.
 func (*RedoResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{65}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *RedoResponse) GetRefusals() []*RedoResponse_Refusal {
@@ -4979,7 +5076,7 @@ type LastChange struct {
 
 func (x *LastChange) Reset() {
 	*x = LastChange{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[66]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4991,7 +5088,7 @@ func (x *LastChange) String() string {
 func (*LastChange) ProtoMessage() {}
 
 func (x *LastChange) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[66]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5004,7 +5101,7 @@ func (x *LastChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastChange.ProtoReflect.Descriptor instead.
 func (*LastChange) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{66}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *LastChange) GetSerial() uint64 {
@@ -5031,7 +5128,7 @@ type ReleaseWithdrawalsRequest struct {
 
 func (x *ReleaseWithdrawalsRequest) Reset() {
 	*x = ReleaseWithdrawalsRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[67]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5043,7 +5140,7 @@ func (x *ReleaseWithdrawalsRequest) String() string {
 func (*ReleaseWithdrawalsRequest) ProtoMessage() {}
 
 func (x *ReleaseWithdrawalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[67]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5056,7 +5153,7 @@ func (x *ReleaseWithdrawalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseWithdrawalsRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseWithdrawalsRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{67}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ReleaseWithdrawalsRequest) GetOnlyIfRedone() bool {
@@ -5074,7 +5171,7 @@ type ReleaseWithdrawalsResponse struct {
 
 func (x *ReleaseWithdrawalsResponse) Reset() {
 	*x = ReleaseWithdrawalsResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[68]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5086,7 +5183,7 @@ func (x *ReleaseWithdrawalsResponse) String() string {
 func (*ReleaseWithdrawalsResponse) ProtoMessage() {}
 
 func (x *ReleaseWithdrawalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[68]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5099,7 +5196,7 @@ func (x *ReleaseWithdrawalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseWithdrawalsResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseWithdrawalsResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{68}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{70}
 }
 
 type ResumeRequest struct {
@@ -5110,7 +5207,7 @@ type ResumeRequest struct {
 
 func (x *ResumeRequest) Reset() {
 	*x = ResumeRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[69]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5122,7 +5219,7 @@ func (x *ResumeRequest) String() string {
 func (*ResumeRequest) ProtoMessage() {}
 
 func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[69]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5135,7 +5232,7 @@ func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeRequest.ProtoReflect.Descriptor instead.
 func (*ResumeRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{69}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{71}
 }
 
 type ResumeResponse struct {
@@ -5149,7 +5246,7 @@ type ResumeResponse struct {
 
 func (x *ResumeResponse) Reset() {
 	*x = ResumeResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[70]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5161,7 +5258,7 @@ func (x *ResumeResponse) String() string {
 func (*ResumeResponse) ProtoMessage() {}
 
 func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[70]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5174,7 +5271,7 @@ func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeResponse.ProtoReflect.Descriptor instead.
 func (*ResumeResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{70}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ResumeResponse) GetWithdrawalsHeld() bool {
@@ -5202,7 +5299,7 @@ type AwaitArchiveRequest struct {
 
 func (x *AwaitArchiveRequest) Reset() {
 	*x = AwaitArchiveRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[71]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5214,7 +5311,7 @@ func (x *AwaitArchiveRequest) String() string {
 func (*AwaitArchiveRequest) ProtoMessage() {}
 
 func (x *AwaitArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[71]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5227,7 +5324,7 @@ func (x *AwaitArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitArchiveRequest.ProtoReflect.Descriptor instead.
 func (*AwaitArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{71}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *AwaitArchiveRequest) GetCount() uint64 {
@@ -5252,7 +5349,7 @@ type AwaitArchiveResponse struct {
 
 func (x *AwaitArchiveResponse) Reset() {
 	*x = AwaitArchiveResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[72]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5264,7 +5361,7 @@ func (x *AwaitArchiveResponse) String() string {
 func (*AwaitArchiveResponse) ProtoMessage() {}
 
 func (x *AwaitArchiveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[72]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5277,7 +5374,7 @@ func (x *AwaitArchiveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitArchiveResponse.ProtoReflect.Descriptor instead.
 func (*AwaitArchiveResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{72}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{74}
 }
 
 type ListRevokedRequest struct {
@@ -5288,7 +5385,7 @@ type ListRevokedRequest struct {
 
 func (x *ListRevokedRequest) Reset() {
 	*x = ListRevokedRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[73]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5300,7 +5397,7 @@ func (x *ListRevokedRequest) String() string {
 func (*ListRevokedRequest) ProtoMessage() {}
 
 func (x *ListRevokedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[73]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5313,7 +5410,7 @@ func (x *ListRevokedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevokedRequest.ProtoReflect.Descriptor instead.
 func (*ListRevokedRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{73}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{75}
 }
 
 type ListRevokedResponse struct {
@@ -5325,7 +5422,7 @@ type ListRevokedResponse struct {
 
 func (x *ListRevokedResponse) Reset() {
 	*x = ListRevokedResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[74]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5337,7 +5434,7 @@ func (x *ListRevokedResponse) String() string {
 func (*ListRevokedResponse) ProtoMessage() {}
 
 func (x *ListRevokedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[74]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5350,7 +5447,7 @@ func (x *ListRevokedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevokedResponse.ProtoReflect.Descriptor instead.
 func (*ListRevokedResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{74}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *ListRevokedResponse) GetRevoked() []*Holder {
@@ -5368,7 +5465,7 @@ type GetNodeRequest struct {
 
 func (x *GetNodeRequest) Reset() {
 	*x = GetNodeRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[75]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5380,7 +5477,7 @@ func (x *GetNodeRequest) String() string {
 func (*GetNodeRequest) ProtoMessage() {}
 
 func (x *GetNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[75]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5393,7 +5490,7 @@ func (x *GetNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{75}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{77}
 }
 
 type GetNodeResponse struct {
@@ -5425,7 +5522,7 @@ type GetNodeResponse struct {
 
 func (x *GetNodeResponse) Reset() {
 	*x = GetNodeResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[76]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5437,7 +5534,7 @@ func (x *GetNodeResponse) String() string {
 func (*GetNodeResponse) ProtoMessage() {}
 
 func (x *GetNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[76]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5450,7 +5547,7 @@ func (x *GetNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeResponse.ProtoReflect.Descriptor instead.
 func (*GetNodeResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{76}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *GetNodeResponse) GetName() string {
@@ -5552,7 +5649,7 @@ type GetVersionsRequest struct {
 
 func (x *GetVersionsRequest) Reset() {
 	*x = GetVersionsRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[77]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5564,7 +5661,7 @@ func (x *GetVersionsRequest) String() string {
 func (*GetVersionsRequest) ProtoMessage() {}
 
 func (x *GetVersionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[77]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5577,7 +5674,7 @@ func (x *GetVersionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVersionsRequest.ProtoReflect.Descriptor instead.
 func (*GetVersionsRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{77}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{79}
 }
 
 type RaiseVersionRequest struct {
@@ -5589,7 +5686,7 @@ type RaiseVersionRequest struct {
 
 func (x *RaiseVersionRequest) Reset() {
 	*x = RaiseVersionRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[78]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5601,7 +5698,7 @@ func (x *RaiseVersionRequest) String() string {
 func (*RaiseVersionRequest) ProtoMessage() {}
 
 func (x *RaiseVersionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[78]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5614,7 +5711,7 @@ func (x *RaiseVersionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseVersionRequest.ProtoReflect.Descriptor instead.
 func (*RaiseVersionRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{78}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *RaiseVersionRequest) GetVersion() uint32 {
@@ -5636,7 +5733,7 @@ type Versions struct {
 
 func (x *Versions) Reset() {
 	*x = Versions{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[79]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5648,7 +5745,7 @@ func (x *Versions) String() string {
 func (*Versions) ProtoMessage() {}
 
 func (x *Versions) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[79]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5661,7 +5758,7 @@ func (x *Versions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Versions.ProtoReflect.Descriptor instead.
 func (*Versions) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{79}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *Versions) GetActive() uint32 {
@@ -5691,7 +5788,7 @@ type Activity_Usage struct {
 
 func (x *Activity_Usage) Reset() {
 	*x = Activity_Usage{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[80]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5703,7 +5800,7 @@ func (x *Activity_Usage) String() string {
 func (*Activity_Usage) ProtoMessage() {}
 
 func (x *Activity_Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[80]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5750,7 +5847,7 @@ type ListWithdrawalsResponse_Withdrawal struct {
 
 func (x *ListWithdrawalsResponse_Withdrawal) Reset() {
 	*x = ListWithdrawalsResponse_Withdrawal{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[81]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5762,7 +5859,7 @@ func (x *ListWithdrawalsResponse_Withdrawal) String() string {
 func (*ListWithdrawalsResponse_Withdrawal) ProtoMessage() {}
 
 func (x *ListWithdrawalsResponse_Withdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[81]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5775,7 +5872,7 @@ func (x *ListWithdrawalsResponse_Withdrawal) ProtoReflect() protoreflect.Message
 
 // Deprecated: Use ListWithdrawalsResponse_Withdrawal.ProtoReflect.Descriptor instead.
 func (*ListWithdrawalsResponse_Withdrawal) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{24, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{26, 0}
 }
 
 func (x *ListWithdrawalsResponse_Withdrawal) GetRequestId() string {
@@ -5817,7 +5914,7 @@ type BuyBooksRequest_Order struct {
 
 func (x *BuyBooksRequest_Order) Reset() {
 	*x = BuyBooksRequest_Order{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[82]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5829,7 +5926,7 @@ func (x *BuyBooksRequest_Order) String() string {
 func (*BuyBooksRequest_Order) ProtoMessage() {}
 
 func (x *BuyBooksRequest_Order) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[82]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5842,7 +5939,7 @@ func (x *BuyBooksRequest_Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyBooksRequest_Order.ProtoReflect.Descriptor instead.
 func (*BuyBooksRequest_Order) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{44, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{46, 0}
 }
 
 func (x *BuyBooksRequest_Order) GetId() []byte {
@@ -5935,7 +6032,7 @@ type BuyBooksResponse_Sale struct {
 
 func (x *BuyBooksResponse_Sale) Reset() {
 	*x = BuyBooksResponse_Sale{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[83]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5947,7 +6044,7 @@ func (x *BuyBooksResponse_Sale) String() string {
 func (*BuyBooksResponse_Sale) ProtoMessage() {}
 
 func (x *BuyBooksResponse_Sale) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[83]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5960,7 +6057,7 @@ func (x *BuyBooksResponse_Sale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyBooksResponse_Sale.ProtoReflect.Descriptor instead.
 func (*BuyBooksResponse_Sale) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{45, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{47, 0}
 }
 
 func (x *BuyBooksResponse_Sale) GetBook() []byte {
@@ -6016,7 +6113,7 @@ type BuyBooksResponse_Balance struct {
 
 func (x *BuyBooksResponse_Balance) Reset() {
 	*x = BuyBooksResponse_Balance{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[84]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6028,7 +6125,7 @@ func (x *BuyBooksResponse_Balance) String() string {
 func (*BuyBooksResponse_Balance) ProtoMessage() {}
 
 func (x *BuyBooksResponse_Balance) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[84]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6041,7 +6138,7 @@ func (x *BuyBooksResponse_Balance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyBooksResponse_Balance.ProtoReflect.Descriptor instead.
 func (*BuyBooksResponse_Balance) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{45, 1}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{47, 1}
 }
 
 func (x *BuyBooksResponse_Balance) GetDeposit() uint64 {
@@ -6069,7 +6166,7 @@ type ReportRequest_Voids struct {
 
 func (x *ReportRequest_Voids) Reset() {
 	*x = ReportRequest_Voids{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[85]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6081,7 +6178,7 @@ func (x *ReportRequest_Voids) String() string {
 func (*ReportRequest_Voids) ProtoMessage() {}
 
 func (x *ReportRequest_Voids) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[85]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6094,7 +6191,7 @@ func (x *ReportRequest_Voids) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest_Voids.ProtoReflect.Descriptor instead.
 func (*ReportRequest_Voids) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{50, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{52, 0}
 }
 
 func (x *ReportRequest_Voids) GetBook() []byte {
@@ -6122,7 +6219,7 @@ type ReportRequest_Passed struct {
 
 func (x *ReportRequest_Passed) Reset() {
 	*x = ReportRequest_Passed{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[86]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6134,7 +6231,7 @@ func (x *ReportRequest_Passed) String() string {
 func (*ReportRequest_Passed) ProtoMessage() {}
 
 func (x *ReportRequest_Passed) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[86]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6147,7 +6244,7 @@ func (x *ReportRequest_Passed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest_Passed.ProtoReflect.Descriptor instead.
 func (*ReportRequest_Passed) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{50, 1}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{52, 1}
 }
 
 func (x *ReportRequest_Passed) GetWorker() []byte {
@@ -6175,7 +6272,7 @@ type ReportRequest_WorkerTally struct {
 
 func (x *ReportRequest_WorkerTally) Reset() {
 	*x = ReportRequest_WorkerTally{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[87]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6187,7 +6284,7 @@ func (x *ReportRequest_WorkerTally) String() string {
 func (*ReportRequest_WorkerTally) ProtoMessage() {}
 
 func (x *ReportRequest_WorkerTally) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[87]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6200,7 +6297,7 @@ func (x *ReportRequest_WorkerTally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest_WorkerTally.ProtoReflect.Descriptor instead.
 func (*ReportRequest_WorkerTally) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{50, 2}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{52, 2}
 }
 
 func (x *ReportRequest_WorkerTally) GetWorker() []byte {
@@ -6229,7 +6326,7 @@ type Change_Payout struct {
 
 func (x *Change_Payout) Reset() {
 	*x = Change_Payout{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[90]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6241,7 +6338,7 @@ func (x *Change_Payout) String() string {
 func (*Change_Payout) ProtoMessage() {}
 
 func (x *Change_Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[90]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6254,7 +6351,7 @@ func (x *Change_Payout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Payout.ProtoReflect.Descriptor instead.
 func (*Change_Payout) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{62, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{64, 0}
 }
 
 func (x *Change_Payout) GetAccount() string {
@@ -6298,7 +6395,7 @@ type Change_Edit struct {
 
 func (x *Change_Edit) Reset() {
 	*x = Change_Edit{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[91]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6310,7 +6407,7 @@ func (x *Change_Edit) String() string {
 func (*Change_Edit) ProtoMessage() {}
 
 func (x *Change_Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[91]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6323,7 +6420,7 @@ func (x *Change_Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Edit.ProtoReflect.Descriptor instead.
 func (*Change_Edit) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{62, 1}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{64, 1}
 }
 
 func (x *Change_Edit) GetRecord() isChange_Edit_Record {
@@ -6414,7 +6511,7 @@ type Change_Prize struct {
 
 func (x *Change_Prize) Reset() {
 	*x = Change_Prize{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[92]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6426,7 +6523,7 @@ func (x *Change_Prize) String() string {
 func (*Change_Prize) ProtoMessage() {}
 
 func (x *Change_Prize) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[92]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6439,7 +6536,7 @@ func (x *Change_Prize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Prize.ProtoReflect.Descriptor instead.
 func (*Change_Prize) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{62, 2}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{64, 2}
 }
 
 func (x *Change_Prize) GetBook() []byte {
@@ -6511,7 +6608,7 @@ type Change_HeldPrize struct {
 
 func (x *Change_HeldPrize) Reset() {
 	*x = Change_HeldPrize{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[93]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6523,7 +6620,7 @@ func (x *Change_HeldPrize) String() string {
 func (*Change_HeldPrize) ProtoMessage() {}
 
 func (x *Change_HeldPrize) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[93]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6536,7 +6633,7 @@ func (x *Change_HeldPrize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_HeldPrize.ProtoReflect.Descriptor instead.
 func (*Change_HeldPrize) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{62, 3}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{64, 3}
 }
 
 func (x *Change_HeldPrize) GetBook() *Book {
@@ -6571,7 +6668,7 @@ type Change_Convict struct {
 
 func (x *Change_Convict) Reset() {
 	*x = Change_Convict{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[94]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6583,7 +6680,7 @@ func (x *Change_Convict) String() string {
 func (*Change_Convict) ProtoMessage() {}
 
 func (x *Change_Convict) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[94]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6596,7 +6693,7 @@ func (x *Change_Convict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Convict.ProtoReflect.Descriptor instead.
 func (*Change_Convict) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{62, 4}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{64, 4}
 }
 
 func (x *Change_Convict) GetConviction() *Conviction {
@@ -6626,7 +6723,7 @@ type Change_Work struct {
 
 func (x *Change_Work) Reset() {
 	*x = Change_Work{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[95]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6638,7 +6735,7 @@ func (x *Change_Work) String() string {
 func (*Change_Work) ProtoMessage() {}
 
 func (x *Change_Work) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[95]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6651,7 +6748,7 @@ func (x *Change_Work) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Work.ProtoReflect.Descriptor instead.
 func (*Change_Work) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{62, 5}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{64, 5}
 }
 
 func (x *Change_Work) GetOperator() string {
@@ -6686,7 +6783,7 @@ type Change_Lives struct {
 
 func (x *Change_Lives) Reset() {
 	*x = Change_Lives{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[96]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6698,7 +6795,7 @@ func (x *Change_Lives) String() string {
 func (*Change_Lives) ProtoMessage() {}
 
 func (x *Change_Lives) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[96]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6711,7 +6808,7 @@ func (x *Change_Lives) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Lives.ProtoReflect.Descriptor instead.
 func (*Change_Lives) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{62, 6}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{64, 6}
 }
 
 func (x *Change_Lives) GetLives() []*Life {
@@ -6739,7 +6836,7 @@ type Life_Gap struct {
 
 func (x *Life_Gap) Reset() {
 	*x = Life_Gap{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[98]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6751,7 +6848,7 @@ func (x *Life_Gap) String() string {
 func (*Life_Gap) ProtoMessage() {}
 
 func (x *Life_Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[98]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6764,7 +6861,7 @@ func (x *Life_Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Life_Gap.ProtoReflect.Descriptor instead.
 func (*Life_Gap) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{63, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{65, 0}
 }
 
 func (x *Life_Gap) GetFirst() uint64 {
@@ -6792,7 +6889,7 @@ type RedoResponse_Refusal struct {
 
 func (x *RedoResponse_Refusal) Reset() {
 	*x = RedoResponse_Refusal{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[99]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6804,7 +6901,7 @@ func (x *RedoResponse_Refusal) String() string {
 func (*RedoResponse_Refusal) ProtoMessage() {}
 
 func (x *RedoResponse_Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[99]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6817,7 +6914,7 @@ func (x *RedoResponse_Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedoResponse_Refusal.ProtoReflect.Descriptor instead.
 func (*RedoResponse_Refusal) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{65, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{67, 0}
 }
 
 func (x *RedoResponse_Refusal) GetIndex() uint32 {
@@ -6849,7 +6946,7 @@ type GetNodeResponse_Group struct {
 
 func (x *GetNodeResponse_Group) Reset() {
 	*x = GetNodeResponse_Group{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[102]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6861,7 +6958,7 @@ func (x *GetNodeResponse_Group) String() string {
 func (*GetNodeResponse_Group) ProtoMessage() {}
 
 func (x *GetNodeResponse_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[102]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6874,7 +6971,7 @@ func (x *GetNodeResponse_Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeResponse_Group.ProtoReflect.Descriptor instead.
 func (*GetNodeResponse_Group) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{76, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{78, 0}
 }
 
 func (x *GetNodeResponse_Group) GetId() uint32 {
@@ -6926,7 +7023,7 @@ type GetNodeResponse_Archive struct {
 
 func (x *GetNodeResponse_Archive) Reset() {
 	*x = GetNodeResponse_Archive{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[103]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6938,7 +7035,7 @@ func (x *GetNodeResponse_Archive) String() string {
 func (*GetNodeResponse_Archive) ProtoMessage() {}
 
 func (x *GetNodeResponse_Archive) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[103]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6951,7 +7048,7 @@ func (x *GetNodeResponse_Archive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeResponse_Archive.ProtoReflect.Descriptor instead.
 func (*GetNodeResponse_Archive) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{76, 1}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{78, 1}
 }
 
 func (x *GetNodeResponse_Archive) GetSharesDisk() bool {
@@ -6993,7 +7090,7 @@ type Versions_Node struct {
 
 func (x *Versions_Node) Reset() {
 	*x = Versions_Node{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[104]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7005,7 +7102,7 @@ func (x *Versions_Node) String() string {
 func (*Versions_Node) ProtoMessage() {}
 
 func (x *Versions_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[104]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7018,7 +7115,7 @@ func (x *Versions_Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Versions_Node.ProtoReflect.Descriptor instead.
 func (*Versions_Node) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{79, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{81, 0}
 }
 
 func (x *Versions_Node) GetRole() string {
@@ -7169,7 +7266,12 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x05Usage\x12\x12\n" +
 	"\x04hour\x18\x01 \x01(\rR\x04hour\x12\x0e\n" +
 	"\x02ms\x18\x02 \x01(\x04R\x02ms\x12\x14\n" +
-	"\x05price\x18\x03 \x01(\x04R\x05price\"\x81\x01\n" +
+	"\x05price\x18\x03 \x01(\x04R\x05price\"F\n" +
+	"\x16GetSlatePictureRequest\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x12\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash\"5\n" +
+	"\x17GetSlatePictureResponse\x12\x1a\n" +
+	"\bkeyframe\x18\x01 \x01(\fR\bkeyframe\"\x81\x01\n" +
 	"\x0ePostCueRequest\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x1c\n" +
@@ -7626,7 +7728,7 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"mismatched\x18\x06 \x01(\bR\n" +
 	"mismatched\x12\x17\n" +
-	"\amay_lag\x18\a \x01(\bR\x06mayLag2\xc0\x1c\n" +
+	"\amay_lag\x18\a \x01(\bR\x06mayLag2\x9c\x1d\n" +
 	"\rLedgerService\x12F\n" +
 	"\rCreateAccount\x12 .tombola.v1.CreateAccountRequest\x1a\x13.tombola.v1.Account\x12B\n" +
 	"\vFundAccount\x12\x1e.tombola.v1.FundAccountRequest\x1a\x13.tombola.v1.Account\x12@\n" +
@@ -7643,7 +7745,8 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\rReviewRefunds\x12 .tombola.v1.ReviewRefundsRequest\x1a\x13.tombola.v1.Account\x12F\n" +
 	"\rCreateChannel\x12 .tombola.v1.CreateChannelRequest\x1a\x13.tombola.v1.Channel\x12F\n" +
 	"\rUpdateChannel\x12 .tombola.v1.UpdateChannelRequest\x1a\x13.tombola.v1.Channel\x12Q\n" +
-	"\fListChannels\x12\x1f.tombola.v1.ListChannelsRequest\x1a .tombola.v1.ListChannelsResponse\x12I\n" +
+	"\fListChannels\x12\x1f.tombola.v1.ListChannelsRequest\x1a .tombola.v1.ListChannelsResponse\x12Z\n" +
+	"\x0fGetSlatePicture\x12\".tombola.v1.GetSlatePictureRequest\x1a#.tombola.v1.GetSlatePictureResponse\x12I\n" +
 	"\x0eCreateOperator\x12!.tombola.v1.CreateOperatorRequest\x1a\x14.tombola.v1.Operator\x12E\n" +
 	"\fFundOperator\x12\x1f.tombola.v1.FundOperatorRequest\x1a\x14.tombola.v1.Operator\x12N\n" +
 	"\vGetOperator\x12\x1e.tombola.v1.GetOperatorRequest\x1a\x1f.tombola.v1.GetOperatorResponse\x12M\n" +
@@ -7697,7 +7800,7 @@ func file_tombola_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_tombola_v1_ledger_proto_rawDescData
 }
 
-var file_tombola_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 105)
+var file_tombola_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 107)
 var file_tombola_v1_ledger_proto_goTypes = []any{
 	(*CreateAccountRequest)(nil),               // 0: tombola.v1.CreateAccountRequest
 	(*FundAccountRequest)(nil),                 // 1: tombola.v1.FundAccountRequest
@@ -7712,245 +7815,247 @@ var file_tombola_v1_ledger_proto_goTypes = []any{
 	(*ListChannelsRequest)(nil),                // 10: tombola.v1.ListChannelsRequest
 	(*ListChannelsResponse)(nil),               // 11: tombola.v1.ListChannelsResponse
 	(*Activity)(nil),                           // 12: tombola.v1.Activity
-	(*PostCueRequest)(nil),                     // 13: tombola.v1.PostCueRequest
-	(*PostCueResponse)(nil),                    // 14: tombola.v1.PostCueResponse
-	(*CreateOperatorRequest)(nil),              // 15: tombola.v1.CreateOperatorRequest
-	(*FundOperatorRequest)(nil),                // 16: tombola.v1.FundOperatorRequest
-	(*GetOperatorRequest)(nil),                 // 17: tombola.v1.GetOperatorRequest
-	(*GetOperatorResponse)(nil),                // 18: tombola.v1.GetOperatorResponse
-	(*Unlocking)(nil),                          // 19: tombola.v1.Unlocking
-	(*RateCount)(nil),                          // 20: tombola.v1.RateCount
-	(*WithdrawEarningsRequest)(nil),            // 21: tombola.v1.WithdrawEarningsRequest
-	(*SetOperatorKeyRequest)(nil),              // 22: tombola.v1.SetOperatorKeyRequest
-	(*ListWithdrawalsRequest)(nil),             // 23: tombola.v1.ListWithdrawalsRequest
-	(*ListWithdrawalsResponse)(nil),            // 24: tombola.v1.ListWithdrawalsResponse
-	(*CancelWithdrawalRequest)(nil),            // 25: tombola.v1.CancelWithdrawalRequest
-	(*CancelWithdrawalResponse)(nil),           // 26: tombola.v1.CancelWithdrawalResponse
-	(*JoinWorkerRequest)(nil),                  // 27: tombola.v1.JoinWorkerRequest
-	(*RetireWorkerRequest)(nil),                // 28: tombola.v1.RetireWorkerRequest
-	(*PollRequest)(nil),                        // 29: tombola.v1.PollRequest
-	(*PollResponse)(nil),                       // 30: tombola.v1.PollResponse
-	(*RedeemRequest)(nil),                      // 31: tombola.v1.RedeemRequest
-	(*ConvictRequest)(nil),                     // 32: tombola.v1.ConvictRequest
-	(*WithdrawOutputRequest)(nil),              // 33: tombola.v1.WithdrawOutputRequest
-	(*WithdrawOutputResponse)(nil),             // 34: tombola.v1.WithdrawOutputResponse
-	(*OverturnRequest)(nil),                    // 35: tombola.v1.OverturnRequest
-	(*KeepEvidenceResponse)(nil),               // 36: tombola.v1.KeepEvidenceResponse
-	(*GetEvidenceRequest)(nil),                 // 37: tombola.v1.GetEvidenceRequest
-	(*StartRunRequest)(nil),                    // 38: tombola.v1.StartRunRequest
-	(*StartRunResponse)(nil),                   // 39: tombola.v1.StartRunResponse
-	(*RenewRunRequest)(nil),                    // 40: tombola.v1.RenewRunRequest
-	(*RenewRunResponse)(nil),                   // 41: tombola.v1.RenewRunResponse
-	(*SyncRequest)(nil),                        // 42: tombola.v1.SyncRequest
-	(*SyncResponse)(nil),                       // 43: tombola.v1.SyncResponse
-	(*BuyBooksRequest)(nil),                    // 44: tombola.v1.BuyBooksRequest
-	(*BuyBooksResponse)(nil),                   // 45: tombola.v1.BuyBooksResponse
-	(*Stub)(nil),                               // 46: tombola.v1.Stub
-	(*LodgeRequest)(nil),                       // 47: tombola.v1.LodgeRequest
-	(*EarnedDebt)(nil),                         // 48: tombola.v1.EarnedDebt
-	(*LodgeResponse)(nil),                      // 49: tombola.v1.LodgeResponse
-	(*ReportRequest)(nil),                      // 50: tombola.v1.ReportRequest
-	(*ReportResponse)(nil),                     // 51: tombola.v1.ReportResponse
-	(*InspectRequest)(nil),                     // 52: tombola.v1.InspectRequest
-	(*InspectResponse)(nil),                    // 53: tombola.v1.InspectResponse
-	(*ApproveEngineRequest)(nil),               // 54: tombola.v1.ApproveEngineRequest
-	(*RetireEngineRequest)(nil),                // 55: tombola.v1.RetireEngineRequest
-	(*Member)(nil),                             // 56: tombola.v1.Member
-	(*Members)(nil),                            // 57: tombola.v1.Members
-	(*ListMembersRequest)(nil),                 // 58: tombola.v1.ListMembersRequest
-	(*RemoveMemberRequest)(nil),                // 59: tombola.v1.RemoveMemberRequest
-	(*BackupRequest)(nil),                      // 60: tombola.v1.BackupRequest
-	(*BackupResponse)(nil),                     // 61: tombola.v1.BackupResponse
-	(*Change)(nil),                             // 62: tombola.v1.Change
-	(*Life)(nil),                               // 63: tombola.v1.Life
-	(*RedoRequest)(nil),                        // 64: tombola.v1.RedoRequest
-	(*RedoResponse)(nil),                       // 65: tombola.v1.RedoResponse
-	(*LastChange)(nil),                         // 66: tombola.v1.LastChange
-	(*ReleaseWithdrawalsRequest)(nil),          // 67: tombola.v1.ReleaseWithdrawalsRequest
-	(*ReleaseWithdrawalsResponse)(nil),         // 68: tombola.v1.ReleaseWithdrawalsResponse
-	(*ResumeRequest)(nil),                      // 69: tombola.v1.ResumeRequest
-	(*ResumeResponse)(nil),                     // 70: tombola.v1.ResumeResponse
-	(*AwaitArchiveRequest)(nil),                // 71: tombola.v1.AwaitArchiveRequest
-	(*AwaitArchiveResponse)(nil),               // 72: tombola.v1.AwaitArchiveResponse
-	(*ListRevokedRequest)(nil),                 // 73: tombola.v1.ListRevokedRequest
-	(*ListRevokedResponse)(nil),                // 74: tombola.v1.ListRevokedResponse
-	(*GetNodeRequest)(nil),                     // 75: tombola.v1.GetNodeRequest
-	(*GetNodeResponse)(nil),                    // 76: tombola.v1.GetNodeResponse
-	(*GetVersionsRequest)(nil),                 // 77: tombola.v1.GetVersionsRequest
-	(*RaiseVersionRequest)(nil),                // 78: tombola.v1.RaiseVersionRequest
-	(*Versions)(nil),                           // 79: tombola.v1.Versions
-	(*Activity_Usage)(nil),                     // 80: tombola.v1.Activity.Usage
-	(*ListWithdrawalsResponse_Withdrawal)(nil), // 81: tombola.v1.ListWithdrawalsResponse.Withdrawal
-	(*BuyBooksRequest_Order)(nil),              // 82: tombola.v1.BuyBooksRequest.Order
-	(*BuyBooksResponse_Sale)(nil),              // 83: tombola.v1.BuyBooksResponse.Sale
-	(*BuyBooksResponse_Balance)(nil),           // 84: tombola.v1.BuyBooksResponse.Balance
-	(*ReportRequest_Voids)(nil),                // 85: tombola.v1.ReportRequest.Voids
-	(*ReportRequest_Passed)(nil),               // 86: tombola.v1.ReportRequest.Passed
-	(*ReportRequest_WorkerTally)(nil),          // 87: tombola.v1.ReportRequest.WorkerTally
-	nil,                                        // 88: tombola.v1.InspectResponse.StandbyEntry
-	nil,                                        // 89: tombola.v1.InspectResponse.GatewaysHeardEntry
-	(*Change_Payout)(nil),                      // 90: tombola.v1.Change.Payout
-	(*Change_Edit)(nil),                        // 91: tombola.v1.Change.Edit
-	(*Change_Prize)(nil),                       // 92: tombola.v1.Change.Prize
-	(*Change_HeldPrize)(nil),                   // 93: tombola.v1.Change.HeldPrize
-	(*Change_Convict)(nil),                     // 94: tombola.v1.Change.Convict
-	(*Change_Work)(nil),                        // 95: tombola.v1.Change.Work
-	(*Change_Lives)(nil),                       // 96: tombola.v1.Change.Lives
-	nil,                                        // 97: tombola.v1.Change.Convict.RefundsEntry
-	(*Life_Gap)(nil),                           // 98: tombola.v1.Life.Gap
-	(*RedoResponse_Refusal)(nil),               // 99: tombola.v1.RedoResponse.Refusal
-	nil,                                        // 100: tombola.v1.RedoResponse.DebtsEntry
-	nil,                                        // 101: tombola.v1.RedoResponse.LastChangesEntry
-	(*GetNodeResponse_Group)(nil),              // 102: tombola.v1.GetNodeResponse.Group
-	(*GetNodeResponse_Archive)(nil),            // 103: tombola.v1.GetNodeResponse.Archive
-	(*Versions_Node)(nil),                      // 104: tombola.v1.Versions.Node
-	(*ChannelSettings)(nil),                    // 105: tombola.v1.ChannelSettings
-	(*Account)(nil),                            // 106: tombola.v1.Account
-	(*Profile)(nil),                            // 107: tombola.v1.Profile
-	(*Channel)(nil),                            // 108: tombola.v1.Channel
-	(*Gateway)(nil),                            // 109: tombola.v1.Gateway
-	(*Ingest)(nil),                             // 110: tombola.v1.Ingest
-	(*Operator)(nil),                           // 111: tombola.v1.Operator
-	(*Worker)(nil),                             // 112: tombola.v1.Worker
-	(*Engine)(nil),                             // 113: tombola.v1.Engine
-	(*Rules)(nil),                              // 114: tombola.v1.Rules
-	(*Conviction)(nil),                         // 115: tombola.v1.Conviction
-	(*Day)(nil),                                // 116: tombola.v1.Day
-	(*Draw)(nil),                               // 117: tombola.v1.Draw
-	(*DisputeCursor)(nil),                      // 118: tombola.v1.DisputeCursor
-	(*Holder)(nil),                             // 119: tombola.v1.Holder
-	(*DisputeNews)(nil),                        // 120: tombola.v1.DisputeNews
-	(*Witnesses)(nil),                          // 121: tombola.v1.Witnesses
-	(*Book)(nil),                               // 122: tombola.v1.Book
-	(*Fund)(nil),                               // 123: tombola.v1.Fund
-	(Book_Charge)(0),                           // 124: tombola.v1.Book.Charge
-	(*Slice)(nil),                              // 125: tombola.v1.Slice
-	(*Tally)(nil),                              // 126: tombola.v1.Tally
-	(*GetFundRequest)(nil),                     // 127: tombola.v1.GetFundRequest
-	(*UpdateFundRequest)(nil),                  // 128: tombola.v1.UpdateFundRequest
-	(*ReviewRefundsRequest)(nil),               // 129: tombola.v1.ReviewRefundsRequest
-	(*Evidence)(nil),                           // 130: tombola.v1.Evidence
-	(*JoinIngestRequest)(nil),                  // 131: tombola.v1.JoinIngestRequest
-	(*GetFundResponse)(nil),                    // 132: tombola.v1.GetFundResponse
-	(*Payment)(nil),                            // 133: tombola.v1.Payment
-	(*JoinIngestResponse)(nil),                 // 134: tombola.v1.JoinIngestResponse
+	(*GetSlatePictureRequest)(nil),             // 13: tombola.v1.GetSlatePictureRequest
+	(*GetSlatePictureResponse)(nil),            // 14: tombola.v1.GetSlatePictureResponse
+	(*PostCueRequest)(nil),                     // 15: tombola.v1.PostCueRequest
+	(*PostCueResponse)(nil),                    // 16: tombola.v1.PostCueResponse
+	(*CreateOperatorRequest)(nil),              // 17: tombola.v1.CreateOperatorRequest
+	(*FundOperatorRequest)(nil),                // 18: tombola.v1.FundOperatorRequest
+	(*GetOperatorRequest)(nil),                 // 19: tombola.v1.GetOperatorRequest
+	(*GetOperatorResponse)(nil),                // 20: tombola.v1.GetOperatorResponse
+	(*Unlocking)(nil),                          // 21: tombola.v1.Unlocking
+	(*RateCount)(nil),                          // 22: tombola.v1.RateCount
+	(*WithdrawEarningsRequest)(nil),            // 23: tombola.v1.WithdrawEarningsRequest
+	(*SetOperatorKeyRequest)(nil),              // 24: tombola.v1.SetOperatorKeyRequest
+	(*ListWithdrawalsRequest)(nil),             // 25: tombola.v1.ListWithdrawalsRequest
+	(*ListWithdrawalsResponse)(nil),            // 26: tombola.v1.ListWithdrawalsResponse
+	(*CancelWithdrawalRequest)(nil),            // 27: tombola.v1.CancelWithdrawalRequest
+	(*CancelWithdrawalResponse)(nil),           // 28: tombola.v1.CancelWithdrawalResponse
+	(*JoinWorkerRequest)(nil),                  // 29: tombola.v1.JoinWorkerRequest
+	(*RetireWorkerRequest)(nil),                // 30: tombola.v1.RetireWorkerRequest
+	(*PollRequest)(nil),                        // 31: tombola.v1.PollRequest
+	(*PollResponse)(nil),                       // 32: tombola.v1.PollResponse
+	(*RedeemRequest)(nil),                      // 33: tombola.v1.RedeemRequest
+	(*ConvictRequest)(nil),                     // 34: tombola.v1.ConvictRequest
+	(*WithdrawOutputRequest)(nil),              // 35: tombola.v1.WithdrawOutputRequest
+	(*WithdrawOutputResponse)(nil),             // 36: tombola.v1.WithdrawOutputResponse
+	(*OverturnRequest)(nil),                    // 37: tombola.v1.OverturnRequest
+	(*KeepEvidenceResponse)(nil),               // 38: tombola.v1.KeepEvidenceResponse
+	(*GetEvidenceRequest)(nil),                 // 39: tombola.v1.GetEvidenceRequest
+	(*StartRunRequest)(nil),                    // 40: tombola.v1.StartRunRequest
+	(*StartRunResponse)(nil),                   // 41: tombola.v1.StartRunResponse
+	(*RenewRunRequest)(nil),                    // 42: tombola.v1.RenewRunRequest
+	(*RenewRunResponse)(nil),                   // 43: tombola.v1.RenewRunResponse
+	(*SyncRequest)(nil),                        // 44: tombola.v1.SyncRequest
+	(*SyncResponse)(nil),                       // 45: tombola.v1.SyncResponse
+	(*BuyBooksRequest)(nil),                    // 46: tombola.v1.BuyBooksRequest
+	(*BuyBooksResponse)(nil),                   // 47: tombola.v1.BuyBooksResponse
+	(*Stub)(nil),                               // 48: tombola.v1.Stub
+	(*LodgeRequest)(nil),                       // 49: tombola.v1.LodgeRequest
+	(*EarnedDebt)(nil),                         // 50: tombola.v1.EarnedDebt
+	(*LodgeResponse)(nil),                      // 51: tombola.v1.LodgeResponse
+	(*ReportRequest)(nil),                      // 52: tombola.v1.ReportRequest
+	(*ReportResponse)(nil),                     // 53: tombola.v1.ReportResponse
+	(*InspectRequest)(nil),                     // 54: tombola.v1.InspectRequest
+	(*InspectResponse)(nil),                    // 55: tombola.v1.InspectResponse
+	(*ApproveEngineRequest)(nil),               // 56: tombola.v1.ApproveEngineRequest
+	(*RetireEngineRequest)(nil),                // 57: tombola.v1.RetireEngineRequest
+	(*Member)(nil),                             // 58: tombola.v1.Member
+	(*Members)(nil),                            // 59: tombola.v1.Members
+	(*ListMembersRequest)(nil),                 // 60: tombola.v1.ListMembersRequest
+	(*RemoveMemberRequest)(nil),                // 61: tombola.v1.RemoveMemberRequest
+	(*BackupRequest)(nil),                      // 62: tombola.v1.BackupRequest
+	(*BackupResponse)(nil),                     // 63: tombola.v1.BackupResponse
+	(*Change)(nil),                             // 64: tombola.v1.Change
+	(*Life)(nil),                               // 65: tombola.v1.Life
+	(*RedoRequest)(nil),                        // 66: tombola.v1.RedoRequest
+	(*RedoResponse)(nil),                       // 67: tombola.v1.RedoResponse
+	(*LastChange)(nil),                         // 68: tombola.v1.LastChange
+	(*ReleaseWithdrawalsRequest)(nil),          // 69: tombola.v1.ReleaseWithdrawalsRequest
+	(*ReleaseWithdrawalsResponse)(nil),         // 70: tombola.v1.ReleaseWithdrawalsResponse
+	(*ResumeRequest)(nil),                      // 71: tombola.v1.ResumeRequest
+	(*ResumeResponse)(nil),                     // 72: tombola.v1.ResumeResponse
+	(*AwaitArchiveRequest)(nil),                // 73: tombola.v1.AwaitArchiveRequest
+	(*AwaitArchiveResponse)(nil),               // 74: tombola.v1.AwaitArchiveResponse
+	(*ListRevokedRequest)(nil),                 // 75: tombola.v1.ListRevokedRequest
+	(*ListRevokedResponse)(nil),                // 76: tombola.v1.ListRevokedResponse
+	(*GetNodeRequest)(nil),                     // 77: tombola.v1.GetNodeRequest
+	(*GetNodeResponse)(nil),                    // 78: tombola.v1.GetNodeResponse
+	(*GetVersionsRequest)(nil),                 // 79: tombola.v1.GetVersionsRequest
+	(*RaiseVersionRequest)(nil),                // 80: tombola.v1.RaiseVersionRequest
+	(*Versions)(nil),                           // 81: tombola.v1.Versions
+	(*Activity_Usage)(nil),                     // 82: tombola.v1.Activity.Usage
+	(*ListWithdrawalsResponse_Withdrawal)(nil), // 83: tombola.v1.ListWithdrawalsResponse.Withdrawal
+	(*BuyBooksRequest_Order)(nil),              // 84: tombola.v1.BuyBooksRequest.Order
+	(*BuyBooksResponse_Sale)(nil),              // 85: tombola.v1.BuyBooksResponse.Sale
+	(*BuyBooksResponse_Balance)(nil),           // 86: tombola.v1.BuyBooksResponse.Balance
+	(*ReportRequest_Voids)(nil),                // 87: tombola.v1.ReportRequest.Voids
+	(*ReportRequest_Passed)(nil),               // 88: tombola.v1.ReportRequest.Passed
+	(*ReportRequest_WorkerTally)(nil),          // 89: tombola.v1.ReportRequest.WorkerTally
+	nil,                                        // 90: tombola.v1.InspectResponse.StandbyEntry
+	nil,                                        // 91: tombola.v1.InspectResponse.GatewaysHeardEntry
+	(*Change_Payout)(nil),                      // 92: tombola.v1.Change.Payout
+	(*Change_Edit)(nil),                        // 93: tombola.v1.Change.Edit
+	(*Change_Prize)(nil),                       // 94: tombola.v1.Change.Prize
+	(*Change_HeldPrize)(nil),                   // 95: tombola.v1.Change.HeldPrize
+	(*Change_Convict)(nil),                     // 96: tombola.v1.Change.Convict
+	(*Change_Work)(nil),                        // 97: tombola.v1.Change.Work
+	(*Change_Lives)(nil),                       // 98: tombola.v1.Change.Lives
+	nil,                                        // 99: tombola.v1.Change.Convict.RefundsEntry
+	(*Life_Gap)(nil),                           // 100: tombola.v1.Life.Gap
+	(*RedoResponse_Refusal)(nil),               // 101: tombola.v1.RedoResponse.Refusal
+	nil,                                        // 102: tombola.v1.RedoResponse.DebtsEntry
+	nil,                                        // 103: tombola.v1.RedoResponse.LastChangesEntry
+	(*GetNodeResponse_Group)(nil),              // 104: tombola.v1.GetNodeResponse.Group
+	(*GetNodeResponse_Archive)(nil),            // 105: tombola.v1.GetNodeResponse.Archive
+	(*Versions_Node)(nil),                      // 106: tombola.v1.Versions.Node
+	(*ChannelSettings)(nil),                    // 107: tombola.v1.ChannelSettings
+	(*Account)(nil),                            // 108: tombola.v1.Account
+	(*Profile)(nil),                            // 109: tombola.v1.Profile
+	(*Channel)(nil),                            // 110: tombola.v1.Channel
+	(*Gateway)(nil),                            // 111: tombola.v1.Gateway
+	(*Ingest)(nil),                             // 112: tombola.v1.Ingest
+	(*Operator)(nil),                           // 113: tombola.v1.Operator
+	(*Worker)(nil),                             // 114: tombola.v1.Worker
+	(*Engine)(nil),                             // 115: tombola.v1.Engine
+	(*Rules)(nil),                              // 116: tombola.v1.Rules
+	(*Conviction)(nil),                         // 117: tombola.v1.Conviction
+	(*Day)(nil),                                // 118: tombola.v1.Day
+	(*Draw)(nil),                               // 119: tombola.v1.Draw
+	(*DisputeCursor)(nil),                      // 120: tombola.v1.DisputeCursor
+	(*Holder)(nil),                             // 121: tombola.v1.Holder
+	(*DisputeNews)(nil),                        // 122: tombola.v1.DisputeNews
+	(*Witnesses)(nil),                          // 123: tombola.v1.Witnesses
+	(*Book)(nil),                               // 124: tombola.v1.Book
+	(*Fund)(nil),                               // 125: tombola.v1.Fund
+	(Book_Charge)(0),                           // 126: tombola.v1.Book.Charge
+	(*Slice)(nil),                              // 127: tombola.v1.Slice
+	(*Tally)(nil),                              // 128: tombola.v1.Tally
+	(*GetFundRequest)(nil),                     // 129: tombola.v1.GetFundRequest
+	(*UpdateFundRequest)(nil),                  // 130: tombola.v1.UpdateFundRequest
+	(*ReviewRefundsRequest)(nil),               // 131: tombola.v1.ReviewRefundsRequest
+	(*Evidence)(nil),                           // 132: tombola.v1.Evidence
+	(*JoinIngestRequest)(nil),                  // 133: tombola.v1.JoinIngestRequest
+	(*GetFundResponse)(nil),                    // 134: tombola.v1.GetFundResponse
+	(*Payment)(nil),                            // 135: tombola.v1.Payment
+	(*JoinIngestResponse)(nil),                 // 136: tombola.v1.JoinIngestResponse
 }
 var file_tombola_v1_ledger_proto_depIdxs = []int32{
-	105, // 0: tombola.v1.UpdateAccountRequest.limits:type_name -> tombola.v1.ChannelSettings
-	106, // 1: tombola.v1.ListAccountsResponse.accounts:type_name -> tombola.v1.Account
-	107, // 2: tombola.v1.CreateChannelRequest.ladder:type_name -> tombola.v1.Profile
-	105, // 3: tombola.v1.CreateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
-	107, // 4: tombola.v1.UpdateChannelRequest.ladder:type_name -> tombola.v1.Profile
-	105, // 5: tombola.v1.UpdateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
-	108, // 6: tombola.v1.ListChannelsResponse.channels:type_name -> tombola.v1.Channel
-	109, // 7: tombola.v1.ListChannelsResponse.gateways:type_name -> tombola.v1.Gateway
+	107, // 0: tombola.v1.UpdateAccountRequest.limits:type_name -> tombola.v1.ChannelSettings
+	108, // 1: tombola.v1.ListAccountsResponse.accounts:type_name -> tombola.v1.Account
+	109, // 2: tombola.v1.CreateChannelRequest.ladder:type_name -> tombola.v1.Profile
+	107, // 3: tombola.v1.CreateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
+	109, // 4: tombola.v1.UpdateChannelRequest.ladder:type_name -> tombola.v1.Profile
+	107, // 5: tombola.v1.UpdateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
+	110, // 6: tombola.v1.ListChannelsResponse.channels:type_name -> tombola.v1.Channel
+	111, // 7: tombola.v1.ListChannelsResponse.gateways:type_name -> tombola.v1.Gateway
 	12,  // 8: tombola.v1.ListChannelsResponse.activities:type_name -> tombola.v1.Activity
-	110, // 9: tombola.v1.ListChannelsResponse.ingests:type_name -> tombola.v1.Ingest
-	80,  // 10: tombola.v1.Activity.usage:type_name -> tombola.v1.Activity.Usage
-	80,  // 11: tombola.v1.Activity.latest:type_name -> tombola.v1.Activity.Usage
-	111, // 12: tombola.v1.GetOperatorResponse.operator:type_name -> tombola.v1.Operator
-	112, // 13: tombola.v1.GetOperatorResponse.workers:type_name -> tombola.v1.Worker
-	113, // 14: tombola.v1.GetOperatorResponse.engines:type_name -> tombola.v1.Engine
-	114, // 15: tombola.v1.GetOperatorResponse.rules:type_name -> tombola.v1.Rules
-	115, // 16: tombola.v1.GetOperatorResponse.convictions:type_name -> tombola.v1.Conviction
-	116, // 17: tombola.v1.GetOperatorResponse.days:type_name -> tombola.v1.Day
-	19,  // 18: tombola.v1.GetOperatorResponse.unlocking:type_name -> tombola.v1.Unlocking
-	20,  // 19: tombola.v1.GetOperatorResponse.rates:type_name -> tombola.v1.RateCount
-	81,  // 20: tombola.v1.ListWithdrawalsResponse.withdrawals:type_name -> tombola.v1.ListWithdrawalsResponse.Withdrawal
-	114, // 21: tombola.v1.PollResponse.rules:type_name -> tombola.v1.Rules
-	117, // 22: tombola.v1.PollResponse.draws:type_name -> tombola.v1.Draw
-	112, // 23: tombola.v1.PollResponse.worker:type_name -> tombola.v1.Worker
-	109, // 24: tombola.v1.PollResponse.gateways:type_name -> tombola.v1.Gateway
-	113, // 25: tombola.v1.PollResponse.engines:type_name -> tombola.v1.Engine
-	118, // 26: tombola.v1.SyncRequest.disputes:type_name -> tombola.v1.DisputeCursor
-	114, // 27: tombola.v1.SyncResponse.rules:type_name -> tombola.v1.Rules
-	117, // 28: tombola.v1.SyncResponse.draws:type_name -> tombola.v1.Draw
-	106, // 29: tombola.v1.SyncResponse.accounts:type_name -> tombola.v1.Account
-	108, // 30: tombola.v1.SyncResponse.channels:type_name -> tombola.v1.Channel
-	112, // 31: tombola.v1.SyncResponse.workers:type_name -> tombola.v1.Worker
-	109, // 32: tombola.v1.SyncResponse.gateways:type_name -> tombola.v1.Gateway
-	113, // 33: tombola.v1.SyncResponse.engines:type_name -> tombola.v1.Engine
-	119, // 34: tombola.v1.SyncResponse.revoked:type_name -> tombola.v1.Holder
-	120, // 35: tombola.v1.SyncResponse.disputes:type_name -> tombola.v1.DisputeNews
-	115, // 36: tombola.v1.SyncResponse.convictions:type_name -> tombola.v1.Conviction
-	121, // 37: tombola.v1.SyncResponse.witnesses:type_name -> tombola.v1.Witnesses
-	82,  // 38: tombola.v1.BuyBooksRequest.orders:type_name -> tombola.v1.BuyBooksRequest.Order
-	83,  // 39: tombola.v1.BuyBooksResponse.sales:type_name -> tombola.v1.BuyBooksResponse.Sale
-	46,  // 40: tombola.v1.LodgeRequest.stubs:type_name -> tombola.v1.Stub
-	46,  // 41: tombola.v1.LodgeRequest.charges:type_name -> tombola.v1.Stub
-	46,  // 42: tombola.v1.LodgeRequest.flagged:type_name -> tombola.v1.Stub
-	48,  // 43: tombola.v1.LodgeRequest.debts:type_name -> tombola.v1.EarnedDebt
-	82,  // 44: tombola.v1.EarnedDebt.order:type_name -> tombola.v1.BuyBooksRequest.Order
-	85,  // 45: tombola.v1.ReportRequest.voids:type_name -> tombola.v1.ReportRequest.Voids
-	86,  // 46: tombola.v1.ReportRequest.passed:type_name -> tombola.v1.ReportRequest.Passed
-	87,  // 47: tombola.v1.ReportRequest.tallies:type_name -> tombola.v1.ReportRequest.WorkerTally
-	114, // 48: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
-	106, // 49: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
-	111, // 50: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
-	112, // 51: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
-	109, // 52: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
-	115, // 53: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
-	108, // 54: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
-	122, // 55: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
-	117, // 56: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
-	88,  // 57: tombola.v1.InspectResponse.standby:type_name -> tombola.v1.InspectResponse.StandbyEntry
-	113, // 58: tombola.v1.InspectResponse.engines:type_name -> tombola.v1.Engine
-	123, // 59: tombola.v1.InspectResponse.fund:type_name -> tombola.v1.Fund
-	119, // 60: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
-	89,  // 61: tombola.v1.InspectResponse.gateways_heard:type_name -> tombola.v1.InspectResponse.GatewaysHeardEntry
-	110, // 62: tombola.v1.InspectResponse.ingests:type_name -> tombola.v1.Ingest
-	119, // 63: tombola.v1.InspectResponse.callers:type_name -> tombola.v1.Holder
-	44,  // 64: tombola.v1.InspectResponse.arrears:type_name -> tombola.v1.BuyBooksRequest
-	56,  // 65: tombola.v1.Members.members:type_name -> tombola.v1.Member
+	112, // 9: tombola.v1.ListChannelsResponse.ingests:type_name -> tombola.v1.Ingest
+	82,  // 10: tombola.v1.Activity.usage:type_name -> tombola.v1.Activity.Usage
+	82,  // 11: tombola.v1.Activity.latest:type_name -> tombola.v1.Activity.Usage
+	113, // 12: tombola.v1.GetOperatorResponse.operator:type_name -> tombola.v1.Operator
+	114, // 13: tombola.v1.GetOperatorResponse.workers:type_name -> tombola.v1.Worker
+	115, // 14: tombola.v1.GetOperatorResponse.engines:type_name -> tombola.v1.Engine
+	116, // 15: tombola.v1.GetOperatorResponse.rules:type_name -> tombola.v1.Rules
+	117, // 16: tombola.v1.GetOperatorResponse.convictions:type_name -> tombola.v1.Conviction
+	118, // 17: tombola.v1.GetOperatorResponse.days:type_name -> tombola.v1.Day
+	21,  // 18: tombola.v1.GetOperatorResponse.unlocking:type_name -> tombola.v1.Unlocking
+	22,  // 19: tombola.v1.GetOperatorResponse.rates:type_name -> tombola.v1.RateCount
+	83,  // 20: tombola.v1.ListWithdrawalsResponse.withdrawals:type_name -> tombola.v1.ListWithdrawalsResponse.Withdrawal
+	116, // 21: tombola.v1.PollResponse.rules:type_name -> tombola.v1.Rules
+	119, // 22: tombola.v1.PollResponse.draws:type_name -> tombola.v1.Draw
+	114, // 23: tombola.v1.PollResponse.worker:type_name -> tombola.v1.Worker
+	111, // 24: tombola.v1.PollResponse.gateways:type_name -> tombola.v1.Gateway
+	115, // 25: tombola.v1.PollResponse.engines:type_name -> tombola.v1.Engine
+	120, // 26: tombola.v1.SyncRequest.disputes:type_name -> tombola.v1.DisputeCursor
+	116, // 27: tombola.v1.SyncResponse.rules:type_name -> tombola.v1.Rules
+	119, // 28: tombola.v1.SyncResponse.draws:type_name -> tombola.v1.Draw
+	108, // 29: tombola.v1.SyncResponse.accounts:type_name -> tombola.v1.Account
+	110, // 30: tombola.v1.SyncResponse.channels:type_name -> tombola.v1.Channel
+	114, // 31: tombola.v1.SyncResponse.workers:type_name -> tombola.v1.Worker
+	111, // 32: tombola.v1.SyncResponse.gateways:type_name -> tombola.v1.Gateway
+	115, // 33: tombola.v1.SyncResponse.engines:type_name -> tombola.v1.Engine
+	121, // 34: tombola.v1.SyncResponse.revoked:type_name -> tombola.v1.Holder
+	122, // 35: tombola.v1.SyncResponse.disputes:type_name -> tombola.v1.DisputeNews
+	117, // 36: tombola.v1.SyncResponse.convictions:type_name -> tombola.v1.Conviction
+	123, // 37: tombola.v1.SyncResponse.witnesses:type_name -> tombola.v1.Witnesses
+	84,  // 38: tombola.v1.BuyBooksRequest.orders:type_name -> tombola.v1.BuyBooksRequest.Order
+	85,  // 39: tombola.v1.BuyBooksResponse.sales:type_name -> tombola.v1.BuyBooksResponse.Sale
+	48,  // 40: tombola.v1.LodgeRequest.stubs:type_name -> tombola.v1.Stub
+	48,  // 41: tombola.v1.LodgeRequest.charges:type_name -> tombola.v1.Stub
+	48,  // 42: tombola.v1.LodgeRequest.flagged:type_name -> tombola.v1.Stub
+	50,  // 43: tombola.v1.LodgeRequest.debts:type_name -> tombola.v1.EarnedDebt
+	84,  // 44: tombola.v1.EarnedDebt.order:type_name -> tombola.v1.BuyBooksRequest.Order
+	87,  // 45: tombola.v1.ReportRequest.voids:type_name -> tombola.v1.ReportRequest.Voids
+	88,  // 46: tombola.v1.ReportRequest.passed:type_name -> tombola.v1.ReportRequest.Passed
+	89,  // 47: tombola.v1.ReportRequest.tallies:type_name -> tombola.v1.ReportRequest.WorkerTally
+	116, // 48: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
+	108, // 49: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
+	113, // 50: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
+	114, // 51: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
+	111, // 52: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
+	117, // 53: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
+	110, // 54: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
+	124, // 55: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
+	119, // 56: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
+	90,  // 57: tombola.v1.InspectResponse.standby:type_name -> tombola.v1.InspectResponse.StandbyEntry
+	115, // 58: tombola.v1.InspectResponse.engines:type_name -> tombola.v1.Engine
+	125, // 59: tombola.v1.InspectResponse.fund:type_name -> tombola.v1.Fund
+	121, // 60: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
+	91,  // 61: tombola.v1.InspectResponse.gateways_heard:type_name -> tombola.v1.InspectResponse.GatewaysHeardEntry
+	112, // 62: tombola.v1.InspectResponse.ingests:type_name -> tombola.v1.Ingest
+	121, // 63: tombola.v1.InspectResponse.callers:type_name -> tombola.v1.Holder
+	46,  // 64: tombola.v1.InspectResponse.arrears:type_name -> tombola.v1.BuyBooksRequest
+	58,  // 65: tombola.v1.Members.members:type_name -> tombola.v1.Member
 	0,   // 66: tombola.v1.Change.create_account:type_name -> tombola.v1.CreateAccountRequest
-	15,  // 67: tombola.v1.Change.create_operator:type_name -> tombola.v1.CreateOperatorRequest
+	17,  // 67: tombola.v1.Change.create_operator:type_name -> tombola.v1.CreateOperatorRequest
 	1,   // 68: tombola.v1.Change.fund_account:type_name -> tombola.v1.FundAccountRequest
-	16,  // 69: tombola.v1.Change.fund_operator:type_name -> tombola.v1.FundOperatorRequest
+	18,  // 69: tombola.v1.Change.fund_operator:type_name -> tombola.v1.FundOperatorRequest
 	4,   // 70: tombola.v1.Change.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
-	21,  // 71: tombola.v1.Change.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
-	90,  // 72: tombola.v1.Change.payout:type_name -> tombola.v1.Change.Payout
-	119, // 73: tombola.v1.Change.revoke:type_name -> tombola.v1.Holder
-	35,  // 74: tombola.v1.Change.overturn:type_name -> tombola.v1.OverturnRequest
+	23,  // 71: tombola.v1.Change.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
+	92,  // 72: tombola.v1.Change.payout:type_name -> tombola.v1.Change.Payout
+	121, // 73: tombola.v1.Change.revoke:type_name -> tombola.v1.Holder
+	37,  // 74: tombola.v1.Change.overturn:type_name -> tombola.v1.OverturnRequest
 	5,   // 75: tombola.v1.Change.update_account:type_name -> tombola.v1.UpdateAccountRequest
 	9,   // 76: tombola.v1.Change.update_channel:type_name -> tombola.v1.UpdateChannelRequest
-	91,  // 77: tombola.v1.Change.edit:type_name -> tombola.v1.Change.Edit
-	92,  // 78: tombola.v1.Change.prize:type_name -> tombola.v1.Change.Prize
-	93,  // 79: tombola.v1.Change.held_prize:type_name -> tombola.v1.Change.HeldPrize
-	112, // 80: tombola.v1.Change.join_worker:type_name -> tombola.v1.Worker
-	94,  // 81: tombola.v1.Change.convict:type_name -> tombola.v1.Change.Convict
-	115, // 82: tombola.v1.Change.more_evidence:type_name -> tombola.v1.Conviction
-	96,  // 83: tombola.v1.Change.follows:type_name -> tombola.v1.Change.Lives
-	85,  // 84: tombola.v1.Change.void_tickets:type_name -> tombola.v1.ReportRequest.Voids
-	95,  // 85: tombola.v1.Change.work:type_name -> tombola.v1.Change.Work
-	98,  // 86: tombola.v1.Life.gaps:type_name -> tombola.v1.Life.Gap
-	62,  // 87: tombola.v1.RedoRequest.change:type_name -> tombola.v1.Change
-	62,  // 88: tombola.v1.RedoRequest.changes:type_name -> tombola.v1.Change
-	99,  // 89: tombola.v1.RedoResponse.refusals:type_name -> tombola.v1.RedoResponse.Refusal
-	63,  // 90: tombola.v1.RedoResponse.lives:type_name -> tombola.v1.Life
-	100, // 91: tombola.v1.RedoResponse.debts:type_name -> tombola.v1.RedoResponse.DebtsEntry
-	101, // 92: tombola.v1.RedoResponse.last_changes:type_name -> tombola.v1.RedoResponse.LastChangesEntry
-	62,  // 93: tombola.v1.RedoResponse.release:type_name -> tombola.v1.Change
-	119, // 94: tombola.v1.ListRevokedResponse.revoked:type_name -> tombola.v1.Holder
-	102, // 95: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
-	119, // 96: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
-	103, // 97: tombola.v1.GetNodeResponse.archive:type_name -> tombola.v1.GetNodeResponse.Archive
-	104, // 98: tombola.v1.Versions.nodes:type_name -> tombola.v1.Versions.Node
-	46,  // 99: tombola.v1.BuyBooksRequest.Order.pledges:type_name -> tombola.v1.Stub
-	124, // 100: tombola.v1.BuyBooksRequest.Order.charge:type_name -> tombola.v1.Book.Charge
-	84,  // 101: tombola.v1.BuyBooksResponse.Sale.balance:type_name -> tombola.v1.BuyBooksResponse.Balance
-	125, // 102: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
-	126, // 103: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
-	106, // 104: tombola.v1.Change.Edit.account:type_name -> tombola.v1.Account
-	108, // 105: tombola.v1.Change.Edit.channel:type_name -> tombola.v1.Channel
-	113, // 106: tombola.v1.Change.Edit.engine:type_name -> tombola.v1.Engine
-	122, // 107: tombola.v1.Change.HeldPrize.book:type_name -> tombola.v1.Book
-	46,  // 108: tombola.v1.Change.HeldPrize.winner:type_name -> tombola.v1.Stub
-	115, // 109: tombola.v1.Change.Convict.conviction:type_name -> tombola.v1.Conviction
-	97,  // 110: tombola.v1.Change.Convict.refunds:type_name -> tombola.v1.Change.Convict.RefundsEntry
-	126, // 111: tombola.v1.Change.Work.tally:type_name -> tombola.v1.Tally
-	63,  // 112: tombola.v1.Change.Lives.lives:type_name -> tombola.v1.Life
-	66,  // 113: tombola.v1.RedoResponse.LastChangesEntry.value:type_name -> tombola.v1.LastChange
-	56,  // 114: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
+	93,  // 77: tombola.v1.Change.edit:type_name -> tombola.v1.Change.Edit
+	94,  // 78: tombola.v1.Change.prize:type_name -> tombola.v1.Change.Prize
+	95,  // 79: tombola.v1.Change.held_prize:type_name -> tombola.v1.Change.HeldPrize
+	114, // 80: tombola.v1.Change.join_worker:type_name -> tombola.v1.Worker
+	96,  // 81: tombola.v1.Change.convict:type_name -> tombola.v1.Change.Convict
+	117, // 82: tombola.v1.Change.more_evidence:type_name -> tombola.v1.Conviction
+	98,  // 83: tombola.v1.Change.follows:type_name -> tombola.v1.Change.Lives
+	87,  // 84: tombola.v1.Change.void_tickets:type_name -> tombola.v1.ReportRequest.Voids
+	97,  // 85: tombola.v1.Change.work:type_name -> tombola.v1.Change.Work
+	100, // 86: tombola.v1.Life.gaps:type_name -> tombola.v1.Life.Gap
+	64,  // 87: tombola.v1.RedoRequest.change:type_name -> tombola.v1.Change
+	64,  // 88: tombola.v1.RedoRequest.changes:type_name -> tombola.v1.Change
+	101, // 89: tombola.v1.RedoResponse.refusals:type_name -> tombola.v1.RedoResponse.Refusal
+	65,  // 90: tombola.v1.RedoResponse.lives:type_name -> tombola.v1.Life
+	102, // 91: tombola.v1.RedoResponse.debts:type_name -> tombola.v1.RedoResponse.DebtsEntry
+	103, // 92: tombola.v1.RedoResponse.last_changes:type_name -> tombola.v1.RedoResponse.LastChangesEntry
+	64,  // 93: tombola.v1.RedoResponse.release:type_name -> tombola.v1.Change
+	121, // 94: tombola.v1.ListRevokedResponse.revoked:type_name -> tombola.v1.Holder
+	104, // 95: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
+	121, // 96: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
+	105, // 97: tombola.v1.GetNodeResponse.archive:type_name -> tombola.v1.GetNodeResponse.Archive
+	106, // 98: tombola.v1.Versions.nodes:type_name -> tombola.v1.Versions.Node
+	48,  // 99: tombola.v1.BuyBooksRequest.Order.pledges:type_name -> tombola.v1.Stub
+	126, // 100: tombola.v1.BuyBooksRequest.Order.charge:type_name -> tombola.v1.Book.Charge
+	86,  // 101: tombola.v1.BuyBooksResponse.Sale.balance:type_name -> tombola.v1.BuyBooksResponse.Balance
+	127, // 102: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
+	128, // 103: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
+	108, // 104: tombola.v1.Change.Edit.account:type_name -> tombola.v1.Account
+	110, // 105: tombola.v1.Change.Edit.channel:type_name -> tombola.v1.Channel
+	115, // 106: tombola.v1.Change.Edit.engine:type_name -> tombola.v1.Engine
+	124, // 107: tombola.v1.Change.HeldPrize.book:type_name -> tombola.v1.Book
+	48,  // 108: tombola.v1.Change.HeldPrize.winner:type_name -> tombola.v1.Stub
+	117, // 109: tombola.v1.Change.Convict.conviction:type_name -> tombola.v1.Conviction
+	99,  // 110: tombola.v1.Change.Convict.refunds:type_name -> tombola.v1.Change.Convict.RefundsEntry
+	128, // 111: tombola.v1.Change.Work.tally:type_name -> tombola.v1.Tally
+	65,  // 112: tombola.v1.Change.Lives.lives:type_name -> tombola.v1.Life
+	68,  // 113: tombola.v1.RedoResponse.LastChangesEntry.value:type_name -> tombola.v1.LastChange
+	58,  // 114: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
 	0,   // 115: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
 	1,   // 116: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
 	2,   // 117: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
@@ -7958,103 +8063,105 @@ var file_tombola_v1_ledger_proto_depIdxs = []int32{
 	4,   // 119: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
 	5,   // 120: tombola.v1.LedgerService.UpdateAccount:input_type -> tombola.v1.UpdateAccountRequest
 	6,   // 121: tombola.v1.LedgerService.ListAccounts:input_type -> tombola.v1.ListAccountsRequest
-	127, // 122: tombola.v1.LedgerService.GetFund:input_type -> tombola.v1.GetFundRequest
-	128, // 123: tombola.v1.LedgerService.UpdateFund:input_type -> tombola.v1.UpdateFundRequest
-	129, // 124: tombola.v1.LedgerService.ReviewRefunds:input_type -> tombola.v1.ReviewRefundsRequest
+	129, // 122: tombola.v1.LedgerService.GetFund:input_type -> tombola.v1.GetFundRequest
+	130, // 123: tombola.v1.LedgerService.UpdateFund:input_type -> tombola.v1.UpdateFundRequest
+	131, // 124: tombola.v1.LedgerService.ReviewRefunds:input_type -> tombola.v1.ReviewRefundsRequest
 	8,   // 125: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
 	9,   // 126: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
 	10,  // 127: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
-	15,  // 128: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
-	16,  // 129: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
-	17,  // 130: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
-	21,  // 131: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
-	27,  // 132: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
-	28,  // 133: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
-	22,  // 134: tombola.v1.LedgerService.SetOperatorKey:input_type -> tombola.v1.SetOperatorKeyRequest
-	23,  // 135: tombola.v1.LedgerService.ListWithdrawals:input_type -> tombola.v1.ListWithdrawalsRequest
-	25,  // 136: tombola.v1.LedgerService.CancelWithdrawal:input_type -> tombola.v1.CancelWithdrawalRequest
-	29,  // 137: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
-	31,  // 138: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
-	32,  // 139: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
-	33,  // 140: tombola.v1.LedgerService.WithdrawOutput:input_type -> tombola.v1.WithdrawOutputRequest
-	35,  // 141: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
-	130, // 142: tombola.v1.LedgerService.KeepEvidence:input_type -> tombola.v1.Evidence
-	37,  // 143: tombola.v1.LedgerService.GetEvidence:input_type -> tombola.v1.GetEvidenceRequest
-	38,  // 144: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
-	40,  // 145: tombola.v1.LedgerService.RenewRun:input_type -> tombola.v1.RenewRunRequest
-	42,  // 146: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
-	44,  // 147: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
-	47,  // 148: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
-	50,  // 149: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
-	52,  // 150: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
-	54,  // 151: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
-	55,  // 152: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
-	119, // 153: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
-	73,  // 154: tombola.v1.LedgerService.ListRevoked:input_type -> tombola.v1.ListRevokedRequest
-	75,  // 155: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
-	58,  // 156: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
-	56,  // 157: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
-	59,  // 158: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
-	77,  // 159: tombola.v1.LedgerService.GetVersions:input_type -> tombola.v1.GetVersionsRequest
-	78,  // 160: tombola.v1.LedgerService.RaiseVersion:input_type -> tombola.v1.RaiseVersionRequest
-	60,  // 161: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
-	71,  // 162: tombola.v1.LedgerService.AwaitArchive:input_type -> tombola.v1.AwaitArchiveRequest
-	69,  // 163: tombola.v1.LedgerService.Resume:input_type -> tombola.v1.ResumeRequest
-	67,  // 164: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
-	131, // 165: tombola.v1.LedgerService.JoinIngest:input_type -> tombola.v1.JoinIngestRequest
-	106, // 166: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
-	106, // 167: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
-	106, // 168: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
-	106, // 169: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
-	106, // 170: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
-	106, // 171: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
-	7,   // 172: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
-	132, // 173: tombola.v1.LedgerService.GetFund:output_type -> tombola.v1.GetFundResponse
-	123, // 174: tombola.v1.LedgerService.UpdateFund:output_type -> tombola.v1.Fund
-	106, // 175: tombola.v1.LedgerService.ReviewRefunds:output_type -> tombola.v1.Account
-	108, // 176: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
-	108, // 177: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
-	11,  // 178: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
-	111, // 179: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
-	111, // 180: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
-	18,  // 181: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
-	111, // 182: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
-	112, // 183: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
-	112, // 184: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
-	111, // 185: tombola.v1.LedgerService.SetOperatorKey:output_type -> tombola.v1.Operator
-	24,  // 186: tombola.v1.LedgerService.ListWithdrawals:output_type -> tombola.v1.ListWithdrawalsResponse
-	26,  // 187: tombola.v1.LedgerService.CancelWithdrawal:output_type -> tombola.v1.CancelWithdrawalResponse
-	30,  // 188: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
-	133, // 189: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
-	115, // 190: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
-	34,  // 191: tombola.v1.LedgerService.WithdrawOutput:output_type -> tombola.v1.WithdrawOutputResponse
-	115, // 192: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
-	36,  // 193: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
-	130, // 194: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
-	39,  // 195: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
-	41,  // 196: tombola.v1.LedgerService.RenewRun:output_type -> tombola.v1.RenewRunResponse
-	43,  // 197: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
-	45,  // 198: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
-	49,  // 199: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
-	51,  // 200: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
-	53,  // 201: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
-	113, // 202: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
-	113, // 203: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
-	119, // 204: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
-	74,  // 205: tombola.v1.LedgerService.ListRevoked:output_type -> tombola.v1.ListRevokedResponse
-	76,  // 206: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
-	57,  // 207: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
-	57,  // 208: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
-	57,  // 209: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
-	79,  // 210: tombola.v1.LedgerService.GetVersions:output_type -> tombola.v1.Versions
-	79,  // 211: tombola.v1.LedgerService.RaiseVersion:output_type -> tombola.v1.Versions
-	61,  // 212: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
-	72,  // 213: tombola.v1.LedgerService.AwaitArchive:output_type -> tombola.v1.AwaitArchiveResponse
-	70,  // 214: tombola.v1.LedgerService.Resume:output_type -> tombola.v1.ResumeResponse
-	68,  // 215: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
-	134, // 216: tombola.v1.LedgerService.JoinIngest:output_type -> tombola.v1.JoinIngestResponse
-	166, // [166:217] is the sub-list for method output_type
-	115, // [115:166] is the sub-list for method input_type
+	13,  // 128: tombola.v1.LedgerService.GetSlatePicture:input_type -> tombola.v1.GetSlatePictureRequest
+	17,  // 129: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
+	18,  // 130: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
+	19,  // 131: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
+	23,  // 132: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
+	29,  // 133: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
+	30,  // 134: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
+	24,  // 135: tombola.v1.LedgerService.SetOperatorKey:input_type -> tombola.v1.SetOperatorKeyRequest
+	25,  // 136: tombola.v1.LedgerService.ListWithdrawals:input_type -> tombola.v1.ListWithdrawalsRequest
+	27,  // 137: tombola.v1.LedgerService.CancelWithdrawal:input_type -> tombola.v1.CancelWithdrawalRequest
+	31,  // 138: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
+	33,  // 139: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
+	34,  // 140: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
+	35,  // 141: tombola.v1.LedgerService.WithdrawOutput:input_type -> tombola.v1.WithdrawOutputRequest
+	37,  // 142: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
+	132, // 143: tombola.v1.LedgerService.KeepEvidence:input_type -> tombola.v1.Evidence
+	39,  // 144: tombola.v1.LedgerService.GetEvidence:input_type -> tombola.v1.GetEvidenceRequest
+	40,  // 145: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
+	42,  // 146: tombola.v1.LedgerService.RenewRun:input_type -> tombola.v1.RenewRunRequest
+	44,  // 147: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
+	46,  // 148: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
+	49,  // 149: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
+	52,  // 150: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
+	54,  // 151: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
+	56,  // 152: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
+	57,  // 153: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
+	121, // 154: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
+	75,  // 155: tombola.v1.LedgerService.ListRevoked:input_type -> tombola.v1.ListRevokedRequest
+	77,  // 156: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
+	60,  // 157: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
+	58,  // 158: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
+	61,  // 159: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
+	79,  // 160: tombola.v1.LedgerService.GetVersions:input_type -> tombola.v1.GetVersionsRequest
+	80,  // 161: tombola.v1.LedgerService.RaiseVersion:input_type -> tombola.v1.RaiseVersionRequest
+	62,  // 162: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
+	73,  // 163: tombola.v1.LedgerService.AwaitArchive:input_type -> tombola.v1.AwaitArchiveRequest
+	71,  // 164: tombola.v1.LedgerService.Resume:input_type -> tombola.v1.ResumeRequest
+	69,  // 165: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
+	133, // 166: tombola.v1.LedgerService.JoinIngest:input_type -> tombola.v1.JoinIngestRequest
+	108, // 167: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
+	108, // 168: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
+	108, // 169: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
+	108, // 170: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
+	108, // 171: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
+	108, // 172: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
+	7,   // 173: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
+	134, // 174: tombola.v1.LedgerService.GetFund:output_type -> tombola.v1.GetFundResponse
+	125, // 175: tombola.v1.LedgerService.UpdateFund:output_type -> tombola.v1.Fund
+	108, // 176: tombola.v1.LedgerService.ReviewRefunds:output_type -> tombola.v1.Account
+	110, // 177: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
+	110, // 178: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
+	11,  // 179: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
+	14,  // 180: tombola.v1.LedgerService.GetSlatePicture:output_type -> tombola.v1.GetSlatePictureResponse
+	113, // 181: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
+	113, // 182: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
+	20,  // 183: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
+	113, // 184: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
+	114, // 185: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
+	114, // 186: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
+	113, // 187: tombola.v1.LedgerService.SetOperatorKey:output_type -> tombola.v1.Operator
+	26,  // 188: tombola.v1.LedgerService.ListWithdrawals:output_type -> tombola.v1.ListWithdrawalsResponse
+	28,  // 189: tombola.v1.LedgerService.CancelWithdrawal:output_type -> tombola.v1.CancelWithdrawalResponse
+	32,  // 190: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
+	135, // 191: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
+	117, // 192: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
+	36,  // 193: tombola.v1.LedgerService.WithdrawOutput:output_type -> tombola.v1.WithdrawOutputResponse
+	117, // 194: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
+	38,  // 195: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
+	132, // 196: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
+	41,  // 197: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
+	43,  // 198: tombola.v1.LedgerService.RenewRun:output_type -> tombola.v1.RenewRunResponse
+	45,  // 199: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
+	47,  // 200: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
+	51,  // 201: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
+	53,  // 202: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
+	55,  // 203: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
+	115, // 204: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
+	115, // 205: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
+	121, // 206: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
+	76,  // 207: tombola.v1.LedgerService.ListRevoked:output_type -> tombola.v1.ListRevokedResponse
+	78,  // 208: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
+	59,  // 209: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
+	59,  // 210: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
+	59,  // 211: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
+	81,  // 212: tombola.v1.LedgerService.GetVersions:output_type -> tombola.v1.Versions
+	81,  // 213: tombola.v1.LedgerService.RaiseVersion:output_type -> tombola.v1.Versions
+	63,  // 214: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
+	74,  // 215: tombola.v1.LedgerService.AwaitArchive:output_type -> tombola.v1.AwaitArchiveResponse
+	72,  // 216: tombola.v1.LedgerService.Resume:output_type -> tombola.v1.ResumeResponse
+	70,  // 217: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
+	136, // 218: tombola.v1.LedgerService.JoinIngest:output_type -> tombola.v1.JoinIngestResponse
+	167, // [167:219] is the sub-list for method output_type
+	115, // [115:167] is the sub-list for method input_type
 	115, // [115:115] is the sub-list for extension type_name
 	115, // [115:115] is the sub-list for extension extendee
 	0,   // [0:115] is the sub-list for field type_name
@@ -8071,12 +8178,12 @@ func file_tombola_v1_ledger_proto_init() {
 	file_tombola_v1_records_proto_init()
 	file_tombola_v1_ledger_proto_msgTypes[5].OneofWrappers = []any{}
 	file_tombola_v1_ledger_proto_msgTypes[9].OneofWrappers = []any{}
-	file_tombola_v1_ledger_proto_msgTypes[13].OneofWrappers = []any{
+	file_tombola_v1_ledger_proto_msgTypes[15].OneofWrappers = []any{
 		(*PostCueRequest_Metadata)(nil),
 		(*PostCueRequest_AdBreakMs)(nil),
 	}
-	file_tombola_v1_ledger_proto_msgTypes[42].OneofWrappers = []any{}
-	file_tombola_v1_ledger_proto_msgTypes[62].OneofWrappers = []any{
+	file_tombola_v1_ledger_proto_msgTypes[44].OneofWrappers = []any{}
+	file_tombola_v1_ledger_proto_msgTypes[64].OneofWrappers = []any{
 		(*Change_CreateAccount)(nil),
 		(*Change_CreateOperator)(nil),
 		(*Change_FundAccount)(nil),
@@ -8102,7 +8209,7 @@ func file_tombola_v1_ledger_proto_init() {
 		(*Change_VoidTickets)(nil),
 		(*Change_Work_)(nil),
 	}
-	file_tombola_v1_ledger_proto_msgTypes[91].OneofWrappers = []any{
+	file_tombola_v1_ledger_proto_msgTypes[93].OneofWrappers = []any{
 		(*Change_Edit_Account)(nil),
 		(*Change_Edit_Channel)(nil),
 		(*Change_Edit_Engine)(nil),
@@ -8113,7 +8220,7 @@ func file_tombola_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_v1_ledger_proto_rawDesc), len(file_tombola_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   105,
+			NumMessages:   107,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

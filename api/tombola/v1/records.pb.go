@@ -1156,7 +1156,7 @@ type ChannelSettings struct {
 	ReconnectWindowS *uint32 `protobuf:"varint,80,opt,name=reconnect_window_s,json=reconnectWindowS,proto3,oneof" json:"reconnect_window_s,omitempty"`
 	// Show a still picture meanwhile.
 	Slate *bool `protobuf:"varint,81,opt,name=slate,proto3,oneof" json:"slate,omitempty"`
-	// That picture, as an H.264 keyframe. If it is empty, the default is shown.
+	// That picture: an H.264 keyframe in a request, and its hash in a record. If it is empty, the default is shown.
 	SlatePicture  []byte `protobuf:"bytes,82,opt,name=slate_picture,json=slatePicture,proto3,oneof" json:"slate_picture,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

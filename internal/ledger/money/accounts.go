@@ -8,6 +8,7 @@ import (
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
+	"github.com/tombola-live/tombola/proof"
 )
 
 const (
@@ -30,6 +31,8 @@ type account struct {
 	awaitingCharge uint64
 	// unpaid holds the orders that make up Arrears, oldest first.
 	unpaid []*moneyv1.UnpaidOrder
+	// slatePictures has the keyframes that its channels name, by their hashes.
+	slatePictures map[proof.Hash][]byte
 }
 
 func (a *account) scope() string { return accountScope + a.Name }

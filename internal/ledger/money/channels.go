@@ -51,7 +51,7 @@ func (s *catalog) createChannel(caller *moneyv1.Caller, c *pb.Channel) (*pb.Chan
 	case old != nil:
 		return nil, Refuse(Taken, "channel %q exists; choose another name, or change its stream key if it is yours", c.Name)
 	}
-	if err := s.checkRoom(s.accounts[c.Account], c.Name, old); err != nil {
+	if err := cmp.Or(s.checkRoom(s.accounts[c.Account], c.Name, old), s.accounts[c.Account].checkSlate(c, c.Settings)); err != nil {
 		return nil, err
 	}
 	if s.upgraded {
@@ -61,6 +61,7 @@ func (s *catalog) createChannel(caller *moneyv1.Caller, c *pb.Channel) (*pb.Chan
 		}
 		inherit(c)
 	}
+	s.accounts[c.Account].takeSlatePicture(c, c.Settings)
 	if len(c.Ladder) == 0 {
 		c.Ladder = Profiles(proof.DefaultLadder())
 	}
@@ -126,7 +127,7 @@ func (s *catalog) updateChannel(caller *moneyv1.Caller, r *pb.UpdateChannelReque
 		if s.since(version5) {
 			changed = shedUnknown(changed)
 		}
-		if err := checkChannel(changed); err != nil {
+		if err := cmp.Or(checkChannel(changed), s.accounts[c.Account].checkSlate(c, r.Settings)); err != nil {
 			return err
 		}
 		if s.upgraded {
@@ -150,6 +151,7 @@ func (s *catalog) updateChannel(caller *moneyv1.Caller, r *pb.UpdateChannelReque
 				return err
 			}
 		}
+		s.accounts[c.Account].takeSlatePicture(changed, r.Settings)
 		s.replaceChannel(c, changed)
 		if len(r.StreamKeyHash) > 0 || r.Suspended != nil || r.Delete {
 			s.countChange(inLogs4)
@@ -172,6 +174,7 @@ func (s *catalog) replaceChannel(old, changed *pb.Channel) {
 	if changed.Deleted {
 		a.deleted = append(a.deleted, changed)
 	}
+	a.dropSlatePicture(old, changed)
 	s.dateAccess(old, changed)
 	s.feed.drop(old)
 	s.feed.touch(changed)

@@ -70,7 +70,7 @@ func (m *Machine) freeze() func(io.Writer) error {
 	}
 	live.Standby = m.funds.standby
 	live.OldestTakedownBatch = m.catalog.takedowns.Oldest
-	takedownBatches := slices.Clone(m.catalog.takedowns.Batches)
+	takedownBatches, slatePictures := slices.Clone(m.catalog.takedowns.Batches), m.catalog.allSlatePictures()
 	books, winners := m.funds.dueBooks()
 	head, requests, transfers := encode(live), maps.Clone(m.requests), maps.Clone(m.transfers)
 	rest := &moneyv1.Snapshot{Seeds: m.funds.seeds, Convictions: slices.Clone(m.funds.convictions), Winners: winners}
@@ -88,6 +88,9 @@ func (m *Machine) freeze() func(io.Writer) error {
 		write(rest)
 		for batch := range slices.Chunk(takedownBatches, 1) {
 			write(&moneyv1.Snapshot{TakedownBatches: batch})
+		}
+		for picture := range slices.Chunk(slatePictures, 1) {
+			write(&moneyv1.Snapshot{SlatePictures: picture})
 		}
 		for some := range slices.Chunk(channels, partRecords) {
 			part := &moneyv1.Snapshot{}
@@ -173,6 +176,9 @@ func (m *Machine) Restore(snapshot []byte) error {
 		s.funds.operators[o.Operator.Name] = &operator{Operator: o.Operator, suspectedUntil: o.SuspectedUntil, days: o.Days, unlogged: o.UnloggedDays}
 	}
 	s.restoreRecords(snap.Records)
+	for _, picture := range snap.SlatePictures {
+		s.catalog.accounts[picture.Account].addSlatePicture(picture.Keyframe)
+	}
 	s.catalog.takedowns.Batches, s.catalog.takedowns.Oldest = snap.TakedownBatches, snap.OldestTakedownBatch
 	s.catalog.recordingStore, s.membership.callers = snap.RecordingStore, snap.Callers
 	for _, record := range snap.Ingests {

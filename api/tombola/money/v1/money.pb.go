@@ -1545,8 +1545,9 @@ type Snapshot struct {
 	Callers []*v1.Holder `protobuf:"bytes,130,rep,name=callers,proto3" json:"callers,omitempty"`
 	Standby *Standby     `protobuf:"bytes,200,opt,name=standby,proto3" json:"standby,omitempty"`
 	// Each batch is an encoded CommitTakedownsRequest, and the first has the number oldest_takedown_batch.
-	TakedownBatches     [][]byte `protobuf:"bytes,121,rep,name=takedown_batches,json=takedownBatches,proto3" json:"takedown_batches,omitempty"`
-	OldestTakedownBatch uint64   `protobuf:"varint,122,opt,name=oldest_takedown_batch,json=oldestTakedownBatch,proto3" json:"oldest_takedown_batch,omitempty"`
+	TakedownBatches     [][]byte        `protobuf:"bytes,121,rep,name=takedown_batches,json=takedownBatches,proto3" json:"takedown_batches,omitempty"`
+	OldestTakedownBatch uint64          `protobuf:"varint,122,opt,name=oldest_takedown_batch,json=oldestTakedownBatch,proto3" json:"oldest_takedown_batch,omitempty"`
+	SlatePictures       []*SlatePicture `protobuf:"bytes,270,rep,name=slate_pictures,json=slatePictures,proto3" json:"slate_pictures,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -1810,6 +1811,13 @@ func (x *Snapshot) GetOldestTakedownBatch() uint64 {
 		return x.OldestTakedownBatch
 	}
 	return 0
+}
+
+func (x *Snapshot) GetSlatePictures() []*SlatePicture {
+	if x != nil {
+		return x.SlatePictures
+	}
+	return nil
 }
 
 // A Lineage says which changes of which change logs a ledger has.
@@ -2620,6 +2628,59 @@ func (x *Requests) GetSeen() []byte {
 	return nil
 }
 
+// A SlatePicture is a keyframe that some of an account's channels name by its hash.
+type SlatePicture struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Account       string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	Keyframe      []byte                 `protobuf:"bytes,2,opt,name=keyframe,proto3" json:"keyframe,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SlatePicture) Reset() {
+	*x = SlatePicture{}
+	mi := &file_tombola_money_v1_money_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SlatePicture) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SlatePicture) ProtoMessage() {}
+
+func (x *SlatePicture) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_money_v1_money_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SlatePicture.ProtoReflect.Descriptor instead.
+func (*SlatePicture) Descriptor() ([]byte, []int) {
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *SlatePicture) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *SlatePicture) GetKeyframe() []byte {
+	if x != nil {
+		return x.Keyframe
+	}
+	return nil
+}
+
 // A Stamp names a change.
 type Lineage_Stamp struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2631,7 +2692,7 @@ type Lineage_Stamp struct {
 
 func (x *Lineage_Stamp) Reset() {
 	*x = Lineage_Stamp{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[23]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2643,7 +2704,7 @@ func (x *Lineage_Stamp) String() string {
 func (*Lineage_Stamp) ProtoMessage() {}
 
 func (x *Lineage_Stamp) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[23]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2688,7 +2749,7 @@ type Convict_Refund struct {
 
 func (x *Convict_Refund) Reset() {
 	*x = Convict_Refund{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[26]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2700,7 +2761,7 @@ func (x *Convict_Refund) String() string {
 func (*Convict_Refund) ProtoMessage() {}
 
 func (x *Convict_Refund) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[26]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2769,7 +2830,7 @@ type Runs_Run struct {
 
 func (x *Runs_Run) Reset() {
 	*x = Runs_Run{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[27]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2781,7 +2842,7 @@ func (x *Runs_Run) String() string {
 func (*Runs_Run) ProtoMessage() {}
 
 func (x *Runs_Run) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[27]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2878,7 +2939,7 @@ type Runs_BookMark struct {
 
 func (x *Runs_BookMark) Reset() {
 	*x = Runs_BookMark{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[28]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2890,7 +2951,7 @@ func (x *Runs_BookMark) String() string {
 func (*Runs_BookMark) ProtoMessage() {}
 
 func (x *Runs_BookMark) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[28]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3033,7 +3094,7 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"secretFrom\x1a;\n" +
 	"\rSetAsideEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x80\f\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xce\f\n" +
 	"\bSnapshot\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12'\n" +
 	"\x05rules\x18\x02 \x01(\v2\x11.tombola.v1.RulesR\x05rules\x12\x14\n" +
@@ -3071,7 +3132,8 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\acallers\x18\x82\x01 \x03(\v2\x12.tombola.v1.HolderR\acallers\x12:\n" +
 	"\astandby\x18\xc8\x01 \x01(\v2\x19.tombola.money.v1.StandbyB\x04\x88\xb5\x18\bR\astandby\x12/\n" +
 	"\x10takedown_batches\x18y \x03(\fB\x04\x88\xb5\x18\bR\x0ftakedownBatches\x128\n" +
-	"\x15oldest_takedown_batch\x18z \x01(\x04B\x04\x88\xb5\x18\bR\x13oldestTakedownBatch\"\xac\x06\n" +
+	"\x15oldest_takedown_batch\x18z \x01(\x04B\x04\x88\xb5\x18\bR\x13oldestTakedownBatch\x12L\n" +
+	"\x0eslate_pictures\x18\x8e\x02 \x03(\v2\x1e.tombola.money.v1.SlatePictureB\x04\x88\xb5\x18\bR\rslatePictures\"\xac\x06\n" +
 	"\aLineage\x12*\n" +
 	"\apresent\x18\x01 \x01(\v2\x10.tombola.v1.LifeR\apresent\x12*\n" +
 	"\aearlier\x18\x02 \x03(\v2\x10.tombola.v1.LifeR\aearlier\x12\x1a\n" +
@@ -3160,7 +3222,10 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\x06holder\"4\n" +
 	"\bRequests\x12\x14\n" +
 	"\x05scope\x18\x01 \x01(\fR\x05scope\x12\x12\n" +
-	"\x04seen\x18\x02 \x01(\fR\x04seenB>Z<github.com/tombola-live/tombola/api/tombola/money/v1;moneyv1b\x06proto3"
+	"\x04seen\x18\x02 \x01(\fR\x04seen\"D\n" +
+	"\fSlatePicture\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x1a\n" +
+	"\bkeyframe\x18\x02 \x01(\fR\bkeyframeB>Z<github.com/tombola-live/tombola/api/tombola/money/v1;moneyv1b\x06proto3"
 
 var (
 	file_tombola_money_v1_money_proto_rawDescOnce sync.Once
@@ -3174,7 +3239,7 @@ func file_tombola_money_v1_money_proto_rawDescGZIP() []byte {
 	return file_tombola_money_v1_money_proto_rawDescData
 }
 
-var file_tombola_money_v1_money_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_tombola_money_v1_money_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_tombola_money_v1_money_proto_goTypes = []any{
 	(*Command)(nil),                      // 0: tombola.money.v1.Command
 	(*CellEnds)(nil),                     // 1: tombola.money.v1.CellEnds
@@ -3198,183 +3263,185 @@ var file_tombola_money_v1_money_proto_goTypes = []any{
 	(*DueBooks)(nil),                     // 19: tombola.money.v1.DueBooks
 	(*Unlock)(nil),                       // 20: tombola.money.v1.Unlock
 	(*Requests)(nil),                     // 21: tombola.money.v1.Requests
-	nil,                                  // 22: tombola.money.v1.Standby.SetAsideEntry
-	(*Lineage_Stamp)(nil),                // 23: tombola.money.v1.Lineage.Stamp
-	nil,                                  // 24: tombola.money.v1.Lineage.StampsEntry
-	nil,                                  // 25: tombola.money.v1.Lineage.LastChangesEntry
-	(*Convict_Refund)(nil),               // 26: tombola.money.v1.Convict.Refund
-	(*Runs_Run)(nil),                     // 27: tombola.money.v1.Runs.Run
-	(*Runs_BookMark)(nil),                // 28: tombola.money.v1.Runs.BookMark
-	(*v1.Rules)(nil),                     // 29: tombola.v1.Rules
-	(*v1.Draw)(nil),                      // 30: tombola.v1.Draw
-	(*v1.CreateAccountRequest)(nil),      // 31: tombola.v1.CreateAccountRequest
-	(*v1.FundAccountRequest)(nil),        // 32: tombola.v1.FundAccountRequest
-	(*v1.SetRateCapRequest)(nil),         // 33: tombola.v1.SetRateCapRequest
-	(*v1.WithdrawFundsRequest)(nil),      // 34: tombola.v1.WithdrawFundsRequest
-	(*v1.Channel)(nil),                   // 35: tombola.v1.Channel
-	(*v1.UpdateChannelRequest)(nil),      // 36: tombola.v1.UpdateChannelRequest
-	(*v1.CreateOperatorRequest)(nil),     // 37: tombola.v1.CreateOperatorRequest
-	(*v1.FundOperatorRequest)(nil),       // 38: tombola.v1.FundOperatorRequest
-	(*v1.WithdrawEarningsRequest)(nil),   // 39: tombola.v1.WithdrawEarningsRequest
-	(*v1.RetireWorkerRequest)(nil),       // 40: tombola.v1.RetireWorkerRequest
-	(*v1.Conviction)(nil),                // 41: tombola.v1.Conviction
-	(*v1.StartRunRequest)(nil),           // 42: tombola.v1.StartRunRequest
-	(*v1.BuyBooksRequest)(nil),           // 43: tombola.v1.BuyBooksRequest
-	(*v1.ReportRequest)(nil),             // 44: tombola.v1.ReportRequest
-	(*v1.Holder)(nil),                    // 45: tombola.v1.Holder
-	(*v1.ApproveEngineRequest)(nil),      // 46: tombola.v1.ApproveEngineRequest
-	(*v1.RetireEngineRequest)(nil),       // 47: tombola.v1.RetireEngineRequest
-	(*v1.OverturnRequest)(nil),           // 48: tombola.v1.OverturnRequest
-	(*v1.UpdateAccountRequest)(nil),      // 49: tombola.v1.UpdateAccountRequest
-	(*v1.RedoRequest)(nil),               // 50: tombola.v1.RedoRequest
-	(*v1.ReleaseWithdrawalsRequest)(nil), // 51: tombola.v1.ReleaseWithdrawalsRequest
-	(*v1.BackupRequest)(nil),             // 52: tombola.v1.BackupRequest
-	(*v1.UpdateFundRequest)(nil),         // 53: tombola.v1.UpdateFundRequest
-	(*v1.ReviewRefundsRequest)(nil),      // 54: tombola.v1.ReviewRefundsRequest
-	(*v1.CreateSigningKeyRequest)(nil),   // 55: tombola.v1.CreateSigningKeyRequest
-	(*v1.RevokeSigningKeyRequest)(nil),   // 56: tombola.v1.RevokeSigningKeyRequest
-	(*v1.Ingest)(nil),                    // 57: tombola.v1.Ingest
-	(*v1.RaiseVersionRequest)(nil),       // 58: tombola.v1.RaiseVersionRequest
-	(*v1.CommitTakedownsRequest)(nil),    // 59: tombola.v1.CommitTakedownsRequest
-	(*v1.Witnesses)(nil),                 // 60: tombola.v1.Witnesses
-	(*v1.ResumeRequest)(nil),             // 61: tombola.v1.ResumeRequest
-	(*v1.SetOperatorKeyRequest)(nil),     // 62: tombola.v1.SetOperatorKeyRequest
-	(*v1.CancelWithdrawalRequest)(nil),   // 63: tombola.v1.CancelWithdrawalRequest
-	(*Replay)(nil),                       // 64: tombola.money.v1.Replay
-	(*v1.JoinWorkerRequest)(nil),         // 65: tombola.v1.JoinWorkerRequest
-	(*v1.Slice)(nil),                     // 66: tombola.v1.Slice
-	(*v1.LodgeRequest)(nil),              // 67: tombola.v1.LodgeRequest
-	(*v1.ExchangeStandbyRequest)(nil),    // 68: tombola.v1.ExchangeStandbyRequest
-	(*v1.StandbyAmount)(nil),             // 69: tombola.v1.StandbyAmount
-	(*v1.StandbyGrants)(nil),             // 70: tombola.v1.StandbyGrants
-	(*v1.Stub)(nil),                      // 71: tombola.v1.Stub
-	(*v1.Fund)(nil),                      // 72: tombola.v1.Fund
-	(*History)(nil),                      // 73: tombola.money.v1.History
-	(*Recovery)(nil),                     // 74: tombola.money.v1.Recovery
-	(*v1.Life)(nil),                      // 75: tombola.v1.Life
-	(*v1.Change)(nil),                    // 76: tombola.v1.Change
-	(v1.Worker_Standing)(0),              // 77: tombola.v1.Worker.Standing
-	(*v1.Account)(nil),                   // 78: tombola.v1.Account
-	(*v1.Worker)(nil),                    // 79: tombola.v1.Worker
-	(*v1.Gateway)(nil),                   // 80: tombola.v1.Gateway
-	(*v1.Engine)(nil),                    // 81: tombola.v1.Engine
-	(*v1.Operator)(nil),                  // 82: tombola.v1.Operator
-	(*v1.Day)(nil),                       // 83: tombola.v1.Day
-	(*v1.BuyBooksRequest_Order)(nil),     // 84: tombola.v1.BuyBooksRequest.Order
-	(*v1.Book)(nil),                      // 85: tombola.v1.Book
-	(*v1.LastChange)(nil),                // 86: tombola.v1.LastChange
-	(*v1.ReportResponse)(nil),            // 87: tombola.v1.ReportResponse
-	(*v1.EarnedDebt)(nil),                // 88: tombola.v1.EarnedDebt
+	(*SlatePicture)(nil),                 // 22: tombola.money.v1.SlatePicture
+	nil,                                  // 23: tombola.money.v1.Standby.SetAsideEntry
+	(*Lineage_Stamp)(nil),                // 24: tombola.money.v1.Lineage.Stamp
+	nil,                                  // 25: tombola.money.v1.Lineage.StampsEntry
+	nil,                                  // 26: tombola.money.v1.Lineage.LastChangesEntry
+	(*Convict_Refund)(nil),               // 27: tombola.money.v1.Convict.Refund
+	(*Runs_Run)(nil),                     // 28: tombola.money.v1.Runs.Run
+	(*Runs_BookMark)(nil),                // 29: tombola.money.v1.Runs.BookMark
+	(*v1.Rules)(nil),                     // 30: tombola.v1.Rules
+	(*v1.Draw)(nil),                      // 31: tombola.v1.Draw
+	(*v1.CreateAccountRequest)(nil),      // 32: tombola.v1.CreateAccountRequest
+	(*v1.FundAccountRequest)(nil),        // 33: tombola.v1.FundAccountRequest
+	(*v1.SetRateCapRequest)(nil),         // 34: tombola.v1.SetRateCapRequest
+	(*v1.WithdrawFundsRequest)(nil),      // 35: tombola.v1.WithdrawFundsRequest
+	(*v1.Channel)(nil),                   // 36: tombola.v1.Channel
+	(*v1.UpdateChannelRequest)(nil),      // 37: tombola.v1.UpdateChannelRequest
+	(*v1.CreateOperatorRequest)(nil),     // 38: tombola.v1.CreateOperatorRequest
+	(*v1.FundOperatorRequest)(nil),       // 39: tombola.v1.FundOperatorRequest
+	(*v1.WithdrawEarningsRequest)(nil),   // 40: tombola.v1.WithdrawEarningsRequest
+	(*v1.RetireWorkerRequest)(nil),       // 41: tombola.v1.RetireWorkerRequest
+	(*v1.Conviction)(nil),                // 42: tombola.v1.Conviction
+	(*v1.StartRunRequest)(nil),           // 43: tombola.v1.StartRunRequest
+	(*v1.BuyBooksRequest)(nil),           // 44: tombola.v1.BuyBooksRequest
+	(*v1.ReportRequest)(nil),             // 45: tombola.v1.ReportRequest
+	(*v1.Holder)(nil),                    // 46: tombola.v1.Holder
+	(*v1.ApproveEngineRequest)(nil),      // 47: tombola.v1.ApproveEngineRequest
+	(*v1.RetireEngineRequest)(nil),       // 48: tombola.v1.RetireEngineRequest
+	(*v1.OverturnRequest)(nil),           // 49: tombola.v1.OverturnRequest
+	(*v1.UpdateAccountRequest)(nil),      // 50: tombola.v1.UpdateAccountRequest
+	(*v1.RedoRequest)(nil),               // 51: tombola.v1.RedoRequest
+	(*v1.ReleaseWithdrawalsRequest)(nil), // 52: tombola.v1.ReleaseWithdrawalsRequest
+	(*v1.BackupRequest)(nil),             // 53: tombola.v1.BackupRequest
+	(*v1.UpdateFundRequest)(nil),         // 54: tombola.v1.UpdateFundRequest
+	(*v1.ReviewRefundsRequest)(nil),      // 55: tombola.v1.ReviewRefundsRequest
+	(*v1.CreateSigningKeyRequest)(nil),   // 56: tombola.v1.CreateSigningKeyRequest
+	(*v1.RevokeSigningKeyRequest)(nil),   // 57: tombola.v1.RevokeSigningKeyRequest
+	(*v1.Ingest)(nil),                    // 58: tombola.v1.Ingest
+	(*v1.RaiseVersionRequest)(nil),       // 59: tombola.v1.RaiseVersionRequest
+	(*v1.CommitTakedownsRequest)(nil),    // 60: tombola.v1.CommitTakedownsRequest
+	(*v1.Witnesses)(nil),                 // 61: tombola.v1.Witnesses
+	(*v1.ResumeRequest)(nil),             // 62: tombola.v1.ResumeRequest
+	(*v1.SetOperatorKeyRequest)(nil),     // 63: tombola.v1.SetOperatorKeyRequest
+	(*v1.CancelWithdrawalRequest)(nil),   // 64: tombola.v1.CancelWithdrawalRequest
+	(*Replay)(nil),                       // 65: tombola.money.v1.Replay
+	(*v1.JoinWorkerRequest)(nil),         // 66: tombola.v1.JoinWorkerRequest
+	(*v1.Slice)(nil),                     // 67: tombola.v1.Slice
+	(*v1.LodgeRequest)(nil),              // 68: tombola.v1.LodgeRequest
+	(*v1.ExchangeStandbyRequest)(nil),    // 69: tombola.v1.ExchangeStandbyRequest
+	(*v1.StandbyAmount)(nil),             // 70: tombola.v1.StandbyAmount
+	(*v1.StandbyGrants)(nil),             // 71: tombola.v1.StandbyGrants
+	(*v1.Stub)(nil),                      // 72: tombola.v1.Stub
+	(*v1.Fund)(nil),                      // 73: tombola.v1.Fund
+	(*History)(nil),                      // 74: tombola.money.v1.History
+	(*Recovery)(nil),                     // 75: tombola.money.v1.Recovery
+	(*v1.Life)(nil),                      // 76: tombola.v1.Life
+	(*v1.Change)(nil),                    // 77: tombola.v1.Change
+	(v1.Worker_Standing)(0),              // 78: tombola.v1.Worker.Standing
+	(*v1.Account)(nil),                   // 79: tombola.v1.Account
+	(*v1.Worker)(nil),                    // 80: tombola.v1.Worker
+	(*v1.Gateway)(nil),                   // 81: tombola.v1.Gateway
+	(*v1.Engine)(nil),                    // 82: tombola.v1.Engine
+	(*v1.Operator)(nil),                  // 83: tombola.v1.Operator
+	(*v1.Day)(nil),                       // 84: tombola.v1.Day
+	(*v1.BuyBooksRequest_Order)(nil),     // 85: tombola.v1.BuyBooksRequest.Order
+	(*v1.Book)(nil),                      // 86: tombola.v1.Book
+	(*v1.LastChange)(nil),                // 87: tombola.v1.LastChange
+	(*v1.ReportResponse)(nil),            // 88: tombola.v1.ReportResponse
+	(*v1.EarnedDebt)(nil),                // 89: tombola.v1.EarnedDebt
 }
 var file_tombola_money_v1_money_proto_depIdxs = []int32{
 	4,   // 0: tombola.money.v1.Command.caller:type_name -> tombola.money.v1.Caller
 	1,   // 1: tombola.money.v1.Command.cell_ends:type_name -> tombola.money.v1.CellEnds
-	29,  // 2: tombola.money.v1.Command.found:type_name -> tombola.v1.Rules
-	30,  // 3: tombola.money.v1.Command.draw:type_name -> tombola.v1.Draw
-	31,  // 4: tombola.money.v1.Command.create_account:type_name -> tombola.v1.CreateAccountRequest
-	32,  // 5: tombola.money.v1.Command.fund_account:type_name -> tombola.v1.FundAccountRequest
-	33,  // 6: tombola.money.v1.Command.set_rate_cap:type_name -> tombola.v1.SetRateCapRequest
-	34,  // 7: tombola.money.v1.Command.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
-	35,  // 8: tombola.money.v1.Command.create_channel:type_name -> tombola.v1.Channel
-	36,  // 9: tombola.money.v1.Command.update_channel:type_name -> tombola.v1.UpdateChannelRequest
-	37,  // 10: tombola.money.v1.Command.create_operator:type_name -> tombola.v1.CreateOperatorRequest
-	38,  // 11: tombola.money.v1.Command.fund_operator:type_name -> tombola.v1.FundOperatorRequest
-	39,  // 12: tombola.money.v1.Command.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
+	30,  // 2: tombola.money.v1.Command.found:type_name -> tombola.v1.Rules
+	31,  // 3: tombola.money.v1.Command.draw:type_name -> tombola.v1.Draw
+	32,  // 4: tombola.money.v1.Command.create_account:type_name -> tombola.v1.CreateAccountRequest
+	33,  // 5: tombola.money.v1.Command.fund_account:type_name -> tombola.v1.FundAccountRequest
+	34,  // 6: tombola.money.v1.Command.set_rate_cap:type_name -> tombola.v1.SetRateCapRequest
+	35,  // 7: tombola.money.v1.Command.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
+	36,  // 8: tombola.money.v1.Command.create_channel:type_name -> tombola.v1.Channel
+	37,  // 9: tombola.money.v1.Command.update_channel:type_name -> tombola.v1.UpdateChannelRequest
+	38,  // 10: tombola.money.v1.Command.create_operator:type_name -> tombola.v1.CreateOperatorRequest
+	39,  // 11: tombola.money.v1.Command.fund_operator:type_name -> tombola.v1.FundOperatorRequest
+	40,  // 12: tombola.money.v1.Command.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
 	7,   // 13: tombola.money.v1.Command.join_worker:type_name -> tombola.money.v1.Join
-	40,  // 14: tombola.money.v1.Command.retire_worker:type_name -> tombola.v1.RetireWorkerRequest
+	41,  // 14: tombola.money.v1.Command.retire_worker:type_name -> tombola.v1.RetireWorkerRequest
 	8,   // 15: tombola.money.v1.Command.redeem:type_name -> tombola.money.v1.Claim
-	41,  // 16: tombola.money.v1.Command.convict:type_name -> tombola.v1.Conviction
-	42,  // 17: tombola.money.v1.Command.start_run:type_name -> tombola.v1.StartRunRequest
-	43,  // 18: tombola.money.v1.Command.buy_books:type_name -> tombola.v1.BuyBooksRequest
-	44,  // 19: tombola.money.v1.Command.report:type_name -> tombola.v1.ReportRequest
+	42,  // 16: tombola.money.v1.Command.convict:type_name -> tombola.v1.Conviction
+	43,  // 17: tombola.money.v1.Command.start_run:type_name -> tombola.v1.StartRunRequest
+	44,  // 18: tombola.money.v1.Command.buy_books:type_name -> tombola.v1.BuyBooksRequest
+	45,  // 19: tombola.money.v1.Command.report:type_name -> tombola.v1.ReportRequest
 	9,   // 20: tombola.money.v1.Command.lodge:type_name -> tombola.money.v1.TicketRegistration
-	45,  // 21: tombola.money.v1.Command.revoke:type_name -> tombola.v1.Holder
-	46,  // 22: tombola.money.v1.Command.approve_engine:type_name -> tombola.v1.ApproveEngineRequest
-	47,  // 23: tombola.money.v1.Command.retire_engine:type_name -> tombola.v1.RetireEngineRequest
-	48,  // 24: tombola.money.v1.Command.overturn:type_name -> tombola.v1.OverturnRequest
-	49,  // 25: tombola.money.v1.Command.update_account:type_name -> tombola.v1.UpdateAccountRequest
+	46,  // 21: tombola.money.v1.Command.revoke:type_name -> tombola.v1.Holder
+	47,  // 22: tombola.money.v1.Command.approve_engine:type_name -> tombola.v1.ApproveEngineRequest
+	48,  // 23: tombola.money.v1.Command.retire_engine:type_name -> tombola.v1.RetireEngineRequest
+	49,  // 24: tombola.money.v1.Command.overturn:type_name -> tombola.v1.OverturnRequest
+	50,  // 25: tombola.money.v1.Command.update_account:type_name -> tombola.v1.UpdateAccountRequest
 	5,   // 26: tombola.money.v1.Command.restore:type_name -> tombola.money.v1.Restore
-	50,  // 27: tombola.money.v1.Command.redo:type_name -> tombola.v1.RedoRequest
-	51,  // 28: tombola.money.v1.Command.release_withdrawals:type_name -> tombola.v1.ReleaseWithdrawalsRequest
-	52,  // 29: tombola.money.v1.Command.backup:type_name -> tombola.v1.BackupRequest
+	51,  // 27: tombola.money.v1.Command.redo:type_name -> tombola.v1.RedoRequest
+	52,  // 28: tombola.money.v1.Command.release_withdrawals:type_name -> tombola.v1.ReleaseWithdrawalsRequest
+	53,  // 29: tombola.money.v1.Command.backup:type_name -> tombola.v1.BackupRequest
 	2,   // 30: tombola.money.v1.Command.forget:type_name -> tombola.money.v1.Forget
-	53,  // 31: tombola.money.v1.Command.update_fund:type_name -> tombola.v1.UpdateFundRequest
-	54,  // 32: tombola.money.v1.Command.review_refunds:type_name -> tombola.v1.ReviewRefundsRequest
-	55,  // 33: tombola.money.v1.Command.create_signing_key:type_name -> tombola.v1.CreateSigningKeyRequest
-	56,  // 34: tombola.money.v1.Command.revoke_signing_key:type_name -> tombola.v1.RevokeSigningKeyRequest
-	57,  // 35: tombola.money.v1.Command.list_ingest:type_name -> tombola.v1.Ingest
+	54,  // 31: tombola.money.v1.Command.update_fund:type_name -> tombola.v1.UpdateFundRequest
+	55,  // 32: tombola.money.v1.Command.review_refunds:type_name -> tombola.v1.ReviewRefundsRequest
+	56,  // 33: tombola.money.v1.Command.create_signing_key:type_name -> tombola.v1.CreateSigningKeyRequest
+	57,  // 34: tombola.money.v1.Command.revoke_signing_key:type_name -> tombola.v1.RevokeSigningKeyRequest
+	58,  // 35: tombola.money.v1.Command.list_ingest:type_name -> tombola.v1.Ingest
 	6,   // 36: tombola.money.v1.Command.note_recording_store:type_name -> tombola.money.v1.RecordingStore
 	10,  // 37: tombola.money.v1.Command.exchange_standby:type_name -> tombola.money.v1.StandbyExchange
-	58,  // 38: tombola.money.v1.Command.raise_version:type_name -> tombola.v1.RaiseVersionRequest
-	59,  // 39: tombola.money.v1.Command.commit_takedowns:type_name -> tombola.v1.CommitTakedownsRequest
-	60,  // 40: tombola.money.v1.Command.set_witnesses:type_name -> tombola.v1.Witnesses
-	61,  // 41: tombola.money.v1.Command.resume:type_name -> tombola.v1.ResumeRequest
-	62,  // 42: tombola.money.v1.Command.set_operator_key:type_name -> tombola.v1.SetOperatorKeyRequest
-	63,  // 43: tombola.money.v1.Command.cancel_withdrawal:type_name -> tombola.v1.CancelWithdrawalRequest
+	59,  // 38: tombola.money.v1.Command.raise_version:type_name -> tombola.v1.RaiseVersionRequest
+	60,  // 39: tombola.money.v1.Command.commit_takedowns:type_name -> tombola.v1.CommitTakedownsRequest
+	61,  // 40: tombola.money.v1.Command.set_witnesses:type_name -> tombola.v1.Witnesses
+	62,  // 41: tombola.money.v1.Command.resume:type_name -> tombola.v1.ResumeRequest
+	63,  // 42: tombola.money.v1.Command.set_operator_key:type_name -> tombola.v1.SetOperatorKeyRequest
+	64,  // 43: tombola.money.v1.Command.cancel_withdrawal:type_name -> tombola.v1.CancelWithdrawalRequest
 	3,   // 44: tombola.money.v1.Forget.gone:type_name -> tombola.money.v1.Forgetting
-	45,  // 45: tombola.money.v1.Caller.holder:type_name -> tombola.v1.Holder
-	64,  // 46: tombola.money.v1.Restore.replay:type_name -> tombola.money.v1.Replay
-	65,  // 47: tombola.money.v1.Join.request:type_name -> tombola.v1.JoinWorkerRequest
-	66,  // 48: tombola.money.v1.Claim.slice:type_name -> tombola.v1.Slice
-	67,  // 49: tombola.money.v1.TicketRegistration.request:type_name -> tombola.v1.LodgeRequest
-	68,  // 50: tombola.money.v1.StandbyExchange.request:type_name -> tombola.v1.ExchangeStandbyRequest
-	69,  // 51: tombola.money.v1.StandbyExchange.grants:type_name -> tombola.v1.StandbyAmount
-	22,  // 52: tombola.money.v1.Standby.set_aside:type_name -> tombola.money.v1.Standby.SetAsideEntry
-	70,  // 53: tombola.money.v1.Standby.grants:type_name -> tombola.v1.StandbyGrants
-	29,  // 54: tombola.money.v1.Snapshot.rules:type_name -> tombola.v1.Rules
+	46,  // 45: tombola.money.v1.Caller.holder:type_name -> tombola.v1.Holder
+	65,  // 46: tombola.money.v1.Restore.replay:type_name -> tombola.money.v1.Replay
+	66,  // 47: tombola.money.v1.Join.request:type_name -> tombola.v1.JoinWorkerRequest
+	67,  // 48: tombola.money.v1.Claim.slice:type_name -> tombola.v1.Slice
+	68,  // 49: tombola.money.v1.TicketRegistration.request:type_name -> tombola.v1.LodgeRequest
+	69,  // 50: tombola.money.v1.StandbyExchange.request:type_name -> tombola.v1.ExchangeStandbyRequest
+	70,  // 51: tombola.money.v1.StandbyExchange.grants:type_name -> tombola.v1.StandbyAmount
+	23,  // 52: tombola.money.v1.Standby.set_aside:type_name -> tombola.money.v1.Standby.SetAsideEntry
+	71,  // 53: tombola.money.v1.Standby.grants:type_name -> tombola.v1.StandbyGrants
+	30,  // 54: tombola.money.v1.Snapshot.rules:type_name -> tombola.v1.Rules
 	15,  // 55: tombola.money.v1.Snapshot.records:type_name -> tombola.money.v1.Record
 	16,  // 56: tombola.money.v1.Snapshot.operators:type_name -> tombola.money.v1.OperatorState
 	18,  // 57: tombola.money.v1.Snapshot.runs:type_name -> tombola.money.v1.Runs
 	19,  // 58: tombola.money.v1.Snapshot.books:type_name -> tombola.money.v1.DueBooks
 	20,  // 59: tombola.money.v1.Snapshot.unlocks:type_name -> tombola.money.v1.Unlock
-	41,  // 60: tombola.money.v1.Snapshot.convictions:type_name -> tombola.v1.Conviction
+	42,  // 60: tombola.money.v1.Snapshot.convictions:type_name -> tombola.v1.Conviction
 	21,  // 61: tombola.money.v1.Snapshot.requests:type_name -> tombola.money.v1.Requests
-	30,  // 62: tombola.money.v1.Snapshot.sealed:type_name -> tombola.v1.Draw
-	71,  // 63: tombola.money.v1.Snapshot.winners:type_name -> tombola.v1.Stub
+	31,  // 62: tombola.money.v1.Snapshot.sealed:type_name -> tombola.v1.Draw
+	72,  // 63: tombola.money.v1.Snapshot.winners:type_name -> tombola.v1.Stub
 	14,  // 64: tombola.money.v1.Snapshot.convicts:type_name -> tombola.money.v1.Convict
 	21,  // 65: tombola.money.v1.Snapshot.transfers:type_name -> tombola.money.v1.Requests
 	13,  // 66: tombola.money.v1.Snapshot.lineage:type_name -> tombola.money.v1.Lineage
 	3,   // 67: tombola.money.v1.Snapshot.forgetting:type_name -> tombola.money.v1.Forgetting
-	72,  // 68: tombola.money.v1.Snapshot.fund:type_name -> tombola.v1.Fund
-	73,  // 69: tombola.money.v1.Snapshot.history:type_name -> tombola.money.v1.History
-	74,  // 70: tombola.money.v1.Snapshot.recovery:type_name -> tombola.money.v1.Recovery
-	57,  // 71: tombola.money.v1.Snapshot.ingests:type_name -> tombola.v1.Ingest
+	73,  // 68: tombola.money.v1.Snapshot.fund:type_name -> tombola.v1.Fund
+	74,  // 69: tombola.money.v1.Snapshot.history:type_name -> tombola.money.v1.History
+	75,  // 70: tombola.money.v1.Snapshot.recovery:type_name -> tombola.money.v1.Recovery
+	58,  // 71: tombola.money.v1.Snapshot.ingests:type_name -> tombola.v1.Ingest
 	17,  // 72: tombola.money.v1.Snapshot.arrears:type_name -> tombola.money.v1.UnpaidOrder
 	6,   // 73: tombola.money.v1.Snapshot.recording_store:type_name -> tombola.money.v1.RecordingStore
-	45,  // 74: tombola.money.v1.Snapshot.callers:type_name -> tombola.v1.Holder
+	46,  // 74: tombola.money.v1.Snapshot.callers:type_name -> tombola.v1.Holder
 	11,  // 75: tombola.money.v1.Snapshot.standby:type_name -> tombola.money.v1.Standby
-	75,  // 76: tombola.money.v1.Lineage.present:type_name -> tombola.v1.Life
-	75,  // 77: tombola.money.v1.Lineage.earlier:type_name -> tombola.v1.Life
-	24,  // 78: tombola.money.v1.Lineage.stamps:type_name -> tombola.money.v1.Lineage.StampsEntry
-	20,  // 79: tombola.money.v1.Lineage.paid_early:type_name -> tombola.money.v1.Unlock
-	25,  // 80: tombola.money.v1.Lineage.last_changes:type_name -> tombola.money.v1.Lineage.LastChangesEntry
-	76,  // 81: tombola.money.v1.Lineage.release:type_name -> tombola.v1.Change
-	26,  // 82: tombola.money.v1.Convict.refunds:type_name -> tombola.money.v1.Convict.Refund
-	77,  // 83: tombola.money.v1.Convict.standing:type_name -> tombola.v1.Worker.Standing
-	78,  // 84: tombola.money.v1.Record.account:type_name -> tombola.v1.Account
-	35,  // 85: tombola.money.v1.Record.channel:type_name -> tombola.v1.Channel
-	79,  // 86: tombola.money.v1.Record.worker:type_name -> tombola.v1.Worker
-	80,  // 87: tombola.money.v1.Record.gateway:type_name -> tombola.v1.Gateway
-	81,  // 88: tombola.money.v1.Record.engine:type_name -> tombola.v1.Engine
-	45,  // 89: tombola.money.v1.Record.revoked:type_name -> tombola.v1.Holder
-	60,  // 90: tombola.money.v1.Record.witnesses:type_name -> tombola.v1.Witnesses
-	82,  // 91: tombola.money.v1.OperatorState.operator:type_name -> tombola.v1.Operator
-	83,  // 92: tombola.money.v1.OperatorState.days:type_name -> tombola.v1.Day
-	84,  // 93: tombola.money.v1.UnpaidOrder.order:type_name -> tombola.v1.BuyBooksRequest.Order
-	27,  // 94: tombola.money.v1.Runs.runs:type_name -> tombola.money.v1.Runs.Run
-	85,  // 95: tombola.money.v1.DueBooks.books:type_name -> tombola.v1.Book
-	23,  // 96: tombola.money.v1.Lineage.StampsEntry.value:type_name -> tombola.money.v1.Lineage.Stamp
-	86,  // 97: tombola.money.v1.Lineage.LastChangesEntry.value:type_name -> tombola.v1.LastChange
-	42,  // 98: tombola.money.v1.Runs.Run.start:type_name -> tombola.v1.StartRunRequest
-	87,  // 99: tombola.money.v1.Runs.Run.answer:type_name -> tombola.v1.ReportResponse
-	28,  // 100: tombola.money.v1.Runs.Run.untaken_voids:type_name -> tombola.money.v1.Runs.BookMark
-	28,  // 101: tombola.money.v1.Runs.Run.paid_whole:type_name -> tombola.money.v1.Runs.BookMark
-	88,  // 102: tombola.money.v1.Runs.Run.debts_awaiting_voids:type_name -> tombola.v1.EarnedDebt
-	103, // [103:103] is the sub-list for method output_type
-	103, // [103:103] is the sub-list for method input_type
-	103, // [103:103] is the sub-list for extension type_name
-	103, // [103:103] is the sub-list for extension extendee
-	0,   // [0:103] is the sub-list for field type_name
+	22,  // 76: tombola.money.v1.Snapshot.slate_pictures:type_name -> tombola.money.v1.SlatePicture
+	76,  // 77: tombola.money.v1.Lineage.present:type_name -> tombola.v1.Life
+	76,  // 78: tombola.money.v1.Lineage.earlier:type_name -> tombola.v1.Life
+	25,  // 79: tombola.money.v1.Lineage.stamps:type_name -> tombola.money.v1.Lineage.StampsEntry
+	20,  // 80: tombola.money.v1.Lineage.paid_early:type_name -> tombola.money.v1.Unlock
+	26,  // 81: tombola.money.v1.Lineage.last_changes:type_name -> tombola.money.v1.Lineage.LastChangesEntry
+	77,  // 82: tombola.money.v1.Lineage.release:type_name -> tombola.v1.Change
+	27,  // 83: tombola.money.v1.Convict.refunds:type_name -> tombola.money.v1.Convict.Refund
+	78,  // 84: tombola.money.v1.Convict.standing:type_name -> tombola.v1.Worker.Standing
+	79,  // 85: tombola.money.v1.Record.account:type_name -> tombola.v1.Account
+	36,  // 86: tombola.money.v1.Record.channel:type_name -> tombola.v1.Channel
+	80,  // 87: tombola.money.v1.Record.worker:type_name -> tombola.v1.Worker
+	81,  // 88: tombola.money.v1.Record.gateway:type_name -> tombola.v1.Gateway
+	82,  // 89: tombola.money.v1.Record.engine:type_name -> tombola.v1.Engine
+	46,  // 90: tombola.money.v1.Record.revoked:type_name -> tombola.v1.Holder
+	61,  // 91: tombola.money.v1.Record.witnesses:type_name -> tombola.v1.Witnesses
+	83,  // 92: tombola.money.v1.OperatorState.operator:type_name -> tombola.v1.Operator
+	84,  // 93: tombola.money.v1.OperatorState.days:type_name -> tombola.v1.Day
+	85,  // 94: tombola.money.v1.UnpaidOrder.order:type_name -> tombola.v1.BuyBooksRequest.Order
+	28,  // 95: tombola.money.v1.Runs.runs:type_name -> tombola.money.v1.Runs.Run
+	86,  // 96: tombola.money.v1.DueBooks.books:type_name -> tombola.v1.Book
+	24,  // 97: tombola.money.v1.Lineage.StampsEntry.value:type_name -> tombola.money.v1.Lineage.Stamp
+	87,  // 98: tombola.money.v1.Lineage.LastChangesEntry.value:type_name -> tombola.v1.LastChange
+	43,  // 99: tombola.money.v1.Runs.Run.start:type_name -> tombola.v1.StartRunRequest
+	88,  // 100: tombola.money.v1.Runs.Run.answer:type_name -> tombola.v1.ReportResponse
+	29,  // 101: tombola.money.v1.Runs.Run.untaken_voids:type_name -> tombola.money.v1.Runs.BookMark
+	29,  // 102: tombola.money.v1.Runs.Run.paid_whole:type_name -> tombola.money.v1.Runs.BookMark
+	89,  // 103: tombola.money.v1.Runs.Run.debts_awaiting_voids:type_name -> tombola.v1.EarnedDebt
+	104, // [104:104] is the sub-list for method output_type
+	104, // [104:104] is the sub-list for method input_type
+	104, // [104:104] is the sub-list for extension type_name
+	104, // [104:104] is the sub-list for extension extendee
+	0,   // [0:104] is the sub-list for field type_name
 }
 
 func init() { file_tombola_money_v1_money_proto_init() }
@@ -3448,7 +3515,7 @@ func file_tombola_money_v1_money_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_money_v1_money_proto_rawDesc), len(file_tombola_money_v1_money_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -71,6 +71,9 @@ const (
 	// LedgerServiceListChannelsProcedure is the fully-qualified name of the LedgerService's
 	// ListChannels RPC.
 	LedgerServiceListChannelsProcedure = "/tombola.v1.LedgerService/ListChannels"
+	// LedgerServiceGetSlatePictureProcedure is the fully-qualified name of the LedgerService's
+	// GetSlatePicture RPC.
+	LedgerServiceGetSlatePictureProcedure = "/tombola.v1.LedgerService/GetSlatePicture"
 	// LedgerServiceCreateOperatorProcedure is the fully-qualified name of the LedgerService's
 	// CreateOperator RPC.
 	LedgerServiceCreateOperatorProcedure = "/tombola.v1.LedgerService/CreateOperator"
@@ -200,6 +203,8 @@ type LedgerServiceClient interface {
 	UpdateChannel(context.Context, *v1.UpdateChannelRequest) (*v1.Channel, error)
 	// The account's owner, or admin.
 	ListChannels(context.Context, *v1.ListChannelsRequest) (*v1.ListChannelsResponse, error)
+	// A gateway.
+	GetSlatePicture(context.Context, *v1.GetSlatePictureRequest) (*v1.GetSlatePictureResponse, error)
 	// Admin.
 	CreateOperator(context.Context, *v1.CreateOperatorRequest) (*v1.Operator, error)
 	// Admin.
@@ -373,6 +378,12 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			httpClient,
 			baseURL+LedgerServiceListChannelsProcedure,
 			connect.WithSchema(ledgerServiceMethods.ByName("ListChannels")),
+			connect.WithClientOptions(opts...),
+		),
+		getSlatePicture: connect.NewClient[v1.GetSlatePictureRequest, v1.GetSlatePictureResponse](
+			httpClient,
+			baseURL+LedgerServiceGetSlatePictureProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("GetSlatePicture")),
 			connect.WithClientOptions(opts...),
 		),
 		createOperator: connect.NewClient[v1.CreateOperatorRequest, v1.Operator](
@@ -621,6 +632,7 @@ type ledgerServiceClient struct {
 	createChannel      *connect.Client[v1.CreateChannelRequest, v1.Channel]
 	updateChannel      *connect.Client[v1.UpdateChannelRequest, v1.Channel]
 	listChannels       *connect.Client[v1.ListChannelsRequest, v1.ListChannelsResponse]
+	getSlatePicture    *connect.Client[v1.GetSlatePictureRequest, v1.GetSlatePictureResponse]
 	createOperator     *connect.Client[v1.CreateOperatorRequest, v1.Operator]
 	fundOperator       *connect.Client[v1.FundOperatorRequest, v1.Operator]
 	getOperator        *connect.Client[v1.GetOperatorRequest, v1.GetOperatorResponse]
@@ -772,6 +784,15 @@ func (c *ledgerServiceClient) UpdateChannel(ctx context.Context, req *v1.UpdateC
 // ListChannels calls tombola.v1.LedgerService.ListChannels.
 func (c *ledgerServiceClient) ListChannels(ctx context.Context, req *v1.ListChannelsRequest) (*v1.ListChannelsResponse, error) {
 	response, err := c.listChannels.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetSlatePicture calls tombola.v1.LedgerService.GetSlatePicture.
+func (c *ledgerServiceClient) GetSlatePicture(ctx context.Context, req *v1.GetSlatePictureRequest) (*v1.GetSlatePictureResponse, error) {
+	response, err := c.getSlatePicture.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1149,6 +1170,8 @@ type LedgerServiceHandler interface {
 	UpdateChannel(context.Context, *v1.UpdateChannelRequest) (*v1.Channel, error)
 	// The account's owner, or admin.
 	ListChannels(context.Context, *v1.ListChannelsRequest) (*v1.ListChannelsResponse, error)
+	// A gateway.
+	GetSlatePicture(context.Context, *v1.GetSlatePictureRequest) (*v1.GetSlatePictureResponse, error)
 	// Admin.
 	CreateOperator(context.Context, *v1.CreateOperatorRequest) (*v1.Operator, error)
 	// Admin.
@@ -1318,6 +1341,12 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		LedgerServiceListChannelsProcedure,
 		svc.ListChannels,
 		connect.WithSchema(ledgerServiceMethods.ByName("ListChannels")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceGetSlatePictureHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceGetSlatePictureProcedure,
+		svc.GetSlatePicture,
+		connect.WithSchema(ledgerServiceMethods.ByName("GetSlatePicture")),
 		connect.WithHandlerOptions(opts...),
 	)
 	ledgerServiceCreateOperatorHandler := connect.NewUnaryHandlerSimple(
@@ -1576,6 +1605,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceUpdateChannelHandler.ServeHTTP(w, r)
 		case LedgerServiceListChannelsProcedure:
 			ledgerServiceListChannelsHandler.ServeHTTP(w, r)
+		case LedgerServiceGetSlatePictureProcedure:
+			ledgerServiceGetSlatePictureHandler.ServeHTTP(w, r)
 		case LedgerServiceCreateOperatorProcedure:
 			ledgerServiceCreateOperatorHandler.ServeHTTP(w, r)
 		case LedgerServiceFundOperatorProcedure:
@@ -1711,6 +1742,10 @@ func (UnimplementedLedgerServiceHandler) UpdateChannel(context.Context, *v1.Upda
 
 func (UnimplementedLedgerServiceHandler) ListChannels(context.Context, *v1.ListChannelsRequest) (*v1.ListChannelsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.LedgerService.ListChannels is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) GetSlatePicture(context.Context, *v1.GetSlatePictureRequest) (*v1.GetSlatePictureResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.LedgerService.GetSlatePicture is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) CreateOperator(context.Context, *v1.CreateOperatorRequest) (*v1.Operator, error) {
