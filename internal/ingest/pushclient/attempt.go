@@ -2,6 +2,8 @@ package pushclient
 
 import (
 	"context"
+	"net/http/httptrace"
+	"sync/atomic"
 	"time"
 )
 
@@ -36,6 +38,9 @@ type attempt struct {
 	openedIn time.Duration
 	path     pathWatch
 
+	// reached says that it has a connection, or that the gateway's machine has accepted one. Any goroutine may use it.
+	reached atomic.Bool
+
 	stop   context.CancelFunc
 	events chan<- event
 }
@@ -51,7 +56,11 @@ type event struct {
 // newAttempt also returns the context for its request.
 func newAttempt(ctx context.Context, gateway int, events chan<- event) (*attempt, context.Context) {
 	attempting, stop := context.WithCancel(ctx)
-	return &attempt{gateway: gateway, began: time.Now(), stop: stop, events: events}, attempting
+	a := &attempt{gateway: gateway, began: time.Now(), stop: stop, events: events}
+	return a, httptrace.WithClientTrace(attempting, &httptrace.ClientTrace{
+		GotConn:     func(httptrace.GotConnInfo) { a.reached.Store(true) },
+		ConnectDone: func(_, _ string, err error) { a.reached.CompareAndSwap(false, err == nil) },
+	})
 }
 
 // run makes the request, and posts each sign and then the end. ctx ends when nobody reads them.
@@ -70,6 +79,11 @@ func (a *attempt) post(ctx context.Context, e event) {
 
 // isWanted reports whether its failure or its silence matters.
 func (a *attempt) isWanted() bool { return a.state != dismissed && a.state != cancelled }
+
+// isOutOfReach is asked after connectWithin. If that is much later, it may be this process that has stalled.
+func (a *attempt) isOutOfReach() bool {
+	return !a.reached.Load() && time.Since(a.began) <= connectWithin+ownStall
+}
 
 func (a *attempt) cancel() {
 	a.state = cancelled

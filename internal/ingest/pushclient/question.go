@@ -31,10 +31,11 @@ func (s *Sender) Ask(ctx context.Context, path string, body []byte) ([]byte, err
 			}
 			return nil, context.Cause(ctx)
 		case <-q.silence.C:
-			q.askNext(ctx)
+			q.timeOut(ctx)
 		case e := <-q.events:
 			switch {
 			case e.sign.kind != ended:
+				q.connecting = nil
 				q.silence.Reset(push.Quiet)
 			case anotherMayAccept(e.err):
 				q.refused(e.err)
@@ -63,6 +64,8 @@ type question struct {
 	first   int
 	unasked []int
 	running int
+	// connecting is the last attempt, while the silence is only the wait for its connection.
+	connecting *attempt
 	// failure is the refusal that says most, of those so far.
 	failure error
 }
@@ -82,11 +85,21 @@ func (q *question) askNext(ctx context.Context) {
 	i := q.unasked[0]
 	q.unasked = q.unasked[1:]
 	q.running++
-	q.silence.Reset(push.Quiet)
+	q.silence.Reset(connectWithin)
 	a, attempting := newAttempt(ctx, i, q.events)
+	q.connecting = a
 	go a.run(ctx, func(report func(sign)) (reply, error) {
 		return q.sender.ask(attempting, q.sender.route.gateways[i], q.request, report)
 	})
+}
+
+func (q *question) timeOut(ctx context.Context) {
+	a := q.connecting
+	if q.connecting = nil; a != nil && !a.isOutOfReach() {
+		q.silence.Reset(push.Quiet - connectWithin)
+		return
+	}
+	q.askNext(ctx)
 }
 
 // refused takes one gateway's failure. If that names another, it is asked next.

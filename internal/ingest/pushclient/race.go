@@ -210,6 +210,10 @@ func (r *race) noticeEnd() error {
 
 // timeOut goes on to another gateway, beside a silent one or after a pause.
 func (r *race) timeOut(ctx context.Context) {
+	if r.silence.forConnection {
+		r.checkConnection(ctx)
+		return
+	}
 	if time.Since(r.silence.due) > ownStall && r.inTime() {
 		r.silence.wait(ownStall)
 		return
@@ -229,6 +233,15 @@ func (r *race) timeOut(ctx context.Context) {
 	if r.launchNext(ctx) && silent != nil {
 		r.silence.backOff()
 	}
+}
+
+// checkConnection goes on to another gateway if the latest is out of reach. That says nothing of the network's speed, so no patience is doubled.
+func (r *race) checkConnection(ctx context.Context) {
+	if a := r.lanes[r.latest].attempt; a != nil && a.isOutOfReach() {
+		r.launchNext(ctx)
+		return
+	}
+	r.silence.wait(max(time.Until(r.silence.began.Add(r.silence.quiet)), ownStall))
 }
 
 // launchNext tries the next gateway that is neither busy with this request nor resting. If there is none, it waits to look again.
@@ -253,7 +266,9 @@ func (r *race) launch(ctx context.Context, i int) {
 		a.path.since = a.began
 	}
 	r.latest, r.lanes[i], r.launched = i, lane{attempt: a}, a.began
-	r.silence.awaitSign()
+	if r.silence.awaitSign(); r.request.segment == nil {
+		r.silence.awaitConnection()
+	}
 	s, g := r.sender, r.sender.route.gateways[i]
 	trial := r.slow != none && r.slow != i && r.isRunning(r.slow)
 	go a.run(ctx, func(report func(sign)) (reply, error) {

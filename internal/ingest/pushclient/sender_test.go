@@ -53,6 +53,8 @@ type gateway struct {
 type behaviour struct {
 	dead, cutOff bool
 	pausedUntil  time.Time
+	// perDial is how long its machine takes to accept a connection.
+	perDial time.Duration
 	// perRead slows an upload down.
 	perRead, extraWork, grace time.Duration
 	startTakes                time.Duration
@@ -228,7 +230,7 @@ func withFleet(t *testing.T, size int, test func(*fleet)) {
 		transport := f.client.Transport.(*http.Transport)
 		transport.Proxy = nil
 		transport.DialContext = pushclient.Watched(func(_ context.Context, _, address string) (net.Conn, error) {
-			if byAddress[address].get().dead {
+			if time.Sleep(byAddress[address].get().perDial); byAddress[address].get().dead {
 				return nil, errors.New("connection refused")
 			}
 			near, far := net.Pipe()

@@ -13,6 +13,10 @@ import (
 // that is put up with doubles, up to maxQuiet, with each resend and after each false suspicion.
 const maxQuiet = 4 * push.Quiet
 
+// A machine accepts a connection in one round trip, however busy it is. One that has not done so in connectWithin is probably out of reach.
+// Nothing has been sent by then, so it costs little to ask the next gateway too. A segment waits for longer, since its own bytes may hold up the answer.
+const connectWithin = 300 * time.Millisecond
+
 // A patience is what a sender's requests have learned of the network's speed. It is safe for concurrent use.
 type patience struct {
 	mu sync.Mutex
@@ -65,6 +69,8 @@ type silenceTimer struct {
 	began, due time.Time
 	// yields says that the wait is for nothing, or for something before a segment's end. The sign that the trailer is owed may then come first.
 	yields bool
+	// forConnection says that the wait is only for a connection.
+	forConnection bool
 }
 
 func newSilenceTimer(quiet time.Duration) silenceTimer {
@@ -74,7 +80,7 @@ func newSilenceTimer(quiet time.Duration) silenceTimer {
 func (t *silenceTimer) stop() { t.timer.Stop() }
 
 func (t *silenceTimer) wait(d time.Duration) {
-	t.due, t.yields = time.Now().Add(d), false
+	t.due, t.yields, t.forConnection = time.Now().Add(d), false, false
 	t.timer.Reset(d)
 }
 
@@ -88,6 +94,12 @@ func (t *silenceTimer) waitOrEnd(d time.Duration) {
 func (t *silenceTimer) awaitSign() {
 	t.began = time.Now()
 	t.wait(t.quiet)
+}
+
+// awaitConnection ends the silence early, to look whether the gateway has been reached.
+func (t *silenceTimer) awaitConnection() {
+	t.wait(connectWithin)
+	t.forConnection = true
 }
 
 // awaitPromise waits for a sign that has been promised in so long. With 0, none is owed before the trailer.
@@ -111,8 +123,9 @@ func (t *silenceTimer) awaitTrailerSign(roundTrip time.Duration) {
 
 // backOff follows a resend.
 func (t *silenceTimer) backOff() {
-	t.quiet = min(2*t.quiet, maxQuiet)
-	t.wait(t.quiet)
+	if t.quiet = min(2*t.quiet, maxQuiet); !t.forConnection {
+		t.wait(t.quiet)
+	}
 }
 
 // A suspicion is about the first gateway that a race has left for its silence.
