@@ -226,8 +226,10 @@ type RaiseFloorRequest struct {
 	// Recent convictions, with their ids, workers and receipts, and a version of a Sync that has them.
 	Convictions        []*Conviction `protobuf:"bytes,4,rep,name=convictions,proto3" json:"convictions,omitempty"`
 	ConvictionsVersion uint64        `protobuf:"varint,5,opt,name=convictions_version,json=convictionsVersion,proto3" json:"convictions_version,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Answer only once the money group has taken every order that the cell holds.
+	AwaitsOrders  bool `protobuf:"varint,6,opt,name=awaits_orders,json=awaitsOrders,proto3" json:"awaits_orders,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RaiseFloorRequest) Reset() {
@@ -293,6 +295,13 @@ func (x *RaiseFloorRequest) GetConvictionsVersion() uint64 {
 		return x.ConvictionsVersion
 	}
 	return 0
+}
+
+func (x *RaiseFloorRequest) GetAwaitsOrders() bool {
+	if x != nil {
+		return x.AwaitsOrders
+	}
+	return false
 }
 
 type RaiseFloorResponse struct {
@@ -598,14 +607,15 @@ const file_tombola_v1_cell_proto_rawDesc = "" +
 	"\x04bans\x18\x02 \x03(\v2\x16.tombola.v1.ConvictionR\x04bans\x12-\n" +
 	"\x06orders\x18\x03 \x03(\v2\x15.tombola.v1.CellOrderR\x06orders\x123\n" +
 	"\bdisputes\x18\x04 \x01(\v2\x17.tombola.v1.DisputeNewsR\bdisputes\"\x15\n" +
-	"\x13FileVerdictResponse\"\xe8\x01\n" +
+	"\x13FileVerdictResponse\"\x8d\x02\n" +
 	"\x11RaiseFloorRequest\x12 \n" +
 	"\flife_unix_ms\x18\x01 \x01(\x03R\n" +
 	"lifeUnixMs\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12,\n" +
 	"\arevoked\x18\x03 \x03(\v2\x12.tombola.v1.HolderR\arevoked\x128\n" +
 	"\vconvictions\x18\x04 \x03(\v2\x16.tombola.v1.ConvictionR\vconvictions\x12/\n" +
-	"\x13convictions_version\x18\x05 \x01(\x04R\x12convictionsVersion\"\x14\n" +
+	"\x13convictions_version\x18\x05 \x01(\x04R\x12convictionsVersion\x12#\n" +
+	"\rawaits_orders\x18\x06 \x01(\bR\fawaitsOrders\"\x14\n" +
 	"\x12RaiseFloorResponse\"/\n" +
 	"\x17AwaitCellArchiveRequest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\"\xb0\x01\n" +
