@@ -31,6 +31,11 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "The 99.9th percentile of the wait is over 3 s. Renditions are dropped from 4 s."}
+      - alert: TombolaGatewayAvoided
+        expr: avg_over_time(tombola_gateway_avoided[15m]) > 0.5
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} keeps sending its channels away, because it is much slower than other gateways. `tombola status` has the cause."}
       - alert: TombolaSingleCopy
         expr: tombola_store_single_copy_segments > 0
         for: 1m

@@ -227,8 +227,13 @@ func (l *loggedLink) Send(kind transport.Kind, head canon.Value, payload ...[]by
 
 // metric reads a series of a gateway, by its name after tombola_gateway_.
 func (n *network) metric(g *cluster.Node, series string) int {
+	return n.metricOf(g, "tombola_gateway_"+series)
+}
+
+// metricOf takes a series' whole name.
+func (n *network) metricOf(g *cluster.Node, series string) int {
 	_, metrics := httpGet(n.t, g.OpsURL()+"/metrics")
-	value, err := strconv.ParseFloat(string(regexp.MustCompile(`\ntombola_gateway_` + regexp.QuoteMeta(series) + ` (\S+)`).FindSubmatch(metrics)[1]), 64)
+	value, err := strconv.ParseFloat(string(regexp.MustCompile(`\n` + regexp.QuoteMeta(series) + ` (\S+)`).FindSubmatch(metrics)[1]), 64)
 	require.NoError(n.t, err)
 	return int(value)
 }

@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/gateway/viewers"
 	"github.com/tombola-live/tombola/internal/process/crash"
 	"github.com/tombola-live/tombola/internal/transport/certfile"
 	"github.com/tombola-live/tombola/internal/transport/connlimit"
@@ -36,7 +37,7 @@ func (g *gateway) serveHTTP(ports listeners, handler http.Handler) (stop func())
 			MaxHeaderBytes:    16 << 10,
 			ErrorLog:          crash.ServerLog(),
 			ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
-				return g.readers.Connected(ctx, conn.RemoteAddr(), secure)
+				return g.readers.Connected(viewers.Connected(ctx), conn.RemoteAddr(), secure)
 			},
 			Protocols: new(http.Protocols),
 			HTTP2: &http.HTTP2Config{

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"strings"
 
 	"github.com/tombola-live/tombola/internal/gateway/hls"
 	"github.com/tombola-live/tombola/internal/gateway/peers"
@@ -51,5 +52,9 @@ func (g *gateway) playback() *viewers.Router {
 		Registry: g.Registry, Current: g.live.Current, TryCurrent: g.live.TryCurrent, LastSeen: g.live.LastSeen,
 		Date: g.Playlists.Date, AwaitWitnesses: g.Peers.AwaitWitnesses, Allows: g.Peers.Allows,
 	}
-	return &viewers.Router{Routes: routes, Authorise: gate.Authorise, Stamp: gate.Stamp, Date: gate.Date, Turn: g.readers.Turn, Room: g.OwnLink.AwaitRoom}
+	router := &viewers.Router{Routes: routes, Authorise: gate.Authorise, Stamp: gate.Stamp, Date: gate.Date, Turn: g.readers.Turn, Room: g.OwnLink.AwaitRoom}
+	if router.AvoidedSince = g.Peers.AvoidedSince; g.config.CDNURL == "" {
+		router.URLs = strings.TrimSpace(g.config.URL + " " + g.config.httpsURL)
+	}
+	return router
 }

@@ -1,8 +1,8 @@
 // Each request that the player makes about a channel. Any gateway may answer it.
 /** @import { Attempt, Gateways } from "./gateways.js" */
-/** @import { Entry } from "./playlist.js" */
+/** @import { Entry, Playlist } from "./playlist.js" */
 /** @import { PartVerdict, Wanted } from "./proof.js" */
-import { download, HttpError, Silence } from "./gateways.js";
+import { download, HeldTooLong, HttpError, Silence } from "./gateways.js";
 import { parseIndex, parsePlaylist } from "./playlist.js";
 import { check, claimOf, verifyPart, verifySegment } from "./proof.js";
 
@@ -10,6 +10,8 @@ import { check, claimOf, verifyPart, verifySegment } from "./proof.js";
 const indexWaits = { held: true, expectedMs: 500, silenceMs: 8000 };
 /** The longest usual wait for a part is for a segment's first. */
 const partWaits = { held: true, expectedMs: 650 };
+/** A segment is overdue when it is this much later than the last one's length suggests. */
+const overdueMs = 100;
 
 /**
  * How far a download has come. Its time runs from the first byte, so a dead gateway does not count as a slow link.
@@ -77,6 +79,8 @@ export class Channel {
   #onRefused;
   /** The last video that it verified was a part, so more is due soon. */
   #gotPart = false;
+  /** The newest playlist's next position, and when that is due. */
+  #next = { position: -1, dueAt: 0 };
 
   /**
    * @param {{network: string, channel: string}} identity what each proof must name
@@ -106,16 +110,33 @@ export class Channel {
     /** @param {Attempt} at */
     const read = async (at) => {
       if (awaited === undefined) return download(at, path);
-      const reload = `${path}?_HLS_msn=${awaited.position}`;
+      const part = withParts && awaited.part !== undefined ? `&_HLS_part=${awaited.part}` : "";
+      const waits = part && this.#gotPart ? partWaits : this.#segmentWaits(at);
       try {
-        if (!withParts || awaited.part === undefined) return await download(at, reload, { held: true });
-        return await download(at, `${reload}&_HLS_part=${awaited.part}`, this.#gotPart ? partWaits : { held: true });
+        return await download(at, `${path}?_HLS_msn=${awaited.position}${part}`, waits);
       } catch (error) {
-        if (!isNotYetListed(error)) throw error;
+        if (!isNotYetListed(error) && !(error instanceof HeldTooLong && waits !== partWaits)) throw error;
         return download(at, path); // A late segment is no reason to leave a gateway. This tells it from a dead one.
       }
     };
-    return this.#gateways.withFailover(signal, (at) => read(at).then(parsePlaylist));
+    return this.#gateways.withFailover(signal, async (at) => this.#noteNext(parsePlaylist(await read(at))));
+  }
+
+  /**
+   * A gateway that holds a reload past its time is probed, so that a frozen one is left. A probe passes any cache, so it needs a purpose.
+   * @param {Attempt} at
+   */
+  #segmentWaits(at) {
+    if (at.alone) return { held: true };
+    return { held: true, expectedMs: Math.max(this.#next.dueAt + overdueMs - performance.now(), 0) };
+  }
+
+  /** @param {Playlist} playlist */
+  #noteNext(playlist) {
+    const seconds = playlist.entries.findLast(({ open }) => !open)?.seconds ?? 2;
+    if (playlist.next !== this.#next.position)
+      this.#next = { position: playlist.next, dueAt: performance.now() + 1000 * seconds };
+    return playlist;
   }
 
   /**

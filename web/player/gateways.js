@@ -23,6 +23,8 @@ const returnMs = 30_000;
  * @property {boolean} overdue it began because another gateway was silent, or refused
  * @property {() => void} hedge asks the next gateway too
  * @property {() => void} spoke withdraws the hedge
+ * @property {(urls: string) => void} advised takes the URLs of a gateway that says that it should be avoided
+ * @property {boolean} alone there is no other gateway to ask
  */
 
 export class HttpError extends Error {
@@ -39,8 +41,18 @@ export class HttpError extends Error {
 /** Such a refusal says why there is nothing, unlike a proxy's or another's silence. @param {HttpError} refusal */
 const isGatewaysOwn = ({ status, message }) => status === 404 || message.startsWith("not authorised");
 
+/** @type {(base: string, urls: string) => boolean} */
+const isAmong = (base, urls) => urls.split(" ").some((url) => url && base.toLowerCase() === `${url}/`.toLowerCase());
+
 /** The gateway sent nothing for too long. */
 export class Silence extends Error {}
+
+/** It did, but answered a probe. */
+export class HeldTooLong extends HttpError {
+  constructor() {
+    super(503, "the gateway has no current playlist");
+  }
+}
 
 /** The gateways that can serve a channel or a recording, and the one in use. Any of them tells the same history. */
 export class Gateways {
@@ -93,6 +105,7 @@ export class Gateways {
           this.#hedgeMs = Math.min(2 * this.#hedgeMs, slowestHedgeMs);
           withdraw(turn + 1);
         };
+        let avoid = false;
         try {
           const result = await attempt({
             base: bases[index] + this.folder(),
@@ -101,11 +114,14 @@ export class Gateways {
             overdue,
             hedge: () => own.signal.aborted || begin(turn + 1, true),
             spoke,
+            advised: (urls) => (avoid = isAmong(bases[index], urls)), // Through a cache, they name another.
+            alone: bases.length === 1,
           });
           if (own.signal.aborted) return;
           if (turn > 0) this.#index = index;
           else this.#hedgeMs = Math.max(hedgeMs, 0.95 * this.#hedgeMs);
           if (turn > 0 && first === 0 && !tries[0].signal.aborted) this.#returnAt = performance.now() + returnMs;
+          if (avoid && index === this.#index) this.#leaveAvoided();
           withdraw(0);
           this.onServed(bases[index]);
           resolve(result);
@@ -127,6 +143,11 @@ export class Gateways {
       };
       begin(0);
     });
+  }
+
+  #leaveAvoided() {
+    if (this.#index === 0) this.#returnAt = performance.now() + returnMs;
+    this.#index = (this.#index + 1) % this.bases.length;
   }
 }
 
@@ -173,6 +194,7 @@ export async function download(attempt, path, options = {}) {
     // The browser's cache would give a bad copy again, and make a retry wait for the request that hangs.
     const response = await fetch(attempt.base + path, { signal, cache: "no-store" });
     if (!response.ok || !response.body) throw new HttpError(response.status, await response.text());
+    attempt.advised(response.headers.get("Tombola-Avoid") ?? "");
     const reader = response.body.getReader();
     const chunks = [];
     for (let loaded = 0; loaded <= maxBytes; ) {
@@ -185,7 +207,7 @@ export async function download(attempt, path, options = {}) {
     }
     throw new Error(`the response is over the limit of ${maxBytes} bytes`);
   } catch (error) {
-    throw error instanceof Silence && alive ? new HttpError(503, "the gateway has no current playlist") : error;
+    throw error instanceof Silence && alive ? new HeldTooLong() : error;
   } finally {
     timers.forEach(clearTimeout);
     stop.abort();

@@ -1,5 +1,6 @@
 // Runs the player's failover against gateways that answer only when told to, on a clock that moves only when told to.
 import assert from "node:assert/strict";
+import { Channel } from "../player/channel.js";
 import { download, Gateways, HttpError } from "../player/gateways.js";
 
 let now = 0;
@@ -12,13 +13,16 @@ globalThis.setTimeout = (run, ms) => {
 };
 performance.now = () => now;
 
-/** @type {Record<string, { answer: (status: number, body?: BodyInit) => void, signal: AbortSignal }>} */
+/** @type {Record<string, { answer: (status: number, body?: BodyInit, headers?: HeadersInit) => void, signal: AbortSignal }>} */
 let asked = {};
 globalThis.fetch = (url, options) =>
   new Promise((resolve, reject) => {
     const signal = /** @type {AbortSignal} */ (options?.signal);
     signal.addEventListener("abort", () => reject(signal.reason));
-    asked[String(url)] = { signal, answer: (status, body = "ok") => resolve(new Response(body, { status })) };
+    asked[String(url)] = {
+      signal,
+      answer: (status, body = "ok", headers = {}) => resolve(new Response(body, { status, headers })),
+    };
   });
 
 /** @param {number} ms */
@@ -109,6 +113,41 @@ const cases = {
     asked.c.answer(200);
     await done;
     assert.equal(served, "c");
+  },
+  async "a gateway that asks to be avoided is left for a while, but not a cache in front of it"() {
+    const gateways = new Gateways(["a/", "b/"], (base) => (served = base));
+    for (const [urls, next] of [
+      ["origin", "a/"],
+      ["other a", "b/"],
+    ]) {
+      const done = request(gateways);
+      asked["a/"].answer(200, "ok", { "Tombola-Avoid": urls });
+      await done;
+      await isServedBy(gateways, next);
+    }
+    await pass(30_000);
+    await isServedBy(gateways, "a/");
+  },
+  async "a gateway that freezes while it holds a reload is left 350 ms after the segment was due"() {
+    const listing = (/** @type {number} */ first) =>
+      `#EXTM3U\n#EXT-X-MEDIA-SEQUENCE:${first}\n#EXTINF:2,\n720p/${first}-00.ts\n`;
+    for (const bases of [["a", "b"], ["a"]]) {
+      asked = {};
+      const channel = new Channel({ network: "", channel: "" }, new Gateways(bases, () => {}), () => {});
+      const { signal } = new AbortController();
+      const first = channel.playlist(signal, "720p", false);
+      asked["a720p.m3u8"].answer(200, listing(0));
+      await first;
+      asked = {};
+      const reload = channel.playlist(signal, "720p", false, { position: 1 });
+      await pass(2099);
+      assert.deepEqual(Object.keys(asked), ["a720p.m3u8?_HLS_msn=1"]);
+      await pass(1);
+      assert.equal("aX" in asked, bases.length > 1, "with no other gateway, as behind a cache, there is no probe");
+      await pass(250);
+      asked[`${bases.at(-1)}720p.m3u8?_HLS_msn=1`].answer(200, listing(1));
+      assert.equal((await reload).next, 2);
+    }
   },
   async "a gateway that failed is left for good"() {
     const gateways = open();

@@ -22,6 +22,9 @@ import (
 
 const maxConnections = 256
 
+// ErrAvoided, from a health check, says that the node can serve, but that new connections would do better elsewhere.
+var ErrAvoided = errors.New("avoided")
+
 // A Probe is how a node tells /readyz whether it can serve.
 type Probe struct {
 	ready atomic.Bool
@@ -99,10 +102,11 @@ func (p *Probe) handler(ctx context.Context) http.Handler {
 	mux.Handle("GET /metrics", promhttp.InstrumentMetricHandler(prometheus.DefaultRegisterer, metrics))
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, r *http.Request) {
-		if err := p.state(ctx); err != nil {
+		// Only 404 has HAProxy keep the connections that a drain is there to finish.
+		drains := r.URL.Query().Get("stopping") == "404"
+		if err := p.state(ctx); err != nil && (drains || !errors.Is(err, ErrAvoided)) {
 			status := http.StatusServiceUnavailable
-			// Only this status has HAProxy keep the connections that a drain is there to finish.
-			if ctx.Err() != nil && r.URL.Query().Get("stopping") == "404" {
+			if drains && (ctx.Err() != nil || errors.Is(err, ErrAvoided)) {
 				status = http.StatusNotFound
 			}
 			http.Error(w, errors.Join(err, version.Mismatch()).Error(), status)

@@ -38,6 +38,10 @@ const (
 	Compared = 8
 	// answerWithin is how long it waits for those. One that is silent for longer may be frozen too.
 	answerWithin = 100 * time.Millisecond
+	// A freeze shows as a backlog for up to freezeLingers.
+	freezeLingers = 300 * time.Millisecond
+	// A gateway begins to be avoided only within newFor of being slow. Later it has mended, though others' delays may have faded first.
+	newFor = 2 * time.Second
 )
 
 var descriptions = [symptoms]string{Freeze: "its process has frozen", Backlog: "it is short of CPU", FullLink: "its link is full"}
@@ -73,8 +77,8 @@ func faded(delay, elapsed time.Duration) time.Duration {
 // Observe takes the delays of a stretch of time. It reports an onset, after which Compared other gateways should be asked at once.
 func (s *Slowness) Observe(elapsed time.Duration, delays Delays) (onset bool) {
 	s.delay, s.sinceOnset = faded(s.delay, elapsed), s.sinceOnset+elapsed
-	if delays[Freeze] >= slowFrom[Freeze] {
-		delays[Backlog] = 0 // A freeze leaves one.
+	if delays[Freeze] >= slowFrom[Freeze] || s.slow && s.cause == Freeze && s.sinceOnset < freezeLingers {
+		delays[Backlog] = 0
 	}
 	ongoing := false
 	for symptom, delay := range delays {
@@ -118,6 +122,8 @@ func (s *Slowness) Compare(peers []PeerDelay, others int) {
 	switch {
 	case s.state != DownHere && counted < asked && s.sinceOnset < answerWithin:
 		s.state = Unknown
+	case s.state != DownHere && !s.ongoing && s.sinceOnset > newFor:
+		s.state = DownEverywhere
 	case 2*steady > max(counted, asked) && outOf*slower <= len(peers):
 		s.state = DownHere
 	default:

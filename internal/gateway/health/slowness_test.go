@@ -97,3 +97,17 @@ func TestAnAvoidedGatewayTakesChannelsAgainOnceMostAreAsSlow(t *testing.T) {
 	s.Compare(fresh(200*ms, 200*ms), 2)
 	require.Equal(t, Go, Snapshot{}.WithSlowness(s.State()).Decide(Keep).Verdict)
 }
+
+func TestAGatewayThatHasMendedIsNotAvoidedWhenAPlaceComesFree(t *testing.T) {
+	s := slowBy(Delays{Freeze: 300 * ms}, fresh(0, 0, time.Second), 3)
+	s.Observe(2*newFor, Delays{})
+	s.Compare(steadyPeers(3), 3)
+	require.Equal(t, DownEverywhere, s.State())
+}
+
+func TestTheBacklogThatAFreezeLeavesIsNotNamedAsTheCause(t *testing.T) {
+	s := slowBy(Delays{Freeze: 3 * time.Second}, steadyPeers(1), 1)
+	s.Observe(20*ms, Delays{Backlog: 3 * time.Second})
+	cause, _ := s.Cause()
+	require.Equal(t, Freeze, cause)
+}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tombola-live/tombola/internal/admin/ops"
 	"github.com/tombola-live/tombola/internal/gateway/health"
 	"github.com/tombola-live/tombola/internal/gateway/segmentstore"
 	"github.com/tombola-live/tombola/internal/ingest"
@@ -65,12 +66,16 @@ func (w *Watch) Health() error {
 }
 
 // Ready is Health, once the gateway's first reads need not wait. A rolling restart must not stop the next gateway before that.
+// It returns ops.ErrAvoided for a gateway that can serve, but should get no new connections.
 func (w *Watch) Ready() error {
 	if err := w.Health(); err != nil {
 		return err
 	}
 	if w.Playlists.HoldsFirstReads() {
 		return errors.New("just started, and waiting a second for any gaps that other gateways have yet to report")
+	}
+	if reason := w.Avoided(); reason != "" {
+		return fmt.Errorf("%w: %s", ops.ErrAvoided, reason)
 	}
 	return nil
 }

@@ -14,7 +14,7 @@ var refused = promauto.NewCounterVec(prometheus.CounterOpts{
 
 // Each status shows from the start, or a rate would miss its first refusal.
 func init() {
-	for _, status := range []string{"400", "403", "404", "405", "503"} {
+	for _, status := range []string{"400", "403", "404", "405", "502", "503"} {
 		refused.WithLabelValues(status)
 	}
 }

@@ -121,6 +121,7 @@ func (r *Request) Send(a Answer) error {
 		return err
 	}
 	a.Kind.served.Inc()
+	r.adviseMove()
 	header := r.w.Header()
 	header["Content-Type"], header["X-Content-Type-Options"] = a.Kind.contentType, noSniff
 	r.setCaching(a.Kind.caching)

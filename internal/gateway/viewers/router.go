@@ -55,6 +55,10 @@ type Router struct {
 	Turn func(r *http.Request, channel string, bytes int) error
 	// Room, if set, returns when the gateway's link has room for it.
 	Room func(ctx context.Context, bytes int) error
+	// AvoidedSince, if set, says since when viewers would do better at another gateway, or returns zero.
+	AvoidedSince func() time.Time
+	// URLs has this gateway's base URLs, with spaces between them. It is empty if viewers must not learn them.
+	URLs string
 }
 
 // Mount adds the router's paths to a mux.
@@ -78,6 +82,10 @@ func (router *Router) ServeHTTP(w http.ResponseWriter, httpRequest *http.Request
 		_ = r.Body.Close() // HTTP/2 would keep a body in memory, read or not.
 	}
 	if !r.admit() {
+		return
+	}
+	if r.sendsAway() {
+		r.refuse(errAvoided)
 		return
 	}
 	err := router.serve(r)

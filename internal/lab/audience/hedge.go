@@ -31,7 +31,7 @@ func (r *reader) race(path string, limit timeout, use func(status int, body []by
 		select {
 		case <-silence.C:
 			running++
-			go ask(*r.hedge, timeout{limit.deadline.Add(hedgeAfter), limit.idle})
+			go ask(*r.hedge, timeout{deadline: limit.deadline.Add(hedgeAfter), idle: limit.idle})
 		case o := <-outcomes:
 			if running--; o.won {
 				r.gateway = o.gateway

@@ -82,6 +82,7 @@ func (a *audience) nextInSite(gateway int) (int, bool) {
 // newObserver starts at a gateway other than the entry.
 func (a *audience) newObserver(c *scenario.Channel, rendition int) *observer {
 	r := a.newReader(0, c, rendition)
+	r.moves = true
 	others := len(a.gateways) - 1
 	r.gateway = c.Gateway + 1 + a.Plan.Rand("observer", c.Index).IntN(others)
 	if a.Plan.Network.LocalAudience {

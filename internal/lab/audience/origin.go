@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/gateway/viewers"
 	"github.com/tombola-live/tombola/internal/lab/scenario"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -38,6 +39,9 @@ type connection struct {
 type timeout struct {
 	deadline time.Time
 	idle     time.Duration
+	// From probeAt, if that is set, it also ends if the gateway is silent to a probe for probeFor.
+	probeAt  time.Time
+	probeFor time.Duration
 }
 
 func (c *connection) Read(p []byte) (int, error) {
@@ -52,6 +56,11 @@ var bodies = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 // get returns the status of the answer, or 0 if there was none. It lends the body to use.
 func (o *origin) get(path string, limit timeout, use func(status int, body []byte)) int {
+	return o.ask(path, limit, use).status
+}
+
+// ask is get, with all that the answer says.
+func (o *origin) ask(path string, limit timeout, use func(status int, body []byte)) answer {
 	for {
 		c, reused := o.take()
 		if !reused {
@@ -59,27 +68,30 @@ func (o *origin) get(path string, limit timeout, use func(status int, body []byt
 			conn, err := o.dialer.dial(ctx, "tcp", o.address)
 			cancel()
 			if err != nil {
-				return 0
+				return answer{}
 			}
 			c = &connection{Conn: conn}
 			c.reader = bufio.NewReaderSize(c, 2048)
 		}
+		stop := o.endIfFrozen(c, limit)
 		response, err := c.exchange(o.address, path, limit, use)
+		stop()
 		if err == nil && !response.closed {
 			o.keep(c)
-			return response.status
+			return response
 		}
 		c.Close()
 		// The gateway may have closed an idle connection, which says nothing about a new one.
 		if !reused || response.status != 0 || errors.Is(err, os.ErrDeadlineExceeded) {
-			return response.status
+			return response
 		}
 	}
 }
 
 type answer struct {
 	status int
-	closed bool
+	// avoid says that the gateway advises a move.
+	closed, avoid bool
 }
 
 func (c *connection) exchange(host, path string, limit timeout, use func(int, []byte)) (answer, error) {
@@ -102,7 +114,7 @@ func (c *connection) exchange(host, path string, limit timeout, use func(int, []
 		return answer{}, err
 	}
 	use(response.StatusCode, body.Bytes())
-	return answer{response.StatusCode, response.Close}, nil
+	return answer{response.StatusCode, response.Close, response.Header[viewers.HeaderAvoid] != nil}, nil
 }
 
 func (o *origin) take() (*connection, bool) {

@@ -88,7 +88,7 @@ func (a *audience) watch(ctx context.Context, index int) {
 }
 
 func newPlayer(r *reader, random *rand.Rand) *player {
-	r.idleTimeout = true
+	r.idleTimeout, r.moves = true, true
 	var lower []*reader
 	for below := int(r.request.Rendition) + 1; below < len(proof.DefaultLadder()); below++ {
 		l := r.newReader(r.request.Viewer, r.channel, below)

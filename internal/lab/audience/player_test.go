@@ -27,7 +27,7 @@ import (
 
 func TestPlayerHasTheWebPlayersSettings(t *testing.T) {
 	var source string
-	for _, name := range []string{"pace", "gateways", "arrivals"} {
+	for _, name := range []string{"pace", "gateways", "arrivals", "channel"} {
 		text, err := os.ReadFile("../../../web/player/" + name + ".js")
 		require.NoError(t, err)
 		source += string(text)
@@ -35,6 +35,9 @@ func TestPlayerHasTheWebPlayersSettings(t *testing.T) {
 	for _, want := range []string{
 		fmt.Sprintf("const heldSilenceMs = %d;", requestSilence.Milliseconds()),
 		fmt.Sprintf("const hedgeMs = %d;", hedgeAfter.Milliseconds()),
+		fmt.Sprintf("const slowestHedgeMs = %d;", slowestHedge.Milliseconds()),
+		fmt.Sprintf("const overdueMs = %d;", overdueAfter.Milliseconds()),
+		"expectedMs + attempt.hedgeMs / 2", `response.headers.get("Tombola-Avoid")`,
 		fmt.Sprintf("const maxAttempts = %d;", maxAttempts),
 		fmt.Sprintf("faster: %v }", catchUpRate),
 		fmt.Sprintf("interval: %v,\n  margin: %v,", targetDuration.Seconds(), (liveSync - targetDuration).Seconds()),
@@ -112,7 +115,7 @@ func TestPlayerSitsOutAPausedGatewayOnItsBuffer(t *testing.T) {
 				}
 			}))
 			silence := seen[record.Silence][0]
-			require.GreaterOrEqual(t, silence.To-silence.From, requestSilence+hedgeAfter)
+			require.InDelta(t, targetDuration+overdueAfter+hedgeAfter/2, silence.To-silence.From, float64(10*time.Millisecond))
 			require.Empty(t, seen[record.Stall])
 		})
 	}

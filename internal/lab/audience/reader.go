@@ -25,6 +25,9 @@ type reader struct {
 	gateway int
 	// hedge, if set, is the gateway to ask too when that one is silent.
 	hedge *int
+	// moves says that it leaves a gateway that advises that, or has frozen, as the web player does.
+	moves  bool
+	frozen frozenWatch
 	// idleTimeout starts a request's time anew whenever bytes arrive.
 	idleTimeout bool
 	// entries is the last playlist, end the position after it, and ended whether it was closed.
@@ -55,7 +58,7 @@ func (r *reader) get(path string, deadline record.Time, use func(body []byte)) r
 	}
 	var status int
 	if r.hedge == nil || strings.Contains(path, "_HLS_msn=") {
-		status = r.gateways[e.Gateway].get(path, limit, take)
+		status = r.ask(path, limit, take)
 	} else {
 		status = r.race(path, limit, take)
 		e.Gateway = uint16(r.gateway % len(r.gateways))
@@ -64,6 +67,22 @@ func (r *reader) get(path string, deadline record.Time, use func(body []byte)) r
 		e.Received = r.Clock.Now()
 	}
 	return e
+}
+
+// ask makes a request at the reader's gateway alone.
+func (r *reader) ask(path string, limit timeout, use func(status int, body []byte)) (status int) {
+	watched := r.moves && strings.Contains(path, "_HLS_msn=")
+	if watched {
+		r.frozen.apply(&limit)
+	}
+	got := r.gateways[r.gateway%len(r.gateways)].ask(path, limit, use)
+	if watched {
+		r.frozen.adapt(got.status != 0)
+	}
+	if r.moves && got.avoid {
+		r.gateway++
+	}
+	return got.status
 }
 
 func (r *reader) playlist(wait *proof.Position, deadline record.Time) (status int) {
@@ -78,6 +97,9 @@ func (r *reader) playlist(wait *proof.Position, deadline record.Time) (status in
 			e.Malformed = err.Error()
 		}
 		e.Count, e.Changes = uint32(len(entries)), changes(r.entries, entries)
+		if len(entries) > 0 && e.First+proof.Position(len(entries)) > r.end {
+			r.frozen.due = time.Now().Add(length(entries[len(entries)-1]))
+		}
 		r.entries, r.spare, r.end = entries, r.entries, e.First+proof.Position(len(entries))
 		r.ended = e.Ended
 	})
