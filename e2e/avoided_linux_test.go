@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"net/http"
+	"regexp"
 	"slices"
 	"testing"
 	"time"
@@ -54,6 +55,9 @@ func TestAnEncodersChannelLeavesAGatewayThatStuttersAndComesBack(t *testing.T) {
 	stop := stutter(t, first)
 	awaitGrowth(t, "the channel to move", n.gatewaysBeside(first), listed)
 	require.Positive(t, n.metric(first, "channels_moved_total"))
+	eventually(t, "status to name it", func() bool {
+		return regexp.MustCompile(first.Name + ` +up, but avoided: its process has frozen`).MatchString(n.tombola("status").ok())
+	})
 	require.Zero(t, n.status().LastMinute.Refused, "a move is no refusal")
 	stop()
 
@@ -77,7 +81,7 @@ func TestASenderWithNoOtherGatewayIsStillServedByOneThatIsAvoided(t *testing.T) 
 	n.requireListed(b.push(b.next()))
 }
 
-func TestOurPlayerLeavesAGatewayThatStutters(t *testing.T) {
+func TestOurPlayerLeavesAGatewayThatStuttersAndTheConsoleNamesIt(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, liveSpec)
 	n.broadcastClip(n.createChannel("newsroom"))
@@ -87,6 +91,10 @@ func TestOurPlayerLeavesAGatewayThatStutters(t *testing.T) {
 	stutter(t, served)
 	p.await("another gateway", func(s playerState) bool { return "http://"+s.Gateway != served.URL() })
 	p.playsOn("there")
+
+	console := page{t, openBrowser(t, n.startConsole())}
+	console.openTable("gateways")
+	console.shows("#rows", served.Name+` up \(avoided: its process has frozen`)
 }
 
 func TestTheCacheAndTheBalancerTakeViewersOffAGatewayThatStutters(t *testing.T) {

@@ -22,7 +22,7 @@ import (
 
 const maxConnections = 256
 
-// ErrAvoided, from a health check, says that the node can serve, but that new connections would do better elsewhere.
+// ErrAvoided is for a health check. It says that the node can serve, but that new connections would do better elsewhere.
 var ErrAvoided = errors.New("avoided")
 
 // A Probe is how a node tells /readyz whether it can serve.

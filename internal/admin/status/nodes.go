@@ -25,6 +25,8 @@ type Gateway struct {
 	zones.Location
 	// Problem is empty while it serves.
 	Problem string `json:"problem"`
+	// Avoided says why it is sending its channels and viewers to other gateways, or is empty.
+	Avoided string `json:"avoided"`
 	// Unless it Answered, the figures below are unknown.
 	Answered   bool           `json:"answered"`
 	Workers    int            `json:"workers"`
@@ -107,7 +109,7 @@ func (s *Summary) addReports(reports map[string]*vitals.Report) {
 			continue
 		}
 		r := g.Report
-		g.Answered, g.Location = true, r.Location
+		g.Answered, g.Location, g.Avoided = true, r.Location, r.Avoided
 		g.Problem, g.Workers, g.Referees, g.HeldBytes = cmp.Or(r.Problem, g.Problem), r.Workers, r.Referees, r.HeldBytes
 		g.LastMinute = vitals.Combine(r.Recent)
 		recent = append(recent, r.Recent)

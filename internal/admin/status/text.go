@@ -43,7 +43,8 @@ func (s *Summary) WriteText(w io.Writer, rows int) {
 			return []any{g.Name, cmp.Or(g.Problem, "up"), "-", "-", "-", "-", g.URL}
 		}
 		m := g.LastMinute
-		return []any{g.Name, cmp.Or(g.Problem, "up"), g.Workers, fmt.Sprintf("%.1f", m.PerSecond), waits(m.Wait), m.Gaps, g.URL}
+		state := either(g.Avoided == "", "up", "up, but avoided: "+g.Avoided)
+		return []any{g.Name, cmp.Or(g.Problem, state), g.Workers, fmt.Sprintf("%.1f", m.PerSecond), waits(m.Wait), m.Gaps, g.URL}
 	})
 	s.writeIngests(w, rows)
 	s.writeReferees(w, rows)
