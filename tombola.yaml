@@ -126,6 +126,8 @@ recorder:
   advertise_link: ""
   # Bounds the process. 0 means a quarter of the memory of the machine, or of its cgroup.
   memory_mb: 0
+  # Bounds the sources of gaps that wait in dir while the ledger is out. 0 means a quarter of that disk.
+  kept_sources_mb: 0
 
 # Referees read this section too.
 worker:

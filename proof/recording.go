@@ -97,11 +97,15 @@ func ParseManifest(data []byte) (*Manifest, error) {
 
 // Verify checks that a recorder of this network signed the manifest.
 func (m *Manifest) Verify(network Key) error {
-	if m.Recorder.Role != RoleRecorder || !network.Signs(network, &m.Recorder) {
+	return verifyRecorder(network, &m.Recorder, "manifest", m)
+}
+
+func verifyRecorder(network Key, recorder *Certificate, what string, signed Statement) error {
+	if recorder.Role != RoleRecorder || !network.Signs(network, recorder) {
 		return errors.New("the recorder is not certified by this network's key")
 	}
-	if !m.Recorder.Key.Signs(network, m) {
-		return errors.New("the manifest is not signed by its recorder")
+	if !recorder.Key.Signs(network, signed) {
+		return fmt.Errorf("the %s is not signed by its recorder", what)
 	}
 	return nil
 }

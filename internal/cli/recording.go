@@ -16,11 +16,12 @@ import (
 )
 
 type recordingCommands struct {
-	List   recordingList   `cmd:"" help:"List a channel's recordings, newest first."`
-	Show   recordingShow   `cmd:"" help:"Show a recording and its URLs."`
-	Export recordingExport `cmd:"" help:"Copy a recording and its proofs to a folder, which plays and verifies offline."`
-	Delete recordingDelete `cmd:"" help:"Delete a recording. If it is live, a new one begins."`
-	Usage  recordingUsage  `cmd:"" help:"Sum up an account's recordings."`
+	List    recordingList    `cmd:"" help:"List a channel's recordings, newest first."`
+	Show    recordingShow    `cmd:"" help:"Show a recording and its URLs."`
+	Sources recordingSources `cmd:"" help:"List the kept sources of a recording's segments that were never listed."`
+	Export  recordingExport  `cmd:"" help:"Copy a recording, its proofs and its kept sources to a folder, which plays and verifies offline."`
+	Delete  recordingDelete  `cmd:"" help:"Delete a recording. If it is live, a new one begins."`
+	Usage   recordingUsage   `cmd:"" help:"Sum up an account's recordings."`
 
 	Orphans recordingOrphans `cmd:"" help:"List the recordings of channels whose creation a restore has lost."`
 	Adopt   recordingAdopt   `cmd:"" help:"Give such recordings to the channel that now has the name, as private ones."`
@@ -118,27 +119,42 @@ func (c recordingExport) Run(ctx context.Context, w io.Writer) error {
 		if err != nil {
 			return err
 		}
-		read := func(ctx context.Context, file string, _ int64) ([]byte, error) {
-			ctx, cancel := context.WithTimeout(ctx, c.Timeout)
-			defer cancel()
-			got, err := admin.Recorded.File(ctx, library.FileRequest{Recording: name, Name: file}, library.AnySize)
-			if errors.Is(err, recording.ErrNotFound) {
-				err = fs.ErrNotExist
-			}
+		read := func(ctx context.Context, r library.FileRequest) ([]byte, error) {
+			got, err := admin.Recorded.File(ctx, r, library.AnySize)
 			return got.Body, err
 		}
-		report, err := verify.Export(ctx, admin.Network.Key, c.ID, read, c.Folder)
-		return c.printOrFail(w, exportResult{c.Folder, report}, err)
+		result := exportResult{Folder: c.Folder}
+		if result.RecordingReport, err = verify.Export(ctx, admin.Network.Key, c.ID, c.filesOf(name, read), c.Folder); err == nil {
+			err = c.exportSources(ctx, admin, name, &result)
+		}
+		return c.printOrFail(w, result, err)
 	})
+}
+
+func (c recordingExport) filesOf(name library.Recording, read func(context.Context, library.FileRequest) ([]byte, error)) verify.Files {
+	return func(ctx context.Context, file string, _ int64) ([]byte, error) {
+		ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+		defer cancel()
+		data, err := read(ctx, library.FileRequest{Recording: name, Name: file})
+		if errors.Is(err, recording.ErrNotFound) {
+			err = fs.ErrNotExist
+		}
+		return data, err
+	}
 }
 
 type exportResult struct {
 	Folder string `json:"folder"`
 	verify.RecordingReport
+	// These are as in manage.KeptSources.
+	Waiting int      `json:"sources_waiting,omitempty"`
+	Silent  []string `json:"silent_recorders,omitempty"`
 }
 
 func (r exportResult) Print(w io.Writer) {
-	fmt.Fprintf(w, "%sExported recording %s to %s.\n", r.RecordingReport, r.ID, r.Folder)
+	fmt.Fprint(w, r.RecordingReport)
+	printBacklog(w, r.Waiting, r.Silent)
+	fmt.Fprintf(w, "Exported recording %s to %s.\n", r.ID, r.Folder)
 }
 
 type recordingUsage struct {

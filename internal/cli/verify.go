@@ -41,6 +41,9 @@ func (c verifyCommand) Run(ctx context.Context, w io.Writer) error {
 	if err != nil {
 		return err
 	}
+	if verify.IsSources(c.URL) {
+		return c.checkSources(ctx, w, network.Key)
+	}
 	if verify.IsRecording(c.URL) {
 		return c.checkRecording(ctx, w, network.Key)
 	}

@@ -16,6 +16,7 @@ func (g *gateway) holdEncoders() {
 	g.encoders = ingest.NewServerWithin(g.gateways, g.memory)
 	g.encoders.Troubles, g.encoders.Slept = g.intake.Troubles, g.intake.Slept
 	g.encoders.Successors, g.encoders.ReportEncoders = g.Peers, g.gateways.ReportEncoders
+	g.encoders.Keeper = g.gateways
 }
 
 // routeEncoders has the channels of those ports use this gateway while it can serve them, and otherwise any other.

@@ -46,7 +46,7 @@ func (g *gateway) judgingRequests(next http.Handler) http.HandlerFunc {
 		switch {
 		case errors.Is(err, errKeyRevoked):
 			http.Error(w, err.Error(), http.StatusForbidden)
-		case err != nil:
+		case err != nil && !gatelink.IsKeptSource(r): // That gives nothing away, and must work in the worst outage.
 			ingest.WriteRefusal(w, ingest.Reword(ingest.ErrUnavailable, err.Error()), "")
 		default:
 			next.ServeHTTP(w, r)

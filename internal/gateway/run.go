@@ -66,7 +66,7 @@ func Run(ctx context.Context, config Config) error {
 	life, stop := context.WithCancel(context.WithoutCancel(ctx))
 	core, life := errgroup.WithContext(life)
 	for _, loop := range []func(context.Context){
-		g.Fleet.Run, g.OwnLink.Run, g.gateways.Run, paceCollector, hugepages.Run,
+		g.Fleet.Run, g.OwnLink.Run, g.gateways.Run, g.keepSources(), paceCollector, hugepages.Run,
 		func(ctx context.Context) { g.RenewCertificate(ctx, g.ledger, g.Playlists.Date) },
 		func(ctx context.Context) { g.Events.Run(ctx, g.Playlists) },
 		func(ctx context.Context) { g.Peers.Run(ctx, g.dropPinnedSenders) },
@@ -135,6 +135,7 @@ func (g *gateway) serve(ctx context.Context, bound listeners) error {
 	ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), patience) // SRT's buffers may have taken all that time.
 	defer cancel()
 	var last errgroup.Group
+	last.Go(func() error { g.encoders.AwaitKeptSources(); g.intake.AwaitKeptSources(); return nil })
 	if g.Drain(ctx) == nil {
 		last.Go(func() error { return g.Store.Drain(ctx) })
 		last.Go(func() error { return g.Fleet.CloseBooks(ctx) })

@@ -27,6 +27,7 @@ type courier struct {
 // deliver takes a segment from its first frame to its decision. Only its goroutine moves the segment once it is placed.
 func (c *courier) deliver(ctx context.Context, f *Flight) {
 	defer close(f.Done)
+	defer c.encoder.server.keepSource(f, c.encoder.server.KeepTerms(c.encoder.channel))
 	defer f.memory.Release()
 	defer f.giveUp(nil)
 	if f.Result, f.Err = c.offer(ctx, f); f.part == nil { // An upload never moves to another position.
@@ -114,7 +115,7 @@ func (c *courier) noteDecided(f *Flight) {
 	}
 }
 
-// noteLost takes a segment that no gateway has decided. Its bytes are dropped after this. A broadcast outlives every refusal that time can cure.
+// noteLost takes a segment that no gateway has decided. A broadcast outlives every refusal that time can cure.
 func (c *courier) noteLost(f *Flight) {
 	c.refusing.Store(true)
 	countRefusal(f.Err)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
@@ -28,6 +29,8 @@ type Server struct {
 	Slept func() (total, lately time.Duration)
 	// ReportEncoders, if set likewise, takes reports to the playlist groups' leaders. Calls may overlap. Without it, no encoder is a standby.
 	ReportEncoders func(context.Context, *pb.EncoderReports) (*pb.AirStatuses, error)
+	// Keeper, if set likewise, takes the sources of recorded channels' segments that are not listed.
+	Keeper Keeper
 	// Publisher says that the server is `tombola publish`. There are thousands, so one reports an encoder that is on air less often.
 	Publisher bool
 	// HandedOver, if set likewise, is closed once a new process has the ports.
@@ -35,6 +38,8 @@ type Server struct {
 
 	reporter reporter
 	endings  endings
+	// keeping counts the sources that wait for the Keeper.
+	keeping atomic.Int64
 
 	mu sync.Mutex
 	// onAir has each channel's newest broadcast that is cut here.

@@ -97,6 +97,7 @@ func open(config Config) (*node, error) {
 	n.server.Memory.Role, n.server.Memory.Reclaim = "ingest", n.server.ShedOldest
 	n.server.Slept, n.reach.awake = n.cores.Slept, n.cores.Awake
 	n.server.ReportEncoders, n.server.HandedOver = n.gateways.ReportEncoders, sockets.HandedOver()
+	n.server.Keeper = n.gateways
 	return n, nil
 }
 
@@ -116,6 +117,7 @@ func (n *node) serve(ctx context.Context, bound *ports.Ports) error {
 	defer cancel()
 	context.AfterFunc(life, cancel)
 	err := n.serveEncoders(ctx, bound)
+	n.server.AwaitKeptSources()
 	stop()
 	return errors.Join(err, loops.Wait())
 }

@@ -66,7 +66,10 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	server := ingest.NewServer(remote{sender, cfg.StreamKey})
+	gateways := remote{sender, cfg.StreamKey}
+	server := ingest.NewServer(gateways)
+	server.Keeper = gateways
+	defer server.AwaitKeptSources()
 	server.ReportEncoders, server.Publisher = sender.ReportClient().Report, true
 	if cfg.Ready == nil {
 		cfg.Ready = func() {}

@@ -58,6 +58,14 @@ func (r remote) Submit(ctx context.Context, s ingest.Segment) (ingest.Result, er
 	return r.sender.Submit(ctx, s)
 }
 
+// KeepTerms implements ingest.Keeper.
+func (r remote) KeepTerms(string) string { return r.sender.KeepTerms() }
+
+// KeepSource implements ingest.Keeper.
+func (r remote) KeepSource(ctx context.Context, s ingest.KeptSource) error {
+	return r.sender.Keep(ctx, s)
+}
+
 // FailsOver implements ingest.Failover.
 func (remote) FailsOver() {}
 

@@ -32,6 +32,8 @@ type Config struct {
 	AdvertiseLink string `yaml:"advertise_link"`
 	// MemoryMB bounds the process. 0 means a quarter of the machine's.
 	MemoryMB int `yaml:"memory_mb"`
+	// KeptSourcesMB bounds the sources of segments that were not listed, while they wait in Dir. 0 means a quarter of that disk.
+	KeptSourcesMB int `yaml:"kept_sources_mb"`
 
 	// Location is where it runs.
 	Location zones.Location `yaml:"-"`
@@ -62,6 +64,9 @@ func (c *Config) complete() error {
 	c.AdvertiseLink = cmp.Or(c.AdvertiseLink, c.Link)
 	if host, _, err := net.SplitHostPort(c.AdvertiseLink); err != nil || host == "" || net.ParseIP(host).IsUnspecified() {
 		return fmt.Errorf("others cannot dial %q; set recorder.advertise_link to this machine's host:port", c.AdvertiseLink)
+	}
+	if c.KeptSourcesMB < 0 {
+		return errors.New("recorder.kept_sources_mb cannot be negative; give it a size, or 0 for a quarter of the disk of recorder.dir")
 	}
 	if c.MemoryMB == 0 {
 		machine, err := budget.MachineMB()

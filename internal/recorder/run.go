@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"net/http"
 	"path/filepath"
 	"runtime"
 	"runtime/debug"
@@ -21,8 +20,8 @@ import (
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
-	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/recording"
+	"github.com/tombola-live/tombola/internal/recording/keptsources"
 	"github.com/tombola-live/tombola/internal/recording/library"
 	"github.com/tombola-live/tombola/internal/thumbnail"
 	"github.com/tombola-live/tombola/internal/transport"
@@ -37,6 +36,7 @@ type process struct {
 	ledger   *client.Client
 	gateways *segmentstore.Store
 	claim    *StoreClaim
+	keeper   *keptsources.Keeper
 	revoked  atomic.Pointer[[]*v1.Holder]
 }
 
@@ -66,15 +66,10 @@ func Run(ctx context.Context, config Config) error {
 	// Half of the cores are left for recording.
 	p.Library.Thumbnails = library.Thumbnails{Maker: thumbnail.NewMaker(new(engine.Thumbnailer), max(runtime.GOMAXPROCS(0)/2, 1)), Fetch: p.gateways.FetchFrom}
 	tasks.Go(func() error { p.Library.RunRetention(ctx, p.Owns); return nil })
+	tasks.Go(func() error { p.keeper.Run(ctx); return nil })
 	tasks.Go(func() error {
-		for p.revoked.Load() == nil { // Callers wait until the first feed has said whose keys are revoked.
-			if !pace.Sleep(ctx, tickInterval) {
-				return nil
-			}
-		}
-		roleOf := func(r *http.Request) proof.Role { return transport.PeerOf(r.Context()).Role }
 		port := transport.NewLinkServer(p.trust, config.MemoryMB<<20/32)
-		return port.Serve(ctx, link, p.Identity.ServerTLS(p.Network), withKeyCheck(p.ledger, p.Handler(roleOf)))
+		return port.Serve(ctx, link, p.Identity.ServerTLS(p.Network), p.linkHandler())
 	})
 	return tasks.Wait()
 }
@@ -107,6 +102,9 @@ func open(ctx context.Context, config Config) (*process, error) {
 	if err == nil {
 		err = p.Library.CacheTextsIn(filepath.Join(config.Dir, "playlist-cache"))
 	}
+	if err == nil {
+		p.keeper, err = p.openKeeper()
+	}
 	if err != nil {
 		return nil, fmt.Errorf("recorder.dir: %w", err)
 	}
@@ -122,6 +120,7 @@ func (p *process) follow(ctx context.Context) error {
 		Recorder: p.Recorder, LinkAddress: p.config.AdvertiseLink, Store: p.claim, Nodes: p.ledger.Nodes,
 		Call: func(ctx context.Context, node string, r *v1.FollowRequest) (*v1.FollowResponse, error) {
 			r.Recorder.Region, r.Recorder.Zone = p.config.Location.Region, p.config.Location.Zone
+			p.keeper.Describe(r.Recorder)
 			return p.ledger.RecordersAt(node).Follow(ctx, r)
 		},
 		Fed: func(feed *v1.Feed) {
@@ -143,7 +142,7 @@ func (p *process) trust(peer identity.Peer) transport.Trust {
 	switch revoked := p.revoked.Load(); {
 	case peer.Role == proof.RoleNone:
 		return transport.Unauthenticated
-	case slices.ContainsFunc(*revoked, isPeer):
+	case revoked != nil && slices.ContainsFunc(*revoked, isPeer):
 		return transport.Revoked
 	}
 	return transport.Trusted

@@ -23,6 +23,12 @@ func Order(recorders []*v1.Recorder, channel string) []*v1.Recorder {
 	return present
 }
 
+// OrderWithAbsent is Order, and then the absent recorders. One may be absent only to the ledger node that was asked.
+func OrderWithAbsent(recorders []*v1.Recorder, channel string) []*v1.Recorder {
+	absent := slices.DeleteFunc(slices.Clone(recorders), func(r *v1.Recorder) bool { return !r.Absent })
+	return append(Order(recorders, channel), absent...)
+}
+
 // zoneOf returns where a recorder says that it runs.
 func zoneOf(r *v1.Recorder) zones.Location {
 	return zones.Location{Region: r.GetRegion(), Zone: r.GetZone()}

@@ -101,12 +101,16 @@ func copying(from Files, folder string) Files {
 		if err != nil {
 			return nil, err
 		}
-		file := filepath.Join(folder, name)
-		if err := os.MkdirAll(filepath.Dir(file), 0o755); err != nil {
-			return nil, err
-		}
-		return data, renameio.WriteFile(file, data, 0o644, renameio.WithTempDir(filepath.Dir(file)))
+		return data, writeFile(folder, name, data)
 	}
+}
+
+func writeFile(folder, name string, data []byte) error {
+	file := filepath.Join(folder, name)
+	if err := os.MkdirAll(filepath.Dir(file), 0o755); err != nil {
+		return err
+	}
+	return renameio.WriteFile(file, data, 0o644, renameio.WithTempDir(filepath.Dir(file)))
 }
 
 func (files Files) read(ctx context.Context, name string, limit int64) ([]byte, error) {

@@ -46,6 +46,8 @@ type RecordingReport struct {
 	// Lost counts the gaps at which the live channel may have had video.
 	Lost       int                 `json:"lost_segments"`
 	Renditions []RecordedRendition `json:"renditions"`
+	// KeptSources is set for an export that has those.
+	KeptSources *SourcesReport `json:"kept_sources,omitempty"`
 }
 
 // A RecordedRendition counts the segments whose bytes were checked, and the gaps.
@@ -62,6 +64,7 @@ func (r RecordingReport) String() string {
 	for _, each := range r.Renditions {
 		fmt.Fprintf(&b, "ok  %s %s  %d segments  %d bytes  gaps: %d\n", r.Channel, each.Name, each.Segments, each.Bytes, each.Gaps)
 	}
+	b.WriteString(r.KeptSources.String())
 	state := "still live"
 	if r.Ready {
 		state = "complete"
@@ -100,10 +103,14 @@ func Recording(ctx context.Context, opts RecordingOptions) (RecordingReport, err
 	if filepath.Ext(opts.Place) == ".m3u8" {
 		check.files = filesIn(filepath.Dir(opts.Place))
 		check.startAt(filepath.Base(opts.Place))
-	} else {
-		check.files = filesIn(opts.Place)
+		return check.run(ctx)
 	}
-	return check.run(ctx)
+	check.files = filesIn(opts.Place)
+	report, err := check.run(ctx)
+	if err == nil {
+		report.KeptSources, err = sourcesBeside(ctx, opts.Network, report.ID, opts.Place)
+	}
+	return report, err
 }
 
 type recordingCheck struct {

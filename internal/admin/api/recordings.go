@@ -40,6 +40,7 @@ func (p *recordingPath) checkKind() error {
 }
 
 func (s *Server) routeRecordings() {
+	s.routeKeptSources()
 	route(s, call{"listRecordings", "GET /v1/channels/{name}/recordings", ScopeRead, "List a channel's recordings, newest first", 0},
 		func(ctx context.Context, token Token, in *recordingsQuery) (manage.Recordings, error) {
 			return s.admin.Recordings(ctx, token.Account, in.Name, manage.Page{After: in.After, Limit: in.Limit})

@@ -25,11 +25,13 @@ type Recorder struct {
 	// BehindSeconds is the age of the oldest segment that is not stored, and SpooledBytes what waits on its disk.
 	BehindSeconds uint64 `json:"behind_seconds"`
 	SpooledBytes  uint64 `json:"spooled_bytes"`
+	// KeptSourceBytes is the size of the sources of gaps that wait on its disk.
+	KeptSourceBytes uint64 `json:"kept_source_bytes"`
 	// Store is "folder" or "s3".
 	Store string `json:"store"`
 
 	cause, erasureFailure string
-	lost                  uint32
+	lost, droppedSources  uint32
 }
 
 const (
@@ -77,10 +79,11 @@ func recorderOf(r *tombolav1.Recorder) Recorder {
 	row := Recorder{
 		Name: r.Name, Address: r.LinkAddress, Location: zones.Location{Region: r.Region, Zone: r.Zone}, Channels: r.Channels, BehindSeconds: r.BehindMs / 1000, SpooledBytes: r.SpooledBytes,
 		Store: either(r.StoreIsFolder, "folder", "s3"), lost: r.LostLately, erasureFailure: either(r.Absent, "", r.ErasureFailure),
+		KeptSourceBytes: r.KeptSourceBytes, droppedSources: r.SourcesDroppedLately,
 	}
 	switch {
 	case r.Absent:
-		row.Problem, row.Channels, row.BehindSeconds, row.lost = absent, 0, 0, 0
+		row.Problem, row.Channels, row.BehindSeconds, row.lost, row.droppedSources = absent, 0, 0, 0, 0
 	case r.DiskFailure != "":
 		row.Problem, row.cause = diskFails, r.DiskFailure
 	case r.StoreFailure != "":
@@ -127,9 +130,13 @@ func (s *Summary) diagnoseRecorders() {
 		s.alert(AtRisk, table, fmt.Sprintf("The store refuses to erase deleted video: %s.", s.Recorders[i].erasureFailure),
 			"It is not served, but its bytes are still stored.", "Let the recorders' key delete objects and their versions, or wait for the bucket's lock to expire.")
 	}
-	var lost uint32
+	var lost, dropped uint32
 	for _, r := range s.Recorders {
-		lost += r.lost
+		lost, dropped = lost+r.lost, dropped+r.droppedSources
+	}
+	if dropped > 0 {
+		s.alert(AtRisk, table, fmt.Sprintf("Recorders have lately dropped copies of kept sources for want of room: %d.", dropped),
+			"Exports lack those that no other recorder had room for, and say so.", "Raise `recorder.kept_sources_mb`, or free the disk of `recorder.dir`.")
 	}
 	if lost > 0 {
 		s.alert(AtRisk, table, fmt.Sprintf("Recordings have lately lost segments: %d.", lost), "They have gaps there.", "The recorders' logs name the recordings.")
@@ -138,7 +145,7 @@ func (s *Summary) diagnoseRecorders() {
 
 func (s *Summary) writeRecorders(w io.Writer, rows int) {
 	table(w, rows, "RECORDER\tSTATE\tCHANNELS\tBEHIND\tON ITS DISK\tSTORE\tADDRESS", s.Recorders, func(r Recorder) []any {
-		return []any{r.Name, cmp.Or(r.Problem, "up"), r.Channels, span(&r.BehindSeconds), size(r.SpooledBytes), r.Store, r.Address}
+		return []any{r.Name, cmp.Or(r.Problem, "up"), r.Channels, span(&r.BehindSeconds), size(r.SpooledBytes + r.KeptSourceBytes), r.Store, r.Address}
 	})
 	if slices.ContainsFunc(s.Recorders, func(r Recorder) bool { return r.Store == "folder" }) {
 		fmt.Fprintln(w, "Recordings are in a folder, which is only as safe as its disk.")

@@ -102,6 +102,8 @@ func (c *Client) Start(ctx context.Context, s ingest.Start) (playview.Broadcast,
 	answer, err := ask(ctx, c, s.Channel, callStart, packStart(s))
 	if answer.Stale {
 		err = playview.ErrStale
+	} else if r, noRoute := c.route(s.Channel); err == nil && noRoute == nil {
+		r.sender.SetKeepTerms(answer.KeepTerms)
 	}
 	return answer.Broadcast, err
 }
@@ -130,6 +132,25 @@ func (c *Client) Submit(ctx context.Context, s ingest.Segment) (ingest.Result, e
 		_, _ = ask(ctx, c, channel, callAbort, canon.Marshal(&s.Header))
 	}
 	return result, withoutAddress(err)
+}
+
+// KeepTerms implements ingest.Keeper, by the answer to the channel's start or its last segment.
+func (c *Client) KeepTerms(channel string) string {
+	r, err := c.route(channel)
+	if err != nil {
+		return ""
+	}
+	return r.sender.KeepTerms()
+}
+
+// KeepSource implements ingest.Keeper.
+func (c *Client) KeepSource(ctx context.Context, s ingest.KeptSource) error {
+	r, err := c.route(s.Source.Channel)
+	if err != nil {
+		return err
+	}
+	c.keep(s.Source.Channel, r)
+	return r.sender.ForwardKept(ctx, s, authorizationOf(s.Encoder))
 }
 
 // FailsOver implements ingest.Failover.

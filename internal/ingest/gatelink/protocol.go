@@ -12,6 +12,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
+	"github.com/tombola-live/tombola/internal/protocol/push"
 	"github.com/tombola-live/tombola/internal/zones"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -45,6 +46,9 @@ const (
 
 // IsCheckIn reports whether a request only says that an ingest process is alive.
 func IsCheckIn(r *http.Request) bool { return r.URL.Path == Prefix+string(callCheckIn) }
+
+// IsKeptSource reports whether a request brings the source of a segment that was not listed.
+func IsKeptSource(r *http.Request) bool { return r.URL.Path == Prefix+push.PathKeep }
 
 // An envelope is a call's body.
 type envelope[Question any] struct {
@@ -90,6 +94,8 @@ type started struct {
 	Broadcast playview.Broadcast `json:"broadcast"`
 	// Stale stands for playview.ErrStale.
 	Stale bool `json:"stale,omitempty"`
+	// KeepTerms are those of an ingest.Keeper.
+	KeepTerms string `json:"keep_terms,omitempty"`
 }
 
 type preview struct {

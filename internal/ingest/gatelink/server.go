@@ -182,7 +182,7 @@ func (s *Server) start(ctx context.Context, packed start) (started, error) {
 	case errors.Is(err, playview.ErrStale):
 		return started{Stale: true}, nil
 	}
-	return started{Broadcast: broadcast}, err
+	return started{Broadcast: broadcast, KeepTerms: s.Intake.KeepTerms(asked.Channel)}, err
 }
 
 func (s *Server) preview(ctx context.Context, p preview) error {

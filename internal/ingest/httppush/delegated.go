@@ -29,6 +29,7 @@ func NewDelegated(intake *ingest.Server, gateway ingest.Gateway, encoders Encode
 	mux.HandleFunc("POST "+push.PathSegment, s.pushSegment)
 	mux.HandleFunc("POST "+push.PathClock, s.pushClock)
 	mux.HandleFunc("POST "+push.PathRoom, s.pushRoom)
+	mux.HandleFunc("POST "+push.PathKeep, s.pushKeep)
 	return mux
 }
 

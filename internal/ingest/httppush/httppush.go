@@ -39,7 +39,7 @@ func New(intake *ingest.Server, gateway ingest.Gateway) http.Handler {
 	mux := http.NewServeMux()
 	for path, handler := range map[string]http.HandlerFunc{
 		push.PathStart: s.pushStart, push.PathClock: s.pushClock, push.PathSegment: s.pushSegment, push.PathEnd: s.pushEnd,
-		push.PathRoom: s.pushRoom, push.PathTracks: s.pushTracks, push.PathPreview: s.pushPreview,
+		push.PathRoom: s.pushRoom, push.PathTracks: s.pushTracks, push.PathPreview: s.pushPreview, push.PathKeep: s.pushKeep,
 	} {
 		mux.HandleFunc("POST "+path, handler)
 	}

@@ -44,7 +44,7 @@ func (s *server) takeSegment(w http.ResponseWriter, r *http.Request, progress *p
 		return ingest.Result{}, err
 	}
 	result, err := s.submitBody(r, from, progress)
-	defer s.showLowLatency(w, progress, from.Channel)
+	defer s.showSettings(w, progress, from.Channel)
 	switch {
 	case s.delegated():
 		err = s.explain(r.Context(), from, err)
@@ -56,10 +56,13 @@ func (s *server) takeSegment(w http.ResponseWriter, r *http.Request, progress *p
 	return result, err
 }
 
-// showLowLatency ends the signs of life, which share the reply's headers.
-func (s *server) showLowLatency(w http.ResponseWriter, progress *progress, channel string) {
+// showSettings ends the signs of life, which share the reply's headers.
+func (s *server) showSettings(w http.ResponseWriter, progress *progress, channel string) {
 	if progress.stop(); s.Pipeline.LowLatency(channel) {
 		w.Header().Set(push.HeaderLowLatency, "1")
+	}
+	if terms := s.KeepTerms(channel); terms != "" {
+		w.Header().Set(push.HeaderKeep, terms)
 	}
 }
 

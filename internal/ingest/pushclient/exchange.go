@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"net/textproto"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -25,6 +26,9 @@ import (
 // An answer to a question may be a whole playlist.
 const maxReplyBytes, maxAnswerBytes = 4096, 16 << 20
 
+// emptyReplies has the paths whose success is a 204.
+var emptyReplies = []string{push.PathEnd, push.PathClock, push.PathRoom, push.PathKeep}
+
 // A request is safe to repeat, at any gateway. It has either a body or a segment.
 type request struct {
 	path    string
@@ -36,6 +40,8 @@ type request struct {
 	question bool
 	// backlog is the value of push.HeaderBacklog, or 0.
 	backlog int
+	// terms is the value of push.HeaderKeep, or empty.
+	terms string
 }
 
 // noteOpened tells a segment's sender, once, that a gateway has its position.
@@ -170,6 +176,7 @@ func (s *Sender) exchange(ctx context.Context, g *gateway, r *request, report fu
 	got, err := readReply(g, r, resp)
 	if err == nil && (r.segment != nil || r.path == push.PathStart) {
 		s.lowLatency.Store(resp.Header.Get(push.HeaderLowLatency) != "")
+		s.SetKeepTerms(resp.Header.Get(push.HeaderKeep))
 	}
 	return got, err
 }
@@ -194,6 +201,9 @@ func (s *Sender) newRequest(ctx, sending context.Context, g *gateway, r *request
 	if r.backlog > 0 {
 		req.Header.Set(push.HeaderBacklog, strconv.Itoa(r.backlog))
 	}
+	if r.terms != "" {
+		req.Header.Set(push.HeaderKeep, r.terms)
+	}
 	if o != nil {
 		if overdue := s.unanswered.Overdue(&o.name); overdue > 0 {
 			req.Header[push.HeaderOverdue] = []string{strconv.FormatUint(uint64(overdue), 10)}
@@ -216,7 +226,7 @@ func readReply(g *gateway, r *request, resp *http.Response) (got reply, err erro
 		got.backlog, _ = strconv.Atoi(resp.Header.Get(push.HeaderBacklog)) // An older gateway has no such room.
 	}
 	switch {
-	case r.path == push.PathSegment && got.outcome != "", (r.path == push.PathEnd || r.path == push.PathClock || r.path == push.PathRoom) && resp.StatusCode == http.StatusNoContent:
+	case r.path == push.PathSegment && got.outcome != "", slices.Contains(emptyReplies, r.path) && resp.StatusCode == http.StatusNoContent:
 		return got, nil
 	case r.path == push.PathStart && resp.StatusCode == http.StatusOK:
 		body, _ := io.ReadAll(io.LimitReader(resp.Body, maxReplyBytes))

@@ -67,11 +67,12 @@ type Sender struct {
 	lowLatency atomic.Bool
 	// sending counts the segments in flight.
 	sending atomic.Int32
+	keeping *keeping
 }
 
 // NewSender checks cfg. It makes no request.
 func NewSender(cfg SenderConfig) (*Sender, error) {
-	s := &Sender{cfg: cfg, channel: ingest.ChannelOf(cfg.StreamKey), bearer: []string{"Bearer " + cfg.StreamKey}, unanswered: new(ingest.Unanswered)}
+	s := &Sender{cfg: cfg, channel: ingest.ChannelOf(cfg.StreamKey), bearer: []string{"Bearer " + cfg.StreamKey}, unanswered: new(ingest.Unanswered), keeping: newKeeping()}
 	if s.channel == "" {
 		return nil, errors.New("the stream key must have the form CHANNEL.SECRET")
 	}
@@ -98,9 +99,9 @@ func NewSender(cfg SenderConfig) (*Sender, error) {
 // NewForwarder returns a sender whose segments the gateways sign. It tries them in order, from the one at which
 // the channel's last sender was, if it has had one. There must be at least one.
 func NewForwarder(client *http.Client, channel string, targets []Target, last *Sender, onAttempt func(Attempt)) *Sender {
-	s := &Sender{cfg: SenderConfig{Client: client, OnAttempt: onAttempt}, channel: channel, route: newRoute(targets), unanswered: new(ingest.Unanswered)}
+	s := &Sender{cfg: SenderConfig{Client: client, OnAttempt: onAttempt}, channel: channel, route: newRoute(targets), unanswered: new(ingest.Unanswered), keeping: newKeeping()}
 	if last != nil {
-		s.unanswered = last.unanswered
+		s.unanswered, s.keeping = last.unanswered, last.keeping
 		s.MoveTo(last.Current())
 	}
 	return s

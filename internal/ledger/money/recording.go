@@ -98,6 +98,8 @@ func (m *Machine) Retention(r *pb.GetRetentionRequest) *pb.GetRetentionResponse 
 		if retention.State = pb.GetRetentionResponse_STATE_CURRENT; !m.lineage.WithdrawalsHeld {
 			retention.Days = c.Settings.GetRecording().GetRetentionDays()
 		}
+		terms := senderTermsOf(c, m.catalog.accounts[c.Account].Account).Hash()
+		retention.SenderTerms = terms[:]
 	case (m.catalog.hasHadCreation(c, r.CreationId) || slices.Contains(c.AdoptedCreations, r.CreationId) || m.catalog.wasDeletedSinceRestore(c)) && !m.lineage.WithdrawalsHeld:
 		retention.State = pb.GetRetentionResponse_STATE_DELETED
 	}

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/recording"
 )
@@ -34,6 +35,8 @@ type Client struct {
 	Ledger    RecorderLister
 	// Addresses returns those of the recorders, with a channel's owner first.
 	Addresses func(ctx context.Context, channel string) ([]string, error)
+	// Recorders returns the last list that the ledger gave.
+	Recorders func(context.Context) ([]*pb.Recorder, error)
 }
 
 // Close drops the connections.

@@ -21,13 +21,14 @@ const (
 	fileCall, listCall, describeCall, deleteCall, storageCall = "file", "list", "describe", "delete", "storage"
 	claimClipCall, fillClipCall                               = "claim-clip", "fill-clip"
 	currentCall, thumbnailCall, liveThumbnailCall             = "current", "thumbnail", "live-thumbnail"
-	orphansCall                                               = "orphans"
+	orphansCall, sourceFileCall                               = "orphans", "source-file"
 	// fileHeader has the JSON of a File, whose bytes are the body.
 	fileHeader      = "Tombola-File"
 	maxRequestBytes = 4 << 10
 	// filesAtOnce bounds the memory that viewers take from recording. A gateway has sendTimeout to read each.
-	filesAtOnce = 64
-	sendTimeout = 5 * time.Second
+	filesAtOnce   = 64
+	sourcesAtOnce = 16
+	sendTimeout   = 5 * time.Second
 )
 
 // Handler serves a Client's calls. roleOf returns the role of the key that made a request.
@@ -46,6 +47,7 @@ func (l *Library) Handler(roleOf func(*http.Request) proof.Role) http.Handler {
 	forAdmins.Handle("POST "+PathPrefix+storageCall, serve(l.storage, sendJSON))
 	forAdmins.Handle("POST "+PathPrefix+claimClipCall, serve(l.claimClip, sendJSON))
 	forAdmins.Handle("POST "+PathPrefix+fillClipCall, serve(l.fillClip, sendJSON))
+	forAdmins.Handle("POST "+PathPrefix+sourceFileCall, limited(sourcesAtOnce, serve(l.sourceFile, sendFile)))
 	forAdmins.Handle("/", forGateways)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch roleOf(r) {

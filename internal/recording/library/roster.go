@@ -35,7 +35,8 @@ type RecorderLister interface {
 
 // NewClient returns a client that calls as a gateway or an admin.
 func NewClient(network proof.Key, id *identity.Identity, ledger RecorderLister) *Client {
-	return &Client{Ledger: ledger, Addresses: (&roster{ledger: ledger, revoked: map[string]bool{}}).addresses, Transport: NewTransport(network, id)}
+	known := &roster{ledger: ledger, revoked: map[string]bool{}}
+	return &Client{Ledger: ledger, Addresses: known.addresses, Recorders: known.recorders, Transport: NewTransport(network, id)}
 }
 
 // NewTransport returns one that reaches recorders' link ports.
@@ -61,19 +62,13 @@ type datedRecorders struct {
 	read time.Time
 }
 
-// addresses puts absent recorders last. One may be absent only to the ledger node that was asked.
 func (r *roster) addresses(ctx context.Context, channel string) (addresses []string, _ error) {
 	all, err := r.recorders(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
-	for _, recorder := range recording.Order(all, channel) {
+	for _, recorder := range recording.OrderWithAbsent(all, channel) {
 		addresses = append(addresses, recorder.LinkAddress)
-	}
-	for _, recorder := range all {
-		if recorder.Absent {
-			addresses = append(addresses, recorder.LinkAddress)
-		}
 	}
 	return addresses, nil
 }

@@ -24,7 +24,7 @@ type Storage struct {
 	Clips      int       `json:"clips"`
 	Unreadable int       `json:"unreadable,omitempty" doc:"The recordings and clips that are archived or damaged, and that the other figures leave out."`
 	Seconds    float64   `json:"duration_seconds"`
-	Bytes      uint64    `json:"bytes" doc:"The size of their segments, proofs and MP4s."`
+	Bytes      uint64    `json:"bytes" doc:"The size of their segments, proofs, MP4s and kept sources."`
 	CountedAt  time.Time `json:"counted_at" doc:"An account that takes over a second to count gets the last count, while the next is made."`
 }
 
@@ -88,11 +88,23 @@ func (l *Library) countChannel(ctx context.Context, channel recording.Channel, t
 	return l.everyHead(ctx, channel, func(head *recording.Head, _ bool) error {
 		if isVisible(head) {
 			total.add(head)
+			return l.countSources(ctx, head, total)
 		} else if head.Unreadable() {
 			total.Unreadable++
 		}
 		return nil
 	})
+}
+
+func (l *Library) countSources(ctx context.Context, head *recording.Head, total *Storage) error {
+	if head.Ref.IsClip() {
+		return nil
+	}
+	kept, _, err := l.store.Sources(ctx, head.Ref)
+	for _, source := range kept {
+		total.Bytes += uint64(source.Bytes)
+	}
+	return err
 }
 
 func (s *Storage) add(head *recording.Head) {

@@ -1,0 +1,89 @@
+package pushclient_test
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ingest/httppush"
+	"github.com/tombola-live/tombola/proof"
+)
+
+type keeper struct {
+	mu    sync.Mutex
+	terms string
+	kept  []ingest.KeptSource
+}
+
+func (k *keeper) KeepTerms(string) string {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.terms
+}
+
+func (k *keeper) setTerms(terms string) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.terms = terms
+}
+
+func (k *keeper) KeepSource(_ context.Context, s ingest.KeptSource) error {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.kept = append(k.kept, s)
+	return nil
+}
+
+// keepSources gives all gateways one keeper.
+func (f *fleet) keepSources() *keeper {
+	k := &keeper{terms: "first"}
+	for _, g := range f.gateways {
+		intake := ingest.NewServer(g)
+		intake.Keeper = k
+		g.handler.Store(httppush.New(intake, g))
+	}
+	return k
+}
+
+func TestASenderLearnsItsTermsOnlyFromWhatAGatewayTakes(t *testing.T) {
+	withFleet(t, 1, func(f *fleet) {
+		k, s := f.keepSources(), f.sender("show.secret")
+		_, err := s.Start(f.t.Context())
+		require.NoError(t, err)
+		require.Equal(t, "first", s.KeepTerms())
+
+		k.setTerms("after an end")
+		f.gateways[0].set(behaviour{refusal: ingest.ErrNoFunds})
+		_, _, err = f.send(s, 1000)
+		require.Error(t, err)
+		require.Equal(t, "first", s.KeepTerms())
+
+		k.setTerms("")
+		f.gateways[0].set(behaviour{})
+		f.listed(s, 1000)
+		require.Empty(t, s.KeepTerms(), "recording was turned off")
+	})
+}
+
+func TestAKeptSourceGoesPastADeadGatewayAndABacklogIsPaced(t *testing.T) {
+	withFleet(t, 2, func(f *fleet) {
+		k, s := f.keepSources(), f.sender("show.secret")
+		f.gateways[0].set(behaviour{dead: true})
+		source := ingest.KeptSource{Source: proof.Source{Position: 7, DurationMs: 2000, Time: 1}, Data: []byte("video"), Terms: "first"}
+		require.ErrorIs(t, s.Keep(f.t.Context(), source), ingest.ErrUnavailable)
+		began := time.Now()
+		for range 10 {
+			require.NoError(t, s.Keep(f.t.Context(), source))
+		}
+		require.InDelta(t, 10, time.Since(began).Seconds(), 0.5)
+		require.Equal(t, f.urls[0], s.Current(), "live segments choose their gateway by themselves")
+
+		got := k.kept[0]
+		require.True(t, f.signer.Key().Signs(proof.Key{}, &got.Source))
+		require.Equal(t, []any{source.Data, "first", false, proof.Sum(source.Data)}, []any{got.Data, got.Terms, got.Delegated, got.Source.Hash})
+	})
+}

@@ -1,0 +1,89 @@
+package keptsources
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/proof"
+)
+
+// record writes a history from position 0 on, in which position N is cut at second 2N. A digit is a listed segment of that broadcast, and g a gap.
+// A full stop makes the recording ready, x deletes it, and f also forgets it.
+func (w *world) record(history string) {
+	var position proof.Position
+	for _, letter := range history {
+		switch letter {
+		case '.':
+			w.writePack(true)
+		case 'x':
+			w.deleteNewest()
+		case 'f':
+			w.deleteNewest()
+			require.NoError(w.t, w.store.Forget(w.t.Context(), w.tip.Ref))
+		case 'g':
+			w.gap(position)
+			position++
+		default:
+			w.list(segment{uint64(letter - '0'), position, 2 * uint64(position)})
+			position++
+		}
+	}
+	w.writePack(false)
+}
+
+func TestWhereASourceBelongs(t *testing.T) {
+	for _, c := range []struct {
+		name, history string
+		source        segment
+		terms         termsCheck
+		want          verdict
+		recording     uint32
+	}{
+		{"a gap of its broadcast", "1g1", segment{1, 1, 2}, confirmed, keep, 1},
+		{"a gap that nothing follows yet", "1g", segment{1, 1, 2}, confirmed, keep, 1},
+		{"a gap before its broadcast's first listing", "1.gg2", segment{2, 1, 2}, confirmed, keep, 2},
+		{"a recording with nothing but gaps", "gg.", segment{1, 1, 2}, confirmed, keep, 1},
+		{"a gap of an earlier recording", "1g1.22", segment{1, 1, 2}, confirmed, keep, 1},
+		{"it was listed after all", "111", segment{1, 1, 2}, confirmed, discard, 0},
+		{"its position was used again", "111", segment{1, 1, 1}, confirmed, keep, 1},
+		{"the recording has yet to reach it", "11", segment{1, 5, 10}, confirmed, wait, 1},
+		{"its encoder left in an outage", "11.", segment{1, 5, 10}, confirmed, keepAtEnd, 1},
+		{"the same, and another recording has its position", "11.2222", segment{1, 3, 3}, confirmed, keep, 1},
+		{"a long outage began another broadcast", "1122", segment{1, 9, 3}, confirmed, keep, 1},
+		{"its broadcast goes on in the next recording", "11.g1", segment{1, 2, 4}, confirmed, keep, 2},
+
+		{"a later broadcast was on air", "1122", segment{1, 3, 5}, confirmed, discard, 0},
+		{"the same, at a gap of that one", "112g2", segment{1, 3, 6}, confirmed, discard, 0},
+		{"the same, in the next recording", "11.22", segment{1, 3, 6}, confirmed, discard, 0},
+		{"a broadcast that never was, at another's gap", "1g1", segment{7, 1, 2}, confirmed, discard, 0},
+		{"a broadcast that has no recording yet", "11.", segment{2, 2, 4}, confirmed, homeless, 0},
+		{"a channel that has none", "", segment{1, 0, 0}, confirmed, homeless, 0},
+
+		{"an order came, but after later listings", "1g1.", segment{1, 1, 2}, changed, keep, 1},
+		{"an order came, and the recording may yet show when", "1g", segment{1, 1, 2}, changed, wait, 1},
+		{"an order may have come before it", "1g.", segment{1, 1, 2}, changed, discard, 0},
+		{"the same, past the end", "11.", segment{1, 2, 4}, changed, discard, 0},
+		{"the same, at the next broadcast's first gap", "1g2", segment{1, 1, 2}, changed, discard, 0},
+
+		{"its recording is deleted", "1g1x", segment{1, 1, 2}, confirmed, discard, 0},
+		{"the same, after one of its broadcast", "11.g1x", segment{1, 2, 4}, confirmed, discard, 0},
+		{"the same, and forgotten", "11.g1f1", segment{1, 2, 4}, confirmed, discard, 0},
+		{"it is past the end of a deleted one", "11.11x", segment{1, 5, 10}, confirmed, homeless, 0},
+		{"a later one is deleted", "1g1.22x", segment{1, 1, 2}, confirmed, keep, 1},
+		{"an earlier one is deleted", "11xg1", segment{1, 2, 4}, confirmed, keep, 2},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			w := newWorld(t)
+			w.record(c.history)
+			j, err := newJudge(t.Context(), w.store, news)
+			require.NoError(t, err)
+			got, head, err := j.place(&c.source.prove(news.Name, c.source.data()).Source, c.terms)
+			require.NoError(t, err)
+			require.Equal(t, c.want, got)
+			if c.recording != 0 {
+				require.Equal(t, c.recording, head.Ref.Number)
+			}
+		})
+	}
+}
