@@ -192,7 +192,7 @@ func (p *Payer) callCell(ctx context.Context) (err error) {
 	return err
 }
 
-// nextCellCall returns nil if there is nothing to say. It says nothing once a round, which shows that this gateway lives.
+// nextCellCall returns nil if there is nothing to say. For as long as this gateway may work, it calls once a round all the same, so that it is not marked absent.
 func (p *Payer) nextCellCall() *cellCall {
 	c, roundTime := &p.cell, time.Duration(p.rules.GetRoundMs())*time.Millisecond
 	call := &cellCall{tickets: p.nextRegistration(), draw: noDraw}
@@ -200,7 +200,8 @@ func (p *Payer) nextCellCall() *cellCall {
 	if p.buysFromCell() {
 		r.Orders = p.addOrders(nil, fromCell)
 	}
-	if len(r.Orders)+len(p.unsaid) == 0 && call.tickets.empty() && !p.stopping && time.Since(c.calledAt) < roundTime {
+	keepalive := time.Since(c.calledAt) >= roundTime && time.Since(p.outage.heardAt) < deadlines.MoneyOutage
+	if len(r.Orders)+len(p.unsaid) == 0 && call.tickets.empty() && !p.stopping && !keepalive {
 		return nil
 	}
 	if p.stopping || time.Since(c.talliedAt) >= tallyEvery*roundTime {

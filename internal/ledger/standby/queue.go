@@ -1,41 +1,44 @@
 package standby
 
 import (
-	"google.golang.org/protobuf/proto"
-
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 )
 
 const (
-	// maxQueueBytes is over twice what a full cell queues in the longest outage.
-	maxQueueBytes = 768 << 20
-	// batchBytes is about 5,000 stubs, which hold up the money group for a few milliseconds.
-	batchBytes = 256 << 10
+	// maxQueueBytes is four times what a full cell queues in the longest outage.
+	maxQueueBytes = 256 << 20
+	// batchBytes is about 6,000 stubs, which hold up the money group for a few milliseconds.
+	batchBytes = 48 << 10
 )
 
-// A queue holds the entries that the money group has not acknowledged. They are kept encoded, since there can be millions of stubs.
+// A queue holds the entries that the money group has not acknowledged.
 type queue struct {
 	// last is the number of the newest entry that there has been. The numbers of the entries are consecutive, and end with it.
-	last    uint64
+	last uint64
+	// entries are packed with ids. bytes is their size.
 	entries [][]byte
 	bytes   int
+	ids     idTable
 }
 
-func restoreQueue(last uint64, entries [][]byte) queue {
+func restoreQueue(last uint64, entries, ids [][]byte) queue {
 	q := queue{last: last, entries: entries}
 	for _, entry := range entries {
 		q.bytes += len(entry)
 	}
+	for _, id := range ids {
+		q.ids.indexOf(id)
+	}
 	return q
 }
 
-func (q *queue) full() bool { return q.bytes >= maxQueueBytes }
+func (q *queue) full() bool { return q.bytes+q.ids.bytes >= maxQueueBytes }
 
 // add numbers an entry.
 func (q *queue) add(entry *pb.StandbyEntry) uint64 {
 	q.last++
 	entry.Number = q.last
-	data := encode(entry)
+	data := q.ids.pack(entry)
 	q.entries, q.bytes = append(q.entries, data), q.bytes+len(data)
 	return q.last
 }
@@ -51,6 +54,9 @@ func (q *queue) drop(handedOver uint64) {
 		q.bytes -= len(q.entries[0])
 		q.entries[0], q.entries = nil, q.entries[1:]
 	}
+	if len(q.entries) == 0 {
+		q.ids = idTable{}
+	}
 	q.last = max(q.last, handedOver)
 }
 
@@ -61,11 +67,7 @@ func (q *queue) oldest() (batch []*pb.StandbyEntry, more bool) {
 		if size += len(data); size > batchBytes && len(batch) > 0 {
 			return batch, true
 		}
-		entry := &pb.StandbyEntry{}
-		if err := proto.Unmarshal(data, entry); err != nil {
-			panic(err) // This package encoded it, and snapshots have checksums.
-		}
-		batch = append(batch, entry)
+		batch = append(batch, q.ids.unpack(data))
 	}
 	return batch, false
 }

@@ -40,10 +40,14 @@ func newWorld(t require.TestingT) *world {
 	w := &world{TestingT: t, money: money.New(), sold: map[ticket.BookID]uint64{}}
 	w.must(&moneyv1.Command{Change: &moneyv1.Command_Found{Found: money.DefaultRules()}})
 	w.must(&moneyv1.Command{Caller: admin, Change: &moneyv1.Command_CreateAccount{CreateAccount: &pb.CreateAccountRequest{Name: "acme", Owner: admin.Key}}})
-	channel := &pb.Channel{Name: "c", Account: "acme", StreamKeyHash: named("c"), Ladder: []*pb.Profile{{Name: "360p", Height: 360, Kbps: 800}}}
-	w.must(&moneyv1.Command{Caller: admin, Change: &moneyv1.Command_CreateChannel{CreateChannel: channel}})
+	w.addChannel("c")
 	w.fund(200_000)
 	return w
+}
+
+func (w *world) addChannel(name string) {
+	channel := &pb.Channel{Name: name, Account: "acme", StreamKeyHash: named("c"), Ladder: []*pb.Profile{{Name: "360p", Height: 360, Kbps: 800}}}
+	w.must(&moneyv1.Command{Caller: admin, Change: &moneyv1.Command_CreateChannel{CreateChannel: channel}})
 }
 
 func (w *world) id() string {
@@ -83,10 +87,14 @@ func (w *world) answer(r *pb.ExchangeStandbyRequest) *pb.ExchangeStandbyResponse
 	return plan.Answer
 }
 
-func (w *world) hear(answer *pb.ExchangeStandbyResponse) {
-	before, news := w.snapshot(), w.cell.IsNews(answer)
+func (w *world) apply(answer *pb.ExchangeStandbyResponse) {
 	_, err := w.cell.Apply(Encode(&standbyv1.Command{Change: &standbyv1.Command_Answer{Answer: answer}}))
 	require.NoError(w, err)
+}
+
+func (w *world) hear(answer *pb.ExchangeStandbyResponse) {
+	before, news := w.snapshot(), w.cell.IsNews(answer)
+	w.apply(answer)
 	require.True(w, news || bytes.Equal(before, w.snapshot()), "an answer that is no news changed the cell")
 }
 
@@ -246,14 +254,19 @@ func TestABacklogIsHandedOverInSmallBatches(t *testing.T) {
 	for i := range stubs {
 		stubs[i] = &pb.Stub{Book: named("book")[:16], Offset: uint64(i), Size: 1, Worker: named("worker")}
 	}
+	charge := func(book string) []*pb.Stub { return []*pb.Stub{{Book: named(book)[:16], Offset: 7, Size: 9}} }
+	tickets := &pb.LodgeRequest{Stubs: stubs, Charges: charge("charged"), Flagged: charge("flagged"), Debts: []*pb.EarnedDebt{{Report: 1}}}
 	for range 20 {
 		call := w.newCall(100)
-		call.Tickets = &pb.LodgeRequest{Stubs: stubs}
+		call.Tickets = tickets
 		require.NoError(t, w.use(call))
 	}
 	r := w.cell.Request()
 	require.True(t, r.Backlog)
-	require.Less(t, proto.Size(r), batchBytes+1000)
+	require.Less(t, proto.Size(r), 1<<20)
+	require.NoError(t, w.cell.Restore(w.snapshot()))
+	require.True(t, proto.Equal(r, w.cell.Request()))
+	require.True(t, proto.Equal(tickets, r.Entries[1].Tickets))
 	w.checkAgreed()
 }
 

@@ -143,13 +143,13 @@ func (s *State) remember(at int, run *standbyv1.Run) {
 func (s *State) Freeze() func(io.Writer) error {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	entries := slices.Clone(s.queue.entries)
+	entries, ids := slices.Clone(s.queue.entries), s.queue.ids.ids
 	head := encode(&standbyv1.Snapshot{
 		LifeUnixMs: s.life, Allowances: s.allowances, GrantsSeen: s.grantsSeen, ResetEntry: s.resetEntry, Runs: s.runs, LastEntry: s.queue.last,
 	})
 	// Encoded messages in a row read as one.
 	return func(w io.Writer) error {
-		_, err := w.Write(head)
+		_, err := w.Write(slices.Concat(head, encode(&standbyv1.Snapshot{Ids: ids})))
 		for entry := range slices.Chunk(entries, 1) {
 			if err == nil {
 				_, err = w.Write(encode(&standbyv1.Snapshot{Queue: entry}))
@@ -168,6 +168,6 @@ func (s *State) Restore(snapshot []byte) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.life, s.allowances, s.grantsSeen, s.resetEntry, s.runs = snap.LifeUnixMs, snap.Allowances, snap.GrantsSeen, snap.ResetEntry, snap.Runs
-	s.queue = restoreQueue(snap.LastEntry, snap.Queue)
+	s.queue = restoreQueue(snap.LastEntry, snap.Queue, snap.Ids)
 	return nil
 }
