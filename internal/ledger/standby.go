@@ -3,7 +3,9 @@ package ledger
 import (
 	"context"
 	"crypto/rand"
+	"encoding/hex"
 	"errors"
+	"log/slog"
 	"sync"
 	"time"
 
@@ -63,6 +65,7 @@ func (s *service) ExchangeStandby(ctx context.Context, r *pb.ExchangeStandbyRequ
 			return nil, err
 		}
 		plan.Answer = reply.(*pb.ExchangeStandbyResponse)
+		s.logUnopenedBooks(r.Entries)
 	}
 	if len(r.Entries) > 0 {
 		ctx, cancel := context.WithTimeout(ctx, archivePatience)
@@ -71,6 +74,17 @@ func (s *service) ExchangeStandby(ctx context.Context, r *pb.ExchangeStandbyRequ
 	}
 	plan.Answer.Limits = plan.Limits
 	return plan.Answer, nil
+}
+
+func (s *service) logUnopenedBooks(entries []*pb.StandbyEntry) {
+	for _, entry := range entries {
+		for _, b := range entry.Books {
+			if !s.machine.HasBook(b.Id) {
+				slog.Error("a restore has lost the money behind a book that the cell sold, and the fund cannot advance it, so its tickets cannot win",
+					"account", b.Account, "book", hex.EncodeToString(b.Id), "prize", b.Prize)
+			}
+		}
+	}
 }
 
 // WithdrawFunds has the cell release the standby money that it needs.

@@ -12,7 +12,10 @@ import (
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
+	"github.com/tombola-live/tombola/internal/protocol/work"
+	"github.com/tombola-live/tombola/proof"
 )
 
 // smallBookRules have many books, so that many draws are judged.
@@ -24,7 +27,10 @@ func smallBookRules() *v1.Rules {
 
 func (w *cellWorld) loseMoneyGroup(dead bool) { w.locked(func() { w.away, w.dead = true, dead }) }
 
-func (w *cellWorld) regainMoneyGroup() { w.locked(func() { w.away, w.dead = false, false }) }
+// regainMoneyGroup has the gateways reach it well before the cell does.
+func (w *cellWorld) regainMoneyGroup() {
+	w.locked(func() { w.away, w.dead, w.cellAwayUntil = false, false, time.Now().Add(20*time.Second) })
+}
 
 // checkPay holds the ledger against the tickets that workers got, and returns how many of its books the cell sold.
 func (w *cellWorld) checkPay() (fromStandby int) {
@@ -45,10 +51,11 @@ func (w *cellWorld) checkPay() (fromStandby int) {
 		require.NotNil(w, b, "a ticket's book never reached the ledger")
 		require.Equal(w, []any{t.account, uint64(t.Book.Prize), uint64(t.Book.Draw)}, []any{b.Account, b.Prize, b.Draw})
 		issued += uint64(t.Ticket.Size)
+		heard := !t.gateway.killed && (b.HandedOver > 0 || !w.overdue)
+		require.False(w, heard && b.State == v1.Book_STATE_ESCROWED, "a book's voids came too late: %v", b)
 		if !t.Ticket.Covers(t.Book.Point(seeds[b.Draw])) {
 			continue
 		}
-		heard := !t.gateway.killed && (b.HandedOver > 0 || !w.overdue)
 		if t.listed {
 			require.Equal(w, t.Ticket.Worker[:], b.GetPayment().GetWorker(), "an earned win was not paid: %v", b)
 			require.True(w, b.Charge == v1.Book_CHARGE_CHARGED || !heard, "the fund bore a listed job: %v", b)
@@ -177,9 +184,67 @@ func TestBooksThatTheRulesKeepShortAreNeverUsedOnceTheyMayBeDrawn(t *testing.T) 
 		w.startGateway(ctx, "g0", "g0").broadcast("acme", 200*time.Second)
 		time.Sleep(30 * time.Second)
 		w.loseMoneyGroup(false)
-		time.Sleep(55 * time.Second)
+		time.Sleep(40 * time.Second)
 		w.regainMoneyGroup()
 	})
 	require.Empty(t, w.refusals)
 	require.Positive(t, w.checkPay())
+}
+
+func TestBooksThatAreBoughtJustAfterAnOutageSuitWorkersThatAssumeItsRounds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newShop(1e12)
+		s.Advance(1, nil)
+		time.Sleep(300 * time.Second)
+		s.Ride()
+		s.Advance(1, nil)
+		s.Expect("a", need)
+		s.sell()
+		require.Greater(t, s.Issue("a", false, 1, proof.Key{}, proof.Hash{}).Book.Draw, 151+ticket.WorkerMargin)
+	})
+}
+
+// An answeringCell takes every call, and sells nothing.
+type answeringCell struct{}
+
+func (answeringCell) UseStandby(context.Context, *v1.UseStandbyRequest) (*v1.UseStandbyResponse, error) {
+	return &v1.UseStandbyResponse{Entry: 1}, nil
+}
+
+func TestAKeptDebtWaitsForNoReportOnceTheCellHasItsVoid(t *testing.T) {
+	s := newShop(1e12)
+	s.UseCell(answeringCell{}, 1)
+	s.Advance(1, nil)
+	s.Expect("a", need)
+	s.sell()
+	first := s.Issue("a", false, 100, proof.Key{1}, proof.Hash{})
+	s.Ride()
+	s.Void(first, 0, v1.Tally_CAUSE_LATE)
+	s.Keep(work.Debt{First: first.Ticket, Account: "a", Price: 100}, v1.Book_CHARGE_CHARGED)
+	require.NotZero(t, s.keptDebts()[0].VoidingReport)
+	s.run(s.callCell)
+	pending, stands := s.Voided(&first.Ticket)
+	require.False(t, pending || stands)
+	require.Zero(t, s.keptDebts()[0].VoidingReport)
+}
+
+func TestTicketsGoToTheCellWhileACallThatTheOutageHeldUpStillWaits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newShop(1e12)
+		s.UseCell(answeringCell{}, 1)
+		s.Advance(1, nil)
+		s.Expect("a", need)
+		s.sell()
+		s.meanwhile = func() { pace.Sleep(t.Context(), time.Hour) }
+		go s.Run(t.Context())
+		s.Issue("a", false, 100, proof.Key{}, proof.Hash{1})
+		time.Sleep(time.Second)
+		s.Ride()
+		time.Sleep(time.Second)
+		s.Advance(1, nil)
+		s.Issue("a", false, 100, proof.Key{}, proof.Hash{2})
+		ctx, cancel := context.WithTimeout(t.Context(), batchEvery)
+		defer cancel()
+		require.NoError(t, s.AwaitRegistered(ctx, []proof.Hash{{1}, {2}}))
+	})
 }

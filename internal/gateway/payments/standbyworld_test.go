@@ -35,6 +35,8 @@ type cellWorld struct {
 	random *rand.Rand
 	// away makes the money group unreachable, and dead also stops its rounds.
 	away, dead bool
+	// cellAwayUntil keeps it from the cell for longer than from the gateways.
+	cellAwayUntil time.Time
 	// overdue says that it drew rounds for longer than an ordinary book waits for its voids and its charge.
 	overdue  bool
 	tickets  []*heldTicket
@@ -123,7 +125,7 @@ func (w *cellWorld) inspect() *v1.InspectResponse {
 func retried[Reply any](ctx context.Context, w *cellWorld, away func() bool, do func() (Reply, error)) (none Reply, err error) {
 	for ; pace.Sleep(ctx, time.Duration(1+w.intN(20))*time.Millisecond); pace.Sleep(ctx, time.Duration(w.intN(50))*time.Millisecond) {
 		if away() {
-			pace.Sleep(ctx, time.Duration(w.intN(1500))*time.Millisecond)
+			pace.Sleep(ctx, time.Duration(w.intN(4000))*time.Millisecond)
 			continue
 		}
 		reply, err := do()
@@ -135,7 +137,11 @@ func retried[Reply any](ctx context.Context, w *cellWorld, away func() bool, do 
 }
 
 func (w *cellWorld) exchange(ctx context.Context, r *v1.ExchangeStandbyRequest) (*v1.ExchangeStandbyResponse, error) {
-	return retried(ctx, w, w.isAway, func() (*v1.ExchangeStandbyResponse, error) {
+	away := func() (away bool) {
+		w.locked(func() { away = w.away || time.Now().Before(w.cellAwayUntil) })
+		return away
+	}
+	return retried(ctx, w, away, func() (*v1.ExchangeStandbyResponse, error) {
 		plan, err := w.machine.PlanStandby(proto.CloneOf(r), nil)
 		if err != nil {
 			return nil, err

@@ -183,16 +183,19 @@ func (s *funds) resetStandby() {
 	}
 }
 
-// openStandbyBook escrows one that the cell has sold. The deposit lacks its prize only if a restore has lost the grant and a funding.
+// openStandbyBook escrows one that the cell has sold. After a restore the deposit may be less than is set aside, so that is not asked.
+// It lacks the prize only if the restore has lost a funding. The network's fund then advances the rest, if it can.
 func (s *funds) openStandbyBook(incarnation []byte, sold *pb.Book) {
 	a := s.accounts[sold.Account]
 	if a == nil {
 		return
 	}
 	s.lowerSetAside(a, sold.Prize)
-	if s.book(sold.Id) != nil || sold.Prize > s.spendable(a) {
+	lacking := sold.Prize - min(sold.Prize, a.Deposit)
+	if s.book(sold.Id) != nil || lacking > s.fund.Balance {
 		return
 	}
+	s.addAdvance(a, lacking)
 	b := &book{Book: &pb.Book{
 		Id: sold.Id, Account: a.Name, Run: incarnation, Prize: sold.Prize, Draw: sold.Draw, Rerun: sold.Rerun,
 		State: pb.Book_STATE_ESCROWED, Charge: pb.Book_CHARGE_OPEN, HandedOver: s.round,
@@ -218,6 +221,13 @@ func (m *Machine) StandbyHandedOver() uint64 {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	return m.funds.standby.GetHandedOver()
+}
+
+// HasBook reports whether the ledger remembers one.
+func (m *Machine) HasBook(id []byte) bool {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.funds.book(id) != nil
 }
 
 // CheckStandbyUse refuses a call to the cell that the money group could not apply.

@@ -210,3 +210,16 @@ func TestANetworkAtVersion7SetsNothingAside(t *testing.T) {
 	w.must(nil, money.DefaultRules())
 	w.refused(money.Unmet, nil, &moneyv1.StandbyExchange{})
 }
+
+// The restore has lost a funding, and the grant that followed it.
+func TestTheFundAdvancesWhatARestoredDepositLacksOfAStandbyBook(t *testing.T) {
+	w := newCellWorld(t)
+	w.must(admin, &pb.UpdateFundRequest{RequestId: "1", Add: 1000})
+	tooLarge, lost := w.cellSale(smallDeposit+1001, w.round()+1)
+	_, entry := w.cellSale(smallDeposit+1000, w.round()+1)
+	w.exchange(lost, entry)
+	w.advance(1)
+	require.False(t, w.m.HasBook(tooLarge.ID[:]))
+	require.EqualValues(t, smallDeposit+1000, w.worker("w0").Won)
+	require.EqualValues(t, 1000, w.account("small").Advanced)
+}
