@@ -115,6 +115,7 @@ func (g *gateway) join(ctx context.Context) error {
 		return fmt.Errorf("join the network: %w", err)
 	}
 	g.Registry.Join(started.GetLifeUnixMs(), g.config.AdvertiseLink)
+	g.useCell()
 	first, err := g.Registry.Sync(ctx)
 	if err != nil {
 		return err
@@ -124,6 +125,7 @@ func (g *gateway) join(ctx context.Context) error {
 		Network: g.Network.Key, Name: g.id.Certificate.Name, Incarnation: g.Incarnation, Rules: first.GetRules(),
 		Registry: g.Registry, Ledger: g.ledger, Events: g.Events, DisputeTracker: g.disputes, Memory: g.memory, OnVerdict: g.WithdrawRefuted,
 	})
+	g.Fleet.UseCell(g.ledger.Standby, started.GetLifeUnixMs())
 	g.Fleet.KeepDebtsIn(filepath.Join(g.config.dir(), "debts.v1"))
 	g.OwnLink = g.newLinkMonitor()
 	g.Peers = peers.New(peers.Config{

@@ -11,7 +11,7 @@ import (
 
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
-	"github.com/tombola-live/tombola/internal/ledger/cell"
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/process/pace"
@@ -98,7 +98,20 @@ func (s *service) raiseFloor(ctx context.Context, floor uint64) error {
 		return nil
 	}
 	if _, err := s.leader.Cell.RaiseFloor(ctx, r); err != nil {
-		return unconfirmedError{"the change is made, but the cell has not confirmed it, and its gateways may act on what they knew before", cell.RideLimit}
+		return unconfirmedError{"the change is made, but the cell has not confirmed it, and its gateways may act on what they knew before", deadlines.MoneyOutage}
+	}
+	return nil
+}
+
+// awaitCellOrders holds up a request that resumes a channel. A suspension that the cell has yet to report would otherwise undo it.
+func (s *service) awaitCellOrders(ctx context.Context, r *pb.UpdateChannelRequest) error {
+	if r == nil || r.Suspended == nil || *r.Suspended || s.machine.ActiveVersion() < version.V8 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, briefTimeout)
+	defer cancel()
+	if _, err := s.leader.Cell.RaiseFloor(ctx, &pb.RaiseFloorRequest{AwaitsOrders: true}); err != nil {
+		return errors.New("the cell has not said whether it holds a suspension")
 	}
 	return nil
 }
@@ -116,7 +129,7 @@ func (s *service) briefCell(ctx context.Context) {
 		if news == nil {
 			return
 		}
-		since := s.playlists.Date() - cell.RideLimit.Milliseconds()
+		since := s.playlists.Date() - deadlines.MoneyOutage.Milliseconds()
 		news.Convictions = slices.DeleteFunc(held[max(len(held)-briefedConvictions, 0):], func(c *pb.Conviction) bool { return c.UnixMs < since })
 		if told != nil {
 			if told.ConvictionsVersion = news.ConvictionsVersion; proto.Equal(told, news) {

@@ -7,6 +7,7 @@ import (
 
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/ledger/cell"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/ledger/roster"
 	"github.com/tombola-live/tombola/internal/raft"
@@ -39,10 +40,18 @@ func (s *service) Follow(ctx context.Context, r *pb.FollowRequest) (*pb.FollowRe
 	return reply, err
 }
 
-// mayFeed lets a leader whose archive waits give the feed, since it goes on listing.
+// mayFeed lets the feed go on while the money group is silent, since listings do.
 func (s *service) mayFeed() error {
-	leads := s.node.Status(moneyGroup).Leading
-	for g := range raft.GroupID(1 + s.network.PlaylistGroups) {
+	if !s.node.Status(moneyGroup).Serving && s.cellVouches() {
+		return s.keepsUp(cell.Group)
+	}
+	return s.keepsUp(moneyGroup)
+}
+
+// keepsUp says why a replica of this group or a later one may be behind. A leader whose archive waits is not, since it goes on listing.
+func (s *service) keepsUp(first raft.GroupID) error {
+	leads := s.node.Status(first).Leading
+	for g := first; int(g) <= s.network.PlaylistGroups; g++ {
 		if status := s.node.Status(g); !status.Serving || status.Stalled && !leads {
 			return s.groupsServe()
 		}
@@ -66,7 +75,7 @@ func (s *service) noteStore(ctx context.Context, r *pb.Recorder) {
 // trimFeeds drops the forgotten entries that no recorder needs.
 func (s *service) trimFeeds() {
 	unfetched, ages := recording.Unfetched(s.roster.Recorders()), map[string]time.Duration{}
-	mayBeBehind := s.mayFeed() != nil
+	mayBeBehind := s.keepsUp(moneyGroup) != nil
 	for _, name := range s.playlists.Active() {
 		if mayBeBehind || money.WasEverRecorded(s.machine.RecordedChannel(name).GetSettings()) {
 			ages[name] = unfetched

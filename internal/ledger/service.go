@@ -154,7 +154,9 @@ func (s *service) permit(ctx context.Context, cmd *moneyv1.Command) error {
 
 // change commits a command for the caller, and returns the machine's reply.
 func change[Reply proto.Message](ctx context.Context, s *service, cmd *moneyv1.Command) (reply Reply, err error) {
-	err = s.permit(ctx, cmd)
+	if err = s.permit(ctx, cmd); err == nil {
+		err = s.awaitCellOrders(ctx, cmd.GetUpdateChannel())
+	}
 	edit := s.machine.EditOf(cmd)
 	if err == nil {
 		err = s.edits.take(edit)

@@ -111,8 +111,10 @@ func (s *Server) actingFor(token Token) manage.Client {
 // onChannel acts on a channel that the token reaches. A name never passes to another account, so the check stays true.
 func (s *Server) onChannel(act func(c manage.Client, ctx context.Context, name string) (manage.Channel, error)) channelAction {
 	return func(ctx context.Context, token Token, in *Named) (manage.Channel, error) {
-		if channel, err := s.admin.Channel(ctx, token.Account, in.Name); err != nil {
-			return channel, err
+		if token.Account != "" { // Staff reach every channel, and can stop one without the money group.
+			if channel, err := s.admin.Channel(ctx, token.Account, in.Name); err != nil {
+				return channel, err
+			}
 		}
 		return act(s.actingFor(token), ctx, in.Name)
 	}

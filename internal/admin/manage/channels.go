@@ -9,8 +9,8 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ingest/srt"
+	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/internal/ledger/money"
-	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/thumbnail"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
@@ -214,22 +214,15 @@ func (c Client) RotateKey(ctx context.Context, name string) (Channel, error) {
 
 // ChangeChannel makes an update, and describes the result.
 func (c Client) ChangeChannel(ctx context.Context, request *pb.UpdateChannelRequest) (Channel, error) {
+	if client.OnlyStops(request) {
+		channel, _, err := c.stop(ctx, request)
+		return channel, err
+	}
 	record, err := c.UpdateChannel(ctx, request)
 	if err != nil {
 		return Channel{}, err
 	}
 	return c.changed(ctx, record, ""), nil
-}
-
-// EndBroadcast ends what is on air, and waits a moment for its gateway to do so.
-func (c Client) EndBroadcast(ctx context.Context, name string) (Channel, error) {
-	const wait, poll = 2 * time.Second, 50 * time.Millisecond
-	first, err := c.ChangeChannel(ctx, &pb.UpdateChannelRequest{Name: name, End: true, AsTenant: c.Tenant})
-	now := first
-	for began := time.Now(); err == nil && now.State == "live" && now.Broadcast == first.Broadcast && time.Since(began) < wait && pace.Sleep(ctx, poll); {
-		now, err = c.Channel(ctx, "", name)
-	}
-	return now, err
 }
 
 // DeleteChannel ends its broadcast too. Its usage and its positions are kept.

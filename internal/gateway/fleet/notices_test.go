@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tombola-live/tombola/api/tombola/v1/tombolav1connect"
 	"github.com/tombola-live/tombola/internal/gateway/registry"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/client"
@@ -19,7 +20,7 @@ import (
 
 // carrier returns a worker's link to a gateway that reads the court.
 func (c *court) carrier(t *testing.T, network proof.Key) *link {
-	f := New(Config{Network: network, Incarnation: identity.New(), Registry: registry.New(c, 1<<20), Ledger: &client.Client{LedgerServiceClient: c}})
+	f := New(Config{Network: network, Incarnation: identity.New(), Registry: registry.New(c, 1<<20), Ledger: &client.Client{Cell: tombolav1connect.UnimplementedCellServiceHandler{}, LedgerServiceClient: c}})
 	go f.takeTurns(t.Context())
 	t.Cleanup(func() { <-f.stopped })
 	go func() { _ = f.config.Registry.Follow(t.Context(), func(registry.Update) {}) }()

@@ -75,7 +75,7 @@ func (c *court) hear(t *testing.T, picked func(turn int) bool) time.Duration {
 		if !picked(turn) {
 			continue
 		}
-		f := &Fleet{config: Config{Registry: registry.New(c, 1<<20), Ledger: &client.Client{LedgerServiceClient: c}}}
+		f := &Fleet{config: Config{Registry: registry.New(c, 1<<20), Ledger: &client.Client{Cell: tombolav1connect.UnimplementedCellServiceHandler{}, LedgerServiceClient: c}}}
 		go func() {
 			time.Sleep(time.Duration(i) * time.Millisecond)
 			_ = f.config.Registry.Follow(t.Context(), func(registry.Update) {})

@@ -33,7 +33,8 @@ func (f *Fleet) member(key proof.Key) scheduler.Member {
 	w := f.config.Registry.Worker(key)
 	return scheduler.Member{
 		Key: key, Operator: w.GetOperator(), Rate: ticket.Rate(w.GetRate()), Probation: w.GetProbation(),
-		Retired: w.GetStanding() == v1.Worker_STANDING_RETIRED, Banned: w.GetStanding() == v1.Worker_STANDING_BANNED || f.verdicts[key] > 0,
+		Retired: w.GetStanding() == v1.Worker_STANDING_RETIRED,
+		Banned:  w.GetStanding() == v1.Worker_STANDING_BANNED || f.verdicts[key] > 0 || f.config.Registry.BannedInCell(key),
 	}
 }
 

@@ -58,6 +58,8 @@ func (p *Pipeline) Authorize(ctx context.Context, r ingest.Request) (string, err
 	// The channel, its key or its resumption may be moments old, so only a later read can refuse for good.
 	unconfirmed := refuses() && !p.Registry.Confirm(ctx)
 	switch {
+	case opens() && p.Registry.SuspendedInCell(name): // Only the money group could resume it.
+		return name, errSuspended
 	case (unconfirmed || !p.Registry.Knows(name)) && refuses():
 		// A key that was good goes on, so that the playlist group hears of its segments. They are refused then.
 		return "", errOutOfTouch
@@ -74,7 +76,7 @@ func (p *Pipeline) Authorize(ctx context.Context, r ingest.Request) (string, err
 // Passphrase implements ingest.Pipeline.
 func (p *Pipeline) Passphrase(ctx context.Context, channel string) (string, error) {
 	defer p.Registry.Want(channel)()
-	confirmed := p.Registry.Confirm(ctx) // The channel or its key may be moments old.
+	confirmed := p.Registry.ConfirmLease(ctx) // The channel or its key may be moments old.
 	switch c := p.Registry.Channel(channel); {
 	case !confirmed || !p.Registry.Knows(channel):
 		return "", errOutOfTouch

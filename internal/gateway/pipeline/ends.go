@@ -21,8 +21,22 @@ var errSuspended = fmt.Errorf("%w: the channel is suspended; ask the network's s
 //
 // It also withdraws what new convictions show to be wrong.
 func (p *Pipeline) Apply(update registry.Update, intake *ingest.Server) {
+	p.stopBroadcasts(update.Ended, intake)
+	p.withdrawConvicted(update.GetConvictions())
+	for _, channel := range update.Dropped {
+		p.channels.Delete(channel)
+	}
+}
+
+// ApplyCell is Apply, for news from the cell.
+func (p *Pipeline) ApplyCell(update registry.CellUpdate, intake *ingest.Server) {
+	p.stopBroadcasts(update.Ended, intake)
+	p.withdrawConvicted(update.Bans)
+}
+
+func (p *Pipeline) stopBroadcasts(channels []string, intake *ingest.Server) {
 	causes := map[string]error{}
-	for _, channel := range update.Ended {
+	for _, channel := range channels {
 		if causes[channel] = ingest.ErrEndedByOrder; p.Registry.Suspended(channel) {
 			causes[channel] = errSuspended
 		}
@@ -32,10 +46,6 @@ func (p *Pipeline) Apply(update registry.Update, intake *ingest.Server) {
 		intake.StopBroadcasts(func(channel string) error { return causes[channel] })
 		// Their segments that have ended would be retried, hedged and checked until their deadlines.
 		time.AfterFunc(orderTime, func() { p.Playlists.Recheck(func(channel string) bool { return causes[channel] != nil }) })
-	}
-	p.withdrawConvicted(update.GetConvictions())
-	for _, channel := range update.Dropped {
-		p.channels.Delete(channel)
 	}
 }
 

@@ -80,6 +80,10 @@ func (g Gate) Authorise(ctx context.Context, subject viewers.Subject, token stri
 		}
 	}
 	if access, err = g.refreshed(ctx, subject.Channel); err != nil {
+		// On the cell's lease the copy may lack a new key or channel, but nothing that was taken away. So its yes stands.
+		if access = g.Registry.Access(subject.Channel); view == nil && access.Fresh && access.Known && g.judge(access, view, subject, token) == nil {
+			return access.PlaybackID, nil
+		}
 		return "", err
 	}
 	return access.PlaybackID, refusalOf(g.judge(access, view, subject, token))

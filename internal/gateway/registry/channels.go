@@ -89,7 +89,10 @@ func (d *Registry) Knows(name string) bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	w := s.wanted[name]
-	return d.Fresh() && (!s.partial || s.held[name] != nil || w != nil && w.answered || money.CheckName("channel", name) != nil)
+	if s.held[name] != nil || money.CheckName("channel", name) != nil {
+		return d.Fresh()
+	}
+	return time.Since(d.ReadAt()) < MaxAge && (!s.partial || w != nil && w.answered) // The cell is not told of new channels.
 }
 
 // MayExist reports false only for a channel that the ledger did not have at the call.

@@ -6,5 +6,13 @@ func (d *Registry) Ends(name string) uint64 {
 	if c == nil {
 		return 0
 	}
-	return uint64(c.ends + v.accounts[c.Account].GetEnds())
+	return uint64(max(v.moneyEnds(c), v.cellOrders[name].GetEnds()))
+}
+
+// moneyEnds leaves out the cell's orders. The channel may be nil.
+func (v *view) moneyEnds(c *Channel) uint32 {
+	if c == nil {
+		return 0
+	}
+	return c.ends + v.accounts[c.Account].GetEnds()
 }

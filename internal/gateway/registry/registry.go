@@ -3,12 +3,12 @@
 package registry
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -30,6 +30,8 @@ const (
 	syncEvery = 250 * time.Millisecond
 	// Unauthenticated peers can cause a Refresh, so those are paced.
 	refreshEvery = 20 * time.Millisecond
+	// An answer that took most of MaxAge would be stale on arrival, so the gateway asks again instead.
+	readTimeout = MaxAge / 2
 )
 
 // A Ledger answers linearizable reads.
@@ -77,13 +79,16 @@ func (c *Channel) With(renditions []proof.Profile) *Channel {
 
 // A Registry is safe for concurrent use.
 type Registry struct {
-	ledger   Ledger
-	request  v1.SyncRequest
-	view     atomic.Pointer[view]
-	channels *shelf
-	hurry    chan struct{}
-	// next is closed once a read that has not begun yet is done.
-	next atomic.Pointer[chan struct{}]
+	ledger                Ledger
+	cell                  CellFollower
+	request               v1.SyncRequest
+	view                  atomic.Pointer[view]
+	channels              *shelf
+	moneyReads, cellReads *reads
+	// applying is held while the news of a read are taken and passed on.
+	applying sync.Mutex
+	// disputes is for whichever group is read next.
+	disputes atomic.Pointer[v1.DisputeCursor]
 	// hearsay has the revocations that another gateway knew of.
 	hearsay atomic.Pointer[[]Revocation]
 	life    int64
@@ -95,26 +100,37 @@ type Registry struct {
 
 // A view is the ledger as one read found it. It never changes, and shares with the next each map that has no news.
 type view struct {
-	version    uint64
-	freshUntil time.Time
-	paused     bool
-	accounts   map[string]*v1.Account
-	workers    map[proof.Key]*v1.Worker
-	gateways   map[string]*v1.Gateway
-	engines    map[string]*v1.Engine
-	revoked    map[[2]string]*v1.Holder
+	version uint64
+	// readAt is when the money group was asked, and answeredAt when it answered.
+	readAt, answeredAt time.Time
+	paused             bool
+	accounts           map[string]*v1.Account
+	workers            map[proof.Key]*v1.Worker
+	gateways           map[string]*v1.Gateway
+	engines            map[string]*v1.Engine
+	revoked            map[[2]string]*v1.Holder
 	// changedAt is the version of the last read that had news of a channel or of a revocation.
 	changedAt uint64
 	// convictions has each worker's last, of those that were made since the first read.
 	convictions map[proof.Key]*v1.Conviction
+
+	// The rest is from the cell. cellReadAt is when its last lease was asked for.
+	cellReadAt, cellLeaseUntil time.Time
+	cellBans                   map[proof.Key]*v1.Conviction
+	cellOrders                 map[string]*v1.CellOrder
+}
+
+// freshUntil returns the end of the later of the two leases.
+func (v *view) freshUntil() time.Time {
+	return slices.MaxFunc([]time.Time{v.readAt.Add(MaxAge), v.cellLeaseUntil}, time.Time.Compare)
 }
 
 // New returns an empty registry, whose channels may take that much memory.
 func New(ledger Ledger, bytes int) *Registry {
-	d := &Registry{ledger: ledger, channels: newShelf(bytes), hurry: make(chan struct{}, 1), witness: witness.New(time.Now(), "")}
-	d.request.MaxChannels, d.request.Disputes = uint32(d.channels.most), new(v1.DisputeCursor)
+	d := &Registry{ledger: ledger, channels: newShelf(bytes), moneyReads: newReads(), cellReads: newReads(), witness: witness.New(time.Now(), "")}
+	d.request.MaxChannels = uint32(d.channels.most)
+	d.disputes.Store(new(v1.DisputeCursor))
 	d.view.Store(new(view))
-	d.next.Store(new(make(chan struct{})))
 	return d
 }
 
@@ -136,7 +152,12 @@ type Update struct {
 
 // Sync reads the ledger once. It must not run beside Follow.
 func (d *Registry) Sync(ctx context.Context) (Update, error) {
+	return d.sync(ctx, func(Update) {}, func(CellUpdate) {})
+}
+
+func (d *Registry) sync(ctx context.Context, apply func(Update), applyCell func(CellUpdate)) (Update, error) {
 	asked := time.Now()
+	d.request.Disputes = d.disputes.Load()
 	d.request.Channels, d.request.VouchedVersion = d.channels.unanswered(), d.witness.Vouched(asked)
 	changes, err := d.ledger.Sync(ctx, &d.request)
 	leftOut := changes.GetChannelsLeftOut()
@@ -152,18 +173,24 @@ func (d *Registry) Sync(ctx context.Context) (Update, error) {
 	if err != nil {
 		return Update{}, err
 	}
-	d.request.Version, d.request.Disputes = changes.GetVersion(), cmp.Or(changes.GetDisputes().GetCursor(), d.request.Disputes)
+	if d.cell.Cell != nil && !d.Fresh() { // The money group may be just back, and lack the cell's bans.
+		d.readCell(ctx, &v1.ReadCellRequest{Version: changes.GetVersion()}, returnPatience, applyCell)
+	}
+	d.applying.Lock()
+	defer d.applying.Unlock()
+	d.request.Version, changes.Disputes = changes.GetVersion(), d.takeDisputes(d.request.Disputes, changes.GetDisputes())
 	old := d.view.Load()
-	update := Update{SyncResponse: changes, FreshUntil: asked.Add(MaxAge)}
+	update := Update{SyncResponse: changes}
 	d.channels.take(channels, d.request.Channels, old.newlySuspended(changes.GetAccounts()), &update)
 	changedAt := old.changedAt
 	if leftOut || len(channels) > 0 || len(changes.GetRevoked()) > 0 {
 		changedAt = changes.GetVersion()
 	}
-	d.view.Store(&view{
+	next := &view{
 		version:     changes.GetVersion(),
 		changedAt:   changedAt,
-		freshUntil:  update.FreshUntil,
+		readAt:      asked,
+		answeredAt:  time.Now(),
 		paused:      changes.GetPaused(),
 		accounts:    merged(old.accounts, changes.GetAccounts(), (*v1.Account).GetName),
 		workers:     merged(old.workers, changes.GetWorkers(), func(w *v1.Worker) proof.Key { return proof.Key(w.GetKey()) }),
@@ -171,8 +198,13 @@ func (d *Registry) Sync(ctx context.Context) (Update, error) {
 		engines:     merged(old.engines, changes.GetEngines(), (*v1.Engine).GetId),
 		revoked:     merged(old.revoked, changes.GetRevoked(), func(h *v1.Holder) [2]string { return [2]string{h.GetRole(), h.GetName()} }),
 		convictions: merged(old.convictions, changes.GetConvictions(), func(c *v1.Conviction) proof.Key { return proof.Key(c.GetWorker()) }),
-	})
+		cellReadAt:  old.cellReadAt, cellLeaseUntil: old.cellLeaseUntil, cellBans: old.cellBans, cellOrders: old.cellOrders,
+	}
+	d.retireOrders(next, &update)
+	update.FreshUntil = next.freshUntil()
+	d.view.Store(next)
 	d.tellWitness(asked, changes, leftOut)
+	apply(update)
 	return update, nil
 }
 
@@ -223,6 +255,13 @@ func parseChannels(records []*v1.Channel) (channels []*Channel, err error) {
 // Follow keeps the registry fresh until ctx ends, and passes each update to apply.
 // It fails only if the ledger refuses this gateway's key, or has been restored.
 func (d *Registry) Follow(ctx context.Context, apply func(Update)) error {
+	if d.cell.Cell != nil {
+		var following sync.WaitGroup
+		defer following.Wait()
+		ctx, stop := context.WithCancel(ctx)
+		defer stop()
+		following.Go(func() { d.followCell(ctx) })
+	}
 	ticker := time.NewTicker(syncEvery)
 	defer ticker.Stop()
 	for {
@@ -230,19 +269,15 @@ func (d *Registry) Follow(ctx context.Context, apply func(Update)) error {
 		case <-ctx.Done():
 			return nil
 		case <-ticker.C:
-		case <-d.hurry:
+		case <-d.moneyReads.hurry:
 			pace.Sleep(ctx, refreshEvery)
 		}
-		done := *d.next.Swap(new(make(chan struct{})))
-		// An answer that took most of MaxAge would be stale on arrival, so ask again instead.
-		attempt, cancel := context.WithTimeout(ctx, MaxAge/2)
-		update, err := d.Sync(attempt)
+		done := d.moneyReads.begin()
+		attempt, cancel := context.WithTimeout(ctx, readTimeout)
+		update, err := d.sync(attempt, apply, d.cell.Apply)
 		cancel()
-		if err == nil {
-			apply(update)
-		}
 		if len(update.GetChannels()) > 0 || update.GetWitnesses() != nil {
-			d.readSoon() // The call that made the change may be waiting, and the next read says that this copy has it.
+			d.moneyReads.soon() // The call that made the change may be waiting, and the next read says that this copy has it.
 		}
 		if close(done); connect.CodeOf(err) == connect.CodePermissionDenied || client.Restored(err) {
 			return err
@@ -252,25 +287,8 @@ func (d *Registry) Follow(ctx context.Context, apply func(Update)) error {
 	}
 }
 
-// Refresh waits for one more read, for a caller who may know of something just created.
-func (d *Registry) Refresh(ctx context.Context) {
-	done := *d.next.Load()
-	d.readSoon()
-	select {
-	case <-done:
-	case <-ctx.Done():
-	}
-}
-
-func (d *Registry) readSoon() {
-	select {
-	case d.hurry <- struct{}{}:
-	default:
-	}
-}
-
-// Fresh reports whether the copy is provably under MaxAge old.
-func (d *Registry) Fresh() bool { return time.Now().Before(d.view.Load().freshUntil) }
+// Fresh reports whether the copy has a lease: it has all that was taken away up to MaxAge ago.
+func (d *Registry) Fresh() bool { return time.Now().Before(d.view.Load().freshUntil()) }
 
 // Paused reports whether the ledger has been restored, and not yet released.
 func (d *Registry) Paused() bool { return d.view.Load().paused }
@@ -289,8 +307,11 @@ func (d *Registry) Channel(name string) *Channel {
 // Suspended reports whether a channel or its account is.
 func (d *Registry) Suspended(name string) bool {
 	c, v := d.Channel(name), d.view.Load()
-	return c != nil && (c.suspended || v.accounts[c.Account].GetSuspended())
+	return c != nil && (v.suspends(c) || v.cellOrders[name].GetSuspended())
 }
+
+// suspends leaves out the cell's orders.
+func (v *view) suspends(c *Channel) bool { return c.suspended || v.accounts[c.Account].GetSuspended() }
 
 // RateCap returns the most that an account pays.
 func (d *Registry) RateCap(account string) ticket.Rate {

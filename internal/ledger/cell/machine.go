@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -20,9 +19,6 @@ import (
 	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof"
 )
-
-// RideLimit is how long after its last read of the money group a gateway may work on the cell's leases.
-const RideLimit = 330 * time.Second
 
 // Hooks run inside Apply and Restore, so they must be quick and must not call the machine.
 type Hooks struct {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	cellv1 "github.com/tombola-live/tombola/api/tombola/cell/v1"
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/process/pace"
 )
 
@@ -36,7 +37,7 @@ func (s *Server) Run(ctx context.Context) {
 	}
 	loops.Go(func() { asLeader(reportEvery, s.report) })
 	loops.Go(func() { asLeader(time.Second, s.stopLeasing) })
-	loops.Go(func() { asLeader(RideLimit, s.dropSettled()) })
+	loops.Go(func() { asLeader(deadlines.MoneyOutage, s.dropSettled()) })
 	var enforced uint32
 	pace.Repeat(ctx, enforceEvery, func() { enforced = s.enforceAfter(enforced) })
 }
@@ -70,7 +71,7 @@ func (s *Server) report(ctx context.Context) error {
 }
 
 // dropSettled returns a step that drops what the money group had at the step before. It does so by raising the floor, which is safe
-// at any time. A RideLimit later, it takes no gateway's lease away.
+// at any time. A whole outage later, it takes no gateway's lease away.
 func (s *Server) dropSettled() func(context.Context) error {
 	var due *cellv1.Floor
 	return func(ctx context.Context) (err error) {

@@ -169,7 +169,7 @@ func (s *Server) RaiseFloor(ctx context.Context, r *pb.RaiseFloorRequest) error 
 	for {
 		var leased bool
 		err := s.withLeases(ctx, func() error { leased = s.leases.AnyBelow(time.Now(), r.Version); return nil })
-		if err != nil || !leased {
+		if report, _ := s.Machine.Report(); err != nil || !leased && (!r.AwaitsOrders || len(report.GetOrders()) == 0) {
 			return err
 		}
 		if !pace.Sleep(ctx, poll) {

@@ -50,7 +50,7 @@ type Stopped struct {
 	InCell *pb.ListChannelsResponse
 }
 
-// Stop makes a request that OnlyStops. If the money group is silent, the cell takes it.
+// Stop is UpdateChannel for an end or a suspension. If the money group is silent and the request OnlyStops, the cell takes it.
 func (c *Client) Stop(ctx context.Context, r *pb.UpdateChannelRequest) (Stopped, error) {
 	r = proto.CloneOf(r)
 	r.RequestId = cmp.Or(r.RequestId, rand.Text()) // Both may take it, and it counts once.

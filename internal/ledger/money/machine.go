@@ -161,6 +161,9 @@ func (s *state) apply(cmd *moneyv1.Command) (proto.Message, error) {
 	case *moneyv1.Command_CreateChannel:
 		return s.catalog.createChannel(cmd.Caller, c.CreateChannel)
 	case *moneyv1.Command_UpdateChannel:
+		if cmd.CellEnds != nil {
+			return s.catalog.mergeCellOrder(cmd.Caller, c.UpdateChannel, cmd.CellEnds), nil
+		}
 		return s.catalog.updateChannel(cmd.Caller, c.UpdateChannel)
 	case *moneyv1.Command_CreateSigningKey:
 		return s.catalog.createSigningKey(cmd.Caller, c.CreateSigningKey)

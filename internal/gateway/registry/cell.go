@@ -1,0 +1,190 @@
+package registry
+
+import (
+	"bytes"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	v1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/deadlines"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// This file keeps the copy in use while the money group is silent. The cell then renews its lease, and adds the bans and
+// orders that it has taken meanwhile.
+
+const (
+	// silentAfter is two missed reads of the money group. The gateway then asks the cell for leases.
+	silentAfter = 550 * time.Millisecond
+	// In calm it still reads the cell, for a verdict that has reached only that.
+	calmReadEvery = 2 * time.Second
+	// returnPatience is how long a gateway whose copy has lapsed waits for the cell's bans, once the money group answers.
+	returnPatience = 500 * time.Millisecond
+	cellPoll       = 50 * time.Millisecond
+	// maxVerdicts is how many go with one read.
+	maxVerdicts = 32
+)
+
+// A Cell answers linearizable reads.
+type Cell interface {
+	ReadCell(context.Context, *v1.ReadCellRequest) (*v1.ReadCellResponse, error)
+}
+
+// A CellUpdate is what one read of the cell changed.
+type CellUpdate struct {
+	// FreshUntil is zero unless it renewed the lease.
+	FreshUntil time.Time
+	// Riding says that it did, and that the money group is still silent.
+	Riding bool
+	// Workers are those whose bans have come or gone, and Bans those that have come.
+	Workers []proof.Key
+	Bans    []*v1.Conviction
+	// Ended is as in an Update.
+	Ended []string
+	// Disputes may be nil.
+	Disputes *v1.DisputeNews
+}
+
+// A CellFollower is the gateway's part in reading the cell.
+type CellFollower struct {
+	Cell Cell
+	Run  proof.Key
+	// Unfiled returns verdicts whose outcome the copy does not show, up to a limit.
+	Unfiled func(limit int) []*v1.ConvictRequest
+	// Apply is called only while Follow runs, and never beside its own apply.
+	Apply func(CellUpdate)
+}
+
+// UseCell must come before the first Sync.
+func (d *Registry) UseCell(f CellFollower) { d.cell = f }
+
+// followCell runs beside the money group's reads, until ctx ends.
+func (d *Registry) followCell(ctx context.Context) {
+	for last := time.Now(); ; {
+		v := d.view.Load()
+		silence, hurried := time.Since(v.answeredAt), false
+		every, wait := calmReadEvery, silentAfter-silence
+		// While a lease runs, a takedown waits to hear that this copy is newer.
+		if silence >= silentAfter || time.Now().Before(v.cellLeaseUntil) {
+			every, wait = syncEvery, syncEvery
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-d.cellReads.hurry:
+			hurried = true
+		case <-time.After(max(min(wait, every-time.Since(last)), cellPoll)):
+		}
+		silent := time.Since(d.view.Load().answeredAt) >= silentAfter
+		if hurried {
+			time.Sleep(refreshEvery)
+		} else if !silent && time.Since(last) < every {
+			continue
+		}
+		last = time.Now()
+		done := d.cellReads.begin()
+		d.renew(ctx, silent)
+		close(done)
+	}
+}
+
+func (d *Registry) renew(ctx context.Context, moneyIsSilent bool) {
+	v := d.view.Load()
+	r := &v1.ReadCellRequest{Version: v.version}
+	if moneyIsSilent {
+		r.WantsLease, r.Disputes, r.Verdicts = time.Since(v.readAt) < deadlines.MoneyOutage, d.disputes.Load(), d.cell.Unfiled(maxVerdicts)
+	}
+	d.readCell(ctx, r, readTimeout, d.cell.Apply)
+}
+
+// readCell fills in the rest of the request.
+func (d *Registry) readCell(ctx context.Context, r *v1.ReadCellRequest, timeout time.Duration, apply func(CellUpdate)) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	asked, moneyReadAt := time.Now(), d.ReadAt()
+	r.LifeUnixMs, r.Run = d.life, d.cell.Run[:]
+	news, err := d.cell.Cell.ReadCell(ctx, r)
+	if err != nil {
+		return // The money group's reads say that the ledger is out, or has refused this gateway.
+	}
+	d.applying.Lock()
+	defer d.applying.Unlock()
+	next := *d.view.Load()
+	update := CellUpdate{Disputes: d.takeDisputes(r.Disputes, news.GetDisputes())}
+	next.takeBans(news, &update)
+	d.takeOrders(&next, news.GetOrders(), &update)
+	if news.GetLeased() {
+		next.cellReadAt, next.cellLeaseUntil = asked, asked.Add(min(MaxAge, deadlines.MoneyOutage-asked.Sub(moneyReadAt)))
+		update.FreshUntil, update.Riding = next.freshUntil(), time.Since(next.answeredAt) >= silentAfter
+	}
+	d.view.Store(&next)
+	apply(update)
+}
+
+// takeDisputes returns nil if another read has moved the cursor since this one was sent.
+func (d *Registry) takeDisputes(sent *v1.DisputeCursor, news *v1.DisputeNews) *v1.DisputeNews {
+	if news.GetCursor() == nil || !d.disputes.CompareAndSwap(sent, news.GetCursor()) {
+		return nil
+	}
+	return news
+}
+
+// takeBans replaces the cell's.
+func (v *view) takeBans(news *v1.ReadCellResponse, u *CellUpdate) {
+	old := v.cellBans
+	v.cellBans = map[proof.Key]*v1.Conviction{}
+	// The cell drops bans as its floor rises. A copy that has fallen below that keeps them while its last lease runs.
+	if !news.GetLeased() && time.Now().Before(v.cellLeaseUntil) {
+		maps.Copy(v.cellBans, old)
+	}
+	for _, ban := range news.GetBans() {
+		worker := proof.Key(ban.GetWorker())
+		if v.cellBans[worker] = ban; !bytes.Equal(old[worker].GetId(), ban.GetId()) {
+			u.Workers, u.Bans = append(u.Workers, worker), append(u.Bans, ban)
+		}
+	}
+	for worker := range old {
+		if v.cellBans[worker] == nil {
+			u.Workers = append(u.Workers, worker)
+		}
+	}
+}
+
+// BannedInCell reports whether the cell has a verdict against a worker whose outcome the copy does not show.
+func (d *Registry) BannedInCell(worker proof.Key) bool {
+	v := d.view.Load()
+	ban := v.cellBans[worker]
+	return ban != nil && !bytes.Equal(ban.GetId(), v.convictions[worker].GetId())
+}
+
+// takeOrders keeps each channel's newest.
+func (d *Registry) takeOrders(v *view, orders []*v1.CellOrder, u *CellUpdate) {
+	for _, o := range orders {
+		name := o.GetRequest().GetName()
+		if o.GetEnds() <= max(v.moneyEnds(d.Channel(name)), v.cellOrders[name].GetEnds()) {
+			continue
+		}
+		v.cellOrders = merged(v.cellOrders, []*v1.CellOrder{o}, func(*v1.CellOrder) string { return name })
+		u.Ended = append(u.Ended, name)
+	}
+}
+
+// retireOrders drops the cell's orders that a read of the money group has. The ends that it brings for those have been carried out.
+func (d *Registry) retireOrders(v *view, u *Update) {
+	if len(v.cellOrders) == 0 {
+		return
+	}
+	u.Ended = slices.DeleteFunc(u.Ended, func(name string) bool {
+		c, o := d.Channel(name), v.cellOrders[name]
+		return c != nil && o != nil && v.moneyEnds(c) <= o.GetEnds() && (o.GetSuspended() || !v.suspends(c))
+	})
+	v.cellOrders = maps.Clone(v.cellOrders)
+	maps.DeleteFunc(v.cellOrders, func(name string, o *v1.CellOrder) bool { return v.moneyEnds(d.Channel(name)) >= o.GetEnds() })
+}
+
+// SuspendedInCell reports whether a channel is, by an order that the money group has yet to take.
+func (d *Registry) SuspendedInCell(name string) bool {
+	return d.view.Load().cellOrders[name].GetSuspended()
+}
