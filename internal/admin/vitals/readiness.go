@@ -22,6 +22,8 @@ type Readiness struct {
 	// Headroom is how many more channels it would admit, and Channels how many it has.
 	Headroom int `json:"headroom"`
 	Channels int `json:"channels"`
+	// Used is the share of its own scarcest resource that those need. Version 7 does not say.
+	Used float64 `json:"used,omitempty"`
 	// WaitMs is how long its machine has lately held segments up. Version 7 states their mean wait instead.
 	WaitMs int64 `json:"wait_ms"`
 	// Avoided says that it is sending its channels and viewers to others for that.

@@ -44,6 +44,8 @@ type Status struct {
 	Channels [Levels]int
 	// Headroom is how many more typical channels would be admitted. It is infinite if there is no telling.
 	Headroom float64
+	// Used is the share of the gateway's own scarcest resource that its channels need. Workers are shared, so they do not count.
+	Used float64
 	// Refusals counts them by their cause, and Steps the times that a channel went down to each level.
 	Refusals [Resources]uint64
 	Steps    [Levels]uint64
@@ -71,6 +73,9 @@ func (c *Controller) report(now time.Time, share float64) {
 		status.Capacity[r], status.Delay[r], status.Short[r] = g.most(), g.Delay, now.Sub(g.wantedAt) <= forgetLimitAfter
 		if !g.exact() || g.late() {
 			status.Capacity[r] = min(g.most(), g.pace)
+		}
+		if most := g.most(); Resource(r) != Fleet && most > 0 {
+			status.Used = max(status.Used, c.demand[r]/most)
 		}
 		if g.Full {
 			status.Headroom = 0

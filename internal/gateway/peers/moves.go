@@ -21,6 +21,8 @@ const (
 	verdictPoll = 5 * time.Millisecond
 	// A sender that has brought a refused segment back has nowhere else to go. It is left alone for leftAloneFor.
 	leftAloneFor = 20 * time.Second
+	// A gateway that is fuller than mostUsed gets no channel that is only late. All of its own would be late then.
+	mostUsed = 0.8
 )
 
 var moves = promauto.NewCounter(prometheus.CounterOpts{
@@ -46,7 +48,7 @@ func (w *Watch) ReferIfAvoided(ctx context.Context, h *proof.Header, whole bool)
 	if verdict != health.Refuse {
 		return nil
 	}
-	if url := w.survey.move(time.Now(), h); url != "" {
+	if url := w.survey.move(time.Now(), h, w.losesVideo()); url != "" {
 		return &ingest.Referral{Err: ingest.ErrMoved, URL: url}
 	}
 	return nil
@@ -57,14 +59,21 @@ func (w *Watch) AdviseIfAvoided(h *proof.Header) string {
 	if w.Decide(health.Keep, h.Channel).Verdict != health.Refuse || w.survey.cameBack(h) {
 		return ""
 	}
-	return w.survey.move(time.Now(), h)
+	return w.survey.move(time.Now(), h, w.losesVideo())
+}
+
+// losesVideo reports whether channels that stay would be worse than late.
+func (w *Watch) losesVideo() bool {
+	cause, _ := w.slow.read().Cause()
+	return cause == health.FullLink
 }
 
 // move returns the gateway that a channel should go to, or "". One that is on air needs only some headroom, however many went before it.
-func (s *survey) move(now time.Time, h *proof.Header) (url string) {
+func (s *survey) move(now time.Time, h *proof.Header, urgent bool) (url string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if url = s.emptiest(1, math.MaxInt, isNotAvoided); url != "" {
+	suits := func(a answer) bool { return !a.avoided && (urgent || a.used < mostUsed) }
+	if url = s.emptiest(1, math.MaxInt, suits); url != "" {
 		s.moves[h.Channel] = &move{position: h.Position, at: now}
 		moves.Inc()
 	}

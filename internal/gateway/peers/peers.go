@@ -40,6 +40,8 @@ type Config struct {
 	OnRefuted func(vitals.RefutedOutput)
 	// Headroom is how many more channels would be admitted, and Channels how many there are.
 	Headroom, Channels func() int
+	// Used is the share of its own scarcest resource that they need.
+	Used func() float64
 	// Backlog is how long messages now wait unread in the process's sockets.
 	Backlog func(now time.Time) time.Duration
 	// LinkDelay is how long packets now queue on its own link.
@@ -109,7 +111,7 @@ func (w *Watch) Readiness() vitals.Readiness {
 	slowness := w.slow.read()
 	return vitals.Readiness{
 		Money: w.since(&w.moneyHeard) <= moneyLong, Groups: w.Playlists.InTouch(), Copy: w.Store.InTouch(), Workers: w.HearsWorkers(),
-		Headroom: w.Headroom(), Channels: w.Channels(), WaitMs: slowness.Delay().Milliseconds(), Avoided: !slowness.avoidedSince.IsZero(),
+		Headroom: w.Headroom(), Channels: w.Channels(), Used: w.Used(), WaitMs: slowness.Delay().Milliseconds(), Avoided: !slowness.avoidedSince.IsZero(),
 		Ration: w.Ration(), Evicted: w.Evicted(), Registry: w.registryState(),
 	}
 }

@@ -41,6 +41,7 @@ func newSurvey() *survey {
 
 type answer struct {
 	headroom, channels int
+	used               float64
 	avoided            bool
 	ration             ration.Report
 	evicted            []string
@@ -110,7 +111,7 @@ func (s *survey) note(now time.Time, url string, r *vitals.Readiness) {
 	case r == nil || !r.Money || !r.Copy || !r.Workers:
 		delete(s.answers, url)
 	default:
-		s.answers[url] = answer{r.Headroom, r.Channels, r.Avoided, r.Ration, r.Evicted, now}
+		s.answers[url] = answer{r.Headroom, r.Channels, r.Used, r.Avoided, r.Ration, r.Evicted, now}
 	}
 }
 

@@ -63,6 +63,13 @@ func newSlowWatch(delays func(time.Time) health.Delays, others func() int) *slow
 	return &slowWatch{delays: delays, others: others, onsets: make(chan struct{}, 1), turned: make(chan struct{}, 1), peers: map[string]peerDelay{}}
 }
 
+// run measures until ctx ends. It cannot use pace.Repeat, whose beat is too coarse.
+func (s *slowWatch) run(ctx context.Context) {
+	for pace.Sleep(ctx, measureEvery) {
+		s.measure()
+	}
+}
+
 // read does not wait for the timer. After a freeze, requests run before it.
 func (s *slowWatch) read() *slowReading {
 	last := s.latest.Load()
@@ -149,7 +156,7 @@ func (s *slowWatch) note(name string, asked time.Time, r *vitals.Readiness) (cou
 
 // watchSlowness runs until ctx ends.
 func (w *Watch) watchSlowness(ctx context.Context, client *vitals.Client) {
-	go pace.Repeat(ctx, measureEvery, func() { w.slow.measure() })
+	go w.slow.run(ctx)
 	for ticks := time.Tick(spareEvery); ; {
 		select {
 		case <-ctx.Done():

@@ -1,6 +1,7 @@
 package peers
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -56,13 +57,13 @@ func TestChannelsMoveToAGatewayThatIsNotAvoidedAndHasRoom(t *testing.T) {
 	avoided.Avoided = true
 	s.note(now, "full", withRoom(0))
 	s.note(now, "avoided", avoided)
-	require.Empty(t, s.move(now, &proof.Header{Channel: "a"}))
+	require.Empty(t, s.move(now, &proof.Header{Channel: "a"}, false))
 	url, _ := s.pick(now, "of a gateway that stops", 0)
 	require.Equal(t, "avoided", url)
 
 	s.note(now, "steady", withRoom(1))
 	for _, channel := range []string{"a", "b", "c"} {
-		require.Equal(t, "steady", s.move(now, &proof.Header{Channel: channel}), "channels that are on air need only some room")
+		require.Equal(t, "steady", s.move(now, &proof.Header{Channel: channel}, false), "channels that are on air need only some room")
 	}
 	url, _ = s.pick(now, "new", 0)
 	require.Equal(t, "steady", url)
@@ -72,11 +73,31 @@ func TestASenderThatBringsARefusedSegmentBackIsLeftAloneForAWhile(t *testing.T) 
 	s, now := newSurvey(), time.Now()
 	s.note(now, "steady", withRoom(1))
 	for _, channel := range []string{"stays", "moves"} {
-		require.NotEmpty(t, s.move(now, &proof.Header{Channel: channel, Position: 1}))
+		require.NotEmpty(t, s.move(now, &proof.Header{Channel: channel, Position: 1}, false))
 	}
 	require.True(t, s.cameBack(&proof.Header{Channel: "stays", Position: 1}))
 	require.True(t, s.cameBack(&proof.Header{Channel: "stays", Position: 2}), "its next segment")
 	require.False(t, s.cameBack(&proof.Header{Channel: "moves", Position: 2}), "one that moved, and has returned since")
 	s.expire(now.Add(2 * leftAloneFor))
 	require.False(t, s.cameBack(&proof.Header{Channel: "stays", Position: 30}))
+}
+
+func TestOnlyChannelsThatWouldLoseVideoMoveToAGatewayThatIsNearlyFull(t *testing.T) {
+	s, now, busy := newSurvey(), time.Now(), withRoom(10)
+	busy.Used = mostUsed
+	s.note(now, "busy", busy)
+	require.Empty(t, s.move(now, &proof.Header{Channel: "a"}, false))
+	require.Equal(t, "busy", s.move(now, &proof.Header{Channel: "a"}, true))
+}
+
+func TestAGatewayThatRunsOnTimeMeasuresEvenlyAndFindsNoFreeze(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		measured := 0
+		s := newSlowWatch(func(time.Time) health.Delays { measured++; return health.Delays{} }, func() int { return 1 })
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second+measureEvery/2)
+		defer cancel()
+		s.run(ctx)
+		require.EqualValues(t, time.Second/measureEvery, measured)
+		require.Zero(t, s.read().Delay())
+	})
 }
