@@ -66,6 +66,18 @@ func TestAnEncodersChannelLeavesAGatewayThatStuttersAndComesBack(t *testing.T) {
 	require.Zero(t, n.status().LastMinute.Gaps)
 }
 
+func TestAPublisherOfWholeSegmentsLeavesAGatewayThatStuttersAndComesBack(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, cluster.Spec{Ledgers: 1, Gateways: 2, Workers: 2})
+	n.broadcastClip(n.createChannel("news", "--ladder", "240p:240:400"))
+	listed := func(g *cluster.Node) int { return n.metric(g, `segments_total{outcome="listed"}`) }
+	awaitGrowth(t, "the first gateway to carry the channel", n.Gateways[:1], listed)
+	stop := stutter(t, n.Gateways[0])
+	awaitGrowth(t, "the channel to move", n.Gateways[1:], listed)
+	stop()
+	awaitGrowth(t, "the channel to come back", n.Gateways[:1], listed)
+}
+
 func TestASenderWithNoOtherGatewayIsStillServedByOneThatIsAvoided(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, cluster.Spec{Ledgers: 1, Gateways: 2, Workers: 2})

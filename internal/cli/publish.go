@@ -10,7 +10,7 @@ import (
 
 type publishCommand struct {
 	StreamKey string   `help:"The channel's stream key. Other users of a machine can see a flag, but not the variable." required:"" env:"TOMBOLA_STREAM_KEY" placeholder:"KEY"`
-	Gateway   []string `help:"A gateway's base URL. Give several, and the first is used until it fails." required:"" env:"TOMBOLA_GATEWAYS" placeholder:"URL"`
+	Gateway   []string `help:"A gateway's base URL. Give several, and the first is used whenever it is healthy." required:"" env:"TOMBOLA_GATEWAYS" placeholder:"URL"`
 	Listen    string   `help:"Take RTMP from an encoder at this address. Without it, MPEG-TS is read from standard input." placeholder:"HOST:PORT"`
 	Account   name     `help:"The account whose key in the folder signs." default:"demo" env:"TOMBOLA_ACCOUNT"`
 	Location

@@ -193,7 +193,7 @@ func newWorld(t testing.TB, p *pipeline) *world {
 func routes(uploads *upload.Server) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/live/", uploads)
-	mux.Handle("/push/", httppush.New(uploads.Server, uploads.Pipeline.(ingest.Gateway)))
+	mux.Handle("/push/", httppush.New(uploads.Server, uploads.Pipeline.(httppush.Gateway)))
 	return mux
 }
 

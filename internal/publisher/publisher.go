@@ -26,7 +26,7 @@ type Config struct {
 	Key string `yaml:"key"`
 	// StreamKey is the channel's stream key. An encoder that connects by RTMP must give it too.
 	StreamKey string `yaml:"stream_key"`
-	// Gateways holds the gateways' base URLs. The first is used until it fails.
+	// Gateways holds the gateways' base URLs. The first is used whenever it is healthy.
 	Gateways []string `yaml:"gateways"`
 	// Listen is the address for an encoder's RTMP. If it is empty, MPEG-TS is read from standard input.
 	Listen string `yaml:"listen"`

@@ -11,7 +11,7 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-// This file has what only those who hold RTMP and SRT encoders ask of a gateway.
+// This file has what those who hold RTMP and SRT encoders ask of a gateway, beside taking segments.
 
 var (
 	errAborted = errors.New("the encoder's stream broke off in the middle of the segment")
@@ -45,7 +45,7 @@ func (p *Pipeline) Abort(ctx context.Context, h *proof.Header) error {
 	return passing(p.Playlists.Abort(ctx, h))
 }
 
-// Welcome implements gatelink.Gateway.
+// Welcome implements httppush.Gateway.
 func (p *Pipeline) Welcome(ctx context.Context, channel string) error {
 	if !p.Peers.Allows(health.Welcome, channel) || p.Admission.Headroom() <= 0 {
 		return errNotCalm
@@ -54,7 +54,7 @@ func (p *Pipeline) Welcome(ctx context.Context, channel string) error {
 	if !p.Registry.Knows(channel) {
 		p.Registry.Refresh(ctx)
 	}
-	c, err := p.channel(channel, true)
+	c, err := p.channel(channel, false)
 	if err != nil {
 		return err
 	}

@@ -27,13 +27,11 @@ var errJustWoken = fmt.Errorf("%w: it has only just woken from a pause, and cann
 
 // A Gateway is what answers the link.
 type Gateway interface {
-	ingest.Gateway
+	httppush.Gateway
 	// Recheck says why an encoder that was admitted must stop now, if it must. It is cheap.
 	Recheck(ctx context.Context, encoder ingest.Request) error
 	// Abort makes a gap of a segment that has broken off for good.
 	Abort(ctx context.Context, h *proof.Header) error
-	// Welcome keeps room for a channel that is doing well elsewhere, or says why it should stay there.
-	Welcome(ctx context.Context, channel string) error
 }
 
 // A Server is a gateway's end of the link.

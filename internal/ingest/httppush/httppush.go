@@ -2,6 +2,7 @@
 package httppush
 
 import (
+	"context"
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
@@ -33,13 +34,21 @@ func newServer(intake *ingest.Server, gateway ingest.Gateway) *server {
 	return &server{Server: intake, gateway: gateway, incarnation: rand.Text()[:10], began: time.Now()}
 }
 
+// A Gateway can also take a channel back.
+type Gateway interface {
+	ingest.Gateway
+	// Welcome keeps room for a channel that is doing well elsewhere, or says why it should stay there.
+	Welcome(ctx context.Context, channel string) error
+}
+
 // New returns the handler of /push/. The gateway is the intake's pipeline.
-func New(intake *ingest.Server, gateway ingest.Gateway) http.Handler {
+func New(intake *ingest.Server, gateway Gateway) http.Handler {
 	s := newServer(intake, gateway)
 	mux := http.NewServeMux()
 	for path, handler := range map[string]http.HandlerFunc{
 		push.PathStart: s.pushStart, push.PathClock: s.pushClock, push.PathSegment: s.pushSegment, push.PathEnd: s.pushEnd,
 		push.PathRoom: s.pushRoom, push.PathTracks: s.pushTracks, push.PathPreview: s.pushPreview, push.PathKeep: s.pushKeep,
+		push.PathWelcome: s.pushWelcome(gateway),
 	} {
 		mux.HandleFunc("POST "+path, handler)
 	}
@@ -90,6 +99,20 @@ func (s *server) pushRoom(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set(push.HeaderBacklog, strconv.Itoa(s.Pipeline.ReserveBacklog(r.Context(), from.Request, int(segments))))
 	}
 	s.pushClock(w, r)
+}
+
+func (s *server) pushWelcome(gateway Gateway) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		from, err := s.authorizePush(w, r)
+		if err == nil {
+			err = gateway.Welcome(r.Context(), from.Channel)
+		}
+		if err != nil {
+			s.refuse(w, err)
+			return
+		}
+		s.pushClock(w, r)
+	}
 }
 
 func (s *server) pushTracks(w http.ResponseWriter, r *http.Request) {

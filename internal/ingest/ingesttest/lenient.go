@@ -63,3 +63,6 @@ func (Lenient) LowLatency(string) bool { return false }
 
 // ReserveBacklog has no room, so a backlog goes one segment at a time.
 func (Lenient) ReserveBacklog(context.Context, ingest.Request, int) int { return 0 }
+
+// Welcome takes any channel back.
+func (Lenient) Welcome(context.Context, string) error { return nil }

@@ -27,7 +27,7 @@ import (
 const maxReplyBytes, maxAnswerBytes = 4096, 16 << 20
 
 // emptyReplies has the paths whose success is a 204.
-var emptyReplies = []string{push.PathEnd, push.PathClock, push.PathRoom, push.PathKeep}
+var emptyReplies = []string{push.PathEnd, push.PathClock, push.PathRoom, push.PathKeep, push.PathWelcome}
 
 // A request is safe to repeat, at any gateway. It has either a body or a segment.
 type request struct {

@@ -25,7 +25,7 @@ import (
 type SenderConfig struct {
 	// Client may be shared by any number of senders. See NewHTTPClient.
 	Client *http.Client
-	// Gateways holds base URLs. The first is used until it fails.
+	// Gateways holds base URLs. The first is used until it fails, and again once it is healthy.
 	Gateways  []string
 	Network   proof.Key
 	Signer    *proof.Signer
@@ -58,6 +58,7 @@ type Sender struct {
 	route    *route
 	patience patience
 	uplink   uplink
+	goBack   goBackTimer
 	// overload is set while the network has no room for the channel.
 	overload atomic.Pointer[overload]
 
@@ -150,6 +151,9 @@ func (s *Sender) stream(ctx context.Context, header proof.Header, stream *segmen
 		s.unanswered.Answered(&out.name, began)
 	} else if out.gapReported.Load() {
 		err = ingest.AfterGapReport(err)
+	}
+	if s.bearer != nil { // An ingest process brings all of its channels back itself.
+		s.goBackIfWelcome()
 	}
 	return got, err
 }

@@ -11,6 +11,8 @@ const (
 	PathSegment = "/push/v2/segment"
 	PathClock   = "/push/v2/clock"
 	PathRoom    = "/push/v2/room"
+	// PathWelcome asks a gateway whether a channel that is doing well elsewhere should come back. Version 7 lacks it.
+	PathWelcome = "/push/v2/welcome"
 	// PathEncoders takes protobuf, as package reportlink sends it.
 	PathEncoders = "/push/v2/encoders"
 	PathEnd      = "/push/v2/end"
@@ -33,7 +35,7 @@ const (
 	HeaderOutcome = "Tombola-Outcome"
 	// HeaderCause says in words why the outcome is a gap, or partial.
 	HeaderCause = "Tombola-Cause"
-	// HeaderElsewhere may come with a partial outcome. It is the base URL of a gateway that has room for all of the ladder.
+	// HeaderElsewhere may come with an outcome. It is the base URL of a gateway that has room for all of the ladder, or is quicker.
 	HeaderElsewhere = "Tombola-Elsewhere"
 	// HeaderBacklog may come with a request for PathRoom. It asks for room for so many more whole segments at once, and the reply's says how many have it.
 	HeaderBacklog = "Tombola-Backlog"
