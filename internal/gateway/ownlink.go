@@ -18,6 +18,6 @@ func (g *gateway) newLinkMonitor() *ownlink.Monitor {
 			g.Fleet.OwnLinkFull()
 			g.Store.OwnLinkFull()
 		},
-		AskToBeSpared: g.Store.AskToBeSpared, OthersHaveRoom: g.Store.OthersHaveBandwidth,
+		OnCut: g.Link.NoteCut, AskToBeSpared: g.Store.AskToBeSpared, OthersHaveRoom: g.Store.OthersHaveBandwidth,
 	})
 }

@@ -29,6 +29,7 @@ type lineCounts struct {
 	sent, resent, came, cameAfterHole uint32
 	// resentNeedlessly counts those of which the peer got two.
 	resentNeedlessly   uint32
+	timedOut           bool
 	trip, shortestTrip time.Duration
 }
 

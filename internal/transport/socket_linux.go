@@ -44,7 +44,7 @@ func count(fd int) lineCounts {
 	}
 	return lineCounts{
 		sent: info.Data_segs_out, resent: info.Total_retrans, resentNeedlessly: info.Dsack_dups,
-		came: info.Data_segs_in, cameAfterHole: info.Rcv_ooopack,
+		came: info.Data_segs_in, cameAfterHole: info.Rcv_ooopack, timedOut: info.Retransmits > 0,
 		trip: time.Duration(info.Rtt) * time.Microsecond, shortestTrip: time.Duration(info.Min_rtt) * time.Microsecond,
 	}
 }

@@ -37,6 +37,8 @@ const (
 type LinkMeter struct {
 	mu      sync.Mutex
 	out, in way
+	// cutAt is when the gateway was last cut off from most nodes.
+	cutAt time.Time
 	// clear says that other traffic crosses the link with no wait. Only Watch uses it.
 	clear bool
 }
@@ -84,11 +86,19 @@ func (l *LinkMeter) begin(w *way, bytes int) (end func(ok bool)) {
 	}
 }
 
+// NoteCut says that most nodes are out of reach, or only just back. The copies that this holds up are not taken for a full link.
+func (l *LinkMeter) NoteCut() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.cutAt = time.Now()
+}
+
 // read returns the link's state, less what a copy waits for the CPU. While other gateways are silent, slow copies say nothing of the link.
 func (l *LinkMeter) read(forCPU time.Duration, peersSilent bool, resent, demand float64) (r Reading) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now := time.Now()
+	peersSilent = peersSilent || now.Sub(l.cutAt) < 2*ObserveEvery
 	out, in, slowed := l.out.delay(now, peersSilent), l.in.delay(now, peersSilent), cmp.Or(l.in.slowed, l.out.slowed)
 	// A copy that arrives slowly over a clear link is held up at its sender's end. One that leaves slowly delays a segment, wherever that is.
 	if l.clear && in >= tunings[Link].calm {

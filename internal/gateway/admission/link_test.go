@@ -60,6 +60,20 @@ func TestALinkOnWhichNothingFinishesIsSeenToBeFull(t *testing.T) {
 	})
 }
 
+func TestCopiesThatACutHeldUpAreNoFullLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var m LinkMeter
+		m.copiesIn(10 * time.Millisecond)
+		m.copiesIn(1200 * time.Millisecond)
+		m.NoteCut()
+		require.Zero(t, m.read(0, false, 0, 0).Delay)
+		time.Sleep(time.Second)
+		require.Zero(t, m.read(0, false, 0, 0).Delay)
+		m.copiesIn(1200 * time.Millisecond)
+		require.Greater(t, m.read(0, false, 0, 0).Delay, time.Second)
+	})
+}
+
 func TestALinkThatIsFullOnlyInwardsIsSeen(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var m LinkMeter

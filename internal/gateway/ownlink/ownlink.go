@@ -44,6 +44,8 @@ type Config struct {
 	Conns func() []Conn
 	// OnFull is called at each reading that finds the link full. It must not block.
 	OnFull func()
+	// OnCut is called at each that finds most nodes out of reach, or only just back. What is late then says nothing of the link's room.
+	OnCut func()
 	// AskToBeSpared is called every two seconds while the link should get no media that another gateway can take.
 	AskToBeSpared func()
 	// OthersHaveRoom reports whether most other gateways have not asked for that.
@@ -80,7 +82,9 @@ func (m *Monitor) Run(ctx context.Context) {
 }
 
 func (m *Monitor) step(now time.Time) {
-	m.paths.read(m.Conns())
+	if m.paths.read(m.Conns()) {
+		m.OnCut()
+	}
 	m.viewers.measure(readEvery)
 	link := m.paths.judge()
 	if m.link.Store(&link); link.Full {

@@ -36,8 +36,8 @@ type rig struct {
 // counts say what a stretch of time brought.
 type counts struct {
 	// served is the viewers' rate, and the rest count readings.
-	served                  float64
-	full, asked, overloaded int
+	served                       float64
+	full, cut, asked, overloaded int
 }
 
 func onRig(t *testing.T, test func(r *rig)) {
@@ -58,6 +58,7 @@ func onRig(t *testing.T, test func(r *rig)) {
 func (r *rig) run(length time.Duration) (c counts) {
 	const answer = 20_000
 	r.OnFull, r.AskToBeSpared = func() { c.full++ }, func() { c.asked++ }
+	r.OnCut = func() { c.cut++ }
 	for range length / readEvery {
 		var served float64
 		for range int(r.viewers * readEvery.Seconds() / answer) {
@@ -89,7 +90,7 @@ func TestALinkWithRoomHoldsNothingBack(t *testing.T) {
 	onRig(t, func(r *rig) {
 		c := r.run(time.Minute)
 		require.InEpsilon(t, r.viewers, c.served, 0.01)
-		require.Zero(t, c.full+c.asked+c.overloaded)
+		require.Zero(t, c.full+c.cut+c.asked+c.overloaded)
 	})
 }
 
@@ -164,12 +165,20 @@ func TestWhatOnlyLooksLikeCongestionIsNone(t *testing.T) {
 func TestTheEndOfACutIsNoCongestion(t *testing.T) {
 	onRig(t, func(r *rig) {
 		lastHeard := time.Now()
-		r.change = func(c *fakeConn) { c.path.Resent, c.heard = c.path.Resent+1, lastHeard }
-		r.run(time.Second)
-		r.change = func(c *fakeConn) { c.path.Resent += 5 }
+		r.change = func(c *fakeConn) { c.path.Resent, c.path.TimedOut, c.heard = c.path.Resent+1, true, lastHeard }
+		require.Equal(t, 10-cutAfter+1, r.run(time.Second).cut)
+		r.change = func(c *fakeConn) { c.path.Resent, c.path.TimedOut = c.path.Resent+5, false }
 		require.Zero(t, r.run(2*readEvery).full)
 		r.change = nil
-		require.Zero(t, r.run(time.Second).full)
+		require.Equal(t, counts{served: r.viewers, cut: mendedAfter - 2}, r.run(time.Second))
+	})
+}
+
+func TestALossOnAnIdleConnectionIsNoCut(t *testing.T) {
+	onRig(t, func(r *rig) {
+		lastHeard, resent := time.Now(), r.conns[0].path.Resent
+		r.change = func(c *fakeConn) { c.path.Resent, c.heard = resent+1, lastHeard }
+		require.Zero(t, r.run(time.Second).cut)
 	})
 }
 

@@ -13,9 +13,9 @@ import (
 const (
 	// window is how many readings a judgement rests on. Fewer have too few packets to show a loss.
 	window = 4
-	// A connection that has been resending for cutAfter readings with no answer was cut, which says nothing of the link's room.
-	// It is no witness until it has been heard in mendedAfter more, in which it sends again what the cut dropped.
-	cutAfter, mendedAfter = 5, 3
+	// A connection that has had no acknowledgement for cutAfter readings since it timed out was cut, which says nothing of the link's room.
+	// Its peer is no witness for mendedAfter more, in which both ends send again what the cut dropped.
+	cutAfter, mendedAfter = 5, 5
 )
 
 // A Conn is a connection with a ledger node or another gateway.
@@ -35,32 +35,42 @@ type paths struct {
 type reading struct {
 	transport.Path
 	heard time.Time
-	// unanswered counts the readings since then at which it had resent something, and mending those that are still to be left out.
+	// unanswered counts the readings in a row at which it had timed out, and mending those that are still to be left out.
 	unanswered, mending int
 }
 
-func (p *paths) read(conns []Conn) {
+// read reports whether the paths to most nodes are cut, or have only just been mended.
+func (p *paths) read(conns []Conn) (mostAreCut bool) {
+	isCut := map[identity.Peer]bool{}
 	next, shown := make(map[Conn]reading, len(conns)), map[identity.Peer]health.Path{}
 	for _, conn := range conns {
 		was, known := p.last[conn]
 		now := reading{Path: conn.Path(), heard: conn.Heard()}
+		timedOut := now.TimedOut
 		switch {
 		case !known, now.Received == 0: // A connection that has closed has no counts.
-		case !now.heard.After(was.heard):
-			if now.Resent != was.Resent {
-				was.unanswered++
-			}
-			now = was
-		case was.unanswered >= cutAfter:
-			now.mending = mendedAfter
-		case was.mending > 0:
-			now.mending = was.mending - 1
-		default:
+		case now.heard.After(was.heard):
 			shown[conn.Peer()] = sum(shown[conn.Peer()], between(was.Path, now.Path))
+		default:
+			now.Path = was.Path
 		}
-		next[conn] = now
+		if now.mending = max(was.mending-1, 0); timedOut {
+			now.unanswered = was.unanswered + 1
+		}
+		if now.unanswered >= cutAfter {
+			now.mending = mendedAfter + 1
+		}
+		next[conn], isCut[conn.Peer()] = now, isCut[conn.Peer()] || now.mending > 0
+	}
+	cut := 0
+	for node := range isCut {
+		if isCut[node] {
+			delete(shown, node)
+			cut++
+		}
 	}
 	p.last, p.recent = next, append(p.recent[max(len(p.recent)+1-window, 0):], shown)
+	return 2*cut > len(isCut)
 }
 
 func between(was, now transport.Path) health.Path {
