@@ -60,6 +60,9 @@ func (k *SourceKeeper) KeepSource(ctx context.Context, kept ingest.KeptSource) e
 	if err != nil {
 		return err
 	}
+	if k.pipeline.Store.OwnLinkIsFull() { // Its two copies would make more gaps.
+		return fmt.Errorf("%w: its link is full", ingest.ErrUnavailable)
+	}
 	speed, cost := k.speedOf(header.Channel.Name), int(max(kept.Source.DurationMs, leastKeptMs))
 	if speed.Tokens() < float64(cost) {
 		return fmt.Errorf("%w: sources are kept no faster than real time", ingest.ErrTooFast)

@@ -28,6 +28,9 @@ func (o *ownLink) full() bool {
 // OwnLinkFull says that this gateway's own link is full just now, so that its peers are not taken for silent. Call it for as long as that lasts.
 func (s *Store) OwnLinkFull() { s.ownLink.fullAt.Store(new(time.Now())) }
 
+// OwnLinkIsFull reports whether OwnLinkFull has said so within the last second.
+func (s *Store) OwnLinkIsFull() bool { return s.ownLink.full() }
+
 // AskToBeSpared has the other gateways leave their copies elsewhere, and fetch from the other holder, for five seconds.
 func (s *Store) AskToBeSpared() {
 	for _, l := range s.links() {

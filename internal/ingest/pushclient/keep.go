@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -15,15 +17,46 @@ import (
 
 // This file sends the source of a segment that was not listed, to be kept. Live video comes first: the gap may be the uplink's doing.
 
-// keepEvery lets a backlog of kept sources leave at twice real time.
-const keepEvery = deadlines.SegmentLength / 2
+const (
+	// keepEvery lets a backlog of kept sources leave at twice real time.
+	keepEvery = deadlines.SegmentLength / 2
+	// A refusal comes only after the bytes have crossed, so the rest after each doubles, up to longestRest.
+	longestRest = 16 * time.Second
+)
 
 // keeping is what a channel's kept sources share. It is safe for concurrent use.
 type keeping struct {
 	terms atomic.Pointer[string]
 	turns *rate.Limiter
+
+	mu sync.Mutex
 	// skipped counts the gateways that have failed, so that the next source does not wait for the same one.
-	skipped atomic.Uint32
+	skipped   int
+	rest      time.Duration
+	restUntil time.Time
+}
+
+// next returns how many gateways to skip, and whether a source may leave now.
+func (k *keeping) next() (skipped int, rested bool) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.skipped, !time.Now().Before(k.restUntil)
+}
+
+// noteAnswer takes that of a try which skipped so many. Tries that were under way together count as one.
+func (k *keeping) noteAnswer(skipped int, err error) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	switch {
+	case err == nil:
+		k.rest = 0
+	case skipped != k.skipped:
+	case isBroken(err):
+		k.skipped++
+	case errors.Is(err, ingest.ErrUnavailable), errors.Is(err, ingest.ErrTooFast):
+		k.skipped, k.rest = k.skipped+1, min(max(2*k.rest, keepEvery), longestRest)
+		k.restUntil = time.Now().Add(k.rest)
+	}
 }
 
 func newKeeping() *keeping {
@@ -55,19 +88,18 @@ func (s *Sender) ForwardKept(ctx context.Context, kept ingest.KeptSource, author
 
 // keep tries one gateway. Its failure does not move the channel's live segments.
 func (s *Sender) keep(ctx context.Context, kept ingest.KeptSource, authorization []string) error {
-	for again := true; again; again = s.uplink.isQueued() {
+	skipped, rested := 0, false
+	for !rested || s.uplink.isQueued() {
 		if err := s.keeping.turns.Wait(ctx); err != nil {
-			return fmt.Errorf("the uplink had no room for it: %w", err)
+			return fmt.Errorf("no gateway took it in time, or the uplink had no room for it: %w", err)
 		}
+		skipped, rested = s.keeping.next()
 	}
 	ctx, cancel := context.WithTimeout(ctx, deadlines.Answer)
 	defer cancel()
-	skipped, gateways := s.keeping.skipped.Load(), s.route.gateways
 	body := push.AppendRecord(nil, &push.Trailer{Source: kept.Source}, kept.Data)
-	g := gateways[(s.route.first()+int(skipped))%len(gateways)]
+	g := s.route.gateways[(s.route.first()+skipped)%len(s.route.gateways)]
 	_, err := s.exchange(ctx, g, &request{path: push.PathKeep, body: body, terms: kept.Terms, authorization: authorization}, func(sign) {})
-	if errors.Is(err, ingest.ErrUnavailable) {
-		s.keeping.skipped.CompareAndSwap(skipped, (skipped+1)%uint32(len(gateways)))
-	}
+	s.keeping.noteAnswer(skipped, err)
 	return err
 }

@@ -17,6 +17,8 @@ type keeper struct {
 	mu    sync.Mutex
 	terms string
 	kept  []ingest.KeptSource
+	// Until back, it counts each source and refuses it.
+	back time.Time
 }
 
 func (k *keeper) KeepTerms(string) string {
@@ -34,7 +36,9 @@ func (k *keeper) setTerms(terms string) {
 func (k *keeper) KeepSource(_ context.Context, s ingest.KeptSource) error {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.kept = append(k.kept, s)
+	if k.kept = append(k.kept, s); time.Now().Before(k.back) {
+		return ingest.ErrUnavailable
+	}
 	return nil
 }
 
@@ -85,5 +89,24 @@ func TestAKeptSourceGoesPastADeadGatewayAndABacklogIsPaced(t *testing.T) {
 		got := k.kept[0]
 		require.True(t, f.signer.Key().Signs(proof.Key{}, &got.Source))
 		require.Equal(t, []any{source.Data, "first", false, proof.Sum(source.Data)}, []any{got.Data, got.Terms, got.Delegated, got.Source.Hash})
+	})
+}
+
+func TestSourcesThatNoRecorderTakesAreSeldomSentAgain(t *testing.T) {
+	withFleet(t, 2, func(f *fleet) {
+		k, s, began := f.keepSources(), f.sender("show.secret"), time.Now()
+		k.back = began.Add(2 * time.Minute)
+		const sources = 30
+		var all sync.WaitGroup
+		for range sources {
+			all.Go(func() {
+				for s.Keep(f.t.Context(), ingest.KeptSource{Data: []byte("video"), Terms: "first"}) != nil {
+					continue
+				}
+			})
+		}
+		all.Wait()
+		require.LessOrEqual(t, len(k.kept)-sources, 12, "tries in two minutes")
+		require.Less(t, time.Since(k.back), time.Minute)
 	})
 }

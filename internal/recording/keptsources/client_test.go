@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -110,4 +111,17 @@ func TestAFlushStoresWhatItCanAndCountsTheRest(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, Backlog{Supported: true, Waiting: 1, Silent: []string{s.recorders[0].Name}}, backlog)
 	require.Equal(t, map[segment]uint32{someSource: 1}, s.stored())
+}
+
+func TestAFlushThatRunsOutOfTimeCountsAllThatIsLeft(t *testing.T) {
+	s := newSite(t, proof.RoleAdmin, 1<<20)
+	s.record("1g1")
+	s.give(s.keepers[0], someSource, anyTerms)
+	s.store.Objects = hookedObjects{s.store.Objects, func() error { return context.DeadlineExceeded }}
+	over, cancel := context.WithCancel(t.Context())
+	cancel()
+	request := httptest.NewRequestWithContext(over, http.MethodPost, WaitingPath, strings.NewReader(`{"channel": {"Account": "acme", "Name": "news", "CreationID": 7}}`))
+	reply := httptest.NewRecorder()
+	s.handlers[0](reply, request)
+	require.Equal(t, "1\n", reply.Body.String())
 }

@@ -2,6 +2,7 @@ package keptsources
 
 import (
 	"container/list"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -27,7 +28,7 @@ import (
 
 const (
 	sourceSuffix = ".source"
-	// A second, empty file with this suffix says that the ledger has confirmed the source's terms.
+	// A second file with this suffix has the date at which the ledger confirmed the source's terms.
 	confirmedSuffix = ".confirmed"
 	// Notes may take a sixteenth as much room again.
 	bytesPerNote, leastNotes = 16 * 4096, 1024
@@ -46,13 +47,19 @@ const (
 	changed
 )
 
+// A standing is a source's termsCheck, with the ledger's date at its confirmation, in Unix ms.
+type standing struct {
+	terms       termsCheck
+	confirmedAt uint64
+}
+
 // A held source is on the disk.
 type held struct {
 	Header
 	// The disk's lock guards the rest. inShare is nil for a note.
 	inShare *list.Element
-	terms   termsCheck
-	// calmSince is when the ledger and the store began to answer about it, with no new recording due.
+	standing
+	// calmSince is when the ledger and the store began to show no recording that may yet take it.
 	calmSince time.Time
 }
 
@@ -121,8 +128,8 @@ func (d *disk) load(path string) error {
 	} else if path != d.path(h) {
 		return errDamaged
 	}
-	if exists(path + confirmedSuffix) {
-		h.terms = confirmed
+	if date, _ := os.ReadFile(path + confirmedSuffix); len(date) == 8 {
+		h.standing = standing{confirmed, binary.BigEndian.Uint64(date)}
 	}
 	if info.Size() > h.headerBytes() {
 		d.charge(h, int64(h.Bytes))
@@ -327,23 +334,23 @@ func (d *disk) read(h *held, network proof.Key) ([]byte, error) {
 }
 
 // noteTerms takes the channel's, from a read of the ledger that began after the source had come. Only the first counts.
-func (d *disk) noteTerms(h *held, same bool) {
+func (d *disk) noteTerms(h *held, same bool, date uint64) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	switch {
 	case h.terms != unchecked || d.channels[h.Channel][h.entry()] != h:
 	case same:
-		h.terms = confirmed
-		_ = os.WriteFile(d.path(h)+confirmedSuffix, nil, 0o600) // Without it, a restart asks the ledger again.
+		h.standing = standing{confirmed, date}
+		_ = os.WriteFile(d.path(h)+confirmedSuffix, binary.BigEndian.AppendUint64(nil, date), 0o600) // Without it, a restart asks the ledger again.
 	default:
 		h.terms = changed
 	}
 }
 
-func (d *disk) termsOf(h *held) termsCheck {
+func (d *disk) standingOf(h *held) standing {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return h.terms
+	return h.standing
 }
 
 // calmFor returns how long a source has waited with no trouble. If there is trouble now, the count begins again.

@@ -1,6 +1,7 @@
 package keptsources
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"net/http"
@@ -71,6 +72,11 @@ func (k *Keeper) countWaiting(w http.ResponseWriter, r *http.Request) (int, erro
 	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxQuestionBytes)).Decode(&asked); err != nil {
 		return 0, err
 	}
-	waiting, err := k.settle(r.Context(), asked.Channel)
+	ctx, cancel := context.WithTimeout(r.Context(), flushTimeout*2/3)
+	defer cancel()
+	waiting, err := k.settle(ctx, asked.Channel)
+	if ctx.Err() != nil { // A long outage leaves more than one call can store.
+		return len(k.disk.sourcesOf(asked.Channel)), nil
+	}
 	return waiting[asked.ID], err
 }

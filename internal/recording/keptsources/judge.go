@@ -65,18 +65,25 @@ func (j *judge) recording(ref recording.Ref) (*recorded, error) {
 	return j.read[ref], err
 }
 
-// laterRecordings sums up those after the one that is being looked at.
-type laterRecordings struct {
-	// next is the one just after, and end follows the last position of them all.
+// A search goes through a channel's recordings for one source, newest first.
+type search struct {
+	src *proof.Source
+	standing
+	// next is the recording after the one that is being looked at, and end follows the last position of all so far.
 	next *recorded
 	end  proof.Position
 	// replacedAt is the time of the first segment of a later broadcast than the source's.
 	replacedAt uint64
+
+	// byGap is a recording that has no listing of the source's broadcast, but may have its gap. It gets the source if no earlier one has that broadcast.
+	byGap *recorded
+	// ifByGap is the verdict in that case.
+	ifByGap verdict
 }
 
 // place returns a source's verdict, and the recording that it is about.
-func (j *judge) place(src *proof.Source, terms termsCheck) (verdict, *recording.Head, error) {
-	later := laterRecordings{replacedAt: math.MaxUint64}
+func (j *judge) place(src *proof.Source, known standing) (verdict, *recording.Head, error) {
+	s := search{src: src, standing: known, replacedAt: math.MaxUint64}
 	for _, ref := range j.refs {
 		r, err := j.recording(ref)
 		if err != nil {
@@ -84,64 +91,88 @@ func (j *judge) place(src *proof.Source, terms termsCheck) (verdict, *recording.
 		} else if r == nil {
 			continue
 		}
-		if !r.Deleted && r.count() > 0 {
-			if v, decided := later.judgeIn(r, src, terms); decided || r.err != nil {
-				return v, r.Head, r.err
-			}
+		hasBroadcast, isOlder := s.look(r)
+		// One that was written after the source had come may have had its broadcast.
+		mayHaveHadIt := r.Deleted && s.byGap != nil && s.confirmedAt < r.Written
+		switch {
+		case r.err != nil:
+			return wait, nil, r.err
+		case (hasBroadcast || mayHaveHadIt) && s.mayGoOnInLater():
+			return wait, s.byGap.Head, nil
+		case hasBroadcast:
+			v := s.verdictIn(r)
+			return v, r.Head, r.err
+		case mayHaveHadIt:
+			return discard, nil, nil
 		}
-		later.next, later.end = r, max(later.end, r.Next.Position)
+		if s.next, s.end = r, max(s.end, r.Next.Position); isOlder {
+			break
+		}
 	}
-	return later.unclaimed(src), nil, nil
+	if s.byGap != nil {
+		return s.ifByGap, s.byGap.Head, nil
+	}
+	return s.unclaimed(), nil, nil
+}
+
+// look reports whether a recording has the source's broadcast and begins no later than it, or else whether it has an earlier broadcast.
+func (s *search) look(r *recorded) (hasBroadcast, isOlder bool) {
+	if r.Deleted || r.count() == 0 {
+		return false, false
+	}
+	last, successor := r.around(s.src.Broadcast)
+	if successor != none {
+		s.replacedAt = r.source(successor).Time
+	}
+	isOlder = last != none && r.source(last).Broadcast < s.src.Broadcast
+	switch at := r.at(s.src.Position); {
+	case s.src.Position < r.entry(0).Position:
+	case last != none && !isOlder:
+		return true, false
+	case s.byGap != nil:
+	case at < r.count() && r.entry(at).Position == s.src.Position && last < at && (successor == none || at < successor),
+		last == none && successor == none: // It has nothing but gaps, which may be any broadcast's.
+		s.byGap, s.ifByGap = r, s.verdictIn(r)
+	}
+	return false, isOlder
+}
+
+// mayGoOnInLater reports whether the source's broadcast may turn out to have gone on in a later recording, which has only gaps so far.
+func (s *search) mayGoOnInLater() bool {
+	return s.byGap != nil && !s.byGap.Closed() && s.replacedAt == math.MaxUint64
+}
+
+// verdictIn is the verdict if the source belongs to this recording.
+func (s *search) verdictIn(r *recorded) verdict {
+	last, successor := r.around(s.src.Broadcast)
+	at := r.at(s.src.Position)
+	switch pastEnd := at == r.count(); {
+	case !pastEnd && isSameSegment(r.source(at), s.src):
+		return discard
+	case last >= at:
+		return keep // The broadcast was listed after it, so no order came before it.
+	case s.src.Time >= s.replacedAt:
+		return discard
+	case !r.Closed() && successor == none && (pastEnd || s.terms != confirmed):
+		return wait
+	case s.terms != confirmed:
+		return discard
+	case !pastEnd || successor != none:
+		return keep
+	case s.next == nil:
+		return keepAtEnd
+	case s.confirmedAt >= r.Written && (s.next.Deleted || s.next.Ref.Number != r.Ref.Number+1):
+		return s.unclaimed() // It came after this one's end, so it may be of the one that was deleted.
+	}
+	return keep
 }
 
 // unclaimed is the verdict on a source that no recording has a place for. The next one begins at their end.
-func (l *laterRecordings) unclaimed(src *proof.Source) verdict {
-	if src.Position < l.end {
+func (s *search) unclaimed() verdict {
+	if s.src.Position < s.end {
 		return discard
 	}
 	return homeless
-}
-
-// judgeIn decides nothing if the source may belong to an earlier recording.
-func (l *laterRecordings) judgeIn(r *recorded, src *proof.Source, terms termsCheck) (_ verdict, decided bool) {
-	last, successor := r.around(src.Broadcast)
-	if successor != none {
-		l.replacedAt = r.source(successor).Time
-	}
-	if src.Position < r.entry(0).Position {
-		return discard, false
-	}
-	at := r.at(src.Position)
-	pastEnd := at == r.count()
-	hasBroadcast := last != none && r.source(last).Broadcast == src.Broadcast
-	hasGap := !pastEnd && r.entry(at).Position == src.Position && r.entry(at).Gap != 0 && last < at && (successor == none || at < successor)
-	switch {
-	case hasBroadcast, hasGap:
-	case last == none:
-		return discard, false
-	default:
-		l.end = max(l.end, r.Next.Position)
-		return l.unclaimed(src), true
-	}
-	switch {
-	case !pastEnd && isSameSegment(r.source(at), src):
-		return discard, true
-	case hasBroadcast && last >= at:
-		return keep, true // The broadcast was listed after it, so no order came before it.
-	case src.Time >= l.replacedAt:
-		return discard, true
-	case !r.Closed() && successor == none && (pastEnd || terms != confirmed):
-		return wait, true
-	case terms != confirmed:
-		return discard, true
-	case !pastEnd || successor != none:
-		return keep, true
-	case l.next == nil:
-		return keepAtEnd, true
-	case l.next.Deleted || l.next.Ref.Number != r.Ref.Number+1:
-		return l.unclaimed(src), true // It may be of the one that was deleted.
-	}
-	return keep, true
 }
 
 func isSameSegment(listed, src *proof.Source) bool {

@@ -2,6 +2,7 @@ package keptsources
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -44,6 +45,9 @@ func TestWhereASourceBelongs(t *testing.T) {
 		{"a gap that nothing follows yet", "1g", segment{1, 1, 2}, confirmed, keep, 1},
 		{"a gap before its broadcast's first listing", "1.gg2", segment{2, 1, 2}, confirmed, keep, 2},
 		{"a recording with nothing but gaps", "gg.", segment{1, 1, 2}, confirmed, keep, 1},
+		{"it follows such a one, in an earlier one's broadcast", "11.g", segment{1, 3, 6}, confirmed, wait, 2},
+		{"its encoder left, and the next begins with gaps", "11.gg2", segment{1, 2, 3}, confirmed, keep, 1},
+		{"the same, before that one has a listing", "11.gg", segment{1, 2, 3}, confirmed, wait, 2},
 		{"a gap of an earlier recording", "1g1.22", segment{1, 1, 2}, confirmed, keep, 1},
 		{"it was listed after all", "111", segment{1, 1, 2}, confirmed, discard, 0},
 		{"its position was used again", "111", segment{1, 1, 1}, confirmed, keep, 1},
@@ -78,7 +82,7 @@ func TestWhereASourceBelongs(t *testing.T) {
 			w.record(c.history)
 			j, err := newJudge(t.Context(), w.store, news)
 			require.NoError(t, err)
-			got, head, err := j.place(&c.source.prove(news.Name, c.source.data()).Source, c.terms)
+			got, head, err := j.place(&c.source.prove(news.Name, c.source.data()).Source, standing{c.terms, uint64(time.Now().UnixMilli())})
 			require.NoError(t, err)
 			require.Equal(t, c.want, got)
 			if c.recording != 0 {

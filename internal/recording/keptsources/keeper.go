@@ -137,7 +137,7 @@ func (k *Keeper) checkTerms(ctx context.Context, channel recording.Channel) ([]*
 	// A channel that a restore has lost can have had no order since. Staff may yet give its recordings back to their owner.
 	isLost := now.State == v1.GetRetentionResponse_STATE_UNSPECIFIED
 	for _, h := range sources {
-		k.disk.noteTerms(h, isLost || bytes.Equal(now.SenderTerms, h.Terms[:]))
+		k.disk.noteTerms(h, isLost || bytes.Equal(now.SenderTerms, h.Terms[:]), uint64(now.NowUnixMs))
 	}
 	return sources, nil
 }
@@ -149,13 +149,13 @@ func (k *Keeper) finish(h *held, outcome prometheus.Counter) {
 
 // settle stores or discards all of a channel's sources that it can. It counts those that still wait, by the ID of the recording that may get them.
 func (k *Keeper) settle(ctx context.Context, channel recording.Channel) (waiting map[string]int, err error) {
-	ctx, cancel := context.WithTimeout(ctx, settleTimeout)
+	limited, cancel := context.WithTimeout(ctx, settleTimeout)
 	defer cancel()
-	sources, err := k.checkTerms(ctx, channel)
+	sources, err := k.checkTerms(limited, channel)
 	if err == nil && len(sources) > 0 {
-		waiting, err = k.settleAll(ctx, channel, sources)
+		waiting, err = k.settleAll(limited, channel, sources)
 	}
-	if err != nil {
+	if err != nil && ctx.Err() == nil {
 		for _, h := range sources {
 			k.disk.calmFor(h, false) // The next recording may be held up by the same trouble.
 		}
@@ -175,7 +175,7 @@ func (k *Keeper) settleAll(ctx context.Context, channel recording.Channel, sourc
 		}
 	}()
 	for _, h := range sources {
-		v, head, err := j.place(&h.Statement.Source, k.disk.termsOf(h))
+		v, head, err := j.place(&h.Statement.Source, k.disk.standingOf(h))
 		if err != nil {
 			return nil, err
 		}
@@ -197,7 +197,7 @@ func (k *Keeper) settleAll(ctx context.Context, channel recording.Channel, sourc
 
 // afterPatience makes a verdict final once no next recording has come for the source.
 func (k *Keeper) afterPatience(h *held, v verdict) verdict {
-	switch waited := k.disk.calmFor(h, !k.Recorder.NextIsDue(h.Channel)); {
+	switch waited := k.disk.calmFor(h, v != wait && !k.Recorder.NextIsDue(h.Channel)); {
 	case v == keepAtEnd && waited >= endPatience:
 		return keep
 	case v == homeless && waited >= homelessPatience:
@@ -225,6 +225,8 @@ func (k *Keeper) moveToStore(ctx context.Context, h *held, ref recording.Ref) er
 
 // eraseIfDeleted sees to sources that were written while their recording was being deleted. If the recorder dies first, a sweep does.
 func (k *Keeper) eraseIfDeleted(ctx context.Context, ref recording.Ref) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), checkTimeout)
+	defer cancel()
 	head, err := k.Store.Head(ctx, ref)
 	if err != nil || !head.IsTombstone() {
 		return err

@@ -12,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
@@ -137,12 +138,19 @@ func (s *simulation) step() {
 		if s.random.IntN(3) == 0 {
 			s.deleteNewest()
 		}
+	case 8: // The broadcast is cut off for so long that it goes on in another recording.
+		s.writePack(true)
+		s.lose(s.next)
+		time.Sleep(endPatience / 2)
+		s.gapNext()
+		s.writePack(false)
 	}
 	s.listNext()
 }
 
 func TestEverySourceEndsUpBesideItsRecordingAndNoOtherDoes(t *testing.T) {
-	for seed := range uint64(12) {
+	// The last few each found a source in the wrong recording.
+	for _, seed := range []uint64{0, 1, 2, 3, 4, 5, 6, 7, 8, 42, 62, 288, 294} {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
@@ -161,7 +169,12 @@ func TestEverySourceEndsUpBesideItsRecordingAndNoOtherDoes(t *testing.T) {
 						delete(s.wanted, source)
 					}
 				}
-				require.Equal(t, s.wanted, s.stored())
+				stored := s.stored()
+				for source, number := range s.wanted {
+					assert.Equal(t, number, stored[source], "the recording of %+v", source)
+					delete(stored, source)
+				}
+				require.Empty(t, stored)
 				for i, stop := range s.stops {
 					stop()
 					require.Empty(t, filesIn(s.dirs[i]))

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -83,7 +84,7 @@ func (w *world) GetRetention(context.Context, *v1.GetRetentionRequest) (*v1.GetR
 	if w.out {
 		return nil, errOut
 	}
-	return &v1.GetRetentionResponse{State: w.state, SenderTerms: new(w.terms)[:]}, nil
+	return &v1.GetRetentionResponse{State: w.state, SenderTerms: new(w.terms)[:], NowUnixMs: time.Now().UnixMilli()}, nil
 }
 
 func (w *world) Fed() error { return nil }
@@ -117,7 +118,7 @@ func (w *world) add(e recording.Entry, blobs map[proof.Hash][]byte) {
 
 func (w *world) list(s segment) {
 	signed, output := canon.Marshal(s.prove(news.Name, s.data())), []byte("output")
-	listing := playview.Listing{Proof: proof.Sum(signed), Renditions: []playview.Rendition{{Name: "240p", Hash: proof.Sum(output)}}}
+	listing := playview.Listing{Time: prooftest.Time + 1000*s.second, Proof: proof.Sum(signed), Renditions: []playview.Rendition{{Name: "240p", Hash: proof.Sum(output)}}}
 	w.add(recording.Entry{Cursor: recording.Cursor{Position: s.position}, DurationMs: 2000, Listing: listing}, map[proof.Hash][]byte{listing.Proof: signed, proof.Sum(output): output})
 }
 
@@ -131,6 +132,7 @@ func (w *world) writePack(ready bool) {
 		w.draft = w.tip.Draft()
 	}
 	if w.draft != nil {
+		w.draft.NoteDate(uint64(time.Now().UnixMilli()))
 		pack := w.draft.Sign(recordingtest.Network, signer, ready)
 		require.NoError(w.t, w.store.Write(w.t.Context(), pack))
 		w.tip, w.draft = pack.Tip, nil
