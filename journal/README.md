@@ -89,6 +89,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A backlog leaves together if the gateway has room for it](decisions/ingest/room-for-a-backlog.md)
 - [Reading RTMP near its floor](decisions/ingest/rtmp-reads.md)
 - [Where to cut](decisions/ingest/segmenter.md)
+- [A gateway writes each slate itself, when the playlist's leader orders one](decisions/ingest/slates.md)
 - [What an SRT handshake proves](decisions/ingest/srt-handshakes.md)
 - [A standby's own process decides, from reports that the ledger does not log](decisions/ingest/standby-encoder.md)
 - [Sending a segment before its end is known](decisions/ingest/streaming-segmenter.md) *(replaced in part)*

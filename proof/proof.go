@@ -84,6 +84,8 @@ func (p *Proof) verifyInput(network Key, seg Segment, input Statement) error {
 			return errors.New("the broadcaster did not delegate this channel to gateways")
 		}
 		signer = p.Gateway.Key
+	} else if p.Source.Slate {
+		return errors.New("the slate has no delegation")
 	}
 	if !signer.Signs(network, input) {
 		return errors.New("the source is not signed by the broadcaster or its delegate")
@@ -106,7 +108,7 @@ func (p *Proof) Origin(rendition string) (o Origin, ok bool) {
 	}
 	i := slices.IndexFunc(p.Seal.Derived, func(d Derived) bool { return d.Name == rendition })
 	if i < 0 {
-		return Origin{Hash: p.Source.Hash}, rendition == SourceRendition
+		return Origin{Hash: p.Source.Hash}, rendition == SourceRendition || p.Source.Slate
 	}
 	o.Hash = p.Seal.Derived[i].Hash
 	if i = slices.IndexFunc(p.Receipts, func(r Receipt) bool { return r.Output == o.Hash }); i >= 0 {

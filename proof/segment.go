@@ -44,6 +44,8 @@ type Source struct {
 	// KeyframeShare tells a fresh encoder how still the picture is. It is the percentage of two seconds' bytes that one keyframe
 	// took, just before this segment, or 0 if that is not known. A source of version 1 has none.
 	KeyframeShare uint8
+	// Slate says that a gateway made it, under a Delegation, while no sender was connected. Its bytes are listed as every rendition but the audio.
+	Slate bool
 	Signed
 }
 
@@ -57,6 +59,7 @@ const (
 const (
 	flagDiscontinuity = 1 << iota
 	flagTimed
+	flagSlate
 )
 
 // Version is 2 for a source with a Time, and otherwise 1. A proof has the version of its source.
@@ -91,9 +94,13 @@ func (s *Source) Fields(c *canon.Codec) {
 	if s.Version() == 2 {
 		flags |= flagTimed
 	}
+	if s.Slate {
+		flags |= flagSlate
+	}
 	canon.U8(c, &flags)
-	c.Require(flags <= flagDiscontinuity|flagTimed)
+	c.Require(flags <= flagDiscontinuity|flagTimed|flagSlate)
 	if c.Decoding() {
+		s.Slate = flags&flagSlate != 0
 		s.Discontinuity, s.Time, s.FrameRate, s.KeyframeShare = flags&flagDiscontinuity != 0, 0, 0, 0
 	}
 	if flags&flagTimed != 0 {

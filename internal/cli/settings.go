@@ -7,21 +7,26 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"os"
 	"strconv"
 	"strings"
 
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/admin/manage"
+	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/media/slate"
 	"github.com/tombola-live/tombola/internal/media/validate"
 )
 
 // Settings holds the flags that `channel create` and `channel set` share. One that was not given is nil.
 type Settings struct {
-	CheckPercent     *uint32 `help:"The share of jobs that run again under another operator, from 5, which is the default, to 100." placeholder:"N"`
-	SourceRendition  *bool   `help:"Also list the source itself, from the next broadcast." negatable:""`
-	AudioRendition   *bool   `help:"Also list the sound alone, from the next broadcast." negatable:""`
-	LowLatency       *bool   `help:"Also list each segment in parts, while it is made. Shown video can then be withdrawn." negatable:""`
-	ReconnectWindowS *uint32 `name:"reconnect-window-s" help:"Keep the playlist open for this many seconds after the encoder has left, up to 1800. The default is 0." placeholder:"SECONDS"`
+	CheckPercent     *uint32       `help:"The share of jobs that run again under another operator, from 5, which is the default, to 100." placeholder:"N"`
+	SourceRendition  *bool         `help:"Also list the source itself, from the next broadcast." negatable:""`
+	AudioRendition   *bool         `help:"Also list the sound alone, from the next broadcast." negatable:""`
+	LowLatency       *bool         `help:"Also list each segment in parts, while it is made. Shown video can then be withdrawn." negatable:""`
+	ReconnectWindowS *uint32       `name:"reconnect-window-s" help:"Keep the playlist open for this many seconds after the encoder has left, up to 1800. The default is 0." placeholder:"SECONDS"`
+	Slate            *bool         `help:"Show a still picture during the reconnect window." negatable:""`
+	SlatePicture     *slatePicture `help:"A PNG or a JPEG for that, or 'default'." placeholder:"FILE"`
 	RecordingSettings
 	Meta *meta `help:"Your own strings, as a JSON object of up to 1,024 bytes. It replaces all that the channel had." placeholder:"JSON"`
 
@@ -44,6 +49,8 @@ func (s Settings) record() *tombolav1.ChannelSettings {
 		AudioRendition:   s.AudioRendition,
 		LowLatency:       s.LowLatency,
 		ReconnectWindowS: s.ReconnectWindowS,
+		Slate:            s.Slate,
+		SlatePicture:     s.SlatePicture.keyframe(),
 		Private:          s.PlaybackPolicy.Private(),
 		Priority:         s.Priority,
 		MaxPixels:        (*uint32)(s.MaxPixels),
@@ -63,6 +70,7 @@ func printSettings(w io.Writer, r manage.Channel) {
 		"Audio rendition", r.AudioRendition,
 		"Low latency", r.LowLatency,
 		"Reconnect window", fmt.Sprintf("%d s", r.ReconnectWindowS),
+		"Slate", fmt.Sprintf("%t, with the %s picture", r.Slate, r.SlatePicture),
 		"Recording", describeRecordingSettings(r.Recording),
 		"Priority", r.Priority,
 		"Most pixels", orNoCap(r.MaxPixels),
@@ -88,6 +96,27 @@ func (m *meta) UnmarshalText(text []byte) error {
 		return errors.New(`write a JSON object of strings, such as '{"title": "The news"}'`)
 	}
 	return nil
+}
+
+// A slatePicture is the keyframe that is made of an image file. It is empty for the default.
+type slatePicture struct{ encoded []byte }
+
+func (p *slatePicture) UnmarshalText(path []byte) error {
+	if p.encoded = []byte{}; string(path) == "default" {
+		return nil
+	}
+	file, err := os.ReadFile(string(path))
+	if err == nil {
+		p.encoded, err = slate.Encode(file, money.MaxSlatePictureBytes)
+	}
+	return err
+}
+
+func (p *slatePicture) keyframe() []byte {
+	if p == nil {
+		return nil
+	}
+	return p.encoded
 }
 
 // pixels is a number, or a width and a height.

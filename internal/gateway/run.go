@@ -68,6 +68,7 @@ func Run(ctx context.Context, config Config) error {
 	for _, loop := range []func(context.Context){
 		g.Fleet.Run, g.OwnLink.Run, g.gateways.Run, g.keepSources(), paceCollector, hugepages.Run,
 		func(ctx context.Context) { g.RenewCertificate(ctx, g.ledger, g.Playlists.Date) },
+		func(ctx context.Context) { g.MakeSlates(ctx, g.ledger) },
 		func(ctx context.Context) { g.Events.Run(ctx, g.Playlists) },
 		func(ctx context.Context) { g.Peers.Run(ctx, g.dropPinnedSenders) },
 		func(ctx context.Context) { admission.Watch(ctx, g.Admission, g.Fleet, &g.cores, g.Link, g.Store) },
@@ -78,7 +79,7 @@ func Run(ctx context.Context, config Config) error {
 		core.Go(func() error { return loop(life) })
 	}
 	for number := 0; config.EventWebhook != "" && number < g.Playlists.Groups(); number++ {
-		core.Go(func() error { g.Events.Relay(life, g.Playlists.Outbox(number), g.Registry.Confirm); return nil })
+		core.Go(func() error { g.Events.Relay(life, g.Playlists.Outbox(number), g.Registry.ConfirmLease); return nil })
 	}
 	core.Go(func() error { return g.Registry.Follow(life, g.apply) })
 	core.Go(func() error {

@@ -33,11 +33,11 @@ func (s *Server) TracksOnAir(ctx context.Context, channel string) (video, audio 
 	if view == nil || view.Ended {
 		return false, false
 	}
-	return tracksOf(view.Entries)
+	return TracksOf(view.Entries)
 }
 
-// tracksOf returns the tracks of the segments since the last discontinuity. The very last may be too short to have both.
-func tracksOf(entries []playview.Entry) (video, audio bool) {
+// TracksOf returns the tracks of the segments since the last discontinuity. The very last may be too short to have both.
+func TracksOf(entries []playview.Entry) (video, audio bool) {
 	for _, entry := range slices.Backward(entries) {
 		for _, r := range entry.Renditions {
 			video, audio = video || r.Width > 0, audio || strings.Contains(r.Codecs, "mp4a")

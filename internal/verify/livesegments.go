@@ -170,7 +170,7 @@ func (f *follower) checkBytes(ctx context.Context, media *livePlaylist, position
 	f.proofs[position] = p
 	s := Segment{
 		Position: position, Bytes: len(segment.body), Broadcaster: p.Channel.Broadcaster,
-		Delegated: p.Delegation != nil, Gateway: p.Gateway.Name, checked: f.Now(),
+		Delegated: p.Delegation != nil, Slate: p.Source.Slate, Gateway: p.Gateway.Name, checked: f.Now(),
 	}
 	if p.Source.Time != 0 {
 		s.Time = time.UnixMilli(int64(min(p.Source.Time, lastTime))).UTC()

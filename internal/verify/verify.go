@@ -56,6 +56,8 @@ type Segment struct {
 	Broadcaster proof.Key      `json:"broadcaster"`
 	// Delegated says that the gateway signed the source, with the broadcaster's leave.
 	Delegated bool `json:"delegated"`
+	// Slate says that the gateway made it, while no sender was connected.
+	Slate bool `json:"slate,omitempty"`
 	// Worker is zero for the source and the audio. MadeAs names the rendition that a substitute was made for.
 	Worker  proof.Key `json:"worker"`
 	MadeAs  string    `json:"made_as,omitempty"`
@@ -68,6 +70,8 @@ type Segment struct {
 
 func (s Segment) maker() string {
 	switch {
+	case s.Slate:
+		return "a slate"
 	case s.Worker == proof.Key{}:
 		return "no worker"
 	case s.MadeAs != "":

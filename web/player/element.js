@@ -29,6 +29,7 @@ import { channelOf } from "./source.js";
  * @property {Verified} verified
  * @property {Refused} refused
  * @property {{position: number}} gap
+ * @property {{showing: boolean}} slate when the picture turns to a slate, and when it turns back
  * @property {{url: string}} gateway when another begins to serve the video
  */
 
@@ -217,10 +218,13 @@ export class TombolaPlayer extends BaseElement {
   /** @param {PlayerStatus} status */
   #setStatus(status) {
     const changed = status.state !== this.#status.state;
+    const showing = status.onScreen?.slate === true;
+    const turned = showing !== (this.#status.onScreen?.slate === true);
     this.#status = status;
     this.#screen.showState(status);
     this.#emit("status", status);
     if (changed) this.#emit("state", status);
+    if (turned) this.#emit("slate", { showing });
   }
 
   /**

@@ -10,6 +10,7 @@ const partProofVersion = 3;
 const roleRun = 4;
 const flagDiscontinuity = 1;
 const flagTimed = 2;
+const flagSlate = 4;
 const sourceRendition = "source";
 export const audioRendition = "audio";
 
@@ -23,7 +24,7 @@ export const audioRendition = "audio";
  * The time is when the first frame reached the source's signer, in Unix ms. It is 0 in a proof of version 1.
  * @typedef {Wanted & {broadcaster: string, delegated: boolean, worker: string, engine: string,
  *   gateway: string, gatewayKey: string, hash: string, bytes: number, time: number, madeAs: string,
- *   broadcast: number}} Verdict
+ *   broadcast: number, slate: boolean}} Verdict
  *
  * The same for a part. `sourceMs` is how much of the source had come, which for the last part is all of it.
  * @typedef {Verdict & {index: number, last: boolean, sourceMs: number}} PartVerdict
@@ -61,8 +62,9 @@ function readSource(r) {
   const time = timed ? r.u64() : 0n;
   const frameRate = timed ? r.uint(4) : 0;
   if (timed) r.uint(1); // The keyframe share, which only an engine uses.
-  r.require(flags <= (flagDiscontinuity | flagTimed) && timed === (time !== 0n));
-  return { ...fields, discontinuity: (flags & flagDiscontinuity) !== 0, time, frameRate, version: timed ? 2 : 1 };
+  r.require(flags <= (flagDiscontinuity | flagTimed | flagSlate) && timed === (time !== 0n));
+  const [discontinuity, slate] = [(flags & flagDiscontinuity) !== 0, (flags & flagSlate) !== 0];
+  return { ...fields, discontinuity, slate, time, frameRate, version: timed ? 2 : 1 };
 }
 
 /** @param {Reader} r */
@@ -135,6 +137,7 @@ export class StatementReader extends Reader {
       frameRate: this.uint(4),
       keyframeShare: this.uint(1),
       discontinuity: this.bool(),
+      slate: false,
       bytes: this.uint(4),
       hash: this.id(),
       frames: this.uint(4),
@@ -326,6 +329,7 @@ function verifyInput(wanted, { channel, delegation, source, gateway }) {
     !delegation || (delegation.channel === channel.name && signs(channel.broadcaster, delegation)),
     "the broadcaster did not delegate this channel to gateways",
   );
+  check(delegation || !source.slate, "the slate has no delegation");
   check(
     signs(delegation ? gateway.key : channel.broadcaster, source),
     "the source is not signed by the broadcaster or its delegate",
@@ -345,7 +349,8 @@ function verifyOutput(wanted, chain, sourceDigest, media) {
   const { receipt, derived } = originOf(wanted, chain);
   const position = BigInt(wanted.position);
   const hash = sum(media);
-  check(receipt || wanted.rendition === (derived ? audioRendition : sourceRendition), noReceipt(wanted));
+  const isSource = wanted.rendition === sourceRendition || source.slate;
+  check(receipt || (derived ? wanted.rendition === audioRendition : isSource), noReceipt(wanted));
   if (receipt) {
     check(
       receipt.source === sourceDigest && receipt.channel === wanted.channel && receipt.position === position,
@@ -372,6 +377,7 @@ function verifyOutput(wanted, chain, sourceDigest, media) {
     bytes: media.length,
     time: Number(source.time),
     broadcast: Number(source.broadcast),
+    slate: source.slate,
     madeAs: receipt?.profile.name ?? wanted.rendition,
   };
 }

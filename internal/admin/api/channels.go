@@ -20,6 +20,7 @@ type ChannelChange struct {
 	LowLatency      *bool   `json:"low_latency,omitempty" doc:"Also list each segment in parts while it is made, at low_latency_url. Shown video can then be withdrawn. The default is false."`
 
 	ReconnectWindowS *uint32 `json:"reconnect_window_s,omitempty" maximum:"1800" doc:"Keep the playlist open for this many seconds after the encoder has left, however it left. If it returns, there is one broadcast and one recording. The default is 0."`
+	Slate            *bool   `json:"slate,omitempty" doc:"Show a still picture during the reconnect window. The default is false."`
 
 	Recording manage.RecordingChange `json:"recording,omitzero" required:"false"`
 	Meta      *manage.Meta           `json:"meta,omitempty" doc:"Your own strings, up to 1,024 bytes as JSON. It replaces all that the channel had, so {} clears it."`
@@ -57,7 +58,7 @@ func (c ChannelChange) record() ([]*pb.Profile, *pb.ChannelSettings, error) {
 	settings := c.Limits.record()
 	settings.Private, settings.LowLatency = c.PlaybackPolicy.Private(), c.LowLatency
 	settings.CheckPercent, settings.SourceRendition, settings.AudioRendition = c.CheckPercent, c.SourceRendition, c.AudioRendition
-	settings.ReconnectWindowS = c.ReconnectWindowS
+	settings.ReconnectWindowS, settings.Slate = c.ReconnectWindowS, c.Slate
 	settings.Recording, settings.Meta = c.Recording.Record(), c.Meta.Record()
 	return manage.Profiles(rungs), settings, nil
 }
@@ -94,6 +95,7 @@ func (s *Server) routeChannels() {
 	route(s, call{"endBroadcast", "POST /v1/channels/{name}/end", ScopeChannels, "End the broadcast that is on air", 0}, s.onChannel(manage.Client.EndBroadcast))
 	route(s, call{"suspendChannel", "POST /v1/channels/{name}/suspend", ScopeModerate, "End the broadcast, and refuse new ones", 0}, s.suspendChannel(true))
 	route(s, call{"resumeChannel", "POST /v1/channels/{name}/resume", ScopeModerate, "Lift a channel's suspension", 0}, s.suspendChannel(false))
+	s.routeSlatePicture()
 	routeDeletion(s, call{"deleteChannel", "DELETE /v1/channels/{name}", ScopeChannels, "End the broadcast, and delete the channel", 0},
 		func(ctx context.Context, token Token, in *Named) error {
 			return s.actingFor(token).DeleteChannel(ctx, token.Account, in.Name)

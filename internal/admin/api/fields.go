@@ -24,6 +24,9 @@ func (s *Server) checkFields(ctx huma.Context) error {
 	if described == nil {
 		return refuseBody(r.Body)
 	}
+	if described.Content["application/json"] == nil {
+		return nil // It is a file.
+	}
 	var read bytes.Buffer
 	var body any
 	err := json.NewDecoder(io.TeeReader(io.LimitReader(r.Body, maxBodyBytes), &read)).Decode(&body)

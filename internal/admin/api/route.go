@@ -72,6 +72,9 @@ func register[In, Out any](s *Server, c call, do func(context.Context, Token, *I
 		OperationID: c.id, Method: method, Path: path, Summary: c.summary, DefaultStatus: c.status, MaxBodyBytes: maxBodyBytes,
 		Security: []map[string][]string{{"token": {c.scope}}}, Middlewares: huma.Middlewares{s.require(c)},
 	}
+	if file, ok := any(new(In)).(interface{ maxFileBytes() int64 }); ok {
+		operation.MaxBodyBytes = file.maxFileBytes()
+	}
 	huma.Register(s.api, operation, func(ctx context.Context, in *In) (*Out, error) {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
@@ -157,6 +160,9 @@ var ledgerStatuses = map[connect.Code]int{
 
 // explain gives an error its status. What went wrong on this machine is for its log alone.
 func explain(err error) error {
+	if answer, ok := errors.AsType[huma.StatusError](err); ok {
+		return answer
+	}
 	if refusal, ok := errors.AsType[*money.Refusal](err); ok {
 		return huma.NewError(ledgerStatuses[refusal.Reason.Code()], refusal.Text)
 	}

@@ -40,6 +40,8 @@ type Channel struct {
 	LowLatencyURL string `json:"low_latency_url,omitempty" doc:"The playlist with parts, if the channel has low_latency."`
 
 	ReconnectWindowS uint32 `json:"reconnect_window_s"`
+	Slate            bool   `json:"slate"`
+	SlatePicture     string `json:"slate_picture" enum:"default,own"`
 	Reconnecting     bool   `json:"reconnecting" doc:"Its encoder has left, and it is live only because of its reconnect window."`
 
 	PlaybackPolicy PlaybackPolicy `json:"playback_policy" enum:"public,signed"`
@@ -97,7 +99,9 @@ func (r *Channel) describeSettings(s *pb.ChannelSettings) {
 	r.CheckPercent, r.Priority = cmp.Or(s.GetCheckPercent(), money.LeastCheckPercent), s.GetPriority()
 	r.SourceRendition, r.AudioRendition, r.LowLatency = s.GetSourceRendition(), s.GetAudioRendition(), s.GetLowLatency()
 	r.MaxPixels, r.MaxFrameRate, r.MaxKbps = s.GetMaxPixels(), s.GetMaxFrameRate(), s.GetMaxKbps()
-	r.ReconnectWindowS = s.GetReconnectWindowS()
+	if r.ReconnectWindowS, r.Slate, r.SlatePicture = s.GetReconnectWindowS(), s.GetSlate(), "default"; len(s.GetSlatePicture()) > 0 {
+		r.SlatePicture = "own"
+	}
 	r.Recording, r.Meta = describeRecordingSettings(s.GetRecording()), metaOf(s)
 }
 

@@ -65,9 +65,11 @@ func measure(entries []playview.Entry, first proof.Position, rung proof.Profile)
 	v := &variant{rung: rung}
 	var spans []span
 	var total span
+	// Viewers read this once, so slates count only where there is nothing else.
+	onlySlates := !slices.ContainsFunc(entries, func(e playview.Entry) bool { return !e.Slate && !e.Gap() })
 	for _, entry := range slices.Backward(entries) {
 		r := find(&entry, rung.Name)
-		if r == nil {
+		if r == nil || entry.Slate && !onlySlates {
 			continue
 		}
 		if entry.Position >= first || len(spans) == 0 {
@@ -81,6 +83,9 @@ func measure(entries []playview.Entry, first proof.Position, rung proof.Profile)
 	}
 	v.average, v.bandwidth = total.bitRate(), leastBandwidth
 	if rung.Transcoded() && v.hasVideo() {
+		if onlySlates { // Every rung has the same one. This declares what the rung will have when the sender is back.
+			v.width, v.height, v.frameRate = (rung.Height*16/9+1)&^1, rung.Height, 0
+		}
 		v.bandwidth, v.average = uint64(rung.Kbps)*peakPerKbps+usualAudio, max(v.average, uint64(rung.Kbps)*1000+usualAudio)
 		v.codecs.cover(rung)
 	}

@@ -71,6 +71,8 @@ func (p *Pipeline) checkSource(channel *registry.Channel, in *ingest.Segment, en
 	switch {
 	case in.Delegated:
 		return p.signSource(&in.Header, end.Prefix, *end.Trailer, r)
+	case statement.Slate:
+		return nil, fmt.Errorf("%w segment: only a gateway may mark one as a slate", ingest.ErrMalformed)
 	case !statement.Follows(&in.Header):
 		return nil, fmt.Errorf("%w segment: its trailer does not match its header", ingest.ErrMalformed)
 	case statement.Hash != r.hasher.Sum(end.Data):

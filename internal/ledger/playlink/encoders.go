@@ -11,6 +11,7 @@ import (
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/protocol/pbconv"
 	"github.com/tombola-live/tombola/internal/transport"
 )
 
@@ -31,7 +32,7 @@ func (c *Client) ReportEncoders(ctx context.Context, all *pb.EncoderReports) (*p
 		g := c.group(report.Channel)
 		byGroup[g] = append(byGroup[g], report)
 	}
-	answers, asked := make(chan []*pb.AirStatus, len(byGroup)+len(all.Reports)/maxReports), 0
+	answers, asked := make(chan *pb.AirStatuses, len(byGroup)+len(all.Reports)/maxReports), 0
 	var leaderless error
 	for g, reports := range byGroup {
 		leader := g.following.Load()
@@ -40,14 +41,7 @@ func (c *Client) ReportEncoders(ctx context.Context, all *pb.EncoderReports) (*p
 			continue
 		}
 		for part := range slices.Chunk(reports, maxReports) {
-			payload, err := proto.Marshal(&pb.EncoderReports{Reports: part})
-			if err != nil {
-				return nil, err
-			}
-			id := c.lastReport.Add(1)
-			c.reports.Store(id, answers)
-			defer c.reports.Delete(id)
-			c.writeBatcher.send(leader.conn, kindEncoders, &ref{g.index, id}, payload)
+			defer c.sendReports(g, leader.conn, &pb.EncoderReports{Reports: part}, answers)()
 			asked++
 		}
 	}
@@ -55,14 +49,22 @@ func (c *Client) ReportEncoders(ctx context.Context, all *pb.EncoderReports) (*p
 	return statuses, cmp.Or(err, leaderless)
 }
 
-func gatherStatuses(ctx context.Context, answers <-chan []*pb.AirStatus, asked int) (all *pb.AirStatuses, err error) {
+// sendReports has the answer sent to a channel with room for it, until forget is called.
+func (c *Client) sendReports(g *remote, leader *transport.Conn, reports *pb.EncoderReports, answers chan *pb.AirStatuses) (forget func()) {
+	id := c.lastReport.Add(1)
+	c.reports.Store(id, answers)
+	c.writeBatcher.send(leader, kindEncoders, &ref{g.index, id}, pbconv.Append(nil, reports))
+	return func() { c.reports.Delete(id) }
+}
+
+func gatherStatuses(ctx context.Context, answers <-chan *pb.AirStatuses, asked int) (all *pb.AirStatuses, err error) {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	all = new(pb.AirStatuses)
 	for range asked {
 		select {
-		case statuses := <-answers:
-			all.Statuses = append(all.Statuses, statuses...)
+		case answer := <-answers:
+			all.Statuses, all.Slates = append(all.Statuses, answer.Statuses...), append(all.Slates, answer.Slates...)
 		case <-ctx.Done():
 			err = ErrUnavailable
 		}
@@ -76,7 +78,7 @@ func (c *Client) reportAnswered(id uint64, payload []byte) error {
 		return fmt.Errorf("the answer to a report of encoders: %w", err)
 	}
 	if waiting, found := c.reports.LoadAndDelete(id); found {
-		waiting.(chan []*pb.AirStatus) <- answer.Statuses
+		waiting.(chan *pb.AirStatuses) <- &answer
 	}
 	return nil
 }
@@ -92,9 +94,12 @@ func (g *hosted) takeReports(conn *transport.Conn, r ref) error {
 		return fmt.Errorf("a report of encoders: %w", err)
 	}
 	g.mu.Lock()
-	statuses := g.roster.Take(time.Now(), g.machine, all.Reports)
+	statuses := &pb.AirStatuses{Statuses: g.roster.Take(time.Now(), g.machine, all.Reports)}
+	if all.SlateMaker != 0 {
+		statuses.Slates = g.roster.SlateOrders(time.Now(), g.machine, all.SlateMaker)
+	}
 	g.mu.Unlock()
-	answer, err := proto.Marshal(&pb.AirStatuses{Statuses: statuses})
+	answer, err := proto.Marshal(statuses)
 	if err != nil {
 		return err
 	}
@@ -102,7 +107,11 @@ func (g *hosted) takeReports(conn *transport.Conn, r ref) error {
 }
 
 // lostHolder returns the clock of a gateway that is gone, and whose segment a standby's Start would have to wait behind, or 0.
+// For a slate, it is not 0 if the channel's sender is gone.
 func (g *hosted) lostHolder(cmd *pb.Command) uint64 {
+	if cmd.GetAddSlate() != nil {
+		return g.vouchForSlate(cmd)
+	}
 	if playlist.SwitchOf(cmd.GetStart().GetSender().GetSwitch()).Reason != playlist.Failover {
 		return 0
 	}

@@ -172,7 +172,7 @@ func (ch *channel) begin(now playview.Time, cmd *start) {
 	}
 	ch.broadcast = playview.Broadcast{Number: max(ch.broadcast.Number+1, cmd.LeastNumber), Next: ch.next()}
 	ch.ladder, ch.phase, ch.heard, ch.beganUnderControl = cmd.Ladder, onAir, now, true
-	ch.reconnect.finished = 0
+	ch.reconnect.finished, ch.reconnect.slates = 0, slateRun{}
 }
 
 // lastShouldHaveEnded reports whether the last position is leased, and its segment is past its nominal end.

@@ -119,6 +119,8 @@ func Valid(cmd *pb.Command) bool {
 		return validSegment(SegmentOf(cmd))
 	case *pb.Command_Decide:
 		return validSegment(op.Decide.Segment) && validListing(op.Decide.Listing) && validLastParts(op.Decide)
+	case *pb.Command_AddSlate:
+		return validSegment(op.AddSlate.Segment) && validListing(op.AddSlate.Listing)
 	case *pb.Command_AddPart:
 		return validAddPart(op.AddPart)
 	case *pb.Command_Withdraw:

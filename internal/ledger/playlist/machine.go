@@ -222,6 +222,9 @@ func (m *Machine) runOn(ch *channel, cmd *pb.Command, hour uint32, out *Outcome)
 			return Result{Refusal: playview.ErrTooFarAhead}
 		}
 		seg := segmentOf(from, about)
+		if refusal := ch.refusalAfterSlates(seg); refusal != 0 {
+			return Result{Refusal: refusal}
+		}
 		run := func() Result { return m.runOnSegment(ch, hour, cmd, seg) }
 		if seg.Part == nil {
 			return run()
@@ -243,6 +246,8 @@ func (m *Machine) runOn(ch *channel, cmd *pb.Command, hour uint32, out *Outcome)
 		return m.start(ch, asked)
 	case *pb.Command_End:
 		return m.end(ch, op.End)
+	case *pb.Command_AddSlate:
+		return ch.addSlate(m.now, segmentOf(from, op.AddSlate.Segment), op.AddSlate)
 	case *pb.Command_Skip:
 		return ch.skip(m.now, op.Skip)
 	case *pb.Command_Leap:

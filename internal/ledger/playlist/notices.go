@@ -47,7 +47,7 @@ func (m *Machine) announce(ch *channel, broadcast uint64, turn outbox.Turn) {
 }
 
 func (ch *channel) sending(now playview.Time) bool {
-	return ch.phase == onAir && now < ch.heard.Add(playview.OffAir)
+	return ch.phase == onAir && now < ch.heard.Add(playview.OffAir) && ch.reconnect.slates.count == 0
 }
 
 func (m *Machine) start(ch *channel, cmd *start) Result {

@@ -7,6 +7,7 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/version"
+	"github.com/tombola-live/tombola/proof"
 )
 
 // This file keeps a playlist open for a sender that has left. See journal/decisions/ingest/reconnect-window.md.
@@ -42,6 +43,7 @@ type reconnectState struct {
 	paused bool
 	// announcedAs is the number of the earlier broadcast that the newest continues, or 0.
 	announcedAs uint64
+	slates      slateRun
 }
 
 // publicNumber is the newest broadcast's number in events and in the API. It stays the same through reconnects.
@@ -117,11 +119,15 @@ func (r *reconnectState) proto() *pb.ReconnectState {
 	if *r == (reconnectState{}) {
 		return nil
 	}
-	return &pb.ReconnectState{Settings: r.Proto(), Finished: uint64(r.finished), Paused: r.paused, AnnouncedAs: r.announcedAs}
+	return &pb.ReconnectState{
+		Settings: r.Proto(), Finished: uint64(r.finished), Paused: r.paused, AnnouncedAs: r.announcedAs,
+		Slates: r.slates.count, SlatesFrom: uint64(r.slates.from), SlatesUntil: uint64(r.slates.until),
+	}
 }
 
 func reconnectStateOf(m *pb.ReconnectState) reconnectState {
 	return reconnectState{
 		ReconnectSettings: reconnectSettingsOf(m.GetSettings()), finished: playview.Time(m.GetFinished()), paused: m.GetPaused(), announcedAs: m.GetAnnouncedAs(),
+		slates: slateRun{m.GetSlates(), proof.Position(m.GetSlatesFrom()), playview.Time(m.GetSlatesUntil())},
 	}
 }

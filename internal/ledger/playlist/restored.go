@@ -95,6 +95,7 @@ func (m *Machine) loseBroadcast(ch *channel) {
 		m.announce(ch, ch.broadcast.Number, outbox.Lost)
 	}
 	ch.announced, ch.pending, ch.debuts, ch.unseen = announcedOver, nil, nil, unseenUsage{}
+	ch.reconnect.Slate, ch.reconnect.slates = false, slateRun{}
 	offAir := playview.Time(0).Add(playview.OffAir)
 	m.now = max(m.now, offAir) // A new group's clock may not reach back so far.
 	if ch.heard = min(ch.heard, m.now-offAir); ch.phase != ended {

@@ -34,6 +34,7 @@ type Roster struct {
 	// filled is when every process has had the time to report, since the group's epoch began.
 	epoch  uint64
 	filled time.Time
+	slates slateOrders
 }
 
 type heardReport struct {
@@ -48,9 +49,7 @@ func (h heardReport) connected(now time.Time) bool {
 // Take notes reports, and answers them from the group's machine.
 func (r *Roster) Take(now time.Time, m *Machine, reports []*pb.EncoderReport) (statuses []*pb.AirStatus) {
 	r.sweep(now)
-	if r.epoch != m.epoch {
-		r.epoch, r.filled = m.epoch, now.Add(RosterFillsIn-m.now.Since(m.epochBegan))
-	}
+	r.noteEpoch(now, m)
 	for _, report := range reports {
 		if report.Id != 0 {
 			r.note(heardReport{report, now})
@@ -71,6 +70,12 @@ func (r *Roster) Take(now time.Time, m *Machine, reports []*pb.EncoderReport) (s
 		statuses = append(statuses, status)
 	}
 	return statuses
+}
+
+func (r *Roster) noteEpoch(now time.Time, m *Machine) {
+	if r.epoch != m.epoch {
+		r.epoch, r.filled = m.epoch, now.Add(RosterFillsIn-m.now.Since(m.epochBegan))
+	}
 }
 
 func (r *Roster) note(report heardReport) {
@@ -184,7 +189,7 @@ func (m *Machine) airStatus(channel string) *pb.AirStatus {
 	}
 	since := func(t playview.Time) uint32 { return uint32(min(m.now-t, math.MaxUint32)) }
 	newest := ch.arbiter.newest
-	s.Broadcast, s.Over, s.Ends = ch.broadcast.Number, !ch.hasBroadcast() || ch.phase == ended, ch.control.Ends
+	s.Broadcast, s.Over, s.Ends = ch.broadcast.Number, !ch.hasBroadcast() || ch.phase == ended || ch.reconnect.slates.count > 0, ch.control.Ends
 	s.Backup, s.Reports, s.Reason = newest.Backup, newest.Reports, uint32(newest.Reason)
 	s.Uploaded = ch.uploadLog.broadcast == ch.broadcast.Number
 	s.Keepalive, s.SinceKeepaliveMs, s.SinceSegmentMs = uint64(ch.heard), since(ch.heard), since(ch.heard)

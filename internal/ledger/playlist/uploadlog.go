@@ -135,7 +135,7 @@ func (ch *channel) claimUploads(now playview.Time, claim *pb.UploadClaim, clock 
 		Quiet: now.Since(ch.heard), Idle: idle,
 	}
 	if ch.hasBroadcast() {
-		answer.OnAir, answer.Ended = ch.phase == onAir, ch.phase == ended
+		answer.OnAir, answer.Ended = ch.phase == onAir && ch.reconnect.slates.count == 0, ch.phase == ended
 		answer.Uploaded = u.broadcast == ch.broadcast.Number
 		answer.Ordered = answer.Uploaded && u.ordered
 	}

@@ -49,6 +49,8 @@ type Listing struct {
 	Time uint64
 	// Captions has a bit for each CEA-608 channel in the video, from CC1.
 	Captions uint8
+	// Slate says that it stands in for a sender that has left.
+	Slate bool
 }
 
 // Gap reports whether there is nothing to play.

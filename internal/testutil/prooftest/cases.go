@@ -143,6 +143,22 @@ func casesOf(version uint8) (cases []Case) {
 	})
 	addSource("a source that its broadcaster sealed", "seal is not signed", func(_ *Case, p *proof.Proof) { s.Broadcaster.Sign(network, &p.Seal) })
 
+	addSlate := func(name, want string, delegated bool, change func(*Case, *proof.Proof)) {
+		add(name, want, delegated, func(c *Case, p *proof.Proof) {
+			c.Data, p.Receipts = []byte("the slate"), nil
+			p.Source.Hash, p.Source.Slate = proof.Sum(c.Data), true
+			if s.Gateway.Sign(network, &p.Source); !delegated {
+				s.Broadcaster.Sign(network, &p.Source)
+			}
+			s.Seal(p)
+			change(c, p)
+		})
+	}
+	addSlate("a slate", "", true, func(*Case, *proof.Proof) {})
+	addSlate("other bytes as a slate", "not the source that was signed", true, func(c *Case, _ *proof.Proof) { c.Data = forged })
+	addSlate("a slate without a delegation", "slate has no delegation", false, func(*Case, *proof.Proof) {})
+	addSlate("a slate that is passed off as the broadcast", "source is not signed", true, func(_ *Case, p *proof.Proof) { p.Source.Slate = false })
+
 	// The 720p output is listed as "1080p" and "source" too.
 	sound := []byte("the audio")
 	addDerived := func(name, want, rendition string, data []byte, change func(*proof.Proof)) {

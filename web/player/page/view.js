@@ -58,6 +58,7 @@ function showLink(id, hex, note) {
 
 /** @param {Verified} v */
 function workerNote(v) {
+  if (v.slate) return "This is a slate. The gateway made it while no encoder was connected.";
   if (v.worker === "") {
     const audio = v.rendition === audioRendition;
     return audio ? "The gateway copied the sound out of that source." : "These are the source's own bytes.";

@@ -1,0 +1,34 @@
+# A gateway writes each slate itself, when the playlist's leader orders one
+
+**The problem.** With only a [reconnect window](reconnect-window.md), viewers stare at a frozen frame. Looping a picture to the backup URL hid the returning streamer for 20 s, was billed as video, and kept the channel live.
+
+## Who makes the bytes
+
+| Option | A minute costs | Why not, or why |
+|---|---|---|
+| The ingest process sends a still through workers | 120 jobs, with checks | The process may be what died |
+| A gateway sends it through workers | The same | A mass disconnect would need the fleet just when it is in trouble, and an account with no funds gets none |
+| Workers transcode it once, and the bytes repeat | Nothing | Repeated timestamps need a discontinuity every 2 s, and a receipt names one position |
+| **A gateway writes H.264 and silence** | 30 × 0.09 ms to write them, and two signatures and one commit each | It needs an encoder for one keyframe |
+
+Only the first was ruled out by a requirement; the others were compared on paper. A default slate has 9.0 kB, and one with the largest picture 32.5 kB. Every rendition lists the same bytes, so the proof needs one flag and no receipt, and no worker of any release ever sees that flag.
+
+The keyframe is encoded once, by the command or the API. No maintained H.264 encoder in pure Go was at hand, and neither of those processes has ffmpeg. Raw macroblocks would have needed no encoder, at 1.4 MB a keyframe. So `h26x/intra.go` has the smallest real one: 16×16 prediction from the edges' mean, and CAVLC. It searches for the best quantizer in 24 KiB, which takes 0.6 s for a 1080p file. At 1280×720 that gave 29.2 dB in RGB on `testsrc2`, 29.5 on `mandelbrot`, and 36.5 on `smptehdbars`.
+
+## Where the picture lives
+
+I first put the keyframe in the channel's record. That would have put 144 MB into every gateway's registry and every `status` at 6,000 channels, and let one account store 2.4 GB. Now an account keeps each different picture once, the record has its hash, and a gateway fetches it. While it cannot, it shows the default.
+
+## Who decides that the sender is gone
+
+The leader's roster already has every encoder's reports, four a second, stalled or not. Each gateway asks each leader twice a second for the slates that are due; the leader scans at most ten times a second, however many ask. A slate is then one command, `AddSlate`, which takes the next position or fails. The leader looks at its roster again when that command comes, since its gateway may have been paused.
+
+Three traps, all found on paper:
+
+- **All gateways were down.** Reports travel through gateways, so the first one back would find every sender silent. Silence counts only once gateways have been asking for 4 s.
+- **A publisher's stall stops its reports too.** So publishers and uploaders get 12 s, and only processes inside the network 4 s.
+- **A frozen ingest process looks dead.** When it wakes, slates have its positions. It gets the refusal that a restore gives, on which it starts a new broadcast and keeps its encoder. A freeze of over 4 s therefore costs a slate channel one segment.
+
+A slate is due in the middle of its two seconds. At their end, each reconnect would take a second from viewers' buffers on average; at their start, it would put viewers a second further behind.
+
+The silence copies the format of the last segment's sound, and a slate has only the tracks that were on air. A recording would otherwise split there, and a clip could not cross it.
