@@ -17,13 +17,14 @@ import (
 
 	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ingest/httppush"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/publisher"
 )
 
 // A lender has room for so many segments of backlogs in all, and takes so long to say that.
 type lender struct {
-	ingest.Gateway
+	httppush.Gateway
 	room  int
 	takes time.Duration
 	asked atomic.Int32
