@@ -36,7 +36,8 @@ type Cell interface {
 type CellUpdate struct {
 	// FreshUntil is zero unless it renewed the lease.
 	FreshUntil time.Time
-	// Riding says that it did, and that the money group is still silent.
+	// Riding says that it did, and that the money group is still silent. It is never set while the copy is paused after a restore:
+	// the end of a pause draws many rounds at once, and a gateway that has missed it would buy books whose seeds are public.
 	Riding bool
 	// Workers are those whose bans have come or gone, and Bans those that have come.
 	Workers []proof.Key
@@ -117,7 +118,7 @@ func (d *Registry) readCell(ctx context.Context, r *v1.ReadCellRequest, timeout 
 	d.takeOrders(&next, news.GetOrders(), &update)
 	if news.GetLeased() {
 		next.cellReadAt, next.cellLeaseUntil = asked, asked.Add(min(MaxAge, deadlines.MoneyOutage-asked.Sub(moneyReadAt)))
-		update.FreshUntil, update.Riding = next.freshUntil(), time.Since(next.answeredAt) >= silentAfter
+		update.FreshUntil, update.Riding = next.freshUntil(), time.Since(next.answeredAt) >= silentAfter && !next.paused
 	}
 	d.view.Store(&next)
 	apply(update)
