@@ -63,6 +63,15 @@ groups:
         for: 15s
         labels: {severity: page}
         annotations: {summary: "Ledger group {{ $labels.group }} has no leader."}
+      - alert: TombolaMoneyGroupSilent
+        expr: tombola_gateway_money_silence_seconds > 10
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} has had no answer from the ledger's money group for {{ $value }} s, and refuses segments from 330 s. Do not restart it. `tombola status` says how long each account's standby money lasts."}
+      - alert: TombolaStandbyNotHandedOver
+        expr: min_over_time(tombola_ledger_standby_queued_bytes[10m]) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "The cell on {{ $labels.instance }} holds tickets that the money group has not taken, so their workers are not paid yet."}
       - alert: TombolaDrawsStopped
         expr: max(changes(tombola_ledger_round[2m])) == 0
         for: 1m

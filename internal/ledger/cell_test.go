@@ -27,6 +27,7 @@ func TestEveryMethodOfTheCellRefusesEveryWrongKeyAndARevokedOne(t *testing.T) {
 		"ReadCell":          {"gateway", func(p party) connect.Code { return codeOf(n.ctx, p.Cell.ReadCell) }},
 		"FileVerdict":       {"gateway referee", func(p party) connect.Code { return codeOf(n.ctx, p.Cell.FileVerdict) }},
 		"StopChannel":       {"admin", func(p party) connect.Code { return codeOf(n.ctx, p.Cell.StopChannel) }},
+		"InspectCell":       {"admin", func(p party) connect.Code { return codeOf(n.ctx, p.Cell.InspectCell) }},
 		"RaiseFloor":        {"ledger", func(p party) connect.Code { return codeOf(n.ctx, p.Cell.RaiseFloor) }},
 		"ListRevokedInCell": {"ledger recorder", func(p party) connect.Code { return codeOf(n.ctx, p.Cell.ListRevokedInCell) }},
 		"AwaitCellArchive":  {"ledger", func(p party) connect.Code { return codeOf(n.ctx, p.Cell.AwaitCellArchive) }},

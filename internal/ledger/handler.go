@@ -101,6 +101,7 @@ var callers = map[string][]proof.Role{
 
 	api.CellServiceReadCellProcedure:          gateway,
 	api.CellServiceFileVerdictProcedure:       {proof.RoleReferee, proof.RoleGateway},
+	api.CellServiceInspectCellProcedure:       admin,
 	api.CellServiceStopChannelProcedure:       admin,
 	api.CellServiceRaiseFloorProcedure:        {proof.RoleLedger},
 	api.CellServiceListRevokedInCellProcedure: {proof.RoleLedger, proof.RoleRecorder},

@@ -204,6 +204,7 @@ export const tables = {
         cell: (r) => (r.priced_out ? pill("bad", `${whole(r.rate_cap)}, below all workers`) : count(r.rate_cap)),
       },
       number("Deposit", "deposit"),
+      only((r) => r.standby !== null, number("Standby", "standby")),
       number("Reserve", "reserve"),
       number("Escrow", "escrow"),
       number("Paid", "paid"),

@@ -32,7 +32,9 @@ type ReadCellRequest struct {
 	// As in SyncRequest.
 	Disputes *DisputeCursor `protobuf:"bytes,5,opt,name=disputes,proto3" json:"disputes,omitempty"`
 	// Verdicts whose outcome the gateway has not seen. The cell commits them before it answers.
-	Verdicts      []*ConvictRequest `protobuf:"bytes,6,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
+	Verdicts []*ConvictRequest `protobuf:"bytes,6,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
+	// The highest ends of the orders that the gateway has applied.
+	NewestOrder   uint32 `protobuf:"varint,7,opt,name=newest_order,json=newestOrder,proto3" json:"newest_order,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -107,6 +109,13 @@ func (x *ReadCellRequest) GetVerdicts() []*ConvictRequest {
 		return x.Verdicts
 	}
 	return nil
+}
+
+func (x *ReadCellRequest) GetNewestOrder() uint32 {
+	if x != nil {
+		return x.NewestOrder
+	}
+	return 0
 }
 
 type ReadCellResponse struct {
@@ -215,6 +224,130 @@ func (*FileVerdictResponse) Descriptor() ([]byte, []int) {
 	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{2}
 }
 
+type InspectCellRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For a caller that cannot reach the money group, and has not read it before.
+	WithLedger    bool `protobuf:"varint,1,opt,name=with_ledger,json=withLedger,proto3" json:"with_ledger,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InspectCellRequest) Reset() {
+	*x = InspectCellRequest{}
+	mi := &file_tombola_v1_cell_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InspectCellRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InspectCellRequest) ProtoMessage() {}
+
+func (x *InspectCellRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_cell_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InspectCellRequest.ProtoReflect.Descriptor instead.
+func (*InspectCellRequest) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *InspectCellRequest) GetWithLedger() bool {
+	if x != nil {
+		return x.WithLedger
+	}
+	return false
+}
+
+type InspectCellResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What the cell can still sell, by account.
+	Standby map[string]uint64 `protobuf:"bytes,1,rep,name=standby,proto3" json:"standby,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// What the money group has yet to take: verdicts, staff's orders, and the size of books, tickets and voids.
+	Verdicts    uint32       `protobuf:"varint,2,opt,name=verdicts,proto3" json:"verdicts,omitempty"`
+	Orders      []*CellOrder `protobuf:"bytes,3,rep,name=orders,proto3" json:"orders,omitempty"`
+	QueuedBytes uint64       `protobuf:"varint,4,opt,name=queued_bytes,json=queuedBytes,proto3" json:"queued_bytes,omitempty"`
+	// With its channels. It is the leader's own copy of the money group, however far behind that is.
+	Ledger        *InspectResponse `protobuf:"bytes,5,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InspectCellResponse) Reset() {
+	*x = InspectCellResponse{}
+	mi := &file_tombola_v1_cell_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InspectCellResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InspectCellResponse) ProtoMessage() {}
+
+func (x *InspectCellResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_cell_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InspectCellResponse.ProtoReflect.Descriptor instead.
+func (*InspectCellResponse) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *InspectCellResponse) GetStandby() map[string]uint64 {
+	if x != nil {
+		return x.Standby
+	}
+	return nil
+}
+
+func (x *InspectCellResponse) GetVerdicts() uint32 {
+	if x != nil {
+		return x.Verdicts
+	}
+	return 0
+}
+
+func (x *InspectCellResponse) GetOrders() []*CellOrder {
+	if x != nil {
+		return x.Orders
+	}
+	return nil
+}
+
+func (x *InspectCellResponse) GetQueuedBytes() uint64 {
+	if x != nil {
+		return x.QueuedBytes
+	}
+	return 0
+}
+
+func (x *InspectCellResponse) GetLedger() *InspectResponse {
+	if x != nil {
+		return x.Ledger
+	}
+	return nil
+}
+
 type RaiseFloorRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The name of the money group's Life. With 0, the version is not used.
@@ -234,7 +367,7 @@ type RaiseFloorRequest struct {
 
 func (x *RaiseFloorRequest) Reset() {
 	*x = RaiseFloorRequest{}
-	mi := &file_tombola_v1_cell_proto_msgTypes[3]
+	mi := &file_tombola_v1_cell_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -246,7 +379,7 @@ func (x *RaiseFloorRequest) String() string {
 func (*RaiseFloorRequest) ProtoMessage() {}
 
 func (x *RaiseFloorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_cell_proto_msgTypes[3]
+	mi := &file_tombola_v1_cell_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -259,7 +392,7 @@ func (x *RaiseFloorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseFloorRequest.ProtoReflect.Descriptor instead.
 func (*RaiseFloorRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{3}
+	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RaiseFloorRequest) GetLifeUnixMs() int64 {
@@ -312,7 +445,7 @@ type RaiseFloorResponse struct {
 
 func (x *RaiseFloorResponse) Reset() {
 	*x = RaiseFloorResponse{}
-	mi := &file_tombola_v1_cell_proto_msgTypes[4]
+	mi := &file_tombola_v1_cell_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -324,7 +457,7 @@ func (x *RaiseFloorResponse) String() string {
 func (*RaiseFloorResponse) ProtoMessage() {}
 
 func (x *RaiseFloorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_cell_proto_msgTypes[4]
+	mi := &file_tombola_v1_cell_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -337,7 +470,7 @@ func (x *RaiseFloorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseFloorResponse.ProtoReflect.Descriptor instead.
 func (*RaiseFloorResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{4}
+	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{6}
 }
 
 type AwaitCellArchiveRequest struct {
@@ -349,7 +482,7 @@ type AwaitCellArchiveRequest struct {
 
 func (x *AwaitCellArchiveRequest) Reset() {
 	*x = AwaitCellArchiveRequest{}
-	mi := &file_tombola_v1_cell_proto_msgTypes[5]
+	mi := &file_tombola_v1_cell_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -361,7 +494,7 @@ func (x *AwaitCellArchiveRequest) String() string {
 func (*AwaitCellArchiveRequest) ProtoMessage() {}
 
 func (x *AwaitCellArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_cell_proto_msgTypes[5]
+	mi := &file_tombola_v1_cell_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -374,7 +507,7 @@ func (x *AwaitCellArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitCellArchiveRequest.ProtoReflect.Descriptor instead.
 func (*AwaitCellArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{5}
+	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AwaitCellArchiveRequest) GetCount() uint64 {
@@ -401,7 +534,7 @@ type CellOrder struct {
 
 func (x *CellOrder) Reset() {
 	*x = CellOrder{}
-	mi := &file_tombola_v1_cell_proto_msgTypes[6]
+	mi := &file_tombola_v1_cell_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -413,7 +546,7 @@ func (x *CellOrder) String() string {
 func (*CellOrder) ProtoMessage() {}
 
 func (x *CellOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_cell_proto_msgTypes[6]
+	mi := &file_tombola_v1_cell_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -426,7 +559,7 @@ func (x *CellOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellOrder.ProtoReflect.Descriptor instead.
 func (*CellOrder) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{6}
+	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CellOrder) GetRequest() *UpdateChannelRequest {
@@ -475,7 +608,7 @@ type ReportCellRequest struct {
 
 func (x *ReportCellRequest) Reset() {
 	*x = ReportCellRequest{}
-	mi := &file_tombola_v1_cell_proto_msgTypes[7]
+	mi := &file_tombola_v1_cell_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -487,7 +620,7 @@ func (x *ReportCellRequest) String() string {
 func (*ReportCellRequest) ProtoMessage() {}
 
 func (x *ReportCellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_cell_proto_msgTypes[7]
+	mi := &file_tombola_v1_cell_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -500,7 +633,7 @@ func (x *ReportCellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportCellRequest.ProtoReflect.Descriptor instead.
 func (*ReportCellRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{7}
+	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReportCellRequest) GetVerdicts() []*ConvictRequest {
@@ -531,7 +664,7 @@ type ReportCellResponse struct {
 
 func (x *ReportCellResponse) Reset() {
 	*x = ReportCellResponse{}
-	mi := &file_tombola_v1_cell_proto_msgTypes[8]
+	mi := &file_tombola_v1_cell_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -543,7 +676,7 @@ func (x *ReportCellResponse) String() string {
 func (*ReportCellResponse) ProtoMessage() {}
 
 func (x *ReportCellResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_cell_proto_msgTypes[8]
+	mi := &file_tombola_v1_cell_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -556,7 +689,7 @@ func (x *ReportCellResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportCellResponse.ProtoReflect.Descriptor instead.
 func (*ReportCellResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{8}
+	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReportCellResponse) GetLifeUnixMs() int64 {
@@ -592,7 +725,7 @@ var File_tombola_v1_cell_proto protoreflect.FileDescriptor
 const file_tombola_v1_cell_proto_rawDesc = "" +
 	"\n" +
 	"\x15tombola/v1/cell.proto\x12\n" +
-	"tombola.v1\x1a\x17tombola/v1/docket.proto\x1a\x17tombola/v1/ledger.proto\x1a\x18tombola/v1/records.proto\"\xef\x01\n" +
+	"tombola.v1\x1a\x17tombola/v1/docket.proto\x1a\x17tombola/v1/ledger.proto\x1a\x18tombola/v1/records.proto\"\x92\x02\n" +
 	"\x0fReadCellRequest\x12 \n" +
 	"\flife_unix_ms\x18\x01 \x01(\x03R\n" +
 	"lifeUnixMs\x12\x18\n" +
@@ -601,13 +734,26 @@ const file_tombola_v1_cell_proto_rawDesc = "" +
 	"\vwants_lease\x18\x04 \x01(\bR\n" +
 	"wantsLease\x125\n" +
 	"\bdisputes\x18\x05 \x01(\v2\x19.tombola.v1.DisputeCursorR\bdisputes\x126\n" +
-	"\bverdicts\x18\x06 \x03(\v2\x1a.tombola.v1.ConvictRequestR\bverdicts\"\xba\x01\n" +
+	"\bverdicts\x18\x06 \x03(\v2\x1a.tombola.v1.ConvictRequestR\bverdicts\x12!\n" +
+	"\fnewest_order\x18\a \x01(\rR\vnewestOrder\"\xba\x01\n" +
 	"\x10ReadCellResponse\x12\x16\n" +
 	"\x06leased\x18\x01 \x01(\bR\x06leased\x12*\n" +
 	"\x04bans\x18\x02 \x03(\v2\x16.tombola.v1.ConvictionR\x04bans\x12-\n" +
 	"\x06orders\x18\x03 \x03(\v2\x15.tombola.v1.CellOrderR\x06orders\x123\n" +
 	"\bdisputes\x18\x04 \x01(\v2\x17.tombola.v1.DisputeNewsR\bdisputes\"\x15\n" +
-	"\x13FileVerdictResponse\"\x8d\x02\n" +
+	"\x13FileVerdictResponse\"5\n" +
+	"\x12InspectCellRequest\x12\x1f\n" +
+	"\vwith_ledger\x18\x01 \x01(\bR\n" +
+	"withLedger\"\xbc\x02\n" +
+	"\x13InspectCellResponse\x12F\n" +
+	"\astandby\x18\x01 \x03(\v2,.tombola.v1.InspectCellResponse.StandbyEntryR\astandby\x12\x1a\n" +
+	"\bverdicts\x18\x02 \x01(\rR\bverdicts\x12-\n" +
+	"\x06orders\x18\x03 \x03(\v2\x15.tombola.v1.CellOrderR\x06orders\x12!\n" +
+	"\fqueued_bytes\x18\x04 \x01(\x04R\vqueuedBytes\x123\n" +
+	"\x06ledger\x18\x05 \x01(\v2\x1b.tombola.v1.InspectResponseR\x06ledger\x1a:\n" +
+	"\fStandbyEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x8d\x02\n" +
 	"\x11RaiseFloorRequest\x12 \n" +
 	"\flife_unix_ms\x18\x01 \x01(\x03R\n" +
 	"lifeUnixMs\x12\x18\n" +
@@ -634,11 +780,12 @@ const file_tombola_v1_cell_proto_rawDesc = "" +
 	"lifeUnixMs\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
 	"\bverdicts\x18\x03 \x01(\rR\bverdicts\x12\x16\n" +
-	"\x06orders\x18\x04 \x01(\rR\x06orders2\xf1\x03\n" +
+	"\x06orders\x18\x04 \x01(\rR\x06orders2\xc1\x04\n" +
 	"\vCellService\x12E\n" +
 	"\bReadCell\x12\x1b.tombola.v1.ReadCellRequest\x1a\x1c.tombola.v1.ReadCellResponse\x12J\n" +
 	"\vFileVerdict\x12\x1a.tombola.v1.ConvictRequest\x1a\x1f.tombola.v1.FileVerdictResponse\x12Q\n" +
-	"\vStopChannel\x12 .tombola.v1.UpdateChannelRequest\x1a .tombola.v1.ListChannelsResponse\x12K\n" +
+	"\vStopChannel\x12 .tombola.v1.UpdateChannelRequest\x1a .tombola.v1.ListChannelsResponse\x12N\n" +
+	"\vInspectCell\x12\x1e.tombola.v1.InspectCellRequest\x1a\x1f.tombola.v1.InspectCellResponse\x12K\n" +
 	"\n" +
 	"RaiseFloor\x12\x1d.tombola.v1.RaiseFloorRequest\x1a\x1e.tombola.v1.RaiseFloorResponse\x12T\n" +
 	"\x11ListRevokedInCell\x12\x1e.tombola.v1.ListRevokedRequest\x1a\x1f.tombola.v1.ListRevokedResponse\x12Y\n" +
@@ -659,58 +806,67 @@ func file_tombola_v1_cell_proto_rawDescGZIP() []byte {
 	return file_tombola_v1_cell_proto_rawDescData
 }
 
-var file_tombola_v1_cell_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_tombola_v1_cell_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_tombola_v1_cell_proto_goTypes = []any{
 	(*ReadCellRequest)(nil),         // 0: tombola.v1.ReadCellRequest
 	(*ReadCellResponse)(nil),        // 1: tombola.v1.ReadCellResponse
 	(*FileVerdictResponse)(nil),     // 2: tombola.v1.FileVerdictResponse
-	(*RaiseFloorRequest)(nil),       // 3: tombola.v1.RaiseFloorRequest
-	(*RaiseFloorResponse)(nil),      // 4: tombola.v1.RaiseFloorResponse
-	(*AwaitCellArchiveRequest)(nil), // 5: tombola.v1.AwaitCellArchiveRequest
-	(*CellOrder)(nil),               // 6: tombola.v1.CellOrder
-	(*ReportCellRequest)(nil),       // 7: tombola.v1.ReportCellRequest
-	(*ReportCellResponse)(nil),      // 8: tombola.v1.ReportCellResponse
-	(*DisputeCursor)(nil),           // 9: tombola.v1.DisputeCursor
-	(*ConvictRequest)(nil),          // 10: tombola.v1.ConvictRequest
-	(*Conviction)(nil),              // 11: tombola.v1.Conviction
-	(*DisputeNews)(nil),             // 12: tombola.v1.DisputeNews
-	(*Holder)(nil),                  // 13: tombola.v1.Holder
-	(*UpdateChannelRequest)(nil),    // 14: tombola.v1.UpdateChannelRequest
-	(*ListRevokedRequest)(nil),      // 15: tombola.v1.ListRevokedRequest
-	(*ListChannelsResponse)(nil),    // 16: tombola.v1.ListChannelsResponse
-	(*ListRevokedResponse)(nil),     // 17: tombola.v1.ListRevokedResponse
-	(*AwaitArchiveResponse)(nil),    // 18: tombola.v1.AwaitArchiveResponse
+	(*InspectCellRequest)(nil),      // 3: tombola.v1.InspectCellRequest
+	(*InspectCellResponse)(nil),     // 4: tombola.v1.InspectCellResponse
+	(*RaiseFloorRequest)(nil),       // 5: tombola.v1.RaiseFloorRequest
+	(*RaiseFloorResponse)(nil),      // 6: tombola.v1.RaiseFloorResponse
+	(*AwaitCellArchiveRequest)(nil), // 7: tombola.v1.AwaitCellArchiveRequest
+	(*CellOrder)(nil),               // 8: tombola.v1.CellOrder
+	(*ReportCellRequest)(nil),       // 9: tombola.v1.ReportCellRequest
+	(*ReportCellResponse)(nil),      // 10: tombola.v1.ReportCellResponse
+	nil,                             // 11: tombola.v1.InspectCellResponse.StandbyEntry
+	(*DisputeCursor)(nil),           // 12: tombola.v1.DisputeCursor
+	(*ConvictRequest)(nil),          // 13: tombola.v1.ConvictRequest
+	(*Conviction)(nil),              // 14: tombola.v1.Conviction
+	(*DisputeNews)(nil),             // 15: tombola.v1.DisputeNews
+	(*InspectResponse)(nil),         // 16: tombola.v1.InspectResponse
+	(*Holder)(nil),                  // 17: tombola.v1.Holder
+	(*UpdateChannelRequest)(nil),    // 18: tombola.v1.UpdateChannelRequest
+	(*ListRevokedRequest)(nil),      // 19: tombola.v1.ListRevokedRequest
+	(*ListChannelsResponse)(nil),    // 20: tombola.v1.ListChannelsResponse
+	(*ListRevokedResponse)(nil),     // 21: tombola.v1.ListRevokedResponse
+	(*AwaitArchiveResponse)(nil),    // 22: tombola.v1.AwaitArchiveResponse
 }
 var file_tombola_v1_cell_proto_depIdxs = []int32{
-	9,  // 0: tombola.v1.ReadCellRequest.disputes:type_name -> tombola.v1.DisputeCursor
-	10, // 1: tombola.v1.ReadCellRequest.verdicts:type_name -> tombola.v1.ConvictRequest
-	11, // 2: tombola.v1.ReadCellResponse.bans:type_name -> tombola.v1.Conviction
-	6,  // 3: tombola.v1.ReadCellResponse.orders:type_name -> tombola.v1.CellOrder
-	12, // 4: tombola.v1.ReadCellResponse.disputes:type_name -> tombola.v1.DisputeNews
-	13, // 5: tombola.v1.RaiseFloorRequest.revoked:type_name -> tombola.v1.Holder
-	11, // 6: tombola.v1.RaiseFloorRequest.convictions:type_name -> tombola.v1.Conviction
-	14, // 7: tombola.v1.CellOrder.request:type_name -> tombola.v1.UpdateChannelRequest
-	10, // 8: tombola.v1.ReportCellRequest.verdicts:type_name -> tombola.v1.ConvictRequest
-	6,  // 9: tombola.v1.ReportCellRequest.orders:type_name -> tombola.v1.CellOrder
-	0,  // 10: tombola.v1.CellService.ReadCell:input_type -> tombola.v1.ReadCellRequest
-	10, // 11: tombola.v1.CellService.FileVerdict:input_type -> tombola.v1.ConvictRequest
-	14, // 12: tombola.v1.CellService.StopChannel:input_type -> tombola.v1.UpdateChannelRequest
-	3,  // 13: tombola.v1.CellService.RaiseFloor:input_type -> tombola.v1.RaiseFloorRequest
-	15, // 14: tombola.v1.CellService.ListRevokedInCell:input_type -> tombola.v1.ListRevokedRequest
-	5,  // 15: tombola.v1.CellService.AwaitCellArchive:input_type -> tombola.v1.AwaitCellArchiveRequest
-	7,  // 16: tombola.v1.ReportService.ReportCell:input_type -> tombola.v1.ReportCellRequest
-	1,  // 17: tombola.v1.CellService.ReadCell:output_type -> tombola.v1.ReadCellResponse
-	2,  // 18: tombola.v1.CellService.FileVerdict:output_type -> tombola.v1.FileVerdictResponse
-	16, // 19: tombola.v1.CellService.StopChannel:output_type -> tombola.v1.ListChannelsResponse
-	4,  // 20: tombola.v1.CellService.RaiseFloor:output_type -> tombola.v1.RaiseFloorResponse
-	17, // 21: tombola.v1.CellService.ListRevokedInCell:output_type -> tombola.v1.ListRevokedResponse
-	18, // 22: tombola.v1.CellService.AwaitCellArchive:output_type -> tombola.v1.AwaitArchiveResponse
-	8,  // 23: tombola.v1.ReportService.ReportCell:output_type -> tombola.v1.ReportCellResponse
-	17, // [17:24] is the sub-list for method output_type
-	10, // [10:17] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	12, // 0: tombola.v1.ReadCellRequest.disputes:type_name -> tombola.v1.DisputeCursor
+	13, // 1: tombola.v1.ReadCellRequest.verdicts:type_name -> tombola.v1.ConvictRequest
+	14, // 2: tombola.v1.ReadCellResponse.bans:type_name -> tombola.v1.Conviction
+	8,  // 3: tombola.v1.ReadCellResponse.orders:type_name -> tombola.v1.CellOrder
+	15, // 4: tombola.v1.ReadCellResponse.disputes:type_name -> tombola.v1.DisputeNews
+	11, // 5: tombola.v1.InspectCellResponse.standby:type_name -> tombola.v1.InspectCellResponse.StandbyEntry
+	8,  // 6: tombola.v1.InspectCellResponse.orders:type_name -> tombola.v1.CellOrder
+	16, // 7: tombola.v1.InspectCellResponse.ledger:type_name -> tombola.v1.InspectResponse
+	17, // 8: tombola.v1.RaiseFloorRequest.revoked:type_name -> tombola.v1.Holder
+	14, // 9: tombola.v1.RaiseFloorRequest.convictions:type_name -> tombola.v1.Conviction
+	18, // 10: tombola.v1.CellOrder.request:type_name -> tombola.v1.UpdateChannelRequest
+	13, // 11: tombola.v1.ReportCellRequest.verdicts:type_name -> tombola.v1.ConvictRequest
+	8,  // 12: tombola.v1.ReportCellRequest.orders:type_name -> tombola.v1.CellOrder
+	0,  // 13: tombola.v1.CellService.ReadCell:input_type -> tombola.v1.ReadCellRequest
+	13, // 14: tombola.v1.CellService.FileVerdict:input_type -> tombola.v1.ConvictRequest
+	18, // 15: tombola.v1.CellService.StopChannel:input_type -> tombola.v1.UpdateChannelRequest
+	3,  // 16: tombola.v1.CellService.InspectCell:input_type -> tombola.v1.InspectCellRequest
+	5,  // 17: tombola.v1.CellService.RaiseFloor:input_type -> tombola.v1.RaiseFloorRequest
+	19, // 18: tombola.v1.CellService.ListRevokedInCell:input_type -> tombola.v1.ListRevokedRequest
+	7,  // 19: tombola.v1.CellService.AwaitCellArchive:input_type -> tombola.v1.AwaitCellArchiveRequest
+	9,  // 20: tombola.v1.ReportService.ReportCell:input_type -> tombola.v1.ReportCellRequest
+	1,  // 21: tombola.v1.CellService.ReadCell:output_type -> tombola.v1.ReadCellResponse
+	2,  // 22: tombola.v1.CellService.FileVerdict:output_type -> tombola.v1.FileVerdictResponse
+	20, // 23: tombola.v1.CellService.StopChannel:output_type -> tombola.v1.ListChannelsResponse
+	4,  // 24: tombola.v1.CellService.InspectCell:output_type -> tombola.v1.InspectCellResponse
+	6,  // 25: tombola.v1.CellService.RaiseFloor:output_type -> tombola.v1.RaiseFloorResponse
+	21, // 26: tombola.v1.CellService.ListRevokedInCell:output_type -> tombola.v1.ListRevokedResponse
+	22, // 27: tombola.v1.CellService.AwaitCellArchive:output_type -> tombola.v1.AwaitArchiveResponse
+	10, // 28: tombola.v1.ReportService.ReportCell:output_type -> tombola.v1.ReportCellResponse
+	21, // [21:29] is the sub-list for method output_type
+	13, // [13:21] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_tombola_v1_cell_proto_init() }
@@ -727,7 +883,7 @@ func file_tombola_v1_cell_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_v1_cell_proto_rawDesc), len(file_tombola_v1_cell_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -164,10 +164,11 @@ func (c *Console) record(at time.Time, summary *status.Summary, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.summary = summary
-	if err != nil {
-		c.trouble = err.Error()
-	} else {
+	current := err == nil || summary.OnStandby()
+	if current {
 		c.trouble, c.fresh = "", at
+	} else {
+		c.trouble = err.Error()
 	}
-	c.history.add(at, summary, err == nil)
+	c.history.add(at, summary, current)
 }

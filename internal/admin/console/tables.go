@@ -41,6 +41,7 @@ var tables = map[string]table{
 			"name":          by(func(r status.Account) string { return r.Name }),
 			"live_channels": by(func(r status.Account) int { return r.Live }),
 			"deposit":       by(func(r status.Account) uint64 { return r.Deposit }),
+			"standby":       by(func(r status.Account) uint64 { return *cmp.Or(r.Standby, new(uint64)) }),
 			"reserve":       by(func(r status.Account) uint64 { return r.Reserve }),
 			"escrow":        by(func(r status.Account) uint64 { return r.Escrow }),
 			"paid":          by(func(r status.Account) uint64 { return r.Paid }),

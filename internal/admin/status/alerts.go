@@ -44,8 +44,16 @@ type Alert struct {
 func (s *Summary) diagnose(ledger error) {
 	s.State, s.Alerts = Healthy, []Alert{}
 	s.findZones()
-	s.diagnoseLedger(ledger)
+	onStandby := s.diagnoseStandby(ledger)
+	if !onStandby {
+		s.diagnoseLedger(ledger)
+	}
 	s.diagnoseStorage()
+	if onStandby {
+		s.diagnoseGateways()
+		s.diagnoseIngests()
+		s.diagnoseFleet()
+	}
 	if ledger == nil {
 		// Without the ledger no gateway serves, and what is known of channels and accounts is old.
 		s.diagnoseReleases()
@@ -58,7 +66,7 @@ func (s *Summary) diagnose(ledger error) {
 		s.diagnoseAccounts()
 		s.diagnoseFund()
 	}
-	if !slices.ContainsFunc(s.Alerts, func(a Alert) bool { return a.State == Down }) && ledger == nil {
+	if !slices.ContainsFunc(s.Alerts, func(a Alert) bool { return a.State == Down }) && (ledger == nil || onStandby) {
 		s.diagnoseChannels()
 	}
 	slices.SortStableFunc(s.Alerts, func(a, b Alert) int {
@@ -73,12 +81,15 @@ func (s *Summary) alert(state State, table, what, effect, action string) {
 	s.Alerts = append(s.Alerts, Alert{state, what, effect, action, table})
 }
 
+const (
+	leaderlessEffect = "The channels of a group without a leader are not listed, and get gaps."
+	checkLinks       = "If this lasts, check the links between its nodes, and their logs."
+)
+
 func (s *Summary) diagnoseLedger(err error) {
 	lost := namesOf(s.Ledgers, func(n LedgerNode) (string, bool) { return cmp.Or(n.Name, n.Address), n.Problem != "" })
 	dead := namesOf(s.Ledgers, func(n LedgerNode) (string, bool) { return cmp.Or(n.Name, n.Address), n.Problem == noAnswer })
 	restarted := namesOf(s.Ledgers, func(n LedgerNode) (string, bool) { return cmp.Or(n.Name, n.Address), n.Problem == recovering })
-	const leaderlessEffect = "The channels of a group without a leader are not listed, and get gaps."
-	const checkLinks = "If this lasts, check the links between its nodes, and their logs."
 	all := len(s.Ledgers)
 	quorum := all/2 + 1
 	switch spare := all - len(lost) - quorum; {

@@ -20,6 +20,7 @@ type answers struct {
 	ledgers  []LedgerNode
 	reports  map[string]*vitals.Report
 	versions Versions
+	cell     *tombolav1.InspectCellResponse
 	err      error
 }
 
@@ -50,6 +51,7 @@ func (a *answers) summary() *Summary {
 	s := Summarize(a.state, []playlist.Summary{a.playlist})
 	s.Ledgers, s.Versions = a.ledgers, a.versions
 	s.addReports(a.reports)
+	s.addStandby(a.cell)
 	s.diagnose(a.err)
 	return s
 }

@@ -11,6 +11,7 @@ import (
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/admin/vitals"
 	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/ledger/cell"
 	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
@@ -57,18 +58,26 @@ func (r *Reader) Close() {
 }
 
 // Read gives the ledger so long to answer. With an error it still returns a summary:
-// the ledger's last answers, and what each node says of itself now.
+// the ledger's last answers or the cell's copy of them, and what each node says of itself now.
 func (r *Reader) Read(ctx context.Context, timeout time.Duration) (*Summary, error) {
 	err := WithQuorum(ctx, r.ledger, r.members, func(ctx context.Context) error { return r.readMoney(ctx, timeout) })
 	nodes, reports := r.probe(ctx)
-	if err == nil {
-		err = r.readPlaylists(ctx, timeout, nodes)
+	inCell := r.readCell(ctx, nodes, err != nil && r.state.Rules == nil)
+	if inCell.GetLedger() != nil {
+		r.state = inCell.Ledger
+		nodes, reports = r.probe(ctx)
 	}
+	var playlistsErr error
+	if err == nil || inCell != nil {
+		playlistsErr = r.readPlaylists(ctx, timeout, nodes)
+	}
+	err = cmp.Or(err, playlistsErr)
 	s := Summarize(r.state, r.playlists)
 	s.Ledgers, s.Unread = nodes, err != nil && r.state.Rules == nil
 	s.costs, s.Versions = r.costs, versionsOf(r.versions)
 	s.addReports(reports)
-	r.costs = s.costs
+	s.addStandby(inCell)
+	r.costs, s.playlistsUnread = s.costs, playlistsErr != nil
 	r.readRecorders(ctx, s)
 	s.diagnose(err)
 	return s, err
@@ -113,6 +122,18 @@ func (r *Reader) syncChannels(ctx context.Context) error {
 		r.channels[c.Name] = &tombolav1.Channel{Name: c.Name, Account: c.Account, Settings: c.Settings, Suspended: c.Suspended, Deleted: c.Deleted}
 	}
 	return nil
+}
+
+// readCell returns nil unless the cell's leader answers.
+func (r *Reader) readCell(ctx context.Context, nodes []LedgerNode, withLedger bool) *tombolav1.InspectCellResponse {
+	leader := slices.IndexFunc(nodes, func(n LedgerNode) bool { return slices.Contains(n.Leads, uint32(cell.Group)) })
+	if leader < 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	answer, _ := r.ledger.CellNode(nodes[leader].Address).InspectCell(ctx, &tombolav1.InspectCellRequest{WithLedger: withLedger}) // Before version 8 there is no cell.
+	return answer
 }
 
 // readPlaylists asks first the healthy node that leads least, which keeps the cost off segments' path.

@@ -21,6 +21,8 @@ type Summary struct {
 	RecordersUnread bool   `json:"recorders_unread,omitempty"`
 	Round           uint64 `json:"round"`
 	Totals          Totals `json:"totals"`
+	// Standby is nil unless a gateway is working without the money group, or the cell holds something for it.
+	Standby *Standby `json:"standby,omitempty"`
 	// LastMinute covers the gateways that answered.
 	LastMinute  vitals.Figures `json:"last_minute"`
 	Ledgers     []LedgerNode   `json:"ledger_nodes"`
@@ -38,6 +40,8 @@ type Summary struct {
 	Versions    Versions       `json:"versions"`
 
 	restore restoreState
+	// playlistsUnread says that no node served all playlist groups, while the cell stood in for the money group.
+	playlistsUnread bool
 	// recordedChannels counts those that have been on air lately.
 	recordedChannels uint32
 	// frozen names the accounts and operators that are.
@@ -130,6 +134,10 @@ type Account struct {
 	Unmeasured int    `json:"unmeasured_channels"`
 	// LastsSeconds is how long the deposit and the unspent part of the escrow cover that. It is nil if that is 0.
 	LastsSeconds *uint64 `json:"lasts_seconds"`
+	// Standby is the part of the deposit that the cell can still spend without the money group, and StandbySeconds how long that covers its cost.
+	// Both are nil if the cell has not said, and the second also if the cost is 0.
+	Standby        *uint64 `json:"standby"`
+	StandbySeconds *uint64 `json:"standby_seconds"`
 	// Dry says that it has channels and can no longer pay for them, whether or not they are live.
 	Dry bool `json:"dry"`
 	// Unfunded says that it has never had money. It is not Dry then.

@@ -36,6 +36,7 @@ func (s *Summary) WriteText(w io.Writer, rows int) {
 		m.Listed, m.Partial, m.Gaps, m.Refused, waits(m.Wait))
 	fmt.Fprintf(w, "Funded %d, paid %d, burnt %d, held from convicts %d.\n", t.Funded, t.Paid, t.Burnt, t.Held)
 	fmt.Fprintf(w, "The network's fund has %d, has repaid %d, and owes %d, of which %d waits for approval.\n", t.Balance, t.Repaid, t.Owed, t.Unapproved)
+	s.writeStandby(w)
 	fmt.Fprint(w, s.Versions.DescribeUpgrade())
 
 	table(w, rows, "GATEWAY\tSTATE\tWORKERS\tSEGMENTS/S\tP50/P99/P99.9\tGAPS\tURL", s.Gateways, func(g Gateway) []any {
@@ -59,12 +60,12 @@ func (s *Summary) WriteText(w io.Writer, rows int) {
 	table(w, rows, "TROUBLE ON\tAGO\tTIMES\tCAUSE", troubled, func(c Channel) []any {
 		return []any{c.Name, span(new(uint64(c.Trouble.AgeMs / 1000))), c.Trouble.Count, c.Trouble.Cause}
 	})
-	table(w, rows, "ACCOUNT\tLIVE\tDEPOSIT\tRESERVE\tESCROW\tPAID\tPER HOUR\tLASTS", s.Accounts, func(a Account) []any {
+	table(w, rows, "ACCOUNT\tLIVE\tDEPOSIT\tRESERVE\tESCROW\tPAID\tSTANDBY\tPER HOUR\tLASTS", s.Accounts, func(a Account) []any {
 		cost, lasts := fmt.Sprint(a.PerHour), span(a.LastsSeconds)
 		if a.Unmeasured > 0 {
 			cost, lasts = either(a.PerHour > 0, "over "+cost, "unknown"), either(a.PerHour > 0, "under "+lasts, "unknown")
 		}
-		return []any{a.Name, a.Live, a.Deposit, a.Reserve, a.Escrow, a.Paid, cost, cmp.Or(a.State(), lasts)}
+		return []any{a.Name, a.Live, a.Deposit, a.Reserve, a.Escrow, a.Paid, a.describeStandby(), cost, cmp.Or(a.State(), lasts)}
 	})
 	table(w, rows, "OPERATOR\tWORKERS\tCONNECTED\tPROBATION\tRETIRED\tBANNED\tBONDED\tHELD\tWON\tBALANCE", s.Operators, func(o Operator) []any {
 		return []any{o.Name, o.Active, o.Connected, o.Probation, o.Retired, o.Banned, o.Bonded, o.Held, o.Won, o.Balance}

@@ -29,6 +29,9 @@ type Report struct {
 	Problem string `json:"problem"`
 	// Avoided says why it is sending its channels and viewers to other gateways, if it is.
 	Avoided string `json:"avoided,omitempty"`
+	// MoneySilentMs is how long ago it last read the money group. Leased says that it may work all the same, if only on the cell's word.
+	MoneySilentMs int64 `json:"money_silent_ms"`
+	Leased        bool  `json:"leased"`
 	// Linked has the keys of the workers and referees that are connected, less those that have stopped answering.
 	Linked []proof.Key `json:"linked"`
 	// RefereeNames has the names of those referees.

@@ -1,6 +1,8 @@
 package fleet
 
 import (
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tombola-live/tombola/internal/gateway/scheduler"
@@ -36,6 +38,8 @@ func (f *Fleet) Collect(metrics chan<- prometheus.Metric) {
 	count("issued_total", "Value of the tickets issued.", uint64(issued))
 	count("voided_total", "Value of the tickets made void.", uint64(voided))
 	emit(prometheus.GaugeValue, "open_disputes", "Outputs that failed a check at any gateway, and await a referee.", nil, uint64(len(f.disputes.View().Open)))
+	emit(prometheus.GaugeValue, "money_silence_seconds", "Time since this gateway last read the money group. It works without it for 330 s.", nil,
+		uint64(time.Since(f.config.Registry.ReadAt()).Seconds()))
 	emit(prometheus.GaugeValue, "worker_links", linksHelp, nil, uint64(links))
 	emit(prometheus.GaugeValue, "workers", "Workers that are connected and answering.", nil, uint64(len(workers)))
 	emit(prometheus.GaugeValue, "referees", "Referees that are connected and answering.", nil, uint64(len(referees)))

@@ -41,6 +41,8 @@ const (
 	CellServiceFileVerdictProcedure = "/tombola.v1.CellService/FileVerdict"
 	// CellServiceStopChannelProcedure is the fully-qualified name of the CellService's StopChannel RPC.
 	CellServiceStopChannelProcedure = "/tombola.v1.CellService/StopChannel"
+	// CellServiceInspectCellProcedure is the fully-qualified name of the CellService's InspectCell RPC.
+	CellServiceInspectCellProcedure = "/tombola.v1.CellService/InspectCell"
 	// CellServiceRaiseFloorProcedure is the fully-qualified name of the CellService's RaiseFloor RPC.
 	CellServiceRaiseFloorProcedure = "/tombola.v1.CellService/RaiseFloor"
 	// CellServiceListRevokedInCellProcedure is the fully-qualified name of the CellService's
@@ -62,6 +64,8 @@ type CellServiceClient interface {
 	FileVerdict(context.Context, *v1.ConvictRequest) (*v1.FileVerdictResponse, error)
 	// Admin. Ends or suspends a channel, and does nothing else. It is refused while the money group answers the cell.
 	StopChannel(context.Context, *v1.UpdateChannelRequest) (*v1.ListChannelsResponse, error)
+	// Admin. What the cell holds for the money group, and the standby money that it has left.
+	InspectCell(context.Context, *v1.InspectCellRequest) (*v1.InspectCellResponse, error)
 	// The money group's leader. Returns once no gateway has a lease from the cell on a copy below the floor.
 	RaiseFloor(context.Context, *v1.RaiseFloorRequest) (*v1.RaiseFloorResponse, error)
 	// Ledger node or recorder. As LedgerService.ListRevoked.
@@ -99,6 +103,12 @@ func NewCellServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(cellServiceMethods.ByName("StopChannel")),
 			connect.WithClientOptions(opts...),
 		),
+		inspectCell: connect.NewClient[v1.InspectCellRequest, v1.InspectCellResponse](
+			httpClient,
+			baseURL+CellServiceInspectCellProcedure,
+			connect.WithSchema(cellServiceMethods.ByName("InspectCell")),
+			connect.WithClientOptions(opts...),
+		),
 		raiseFloor: connect.NewClient[v1.RaiseFloorRequest, v1.RaiseFloorResponse](
 			httpClient,
 			baseURL+CellServiceRaiseFloorProcedure,
@@ -125,6 +135,7 @@ type cellServiceClient struct {
 	readCell          *connect.Client[v1.ReadCellRequest, v1.ReadCellResponse]
 	fileVerdict       *connect.Client[v1.ConvictRequest, v1.FileVerdictResponse]
 	stopChannel       *connect.Client[v1.UpdateChannelRequest, v1.ListChannelsResponse]
+	inspectCell       *connect.Client[v1.InspectCellRequest, v1.InspectCellResponse]
 	raiseFloor        *connect.Client[v1.RaiseFloorRequest, v1.RaiseFloorResponse]
 	listRevokedInCell *connect.Client[v1.ListRevokedRequest, v1.ListRevokedResponse]
 	awaitCellArchive  *connect.Client[v1.AwaitCellArchiveRequest, v1.AwaitArchiveResponse]
@@ -151,6 +162,15 @@ func (c *cellServiceClient) FileVerdict(ctx context.Context, req *v1.ConvictRequ
 // StopChannel calls tombola.v1.CellService.StopChannel.
 func (c *cellServiceClient) StopChannel(ctx context.Context, req *v1.UpdateChannelRequest) (*v1.ListChannelsResponse, error) {
 	response, err := c.stopChannel.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// InspectCell calls tombola.v1.CellService.InspectCell.
+func (c *cellServiceClient) InspectCell(ctx context.Context, req *v1.InspectCellRequest) (*v1.InspectCellResponse, error) {
+	response, err := c.inspectCell.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -192,6 +212,8 @@ type CellServiceHandler interface {
 	FileVerdict(context.Context, *v1.ConvictRequest) (*v1.FileVerdictResponse, error)
 	// Admin. Ends or suspends a channel, and does nothing else. It is refused while the money group answers the cell.
 	StopChannel(context.Context, *v1.UpdateChannelRequest) (*v1.ListChannelsResponse, error)
+	// Admin. What the cell holds for the money group, and the standby money that it has left.
+	InspectCell(context.Context, *v1.InspectCellRequest) (*v1.InspectCellResponse, error)
 	// The money group's leader. Returns once no gateway has a lease from the cell on a copy below the floor.
 	RaiseFloor(context.Context, *v1.RaiseFloorRequest) (*v1.RaiseFloorResponse, error)
 	// Ledger node or recorder. As LedgerService.ListRevoked.
@@ -225,6 +247,12 @@ func NewCellServiceHandler(svc CellServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(cellServiceMethods.ByName("StopChannel")),
 		connect.WithHandlerOptions(opts...),
 	)
+	cellServiceInspectCellHandler := connect.NewUnaryHandlerSimple(
+		CellServiceInspectCellProcedure,
+		svc.InspectCell,
+		connect.WithSchema(cellServiceMethods.ByName("InspectCell")),
+		connect.WithHandlerOptions(opts...),
+	)
 	cellServiceRaiseFloorHandler := connect.NewUnaryHandlerSimple(
 		CellServiceRaiseFloorProcedure,
 		svc.RaiseFloor,
@@ -251,6 +279,8 @@ func NewCellServiceHandler(svc CellServiceHandler, opts ...connect.HandlerOption
 			cellServiceFileVerdictHandler.ServeHTTP(w, r)
 		case CellServiceStopChannelProcedure:
 			cellServiceStopChannelHandler.ServeHTTP(w, r)
+		case CellServiceInspectCellProcedure:
+			cellServiceInspectCellHandler.ServeHTTP(w, r)
 		case CellServiceRaiseFloorProcedure:
 			cellServiceRaiseFloorHandler.ServeHTTP(w, r)
 		case CellServiceListRevokedInCellProcedure:
@@ -276,6 +306,10 @@ func (UnimplementedCellServiceHandler) FileVerdict(context.Context, *v1.ConvictR
 
 func (UnimplementedCellServiceHandler) StopChannel(context.Context, *v1.UpdateChannelRequest) (*v1.ListChannelsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.CellService.StopChannel is not implemented"))
+}
+
+func (UnimplementedCellServiceHandler) InspectCell(context.Context, *v1.InspectCellRequest) (*v1.InspectCellResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.CellService.InspectCell is not implemented"))
 }
 
 func (UnimplementedCellServiceHandler) RaiseFloor(context.Context, *v1.RaiseFloorRequest) (*v1.RaiseFloorResponse, error) {

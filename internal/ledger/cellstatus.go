@@ -1,0 +1,18 @@
+package ledger
+
+import (
+	"context"
+
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+)
+
+// InspectCell is how `tombola status` sees a network whose money group is silent.
+func (s *service) InspectCell(_ context.Context, r *pb.InspectCellRequest) (reply *pb.InspectCellResponse, err error) {
+	if s.cell.Machine.Life() == 0 {
+		return nil, errCellIsNew
+	}
+	if reply = s.cell.Machine.Inspect(); r.WithLedger {
+		reply.Ledger, err = s.machine.Inspect(&pb.InspectRequest{Channels: true, GatewaysHeard: true})
+	}
+	return reply, err
+}
