@@ -296,6 +296,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [The code against its standards and libraries](decisions/tests-and-docs/spec-review.md)
 - [A suite that passes every time](decisions/tests-and-docs/test-suite.md) *(replaced in part)*
 - [Two tiers of tests](decisions/tests-and-docs/two-tiers.md)
+- [Whole networks in one process, on a simulated clock](decisions/tests-and-docs/whole-networks-in-one-process.md)
 - [The field's own words](decisions/tests-and-docs/words.md)
 
 ### Transcoding

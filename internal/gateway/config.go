@@ -60,6 +60,8 @@ type Config struct {
 
 	// Location is where it runs.
 	Location zones.Location `yaml:"-"`
+	// Simulated says that it shares its process with other nodes, on a simulated clock. It then neither measures nor tunes the process.
+	Simulated bool `yaml:"-"`
 	// Ready is called once the gateway can serve.
 	Ready func() `yaml:"-"`
 	// Health is given a check of whether it still can.

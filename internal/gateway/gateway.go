@@ -70,6 +70,7 @@ func open(config Config) (*gateway, error) {
 		return nil, fmt.Errorf("gateway.webhook_secret: %w", err)
 	}
 	g := &gateway{config: config, id: id, ledger: client.New(network, id), readers: readers.New(), memory: budget.New(sharesOf(config.MemoryMB).budget)}
+	g.cores.Simulated = config.Simulated
 	g.Pipeline = pipeline.Pipeline{
 		Network: network, Incarnation: identity.New(), Registry: registry.New(g.ledger, sharesOf(config.MemoryMB).channels), Playlists: playlink.NewClient(network, id),
 		Auth:   webhook.Endpoint{URL: config.AuthWebhook, Signer: signer},

@@ -40,7 +40,9 @@ func Run(ctx context.Context, config Config) error {
 	if err := config.complete(); err != nil {
 		return err
 	}
-	debug.SetMemoryLimit(int64(config.MemoryMB) << 20)
+	if !config.Simulated {
+		debug.SetMemoryLimit(int64(config.MemoryMB) << 20)
+	}
 	g, err := open(config)
 	if err != nil {
 		return err
@@ -56,17 +58,21 @@ func Run(ctx context.Context, config Config) error {
 	} else if err != nil {
 		return err
 	}
-	for _, metrics := range []prometheus.Collector{g.Fleet, g.Admission, budgetMetric(g.memory)} {
-		prometheus.MustRegister(metrics)
-		defer prometheus.Unregister(metrics)
-	}
 
 	g.Store.Playlist = g.live.TryCurrent
 	// The core outlives ctx, because draining needs it.
 	life, stop := context.WithCancel(context.WithoutCancel(ctx))
 	core, life := errgroup.WithContext(life)
+	if !config.Simulated {
+		for _, metrics := range []prometheus.Collector{g.Fleet, g.Admission, budgetMetric(g.memory)} {
+			prometheus.MustRegister(metrics)
+			defer prometheus.Unregister(metrics)
+		}
+		core.Go(func() error { paceCollector(life); return nil })
+		core.Go(func() error { hugepages.Run(life); return nil })
+	}
 	for _, loop := range []func(context.Context){
-		g.Fleet.Run, g.OwnLink.Run, g.gateways.Run, g.keepSources(), paceCollector, hugepages.Run,
+		g.Fleet.Run, g.OwnLink.Run, g.gateways.Run, g.keepSources(),
 		func(ctx context.Context) { g.RenewCertificate(ctx, g.ledger, g.Playlists.Date) },
 		func(ctx context.Context) { g.MakeSlates(ctx, g.ledger) },
 		func(ctx context.Context) { g.Events.Run(ctx, g.Playlists) },

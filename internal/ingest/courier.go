@@ -3,10 +3,10 @@ package ingest
 import (
 	"context"
 	"errors"
-	"sync"
 	"sync/atomic"
 
 	"github.com/tombola-live/tombola/internal/ledger/playview"
+	"github.com/tombola-live/tombola/internal/process/pace"
 )
 
 // errMoved says that a segment needs another position.
@@ -19,7 +19,7 @@ type courier struct {
 	// onFatal is told of a refusal that ends the broadcast with that number.
 	onFatal func(broadcast uint64, cause error)
 
-	restarting sync.Mutex
+	restarting pace.LongMutex
 	// listed says that any segment was, and refusing that the last was not taken.
 	listed, refusing atomic.Bool
 }

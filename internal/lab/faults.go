@@ -64,7 +64,9 @@ func (h *Host) injectFaults(ctx context.Context) error {
 				if err := h.fault(ctx, n, f); err != nil {
 					return fmt.Errorf("%s %s at %s: %w", f.Do, name, f.At, err)
 				}
-				if losesDisk {
+				if losesDisk && h.simulated != nil {
+					return h.simulated.awaitReady(ctx, n.Name)
+				} else if losesDisk {
 					return awaitRecovery(ctx, n)
 				}
 				return nil
@@ -89,7 +91,7 @@ func awaitRecovery(ctx context.Context, n *node) error {
 func (h *Host) fault(ctx context.Context, n *node, f scenario.Fault) (err error) {
 	n.faulted.Lock()
 	defer n.faulted.Unlock()
-	if h.noteCrash(n) {
+	if h.simulated == nil && h.noteCrash(n) {
 		return nil
 	}
 	if f.Do == scenario.Upgrade || f.Do == scenario.Downgrade {
@@ -104,6 +106,9 @@ func (h *Host) fault(ctx context.Context, n *node, f scenario.Fault) (err error)
 		e.Ended = h.clock.Now()
 		h.record.Write(e)
 	}()
+	if h.simulated != nil && f.Do != scenario.CutOff {
+		return h.simulated.restart(n.Node, f.Do, wait)
+	}
 	switch f.Do {
 	case scenario.Pause:
 		n.Pause()

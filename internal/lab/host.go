@@ -54,6 +54,8 @@ type Host struct {
 	// network is nil unless the plan cuts or shapes links, and shaper unless it shapes them.
 	network *network.Network
 	shaper  *network.Shaper
+	// simulated is nil unless the nodes share this process.
+	simulated simulatedNodes
 	// store is nil unless the plan has recorders.
 	store *store
 	// cutsMu guards run.Cuts.

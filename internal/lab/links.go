@@ -95,6 +95,10 @@ func (h *Host) ends(names ...string) (ends []network.Node) {
 
 // drop holds a cut until wait returns.
 func (h *Host) drop(ctx context.Context, cut record.Cut, wait func()) error {
+	if h.simulated != nil {
+		h.simulated.drop(cut, wait)
+		return nil
+	}
 	heal, err := h.network.Cut(ctx, h.ends(cut.Nodes...), h.ends(cut.Others...), cut.OneWay)
 	if err != nil {
 		return err

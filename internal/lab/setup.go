@@ -40,6 +40,11 @@ type Setup struct {
 // Prepare writes the keys and configs for a resolved scenario into a new folder. With hosts,
 // it shares the nodes out among them, and the folder is to be copied to each.
 func Prepare(dir string, resolved []byte, hosts []string) error {
+	return prepare(dir, resolved, hosts, nil)
+}
+
+// prepare lets customize place the nodes of a run on one machine.
+func prepare(dir string, resolved []byte, hosts []string, customize func(*cluster.Node)) error {
 	plan, err := scenario.PlanOf(resolved)
 	if err != nil {
 		return err
@@ -63,7 +68,7 @@ func Prepare(dir string, resolved []byte, hosts []string) error {
 	n := plan.Network
 	spec := cluster.Spec{
 		Ledgers: n.Ledgers, Gateways: n.Gateways, Ingests: n.Ingests, Recorders: n.Recorders, Referees: n.Referees, Workers: len(plan.Workers) - n.Referees,
-		PlaylistGroups: n.PlaylistGroups, Rules: rules,
+		PlaylistGroups: n.PlaylistGroups, Rules: rules, Customize: customize,
 		Settings: map[cluster.Role]cluster.Settings{cluster.Gateway: plan.Gateway, cluster.Ledger: plan.Ledger},
 	}
 	if plan.RunsFFmpeg() {

@@ -27,6 +27,7 @@ import (
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/raft"
 	"github.com/tombola-live/tombola/internal/transport"
+	"github.com/tombola-live/tombola/internal/transport/tcp"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -61,7 +62,7 @@ func run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	listener, err := net.Listen("tcp", cfg.Listen)
+	listener, err := tcp.Listen(new(net.ListenConfig), cfg.Listen)
 	if err != nil {
 		return fmt.Errorf("ledger.listen: %w", err)
 	}

@@ -6,14 +6,16 @@ import (
 	"fmt"
 	"net"
 	"time"
+
+	"github.com/tombola-live/tombola/internal/transport/tcp"
 )
 
 // keepAlive lets an idle dialler learn soon that its peer dropped the link during a partition.
 var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 2 * time.Second, Interval: time.Second, Count: 15}
 
-// DialContext makes the connection under a link. Only simnet replaces it.
-var DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-	conn, err := (&net.Dialer{Timeout: handshakeTimeout, KeepAliveConfig: keepAlive}).DialContext(ctx, network, address)
+// DialContext makes the connection under a link.
+func DialContext(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := tcp.With(net.Dialer{Timeout: handshakeTimeout, KeepAliveConfig: keepAlive})(ctx, network, address)
 	if err == nil {
 		ResendSoon(conn)
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/tombola-live/tombola/internal/process/crash"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/transport/connlimit"
+	"github.com/tombola-live/tombola/internal/transport/tcp"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -45,7 +46,7 @@ func Listen(address string) (net.Listener, error) {
 	config := net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) error {
 		return setOption(raw, func(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_OOBINLINE, 1) })
 	}}
-	return config.Listen(context.Background(), "tcp", address)
+	return tcp.Listen(&config, address)
 }
 
 // Serve is Server.Serve for a port that trusts every peer.

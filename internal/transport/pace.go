@@ -102,7 +102,7 @@ func (s *socket) setOption(set func(fd int) error) error {
 
 func (w wire) setOption(set func(fd int) error) error {
 	if w.raw == nil {
-		return errors.ErrUnsupported
+		return nil // A connection in memory has no kernel to tell.
 	}
 	return setOption(w.raw, set)
 }

@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -142,9 +141,9 @@ func (l *link) sendVerdict(verdict *work.Verdict) {
 // A caseFile is what the ledger has answered to a referee's verdicts against one worker.
 type caseFile struct {
 	// mu is held while a verdict is filed, so that an outage has one call for each cheat to retry.
-	mu sync.Mutex
+	mu pace.LongMutex
 	// withdrawing is held likewise while an output is withdrawn.
-	withdrawing sync.Mutex
+	withdrawing pace.LongMutex
 	// answers is by money.ConvictionID, which is the same for all renditions of a segment.
 	answers map[string]*pb.Conviction
 	// last is the ID of the conviction in the last answer.

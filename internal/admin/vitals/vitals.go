@@ -7,10 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/transport/tcp"
 	"github.com/tombola-live/tombola/internal/zones"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -118,6 +120,7 @@ type Client struct{ transport *http.Transport }
 // NewClient returns a client that calls as id.
 func NewClient(network proof.Key, id *identity.Identity) *Client {
 	return &Client{&http.Transport{
+		DialContext:         tcp.With(net.Dialer{}),
 		TLSClientConfig:     id.ClientTLS(network, proof.RoleGateway, "http/1.1"),
 		TLSHandshakeTimeout: 5 * time.Second, IdleConnTimeout: 30 * time.Second, MaxConnsPerHost: 1,
 	}}

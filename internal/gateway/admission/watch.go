@@ -48,10 +48,14 @@ func Watch(ctx context.Context, c *Controller, workers *fleet.Fleet, cpu *cores.
 			forCPU /= 2
 		}
 		link.clear = workers.Load().LinkIsClear()
+		var resent float64
+		if !cpu.Simulated {
+			resent = sent.resentShare()
+		}
 		readings := [Resources]Reading{
 			Fleet: readFleet(load, &was),
 			CPU:   own,
-			Link:  link.read(forCPU, store.Silent(time.Second), sent.resentShare(), was.Demand[Link]),
+			Link:  link.read(forCPU, store.Silent(time.Second), resent, was.Demand[Link]),
 			// Other gateways' copies take room too, and may have left less than this gateway's channels account for.
 			Memory: {Estimate: storeShare * float64(size), Full: float64(spare) < (1-storeShare)*float64(size)},
 		}

@@ -18,7 +18,11 @@ const (
 )
 
 // A Governor sets GOMAXPROCS. A process may run only one.
-type Governor struct{ last atomic.Pointer[sample] }
+type Governor struct {
+	// Simulated has it only keep the Awake clock. On a simulated clock no work takes any time.
+	Simulated bool
+	last      atomic.Pointer[sample]
+}
 
 type sample struct {
 	at  time.Time
@@ -63,6 +67,10 @@ func (g *Governor) Use() Use {
 
 // Run governs until ctx ends. It never goes above the GOMAXPROCS that it found, and restores that.
 func (g *Governor) Run(ctx context.Context) error {
+	if g.Simulated {
+		g.keepClock(ctx)
+		return nil
+	}
 	echo, err := NewEcho()
 	if err != nil {
 		return err
@@ -89,6 +97,14 @@ func (g *Governor) Run(ctx context.Context) error {
 		last = s
 	})
 	return nil
+}
+
+func (g *Governor) keepClock(ctx context.Context) {
+	clock, idle := pause.NewClock(2*sampleEvery), g.Use()
+	pace.Repeat(ctx, sampleEvery, func() {
+		clock.Tick(time.Now())
+		g.last.Store(&sample{at: time.Now(), clock: clock, Use: idle})
+	})
 }
 
 // measure finds the use of a process that may keep so many cores busy. If it has gained or lost cores, their spare time cannot be compared.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/transport/tcp"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -25,7 +26,7 @@ type Forwarder struct {
 // NewForwarder returns one that keeps a connection to each gateway that it has lately used.
 func NewForwarder(w *Watch) *Forwarder {
 	t := &http.Transport{
-		DialContext:     (&net.Dialer{Timeout: forwardSilence}).DialContext,
+		DialContext:     tcp.With(net.Dialer{Timeout: forwardSilence}),
 		TLSClientConfig: w.Identity.ClientTLS(w.Network, proof.RoleGateway, "h2"), TLSHandshakeTimeout: forwardSilence,
 		IdleConnTimeout: 30 * time.Second, DisableCompression: true, Protocols: new(http.Protocols),
 		HTTP2: &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: forwardSilence - pingAfter},

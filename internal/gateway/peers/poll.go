@@ -91,7 +91,7 @@ func (w *Watch) ask(ctx context.Context, client *vitals.Client, own *vitals.Read
 	picked := someOf(others, asked)
 	replies := make([]reply, len(picked))
 	var asks sync.WaitGroup
-	var relaying sync.Mutex
+	var relaying pace.LongMutex
 	for i, peer := range picked {
 		asks.Go(func() {
 			replies[i] = w.askOne(ctx, client, peer)

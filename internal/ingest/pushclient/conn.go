@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"sync"
 
+	"github.com/tombola-live/tombola/internal/transport/tcp"
 	"github.com/tombola-live/tombola/internal/transport/webclient"
 )
 
@@ -19,7 +20,7 @@ func NewHTTPClient() *http.Client { return &http.Client{Transport: NewHTTPTransp
 // NewHTTPTransport returns the transport of such a client.
 func NewHTTPTransport() *http.Transport {
 	transport := webclient.NewTransport()
-	transport.DialContext = Watched(new(net.Dialer).DialContext)
+	transport.DialContext = Watched(tcp.With(net.Dialer{}))
 	transport.MaxIdleConnsPerHost, transport.DisableCompression, transport.WriteBufferSize = 8192, true, 16<<10
 	return transport
 }

@@ -30,6 +30,8 @@ type Config struct {
 	Record        *record.Writer
 	// Clips is empty without real video.
 	Clips map[scenario.Clip]*footage.Clip
+	// Dial, if set, takes the place of the network.
+	Dial pushclient.Dial
 }
 
 // Shards returns how many processes a plan needs, for open files and for CPU.
@@ -69,7 +71,7 @@ func Run(ctx context.Context, cfg Config) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	a := &audience{Config: cfg, poison: cfg.Plan.Poison(), ladder: cfg.Plan.Settings.Renditions(), push: pushclient.NewHTTPClient()}
-	transport, dialer := a.push.Transport.(*http.Transport), &dialer{shard: cfg.Shard}
+	transport, dialer := a.push.Transport.(*http.Transport), &dialer{shard: cfg.Shard, standIn: cfg.Dial}
 	transport.Proxy, transport.DialContext = nil, pushclient.Watched(dialer.dial)
 	for _, n := range cfg.Cluster.Gateways {
 		a.urls = append(a.urls, n.URL())

@@ -17,6 +17,7 @@ import (
 	"github.com/tombola-live/tombola/internal/lab/record"
 	"github.com/tombola-live/tombola/internal/lab/scenario"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
+	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/protocol/push"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -36,7 +37,7 @@ type broadcaster struct {
 
 	// broadcast is nil while off air. Its Next counts up, under placing.
 	broadcast *playview.Broadcast
-	placing   sync.Mutex
+	placing   pace.LongMutex
 	// lost is the number of a broadcast that the network would not continue.
 	lost atomic.Uint64
 	// refused is the latest segment that was refused before its position was opened.

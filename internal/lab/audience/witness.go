@@ -3,12 +3,12 @@ package audience
 import (
 	"net/http"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/lab/record"
 	"github.com/tombola-live/tombola/internal/lab/scenario"
+	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -22,7 +22,7 @@ const convalescence = 5 * time.Second
 type observer struct {
 	*reader
 	// busy guards witness.
-	busy    sync.Mutex
+	busy    pace.LongMutex
 	witness *reader
 }
 

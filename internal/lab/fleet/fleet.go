@@ -37,6 +37,7 @@ type machine struct {
 	Part
 	cpu    *cpu
 	record *record.Writer
+	ready  func()
 	// gang is nil for a strategy that needs no shared knowledge.
 	gang *gang
 }
@@ -64,38 +65,56 @@ type agent struct {
 	gateways []*tombolav1.Gateway
 }
 
-// Run plays some parts of one run, until ctx ends or one of them fails.
-func Run(ctx context.Context, parts []Part) (err error) {
-	p, dir := new(process), parts[0].RunDir
-	if p.network, err = identity.LoadNetwork(parts[0].Network); err != nil {
-		return err
+func newProcess(part Part, clock func() record.Clock) (_ *process, err error) {
+	p := &process{clock: clock}
+	if p.network, err = identity.LoadNetwork(part.Network); err != nil {
+		return nil, err
 	}
 	if p.builtin, err = engine.New(p.network); err != nil {
-		return err
+		return nil, err
 	}
-	if p.scenario, err = scenario.Saved(dir); err != nil {
+	if p.scenario, err = scenario.Saved(part.RunDir); err != nil {
+		return nil, err
+	}
+	p.costs, p.poison = p.scenario.Costs(), p.scenario.Poison()
+	return p, nil
+}
+
+// Run plays some parts of one run, until ctx ends or one of them fails.
+func Run(ctx context.Context, parts []Part) error {
+	p, err := newProcess(parts[0], sync.OnceValue(func() record.Clock {
+		clock, err := record.SharedClock(context.Background(), parts[0].RunDir)
+		if err != nil {
+			panic(err)
+		}
+		return clock
+	}))
+	if err != nil {
 		return err
 	}
 	if !p.scenario.RunsFFmpeg() {
 		calmMonitor()
 	}
-	p.costs, p.poison = p.scenario.Costs(), p.scenario.Poison()
-	p.clock = sync.OnceValue(func() record.Clock {
-		clock, err := record.SharedClock(context.Background(), dir)
-		if err != nil {
-			panic(err)
-		}
-		return clock
-	})
 	machines, ctx := errgroup.WithContext(ctx)
 	for _, part := range parts {
-		machines.Go(func() error { return p.play(ctx, part) })
+		machines.Go(func() error {
+			return ops.Run(ctx, part.Ops, func(probe *ops.Probe) error { return p.play(ctx, part, probe.Ready) })
+		})
 	}
 	return machines.Wait()
 }
 
-func (p *process) play(ctx context.Context, part Part) (err error) {
-	m := &machine{process: p, Part: part, cpu: newCPU(part.Cores)}
+// Simulate plays a part in a process that has the whole network. It calls ready once a gateway has admitted the worker.
+func Simulate(ctx context.Context, part Part, clock record.Clock, ready func()) error {
+	p, err := newProcess(part, func() record.Clock { return clock })
+	if err != nil {
+		return err
+	}
+	return p.play(ctx, part, ready)
+}
+
+func (p *process) play(ctx context.Context, part Part, ready func()) (err error) {
+	m := &machine{process: p, Part: part, cpu: newCPU(part.Cores), ready: ready}
 	if m.gang, err = openGang(part); err != nil {
 		return err
 	}
@@ -103,25 +122,23 @@ func (p *process) play(ctx context.Context, part Part) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, m.record.Close()) }()
-	return ops.Run(ctx, part.Ops, func(probe *ops.Probe) error {
-		agents, ctx := errgroup.WithContext(ctx)
-		m.start(ctx, agents, probe, 0)
-		return agents.Wait()
-	})
+	agents, ctx := errgroup.WithContext(ctx)
+	m.start(ctx, agents, 0)
+	return agents.Wait()
 }
 
 // start runs the worker under its nth key. A banned cheat goes on asking for work under the old one.
-func (m *machine) start(ctx context.Context, agents *errgroup.Group, probe *ops.Probe, n int) {
+func (m *machine) start(ctx context.Context, agents *errgroup.Group, n int) {
 	agents.Go(func() (err error) {
 		a := &agent{machine: m, index: uint32(m.FirstKey + n), random: m.scenario.Rand("service", m.FirstKey+n), intents: map[taskName]intent{}}
 		a.banned = sync.OnceFunc(func() {
 			if n < m.NewKeys {
-				m.start(ctx, agents, probe, n+1)
+				m.start(ctx, agents, n+1)
 			}
 		})
 		cfg := worker.Defaults()
 		cfg.Network, cfg.Key, cfg.Dir, cfg.Slots = m.Network, Numbered(m.Key, n), Numbered(m.Disk, n), m.Slots
-		cfg.Engine, cfg.WrapLink, cfg.WrapLedger, cfg.Ready = a, a.tapLink, a.tapLedger, probe.Ready
+		cfg.Engine, cfg.WrapLink, cfg.WrapLedger, cfg.Ready = a, a.tapLink, a.tapLedger, m.ready
 		if a.id, err = identity.Load(cfg.Key); err != nil {
 			return err
 		}

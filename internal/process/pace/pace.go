@@ -27,10 +27,10 @@ func After(least, step time.Duration) time.Duration {
 	return least + step - (time.Duration(time.Now().UnixNano())+least)%step
 }
 
-// Repeat sleeps for gap, to the nearest Beat, and then calls do, until ctx ends. Unlike a ticker, it never
+// Repeat sleeps for gap, to the nearest Beat that is ahead, and then calls do, until ctx ends. Unlike a ticker, it never
 // hurries to catch up, so a pause of the process counts as one turn.
 func Repeat(ctx context.Context, gap time.Duration, do func()) {
-	for Sleep(ctx, After(gap-Beat/2, Beat)) {
+	for Sleep(ctx, After(max(gap-Beat/2, 0), Beat)) {
 		do()
 	}
 }

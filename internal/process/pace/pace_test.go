@@ -42,3 +42,16 @@ func TestLoopsThatBeginApartTakeTheirTurnsTogether(t *testing.T) {
 		<-ctx.Done()
 	})
 }
+
+func TestRepeatNeverSpinsThoughItsGapIsUnderHalfABeat(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, stop := context.WithCancel(t.Context())
+		began, turns := time.Now(), 0
+		Repeat(ctx, Beat/4, func() {
+			if turns++; turns == 10 {
+				stop()
+			}
+		})
+		require.Equal(t, 10*Beat, time.Since(began))
+	})
+}

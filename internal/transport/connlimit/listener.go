@@ -33,7 +33,7 @@ func (l listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	conn := accepted.(*net.TCPConn)
+	conn := accepted.(tcpConn)
 	c := &limitedConn{halfCloser: conn, socket: conn, origin: Origin(conn.RemoteAddr())}
 	c.slot = l.limiter.Acquire(c.origin, func() { c.endRequests(ErrEvicted); _ = conn.Close() })
 	if l.config != nil {
@@ -69,9 +69,14 @@ type halfCloser interface {
 	CloseWrite() error
 }
 
+type tcpConn interface {
+	halfCloser
+	syscall.Conn
+}
+
 type limitedConn struct {
 	halfCloser
-	socket *net.TCPConn
+	socket tcpConn
 	sealed *sealedConn // nil without TLS
 	origin string
 	slot   *Slot

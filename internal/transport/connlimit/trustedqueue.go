@@ -1,13 +1,14 @@
 package connlimit
 
 import (
-	"context"
 	"encoding/binary"
 	"maps"
 	"net"
 	"net/netip"
 	"slices"
 	"sync"
+
+	"github.com/tombola-live/tombola/internal/transport/tcp"
 )
 
 // Once strangers dial faster than a process accepts, the kernel's queue is full, and drops everybody's SYN. So origins that
@@ -21,7 +22,7 @@ const tagMask = 1<<31 - 1
 
 // Listen opens a TCP port that can have TrustedQueues.
 func Listen(address string) (net.Listener, error) {
-	return listenConfig().Listen(context.Background(), "tcp", address)
+	return tcp.Listen(listenConfig(), address)
 }
 
 func listenConfig() *net.ListenConfig {

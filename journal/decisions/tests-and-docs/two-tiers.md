@@ -35,4 +35,4 @@ first after 10 ms, then at doubling intervals up to 4 s. No test failed for late
 
 ## Left to do
 
-The fast tier's tests of real processes send no video, because every test that does has the product's 6 s in it. Whole networks in one process, on a simulated clock, would bring those in. That is not built.
+The fast tier's tests of real processes send no video, because every test that does has the product's 6 s in it. Whole networks in one process, on a simulated clock, would bring those in. [They came later](whole-networks-in-one-process.md).
