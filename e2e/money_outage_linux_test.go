@@ -1,15 +1,20 @@
 package e2e
 
 import (
+	"bytes"
+	"fmt"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/admin/manage"
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/lab"
@@ -137,6 +142,41 @@ func TestBroadcastsGoOnStartMoveAndAreStoppedWithoutTheMoneyGroup(t *testing.T) 
 			require.NotEqual(t, push.Listed, again.next().pushTo(t, again.sender).outcome)
 		})
 	}
+}
+
+func TestEncodersViewersRecordersAndWebhooksGoOnWithoutTheMoneyGroup(t *testing.T) {
+	t.Parallel()
+	hooks, spec := startHooks(t)
+	spec.Gateways, spec.Ingests, spec.Recorders = 3, 1, 2
+	n := startSilenceable(t, spec)
+	require.NoError(t, cluster.Start(bounded(t), slices.Concat(n.Ingests, n.Recorders)...))
+	send := func(format, url string) {
+		background(t, exec.Command("ffmpeg", "-v", "error", "-nostdin", "-re", "-i", clipFile(t, 150), "-c", "copy", "-f", format, url))
+	}
+	recorded := n.createChannel("recorded", "--recording", "automatic", "--ladder", "240p:240:400")
+	private := n.createChannel("private", "--playback-policy", "signed", "--ladder", "240p:240:400")
+	token := n.serveAPI().call(http.StatusCreated, `POST /v1/playback-tokens {"channel": "private", "seconds": 600}`)["token"]
+	send("flv", n.Ingests[0].RTMPURL(recorded.StreamKey))
+	recording := n.awaitNewestRecording("recorded", func(r manage.Recording) bool { return r.Segments > 0 })
+	steady := n.sendSteadily(n.Ingests[0], "rtmp", 16)
+	n.silence(moneyIsDead)
+
+	failed := steady.nextSigner(n.Gateways[0])
+	left := n.gatewayOtherThan(failed)
+	failed.Kill()
+	send("mpegts", n.Ingests[0].SRTURL(private.StreamKey))
+	hooks.await("broadcast.started/private/1")
+	segments := func(path string) int {
+		_, playlist := httpGet(t, left.URL()+path+"/240p.m3u8")
+		return bytes.Count(playlist, []byte("#EXTINF"))
+	}
+	eventually(t, "the private channel to play", func() bool { return segments(fmt.Sprint("/t/", token, "/hls/private")) > 0 })
+	require.Zero(t, segments("/hls/private"))
+	steady.requireEveryFrame(left)
+	eventually(t, "the recording to grow", func() bool { return segments("/vod/"+recording.ID) > int(recording.Segments)+15 })
+
+	n.endSilence()
+	require.Zero(t, n.awaitNewestRecording("recorded", func(r manage.Recording) bool { return r.Segments > recording.Segments+15 }).LostSegments)
 }
 
 // The referee tells nobody but the cell, and is gone before the money group is back.

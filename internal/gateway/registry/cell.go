@@ -9,6 +9,7 @@ import (
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/deadlines"
+	"github.com/tombola-live/tombola/internal/ledger/cell"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -18,8 +19,6 @@ import (
 const (
 	// silentAfter is two missed reads of the money group. The gateway then asks the cell for leases.
 	silentAfter = 550 * time.Millisecond
-	// In calm it still reads the cell, for a verdict that has reached only that.
-	calmReadEvery = 2 * time.Second
 	// returnPatience is how long a gateway whose copy has lapsed waits for the cell's bans, once the money group answers.
 	returnPatience = 500 * time.Millisecond
 	cellPoll       = 50 * time.Millisecond
@@ -66,7 +65,8 @@ func (d *Registry) followCell(ctx context.Context) {
 	for last := time.Now(); ; {
 		v := d.view.Load()
 		silence, hurried := time.Since(v.answeredAt), false
-		every, wait := calmReadEvery, silentAfter-silence
+		// In calm it still reads the cell, for a verdict or an order that has reached only that.
+		every, wait := cell.CalmReadEvery, silentAfter-silence
 		// While a lease runs, a takedown waits to hear that this copy is newer.
 		if silence >= silentAfter || time.Now().Before(v.cellLeaseUntil) {
 			every, wait = syncEvery, syncEvery
@@ -93,7 +93,7 @@ func (d *Registry) followCell(ctx context.Context) {
 
 func (d *Registry) renew(ctx context.Context, moneyIsSilent bool) {
 	v := d.view.Load()
-	r := &v1.ReadCellRequest{Version: v.version}
+	r := &v1.ReadCellRequest{Version: v.version, NewestOrder: v.newestOrder}
 	if moneyIsSilent {
 		r.WantsLease, r.Disputes, r.Verdicts = time.Since(v.readAt) < deadlines.MoneyOutage, d.disputes.Load(), d.cell.Unfiled(maxVerdicts)
 	}
@@ -164,6 +164,7 @@ func (d *Registry) BannedInCell(worker proof.Key) bool {
 func (d *Registry) takeOrders(v *view, orders []*v1.CellOrder, u *CellUpdate) {
 	for _, o := range orders {
 		name := o.GetRequest().GetName()
+		v.newestOrder = max(v.newestOrder, o.GetEnds())
 		if o.GetEnds() <= max(v.moneyEnds(d.Channel(name)), v.cellOrders[name].GetEnds()) {
 			continue
 		}

@@ -239,6 +239,29 @@ func TestASuspensionInTheCellHoldsThroughTheMergeUntilStaffResume(t *testing.T) 
 	})
 }
 
+func TestASuspensionReturnsOnceNoGatewayCanBeWithoutIt(t *testing.T) {
+	suspend := func(r *riding) time.Duration {
+		began := time.Now()
+		_, err := r.cell.Stop(r.t.Context(), &v1.CellOrder{Request: &v1.UpdateChannelRequest{Name: "news", RequestId: "id", Suspended: new(true)}})
+		require.NoError(r.t, err)
+		require.True(r.t, r.Suspended("news") || !r.Fresh())
+		return time.Since(began)
+	}
+	ride(t, func(r *riding) {
+		r.moneySilent.Store(true)
+		time.Sleep(time.Minute)
+		require.Less(r.t, suspend(r), 3*time.Second)
+	})
+	for _, outage := range []time.Duration{0, time.Minute} { // The gateway's last lease is from one group, or from the other.
+		ride(t, func(r *riding) {
+			r.moneySilent.Store(true)
+			time.Sleep(outage)
+			r.cellSilent.Store(true)
+			require.Less(r.t, suspend(r), 6*time.Second)
+		})
+	}
+}
+
 func TestTheCellTakesNoOrderWhileTheMoneyGroupAnswers(t *testing.T) {
 	ride(t, func(r *riding) {
 		_, err := r.cell.Stop(r.t.Context(), &v1.CellOrder{Request: &v1.UpdateChannelRequest{Name: "news", End: true}})

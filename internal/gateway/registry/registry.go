@@ -118,6 +118,7 @@ type view struct {
 	cellReadAt, cellLeaseUntil time.Time
 	cellBans                   map[proof.Key]*v1.Conviction
 	cellOrders                 map[string]*v1.CellOrder
+	newestOrder                uint32
 }
 
 // freshUntil returns the end of the later of the two leases.
@@ -198,7 +199,7 @@ func (d *Registry) sync(ctx context.Context, apply func(Update), applyCell func(
 		engines:     merged(old.engines, changes.GetEngines(), (*v1.Engine).GetId),
 		revoked:     merged(old.revoked, changes.GetRevoked(), func(h *v1.Holder) [2]string { return [2]string{h.GetRole(), h.GetName()} }),
 		convictions: merged(old.convictions, changes.GetConvictions(), func(c *v1.Conviction) proof.Key { return proof.Key(c.GetWorker()) }),
-		cellReadAt:  old.cellReadAt, cellLeaseUntil: old.cellLeaseUntil, cellBans: old.cellBans, cellOrders: old.cellOrders,
+		cellReadAt:  old.cellReadAt, cellLeaseUntil: old.cellLeaseUntil, cellBans: old.cellBans, cellOrders: old.cellOrders, newestOrder: old.newestOrder,
 	}
 	d.retireOrders(next, &update)
 	update.FreshUntil = next.freshUntil()

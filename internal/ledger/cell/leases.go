@@ -4,6 +4,7 @@ import (
 	"maps"
 	"time"
 
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/witness"
 )
 
@@ -17,8 +18,10 @@ type Leases struct {
 }
 
 type lease struct {
-	at      time.Time
+	at time.Time
+	// These are the newest that the gateway has said it has.
 	version uint64
+	order   uint32
 }
 
 // Lead notes that this node leads in that term. It must come before the other methods. leasing is the machine's.
@@ -32,23 +35,32 @@ func (l *Leases) Lead(now time.Time, term uint64, leasing bool) {
 }
 
 // Note must come before the answer to a gateway's read. A read that gets no lease still tells that its copy is newer.
-func (l *Leases) Note(now time.Time, run []byte, version uint64, leased bool) {
-	held, holds := l.given[string(run)]
+func (l *Leases) Note(now time.Time, r *pb.ReadCellRequest, leased bool) {
+	held, holds := l.given[string(r.Run)]
 	if leased {
 		held.at = now
 	}
-	if held.version = max(held.version, version); holds || leased {
-		l.given[string(run)] = held
+	if held.version, held.order = max(held.version, r.Version), max(held.order, r.NewestOrder); holds || leased {
+		l.given[string(r.Run)] = held
 	}
 }
 
 // AnyBelow reports whether a gateway may have a lease on a copy that is older than this version.
 func (l *Leases) AnyBelow(now time.Time, version uint64) bool {
+	return version > 0 && l.any(now, func(held lease) bool { return held.version < version })
+}
+
+// AnyWithout reports whether a gateway may have a lease, and lack the order with these ends.
+func (l *Leases) AnyWithout(now time.Time, ends uint32) bool {
+	return l.any(now, func(held lease) bool { return held.order < ends })
+}
+
+func (l *Leases) any(now time.Time, isBehind func(lease) bool) bool {
 	maps.DeleteFunc(l.given, func(_ string, held lease) bool { return witness.HasLapsed(held.at, now) })
 	for _, held := range l.given {
-		if held.version < version {
+		if isBehind(held) {
 			return true
 		}
 	}
-	return version > 0 && !l.inherited.IsZero() && !witness.HasLapsed(l.inherited, now)
+	return !l.inherited.IsZero() && !witness.HasLapsed(l.inherited, now)
 }

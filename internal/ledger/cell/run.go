@@ -59,10 +59,13 @@ func (s *Server) enforceAfter(enforced uint32) uint32 {
 // report gives the money group the verdicts and orders that it may lack.
 func (s *Server) report(ctx context.Context) error {
 	report, settle := s.Machine.Report()
+	if report == nil && s.Machine.Leasing() { // Gateways have lost the money group, so an order may come.
+		s.probe(ctx)
+	}
 	if report == nil {
 		return nil
 	}
-	taken, err := s.Report(ctx, report)
+	taken, err := s.callMoney(ctx, report)
 	if err != nil || taken.Verdicts+taken.Orders == 0 || taken.LifeUnixMs != s.Machine.Life() {
 		return err
 	}

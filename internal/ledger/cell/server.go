@@ -3,6 +3,7 @@ package cell
 import (
 	"context"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -11,16 +12,11 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
-	"github.com/tombola-live/tombola/internal/ledger/witness"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/raft"
 )
 
-const (
-	poll = 20 * time.Millisecond
-	// moneyPatience is how long the money group has to answer before the cell takes an order in its place.
-	moneyPatience = time.Second
-)
+const poll = 20 * time.Millisecond
 
 // A Node replicates the machine, as raft.Node does.
 type Node interface {
@@ -46,6 +42,8 @@ type Config struct {
 // A Server is a cell on one node. Its calls fail with a *raft.NotLeaderError unless the node leads Group.
 type Server struct {
 	Config
+	// silence is nil unless the money group has failed this leader's last report.
+	silence atomic.Pointer[silence]
 	// turn guards the rest. It is held while Leasing is committed, so that a lease never passes the command that ends them.
 	turn   chan struct{}
 	leases Leases
@@ -124,7 +122,7 @@ func (s *Server) Read(ctx context.Context, r *pb.ReadCellRequest) (news *pb.Read
 		}
 		news = s.Machine.News(r.LifeUnixMs, r.Version)
 		news.Leased = news.Leased && r.WantsLease && s.Machine.Leasing()
-		s.leases.Note(time.Now(), r.Run, r.Version, news.Leased)
+		s.leases.Note(time.Now(), r, news.Leased)
 		return nil
 	})
 	return news, err
@@ -176,31 +174,4 @@ func (s *Server) RaiseFloor(ctx context.Context, r *pb.RaiseFloorRequest) error 
 			return ctx.Err()
 		}
 	}
-}
-
-// Stop commits an order, unless the money group answers. It returns once the channel's playlist group enforces it.
-// A suspension also closes recordings, so it then waits out the leases from before it.
-// The order's EndsBefore and Suspended are as the caller last knew them of the channel.
-func (s *Server) Stop(ctx context.Context, asked *pb.CellOrder) (*pb.CellOrder, error) {
-	probe, cancel := context.WithTimeout(ctx, moneyPatience)
-	defer cancel()
-	if _, err := s.Report(probe, new(pb.ReportCellRequest)); err == nil {
-		return nil, money.Refuse(money.Unmet, "the money group answers, so it takes the order")
-	}
-	reply, err := s.propose(ctx, &cellv1.Command{Change: &cellv1.Command_Order{Order: asked}})
-	if err != nil {
-		return nil, err
-	}
-	order, committed := reply.(*pb.CellOrder), time.Now()
-	for !s.enforce(order) || order.Request.GetSuspended() && !witness.HasLapsed(committed, time.Now()) {
-		if !pace.Sleep(ctx, poll) {
-			return nil, ctx.Err()
-		}
-	}
-	return order, nil
-}
-
-// enforce passes an order on if this node leads the channel's playlist group, and reports whether that has it.
-func (s *Server) enforce(o *pb.CellOrder) bool {
-	return s.Control(o.Request.Name, playlist.ChannelControl{Ends: uint64(o.Ends), Suspended: o.Suspended, Fresh: true})
 }
