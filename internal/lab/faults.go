@@ -107,7 +107,7 @@ func (h *Host) fault(ctx context.Context, n *node, f scenario.Fault) (err error)
 		h.record.Write(e)
 	}()
 	if h.simulated != nil && f.Do != scenario.CutOff {
-		return h.simulated.restart(n.Node, f.Do, wait)
+		return h.simulated.fault(n.Node, f, wait)
 	}
 	switch f.Do {
 	case scenario.Pause:

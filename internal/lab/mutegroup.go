@@ -15,9 +15,8 @@ const (
 
 // muteGroupEdit has a ledger node drop one Raft group's messages. No cut can do that, since all groups share one link.
 func muteGroupEdit(module string) sourceEdit {
-	const receive = "c.groups[m.Group].receive(m)\n"
 	return sourceEdit{
-		file: filepath.Join(module, "internal", "raft", "core", "core.go"), line: receive, replacement: "if !labMutes(int(m.Group)) {\n" + receive + "}\n",
+		file: filepath.Join(module, "internal", "raft", "core", "core.go"), line: "mutes: cfg.Mutes", replacement: "mutes: labMutes",
 		support: `package core
 
 import (
@@ -29,7 +28,7 @@ import (
 
 var labMuted atomic.Value
 
-func labMutes(group int) bool { return labMuted.Load() == strconv.Itoa(group) }
+func labMutes(group GroupID) bool { return labMuted.Load() == strconv.Itoa(int(group)) }
 
 func init() {
 	if file := os.Getenv("` + mutedFileVariable + `"); file != "" {

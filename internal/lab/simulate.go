@@ -61,7 +61,7 @@ func checkSimulated(plan *scenario.Plan) error {
 	if plan.RunsFFmpeg() || plan.Network.Ingests+plan.Network.Recorders+len(plan.Links)+len(plan.Budgets)+len(plan.Suspensions) > 0 {
 		return errors.New("a simulation has no ffmpeg, ingest process, recorder, shaped link, budget of CPU or suspension")
 	}
-	possible := []scenario.Action{scenario.Kill, scenario.Stop, scenario.Wipe, scenario.Cut, scenario.CutOff}
+	possible := []scenario.Action{scenario.Kill, scenario.Stop, scenario.Wipe, scenario.Cut, scenario.CutOff, scenario.MuteGroup}
 	for _, f := range plan.Faults {
 		if !slices.Contains(possible, f.Do) {
 			return fmt.Errorf("a simulation cannot make the fault %s, only %v", f.Do, possible)

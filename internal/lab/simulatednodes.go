@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tombola-live/tombola/internal/cli/config"
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
@@ -16,6 +17,8 @@ import (
 	"github.com/tombola-live/tombola/internal/lab/record"
 	"github.com/tombola-live/tombola/internal/lab/scenario"
 	"github.com/tombola-live/tombola/internal/ledger"
+	"github.com/tombola-live/tombola/internal/raft"
+	"github.com/tombola-live/tombola/internal/raft/core"
 	"github.com/tombola-live/tombola/internal/transport/memnet"
 )
 
@@ -34,6 +37,7 @@ func (h *Host) programOf(n *cluster.Node) program {
 		}
 		if n.Role == cluster.Ledger {
 			f.Ledger.Ready, f.Ledger.Location = ready, h.Plan.LocationOf(n.Name)
+			f.Ledger.Mutes = func(group raft.GroupID) bool { return h.simulated[n.Name].muted[group].Load() }
 			return ledger.Run(ctx, f.Ledger)
 		}
 		f.Gateway.Ready, f.Gateway.Location, f.Gateway.Simulated = ready, h.Plan.LocationOf(n.Name), true
@@ -45,6 +49,8 @@ func (h *Host) programOf(n *cluster.Node) program {
 type simulatedNode struct {
 	host *memnet.Host
 	run  program
+	// muted is by Raft group, for a ledger node.
+	muted [core.MaxGroups]atomic.Bool
 
 	// These are of its last start. failure is set if it ended by itself.
 	stop         func()
@@ -149,6 +155,18 @@ func (s simulatedNodes) drop(cut record.Cut, wait func()) {
 		}
 	}
 	wait()
+}
+
+// fault makes one other than a cut, until wait returns.
+func (s simulatedNodes) fault(n *cluster.Node, f scenario.Fault, wait func()) error {
+	if f.Do != scenario.MuteGroup {
+		return s.restart(n, f.Do, wait)
+	}
+	muted := &s[n.Name].muted[f.RaftGroup]
+	muted.Store(true)
+	defer muted.Store(false)
+	wait()
+	return nil
 }
 
 // restart ends a node as a fault says, and starts it again once wait has returned and it has wound down.

@@ -53,6 +53,8 @@ type Config struct {
 	Health func(check func() error) `yaml:"-"`
 	// Wall, if set, stands in for this machine's clock in telling the date.
 	Wall func() time.Time `yaml:"-"`
+	// Mutes, if set, says which Raft groups' messages the node drops. It is for tests of faults.
+	Mutes func(raft.GroupID) bool `yaml:"-"`
 }
 
 const (

@@ -94,7 +94,7 @@ func run(ctx context.Context, cfg Config) error {
 		return fmt.Errorf("ledger.archive: %w", err)
 	}
 	node, err := raft.Open(raft.Config{
-		Dir: logDir(cfg.Dir), Identity: id, Network: network, KnownPeers: knownPeers, SpreadRate: cfg.spreadRate(),
+		Dir: logDir(cfg.Dir), Identity: id, Network: network, KnownPeers: knownPeers, SpreadRate: cfg.spreadRate(), Mutes: cfg.Mutes,
 		OtherWrite: func() time.Duration { return s.archive.Status().Waited },
 		Machines:   append([]raft.Machine{machine}, cellMachine.Share(playlists.Machines())...),
 	})

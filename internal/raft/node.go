@@ -55,6 +55,8 @@ type Config struct {
 	SpreadRate *int
 	// OtherWrite, if set, says for how long a write to another disk that a leader needs has been out. It must be quick.
 	OtherWrite func() time.Duration
+	// Mutes is as in core.Config.
+	Mutes func(GroupID) bool
 	// FS holds Dir. Nil means the operating system's.
 	FS vfs.FS
 }
@@ -103,7 +105,7 @@ func Open(cfg Config) (*Node, error) {
 	n.core = core.New(core.Config{
 		Self: n.name, Disk: contents, Rand: rand.New(rand.NewChaCha8(seed)),
 		SnapshotBytes: cmp.Or(cfg.SnapshotBytes, defaultSnapshotBytes),
-		SpreadRate:    *cmp.Or(cfg.SpreadRate, new(spreadRate/max(len(cfg.Machines)-1, 1))),
+		Mutes:         cfg.Mutes, SpreadRate: *cmp.Or(cfg.SpreadRate, new(spreadRate/max(len(cfg.Machines)-1, 1))),
 	})
 	return n, nil
 }

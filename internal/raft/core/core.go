@@ -40,6 +40,8 @@ type Config struct {
 	// A group has a leader of its own from SpreadRate bytes of log a second, and until it has fallen to half of that.
 	// The lowest rate of any member counts.
 	SpreadRate int
+	// Mutes, if set, has the node drop the messages of a group for as long as it says so. It is for tests of faults.
+	Mutes func(GroupID) bool
 }
 
 // Actions are what a driver must do.
@@ -59,6 +61,7 @@ type Core struct {
 	rand          *rand.Rand
 	snapshotBytes int
 	spreadRate    int
+	mutes         func(GroupID) bool
 	groups        []*group
 	ticks         int
 	retiring      bool
@@ -122,7 +125,7 @@ type held struct {
 func New(cfg Config) *Core {
 	c := &Core{
 		name: cfg.Self, id: idOf(cfg.Self), rand: cfg.Rand, snapshotBytes: cfg.SnapshotBytes, spreadRate: cfg.SpreadRate,
-		history: historyOf(cfg.Disk), known: cfg.Disk.Known, peers: map[uint64]*peer{}, next: new(batch),
+		history: historyOf(cfg.Disk), known: cfg.Disk.Known, peers: map[uint64]*peer{}, next: new(batch), mutes: cfg.Mutes,
 	}
 	for i, saved := range cfg.Disk.Groups {
 		c.groups = append(c.groups, newGroup(c, GroupID(i), saved))
@@ -208,7 +211,7 @@ func (c *Core) Receive(from string, p *Packet) {
 			}
 		}
 		for _, m := range p.Messages {
-			if int(m.Group) < len(c.groups) {
+			if int(m.Group) < len(c.groups) && (c.mutes == nil || !c.mutes(m.Group)) {
 				m.raft.From, m.raft.To = &id, &c.id
 				c.groups[m.Group].receive(m)
 			}
