@@ -1,10 +1,7 @@
 package proof
 
 import (
-	"bytes"
-	"encoding/binary"
 	"fmt"
-	"slices"
 
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -37,57 +34,19 @@ func (p *PartProof) Fields(c *canon.Codec) {
 	p.Seal.Fields(c)
 }
 
-// A part is served as its media, and then the fewest MPEG-TS null packets that hold its proof. Players skip those.
-// Their payloads together are bytes of 0xff, the proof, and the proof's length in two bytes.
-const (
-	nullHeader                = "\x47\x1f\xff\x10"
-	packetBytes, payloadBytes = 188, 184
-	lengthBytes               = 2
-)
-
-var mostPadding = bytes.Repeat([]byte{0xff}, payloadBytes)
-
-func packetsFor(proofBytes int) int {
-	return (proofBytes + lengthBytes + payloadBytes - 1) / payloadBytes
-}
-
 // Packets returns what follows the part's media when it is served.
-func (p *PartProof) Packets() []byte {
-	buffer := messages.Get().(*[]byte)
-	defer messages.Put(buffer)
-	*buffer = canon.Append(append((*buffer)[:0], mostPadding...), p)
-	length := len(*buffer) - len(mostPadding)
-	*buffer = binary.BigEndian.AppendUint16(*buffer, uint16(length))
-	count := packetsFor(length)
-	packets := make([]byte, 0, count*packetBytes)
-	for piece := range slices.Chunk((*buffer)[len(*buffer)-count*payloadBytes:], payloadBytes) {
-		packets = append(append(packets, nullHeader...), piece...)
-	}
-	return packets
-}
+func (p *PartProof) Packets() []byte { return nullPackets(p) }
 
 var errNoPartProof = fmt.Errorf("the part does not end with a proof of version %d: %w", partProofVersion, canon.ErrMalformed)
 
 // ParsePart splits a part, as a gateway serves it, into its media and its proof. It checks no signature.
 func ParsePart(served []byte) (media []byte, p *PartProof, _ error) {
-	if len(served) < packetBytes {
+	p = new(PartProof)
+	media, ok := cutNullPackets(served, p)
+	if !ok {
 		return nil, nil, errNoPartProof
 	}
-	length := int(binary.BigEndian.Uint16(served[len(served)-lengthBytes:]))
-	start := len(served) - packetsFor(length)*packetBytes
-	if start < 0 {
-		return nil, nil, errNoPartProof
-	}
-	var payload []byte
-	for packet := range slices.Chunk(served[start:], packetBytes) {
-		payload = append(payload, packet[len(nullHeader):]...)
-	}
-	payload, p = payload[:len(payload)-lengthBytes], new(PartProof)
-	// Writing the packets again accounts for their headers and their padding.
-	if canon.Unmarshal(payload[len(payload)-length:], p) != nil || !bytes.Equal(p.Packets(), served[start:]) {
-		return nil, nil, errNoPartProof
-	}
-	return served[:start], p, nil
+	return media, p, nil
 }
 
 // Verify checks every link from the network's key to a part of a segment, and names the first that fails.

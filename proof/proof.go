@@ -99,12 +99,22 @@ type Origin struct {
 	Hash Hash
 	// Receipt is set if a worker made them, for this rendition or another.
 	Receipt *Receipt
+	// WithMetadata says that the gateway has added a track of timed metadata to them.
+	WithMetadata bool
 }
 
 // Origin looks a rendition up, and checks nothing. A receipt of that name comes first, then the seal, then the source.
 func (p *Proof) Origin(rendition string) (o Origin, ok bool) {
+	o, ok = p.originOfMedia(rendition)
+	if i := slices.IndexFunc(p.Seal.WithMetadata, func(d Derived) bool { return d.Name == rendition }); i >= 0 {
+		o.Hash, o.WithMetadata = p.Seal.WithMetadata[i].Hash, true
+	}
+	return o, ok
+}
+
+func (p *Proof) originOfMedia(rendition string) (o Origin, ok bool) {
 	if i := slices.IndexFunc(p.Receipts, func(r Receipt) bool { return r.Job.Profile.Name == rendition }); i >= 0 {
-		return Origin{p.Receipts[i].Output, &p.Receipts[i]}, true
+		return Origin{Hash: p.Receipts[i].Output, Receipt: &p.Receipts[i]}, true
 	}
 	i := slices.IndexFunc(p.Seal.Derived, func(d Derived) bool { return d.Name == rendition })
 	if i < 0 {
@@ -144,6 +154,8 @@ func (p *Proof) verifyOutput(network Key, seg Segment, source Hash) error {
 		return errors.New("the seal is not signed by the gateway")
 	case origin.Hash == seg.Hash:
 		return nil
+	case origin.WithMetadata:
+		return errors.New("the bytes are not the ones that the gateway sealed with their metadata")
 	case receipt != nil:
 		return errors.New("the bytes are not the ones that the worker signed")
 	case seg.Rendition == AudioRendition:

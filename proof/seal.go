@@ -10,6 +10,9 @@ type Seal struct {
 	Receipts []Hash
 	// Derived holds the renditions that have no job of their own, apart from the source itself.
 	Derived []Derived
+	// Cues has the segment's timed metadata and ad breaks. WithMetadata has the hash of each rendition to which the gateway has added a track of metadata.
+	Cues         []Cue
+	WithMetadata []Derived
 	Signed
 }
 
@@ -19,22 +22,42 @@ type Derived struct {
 	Hash Hash
 }
 
-// Tag implements Statement. Only a seal with derived renditions is of version 2.
+// Fields implements canon.Value.
+func (d *Derived) Fields(c *canon.Codec) {
+	c.String(&d.Name)
+	d.Hash.Fields(c)
+}
+
+// flagCued is the top bit of a seal's count of derived renditions. It says that cues follow.
+const flagCued = 1 << 15
+
+func (s *Seal) cued() bool { return len(s.Cues)+len(s.WithMetadata) > 0 }
+
+// Tag implements Statement. Only a seal with cues or their track is of version 3, and only one with derived renditions of version 2.
 func (s *Seal) Tag() string {
+	if s.cued() {
+		return "tombola/seal/3"
+	}
 	if len(s.Derived) == 0 {
 		return "tombola/seal/1"
 	}
 	return "tombola/seal/2"
 }
 
-// Fields implements canon.Value, for both versions. The two counts take the place of version 1's one.
+// Fields implements canon.Value, for all versions. The two counts take the place of version 1's one.
 func (s *Seal) Fields(c *canon.Codec) {
 	s.Source.Fields(c)
 	derived, receipts := uint16(len(s.Derived)), uint16(len(s.Receipts))
+	if s.cued() {
+		derived |= flagCued
+	}
 	canon.U16(c, &derived)
+	cued := derived&flagCued != 0
+	derived &^= flagCued
 	canon.U16(c, &receipts)
 	c.Require(max(derived, receipts) <= MaxRenditions)
 	if c.Decoding() {
+		s.Cues, s.WithMetadata = nil, nil
 		s.Derived = append([]Derived(nil), make([]Derived, min(derived, MaxRenditions))...)
 		s.Receipts = append([]Hash(nil), make([]Hash, min(receipts, MaxRenditions))...)
 	}
@@ -42,8 +65,12 @@ func (s *Seal) Fields(c *canon.Codec) {
 		s.Receipts[i].Fields(c)
 	}
 	for i := range s.Derived {
-		c.String(&s.Derived[i].Name)
-		s.Derived[i].Hash.Fields(c)
+		s.Derived[i].Fields(c)
+	}
+	if cued {
+		canon.List(c, &s.Cues, MaxCues)
+		canon.List(c, &s.WithMetadata, MaxRenditions)
+		c.Require(s.cued())
 	}
 	c.Fixed(s.Signature[:])
 }

@@ -14,18 +14,20 @@ import (
 )
 
 type channelCommands struct {
-	Create    channelCreate  `cmd:"" help:"Create a channel, and print its stream key and URLs. Needs the owner's key."`
-	List      channelList    `cmd:"" help:"List an account's channels."`
-	Show      channelShow    `cmd:"" help:"Show a channel's state and settings."`
-	Health    channelHealth  `cmd:"" help:"Show a channel's input, waits and recent troubles. Needs the admin key."`
-	Usage     channelUsage   `cmd:"" help:"Show the time and the price of what was listed, by channel and hour."`
-	RotateKey channelRotate  `cmd:"" help:"Replace a channel's stream key."`
-	Ladder    channelLadder  `cmd:"" help:"Set a channel's renditions, from its next broadcast."`
-	Set       channelSet     `cmd:"" help:"Change a channel's settings. Those that are not named stay as they are."`
-	End       channelEnd     `cmd:"" help:"End the broadcast that is on air."`
-	Suspend   channelSuspend `cmd:"" help:"End the broadcast, and refuse new ones. Needs the admin key."`
-	Resume    channelResume  `cmd:"" help:"Lift a suspension. Needs the admin key."`
-	Delete    channelDelete  `cmd:"" help:"End the broadcast, and delete the channel."`
+	Create    channelCreate   `cmd:"" help:"Create a channel, and print its stream key and URLs. Needs the owner's key."`
+	List      channelList     `cmd:"" help:"List an account's channels."`
+	Show      channelShow     `cmd:"" help:"Show a channel's state and settings."`
+	Health    channelHealth   `cmd:"" help:"Show a channel's input, waits and recent troubles. Needs the admin key."`
+	Usage     channelUsage    `cmd:"" help:"Show the time and the price of what was listed, by channel and hour."`
+	RotateKey channelRotate   `cmd:"" help:"Replace a channel's stream key."`
+	Ladder    channelLadder   `cmd:"" help:"Set a channel's renditions, from its next broadcast."`
+	Set       channelSet      `cmd:"" help:"Change a channel's settings. Those that are not named stay as they are."`
+	Metadata  channelMetadata `cmd:"" help:"Add timed metadata to the next segment."`
+	AdBreak   channelAdBreak  `cmd:"" help:"Start an ad break with the next segment."`
+	End       channelEnd      `cmd:"" help:"End the broadcast that is on air."`
+	Suspend   channelSuspend  `cmd:"" help:"End the broadcast, and refuse new ones. Needs the admin key."`
+	Resume    channelResume   `cmd:"" help:"Lift a suspension. Needs the admin key."`
+	Delete    channelDelete   `cmd:"" help:"End the broadcast, and delete the channel."`
 }
 
 // Owned holds the flags of a command on an account's channels.

@@ -27,6 +27,7 @@ type Settings struct {
 	ReconnectWindowS *uint32       `name:"reconnect-window-s" help:"Keep the playlist open for this many seconds after the encoder has left, up to 1800. The default is 0." placeholder:"SECONDS"`
 	Slate            *bool         `help:"Show a still picture during the reconnect window." negatable:""`
 	SlatePicture     *slatePicture `help:"A PNG or a JPEG for that, or 'default'." placeholder:"FILE"`
+	MetadataTrack    *bool         `help:"Declare a track of ID3 in every segment, for players that look for it only at their start." negatable:""`
 	RecordingSettings
 	Meta *meta `help:"Your own strings, as a JSON object of up to 1,024 bytes. It replaces all that the channel had." placeholder:"JSON"`
 
@@ -51,6 +52,7 @@ func (s Settings) record() *tombolav1.ChannelSettings {
 		ReconnectWindowS: s.ReconnectWindowS,
 		Slate:            s.Slate,
 		SlatePicture:     s.SlatePicture.keyframe(),
+		MetadataTrack:    s.MetadataTrack,
 		Private:          s.PlaybackPolicy.Private(),
 		Priority:         s.Priority,
 		MaxPixels:        (*uint32)(s.MaxPixels),
@@ -71,6 +73,7 @@ func printSettings(w io.Writer, r manage.Channel) {
 		"Low latency", r.LowLatency,
 		"Reconnect window", fmt.Sprintf("%d s", r.ReconnectWindowS),
 		"Slate", fmt.Sprintf("%t, with the %s picture", r.Slate, r.SlatePicture),
+		"Metadata track", r.MetadataTrack,
 		"Recording", describeRecordingSettings(r.Recording),
 		"Priority", r.Priority,
 		"Most pixels", orNoCap(r.MaxPixels),

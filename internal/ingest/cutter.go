@@ -68,6 +68,7 @@ func (c *cutter) newSegmenter() *segmenter.Segmenter {
 			server.Report(channel, cause)
 		}
 	}
+	s.OnDroppedCue = c.noteDroppedCue
 	s.OnDamage = func() { report(ErrDamage) }
 	s.OnLate = func(audio bool) { report(lateTrack(audio)) }
 	s.OnTally = func(t segmenter.Tally) {

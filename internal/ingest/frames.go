@@ -137,6 +137,6 @@ func (c *FrameCounts) Of(channel string) (_ FrameCount, found bool) {
 // Skipped returns a function for mpegts.Reader.OnSkip, which counts each message of a stream that Tombola does not carry.
 func (s *Server) Skipped(channel string) func(stream string) {
 	return func(stream string) {
-		s.Troubles.Frames.Drop(channel, DroppedData, stream+" is not carried, in any rendition; only one video and one AAC track are, with their captions", 1)
+		s.Troubles.Frames.Drop(channel, DroppedData, stream+" is not carried, in any rendition; only one video and one AAC track are, with their captions and cues", 1)
 	}
 }

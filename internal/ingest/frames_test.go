@@ -62,13 +62,15 @@ func TestSRTThatAStoppingServerCannotPlayOutIsNamed(t *testing.T) {
 	require.Equal(t, 2, w.dropped(ingest.DroppedData, "SRT packets"))
 }
 
-func TestCuePointsInRTMPAreNamedAndTheEncodersSettingsAreNot(t *testing.T) {
+func TestDataInRTMPIsNamedUnlessItIsASoundCuePointOrTheEncodersSettings(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, &pipeline{})
 	flv := read(t, samples.Encode(t, "in.flv", "-f lavfi -i testsrc2=s=64x36:r=10 -c:v libx264 -g 10 -t 3"))
 	const cue = "\x12\x00\x00\x0e\x00\x00\x00\x00\x00\x00\x00" + "\x02\x00\x0aonCuePoint\x05" + "\x00\x00\x00\x19"
 	const header = 13
-	samples.SendFLV(t, w.rtmpURL(key), slices.Insert(flv, header, []byte(cue+cue)...), false)
+	text, damaged := strings.Replace(cue, "onCuePoint", "onTextData", 1), strings.Replace(cue, "Point\x05", "Point\x03", 1)
+	samples.SendFLV(t, w.rtmpURL(key), slices.Insert(flv, header, []byte(cue+text+text+damaged)...), false)
 	await(t, "the video", func() bool { return w.frames() == 30 })
-	require.Equal(t, 2, w.dropped(ingest.DroppedData, "onCuePoint"))
+	require.Equal(t, 2, w.dropped(ingest.DroppedData, "onTextData"))
+	require.Equal(t, 1, w.dropped(ingest.DroppedData, "onCuePoint that is damaged"))
 }

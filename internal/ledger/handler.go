@@ -72,6 +72,7 @@ var callers = map[string][]proof.Role{
 	api.LedgerServiceGetEvidenceProcedure:        {proof.RoleNone, proof.RoleAdmin, proof.RoleLedger},
 	api.LedgerServiceOverturnProcedure:           admin,
 	api.LedgerServiceStartRunProcedure:           gateway,
+	api.LedgerServicePostCueProcedure:            owner,
 	api.LedgerServiceGetSlatePictureProcedure:    gateway,
 	api.LedgerServiceRenewRunProcedure:           gateway,
 	api.LedgerServiceJoinIngestProcedure:         {proof.RoleIngest},

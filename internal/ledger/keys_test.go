@@ -85,6 +85,7 @@ func TestEveryMethodRefusesEveryWrongKey(t *testing.T) {
 		"GetEvidence":        {"operator admin ledger", &pb.GetEvidenceRequest{Conviction: conviction.Id}},
 		"Overturn":           {"admin", &pb.OverturnRequest{}},
 		"StartRun":           {"gateway", &pb.StartRunRequest{}},
+		"PostCue":            {"owner admin", &pb.PostCueRequest{Channel: "news"}},
 		"GetSlatePicture":    {"gateway", &pb.GetSlatePictureRequest{Account: "acme"}},
 		"RenewRun":           {"gateway", &pb.RenewRunRequest{}},
 		"JoinIngest":         {"ingest", &pb.JoinIngestRequest{}},

@@ -19,11 +19,12 @@ type livePlaylist struct {
 	m3u8.Media
 	// open has the tags and parts that follow the last segment.
 	open *m3u8.MediaSegment
+	tags map[*m3u8.MediaSegment]segmentTags
 }
 
 // liveOrder matches the names of a playlist's tags. Players differ on which of two like tags counts, and on a tag that is out of its place.
 var liveOrder = regexp.MustCompile(`^EXTM3U (VERSION )?TARGETDURATION (SERVER-CONTROL )?(PART-INF )?MEDIA-SEQUENCE (DISCONTINUITY-SEQUENCE )?` +
-	`((DISCONTINUITY )?(PROGRAM-DATE-TIME )?(PART )*(GAP )?EXTINF URI )*` +
+	`((DISCONTINUITY )?(PROGRAM-DATE-TIME )?(DATERANGE ){0,2}(PART )*(GAP )?EXTINF URI )*` +
 	`(ENDLIST |((DISCONTINUITY )?(PROGRAM-DATE-TIME )?(PART )+)?(PRELOAD-HINT )?(RENDITION-REPORT )*)$`)
 
 func parseLive(from *url.URL, text []byte) (*livePlaylist, error) {
@@ -43,6 +44,10 @@ func parseLive(from *url.URL, text []byte) (*livePlaylist, error) {
 	}
 	if !liveOrder.MatchString(tagNames(text)) {
 		return nil, fmt.Errorf("%s has a tag that is repeated, missing or out of its place, %s", from, unwritten)
+	}
+	var err error
+	if p.tags, err = tagsOf(text, p.Segments); err != nil {
+		return nil, fmt.Errorf("%s: %w", from, err)
 	}
 	return &p, nil
 }

@@ -24,11 +24,12 @@ func (f *follower) checkSegments(ctx context.Context, media *livePlaylist) error
 	}
 	maps.DeleteFunc(f.proofs, func(position proof.Position, _ *proof.Proof) bool { return position < media.first() })
 	var before signedListing
+	var breaks breakCheck
 	for i, listed := range media.Segments {
 		position := media.first() + proof.Position(i)
 		source, err := f.checkSegment(ctx, media, position, listed)
 		this := signedListing{listed, source}
-		if err := cmp.Or(err, this.checkDuration(), this.checkStart(before), f.checkRunsOn(ctx, this, before)); err != nil {
+		if err := cmp.Or(err, this.checkDuration(), this.checkStart(before), f.checkRunsOn(ctx, this, before), f.checkBreaks(ctx, &breaks, media, position, this)); err != nil {
 			return f.errorAt(position, err)
 		}
 		before = this
@@ -38,6 +39,30 @@ func (f *follower) checkSegments(ctx context.Context, media *livePlaylist) error
 		return f.errorAt(media.next(), err)
 	}
 	return nil
+}
+
+// checkBreaks takes a segment that has been checked. A rendition's gap has tags too, if another rendition has the segment.
+func (f *follower) checkBreaks(ctx context.Context, breaks *breakCheck, media *livePlaylist, position proof.Position, s signedListing) error {
+	tags := media.tags[s.MediaSegment]
+	if s.source != nil {
+		return breaks.check(tags, position, f.proofs[position].Seal.Cues)
+	} else if tags.dateRanges == nil {
+		return nil
+	}
+	p, err := f.fetchProof(ctx, position)
+	if err == nil {
+		err = f.verifyWithoutBytes(p, position)
+	}
+	if err != nil {
+		return fmt.Errorf("the playlist marks an ad break there, with no proof: %w", err)
+	}
+	return breaks.check(tags, position, p.Seal.Cues)
+}
+
+// verifyWithoutBytes checks a proof as far as its seal. Every proof has an origin for the source.
+func (f *follower) verifyWithoutBytes(p *proof.Proof, position proof.Position) error {
+	origin, _ := p.Origin(proof.SourceRendition)
+	return p.Verify(f.Network, proof.Segment{Channel: f.channel, Position: position, Rendition: proof.SourceRendition, Hash: origin.Hash, LiveAt: f.Now()})
 }
 
 func (f *follower) errorAt(position proof.Position, err error) error {
@@ -170,7 +195,7 @@ func (f *follower) checkBytes(ctx context.Context, media *livePlaylist, position
 	f.proofs[position] = p
 	s := Segment{
 		Position: position, Bytes: len(segment.body), Broadcaster: p.Channel.Broadcaster,
-		Delegated: p.Delegation != nil, Slate: p.Source.Slate, Gateway: p.Gateway.Name, checked: f.Now(),
+		Delegated: p.Delegation != nil, Slate: p.Source.Slate, Cues: describeCues(p.Seal.Cues), Gateway: p.Gateway.Name, checked: f.Now(),
 	}
 	if p.Source.Time != 0 {
 		s.Time = time.UnixMilli(int64(min(p.Source.Time, lastTime))).UTC()

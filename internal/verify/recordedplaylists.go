@@ -27,7 +27,7 @@ const (
 )
 
 var recordedLines = regexp.MustCompile(`^(#EXT-X-PLAYLIST-TYPE:(EVENT|VOD)|#EXT-X-(TARGETDURATION|MEDIA-SEQUENCE):\d+` +
-	`|#EXT-X-(DISCONTINUITY|GAP|ENDLIST)|#EXT-X-PROGRAM-DATE-TIME:[\dTZ:.-]+|#EXTINF:[\d.]+,` + anyLine + `)$`)
+	`|#EXT-X-(DISCONTINUITY|GAP|ENDLIST)|#EXT-X-PROGRAM-DATE-TIME:[\dTZ:.-]+|#EXTINF:[\d.]+,` + dateRangeLine + anyLine + `)$`)
 
 func (c *recordingCheck) playlistFile(name string) string {
 	if c.forChromium {
@@ -81,30 +81,38 @@ func (c *recordingCheck) checkVariants(ctx context.Context, index *m3u8.Multivar
 	return nil
 }
 
-func (c *recordingCheck) readMedia(ctx context.Context, rendition string) (*m3u8.Media, error) {
+type recordedPlaylist struct {
+	m3u8.Media
+	tags map[*m3u8.MediaSegment]segmentTags
+}
+
+func (c *recordingCheck) readMedia(ctx context.Context, rendition string) (*recordedPlaylist, error) {
 	text, err := c.readPlaylist(ctx, rendition)
 	if err != nil {
 		return nil, err
 	}
-	var media m3u8.Media
+	var media recordedPlaylist
 	if err := media.Unmarshal(text); err != nil {
 		return nil, fmt.Errorf("%s is not a playlist: %w", c.playlistFile(rendition), err)
 	}
 	if _, rest, _ := bytes.Cut(text, []byte("#EXT-X-ENDLIST")); len(bytes.TrimSpace(rest)) > 0 {
 		return nil, fmt.Errorf("%s is cut short by an EXT-X-ENDLIST before its last line", c.playlistFile(rendition))
 	}
+	if media.tags, err = tagsOf(text, media.Segments); err != nil {
+		return nil, fmt.Errorf("%s: %w", c.playlistFile(rendition), err)
+	}
 	return &media, checkLines(&url.URL{Path: c.playlistFile(rendition)}, text, recordedLines, len(media.Segments))
 }
 
 // matchingMedia returns a playlist that lists the same entries as the manifest. While a recording grows, it reads again whichever is behind.
-func (c *recordingCheck) matchingMedia(ctx context.Context, rendition string) (*m3u8.Media, error) {
+func (c *recordingCheck) matchingMedia(ctx context.Context, rendition string) (*recordedPlaylist, error) {
 	growing := !c.manifest.Ready && !c.now.IsZero()
 	media, err := c.readMedia(ctx, rendition)
 	for began := time.Now(); err == nil; {
-		if c.listsWithdrawn(media) {
+		if c.listsWithdrawn(&media.Media) {
 			return nil, fmt.Errorf("%s %w", c.playlistFile(rendition), errListsWithdrawn)
 		}
-		mismatch := c.compareLength(media)
+		mismatch := c.compareLength(&media.Media)
 		if mismatch == nil {
 			return media, nil
 		}

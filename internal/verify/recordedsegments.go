@@ -10,6 +10,7 @@ import (
 	m3u8 "github.com/bluenviron/gohlslib/v2/pkg/playlist"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tombola-live/tombola/internal/media/cues"
 	"github.com/tombola-live/tombola/internal/recording/library"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -23,12 +24,13 @@ func (c *recordingCheck) checkRendition(ctx context.Context, rendition string) (
 	}
 	result := RecordedRendition{Name: rendition, Gaps: len(c.entries) - len(media.Segments)}
 	var mu sync.Mutex
+	seals := make([]*proof.Seal, len(media.Segments))
 	group, running := errgroup.WithContext(ctx)
 	group.SetLimit(segmentsAtOnce)
 	for i := 0; i < len(media.Segments) && running.Err() == nil; i++ {
 		number, listed := media.MediaSequence+i, media.Segments[i]
 		group.Go(func() error {
-			bytes, err := c.checkEntry(running, number, listed, rendition)
+			bytes, err := c.checkEntry(running, number, listed, rendition, &seals[i])
 			if err != nil {
 				return fmt.Errorf("%s, segment %d: %w", rendition, number, err)
 			}
@@ -45,11 +47,35 @@ func (c *recordingCheck) checkRendition(ctx context.Context, rendition string) (
 	if err := group.Wait(); err != nil {
 		return result, err
 	}
+	if err := c.checkBreaks(ctx, media, seals); err != nil {
+		return result, fmt.Errorf("%s, %w", rendition, err)
+	}
 	return result, ctx.Err()
 }
 
-// checkEntry returns the size of the segment, if it fetched one.
-func (c *recordingCheck) checkEntry(ctx context.Context, number int, listed *m3u8.MediaSegment, rendition string) (bytes int, _ error) {
+// checkBreaks takes the seals that have been read, without their metadata. It reads those of the other segments that have tags.
+func (c *recordingCheck) checkBreaks(ctx context.Context, media *recordedPlaylist, seals []*proof.Seal) error {
+	var breaks breakCheck
+	for i, listed := range media.Segments {
+		number, tags, seal := media.MediaSequence+i, media.tags[listed], seals[i]
+		if seal == nil && tags.dateRanges != nil {
+			p, err := c.readProof(ctx, number)
+			if err != nil {
+				return fmt.Errorf("segment %d: the playlist marks an ad break there, with no proof: %w", number, err)
+			}
+			seal = &p.Seal
+		}
+		if seal == nil || c.forChromium && tags.dateRanges == nil {
+			breaks.skip()
+		} else if err := breaks.check(tags, c.entries[number].Position, seal.Cues); err != nil {
+			return fmt.Errorf("segment %d: %w", number, err)
+		}
+	}
+	return nil
+}
+
+// checkEntry returns the size of the segment, if it fetched one. It then sets seal to one with only the marks of its breaks.
+func (c *recordingCheck) checkEntry(ctx context.Context, number int, listed *m3u8.MediaSegment, rendition string, seal **proof.Seal) (bytes int, _ error) {
 	expected, err := c.compareEntry(number, listed, rendition)
 	switch skipped := c.sample > 0 && number*c.sample%len(c.entries) >= c.sample; {
 	case err != nil:
@@ -61,7 +87,12 @@ func (c *recordingCheck) checkEntry(ctx context.Context, number int, listed *m3u
 	case skipped:
 		return 0, nil
 	}
-	data, err := c.readSegment(ctx, number, listed.URI, expected)
+	p, err := c.readProof(ctx, number)
+	if err != nil {
+		return 0, err
+	}
+	*seal = &proof.Seal{Cues: cues.BreakMarks(p.Seal.Cues)}
+	data, err := c.readSegment(ctx, p, number, listed.URI, expected)
 	return len(data), err
 }
 
@@ -89,11 +120,7 @@ func (c *recordingCheck) readProof(ctx context.Context, number int) (*proof.Proo
 }
 
 // readSegment fails unless the segment's proof holds.
-func (c *recordingCheck) readSegment(ctx context.Context, number int, uri, rendition string) ([]byte, error) {
-	p, err := c.readProof(ctx, number)
-	if err != nil {
-		return nil, err
-	}
+func (c *recordingCheck) readSegment(ctx context.Context, p *proof.Proof, number int, uri, rendition string) ([]byte, error) {
 	data, err := c.files.read(ctx, uri, proof.MaxOutputBytes)
 	if err != nil {
 		return nil, err

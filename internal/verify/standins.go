@@ -40,7 +40,7 @@ func (c *recordingCheck) sourceCodecs(ctx context.Context, number int) (string, 
 		return "", err
 	}
 	origin, _ := p.Origin(proof.SourceRendition)
-	data, err := c.readSegment(ctx, number, library.SegmentFile(proof.SourceRendition, number, origin.Hash), proof.SourceRendition)
+	data, err := c.readSegment(ctx, p, number, library.SegmentFile(proof.SourceRendition, number, origin.Hash), proof.SourceRendition)
 	if err != nil {
 		return "", err
 	}

@@ -57,7 +57,8 @@ type Segment struct {
 	// Delegated says that the gateway signed the source, with the broadcaster's leave.
 	Delegated bool `json:"delegated"`
 	// Slate says that the gateway made it, while no sender was connected.
-	Slate bool `json:"slate,omitempty"`
+	Slate bool  `json:"slate,omitempty"`
+	Cues  []Cue `json:"cues,omitempty"`
 	// Worker is zero for the source and the audio. MadeAs names the rendition that a substitute was made for.
 	Worker  proof.Key `json:"worker"`
 	MadeAs  string    `json:"made_as,omitempty"`
@@ -93,6 +94,9 @@ func (r Report) String() string {
 				r.Channel, rendition.Name, s.Position, s.Bytes, how, s.Broadcaster, s.maker(), s.Gateway)
 			if !s.Time.IsZero() {
 				b.WriteString(s.Time.Format("  captured 2006-01-02T15:04:05.000Z"))
+			}
+			for _, c := range s.Cues {
+				b.WriteString("  " + c.Kind)
 			}
 			b.WriteByte('\n')
 		}

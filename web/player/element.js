@@ -1,4 +1,5 @@
 // <tombola-player>: a player and its screen, for any page. Importing this file defines the element.
+/** @import { AdBreak, Metadata } from "./cues.js" */
 /** @import { Failure } from "./element/states.js" */
 /** @import { Verified } from "./feed.js" */
 /** @import { Liveness } from "./liveness.js" */
@@ -30,6 +31,8 @@ import { channelOf } from "./source.js";
  * @property {Refused} refused
  * @property {{position: number}} gap
  * @property {{showing: boolean}} slate when the picture turns to a slate, and when it turns back
+ * @property {Metadata} metadata when the picture reaches an item of timed metadata
+ * @property {AdBreak} adbreak when it reaches the start or the end of an ad break
  * @property {{url: string}} gateway when another begins to serve the video
  */
 
@@ -195,6 +198,8 @@ export class TombolaPlayer extends BaseElement {
       onStatus: (status) => this.#show(status),
       onVerified: (verdict) => this.#emit("verified", verdict),
       onGap: (position) => this.#emit("gap", { position }),
+      onMetadata: (item) => this.#emit("metadata", item),
+      onAdBreak: (edge) => this.#emit("adbreak", edge),
       onGateway: (url) => {
         if (url !== this.#gateway) this.#emit("gateway", { url });
         this.#gateway = url;

@@ -4,12 +4,14 @@
 // A feed brings segments, and the buffer gives them to the browser. Trouble on the network never reaches the buffer,
 // so it costs no viewer their place.
 /** @import { OnRefused } from "./channel.js" */
+/** @import { AdBreak, Metadata } from "./cues.js" */
 /** @import { Segment, Verified, Viewer } from "./feed.js" */
 /** @import { Liveness } from "./liveness.js" */
 /** @import { Recording } from "./recording.js" */
 /** @import { Address } from "./source.js" */
 /** @import { Cause } from "./steps.js" */
 import { canDecode, MediaBuffer } from "./buffer.js";
+import { CueClock } from "./cues.js";
 import { Feed } from "./feed.js";
 import { Ladder } from "./ladder.js";
 import { liveness, over, recorded, stopped } from "./liveness.js";
@@ -58,6 +60,8 @@ const momentMissingMs = 10_000;
  * @property {(verdict: Verified) => void} onVerified
  * @property {OnRefused} onRefused
  * @property {(position: number) => void} onGap
+ * @property {(item: Metadata) => void} onMetadata
+ * @property {(edge: AdBreak) => void} onAdBreak
  * @property {(base: string) => void} onGateway is called with the one that has just answered
  */
 
@@ -65,6 +69,7 @@ export class Player {
   #video;
   #observer;
   #source;
+  #cues;
   /** @type {Feed | RecordedFeed} */
   #feed;
   #feedLife = new AbortController();
@@ -107,6 +112,7 @@ export class Player {
   constructor(video, address, observer) {
     this.#video = video;
     this.#observer = observer;
+    this.#cues = new CueClock(observer);
     this.#source = new Source(address, {
       onRefused: observer.onRefused,
       onGateway: (base, ofRecording) => ofRecording === !this.#live && observer.onGateway(base),
@@ -326,6 +332,7 @@ export class Player {
     if (this.#queue.length === 0) this.#queuedAt = performance.now();
     this.#queue.push(segment);
     this.#newest = segment.verdict;
+    this.#cues.add(segment.verdict);
     this.#observer.onVerified(segment.verdict);
     queueMicrotask(() => this.#tick());
   }
@@ -362,6 +369,7 @@ export class Player {
     this.#keepPlace();
     this.#goToWantedStart();
     this.#returnToChannel();
+    if (this.#onScreen) this.#cues.reach(this.#onScreen.verdict.position, this.#onScreen.played);
     this.#observer.onStatus(this.#status());
   }
 

@@ -6,6 +6,7 @@ import { verify } from "./ed25519.js";
 
 const maxRenditions = 8;
 const maxParts = 8;
+const maxCues = 32;
 const partProofVersion = 3;
 const roleRun = 4;
 const flagDiscontinuity = 1;
@@ -24,9 +25,13 @@ export const audioRendition = "audio";
  * The time is when the first frame reached the source's signer, in Unix ms. It is 0 in a proof of version 1.
  * @typedef {Wanted & {broadcaster: string, delegated: boolean, worker: string, engine: string,
  *   gateway: string, gatewayKey: string, hash: string, bytes: number, time: number, madeAs: string,
- *   broadcast: number, slate: boolean}} Verdict
+ *   broadcast: number, slate: boolean, cues: Cue[]}} Verdict
  *
- * The same for a part. `sourceMs` is how much of the source had come, which for the last part is all of it.
+ * What the segment tells beside its video, `offset` seconds into it. The data is hex: an ID3 tag, or else SCTE-35.
+ * A break that starts is planned to last so many `seconds`, or 0 if that is not known.
+ * @typedef {{kind: "metadata" | "breakStart" | "breakEnd", offset: number, seconds: number, data: string}} Cue
+ *
+ * The same as a verdict, for a part. Only the last has cues. `sourceMs` is how much of the source had come, which for the last part is all of it.
  * @typedef {Verdict & {index: number, last: boolean, sourceMs: number}} PartVerdict
  *
  * @typedef {{message: Uint8Array, signature: Uint8Array}} Signed
@@ -77,16 +82,28 @@ function readProfile(r) {
   return { name, height, kbps: kbps % flagCapped, maxFrameRate };
 }
 
+/** @type {(r: Reader) => Cue} */
+function readCue(r) {
+  const kind = /** @type {const} */ (["metadata", "breakStart", "breakEnd"])[r.uint(1) - 1];
+  const [offset, seconds, data] = [r.uint(4) / 90_000, r.uint(4) / 1000, r.fixed(r.uint(4))];
+  r.require(kind !== undefined && data.length > 0 && data.length <= (kind === "metadata" ? 2048 : 512));
+  return { kind, offset, seconds, data: etc.bytesToHex(data) };
+}
+
 /** @param {Reader} r */
 function readSeal(r) {
-  const [source, derived, receipts] = [r.id(), r.uint(2), r.uint(2)];
-  r.require(Math.max(derived, receipts) <= maxRenditions);
-  return {
-    source,
-    receipts: Array.from({ length: receipts }, () => r.id()),
-    derived: Array.from({ length: derived }, () => ({ name: r.string(), hash: r.id() })),
-    version: derived > 0 ? 2 : 1,
-  };
+  const flagCued = 2 ** 15;
+  const [source, flagged, receiptCount] = [r.id(), r.uint(2), r.uint(2)];
+  const [cued, derivedCount] = [flagged >= flagCued, flagged % flagCued];
+  r.require(Math.max(derivedCount, receiptCount) <= maxRenditions);
+  const named = () => ({ name: r.string(), hash: r.id() });
+  const receipts = Array.from({ length: receiptCount }, () => r.id());
+  const derived = Array.from({ length: derivedCount }, named);
+  const cues = cued ? r.list(maxCues, () => readCue(r)) : [];
+  const withMetadata = cued ? r.list(maxRenditions, named) : [];
+  r.require(cued === cues.length + withMetadata.length > 0);
+  const plainVersion = derivedCount > 0 ? 2 : 1;
+  return { source, receipts, derived, cues, withMetadata, version: cued ? 3 : plainVersion };
 }
 
 /** Reads the statements of one network. */
@@ -337,6 +354,20 @@ function verifyInput(wanted, { channel, delegation, source, gateway }) {
 }
 
 /**
+ * @param {Wanted} wanted
+ * @param {Chain} chain
+ * @param {string} hash
+ */
+function checkBytes(wanted, chain, hash) {
+  const { receipt, derived } = originOf(wanted, chain);
+  const longer = chain.seal.withMetadata.find((d) => d.name === wanted.rendition);
+  if (longer) check(longer.hash === hash, "the bytes are not the ones that the gateway sealed with their metadata");
+  else if (receipt) check(receipt.output === hash, "the bytes are not the ones that the worker signed");
+  else if (derived) check(derived.hash === hash, "the bytes are not the audio that the gateway sealed");
+  else check(chain.source.hash === hash, "the bytes are not the source that was signed");
+}
+
+/**
  * Checks the links from the source to the bytes.
  * @param {Wanted} wanted
  * @param {Chain} chain
@@ -361,9 +392,7 @@ function verifyOutput(wanted, chain, sourceDigest, media) {
   }
   check(seal.source === sourceDigest, "the gateway's seal does not cover the source");
   check(signs(gateway.key, seal), "the seal is not signed by the gateway");
-  if (receipt) check(receipt.output === hash, "the bytes are not the ones that the worker signed");
-  else if (derived) check(derived.hash === hash, "the bytes are not the audio that the gateway sealed");
-  else check(source.hash === hash, "the bytes are not the source that was signed");
+  checkBytes(wanted, chain, hash);
 
   return {
     ...wanted,
@@ -378,6 +407,7 @@ function verifyOutput(wanted, chain, sourceDigest, media) {
     time: Number(source.time),
     broadcast: Number(source.broadcast),
     slate: source.slate,
+    cues: seal.cues,
     madeAs: receipt?.profile.name ?? wanted.rendition,
   };
 }

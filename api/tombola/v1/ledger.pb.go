@@ -7728,7 +7728,7 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"mismatched\x18\x06 \x01(\bR\n" +
 	"mismatched\x12\x17\n" +
-	"\amay_lag\x18\a \x01(\bR\x06mayLag2\x9c\x1d\n" +
+	"\amay_lag\x18\a \x01(\bR\x06mayLag2\xe0\x1d\n" +
 	"\rLedgerService\x12F\n" +
 	"\rCreateAccount\x12 .tombola.v1.CreateAccountRequest\x1a\x13.tombola.v1.Account\x12B\n" +
 	"\vFundAccount\x12\x1e.tombola.v1.FundAccountRequest\x1a\x13.tombola.v1.Account\x12@\n" +
@@ -7745,7 +7745,8 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\rReviewRefunds\x12 .tombola.v1.ReviewRefundsRequest\x1a\x13.tombola.v1.Account\x12F\n" +
 	"\rCreateChannel\x12 .tombola.v1.CreateChannelRequest\x1a\x13.tombola.v1.Channel\x12F\n" +
 	"\rUpdateChannel\x12 .tombola.v1.UpdateChannelRequest\x1a\x13.tombola.v1.Channel\x12Q\n" +
-	"\fListChannels\x12\x1f.tombola.v1.ListChannelsRequest\x1a .tombola.v1.ListChannelsResponse\x12Z\n" +
+	"\fListChannels\x12\x1f.tombola.v1.ListChannelsRequest\x1a .tombola.v1.ListChannelsResponse\x12B\n" +
+	"\aPostCue\x12\x1a.tombola.v1.PostCueRequest\x1a\x1b.tombola.v1.PostCueResponse\x12Z\n" +
 	"\x0fGetSlatePicture\x12\".tombola.v1.GetSlatePictureRequest\x1a#.tombola.v1.GetSlatePictureResponse\x12I\n" +
 	"\x0eCreateOperator\x12!.tombola.v1.CreateOperatorRequest\x1a\x14.tombola.v1.Operator\x12E\n" +
 	"\fFundOperator\x12\x1f.tombola.v1.FundOperatorRequest\x1a\x14.tombola.v1.Operator\x12N\n" +
@@ -8069,99 +8070,101 @@ var file_tombola_v1_ledger_proto_depIdxs = []int32{
 	8,   // 125: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
 	9,   // 126: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
 	10,  // 127: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
-	13,  // 128: tombola.v1.LedgerService.GetSlatePicture:input_type -> tombola.v1.GetSlatePictureRequest
-	17,  // 129: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
-	18,  // 130: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
-	19,  // 131: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
-	23,  // 132: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
-	29,  // 133: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
-	30,  // 134: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
-	24,  // 135: tombola.v1.LedgerService.SetOperatorKey:input_type -> tombola.v1.SetOperatorKeyRequest
-	25,  // 136: tombola.v1.LedgerService.ListWithdrawals:input_type -> tombola.v1.ListWithdrawalsRequest
-	27,  // 137: tombola.v1.LedgerService.CancelWithdrawal:input_type -> tombola.v1.CancelWithdrawalRequest
-	31,  // 138: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
-	33,  // 139: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
-	34,  // 140: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
-	35,  // 141: tombola.v1.LedgerService.WithdrawOutput:input_type -> tombola.v1.WithdrawOutputRequest
-	37,  // 142: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
-	132, // 143: tombola.v1.LedgerService.KeepEvidence:input_type -> tombola.v1.Evidence
-	39,  // 144: tombola.v1.LedgerService.GetEvidence:input_type -> tombola.v1.GetEvidenceRequest
-	40,  // 145: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
-	42,  // 146: tombola.v1.LedgerService.RenewRun:input_type -> tombola.v1.RenewRunRequest
-	44,  // 147: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
-	46,  // 148: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
-	49,  // 149: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
-	52,  // 150: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
-	54,  // 151: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
-	56,  // 152: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
-	57,  // 153: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
-	121, // 154: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
-	75,  // 155: tombola.v1.LedgerService.ListRevoked:input_type -> tombola.v1.ListRevokedRequest
-	77,  // 156: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
-	60,  // 157: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
-	58,  // 158: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
-	61,  // 159: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
-	79,  // 160: tombola.v1.LedgerService.GetVersions:input_type -> tombola.v1.GetVersionsRequest
-	80,  // 161: tombola.v1.LedgerService.RaiseVersion:input_type -> tombola.v1.RaiseVersionRequest
-	62,  // 162: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
-	73,  // 163: tombola.v1.LedgerService.AwaitArchive:input_type -> tombola.v1.AwaitArchiveRequest
-	71,  // 164: tombola.v1.LedgerService.Resume:input_type -> tombola.v1.ResumeRequest
-	69,  // 165: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
-	133, // 166: tombola.v1.LedgerService.JoinIngest:input_type -> tombola.v1.JoinIngestRequest
-	108, // 167: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
-	108, // 168: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
-	108, // 169: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
-	108, // 170: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
-	108, // 171: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
-	108, // 172: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
-	7,   // 173: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
-	134, // 174: tombola.v1.LedgerService.GetFund:output_type -> tombola.v1.GetFundResponse
-	125, // 175: tombola.v1.LedgerService.UpdateFund:output_type -> tombola.v1.Fund
-	108, // 176: tombola.v1.LedgerService.ReviewRefunds:output_type -> tombola.v1.Account
-	110, // 177: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
-	110, // 178: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
-	11,  // 179: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
-	14,  // 180: tombola.v1.LedgerService.GetSlatePicture:output_type -> tombola.v1.GetSlatePictureResponse
-	113, // 181: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
-	113, // 182: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
-	20,  // 183: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
-	113, // 184: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
-	114, // 185: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
-	114, // 186: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
-	113, // 187: tombola.v1.LedgerService.SetOperatorKey:output_type -> tombola.v1.Operator
-	26,  // 188: tombola.v1.LedgerService.ListWithdrawals:output_type -> tombola.v1.ListWithdrawalsResponse
-	28,  // 189: tombola.v1.LedgerService.CancelWithdrawal:output_type -> tombola.v1.CancelWithdrawalResponse
-	32,  // 190: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
-	135, // 191: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
-	117, // 192: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
-	36,  // 193: tombola.v1.LedgerService.WithdrawOutput:output_type -> tombola.v1.WithdrawOutputResponse
-	117, // 194: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
-	38,  // 195: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
-	132, // 196: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
-	41,  // 197: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
-	43,  // 198: tombola.v1.LedgerService.RenewRun:output_type -> tombola.v1.RenewRunResponse
-	45,  // 199: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
-	47,  // 200: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
-	51,  // 201: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
-	53,  // 202: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
-	55,  // 203: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
-	115, // 204: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
-	115, // 205: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
-	121, // 206: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
-	76,  // 207: tombola.v1.LedgerService.ListRevoked:output_type -> tombola.v1.ListRevokedResponse
-	78,  // 208: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
-	59,  // 209: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
-	59,  // 210: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
-	59,  // 211: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
-	81,  // 212: tombola.v1.LedgerService.GetVersions:output_type -> tombola.v1.Versions
-	81,  // 213: tombola.v1.LedgerService.RaiseVersion:output_type -> tombola.v1.Versions
-	63,  // 214: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
-	74,  // 215: tombola.v1.LedgerService.AwaitArchive:output_type -> tombola.v1.AwaitArchiveResponse
-	72,  // 216: tombola.v1.LedgerService.Resume:output_type -> tombola.v1.ResumeResponse
-	70,  // 217: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
-	136, // 218: tombola.v1.LedgerService.JoinIngest:output_type -> tombola.v1.JoinIngestResponse
-	167, // [167:219] is the sub-list for method output_type
-	115, // [115:167] is the sub-list for method input_type
+	15,  // 128: tombola.v1.LedgerService.PostCue:input_type -> tombola.v1.PostCueRequest
+	13,  // 129: tombola.v1.LedgerService.GetSlatePicture:input_type -> tombola.v1.GetSlatePictureRequest
+	17,  // 130: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
+	18,  // 131: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
+	19,  // 132: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
+	23,  // 133: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
+	29,  // 134: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
+	30,  // 135: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
+	24,  // 136: tombola.v1.LedgerService.SetOperatorKey:input_type -> tombola.v1.SetOperatorKeyRequest
+	25,  // 137: tombola.v1.LedgerService.ListWithdrawals:input_type -> tombola.v1.ListWithdrawalsRequest
+	27,  // 138: tombola.v1.LedgerService.CancelWithdrawal:input_type -> tombola.v1.CancelWithdrawalRequest
+	31,  // 139: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
+	33,  // 140: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
+	34,  // 141: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
+	35,  // 142: tombola.v1.LedgerService.WithdrawOutput:input_type -> tombola.v1.WithdrawOutputRequest
+	37,  // 143: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
+	132, // 144: tombola.v1.LedgerService.KeepEvidence:input_type -> tombola.v1.Evidence
+	39,  // 145: tombola.v1.LedgerService.GetEvidence:input_type -> tombola.v1.GetEvidenceRequest
+	40,  // 146: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
+	42,  // 147: tombola.v1.LedgerService.RenewRun:input_type -> tombola.v1.RenewRunRequest
+	44,  // 148: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
+	46,  // 149: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
+	49,  // 150: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
+	52,  // 151: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
+	54,  // 152: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
+	56,  // 153: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
+	57,  // 154: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
+	121, // 155: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
+	75,  // 156: tombola.v1.LedgerService.ListRevoked:input_type -> tombola.v1.ListRevokedRequest
+	77,  // 157: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
+	60,  // 158: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
+	58,  // 159: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
+	61,  // 160: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
+	79,  // 161: tombola.v1.LedgerService.GetVersions:input_type -> tombola.v1.GetVersionsRequest
+	80,  // 162: tombola.v1.LedgerService.RaiseVersion:input_type -> tombola.v1.RaiseVersionRequest
+	62,  // 163: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
+	73,  // 164: tombola.v1.LedgerService.AwaitArchive:input_type -> tombola.v1.AwaitArchiveRequest
+	71,  // 165: tombola.v1.LedgerService.Resume:input_type -> tombola.v1.ResumeRequest
+	69,  // 166: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
+	133, // 167: tombola.v1.LedgerService.JoinIngest:input_type -> tombola.v1.JoinIngestRequest
+	108, // 168: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
+	108, // 169: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
+	108, // 170: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
+	108, // 171: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
+	108, // 172: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
+	108, // 173: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
+	7,   // 174: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
+	134, // 175: tombola.v1.LedgerService.GetFund:output_type -> tombola.v1.GetFundResponse
+	125, // 176: tombola.v1.LedgerService.UpdateFund:output_type -> tombola.v1.Fund
+	108, // 177: tombola.v1.LedgerService.ReviewRefunds:output_type -> tombola.v1.Account
+	110, // 178: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
+	110, // 179: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
+	11,  // 180: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
+	16,  // 181: tombola.v1.LedgerService.PostCue:output_type -> tombola.v1.PostCueResponse
+	14,  // 182: tombola.v1.LedgerService.GetSlatePicture:output_type -> tombola.v1.GetSlatePictureResponse
+	113, // 183: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
+	113, // 184: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
+	20,  // 185: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
+	113, // 186: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
+	114, // 187: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
+	114, // 188: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
+	113, // 189: tombola.v1.LedgerService.SetOperatorKey:output_type -> tombola.v1.Operator
+	26,  // 190: tombola.v1.LedgerService.ListWithdrawals:output_type -> tombola.v1.ListWithdrawalsResponse
+	28,  // 191: tombola.v1.LedgerService.CancelWithdrawal:output_type -> tombola.v1.CancelWithdrawalResponse
+	32,  // 192: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
+	135, // 193: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
+	117, // 194: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
+	36,  // 195: tombola.v1.LedgerService.WithdrawOutput:output_type -> tombola.v1.WithdrawOutputResponse
+	117, // 196: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
+	38,  // 197: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
+	132, // 198: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
+	41,  // 199: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
+	43,  // 200: tombola.v1.LedgerService.RenewRun:output_type -> tombola.v1.RenewRunResponse
+	45,  // 201: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
+	47,  // 202: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
+	51,  // 203: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
+	53,  // 204: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
+	55,  // 205: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
+	115, // 206: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
+	115, // 207: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
+	121, // 208: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
+	76,  // 209: tombola.v1.LedgerService.ListRevoked:output_type -> tombola.v1.ListRevokedResponse
+	78,  // 210: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
+	59,  // 211: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
+	59,  // 212: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
+	59,  // 213: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
+	81,  // 214: tombola.v1.LedgerService.GetVersions:output_type -> tombola.v1.Versions
+	81,  // 215: tombola.v1.LedgerService.RaiseVersion:output_type -> tombola.v1.Versions
+	63,  // 216: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
+	74,  // 217: tombola.v1.LedgerService.AwaitArchive:output_type -> tombola.v1.AwaitArchiveResponse
+	72,  // 218: tombola.v1.LedgerService.Resume:output_type -> tombola.v1.ResumeResponse
+	70,  // 219: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
+	136, // 220: tombola.v1.LedgerService.JoinIngest:output_type -> tombola.v1.JoinIngestResponse
+	168, // [168:221] is the sub-list for method output_type
+	115, // [115:168] is the sub-list for method input_type
 	115, // [115:115] is the sub-list for extension type_name
 	115, // [115:115] is the sub-list for extension extendee
 	0,   // [0:115] is the sub-list for field type_name

@@ -1157,7 +1157,9 @@ type ChannelSettings struct {
 	// Show a still picture meanwhile.
 	Slate *bool `protobuf:"varint,81,opt,name=slate,proto3,oneof" json:"slate,omitempty"`
 	// That picture: an H.264 keyframe in a request, and its hash in a record. If it is empty, the default is shown.
-	SlatePicture  []byte `protobuf:"bytes,82,opt,name=slate_picture,json=slatePicture,proto3,oneof" json:"slate_picture,omitempty"`
+	SlatePicture []byte `protobuf:"bytes,82,opt,name=slate_picture,json=slatePicture,proto3,oneof" json:"slate_picture,omitempty"`
+	// Every segment declares a track of ID3, whether or not it has an item.
+	MetadataTrack *bool `protobuf:"varint,83,opt,name=metadata_track,json=metadataTrack,proto3,oneof" json:"metadata_track,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1288,6 +1290,13 @@ func (x *ChannelSettings) GetSlatePicture() []byte {
 		return x.SlatePicture
 	}
 	return nil
+}
+
+func (x *ChannelSettings) GetMetadataTrack() bool {
+	if x != nil && x.MetadataTrack != nil {
+		return *x.MetadataTrack
+	}
+	return false
 }
 
 type Operator struct {
@@ -2732,7 +2741,7 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\bmax_kbps\x18\x03 \x01(\rR\amaxKbps\x12\x1a\n" +
 	"\bpriority\x18\x04 \x01(\x11R\bpriority\x12\x1f\n" +
 	"\vladder_size\x18\x05 \x01(\x04R\n" +
-	"ladderSize\"\x9d\x06\n" +
+	"ladderSize\"\xe2\x06\n" +
 	"\x0fChannelSettings\x12(\n" +
 	"\rcheck_percent\x18\x01 \x01(\rH\x00R\fcheckPercent\x88\x01\x01\x12.\n" +
 	"\x10source_rendition\x18\x02 \x01(\bH\x01R\x0fsourceRendition\x88\x01\x01\x12,\n" +
@@ -2751,7 +2760,8 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x12reconnect_window_s\x18P \x01(\rB\x04\x88\xb5\x18\bH\n" +
 	"R\x10reconnectWindowS\x88\x01\x01\x12\x1f\n" +
 	"\x05slate\x18Q \x01(\bB\x04\x88\xb5\x18\bH\vR\x05slate\x88\x01\x01\x12.\n" +
-	"\rslate_picture\x18R \x01(\fB\x04\x88\xb5\x18\bH\fR\fslatePicture\x88\x01\x01B\x10\n" +
+	"\rslate_picture\x18R \x01(\fB\x04\x88\xb5\x18\bH\fR\fslatePicture\x88\x01\x01\x120\n" +
+	"\x0emetadata_track\x18S \x01(\bB\x04\x88\xb5\x18\bH\rR\rmetadataTrack\x88\x01\x01B\x10\n" +
 	"\x0e_check_percentB\x13\n" +
 	"\x11_source_renditionB\x12\n" +
 	"\x10_audio_renditionB\v\n" +
@@ -2765,7 +2775,8 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x05_metaB\x15\n" +
 	"\x13_reconnect_window_sB\b\n" +
 	"\x06_slateB\x10\n" +
-	"\x0e_slate_picture\"\x8a\x02\n" +
+	"\x0e_slate_pictureB\x11\n" +
+	"\x0f_metadata_track\"\x8a\x02\n" +
 	"\bOperator\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x18\n" +

@@ -131,6 +131,7 @@ func (s *Server) handler() http.Handler {
 	s.routeAccounts()
 	s.routeFund()
 	s.routeChannels()
+	s.routeCues()
 	s.routeRecordings()
 	s.routePlayback()
 	s.routeReports()

@@ -21,6 +21,7 @@ type ChannelChange struct {
 
 	ReconnectWindowS *uint32 `json:"reconnect_window_s,omitempty" maximum:"1800" doc:"Keep the playlist open for this many seconds after the encoder has left, however it left. If it returns, there is one broadcast and one recording. The default is 0."`
 	Slate            *bool   `json:"slate,omitempty" doc:"Show a still picture during the reconnect window. The default is false."`
+	MetadataTrack    *bool   `json:"metadata_track,omitempty" doc:"Declare a track of ID3 in every segment, for players that look for it only at their start. The default is false."`
 
 	Recording manage.RecordingChange `json:"recording,omitzero" required:"false"`
 	Meta      *manage.Meta           `json:"meta,omitempty" doc:"Your own strings, up to 1,024 bytes as JSON. It replaces all that the channel had, so {} clears it."`
@@ -58,7 +59,7 @@ func (c ChannelChange) record() ([]*pb.Profile, *pb.ChannelSettings, error) {
 	settings := c.Limits.record()
 	settings.Private, settings.LowLatency = c.PlaybackPolicy.Private(), c.LowLatency
 	settings.CheckPercent, settings.SourceRendition, settings.AudioRendition = c.CheckPercent, c.SourceRendition, c.AudioRendition
-	settings.ReconnectWindowS, settings.Slate = c.ReconnectWindowS, c.Slate
+	settings.ReconnectWindowS, settings.Slate, settings.MetadataTrack = c.ReconnectWindowS, c.Slate, c.MetadataTrack
 	settings.Recording, settings.Meta = c.Recording.Record(), c.Meta.Record()
 	return manage.Profiles(rungs), settings, nil
 }

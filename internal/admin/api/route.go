@@ -160,8 +160,8 @@ var ledgerStatuses = map[connect.Code]int{
 
 // explain gives an error its status. What went wrong on this machine is for its log alone.
 func explain(err error) error {
-	if answer, ok := errors.AsType[huma.StatusError](err); ok {
-		return answer
+	if errors.As(err, new(huma.StatusError)) {
+		return err
 	}
 	if refusal, ok := errors.AsType[*money.Refusal](err); ok {
 		return huma.NewError(ledgerStatuses[refusal.Reason.Code()], refusal.Text)

@@ -44,6 +44,8 @@ type Channel struct {
 	SlatePicture     string `json:"slate_picture" enum:"default,own"`
 	Reconnecting     bool   `json:"reconnecting" doc:"Its encoder has left, and it is live only because of its reconnect window."`
 
+	MetadataTrack bool `json:"metadata_track"`
+
 	PlaybackPolicy PlaybackPolicy `json:"playback_policy" enum:"public,signed"`
 	PlaybackID     string         `json:"playback_id" doc:"The sub of its playback tokens. A later channel of the same name has another."`
 
@@ -102,6 +104,7 @@ func (r *Channel) describeSettings(s *pb.ChannelSettings) {
 	if r.ReconnectWindowS, r.Slate, r.SlatePicture = s.GetReconnectWindowS(), s.GetSlate(), "default"; len(s.GetSlatePicture()) > 0 {
 		r.SlatePicture = "own"
 	}
+	r.MetadataTrack = s.GetMetadataTrack()
 	r.Recording, r.Meta = describeRecordingSettings(s.GetRecording()), metaOf(s)
 }
 

@@ -39,7 +39,7 @@ func renderMedia(view *playview.View, rung proof.Profile, form form) []byte {
 			b = appendForChromium(b, *entry, rendition, i > 0 && entry.TurnsToSource(&view.Entries[i-1]))
 			continue
 		}
-		b = appendStart(b, entry.Discontinuity, entry.Time)
+		b = entry.AppendDateRanges(appendStart(b, entry.Discontinuity, entry.Time), entry.Position)
 		if withParts && entry.Position >= firstWithParts(view) {
 			b = appendParts(b, view, entry.Position, rendition, folder)
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/segmentstore"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
+	"github.com/tombola-live/tombola/internal/media/cues"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -96,7 +97,7 @@ func (p *Pipeline) offer(ctx context.Context, t *transcoding, renditions []rendi
 	}
 	sealed := p.seal(t, renditions)
 	listing := playview.Listing{Proof: proof.Sum(sealed), Time: t.source.Source.Time, Captions: t.source.Expect.CaptionChannels()}
-	listing.Renditions = make([]playview.Rendition, len(renditions))
+	listing.BreakCues, listing.Renditions = cues.BreakMarks(renditions[0].cues), make([]playview.Rendition, len(renditions))
 	for i, r := range renditions {
 		listing.Renditions[i] = r.Rendition
 	}

@@ -17,7 +17,11 @@ import (
 // A rendition is one that is ready to be listed.
 type rendition struct {
 	playview.Rendition
-	data []byte
+	// data is what viewers get: its media, whose hash is mediaHash, with any timed metadata.
+	data, media []byte
+	mediaHash   proof.Hash
+	// cues has all of its segment's, if it is whole or the last part.
+	cues []proof.Cue
 	// receipt is set if it had a job of its own. derived says that the seal must name it instead.
 	receipt *proof.Receipt
 	derived bool
@@ -30,7 +34,7 @@ type rendition struct {
 var transferFlags = map[uint8]playview.Flags{16: playview.PQ, 18: playview.HLG}
 
 func newRendition(name string, hash proof.Hash, data []byte, shape validate.Shape) rendition {
-	r := rendition{data: data, Rendition: playview.Rendition{
+	r := rendition{data: data, media: data, mediaHash: hash, Rendition: playview.Rendition{
 		Name: name, Hash: hash, Bytes: uint32(len(data)), Width: shape.Width, Height: shape.Height, Codecs: shape.Codecs,
 		FrameRate: uint16(min(shape.FrameRate/10, math.MaxUint16)), Flags: transferFlags[shape.Transfer],
 	}}
@@ -86,6 +90,7 @@ func (p *Pipeline) renditions(t *transcoding) []rendition {
 			all = append(all, audioRendition(source, source.Audio()))
 		}
 	}
+	t.addCues(source, all, true)
 	return all
 }
 
@@ -108,8 +113,12 @@ func (p *Pipeline) sealChain(t *transcoding, input proof.Hash, renditions []rend
 		if r := &renditions[i]; r.receipt != nil {
 			sealed.Receipts, sealed.Seal.Receipts = append(sealed.Receipts, *r.receipt), append(sealed.Seal.Receipts, proof.Digest(p.Network.Key, r.receipt))
 		} else if r.derived {
-			sealed.Seal.Derived = append(sealed.Seal.Derived, proof.Derived{Name: r.Name, Hash: r.Hash})
+			sealed.Seal.Derived = append(sealed.Seal.Derived, proof.Derived{Name: r.Name, Hash: r.mediaHash})
 		}
+		if r := &renditions[i]; r.Hash != r.mediaHash {
+			sealed.Seal.WithMetadata = append(sealed.Seal.WithMetadata, proof.Derived{Name: r.Name, Hash: r.Hash})
+		}
+		sealed.Seal.Cues = renditions[i].cues
 	}
 	p.Incarnation.Sign(p.Network.Key, &sealed.Seal)
 	return sealed

@@ -39,6 +39,7 @@ func (t *transcoding) makePart(part *scheduler.Part, outputs []*scheduler.Output
 			}
 		}
 	}
+	t.addCues(part.Expect, made, part.Last)
 	return made
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tombola-live/tombola/internal/ledger/playview"
+	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/media/validate"
 	"github.com/tombola-live/tombola/proof"
@@ -65,7 +66,7 @@ func (t *transcoding) mismatches(committed playview.CommittedParts, made []madeP
 			continue // The scheduler compares those.
 		}
 		for k, replay := range made[i] {
-			if r := shown.Find(replay.Name); r != nil && r.Hash != replay.Hash && replay.receipt != nil && replay.engine == committed.EngineOf(replay.Name) {
+			if r := shown.Find(replay.Name); r != nil && r.Hash != replay.Hash && !replay.isServedAs(r.Hash) && replay.receipt != nil && replay.engine == committed.EngineOf(replay.Name) {
 				all = append(all, mismatch{shown, &made[i][k]})
 			}
 		}
@@ -87,7 +88,9 @@ func (t *transcoding) cutEarlierParts(committed playview.CommittedParts, listing
 	for i := range all {
 		for _, cut := range listing {
 			if cut.receipt != nil && !t.sealedHere(&committed.Parts[i]) {
-				cut.Hash = proof.Sum(t.marked[i].Media(cut.receipt.Job.Profile, cut.data))
+				cut.media = t.marked[i].Media(cut.receipt.Job.Profile, cut.media)
+				cut.Hash = proof.Sum(cut.media)
+				cut.mediaHash = cut.Hash
 				all[i] = append(all[i], cut)
 			}
 		}
@@ -126,7 +129,9 @@ func (p *Pipeline) accuseEarlierPart(channel string, m mismatch, source []byte) 
 			return
 		case chain.Receipt == nil || chain.Receipt.Job.Profile.Name != r.Name:
 		case r.Name == m.replay.Name:
-			accused, accusedMedia = chain, media
+			if accused, accusedMedia = chain, media; len(chain.Seal.WithMetadata) > 0 {
+				accusedMedia = slices.Concat(m.replay.media[:mpegts.TablesBytes], media[mpegts.TablesBytes:]) // Its worker signed it without that track.
+			}
 		default:
 			receipts = append(receipts, chain.Receipt)
 		}

@@ -147,9 +147,16 @@ func awaitFirst(ctx context.Context, conn net.Conn, encoder *Conn) (first codedF
 }
 
 func readFrames(encoder *Conn, f codedFrame, b *ingest.Broadcast) (err error) {
+	passCues := func() {
+		for _, cue := range encoder.tags.cues {
+			b.AddCue(mpegts.ID3, cue)
+		}
+		encoder.tags.cues = nil
+	}
 	askToRedial := sync.OnceFunc(encoder.askToRedial)
 	for ; err == nil && b.Context().Err() == nil; f, err = nextFrame(encoder) {
 		b.Expect(encoder.tags.videoTrack != noTrack, encoder.tags.audioTrack != noTrack)
+		passCues()
 		if err := b.Add(f.codec, f.Frame); err != nil {
 			return ingest.Malformed(err)
 		}
@@ -160,6 +167,7 @@ func readFrames(encoder *Conn, f codedFrame, b *ingest.Broadcast) (err error) {
 			encoder.Warn(trouble)
 		}
 	}
+	passCues()
 	return err
 }
 

@@ -53,6 +53,8 @@ type tagReader struct {
 	videoTrack, audioTrack byte
 	// onSkip is told of each message that is not carried.
 	onSkip func(stream string)
+	// cues has the cue points, as ID3, that the reader of frames has yet to take.
+	cues []mpegts.Frame
 }
 
 const (
@@ -86,9 +88,7 @@ func (r *tagReader) read(msg *rawmessage.Message) (mpegts.Codec, mpegts.Frame, e
 	case len(body) < 2:
 		return 0, mpegts.Frame{}, nil
 	case kind == message.TypeDataAMF0, kind == message.TypeDataAMF3:
-		if !describesStream(body) {
-			r.onSkip("timed data in RTMP (such as onCuePoint or onTextData)")
-		}
+		r.readData(msg)
 		return 0, mpegts.Frame{}, nil
 	case kind == message.TypeAudio && body[0]>>4 == 9:
 		t, err = enhanced(body, packetAudioMultitrack)

@@ -8,7 +8,7 @@ const frameOverhead = 512
 // held returns the memory in the frames in hand: the growing segment and its pre-roll.
 func (s *Segmenter) held() int {
 	pictures, sounds := s.repairer.Held()
-	bytes := s.video.bytes + len(s.video.oldIDR) + s.framer.bytes() + s.repairer.HeldBytes() + s.retimer.bytes() + s.interleaver.bytes
+	bytes := s.video.bytes + len(s.video.oldIDR) + s.framer.bytes() + s.repairer.HeldBytes() + s.retimer.bytes() + s.interleaver.bytes + s.cues.bytes()
 	bytes += (len(s.video.frames) + len(s.audio.frames) + pictures + sounds) * frameOverhead
 	for i := range s.audio.frames {
 		bytes += len(s.audio.frames[i].data)

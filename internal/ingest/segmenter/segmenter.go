@@ -40,6 +40,8 @@ type Segmenter struct {
 	OnLate func(audio bool)
 	// OnTally, if set, is called at the end of each segment, and whenever frames are dropped.
 	OnTally func(Tally)
+	// OnDroppedCue, if set, is told why an upload's cue is dropped.
+	OnDroppedCue func(error)
 	// TracksOnAir, if set, says which tracks the channel's viewers are playing. It is asked only if the stream seems to lack one.
 	TracksOnAir func() (video, audio bool)
 	// Room, if set, returns an empty buffer for a chunk that is not its segment's first. The chunk is written there if it fits.
@@ -55,6 +57,7 @@ type Segmenter struct {
 	video       videoTrack
 	audio       audioTrack
 	counter     counter
+	cues        cueQueue
 
 	// The segment in the making begins at start and should end near target.
 	running       bool
@@ -100,6 +103,9 @@ func New(emit func(Chunk) error) *Segmenter {
 func (s *Segmenter) Add(codec mpegts.Codec, frame mpegts.Frame) error {
 	if err := s.charge(s.held() + len(frame.Data) + frameOverhead); err != nil {
 		return err
+	}
+	if !frame.Untimed {
+		s.cues.newest = frame.PTS
 	}
 	if codec == mpegts.AAC {
 		return s.addAudio(frame)

@@ -15,6 +15,8 @@ type Upload struct {
 	Grow func(bytes int) error
 
 	frames []uploaded
+	// cues has those that came before each frame, by its index. Len has those after the last.
+	cues map[int][]uploaded
 	// The last frame to be shown, and the end of the audio.
 	video, audio *mpegts.Time
 }
@@ -42,6 +44,25 @@ func (u *Upload) Add(codec mpegts.Codec, frame mpegts.Frame) error {
 		u.video = &frame.PTS
 	}
 	return nil
+}
+
+// AddCue copies a cue into the upload, unless there is no memory for it.
+func (u *Upload) AddCue(codec mpegts.Codec, frame mpegts.Frame) {
+	if u.Grow != nil && u.Grow(len(frame.Data)+frameOverhead) != nil {
+		return
+	}
+	if frame.Data = bytes.Clone(frame.Data); u.cues == nil {
+		u.cues = map[int][]uploaded{}
+	}
+	u.cues[u.Len()] = append(u.cues[u.Len()], uploaded{codec, frame})
+}
+
+func (s *Segmenter) addUploadedCues(all []uploaded) {
+	for _, c := range all {
+		if err := s.AddCue(c.codec, c.frame); err != nil && s.OnDroppedCue != nil {
+			s.OnDroppedCue(err)
+		}
+	}
 }
 
 // Len returns how many frames the upload has.
@@ -127,7 +148,8 @@ func (s *Segmenter) SkipToNextFrame() { s.interleaver.afterLoss = true }
 
 // AddUploadSoFar adds an unfinished upload's frames from an index on.
 func (s *Segmenter) AddUploadSoFar(u *Upload, from int) error {
-	for _, f := range u.frames[from:] {
+	for i, f := range u.frames[from:] {
+		s.addUploadedCues(u.cues[from+i])
 		if err := s.Add(f.codec, f.frame); err != nil {
 			return err
 		}
@@ -144,6 +166,7 @@ func (s *Segmenter) AddUpload(u *Upload, from int) error {
 	if err := s.AddUploadSoFar(u, from); err != nil {
 		return err
 	}
+	s.addUploadedCues(u.cues[u.Len()])
 	s.fileEnds, s.vouched = true, new(u.lastPicture())
 	defer func() { s.fileEnds, s.vouched = false, nil }()
 	return s.Flush()

@@ -71,7 +71,7 @@ func (f *file) read(held *budget.Hold) error {
 	unfinished := c.server.Memory.Hold(c.name)
 	defer unfinished.Release()
 	f.frames.Grow = held.Grow
-	demuxer := &fileDemuxer{ingest.Demuxer{Reader: mpegts.Reader{OnFrame: f.frames.Add, OnSkip: c.server.Skipped(c.name), Prefer: mpegts.Selection(c.program.Load())}, Held: unfinished}, f}
+	demuxer := &fileDemuxer{ingest.Demuxer{Reader: mpegts.Reader{OnFrame: f.frames.Add, OnCue: f.frames.AddCue, OnSkip: c.server.Skipped(c.name), Prefer: mpegts.Selection(c.program.Load())}, Held: unfinished}, f}
 	err = ingest.Parse(func() error {
 		if _, err := io.Copy(demuxer, io.TeeReader(watchedReader{content, f}, hash)); err != nil {
 			return err

@@ -46,16 +46,18 @@ type Client struct {
 	// Wall is this machine's clock. It may be replaced before Run.
 	Wall func() time.Time
 
-	network      *identity.Network
-	joined       restoreEpoch
-	id           *identity.Identity
-	clock        uint64
-	born         time.Time
-	calendar     *calendar
-	groups       []*remote
-	writeBatcher *writeBatcher
-	grace        atomic.Int64
-	stopped      atomic.Bool
+	// activeVersion is the highest that a node has told of.
+	activeVersion atomic.Uint32
+	network       *identity.Network
+	joined        restoreEpoch
+	id            *identity.Identity
+	clock         uint64
+	born          time.Time
+	calendar      *calendar
+	groups        []*remote
+	writeBatcher  *writeBatcher
+	grace         atomic.Int64
+	stopped       atomic.Bool
 	// stop ends Run with an error.
 	stop context.CancelCauseFunc
 	// reports holds a channel for the answer to each report of encoders, by its id.

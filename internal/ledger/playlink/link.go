@@ -205,6 +205,9 @@ func (r *receiver) heartbeat(frame transport.Frame) error {
 		r.client.stop(err)
 		return err
 	}
+	if b.ActiveVersion > r.client.activeVersion.Load() {
+		r.client.activeVersion.Store(b.ActiveVersion)
+	}
 	if len(b.Groups) != len(r.client.groups) {
 		return fmt.Errorf("the node has %d playlist groups and the network file %d; use the network's own file", len(b.Groups), len(r.client.groups))
 	}

@@ -46,6 +46,8 @@ type Claim struct {
 	cancel context.CancelFunc
 	lost   chan struct{}
 	shown  atomic.Bool
+	// cues has those that were posted for the position. It is nil until Take, and until version 8.
+	cues atomic.Pointer[[]proof.Cue]
 
 	mu sync.Mutex
 	// whole is the segment once it has ended.
@@ -140,6 +142,7 @@ func (cl *Claim) Take(ctx context.Context) (Opened, error) {
 	result, asked, err := cl.client.timedCall(ctx, cmd)
 	cl.learn(result.Committed)
 	if err == nil && result.Entry == nil {
+		cl.noteCues(result.Cues)
 		cl.mu.Lock()
 		defer cl.mu.Unlock()
 		if cl.asked.IsZero() {

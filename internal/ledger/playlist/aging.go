@@ -121,11 +121,14 @@ func (ch *channel) advance(now playview.Time, version uint32, shown func(*playvi
 
 	s := &ch.shown
 	old, oldest, next := s.Header, s.oldest(), s.next()
-	ch.show(version, shown)
+	ch.show(now, version, shown)
 	ch.advanceReconnect(now)
 	s.Reconnecting = ch.reconnect.paused
 	// A lease alone does not bring a silent broadcast back, since its segment may yet be refused.
 	s.Ended = ch.phase != onAir && !ch.waitsForSender() && (len(ch.pending) == 0 || old.Ended && ch.phase == silent)
+	if s.Ended {
+		ch.cues = cueQueue{}
+	}
 	newParts := ch.showOpenParts(version)
 	if newParts || s.next() > next {
 		ch.withdrawSpoiled(next, s.next())
@@ -164,12 +167,13 @@ func (ch *channel) giveUpOverdue(now playview.Time) {
 }
 
 // show moves the decided prefix of pending to the window.
-func (ch *channel) show(version uint32, shown func(*playview.Entry)) {
+func (ch *channel) show(now playview.Time, version uint32, shown func(*playview.Entry)) {
 	n := 0
 	for ; n < len(ch.pending) && ch.pending[n].decided; n++ {
 		s := &ch.pending[n]
 		s.entry.Time, s.entry.Private = ch.shown.date(&s.entry, version), ch.control.Access.Private
 		ch.markReconnected(&s.entry)
+		ch.cues.show(now, &s.entry)
 		ch.showLastParts(s, version)
 		ch.shown.add(&s.entry, s.source)
 		ch.recordShown(s, version)

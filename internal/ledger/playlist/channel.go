@@ -55,6 +55,7 @@ type channel struct {
 	uploadLog uploadLog
 	sessions  sessionLog
 	reconnect reconnectState
+	cues      cueQueue
 
 	// Only logs before version 6 use these.
 	old        oldChannel

@@ -119,6 +119,8 @@ func Valid(cmd *pb.Command) bool {
 		return validSegment(SegmentOf(cmd))
 	case *pb.Command_Decide:
 		return validSegment(op.Decide.Segment) && validListing(op.Decide.Listing) && validLastParts(op.Decide)
+	case *pb.Command_Post:
+		return validPost(op.Post)
 	case *pb.Command_AddSlate:
 		return validSegment(op.AddSlate.Segment) && validListing(op.AddSlate.Listing)
 	case *pb.Command_AddPart:
@@ -151,7 +153,7 @@ func validListing(m *pb.Listing) bool {
 	invalid := func(r *pb.Rendition) bool {
 		return !short(r.Name) || !short(r.Codecs) || len(r.ResultId) > playview.ResultIDBytes || len(r.PartResultIds) > 0
 	}
-	return short(m.GetFirstHolder()) && short(m.GetSecondHolder()) &&
+	return short(m.GetFirstHolder()) && short(m.GetSecondHolder()) && validBreakCues(m) &&
 		len(m.GetRenditions()) <= proof.MaxRenditions && !slices.ContainsFunc(m.GetRenditions(), invalid)
 }
 
@@ -178,6 +180,8 @@ type Result struct {
 	Reopened bool
 	// Committed has an undecided position's parts. It answers Lease and Open, and comes with ErrOtherParts.
 	Committed playview.CommittedParts
+	// Cues answers Lease and Open. The position's listing must carry them.
+	Cues []proof.Cue
 	// Behind is the clock of the gateway that the command must wait for, or 0, and At the position which that holds.
 	// They are for the leader, which keeps such an answer back.
 	Behind uint64

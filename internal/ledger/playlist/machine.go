@@ -246,6 +246,8 @@ func (m *Machine) runOn(ch *channel, cmd *pb.Command, hour uint32, out *Outcome)
 		return m.start(ch, asked)
 	case *pb.Command_End:
 		return m.end(ch, op.End)
+	case *pb.Command_Post:
+		return m.postCue(ch, op.Post)
 	case *pb.Command_AddSlate:
 		return ch.addSlate(m.now, segmentOf(from, op.AddSlate.Segment), op.AddSlate)
 	case *pb.Command_Skip:
@@ -280,10 +282,10 @@ func (m *Machine) runOnSegment(ch *channel, hour uint32, cmd *pb.Command, seg *s
 		r = m.decide(ch, hour, seg, op.Decide)
 	case *pb.Command_Lease:
 		holder := ch.behind(seg)
-		r = ch.keepWaiting(now, seg, holder, ch.lease(now, seg, holder != 0))
+		r = ch.keepWaiting(now, seg, holder, ch.withCues(seg.Position, func() Result { return ch.lease(now, seg, holder != 0) }))
 	case *pb.Command_Open:
 		holder := ch.behind(seg)
-		r = ch.keepWaiting(now, seg, holder, ch.open(now, seg, holder != 0, op.Open.Sole))
+		r = ch.keepWaiting(now, seg, holder, ch.withCues(seg.Position, func() Result { return ch.open(now, seg, holder != 0, op.Open.Sole) }))
 	}
 	return r
 }

@@ -96,6 +96,7 @@ func (m *Machine) loseBroadcast(ch *channel) {
 	}
 	ch.announced, ch.pending, ch.debuts, ch.unseen = announcedOver, nil, nil, unseenUsage{}
 	ch.reconnect.Slate, ch.reconnect.slates = false, slateRun{}
+	ch.cues = cueQueue{} // The lost ledger may have listed them.
 	offAir := playview.Time(0).Add(playview.OffAir)
 	m.now = max(m.now, offAir) // A new group's clock may not reach back so far.
 	if ch.heard = min(ch.heard, m.now-offAir); ch.phase != ended {

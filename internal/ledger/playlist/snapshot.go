@@ -44,7 +44,7 @@ func (m *Machine) Freeze() func(io.Writer) error {
 // detach has a copy of a channel stop sharing what commands change in place.
 func (ch *channel) detach() {
 	ch.pending, ch.uploadLog, ch.debuts = slices.Clone(ch.pending), ch.uploadLog.clone(), slices.Clone(ch.debuts)
-	ch.listers = slices.Clone(ch.listers)
+	ch.listers, ch.cues.posts = slices.Clone(ch.listers), slices.Clone(ch.cues.posts)
 	ch.oldSenders, ch.old.uploads, ch.old.doubts = ch.oldSenders.clone(), slices.Clone(ch.old.uploads), slices.Clone(ch.old.doubts)
 }
 
@@ -123,7 +123,7 @@ func (ch *channel) proto() *pb.Channel {
 		SenderSwitch: ch.arbiter.newest.Proto(), TakenOver: uint64(ch.arbiter.takenOver), Connections: ch.sessions.connections,
 		Uploads: ch.uploadLog.proto(), Unseen: ch.unseen.proto(), ListedRanges: pbconv.Slice(ch.listers, listedRange.proto), StartedUnixMs: ch.startedUnixMs,
 		WrongOutputs: pbconv.Slice(ch.wrongOutputs, savedWrongOutput), PartsEnd: uint64(ch.partsEnd), RightParts: pbconv.Slice(ch.rightParts, playview.Withdrawal.Proto),
-		Reconnect: ch.reconnect.proto(),
+		Reconnect: ch.reconnect.proto(), Cues: ch.cues.proto(),
 	}
 }
 
@@ -139,7 +139,7 @@ func channelOf(m *pb.Channel) (*channel, error) {
 		arbiter:   arbiter{connected: readingOf(m.SenderConnected), since: playview.Time(m.SenderSince), ends: m.SenderEnds, newest: SwitchOf(m.SenderSwitch), takenOver: playview.Time(m.TakenOver)},
 		uploadLog: uploadLogOf(m.Uploads), unseen: unseenUsageOf(m.Unseen), listers: pbconv.Slice(m.ListedRanges, listedRangeOf), startedUnixMs: m.StartedUnixMs,
 		wrongOutputs: pbconv.Slice(m.WrongOutputs, savedWrongOutputOf), partsEnd: proof.Position(m.PartsEnd), rightParts: pbconv.Slice(m.RightParts, playview.WithdrawalOf),
-		reconnect: reconnectStateOf(m.Reconnect),
+		reconnect: reconnectStateOf(m.Reconnect), cues: cueQueueOf(m.Cues),
 	}
 	shown, err := playview.DecodeChange(m.Shown)
 	if err != nil {

@@ -25,6 +25,7 @@ func LadderOf(rungs []*pb.Rung) []proof.Profile {
 // Proto returns a message that shares the listing's hashes.
 func (l *Listing) Proto() *pb.Listing {
 	m := &pb.Listing{Proof: l.Proof[:], FirstHolder: l.Holders[0], SecondHolder: l.Holders[1], UnixMs: l.Time, Captions: uint32(l.Captions), Slate: l.Slate}
+	m.BreakCues, m.EndedBreak = pbconv.Slice(l.BreakCues, CueProto), BreakProto(l.EndedBreak)
 	renditions := make([]pb.Rendition, len(l.Renditions)) // One allocation for all of them.
 	m.Renditions = make([]*pb.Rendition, len(l.Renditions))
 	for i := range renditions {
@@ -44,6 +45,7 @@ func ListingOf(m *pb.Listing) Listing {
 	return Listing{
 		Renditions: pbconv.Slice(m.GetRenditions(), renditionOf), Proof: pbconv.Hash(m.GetProof()),
 		Holders: [2]string{m.GetFirstHolder(), m.GetSecondHolder()}, Time: m.GetUnixMs(), Captions: uint8(m.GetCaptions()), Slate: m.GetSlate(),
+		BreakCues: pbconv.Slice(m.GetBreakCues(), CueOf), EndedBreak: BreakOf(m.GetEndedBreak()),
 	}
 }
 

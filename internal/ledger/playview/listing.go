@@ -3,6 +3,7 @@ package playview
 import (
 	"slices"
 
+	"github.com/tombola-live/tombola/internal/media/cues"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -51,6 +52,10 @@ type Listing struct {
 	Captions uint8
 	// Slate says that it stands in for a sender that has left.
 	Slate bool
+	// BreakCues has the start and the end of an ad break that its proof has, if any. The group keeps an end only if a break is open,
+	// and sets EndedBreak to the one that ends where the segment begins.
+	BreakCues  []proof.Cue
+	EndedBreak *cues.Break
 }
 
 // Gap reports whether there is nothing to play.

@@ -28,6 +28,9 @@ const (
 	ErrOldAlike
 	ErrNotOwner
 	ErrOtherParts
+	ErrOffAir
+	ErrTooManyPosts
+	ErrInBreak
 )
 
 func (r Refusal) Error() string {
@@ -64,6 +67,12 @@ func (r Refusal) Error() string {
 		return "another gateway has taken over the channel's uploads; send this again"
 	case ErrOtherParts:
 		return "the position's committed parts are not those that the gateway knows of; go on from them"
+	case ErrOffAir:
+		return "the channel has no encoder on air, so no segment could carry this"
+	case ErrTooManyPosts:
+		return "a channel takes five posts a second, and 64 that are not listed yet; slow down"
+	case ErrInBreak:
+		return "the channel is in an ad break, or is about to be; wait until that has ended"
 	case ErrOldGap, ErrOldUnsure, ErrOldAlike: // Only old logs have them.
 	}
 	return fmt.Sprintf("playlist refusal %d, from a newer build", uint8(r))

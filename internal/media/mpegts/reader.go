@@ -24,6 +24,8 @@ type Reader struct {
 	OnFrame func(Codec, Frame) error
 	// OnSkip, if set, gets the name of any other stream of the program, at each of its messages.
 	OnSkip func(stream string)
+	// OnCue, if set, gets each tag of ID3 and each section of SCTE-35, unchecked. It must copy the data to keep it.
+	OnCue func(Codec, Frame)
 	// Prefer is what was followed in the stream's last file, or 0. It is followed again if it is listed.
 	Prefer Selection
 
@@ -38,6 +40,7 @@ type Reader struct {
 	choice       choice
 	video, audio assembly
 	spare        spare
+	cues         map[uint16]*cueStream
 	// listed has the program's streams, and data those of no known codec.
 	listed, data []uint16
 	listedAs     []Codec
@@ -222,6 +225,9 @@ func (r *Reader) route(p packet) error {
 			r.spare.heard, r.spare.packets = pid, nil
 		}
 		return r.assemble(&r.audio, p)
+	case r.cueCodec(pid) != 0:
+		r.readCue(r.cueCodec(pid), p)
+		return nil
 	case p.starts():
 		return r.startOther(p)
 	}

@@ -10,6 +10,8 @@ type sections struct {
 	// unsound is the last section that failed its checksum, and sound says that one has passed.
 	unsound []byte
 	sound   bool
+	// private says that the sections have another syntax than tables, and that their reader checks them.
+	private bool
 }
 
 func (s *sections) add(p packet, each func(section []byte) error) error {
@@ -33,7 +35,7 @@ func (s *sections) join(data []byte, each func([]byte) error) error {
 	data = s.rest
 	for len(data) >= 3 && data[0] != stuffing && len(data) >= 3+low12(data[1:]) {
 		section := data[:3+low12(data[1:])]
-		if data = data[len(section):]; len(section) >= 12 && section[5]&current != 0 && s.intact(section) {
+		if data = data[len(section):]; s.private || len(section) >= 12 && section[5]&current != 0 && s.intact(section) {
 			if err := each(section); err != nil {
 				return err
 			}

@@ -147,6 +147,9 @@ func renderEntries(entries []recording.Entry, first int, choices []string, forCh
 		if date := e.Listing.Time; !forChromium && date != 0 && (date != impliedDate || e.Discontinuity) {
 			text = time.UnixMilli(int64(date)).UTC().AppendFormat(append(text, "#EXT-X-PROGRAM-DATE-TIME:"...), "2006-01-02T15:04:05.000Z\n")
 		}
+		if !forChromium {
+			text = e.Listing.AppendDateRanges(text, e.Position)
+		}
 		file := GapFile(choices[0], first+i)
 		if listed == nil {
 			text = append(text, "#EXT-X-GAP\n"...)

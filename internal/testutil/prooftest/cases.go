@@ -159,6 +159,21 @@ func casesOf(version uint8) (cases []Case) {
 	addSlate("a slate without a delegation", "slate has no delegation", false, func(*Case, *proof.Proof) {})
 	addSlate("a slate that is passed off as the broadcast", "source is not signed", true, func(_ *Case, p *proof.Proof) { p.Source.Slate = false })
 
+	tagged := []byte("the 720p output, and its ID3")
+	addCued := func(name, want string, change func(*Case, *proof.Proof)) {
+		add(name, want, true, func(c *Case, p *proof.Proof) {
+			p.Seal.Cues = []proof.Cue{{Kind: proof.Metadata, Offset: 9000, Data: []byte("ID3")}, {Kind: proof.BreakStart, PlannedMs: 30_000, Data: []byte{0xfc}}}
+			c.Data, p.Seal.WithMetadata = tagged, []proof.Derived{{Name: "720p", Hash: proof.Sum(tagged)}}
+			s.Gateway.Sign(network, &p.Seal)
+			change(c, p)
+		})
+	}
+	addCued("a segment with cues", "", func(*Case, *proof.Proof) {})
+	addCued("metadata that was cut off", "sealed with their metadata", func(c *Case, _ *proof.Proof) { c.Data = good })
+	addCued("metadata that was changed", "seal is not signed", func(c *Case, p *proof.Proof) { c.Data, p.Seal.WithMetadata[0].Hash = forged, proof.Sum(forged) })
+	addCued("a longer break", "seal is not signed", func(_ *Case, p *proof.Proof) { p.Seal.Cues[1].PlannedMs++ })
+	addCued("cues that were taken out", "seal is not signed", func(c *Case, p *proof.Proof) { c.Data, p.Seal.Cues, p.Seal.WithMetadata = good, nil, nil })
+
 	// The 720p output is listed as "1080p" and "source" too.
 	sound := []byte("the audio")
 	addDerived := func(name, want, rendition string, data []byte, change func(*proof.Proof)) {

@@ -8,7 +8,17 @@ for (const [name, usual] of Object.entries({ autoplay: false, muted: false, cont
 }
 
 // Any page may frame this one and hear these, which is why no event holds the token.
-for (const name of /** @type {const} */ (["status", "state", "verified", "refused", "gap", "gateway", "slate"])) {
+for (const name of /** @type {const} */ ([
+  "status",
+  "state",
+  "verified",
+  "refused",
+  "gap",
+  "gateway",
+  "slate",
+  "metadata",
+  "adbreak",
+])) {
   player.on(name, (detail) => parent.postMessage({ tombolaEvent: name, detail }, "*"));
 }
 

@@ -71,6 +71,8 @@ const (
 	// LedgerServiceListChannelsProcedure is the fully-qualified name of the LedgerService's
 	// ListChannels RPC.
 	LedgerServiceListChannelsProcedure = "/tombola.v1.LedgerService/ListChannels"
+	// LedgerServicePostCueProcedure is the fully-qualified name of the LedgerService's PostCue RPC.
+	LedgerServicePostCueProcedure = "/tombola.v1.LedgerService/PostCue"
 	// LedgerServiceGetSlatePictureProcedure is the fully-qualified name of the LedgerService's
 	// GetSlatePicture RPC.
 	LedgerServiceGetSlatePictureProcedure = "/tombola.v1.LedgerService/GetSlatePicture"
@@ -203,6 +205,8 @@ type LedgerServiceClient interface {
 	UpdateChannel(context.Context, *v1.UpdateChannelRequest) (*v1.Channel, error)
 	// The account's owner, or admin.
 	ListChannels(context.Context, *v1.ListChannelsRequest) (*v1.ListChannelsResponse, error)
+	// The account's owner, or admin. The leader of the channel's playlist group answers it.
+	PostCue(context.Context, *v1.PostCueRequest) (*v1.PostCueResponse, error)
 	// A gateway.
 	GetSlatePicture(context.Context, *v1.GetSlatePictureRequest) (*v1.GetSlatePictureResponse, error)
 	// Admin.
@@ -378,6 +382,12 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			httpClient,
 			baseURL+LedgerServiceListChannelsProcedure,
 			connect.WithSchema(ledgerServiceMethods.ByName("ListChannels")),
+			connect.WithClientOptions(opts...),
+		),
+		postCue: connect.NewClient[v1.PostCueRequest, v1.PostCueResponse](
+			httpClient,
+			baseURL+LedgerServicePostCueProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("PostCue")),
 			connect.WithClientOptions(opts...),
 		),
 		getSlatePicture: connect.NewClient[v1.GetSlatePictureRequest, v1.GetSlatePictureResponse](
@@ -632,6 +642,7 @@ type ledgerServiceClient struct {
 	createChannel      *connect.Client[v1.CreateChannelRequest, v1.Channel]
 	updateChannel      *connect.Client[v1.UpdateChannelRequest, v1.Channel]
 	listChannels       *connect.Client[v1.ListChannelsRequest, v1.ListChannelsResponse]
+	postCue            *connect.Client[v1.PostCueRequest, v1.PostCueResponse]
 	getSlatePicture    *connect.Client[v1.GetSlatePictureRequest, v1.GetSlatePictureResponse]
 	createOperator     *connect.Client[v1.CreateOperatorRequest, v1.Operator]
 	fundOperator       *connect.Client[v1.FundOperatorRequest, v1.Operator]
@@ -784,6 +795,15 @@ func (c *ledgerServiceClient) UpdateChannel(ctx context.Context, req *v1.UpdateC
 // ListChannels calls tombola.v1.LedgerService.ListChannels.
 func (c *ledgerServiceClient) ListChannels(ctx context.Context, req *v1.ListChannelsRequest) (*v1.ListChannelsResponse, error) {
 	response, err := c.listChannels.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// PostCue calls tombola.v1.LedgerService.PostCue.
+func (c *ledgerServiceClient) PostCue(ctx context.Context, req *v1.PostCueRequest) (*v1.PostCueResponse, error) {
+	response, err := c.postCue.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1170,6 +1190,8 @@ type LedgerServiceHandler interface {
 	UpdateChannel(context.Context, *v1.UpdateChannelRequest) (*v1.Channel, error)
 	// The account's owner, or admin.
 	ListChannels(context.Context, *v1.ListChannelsRequest) (*v1.ListChannelsResponse, error)
+	// The account's owner, or admin. The leader of the channel's playlist group answers it.
+	PostCue(context.Context, *v1.PostCueRequest) (*v1.PostCueResponse, error)
 	// A gateway.
 	GetSlatePicture(context.Context, *v1.GetSlatePictureRequest) (*v1.GetSlatePictureResponse, error)
 	// Admin.
@@ -1341,6 +1363,12 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		LedgerServiceListChannelsProcedure,
 		svc.ListChannels,
 		connect.WithSchema(ledgerServiceMethods.ByName("ListChannels")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServicePostCueHandler := connect.NewUnaryHandlerSimple(
+		LedgerServicePostCueProcedure,
+		svc.PostCue,
+		connect.WithSchema(ledgerServiceMethods.ByName("PostCue")),
 		connect.WithHandlerOptions(opts...),
 	)
 	ledgerServiceGetSlatePictureHandler := connect.NewUnaryHandlerSimple(
@@ -1605,6 +1633,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceUpdateChannelHandler.ServeHTTP(w, r)
 		case LedgerServiceListChannelsProcedure:
 			ledgerServiceListChannelsHandler.ServeHTTP(w, r)
+		case LedgerServicePostCueProcedure:
+			ledgerServicePostCueHandler.ServeHTTP(w, r)
 		case LedgerServiceGetSlatePictureProcedure:
 			ledgerServiceGetSlatePictureHandler.ServeHTTP(w, r)
 		case LedgerServiceCreateOperatorProcedure:
@@ -1742,6 +1772,10 @@ func (UnimplementedLedgerServiceHandler) UpdateChannel(context.Context, *v1.Upda
 
 func (UnimplementedLedgerServiceHandler) ListChannels(context.Context, *v1.ListChannelsRequest) (*v1.ListChannelsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.LedgerService.ListChannels is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) PostCue(context.Context, *v1.PostCueRequest) (*v1.PostCueResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.LedgerService.PostCue is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) GetSlatePicture(context.Context, *v1.GetSlatePictureRequest) (*v1.GetSlatePictureResponse, error) {

@@ -1,0 +1,185 @@
+package playlist
+
+import (
+	"slices"
+	"time"
+
+	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/deadlines"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
+	"github.com/tombola-live/tombola/internal/media/cues"
+	"github.com/tombola-live/tombola/internal/protocol/pbconv"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// This file keeps posted cues until a listed segment has carried them, and pairs the starts and ends of ad breaks.
+// A position gets its cues when it is first taken, so every gateway that works on it seals the same. See journal/decisions/viewers/metadata-and-ad-breaks.md.
+
+const (
+	// A channel takes postsPerSecond in any postSpan. That is less than a second, so that a caller at just that rate is not refused for jitter.
+	postsPerSecond, postSpan = 5, 800 * time.Millisecond
+	maxWaitingPosts          = 64
+	// postKnownFor outlasts any retry of a call.
+	postKnownFor = time.Minute
+)
+
+// A post is a cue that waits for a segment, or whose id is still known.
+type post struct {
+	// id is 0 for the end of the open break, which is due when its planned time is up.
+	id uint64
+	at playview.Time
+	// cue is zero once it has been listed.
+	cue proof.Cue
+	// carrier is one more than the position that is to carry it, or 0.
+	carrier proof.Position
+}
+
+func (p post) waits() bool { return p.cue.Kind != 0 }
+
+func (p post) isPlannedEnd() bool { return p.id == 0 }
+
+// A cueQueue is zero before version 8.
+type cueQueue struct {
+	posts []post
+	// open is the break that has started and not ended, or nil. elapsedMs adds up its entries.
+	open      *cues.Break
+	elapsedMs uint64
+}
+
+func validPost(m *pb.Post) bool {
+	cue := playview.CueOf(m.Cue)
+	return m.Id != 0 && cue.Valid() && cue.Kind != proof.BreakEnd
+}
+
+func validBreakCues(m *pb.Listing) bool {
+	invalid := func(m *pb.Cue) bool { c := playview.CueOf(m); return !c.Valid() || c.Kind == proof.Metadata }
+	return len(m.GetBreakCues()) <= 2 && !slices.ContainsFunc(m.GetBreakCues(), invalid) && m.GetEndedBreak() == nil
+}
+
+// HasPost reports whether a channel has lately taken a post.
+func (m *Machine) HasPost(channel string, id uint64) bool {
+	ch := m.channels[channel]
+	return ch != nil && slices.ContainsFunc(ch.cues.posts, func(p post) bool { return p.id == id })
+}
+
+// PostRefusal returns what a new post would be refused with now, or 0.
+func (m *Machine) PostRefusal(channel string, cmd *pb.Post) playview.Refusal {
+	ch := m.channels[channel]
+	if !ch.hasBroadcast() || !ch.sending(m.now) || ch.control.Access.IsOfNamesake(cmd.CreationId, false) {
+		return playview.ErrOffAir
+	}
+	recent, waiting, inBreak := 0, 0, ch.cues.open != nil
+	for _, p := range ch.cues.posts {
+		if !p.isPlannedEnd() && m.now < p.at.Add(postSpan) {
+			recent++
+		}
+		if p.waits() {
+			waiting++
+		}
+		inBreak = inBreak || p.cue.Kind == proof.BreakStart
+	}
+	switch {
+	case inBreak && proof.CueKind(cmd.Cue.GetKind()) == proof.BreakStart:
+		return playview.ErrInBreak
+	case recent >= postsPerSecond || waiting >= maxWaitingPosts:
+		return playview.ErrTooManyPosts
+	}
+	return 0
+}
+
+// postCue runs Post.
+func (m *Machine) postCue(ch *channel, cmd *pb.Post) Result {
+	if m.HasPost(ch.name, cmd.Id) {
+		return Result{}
+	}
+	refusal := m.PostRefusal(ch.name, cmd)
+	if refusal == 0 {
+		ch.cues.posts = append(ch.cues.posts, post{id: cmd.Id, at: m.now, cue: playview.CueOf(cmd.Cue)})
+	}
+	return Result{Refusal: refusal}
+}
+
+// withCues runs a Lease or an Open, and adds the position's cues to its answer.
+func (ch *channel) withCues(position proof.Position, run func() Result) Result {
+	s := ch.slot(position)
+	first := s == nil || !s.opened() && !s.leased()
+	r := run()
+	if r.Refusal != 0 || r.Entry != nil {
+		return r
+	}
+	for i := range ch.cues.posts {
+		p := &ch.cues.posts[i]
+		if first && p.waits() && p.carrier == 0 && len(r.Cues) < proof.MaxCues-proof.MaxSourceCues && (!p.isPlannedEnd() || ch.breakIsUpAt(position, p.cue.PlannedMs)) {
+			p.carrier = position + 1
+		}
+		if p.carrier == position+1 && len(r.Cues) < proof.MaxCues-proof.MaxSourceCues {
+			r.Cues = append(r.Cues, p.cue)
+		} else if p.carrier == position+1 {
+			p.carrier = 0
+		}
+	}
+	return r
+}
+
+// breakIsUpAt reports whether a position's start is the nearest to the open break's planned end, or a later one.
+func (ch *channel) breakIsUpAt(position proof.Position, plannedMs uint32) bool {
+	elapsedMs := ch.cues.elapsedMs
+	for i := 0; i < len(ch.pending) && ch.pending[i].entry.Position < position; i++ {
+		elapsedMs += uint64(ch.pending[i].entry.DurationMs)
+	}
+	return elapsedMs+uint64(deadlines.SegmentLength.Milliseconds())/2 >= uint64(plannedMs)
+}
+
+// show takes each entry as it is shown, with its date. What a gap was to carry goes to a later segment.
+func (q *cueQueue) show(now playview.Time, e *playview.Entry) {
+	q.markBreaks(e)
+	for i := range q.posts {
+		switch p := &q.posts[i]; {
+		case p.carrier == e.Position+1 && !e.Gap() && !e.Slate:
+			p.cue, p.carrier = proof.Cue{}, 0
+		case p.carrier <= e.Position+1:
+			p.carrier = 0
+		}
+	}
+	q.posts = slices.DeleteFunc(q.posts, func(p post) bool { return !p.waits() && p.at.Add(postKnownFor) <= now })
+}
+
+// markBreaks ends the open break at an end, or at another's start.
+func (q *cueQueue) markBreaks(e *playview.Entry) {
+	start, end := cues.Find(e.BreakCues, proof.BreakStart), cues.Find(e.BreakCues, proof.BreakEnd)
+	// A planned end may have been meant for a break that has ended since.
+	if q.open == nil || end != nil && end.PlannedMs != 0 && !slices.ContainsFunc(q.posts, func(p post) bool { return p.isPlannedEnd() && p.carrier == e.Position+1 }) {
+		end = nil
+	}
+	if e.BreakCues = nil; end != nil {
+		e.BreakCues = []proof.Cue{*end}
+	}
+	if end != nil || start != nil {
+		e.EndedBreak, q.open, q.elapsedMs = q.open, nil, 0
+		q.posts = slices.DeleteFunc(q.posts, post.isPlannedEnd)
+	}
+	if start != nil {
+		e.BreakCues, q.open = append(e.BreakCues, *start), &cues.Break{Position: e.Position, UnixMs: e.Time}
+		if start.PlannedMs > 0 {
+			q.posts = append(q.posts, post{cue: cues.PlannedEnd(*start)})
+		}
+	}
+	if q.open != nil {
+		q.elapsedMs += uint64(e.DurationMs)
+	}
+}
+
+func (q *cueQueue) proto() *pb.CueQueue {
+	if len(q.posts) == 0 && q.open == nil {
+		return nil
+	}
+	return &pb.CueQueue{OpenBreak: playview.BreakProto(q.open), ElapsedMs: q.elapsedMs, Posts: pbconv.Slice(q.posts, func(p post) *pb.CueQueue_Posted {
+		return &pb.CueQueue_Posted{Id: p.id, At: uint64(p.at), Cue: playview.CueProto(p.cue), Carrier: uint64(p.carrier)}
+	})}
+}
+
+func cueQueueOf(m *pb.CueQueue) cueQueue {
+	return cueQueue{open: playview.BreakOf(m.GetOpenBreak()), elapsedMs: m.GetElapsedMs(), posts: pbconv.Slice(m.GetPosts(), func(p *pb.CueQueue_Posted) post {
+		return post{p.Id, playview.Time(p.At), playview.CueOf(p.Cue), proof.Position(p.Carrier)}
+	})}
+}

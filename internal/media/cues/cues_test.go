@@ -1,0 +1,90 @@
+package cues_test
+
+import (
+	"bytes"
+	"encoding/base64"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/media/cues"
+	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// These are the sample messages of SCTE 35, 14.1 to 14.3.
+var (
+	opportunityStart, _ = base64.StdEncoding.DecodeString("/DA0AAAAAAAA///wBQb+cr0AUAAeAhxDVUVJSAAAjn/PAAGlmbAICAAAAAAsoKGKNAIAmsnRfg==")
+	spliceInsert, _     = base64.StdEncoding.DecodeString("/DAvAAAAAAAA///wFAVIAACPf+/+c2nALv4AUsz1AAAAAAAKAAhDVUVJAAABNWLbowo=")
+	opportunityEnd, _   = base64.StdEncoding.DecodeString("/DAvAAAAAAAA///wBQb+dGKQoAAZAhdDVUVJSAAAjn+fCAgAAAAALKChijUCAKnMZ1g=")
+)
+
+func readSection(section []byte) (cues.Timed, error) {
+	return cues.Read(mpegts.SCTE35, mpegts.Frame{Data: section})
+}
+
+func TestTheMarksOfBreaksAreRead(t *testing.T) {
+	own := cues.BreakStart(7, 30_000)
+	ownEnd := cues.PlannedEnd(own)
+	for _, want := range []cues.Timed{
+		{Cue: proof.Cue{Kind: proof.BreakStart, PlannedMs: 307_000, Data: opportunityStart}, At: 0x072bd0050, Event: 0x4800008e},
+		{Cue: proof.Cue{Kind: proof.BreakStart, PlannedMs: 60_293, Data: spliceInsert}, At: 0x07369c02e, Event: 0x4800008f},
+		{Cue: proof.Cue{Kind: proof.BreakEnd, Data: opportunityEnd}, At: 0x0746290a0, Event: 0x4800008e},
+		{Cue: own, Immediate: true, Event: 7},
+		{Cue: proof.Cue{Kind: proof.BreakEnd, Data: ownEnd.Data}, Immediate: true, Event: 7},
+	} {
+		got, err := readSection(want.Data)
+		require.NoError(t, err)
+		require.Equal(t, want, got)
+	}
+	require.Equal(t, "/DAbAAAAAAAAAP/wCgUAAAAHf18AAAAAAAA=", base64.StdEncoding.EncodeToString(ownEnd.Data[:26]), "playlist groups store it")
+}
+
+func TestADamagedSectionIsRefused(t *testing.T) {
+	for i := range spliceInsert {
+		flipped := bytes.Clone(spliceInsert)
+		flipped[i] ^= 1
+		for _, section := range [][]byte{flipped, spliceInsert[:i]} {
+			_, err := readSection(section)
+			require.ErrorContains(t, err, "damaged")
+		}
+	}
+}
+
+// Its checksum is made right, so that damage reaches the parser.
+func FuzzSection(f *testing.F) {
+	for _, section := range [][]byte{opportunityStart, spliceInsert, opportunityEnd} {
+		f.Add(section[:len(section)-4])
+	}
+	f.Fuzz(func(t *testing.T, body []byte) {
+		sum := mpegts.SectionSum(body)
+		c, err := readSection(append(body, byte(sum>>24), byte(sum>>16), byte(sum>>8), byte(sum)))
+		require.True(t, err != nil || c.Cancels || c.Valid())
+	})
+}
+
+func TestTagsComeBackFromASegmentThatTheyWereAppendedTo(t *testing.T) {
+	segment := mpegts.Write(0, nil, []mpegts.Frame{{PTS: 9, DTS: 9, Data: []byte{0xff, 0xf1, 0x4c, 0x80, 1, 0x1f, 0xfc, 0}}})
+	var sent, got []mpegts.Frame
+	for size := range 400 {
+		sent = append(sent, mpegts.Frame{PTS: mpegts.Time(size), Data: cues.TextTag("", string(bytes.Repeat([]byte("a"), size)))})
+	}
+	r := mpegts.Reader{OnFrame: func(mpegts.Codec, mpegts.Frame) error { return nil }, OnCue: func(codec mpegts.Codec, f mpegts.Frame) {
+		c, err := cues.Read(codec, f)
+		require.NoError(t, err)
+		got = append(got, mpegts.Frame{PTS: c.At, Data: c.Data})
+	}}
+	stripped := slices.Clone(sent)
+	for i := range stripped {
+		stripped[i].Data = stripped[i].Data[5:] // As ffmpeg 5 copies it.
+	}
+	for _, longer := range [][]byte{mpegts.WithID3(segment, sent, false), mpegts.WithID3(segment, sent, true), mpegts.WithID3(segment, stripped, true)} {
+		got = nil
+		_, err := r.Write(longer)
+		require.NoError(t, err)
+		require.Equal(t, sent, got)
+		_, err = mpegts.Scan(longer)
+		require.NoError(t, err)
+	}
+}
