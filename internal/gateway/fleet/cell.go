@@ -10,7 +10,8 @@ func (f *Fleet) ApplyCell(update registry.CellUpdate) {
 	if update.Disputes != nil {
 		f.disputes.Hear(update.Disputes)
 	}
-	if update.Riding {
+	// Resuming a restored ledger draws many rounds at once. A gateway that missed that would name draws whose seeds are public.
+	if update.Riding && !f.config.Registry.Paused() {
 		f.Ride()
 	}
 	f.post(func() {
