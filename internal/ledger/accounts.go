@@ -29,10 +29,6 @@ func (s *service) SetRateCap(ctx context.Context, r *pb.SetRateCapRequest) (*pb.
 	return a, err
 }
 
-func (s *service) WithdrawFunds(ctx context.Context, r *pb.WithdrawFundsRequest) (*pb.Account, error) {
-	return change[*pb.Account](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_WithdrawFunds{WithdrawFunds: r}})
-}
-
 func (s *service) GetAccount(ctx context.Context, r *pb.GetAccountRequest) (*pb.Account, error) {
 	return current(ctx, s, func() (*pb.Account, error) { return s.machine.Account(callerOf(ctx), r.Account) })
 }

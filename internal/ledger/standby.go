@@ -88,12 +88,12 @@ func (s *service) logUnopenedBooks(entries []*pb.StandbyEntry) {
 }
 
 // WithdrawFunds has the cell release the standby money that it needs.
-func (s *memberService) WithdrawFunds(ctx context.Context, r *pb.WithdrawFundsRequest) (*pb.Account, error) {
+func (s *service) WithdrawFunds(ctx context.Context, r *pb.WithdrawFundsRequest) (*pb.Account, error) {
 	patience, cancel := context.WithTimeout(ctx, releasePatience)
 	defer cancel()
 	defer s.withdrawals.remove(r)
 	for {
-		account, err := s.service.WithdrawFunds(ctx, r)
+		account, err := change[*pb.Account](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_WithdrawFunds{WithdrawFunds: r}})
 		if !errors.Is(err, money.ErrStandbyNotReleased) {
 			return account, err
 		}
