@@ -320,6 +320,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A gateway's certificate expires, and no verifier breaks](decisions/viewers/expiring-certificates.md)
 - [Measuring the delay from a camera to a screen](decisions/viewers/glass-to-glass.md)
 - [Low-latency playlists](decisions/viewers/low-latency-playlists.md)
+- [The gateway adds metadata after the workers, and seals it](decisions/viewers/metadata-and-ad-breaks.md)
 - [One part target for a broadcast](decisions/viewers/part-target.md)
 - [One loop fetches the player's video](decisions/viewers/player-feed.md)
 - [How our player plays parts](decisions/viewers/player-parts.md)

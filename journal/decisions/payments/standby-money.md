@@ -30,7 +30,7 @@ The third was built. It has the first's tickets and the second's counter. The fi
 
 - **The money group** sets a part of each deposit aside. It stays in the deposit, so no balance changes and `funds.low` comes when it did. Sales, withdrawals, arrears and advances take only the rest. Only the cell's own entries lower it.
 - **The cell** has the same amounts as allowances. A gateway that cannot reach the money group makes one call to it in place of three: orders, tickets, charges, voids and tallies. Each call becomes a numbered entry in a queue.
-- **The cell's leader** hands the queue over in batches of 256 KiB, 25 ms apart. The money group applies each number once, and opens the books that the cell sold.
+- **The cell's leader** hands the queue over in batches of about 6,000 stubs, 25 ms apart. The money group applies each number once, and opens the books that the cell sold.
 - **The gateway** names the draw, from the last round that it heard and its own monotonic clock. With the default rules that is over 330 s after that round, so no standby book is drawn while an outage can last. With `book_rounds` too short for that, a standby book is as short as any other, and is closed as if the rounds went on.
 - **Nothing settles early.** A gateway's reports call a draw unsettled until the money group has every entry that tells of it. A dead gateway's books wait while the cell is silent or has a backlog. A book that is handed over after its draw starts its waits then.
 - **A restore** begins a new life. The money group then grants nothing, and keeps what is set aside, until the cell has dropped its allowances and handed over all that it sold. A restore can draw up to 300 rounds at once, so workers are told no new seed until then, or for 330 s.
@@ -46,12 +46,27 @@ The third was built. It has the first's tickets and the second's counter. The fi
 | Orders to the cell have ids of their own | The same order may be waiting at the money group, which may have sold it |
 | An ordinary book waits for its voids only `book_rounds`, as before | The audit holds it to that. In a longer cut, a void ticket can win and a listed job can go uncharged. The fund bears both, and no account or worker does |
 
+## The size of the queue
+
+The cell knows no seeds, so it cannot drop the losing tickets as the money group does. `BenchmarkHandingOverAFullOutage` in `internal/ledger/standby` queues 330 s of 6,000 channels, which is 4 million tickets and their charges. Each row is one run on a busy machine.
+
+| Stubs are kept | Queue | Batches | CPU for a batch, both sides: median, p99 |
+|---|---|---|---|
+| Whole | 343 MB | 1,321 | 6.1 ms, 20 ms |
+| **As numbers, with one table of books' ids and workers' keys** | 57 MB | 1,194 | 5.3 ms, 19 ms |
+
+With its pauses and commits, that handover should take a little over a minute. That has not been run on real nodes.
+
 ## Wrong guesses
 
 - I first had a report name the cell's last entry, and the money group ignore its `unsettled` until it had that. With a steady trickle of entries it would never have had it. The gateway now keeps the first draw of each entry.
 - I gave a book that is handed over late its own copy of its seed. The ledger took any book with a seed and a winner for a convict's, and gave its prize back. The simulation of a 20-minute cut found that.
+- A book that was handed over had to fit in the deposit less what was still set aside. After a restore, a withdrawal that is carried over can leave less than that, and the book was dropped in silence. It now needs only the deposit, and the fund advances any rest.
+- Hiding seeds until the cell's reset seemed enough for a restore. But `ledger resume` can draw its 300 rounds later, and a gateway that missed it would name a public draw. A gateway that last saw the ledger paused now buys nothing from the cell.
+- The first simulation passed with five of the gateway's rules taken out, because the cell and the gateways always found the money group again in the same second. It now delays the cell by 20 s. Each of 17 planted faults fails a test.
 
 ## Left open
 
 - The cell signs its books with the network's key, which every ledger node has today. A cell on nodes of its own needs a key that workers learn of.
-- The cell knows no seeds, so it keeps every ticket: about 90 bytes with its charge, or 350 MB after 330 s of 6,000 channels.
+- If the cell's group fails after an outage but before the handover, a gateway that has standby books lists nothing until it is back, even for channels of other playlist groups.
+- An allowance grows only by the money group's grants. What is void of a standby book does not return to it during the outage.
