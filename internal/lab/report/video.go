@@ -23,9 +23,11 @@ type Video struct {
 	WholeOverFit      Number `json:"whole_over_fit"`
 	WholeOverRealTime Number `json:"whole_over_real_time"`
 	// These shares are of what was admitted: the segments that reached a worker, and the channels that had any such.
-	AdmittedChannelsWhole Number        `json:"admitted_channels_whole"`
-	AdmittedSegmentsWhole Number        `json:"admitted_segments_whole"`
-	Windows               []VideoWindow `json:"windows"`
+	AdmittedChannelsWhole Number `json:"admitted_channels_whole"`
+	AdmittedSegmentsWhole Number `json:"admitted_segments_whole"`
+	// WholeSinceAdmitted is AdmittedChannelsWhole, but does not count the refusals of a channel before it first got in.
+	WholeSinceAdmitted Number        `json:"whole_since_admitted"`
+	Windows            []VideoWindow `json:"windows"`
 	// Listed segments, the warm-up's too, and those of them whose outputs the lab made again.
 	Listed int `json:"listed"`
 	Remade int `json:"remade"`
@@ -110,6 +112,7 @@ func (f *facts) video() *Video {
 		v.IdleCores, v.StolenCores = ratio(u.Idle, f.plan.Duration), ratio(u.Stolen, f.plan.Duration)
 	}
 	v.AdmittedChannelsWhole, v.AdmittedSegmentsWhole = f.admittedWhole()
+	v.WholeSinceAdmitted = f.wholeSinceAdmitted()
 	length := scenario.Seconds(f.plan.WindowS)
 	waits, channels, windows := map[string]histogram{}, map[uint32]*airing{}, make([]map[uint32]*airing, f.plan.Duration/length)
 	for name := range v.Groups {
@@ -189,6 +192,25 @@ func (f *facts) admittedWhole() (channels, segments Number) {
 	return ratio(whole, len(onAir)), ratio(admitted.segments-admitted.incomplete, admitted.segments)
 }
 
+// wholeSinceAdmitted counts each channel from its first segment after the warm-up that reached a worker.
+func (f *facts) wholeSinceAdmitted() Number {
+	admittedAt := map[uint32]record.Time{}
+	for _, e := range f.segments {
+		if at, known := admittedAt[e.Channel]; e.Placed && e.Due >= 0 && (!known || e.Due < at) {
+			admittedAt[e.Channel] = e.Due
+		}
+	}
+	spoiled := map[uint32]bool{}
+	for _, e := range f.segments {
+		if at, admitted := admittedAt[e.Channel]; admitted && e.Due >= at {
+			if wait, _ := f.waitOf(e); wait == record.Never {
+				spoiled[e.Channel] = true
+			}
+		}
+	}
+	return ratio(len(admittedAt)-len(spoiled), len(admittedAt))
+}
+
 func (v *Video) summarize(line func(label, format string, args ...any)) {
 	if v == nil {
 		return
@@ -203,6 +225,6 @@ func (v *Video) summarize(line func(label, format string, args ...any)) {
 	b := v.BusyCores
 	line("cores", "%v made the ladders of whole channels and %v those of others; %v ran them again on workers and %v on referees; %v went to all else",
 		b.WholeLadders, b.OtherLadders, b.Reruns, b.Referees, b.Rest)
-	line("admitted", "%v of the channels and %v of the segments were whole; %d of %d listed segments were made again",
-		v.AdmittedChannelsWhole, v.AdmittedSegmentsWhole, v.Remade, v.Listed)
+	line("admitted", "%v of the channels and %v of the segments were whole, and %v of the channels from their admission on; %d of %d listed segments were made again",
+		v.AdmittedChannelsWhole, v.AdmittedSegmentsWhole, v.WholeSinceAdmitted, v.Remade, v.Listed)
 }

@@ -61,3 +61,16 @@ func TestEveryBusyCoreIsAccountedFor(t *testing.T) {
 	}
 	require.Equal(t, BusyCores{WholeLadders: 1, OtherLadders: 0.75, Reruns: 0.25, Referees: 0.125, Rest: 1.375}, s.report(t).Video.BusyCores)
 }
+
+func TestRefusalsBeforeAChannelGotInCountInOnlyOneShare(t *testing.T) {
+	s := newScript(t, 0)
+	resolved, err := scenario.Resolve("../../../scenarios/real-video-steady.yaml", []string{"duration_s=4", "window_s=4", "channels.main.count=2"})
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(s.dir, scenario.FileName), resolved, 0o600))
+	for channel, refusedAt := range []time.Duration{0, 3 * time.Second} {
+		s.segment(uint32(channel), record.Unknown, milli, milli, milli, milli)
+		s.Write(&record.Segment{Channel: uint32(channel), Due: refusedAt, Source: proof.Source{Position: 1}})
+	}
+	v := s.report(t).Video
+	require.Equal(t, []Number{0, 0.5}, []Number{v.AdmittedChannelsWhole, v.WholeSinceAdmitted})
+}
