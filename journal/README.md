@@ -186,6 +186,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [One admission controller](decisions/overload/admission.md) *(replaced in part)*
 - [Refused channels come back in one step](decisions/overload/back-after-a-shortage.md)
 - [Why an overloaded gateway bought renditions again](decisions/overload/buying-in-overload.md)
+- [A full fleet sends channels away only on proof, and only as many as it must](decisions/overload/evicting-on-proof.md)
 - [A gateway that falls behind](decisions/overload/falling-behind.md) *(replaced in part)*
 - [Making `memory_mb` a bound](decisions/overload/memory-budget.md)
 - [A starved gateway lets the newest viewers in first](decisions/overload/newest-first.md)

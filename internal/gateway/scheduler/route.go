@@ -57,7 +57,7 @@ func (s *Scheduler) fill(seg *Segment) (full bool) {
 		}
 	}
 	if full {
-		seg.waitingSince = time.Time{}
+		seg.waitingSince, seg.noRoomAt = time.Time{}, time.Time{}
 	}
 	return full
 }
