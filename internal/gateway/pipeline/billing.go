@@ -151,7 +151,7 @@ func (t *transcoding) gapCameEarly() bool {
 func (p *Pipeline) billEarlyGap(t *transcoding) {
 	ifEnded, otherwise := p.chargeForGap(t, playview.ErrFenced), p.chargeForGap(t, nil)
 	p.billLater(t, func(ctx context.Context) {
-		if view, _ := p.readPast(ctx, t.Header); view != nil && (view.Ended || view.Broadcast > t.Header.Broadcast) {
+		if view, _ := p.readPast(ctx, t.Header); view != nil && (view.SenderHasLeft() || view.Broadcast > t.Header.Broadcast) {
 			p.Fleet.Bill(t.work, nil, ifEnded)
 		} else {
 			p.Fleet.Bill(t.work, nil, otherwise)

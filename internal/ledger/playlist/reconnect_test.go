@@ -82,7 +82,8 @@ func TestAReconnectWindowKeepsOneBroadcastAndItsLastSegments(t *testing.T) {
 		require.False(t, s.view().Ended)
 		require.Len(t, s.view().Entries, playview.MinEntries)
 		away, _ := s.machine.Describe("news")
-		require.True(t, away.Reconnecting)
+		require.True(t, away.Reconnecting && s.view().SenderHasLeft())
+		require.False(t, away.Live, "staff would be told that its video has stopped")
 
 		s.connect(false)
 		require.True(t, s.view().Reconnecting, "recorders must wait for its first segment")

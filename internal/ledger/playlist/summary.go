@@ -10,7 +10,7 @@ import (
 type Summary struct {
 	Channel   string
 	Broadcast uint64
-	// Live is false once viewers have been told that the broadcast ended.
+	// Live is false once viewers have been told that the broadcast ended, or would have been but for its reconnect window.
 	Live bool
 	// OnAir is false as soon as the broadcast has ended, or has been silent for the time OffAir.
 	OnAir bool
@@ -73,7 +73,7 @@ func (m *Machine) Describe(channel string) (Summary, History) {
 func (ch *channel) summary(now playview.Time) Summary {
 	v := &ch.shown
 	s := Summary{
-		Channel: ch.name, Broadcast: ch.broadcast.Number, Live: !v.Ended, OnAir: ch.sending(now),
+		Channel: ch.name, Broadcast: ch.broadcast.Number, Live: !v.Ended && (ch.phase == onAir || !ch.waitsForSender()), OnAir: ch.sending(now),
 		First: v.First, Next: v.next(), Pending: uint32(len(ch.pending)), Ladder: v.Ladder,
 	}
 	if ch.phase == silent {

@@ -89,6 +89,12 @@ func (v *View) EntryAt(p proof.Position) *Entry {
 	return &v.Entries[p-v.First]
 }
 
+// SenderHasLeft reports whether the playlist has ended, or only a reconnect window keeps it open.
+// It is false under a slate, whose sender may have been lost with its ingest process.
+func (v *View) SenderHasLeft() bool {
+	return v.Ended || v.Reconnecting && (len(v.Entries) == 0 || !v.Entries[len(v.Entries)-1].Slate)
+}
+
 // A Broadcast is one unbroken run of a channel's sender.
 type Broadcast struct {
 	// Number is 1 for a channel's first broadcast.

@@ -16,6 +16,7 @@ type Cue struct {
 // WithCues adds a stream for each kind to MPEG-TS as ffmpeg writes it.
 func WithCues(stream []byte, cues ...Cue) (out []byte) {
 	const videoPID, id3PID, sctePID, payloadBytes = 0x100, 0x120, 0x121, mpegts.PacketBytes - 4
+	const streams = "\x15\xe1\x20\xf0\x0f\x26\x0d\xff\xffID3 \xffID3 \x00\x0f" + "\x86\xe1\x21\xf0\x00"
 	counters, picture := map[uint16]byte{}, 0
 	send := func(pid uint16, message []byte) {
 		starts := uint16(0x4000)
@@ -28,8 +29,8 @@ func WithCues(stream []byte, cues ...Cue) (out []byte) {
 	for packet := range slices.Chunk(stream, mpegts.PacketBytes) {
 		switch header := binary.BigEndian.Uint16(packet[1:]); header {
 		case 0x4000 | 0x1000:
-			section := slices.Concat(packet[5:4+int(packet[7])], []byte{0x15, 0xe1, 0x20, 0xf0, 0, 0x86, 0xe1, 0x21, 0xf0, 0})
-			section[2] += 10
+			section := slices.Concat(packet[5:4+int(packet[7])], []byte(streams))
+			section[2] += byte(len(streams))
 			send(0x1000, binary.BigEndian.AppendUint32(append([]byte{0}, section...), mpegts.SectionSum(section)))
 			continue
 		case 0x4000 | videoPID:

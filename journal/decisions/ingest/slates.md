@@ -32,3 +32,17 @@ Three traps, all found on paper:
 A slate is due in the middle of its two seconds. At their end, each reconnect would take a second from viewers' buffers on average; at their start, it would put viewers a second further behind.
 
 The silence copies the format of the last segment's sound, and a slate has only the tracks that were on air. A recording would otherwise split there, and a clip could not cross it.
+
+## What was measured
+
+With real ffmpeg on one machine, from the event until the playlist showed it, one run each:
+
+| Event | Time |
+|---|---|
+| An RTMP encoder finishes; is killed | 1.2 to 1.6 s |
+| An SRT encoder is killed, which its connection takes 5 s to show | 6.6 s |
+| The ingest process is killed | 4.4 s |
+| An uploader or a publisher is frozen | 12.3 to 12.9 s |
+| ffmpeg is started again, until its first segment | 2.4 to 2.5 s |
+
+`status` counts a channel as live only for as long as it would without a window. Otherwise every finished show would raise "no video" for up to 30 minutes.
