@@ -236,6 +236,7 @@ func TestLedgerNodesRestartInTurnWithoutTheMoneyGroup(t *testing.T) {
 		require.NoError(t, node.Start()) // It is not ready until the money group is.
 		b.awaitListed(10)
 	}
+	n.tombola("channel", "suspend", "news").ok() // It needs their archives.
 }
 
 func TestNoTakedownIsConfirmedWhileTheCellIsOutOfReach(t *testing.T) {

@@ -57,9 +57,10 @@ func isOneDisk(a, b string) bool {
 }
 
 // groupsHaveLoaded is false while a machine may lack its snapshot, or be replaying its log.
+// A node that starts while the money group is silent needs a backup too, or its archive could not take the cell's entries.
 func (s *service) groupsHaveLoaded() bool {
 	for g := range raft.GroupID(1 + s.network.PlaylistGroups) {
-		if !s.node.Status(g).Serving {
+		if !s.node.Status(g).Serving && (g != moneyGroup || !s.cellVouches()) {
 			return false
 		}
 	}

@@ -42,7 +42,11 @@ func (w *worker) follow(ctx context.Context) error {
 			return err
 		}
 		if err != nil && !troubled && ctx.Err() == nil {
-			slog.Warn("waiting for the ledger; a new worker must first be joined by its operator", "error", err)
+			if w.life.Load() == 0 {
+				slog.Warn("waiting for the ledger; a new worker must first be joined by its operator", "error", err)
+			} else {
+				slog.Warn("no answer from the ledger; the worker goes on serving its gateways", "error", err)
+			}
 		}
 		troubled = err != nil
 		w.mu.Lock()

@@ -70,7 +70,7 @@ func (s *Server) ReadIndex(ctx context.Context) error {
 }
 
 func (s *Server) propose(ctx context.Context, cmd *cellv1.Command) (proto.Message, error) {
-	if !s.Active() {
+	if cmd.GetFloor() == nil && !s.Active() { // Only a money group of version 8 sends a floor, and this node may not have heard of that yet.
 		return nil, money.Refuse(money.Unmet, "a cell needs version 8; upgrade every node, and run `tombola upgrade finalize` first")
 	}
 	cmd.UnixMs = s.Date()
