@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -74,6 +76,8 @@ type cluster struct {
 	hosts   []*host
 	// adjust, if set, changes each node's Config before it opens.
 	adjust func(*raft.Config)
+	// Each rise of losses silences the connections that there are, for good.
+	losses atomic.Int64
 
 	mu sync.Mutex
 	// away names the node that is cut off, if any, and links holds all that were ever accepted.
@@ -118,7 +122,7 @@ func (c *cluster) members() (members []raft.Member) {
 }
 
 func (c *cluster) newHost() *host {
-	listener := simnet.Listen(c.t)
+	var listener net.Listener = losingListener{simnet.Listen(c.t), &c.losses}
 	if c.perByte > 0 {
 		listener = slowListener{listener, c.perByte}
 	}

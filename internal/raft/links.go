@@ -34,8 +34,10 @@ const (
 	redialInterval = 50 * time.Millisecond
 	// pingInterval is well within the time for which a follower backs a silent leader.
 	pingInterval = 125 * time.Millisecond
-	// A link is dropped after silentPings of its own pings with nothing heard. After a partition,
-	// a new connection is much quicker than TCP's retries on the old one.
+	// After a partition, a new connection is much quicker than TCP's retries on the old one, whose waits have been doubling.
+	// So another is dialled once a link has been silent for doubtAfter.
+	doubtAfter = 4 * pingInterval
+	// A link is dropped after silentPings of its own pings with nothing heard.
 	silentPings = 16
 )
 
@@ -116,29 +118,55 @@ func (l *links) dial(ctx context.Context, address string) (*transport.Conn, erro
 	return transport.Dial(ctx, address, l.tls, limits)
 }
 
+// redial keeps a link to an address. While that is silent it dials another, and keeps whichever speaks first.
 func (l *links) redial(ctx context.Context, address string) {
-	for reported := false; ; {
-		conn, err := l.dial(ctx, address)
-		if err == nil {
-			l.mu.Lock()
-			l.addresses[conn.Peer().Name], l.names[address] = address, conn.Peer().Name
-			l.mu.Unlock()
-			if conn.Peer().Name == l.node.name {
-				conn.Close()
-				return
-			}
-			release := context.AfterFunc(ctx, conn.Close)
-			_ = conn.Send(kindOpen, nil) // A broken link shows when it is read.
-			err, reported = l.carry(conn), false
-			release()
-		}
-		if !reported && ctx.Err() == nil {
+	var current *transport.Conn
+	report := func(err error) {
+		if ctx.Err() == nil {
 			slog.Info("no link to a ledger node", "node", l.node.name, "address", address, "error", err)
+		}
+	}
+	for reported := false; ctx.Err() == nil; pace.Sleep(ctx, redialInterval) {
+		if current != nil && speaks(current) {
+			continue
+		}
+		conn, err := transport.DialEagerly(ctx, address, l.tls, limits)
+		if err != nil {
+			if !reported {
+				report(err)
+			}
 			reported = true
+			continue
 		}
-		if !pace.Sleep(ctx, redialInterval) {
+		l.mu.Lock()
+		l.addresses[conn.Peer().Name], l.names[address] = address, conn.Peer().Name
+		l.mu.Unlock()
+		switch {
+		case conn.Peer().Name == l.node.name:
+			conn.Close()
 			return
+		case current != nil && speaks(current):
+			conn.Close()
+			continue
+		case current != nil:
+			current.Close()
 		}
+		current, reported = conn, true // By its end.
+		_ = conn.Send(kindOpen, nil)   // A broken link shows when it is read.
+		l.running.Go(func() {
+			defer context.AfterFunc(ctx, conn.Close)()
+			report(l.carry(conn))
+		})
+	}
+}
+
+// speaks reports whether a link is open, and has lately been heard.
+func speaks(conn *transport.Conn) bool {
+	select {
+	case <-conn.Done():
+		return false
+	default:
+		return time.Since(conn.Heard()) < doubtAfter
 	}
 }
 
