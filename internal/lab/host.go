@@ -22,6 +22,7 @@ import (
 	"github.com/tombola-live/tombola/internal/lab/network"
 	"github.com/tombola-live/tombola/internal/lab/record"
 	"github.com/tombola-live/tombola/internal/lab/scenario"
+	"github.com/tombola-live/tombola/internal/process/pace"
 )
 
 const (
@@ -66,7 +67,7 @@ type Host struct {
 type node struct {
 	*cluster.Node
 	// faulted is held for as long as a fault is.
-	faulted sync.Mutex
+	faulted pace.LongMutex
 	crashed bool
 }
 

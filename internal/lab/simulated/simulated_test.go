@@ -8,6 +8,7 @@ import (
 	"runtime/debug"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -15,10 +16,22 @@ import (
 	"github.com/tombola-live/tombola/internal/lab"
 	"github.com/tombola-live/tombola/internal/lab/report"
 	"github.com/tombola-live/tombola/internal/lab/scenario"
-	"github.com/tombola-live/tombola/internal/testutil/simnet"
 )
 
 var seed = flag.Int("seed", 1, "of the scenarios")
+
+// simulate runs a subtest on a clock of its own. A killed node may leave goroutines behind, which would have ended with its process.
+func simulate(t *testing.T, name string, f func(*testing.T)) {
+	t.Run(name, func(t *testing.T) {
+		t.Parallel()
+		defer func() {
+			if cause := recover(); cause != nil && !strings.Contains(fmt.Sprint(cause), "main bubble goroutine has exited") {
+				panic(cause)
+			}
+		}()
+		synctest.Test(t, f)
+	})
+}
 
 func TestScenariosKeepTheirPromisesAndTargets(t *testing.T) {
 	// The clock stands still while a goroutine waits for a mutex, so one that is held across a wait stops the test for good.
@@ -31,7 +44,7 @@ func TestScenariosKeepTheirPromisesAndTargets(t *testing.T) {
 	require.NoError(t, err)
 	require.NotEmpty(t, files)
 	for _, file := range files {
-		simnet.Run(t, strings.TrimSuffix(filepath.Base(file), ".yaml"), func(t *testing.T) {
+		simulate(t, strings.TrimSuffix(filepath.Base(file), ".yaml"), func(t *testing.T) {
 			resolved, err := scenario.Resolve(file, []string{fmt.Sprint("seed=", *seed)})
 			require.NoError(t, err)
 			dir := t.TempDir()

@@ -10,9 +10,21 @@ type LongMutex struct {
 }
 
 // Lock waits for the mutex.
-func (m *LongMutex) Lock() {
+func (m *LongMutex) Lock() { m.slot() <- struct{}{} }
+
+// TryLock reports whether it took the mutex without waiting.
+func (m *LongMutex) TryLock() bool {
+	select {
+	case m.slot() <- struct{}{}:
+		return true
+	default:
+		return false
+	}
+}
+
+func (m *LongMutex) slot() chan struct{} {
 	m.made.Do(func() { m.token = make(chan struct{}, 1) })
-	m.token <- struct{}{}
+	return m.token
 }
 
 // Unlock gives it back.
