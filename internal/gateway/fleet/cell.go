@@ -10,8 +10,7 @@ func (f *Fleet) ApplyCell(update registry.CellUpdate) {
 	if update.Disputes != nil {
 		f.disputes.Hear(update.Disputes)
 	}
-	// Resuming a restored ledger draws many rounds at once. A gateway that missed that would name draws whose seeds are public.
-	if update.Riding && !f.config.Registry.Paused() {
+	if update.Riding {
 		f.Ride()
 	}
 	f.post(func() {
