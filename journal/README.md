@@ -151,6 +151,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A restore must not pay twice](decisions/ledger/restores.md) *(replaced)*
 - [A budget for retries](decisions/ledger/retry-budget.md)
 - [Revoking keys, and keeping strangers out](decisions/ledger/revocation.md)
+- [Cells are simulated with their real parts, on a simulated clock](decisions/ledger/simulating-cells.md)
 - [A leader with a slow disk, and a leader left alone](decisions/ledger/slow-leaders.md)
 - [A leader that is short of CPU spreads its groups](decisions/ledger/spread-by-cpu.md)
 - [Upgrades on air, and naming a mismatch](decisions/ledger/upgrades-on-air.md)

@@ -1,0 +1,269 @@
+package sim
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"maps"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/witness"
+	"github.com/tombola-live/tombola/internal/process/pace"
+	"github.com/tombola-live/tombola/proof"
+	"github.com/tombola-live/tombola/proof/canon"
+)
+
+// This file is the money group, and a model of the handlers in package ledger.
+
+const poll = 100 * time.Millisecond
+
+var admin = &moneyv1.Caller{Key: keyOf("admin"), Admin: true}
+
+type moneyGroup struct {
+	mu     sync.Mutex
+	log    log
+	leader *moneyLeader
+}
+
+// A moneyLeader is one node for one term.
+type moneyLeader struct {
+	*world
+	term    uint64
+	machine *money.Machine
+	depose  context.CancelFunc
+	// skew is the error of its wall clock.
+	skew   time.Duration
+	copies witness.Tally
+	// controls wait for the playlist group, and ending is the channel whose next one is fresh. The group's lock guards both.
+	controls map[string]playlist.ChannelControl
+	ending   string
+}
+
+// electMoney has a new node catch up and lead. With changes, it is the first of a restored ledger.
+func (w *world) electMoney(skew time.Duration, change func(*log)) *moneyLeader {
+	g := w.money
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	l := &moneyLeader{world: w, term: 1, machine: money.New(), skew: skew, controls: map[string]playlist.ChannelControl{}}
+	l.machine.Hook(money.Hooks{
+		Ending: func(channel string) { l.ending = channel },
+		Order: func(channel string, ends uint32, suspended bool) {
+			l.controls[channel] = playlist.ChannelControl{Ends: uint64(ends), Suspended: suspended, Fresh: l.controls[channel].Fresh || l.ending == channel}
+			l.ending = ""
+		},
+	})
+	if change != nil {
+		change(&g.log)
+	}
+	g.log.catchUp(l.machine)
+	if old := g.leader; old != nil {
+		old.depose()
+		if l.term = old.term + 1; change == nil && !bytes.Equal(old.machine.Snapshot(), l.machine.Snapshot()) {
+			w.broken("P5", "a money node that caught up differs from the last leader")
+		}
+		if w.oneIn(2) {
+			g.log.compact(l.machine)
+		}
+	}
+	var ctx context.Context
+	ctx, l.depose = context.WithCancel(w.ctx)
+	l.copies.Lead(time.Now(), l.term)
+	g.leader = l
+	w.tasks.Go(func() {
+		for pace.Sleep(ctx, roundTime) {
+			l.draw()
+		}
+	})
+	w.tasks.Go(func() { l.briefCell(ctx) })
+	return l
+}
+
+func (g *moneyGroup) current() *moneyLeader {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.leader
+}
+
+// callMoney calls a handler of whichever node leads when the request arrives.
+func callMoney[Request proto.Message, Reply any](ctx context.Context, w *world, from string, r Request,
+	serve func(*moneyLeader, context.Context, Request) (Reply, error),
+) (Reply, error) {
+	return call(ctx, w, from, atMoney, r, func(ctx context.Context, r Request) (Reply, error) { return serve(w.money.current(), ctx, r) })
+}
+
+// commit fails unless this node leads a quorum.
+func (l *moneyLeader) commit(caller *moneyv1.Caller, cmd *moneyv1.Command) (proto.Message, error) {
+	g := l.money
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.leader != l || !l.net.passes(atMoney, atMoney) {
+		return nil, errUnavailable
+	}
+	cmd.Caller, cmd.UnixMs, cmd.Leadership = caller, time.Now().UnixMilli(), l.term
+	if l.machine.Dates().Settled { // The nodes outvote a wrong clock. Only the date of a restore relies on that.
+		cmd.UnixMs += l.skew.Milliseconds()
+	}
+	cmd.Version = l.machine.VersionOf(cmd)
+	result := g.log.commit(l.machine, money.Encode(cmd)).(money.Result)
+	return result.Reply, result.Err
+}
+
+// archive follows a commit whose caller must not be told of it before a restore would keep it.
+func (l *moneyLeader) archive(reply proto.Message, err error) (proto.Message, error) {
+	l.money.mu.Lock()
+	defer l.money.mu.Unlock()
+	if l.money.leader != l {
+		return nil, errUnavailable
+	}
+	l.money.log.archived = len(l.money.log.entries)
+	return reply, err
+}
+
+func replyAs[Reply proto.Message](reply proto.Message, err error) (Reply, error) {
+	typed, _ := reply.(Reply)
+	return typed, err
+}
+
+// draw also passes the waiting orders to the playlist group.
+func (l *moneyLeader) draw() {
+	draw := &pb.Draw{Round: l.machine.Stats().Round + 1, Seed: l.entropy()}
+	if _, err := l.commit(nil, &moneyv1.Command{Change: &moneyv1.Command_Draw{Draw: draw}}); err == nil {
+		l.pushControls()
+	}
+}
+
+// pushControls reports whether the playlist group has them all.
+func (l *moneyLeader) pushControls() bool {
+	l.money.mu.Lock()
+	defer l.money.mu.Unlock()
+	if l.money.leader == l && l.net.passes(atMoney, atCell) {
+		maps.DeleteFunc(l.controls, l.playlists.control)
+	}
+	return len(l.controls) == 0
+}
+
+func (l *moneyLeader) sync(r *pb.SyncRequest) (*pb.SyncResponse, error) {
+	l.copies.Note(time.Now(), witness.Read{Address: r.LinkAddress, Version: r.Version})
+	reply, err := l.machine.Sync(r)
+	for _, worker := range reply.GetWorkers() {
+		if c := l.machine.HeldConviction(proof.Key(worker.Key)); c != nil && r.Version > 0 {
+			reply.Convictions = append(reply.Convictions, c)
+		}
+	}
+	return reply, err
+}
+
+func convictionBy(verdict *pb.ConvictRequest) *pb.Conviction {
+	receipt := new(proof.Receipt)
+	must(canon.Unmarshal(verdict.Receipt, receipt))
+	return &pb.Conviction{Id: money.ConvictionID(receipt), Worker: receipt.Worker[:], Receipt: verdict.Receipt}
+}
+
+func (l *moneyLeader) convict(_ context.Context, verdict *pb.ConvictRequest) (proto.Message, error) {
+	conviction := convictionBy(verdict)
+	reply, err := l.archive(l.commit(&moneyv1.Caller{}, &moneyv1.Command{Change: &moneyv1.Command_Convict{Convict: conviction}}))
+	if err == nil {
+		l.noteBan(proof.Key(conviction.Worker), atMoney)
+	}
+	return reply, err
+}
+
+func (l *moneyLeader) reportCell(ctx context.Context, r *pb.ReportCellRequest) (*pb.ReportCellResponse, error) {
+	isFinal := func(_ proto.Message, err error) bool {
+		refusal, refused := errors.AsType[*money.Refusal](err)
+		return err == nil || refused && refusal.Reason != money.Unfounded && refusal.Reason != money.Early
+	}
+	reply := new(pb.ReportCellResponse)
+	for _, verdict := range r.Verdicts {
+		if !isFinal(l.convict(ctx, verdict)) {
+			break
+		}
+		reply.Verdicts++
+	}
+	for _, o := range r.Orders {
+		merge := &moneyv1.Command{CellEnds: &moneyv1.CellEnds{Before: o.EndsBefore, After: o.Ends}, Change: &moneyv1.Command_UpdateChannel{UpdateChannel: o.Request}}
+		if !isFinal(l.archive(l.commit(admin, merge))) {
+			break
+		}
+		reply.Orders++
+	}
+	l.pushControls()
+	reply.LifeUnixMs, reply.Version = l.machine.Stats().Life, l.machine.SyncVersion()
+	return reply, nil
+}
+
+func (l *moneyLeader) exchangeStandby(_ context.Context, r *pb.ExchangeStandbyRequest) (*pb.ExchangeStandbyResponse, error) {
+	plan, err := l.machine.PlanStandby(r, nil)
+	answer := plan.Answer
+	if err == nil && plan.Exchange != nil {
+		plan.Exchange.Entropy = l.entropy()
+		answer, err = replyAs[*pb.ExchangeStandbyResponse](l.commit(&moneyv1.Caller{}, &moneyv1.Command{Change: &moneyv1.Command_ExchangeStandby{ExchangeStandby: plan.Exchange}}))
+	}
+	if err != nil {
+		return nil, err
+	}
+	if len(r.Entries) > 0 && !l.oneIn(l.net.mishapOneIn) { // A slow archive does not hold the handover up.
+		_, _ = l.archive(nil, nil)
+	}
+	answer.Limits = plan.Limits
+	return answer, nil
+}
+
+func (l *moneyLeader) floorAt(version uint64) *pb.RaiseFloorRequest {
+	return &pb.RaiseFloorRequest{LifeUnixMs: l.machine.Stats().Life, Version: version, ConvictionsVersion: l.machine.SyncVersion()}
+}
+
+// briefCell tells the cell of the money group's life and its convictions, whenever they have changed.
+func (l *moneyLeader) briefCell(ctx context.Context) {
+	var told *pb.RaiseFloorRequest
+	for pace.Sleep(ctx, 5*poll) {
+		held := l.machine.Held()
+		news := l.floorAt(0)
+		if news.Convictions = held; told != nil {
+			told.ConvictionsVersion = news.ConvictionsVersion
+		}
+		if !l.machine.Dates().Settled || proto.Equal(told, news) {
+			continue
+		}
+		ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
+		if _, err := callCell(ctx, l.world, atMoney, news, (*cellLeader).raiseFloor); err == nil {
+			told = news
+		}
+		cancel()
+	}
+}
+
+// updateChannel returns once the playlist group has the change, and no gateway has a lease on a copy without it.
+func (l *moneyLeader) updateChannel(ctx context.Context, r *pb.UpdateChannelRequest) (proto.Message, error) {
+	ctx, cancel := context.WithTimeout(ctx, 13*time.Second)
+	defer cancel()
+	if r.Suspended != nil && !*r.Suspended {
+		if _, err := callCell(ctx, l.world, atMoney, &pb.RaiseFloorRequest{AwaitsOrders: true}, (*cellLeader).raiseFloor); err != nil {
+			return nil, errUnavailable
+		}
+	}
+	reply, err := l.archive(l.commit(admin, &moneyv1.Command{Change: &moneyv1.Command_UpdateChannel{UpdateChannel: r}}))
+	if err != nil {
+		return nil, err
+	}
+	version, recent := l.machine.SyncVersion(), l.machine.RecentLinkAddresses()
+	waitsForLeases := r.Suspended != nil || r.Settings != nil
+	for !l.pushControls() || waitsForLeases && len(l.copies.Leased(time.Now(), version, recent)) > 0 {
+		if !pace.Sleep(ctx, poll) {
+			return nil, errUnavailable
+		}
+	}
+	if waitsForLeases {
+		if _, err := callCell(ctx, l.world, atMoney, l.floorAt(version), (*cellLeader).raiseFloor); err != nil {
+			return nil, errUnavailable
+		}
+	}
+	return reply, nil
+}

@@ -1,0 +1,35 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/tombola-live/tombola/internal/testutil/mutant"
+	"github.com/tombola-live/tombola/internal/testutil/tier"
+)
+
+func TestPlantedFaultsAreCaught(t *testing.T) {
+	tier.System(t)
+	for _, c := range []struct{ name, breaks, file, old, new string }{
+		{"a restore reuses positions", "P1", "ledger/playlist/restored.go", "to := max(r.floor(), ch.next()+r.usedSince(max(m.date, m.restored.Epoch, r.Founded)))", "to := ch.next()"},
+		{"a segment's age is not counted", "P2", "ledger/playlist/channel.go", "deadlineAt(now, 0, int64(seg.AgeMs))", "deadlineAt(now, 0, 0)"},
+		{"another gateway's failed check is ignored", "P3", "ledger/playlist/lease.go", "s.disputer != 0 && s.disputer != gateway", "false"},
+		{"books stay open though rounds may go on", "P4", "gateway/payments/standby.go", "return p.outage.assumed\n", "return p.round\n"},
+		{"the cell's snapshot loses its queue", "P5", "ledger/standby/state.go", "s.queue = restoreQueue(", "_ = restoreQueue("},
+		{"the money group spends standby money", "P6", "ledger/money/standby.go", "a.Deposit - min(s.standby.GetSetAside()[a.Name], a.Deposit)", "a.Deposit"},
+		{"the cell does not count its sales", "P6", "ledger/standby/state.go", "s.setAllowance(order.Account, left-prize)", ""},
+		{"an entry of the cell's counts twice", "P6", "ledger/money/standby.go", "entry.Number > f.standby.HandedOver", "true"},
+		{"gateways ignore the cell's bans", "P7", "gateway/registry/cell.go", "return ban != nil && ", "return false && ban != nil && "},
+		{"the cell ignores the money group's bans", "P7", "ledger/cell/floor.go", "s.Bans = append(s.Bans, b)", ""},
+		{"the cell's tickets are not handed over", "P8", "ledger/money/standby.go", "Stubs: s.ownStubs(entry.Run, t.Stubs), ", ""},
+		{"the cell gives leases below its floor", "P12", "ledger/cell/floor.go", " && version >= m.state.Floor", ""},
+		{"the cell does not wait for its leases", "P12", "ledger/cell/leases.go", "if held.version < version {", "if held.version < 0*version {"},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			edit := mutant.Edit{File: "internal/" + c.file, Old: c.old, New: c.new}
+			out := mutant.Test(t, "./internal/ledger/cell/sim", "TestPromisesHoldThroughFaults", []mutant.Edit{edit}, "-seeds", "10000", "-until", c.breaks)
+			assert.Contains(t, out, "broken: "+c.breaks+":")
+		})
+	}
+}

@@ -1,0 +1,71 @@
+package sim
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/protocol/ticket"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// An oracle sees everything, and holds it against the promises. Its lock is the last that anybody takes.
+type oracle struct {
+	story
+	violation atomic.Pointer[string]
+	// healed says that the faults have ended, and over that the broadcasts have.
+	healed, over atomic.Bool
+	restores     atomic.Int32
+
+	facts sync.Mutex
+	playlistFacts
+	accessFacts
+	moneyFacts
+	// cellLost says that what only the cell had is gone.
+	cellLost bool
+	counts   counts
+}
+
+// counts show that the runs reach what they are meant to test.
+type counts struct {
+	listed, tasksOnCellLease, standbyBooks, standbyWins, bansInCell, confirmed, restores int
+}
+
+func (c *counts) add(o counts) {
+	*c = counts{
+		c.listed + o.listed, c.tasksOnCellLease + o.tasksOnCellLease, c.standbyBooks + o.standbyBooks, c.standbyWins + o.standbyWins,
+		c.bansInCell + o.bansInCell, c.confirmed + o.confirmed, c.restores + o.restores,
+	}
+}
+
+func newOracle() *oracle {
+	o := &oracle{story: story{began: time.Now()}}
+	o.segments, o.shown, o.ends, o.lastListed = map[proof.Hash]*segmentFacts{}, map[place]shownEntry{}, map[string]proof.Position{}, map[string]time.Time{}
+	o.bannedAt, o.pardoned = map[ban]time.Time{}, map[proof.Key]bool{}
+	o.books, o.closed = map[ticket.BookID]*bookFacts{}, map[proof.Key]bool{}
+	return o
+}
+
+// broken keeps the first violation.
+func (o *oracle) broken(promise, format string, args ...any) {
+	text := fmt.Sprintf("broken: %s: ", promise) + fmt.Sprintf(format, args...)
+	if o.violation.CompareAndSwap(nil, &text) {
+		o.tell("%s", text)
+	}
+}
+
+func (o *oracle) isHealed() bool { return o.healed.Load() }
+func (o *oracle) isOver() bool   { return o.over.Load() }
+
+func (o *oracle) noteCellLost() {
+	o.facts.Lock()
+	defer o.facts.Unlock()
+	o.cellLost = true
+}
+
+func (w *world) inspect() *pb.InspectResponse {
+	all, _ := w.money.current().machine.Inspect(&pb.InspectRequest{Books: true, Channels: true}) // It has none to give just after a restore.
+	return all
+}

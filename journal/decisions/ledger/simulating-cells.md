@@ -1,0 +1,61 @@
+# Cells are simulated with their real parts, on a simulated clock
+
+Code: `internal/ledger/cell/sim`. The designs that it tests are [the cell](cells.md) and [standby money](../payments/standby-money.md).
+
+## The problem
+
+A cell gives a gateway two sources of leases, and an account's money two sellers. The bugs of such a design need two or three faults at once, such as a restart that meets the end of an outage.
+One run of `money-outage` takes 17 minutes and tries one order of events. Earlier restores had their worst bugs in orders that no scenario tried.
+
+## The options
+
+| Option | Real | Cost of one run | Chosen |
+|---|---|---|---|
+| A model on one goroutine, as in `internal/ledger/witness` | Only the state machines | Not built. It would be the fastest, and repeat exactly | No. Three of the four bugs below were in the gateway's registry and payer, which a model would have replaced |
+| The state machines, the cell's server, and each gateway's registry and payer, under `testing/synctest` | Those | 0.3 s of CPU, for 3 to 9 simulated minutes | Yes |
+| Whole nodes in one process, as `internal/lab/simulated` has | Everything | About 10 s of CPU | It complements this. 10,000 runs would take a day of CPU |
+
+The price of the second is that goroutines which wake at one instant run in any order. A seed fixes the faults, and a failure may not repeat at the first try.
+So each failure prints the story of its run. The ledger's handlers are also written twice, once as a model of about 150 lines, so a bug in those alone is left to the other tests.
+
+## What a run does
+
+Two or three gateways carry three channels, one of them on an account that runs out of money. Three workers begin to cheat.
+One run in eight is the plain case: five minutes without the money group, a gateway's death and a suspension, in which no segment of the rich account may be lost.
+
+The others draw from: either group's lost quorum or election, from an old snapshot; cuts and one-way cuts; lost, slow and repeated messages; wrong wall clocks; killed, stopped and cut-off gateways;
+staff's ends, suspensions, resumptions, turns to private, withdrawals and overturns; and either a restore, whole or not, or a cell that is lost for good.
+Then all faults end, video must come back, and every round is drawn.
+
+## What it found
+
+All four were in code that had passed its own tests, and were cured before or just after it landed.
+
+| Bug | Seeds | Cure |
+|---|---|---|
+| A gateway that restarted during the outage joined as the money group came back, before the cell's report, and hired a cheat that the cell had banned minutes earlier | 9 of 400 | It reads the cell before its first task |
+| The floor rose and dropped a ban. A gateway below the floor replaced its bans with none, while its last lease ran | 1 or 2 of 400 | An answer with no lease only adds bans |
+| Staff's `resume` waited for the money group, committed before the cell's suspension was merged, and reported success. The merge then suspended the channel for good | 3 of 400 | A resumption waits for the cell's orders |
+| The end of a restore's pause drew many rounds at once. A gateway that missed that bought standby books whose seeds were public | 1 of 400 | A paused copy buys none |
+
+Reading the designs before any code found more, at less cost: both entries list those.
+
+## My own wrong guesses
+
+These failures were the simulation's, and each narrowed what it claims.
+
+- **The old cell's request crossed a restore,** first as a late copy, and then from a deposed leader that lingered. The restored money group took its entry numbers, and ignored the restored cell's, so earned tickets went unpaid. I blamed late copies alone, and the second way showed once in 2,500 seeds. A restore needs the old nodes stopped, so both now end with it. But nothing in a request names the cell's own history. Add that before a cell can be restored or emptied while its old nodes may live.
+- **A wrong clock dated a restore,** and positions went back. The ledger's nodes outvote a wrong date, so the simulation now leaves that one date right.
+- **A starting gateway's one read of the cell was lost.** It cannot wait for the cell, or that group's loss would stop every start. A read that times out now counts as a cut link, from which the ban's 10 s begin again.
+- **A refused order was made again with no delay,** and the simulated clock stood still. A real gateway is paced by the round trip.
+
+## What it does not try
+
+Monotonic clocks that drift, since a bubble has one. Witnesses, revoked keys, disputes' evidence and late results. Several cells.
+A lost cell stays lost, since nothing empties one yet: the run checks only that the money group goes on, and that standby money still covers the books that it never hears of.
+After a restore that is not whole, the books of the lost life are not checked.
+
+## The lab missed most findings
+
+The first prototype's runs recorded one of four referees' findings, so the audit counted P7's 10 s from the ban, which an outage puts off by minutes. I expected a cause in the outage. There was none.
+A referee's second run also makes the renditions beside the disputed one, and the lab paired whichever two outputs ended first. So any run could miss findings. It now watches only the disputed rendition, and a ban with no finding makes a run unsound.
