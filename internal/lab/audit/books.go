@@ -22,6 +22,8 @@ type book struct {
 	id          ticket.BookID
 	tickets     []*issued
 	redemptions []*record.Redemption
+	// repays brought those of its tickets that came after their tasks.
+	repays []*record.Repay
 	// last is the ledger's newest account of it, from views[lastView], or nil.
 	last     *tombolav1.Book
 	lastView int
@@ -59,6 +61,9 @@ func (a *audit) checkBooks(dir string) error {
 			b := of(e.Book.ID)
 			tickets[e.TaskKey] = &issued{Task: e}
 			b.tickets = append(b.tickets, tickets[e.TaskKey])
+		case *record.Repay:
+			b := of(e.Book.ID)
+			b.repays = append(b.repays, e)
 		case *record.Reply:
 			tickets[e.TaskKey].delivered = true
 		case *record.Acknowledgement:

@@ -144,6 +144,7 @@ func (a *audit) checkChannels(dir string) error {
 			attempts[e.TaskKey].trailer = e
 		case *record.Repay:
 			r := attempts[e.TaskKey]
+			a.byBook.write(bookKey(e.Book.ID), e)
 			added := new(*r.Task)
 			if added.Book, added.Slice = e.Book, e.Slice; r.delivered() && e.At > r.reply.At {
 				r.again = added

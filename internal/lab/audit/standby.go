@@ -1,8 +1,9 @@
 package audit
 
 import (
-	"cmp"
 	"slices"
+
+	"github.com/tombola-live/tombola/internal/lab/record"
 )
 
 // The cell sells books from standby money, and the money group hears of them later. Until then that money must cover them.
@@ -18,12 +19,23 @@ func (b *book) noteUnreported() {
 	if b.last == nil || len(b.tickets) == 0 {
 		return
 	}
-	first := slices.MinFunc(b.tickets, func(x, y *issued) int { return cmp.Compare(x.At, y.At) })
+	first := record.Never
+	for _, t := range b.tickets {
+		first = min(first, b.receivedAt(t))
+	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	for i := b.firstView - 1; i >= 0 && b.before(first.At, b.ledger.views[i].sent); i-- {
+	for i := b.firstView - 1; i >= 0 && b.before(first, b.ledger.views[i].sent); i-- {
 		b.unreported[accountView{b.last.Account, i}] += b.last.Prize
 	}
+}
+
+// receivedAt is later than its task's time for a ticket that a trailer or a late result brought. Its book may have been bought in between.
+func (b *book) receivedAt(t *issued) record.Time {
+	if i := slices.IndexFunc(b.repays, func(r *record.Repay) bool { return r.Slice.Covers(t.Slice.Offset) }); i >= 0 {
+		return b.repays[i].At
+	}
+	return t.At
 }
 
 func (a *audit) checkUnreported() {
