@@ -151,6 +151,10 @@ groups:
         expr: sum(increase(tombola_recorder_lost_segments_total[15m])) > 0
         labels: {severity: ticket}
         annotations: {summary: "Recordings have gaps that the live playlists did not. The recorders' logs name them."}
+      - alert: TombolaSourcesNotKept
+        expr: sum(increase(tombola_ingest_kept_sources_total{outcome="lost"}[15m])) > 0 or sum(increase(tombola_recorder_kept_sources_total{outcome="dropped"}[15m])) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "The sources of some gaps of recorded channels were not kept. Check the recorders, and their room for kept sources."}
 
   - name: tombola-money
     rules:

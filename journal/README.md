@@ -229,6 +229,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A recording's viewers wait out an outage](decisions/recording/hold-through-outages.md)
 - [A deletion reports only what happened](decisions/recording/honest-erasure.md)
 - [An object that cannot be read troubles only its recording](decisions/recording/inaccessible-objects.md)
+- [The sources of gaps are kept](decisions/recording/kept-sources.md)
 - [Segments wait five minutes for recorders that are late](decisions/recording/late-recorders.md)
 - [A recorder's lease comes from most nodes, and its stand-in hands it back](decisions/recording/lease-from-most-nodes.md)
 - [A recording goes on from its newest sound pack](decisions/recording/lost-packs.md)
