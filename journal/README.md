@@ -907,7 +907,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Uploads that were lost on their way got no gap](bugs/uploads/lost-files-get-no-gap.md)
 - [With reset timestamps, some lost uploads got no gap](bugs/uploads/lost-files-with-reset-timestamps.md)
 - [With reset timestamps, a lost second file gets no gap](bugs/uploads/lost-second-file-gets-no-gap.md)
-- [Three faults around a lost file](bugs/uploads/lost-short-files.md)
+- [Faults around a lost file](bugs/uploads/lost-short-files.md)
 - [A running upload was put to the auth webhook again, and refused](bugs/uploads/moved-upload-is-put-to-the-webhook.md)
 - [Files that were named by the clock were lost at each new minute](bugs/uploads/names-by-the-clock.md)
 - [A waiting upload cut the one before it short](bugs/uploads/next-file-cuts-streamed-one-short.md)

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/media/aac"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/worker/engine/filler"
@@ -76,4 +77,26 @@ func TestACountedOneSecondFileThatIsLostInAStallIsAGap(t *testing.T) {
 			assert.Equal(t, positionsBut(files, lost), u.positions())
 		})
 	}
+}
+
+// An uploader that returns after a long stall, or after a slate, begins a broadcast in the middle of its count.
+func TestAnUploaderThatResumesItsCountInANewBroadcastLosesNoFile(t *testing.T) {
+	withUploads(t, func(u *uploads) {
+		sender := lossySender{resetsClock: true}
+		var requests sync.WaitGroup
+		send := func(i int, pause time.Duration) {
+			requests.Go(func() { u.okAs(fmt.Sprint(i, ".ts"), sender.file(i)) })
+			time.Sleep(pause)
+		}
+		for i := range 4 {
+			send(i, 2*time.Second)
+		}
+		time.Sleep(playview.Silence + 5*time.Second)
+		send(4, time.Second)
+		for _, i := range []int{6, 5, 8, 7} {
+			send(i, 20*time.Millisecond)
+		}
+		requests.Wait()
+		assert.Equal(t, []int{0, 1, 2, 3, 4, 5, 6, 7, 8}, u.filesListed(sender, 9))
+	})
 }

@@ -386,6 +386,14 @@ func TestOnlyTheUploaderOnAirIsListedAndLosesNothingThoughItReachesTheTimesOfOne
 	playStory(t, 1680)
 }
 
+func TestOnlyTheUploaderOnAirIsListedAndLosesNothingThoughAReplacedOneIsJustBehindAnEndedOne(t *testing.T) {
+	playStory(t, 4352)
+}
+
+func TestOnlyTheUploaderOnAirIsListedAndLosesNothingThoughAReplacedOneHasTheSameDates(t *testing.T) {
+	playStory(t, 7529)
+}
+
 func playStory(t *testing.T, seed uint64) {
 	synctest.Test(t, func(t *testing.T) {
 		s := &story{t: t, group: newGroup(new(pipeline)), began: time.Now(), dice: dice{rand.New(rand.NewPCG(seed, 0))}}

@@ -78,7 +78,7 @@ func mayFollow(last, f *playlist.UploadFile, elapsed time.Duration) bool {
 		return rose && min(between, int(namedSeconds(last, f)/time.Second)) <= playlist.RememberedUploads+int(elapsed/shortestFile)
 	}
 	longest := min(elapsed+clockSlack, longestHole)
-	if rose && between <= playlist.RememberedUploads { // It may be sending a film faster than real time.
+	if rose && between <= playlist.RememberedUploads && f.Number < largestCount { // A count may be of a film that is sent faster than real time.
 		longest = max(longest, time.Duration(between)*max(longestFile, length(last)))
 	}
 	if last.Hash == 0 {

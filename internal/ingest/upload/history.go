@@ -40,15 +40,30 @@ type entry struct {
 	// inherited says that it is from the group's record. answer is nil unless it was cut here.
 	inherited bool
 	answer    *answer
+	// resumesCount says that it begins a broadcast, and that the one before counted its files up to it.
+	resumesCount bool
 }
 
 // run returns the entries of the newest broadcast.
-func (h *history) run() run {
+func (h *history) run() run { return h.lastOf(h.broadcast) }
+
+// lastOf returns the last entries, as far back as they are of a broadcast.
+func (h *history) lastOf(broadcast uint64) run {
 	first := len(h.entries)
-	for first > 0 && h.entries[first-1].Broadcast == h.broadcast {
+	for first > 0 && h.entries[first-1].Broadcast == broadcast {
 		first--
 	}
 	return h.entries[first:]
+}
+
+// push adds the newest entry.
+func (h *history) push(e *entry) {
+	if n := len(h.entries); e.First && n > 0 {
+		before := h.lastOf(h.entries[n-1].Broadcast)
+		last := &before.last().File
+		e.resumesCount = sameStem(last, &e.File) && e.File.Number > last.Number && before.countsFiles()
+	}
+	h.entries = append(slices.Delete(h.entries, 0, max(len(h.entries)+1-playlist.RememberedUploads, 0)), e)
 }
 
 // cursor returns nil unless an uploader is on air.
@@ -105,7 +120,7 @@ func (h *history) knows(sender uint32) bool {
 
 // add moves the cursor.
 func (h *history) add(e *entry, now time.Time) {
-	h.entries = append(slices.Delete(h.entries, 0, max(len(h.entries)+1-playlist.RememberedUploads, 0)), e)
+	h.push(e)
 	h.heard, h.moved, h.refused, h.waived = e.arrived, now, nil, nil
 	if old := len(h.entries) - 1 - repliedUploads; old >= 0 {
 		h.entries[old].dropRenditions()
@@ -148,7 +163,7 @@ func (h *history) adopt(uploads *playlist.Uploads, now time.Time) {
 		if own := newest(old, &record.File); own != nil && own.Serial == record.Serial && own.answer != nil && !own.answer.failed() {
 			e.answer, own.answer = own.answer, nil
 		}
-		h.entries = append(h.entries, e)
+		h.push(e)
 	}
 	if h.waived = nil; uploads.Waived != nil && uploads.Waived.Broadcast == h.broadcast {
 		h.waived = &entry{UploadRecord: *uploads.Waived, arrived: now.Add(-uploads.Waived.Age), inherited: true}

@@ -145,7 +145,8 @@ func (o *outsider) stillSends(now time.Time) bool {
 	return now.Sub(o.heard) < length(&o.last)+dueSlack
 }
 
-// outsiderOf returns the outsider that a file may be from, or nil. Of several, it is one under an order, or else the nearest.
+// outsiderOf returns the outsider that a file may be from, or nil. Of several, it is one whose clock the file keeps,
+// then one under an order, and then the nearest.
 func (h *history) outsiderOf(f *playlist.UploadFile, arrived, now time.Time) *outsider {
 	cursor := h.cursor()
 	idTells := hasID(f) && (cursor == nil || cursor.File.Sender != f.Sender)
@@ -159,7 +160,7 @@ func (h *history) outsiderOf(f *playlist.UploadFile, arrived, now time.Time) *ou
 		return nil
 	}
 	return slices.MinFunc(found, func(a, b *outsider) int {
-		return cmp.Or(trueFirst(a.isUnderOrder(), b.isUnderOrder()), cmp.Compare(a.distance(f), b.distance(f)))
+		return cmp.Or(trueFirst(a.keptTime(f, arrived), b.keptTime(f, arrived)), trueFirst(a.isUnderOrder(), b.isUnderOrder()), cmp.Compare(a.distance(f), b.distance(f)))
 	})
 }
 

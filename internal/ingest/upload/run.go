@@ -189,9 +189,9 @@ func (r run) mayBeNamedByClock() bool {
 	return named > media-time.Second
 }
 
-// beginsACount reports whether the broadcast's first file is named as a clock's seldom is.
+// beginsACount reports whether the broadcast's first file is named as a clock's seldom is, or goes on with an earlier count.
 func (r run) beginsACount() bool {
-	return r[0].First && r[0].File.Number <= 1 && r[0].File.Stem == r[0].File.Pattern
+	return r[0].resumesCount || r[0].First && r[0].File.Number <= 1 && r[0].File.Stem == r[0].File.Pattern
 }
 
 func usualLength(a, b *playlist.UploadFile) time.Duration {

@@ -1,4 +1,4 @@
-# Three faults around a lost file
+# Faults around a lost file
 
 **Found by** a tester who lost files of 1 s at random, and by one story in 2,000 of the uploaders' simulation.
 
@@ -18,6 +18,20 @@ An uploader was ended, and stopped at 92 s of its timestamps. Two minutes later 
 Now an earlier file is an outsider's only within a minute of its last, once another broadcast has followed it. That alone did not pass the story: the variant's file at 92 s woke the outsider in the same way.
 So a file with another kind of name no longer shows that an outsider goes on.
 
-**Tests.** `shortfiles_test.go`, and the story of seed 1680.
+## More seeds
+
+Seeds up to 12,000 showed five more, which had always failed. In four, a replaced uploader took the channel back when the one on air lost a file.
+
+| Cause | Fix |
+|---|---|
+| Its files were taken for late ones of an ended uploader that was 30 s ahead, so nobody followed it | Of several outsiders, one whose clock the file keeps comes first. Saying that a file with a later date is no late one mended this seed, and broke another |
+| Its names were dates. Each second between two counted as a missing file of up to 10 s, so a leap of its timestamps passed | Only a count may be sent faster than real time |
+
+## A count that goes on in a new broadcast
+
+After a slate, or a minute's stall, an uploader begins a broadcast at a number such as 4. With reset timestamps, a step from 4 to 6 then looked like a clock's.
+In the burst after the stall, file 6 overtook file 5, which was refused and got no gap. Real ffmpeg lost files so on 3 of 6 channels, and on none of 12 once a broadcast inherits the count of the one before.
+
+**Tests.** `shortfiles_test.go`, and the stories of seeds 1680, 4352 and 7529.
 
 **A first fix** for the second fault remembered in the gateway how the broadcast began. A gateway that took over later would not have known.
