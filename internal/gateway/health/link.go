@@ -21,6 +21,7 @@ const (
 
 // A Path is what the way to one ledger node or gateway has shown in a stretch of time.
 type Path struct {
+	ToGateway     bool
 	Packets, Lost int
 	// Queue is how much longer than its shortest a round trip took.
 	Queue time.Duration
@@ -28,8 +29,8 @@ type Path struct {
 
 // A Link is the state of a gateway's own link.
 type Link struct {
-	// Full says that most paths are congested, and Clear that most are not. Neither is set while too few carry anything.
-	Full, Clear bool
+	// Full says that most paths are congested, and most of those to gateways too.
+	Full bool
 	// Loss is the share of its packets that the median path lost, and Queue the median wait.
 	Loss  float64
 	Queue time.Duration
@@ -39,12 +40,17 @@ type Link struct {
 func JudgeLink(paths []Path) Link {
 	var losses []float64
 	var queues []time.Duration
-	congested := 0
+	// gatewayLead is how many more of the paths to gateways are congested than are not. Ledger nodes may share a bad line of their own.
+	congested, gatewayLead := 0, 0
 	for _, p := range paths {
+		vote := -1
 		if p.Lost*congestedLoss >= max(p.Packets, 1) || p.Queue >= congestedQueue {
-			congested++
+			congested, vote = congested+1, 1
 		} else if p.Packets < fewestPackets {
 			continue
+		}
+		if p.ToGateway {
+			gatewayLead += vote
 		}
 		losses, queues = append(losses, float64(p.Lost)/float64(max(p.Packets, p.Lost, 1))), append(queues, p.Queue)
 	}
@@ -53,6 +59,6 @@ func JudgeLink(paths []Path) Link {
 	}
 	slices.Sort(losses)
 	slices.Sort(queues)
-	most, middle := 2*congested > len(losses), (len(losses)-1)/2
-	return Link{Full: most && congested >= fewestCongested, Clear: !most, Loss: losses[middle], Queue: queues[middle]}
+	middle := (len(losses) - 1) / 2
+	return Link{Full: 2*congested > len(losses) && congested >= fewestCongested && gatewayLead > 0, Loss: losses[middle], Queue: queues[middle]}
 }

@@ -10,22 +10,27 @@ import (
 
 func TestALinkIsFullOnlyIfMostPathsAreCongested(t *testing.T) {
 	good, lossy, queued, idle := Path{Packets: 100}, Path{Packets: 100, Lost: 5}, Path{Packets: 2, Queue: 200 * time.Millisecond}, Path{Packets: 2}
-	times := func(n int, p Path) []Path { return slices.Repeat([]Path{p}, n) }
+	ledgers := func(n int, p Path) []Path { return slices.Repeat([]Path{p}, n) }
+	gateways := func(n int, p Path) []Path {
+		p.ToGateway = true
+		return ledgers(n, p)
+	}
 	for name, c := range map[string]struct {
-		paths       []Path
-		full, clear bool
+		paths []Path
+		full  bool
 	}{
-		"no witness":                   {nil, false, false},
-		"idle paths":                   {times(9, idle), false, false},
-		"a shallow queue that drops":   {append(times(4, lossy), times(3, good)...), true, false},
-		"a deep queue that holds":      {times(3, queued), true, false},
-		"idle paths outvote nothing":   {append(times(3, lossy), times(9, idle)...), true, false},
-		"half of the peers are narrow": {append(times(4, lossy), times(4, good)...), false, true},
-		"two peers alone":              {times(2, lossy), false, false},
-		"a line that loses 1%":         {times(9, Path{Packets: 1000, Lost: 10}), false, true},
-		"acknowledgements held back":   {times(9, Path{Packets: 20, Queue: 45 * time.Millisecond}), false, true},
+		"no witness":                   {nil, false},
+		"idle paths":                   {gateways(9, idle), false},
+		"a shallow queue that drops":   {append(gateways(4, lossy), gateways(3, good)...), true},
+		"a deep queue that holds":      {append(gateways(1, queued), ledgers(3, queued)...), true},
+		"idle paths outvote nothing":   {append(gateways(3, lossy), gateways(9, idle)...), true},
+		"half of the peers are narrow": {append(gateways(4, lossy), gateways(4, good)...), false},
+		"two peers alone":              {gateways(2, lossy), false},
+		"the ledger's line is bad":     {append(ledgers(5, lossy), gateways(2, good)...), false},
+		"so, and gateways are idle":    {append(ledgers(5, lossy), gateways(2, idle)...), false},
+		"a line that loses 1%":         {gateways(9, Path{Packets: 1000, Lost: 10}), false},
+		"acknowledgements held back":   {gateways(9, Path{Packets: 20, Queue: 45 * time.Millisecond}), false},
 	} {
-		link := JudgeLink(c.paths)
-		require.Equal(t, [2]bool{c.full, c.clear}, [2]bool{link.Full, link.Clear}, name)
+		require.Equal(t, c.full, JudgeLink(c.paths).Full, name)
 	}
 }

@@ -56,7 +56,6 @@ type Config struct {
 type Monitor struct {
 	Config
 	viewers allowance
-	link    atomic.Pointer[health.Link]
 	delay   atomic.Int64
 
 	// The rest belongs to Run.
@@ -70,11 +69,7 @@ type Monitor struct {
 }
 
 // New returns a monitor whose link has room.
-func New(config Config) *Monitor {
-	m := &Monitor{Config: config}
-	m.link.Store(new(health.Link))
-	return m
-}
+func New(config Config) *Monitor { return &Monitor{Config: config} }
 
 // Run watches the link until ctx ends.
 func (m *Monitor) Run(ctx context.Context) {
@@ -87,7 +82,7 @@ func (m *Monitor) step(now time.Time) {
 	}
 	m.viewers.measure(readEvery)
 	link := m.paths.judge()
-	if m.link.Store(&link); link.Full {
+	if link.Full {
 		m.noteFull(now, link)
 		m.OnFull()
 	}
@@ -127,9 +122,6 @@ func (m *Monitor) noteFull(now time.Time, link health.Link) {
 	fills.Inc()
 	slog.Warn("this gateway's link is full, so it leaves copies and viewers to other gateways that have room", "loss", link.Loss, "queue", link.Queue)
 }
-
-// Link returns the last judgement.
-func (m *Monitor) Link() health.Link { return *m.link.Load() }
 
 // Delay is 0 unless the link stays full though all else has been cut back, so that channels must move. It is then about what a message loses.
 func (m *Monitor) Delay() time.Duration { return time.Duration(m.delay.Load()) }

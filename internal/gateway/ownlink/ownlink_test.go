@@ -11,6 +11,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/transport"
+	"github.com/tombola-live/tombola/proof"
 )
 
 type fakeConn struct {
@@ -19,7 +20,7 @@ type fakeConn struct {
 	path  transport.Path
 }
 
-func (c *fakeConn) Peer() identity.Peer  { return identity.Peer{Name: c.name} }
+func (c *fakeConn) Peer() identity.Peer  { return identity.Peer{Name: c.name, Role: proof.RoleGateway} }
 func (c *fakeConn) Heard() time.Time     { return c.heard }
 func (c *fakeConn) Path() transport.Path { return c.path }
 

@@ -6,6 +6,7 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/health"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/transport"
+	"github.com/tombola-live/tombola/proof"
 )
 
 // This file turns the kernel's counts for each connection into what the path to each node has lately shown.
@@ -97,8 +98,8 @@ func (p *paths) judge() health.Link {
 		}
 	}
 	all := make([]health.Path, 0, len(byNode))
-	for _, path := range byNode {
-		path.Lost = max(path.Lost, 0)
+	for node, path := range byNode {
+		path.Lost, path.ToGateway = max(path.Lost, 0), node.Role == proof.RoleGateway
 		all = append(all, path)
 	}
 	return health.JudgeLink(all)
