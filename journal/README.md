@@ -123,6 +123,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [One active version for the whole network](decisions/ledger/active-version.md)
 - [A restored ledger always starts paused](decisions/ledger/always-paused.md)
 - [Carrying left-out decisions over](decisions/ledger/carrying-decisions-over.md)
+- [A cell on nodes of its own](decisions/ledger/cell-on-its-own-nodes.md)
 - [A cell that outlasts the money group](decisions/ledger/cells.md)
 - [Parts in the one history](decisions/ledger/committed-parts.md)
 - [What a node still has to do after it has said "done"](decisions/ledger/duties-after-done.md)
