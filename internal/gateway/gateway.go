@@ -132,7 +132,7 @@ func (g *gateway) join(ctx context.Context) error {
 	g.Peers = peers.New(peers.Config{
 		Network: g.Network.Key, Identity: g.id, URL: g.config.URL, Registry: g.Registry, Playlists: g.Playlists, Store: g.Store,
 		Awake: g.cores.Awake, HearsWorkers: g.Fleet.HearsWorkers, UnfiledVerdicts: g.Fleet.UnfiledVerdicts, Headroom: g.Admission.Headroom,
-		Used: func() float64 { return g.Admission.Status().Used }, Backlog: g.cores.Lag, LinkDelay: g.OwnLink.Delay, OnRefuted: g.NoteRefuted,
+		Used: func() float64 { return g.Admission.Status().Used }, Backlog: g.cores.Lag, LinkDelay: g.linkDelay, OnRefuted: g.NoteRefuted,
 		Channels: func() int { return new(g.Admission.Status()).Carried() },
 		Ration:   func() ration.Report { return g.Fleet.Load().Ration }, Evicted: g.Admission.Evicted,
 		ShareWith: func(reports []ration.Report, evicted []string) {

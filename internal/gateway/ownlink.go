@@ -2,7 +2,9 @@ package gateway
 
 import (
 	"slices"
+	"time"
 
+	"github.com/tombola-live/tombola/internal/gateway/health"
 	"github.com/tombola-live/tombola/internal/gateway/ownlink"
 )
 
@@ -20,4 +22,12 @@ func (g *gateway) newLinkMonitor() *ownlink.Monitor {
 		},
 		OnCut: g.Link.NoteCut, AskToBeSpared: g.Store.AskToBeSpared, OthersHaveRoom: g.Store.OthersHaveBandwidth,
 	})
+}
+
+// linkDelay shows a full link to other gateways before this one would move channels for it. If all links are full, none then moves.
+func (g *gateway) linkDelay() time.Duration {
+	if g.OwnLink.Full() {
+		return max(g.OwnLink.Delay(), health.FillingLink)
+	}
+	return g.OwnLink.Delay()
 }

@@ -27,6 +27,9 @@ type Delays [symptoms]time.Duration
 // A gateway turns slow at any of these. Messages of a busy gateway often wait 100 ms, and its peers are then busy too.
 var slowFrom = Delays{Freeze: 80 * time.Millisecond, Backlog: 250 * time.Millisecond, FullLink: 100 * time.Millisecond}
 
+// FillingLink is the delay of a link that is full, but may yet be cleared. It makes no gateway slow, and none steady beside one whose link stays full.
+const FillingLink = 95 * time.Millisecond
+
 const (
 	// A delay is halved every halfLife, and forgotten below forgotten. So a freeze of 100 ms counts for 14 s, and one of longestDelay or more for 37 s.
 	halfLife, forgotten, longestDelay = 7 * time.Second, 25 * time.Millisecond, time.Second

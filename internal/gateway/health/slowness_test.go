@@ -111,3 +111,9 @@ func TestTheBacklogThatAFreezeLeavesIsNotNamedAsTheCause(t *testing.T) {
 	cause, _ := s.Cause()
 	require.Equal(t, Freeze, cause)
 }
+
+func TestTheFirstOfManyFullLinksToOverflowIsNotAvoided(t *testing.T) {
+	other := slowBy(Delays{FullLink: FillingLink}, steadyPeers(2), 2)
+	require.Equal(t, Up, other.State())
+	require.Equal(t, DownEverywhere, slowBy(Delays{FullLink: 220 * ms}, fresh(other.Delay(), other.Delay()), 2).State())
+}

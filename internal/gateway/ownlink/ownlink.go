@@ -57,6 +57,7 @@ type Monitor struct {
 	Config
 	viewers allowance
 	delay   atomic.Int64
+	full    atomic.Bool
 
 	// The rest belongs to Run.
 	paths paths
@@ -82,7 +83,7 @@ func (m *Monitor) step(now time.Time) {
 	}
 	m.viewers.measure(readEvery)
 	link := m.paths.judge()
-	if link.Full {
+	if m.full.Store(link.Full); link.Full {
 		m.noteFull(now, link)
 		m.OnFull()
 	}
@@ -122,6 +123,9 @@ func (m *Monitor) noteFull(now time.Time, link health.Link) {
 	fills.Inc()
 	slog.Warn("this gateway's link is full, so it leaves copies and viewers to other gateways that have room", "loss", link.Loss, "queue", link.Queue)
 }
+
+// Full reports whether the last reading found the link full.
+func (m *Monitor) Full() bool { return m.full.Load() }
 
 // Delay is 0 unless the link stays full though all else has been cut back, so that channels must move. It is then about what a message loses.
 func (m *Monitor) Delay() time.Duration { return time.Duration(m.delay.Load()) }
