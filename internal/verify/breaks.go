@@ -23,8 +23,9 @@ var endTag = regexp.MustCompile(`^#EXT-X-DATERANGE:ID="break-(\d+)",START-DATE="
 
 // segmentTags is what the parser does not give of a segment: its date ranges, and its date though that is only implied.
 type segmentTags struct {
-	dateRanges []byte
-	unixMs     uint64
+	dateRanges    []byte
+	unixMs        uint64
+	discontinuity bool
 }
 
 // tagsOf returns those of each segment of a parsed playlist. It fails if a date range follows the last.
@@ -42,6 +43,7 @@ func tagsOf(text []byte, segments []*m3u8.MediaSegment) (map[*m3u8.MediaSegment]
 		if s.DateTime != nil {
 			next.unixMs = uint64(s.DateTime.UnixMilli())
 		}
+		next.discontinuity = s.Discontinuity
 		if all[s], next.dateRanges = next, nil; next.unixMs != 0 {
 			next.unixMs += uint64(s.Duration.Round(time.Millisecond).Milliseconds())
 		}
@@ -61,6 +63,9 @@ type breakCheck struct {
 
 // check takes each segment in turn, with the cues of its proof.
 func (b *breakCheck) check(tags segmentTags, position proof.Position, sealed []proof.Cue) error {
+	if tags.discontinuity {
+		b.skip() // A break is forgotten in a restore, and soon after its playlist has ended.
+	}
 	start, end := cues.Find(sealed, proof.BreakStart), cues.Find(sealed, proof.BreakEnd)
 	ended, segment := endedBreak(tags.dateRanges), cues.Break{Position: position, UnixMs: tags.unixMs}
 	switch {

@@ -66,13 +66,14 @@ func (p slateMaker) fillSlateOrder(ctx context.Context, order *pb.SlateOrder) {
 	ctx, cancel := context.WithTimeout(ctx, slateTimeout)
 	defer cancel()
 	// A sender that has come back is no failure.
-	if err := p.listSlate(ctx, order); err != nil && !errors.Is(err, playview.ErrFenced) && !errors.Is(err, playview.ErrConflict) {
+	if err := p.listSlate(ctx, order, nil); err != nil && !errors.Is(err, playview.ErrFenced) && !errors.Is(err, playview.ErrConflict) {
 		slatesMade.WithLabelValues("failed").Inc()
 		slog.Debug("a slate was not listed", "channel", order.Channel, "position", order.Position, "error", err)
 	}
 }
 
-func (p slateMaker) listSlate(ctx context.Context, order *pb.SlateOrder) error {
+// listSlate takes the end of an ad break, once the group has asked for that.
+func (p slateMaker) listSlate(ctx context.Context, order *pb.SlateOrder, marks []proof.Cue) error {
 	defer p.Registry.Want(order.Channel)()
 	if p.Registry.Channel(order.Channel) == nil {
 		p.Registry.Refresh(ctx)
@@ -84,7 +85,7 @@ func (p slateMaker) listSlate(ctx context.Context, order *pb.SlateOrder) error {
 		return errOutOfTouch
 	}
 	p.Registry.Keep(order.Channel)
-	sealed := &proof.Proof{Channel: channel.Certificate, Delegation: channel.Delegation, Gateway: *p.certificate()}
+	sealed := &proof.Proof{Channel: channel.Certificate, Delegation: channel.Delegation, Gateway: *p.certificate(), Seal: proof.Seal{Cues: marks}}
 	sealed.Source = proof.Source{
 		Channel: order.Channel, Broadcast: order.Broadcast, Position: proof.Position(order.Position), DurationMs: slate.DurationMs, Slate: true,
 		Time: uint64(time.Now().UnixMilli() - slate.DurationMs/2),
@@ -95,8 +96,10 @@ func (p slateMaker) listSlate(ctx context.Context, order *pb.SlateOrder) error {
 			return err
 		}
 	}
-	err = p.Playlists.AddSlate(ctx, &sealed.Source, proof.Digest(p.Network.Key, &sealed.Source), listing, until, settings)
-	if err == nil && settings.Slate {
+	wanted, err := p.Playlists.AddSlate(ctx, &sealed.Source, proof.Digest(p.Network.Key, &sealed.Source), listing, until, settings)
+	if len(wanted) > 0 && marks == nil {
+		return p.listSlate(ctx, order, wanted)
+	} else if err == nil && settings.Slate {
 		slatesMade.WithLabelValues("listed").Inc()
 	}
 	return err
@@ -136,7 +139,7 @@ func (p slateMaker) holdSlate(ctx context.Context, channel *registry.Channel, in
 	sealed.Seal.Source = proof.Digest(p.Network.Key, source)
 	p.Incarnation.Sign(p.Network.Key, &sealed.Seal)
 	encoded := canon.Marshal(sealed)
-	listing.Proof, listing.Time, listing.Slate = proof.Sum(encoded), source.Time, true
+	listing.Proof, listing.Time, listing.Slate, listing.BreakCues = proof.Sum(encoded), source.Time, true, sealed.Seal.Cues
 	listing.Holders, until, err = p.Store.Hold(ctx, source.Channel, source.Position, append(blobs, segmentstore.Blob{Hash: listing.Proof, Data: encoded}))
 	return listing, until, err
 }

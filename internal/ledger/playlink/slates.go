@@ -24,14 +24,15 @@ func (c *Client) SlateOrders(ctx context.Context, group int) []*pb.SlateOrder {
 }
 
 // AddSlate lists a slate. With no renditions, it only tells the group of the settings.
-func (c *Client) AddSlate(ctx context.Context, source *proof.Source, digest proof.Hash, listing playview.Listing, until playview.Time, settings playlist.ReconnectSettings) error {
+// If it returns cues, it has listed nothing, and the slate must be offered again with those.
+func (c *Client) AddSlate(ctx context.Context, source *proof.Source, digest proof.Hash, listing playview.Listing, until playview.Time, settings playlist.ReconnectSettings) ([]proof.Cue, error) {
 	cmd := c.command(source.Channel, time.Now())
 	cmd.Op = &pb.Command_AddSlate{AddSlate: &pb.AddSlate{
 		Segment: &pb.Segment{Broadcast: source.Broadcast, Position: uint64(source.Position), Digest: digest[:], DurationMs: source.DurationMs, Discontinuity: source.Discontinuity},
 		Listing: listing.Proto(), Until: uint64(until), Reconnect: settings.Proto(),
 	}}
-	_, err := c.call(ctx, cmd)
-	return err
+	result, err := c.call(ctx, cmd)
+	return result.Cues, err
 }
 
 // vouchForSlate looks again, since the gateway may have been paused since it got its order.

@@ -10,7 +10,7 @@ func (ch *channel) setAccess(access playview.Access) {
 	last := ch.control.Access
 	access.FirstOwn = last.FirstOwn
 	if last.IsOfNamesake(access.CreationID, access.Recreated) {
-		access.FirstOwn = ch.next()
+		access.FirstOwn, ch.cues = ch.next(), cueQueue{}
 		if log := ch.control.recordingLog; log != nil {
 			ch.control.recordingLog = &pb.RecordingLog{ChangedUnixMs: log.ChangedUnixMs}
 		}

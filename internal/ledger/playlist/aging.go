@@ -126,9 +126,6 @@ func (ch *channel) advance(now playview.Time, version uint32, shown func(*playvi
 	s.Reconnecting = ch.reconnect.paused
 	// A lease alone does not bring a silent broadcast back, since its segment may yet be refused.
 	s.Ended = ch.phase != onAir && !ch.waitsForSender() && (len(ch.pending) == 0 || old.Ended && ch.phase == silent)
-	if s.Ended {
-		ch.cues = cueQueue{}
-	}
 	newParts := ch.showOpenParts(version)
 	if newParts || s.next() > next {
 		ch.withdrawSpoiled(next, s.next())
@@ -137,6 +134,9 @@ func (ch *channel) advance(now playview.Time, version uint32, shown func(*playvi
 	moved := s.First != old.First || s.next() != next
 	if moved || len(s.listed()) == 0 {
 		s.sweep(now, version)
+	}
+	if s.Ended {
+		ch.cues.close(len(s.infos) > 0 && !ch.control.Access.Deleted)
 	}
 	s.Ladder, s.Broadcast, s.Access = ch.ladder, ch.broadcast.Number, ch.control.Access
 	s.Undated = min(s.Undated, ch.next()) // An order may have freed that position.

@@ -1,6 +1,8 @@
 package playlist
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -21,6 +23,8 @@ const (
 	maxWaitingPosts          = 64
 	// postKnownFor outlasts any retry of a call.
 	postKnownFor = time.Minute
+	// unplannedMs stands in for the length of a break that has none. Only the end of its playlist makes that elapse.
+	unplannedMs = math.MaxUint32
 )
 
 // A post is a cue that waits for a segment, or whose id is still known.
@@ -68,7 +72,7 @@ func (m *Machine) PostRefusal(channel string, cmd *pb.Post) playview.Refusal {
 	if !ch.hasBroadcast() || !ch.sending(m.now) || ch.control.Access.IsOfNamesake(cmd.CreationId, false) {
 		return playview.ErrOffAir
 	}
-	recent, waiting, inBreak := 0, 0, ch.cues.open != nil
+	recent, waiting, inBreak := 0, 0, ch.cues.open != nil && ch.cues.elapsedMs < unplannedMs
 	for _, p := range ch.cues.posts {
 		if !p.isPlannedEnd() && m.now < p.at.Add(postSpan) {
 			recent++
@@ -100,7 +104,7 @@ func (m *Machine) postCue(ch *channel, cmd *pb.Post) Result {
 }
 
 // withCues runs a Lease or an Open, and adds the position's cues to its answer.
-func (ch *channel) withCues(position proof.Position, run func() Result) Result {
+func (ch *channel) withCues(now playview.Time, position proof.Position, run func() Result) Result {
 	s := ch.slot(position)
 	first := s == nil || !s.opened() && !s.leased()
 	r := run()
@@ -109,7 +113,7 @@ func (ch *channel) withCues(position proof.Position, run func() Result) Result {
 	}
 	for i := range ch.cues.posts {
 		p := &ch.cues.posts[i]
-		if first && p.waits() && p.carrier == 0 && len(r.Cues) < proof.MaxCues-proof.MaxSourceCues && (!p.isPlannedEnd() || ch.breakIsUpAt(position, p.cue.PlannedMs)) {
+		if first && p.waits() && p.carrier == 0 && len(r.Cues) < proof.MaxCues-proof.MaxSourceCues && (!p.isPlannedEnd() || ch.breakIsUpAt(now, position, p)) {
 			p.carrier = position + 1
 		}
 		if p.carrier == position+1 && len(r.Cues) < proof.MaxCues-proof.MaxSourceCues {
@@ -122,17 +126,40 @@ func (ch *channel) withCues(position proof.Position, run func() Result) Result {
 }
 
 // breakIsUpAt reports whether a position's start is the nearest to the open break's planned end, or a later one.
-func (ch *channel) breakIsUpAt(position proof.Position, plannedMs uint32) bool {
+// The time for which a sender was away counts too.
+func (ch *channel) breakIsUpAt(now playview.Time, position proof.Position, end *post) bool {
 	elapsedMs := ch.cues.elapsedMs
 	for i := 0; i < len(ch.pending) && ch.pending[i].entry.Position < position; i++ {
 		elapsedMs += uint64(ch.pending[i].entry.DurationMs)
 	}
-	return elapsedMs+uint64(deadlines.SegmentLength.Milliseconds())/2 >= uint64(plannedMs)
+	return elapsedMs+uint64(deadlines.SegmentLength.Milliseconds())/2 >= uint64(end.cue.PlannedMs) || now >= end.at.Add(deadlines.Gap)+playview.Time(end.cue.PlannedMs)
+}
+
+// plannedEndAt returns the open break's end, if a slate at that position must carry it.
+func (ch *channel) plannedEndAt(now playview.Time, position proof.Position) *post {
+	i := slices.IndexFunc(ch.cues.posts, post.isPlannedEnd)
+	if i < 0 || !ch.breakIsUpAt(now, position, &ch.cues.posts[i]) {
+		return nil
+	}
+	end := &ch.cues.posts[i]
+	if s := ch.slot(end.carrier - 1); s != nil && s.opened() && (!s.decided || !s.entry.Gap()) {
+		return nil // The sender's last segment may yet be listed with it.
+	}
+	return end
+}
+
+// close is for a playlist that has ended. Posts are dropped. A break ends with the next broadcast's first segment, while viewers may know of it.
+func (q *cueQueue) close(known bool) {
+	if q.open == nil || !known {
+		*q = cueQueue{}
+		return
+	}
+	q.posts, q.elapsedMs = slices.DeleteFunc(q.posts, func(p post) bool { return !p.isPlannedEnd() }), unplannedMs
 }
 
 // show takes each entry as it is shown, with its date. What a gap was to carry goes to a later segment.
 func (q *cueQueue) show(now playview.Time, e *playview.Entry) {
-	q.markBreaks(e)
+	q.markBreaks(now, e)
 	for i := range q.posts {
 		switch p := &q.posts[i]; {
 		case p.carrier == e.Position+1 && !e.Gap() && !e.Slate:
@@ -145,7 +172,7 @@ func (q *cueQueue) show(now playview.Time, e *playview.Entry) {
 }
 
 // markBreaks ends the open break at an end, or at another's start.
-func (q *cueQueue) markBreaks(e *playview.Entry) {
+func (q *cueQueue) markBreaks(now playview.Time, e *playview.Entry) {
 	start, end := cues.Find(e.BreakCues, proof.BreakStart), cues.Find(e.BreakCues, proof.BreakEnd)
 	// A planned end may have been meant for a break that has ended since.
 	if q.open == nil || end != nil && end.PlannedMs != 0 && !slices.ContainsFunc(q.posts, func(p post) bool { return p.isPlannedEnd() && p.carrier == e.Position+1 }) {
@@ -160,9 +187,9 @@ func (q *cueQueue) markBreaks(e *playview.Entry) {
 	}
 	if start != nil {
 		e.BreakCues, q.open = append(e.BreakCues, *start), &cues.Break{Position: e.Position, UnixMs: e.Time}
-		if start.PlannedMs > 0 {
-			q.posts = append(q.posts, post{cue: cues.PlannedEnd(*start)})
-		}
+		planned := cues.PlannedEnd(*start)
+		planned.PlannedMs = cmp.Or(planned.PlannedMs, unplannedMs)
+		q.posts = append(q.posts, post{at: now, cue: planned})
 	}
 	if q.open != nil {
 		q.elapsedMs += uint64(e.DurationMs)

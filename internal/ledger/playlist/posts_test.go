@@ -101,3 +101,27 @@ func TestABreakEndsOnceAtItsTimeOrWhenItsEncoderSays(t *testing.T) {
 	require.Equal(t, ".(...)...", story(map[int]proof.Cue{0: start, 4: end}), "an end after the planned one is no second end")
 	require.Equal(t, ".(..)(...).", story(map[int]proof.Cue{0: start, 2: start}), "the first one's planned end is not the second's")
 }
+
+func TestABreakDoesNotRunOnIntoALaterBroadcastOrPastALongAbsence(t *testing.T) {
+	for _, plannedMs := range []uint32{0, 600_000} {
+		s := newStreamer(t, ReconnectSettings{})
+		s.listWith(cues.BreakStart(1, plannedMs))
+		s.apply(newControl("news", ChannelControl{Ends: 1}))
+		s.restart(t)
+		s.connect(false)
+		require.Zero(t, s.post(1, cues.BreakStart(2, 4000)))
+		e := s.listWith()
+		require.NotNil(t, e.EndedBreak)
+		require.Len(t, e.BreakCues, 2)
+
+		s.finish()
+		s.pass(2 * time.Minute)
+		s.connect(false)
+		require.Empty(t, s.listWith().BreakCues, "no playlist has its start any more")
+	}
+	s := newStreamer(t, ReconnectSettings{Window: time.Minute})
+	s.listWith(cues.BreakStart(1, 20_000))
+	s.pass(30 * time.Second)
+	s.connect(false)
+	require.NotNil(t, s.listWith().EndedBreak)
+}

@@ -28,6 +28,7 @@ func (ch *channel) slateDue() playview.Time {
 }
 
 // addSlate runs AddSlate. Without a listing, it only takes the settings.
+// If an ad break must end there, it lists nothing, and answers with the cue that the slate must be sealed with.
 func (ch *channel) addSlate(now playview.Time, seg *segment, cmd *pb.AddSlate) Result {
 	switch source, decided := ch.lookUp(seg.Position); {
 	case source == seg.Source:
@@ -44,6 +45,11 @@ func (ch *channel) addSlate(now playview.Time, seg *segment, cmd *pb.AddSlate) R
 		return Result{}
 	case until <= now:
 		return Result{Refusal: playview.ErrExpired}
+	}
+	if end := ch.plannedEndAt(now, seg.Position); end != nil && len(listing.BreakCues) == 0 {
+		return Result{Cues: []proof.Cue{end.cue}}
+	} else if end != nil {
+		end.carrier = seg.Position + 1
 	}
 	run := &ch.reconnect.slates
 	run.until = max(run.until, ch.heard)

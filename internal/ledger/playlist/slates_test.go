@@ -9,6 +9,8 @@ import (
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
+	"github.com/tombola-live/tombola/internal/media/cues"
+	"github.com/tombola-live/tombola/internal/protocol/pbconv"
 )
 
 // A slateWorld has a streamer, a leader's roster, and gateways that ask it for slates.
@@ -50,7 +52,12 @@ func (w *slateWorld) addSlate(order *pb.SlateOrder, maker uint64) Result {
 	if w.roster.SenderIsGone(w.now(), w.machine, "news") {
 		cmd.Displaces = maker
 	}
-	return w.apply(cmd).Results[0]
+	r := w.apply(cmd).Results[0]
+	if len(r.Cues) > 0 {
+		cmd.GetAddSlate().Listing.BreakCues = pbconv.Slice(r.Cues, playview.CueProto)
+		r = w.apply(cmd).Results[0]
+	}
+	return r
 }
 
 // run returns how many slates were listed in that time.
@@ -144,4 +151,14 @@ func TestTurningTheSlateOffStopsItsOrders(t *testing.T) {
 	w.wait(5000)
 	require.Empty(t, w.roster.SlateOrders(w.now(), w.machine, 1))
 	require.False(t, w.view().Ended)
+}
+
+func TestASlateEndsABreakOnTime(t *testing.T) {
+	w := newSlateWorld(t)
+	start := w.listWith(cues.BreakStart(1, 10_000)).Position
+	w.report(true)
+	w.run(14 * time.Second)
+	for p := start + 1; p < w.view().Next(); p++ {
+		require.Equal(t, p == start+5, w.view().EntryAt(p).EndedBreak != nil, "%d after its start", p-start)
+	}
 }

@@ -33,6 +33,8 @@ With low latency all cues go in the last part. That is committed with the `Decid
 
 The group pairs starts and ends as it shows entries, since only it knows their dates. A planned end is a post that the group makes itself, so it is sealed like any other. My first design left it implied by the start's duration, and a viewer who joined in mid-break could then not have told a forged end from a true one.
 
+A tester found two breaks that never ended, each in two runs of two: one whose broadcast was ended, where `verify` then failed the honest stream, and one whose time ran out under a slate. Only segments from a sender carried ends. Now the group answers a slate that lacks a due end with that cue, and the gateway seals it again. An ended playlist keeps its break's end for the next broadcast, for as long as it keeps any entry.
+
 A start's tag leaves the playlist with its segment, though HLS would keep it until the break is over. A tag with no proof left to fetch cannot be verified.
 
 No library for SCTE-35 could be had where this was built. `cues/scte35.go` reads only the fields that say when a break starts and ends, in about 170 lines, and passes each section on whole. It is tested on the standard's sample messages. Replace it if a library becomes available.
