@@ -54,6 +54,12 @@ In `zone-lost` the median wait was 65, 69 and 72 ms without zones, and 66, 70 an
 
 So outliving a region with every segment costs 80 to 230 ms on each listing, and every rendition crosses regions once. Staff choose, by naming zones or only regions. `regions` has the first layout, and `region-lost` the second.
 
+## Why two zones do not save a region
+
+The 26 segments in the second `region-lost` row looked like a fault of the placement. They are its choice: another zone of the region ranks above another region, so both copies are in the region that is lost.
+One more run, with the channels named, lost 28. All were of east's 16 channels, one to three each, and the other 32 channels lost none. Five of the 28 are missing from recordings.
+[Kept sources](../recording/kept-sources.md) do not help. These segments were listed, so their senders had let them go.
+
 ## Wrong guesses
 
 - `tools/losses` first showed four segments lost with zones. They had only ever been asked of the dead gateways.
