@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/process/durable"
@@ -79,11 +80,17 @@ type disk struct {
 	shares   map[string]*share
 	// writing has the files that are on their way. bytes and the shares count those too.
 	writing map[string]bool
-	bytes   int64
 	notes   int64
-	// dropped counts the sources since the last calm of droppedFor.
-	dropped     uint32
-	lastDropped time.Time
+
+	// These change under the lock, and are read without it. A disk that hangs must not silence the recorder's calls to the ledger.
+	bytes atomic.Int64
+	drops atomic.Pointer[drops]
+}
+
+// drops counts the sources that were dropped since the last calm of droppedFor.
+type drops struct {
+	count uint32
+	last  time.Time
 }
 
 func openDisk(dir string, limit int64) (*disk, error) {
@@ -176,7 +183,7 @@ func (d *disk) reserve(h *held) (fits bool, _ error) {
 	}
 	d.writing[h.fileName()] = true
 	size := int64(h.Bytes)
-	for d.bytes+size > d.limit {
+	for d.bytes.Load()+size > d.limit {
 		largest := d.largestShare()
 		if largest == nil || largest.bytes <= d.shareOf(h).bytes+size || largest.sources.Len() == 0 {
 			return false, nil
@@ -206,11 +213,11 @@ func (d *disk) shareOf(h *held) *share {
 
 func (d *disk) charge(h *held, bytes int64) {
 	s := d.shareOf(h)
-	d.bytes, s.bytes, d.shares[h.Channel.Account] = d.bytes+bytes, s.bytes+bytes, s
+	s.bytes, d.shares[h.Channel.Account] = s.bytes+bytes, s
 	if s.bytes == 0 {
 		delete(d.shares, h.Channel.Account)
 	}
-	diskBytes.Set(float64(d.bytes))
+	diskBytes.Set(float64(d.bytes.Add(bytes)))
 }
 
 func (d *disk) write(h *held, data []byte) error {
@@ -282,21 +289,19 @@ func (d *disk) uncount(h *held) {
 }
 
 func (d *disk) countDrop() {
-	d.dropped, d.lastDropped = d.droppedLately()+1, time.Now()
+	d.drops.Store(&drops{d.droppedLately() + 1, time.Now()})
 	droppedSources.Inc()
 }
 
 func (d *disk) droppedLately() uint32 {
-	if time.Since(d.lastDropped) > droppedFor {
-		return 0
+	if lately := d.drops.Load(); lately != nil && time.Since(lately.last) <= droppedFor {
+		return lately.count
 	}
-	return d.dropped
+	return 0
 }
 
 func (d *disk) usage() (bytes int64, droppedLately uint32) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.bytes, d.droppedLately()
+	return d.bytes.Load(), d.droppedLately()
 }
 
 func (d *disk) remove(h *held) {

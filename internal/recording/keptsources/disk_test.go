@@ -106,3 +106,13 @@ func TestWhatACrashLeavesIsRemovedAtTheStart(t *testing.T) {
 	require.Equal(t, sound, filesIn(dir))
 	require.Equal(t, 1, videoOf(d, "acme"))
 }
+
+func TestUsageIsKnownWhileTheDiskHangs(t *testing.T) {
+	d, err := openDisk(t.TempDir(), sourceBytes)
+	require.NoError(t, err)
+	require.NoError(t, addFor(d, "acme", 1))
+	d.mu.Lock() // As a removal that never returns does.
+	defer d.mu.Unlock()
+	used, _ := d.usage()
+	require.EqualValues(t, sourceBytes, used)
+}
