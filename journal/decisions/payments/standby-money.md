@@ -46,6 +46,25 @@ The third was built. It has the first's tickets and the second's counter. The fi
 | Orders to the cell have ids of their own | The same order may be waiting at the money group, which may have sold it |
 | An ordinary book waits for its voids only `book_rounds`, as before | The audit holds it to that. In a longer cut, a void ticket can win and a listed job can go uncharged. The fund bears both, and no account or worker does |
 
+## The first runs
+
+Each is one run with seed 1, of 110 channels on three cores of a busy machine, with 1.3 to 1.8% of the time stolen. Both audits were clean, after every draw.
+
+| | Segments | Incomplete, but for the suspended channel | Stalls | Wait at p99: whole run; as the outage ends |
+|---|---|---|---|---|
+| `money-outage` | 18,823 | 0 | 0 | 83 ms; 111 ms |
+| `cell-cut-off` | 44,578 | 0 | 0 | 89 ms; 114 ms |
+
+Both missed one target, which is not about money: a suspension took 7.7 s. [The cell's entry](../ledger/cells.md) has that.
+In `cell-cut-off` the fund repaid 5,418 of the 8,431,892 that accounts paid, so the charges that waited in the cell came in time.
+
+Setting money aside could make an account run dry early. It does not. `empty-pockets` with 200 channels on its poor account, four gateways and three ledger nodes, once for each build:
+
+| | Refused, of 12,100 | Share of the funds that was issued | From a top-up to the next listing |
+|---|---|---|---|
+| `6ed46092` | 3,665 | 96.3% | 131 ms |
+| With standby money | 3,673 | 97.0% | 59 ms |
+
 ## The size of the queue
 
 The cell knows no seeds, so it cannot drop the losing tickets as the money group does. `BenchmarkHandingOverAFullOutage` in `internal/ledger/standby` queues 330 s of 6,000 channels, which is 4 million tickets and their charges. Each row is one run on a busy machine.
