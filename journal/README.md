@@ -57,6 +57,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Gateway CPU and memory](decisions/gateways/gateway-cpu.md) *(replaced in part)*
 - [A gateway's memory: pace the collector by pointers](decisions/gateways/gateway-memory.md)
 - [What is left between a gateway and a bare relay](decisions/gateways/gateway-wakings.md)
+- [Hedging the second copy](decisions/gateways/hedged-copies.md)
 - [A gateway's memory goes into huge pages](decisions/gateways/huge-pages.md)
 - [One view of health, and one table](decisions/gateways/one-view-of-health.md)
 - [When a publisher leaves a gateway](decisions/gateways/publisher-failover.md) *(replaced in part)*
@@ -152,6 +153,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A restore must not pay twice](decisions/ledger/restores.md) *(replaced)*
 - [A budget for retries](decisions/ledger/retry-budget.md)
 - [Revoking keys, and keeping strangers out](decisions/ledger/revocation.md)
+- [A second without a majority](decisions/ledger/short-outages.md)
 - [Cells are simulated with their real parts, on a simulated clock](decisions/ledger/simulating-cells.md)
 - [A leader with a slow disk, and a leader left alone](decisions/ledger/slow-leaders.md)
 - [A leader that is short of CPU spreads its groups](decisions/ledger/spread-by-cpu.md)

@@ -121,7 +121,7 @@ func (m *Monitor) noteFull(now time.Time, link health.Link) {
 	}
 	m.rest = min(max(2*m.rest, shortestRest), longestRest)
 	fills.Inc()
-	slog.Warn("this gateway's link is full, so it leaves copies and viewers to other gateways that have room", "loss", link.Loss, "queue", link.Queue)
+	slog.Warn("this gateway's link is full or loses packets, so it leaves copies and viewers to other gateways that have room", "loss", link.Loss, "queue", link.Queue)
 }
 
 // Full reports whether the last reading found the link full.
