@@ -47,6 +47,7 @@ These failures were the simulation's, and each narrowed what it claims.
 - **The old cell's request crossed a restore,** first as a late copy, and then from a deposed leader that lingered. The restored money group took its entry numbers, and ignored the restored cell's, so earned tickets went unpaid. I blamed late copies alone, and the second way showed once in 2,500 seeds. A restore needs the old nodes stopped, so both now end with it. But nothing in a request names the cell's own history. Add that before a cell can be restored or emptied while its old nodes may live.
 - **A wrong clock dated a restore,** and positions went back. The ledger's nodes outvote a wrong date, so the simulation now leaves that one date right.
 - **A starting gateway's one read of the cell was lost.** It cannot wait for the cell, or that group's loss would stop every start. A read that times out now counts as a cut link, from which the ban's 10 s begin again.
+- **I asked that every listed job be charged across a restore.** In one seed of 2,500 a stopped gateway's charge lay in the cell's queue, the restore drew 300 rounds at once, and the fund refunded the prize before the handover. A living gateway loses its charges at a restore too, and P10 protects the account, which gains. So the check now covers the last life, and adds that no void ticket is charged in any.
 - **A refused order was made again with no delay,** and the simulated clock stood still. A real gateway is paced by the round trip.
 
 ## What it does not try

@@ -138,7 +138,7 @@ func (o *oracle) checkBook(b *bookFacts, record *pb.Book) {
 
 // checkPay follows the last draw.
 func (w *world) checkPay(ledger *pb.InspectResponse) {
-	seeds := map[ticket.Round]ticket.Seed{}
+	life, seeds := w.money.current().machine.Stats().Life, map[ticket.Round]ticket.Seed{}
 	for _, draw := range w.draws() {
 		seeds[ticket.Round(draw.Round)] = ticket.Seed(draw.Seed)
 	}
@@ -154,16 +154,16 @@ func (w *world) checkPay(ledger *pb.InspectResponse) {
 		case record == nil:
 			w.broken("P6", "book %.8s never reaches the money group", id)
 		default:
-			w.checkWinner(b, record, b.covering(b.Point(seeds[b.Draw])))
+			w.checkWinner(b, record, b.covering(b.Point(seeds[b.Draw])), life)
 		}
 	}
 }
 
 // checkWinner is given no winner if the point is in a part that was never issued.
-func (w *world) checkWinner(b *bookFacts, record *pb.Book, winner *ticketFacts) {
+func (w *world) checkWinner(b *bookFacts, record *pb.Book, winner *ticketFacts, life int64) {
 	paid := record.State == pb.Book_STATE_PAID
-	// A gateway that hears of a restore ends without another word, as one does that is killed.
-	toldAll := w.closed[b.Gateway] && !w.cellLost
+	// A restore draws many rounds at once, which ends the waits for the voids and charges of the life before. The fund bears those prizes.
+	toldAll := w.closed[b.Gateway] && !w.cellLost && b.life == life
 	if record.HandedOver > 0 {
 		if w.counts.standbyBooks++; paid {
 			w.counts.standbyWins++
@@ -175,7 +175,7 @@ func (w *world) checkWinner(b *bookFacts, record *pb.Book, winner *ticketFacts) 
 	case winner == nil:
 	case !paid && winner.honest && winner.registered && !w.cellLost:
 		w.broken("P8", "an earned ticket wins, and is not paid: {%v}", record)
-	case paid && winner.void && toldAll:
+	case paid && winner.void && (toldAll || record.Charge == pb.Book_CHARGE_CHARGED):
 		w.broken("P10", "a void ticket is paid: {%v}", record)
 	case paid && winner.charged && toldAll && record.Charge != pb.Book_CHARGE_CHARGED:
 		w.broken("P10", "a listed job is not charged: {%v}", record)
