@@ -132,6 +132,21 @@ func TestViewersSoonHaveTheirBandwidthBackAfterAHiccup(t *testing.T) {
 	})
 }
 
+func TestALargeSegmentThatPassedAtTheWorstMomentHoldsNobodyUpForLong(t *testing.T) {
+	for viewers, within := range map[float64]time.Duration{4e6: 2 * time.Second, 0: 5 * time.Second} {
+		onRig(t, func(r *rig) {
+			r.viewers = viewers
+			r.run(10 * time.Second)
+			r.capacity = 0
+			r.run(2 * time.Second)
+			r.capacity, r.viewers = 10e6, 0
+			require.NoError(t, r.AwaitRoom(context.Background(), 1_500_000))
+			r.run(within)
+			require.NoError(t, r.AwaitRoom(context.Background(), 1_500_000))
+		})
+	}
+}
+
 func TestViewersWithNowhereElseToGoAreNotHeld(t *testing.T) {
 	onRig(t, func(r *rig) {
 		r.capacity, r.othersAreFull = 5e6, true

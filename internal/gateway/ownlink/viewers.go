@@ -16,8 +16,9 @@ import (
 const (
 	// An answer under smallAnswer is a playlist or a proof. Holding it back would save nothing.
 	smallAnswer = 8 << 10
-	// Once the link has room, the allowance doubles in doublesIn until it is half of what filled the link. From there it rises by slowRise a second.
-	doublesIn, slowRise = 300 * time.Millisecond, 0.2
+	// Once the link has room, the allowance doubles in doublesIn until it is half of what filled the link.
+	// From there it rises each second by the share slowRise, or by leastRise if that is more.
+	doublesIn, slowRise, leastRise = 300 * time.Millisecond, 0.2, 128 << 10
 	// leastAllowance is in bytes a second.
 	leastAllowance = 64 << 10
 	// A viewer is refused rather than held for over longestHold. Our player and the shipped cache have gone elsewhere by then.
@@ -97,10 +98,17 @@ func (a *allowance) mayBeCut() bool {
 func (a *allowance) raise(elapsed time.Duration) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	if a.limit == 0 {
+		return
+	}
+	was, owed := a.limit, time.Until(a.free)
 	if a.limit < a.safe {
 		a.limit = min(a.limit*math.Exp2(float64(elapsed)/float64(doublesIn)), a.safe)
-	} else if 2*a.rate > a.limit || time.Now().Before(a.free) {
-		a.limit *= 1 + slowRise*elapsed.Seconds()
+	} else if 2*a.rate > a.limit || owed > 0 {
+		a.limit += max(slowRise*a.limit, leastRise) * elapsed.Seconds()
+	}
+	if owed > 0 { // What was let through is paid for at the new rate. At the least, one large segment would take 20 s.
+		a.free = time.Now().Add(time.Duration(float64(owed) * was / a.limit))
 	}
 }
 

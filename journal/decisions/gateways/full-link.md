@@ -80,6 +80,7 @@ With the kernel's `tbf` at 50 Mbit/s, `pfifo_fast` and 30 bulk flows, a small ro
 - I thought that `TCP_THIN_LINEAR_TIMEOUTS` kept the waits from doubling. Under BBR it did nothing: 207, 413 and 825 ms with it or without. The kernel leaves out connections that are still in their first slow start.
 - I set `TCP_RTO_MAX_MS` on every link. A closed socket then gives up on its last bytes after 2 s, which a test caught. It stays on workers' links alone.
 - I first let the viewers' allowance rise by a fifth each second. After a hiccup, a large gateway would have refused its cache for half a minute. It now doubles every 300 ms, up to half of what filled the link.
+- I kept what viewers owed as a time. One segment of 1.5 MB that passed at the least allowance then shut all others out for 23 s, though the link had room again. The lab's small segments hid that.
 - The gateway's own copies are not paced, since a listing waits for each. It was the needless ones that filled the link.
 
 ## What remains
