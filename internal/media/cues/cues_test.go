@@ -88,3 +88,22 @@ func TestTagsComeBackFromASegmentThatTheyWereAppendedTo(t *testing.T) {
 		require.NoError(t, err)
 	}
 }
+
+// A publisher chooses every byte of the segment to which a gateway adds tags.
+func FuzzSegment(f *testing.F) {
+	segment := mpegts.Write(0, nil, []mpegts.Frame{{Data: []byte{0xff, 0xf1, 0x4c, 0x80, 1, 0x1f, 0xfc, 0}}})
+	tags := []mpegts.Frame{{Data: cues.TextTag("", "goal")}}
+	f.Add(mpegts.WithID3(segment, tags, true))
+	f.Add(append(segment, proof.CuePackets([]proof.Cue{cues.BreakStart(1, 4000)})...))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		r := mpegts.Reader{OnFrame: func(mpegts.Codec, mpegts.Frame) error { return nil }, OnCue: func(codec mpegts.Codec, f mpegts.Frame) {
+			c, err := cues.Read(codec, f)
+			require.True(t, err != nil || c.Cancels || c.Valid())
+		}}
+		_, _ = r.Write(data)
+		for _, c := range proof.CuesOfSource(data) {
+			require.True(t, c.Valid())
+		}
+		require.Zero(t, (len(mpegts.WithID3(data, tags, true))-len(data))%mpegts.PacketBytes)
+	})
+}
