@@ -10,6 +10,7 @@ import (
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/ledger/cell"
+	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -21,7 +22,6 @@ const (
 	silentAfter = 550 * time.Millisecond
 	// returnPatience is how long a gateway whose copy has lapsed waits for the cell's bans, once the money group answers.
 	returnPatience = 500 * time.Millisecond
-	cellPoll       = 50 * time.Millisecond
 	// maxVerdicts is how many go with one read.
 	maxVerdicts = 32
 )
@@ -62,39 +62,46 @@ func (d *Registry) UseCell(f CellFollower) { d.cell = f }
 
 // followCell runs beside the money group's reads, until ctx ends.
 func (d *Registry) followCell(ctx context.Context) {
-	for last := time.Now(); ; {
-		v := d.view.Load()
-		silence, hurried := time.Since(v.answeredAt), false
-		// In calm it still reads the cell, for a verdict or an order that has reached only that.
-		every, wait := cell.CalmReadEvery, silentAfter-silence
-		// While a lease runs, a takedown waits to hear that this copy is newer.
-		if silence >= silentAfter || time.Now().Before(v.cellLeaseUntil) {
-			every, wait = syncEvery, syncEvery
-		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-d.cellReads.hurry:
-			hurried = true
-		case <-time.After(max(min(wait, every-time.Since(last)), cellPoll)):
-		}
-		silent := time.Since(d.view.Load().answeredAt) >= silentAfter
-		if hurried {
-			time.Sleep(refreshEvery)
-		} else if !silent && time.Since(last) < every {
-			continue
-		}
+	for last := time.Now(); d.awaitCellRead(ctx, last); {
 		last = time.Now()
 		done := d.cellReads.begin()
-		d.renew(ctx, silent)
+		d.renew(ctx)
 		close(done)
 	}
 }
 
-func (d *Registry) renew(ctx context.Context, moneyIsSilent bool) {
+// awaitCellRead reports false if ctx ends before the next is due, or is asked for.
+func (d *Registry) awaitCellRead(ctx context.Context, last time.Time) bool {
+	for ctx.Err() == nil {
+		wait := d.view.Load().cellReadInterval(last) - time.Since(last)
+		if wait <= 0 {
+			return true
+		}
+		select {
+		case <-ctx.Done():
+		case <-d.cellReads.hurry:
+			return pace.Sleep(ctx, refreshEvery)
+		case <-time.After(wait): // The money group may have answered since.
+		}
+	}
+	return false
+}
+
+// cellReadInterval returns how long after the last read of the cell the next is due.
+func (v *view) cellReadInterval(last time.Time) time.Duration {
+	if time.Now().Before(v.cellLeaseUntil) { // While a lease runs, a takedown waits to hear that this copy is newer.
+		return syncEvery
+	}
+	// In calm it still reads the cell, for a verdict or an order that has reached only that.
+	return min(max(v.answeredAt.Add(silentAfter).Sub(last), syncEvery), cell.CalmReadEvery)
+}
+
+func (v *view) moneyIsSilent() bool { return time.Since(v.answeredAt) >= silentAfter }
+
+func (d *Registry) renew(ctx context.Context) {
 	v := d.view.Load()
 	r := &v1.ReadCellRequest{Version: v.version, NewestOrder: v.newestOrder}
-	if moneyIsSilent {
+	if v.moneyIsSilent() {
 		r.WantsLease, r.Disputes, r.Verdicts = time.Since(v.readAt) < deadlines.MoneyOutage, d.disputes.Load(), d.cell.Unfiled(maxVerdicts)
 	}
 	d.readCell(ctx, r, readTimeout, d.cell.Apply)
@@ -118,7 +125,7 @@ func (d *Registry) readCell(ctx context.Context, r *v1.ReadCellRequest, timeout 
 	d.takeOrders(&next, news.GetOrders(), &update)
 	if news.GetLeased() {
 		next.cellReadAt, next.cellLeaseUntil = asked, asked.Add(min(MaxAge, deadlines.MoneyOutage-asked.Sub(moneyReadAt)))
-		update.FreshUntil, update.Riding = next.freshUntil(), time.Since(next.answeredAt) >= silentAfter && !next.paused
+		update.FreshUntil, update.Riding = next.freshUntil(), next.moneyIsSilent() && !next.paused
 	}
 	d.view.Store(&next)
 	apply(update)

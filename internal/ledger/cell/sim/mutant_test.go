@@ -24,7 +24,7 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 		{"the cell ignores the money group's bans", "P7", "ledger/cell/floor.go", "s.Bans = append(s.Bans, b)", ""},
 		{"the cell's tickets are not handed over", "P8", "ledger/money/standby.go", "Stubs: s.ownStubs(entry.Run, t.Stubs), ", ""},
 		{"the cell gives leases below its floor", "P12", "ledger/cell/floor.go", " && version >= m.state.Floor", ""},
-		{"the cell does not wait for its leases", "P12", "ledger/cell/leases.go", "if held.version < version {", "if held.version < 0*version {"},
+		{"the cell does not wait for its leases", "P12", "ledger/cell/leases.go", "return held.version < version", "return held.version < 0*version"},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			edit := mutant.Edit{File: "internal/" + c.file, Old: c.old, New: c.new}
