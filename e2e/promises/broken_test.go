@@ -116,7 +116,7 @@ var brokenBuilds = []brokenBuild{{
 }, {
 	"P7 gateways ignore bans", "cheats",
 	[]string{"P7, a ban holds everywhere after 10 s, and for good"},
-	[]mutant.Edit{{File: "internal/gateway/fleet/workers.go", Old: "Banned: w.GetStanding() == v1.Worker_STANDING_BANNED || f.verdicts[key] > 0 ||", New: "Banned: false &&"}},
+	[]mutant.Edit{{File: "internal/gateway/fleet/workers.go", Old: "w.GetStanding() == v1.Worker_STANDING_BANNED || f.verdicts[key] > 0 ||", New: "false &&"}},
 }, {
 	"P8 a conviction bans every worker", "cheats",
 	[]string{"P8, no honest worker is convicted"},
