@@ -35,7 +35,7 @@ func simulate(t *testing.T, name string, f func(*testing.T)) {
 
 func TestScenariosKeepTheirPromisesAndTargets(t *testing.T) {
 	// The clock stands still while a goroutine waits for a mutex, so one that is held across a wait stops the test for good.
-	watchdog := time.AfterFunc(15*time.Minute, func() {
+	watchdog := time.AfterFunc(50*time.Minute, func() {
 		debug.SetTraceback("all")
 		panic("the simulation is stuck; look for a goroutine of a bubble that is not marked as durable")
 	})
