@@ -40,6 +40,24 @@ All four were in code that had passed its own tests, and were cured before or ju
 
 Reading the designs before any code found more, at less cost: both entries list those.
 
+## 10,000 seeds, and a fifth bug that is open
+
+At `1bb8b0c3`, 9,998 seeds passed, and none broke P1 to P8 or P12. Seeds 2797 and 7637 paid a void ticket, which the fund refunded.
+In both, a gateway started, and was cut off from the money group before its first report, which comes a round later. Only a report sets a run's `Unsettled`, so its books waited for no voids.
+
+| Seed | Runs that fail | With `Unsettled` set to the next round in `startIncarnation` |
+|---|---|---|
+| 2797 | 7 of 89 | 0 of 90 |
+| 7637 | 58 of 250 | 0 of 250 |
+
+That cure came in the session's last minutes, and has not landed. It changes what a log entry does, so it needs a version. Tests whose gateways never report would also see their wins wait.
+`TestAWinWaitsForAGatewayThatIsCutOffBeforeItsFirstReport` is marked until then.
+
+## An open lead
+
+With no outage, 7 of 12 simulated lab runs broke P8 in a scenario of 60 s: `calm` with half of its channels at low latency, `check_percent: 30`, five kinds of cheat, and workers and the referee cut off by turns.
+Each void ticket was a `collude` worker's, for a low-latency 240p job, some from before it began to cheat. I suspect the lab's cheating worker, and have not shown it.
+
 ## My own wrong guesses
 
 These failures were the simulation's, and each narrowed what it claims.
