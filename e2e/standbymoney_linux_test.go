@@ -32,8 +32,7 @@ func TestBooksThatOnlyTheCellHadOutlastACrashAndARestore(t *testing.T) {
 			for range 3 {
 				b.requireListed()
 			}
-			eventually(t, "the cell to hold tickets", func() bool { return gauge(t, n.Ledgers[0], "tombola_ledger_standby_queued_bytes") > 0 })
-			n.Ledgers[0].Kill()
+			n.Ledgers[0].Kill() // Sooner than the archive writes by itself.
 			bought := uint64(gauge(t, n.Gateways[0], "tombola_gateway_standby_bought_total"))
 			require.Positive(t, bought)
 

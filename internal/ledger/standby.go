@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,8 +24,8 @@ import (
 const (
 	// releasePatience allows for an election in the cell, and for a few of its exchanges.
 	releasePatience, releasePoll = 5 * time.Second, 10 * time.Millisecond
-	// archivePatience is how long entries wait for the archives before the cell is told to drop them. A disk that hangs must not stop the handover.
-	archivePatience = time.Second
+	// archivePatience is how long a sale or a handover waits for the archives. A disk that hangs must stop neither.
+	archivePatience = 500 * time.Millisecond
 )
 
 // UseStandby is the cell's.
@@ -40,6 +41,12 @@ func (s *service) UseStandby(ctx context.Context, r *pb.UseStandbyRequest) (*pb.
 		return nil, err
 	}
 	answer := reply.(*pb.UseStandbyResponse)
+	if slices.ContainsFunc(answer.Sales, func(sale *pb.BuyBooksResponse_Sale) bool { return len(sale.Book) > 0 }) {
+		// Workers can claim a ticket that a restore has lost, but not if it has lost the book.
+		ctx, cancel := context.WithTimeout(ctx, archivePatience)
+		defer cancel()
+		_ = s.cellArchives.Await(ctx, &moneyv1.Mark{Count: s.cell.Machine.Mark().Count}) // Each node reports its own archive's failure.
+	}
 	return answer, s.signBooks(answer.Sales)
 }
 

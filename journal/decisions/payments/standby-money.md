@@ -82,10 +82,12 @@ With its pauses and commits, that handover should take a little over a minute. T
 - I gave a book that is handed over late its own copy of its seed. The ledger took any book with a seed and a winner for a convict's, and gave its prize back. The simulation of a 20-minute cut found that.
 - A book that was handed over had to fit in the deposit less what was still set aside. After a restore, a withdrawal that is carried over can leave less than that, and the book was dropped in silence. It now needs only the deposit, and the fund advances any rest.
 - Hiding seeds until the cell's reset seemed enough for a restore. But `ledger resume` can draw its 300 rounds later, and a gateway that missed it would name a public draw. A gateway that last saw the ledger paused now buys nothing from the cell.
+- The cell answered a sale as soon as it was committed, as the money group does. A test killed the only node a tenth of a second after a sale, and the restore lacked the book, because the archive had not written it yet. A sale now waits for most archives, for up to 500 ms. Books are bought ahead, so only a broadcast's first segment can notice.
 - The first simulation passed with five of the gateway's rules taken out, because the cell and the gateways always found the money group again in the same second. It now delays the cell by 20 s. Each of 17 planted faults fails a test.
 
 ## Left open
 
 - The cell signs its books with the network's key, which every ledger node has today. A cell on nodes of its own needs a key that workers learn of.
 - If the cell's group fails after an outage but before the handover, a gateway that has standby books lists nothing until it is back, even for channels of other playlist groups.
+- A restore while the cell has a backlog can draw enough rounds at once to end the waits of ordinary books. The fund then bears a listed job or a void ticket.
 - An allowance grows only by the money group's grants. What is void of a standby book does not return to it during the outage.
