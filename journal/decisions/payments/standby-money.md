@@ -58,6 +58,9 @@ Each is one run with seed 1, of 110 channels on three cores of a busy machine, w
 Both missed one target, which is not about money: a suspension took 7.7 s. [The cell's entry](../ledger/cells.md) has that.
 In `cell-cut-off` the fund repaid 5,418 of the 8,431,892 that accounts paid, so the charges that waited in the cell came in time.
 
+The prototype's p99 reached 1.6 s as a larger outage ended. One run of `outage-money` with 400 channels, 200 accounts, no recorders and 120 s without the group had none of 32,000 segments incomplete.
+Its worst 5 s had a p99 of 112 ms as the outage began, and 75 ms after it ended. It did not wait for the draws, and 0.2% of the time was stolen.
+
 Setting money aside could make an account run dry early. It does not. `empty-pockets` with 200 channels on its poor account, four gateways and three ledger nodes, once for each build:
 
 | | Refused, of 12,100 | Share of the funds that was issued | From a top-up to the next listing |
@@ -87,7 +90,7 @@ With its pauses and commits, that handover should take a little over a minute. T
 
 ## Left open
 
-- The cell signs its books with the network's key, which every ledger node has today. A cell on nodes of its own needs a key that workers learn of.
+- The cell signs its books with the network's key, which every ledger node has today. A cell on nodes of its own needs another. The plan: the money group derives a key for each cell, sends it with its grants, and lists the public halves in `Poll`. A worker takes a book that any of them has signed. Workers of `6ed46092` would decline those.
 - If the cell's group fails after an outage but before the handover, a gateway that has standby books lists nothing until it is back, even for channels of other playlist groups.
 - A restore while the cell has a backlog can draw enough rounds at once to end the waits of ordinary books. The fund then bears a listed job or a void ticket.
 - An allowance grows only by the money group's grants. What is void of a standby book does not return to it during the outage.
