@@ -9,6 +9,7 @@ import (
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ingest/gatelink"
+	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -58,10 +59,13 @@ func (g *gateway) judgingRequests(next http.Handler) http.HandlerFunc {
 func (g *gateway) judgingFrames(protocols ...transport.Protocol) []transport.Protocol {
 	for i, p := range protocols {
 		protocols[i].Serve = func(ctx context.Context, conn *transport.Conn) error {
-			conn.Admit = func() error { return g.judgeKey(ctx, conn.Peer()) }
-			if err := conn.Admit(); err != nil {
+			admit := func() error { return g.judgeKey(ctx, conn.Peer()) }
+			if err := admit(); errors.Is(err, errKeyInDoubt) && conn.Peer().Role == proof.RoleReferee && p.Name == work.Protocol {
+				return g.Fleet.RelayVerdicts(conn)
+			} else if err != nil {
 				return err
 			}
+			conn.Admit = admit
 			return p.Serve(ctx, conn)
 		}
 	}

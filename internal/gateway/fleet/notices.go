@@ -48,6 +48,29 @@ func (f *Fleet) sendNotice(verdict *work.Verdict) {
 	})
 }
 
+// RelayVerdicts serves a referee whose key this gateway cannot judge, for a few seconds or until it can. A hearing may outlast the lease
+// that it began under. The referee is given nothing, and its verdicts are only passed on, to gateways that know whether it is revoked.
+func (f *Fleet) RelayVerdicts(conn *transport.Conn) error {
+	defer time.AfterFunc(helloTimeout, conn.Close).Stop()
+	for relayed := 0; relayed < maxNotices && !f.config.Registry.KnowsRevocations(); {
+		frame, err := conn.Next()
+		if err != nil {
+			return err
+		}
+		switch verdict := new(work.Verdict); frame.Kind {
+		case work.KindHello: // It answers with the verdicts that the ledger lacks.
+			_ = conn.Send(work.KindWelcome, &work.Welcome{Incarnation: *f.config.Incarnation.Certificate})
+		case work.KindVerdict:
+			if frame.Decode(verdict) != nil || verdict.Referee.Name != conn.Peer().Name {
+				return errors.New("the verdict is not this referee's")
+			}
+			f.sendNotice(verdict)
+			relayed++
+		}
+	}
+	return nil
+}
+
 // carriesNotices is false for the older protocol, which has no parts either.
 func (l *link) carriesNotices() bool { return l.makesParts }
 

@@ -48,6 +48,7 @@ func TestANoticeThatNoGatewayInGoodStandingSignedBansNobody(t *testing.T) {
 		require.Error(t, l.carry(t, c.notice(network.Key(), identity.Issue(network, proof.RoleRecorder, "gateway-1"))))
 		require.Error(t, l.carry(t, c.notice(network.Key(), identity.Issue(proof.NewSigner(), proof.RoleRun, "gateway-1"))))
 		require.NoError(t, l.carry(t, c.notice(network.Key(), identity.Issue(network, proof.RoleRun, "stolen"))), "its carrier may be honest")
+		l.fleet.TakeVerdict(t.Context(), &work.Verdict{Claim: proof.Receipt{Worker: c.cheat}, Referee: proof.Certificate{Name: "stolen referee"}})
 		require.Empty(t, l.fleet.UnfiledVerdicts(1))
 	})
 }

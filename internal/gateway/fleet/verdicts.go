@@ -47,7 +47,7 @@ func (f *Fleet) TakeVerdict(ctx context.Context, verdict *work.Verdict) {
 func (f *Fleet) isNews(verdict *work.Verdict) bool {
 	_, held := f.unfiled.Load(verdict.Claim)
 	_, dismissed := f.dismissed.Load(*verdict)
-	return !held && !dismissed && !f.convicted(verdict.Claim.Worker)
+	return !held && !dismissed && !f.convicted(verdict.Claim.Worker) && !f.config.Registry.Revoked(proof.RoleReferee, verdict.Referee.Name)
 }
 
 func (f *Fleet) convicted(worker proof.Key) bool {

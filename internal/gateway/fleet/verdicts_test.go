@@ -31,7 +31,7 @@ type court struct {
 	latency   time.Duration
 	downUntil time.Time
 	refusal   error
-	// revoked names a gateway.
+	// revoked names a gateway, and a referee.
 	revoked string
 
 	calls  atomic.Int64
@@ -49,7 +49,7 @@ func (c *court) Sync(ctx context.Context, _ *v1.SyncRequest) (*v1.SyncResponse, 
 	if c.banned.Load() {
 		return &v1.SyncResponse{Workers: []*v1.Worker{{Key: c.cheat[:], Standing: v1.Worker_STANDING_BANNED}}}, nil
 	}
-	return &v1.SyncResponse{Revoked: []*v1.Holder{{Role: proof.RoleGateway.String(), Name: c.revoked}}}, nil
+	return &v1.SyncResponse{Revoked: []*v1.Holder{{Role: proof.RoleGateway.String(), Name: c.revoked}, {Role: proof.RoleReferee.String(), Name: c.revoked + " referee"}}}, nil
 }
 
 func (c *court) Convict(ctx context.Context, _ *v1.ConvictRequest) (*v1.Conviction, error) {

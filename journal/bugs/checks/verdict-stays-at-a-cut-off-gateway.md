@@ -25,6 +25,11 @@ We had rejected this, since no promise can rest on a worker. But one honest work
 
 In `verdict-stranded`, 15 cheats begin in turn, so that some hearing crosses the cut. Before, a cheat was free until the cut healed. Now three runs of three use no allowance of P7.
 
+**After the lease.** Gateways later began to refuse every key that they cannot check against the revocations, which they cannot 5 s after a cut. A hearing that ended later was stranded again.
+`verdict-stranded` showed that once in four runs, when the lab began to record every finding. With the referee's round trip at 1.5 s, one run of one stranded two of four findings.
+Now such a gateway lets the referee link for 5 s at a time, gives it nothing, and only passes its verdicts on as notices. Gateways that know of the referee's revocation ignore them. One that is itself cut off does not know.
+Two more runs at 1.5 s had no stranded finding, but no late one is known to have been among them. `TestAGatewayThatCannotJudgeARefereesKeyPassesItsVerdictOn` forces one.
+
 **What stays.** If nothing honest links the referee's side to the rest, no message can carry the finding, and the cheat gets work until the cut heals. If its dispute reached the ledger, all of that work is checked.
 Workers of the last release carry no notices.
 
