@@ -50,7 +50,7 @@ In both, a gateway started, and was cut off from the money group before its firs
 | 2797 | 7 of 89 | 0 of 90 |
 | 7637 | 58 of 250 | 0 of 250 |
 
-That cure came in the session's last minutes, and has not landed. It changes what a log entry does, so it needs a version. Tests whose gateways never report would also see their wins wait.
+That cure has not landed. Guarded by version 8 it is three lines, but 36 tests of `money` then fail, since their gateways never report and so their wins wait. Their harness must report first.
 `TestAWinWaitsForAGatewayThatIsCutOffBeforeItsFirstReport` is marked until then.
 
 ## An open lead

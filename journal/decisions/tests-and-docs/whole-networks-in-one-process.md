@@ -30,6 +30,8 @@ A run of 56 simulated seconds, with three ledger nodes, three gateways, five wor
 - **The very first run never left its first instant.** `pace.Repeat` rounds to a beat of 50 ms, and a new loop had asked for 20. Its sleep was negative for 5 ms of each beat, so every real gateway spun for a tenth of its time. A simulated clock does not move under a spin. `Repeat` now sleeps until the next beat.
 - A mutex that is held across a call stops the clock too, since `synctest` does not count its waiters as blocked. The lab's observer had one, a gateway's poller another, and the fourth seed found a referee's. A search found three more that might be. A watchdog names any further one.
 
+- Six further seeds of three scenarios with random faults, two of them with the money group coming and going, broke one rule. A gateway that was restarted during such an outage could not join, and held viewers' requests at its open port, so P9's audit flagged two fetches there. That a gateway cannot start then is a stated limit.
+
 ## What it cannot do
 
 A goroutine cannot be paused or killed. So there is no freeze, and a killed node winds down behind closed connections, which leaves its disk cleaner than a crash would. Those faults stay with real processes.
