@@ -62,6 +62,25 @@ The second row is the third's build with the lab's readers held still. The first
 - **`gateway-frozen` misses.** Avoiding cannot help one freeze of 9 s, so only readers gained. Its slowest segments are those whose end had gone to the frozen gateway. In the four that I traced, each was run by two workers and the one referee, which took 1.4 s beside 600 channels that moved at once.
 - On cores that compilers shared, one run of `gateway-frozen` had 7,921 incomplete segments. Admission was refusing for lack of CPU from before the fault. I kept no logs of it, so I cannot say whether moves added to that.
 
+These ran on 8 cores, of which five were shared with compilers. The host stole under 1%.
+
+- `stutter-rtmp` had a p99 of 137; 117; 118 ms against its target of 150, and none late after 4 s.
+- `gateway-slowed`, for which the old trigger was made, had no incomplete segment in one run. That includes the handling of full links.
+- With the senders and readers of `6ed46092`, seed 3 of `stutter-gateway` had a p99 of 50 ms until listed, and a clean audit. Its readers do not move, so theirs was 344. No run had gateways of both releases.
+
+### Real clients
+
+One channel from ffmpeg by RTMP, four gateways, and Chromium. One gateway stutters as in the scenario, for a minute. [The test](avoiding-slow-gateways-real-clients.patch) times each segment's arrival in the browser against the quickest. Each cell is one run of 33 or 34 segments, first freeze included.
+
+| The gateway that stutters | Before: over 200 ms; worst | After |
+|---|---|---|
+| Carries ffmpeg's channel | 3; 323 ms | 0; 97 |
+| Serves our player | 7; 687 | 1; 393, at the first freeze |
+| Serves stock hls.js behind HAProxy | 9; 695 | 0; 98 |
+| Serves stock hls.js behind nginx | 7; 826 | 0; 98 |
+
+About 90 ms of each worst is a steady drift of the looped film, which both builds show.
+
 ## Options that lost
 
 | Option | Why not |
