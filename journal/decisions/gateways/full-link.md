@@ -61,6 +61,7 @@ Eight cores, of which five were shared with compilers. Under 1% was stolen, and 
 |---|---|---|---|---|
 | Before | 959; 907; 4,020 | 3,020; 2,770; ∞ | 0; 0; 17 | 1; 5; 7 |
 | After | 157; 289; 177 | 463; 698; 762 | 0; 0; 0 | 0; 0; 0 |
+| After the last corrections, seeds 5; 6; 7 | 140; 243; 120 | 685; 1,880; 756 | 0; 0; 0 | 0; 0; 0 |
 
 One pair each, on three cores beside another run, with the first version:
 
@@ -69,6 +70,14 @@ One pair each, on three cores beside another run, with the first version:
 | `narrow-gateways`: incomplete; gaps; `pay_ratio` | 52; 2; 1.11 | 20; 0; 1.06 |
 | `backlog-on-full-links`: incomplete; gaps | 52; 2 | 21; 0 |
 | `home-uplinks`: p99; p99.9 | 648; 1,210 | 544; 1,130 |
+
+With the last version, on three cores:
+
+| | Before | After |
+|---|---|---|
+| Five gateways, CUBIC, packets of 1,500 bytes and a queue of 400 ms: p99; incomplete; stalls | ∞; 12; 4 | 1,190; 0; 0 |
+| `lossy-lines` for 40 s, seeds 2 to 5: p99 | 1,660; 3,280; 2,750; 2,910 | 2,260; 1,700; 2,110; 2,450 |
+| The same: incomplete | 0; 0; 0; 0 | 0; 0; 0; 1 |
 
 ## On a real machine
 
@@ -85,6 +94,9 @@ With the kernel's `tbf` at 50 Mbit/s, `pfifo_fast` and 30 bulk flows, a small ro
 
 ## What remains
 
+- **A link that suddenly cannot carry the gateway's own channels still loses the segments that it has.** At 12 Mbit/s, where they need about 20, one run had 16 of 750 incomplete, with 13 gaps.
+  The gateway is avoided after about a second, but keeps the positions that it holds, and a full link still earns it grace at the ledger. The next step is to let go of the youngest segments that are still arriving once `Delay` is set.
+  Their senders would take them elsewhere, and the fund would pay for the work done. That needs a cap, since a flood of senders can also fill a link.
 - A line that loses 2% at random, however idle, is taken for full. A frozen worker then costs 1 s, and not 200 ms. A provider's policer looks the same, and is a full link.
 - When most gateways are full, viewers are not paced. They have nowhere better to go, and admission would fill the room that they left with channels.
 - A sender's own connection still waits 200 ms for a lost packet.
