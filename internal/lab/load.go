@@ -31,7 +31,11 @@ func FitLoad(ctx context.Context, plan *scenario.Plan) (counts map[string]int, e
 	if err != nil {
 		return nil, err
 	}
-	cores, costs := examine.Cores{Count: plannedWorkerCores(plan)}, map[scenario.Clip]float64{}
+	cores, err := lastCores(plannedWorkerCores(plan))
+	if err != nil {
+		return nil, err
+	}
+	costs := map[scenario.Clip]float64{}
 	for name, clip := range clips {
 		slog.Info("measuring how many channels fit", "clip", name.Name(), "cores", cores.Count)
 		cpu, err := examine.Continuous(ctx, cores, name, clip)
@@ -41,6 +45,17 @@ func FitLoad(ctx context.Context, plan *scenario.Plan) (counts map[string]int, e
 		costs[name] = cpu.Seconds()
 	}
 	return scaleGroups(plan.Scenario.Channels, costs, plan.Video.Load*float64(cores.Count)), nil
+}
+
+// lastCores returns about those that the workers will have. ffmpeg's threads would otherwise fill the whole machine, where a ladder costs more.
+func lastCores(count int) (examine.Cores, error) {
+	const name = "plain"
+	allowed, err := allowedCores()
+	if err != nil || count >= len(allowed) {
+		return examine.Cores{Count: count}, err
+	}
+	pinned, _, err := shareCores(allowed, []scenario.Budget{{Nodes: []string{name}, Cores: count}})
+	return examine.Cores{Count: count, Launcher: []string{"taskset", "--cpu-list", pinned[name]}}, err
 }
 
 // plannedWorkerCores adds up the budgets that have a worker. If one has none, the workers have the whole machine.
