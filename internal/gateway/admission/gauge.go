@@ -18,8 +18,6 @@ type Reading struct {
 	Delay time.Duration
 	// Full says that no broadcast should start, whatever the estimate says.
 	Full bool
-	// Planned says that all gateways have agreed on a cut, which the estimate states exactly. The delay then calls for no other.
-	Planned bool
 }
 
 // A tuning says what a resource's readings mean.
@@ -207,7 +205,7 @@ func (g *gauge) raise(now time.Time, one float64) {
 func (g *gauge) target(now time.Time, demand float64) (newcomers, all float64) {
 	delay, draining := slices.Min(g.delays[:]), g.Delay < g.delays[0]*7/8
 	harmed := g.harmfulFor > g.patience && g.Delay >= g.harmful
-	if newcomers, all = math.Inf(1), math.Inf(1); (!g.late() || g.Planned) && !harmed || draining || now.Before(g.nextCut) {
+	if newcomers, all = math.Inf(1), math.Inf(1); !g.late() && !harmed || draining || now.Before(g.nextCut) {
 		return newcomers, all
 	}
 	if g.cutDelay > 0 && (delay < g.cutDelay*19/20 && !harmed || g.Delay < g.cutDelay*3/4) { // The last cut is working, though slowly.

@@ -170,7 +170,7 @@ func (c *Controller) recount() {
 func (c *Controller) relieve(now time.Time, r Resource) {
 	g := &c.gauges[r]
 	// Nothing waits for memory, and the wait for workers that two gateways have both promised may fall on the other.
-	if g.Planned || c.demand[r] > over*g.Estimate && (r == Memory || r == Fleet && !now.Before(g.nextCut)) {
+	if c.demand[r] > over*g.Estimate && (r == Memory || r == Fleet && !now.Before(g.nextCut)) {
 		c.sendAway(now, r, g.Estimate, false)
 	}
 	if r == Memory {

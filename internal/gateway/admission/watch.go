@@ -31,8 +31,6 @@ const (
 	checkShare = 0.09
 	// Credit comes and goes by creditNoise ladders, with their checks.
 	creditNoise = 3
-	// The plan's sums and admission's differ by less than this share of a ladder, which must not cost another channel.
-	rounding = 0.05
 )
 
 // Watch gives a controller its readings, and the fleet what can be afforded, until ctx ends.
@@ -102,7 +100,7 @@ func readFleet(f scheduler.Fleet, last *Status) Reading {
 	if f.Capacity == 0 {
 		return Reading{Estimate: math.Inf(1)} // An outage is no overload.
 	}
-	r := Reading{Estimate: fleetEstimate(f, last), Busy: 1 - f.Free/f.Capacity, Delay: meanWait(f.Waiting, last), Planned: f.NewcomersSuffice}
+	r := Reading{Estimate: fleetEstimate(f, last), Busy: 1 - f.Free/f.Capacity, Delay: meanWait(f.Waiting, last)}
 	if f.Ration.Scope == ration.Nobody {
 		r.Delay = min(r.Delay, tunings[Fleet].calm) // The scheduler takes it for a backlog that will pass.
 	}
@@ -126,10 +124,10 @@ func fleetEstimate(f scheduler.Fleet, last *Status) float64 {
 	// A lack of room only keeps new channels out. Just two things send away those on air.
 	estimate := max(room, demand)
 	if f.Surplus > 0 {
-		withoutSurplus := ration.Sum(f.Ration.Channels).Whole - f.Surplus + rounding*ladder
+		withoutSurplus := ration.Sum(f.Ration.Channels).Whole - f.Surplus
 		estimate = min(estimate, withoutSurplus)
 	}
-	if trimsEverybody := f.Ration.Scope == ration.Everybody && f.Ration.Load > 1 && !f.NewcomersSuffice; trimsEverybody {
+	if trimsEverybody := f.Ration.Scope == ration.Everybody && f.Ration.Load > 1; trimsEverybody {
 		estimate = min(estimate, roomByCredit) // Even the lowest renditions may not fit.
 	}
 	return estimate

@@ -20,8 +20,6 @@ type Fleet struct {
 	held float64
 	// Admissible is what the whole ladders of this gateway's channels may cost with a new one. Surplus is the cost of its newcomers that must leave.
 	Admissible, Surplus float64
-	// NewcomersSuffice says that the shortage ends once every gateway's Surplus has left.
-	NewcomersSuffice bool
 	// Ration is for other gateways.
 	Ration ration.Report
 	// Waiting counts the segments that have a job for which no worker has room.
@@ -48,7 +46,7 @@ func (s *Scheduler) fleetOf(p *part) (f Fleet) {
 	if f.Cuts, f.MoreExpensive = s.cuts, s.moreExpensive; p.top != noTop {
 		f.Watched = p.top
 	}
-	f.Admissible, f.Surplus, f.NewcomersSuffice, f.Ration = p.admissible, p.surplus, p.newcomersSuffice, p.report
+	f.Admissible, f.Surplus, f.Ration = p.admissible, p.surplus, p.report
 	f.Capacity, f.Credit, f.Free, _ = s.credit(func(w *Worker) bool { return s.partOfWorker(w) == p })
 	for i, w := range s.workers {
 		if s.partOfWorker(w) == p {

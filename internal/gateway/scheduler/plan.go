@@ -10,13 +10,13 @@ import (
 )
 
 // A load is the share of the workers' capacity that ladders take. Their checks take about a tenth as much again.
-// See journal/decisions/overload/steady-full-fleet.md and evicting-on-proof.md there.
+// See journal/decisions/overload/steady-full-fleet.md.
 const (
-	// New channels are admitted up to admittedLoad. A shortage is cut back to safeLoad, which leaves room to clear its backlog.
-	admittedLoad, safeLoad = 0.92, 0.95
+	// New channels are admitted up to admittedLoad. Ladders stay whole up to safeLoad, so that costs may drift a little.
+	admittedLoad, safeLoad = 0.90, 0.95
 	// Past plainOverload no error in the estimates is waited out.
-	// Past steepOverload a backlog grows too fast to wait for newcomers to leave. Past deepOverload, half of the channels are trimmed.
-	plainOverload, steepOverload, deepOverload = 1.05, 1.15, 1.4
+	// Past deepOverload, half of the channels are trimmed.
+	plainOverload, deepOverload = 1.05, 1.4
 	// Past crowdedLoad, and with fewer than crowdedCores usually free, a few checks at once make healthy workers lag.
 	crowdedLoad, crowdedCores = 0.8, 3
 
@@ -25,8 +25,6 @@ const (
 	shortAfter = 150 * time.Millisecond
 	// What was started by then is over after fullFor.
 	fullFor = 3 * time.Second
-	// A channel that is sent away is out of every gateway's load after leavingTakes.
-	leavingTakes = fullFor + time.Second
 	// A shortage is over once no segment has waited for shortageEndsAfter. A trim has cleared its backlog after trimWorksAfter.
 	shortageEndsAfter, trimWorksAfter = time.Second, deadlines.Gap + fullFor
 	// A segment that has waited harmlessWait for room is still listed whole.
@@ -64,14 +62,11 @@ type partPlan struct {
 	averagedFor  time.Duration
 	// These are as in Fleet.
 	admissible, surplus float64
-	newcomersSuffice    bool
 	// busy says that little was free at the last plan, and trims that some gateway cuts ladders.
 	busy, trims, crowded bool
 	// noRoomAt is when a first attempt last found no room, and safeAt when the load was last safe.
 	noRoomAt, safeAt time.Time
-	// noSurplusAt is when no gateway last had newcomers to send away.
-	noSurplusAt time.Time
-	shortage    shortage
+	shortage         shortage
 }
 
 // A shortage is a run of plans that each found segments waiting for room.
@@ -139,27 +134,17 @@ func (s *Scheduler) planPart(p *part, channels []*channel) {
 	pool = ration.NewPool(p.report, others)
 	p.busy, p.trims = f.Free < f.Capacity/someShare, pool.Load > pool.Target
 	p.crowded = pool.Load > crowdedLoad && (1-p.report.Busy)*f.Capacity < crowdedCores
-	if p.planEvictions(s.now, channels, pool); !p.newcomersSuffice {
-		trimCores(channels, pool)
-	}
+	trimCores(channels, pool)
 	for _, c := range channels {
-		c.fits = c.cut == 0 && (p.trims || pool.Load <= plainOverload)
+		c.fits = c.cut == 0 && (p.trims || pool.Load <= safeLoad)
 	}
-}
 
-// planEvictions finds which newcomers must leave. If that is enough nobody is trimmed, since a trim saves less and so harms more channels.
-func (p *partPlan) planEvictions(now time.Time, channels []*channel, pool ration.Pool) {
 	if pool.Load <= safeLoad {
-		p.safeAt = now
+		p.safeAt = s.now
 	}
-	p.surplus, p.newcomersSuffice = 0, false
-	if proven := pool.Scope != ration.Nobody || pool.Load > plainOverload; !proven || now.Sub(p.safeAt) <= fullFor {
-		p.noSurplusAt = now
-		return
+	if p.surplus = 0; s.now.Sub(p.safeAt) > fullFor {
+		p.surplus = surplusNewcomers(channels, pool)
 	}
-	newcomers, _ := pool.LoadOf(ration.Newcomers)
-	p.surplus = surplusNewcomers(channels, pool)
-	p.newcomersSuffice = pool.Load <= steepOverload && pool.Load-newcomers <= safeLoad && now.Sub(p.noSurplusAt) < leavingTakes
 }
 
 // measure updates the part's load, and this gateway's share of its capacity.

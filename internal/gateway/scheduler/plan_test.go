@@ -125,62 +125,26 @@ func TestOnlyTheNetworksNewestChannelsGiveWay(t *testing.T) {
 	}
 }
 
-// overfill fills three gateways' workers, and then lets in so many newcomers at each. It returns a ladder's cost.
-func overfill(t *testing.T, each int) (n *network, ladder float64) {
-	n = newNetwork(3, 3)
+func TestGatewaysThatAdmitIntoTheSameRoomAgreeOnWhoLeaves(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(3, 3)
 	for gateway := range 3 {
-		n.gateways[gateway].everyWorker(func(f *fakeWorker) { f.capacity = 7530 }) // They admit 33.6 ladders, and 34.7 are safe.
+		n.gateways[gateway].everyWorker(func(f *fakeWorker) { f.capacity = 7700 }) // They admit 33.6 ladders, and keep 35.5.
 		n.start(11, gateway)
 	}
 	n.run(30 * time.Second)
-	ladder = n.gateways[0].Fleet().Ration.Channels[0].Whole
+	ladder := n.gateways[0].Fleet().Ration.Channels[0].Whole
 	for gateway := range 3 {
 		require.Less(t, n.gateways[gateway].Fleet().Admissible, 12*ladder)
 	}
-	for i := range 3 * each {
+	for gateway := range 3 {
 		n.newcomers++
-		n.start(1, i%3)
+		n.start(1, gateway)
 	}
-	return n, ladder
-}
-
-func TestGatewaysThatAdmitIntoTheSameRoomAgreeOnWhoLeaves(t *testing.T) {
-	t.Parallel()
-	n, ladder := overfill(t, 2)
-	n.run(4 * time.Second)
-	for gateway, leave := range []float64{1, 2, 2} {
-		f := n.gateways[gateway].Fleet()
-		require.InDelta(t, leave*ladder, f.Surplus, 0.001)
-		require.True(t, f.NewcomersSuffice)
-		require.Empty(t, f.Cuts, "nobody is trimmed as well")
+	n.run(6 * time.Second)
+	for gateway, surplus := range []float64{0, 0, ladder} {
+		require.InDelta(t, surplus, n.gateways[gateway].Fleet().Surplus, 0.001)
 	}
-	n.run(2 * leavingTakes)
-	require.NotEmpty(t, n.gateways[2].Fleet().Cuts, "newcomers that do not leave are trimmed")
-}
-
-func TestNobodyLeavesForALoadThatTheWorkersStillCarry(t *testing.T) {
-	t.Parallel()
-	n, _ := overfill(t, 1)
-	for range 20 {
-		n.run(time.Second)
-		for _, w := range n.gateways {
-			require.Zero(t, w.Fleet().Surplus)
-		}
-	}
-	require.Greater(t, n.gateways[0].Fleet().Ration.Load, safeLoad)
-	require.Equal(t, 36, n.oldestTrimmed(t))
-}
-
-func TestASegmentThatHasFoundRoomDoesNotCountAsWaitingWhenItIsQueuedAgain(t *testing.T) {
-	t.Parallel()
-	w := warm(t, 3)
-	w.stream(0)
-	w.run(10 * TickEvery)
-	seg := w.segments[0]
-	w.noRoom(seg)
-	require.True(t, w.fill(seg))
-	w.enqueue(seg)
-	require.Zero(t, w.Fleet().Waited)
 }
 
 // A released worker cannot see other programs.
@@ -217,4 +181,16 @@ func requireTimelyTrimBesideOverstatingWorkers(t *testing.T, w *world) {
 	w.offer(250, segmentTime+deadlines.Gap, w.stream)
 	late := slices.DeleteFunc(slices.Clone(later), func(o *outcome) bool { return o.wait < time.Second })
 	require.Less(t, len(late), len(later)/10, "many segments were late")
+}
+
+func TestASegmentThatHasFoundRoomDoesNotCountAsWaitingWhenItIsQueuedAgain(t *testing.T) {
+	t.Parallel()
+	w := warm(t, 3)
+	w.stream(0)
+	w.run(10 * TickEvery)
+	seg := w.segments[0]
+	w.noRoom(seg)
+	require.True(t, w.fill(seg))
+	w.enqueue(seg)
+	require.Zero(t, w.Fleet().Waited)
 }

@@ -1,6 +1,6 @@
-# A full fleet sends channels away only on proof, and only as many as it must
+# Where a full fleet's cores go, and a fuller plan that lost
 
-This changes the two thresholds of [the plan for a full fleet](steady-full-fleet.md).
+[The plan for a full fleet](steady-full-fleet.md) stays as it was. The targets of 1.3 and 98% are missed.
 
 ## The problem
 
@@ -45,19 +45,39 @@ Six runs logged the plan ten times a second, and every admission, trim and evict
 
 These are single runs, and the host's drift is larger than most differences. They do show that the last idle core is not to be had, and that a fuller fleet waits longer.
 
-## What was built
+## The design that was tried
 
-- Channels are admitted to a load of 0.92. A large fleet already was, by its credit.
-- Under a load of 1.05, newcomers leave only once segments have waited for room for 6 s. Until then a ladder may overbook a worker.
-- If their leaving is enough, nobody is trimmed and no gateway cuts by itself. If they are still there after 4 s, the old steps follow.
-- A segment that had found room, and was queued again in the same tick, counted as having waited for ever. That cut every ladder to its lowest at once. It showed only on starved cores.
-- The report has `whole_since_admitted` beside the old share, which is unchanged.
+It is in [a patch](evicting-on-proof.patch), and was in the main line for an hour.
 
-## What lost
+- Channels are admitted to a load of 0.92. Under 1.05, newcomers leave only once segments have waited for room for 6 s.
+- While they leave, no gateway cuts by itself, and ladders are trimmed only for what that will not save.
+
+Old and new ran in turn. The first three pairs showed that **the scenario did not offer what it said**. The lab timed plain ffmpeg on the whole machine, so it offered 1.1 to 1.4 times what fits, and two runs carried every channel with 2.3 cores idle.
+The likely cause is that a ladder costs more when all 32 cores are busy. It is now timed on the workers' cores, and the next three pairs were offered 1.5 to 2.0 by the later measure. They also had the patch's second half.
+
+| | Over plain in real time | Admitted that were whole | The same, from their admission | Cores stolen |
+|---|---|---|---|---|
+| Too little offered: old | 1.11; 1.32; 1.11 | 82; 100; 85% | The same | Under 0.01 |
+| New | 1.24; 1.28; 1.03 | 100; 100; 78% | The same | Under 0.01 |
+| Overloaded: old | 1.03; 1.12; 1.25 | 78; 94; 76% | 89; 100; 100% | 0.09; 0.22; 0 |
+| New | 1.02; 1.01; 1.07 | 67; 88; 77% | 81; 100; 95% | 0.01; 0.01; 0 |
+
+The new plan was behind in five pairs of six, so it was taken out. No run had a gap or a finding. Its parts were not run one by one.
+I had taken one good run at 0.94 for a gain, where the host had only sped up. The median wait at 720p30 was 118 to 285 ms in the overloaded runs.
+
+Every overloaded run, old or new, was harmed in the same way. Capacity fell by 7 to 20% within 15 s of the fleet filling, the load reached 0.93 to 1.06, and a backlog of up to 3 s followed. Two to six channels then left, and came back one by one.
+**So the next thing to try is the first admission, and not the eviction:** past a load of about 0.75, admit one channel only after the meters have seen the last. The fleet's remaining loss is the host's drift.
+
+## What was kept
+
+- The account of cores, `whole_since_admitted` beside the old share, and the offered load.
+- A segment that had found room, and was queued again in the same tick, counted as having waited for ever. That would cut every ladder to its lowest at once. It showed on starved cores.
+
+## Other ideas
 
 | Idea | Why not |
 |---|---|
-| Bearing waits for room of up to 0.8 s at any load under 1.05 | In simulation the fleet then stood at 0.95 to 1.04, and lost 9 channels in four runs, where the old rules lost 6. Every channel waited longer |
+| Bearing waits for room of up to 0.8 s at any load under 1.05 | With admission to 0.93, in simulation, the fleet lost 9 channels in four runs, where the old rules lost 6. Every channel waited longer |
 | Admitting nobody once the fleet has been full | It would raise the old share, by leaving real room unused |
 | A cheaper start | On a Xeon, clearing ffmpeg's 75 MB took 5% of a busy worker. Only a lasting process avoids that |
 | One coin for a ladder's checks | It saves a third of the checks' CPU, and a cheat would publish four times as much |
