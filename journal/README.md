@@ -190,7 +190,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [One admission controller](decisions/overload/admission.md) *(replaced in part)*
 - [Refused channels come back in one step](decisions/overload/back-after-a-shortage.md)
 - [Why an overloaded gateway bought renditions again](decisions/overload/buying-in-overload.md)
-- [A full fleet sends channels away only on proof, and only as many as it must](decisions/overload/evicting-on-proof.md)
+- [Where a full fleet's cores go, and a fuller plan that lost](decisions/overload/evicting-on-proof.md)
 - [A gateway that falls behind](decisions/overload/falling-behind.md) *(replaced in part)*
 - [Making `memory_mb` a bound](decisions/overload/memory-budget.md)
 - [A starved gateway lets the newest viewers in first](decisions/overload/newest-first.md)
@@ -312,6 +312,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [How ffmpeg is run](decisions/transcoding/engines.md) *(replaced in part)*
 - [Dropping frames under a cap](decisions/transcoding/frame-rate-caps.md)
 - [Where a ladder's CPU goes](decisions/transcoding/ladder-cpu.md) *(replaced in part)*
+- [One higher qpmin for all renditions harms the picture](decisions/transcoding/raising-qpmin.md)
 - [Rate control for an encoder that starts cold](decisions/transcoding/rate-control.md) *(replaced in part)*
 - [Which renditions a channel gets](decisions/transcoding/renditions.md)
 - [A sandbox for ffmpeg](decisions/transcoding/sandbox.md)

@@ -8,6 +8,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -19,6 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/internal/worker/engine/filler"
 )
 
@@ -392,6 +394,17 @@ func TestOnlyTheUploaderOnAirIsListedAndLosesNothingThoughAReplacedOneIsJustBehi
 
 func TestOnlyTheUploaderOnAirIsListedAndLosesNothingThoughAReplacedOneHasTheSameDates(t *testing.T) {
 	playStory(t, 7529)
+}
+
+// The story goes wrong only in some orders of its goroutines, which one thread mostly gives.
+func TestOnlyTheUploaderOnAirIsListedAndLosesNothingThoughThreeWithOneAddressAreOut(t *testing.T) {
+	if knownbug.Fails(t, "wrong answers") {
+		return
+	}
+	runtime.GOMAXPROCS(1) // The test has a process of its own.
+	for range 40 {
+		playStory(t, 9336)
+	}
 }
 
 func playStory(t *testing.T, seed uint64) {
