@@ -46,3 +46,7 @@ With real ffmpeg on one machine, from the event until the playlist showed it, on
 | ffmpeg is started again, until its first segment | 2.4 to 2.5 s |
 
 `status` counts a channel as live only for as long as it would without a window. Otherwise every finished show would raise "no video" for up to 30 minutes.
+
+## Open: video.js after a last segment of one picture
+
+An encoder that leaves just after a keyframe leaves a segment of one picture and no sound. video.js then buffers nothing more: 4 of 4, with a slate and without, after a goodbye and after a drop. With three frames of sound in that segment it played on, 6 of 6. It also played on in one run with the tests' default engine and an encoder that came back, which is not explained. The other players do not mind. The likely fix is for the segmenter's `fillToLastPicture` to give such a segment a frame of silence, however small the hole. It was found too late in the round to change the segmenter.
