@@ -35,3 +35,19 @@ Two runs of 76 s on `d33bc786`, with cheats: one with faults in every kind of no
 | Only signers of wrong output are convicted, which the check cannot judge for a cheat in parts | 1 of 4 | 1 of 4 |
 | A rendition is bought by one gateway | 0 | 12 of 4,678 |
 | An upload is bought in one broadcast | 0 | 4 of 1,460 |
+
+## Again, with the cell, standby money and the watch on slow nodes
+
+The same method, with `67f6719b` and seeds 21 to 23. No run had an incomplete segment, a stall or a broken promise.
+
+| Run | Build | Held back, s | Wait in ms: p50 | p99 | p99.9 | Gateways' cores | Ledger's |
+|---|---|---|---|---|---|---|---|
+| 1 | `6ed46092` | 93 | 41.2 | 197.5 | 333 | 7.31 | 2.33 |
+| 2 | `67f6719b` | 4 | 37.6 | 81.9 | 171 | 6.86 | 2.30 |
+| 3 | `6ed46092` | 71 | 40.3 | 92.9 | 189 | 7.93 | 2.69 |
+| 4 | `67f6719b` | 46 | 40.4 | 95.6 | 177 | 8.14 | 2.82 |
+| 5 | `6ed46092` | 24 | 40.4 | 97.0 | 188 | 8.21 | 2.82 |
+| 6 | `67f6719b` | 2 | 37.6 | 82.7 | 154 | 6.40 | 2.16 |
+
+The new build looks quicker, but it had the quieter host in every pair, so that is no gain. Its two quiet runs wait about as long as the quiet run of `abf90d4e` above.
+Against the one quiet run of `6ed46092`, from another day, their gateways use 11 and 19% more CPU. Nobody has profiled that. The target of 35, 80 and 150 ms is missed.
