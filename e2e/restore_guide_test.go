@@ -31,7 +31,9 @@ func followRestoreGuide(t *testing.T) *restoreGuide {
 	rules := quickRules()
 	rules.RoundMs, rules.BookRounds, rules.UnlockRounds = 200, 20, 21
 	spec := cluster.Spec{Ledgers: 3, Gateways: 1, Workers: 2, Rules: rules, Settings: map[cluster.Role]cluster.Settings{cluster.Ledger: {"archive": "second-disk"}}}
-	return &restoreGuide{startNetwork(t, spec), t.TempDir(), steps[0][1], steps[1][1], steps[2][1], steps[3][1]}
+	g := &restoreGuide{startNetwork(t, spec), t.TempDir(), steps[0][1], steps[1][1], steps[2][1], steps[3][1]}
+	require.NoError(t, os.Symlink(string(g.Folder), g.home+"/net")) // The deployment guide makes that folder.
+	return g
 }
 
 // shell runs a step. The test itself stands in for systemd.
