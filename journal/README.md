@@ -512,6 +512,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A leader whose link was full kept the lead](bugs/ledger/leader-on-a-full-link.md)
 - [A publisher could erase its usage with a leap](bugs/ledger/leap-erases-usage.md)
 - [A gateway with two links to a leader was taken for gone](bugs/ledger/live-gateway-taken-for-gone.md)
+- [A node that was just left alone waited for a removed peer](bugs/ledger/lone-node-waits-for-removed-peer.md)
 - [A head could have thousands of lines on the ledger's port, the link's and the console's](bugs/ledger/long-heads-on-node-ports.md)
 - [After an outage of over 256 s, the lost segments had no gaps](bugs/ledger/long-outage-has-no-gaps.md)
 - [One crash and one lost disk lost fundings while a third node was added](bugs/ledger/lost-disk-while-adding-third-node.md)

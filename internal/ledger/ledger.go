@@ -134,7 +134,10 @@ func run(ctx context.Context, cfg Config) error {
 		go pace.Repeat(ctx, time.Second, func() { node.SetBusy(cpu.Use().Busy) })
 	}
 	go s.archiveNotices(ctx)
-	go s.keepPeersFile(ctx, peersFile)
+	tasks.Go(func() error {
+		s.keepPeersFile(ctx, peersFile)
+		return nil
+	})
 	tasks.Go(func() error {
 		s.noteCallers(ctx)
 		return nil

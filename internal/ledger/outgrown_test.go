@@ -45,14 +45,15 @@ func grownFromOne(t *testing.T) (_ *network, all []string) {
 	return n, all
 }
 
+func (n *network) notedPeers(m raft.Member) []string {
+	text, _ := os.ReadFile(string(n.config(m).PeersFile(n.public.Key, m.Name)))
+	return strings.Fields(string(text))
+}
+
 // rollBack stops every node, and gives the first its folder from when it was alone.
 func (n *network) rollBack(keepsArchive bool) (first raft.Member) {
 	first = n.members[0]
-	peersFile := string(n.config(first).PeersFile(n.public.Key, first.Name))
-	n.until(func() bool {
-		text, _ := os.ReadFile(peersFile)
-		return len(strings.Fields(string(text))) == 2
-	})
+	n.until(func() bool { return len(n.notedPeers(first)) == 2 })
 	n.stopAll()
 	if keepsArchive { // It is on a second disk.
 		require.NoError(n, os.RemoveAll(n.path("old/archive")))
@@ -107,4 +108,17 @@ func TestANodeWithADiskFromWhenItWasAloneCopiesTheOthers(t *testing.T) {
 	n.until(func() bool { return n.leader() == first })
 	_, err := n.admin.FundAccount(n.ctx, &pb.FundAccountRequest{Account: "acme", Deposit: 1})
 	require.NoError(t, err)
+}
+
+func TestANodeThatIsStoppedJustAsItIsLeftAloneStartsAgain(t *testing.T) {
+	t.Parallel()
+	n, _ := grownFromOne(t)
+	first := n.members[0]
+	n.until(func() bool { return len(n.notedPeers(first)) == 2 })
+	for _, m := range n.members[1:] {
+		n.until(func() bool { return second(n.admin.RemoveMember(n.ctx, &pb.RemoveMemberRequest{Name: m.Name})) == nil })
+	}
+	n.stopAll()
+	require.Empty(t, n.notedPeers(first), "it would wait for nodes that were removed")
+	n.start(first)
 }

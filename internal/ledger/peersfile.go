@@ -19,6 +19,9 @@ import (
 // A folder from when its node was the only one names nobody to ask whether it is old, and nor may the network file.
 // So the archive's disk has the addresses of the node's peers. See journal/decisions/ledger/limits-of-restores.md.
 
+// lastWritePatience is how long a hung disk may keep a node from stopping.
+const lastWritePatience = 2 * time.Second
+
 // A PeersFile has one address on each line.
 type PeersFile string
 
@@ -43,10 +46,12 @@ func unlessMissing(err error) error {
 }
 
 // keepPeersFile writes nothing until the node has recovered, since its own list may be the old one.
+// It looks once more as it ends: a node that was just left alone would otherwise wait, at its next start, for those that were removed.
 func (s *service) keepPeersFile(ctx context.Context, f PeersFile) {
 	var written *string
-	pace.Repeat(ctx, time.Second, func() {
-		if !s.node.Status(moneyGroup).Serving {
+	recovered := false
+	update := func() {
+		if recovered = recovered || s.node.Status(moneyGroup).Serving; !recovered {
 			return
 		}
 		if text := strings.Join(s.peers(), "\n") + "\n"; written == nil || *written != text {
@@ -56,5 +61,16 @@ func (s *service) keepPeersFile(ctx context.Context, f PeersFile) {
 			}
 			written = &text
 		}
-	})
+	}
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		pace.Repeat(ctx, 2*pace.Beat, update)
+		update()
+	}()
+	<-ctx.Done()
+	select {
+	case <-ended:
+	case <-time.After(lastWritePatience):
+	}
 }
