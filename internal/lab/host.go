@@ -203,6 +203,7 @@ func (h *Host) play(ctx context.Context) error {
 	load.Go(func() error { return h.squeeze(loading) })
 	load.Go(func() error { return h.hogCores(loading) })
 	load.Go(func() error { return h.watchHost(loading) })
+	load.Go(func() error { return h.meterMachine(loading) })
 	load.Go(func() error { return h.meterWorkerCores(loading) })
 	load.Go(func() error { h.meter(loading, audiences); return nil })
 	for _, n := range h.local(h.Cluster.Gateways) {

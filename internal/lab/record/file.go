@@ -42,7 +42,7 @@ var kinds = []reflect.Type{
 	reflect.TypeFor[UnusedCores](),
 	reflect.TypeFor[PartReceipt](), reflect.TypeFor[PartList](), reflect.TypeFor[PartFetch](),
 	reflect.TypeFor[HostStall](), reflect.TypeFor[StolenTime](),
-	reflect.TypeFor[Suspension](), reflect.TypeFor[EngineRun](),
+	reflect.TypeFor[Suspension](), reflect.TypeFor[EngineRun](), reflect.TypeFor[Machine](),
 }
 
 func kindOf(e Event) byte {

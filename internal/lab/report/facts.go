@@ -43,6 +43,7 @@ type facts struct {
 	unusedCores  *record.UnusedCores
 	engineRuns   []*record.EngineRun
 	host         hostFacts
+	machines     map[uint16]*machineSpan
 	// references is by clip, and remade counts the segments of real video whose outputs were made again.
 	references map[string]*record.Reference
 	remade     int
@@ -141,7 +142,7 @@ type book struct {
 
 func gather(dir string) (f *facts, err error) {
 	f = &facts{slots: map[place]*slot{}, books: map[ticket.BookID]*book{}, bans: map[uint32]*record.Ban{}, ledgerCounts: map[string]uint64{}}
-	f.found = map[proof.Key]record.Time{}
+	f.found, f.machines = map[proof.Key]record.Time{}, map[uint16]*machineSpan{}
 	f.own, f.references = map[string]*record.Stage{}, map[string]*record.Reference{}
 	if f.run, err = record.LoadRun(dir); err != nil {
 		return nil, err
@@ -262,6 +263,8 @@ func (f *facts) add(event record.Event, open map[record.TaskKey]taskRef) {
 		f.host.stalls = append(f.host.stalls, e.Length())
 	case *record.StolenTime:
 		f.host.stolen, f.host.coreTime = f.host.stolen+e.Stolen, f.host.coreTime+e.Of
+	case *record.Machine:
+		obtain(f.machines, e.Host).add(e)
 	case *record.UnusedCores:
 		f.unusedCores = e
 	case *record.EngineRun:

@@ -26,6 +26,8 @@ type Report struct {
 	LabLateMs     Quantiles      `json:"lab_late_ms"`
 	Packets       record.Packets `json:"packets"`
 	Host          Host           `json:"host"`
+	Machines      Machines       `json:"machines"`
+	ByGateway     ByGateway      `json:"by_gateway"`
 
 	Audience
 	Work
@@ -109,7 +111,7 @@ func figures(dir string) (*Report, error) {
 	}
 	r.Video, r.Scopes, r.StagesMs = f.video(), f.scopes(t), f.stages()
 	r.Audience, r.Ledger = t.Audience.figures(), f.ledgerWork(r.Cheats.Caught)
-	r.Suspensions = f.suspensionFigures()
+	r.Suspensions, r.Machines, r.ByGateway = f.suspensionFigures(), f.machineFigures(), t.byGateway()
 	r.WaitOverFloor = r.WaitMs.over(r.FloorMs)
 	cores := f.coresByWindow(len(t.Windows))
 	for i, w := range t.Windows {

@@ -2,7 +2,9 @@ package report
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/lab/record"
@@ -13,6 +15,10 @@ type Stages struct {
 	P50  StageMeans `json:"p50"`
 	P99  StageMeans `json:"p99"`
 	P999 StageMeans `json:"p999"`
+	// Each has every stage's own quantiles, over all whole segments.
+	Each map[string]Quantiles `json:"each"`
+	// Causes has the share of each reason among the slowest 1%.
+	Causes map[string]Number `json:"causes"`
 	// Gateways has the mean of each stage that gateways time themselves, over all segments.
 	Gateways map[string]Number `json:"gateways"`
 }
@@ -33,11 +39,14 @@ type StageMeans struct {
 	Groups map[string]Number `json:"groups"`
 }
 
+// stageNames are in the order of StageMeans.
+var stageNames = [...]string{"rescue", "to_worker", "compute", "listing", "reading"}
+
 // A path is one segment's way to its listing.
 type path struct {
-	wait time.Duration
-	// stages are in the order of StageMeans.
-	stages     [5]time.Duration
+	slot       *slot
+	wait       time.Duration
+	stages     [len(stageNames)]time.Duration
 	run, group string
 }
 
@@ -58,7 +67,15 @@ func (f *facts) stages() Stages {
 	for name, s := range f.own {
 		own[name] = ratio(s.Took, time.Millisecond) / Number(s.Segments)
 	}
-	return Stages{near(0.5, 0.05), near(0.99, 0.005), near(0.999, 0.0005), own}
+	each := map[string]Quantiles{}
+	for i, name := range stageNames {
+		times := histogram{}
+		for _, p := range paths {
+			times.add(p.stages[i])
+		}
+		each[name] = times.quantiles()
+	}
+	return Stages{near(0.5, 0.05), near(0.99, 0.005), near(0.999, 0.0005), each, f.causes(paths), own}
 }
 
 func (f *facts) pathOf(s *slot) (p path, ok bool) {
@@ -82,7 +99,7 @@ func (f *facts) pathOf(s *slot) (p path, ok bool) {
 		until = min(max(until, from), seen)
 		p.stages[i], from = until-from, until
 	}
-	p.run, p.group = s.kindOf(last), cmp.Or(f.run.Workers[t.worker].Group, "referees")
+	p.slot, p.run, p.group = s, s.kindOf(last), cmp.Or(f.run.Workers[t.worker].Group, "referees")
 	return p, true
 }
 
@@ -124,6 +141,12 @@ func (s Stages) summarize(line func(label, format string, args ...any)) {
 			"%.1f ms: rescue %.1f, to worker %.1f, compute %.1f, listing %.1f, reading %.1f; %.0f%% reruns, %.0f%% checks, %.0f%% referees",
 			m.Wait, m.Rescue, m.ToWorker, m.Compute, m.Listing, m.Reading, 100*m.Runs["rerun"], 100*m.Runs["check"], 100*m.Runs["referee"])
 	}
+	var each []string
+	for _, name := range stageNames {
+		each = append(each, fmt.Sprintf("%s %v/%v", name, s.Each[name].P50, s.Each[name].P99))
+	}
+	line("stages", "p50/p99 of each: %s", strings.Join(each, ", "))
+	line("slowest", "1%% by cause: %s", byShare(s.Causes))
 	if g := s.Gateways; len(g) > 0 {
 		line("listing", "means of %.1f ms to lodge, %.1f to copy and %.1f to commit, by the gateways' own clocks", g["lodge"], g["copy"], g["commit"])
 	}

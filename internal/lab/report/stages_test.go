@@ -40,6 +40,8 @@ func TestStagesFollowTheLastResultThatWasNeeded(t *testing.T) {
 	require.InDelta(t, 1, float64(stages.P50.Runs["first"]), 1e-6)
 	require.Equal(t, []Number{1024, 200, 16, 528, 256, 24}, times(stages.P999))
 	require.Equal(t, map[string]Number{"rerun": 1}, stages.P999.Runs)
+	require.Equal(t, Quantiles{P50: 32, P99: 32, P999: 528, Max: 528}, stages.Each["compute"])
+	require.Equal(t, map[string]Number{"rerun": 1}, stages.Causes)
 }
 
 func floats(numbers []Number) (out []float64) {

@@ -25,6 +25,8 @@ type tally struct {
 	Errors            map[string]int
 	Asked, Failed     int
 	Audience          *audienceTally
+	// Gateways is by the index of a channel's first choice.
+	Gateways map[int]*window
 	// Scopes is by the target's key.
 	Scopes map[string]*scopeTally
 }
@@ -32,6 +34,18 @@ type tally struct {
 type window struct {
 	Counts
 	Wait histogram
+}
+
+func (w *window) merge(other *window) {
+	w.add(other.Counts)
+	w.Wait.merge(other.Wait)
+}
+
+func (t *tally) gateway(index int) *window {
+	if t.Gateways[index] == nil {
+		t.Gateways[index] = &window{Wait: histogram{}}
+	}
+	return t.Gateways[index]
 }
 
 // Counts are numbers of segments.
@@ -72,7 +86,7 @@ func (s *second) add(o second) {
 
 func newTally(plan *scenario.Plan) *tally {
 	t := &tally{Wait: histogram{}, Floor: histogram{}, Late: histogram{}, Errors: map[string]int{}, Scopes: newScopeTallies(plan.Scenario)}
-	t.Audience = newAudienceTally()
+	t.Audience, t.Gateways = newAudienceTally(), map[int]*window{}
 	t.Seconds = make([]second, (plan.Duration+time.Second-1)/time.Second)
 	for from := time.Duration(0); from < plan.Duration; from += scenario.Seconds(plan.WindowS) {
 		t.Windows = append(t.Windows, window{Wait: histogram{}})
@@ -146,9 +160,11 @@ func (f *facts) tally() *tally {
 		if !held[segmentID{e.Channel, e.Index}] {
 			t.Late.add(e.Sent - e.Due)
 		}
-		w.Wait.add(min(record.Never, wait.Truncate(time.Millisecond)+time.Millisecond))
 		counts := f.countOf(e, wait, listed)
-		w.add(counts)
+		for _, part := range []*window{w, t.gateway(c.Gateway)} {
+			part.Wait.add(min(record.Never, wait.Truncate(time.Millisecond)+time.Millisecond))
+			part.add(counts)
+		}
 		for _, scope := range t.Scopes {
 			if scope.scope.Covers(c.Group, e.Due) {
 				scope.count(e.Channel, counts, wait, floor)
@@ -186,8 +202,10 @@ func (t *tally) merge(other *tally) {
 	t.Asked += other.Asked
 	t.Failed += other.Failed
 	for i, w := range other.Windows {
-		t.Windows[i].add(w.Counts)
-		t.Windows[i].Wait.merge(w.Wait)
+		t.Windows[i].merge(&w)
+	}
+	for i, w := range other.Gateways {
+		t.gateway(i).merge(w)
 	}
 	for i, s := range other.Seconds {
 		t.Seconds[i].add(s)

@@ -130,6 +130,7 @@ func (r *Report) Summarize(w io.Writer) {
 	line("wait ms", "%v", r.WaitMs)
 	line("late", "%d waited over %v, %d of them from %v after the first fault", r.Late, lateWait, r.LateAfterReaction, reactionTime)
 	r.StagesMs.summarize(line)
+	r.ByGateway.summarize(line)
 	r.summarizeAudience(line)
 	line("floor ms", "%v", r.FloorMs)
 	line("path ms", "to dispatch p50 %v, p99 %v; to listing p50 %v, p99 %v; lab late p99 %v",
@@ -151,6 +152,7 @@ func (r *Report) Summarize(w io.Writer) {
 		}
 	}
 	line("host", "%.1f%% of the cores' time was stolen; %d stalls, the longest %v ms", 100*r.Host.StolenShare, r.Host.Stalls, r.Host.LongestStallMs)
+	r.Machines.summarize(line)
 	r.Video.summarize(line)
 	if c := r.Cheats; c.Total+c.HonestConvicted > 0 {
 		line("cheats", "%d of %d caught, %d honest convicted, %d bad published, bans in %v ms, best net gain %v (%v of those that sign)",
