@@ -342,10 +342,12 @@ type UpdateAccountRequest struct {
 	// The caps and the priority that are present replace those of the account's limits. 0 lifts one. Channels that exist keep theirs.
 	Limits *ChannelSettings `protobuf:"bytes,5,opt,name=limits,proto3" json:"limits,omitempty"`
 	// The key that owns it from now on. It needs a reason, which stays in the account's record, and no other change.
-	NewOwner      []byte `protobuf:"bytes,70,opt,name=new_owner,json=newOwner,proto3" json:"new_owner,omitempty"`
-	Reason        string `protobuf:"bytes,71,opt,name=reason,proto3" json:"reason,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NewOwner []byte `protobuf:"bytes,70,opt,name=new_owner,json=newOwner,proto3" json:"new_owner,omitempty"`
+	Reason   string `protobuf:"bytes,71,opt,name=reason,proto3" json:"reason,omitempty"`
+	// Whether its new channels have on_demand. Its owner may change this, and nothing else.
+	OnDemandDefault *bool `protobuf:"varint,110,opt,name=on_demand_default,json=onDemandDefault,proto3,oneof" json:"on_demand_default,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *UpdateAccountRequest) Reset() {
@@ -425,6 +427,13 @@ func (x *UpdateAccountRequest) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *UpdateAccountRequest) GetOnDemandDefault() bool {
+	if x != nil && x.OnDemandDefault != nil {
+		return *x.OnDemandDefault
+	}
+	return false
 }
 
 type ListAccountsRequest struct {
@@ -7196,7 +7205,7 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x18\n" +
 	"\adeposit\x18\x03 \x01(\x04R\adeposit\x12\x18\n" +
-	"\areserve\x18\x04 \x01(\x04R\areserve\"\x82\x02\n" +
+	"\areserve\x18\x04 \x01(\x04R\areserve\"\xcf\x02\n" +
 	"\x14UpdateAccountRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x18\n" +
@@ -7205,9 +7214,11 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x06delete\x18\x04 \x01(\bR\x06delete\x123\n" +
 	"\x06limits\x18\x05 \x01(\v2\x1b.tombola.v1.ChannelSettingsR\x06limits\x12\x1b\n" +
 	"\tnew_owner\x18F \x01(\fR\bnewOwner\x12\x16\n" +
-	"\x06reason\x18G \x01(\tR\x06reasonB\f\n" +
+	"\x06reason\x18G \x01(\tR\x06reason\x125\n" +
+	"\x11on_demand_default\x18n \x01(\bB\x04\x88\xb5\x18\bH\x01R\x0fonDemandDefault\x88\x01\x01B\f\n" +
 	"\n" +
-	"_suspended\"A\n" +
+	"_suspendedB\x14\n" +
+	"\x12_on_demand_default\"A\n" +
 	"\x13ListAccountsRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\tR\x05after\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"[\n" +

@@ -445,8 +445,10 @@ type Account struct {
 	SigningKeys []*SigningKey `protobuf:"bytes,80,rep,name=signing_keys,json=signingKeys,proto3" json:"signing_keys,omitempty"`
 	// The version of a Sync when one was last revoked.
 	RevocationVersion uint64 `protobuf:"varint,81,opt,name=revocation_version,json=revocationVersion,proto3" json:"revocation_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// A new channel has on_demand, unless its request says otherwise.
+	OnDemandDefault bool `protobuf:"varint,110,opt,name=on_demand_default,json=onDemandDefault,proto3" json:"on_demand_default,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Account) Reset() {
@@ -715,6 +717,13 @@ func (x *Account) GetRevocationVersion() uint64 {
 		return x.RevocationVersion
 	}
 	return 0
+}
+
+func (x *Account) GetOnDemandDefault() bool {
+	if x != nil {
+		return x.OnDemandDefault
+	}
+	return false
 }
 
 // A FormerOwner is a key that staff replaced.
@@ -1160,6 +1169,8 @@ type ChannelSettings struct {
 	SlatePicture []byte `protobuf:"bytes,82,opt,name=slate_picture,json=slatePicture,proto3,oneof" json:"slate_picture,omitempty"`
 	// Every segment declares a track of ID3, whether or not it has an item.
 	MetadataTrack *bool `protobuf:"varint,83,opt,name=metadata_track,json=metadataTrack,proto3,oneof" json:"metadata_track,omitempty"`
+	// Make a rung only while it is watched or recorded. The lowest is always made.
+	OnDemand      *bool `protobuf:"varint,110,opt,name=on_demand,json=onDemand,proto3,oneof" json:"on_demand,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1295,6 +1306,13 @@ func (x *ChannelSettings) GetSlatePicture() []byte {
 func (x *ChannelSettings) GetMetadataTrack() bool {
 	if x != nil && x.MetadataTrack != nil {
 		return *x.MetadataTrack
+	}
+	return false
+}
+
+func (x *ChannelSettings) GetOnDemand() bool {
+	if x != nil && x.OnDemand != nil {
+		return *x.OnDemand
 	}
 	return false
 }
@@ -2657,7 +2675,7 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x0ereceipt_rounds\x18\t \x01(\x04R\rreceiptRounds\x12\x1f\n" +
 	"\vhold_rounds\x18\n" +
 	" \x01(\x04R\n" +
-	"holdRounds\"\xb6\b\n" +
+	"holdRounds\"\xe8\b\n" +
 	"\aAccount\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\fR\x05owner\x12\x19\n" +
@@ -2697,7 +2715,8 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\aarrears\x18Z \x01(\x04R\aarrears\x12<\n" +
 	"\rformer_owners\x18F \x03(\v2\x17.tombola.v1.FormerOwnerR\fformerOwners\x129\n" +
 	"\fsigning_keys\x18P \x03(\v2\x16.tombola.v1.SigningKeyR\vsigningKeys\x12-\n" +
-	"\x12revocation_version\x18Q \x01(\x04R\x11revocationVersion\"\x82\x01\n" +
+	"\x12revocation_version\x18Q \x01(\x04R\x11revocationVersion\x120\n" +
+	"\x11on_demand_default\x18n \x01(\bB\x04\x88\xb5\x18\bR\x0fonDemandDefault\"\x82\x01\n" +
 	"\vFormerOwner\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12(\n" +
 	"\x10replaced_unix_ms\x18\x02 \x01(\x03R\x0ereplacedUnixMs\x12\x1f\n" +
@@ -2741,7 +2760,7 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\bmax_kbps\x18\x03 \x01(\rR\amaxKbps\x12\x1a\n" +
 	"\bpriority\x18\x04 \x01(\x11R\bpriority\x12\x1f\n" +
 	"\vladder_size\x18\x05 \x01(\x04R\n" +
-	"ladderSize\"\xe2\x06\n" +
+	"ladderSize\"\x98\a\n" +
 	"\x0fChannelSettings\x12(\n" +
 	"\rcheck_percent\x18\x01 \x01(\rH\x00R\fcheckPercent\x88\x01\x01\x12.\n" +
 	"\x10source_rendition\x18\x02 \x01(\bH\x01R\x0fsourceRendition\x88\x01\x01\x12,\n" +
@@ -2761,7 +2780,8 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"R\x10reconnectWindowS\x88\x01\x01\x12\x1f\n" +
 	"\x05slate\x18Q \x01(\bB\x04\x88\xb5\x18\bH\vR\x05slate\x88\x01\x01\x12.\n" +
 	"\rslate_picture\x18R \x01(\fB\x04\x88\xb5\x18\bH\fR\fslatePicture\x88\x01\x01\x120\n" +
-	"\x0emetadata_track\x18S \x01(\bB\x04\x88\xb5\x18\bH\rR\rmetadataTrack\x88\x01\x01B\x10\n" +
+	"\x0emetadata_track\x18S \x01(\bB\x04\x88\xb5\x18\bH\rR\rmetadataTrack\x88\x01\x01\x12&\n" +
+	"\ton_demand\x18n \x01(\bB\x04\x88\xb5\x18\bH\x0eR\bonDemand\x88\x01\x01B\x10\n" +
 	"\x0e_check_percentB\x13\n" +
 	"\x11_source_renditionB\x12\n" +
 	"\x10_audio_renditionB\v\n" +
@@ -2776,7 +2796,9 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x13_reconnect_window_sB\b\n" +
 	"\x06_slateB\x10\n" +
 	"\x0e_slate_pictureB\x11\n" +
-	"\x0f_metadata_track\"\x8a\x02\n" +
+	"\x0f_metadata_trackB\f\n" +
+	"\n" +
+	"_on_demand\"\x8a\x02\n" +
 	"\bOperator\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x18\n" +

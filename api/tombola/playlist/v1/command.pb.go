@@ -2401,7 +2401,9 @@ type Result struct {
 	// Answers a LookUp, from version 8: the clock of the gateway whose listing stands, though the entry may have left the playlist.
 	Lister uint64 `protobuf:"fixed64,13,opt,name=lister" json:"lister,omitempty"`
 	// Answers a Lease or an Open, from version 8: the cues that the position's listing must carry.
-	Cues          []*Cue `protobuf:"bytes,70,rep,name=cues" json:"cues,omitempty"`
+	Cues []*Cue `protobuf:"bytes,70,rep,name=cues" json:"cues,omitempty"`
+	// The leader adds this to the answer to a Lease or an Open, unless it is too new to know. It is never logged.
+	Demand        *Demand `protobuf:"bytes,110,opt,name=demand" json:"demand,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2534,6 +2536,58 @@ func (x *Result) GetCues() []*Cue {
 	return nil
 }
 
+func (x *Result) GetDemand() *Demand {
+	if x != nil {
+		return x.Demand
+	}
+	return nil
+}
+
+// Demand names the renditions of a channel whose playlists viewers have lately asked for.
+type Demand struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Renditions    []string               `protobuf:"bytes,1,rep,name=renditions" json:"renditions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Demand) Reset() {
+	*x = Demand{}
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Demand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Demand) ProtoMessage() {}
+
+func (x *Demand) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Demand.ProtoReflect.Descriptor instead.
+func (*Demand) Descriptor() ([]byte, []int) {
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *Demand) GetRenditions() []string {
+	if x != nil {
+		return x.Renditions
+	}
+	return nil
+}
+
 type Collect_Answer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Number        uint64                 `protobuf:"varint,1,opt,name=number" json:"number,omitempty"`
@@ -2545,7 +2599,7 @@ type Collect_Answer struct {
 
 func (x *Collect_Answer) Reset() {
 	*x = Collect_Answer{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[30]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2557,7 +2611,7 @@ func (x *Collect_Answer) String() string {
 func (*Collect_Answer) ProtoMessage() {}
 
 func (x *Collect_Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[30]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2774,7 +2828,7 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\x0eDeliveredEvent\x12\x1c\n" +
 	"\tbroadcast\x18\x01 \x01(\x04R\tbroadcast\x12\x12\n" +
 	"\x04turn\x18\x02 \x01(\rR\x04turn\x12\x14\n" +
-	"\x05times\x18\x03 \x01(\rR\x05times\"\x8a\x04\n" +
+	"\x05times\x18\x03 \x01(\rR\x05times\"\xbf\x04\n" +
 	"\x06Result\x12\x18\n" +
 	"\arefusal\x18\x01 \x01(\rR\arefusal\x120\n" +
 	"\x05entry\x18\x02 \x01(\v2\x1a.tombola.playlist.v1.EntryR\x05entry\x12\x1a\n" +
@@ -2792,7 +2846,12 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"visibility\x18\f \x01(\rR\n" +
 	"visibility\x12\x16\n" +
 	"\x06lister\x18\r \x01(\x06R\x06lister\x12,\n" +
-	"\x04cues\x18F \x03(\v2\x18.tombola.playlist.v1.CueR\x04cuesBKZBgithub.com/tombola-live/tombola/api/tombola/playlist/v1;playlistv1\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
+	"\x04cues\x18F \x03(\v2\x18.tombola.playlist.v1.CueR\x04cues\x123\n" +
+	"\x06demand\x18n \x01(\v2\x1b.tombola.playlist.v1.DemandR\x06demand\"(\n" +
+	"\x06Demand\x12\x1e\n" +
+	"\n" +
+	"renditions\x18\x01 \x03(\tR\n" +
+	"renditionsBKZBgithub.com/tombola-live/tombola/api/tombola/playlist/v1;playlistv1\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_tombola_playlist_v1_command_proto_rawDescOnce sync.Once
@@ -2806,7 +2865,7 @@ func file_tombola_playlist_v1_command_proto_rawDescGZIP() []byte {
 	return file_tombola_playlist_v1_command_proto_rawDescData
 }
 
-var file_tombola_playlist_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_tombola_playlist_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_tombola_playlist_v1_command_proto_goTypes = []any{
 	(*Batch)(nil),             // 0: tombola.playlist.v1.Batch
 	(*Command)(nil),           // 1: tombola.playlist.v1.Command
@@ -2838,26 +2897,27 @@ var file_tombola_playlist_v1_command_proto_goTypes = []any{
 	(*Report)(nil),            // 27: tombola.playlist.v1.Report
 	(*DeliveredEvent)(nil),    // 28: tombola.playlist.v1.DeliveredEvent
 	(*Result)(nil),            // 29: tombola.playlist.v1.Result
-	(*Collect_Answer)(nil),    // 30: tombola.playlist.v1.Collect.Answer
-	(*Reading)(nil),           // 31: tombola.playlist.v1.Reading
-	(*UploadClaim)(nil),       // 32: tombola.playlist.v1.UploadClaim
-	(*Withdrawal)(nil),        // 33: tombola.playlist.v1.Withdrawal
-	(*UploadPart)(nil),        // 34: tombola.playlist.v1.UploadPart
-	(*Listing)(nil),           // 35: tombola.playlist.v1.Listing
-	(*Part)(nil),              // 36: tombola.playlist.v1.Part
-	(*Cue)(nil),               // 37: tombola.playlist.v1.Cue
-	(*PartInput)(nil),         // 38: tombola.playlist.v1.PartInput
-	(*Rung)(nil),              // 39: tombola.playlist.v1.Rung
-	(*Access)(nil),            // 40: tombola.playlist.v1.Access
-	(*RecordingOrder)(nil),    // 41: tombola.playlist.v1.RecordingOrder
-	(*RecordingLog)(nil),      // 42: tombola.playlist.v1.RecordingLog
-	(*Entry)(nil),             // 43: tombola.playlist.v1.Entry
-	(*Notice)(nil),            // 44: tombola.playlist.v1.Notice
-	(*Uploads)(nil),           // 45: tombola.playlist.v1.Uploads
-	(*CommittedParts)(nil),    // 46: tombola.playlist.v1.CommittedParts
+	(*Demand)(nil),            // 30: tombola.playlist.v1.Demand
+	(*Collect_Answer)(nil),    // 31: tombola.playlist.v1.Collect.Answer
+	(*Reading)(nil),           // 32: tombola.playlist.v1.Reading
+	(*UploadClaim)(nil),       // 33: tombola.playlist.v1.UploadClaim
+	(*Withdrawal)(nil),        // 34: tombola.playlist.v1.Withdrawal
+	(*UploadPart)(nil),        // 35: tombola.playlist.v1.UploadPart
+	(*Listing)(nil),           // 36: tombola.playlist.v1.Listing
+	(*Part)(nil),              // 37: tombola.playlist.v1.Part
+	(*Cue)(nil),               // 38: tombola.playlist.v1.Cue
+	(*PartInput)(nil),         // 39: tombola.playlist.v1.PartInput
+	(*Rung)(nil),              // 40: tombola.playlist.v1.Rung
+	(*Access)(nil),            // 41: tombola.playlist.v1.Access
+	(*RecordingOrder)(nil),    // 42: tombola.playlist.v1.RecordingOrder
+	(*RecordingLog)(nil),      // 43: tombola.playlist.v1.RecordingLog
+	(*Entry)(nil),             // 44: tombola.playlist.v1.Entry
+	(*Notice)(nil),            // 45: tombola.playlist.v1.Notice
+	(*Uploads)(nil),           // 46: tombola.playlist.v1.Uploads
+	(*CommittedParts)(nil),    // 47: tombola.playlist.v1.CommittedParts
 }
 var file_tombola_playlist_v1_command_proto_depIdxs = []int32{
-	31, // 0: tombola.playlist.v1.Batch.readings:type_name -> tombola.playlist.v1.Reading
+	32, // 0: tombola.playlist.v1.Batch.readings:type_name -> tombola.playlist.v1.Reading
 	1,  // 1: tombola.playlist.v1.Batch.commands:type_name -> tombola.playlist.v1.Command
 	2,  // 2: tombola.playlist.v1.Batch.restored:type_name -> tombola.playlist.v1.Restored
 	4,  // 3: tombola.playlist.v1.Command.lease:type_name -> tombola.playlist.v1.Lease
@@ -2876,48 +2936,49 @@ var file_tombola_playlist_v1_command_proto_depIdxs = []int32{
 	26, // 16: tombola.playlist.v1.Command.announce:type_name -> tombola.playlist.v1.Announce
 	27, // 17: tombola.playlist.v1.Command.report:type_name -> tombola.playlist.v1.Report
 	28, // 18: tombola.playlist.v1.Command.delivered_event:type_name -> tombola.playlist.v1.DeliveredEvent
-	32, // 19: tombola.playlist.v1.Command.upload_claim:type_name -> tombola.playlist.v1.UploadClaim
+	33, // 19: tombola.playlist.v1.Command.upload_claim:type_name -> tombola.playlist.v1.UploadClaim
 	10, // 20: tombola.playlist.v1.Command.add_part:type_name -> tombola.playlist.v1.AddPart
 	11, // 21: tombola.playlist.v1.Command.withdraw:type_name -> tombola.playlist.v1.Withdraw
-	33, // 22: tombola.playlist.v1.Command.confirm_withdrawal:type_name -> tombola.playlist.v1.Withdrawal
+	34, // 22: tombola.playlist.v1.Command.confirm_withdrawal:type_name -> tombola.playlist.v1.Withdrawal
 	17, // 23: tombola.playlist.v1.Command.handshake:type_name -> tombola.playlist.v1.Handshake
 	14, // 24: tombola.playlist.v1.Command.look_up:type_name -> tombola.playlist.v1.LookUp
 	8,  // 25: tombola.playlist.v1.Command.add_slate:type_name -> tombola.playlist.v1.AddSlate
 	9,  // 26: tombola.playlist.v1.Command.post:type_name -> tombola.playlist.v1.Post
-	34, // 27: tombola.playlist.v1.Segment.part:type_name -> tombola.playlist.v1.UploadPart
+	35, // 27: tombola.playlist.v1.Segment.part:type_name -> tombola.playlist.v1.UploadPart
 	3,  // 28: tombola.playlist.v1.Lease.segment:type_name -> tombola.playlist.v1.Segment
 	3,  // 29: tombola.playlist.v1.Open.segment:type_name -> tombola.playlist.v1.Segment
 	3,  // 30: tombola.playlist.v1.Decide.segment:type_name -> tombola.playlist.v1.Segment
-	35, // 31: tombola.playlist.v1.Decide.listing:type_name -> tombola.playlist.v1.Listing
-	36, // 32: tombola.playlist.v1.Decide.parts:type_name -> tombola.playlist.v1.Part
+	36, // 31: tombola.playlist.v1.Decide.listing:type_name -> tombola.playlist.v1.Listing
+	37, // 32: tombola.playlist.v1.Decide.parts:type_name -> tombola.playlist.v1.Part
 	7,  // 33: tombola.playlist.v1.Decide.reconnect:type_name -> tombola.playlist.v1.ReconnectSettings
 	3,  // 34: tombola.playlist.v1.AddSlate.segment:type_name -> tombola.playlist.v1.Segment
-	35, // 35: tombola.playlist.v1.AddSlate.listing:type_name -> tombola.playlist.v1.Listing
+	36, // 35: tombola.playlist.v1.AddSlate.listing:type_name -> tombola.playlist.v1.Listing
 	7,  // 36: tombola.playlist.v1.AddSlate.reconnect:type_name -> tombola.playlist.v1.ReconnectSettings
-	37, // 37: tombola.playlist.v1.Post.cue:type_name -> tombola.playlist.v1.Cue
+	38, // 37: tombola.playlist.v1.Post.cue:type_name -> tombola.playlist.v1.Cue
 	3,  // 38: tombola.playlist.v1.AddPart.segment:type_name -> tombola.playlist.v1.Segment
-	36, // 39: tombola.playlist.v1.AddPart.part:type_name -> tombola.playlist.v1.Part
-	38, // 40: tombola.playlist.v1.AddPart.input:type_name -> tombola.playlist.v1.PartInput
+	37, // 39: tombola.playlist.v1.AddPart.part:type_name -> tombola.playlist.v1.Part
+	39, // 40: tombola.playlist.v1.AddPart.input:type_name -> tombola.playlist.v1.PartInput
 	3,  // 41: tombola.playlist.v1.GapReport.segment:type_name -> tombola.playlist.v1.Segment
 	3,  // 42: tombola.playlist.v1.Dispute.segment:type_name -> tombola.playlist.v1.Segment
 	3,  // 43: tombola.playlist.v1.Abort.segment:type_name -> tombola.playlist.v1.Segment
-	39, // 44: tombola.playlist.v1.Start.ladder:type_name -> tombola.playlist.v1.Rung
+	40, // 44: tombola.playlist.v1.Start.ladder:type_name -> tombola.playlist.v1.Rung
 	18, // 45: tombola.playlist.v1.Start.sender:type_name -> tombola.playlist.v1.Sender
 	19, // 46: tombola.playlist.v1.Sender.switch:type_name -> tombola.playlist.v1.Switch
-	40, // 47: tombola.playlist.v1.ChannelControl.access:type_name -> tombola.playlist.v1.Access
-	41, // 48: tombola.playlist.v1.ChannelControl.recording:type_name -> tombola.playlist.v1.RecordingOrder
-	42, // 49: tombola.playlist.v1.ChannelControl.recording_log:type_name -> tombola.playlist.v1.RecordingLog
-	30, // 50: tombola.playlist.v1.Collect.answers:type_name -> tombola.playlist.v1.Collect.Answer
-	43, // 51: tombola.playlist.v1.Result.entry:type_name -> tombola.playlist.v1.Entry
-	44, // 52: tombola.playlist.v1.Result.notices:type_name -> tombola.playlist.v1.Notice
-	45, // 53: tombola.playlist.v1.Result.uploads:type_name -> tombola.playlist.v1.Uploads
-	46, // 54: tombola.playlist.v1.Result.committed:type_name -> tombola.playlist.v1.CommittedParts
-	37, // 55: tombola.playlist.v1.Result.cues:type_name -> tombola.playlist.v1.Cue
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	41, // 47: tombola.playlist.v1.ChannelControl.access:type_name -> tombola.playlist.v1.Access
+	42, // 48: tombola.playlist.v1.ChannelControl.recording:type_name -> tombola.playlist.v1.RecordingOrder
+	43, // 49: tombola.playlist.v1.ChannelControl.recording_log:type_name -> tombola.playlist.v1.RecordingLog
+	31, // 50: tombola.playlist.v1.Collect.answers:type_name -> tombola.playlist.v1.Collect.Answer
+	44, // 51: tombola.playlist.v1.Result.entry:type_name -> tombola.playlist.v1.Entry
+	45, // 52: tombola.playlist.v1.Result.notices:type_name -> tombola.playlist.v1.Notice
+	46, // 53: tombola.playlist.v1.Result.uploads:type_name -> tombola.playlist.v1.Uploads
+	47, // 54: tombola.playlist.v1.Result.committed:type_name -> tombola.playlist.v1.CommittedParts
+	38, // 55: tombola.playlist.v1.Result.cues:type_name -> tombola.playlist.v1.Cue
+	30, // 56: tombola.playlist.v1.Result.demand:type_name -> tombola.playlist.v1.Demand
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_tombola_playlist_v1_command_proto_init() }
@@ -2960,7 +3021,7 @@ func file_tombola_playlist_v1_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_playlist_v1_command_proto_rawDesc), len(file_tombola_playlist_v1_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
