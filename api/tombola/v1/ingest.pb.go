@@ -9,6 +9,7 @@
 package tombolav1
 
 import (
+	_ "github.com/tombola-live/tombola/api/tombola/options/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -23,16 +24,18 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// An Ingest is a process that holds RTMP and SRT encoders. It is listed until its key is revoked.
+// An Ingest is a process that holds RTMP and SRT encoders. It is listed until it leaves, or its key is revoked.
 type Ingest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// The name or address at which encoders reach it. Several may share one.
 	Host string `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
 	// 0 means that it does not take that protocol.
-	RtmpPort      uint32 `protobuf:"varint,3,opt,name=rtmp_port,json=rtmpPort,proto3" json:"rtmp_port,omitempty"`
-	RtmpsPort     uint32 `protobuf:"varint,4,opt,name=rtmps_port,json=rtmpsPort,proto3" json:"rtmps_port,omitempty"`
-	SrtPort       uint32 `protobuf:"varint,5,opt,name=srt_port,json=srtPort,proto3" json:"srt_port,omitempty"`
+	RtmpPort  uint32 `protobuf:"varint,3,opt,name=rtmp_port,json=rtmpPort,proto3" json:"rtmp_port,omitempty"`
+	RtmpsPort uint32 `protobuf:"varint,4,opt,name=rtmps_port,json=rtmpsPort,proto3" json:"rtmps_port,omitempty"`
+	SrtPort   uint32 `protobuf:"varint,5,opt,name=srt_port,json=srtPort,proto3" json:"srt_port,omitempty"`
+	// It takes no new encoder, and is about to stop.
+	Draining      bool `protobuf:"varint,6,opt,name=draining,proto3" json:"draining,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -100,6 +103,13 @@ func (x *Ingest) GetSrtPort() uint32 {
 		return x.SrtPort
 	}
 	return 0
+}
+
+func (x *Ingest) GetDraining() bool {
+	if x != nil {
+		return x.Draining
+	}
+	return false
 }
 
 type JoinIngestRequest struct {
@@ -206,14 +216,15 @@ var File_tombola_v1_ingest_proto protoreflect.FileDescriptor
 const file_tombola_v1_ingest_proto_rawDesc = "" +
 	"\n" +
 	"\x17tombola/v1/ingest.proto\x12\n" +
-	"tombola.v1\x1a\x18tombola/v1/records.proto\"\x87\x01\n" +
+	"tombola.v1\x1a tombola/options/v1/options.proto\x1a\x18tombola/v1/records.proto\"\xa9\x01\n" +
 	"\x06Ingest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x1b\n" +
 	"\trtmp_port\x18\x03 \x01(\rR\brtmpPort\x12\x1d\n" +
 	"\n" +
 	"rtmps_port\x18\x04 \x01(\rR\trtmpsPort\x12\x19\n" +
-	"\bsrt_port\x18\x05 \x01(\rR\asrtPort\"Y\n" +
+	"\bsrt_port\x18\x05 \x01(\rR\asrtPort\x12 \n" +
+	"\bdraining\x18\x06 \x01(\bB\x04\x88\xb5\x18\bR\bdraining\"Y\n" +
 	"\x11JoinIngestRequest\x12*\n" +
 	"\x06ingest\x18\x01 \x01(\v2\x12.tombola.v1.IngestR\x06ingest\x12\x18\n" +
 	"\areplace\x18\x02 \x01(\bR\areplace\"E\n" +

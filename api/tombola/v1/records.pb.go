@@ -1570,6 +1570,8 @@ type Gateway struct {
 	Url string `protobuf:"bytes,4,opt,name=url,proto3" json:"url,omitempty"`
 	// It has not reported for a while, and is assigned no workers.
 	Absent bool `protobuf:"varint,5,opt,name=absent,proto3" json:"absent,omitempty"`
+	// It is absent because it has left, and nobody expects it back.
+	Left bool `protobuf:"varint,840,opt,name=left,proto3" json:"left,omitempty"`
 	// Where encoders reach it, on the host of url. 0 means that it does not take that protocol.
 	RtmpPort  uint32 `protobuf:"varint,40,opt,name=rtmp_port,json=rtmpPort,proto3" json:"rtmp_port,omitempty"`
 	SrtPort   uint32 `protobuf:"varint,41,opt,name=srt_port,json=srtPort,proto3" json:"srt_port,omitempty"`
@@ -1644,6 +1646,13 @@ func (x *Gateway) GetUrl() string {
 func (x *Gateway) GetAbsent() bool {
 	if x != nil {
 		return x.Absent
+	}
+	return false
+}
+
+func (x *Gateway) GetLeft() bool {
+	if x != nil {
+		return x.Left
 	}
 	return false
 }
@@ -2830,13 +2839,14 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x14STANDING_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fSTANDING_ACTIVE\x10\x01\x12\x14\n" +
 	"\x10STANDING_RETIRED\x10\x02\x12\x13\n" +
-	"\x0fSTANDING_BANNED\x10\x03\"\xaa\x02\n" +
+	"\x0fSTANDING_BANNED\x10\x03\"\xc5\x02\n" +
 	"\aGateway\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\fR\x03run\x12!\n" +
 	"\flink_address\x18\x03 \x01(\tR\vlinkAddress\x12\x10\n" +
 	"\x03url\x18\x04 \x01(\tR\x03url\x12\x16\n" +
-	"\x06absent\x18\x05 \x01(\bR\x06absent\x12\x1b\n" +
+	"\x06absent\x18\x05 \x01(\bR\x06absent\x12\x19\n" +
+	"\x04left\x18\xc8\x06 \x01(\bB\x04\x88\xb5\x18\bR\x04left\x12\x1b\n" +
 	"\trtmp_port\x18( \x01(\rR\brtmpPort\x12\x19\n" +
 	"\bsrt_port\x18) \x01(\rR\asrtPort\x12\x1d\n" +
 	"\n" +

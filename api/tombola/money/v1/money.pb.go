@@ -79,6 +79,10 @@ type Command struct {
 	//	*Command_RaiseVersion
 	//	*Command_CommitTakedowns
 	//	*Command_SetWitnesses
+	//	*Command_CreateEnrolmentToken
+	//	*Command_RevokeEnrolmentToken
+	//	*Command_Enrol
+	//	*Command_Leave
 	//	*Command_Resume
 	//	*Command_SetOperatorKey
 	//	*Command_CancelWithdrawal
@@ -517,6 +521,42 @@ func (x *Command) GetSetWitnesses() *v1.Witnesses {
 	return nil
 }
 
+func (x *Command) GetCreateEnrolmentToken() *v1.CreateEnrolmentTokenRequest {
+	if x != nil {
+		if x, ok := x.Change.(*Command_CreateEnrolmentToken); ok {
+			return x.CreateEnrolmentToken
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRevokeEnrolmentToken() *v1.RevokeEnrolmentTokenRequest {
+	if x != nil {
+		if x, ok := x.Change.(*Command_RevokeEnrolmentToken); ok {
+			return x.RevokeEnrolmentToken
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetEnrol() *Enrolment {
+	if x != nil {
+		if x, ok := x.Change.(*Command_Enrol); ok {
+			return x.Enrol
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetLeave() *v1.LeaveRequest {
+	if x != nil {
+		if x, ok := x.Change.(*Command_Leave); ok {
+			return x.Leave
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetResume() *v1.ResumeRequest {
 	if x != nil {
 		if x, ok := x.Change.(*Command_Resume); ok {
@@ -715,6 +755,23 @@ type Command_SetWitnesses struct {
 	SetWitnesses *v1.Witnesses `protobuf:"bytes,140,opt,name=set_witnesses,json=setWitnesses,proto3,oneof"`
 }
 
+type Command_CreateEnrolmentToken struct {
+	CreateEnrolmentToken *v1.CreateEnrolmentTokenRequest `protobuf:"bytes,840,opt,name=create_enrolment_token,json=createEnrolmentToken,proto3,oneof"`
+}
+
+type Command_RevokeEnrolmentToken struct {
+	RevokeEnrolmentToken *v1.RevokeEnrolmentTokenRequest `protobuf:"bytes,841,opt,name=revoke_enrolment_token,json=revokeEnrolmentToken,proto3,oneof"`
+}
+
+type Command_Enrol struct {
+	Enrol *Enrolment `protobuf:"bytes,842,opt,name=enrol,proto3,oneof"`
+}
+
+type Command_Leave struct {
+	// It has the role and name of whoever leaves, or neither for the caller as a worker.
+	Leave *v1.LeaveRequest `protobuf:"bytes,843,opt,name=leave,proto3,oneof"`
+}
+
 type Command_Resume struct {
 	Resume *v1.ResumeRequest `protobuf:"bytes,150,opt,name=resume,proto3,oneof"`
 }
@@ -804,6 +861,14 @@ func (*Command_RaiseVersion) isCommand_Change() {}
 func (*Command_CommitTakedowns) isCommand_Change() {}
 
 func (*Command_SetWitnesses) isCommand_Change() {}
+
+func (*Command_CreateEnrolmentToken) isCommand_Change() {}
+
+func (*Command_RevokeEnrolmentToken) isCommand_Change() {}
+
+func (*Command_Enrol) isCommand_Change() {}
+
+func (*Command_Leave) isCommand_Change() {}
 
 func (*Command_Resume) isCommand_Change() {}
 
@@ -1204,6 +1269,76 @@ func (x *Join) GetSalt() uint64 {
 	return 0
 }
 
+// An Enrolment spends a token on the caller's key.
+type Enrolment struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	SecretHash []byte                 `protobuf:"bytes,1,opt,name=secret_hash,json=secretHash,proto3" json:"secret_hash,omitempty"`
+	Role       string                 `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
+	Name       string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	// As in Join.
+	Salt          uint64 `protobuf:"varint,4,opt,name=salt,proto3" json:"salt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Enrolment) Reset() {
+	*x = Enrolment{}
+	mi := &file_tombola_money_v1_money_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Enrolment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Enrolment) ProtoMessage() {}
+
+func (x *Enrolment) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_money_v1_money_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Enrolment.ProtoReflect.Descriptor instead.
+func (*Enrolment) Descriptor() ([]byte, []int) {
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Enrolment) GetSecretHash() []byte {
+	if x != nil {
+		return x.SecretHash
+	}
+	return nil
+}
+
+func (x *Enrolment) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
+}
+
+func (x *Enrolment) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Enrolment) GetSalt() uint64 {
+	if x != nil {
+		return x.Salt
+	}
+	return 0
+}
+
 // A Claim is what matters of a ticket.
 type Claim struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1218,7 +1353,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[8]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1230,7 +1365,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[8]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1243,7 +1378,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{8}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Claim) GetBook() []byte {
@@ -1286,7 +1421,7 @@ type TicketRegistration struct {
 
 func (x *TicketRegistration) Reset() {
 	*x = TicketRegistration{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[9]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1298,7 +1433,7 @@ func (x *TicketRegistration) String() string {
 func (*TicketRegistration) ProtoMessage() {}
 
 func (x *TicketRegistration) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[9]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1311,7 +1446,7 @@ func (x *TicketRegistration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TicketRegistration.ProtoReflect.Descriptor instead.
 func (*TicketRegistration) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{9}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TicketRegistration) GetRequest() *v1.LodgeRequest {
@@ -1342,7 +1477,7 @@ type StandbyExchange struct {
 
 func (x *StandbyExchange) Reset() {
 	*x = StandbyExchange{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[10]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1489,7 @@ func (x *StandbyExchange) String() string {
 func (*StandbyExchange) ProtoMessage() {}
 
 func (x *StandbyExchange) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[10]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1502,7 @@ func (x *StandbyExchange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandbyExchange.ProtoReflect.Descriptor instead.
 func (*StandbyExchange) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{10}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StandbyExchange) GetRequest() *v1.ExchangeStandbyRequest {
@@ -1415,7 +1550,7 @@ type Standby struct {
 
 func (x *Standby) Reset() {
 	*x = Standby{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[11]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1427,7 +1562,7 @@ func (x *Standby) String() string {
 func (*Standby) ProtoMessage() {}
 
 func (x *Standby) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[11]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1440,7 +1575,7 @@ func (x *Standby) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standby.ProtoReflect.Descriptor instead.
 func (*Standby) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{11}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Standby) GetSetAside() map[string]uint64 {
@@ -1533,10 +1668,11 @@ type Snapshot struct {
 	// The newest version of a record that is forgotten.
 	ForgottenVersion uint64 `protobuf:"varint,32,opt,name=forgotten_version,json=forgottenVersion,proto3" json:"forgotten_version,omitempty"`
 	// Since version 6.
-	Fund     *v1.Fund     `protobuf:"bytes,60,opt,name=fund,proto3" json:"fund,omitempty"`
-	History  *History     `protobuf:"bytes,50,opt,name=history,proto3" json:"history,omitempty"`
-	Recovery *Recovery    `protobuf:"bytes,51,opt,name=recovery,proto3" json:"recovery,omitempty"`
-	Ingests  []*v1.Ingest `protobuf:"bytes,110,rep,name=ingests,proto3" json:"ingests,omitempty"`
+	Fund            *v1.Fund             `protobuf:"bytes,60,opt,name=fund,proto3" json:"fund,omitempty"`
+	History         *History             `protobuf:"bytes,50,opt,name=history,proto3" json:"history,omitempty"`
+	Recovery        *Recovery            `protobuf:"bytes,51,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	Ingests         []*v1.Ingest         `protobuf:"bytes,110,rep,name=ingests,proto3" json:"ingests,omitempty"`
+	EnrolmentTokens []*v1.EnrolmentToken `protobuf:"bytes,840,rep,name=enrolment_tokens,json=enrolmentTokens,proto3" json:"enrolment_tokens,omitempty"`
 	// Since version 7. Each account's oldest come first.
 	Arrears []*UnpaidOrder `protobuf:"bytes,190,rep,name=arrears,proto3" json:"arrears,omitempty"`
 	// Since version 7.
@@ -1554,7 +1690,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[12]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1566,7 +1702,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[12]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1579,7 +1715,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{12}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Snapshot) GetVersion() uint32 {
@@ -1771,6 +1907,13 @@ func (x *Snapshot) GetIngests() []*v1.Ingest {
 	return nil
 }
 
+func (x *Snapshot) GetEnrolmentTokens() []*v1.EnrolmentToken {
+	if x != nil {
+		return x.EnrolmentTokens
+	}
+	return nil
+}
+
 func (x *Snapshot) GetArrears() []*UnpaidOrder {
 	if x != nil {
 		return x.Arrears
@@ -1850,7 +1993,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[13]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1862,7 +2005,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[13]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1875,7 +2018,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{13}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Lineage) GetPresent() *v1.Life {
@@ -1978,7 +2121,7 @@ type Convict struct {
 
 func (x *Convict) Reset() {
 	*x = Convict{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[14]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1990,7 +2133,7 @@ func (x *Convict) String() string {
 func (*Convict) ProtoMessage() {}
 
 func (x *Convict) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[14]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2003,7 +2146,7 @@ func (x *Convict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Convict.ProtoReflect.Descriptor instead.
 func (*Convict) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{14}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Convict) GetWorker() []byte {
@@ -2054,7 +2197,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[15]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2066,7 +2209,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[15]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2079,7 +2222,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{15}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Record) GetVersion() uint64 {
@@ -2219,7 +2362,7 @@ type OperatorState struct {
 
 func (x *OperatorState) Reset() {
 	*x = OperatorState{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[16]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2231,7 +2374,7 @@ func (x *OperatorState) String() string {
 func (*OperatorState) ProtoMessage() {}
 
 func (x *OperatorState) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[16]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2244,7 +2387,7 @@ func (x *OperatorState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperatorState.ProtoReflect.Descriptor instead.
 func (*OperatorState) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{16}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *OperatorState) GetOperator() *v1.Operator {
@@ -2286,7 +2429,7 @@ type UnpaidOrder struct {
 
 func (x *UnpaidOrder) Reset() {
 	*x = UnpaidOrder{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[17]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2298,7 +2441,7 @@ func (x *UnpaidOrder) String() string {
 func (*UnpaidOrder) ProtoMessage() {}
 
 func (x *UnpaidOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[17]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2311,7 +2454,7 @@ func (x *UnpaidOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnpaidOrder.ProtoReflect.Descriptor instead.
 func (*UnpaidOrder) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{17}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *UnpaidOrder) GetRun() []byte {
@@ -2338,7 +2481,7 @@ type Runs struct {
 
 func (x *Runs) Reset() {
 	*x = Runs{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[18]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2350,7 +2493,7 @@ func (x *Runs) String() string {
 func (*Runs) ProtoMessage() {}
 
 func (x *Runs) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[18]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2363,7 +2506,7 @@ func (x *Runs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Runs.ProtoReflect.Descriptor instead.
 func (*Runs) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{18}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Runs) GetGateway() string {
@@ -2391,7 +2534,7 @@ type DueBooks struct {
 
 func (x *DueBooks) Reset() {
 	*x = DueBooks{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[19]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2403,7 +2546,7 @@ func (x *DueBooks) String() string {
 func (*DueBooks) ProtoMessage() {}
 
 func (x *DueBooks) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[19]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2416,7 +2559,7 @@ func (x *DueBooks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DueBooks.ProtoReflect.Descriptor instead.
 func (*DueBooks) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{19}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DueBooks) GetRound() uint64 {
@@ -2455,7 +2598,7 @@ type Unlock struct {
 
 func (x *Unlock) Reset() {
 	*x = Unlock{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[20]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2467,7 +2610,7 @@ func (x *Unlock) String() string {
 func (*Unlock) ProtoMessage() {}
 
 func (x *Unlock) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[20]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2480,7 +2623,7 @@ func (x *Unlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unlock.ProtoReflect.Descriptor instead.
 func (*Unlock) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{20}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Unlock) GetRound() uint64 {
@@ -2586,7 +2729,7 @@ type Requests struct {
 
 func (x *Requests) Reset() {
 	*x = Requests{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[21]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2598,7 +2741,7 @@ func (x *Requests) String() string {
 func (*Requests) ProtoMessage() {}
 
 func (x *Requests) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[21]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2611,7 +2754,7 @@ func (x *Requests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Requests.ProtoReflect.Descriptor instead.
 func (*Requests) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{21}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Requests) GetScope() []byte {
@@ -2639,7 +2782,7 @@ type SlatePicture struct {
 
 func (x *SlatePicture) Reset() {
 	*x = SlatePicture{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[22]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2651,7 +2794,7 @@ func (x *SlatePicture) String() string {
 func (*SlatePicture) ProtoMessage() {}
 
 func (x *SlatePicture) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[22]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2664,7 +2807,7 @@ func (x *SlatePicture) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlatePicture.ProtoReflect.Descriptor instead.
 func (*SlatePicture) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{22}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SlatePicture) GetAccount() string {
@@ -2692,7 +2835,7 @@ type Lineage_Stamp struct {
 
 func (x *Lineage_Stamp) Reset() {
 	*x = Lineage_Stamp{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[24]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2704,7 +2847,7 @@ func (x *Lineage_Stamp) String() string {
 func (*Lineage_Stamp) ProtoMessage() {}
 
 func (x *Lineage_Stamp) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[24]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2717,7 +2860,7 @@ func (x *Lineage_Stamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage_Stamp.ProtoReflect.Descriptor instead.
 func (*Lineage_Stamp) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{13, 0}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{14, 0}
 }
 
 func (x *Lineage_Stamp) GetLifeUnixMs() int64 {
@@ -2749,7 +2892,7 @@ type Convict_Refund struct {
 
 func (x *Convict_Refund) Reset() {
 	*x = Convict_Refund{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[27]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2761,7 +2904,7 @@ func (x *Convict_Refund) String() string {
 func (*Convict_Refund) ProtoMessage() {}
 
 func (x *Convict_Refund) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[27]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2774,7 +2917,7 @@ func (x *Convict_Refund) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Convict_Refund.ProtoReflect.Descriptor instead.
 func (*Convict_Refund) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{14, 0}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{15, 0}
 }
 
 func (x *Convict_Refund) GetAccount() string {
@@ -2824,13 +2967,15 @@ type Runs_Run struct {
 	PaidWhole    []*Runs_BookMark `protobuf:"bytes,9,rep,name=paid_whole,json=paidWhole,proto3" json:"paid_whole,omitempty"`
 	// Its debts whose voiding_report has not come.
 	DebtsAwaitingVoids []*v1.EarnedDebt `protobuf:"bytes,10,rep,name=debts_awaiting_voids,json=debtsAwaitingVoids,proto3" json:"debts_awaiting_voids,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// It has left, so a report that comes late does not bring it back.
+	Left          bool `protobuf:"varint,840,opt,name=left,proto3" json:"left,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Runs_Run) Reset() {
 	*x = Runs_Run{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[28]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2842,7 +2987,7 @@ func (x *Runs_Run) String() string {
 func (*Runs_Run) ProtoMessage() {}
 
 func (x *Runs_Run) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[28]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2855,7 +3000,7 @@ func (x *Runs_Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Runs_Run.ProtoReflect.Descriptor instead.
 func (*Runs_Run) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{18, 0}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{19, 0}
 }
 
 func (x *Runs_Run) GetStart() *v1.StartRunRequest {
@@ -2928,6 +3073,13 @@ func (x *Runs_Run) GetDebtsAwaitingVoids() []*v1.EarnedDebt {
 	return nil
 }
 
+func (x *Runs_Run) GetLeft() bool {
+	if x != nil {
+		return x.Left
+	}
+	return false
+}
+
 type Runs_BookMark struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The report that had its voids, or else the run's next one.
@@ -2939,7 +3091,7 @@ type Runs_BookMark struct {
 
 func (x *Runs_BookMark) Reset() {
 	*x = Runs_BookMark{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[29]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2951,7 +3103,7 @@ func (x *Runs_BookMark) String() string {
 func (*Runs_BookMark) ProtoMessage() {}
 
 func (x *Runs_BookMark) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[29]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2964,7 +3116,7 @@ func (x *Runs_BookMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Runs_BookMark.ProtoReflect.Descriptor instead.
 func (*Runs_BookMark) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{18, 1}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{19, 1}
 }
 
 func (x *Runs_BookMark) GetReport() uint64 {
@@ -2985,7 +3137,7 @@ var File_tombola_money_v1_money_proto protoreflect.FileDescriptor
 
 const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctombola/money/v1/money.proto\x12\x10tombola.money.v1\x1a\x1etombola/money/v1/history.proto\x1a tombola/options/v1/options.proto\x1a\x15tombola/v1/fund.proto\x1a\x17tombola/v1/ingest.proto\x1a\x17tombola/v1/ledger.proto\x1a\x18tombola/v1/library.proto\x1a\x19tombola/v1/playback.proto\x1a\x18tombola/v1/records.proto\x1a\x18tombola/v1/standby.proto\"\x96\x18\n" +
+	"\x1ctombola/money/v1/money.proto\x12\x10tombola.money.v1\x1a\x1etombola/money/v1/history.proto\x1a tombola/options/v1/options.proto\x1a\x1atombola/v1/enrolment.proto\x1a\x15tombola/v1/fund.proto\x1a\x17tombola/v1/ingest.proto\x1a\x17tombola/v1/ledger.proto\x1a\x18tombola/v1/library.proto\x1a\x19tombola/v1/playback.proto\x1a\x18tombola/v1/records.proto\x1a\x18tombola/v1/standby.proto\"\xdb\x1a\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x120\n" +
 	"\x06caller\x18\x02 \x01(\v2\x18.tombola.money.v1.CallerR\x06caller\x12\x17\n" +
@@ -3038,7 +3190,11 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\x10exchange_standby\x18\xc8\x01 \x01(\v2!.tombola.money.v1.StandbyExchangeB\x04\x88\xb5\x18\bH\x00R\x0fexchangeStandby\x12F\n" +
 	"\rraise_version\x18Z \x01(\v2\x1f.tombola.v1.RaiseVersionRequestH\x00R\fraiseVersion\x12U\n" +
 	"\x10commit_takedowns\x18y \x01(\v2\".tombola.v1.CommitTakedownsRequestB\x04\x88\xb5\x18\bH\x00R\x0fcommitTakedowns\x12C\n" +
-	"\rset_witnesses\x18\x8c\x01 \x01(\v2\x15.tombola.v1.WitnessesB\x04\x88\xb5\x18\bH\x00R\fsetWitnesses\x12:\n" +
+	"\rset_witnesses\x18\x8c\x01 \x01(\v2\x15.tombola.v1.WitnessesB\x04\x88\xb5\x18\bH\x00R\fsetWitnesses\x12f\n" +
+	"\x16create_enrolment_token\x18\xc8\x06 \x01(\v2'.tombola.v1.CreateEnrolmentTokenRequestB\x04\x88\xb5\x18\bH\x00R\x14createEnrolmentToken\x12f\n" +
+	"\x16revoke_enrolment_token\x18\xc9\x06 \x01(\v2'.tombola.v1.RevokeEnrolmentTokenRequestB\x04\x88\xb5\x18\bH\x00R\x14revokeEnrolmentToken\x12:\n" +
+	"\x05enrol\x18\xca\x06 \x01(\v2\x1b.tombola.money.v1.EnrolmentB\x04\x88\xb5\x18\bH\x00R\x05enrol\x127\n" +
+	"\x05leave\x18\xcb\x06 \x01(\v2\x18.tombola.v1.LeaveRequestB\x04\x88\xb5\x18\bH\x00R\x05leave\x12:\n" +
 	"\x06resume\x18\x96\x01 \x01(\v2\x19.tombola.v1.ResumeRequestB\x04\x88\xb5\x18\bH\x00R\x06resume\x12T\n" +
 	"\x10set_operator_key\x18\xa0\x01 \x01(\v2!.tombola.v1.SetOperatorKeyRequestB\x04\x88\xb5\x18\bH\x00R\x0esetOperatorKey\x12Y\n" +
 	"\x11cancel_withdrawal\x18\xa1\x01 \x01(\v2#.tombola.v1.CancelWithdrawalRequestB\x04\x88\xb5\x18\bH\x00R\x10cancelWithdrawalB\b\n" +
@@ -3067,7 +3223,13 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\tlocations\x18\x02 \x03(\tR\tlocations\"S\n" +
 	"\x04Join\x127\n" +
 	"\arequest\x18\x01 \x01(\v2\x1d.tombola.v1.JoinWorkerRequestR\arequest\x12\x12\n" +
-	"\x04salt\x18\x02 \x01(\x04R\x04salt\"n\n" +
+	"\x04salt\x18\x02 \x01(\x04R\x04salt\"h\n" +
+	"\tEnrolment\x12\x1f\n" +
+	"\vsecret_hash\x18\x01 \x01(\fR\n" +
+	"secretHash\x12\x12\n" +
+	"\x04role\x18\x02 \x01(\tR\x04role\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\x12\x12\n" +
+	"\x04salt\x18\x04 \x01(\x04R\x04salt\"n\n" +
 	"\x05Claim\x12\x12\n" +
 	"\x04book\x18\x01 \x01(\fR\x04book\x12'\n" +
 	"\x05slice\x18\x02 \x01(\v2\x11.tombola.v1.SliceR\x05slice\x12\x16\n" +
@@ -3094,7 +3256,7 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"secretFrom\x1a;\n" +
 	"\rSetAsideEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xce\f\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x9c\r\n" +
 	"\bSnapshot\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12'\n" +
 	"\x05rules\x18\x02 \x01(\v2\x11.tombola.v1.RulesR\x05rules\x12\x14\n" +
@@ -3126,7 +3288,8 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\x04fund\x18< \x01(\v2\x10.tombola.v1.FundR\x04fund\x123\n" +
 	"\ahistory\x182 \x01(\v2\x19.tombola.money.v1.HistoryR\ahistory\x126\n" +
 	"\brecovery\x183 \x01(\v2\x1a.tombola.money.v1.RecoveryR\brecovery\x12,\n" +
-	"\aingests\x18n \x03(\v2\x12.tombola.v1.IngestR\aingests\x128\n" +
+	"\aingests\x18n \x03(\v2\x12.tombola.v1.IngestR\aingests\x12L\n" +
+	"\x10enrolment_tokens\x18\xc8\x06 \x03(\v2\x1a.tombola.v1.EnrolmentTokenB\x04\x88\xb5\x18\bR\x0fenrolmentTokens\x128\n" +
 	"\aarrears\x18\xbe\x01 \x03(\v2\x1d.tombola.money.v1.UnpaidOrderR\aarrears\x12I\n" +
 	"\x0frecording_store\x18x \x01(\v2 .tombola.money.v1.RecordingStoreR\x0erecordingStore\x12-\n" +
 	"\acallers\x18\x82\x01 \x03(\v2\x12.tombola.v1.HolderR\acallers\x12:\n" +
@@ -3186,10 +3349,10 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\runlogged_days\x18\x04 \x03(\rR\funloggedDays\"X\n" +
 	"\vUnpaidOrder\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\fR\x03run\x127\n" +
-	"\x05order\x18\x02 \x01(\v2!.tombola.v1.BuyBooksRequest.OrderR\x05order\"\xd0\x04\n" +
+	"\x05order\x18\x02 \x01(\v2!.tombola.v1.BuyBooksRequest.OrderR\x05order\"\xeb\x04\n" +
 	"\x04Runs\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12.\n" +
-	"\x04runs\x18\x02 \x03(\v2\x1a.tombola.money.v1.Runs.RunR\x04runs\x1a\xc5\x03\n" +
+	"\x04runs\x18\x02 \x03(\v2\x1a.tombola.money.v1.Runs.RunR\x04runs\x1a\xe0\x03\n" +
 	"\x03Run\x121\n" +
 	"\x05start\x18\x01 \x01(\v2\x1b.tombola.v1.StartRunRequestR\x05start\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
@@ -3202,7 +3365,8 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\n" +
 	"paid_whole\x18\t \x03(\v2\x1f.tombola.money.v1.Runs.BookMarkR\tpaidWhole\x12H\n" +
 	"\x14debts_awaiting_voids\x18\n" +
-	" \x03(\v2\x16.tombola.v1.EarnedDebtR\x12debtsAwaitingVoids\x1a6\n" +
+	" \x03(\v2\x16.tombola.v1.EarnedDebtR\x12debtsAwaitingVoids\x12\x19\n" +
+	"\x04left\x18\xc8\x06 \x01(\bB\x04\x88\xb5\x18\bR\x04left\x1a6\n" +
 	"\bBookMark\x12\x16\n" +
 	"\x06report\x18\x01 \x01(\x04R\x06report\x12\x12\n" +
 	"\x04book\x18\x02 \x01(\fR\x04book\"H\n" +
@@ -3239,209 +3403,219 @@ func file_tombola_money_v1_money_proto_rawDescGZIP() []byte {
 	return file_tombola_money_v1_money_proto_rawDescData
 }
 
-var file_tombola_money_v1_money_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_tombola_money_v1_money_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_tombola_money_v1_money_proto_goTypes = []any{
-	(*Command)(nil),                      // 0: tombola.money.v1.Command
-	(*CellEnds)(nil),                     // 1: tombola.money.v1.CellEnds
-	(*Forget)(nil),                       // 2: tombola.money.v1.Forget
-	(*Forgetting)(nil),                   // 3: tombola.money.v1.Forgetting
-	(*Caller)(nil),                       // 4: tombola.money.v1.Caller
-	(*Restore)(nil),                      // 5: tombola.money.v1.Restore
-	(*RecordingStore)(nil),               // 6: tombola.money.v1.RecordingStore
-	(*Join)(nil),                         // 7: tombola.money.v1.Join
-	(*Claim)(nil),                        // 8: tombola.money.v1.Claim
-	(*TicketRegistration)(nil),           // 9: tombola.money.v1.TicketRegistration
-	(*StandbyExchange)(nil),              // 10: tombola.money.v1.StandbyExchange
-	(*Standby)(nil),                      // 11: tombola.money.v1.Standby
-	(*Snapshot)(nil),                     // 12: tombola.money.v1.Snapshot
-	(*Lineage)(nil),                      // 13: tombola.money.v1.Lineage
-	(*Convict)(nil),                      // 14: tombola.money.v1.Convict
-	(*Record)(nil),                       // 15: tombola.money.v1.Record
-	(*OperatorState)(nil),                // 16: tombola.money.v1.OperatorState
-	(*UnpaidOrder)(nil),                  // 17: tombola.money.v1.UnpaidOrder
-	(*Runs)(nil),                         // 18: tombola.money.v1.Runs
-	(*DueBooks)(nil),                     // 19: tombola.money.v1.DueBooks
-	(*Unlock)(nil),                       // 20: tombola.money.v1.Unlock
-	(*Requests)(nil),                     // 21: tombola.money.v1.Requests
-	(*SlatePicture)(nil),                 // 22: tombola.money.v1.SlatePicture
-	nil,                                  // 23: tombola.money.v1.Standby.SetAsideEntry
-	(*Lineage_Stamp)(nil),                // 24: tombola.money.v1.Lineage.Stamp
-	nil,                                  // 25: tombola.money.v1.Lineage.StampsEntry
-	nil,                                  // 26: tombola.money.v1.Lineage.LastChangesEntry
-	(*Convict_Refund)(nil),               // 27: tombola.money.v1.Convict.Refund
-	(*Runs_Run)(nil),                     // 28: tombola.money.v1.Runs.Run
-	(*Runs_BookMark)(nil),                // 29: tombola.money.v1.Runs.BookMark
-	(*v1.Rules)(nil),                     // 30: tombola.v1.Rules
-	(*v1.Draw)(nil),                      // 31: tombola.v1.Draw
-	(*v1.CreateAccountRequest)(nil),      // 32: tombola.v1.CreateAccountRequest
-	(*v1.FundAccountRequest)(nil),        // 33: tombola.v1.FundAccountRequest
-	(*v1.SetRateCapRequest)(nil),         // 34: tombola.v1.SetRateCapRequest
-	(*v1.WithdrawFundsRequest)(nil),      // 35: tombola.v1.WithdrawFundsRequest
-	(*v1.Channel)(nil),                   // 36: tombola.v1.Channel
-	(*v1.UpdateChannelRequest)(nil),      // 37: tombola.v1.UpdateChannelRequest
-	(*v1.CreateOperatorRequest)(nil),     // 38: tombola.v1.CreateOperatorRequest
-	(*v1.FundOperatorRequest)(nil),       // 39: tombola.v1.FundOperatorRequest
-	(*v1.WithdrawEarningsRequest)(nil),   // 40: tombola.v1.WithdrawEarningsRequest
-	(*v1.RetireWorkerRequest)(nil),       // 41: tombola.v1.RetireWorkerRequest
-	(*v1.Conviction)(nil),                // 42: tombola.v1.Conviction
-	(*v1.StartRunRequest)(nil),           // 43: tombola.v1.StartRunRequest
-	(*v1.BuyBooksRequest)(nil),           // 44: tombola.v1.BuyBooksRequest
-	(*v1.ReportRequest)(nil),             // 45: tombola.v1.ReportRequest
-	(*v1.Holder)(nil),                    // 46: tombola.v1.Holder
-	(*v1.ApproveEngineRequest)(nil),      // 47: tombola.v1.ApproveEngineRequest
-	(*v1.RetireEngineRequest)(nil),       // 48: tombola.v1.RetireEngineRequest
-	(*v1.OverturnRequest)(nil),           // 49: tombola.v1.OverturnRequest
-	(*v1.UpdateAccountRequest)(nil),      // 50: tombola.v1.UpdateAccountRequest
-	(*v1.RedoRequest)(nil),               // 51: tombola.v1.RedoRequest
-	(*v1.ReleaseWithdrawalsRequest)(nil), // 52: tombola.v1.ReleaseWithdrawalsRequest
-	(*v1.BackupRequest)(nil),             // 53: tombola.v1.BackupRequest
-	(*v1.UpdateFundRequest)(nil),         // 54: tombola.v1.UpdateFundRequest
-	(*v1.ReviewRefundsRequest)(nil),      // 55: tombola.v1.ReviewRefundsRequest
-	(*v1.CreateSigningKeyRequest)(nil),   // 56: tombola.v1.CreateSigningKeyRequest
-	(*v1.RevokeSigningKeyRequest)(nil),   // 57: tombola.v1.RevokeSigningKeyRequest
-	(*v1.Ingest)(nil),                    // 58: tombola.v1.Ingest
-	(*v1.RaiseVersionRequest)(nil),       // 59: tombola.v1.RaiseVersionRequest
-	(*v1.CommitTakedownsRequest)(nil),    // 60: tombola.v1.CommitTakedownsRequest
-	(*v1.Witnesses)(nil),                 // 61: tombola.v1.Witnesses
-	(*v1.ResumeRequest)(nil),             // 62: tombola.v1.ResumeRequest
-	(*v1.SetOperatorKeyRequest)(nil),     // 63: tombola.v1.SetOperatorKeyRequest
-	(*v1.CancelWithdrawalRequest)(nil),   // 64: tombola.v1.CancelWithdrawalRequest
-	(*Replay)(nil),                       // 65: tombola.money.v1.Replay
-	(*v1.JoinWorkerRequest)(nil),         // 66: tombola.v1.JoinWorkerRequest
-	(*v1.Slice)(nil),                     // 67: tombola.v1.Slice
-	(*v1.LodgeRequest)(nil),              // 68: tombola.v1.LodgeRequest
-	(*v1.ExchangeStandbyRequest)(nil),    // 69: tombola.v1.ExchangeStandbyRequest
-	(*v1.StandbyAmount)(nil),             // 70: tombola.v1.StandbyAmount
-	(*v1.StandbyGrants)(nil),             // 71: tombola.v1.StandbyGrants
-	(*v1.Stub)(nil),                      // 72: tombola.v1.Stub
-	(*v1.Fund)(nil),                      // 73: tombola.v1.Fund
-	(*History)(nil),                      // 74: tombola.money.v1.History
-	(*Recovery)(nil),                     // 75: tombola.money.v1.Recovery
-	(*v1.Life)(nil),                      // 76: tombola.v1.Life
-	(*v1.Change)(nil),                    // 77: tombola.v1.Change
-	(v1.Worker_Standing)(0),              // 78: tombola.v1.Worker.Standing
-	(*v1.Account)(nil),                   // 79: tombola.v1.Account
-	(*v1.Worker)(nil),                    // 80: tombola.v1.Worker
-	(*v1.Gateway)(nil),                   // 81: tombola.v1.Gateway
-	(*v1.Engine)(nil),                    // 82: tombola.v1.Engine
-	(*v1.Operator)(nil),                  // 83: tombola.v1.Operator
-	(*v1.Day)(nil),                       // 84: tombola.v1.Day
-	(*v1.BuyBooksRequest_Order)(nil),     // 85: tombola.v1.BuyBooksRequest.Order
-	(*v1.Book)(nil),                      // 86: tombola.v1.Book
-	(*v1.LastChange)(nil),                // 87: tombola.v1.LastChange
-	(*v1.ReportResponse)(nil),            // 88: tombola.v1.ReportResponse
-	(*v1.EarnedDebt)(nil),                // 89: tombola.v1.EarnedDebt
+	(*Command)(nil),                        // 0: tombola.money.v1.Command
+	(*CellEnds)(nil),                       // 1: tombola.money.v1.CellEnds
+	(*Forget)(nil),                         // 2: tombola.money.v1.Forget
+	(*Forgetting)(nil),                     // 3: tombola.money.v1.Forgetting
+	(*Caller)(nil),                         // 4: tombola.money.v1.Caller
+	(*Restore)(nil),                        // 5: tombola.money.v1.Restore
+	(*RecordingStore)(nil),                 // 6: tombola.money.v1.RecordingStore
+	(*Join)(nil),                           // 7: tombola.money.v1.Join
+	(*Enrolment)(nil),                      // 8: tombola.money.v1.Enrolment
+	(*Claim)(nil),                          // 9: tombola.money.v1.Claim
+	(*TicketRegistration)(nil),             // 10: tombola.money.v1.TicketRegistration
+	(*StandbyExchange)(nil),                // 11: tombola.money.v1.StandbyExchange
+	(*Standby)(nil),                        // 12: tombola.money.v1.Standby
+	(*Snapshot)(nil),                       // 13: tombola.money.v1.Snapshot
+	(*Lineage)(nil),                        // 14: tombola.money.v1.Lineage
+	(*Convict)(nil),                        // 15: tombola.money.v1.Convict
+	(*Record)(nil),                         // 16: tombola.money.v1.Record
+	(*OperatorState)(nil),                  // 17: tombola.money.v1.OperatorState
+	(*UnpaidOrder)(nil),                    // 18: tombola.money.v1.UnpaidOrder
+	(*Runs)(nil),                           // 19: tombola.money.v1.Runs
+	(*DueBooks)(nil),                       // 20: tombola.money.v1.DueBooks
+	(*Unlock)(nil),                         // 21: tombola.money.v1.Unlock
+	(*Requests)(nil),                       // 22: tombola.money.v1.Requests
+	(*SlatePicture)(nil),                   // 23: tombola.money.v1.SlatePicture
+	nil,                                    // 24: tombola.money.v1.Standby.SetAsideEntry
+	(*Lineage_Stamp)(nil),                  // 25: tombola.money.v1.Lineage.Stamp
+	nil,                                    // 26: tombola.money.v1.Lineage.StampsEntry
+	nil,                                    // 27: tombola.money.v1.Lineage.LastChangesEntry
+	(*Convict_Refund)(nil),                 // 28: tombola.money.v1.Convict.Refund
+	(*Runs_Run)(nil),                       // 29: tombola.money.v1.Runs.Run
+	(*Runs_BookMark)(nil),                  // 30: tombola.money.v1.Runs.BookMark
+	(*v1.Rules)(nil),                       // 31: tombola.v1.Rules
+	(*v1.Draw)(nil),                        // 32: tombola.v1.Draw
+	(*v1.CreateAccountRequest)(nil),        // 33: tombola.v1.CreateAccountRequest
+	(*v1.FundAccountRequest)(nil),          // 34: tombola.v1.FundAccountRequest
+	(*v1.SetRateCapRequest)(nil),           // 35: tombola.v1.SetRateCapRequest
+	(*v1.WithdrawFundsRequest)(nil),        // 36: tombola.v1.WithdrawFundsRequest
+	(*v1.Channel)(nil),                     // 37: tombola.v1.Channel
+	(*v1.UpdateChannelRequest)(nil),        // 38: tombola.v1.UpdateChannelRequest
+	(*v1.CreateOperatorRequest)(nil),       // 39: tombola.v1.CreateOperatorRequest
+	(*v1.FundOperatorRequest)(nil),         // 40: tombola.v1.FundOperatorRequest
+	(*v1.WithdrawEarningsRequest)(nil),     // 41: tombola.v1.WithdrawEarningsRequest
+	(*v1.RetireWorkerRequest)(nil),         // 42: tombola.v1.RetireWorkerRequest
+	(*v1.Conviction)(nil),                  // 43: tombola.v1.Conviction
+	(*v1.StartRunRequest)(nil),             // 44: tombola.v1.StartRunRequest
+	(*v1.BuyBooksRequest)(nil),             // 45: tombola.v1.BuyBooksRequest
+	(*v1.ReportRequest)(nil),               // 46: tombola.v1.ReportRequest
+	(*v1.Holder)(nil),                      // 47: tombola.v1.Holder
+	(*v1.ApproveEngineRequest)(nil),        // 48: tombola.v1.ApproveEngineRequest
+	(*v1.RetireEngineRequest)(nil),         // 49: tombola.v1.RetireEngineRequest
+	(*v1.OverturnRequest)(nil),             // 50: tombola.v1.OverturnRequest
+	(*v1.UpdateAccountRequest)(nil),        // 51: tombola.v1.UpdateAccountRequest
+	(*v1.RedoRequest)(nil),                 // 52: tombola.v1.RedoRequest
+	(*v1.ReleaseWithdrawalsRequest)(nil),   // 53: tombola.v1.ReleaseWithdrawalsRequest
+	(*v1.BackupRequest)(nil),               // 54: tombola.v1.BackupRequest
+	(*v1.UpdateFundRequest)(nil),           // 55: tombola.v1.UpdateFundRequest
+	(*v1.ReviewRefundsRequest)(nil),        // 56: tombola.v1.ReviewRefundsRequest
+	(*v1.CreateSigningKeyRequest)(nil),     // 57: tombola.v1.CreateSigningKeyRequest
+	(*v1.RevokeSigningKeyRequest)(nil),     // 58: tombola.v1.RevokeSigningKeyRequest
+	(*v1.Ingest)(nil),                      // 59: tombola.v1.Ingest
+	(*v1.RaiseVersionRequest)(nil),         // 60: tombola.v1.RaiseVersionRequest
+	(*v1.CommitTakedownsRequest)(nil),      // 61: tombola.v1.CommitTakedownsRequest
+	(*v1.Witnesses)(nil),                   // 62: tombola.v1.Witnesses
+	(*v1.CreateEnrolmentTokenRequest)(nil), // 63: tombola.v1.CreateEnrolmentTokenRequest
+	(*v1.RevokeEnrolmentTokenRequest)(nil), // 64: tombola.v1.RevokeEnrolmentTokenRequest
+	(*v1.LeaveRequest)(nil),                // 65: tombola.v1.LeaveRequest
+	(*v1.ResumeRequest)(nil),               // 66: tombola.v1.ResumeRequest
+	(*v1.SetOperatorKeyRequest)(nil),       // 67: tombola.v1.SetOperatorKeyRequest
+	(*v1.CancelWithdrawalRequest)(nil),     // 68: tombola.v1.CancelWithdrawalRequest
+	(*Replay)(nil),                         // 69: tombola.money.v1.Replay
+	(*v1.JoinWorkerRequest)(nil),           // 70: tombola.v1.JoinWorkerRequest
+	(*v1.Slice)(nil),                       // 71: tombola.v1.Slice
+	(*v1.LodgeRequest)(nil),                // 72: tombola.v1.LodgeRequest
+	(*v1.ExchangeStandbyRequest)(nil),      // 73: tombola.v1.ExchangeStandbyRequest
+	(*v1.StandbyAmount)(nil),               // 74: tombola.v1.StandbyAmount
+	(*v1.StandbyGrants)(nil),               // 75: tombola.v1.StandbyGrants
+	(*v1.Stub)(nil),                        // 76: tombola.v1.Stub
+	(*v1.Fund)(nil),                        // 77: tombola.v1.Fund
+	(*History)(nil),                        // 78: tombola.money.v1.History
+	(*Recovery)(nil),                       // 79: tombola.money.v1.Recovery
+	(*v1.EnrolmentToken)(nil),              // 80: tombola.v1.EnrolmentToken
+	(*v1.Life)(nil),                        // 81: tombola.v1.Life
+	(*v1.Change)(nil),                      // 82: tombola.v1.Change
+	(v1.Worker_Standing)(0),                // 83: tombola.v1.Worker.Standing
+	(*v1.Account)(nil),                     // 84: tombola.v1.Account
+	(*v1.Worker)(nil),                      // 85: tombola.v1.Worker
+	(*v1.Gateway)(nil),                     // 86: tombola.v1.Gateway
+	(*v1.Engine)(nil),                      // 87: tombola.v1.Engine
+	(*v1.Operator)(nil),                    // 88: tombola.v1.Operator
+	(*v1.Day)(nil),                         // 89: tombola.v1.Day
+	(*v1.BuyBooksRequest_Order)(nil),       // 90: tombola.v1.BuyBooksRequest.Order
+	(*v1.Book)(nil),                        // 91: tombola.v1.Book
+	(*v1.LastChange)(nil),                  // 92: tombola.v1.LastChange
+	(*v1.ReportResponse)(nil),              // 93: tombola.v1.ReportResponse
+	(*v1.EarnedDebt)(nil),                  // 94: tombola.v1.EarnedDebt
 }
 var file_tombola_money_v1_money_proto_depIdxs = []int32{
 	4,   // 0: tombola.money.v1.Command.caller:type_name -> tombola.money.v1.Caller
 	1,   // 1: tombola.money.v1.Command.cell_ends:type_name -> tombola.money.v1.CellEnds
-	30,  // 2: tombola.money.v1.Command.found:type_name -> tombola.v1.Rules
-	31,  // 3: tombola.money.v1.Command.draw:type_name -> tombola.v1.Draw
-	32,  // 4: tombola.money.v1.Command.create_account:type_name -> tombola.v1.CreateAccountRequest
-	33,  // 5: tombola.money.v1.Command.fund_account:type_name -> tombola.v1.FundAccountRequest
-	34,  // 6: tombola.money.v1.Command.set_rate_cap:type_name -> tombola.v1.SetRateCapRequest
-	35,  // 7: tombola.money.v1.Command.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
-	36,  // 8: tombola.money.v1.Command.create_channel:type_name -> tombola.v1.Channel
-	37,  // 9: tombola.money.v1.Command.update_channel:type_name -> tombola.v1.UpdateChannelRequest
-	38,  // 10: tombola.money.v1.Command.create_operator:type_name -> tombola.v1.CreateOperatorRequest
-	39,  // 11: tombola.money.v1.Command.fund_operator:type_name -> tombola.v1.FundOperatorRequest
-	40,  // 12: tombola.money.v1.Command.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
+	31,  // 2: tombola.money.v1.Command.found:type_name -> tombola.v1.Rules
+	32,  // 3: tombola.money.v1.Command.draw:type_name -> tombola.v1.Draw
+	33,  // 4: tombola.money.v1.Command.create_account:type_name -> tombola.v1.CreateAccountRequest
+	34,  // 5: tombola.money.v1.Command.fund_account:type_name -> tombola.v1.FundAccountRequest
+	35,  // 6: tombola.money.v1.Command.set_rate_cap:type_name -> tombola.v1.SetRateCapRequest
+	36,  // 7: tombola.money.v1.Command.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
+	37,  // 8: tombola.money.v1.Command.create_channel:type_name -> tombola.v1.Channel
+	38,  // 9: tombola.money.v1.Command.update_channel:type_name -> tombola.v1.UpdateChannelRequest
+	39,  // 10: tombola.money.v1.Command.create_operator:type_name -> tombola.v1.CreateOperatorRequest
+	40,  // 11: tombola.money.v1.Command.fund_operator:type_name -> tombola.v1.FundOperatorRequest
+	41,  // 12: tombola.money.v1.Command.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
 	7,   // 13: tombola.money.v1.Command.join_worker:type_name -> tombola.money.v1.Join
-	41,  // 14: tombola.money.v1.Command.retire_worker:type_name -> tombola.v1.RetireWorkerRequest
-	8,   // 15: tombola.money.v1.Command.redeem:type_name -> tombola.money.v1.Claim
-	42,  // 16: tombola.money.v1.Command.convict:type_name -> tombola.v1.Conviction
-	43,  // 17: tombola.money.v1.Command.start_run:type_name -> tombola.v1.StartRunRequest
-	44,  // 18: tombola.money.v1.Command.buy_books:type_name -> tombola.v1.BuyBooksRequest
-	45,  // 19: tombola.money.v1.Command.report:type_name -> tombola.v1.ReportRequest
-	9,   // 20: tombola.money.v1.Command.lodge:type_name -> tombola.money.v1.TicketRegistration
-	46,  // 21: tombola.money.v1.Command.revoke:type_name -> tombola.v1.Holder
-	47,  // 22: tombola.money.v1.Command.approve_engine:type_name -> tombola.v1.ApproveEngineRequest
-	48,  // 23: tombola.money.v1.Command.retire_engine:type_name -> tombola.v1.RetireEngineRequest
-	49,  // 24: tombola.money.v1.Command.overturn:type_name -> tombola.v1.OverturnRequest
-	50,  // 25: tombola.money.v1.Command.update_account:type_name -> tombola.v1.UpdateAccountRequest
+	42,  // 14: tombola.money.v1.Command.retire_worker:type_name -> tombola.v1.RetireWorkerRequest
+	9,   // 15: tombola.money.v1.Command.redeem:type_name -> tombola.money.v1.Claim
+	43,  // 16: tombola.money.v1.Command.convict:type_name -> tombola.v1.Conviction
+	44,  // 17: tombola.money.v1.Command.start_run:type_name -> tombola.v1.StartRunRequest
+	45,  // 18: tombola.money.v1.Command.buy_books:type_name -> tombola.v1.BuyBooksRequest
+	46,  // 19: tombola.money.v1.Command.report:type_name -> tombola.v1.ReportRequest
+	10,  // 20: tombola.money.v1.Command.lodge:type_name -> tombola.money.v1.TicketRegistration
+	47,  // 21: tombola.money.v1.Command.revoke:type_name -> tombola.v1.Holder
+	48,  // 22: tombola.money.v1.Command.approve_engine:type_name -> tombola.v1.ApproveEngineRequest
+	49,  // 23: tombola.money.v1.Command.retire_engine:type_name -> tombola.v1.RetireEngineRequest
+	50,  // 24: tombola.money.v1.Command.overturn:type_name -> tombola.v1.OverturnRequest
+	51,  // 25: tombola.money.v1.Command.update_account:type_name -> tombola.v1.UpdateAccountRequest
 	5,   // 26: tombola.money.v1.Command.restore:type_name -> tombola.money.v1.Restore
-	51,  // 27: tombola.money.v1.Command.redo:type_name -> tombola.v1.RedoRequest
-	52,  // 28: tombola.money.v1.Command.release_withdrawals:type_name -> tombola.v1.ReleaseWithdrawalsRequest
-	53,  // 29: tombola.money.v1.Command.backup:type_name -> tombola.v1.BackupRequest
+	52,  // 27: tombola.money.v1.Command.redo:type_name -> tombola.v1.RedoRequest
+	53,  // 28: tombola.money.v1.Command.release_withdrawals:type_name -> tombola.v1.ReleaseWithdrawalsRequest
+	54,  // 29: tombola.money.v1.Command.backup:type_name -> tombola.v1.BackupRequest
 	2,   // 30: tombola.money.v1.Command.forget:type_name -> tombola.money.v1.Forget
-	54,  // 31: tombola.money.v1.Command.update_fund:type_name -> tombola.v1.UpdateFundRequest
-	55,  // 32: tombola.money.v1.Command.review_refunds:type_name -> tombola.v1.ReviewRefundsRequest
-	56,  // 33: tombola.money.v1.Command.create_signing_key:type_name -> tombola.v1.CreateSigningKeyRequest
-	57,  // 34: tombola.money.v1.Command.revoke_signing_key:type_name -> tombola.v1.RevokeSigningKeyRequest
-	58,  // 35: tombola.money.v1.Command.list_ingest:type_name -> tombola.v1.Ingest
+	55,  // 31: tombola.money.v1.Command.update_fund:type_name -> tombola.v1.UpdateFundRequest
+	56,  // 32: tombola.money.v1.Command.review_refunds:type_name -> tombola.v1.ReviewRefundsRequest
+	57,  // 33: tombola.money.v1.Command.create_signing_key:type_name -> tombola.v1.CreateSigningKeyRequest
+	58,  // 34: tombola.money.v1.Command.revoke_signing_key:type_name -> tombola.v1.RevokeSigningKeyRequest
+	59,  // 35: tombola.money.v1.Command.list_ingest:type_name -> tombola.v1.Ingest
 	6,   // 36: tombola.money.v1.Command.note_recording_store:type_name -> tombola.money.v1.RecordingStore
-	10,  // 37: tombola.money.v1.Command.exchange_standby:type_name -> tombola.money.v1.StandbyExchange
-	59,  // 38: tombola.money.v1.Command.raise_version:type_name -> tombola.v1.RaiseVersionRequest
-	60,  // 39: tombola.money.v1.Command.commit_takedowns:type_name -> tombola.v1.CommitTakedownsRequest
-	61,  // 40: tombola.money.v1.Command.set_witnesses:type_name -> tombola.v1.Witnesses
-	62,  // 41: tombola.money.v1.Command.resume:type_name -> tombola.v1.ResumeRequest
-	63,  // 42: tombola.money.v1.Command.set_operator_key:type_name -> tombola.v1.SetOperatorKeyRequest
-	64,  // 43: tombola.money.v1.Command.cancel_withdrawal:type_name -> tombola.v1.CancelWithdrawalRequest
-	3,   // 44: tombola.money.v1.Forget.gone:type_name -> tombola.money.v1.Forgetting
-	46,  // 45: tombola.money.v1.Caller.holder:type_name -> tombola.v1.Holder
-	65,  // 46: tombola.money.v1.Restore.replay:type_name -> tombola.money.v1.Replay
-	66,  // 47: tombola.money.v1.Join.request:type_name -> tombola.v1.JoinWorkerRequest
-	67,  // 48: tombola.money.v1.Claim.slice:type_name -> tombola.v1.Slice
-	68,  // 49: tombola.money.v1.TicketRegistration.request:type_name -> tombola.v1.LodgeRequest
-	69,  // 50: tombola.money.v1.StandbyExchange.request:type_name -> tombola.v1.ExchangeStandbyRequest
-	70,  // 51: tombola.money.v1.StandbyExchange.grants:type_name -> tombola.v1.StandbyAmount
-	23,  // 52: tombola.money.v1.Standby.set_aside:type_name -> tombola.money.v1.Standby.SetAsideEntry
-	71,  // 53: tombola.money.v1.Standby.grants:type_name -> tombola.v1.StandbyGrants
-	30,  // 54: tombola.money.v1.Snapshot.rules:type_name -> tombola.v1.Rules
-	15,  // 55: tombola.money.v1.Snapshot.records:type_name -> tombola.money.v1.Record
-	16,  // 56: tombola.money.v1.Snapshot.operators:type_name -> tombola.money.v1.OperatorState
-	18,  // 57: tombola.money.v1.Snapshot.runs:type_name -> tombola.money.v1.Runs
-	19,  // 58: tombola.money.v1.Snapshot.books:type_name -> tombola.money.v1.DueBooks
-	20,  // 59: tombola.money.v1.Snapshot.unlocks:type_name -> tombola.money.v1.Unlock
-	42,  // 60: tombola.money.v1.Snapshot.convictions:type_name -> tombola.v1.Conviction
-	21,  // 61: tombola.money.v1.Snapshot.requests:type_name -> tombola.money.v1.Requests
-	31,  // 62: tombola.money.v1.Snapshot.sealed:type_name -> tombola.v1.Draw
-	72,  // 63: tombola.money.v1.Snapshot.winners:type_name -> tombola.v1.Stub
-	14,  // 64: tombola.money.v1.Snapshot.convicts:type_name -> tombola.money.v1.Convict
-	21,  // 65: tombola.money.v1.Snapshot.transfers:type_name -> tombola.money.v1.Requests
-	13,  // 66: tombola.money.v1.Snapshot.lineage:type_name -> tombola.money.v1.Lineage
-	3,   // 67: tombola.money.v1.Snapshot.forgetting:type_name -> tombola.money.v1.Forgetting
-	73,  // 68: tombola.money.v1.Snapshot.fund:type_name -> tombola.v1.Fund
-	74,  // 69: tombola.money.v1.Snapshot.history:type_name -> tombola.money.v1.History
-	75,  // 70: tombola.money.v1.Snapshot.recovery:type_name -> tombola.money.v1.Recovery
-	58,  // 71: tombola.money.v1.Snapshot.ingests:type_name -> tombola.v1.Ingest
-	17,  // 72: tombola.money.v1.Snapshot.arrears:type_name -> tombola.money.v1.UnpaidOrder
-	6,   // 73: tombola.money.v1.Snapshot.recording_store:type_name -> tombola.money.v1.RecordingStore
-	46,  // 74: tombola.money.v1.Snapshot.callers:type_name -> tombola.v1.Holder
-	11,  // 75: tombola.money.v1.Snapshot.standby:type_name -> tombola.money.v1.Standby
-	22,  // 76: tombola.money.v1.Snapshot.slate_pictures:type_name -> tombola.money.v1.SlatePicture
-	76,  // 77: tombola.money.v1.Lineage.present:type_name -> tombola.v1.Life
-	76,  // 78: tombola.money.v1.Lineage.earlier:type_name -> tombola.v1.Life
-	25,  // 79: tombola.money.v1.Lineage.stamps:type_name -> tombola.money.v1.Lineage.StampsEntry
-	20,  // 80: tombola.money.v1.Lineage.paid_early:type_name -> tombola.money.v1.Unlock
-	26,  // 81: tombola.money.v1.Lineage.last_changes:type_name -> tombola.money.v1.Lineage.LastChangesEntry
-	77,  // 82: tombola.money.v1.Lineage.release:type_name -> tombola.v1.Change
-	27,  // 83: tombola.money.v1.Convict.refunds:type_name -> tombola.money.v1.Convict.Refund
-	78,  // 84: tombola.money.v1.Convict.standing:type_name -> tombola.v1.Worker.Standing
-	79,  // 85: tombola.money.v1.Record.account:type_name -> tombola.v1.Account
-	36,  // 86: tombola.money.v1.Record.channel:type_name -> tombola.v1.Channel
-	80,  // 87: tombola.money.v1.Record.worker:type_name -> tombola.v1.Worker
-	81,  // 88: tombola.money.v1.Record.gateway:type_name -> tombola.v1.Gateway
-	82,  // 89: tombola.money.v1.Record.engine:type_name -> tombola.v1.Engine
-	46,  // 90: tombola.money.v1.Record.revoked:type_name -> tombola.v1.Holder
-	61,  // 91: tombola.money.v1.Record.witnesses:type_name -> tombola.v1.Witnesses
-	83,  // 92: tombola.money.v1.OperatorState.operator:type_name -> tombola.v1.Operator
-	84,  // 93: tombola.money.v1.OperatorState.days:type_name -> tombola.v1.Day
-	85,  // 94: tombola.money.v1.UnpaidOrder.order:type_name -> tombola.v1.BuyBooksRequest.Order
-	28,  // 95: tombola.money.v1.Runs.runs:type_name -> tombola.money.v1.Runs.Run
-	86,  // 96: tombola.money.v1.DueBooks.books:type_name -> tombola.v1.Book
-	24,  // 97: tombola.money.v1.Lineage.StampsEntry.value:type_name -> tombola.money.v1.Lineage.Stamp
-	87,  // 98: tombola.money.v1.Lineage.LastChangesEntry.value:type_name -> tombola.v1.LastChange
-	43,  // 99: tombola.money.v1.Runs.Run.start:type_name -> tombola.v1.StartRunRequest
-	88,  // 100: tombola.money.v1.Runs.Run.answer:type_name -> tombola.v1.ReportResponse
-	29,  // 101: tombola.money.v1.Runs.Run.untaken_voids:type_name -> tombola.money.v1.Runs.BookMark
-	29,  // 102: tombola.money.v1.Runs.Run.paid_whole:type_name -> tombola.money.v1.Runs.BookMark
-	89,  // 103: tombola.money.v1.Runs.Run.debts_awaiting_voids:type_name -> tombola.v1.EarnedDebt
-	104, // [104:104] is the sub-list for method output_type
-	104, // [104:104] is the sub-list for method input_type
-	104, // [104:104] is the sub-list for extension type_name
-	104, // [104:104] is the sub-list for extension extendee
-	0,   // [0:104] is the sub-list for field type_name
+	11,  // 37: tombola.money.v1.Command.exchange_standby:type_name -> tombola.money.v1.StandbyExchange
+	60,  // 38: tombola.money.v1.Command.raise_version:type_name -> tombola.v1.RaiseVersionRequest
+	61,  // 39: tombola.money.v1.Command.commit_takedowns:type_name -> tombola.v1.CommitTakedownsRequest
+	62,  // 40: tombola.money.v1.Command.set_witnesses:type_name -> tombola.v1.Witnesses
+	63,  // 41: tombola.money.v1.Command.create_enrolment_token:type_name -> tombola.v1.CreateEnrolmentTokenRequest
+	64,  // 42: tombola.money.v1.Command.revoke_enrolment_token:type_name -> tombola.v1.RevokeEnrolmentTokenRequest
+	8,   // 43: tombola.money.v1.Command.enrol:type_name -> tombola.money.v1.Enrolment
+	65,  // 44: tombola.money.v1.Command.leave:type_name -> tombola.v1.LeaveRequest
+	66,  // 45: tombola.money.v1.Command.resume:type_name -> tombola.v1.ResumeRequest
+	67,  // 46: tombola.money.v1.Command.set_operator_key:type_name -> tombola.v1.SetOperatorKeyRequest
+	68,  // 47: tombola.money.v1.Command.cancel_withdrawal:type_name -> tombola.v1.CancelWithdrawalRequest
+	3,   // 48: tombola.money.v1.Forget.gone:type_name -> tombola.money.v1.Forgetting
+	47,  // 49: tombola.money.v1.Caller.holder:type_name -> tombola.v1.Holder
+	69,  // 50: tombola.money.v1.Restore.replay:type_name -> tombola.money.v1.Replay
+	70,  // 51: tombola.money.v1.Join.request:type_name -> tombola.v1.JoinWorkerRequest
+	71,  // 52: tombola.money.v1.Claim.slice:type_name -> tombola.v1.Slice
+	72,  // 53: tombola.money.v1.TicketRegistration.request:type_name -> tombola.v1.LodgeRequest
+	73,  // 54: tombola.money.v1.StandbyExchange.request:type_name -> tombola.v1.ExchangeStandbyRequest
+	74,  // 55: tombola.money.v1.StandbyExchange.grants:type_name -> tombola.v1.StandbyAmount
+	24,  // 56: tombola.money.v1.Standby.set_aside:type_name -> tombola.money.v1.Standby.SetAsideEntry
+	75,  // 57: tombola.money.v1.Standby.grants:type_name -> tombola.v1.StandbyGrants
+	31,  // 58: tombola.money.v1.Snapshot.rules:type_name -> tombola.v1.Rules
+	16,  // 59: tombola.money.v1.Snapshot.records:type_name -> tombola.money.v1.Record
+	17,  // 60: tombola.money.v1.Snapshot.operators:type_name -> tombola.money.v1.OperatorState
+	19,  // 61: tombola.money.v1.Snapshot.runs:type_name -> tombola.money.v1.Runs
+	20,  // 62: tombola.money.v1.Snapshot.books:type_name -> tombola.money.v1.DueBooks
+	21,  // 63: tombola.money.v1.Snapshot.unlocks:type_name -> tombola.money.v1.Unlock
+	43,  // 64: tombola.money.v1.Snapshot.convictions:type_name -> tombola.v1.Conviction
+	22,  // 65: tombola.money.v1.Snapshot.requests:type_name -> tombola.money.v1.Requests
+	32,  // 66: tombola.money.v1.Snapshot.sealed:type_name -> tombola.v1.Draw
+	76,  // 67: tombola.money.v1.Snapshot.winners:type_name -> tombola.v1.Stub
+	15,  // 68: tombola.money.v1.Snapshot.convicts:type_name -> tombola.money.v1.Convict
+	22,  // 69: tombola.money.v1.Snapshot.transfers:type_name -> tombola.money.v1.Requests
+	14,  // 70: tombola.money.v1.Snapshot.lineage:type_name -> tombola.money.v1.Lineage
+	3,   // 71: tombola.money.v1.Snapshot.forgetting:type_name -> tombola.money.v1.Forgetting
+	77,  // 72: tombola.money.v1.Snapshot.fund:type_name -> tombola.v1.Fund
+	78,  // 73: tombola.money.v1.Snapshot.history:type_name -> tombola.money.v1.History
+	79,  // 74: tombola.money.v1.Snapshot.recovery:type_name -> tombola.money.v1.Recovery
+	59,  // 75: tombola.money.v1.Snapshot.ingests:type_name -> tombola.v1.Ingest
+	80,  // 76: tombola.money.v1.Snapshot.enrolment_tokens:type_name -> tombola.v1.EnrolmentToken
+	18,  // 77: tombola.money.v1.Snapshot.arrears:type_name -> tombola.money.v1.UnpaidOrder
+	6,   // 78: tombola.money.v1.Snapshot.recording_store:type_name -> tombola.money.v1.RecordingStore
+	47,  // 79: tombola.money.v1.Snapshot.callers:type_name -> tombola.v1.Holder
+	12,  // 80: tombola.money.v1.Snapshot.standby:type_name -> tombola.money.v1.Standby
+	23,  // 81: tombola.money.v1.Snapshot.slate_pictures:type_name -> tombola.money.v1.SlatePicture
+	81,  // 82: tombola.money.v1.Lineage.present:type_name -> tombola.v1.Life
+	81,  // 83: tombola.money.v1.Lineage.earlier:type_name -> tombola.v1.Life
+	26,  // 84: tombola.money.v1.Lineage.stamps:type_name -> tombola.money.v1.Lineage.StampsEntry
+	21,  // 85: tombola.money.v1.Lineage.paid_early:type_name -> tombola.money.v1.Unlock
+	27,  // 86: tombola.money.v1.Lineage.last_changes:type_name -> tombola.money.v1.Lineage.LastChangesEntry
+	82,  // 87: tombola.money.v1.Lineage.release:type_name -> tombola.v1.Change
+	28,  // 88: tombola.money.v1.Convict.refunds:type_name -> tombola.money.v1.Convict.Refund
+	83,  // 89: tombola.money.v1.Convict.standing:type_name -> tombola.v1.Worker.Standing
+	84,  // 90: tombola.money.v1.Record.account:type_name -> tombola.v1.Account
+	37,  // 91: tombola.money.v1.Record.channel:type_name -> tombola.v1.Channel
+	85,  // 92: tombola.money.v1.Record.worker:type_name -> tombola.v1.Worker
+	86,  // 93: tombola.money.v1.Record.gateway:type_name -> tombola.v1.Gateway
+	87,  // 94: tombola.money.v1.Record.engine:type_name -> tombola.v1.Engine
+	47,  // 95: tombola.money.v1.Record.revoked:type_name -> tombola.v1.Holder
+	62,  // 96: tombola.money.v1.Record.witnesses:type_name -> tombola.v1.Witnesses
+	88,  // 97: tombola.money.v1.OperatorState.operator:type_name -> tombola.v1.Operator
+	89,  // 98: tombola.money.v1.OperatorState.days:type_name -> tombola.v1.Day
+	90,  // 99: tombola.money.v1.UnpaidOrder.order:type_name -> tombola.v1.BuyBooksRequest.Order
+	29,  // 100: tombola.money.v1.Runs.runs:type_name -> tombola.money.v1.Runs.Run
+	91,  // 101: tombola.money.v1.DueBooks.books:type_name -> tombola.v1.Book
+	25,  // 102: tombola.money.v1.Lineage.StampsEntry.value:type_name -> tombola.money.v1.Lineage.Stamp
+	92,  // 103: tombola.money.v1.Lineage.LastChangesEntry.value:type_name -> tombola.v1.LastChange
+	44,  // 104: tombola.money.v1.Runs.Run.start:type_name -> tombola.v1.StartRunRequest
+	93,  // 105: tombola.money.v1.Runs.Run.answer:type_name -> tombola.v1.ReportResponse
+	30,  // 106: tombola.money.v1.Runs.Run.untaken_voids:type_name -> tombola.money.v1.Runs.BookMark
+	30,  // 107: tombola.money.v1.Runs.Run.paid_whole:type_name -> tombola.money.v1.Runs.BookMark
+	94,  // 108: tombola.money.v1.Runs.Run.debts_awaiting_voids:type_name -> tombola.v1.EarnedDebt
+	109, // [109:109] is the sub-list for method output_type
+	109, // [109:109] is the sub-list for method input_type
+	109, // [109:109] is the sub-list for extension type_name
+	109, // [109:109] is the sub-list for extension extendee
+	0,   // [0:109] is the sub-list for field type_name
 }
 
 func init() { file_tombola_money_v1_money_proto_init() }
@@ -3490,12 +3664,16 @@ func file_tombola_money_v1_money_proto_init() {
 		(*Command_RaiseVersion)(nil),
 		(*Command_CommitTakedowns)(nil),
 		(*Command_SetWitnesses)(nil),
+		(*Command_CreateEnrolmentToken)(nil),
+		(*Command_RevokeEnrolmentToken)(nil),
+		(*Command_Enrol)(nil),
+		(*Command_Leave)(nil),
 		(*Command_Resume)(nil),
 		(*Command_SetOperatorKey)(nil),
 		(*Command_CancelWithdrawal)(nil),
 	}
 	file_tombola_money_v1_money_proto_msgTypes[4].OneofWrappers = []any{}
-	file_tombola_money_v1_money_proto_msgTypes[15].OneofWrappers = []any{
+	file_tombola_money_v1_money_proto_msgTypes[16].OneofWrappers = []any{
 		(*Record_Account)(nil),
 		(*Record_Channel)(nil),
 		(*Record_Worker)(nil),
@@ -3504,7 +3682,7 @@ func file_tombola_money_v1_money_proto_init() {
 		(*Record_Revoked)(nil),
 		(*Record_Witnesses)(nil),
 	}
-	file_tombola_money_v1_money_proto_msgTypes[20].OneofWrappers = []any{
+	file_tombola_money_v1_money_proto_msgTypes[21].OneofWrappers = []any{
 		(*Unlock_Account)(nil),
 		(*Unlock_Operator)(nil),
 		(*Unlock_Worker)(nil),
@@ -3515,7 +3693,7 @@ func file_tombola_money_v1_money_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_money_v1_money_proto_rawDesc), len(file_tombola_money_v1_money_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
