@@ -601,9 +601,11 @@ type ReportCellRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Verdicts []*ConvictRequest      `protobuf:"bytes,1,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
 	// Oldest first.
-	Orders        []*CellOrder `protobuf:"bytes,2,rep,name=orders,proto3" json:"orders,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Orders []*CellOrder `protobuf:"bytes,2,rep,name=orders,proto3" json:"orders,omitempty"`
+	// From a cell on nodes of its own: the Life of its catalog. The money group refuses any but the present one.
+	CatalogLifeUnixMs int64 `protobuf:"varint,3,opt,name=catalog_life_unix_ms,json=catalogLifeUnixMs,proto3" json:"catalog_life_unix_ms,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReportCellRequest) Reset() {
@@ -648,6 +650,13 @@ func (x *ReportCellRequest) GetOrders() []*CellOrder {
 		return x.Orders
 	}
 	return nil
+}
+
+func (x *ReportCellRequest) GetCatalogLifeUnixMs() int64 {
+	if x != nil {
+		return x.CatalogLifeUnixMs
+	}
+	return 0
 }
 
 type ReportCellResponse struct {
@@ -720,12 +729,807 @@ func (x *ReportCellResponse) GetOrders() uint32 {
 	return 0
 }
 
+type ReadCatalogRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These describe the cell's copy. All but history are empty at first.
+	History    uint64          `protobuf:"fixed64,1,opt,name=history,proto3" json:"history,omitempty"`
+	LifeUnixMs int64           `protobuf:"varint,2,opt,name=life_unix_ms,json=lifeUnixMs,proto3" json:"life_unix_ms,omitempty"`
+	Version    uint64          `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	Takedowns  *TakedownCursor `protobuf:"bytes,4,opt,name=takedowns,proto3" json:"takedowns,omitempty"`
+	// The workers that have a dispute open in the cell, or a ban that the money group may lack. Unless knows_accused is set, any may.
+	Accused      [][]byte `protobuf:"bytes,5,rep,name=accused,proto3" json:"accused,omitempty"`
+	KnowsAccused bool     `protobuf:"varint,6,opt,name=knows_accused,json=knowsAccused,proto3" json:"knows_accused,omitempty"`
+	// Those of the catalog's forgetting that the playlist groups have dropped.
+	Forgotten map[string]uint32 `protobuf:"bytes,7,rep,name=forgotten,proto3" json:"forgotten,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// A recorder's store that the catalog lacks.
+	StoreId       string `protobuf:"bytes,8,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	StoreLocation string `protobuf:"bytes,9,opt,name=store_location,json=storeLocation,proto3" json:"store_location,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadCatalogRequest) Reset() {
+	*x = ReadCatalogRequest{}
+	mi := &file_tombola_v1_cell_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadCatalogRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadCatalogRequest) ProtoMessage() {}
+
+func (x *ReadCatalogRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_cell_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadCatalogRequest.ProtoReflect.Descriptor instead.
+func (*ReadCatalogRequest) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ReadCatalogRequest) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
+func (x *ReadCatalogRequest) GetLifeUnixMs() int64 {
+	if x != nil {
+		return x.LifeUnixMs
+	}
+	return 0
+}
+
+func (x *ReadCatalogRequest) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ReadCatalogRequest) GetTakedowns() *TakedownCursor {
+	if x != nil {
+		return x.Takedowns
+	}
+	return nil
+}
+
+func (x *ReadCatalogRequest) GetAccused() [][]byte {
+	if x != nil {
+		return x.Accused
+	}
+	return nil
+}
+
+func (x *ReadCatalogRequest) GetKnowsAccused() bool {
+	if x != nil {
+		return x.KnowsAccused
+	}
+	return false
+}
+
+func (x *ReadCatalogRequest) GetForgotten() map[string]uint32 {
+	if x != nil {
+		return x.Forgotten
+	}
+	return nil
+}
+
+func (x *ReadCatalogRequest) GetStoreId() string {
+	if x != nil {
+		return x.StoreId
+	}
+	return ""
+}
+
+func (x *ReadCatalogRequest) GetStoreLocation() string {
+	if x != nil {
+		return x.StoreLocation
+	}
+	return ""
+}
+
+// A Catalog is the part of the money group's state that a cell on nodes of its own keeps a copy of. It has no money and no secret.
+type Catalog struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The records are those that changed after one version of a Sync, up to another.
+	FromVersion uint64            `protobuf:"varint,1,opt,name=from_version,json=fromVersion,proto3" json:"from_version,omitempty"`
+	Version     uint64            `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Records     []*Catalog_Record `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"`
+	// There are later ones.
+	HasMore   bool          `protobuf:"varint,4,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	Takedowns *TakedownFeed `protobuf:"bytes,5,opt,name=takedowns,proto3" json:"takedowns,omitempty"`
+	// The rest is whole each time.
+	ActiveVersion uint32  `protobuf:"varint,6,opt,name=active_version,json=activeVersion,proto3" json:"active_version,omitempty"`
+	Rules         *Rules  `protobuf:"bytes,7,opt,name=rules,proto3" json:"rules,omitempty"`
+	Life          *Life   `protobuf:"bytes,8,opt,name=life,proto3" json:"life,omitempty"`
+	EarlierLives  []*Life `protobuf:"bytes,9,rep,name=earlier_lives,json=earlierLives,proto3" json:"earlier_lives,omitempty"`
+	PlaylistsLeap bool    `protobuf:"varint,10,opt,name=playlists_leap,json=playlistsLeap,proto3" json:"playlists_leap,omitempty"`
+	// As in the money group's snapshot.
+	Forgetting     map[string]uint32 `protobuf:"bytes,11,rep,name=forgetting,proto3" json:"forgetting,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	StoreId        string            `protobuf:"bytes,12,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	StoreLocations []string          `protobuf:"bytes,13,rep,name=store_locations,json=storeLocations,proto3" json:"store_locations,omitempty"`
+	// The cell's own record.
+	Cell          *Cell `protobuf:"bytes,14,opt,name=cell,proto3" json:"cell,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Catalog) Reset() {
+	*x = Catalog{}
+	mi := &file_tombola_v1_cell_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Catalog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Catalog) ProtoMessage() {}
+
+func (x *Catalog) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_cell_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Catalog.ProtoReflect.Descriptor instead.
+func (*Catalog) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Catalog) GetFromVersion() uint64 {
+	if x != nil {
+		return x.FromVersion
+	}
+	return 0
+}
+
+func (x *Catalog) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Catalog) GetRecords() []*Catalog_Record {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+func (x *Catalog) GetHasMore() bool {
+	if x != nil {
+		return x.HasMore
+	}
+	return false
+}
+
+func (x *Catalog) GetTakedowns() *TakedownFeed {
+	if x != nil {
+		return x.Takedowns
+	}
+	return nil
+}
+
+func (x *Catalog) GetActiveVersion() uint32 {
+	if x != nil {
+		return x.ActiveVersion
+	}
+	return 0
+}
+
+func (x *Catalog) GetRules() *Rules {
+	if x != nil {
+		return x.Rules
+	}
+	return nil
+}
+
+func (x *Catalog) GetLife() *Life {
+	if x != nil {
+		return x.Life
+	}
+	return nil
+}
+
+func (x *Catalog) GetEarlierLives() []*Life {
+	if x != nil {
+		return x.EarlierLives
+	}
+	return nil
+}
+
+func (x *Catalog) GetPlaylistsLeap() bool {
+	if x != nil {
+		return x.PlaylistsLeap
+	}
+	return false
+}
+
+func (x *Catalog) GetForgetting() map[string]uint32 {
+	if x != nil {
+		return x.Forgetting
+	}
+	return nil
+}
+
+func (x *Catalog) GetStoreId() string {
+	if x != nil {
+		return x.StoreId
+	}
+	return ""
+}
+
+func (x *Catalog) GetStoreLocations() []string {
+	if x != nil {
+		return x.StoreLocations
+	}
+	return nil
+}
+
+func (x *Catalog) GetCell() *Cell {
+	if x != nil {
+		return x.Cell
+	}
+	return nil
+}
+
+type AwaitControlsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These two name a version of a Sync.
+	LifeUnixMs int64  `protobuf:"varint,1,opt,name=life_unix_ms,json=lifeUnixMs,proto3" json:"life_unix_ms,omitempty"`
+	Version    uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// Empty means all.
+	Channel       string `protobuf:"bytes,3,opt,name=channel,proto3" json:"channel,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AwaitControlsRequest) Reset() {
+	*x = AwaitControlsRequest{}
+	mi := &file_tombola_v1_cell_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AwaitControlsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AwaitControlsRequest) ProtoMessage() {}
+
+func (x *AwaitControlsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_cell_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AwaitControlsRequest.ProtoReflect.Descriptor instead.
+func (*AwaitControlsRequest) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *AwaitControlsRequest) GetLifeUnixMs() int64 {
+	if x != nil {
+		return x.LifeUnixMs
+	}
+	return 0
+}
+
+func (x *AwaitControlsRequest) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *AwaitControlsRequest) GetChannel() string {
+	if x != nil {
+		return x.Channel
+	}
+	return ""
+}
+
+type AwaitControlsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AwaitControlsResponse) Reset() {
+	*x = AwaitControlsResponse{}
+	mi := &file_tombola_v1_cell_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AwaitControlsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AwaitControlsResponse) ProtoMessage() {}
+
+func (x *AwaitControlsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_cell_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AwaitControlsResponse.ProtoReflect.Descriptor instead.
+func (*AwaitControlsResponse) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{14}
+}
+
+type DescribeChannelsRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Channels []string               `protobuf:"bytes,1,rep,name=channels,proto3" json:"channels,omitempty"`
+	// As in ListChannelsRequest.
+	Usage         bool `protobuf:"varint,2,opt,name=usage,proto3" json:"usage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DescribeChannelsRequest) Reset() {
+	*x = DescribeChannelsRequest{}
+	mi := &file_tombola_v1_cell_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DescribeChannelsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DescribeChannelsRequest) ProtoMessage() {}
+
+func (x *DescribeChannelsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_cell_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DescribeChannelsRequest.ProtoReflect.Descriptor instead.
+func (*DescribeChannelsRequest) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *DescribeChannelsRequest) GetChannels() []string {
+	if x != nil {
+		return x.Channels
+	}
+	return nil
+}
+
+func (x *DescribeChannelsRequest) GetUsage() bool {
+	if x != nil {
+		return x.Usage
+	}
+	return false
+}
+
+type DescribeChannelsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each channel.
+	Activities    []*Activity `protobuf:"bytes,1,rep,name=activities,proto3" json:"activities,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DescribeChannelsResponse) Reset() {
+	*x = DescribeChannelsResponse{}
+	mi := &file_tombola_v1_cell_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DescribeChannelsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DescribeChannelsResponse) ProtoMessage() {}
+
+func (x *DescribeChannelsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_cell_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DescribeChannelsResponse.ProtoReflect.Descriptor instead.
+func (*DescribeChannelsResponse) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *DescribeChannelsResponse) GetActivities() []*Activity {
+	if x != nil {
+		return x.Activities
+	}
+	return nil
+}
+
+type ReleaseChannelRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Channel string                 `protobuf:"bytes,1,opt,name=channel,proto3" json:"channel,omitempty"`
+	// That of the channel's move.
+	Epoch         uint32 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleaseChannelRequest) Reset() {
+	*x = ReleaseChannelRequest{}
+	mi := &file_tombola_v1_cell_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleaseChannelRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleaseChannelRequest) ProtoMessage() {}
+
+func (x *ReleaseChannelRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_cell_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleaseChannelRequest.ProtoReflect.Descriptor instead.
+func (*ReleaseChannelRequest) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ReleaseChannelRequest) GetChannel() string {
+	if x != nil {
+		return x.Channel
+	}
+	return ""
+}
+
+func (x *ReleaseChannelRequest) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+type ReleaseChannelResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The channel's positions, numbers and usage, as its playlist group encodes them.
+	Handover      []byte `protobuf:"bytes,1,opt,name=handover,proto3" json:"handover,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleaseChannelResponse) Reset() {
+	*x = ReleaseChannelResponse{}
+	mi := &file_tombola_v1_cell_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleaseChannelResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleaseChannelResponse) ProtoMessage() {}
+
+func (x *ReleaseChannelResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_cell_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleaseChannelResponse.ProtoReflect.Descriptor instead.
+func (*ReleaseChannelResponse) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ReleaseChannelResponse) GetHandover() []byte {
+	if x != nil {
+		return x.Handover
+	}
+	return nil
+}
+
+type AdoptChannelRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Channel       string                 `protobuf:"bytes,1,opt,name=channel,proto3" json:"channel,omitempty"`
+	Epoch         uint32                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Handover      []byte                 `protobuf:"bytes,3,opt,name=handover,proto3" json:"handover,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdoptChannelRequest) Reset() {
+	*x = AdoptChannelRequest{}
+	mi := &file_tombola_v1_cell_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdoptChannelRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdoptChannelRequest) ProtoMessage() {}
+
+func (x *AdoptChannelRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_cell_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdoptChannelRequest.ProtoReflect.Descriptor instead.
+func (*AdoptChannelRequest) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *AdoptChannelRequest) GetChannel() string {
+	if x != nil {
+		return x.Channel
+	}
+	return ""
+}
+
+func (x *AdoptChannelRequest) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *AdoptChannelRequest) GetHandover() []byte {
+	if x != nil {
+		return x.Handover
+	}
+	return nil
+}
+
+type AdoptChannelResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdoptChannelResponse) Reset() {
+	*x = AdoptChannelResponse{}
+	mi := &file_tombola_v1_cell_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdoptChannelResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdoptChannelResponse) ProtoMessage() {}
+
+func (x *AdoptChannelResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_cell_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdoptChannelResponse.ProtoReflect.Descriptor instead.
+func (*AdoptChannelResponse) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{20}
+}
+
+// A Record is as in a SyncResponse. An account has only its name, owner, suspension and counts.
+type Catalog_Record struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// Types that are valid to be assigned to Record:
+	//
+	//	*Catalog_Record_Account
+	//	*Catalog_Record_Channel
+	//	*Catalog_Record_Gateway
+	//	*Catalog_Record_Engine
+	//	*Catalog_Record_Revoked
+	Record        isCatalog_Record_Record `protobuf_oneof:"record"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Catalog_Record) Reset() {
+	*x = Catalog_Record{}
+	mi := &file_tombola_v1_cell_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Catalog_Record) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Catalog_Record) ProtoMessage() {}
+
+func (x *Catalog_Record) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_cell_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Catalog_Record.ProtoReflect.Descriptor instead.
+func (*Catalog_Record) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{12, 0}
+}
+
+func (x *Catalog_Record) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Catalog_Record) GetRecord() isCatalog_Record_Record {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
+func (x *Catalog_Record) GetAccount() *Account {
+	if x != nil {
+		if x, ok := x.Record.(*Catalog_Record_Account); ok {
+			return x.Account
+		}
+	}
+	return nil
+}
+
+func (x *Catalog_Record) GetChannel() *Channel {
+	if x != nil {
+		if x, ok := x.Record.(*Catalog_Record_Channel); ok {
+			return x.Channel
+		}
+	}
+	return nil
+}
+
+func (x *Catalog_Record) GetGateway() *Gateway {
+	if x != nil {
+		if x, ok := x.Record.(*Catalog_Record_Gateway); ok {
+			return x.Gateway
+		}
+	}
+	return nil
+}
+
+func (x *Catalog_Record) GetEngine() *Engine {
+	if x != nil {
+		if x, ok := x.Record.(*Catalog_Record_Engine); ok {
+			return x.Engine
+		}
+	}
+	return nil
+}
+
+func (x *Catalog_Record) GetRevoked() *Holder {
+	if x != nil {
+		if x, ok := x.Record.(*Catalog_Record_Revoked); ok {
+			return x.Revoked
+		}
+	}
+	return nil
+}
+
+type isCatalog_Record_Record interface {
+	isCatalog_Record_Record()
+}
+
+type Catalog_Record_Account struct {
+	Account *Account `protobuf:"bytes,2,opt,name=account,proto3,oneof"`
+}
+
+type Catalog_Record_Channel struct {
+	Channel *Channel `protobuf:"bytes,3,opt,name=channel,proto3,oneof"`
+}
+
+type Catalog_Record_Gateway struct {
+	Gateway *Gateway `protobuf:"bytes,4,opt,name=gateway,proto3,oneof"`
+}
+
+type Catalog_Record_Engine struct {
+	Engine *Engine `protobuf:"bytes,5,opt,name=engine,proto3,oneof"`
+}
+
+type Catalog_Record_Revoked struct {
+	Revoked *Holder `protobuf:"bytes,6,opt,name=revoked,proto3,oneof"`
+}
+
+func (*Catalog_Record_Account) isCatalog_Record_Record() {}
+
+func (*Catalog_Record_Channel) isCatalog_Record_Record() {}
+
+func (*Catalog_Record_Gateway) isCatalog_Record_Record() {}
+
+func (*Catalog_Record_Engine) isCatalog_Record_Record() {}
+
+func (*Catalog_Record_Revoked) isCatalog_Record_Record() {}
+
 var File_tombola_v1_cell_proto protoreflect.FileDescriptor
 
 const file_tombola_v1_cell_proto_rawDesc = "" +
 	"\n" +
 	"\x15tombola/v1/cell.proto\x12\n" +
-	"tombola.v1\x1a\x17tombola/v1/docket.proto\x1a\x17tombola/v1/ledger.proto\x1a\x18tombola/v1/records.proto\"\x92\x02\n" +
+	"tombola.v1\x1a\x17tombola/v1/docket.proto\x1a\x17tombola/v1/ledger.proto\x1a\x19tombola/v1/recorder.proto\x1a\x18tombola/v1/records.proto\"\x92\x02\n" +
 	"\x0fReadCellRequest\x12 \n" +
 	"\flife_unix_ms\x18\x01 \x01(\x03R\n" +
 	"lifeUnixMs\x12\x18\n" +
@@ -771,16 +1575,83 @@ const file_tombola_v1_cell_proto_rawDesc = "" +
 	"\vends_before\x18\x03 \x01(\rR\n" +
 	"endsBefore\x12\x12\n" +
 	"\x04ends\x18\x04 \x01(\rR\x04ends\x12\x1c\n" +
-	"\tsuspended\x18\x05 \x01(\bR\tsuspended\"z\n" +
+	"\tsuspended\x18\x05 \x01(\bR\tsuspended\"\xab\x01\n" +
 	"\x11ReportCellRequest\x126\n" +
 	"\bverdicts\x18\x01 \x03(\v2\x1a.tombola.v1.ConvictRequestR\bverdicts\x12-\n" +
-	"\x06orders\x18\x02 \x03(\v2\x15.tombola.v1.CellOrderR\x06orders\"\x84\x01\n" +
+	"\x06orders\x18\x02 \x03(\v2\x15.tombola.v1.CellOrderR\x06orders\x12/\n" +
+	"\x14catalog_life_unix_ms\x18\x03 \x01(\x03R\x11catalogLifeUnixMs\"\x84\x01\n" +
 	"\x12ReportCellResponse\x12 \n" +
 	"\flife_unix_ms\x18\x01 \x01(\x03R\n" +
 	"lifeUnixMs\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
 	"\bverdicts\x18\x03 \x01(\rR\bverdicts\x12\x16\n" +
-	"\x06orders\x18\x04 \x01(\rR\x06orders2\xc1\x04\n" +
+	"\x06orders\x18\x04 \x01(\rR\x06orders\"\xb0\x03\n" +
+	"\x12ReadCatalogRequest\x12\x18\n" +
+	"\ahistory\x18\x01 \x01(\x06R\ahistory\x12 \n" +
+	"\flife_unix_ms\x18\x02 \x01(\x03R\n" +
+	"lifeUnixMs\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x128\n" +
+	"\ttakedowns\x18\x04 \x01(\v2\x1a.tombola.v1.TakedownCursorR\ttakedowns\x12\x18\n" +
+	"\aaccused\x18\x05 \x03(\fR\aaccused\x12#\n" +
+	"\rknows_accused\x18\x06 \x01(\bR\fknowsAccused\x12K\n" +
+	"\tforgotten\x18\a \x03(\v2-.tombola.v1.ReadCatalogRequest.ForgottenEntryR\tforgotten\x12\x19\n" +
+	"\bstore_id\x18\b \x01(\tR\astoreId\x12%\n" +
+	"\x0estore_location\x18\t \x01(\tR\rstoreLocation\x1a<\n" +
+	"\x0eForgottenEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xb1\a\n" +
+	"\aCatalog\x12!\n" +
+	"\ffrom_version\x18\x01 \x01(\x04R\vfromVersion\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x124\n" +
+	"\arecords\x18\x03 \x03(\v2\x1a.tombola.v1.Catalog.RecordR\arecords\x12\x19\n" +
+	"\bhas_more\x18\x04 \x01(\bR\ahasMore\x126\n" +
+	"\ttakedowns\x18\x05 \x01(\v2\x18.tombola.v1.TakedownFeedR\ttakedowns\x12%\n" +
+	"\x0eactive_version\x18\x06 \x01(\rR\ractiveVersion\x12'\n" +
+	"\x05rules\x18\a \x01(\v2\x11.tombola.v1.RulesR\x05rules\x12$\n" +
+	"\x04life\x18\b \x01(\v2\x10.tombola.v1.LifeR\x04life\x125\n" +
+	"\rearlier_lives\x18\t \x03(\v2\x10.tombola.v1.LifeR\fearlierLives\x12%\n" +
+	"\x0eplaylists_leap\x18\n" +
+	" \x01(\bR\rplaylistsLeap\x12C\n" +
+	"\n" +
+	"forgetting\x18\v \x03(\v2#.tombola.v1.Catalog.ForgettingEntryR\n" +
+	"forgetting\x12\x19\n" +
+	"\bstore_id\x18\f \x01(\tR\astoreId\x12'\n" +
+	"\x0fstore_locations\x18\r \x03(\tR\x0estoreLocations\x12$\n" +
+	"\x04cell\x18\x0e \x01(\v2\x10.tombola.v1.CellR\x04cell\x1a\x9d\x02\n" +
+	"\x06Record\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12/\n" +
+	"\aaccount\x18\x02 \x01(\v2\x13.tombola.v1.AccountH\x00R\aaccount\x12/\n" +
+	"\achannel\x18\x03 \x01(\v2\x13.tombola.v1.ChannelH\x00R\achannel\x12/\n" +
+	"\agateway\x18\x04 \x01(\v2\x13.tombola.v1.GatewayH\x00R\agateway\x12,\n" +
+	"\x06engine\x18\x05 \x01(\v2\x12.tombola.v1.EngineH\x00R\x06engine\x12.\n" +
+	"\arevoked\x18\x06 \x01(\v2\x12.tombola.v1.HolderH\x00R\arevokedB\b\n" +
+	"\x06record\x1a=\n" +
+	"\x0fForgettingEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"l\n" +
+	"\x14AwaitControlsRequest\x12 \n" +
+	"\flife_unix_ms\x18\x01 \x01(\x03R\n" +
+	"lifeUnixMs\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x18\n" +
+	"\achannel\x18\x03 \x01(\tR\achannel\"\x17\n" +
+	"\x15AwaitControlsResponse\"K\n" +
+	"\x17DescribeChannelsRequest\x12\x1a\n" +
+	"\bchannels\x18\x01 \x03(\tR\bchannels\x12\x14\n" +
+	"\x05usage\x18\x02 \x01(\bR\x05usage\"P\n" +
+	"\x18DescribeChannelsResponse\x124\n" +
+	"\n" +
+	"activities\x18\x01 \x03(\v2\x14.tombola.v1.ActivityR\n" +
+	"activities\"G\n" +
+	"\x15ReleaseChannelRequest\x12\x18\n" +
+	"\achannel\x18\x01 \x01(\tR\achannel\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\rR\x05epoch\"4\n" +
+	"\x16ReleaseChannelResponse\x12\x1a\n" +
+	"\bhandover\x18\x01 \x01(\fR\bhandover\"a\n" +
+	"\x13AdoptChannelRequest\x12\x18\n" +
+	"\achannel\x18\x01 \x01(\tR\achannel\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1a\n" +
+	"\bhandover\x18\x03 \x01(\fR\bhandover\"\x16\n" +
+	"\x14AdoptChannelResponse2\xa2\a\n" +
 	"\vCellService\x12E\n" +
 	"\bReadCell\x12\x1b.tombola.v1.ReadCellRequest\x1a\x1c.tombola.v1.ReadCellResponse\x12J\n" +
 	"\vFileVerdict\x12\x1a.tombola.v1.ConvictRequest\x1a\x1f.tombola.v1.FileVerdictResponse\x12Q\n" +
@@ -789,10 +1660,15 @@ const file_tombola_v1_cell_proto_rawDesc = "" +
 	"\n" +
 	"RaiseFloor\x12\x1d.tombola.v1.RaiseFloorRequest\x1a\x1e.tombola.v1.RaiseFloorResponse\x12T\n" +
 	"\x11ListRevokedInCell\x12\x1e.tombola.v1.ListRevokedRequest\x1a\x1f.tombola.v1.ListRevokedResponse\x12Y\n" +
-	"\x10AwaitCellArchive\x12#.tombola.v1.AwaitCellArchiveRequest\x1a .tombola.v1.AwaitArchiveResponse2\\\n" +
+	"\x10AwaitCellArchive\x12#.tombola.v1.AwaitCellArchiveRequest\x1a .tombola.v1.AwaitArchiveResponse\x12T\n" +
+	"\rAwaitControls\x12 .tombola.v1.AwaitControlsRequest\x1a!.tombola.v1.AwaitControlsResponse\x12]\n" +
+	"\x10DescribeChannels\x12#.tombola.v1.DescribeChannelsRequest\x1a$.tombola.v1.DescribeChannelsResponse\x12W\n" +
+	"\x0eReleaseChannel\x12!.tombola.v1.ReleaseChannelRequest\x1a\".tombola.v1.ReleaseChannelResponse\x12Q\n" +
+	"\fAdoptChannel\x12\x1f.tombola.v1.AdoptChannelRequest\x1a .tombola.v1.AdoptChannelResponse2\xa0\x01\n" +
 	"\rReportService\x12K\n" +
 	"\n" +
-	"ReportCell\x12\x1d.tombola.v1.ReportCellRequest\x1a\x1e.tombola.v1.ReportCellResponseB:Z8github.com/tombola-live/tombola/api/tombola/v1;tombolav1b\x06proto3"
+	"ReportCell\x12\x1d.tombola.v1.ReportCellRequest\x1a\x1e.tombola.v1.ReportCellResponse\x12B\n" +
+	"\vReadCatalog\x12\x1e.tombola.v1.ReadCatalogRequest\x1a\x13.tombola.v1.CatalogB:Z8github.com/tombola-live/tombola/api/tombola/v1;tombolav1b\x06proto3"
 
 var (
 	file_tombola_v1_cell_proto_rawDescOnce sync.Once
@@ -806,67 +1682,115 @@ func file_tombola_v1_cell_proto_rawDescGZIP() []byte {
 	return file_tombola_v1_cell_proto_rawDescData
 }
 
-var file_tombola_v1_cell_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_tombola_v1_cell_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_tombola_v1_cell_proto_goTypes = []any{
-	(*ReadCellRequest)(nil),         // 0: tombola.v1.ReadCellRequest
-	(*ReadCellResponse)(nil),        // 1: tombola.v1.ReadCellResponse
-	(*FileVerdictResponse)(nil),     // 2: tombola.v1.FileVerdictResponse
-	(*InspectCellRequest)(nil),      // 3: tombola.v1.InspectCellRequest
-	(*InspectCellResponse)(nil),     // 4: tombola.v1.InspectCellResponse
-	(*RaiseFloorRequest)(nil),       // 5: tombola.v1.RaiseFloorRequest
-	(*RaiseFloorResponse)(nil),      // 6: tombola.v1.RaiseFloorResponse
-	(*AwaitCellArchiveRequest)(nil), // 7: tombola.v1.AwaitCellArchiveRequest
-	(*CellOrder)(nil),               // 8: tombola.v1.CellOrder
-	(*ReportCellRequest)(nil),       // 9: tombola.v1.ReportCellRequest
-	(*ReportCellResponse)(nil),      // 10: tombola.v1.ReportCellResponse
-	nil,                             // 11: tombola.v1.InspectCellResponse.StandbyEntry
-	(*DisputeCursor)(nil),           // 12: tombola.v1.DisputeCursor
-	(*ConvictRequest)(nil),          // 13: tombola.v1.ConvictRequest
-	(*Conviction)(nil),              // 14: tombola.v1.Conviction
-	(*DisputeNews)(nil),             // 15: tombola.v1.DisputeNews
-	(*InspectResponse)(nil),         // 16: tombola.v1.InspectResponse
-	(*Holder)(nil),                  // 17: tombola.v1.Holder
-	(*UpdateChannelRequest)(nil),    // 18: tombola.v1.UpdateChannelRequest
-	(*ListRevokedRequest)(nil),      // 19: tombola.v1.ListRevokedRequest
-	(*ListChannelsResponse)(nil),    // 20: tombola.v1.ListChannelsResponse
-	(*ListRevokedResponse)(nil),     // 21: tombola.v1.ListRevokedResponse
-	(*AwaitArchiveResponse)(nil),    // 22: tombola.v1.AwaitArchiveResponse
+	(*ReadCellRequest)(nil),          // 0: tombola.v1.ReadCellRequest
+	(*ReadCellResponse)(nil),         // 1: tombola.v1.ReadCellResponse
+	(*FileVerdictResponse)(nil),      // 2: tombola.v1.FileVerdictResponse
+	(*InspectCellRequest)(nil),       // 3: tombola.v1.InspectCellRequest
+	(*InspectCellResponse)(nil),      // 4: tombola.v1.InspectCellResponse
+	(*RaiseFloorRequest)(nil),        // 5: tombola.v1.RaiseFloorRequest
+	(*RaiseFloorResponse)(nil),       // 6: tombola.v1.RaiseFloorResponse
+	(*AwaitCellArchiveRequest)(nil),  // 7: tombola.v1.AwaitCellArchiveRequest
+	(*CellOrder)(nil),                // 8: tombola.v1.CellOrder
+	(*ReportCellRequest)(nil),        // 9: tombola.v1.ReportCellRequest
+	(*ReportCellResponse)(nil),       // 10: tombola.v1.ReportCellResponse
+	(*ReadCatalogRequest)(nil),       // 11: tombola.v1.ReadCatalogRequest
+	(*Catalog)(nil),                  // 12: tombola.v1.Catalog
+	(*AwaitControlsRequest)(nil),     // 13: tombola.v1.AwaitControlsRequest
+	(*AwaitControlsResponse)(nil),    // 14: tombola.v1.AwaitControlsResponse
+	(*DescribeChannelsRequest)(nil),  // 15: tombola.v1.DescribeChannelsRequest
+	(*DescribeChannelsResponse)(nil), // 16: tombola.v1.DescribeChannelsResponse
+	(*ReleaseChannelRequest)(nil),    // 17: tombola.v1.ReleaseChannelRequest
+	(*ReleaseChannelResponse)(nil),   // 18: tombola.v1.ReleaseChannelResponse
+	(*AdoptChannelRequest)(nil),      // 19: tombola.v1.AdoptChannelRequest
+	(*AdoptChannelResponse)(nil),     // 20: tombola.v1.AdoptChannelResponse
+	nil,                              // 21: tombola.v1.InspectCellResponse.StandbyEntry
+	nil,                              // 22: tombola.v1.ReadCatalogRequest.ForgottenEntry
+	(*Catalog_Record)(nil),           // 23: tombola.v1.Catalog.Record
+	nil,                              // 24: tombola.v1.Catalog.ForgettingEntry
+	(*DisputeCursor)(nil),            // 25: tombola.v1.DisputeCursor
+	(*ConvictRequest)(nil),           // 26: tombola.v1.ConvictRequest
+	(*Conviction)(nil),               // 27: tombola.v1.Conviction
+	(*DisputeNews)(nil),              // 28: tombola.v1.DisputeNews
+	(*InspectResponse)(nil),          // 29: tombola.v1.InspectResponse
+	(*Holder)(nil),                   // 30: tombola.v1.Holder
+	(*UpdateChannelRequest)(nil),     // 31: tombola.v1.UpdateChannelRequest
+	(*TakedownCursor)(nil),           // 32: tombola.v1.TakedownCursor
+	(*TakedownFeed)(nil),             // 33: tombola.v1.TakedownFeed
+	(*Rules)(nil),                    // 34: tombola.v1.Rules
+	(*Life)(nil),                     // 35: tombola.v1.Life
+	(*Cell)(nil),                     // 36: tombola.v1.Cell
+	(*Activity)(nil),                 // 37: tombola.v1.Activity
+	(*Account)(nil),                  // 38: tombola.v1.Account
+	(*Channel)(nil),                  // 39: tombola.v1.Channel
+	(*Gateway)(nil),                  // 40: tombola.v1.Gateway
+	(*Engine)(nil),                   // 41: tombola.v1.Engine
+	(*ListRevokedRequest)(nil),       // 42: tombola.v1.ListRevokedRequest
+	(*ListChannelsResponse)(nil),     // 43: tombola.v1.ListChannelsResponse
+	(*ListRevokedResponse)(nil),      // 44: tombola.v1.ListRevokedResponse
+	(*AwaitArchiveResponse)(nil),     // 45: tombola.v1.AwaitArchiveResponse
 }
 var file_tombola_v1_cell_proto_depIdxs = []int32{
-	12, // 0: tombola.v1.ReadCellRequest.disputes:type_name -> tombola.v1.DisputeCursor
-	13, // 1: tombola.v1.ReadCellRequest.verdicts:type_name -> tombola.v1.ConvictRequest
-	14, // 2: tombola.v1.ReadCellResponse.bans:type_name -> tombola.v1.Conviction
+	25, // 0: tombola.v1.ReadCellRequest.disputes:type_name -> tombola.v1.DisputeCursor
+	26, // 1: tombola.v1.ReadCellRequest.verdicts:type_name -> tombola.v1.ConvictRequest
+	27, // 2: tombola.v1.ReadCellResponse.bans:type_name -> tombola.v1.Conviction
 	8,  // 3: tombola.v1.ReadCellResponse.orders:type_name -> tombola.v1.CellOrder
-	15, // 4: tombola.v1.ReadCellResponse.disputes:type_name -> tombola.v1.DisputeNews
-	11, // 5: tombola.v1.InspectCellResponse.standby:type_name -> tombola.v1.InspectCellResponse.StandbyEntry
+	28, // 4: tombola.v1.ReadCellResponse.disputes:type_name -> tombola.v1.DisputeNews
+	21, // 5: tombola.v1.InspectCellResponse.standby:type_name -> tombola.v1.InspectCellResponse.StandbyEntry
 	8,  // 6: tombola.v1.InspectCellResponse.orders:type_name -> tombola.v1.CellOrder
-	16, // 7: tombola.v1.InspectCellResponse.ledger:type_name -> tombola.v1.InspectResponse
-	17, // 8: tombola.v1.RaiseFloorRequest.revoked:type_name -> tombola.v1.Holder
-	14, // 9: tombola.v1.RaiseFloorRequest.convictions:type_name -> tombola.v1.Conviction
-	18, // 10: tombola.v1.CellOrder.request:type_name -> tombola.v1.UpdateChannelRequest
-	13, // 11: tombola.v1.ReportCellRequest.verdicts:type_name -> tombola.v1.ConvictRequest
+	29, // 7: tombola.v1.InspectCellResponse.ledger:type_name -> tombola.v1.InspectResponse
+	30, // 8: tombola.v1.RaiseFloorRequest.revoked:type_name -> tombola.v1.Holder
+	27, // 9: tombola.v1.RaiseFloorRequest.convictions:type_name -> tombola.v1.Conviction
+	31, // 10: tombola.v1.CellOrder.request:type_name -> tombola.v1.UpdateChannelRequest
+	26, // 11: tombola.v1.ReportCellRequest.verdicts:type_name -> tombola.v1.ConvictRequest
 	8,  // 12: tombola.v1.ReportCellRequest.orders:type_name -> tombola.v1.CellOrder
-	0,  // 13: tombola.v1.CellService.ReadCell:input_type -> tombola.v1.ReadCellRequest
-	13, // 14: tombola.v1.CellService.FileVerdict:input_type -> tombola.v1.ConvictRequest
-	18, // 15: tombola.v1.CellService.StopChannel:input_type -> tombola.v1.UpdateChannelRequest
-	3,  // 16: tombola.v1.CellService.InspectCell:input_type -> tombola.v1.InspectCellRequest
-	5,  // 17: tombola.v1.CellService.RaiseFloor:input_type -> tombola.v1.RaiseFloorRequest
-	19, // 18: tombola.v1.CellService.ListRevokedInCell:input_type -> tombola.v1.ListRevokedRequest
-	7,  // 19: tombola.v1.CellService.AwaitCellArchive:input_type -> tombola.v1.AwaitCellArchiveRequest
-	9,  // 20: tombola.v1.ReportService.ReportCell:input_type -> tombola.v1.ReportCellRequest
-	1,  // 21: tombola.v1.CellService.ReadCell:output_type -> tombola.v1.ReadCellResponse
-	2,  // 22: tombola.v1.CellService.FileVerdict:output_type -> tombola.v1.FileVerdictResponse
-	20, // 23: tombola.v1.CellService.StopChannel:output_type -> tombola.v1.ListChannelsResponse
-	4,  // 24: tombola.v1.CellService.InspectCell:output_type -> tombola.v1.InspectCellResponse
-	6,  // 25: tombola.v1.CellService.RaiseFloor:output_type -> tombola.v1.RaiseFloorResponse
-	21, // 26: tombola.v1.CellService.ListRevokedInCell:output_type -> tombola.v1.ListRevokedResponse
-	22, // 27: tombola.v1.CellService.AwaitCellArchive:output_type -> tombola.v1.AwaitArchiveResponse
-	10, // 28: tombola.v1.ReportService.ReportCell:output_type -> tombola.v1.ReportCellResponse
-	21, // [21:29] is the sub-list for method output_type
-	13, // [13:21] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	32, // 13: tombola.v1.ReadCatalogRequest.takedowns:type_name -> tombola.v1.TakedownCursor
+	22, // 14: tombola.v1.ReadCatalogRequest.forgotten:type_name -> tombola.v1.ReadCatalogRequest.ForgottenEntry
+	23, // 15: tombola.v1.Catalog.records:type_name -> tombola.v1.Catalog.Record
+	33, // 16: tombola.v1.Catalog.takedowns:type_name -> tombola.v1.TakedownFeed
+	34, // 17: tombola.v1.Catalog.rules:type_name -> tombola.v1.Rules
+	35, // 18: tombola.v1.Catalog.life:type_name -> tombola.v1.Life
+	35, // 19: tombola.v1.Catalog.earlier_lives:type_name -> tombola.v1.Life
+	24, // 20: tombola.v1.Catalog.forgetting:type_name -> tombola.v1.Catalog.ForgettingEntry
+	36, // 21: tombola.v1.Catalog.cell:type_name -> tombola.v1.Cell
+	37, // 22: tombola.v1.DescribeChannelsResponse.activities:type_name -> tombola.v1.Activity
+	38, // 23: tombola.v1.Catalog.Record.account:type_name -> tombola.v1.Account
+	39, // 24: tombola.v1.Catalog.Record.channel:type_name -> tombola.v1.Channel
+	40, // 25: tombola.v1.Catalog.Record.gateway:type_name -> tombola.v1.Gateway
+	41, // 26: tombola.v1.Catalog.Record.engine:type_name -> tombola.v1.Engine
+	30, // 27: tombola.v1.Catalog.Record.revoked:type_name -> tombola.v1.Holder
+	0,  // 28: tombola.v1.CellService.ReadCell:input_type -> tombola.v1.ReadCellRequest
+	26, // 29: tombola.v1.CellService.FileVerdict:input_type -> tombola.v1.ConvictRequest
+	31, // 30: tombola.v1.CellService.StopChannel:input_type -> tombola.v1.UpdateChannelRequest
+	3,  // 31: tombola.v1.CellService.InspectCell:input_type -> tombola.v1.InspectCellRequest
+	5,  // 32: tombola.v1.CellService.RaiseFloor:input_type -> tombola.v1.RaiseFloorRequest
+	42, // 33: tombola.v1.CellService.ListRevokedInCell:input_type -> tombola.v1.ListRevokedRequest
+	7,  // 34: tombola.v1.CellService.AwaitCellArchive:input_type -> tombola.v1.AwaitCellArchiveRequest
+	13, // 35: tombola.v1.CellService.AwaitControls:input_type -> tombola.v1.AwaitControlsRequest
+	15, // 36: tombola.v1.CellService.DescribeChannels:input_type -> tombola.v1.DescribeChannelsRequest
+	17, // 37: tombola.v1.CellService.ReleaseChannel:input_type -> tombola.v1.ReleaseChannelRequest
+	19, // 38: tombola.v1.CellService.AdoptChannel:input_type -> tombola.v1.AdoptChannelRequest
+	9,  // 39: tombola.v1.ReportService.ReportCell:input_type -> tombola.v1.ReportCellRequest
+	11, // 40: tombola.v1.ReportService.ReadCatalog:input_type -> tombola.v1.ReadCatalogRequest
+	1,  // 41: tombola.v1.CellService.ReadCell:output_type -> tombola.v1.ReadCellResponse
+	2,  // 42: tombola.v1.CellService.FileVerdict:output_type -> tombola.v1.FileVerdictResponse
+	43, // 43: tombola.v1.CellService.StopChannel:output_type -> tombola.v1.ListChannelsResponse
+	4,  // 44: tombola.v1.CellService.InspectCell:output_type -> tombola.v1.InspectCellResponse
+	6,  // 45: tombola.v1.CellService.RaiseFloor:output_type -> tombola.v1.RaiseFloorResponse
+	44, // 46: tombola.v1.CellService.ListRevokedInCell:output_type -> tombola.v1.ListRevokedResponse
+	45, // 47: tombola.v1.CellService.AwaitCellArchive:output_type -> tombola.v1.AwaitArchiveResponse
+	14, // 48: tombola.v1.CellService.AwaitControls:output_type -> tombola.v1.AwaitControlsResponse
+	16, // 49: tombola.v1.CellService.DescribeChannels:output_type -> tombola.v1.DescribeChannelsResponse
+	18, // 50: tombola.v1.CellService.ReleaseChannel:output_type -> tombola.v1.ReleaseChannelResponse
+	20, // 51: tombola.v1.CellService.AdoptChannel:output_type -> tombola.v1.AdoptChannelResponse
+	10, // 52: tombola.v1.ReportService.ReportCell:output_type -> tombola.v1.ReportCellResponse
+	12, // 53: tombola.v1.ReportService.ReadCatalog:output_type -> tombola.v1.Catalog
+	41, // [41:54] is the sub-list for method output_type
+	28, // [28:41] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_tombola_v1_cell_proto_init() }
@@ -876,14 +1800,22 @@ func file_tombola_v1_cell_proto_init() {
 	}
 	file_tombola_v1_docket_proto_init()
 	file_tombola_v1_ledger_proto_init()
+	file_tombola_v1_recorder_proto_init()
 	file_tombola_v1_records_proto_init()
+	file_tombola_v1_cell_proto_msgTypes[23].OneofWrappers = []any{
+		(*Catalog_Record_Account)(nil),
+		(*Catalog_Record_Channel)(nil),
+		(*Catalog_Record_Gateway)(nil),
+		(*Catalog_Record_Engine)(nil),
+		(*Catalog_Record_Revoked)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_v1_cell_proto_rawDesc), len(file_tombola_v1_cell_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -553,7 +553,9 @@ type CreateChannelRequest struct {
 	Ladder   []*Profile       `protobuf:"bytes,5,rep,name=ladder,proto3" json:"ladder,omitempty"`
 	Settings *ChannelSettings `protobuf:"bytes,6,opt,name=settings,proto3" json:"settings,omitempty"`
 	// As in UpdateChannelRequest.
-	AsTenant      bool `protobuf:"varint,7,opt,name=as_tenant,json=asTenant,proto3" json:"as_tenant,omitempty"`
+	AsTenant bool `protobuf:"varint,7,opt,name=as_tenant,json=asTenant,proto3" json:"as_tenant,omitempty"`
+	// If unset, the ledger chooses.
+	Cell          *uint32 `protobuf:"varint,400,opt,name=cell,proto3,oneof" json:"cell,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -637,6 +639,13 @@ func (x *CreateChannelRequest) GetAsTenant() bool {
 	return false
 }
 
+func (x *CreateChannelRequest) GetCell() uint32 {
+	if x != nil && x.Cell != nil {
+		return *x.Cell
+	}
+	return 0
+}
+
 // Empty fields stay as they are.
 type UpdateChannelRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -656,6 +665,8 @@ type UpdateChannelRequest struct {
 	AsTenant bool `protobuf:"varint,9,opt,name=as_tenant,json=asTenant,proto3" json:"as_tenant,omitempty"`
 	// Only the admin may set it. It is added to the channel's adopted_creations.
 	AdoptCreation *uint64 `protobuf:"fixed64,20,opt,name=adopt_creation,json=adoptCreation,proto3,oneof" json:"adopt_creation,omitempty"`
+	// The channel moves to this cell once it is off air.
+	Cell          *uint32 `protobuf:"varint,400,opt,name=cell,proto3,oneof" json:"cell,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -756,6 +767,13 @@ func (x *UpdateChannelRequest) GetAsTenant() bool {
 func (x *UpdateChannelRequest) GetAdoptCreation() uint64 {
 	if x != nil && x.AdoptCreation != nil {
 		return *x.AdoptCreation
+	}
+	return 0
+}
+
+func (x *UpdateChannelRequest) GetCell() uint32 {
+	if x != nil && x.Cell != nil {
+		return *x.Cell
 	}
 	return 0
 }
@@ -936,7 +954,9 @@ type Activity struct {
 	// When it came on air. It is 0 while it is off air.
 	StartedUnixMs uint64 `protobuf:"varint,8,opt,name=started_unix_ms,json=startedUnixMs,proto3" json:"started_unix_ms,omitempty"`
 	// Its sender is away, and its reconnect window keeps the playlist open.
-	Reconnecting  bool `protobuf:"varint,70,opt,name=reconnecting,proto3" json:"reconnecting,omitempty"`
+	Reconnecting bool `protobuf:"varint,70,opt,name=reconnecting,proto3" json:"reconnecting,omitempty"`
+	// Its cell has not answered, so nothing is known of its broadcast.
+	CellIsSilent  bool `protobuf:"varint,400,opt,name=cell_is_silent,json=cellIsSilent,proto3" json:"cell_is_silent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1030,6 +1050,13 @@ func (x *Activity) GetStartedUnixMs() uint64 {
 func (x *Activity) GetReconnecting() bool {
 	if x != nil {
 		return x.Reconnecting
+	}
+	return false
+}
+
+func (x *Activity) GetCellIsSilent() bool {
+	if x != nil {
+		return x.CellIsSilent
 	}
 	return false
 }
@@ -1727,6 +1754,66 @@ func (x *WithdrawEarningsRequest) GetAmount() uint64 {
 	return 0
 }
 
+type SetOperatorCellsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Operator      string                 `protobuf:"bytes,2,opt,name=operator,proto3" json:"operator,omitempty"`
+	Cells         []uint32               `protobuf:"varint,3,rep,packed,name=cells,proto3" json:"cells,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetOperatorCellsRequest) Reset() {
+	*x = SetOperatorCellsRequest{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetOperatorCellsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetOperatorCellsRequest) ProtoMessage() {}
+
+func (x *SetOperatorCellsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetOperatorCellsRequest.ProtoReflect.Descriptor instead.
+func (*SetOperatorCellsRequest) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *SetOperatorCellsRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *SetOperatorCellsRequest) GetOperator() string {
+	if x != nil {
+		return x.Operator
+	}
+	return ""
+}
+
+func (x *SetOperatorCellsRequest) GetCells() []uint32 {
+	if x != nil {
+		return x.Cells
+	}
+	return nil
+}
+
 type SetOperatorKeyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Operator      string                 `protobuf:"bytes,1,opt,name=operator,proto3" json:"operator,omitempty"`
@@ -1738,7 +1825,7 @@ type SetOperatorKeyRequest struct {
 
 func (x *SetOperatorKeyRequest) Reset() {
 	*x = SetOperatorKeyRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[24]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1750,7 +1837,7 @@ func (x *SetOperatorKeyRequest) String() string {
 func (*SetOperatorKeyRequest) ProtoMessage() {}
 
 func (x *SetOperatorKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[24]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1763,7 +1850,7 @@ func (x *SetOperatorKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetOperatorKeyRequest.ProtoReflect.Descriptor instead.
 func (*SetOperatorKeyRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SetOperatorKeyRequest) GetOperator() string {
@@ -1798,7 +1885,7 @@ type ListWithdrawalsRequest struct {
 
 func (x *ListWithdrawalsRequest) Reset() {
 	*x = ListWithdrawalsRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[25]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1810,7 +1897,7 @@ func (x *ListWithdrawalsRequest) String() string {
 func (*ListWithdrawalsRequest) ProtoMessage() {}
 
 func (x *ListWithdrawalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[25]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1823,7 +1910,7 @@ func (x *ListWithdrawalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWithdrawalsRequest.ProtoReflect.Descriptor instead.
 func (*ListWithdrawalsRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListWithdrawalsRequest) GetAccount() string {
@@ -1849,7 +1936,7 @@ type ListWithdrawalsResponse struct {
 
 func (x *ListWithdrawalsResponse) Reset() {
 	*x = ListWithdrawalsResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[26]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1861,7 +1948,7 @@ func (x *ListWithdrawalsResponse) String() string {
 func (*ListWithdrawalsResponse) ProtoMessage() {}
 
 func (x *ListWithdrawalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[26]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1874,7 +1961,7 @@ func (x *ListWithdrawalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWithdrawalsResponse.ProtoReflect.Descriptor instead.
 func (*ListWithdrawalsResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListWithdrawalsResponse) GetWithdrawals() []*ListWithdrawalsResponse_Withdrawal {
@@ -1897,7 +1984,7 @@ type CancelWithdrawalRequest struct {
 
 func (x *CancelWithdrawalRequest) Reset() {
 	*x = CancelWithdrawalRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[27]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1909,7 +1996,7 @@ func (x *CancelWithdrawalRequest) String() string {
 func (*CancelWithdrawalRequest) ProtoMessage() {}
 
 func (x *CancelWithdrawalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[27]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1922,7 +2009,7 @@ func (x *CancelWithdrawalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelWithdrawalRequest.ProtoReflect.Descriptor instead.
 func (*CancelWithdrawalRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CancelWithdrawalRequest) GetAccount() string {
@@ -1954,7 +2041,7 @@ type CancelWithdrawalResponse struct {
 
 func (x *CancelWithdrawalResponse) Reset() {
 	*x = CancelWithdrawalResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[28]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1966,7 +2053,7 @@ func (x *CancelWithdrawalResponse) String() string {
 func (*CancelWithdrawalResponse) ProtoMessage() {}
 
 func (x *CancelWithdrawalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[28]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1979,7 +2066,7 @@ func (x *CancelWithdrawalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelWithdrawalResponse.ProtoReflect.Descriptor instead.
 func (*CancelWithdrawalResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 type JoinWorkerRequest struct {
@@ -1997,7 +2084,7 @@ type JoinWorkerRequest struct {
 
 func (x *JoinWorkerRequest) Reset() {
 	*x = JoinWorkerRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[29]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2009,7 +2096,7 @@ func (x *JoinWorkerRequest) String() string {
 func (*JoinWorkerRequest) ProtoMessage() {}
 
 func (x *JoinWorkerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[29]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2022,7 +2109,7 @@ func (x *JoinWorkerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinWorkerRequest.ProtoReflect.Descriptor instead.
 func (*JoinWorkerRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *JoinWorkerRequest) GetRequestId() string {
@@ -2071,7 +2158,7 @@ type RetireWorkerRequest struct {
 
 func (x *RetireWorkerRequest) Reset() {
 	*x = RetireWorkerRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[30]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2083,7 +2170,7 @@ func (x *RetireWorkerRequest) String() string {
 func (*RetireWorkerRequest) ProtoMessage() {}
 
 func (x *RetireWorkerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[30]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2096,7 +2183,7 @@ func (x *RetireWorkerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireWorkerRequest.ProtoReflect.Descriptor instead.
 func (*RetireWorkerRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RetireWorkerRequest) GetWorker() []byte {
@@ -2119,14 +2206,16 @@ type PollRequest struct {
 	DrawsFrom uint64 `protobuf:"varint,1,opt,name=draws_from,json=drawsFrom,proto3" json:"draws_from,omitempty"`
 	// That of the last response, or 0. If the ledger has since been restored, the call is refused
 	// as ABORTED, and the caller must forget all that it has learnt.
-	LifeUnixMs    int64 `protobuf:"varint,2,opt,name=life_unix_ms,json=lifeUnixMs,proto3" json:"life_unix_ms,omitempty"`
+	LifeUnixMs int64 `protobuf:"varint,2,opt,name=life_unix_ms,json=lifeUnixMs,proto3" json:"life_unix_ms,omitempty"`
+	// A referee's.
+	Cell          uint32 `protobuf:"varint,400,opt,name=cell,proto3" json:"cell,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PollRequest) Reset() {
 	*x = PollRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[31]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2138,7 +2227,7 @@ func (x *PollRequest) String() string {
 func (*PollRequest) ProtoMessage() {}
 
 func (x *PollRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[31]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2151,7 +2240,7 @@ func (x *PollRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollRequest.ProtoReflect.Descriptor instead.
 func (*PollRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *PollRequest) GetDrawsFrom() uint64 {
@@ -2164,6 +2253,13 @@ func (x *PollRequest) GetDrawsFrom() uint64 {
 func (x *PollRequest) GetLifeUnixMs() int64 {
 	if x != nil {
 		return x.LifeUnixMs
+	}
+	return 0
+}
+
+func (x *PollRequest) GetCell() uint32 {
+	if x != nil {
+		return x.Cell
 	}
 	return 0
 }
@@ -2182,14 +2278,16 @@ type PollResponse struct {
 	// All that are live, by id.
 	Engines []*Engine `protobuf:"bytes,6,rep,name=engines,proto3" json:"engines,omitempty"`
 	// The name of the ledger's present Life.
-	LifeUnixMs    int64 `protobuf:"varint,7,opt,name=life_unix_ms,json=lifeUnixMs,proto3" json:"life_unix_ms,omitempty"`
+	LifeUnixMs int64 `protobuf:"varint,7,opt,name=life_unix_ms,json=lifeUnixMs,proto3" json:"life_unix_ms,omitempty"`
+	// The key that signs the standby books of the worker's cell, if that has nodes of its own.
+	CellKey       []byte `protobuf:"bytes,400,opt,name=cell_key,json=cellKey,proto3" json:"cell_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PollResponse) Reset() {
 	*x = PollResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[32]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2201,7 +2299,7 @@ func (x *PollResponse) String() string {
 func (*PollResponse) ProtoMessage() {}
 
 func (x *PollResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[32]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2214,7 +2312,7 @@ func (x *PollResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollResponse.ProtoReflect.Descriptor instead.
 func (*PollResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *PollResponse) GetRules() *Rules {
@@ -2266,6 +2364,13 @@ func (x *PollResponse) GetLifeUnixMs() int64 {
 	return 0
 }
 
+func (x *PollResponse) GetCellKey() []byte {
+	if x != nil {
+		return x.CellKey
+	}
+	return nil
+}
+
 type RedeemRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The Ticket statement.
@@ -2276,7 +2381,7 @@ type RedeemRequest struct {
 
 func (x *RedeemRequest) Reset() {
 	*x = RedeemRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[33]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2288,7 +2393,7 @@ func (x *RedeemRequest) String() string {
 func (*RedeemRequest) ProtoMessage() {}
 
 func (x *RedeemRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[33]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2301,7 +2406,7 @@ func (x *RedeemRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedeemRequest.ProtoReflect.Descriptor instead.
 func (*RedeemRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RedeemRequest) GetTicket() []byte {
@@ -2325,7 +2430,7 @@ type ConvictRequest struct {
 
 func (x *ConvictRequest) Reset() {
 	*x = ConvictRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[34]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2337,7 +2442,7 @@ func (x *ConvictRequest) String() string {
 func (*ConvictRequest) ProtoMessage() {}
 
 func (x *ConvictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[34]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2350,7 +2455,7 @@ func (x *ConvictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConvictRequest.ProtoReflect.Descriptor instead.
 func (*ConvictRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ConvictRequest) GetReceipt() []byte {
@@ -2388,7 +2493,7 @@ type WithdrawOutputRequest struct {
 
 func (x *WithdrawOutputRequest) Reset() {
 	*x = WithdrawOutputRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[35]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2400,7 +2505,7 @@ func (x *WithdrawOutputRequest) String() string {
 func (*WithdrawOutputRequest) ProtoMessage() {}
 
 func (x *WithdrawOutputRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[35]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2413,7 +2518,7 @@ func (x *WithdrawOutputRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawOutputRequest.ProtoReflect.Descriptor instead.
 func (*WithdrawOutputRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *WithdrawOutputRequest) GetReceipt() []byte {
@@ -2445,7 +2550,7 @@ type WithdrawOutputResponse struct {
 
 func (x *WithdrawOutputResponse) Reset() {
 	*x = WithdrawOutputResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[36]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2457,7 +2562,7 @@ func (x *WithdrawOutputResponse) String() string {
 func (*WithdrawOutputResponse) ProtoMessage() {}
 
 func (x *WithdrawOutputResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[36]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2470,7 +2575,7 @@ func (x *WithdrawOutputResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawOutputResponse.ProtoReflect.Descriptor instead.
 func (*WithdrawOutputResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 type OverturnRequest struct {
@@ -2483,7 +2588,7 @@ type OverturnRequest struct {
 
 func (x *OverturnRequest) Reset() {
 	*x = OverturnRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[37]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2495,7 +2600,7 @@ func (x *OverturnRequest) String() string {
 func (*OverturnRequest) ProtoMessage() {}
 
 func (x *OverturnRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[37]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2508,7 +2613,7 @@ func (x *OverturnRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverturnRequest.ProtoReflect.Descriptor instead.
 func (*OverturnRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *OverturnRequest) GetId() []byte {
@@ -2526,7 +2631,7 @@ type KeepEvidenceResponse struct {
 
 func (x *KeepEvidenceResponse) Reset() {
 	*x = KeepEvidenceResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[38]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2538,7 +2643,7 @@ func (x *KeepEvidenceResponse) String() string {
 func (*KeepEvidenceResponse) ProtoMessage() {}
 
 func (x *KeepEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[38]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2551,7 +2656,7 @@ func (x *KeepEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*KeepEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 type GetEvidenceRequest struct {
@@ -2565,7 +2670,7 @@ type GetEvidenceRequest struct {
 
 func (x *GetEvidenceRequest) Reset() {
 	*x = GetEvidenceRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[39]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2577,7 +2682,7 @@ func (x *GetEvidenceRequest) String() string {
 func (*GetEvidenceRequest) ProtoMessage() {}
 
 func (x *GetEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[39]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2590,7 +2695,7 @@ func (x *GetEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*GetEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetEvidenceRequest) GetConviction() []byte {
@@ -2619,13 +2724,14 @@ type StartRunRequest struct {
 	IngestHost    string `protobuf:"bytes,43,opt,name=ingest_host,json=ingestHost,proto3" json:"ingest_host,omitempty"`
 	CdnUrl        string `protobuf:"bytes,44,opt,name=cdn_url,json=cdnUrl,proto3" json:"cdn_url,omitempty"`
 	HttpsUrl      string `protobuf:"bytes,70,opt,name=https_url,json=httpsUrl,proto3" json:"https_url,omitempty"`
+	Cell          uint32 `protobuf:"varint,400,opt,name=cell,proto3" json:"cell,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StartRunRequest) Reset() {
 	*x = StartRunRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[40]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2637,7 +2743,7 @@ func (x *StartRunRequest) String() string {
 func (*StartRunRequest) ProtoMessage() {}
 
 func (x *StartRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[40]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2650,7 +2756,7 @@ func (x *StartRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRunRequest.ProtoReflect.Descriptor instead.
 func (*StartRunRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *StartRunRequest) GetRun() []byte {
@@ -2716,6 +2822,13 @@ func (x *StartRunRequest) GetHttpsUrl() string {
 	return ""
 }
 
+func (x *StartRunRequest) GetCell() uint32 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
 type StartRunResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The Certificate statement for the run key.
@@ -2728,7 +2841,7 @@ type StartRunResponse struct {
 
 func (x *StartRunResponse) Reset() {
 	*x = StartRunResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[41]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2740,7 +2853,7 @@ func (x *StartRunResponse) String() string {
 func (*StartRunResponse) ProtoMessage() {}
 
 func (x *StartRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[41]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2753,7 +2866,7 @@ func (x *StartRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRunResponse.ProtoReflect.Descriptor instead.
 func (*StartRunResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *StartRunResponse) GetCertificate() []byte {
@@ -2779,7 +2892,7 @@ type RenewRunRequest struct {
 
 func (x *RenewRunRequest) Reset() {
 	*x = RenewRunRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[42]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2791,7 +2904,7 @@ func (x *RenewRunRequest) String() string {
 func (*RenewRunRequest) ProtoMessage() {}
 
 func (x *RenewRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[42]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2804,7 +2917,7 @@ func (x *RenewRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRunRequest.ProtoReflect.Descriptor instead.
 func (*RenewRunRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RenewRunRequest) GetRun() []byte {
@@ -2824,7 +2937,7 @@ type RenewRunResponse struct {
 
 func (x *RenewRunResponse) Reset() {
 	*x = RenewRunResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[43]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2836,7 +2949,7 @@ func (x *RenewRunResponse) String() string {
 func (*RenewRunResponse) ProtoMessage() {}
 
 func (x *RenewRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[43]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2849,7 +2962,7 @@ func (x *RenewRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRunResponse.ProtoReflect.Descriptor instead.
 func (*RenewRunResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RenewRunResponse) GetCertificate() []byte {
@@ -2877,14 +2990,18 @@ type SyncRequest struct {
 	// The oldest version that the gateway has lately told another to be the newest that it knows. The other may still rely on that.
 	VouchedVersion *uint64 `protobuf:"varint,51,opt,name=vouched_version,json=vouchedVersion,proto3,oneof" json:"vouched_version,omitempty"`
 	// If set, this run of the gateway has stopped serving, and will not read again.
-	LeavingRun    []byte `protobuf:"bytes,52,opt,name=leaving_run,json=leavingRun,proto3" json:"leaving_run,omitempty"`
+	LeavingRun []byte `protobuf:"bytes,52,opt,name=leaving_run,json=leavingRun,proto3" json:"leaving_run,omitempty"`
+	// A gateway's own. The rules and the witnesses in the response are that cell's.
+	Cell uint32 `protobuf:"varint,400,opt,name=cell,proto3" json:"cell,omitempty"`
+	// The date on which the gateway and its cell's nodes agree, or 0. Gateways outvote a ledger node's wrong clock.
+	UnixMs        int64 `protobuf:"varint,401,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SyncRequest) Reset() {
 	*x = SyncRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[44]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2896,7 +3013,7 @@ func (x *SyncRequest) String() string {
 func (*SyncRequest) ProtoMessage() {}
 
 func (x *SyncRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[44]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2909,7 +3026,7 @@ func (x *SyncRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncRequest.ProtoReflect.Descriptor instead.
 func (*SyncRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *SyncRequest) GetVersion() uint64 {
@@ -2975,6 +3092,20 @@ func (x *SyncRequest) GetLeavingRun() []byte {
 	return nil
 }
 
+func (x *SyncRequest) GetCell() uint32 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
+func (x *SyncRequest) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
 // Only deleted channels are ever removed. Records that changed since the request's version are sent whole.
 type SyncResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -3005,13 +3136,14 @@ type SyncResponse struct {
 	Convictions []*Conviction `protobuf:"bytes,31,rep,name=convictions,proto3" json:"convictions,omitempty"`
 	// Since version 8, if they have changed.
 	Witnesses     *Witnesses `protobuf:"bytes,50,opt,name=witnesses,proto3" json:"witnesses,omitempty"`
+	Cells         []*Cell    `protobuf:"bytes,400,rep,name=cells,proto3" json:"cells,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SyncResponse) Reset() {
 	*x = SyncResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[45]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3023,7 +3155,7 @@ func (x *SyncResponse) String() string {
 func (*SyncResponse) ProtoMessage() {}
 
 func (x *SyncResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[45]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3036,7 +3168,7 @@ func (x *SyncResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncResponse.ProtoReflect.Descriptor instead.
 func (*SyncResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *SyncResponse) GetVersion() uint64 {
@@ -3158,6 +3290,13 @@ func (x *SyncResponse) GetWitnesses() *Witnesses {
 	return nil
 }
 
+func (x *SyncResponse) GetCells() []*Cell {
+	if x != nil {
+		return x.Cells
+	}
+	return nil
+}
+
 type BuyBooksRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Run   []byte                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
@@ -3169,7 +3308,7 @@ type BuyBooksRequest struct {
 
 func (x *BuyBooksRequest) Reset() {
 	*x = BuyBooksRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[46]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3181,7 +3320,7 @@ func (x *BuyBooksRequest) String() string {
 func (*BuyBooksRequest) ProtoMessage() {}
 
 func (x *BuyBooksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[46]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3194,7 +3333,7 @@ func (x *BuyBooksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyBooksRequest.ProtoReflect.Descriptor instead.
 func (*BuyBooksRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *BuyBooksRequest) GetRun() []byte {
@@ -3221,7 +3360,7 @@ type BuyBooksResponse struct {
 
 func (x *BuyBooksResponse) Reset() {
 	*x = BuyBooksResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[47]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3233,7 +3372,7 @@ func (x *BuyBooksResponse) String() string {
 func (*BuyBooksResponse) ProtoMessage() {}
 
 func (x *BuyBooksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[47]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3246,7 +3385,7 @@ func (x *BuyBooksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyBooksResponse.ProtoReflect.Descriptor instead.
 func (*BuyBooksResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{47}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *BuyBooksResponse) GetSales() []*BuyBooksResponse_Sale {
@@ -3269,7 +3408,7 @@ type Stub struct {
 
 func (x *Stub) Reset() {
 	*x = Stub{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[48]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3281,7 +3420,7 @@ func (x *Stub) String() string {
 func (*Stub) ProtoMessage() {}
 
 func (x *Stub) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[48]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3294,7 +3433,7 @@ func (x *Stub) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stub.ProtoReflect.Descriptor instead.
 func (*Stub) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{48}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Stub) GetBook() []byte {
@@ -3342,7 +3481,7 @@ type LodgeRequest struct {
 
 func (x *LodgeRequest) Reset() {
 	*x = LodgeRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[49]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3354,7 +3493,7 @@ func (x *LodgeRequest) String() string {
 func (*LodgeRequest) ProtoMessage() {}
 
 func (x *LodgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[49]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3367,7 +3506,7 @@ func (x *LodgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LodgeRequest.ProtoReflect.Descriptor instead.
 func (*LodgeRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{49}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *LodgeRequest) GetRun() []byte {
@@ -3422,7 +3561,7 @@ type EarnedDebt struct {
 
 func (x *EarnedDebt) Reset() {
 	*x = EarnedDebt{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[50]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3434,7 +3573,7 @@ func (x *EarnedDebt) String() string {
 func (*EarnedDebt) ProtoMessage() {}
 
 func (x *EarnedDebt) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[50]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3447,7 +3586,7 @@ func (x *EarnedDebt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarnedDebt.ProtoReflect.Descriptor instead.
 func (*EarnedDebt) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{50}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *EarnedDebt) GetRun() []byte {
@@ -3493,7 +3632,7 @@ type LodgeResponse struct {
 
 func (x *LodgeResponse) Reset() {
 	*x = LodgeResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[51]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3505,7 +3644,7 @@ func (x *LodgeResponse) String() string {
 func (*LodgeResponse) ProtoMessage() {}
 
 func (x *LodgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[51]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3518,7 +3657,7 @@ func (x *LodgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LodgeResponse.ProtoReflect.Descriptor instead.
 func (*LodgeResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{51}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 type ReportRequest struct {
@@ -3541,7 +3680,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[52]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3553,7 +3692,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[52]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3566,7 +3705,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{52}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ReportRequest) GetRun() []byte {
@@ -3632,7 +3771,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[53]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3644,7 +3783,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[53]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3657,7 +3796,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{53}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ReportResponse) GetTooLate() [][]byte {
@@ -3692,7 +3831,7 @@ type InspectRequest struct {
 
 func (x *InspectRequest) Reset() {
 	*x = InspectRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[54]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3704,7 +3843,7 @@ func (x *InspectRequest) String() string {
 func (*InspectRequest) ProtoMessage() {}
 
 func (x *InspectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[54]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3717,7 +3856,7 @@ func (x *InspectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
 func (*InspectRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{54}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *InspectRequest) GetBooks() bool {
@@ -3779,14 +3918,15 @@ type InspectResponse struct {
 	// As in SyncResponse.
 	Paused bool `protobuf:"varint,17,opt,name=paused,proto3" json:"paused,omitempty"`
 	// While withdrawals are held: the date of the state that was restored. It is 0 if that was before version 8.
-	BackupUnixMs  int64 `protobuf:"varint,18,opt,name=backup_unix_ms,json=backupUnixMs,proto3" json:"backup_unix_ms,omitempty"`
+	BackupUnixMs  int64   `protobuf:"varint,18,opt,name=backup_unix_ms,json=backupUnixMs,proto3" json:"backup_unix_ms,omitempty"`
+	Cells         []*Cell `protobuf:"bytes,400,rep,name=cells,proto3" json:"cells,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InspectResponse) Reset() {
 	*x = InspectResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[55]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3798,7 +3938,7 @@ func (x *InspectResponse) String() string {
 func (*InspectResponse) ProtoMessage() {}
 
 func (x *InspectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[55]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3811,7 +3951,7 @@ func (x *InspectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectResponse.ProtoReflect.Descriptor instead.
 func (*InspectResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{55}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *InspectResponse) GetRules() *Rules {
@@ -3989,6 +4129,13 @@ func (x *InspectResponse) GetBackupUnixMs() int64 {
 	return 0
 }
 
+func (x *InspectResponse) GetCells() []*Cell {
+	if x != nil {
+		return x.Cells
+	}
+	return nil
+}
+
 type ApproveEngineRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -4001,7 +4148,7 @@ type ApproveEngineRequest struct {
 
 func (x *ApproveEngineRequest) Reset() {
 	*x = ApproveEngineRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[56]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4013,7 +4160,7 @@ func (x *ApproveEngineRequest) String() string {
 func (*ApproveEngineRequest) ProtoMessage() {}
 
 func (x *ApproveEngineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[56]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4026,7 +4173,7 @@ func (x *ApproveEngineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApproveEngineRequest.ProtoReflect.Descriptor instead.
 func (*ApproveEngineRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{56}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ApproveEngineRequest) GetRequestId() string {
@@ -4060,7 +4207,7 @@ type RetireEngineRequest struct {
 
 func (x *RetireEngineRequest) Reset() {
 	*x = RetireEngineRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[57]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4072,7 +4219,7 @@ func (x *RetireEngineRequest) String() string {
 func (*RetireEngineRequest) ProtoMessage() {}
 
 func (x *RetireEngineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[57]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4085,7 +4232,7 @@ func (x *RetireEngineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireEngineRequest.ProtoReflect.Descriptor instead.
 func (*RetireEngineRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{57}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *RetireEngineRequest) GetRequestId() string {
@@ -4115,7 +4262,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[58]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4127,7 +4274,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[58]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4140,7 +4287,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{58}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Member) GetName() string {
@@ -4166,7 +4313,7 @@ type Members struct {
 
 func (x *Members) Reset() {
 	*x = Members{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[59]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4178,7 +4325,7 @@ func (x *Members) String() string {
 func (*Members) ProtoMessage() {}
 
 func (x *Members) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[59]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4191,7 +4338,7 @@ func (x *Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Members.ProtoReflect.Descriptor instead.
 func (*Members) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{59}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Members) GetMembers() []*Member {
@@ -4209,7 +4356,7 @@ type ListMembersRequest struct {
 
 func (x *ListMembersRequest) Reset() {
 	*x = ListMembersRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[60]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4221,7 +4368,7 @@ func (x *ListMembersRequest) String() string {
 func (*ListMembersRequest) ProtoMessage() {}
 
 func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[60]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4234,7 +4381,7 @@ func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersRequest.ProtoReflect.Descriptor instead.
 func (*ListMembersRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{60}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{61}
 }
 
 type RemoveMemberRequest struct {
@@ -4246,7 +4393,7 @@ type RemoveMemberRequest struct {
 
 func (x *RemoveMemberRequest) Reset() {
 	*x = RemoveMemberRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[61]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4258,7 +4405,7 @@ func (x *RemoveMemberRequest) String() string {
 func (*RemoveMemberRequest) ProtoMessage() {}
 
 func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[61]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4271,7 +4418,7 @@ func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMemberRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{61}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *RemoveMemberRequest) GetName() string {
@@ -4289,7 +4436,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[62]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4301,7 +4448,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[62]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4314,7 +4461,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{62}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{63}
 }
 
 type BackupResponse struct {
@@ -4326,7 +4473,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[63]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4338,7 +4485,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[63]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4351,7 +4498,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{63}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *BackupResponse) GetBackup() []byte {
@@ -4406,7 +4553,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[64]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4418,7 +4565,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[64]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4431,7 +4578,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{64}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Change) GetRestoredUnixMs() int64 {
@@ -4865,7 +5012,7 @@ type Life struct {
 
 func (x *Life) Reset() {
 	*x = Life{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[65]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4877,7 +5024,7 @@ func (x *Life) String() string {
 func (*Life) ProtoMessage() {}
 
 func (x *Life) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[65]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4890,7 +5037,7 @@ func (x *Life) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Life.ProtoReflect.Descriptor instead.
 func (*Life) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{65}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Life) GetRestoredUnixMs() int64 {
@@ -4935,7 +5082,7 @@ type RedoRequest struct {
 
 func (x *RedoRequest) Reset() {
 	*x = RedoRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[66]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4947,7 +5094,7 @@ func (x *RedoRequest) String() string {
 func (*RedoRequest) ProtoMessage() {}
 
 func (x *RedoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[66]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4960,7 +5107,7 @@ func (x *RedoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedoRequest.ProtoReflect.Descriptor instead.
 func (*RedoRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{66}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *RedoRequest) GetChange() *Change {
@@ -5003,7 +5150,7 @@ type RedoResponse struct {
 
 func (x *RedoResponse) Reset() {
 	*x = RedoResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[67]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5015,7 +5162,7 @@ func (x *RedoResponse) String() string {
 func (*RedoResponse) ProtoMessage() {}
 
 func (x *RedoResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[67]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5028,7 +5175,7 @@ func (x *RedoResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedoResponse.ProtoReflect.Descriptor instead.
 func (*RedoResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{67}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *RedoResponse) GetRefusals() []*RedoResponse_Refusal {
@@ -5085,7 +5232,7 @@ type LastChange struct {
 
 func (x *LastChange) Reset() {
 	*x = LastChange{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[68]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5097,7 +5244,7 @@ func (x *LastChange) String() string {
 func (*LastChange) ProtoMessage() {}
 
 func (x *LastChange) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[68]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5110,7 +5257,7 @@ func (x *LastChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastChange.ProtoReflect.Descriptor instead.
 func (*LastChange) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{68}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *LastChange) GetSerial() uint64 {
@@ -5137,7 +5284,7 @@ type ReleaseWithdrawalsRequest struct {
 
 func (x *ReleaseWithdrawalsRequest) Reset() {
 	*x = ReleaseWithdrawalsRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[69]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5149,7 +5296,7 @@ func (x *ReleaseWithdrawalsRequest) String() string {
 func (*ReleaseWithdrawalsRequest) ProtoMessage() {}
 
 func (x *ReleaseWithdrawalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[69]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5162,7 +5309,7 @@ func (x *ReleaseWithdrawalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseWithdrawalsRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseWithdrawalsRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{69}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ReleaseWithdrawalsRequest) GetOnlyIfRedone() bool {
@@ -5180,7 +5327,7 @@ type ReleaseWithdrawalsResponse struct {
 
 func (x *ReleaseWithdrawalsResponse) Reset() {
 	*x = ReleaseWithdrawalsResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[70]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5192,7 +5339,7 @@ func (x *ReleaseWithdrawalsResponse) String() string {
 func (*ReleaseWithdrawalsResponse) ProtoMessage() {}
 
 func (x *ReleaseWithdrawalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[70]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5205,7 +5352,7 @@ func (x *ReleaseWithdrawalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseWithdrawalsResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseWithdrawalsResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{70}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{71}
 }
 
 type ResumeRequest struct {
@@ -5216,7 +5363,7 @@ type ResumeRequest struct {
 
 func (x *ResumeRequest) Reset() {
 	*x = ResumeRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[71]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5228,7 +5375,7 @@ func (x *ResumeRequest) String() string {
 func (*ResumeRequest) ProtoMessage() {}
 
 func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[71]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5241,7 +5388,7 @@ func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeRequest.ProtoReflect.Descriptor instead.
 func (*ResumeRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{71}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{72}
 }
 
 type ResumeResponse struct {
@@ -5255,7 +5402,7 @@ type ResumeResponse struct {
 
 func (x *ResumeResponse) Reset() {
 	*x = ResumeResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[72]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5267,7 +5414,7 @@ func (x *ResumeResponse) String() string {
 func (*ResumeResponse) ProtoMessage() {}
 
 func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[72]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5280,7 +5427,7 @@ func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeResponse.ProtoReflect.Descriptor instead.
 func (*ResumeResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{72}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ResumeResponse) GetWithdrawalsHeld() bool {
@@ -5308,7 +5455,7 @@ type AwaitArchiveRequest struct {
 
 func (x *AwaitArchiveRequest) Reset() {
 	*x = AwaitArchiveRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[73]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5320,7 +5467,7 @@ func (x *AwaitArchiveRequest) String() string {
 func (*AwaitArchiveRequest) ProtoMessage() {}
 
 func (x *AwaitArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[73]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5333,7 +5480,7 @@ func (x *AwaitArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitArchiveRequest.ProtoReflect.Descriptor instead.
 func (*AwaitArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{73}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *AwaitArchiveRequest) GetCount() uint64 {
@@ -5358,7 +5505,7 @@ type AwaitArchiveResponse struct {
 
 func (x *AwaitArchiveResponse) Reset() {
 	*x = AwaitArchiveResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[74]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5370,7 +5517,7 @@ func (x *AwaitArchiveResponse) String() string {
 func (*AwaitArchiveResponse) ProtoMessage() {}
 
 func (x *AwaitArchiveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[74]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5383,7 +5530,7 @@ func (x *AwaitArchiveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitArchiveResponse.ProtoReflect.Descriptor instead.
 func (*AwaitArchiveResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{74}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{75}
 }
 
 type ListRevokedRequest struct {
@@ -5394,7 +5541,7 @@ type ListRevokedRequest struct {
 
 func (x *ListRevokedRequest) Reset() {
 	*x = ListRevokedRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[75]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5406,7 +5553,7 @@ func (x *ListRevokedRequest) String() string {
 func (*ListRevokedRequest) ProtoMessage() {}
 
 func (x *ListRevokedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[75]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5419,7 +5566,7 @@ func (x *ListRevokedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevokedRequest.ProtoReflect.Descriptor instead.
 func (*ListRevokedRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{75}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{76}
 }
 
 type ListRevokedResponse struct {
@@ -5431,7 +5578,7 @@ type ListRevokedResponse struct {
 
 func (x *ListRevokedResponse) Reset() {
 	*x = ListRevokedResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[76]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5443,7 +5590,7 @@ func (x *ListRevokedResponse) String() string {
 func (*ListRevokedResponse) ProtoMessage() {}
 
 func (x *ListRevokedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[76]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5456,7 +5603,7 @@ func (x *ListRevokedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevokedResponse.ProtoReflect.Descriptor instead.
 func (*ListRevokedResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{76}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *ListRevokedResponse) GetRevoked() []*Holder {
@@ -5474,7 +5621,7 @@ type GetNodeRequest struct {
 
 func (x *GetNodeRequest) Reset() {
 	*x = GetNodeRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[77]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5486,7 +5633,7 @@ func (x *GetNodeRequest) String() string {
 func (*GetNodeRequest) ProtoMessage() {}
 
 func (x *GetNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[77]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5499,7 +5646,7 @@ func (x *GetNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{77}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{78}
 }
 
 type GetNodeResponse struct {
@@ -5531,7 +5678,7 @@ type GetNodeResponse struct {
 
 func (x *GetNodeResponse) Reset() {
 	*x = GetNodeResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[78]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5543,7 +5690,7 @@ func (x *GetNodeResponse) String() string {
 func (*GetNodeResponse) ProtoMessage() {}
 
 func (x *GetNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[78]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5556,7 +5703,7 @@ func (x *GetNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeResponse.ProtoReflect.Descriptor instead.
 func (*GetNodeResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{78}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *GetNodeResponse) GetName() string {
@@ -5658,7 +5805,7 @@ type GetVersionsRequest struct {
 
 func (x *GetVersionsRequest) Reset() {
 	*x = GetVersionsRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[79]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5670,7 +5817,7 @@ func (x *GetVersionsRequest) String() string {
 func (*GetVersionsRequest) ProtoMessage() {}
 
 func (x *GetVersionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[79]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5683,7 +5830,7 @@ func (x *GetVersionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVersionsRequest.ProtoReflect.Descriptor instead.
 func (*GetVersionsRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{79}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{80}
 }
 
 type RaiseVersionRequest struct {
@@ -5695,7 +5842,7 @@ type RaiseVersionRequest struct {
 
 func (x *RaiseVersionRequest) Reset() {
 	*x = RaiseVersionRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[80]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5707,7 +5854,7 @@ func (x *RaiseVersionRequest) String() string {
 func (*RaiseVersionRequest) ProtoMessage() {}
 
 func (x *RaiseVersionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[80]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5720,7 +5867,7 @@ func (x *RaiseVersionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseVersionRequest.ProtoReflect.Descriptor instead.
 func (*RaiseVersionRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{80}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *RaiseVersionRequest) GetVersion() uint32 {
@@ -5742,7 +5889,7 @@ type Versions struct {
 
 func (x *Versions) Reset() {
 	*x = Versions{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[81]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5754,7 +5901,7 @@ func (x *Versions) String() string {
 func (*Versions) ProtoMessage() {}
 
 func (x *Versions) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[81]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5767,7 +5914,7 @@ func (x *Versions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Versions.ProtoReflect.Descriptor instead.
 func (*Versions) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{81}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *Versions) GetActive() uint32 {
@@ -5797,7 +5944,7 @@ type Activity_Usage struct {
 
 func (x *Activity_Usage) Reset() {
 	*x = Activity_Usage{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[82]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5809,7 +5956,7 @@ func (x *Activity_Usage) String() string {
 func (*Activity_Usage) ProtoMessage() {}
 
 func (x *Activity_Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[82]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5856,7 +6003,7 @@ type ListWithdrawalsResponse_Withdrawal struct {
 
 func (x *ListWithdrawalsResponse_Withdrawal) Reset() {
 	*x = ListWithdrawalsResponse_Withdrawal{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[83]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5868,7 +6015,7 @@ func (x *ListWithdrawalsResponse_Withdrawal) String() string {
 func (*ListWithdrawalsResponse_Withdrawal) ProtoMessage() {}
 
 func (x *ListWithdrawalsResponse_Withdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[83]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5881,7 +6028,7 @@ func (x *ListWithdrawalsResponse_Withdrawal) ProtoReflect() protoreflect.Message
 
 // Deprecated: Use ListWithdrawalsResponse_Withdrawal.ProtoReflect.Descriptor instead.
 func (*ListWithdrawalsResponse_Withdrawal) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{26, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{27, 0}
 }
 
 func (x *ListWithdrawalsResponse_Withdrawal) GetRequestId() string {
@@ -5923,7 +6070,7 @@ type BuyBooksRequest_Order struct {
 
 func (x *BuyBooksRequest_Order) Reset() {
 	*x = BuyBooksRequest_Order{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[84]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5935,7 +6082,7 @@ func (x *BuyBooksRequest_Order) String() string {
 func (*BuyBooksRequest_Order) ProtoMessage() {}
 
 func (x *BuyBooksRequest_Order) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[84]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5948,7 +6095,7 @@ func (x *BuyBooksRequest_Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyBooksRequest_Order.ProtoReflect.Descriptor instead.
 func (*BuyBooksRequest_Order) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{46, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{47, 0}
 }
 
 func (x *BuyBooksRequest_Order) GetId() []byte {
@@ -6041,7 +6188,7 @@ type BuyBooksResponse_Sale struct {
 
 func (x *BuyBooksResponse_Sale) Reset() {
 	*x = BuyBooksResponse_Sale{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[85]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6053,7 +6200,7 @@ func (x *BuyBooksResponse_Sale) String() string {
 func (*BuyBooksResponse_Sale) ProtoMessage() {}
 
 func (x *BuyBooksResponse_Sale) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[85]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6066,7 +6213,7 @@ func (x *BuyBooksResponse_Sale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyBooksResponse_Sale.ProtoReflect.Descriptor instead.
 func (*BuyBooksResponse_Sale) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{47, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{48, 0}
 }
 
 func (x *BuyBooksResponse_Sale) GetBook() []byte {
@@ -6122,7 +6269,7 @@ type BuyBooksResponse_Balance struct {
 
 func (x *BuyBooksResponse_Balance) Reset() {
 	*x = BuyBooksResponse_Balance{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[86]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6134,7 +6281,7 @@ func (x *BuyBooksResponse_Balance) String() string {
 func (*BuyBooksResponse_Balance) ProtoMessage() {}
 
 func (x *BuyBooksResponse_Balance) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[86]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6147,7 +6294,7 @@ func (x *BuyBooksResponse_Balance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyBooksResponse_Balance.ProtoReflect.Descriptor instead.
 func (*BuyBooksResponse_Balance) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{47, 1}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{48, 1}
 }
 
 func (x *BuyBooksResponse_Balance) GetDeposit() uint64 {
@@ -6175,7 +6322,7 @@ type ReportRequest_Voids struct {
 
 func (x *ReportRequest_Voids) Reset() {
 	*x = ReportRequest_Voids{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[87]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6187,7 +6334,7 @@ func (x *ReportRequest_Voids) String() string {
 func (*ReportRequest_Voids) ProtoMessage() {}
 
 func (x *ReportRequest_Voids) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[87]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6200,7 +6347,7 @@ func (x *ReportRequest_Voids) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest_Voids.ProtoReflect.Descriptor instead.
 func (*ReportRequest_Voids) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{52, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{53, 0}
 }
 
 func (x *ReportRequest_Voids) GetBook() []byte {
@@ -6228,7 +6375,7 @@ type ReportRequest_Passed struct {
 
 func (x *ReportRequest_Passed) Reset() {
 	*x = ReportRequest_Passed{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[88]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6240,7 +6387,7 @@ func (x *ReportRequest_Passed) String() string {
 func (*ReportRequest_Passed) ProtoMessage() {}
 
 func (x *ReportRequest_Passed) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[88]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6253,7 +6400,7 @@ func (x *ReportRequest_Passed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest_Passed.ProtoReflect.Descriptor instead.
 func (*ReportRequest_Passed) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{52, 1}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{53, 1}
 }
 
 func (x *ReportRequest_Passed) GetWorker() []byte {
@@ -6281,7 +6428,7 @@ type ReportRequest_WorkerTally struct {
 
 func (x *ReportRequest_WorkerTally) Reset() {
 	*x = ReportRequest_WorkerTally{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[89]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6293,7 +6440,7 @@ func (x *ReportRequest_WorkerTally) String() string {
 func (*ReportRequest_WorkerTally) ProtoMessage() {}
 
 func (x *ReportRequest_WorkerTally) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[89]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6306,7 +6453,7 @@ func (x *ReportRequest_WorkerTally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest_WorkerTally.ProtoReflect.Descriptor instead.
 func (*ReportRequest_WorkerTally) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{52, 2}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{53, 2}
 }
 
 func (x *ReportRequest_WorkerTally) GetWorker() []byte {
@@ -6335,7 +6482,7 @@ type Change_Payout struct {
 
 func (x *Change_Payout) Reset() {
 	*x = Change_Payout{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[92]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6347,7 +6494,7 @@ func (x *Change_Payout) String() string {
 func (*Change_Payout) ProtoMessage() {}
 
 func (x *Change_Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[92]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6360,7 +6507,7 @@ func (x *Change_Payout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Payout.ProtoReflect.Descriptor instead.
 func (*Change_Payout) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{64, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{65, 0}
 }
 
 func (x *Change_Payout) GetAccount() string {
@@ -6404,7 +6551,7 @@ type Change_Edit struct {
 
 func (x *Change_Edit) Reset() {
 	*x = Change_Edit{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[93]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6416,7 +6563,7 @@ func (x *Change_Edit) String() string {
 func (*Change_Edit) ProtoMessage() {}
 
 func (x *Change_Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[93]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6429,7 +6576,7 @@ func (x *Change_Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Edit.ProtoReflect.Descriptor instead.
 func (*Change_Edit) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{64, 1}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{65, 1}
 }
 
 func (x *Change_Edit) GetRecord() isChange_Edit_Record {
@@ -6520,7 +6667,7 @@ type Change_Prize struct {
 
 func (x *Change_Prize) Reset() {
 	*x = Change_Prize{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[94]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6532,7 +6679,7 @@ func (x *Change_Prize) String() string {
 func (*Change_Prize) ProtoMessage() {}
 
 func (x *Change_Prize) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[94]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6545,7 +6692,7 @@ func (x *Change_Prize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Prize.ProtoReflect.Descriptor instead.
 func (*Change_Prize) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{64, 2}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{65, 2}
 }
 
 func (x *Change_Prize) GetBook() []byte {
@@ -6617,7 +6764,7 @@ type Change_HeldPrize struct {
 
 func (x *Change_HeldPrize) Reset() {
 	*x = Change_HeldPrize{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[95]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6629,7 +6776,7 @@ func (x *Change_HeldPrize) String() string {
 func (*Change_HeldPrize) ProtoMessage() {}
 
 func (x *Change_HeldPrize) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[95]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6642,7 +6789,7 @@ func (x *Change_HeldPrize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_HeldPrize.ProtoReflect.Descriptor instead.
 func (*Change_HeldPrize) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{64, 3}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{65, 3}
 }
 
 func (x *Change_HeldPrize) GetBook() *Book {
@@ -6677,7 +6824,7 @@ type Change_Convict struct {
 
 func (x *Change_Convict) Reset() {
 	*x = Change_Convict{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[96]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6689,7 +6836,7 @@ func (x *Change_Convict) String() string {
 func (*Change_Convict) ProtoMessage() {}
 
 func (x *Change_Convict) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[96]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6702,7 +6849,7 @@ func (x *Change_Convict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Convict.ProtoReflect.Descriptor instead.
 func (*Change_Convict) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{64, 4}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{65, 4}
 }
 
 func (x *Change_Convict) GetConviction() *Conviction {
@@ -6732,7 +6879,7 @@ type Change_Work struct {
 
 func (x *Change_Work) Reset() {
 	*x = Change_Work{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[97]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6744,7 +6891,7 @@ func (x *Change_Work) String() string {
 func (*Change_Work) ProtoMessage() {}
 
 func (x *Change_Work) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[97]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6757,7 +6904,7 @@ func (x *Change_Work) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Work.ProtoReflect.Descriptor instead.
 func (*Change_Work) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{64, 5}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{65, 5}
 }
 
 func (x *Change_Work) GetOperator() string {
@@ -6792,7 +6939,7 @@ type Change_Lives struct {
 
 func (x *Change_Lives) Reset() {
 	*x = Change_Lives{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[98]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6804,7 +6951,7 @@ func (x *Change_Lives) String() string {
 func (*Change_Lives) ProtoMessage() {}
 
 func (x *Change_Lives) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[98]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6817,7 +6964,7 @@ func (x *Change_Lives) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Lives.ProtoReflect.Descriptor instead.
 func (*Change_Lives) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{64, 6}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{65, 6}
 }
 
 func (x *Change_Lives) GetLives() []*Life {
@@ -6845,7 +6992,7 @@ type Life_Gap struct {
 
 func (x *Life_Gap) Reset() {
 	*x = Life_Gap{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[100]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6857,7 +7004,7 @@ func (x *Life_Gap) String() string {
 func (*Life_Gap) ProtoMessage() {}
 
 func (x *Life_Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[100]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6870,7 +7017,7 @@ func (x *Life_Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Life_Gap.ProtoReflect.Descriptor instead.
 func (*Life_Gap) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{65, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{66, 0}
 }
 
 func (x *Life_Gap) GetFirst() uint64 {
@@ -6898,7 +7045,7 @@ type RedoResponse_Refusal struct {
 
 func (x *RedoResponse_Refusal) Reset() {
 	*x = RedoResponse_Refusal{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[101]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6910,7 +7057,7 @@ func (x *RedoResponse_Refusal) String() string {
 func (*RedoResponse_Refusal) ProtoMessage() {}
 
 func (x *RedoResponse_Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[101]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6923,7 +7070,7 @@ func (x *RedoResponse_Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedoResponse_Refusal.ProtoReflect.Descriptor instead.
 func (*RedoResponse_Refusal) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{67, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{68, 0}
 }
 
 func (x *RedoResponse_Refusal) GetIndex() uint32 {
@@ -6955,7 +7102,7 @@ type GetNodeResponse_Group struct {
 
 func (x *GetNodeResponse_Group) Reset() {
 	*x = GetNodeResponse_Group{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[104]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6967,7 +7114,7 @@ func (x *GetNodeResponse_Group) String() string {
 func (*GetNodeResponse_Group) ProtoMessage() {}
 
 func (x *GetNodeResponse_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[104]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6980,7 +7127,7 @@ func (x *GetNodeResponse_Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeResponse_Group.ProtoReflect.Descriptor instead.
 func (*GetNodeResponse_Group) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{78, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{79, 0}
 }
 
 func (x *GetNodeResponse_Group) GetId() uint32 {
@@ -7032,7 +7179,7 @@ type GetNodeResponse_Archive struct {
 
 func (x *GetNodeResponse_Archive) Reset() {
 	*x = GetNodeResponse_Archive{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[105]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7044,7 +7191,7 @@ func (x *GetNodeResponse_Archive) String() string {
 func (*GetNodeResponse_Archive) ProtoMessage() {}
 
 func (x *GetNodeResponse_Archive) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[105]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7057,7 +7204,7 @@ func (x *GetNodeResponse_Archive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeResponse_Archive.ProtoReflect.Descriptor instead.
 func (*GetNodeResponse_Archive) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{78, 1}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{79, 1}
 }
 
 func (x *GetNodeResponse_Archive) GetSharesDisk() bool {
@@ -7099,7 +7246,7 @@ type Versions_Node struct {
 
 func (x *Versions_Node) Reset() {
 	*x = Versions_Node{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[106]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7111,7 +7258,7 @@ func (x *Versions_Node) String() string {
 func (*Versions_Node) ProtoMessage() {}
 
 func (x *Versions_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[106]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7124,7 +7271,7 @@ func (x *Versions_Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Versions_Node.ProtoReflect.Descriptor instead.
 func (*Versions_Node) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{81, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{82, 0}
 }
 
 func (x *Versions_Node) GetRole() string {
@@ -7224,7 +7371,7 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"[\n" +
 	"\x14ListAccountsResponse\x12/\n" +
 	"\baccounts\x18\x01 \x03(\v2\x13.tombola.v1.AccountR\baccounts\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\tR\x04next\"\x8f\x02\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\"\xb8\x02\n" +
 	"\x14CreateChannelRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x1e\n" +
@@ -7234,7 +7381,9 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x0fstream_key_hash\x18\x04 \x01(\fR\rstreamKeyHash\x12+\n" +
 	"\x06ladder\x18\x05 \x03(\v2\x13.tombola.v1.ProfileR\x06ladder\x127\n" +
 	"\bsettings\x18\x06 \x01(\v2\x1b.tombola.v1.ChannelSettingsR\bsettings\x12\x1b\n" +
-	"\tas_tenant\x18\a \x01(\bR\basTenant\"\x94\x03\n" +
+	"\tas_tenant\x18\a \x01(\bR\basTenant\x12\x1e\n" +
+	"\x04cell\x18\x90\x03 \x01(\rB\x04\x88\xb5\x18\bH\x00R\x04cell\x88\x01\x01B\a\n" +
+	"\x05_cell\"\xbd\x03\n" +
 	"\x14UpdateChannelRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
@@ -7246,10 +7395,12 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x03end\x18\a \x01(\bR\x03end\x12\x16\n" +
 	"\x06delete\x18\b \x01(\bR\x06delete\x12\x1b\n" +
 	"\tas_tenant\x18\t \x01(\bR\basTenant\x120\n" +
-	"\x0eadopt_creation\x18\x14 \x01(\x06B\x04\x88\xb5\x18\bH\x01R\radoptCreation\x88\x01\x01B\f\n" +
+	"\x0eadopt_creation\x18\x14 \x01(\x06B\x04\x88\xb5\x18\bH\x01R\radoptCreation\x88\x01\x01\x12\x1e\n" +
+	"\x04cell\x18\x90\x03 \x01(\rB\x04\x88\xb5\x18\bH\x02R\x04cell\x88\x01\x01B\f\n" +
 	"\n" +
 	"_suspendedB\x11\n" +
-	"\x0f_adopt_creation\"\x85\x01\n" +
+	"\x0f_adopt_creationB\a\n" +
+	"\x05_cell\"\x85\x01\n" +
 	"\x13ListChannelsRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
@@ -7263,7 +7414,7 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"activities\x18\x04 \x03(\v2\x14.tombola.v1.ActivityR\n" +
 	"activities\x12,\n" +
-	"\aingests\x18n \x03(\v2\x12.tombola.v1.IngestR\aingests\"\x9a\x03\n" +
+	"\aingests\x18n \x03(\v2\x12.tombola.v1.IngestR\aingests\"\xc1\x03\n" +
 	"\bActivity\x12\x1c\n" +
 	"\tbroadcast\x18\x01 \x01(\x04R\tbroadcast\x12\x15\n" +
 	"\x06on_air\x18\x02 \x01(\bR\x05onAir\x12#\n" +
@@ -7273,7 +7424,8 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x11account_suspended\x18\x06 \x01(\bR\x10accountSuspended\x122\n" +
 	"\x06latest\x18\a \x01(\v2\x1a.tombola.v1.Activity.UsageR\x06latest\x12&\n" +
 	"\x0fstarted_unix_ms\x18\b \x01(\x04R\rstartedUnixMs\x12\"\n" +
-	"\freconnecting\x18F \x01(\bR\freconnecting\x1aA\n" +
+	"\freconnecting\x18F \x01(\bR\freconnecting\x12%\n" +
+	"\x0ecell_is_silent\x18\x90\x03 \x01(\bR\fcellIsSilent\x1aA\n" +
 	"\x05Usage\x12\x12\n" +
 	"\x04hour\x18\x01 \x01(\rR\x04hour\x12\x0e\n" +
 	"\x02ms\x18\x02 \x01(\x04R\x02ms\x12\x14\n" +
@@ -7324,7 +7476,12 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12\x16\n" +
-	"\x06amount\x18\x03 \x01(\x04R\x06amount\"]\n" +
+	"\x06amount\x18\x03 \x01(\x04R\x06amount\"j\n" +
+	"\x17SetOperatorCellsRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\tR\trequestId\x12\x1a\n" +
+	"\boperator\x18\x02 \x01(\tR\boperator\x12\x14\n" +
+	"\x05cells\x18\x03 \x03(\rR\x05cells\"]\n" +
 	"\x15SetOperatorKeyRequest\x12\x1a\n" +
 	"\boperator\x18\x01 \x01(\tR\boperator\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x16\n" +
@@ -7354,12 +7511,13 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x13RetireWorkerRequest\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\fR\x06worker\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x02 \x01(\tR\trequestId\"N\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId\"c\n" +
 	"\vPollRequest\x12\x1d\n" +
 	"\n" +
 	"draws_from\x18\x01 \x01(\x04R\tdrawsFrom\x12 \n" +
 	"\flife_unix_ms\x18\x02 \x01(\x03R\n" +
-	"lifeUnixMs\"\xa2\x02\n" +
+	"lifeUnixMs\x12\x13\n" +
+	"\x04cell\x18\x90\x03 \x01(\rR\x04cell\"\xbe\x02\n" +
 	"\fPollResponse\x12'\n" +
 	"\x05rules\x18\x01 \x01(\v2\x11.tombola.v1.RulesR\x05rules\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12&\n" +
@@ -7368,7 +7526,8 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\bgateways\x18\x05 \x03(\v2\x13.tombola.v1.GatewayR\bgateways\x12,\n" +
 	"\aengines\x18\x06 \x03(\v2\x12.tombola.v1.EngineR\aengines\x12 \n" +
 	"\flife_unix_ms\x18\a \x01(\x03R\n" +
-	"lifeUnixMs\"'\n" +
+	"lifeUnixMs\x12\x1a\n" +
+	"\bcell_key\x18\x90\x03 \x01(\fR\acellKey\"'\n" +
 	"\rRedeemRequest\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\fR\x06ticket\"u\n" +
 	"\x0eConvictRequest\x12\x18\n" +
@@ -7387,7 +7546,7 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"conviction\x18\x01 \x01(\fR\n" +
 	"conviction\x12\x16\n" +
-	"\x06except\x18\x02 \x03(\tR\x06except\"\x86\x02\n" +
+	"\x06except\x18\x02 \x03(\tR\x06except\"\xa1\x02\n" +
 	"\x0fStartRunRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\fR\x03run\x12!\n" +
 	"\flink_address\x18\x02 \x01(\tR\vlinkAddress\x12\x10\n" +
@@ -7399,7 +7558,8 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\vingest_host\x18+ \x01(\tR\n" +
 	"ingestHost\x12\x17\n" +
 	"\acdn_url\x18, \x01(\tR\x06cdnUrl\x12\x1b\n" +
-	"\thttps_url\x18F \x01(\tR\bhttpsUrl\"V\n" +
+	"\thttps_url\x18F \x01(\tR\bhttpsUrl\x12\x19\n" +
+	"\x04cell\x18\x90\x03 \x01(\rB\x04\x88\xb5\x18\bR\x04cell\"V\n" +
 	"\x10StartRunResponse\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12 \n" +
 	"\flife_unix_ms\x18\x02 \x01(\x03R\n" +
@@ -7407,7 +7567,7 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x0fRenewRunRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\fR\x03run\"4\n" +
 	"\x10RenewRunResponse\x12 \n" +
-	"\vcertificate\x18\x01 \x01(\fR\vcertificate\"\xe4\x02\n" +
+	"\vcertificate\x18\x01 \x01(\fR\vcertificate\"\x93\x03\n" +
 	"\vSyncRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
@@ -7420,8 +7580,10 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\flink_address\x182 \x01(\tR\vlinkAddress\x12,\n" +
 	"\x0fvouched_version\x183 \x01(\x04H\x00R\x0evouchedVersion\x88\x01\x01\x12\x1f\n" +
 	"\vleaving_run\x184 \x01(\fR\n" +
-	"leavingRunB\x12\n" +
-	"\x10_vouched_version\"\xe0\x05\n" +
+	"leavingRun\x12\x13\n" +
+	"\x04cell\x18\x90\x03 \x01(\rR\x04cell\x12\x18\n" +
+	"\aunix_ms\x18\x91\x03 \x01(\x03R\x06unixMsB\x12\n" +
+	"\x10_vouched_version\"\x89\x06\n" +
 	"\fSyncResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x05rules\x18\x02 \x01(\v2\x11.tombola.v1.RulesR\x05rules\x12\x14\n" +
@@ -7441,7 +7603,8 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x11channels_left_out\x18\r \x01(\bR\x0fchannelsLeftOut\x123\n" +
 	"\bdisputes\x18\x1e \x01(\v2\x17.tombola.v1.DisputeNewsR\bdisputes\x128\n" +
 	"\vconvictions\x18\x1f \x03(\v2\x16.tombola.v1.ConvictionR\vconvictions\x123\n" +
-	"\twitnesses\x182 \x01(\v2\x15.tombola.v1.WitnessesR\twitnesses\"\x81\x03\n" +
+	"\twitnesses\x182 \x01(\v2\x15.tombola.v1.WitnessesR\twitnesses\x12'\n" +
+	"\x05cells\x18\x90\x03 \x03(\v2\x10.tombola.v1.CellR\x05cells\"\x81\x03\n" +
 	"\x0fBuyBooksRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\fR\x03run\x129\n" +
 	"\x06orders\x18\x02 \x03(\v2!.tombola.v1.BuyBooksRequest.OrderR\x06orders\x1a\xa0\x02\n" +
@@ -7514,7 +7677,8 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x0eInspectRequest\x12\x14\n" +
 	"\x05books\x18\x01 \x01(\bR\x05books\x12\x1a\n" +
 	"\bchannels\x18\x02 \x01(\bR\bchannels\x12%\n" +
-	"\x0egateways_heard\x18F \x01(\bR\rgatewaysHeard\"\xe5\t\n" +
+	"\x0egateways_heard\x18F \x01(\bR\rgatewaysHeard\"\x8e\n" +
+	"\n" +
 	"\x0fInspectResponse\x12'\n" +
 	"\x05rules\x18\x01 \x01(\v2\x11.tombola.v1.RulesR\x05rules\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12/\n" +
@@ -7541,7 +7705,8 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\acallers\x18\x82\x01 \x03(\v2\x12.tombola.v1.HolderR\acallers\x126\n" +
 	"\aarrears\x18\xbe\x01 \x03(\v2\x1b.tombola.v1.BuyBooksRequestR\aarrears\x12\x16\n" +
 	"\x06paused\x18\x11 \x01(\bR\x06paused\x12$\n" +
-	"\x0ebackup_unix_ms\x18\x12 \x01(\x03R\fbackupUnixMs\x1a:\n" +
+	"\x0ebackup_unix_ms\x18\x12 \x01(\x03R\fbackupUnixMs\x12'\n" +
+	"\x05cells\x18\x90\x03 \x03(\v2\x10.tombola.v1.CellR\x05cells\x1a:\n" +
 	"\fStandbyEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a@\n" +
@@ -7739,7 +7904,7 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"mismatched\x18\x06 \x01(\bR\n" +
 	"mismatched\x12\x17\n" +
-	"\amay_lag\x18\a \x01(\bR\x06mayLag2\xe0\x1d\n" +
+	"\amay_lag\x18\a \x01(\bR\x06mayLag2\xaf\x1e\n" +
 	"\rLedgerService\x12F\n" +
 	"\rCreateAccount\x12 .tombola.v1.CreateAccountRequest\x1a\x13.tombola.v1.Account\x12B\n" +
 	"\vFundAccount\x12\x1e.tombola.v1.FundAccountRequest\x1a\x13.tombola.v1.Account\x12@\n" +
@@ -7766,7 +7931,8 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"JoinWorker\x12\x1d.tombola.v1.JoinWorkerRequest\x1a\x12.tombola.v1.Worker\x12C\n" +
 	"\fRetireWorker\x12\x1f.tombola.v1.RetireWorkerRequest\x1a\x12.tombola.v1.Worker\x12I\n" +
-	"\x0eSetOperatorKey\x12!.tombola.v1.SetOperatorKeyRequest\x1a\x14.tombola.v1.Operator\x12Z\n" +
+	"\x0eSetOperatorKey\x12!.tombola.v1.SetOperatorKeyRequest\x1a\x14.tombola.v1.Operator\x12M\n" +
+	"\x10SetOperatorCells\x12#.tombola.v1.SetOperatorCellsRequest\x1a\x14.tombola.v1.Operator\x12Z\n" +
 	"\x0fListWithdrawals\x12\".tombola.v1.ListWithdrawalsRequest\x1a#.tombola.v1.ListWithdrawalsResponse\x12]\n" +
 	"\x10CancelWithdrawal\x12#.tombola.v1.CancelWithdrawalRequest\x1a$.tombola.v1.CancelWithdrawalResponse\x129\n" +
 	"\x04Poll\x12\x17.tombola.v1.PollRequest\x1a\x18.tombola.v1.PollResponse\x128\n" +
@@ -7812,7 +7978,7 @@ func file_tombola_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_tombola_v1_ledger_proto_rawDescData
 }
 
-var file_tombola_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 107)
+var file_tombola_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 108)
 var file_tombola_v1_ledger_proto_goTypes = []any{
 	(*CreateAccountRequest)(nil),               // 0: tombola.v1.CreateAccountRequest
 	(*FundAccountRequest)(nil),                 // 1: tombola.v1.FundAccountRequest
@@ -7838,347 +8004,353 @@ var file_tombola_v1_ledger_proto_goTypes = []any{
 	(*Unlocking)(nil),                          // 21: tombola.v1.Unlocking
 	(*RateCount)(nil),                          // 22: tombola.v1.RateCount
 	(*WithdrawEarningsRequest)(nil),            // 23: tombola.v1.WithdrawEarningsRequest
-	(*SetOperatorKeyRequest)(nil),              // 24: tombola.v1.SetOperatorKeyRequest
-	(*ListWithdrawalsRequest)(nil),             // 25: tombola.v1.ListWithdrawalsRequest
-	(*ListWithdrawalsResponse)(nil),            // 26: tombola.v1.ListWithdrawalsResponse
-	(*CancelWithdrawalRequest)(nil),            // 27: tombola.v1.CancelWithdrawalRequest
-	(*CancelWithdrawalResponse)(nil),           // 28: tombola.v1.CancelWithdrawalResponse
-	(*JoinWorkerRequest)(nil),                  // 29: tombola.v1.JoinWorkerRequest
-	(*RetireWorkerRequest)(nil),                // 30: tombola.v1.RetireWorkerRequest
-	(*PollRequest)(nil),                        // 31: tombola.v1.PollRequest
-	(*PollResponse)(nil),                       // 32: tombola.v1.PollResponse
-	(*RedeemRequest)(nil),                      // 33: tombola.v1.RedeemRequest
-	(*ConvictRequest)(nil),                     // 34: tombola.v1.ConvictRequest
-	(*WithdrawOutputRequest)(nil),              // 35: tombola.v1.WithdrawOutputRequest
-	(*WithdrawOutputResponse)(nil),             // 36: tombola.v1.WithdrawOutputResponse
-	(*OverturnRequest)(nil),                    // 37: tombola.v1.OverturnRequest
-	(*KeepEvidenceResponse)(nil),               // 38: tombola.v1.KeepEvidenceResponse
-	(*GetEvidenceRequest)(nil),                 // 39: tombola.v1.GetEvidenceRequest
-	(*StartRunRequest)(nil),                    // 40: tombola.v1.StartRunRequest
-	(*StartRunResponse)(nil),                   // 41: tombola.v1.StartRunResponse
-	(*RenewRunRequest)(nil),                    // 42: tombola.v1.RenewRunRequest
-	(*RenewRunResponse)(nil),                   // 43: tombola.v1.RenewRunResponse
-	(*SyncRequest)(nil),                        // 44: tombola.v1.SyncRequest
-	(*SyncResponse)(nil),                       // 45: tombola.v1.SyncResponse
-	(*BuyBooksRequest)(nil),                    // 46: tombola.v1.BuyBooksRequest
-	(*BuyBooksResponse)(nil),                   // 47: tombola.v1.BuyBooksResponse
-	(*Stub)(nil),                               // 48: tombola.v1.Stub
-	(*LodgeRequest)(nil),                       // 49: tombola.v1.LodgeRequest
-	(*EarnedDebt)(nil),                         // 50: tombola.v1.EarnedDebt
-	(*LodgeResponse)(nil),                      // 51: tombola.v1.LodgeResponse
-	(*ReportRequest)(nil),                      // 52: tombola.v1.ReportRequest
-	(*ReportResponse)(nil),                     // 53: tombola.v1.ReportResponse
-	(*InspectRequest)(nil),                     // 54: tombola.v1.InspectRequest
-	(*InspectResponse)(nil),                    // 55: tombola.v1.InspectResponse
-	(*ApproveEngineRequest)(nil),               // 56: tombola.v1.ApproveEngineRequest
-	(*RetireEngineRequest)(nil),                // 57: tombola.v1.RetireEngineRequest
-	(*Member)(nil),                             // 58: tombola.v1.Member
-	(*Members)(nil),                            // 59: tombola.v1.Members
-	(*ListMembersRequest)(nil),                 // 60: tombola.v1.ListMembersRequest
-	(*RemoveMemberRequest)(nil),                // 61: tombola.v1.RemoveMemberRequest
-	(*BackupRequest)(nil),                      // 62: tombola.v1.BackupRequest
-	(*BackupResponse)(nil),                     // 63: tombola.v1.BackupResponse
-	(*Change)(nil),                             // 64: tombola.v1.Change
-	(*Life)(nil),                               // 65: tombola.v1.Life
-	(*RedoRequest)(nil),                        // 66: tombola.v1.RedoRequest
-	(*RedoResponse)(nil),                       // 67: tombola.v1.RedoResponse
-	(*LastChange)(nil),                         // 68: tombola.v1.LastChange
-	(*ReleaseWithdrawalsRequest)(nil),          // 69: tombola.v1.ReleaseWithdrawalsRequest
-	(*ReleaseWithdrawalsResponse)(nil),         // 70: tombola.v1.ReleaseWithdrawalsResponse
-	(*ResumeRequest)(nil),                      // 71: tombola.v1.ResumeRequest
-	(*ResumeResponse)(nil),                     // 72: tombola.v1.ResumeResponse
-	(*AwaitArchiveRequest)(nil),                // 73: tombola.v1.AwaitArchiveRequest
-	(*AwaitArchiveResponse)(nil),               // 74: tombola.v1.AwaitArchiveResponse
-	(*ListRevokedRequest)(nil),                 // 75: tombola.v1.ListRevokedRequest
-	(*ListRevokedResponse)(nil),                // 76: tombola.v1.ListRevokedResponse
-	(*GetNodeRequest)(nil),                     // 77: tombola.v1.GetNodeRequest
-	(*GetNodeResponse)(nil),                    // 78: tombola.v1.GetNodeResponse
-	(*GetVersionsRequest)(nil),                 // 79: tombola.v1.GetVersionsRequest
-	(*RaiseVersionRequest)(nil),                // 80: tombola.v1.RaiseVersionRequest
-	(*Versions)(nil),                           // 81: tombola.v1.Versions
-	(*Activity_Usage)(nil),                     // 82: tombola.v1.Activity.Usage
-	(*ListWithdrawalsResponse_Withdrawal)(nil), // 83: tombola.v1.ListWithdrawalsResponse.Withdrawal
-	(*BuyBooksRequest_Order)(nil),              // 84: tombola.v1.BuyBooksRequest.Order
-	(*BuyBooksResponse_Sale)(nil),              // 85: tombola.v1.BuyBooksResponse.Sale
-	(*BuyBooksResponse_Balance)(nil),           // 86: tombola.v1.BuyBooksResponse.Balance
-	(*ReportRequest_Voids)(nil),                // 87: tombola.v1.ReportRequest.Voids
-	(*ReportRequest_Passed)(nil),               // 88: tombola.v1.ReportRequest.Passed
-	(*ReportRequest_WorkerTally)(nil),          // 89: tombola.v1.ReportRequest.WorkerTally
-	nil,                                        // 90: tombola.v1.InspectResponse.StandbyEntry
-	nil,                                        // 91: tombola.v1.InspectResponse.GatewaysHeardEntry
-	(*Change_Payout)(nil),                      // 92: tombola.v1.Change.Payout
-	(*Change_Edit)(nil),                        // 93: tombola.v1.Change.Edit
-	(*Change_Prize)(nil),                       // 94: tombola.v1.Change.Prize
-	(*Change_HeldPrize)(nil),                   // 95: tombola.v1.Change.HeldPrize
-	(*Change_Convict)(nil),                     // 96: tombola.v1.Change.Convict
-	(*Change_Work)(nil),                        // 97: tombola.v1.Change.Work
-	(*Change_Lives)(nil),                       // 98: tombola.v1.Change.Lives
-	nil,                                        // 99: tombola.v1.Change.Convict.RefundsEntry
-	(*Life_Gap)(nil),                           // 100: tombola.v1.Life.Gap
-	(*RedoResponse_Refusal)(nil),               // 101: tombola.v1.RedoResponse.Refusal
-	nil,                                        // 102: tombola.v1.RedoResponse.DebtsEntry
-	nil,                                        // 103: tombola.v1.RedoResponse.LastChangesEntry
-	(*GetNodeResponse_Group)(nil),              // 104: tombola.v1.GetNodeResponse.Group
-	(*GetNodeResponse_Archive)(nil),            // 105: tombola.v1.GetNodeResponse.Archive
-	(*Versions_Node)(nil),                      // 106: tombola.v1.Versions.Node
-	(*ChannelSettings)(nil),                    // 107: tombola.v1.ChannelSettings
-	(*Account)(nil),                            // 108: tombola.v1.Account
-	(*Profile)(nil),                            // 109: tombola.v1.Profile
-	(*Channel)(nil),                            // 110: tombola.v1.Channel
-	(*Gateway)(nil),                            // 111: tombola.v1.Gateway
-	(*Ingest)(nil),                             // 112: tombola.v1.Ingest
-	(*Operator)(nil),                           // 113: tombola.v1.Operator
-	(*Worker)(nil),                             // 114: tombola.v1.Worker
-	(*Engine)(nil),                             // 115: tombola.v1.Engine
-	(*Rules)(nil),                              // 116: tombola.v1.Rules
-	(*Conviction)(nil),                         // 117: tombola.v1.Conviction
-	(*Day)(nil),                                // 118: tombola.v1.Day
-	(*Draw)(nil),                               // 119: tombola.v1.Draw
-	(*DisputeCursor)(nil),                      // 120: tombola.v1.DisputeCursor
-	(*Holder)(nil),                             // 121: tombola.v1.Holder
-	(*DisputeNews)(nil),                        // 122: tombola.v1.DisputeNews
-	(*Witnesses)(nil),                          // 123: tombola.v1.Witnesses
-	(*Book)(nil),                               // 124: tombola.v1.Book
-	(*Fund)(nil),                               // 125: tombola.v1.Fund
-	(Book_Charge)(0),                           // 126: tombola.v1.Book.Charge
-	(*Slice)(nil),                              // 127: tombola.v1.Slice
-	(*Tally)(nil),                              // 128: tombola.v1.Tally
-	(*GetFundRequest)(nil),                     // 129: tombola.v1.GetFundRequest
-	(*UpdateFundRequest)(nil),                  // 130: tombola.v1.UpdateFundRequest
-	(*ReviewRefundsRequest)(nil),               // 131: tombola.v1.ReviewRefundsRequest
-	(*Evidence)(nil),                           // 132: tombola.v1.Evidence
-	(*JoinIngestRequest)(nil),                  // 133: tombola.v1.JoinIngestRequest
-	(*GetFundResponse)(nil),                    // 134: tombola.v1.GetFundResponse
-	(*Payment)(nil),                            // 135: tombola.v1.Payment
-	(*JoinIngestResponse)(nil),                 // 136: tombola.v1.JoinIngestResponse
+	(*SetOperatorCellsRequest)(nil),            // 24: tombola.v1.SetOperatorCellsRequest
+	(*SetOperatorKeyRequest)(nil),              // 25: tombola.v1.SetOperatorKeyRequest
+	(*ListWithdrawalsRequest)(nil),             // 26: tombola.v1.ListWithdrawalsRequest
+	(*ListWithdrawalsResponse)(nil),            // 27: tombola.v1.ListWithdrawalsResponse
+	(*CancelWithdrawalRequest)(nil),            // 28: tombola.v1.CancelWithdrawalRequest
+	(*CancelWithdrawalResponse)(nil),           // 29: tombola.v1.CancelWithdrawalResponse
+	(*JoinWorkerRequest)(nil),                  // 30: tombola.v1.JoinWorkerRequest
+	(*RetireWorkerRequest)(nil),                // 31: tombola.v1.RetireWorkerRequest
+	(*PollRequest)(nil),                        // 32: tombola.v1.PollRequest
+	(*PollResponse)(nil),                       // 33: tombola.v1.PollResponse
+	(*RedeemRequest)(nil),                      // 34: tombola.v1.RedeemRequest
+	(*ConvictRequest)(nil),                     // 35: tombola.v1.ConvictRequest
+	(*WithdrawOutputRequest)(nil),              // 36: tombola.v1.WithdrawOutputRequest
+	(*WithdrawOutputResponse)(nil),             // 37: tombola.v1.WithdrawOutputResponse
+	(*OverturnRequest)(nil),                    // 38: tombola.v1.OverturnRequest
+	(*KeepEvidenceResponse)(nil),               // 39: tombola.v1.KeepEvidenceResponse
+	(*GetEvidenceRequest)(nil),                 // 40: tombola.v1.GetEvidenceRequest
+	(*StartRunRequest)(nil),                    // 41: tombola.v1.StartRunRequest
+	(*StartRunResponse)(nil),                   // 42: tombola.v1.StartRunResponse
+	(*RenewRunRequest)(nil),                    // 43: tombola.v1.RenewRunRequest
+	(*RenewRunResponse)(nil),                   // 44: tombola.v1.RenewRunResponse
+	(*SyncRequest)(nil),                        // 45: tombola.v1.SyncRequest
+	(*SyncResponse)(nil),                       // 46: tombola.v1.SyncResponse
+	(*BuyBooksRequest)(nil),                    // 47: tombola.v1.BuyBooksRequest
+	(*BuyBooksResponse)(nil),                   // 48: tombola.v1.BuyBooksResponse
+	(*Stub)(nil),                               // 49: tombola.v1.Stub
+	(*LodgeRequest)(nil),                       // 50: tombola.v1.LodgeRequest
+	(*EarnedDebt)(nil),                         // 51: tombola.v1.EarnedDebt
+	(*LodgeResponse)(nil),                      // 52: tombola.v1.LodgeResponse
+	(*ReportRequest)(nil),                      // 53: tombola.v1.ReportRequest
+	(*ReportResponse)(nil),                     // 54: tombola.v1.ReportResponse
+	(*InspectRequest)(nil),                     // 55: tombola.v1.InspectRequest
+	(*InspectResponse)(nil),                    // 56: tombola.v1.InspectResponse
+	(*ApproveEngineRequest)(nil),               // 57: tombola.v1.ApproveEngineRequest
+	(*RetireEngineRequest)(nil),                // 58: tombola.v1.RetireEngineRequest
+	(*Member)(nil),                             // 59: tombola.v1.Member
+	(*Members)(nil),                            // 60: tombola.v1.Members
+	(*ListMembersRequest)(nil),                 // 61: tombola.v1.ListMembersRequest
+	(*RemoveMemberRequest)(nil),                // 62: tombola.v1.RemoveMemberRequest
+	(*BackupRequest)(nil),                      // 63: tombola.v1.BackupRequest
+	(*BackupResponse)(nil),                     // 64: tombola.v1.BackupResponse
+	(*Change)(nil),                             // 65: tombola.v1.Change
+	(*Life)(nil),                               // 66: tombola.v1.Life
+	(*RedoRequest)(nil),                        // 67: tombola.v1.RedoRequest
+	(*RedoResponse)(nil),                       // 68: tombola.v1.RedoResponse
+	(*LastChange)(nil),                         // 69: tombola.v1.LastChange
+	(*ReleaseWithdrawalsRequest)(nil),          // 70: tombola.v1.ReleaseWithdrawalsRequest
+	(*ReleaseWithdrawalsResponse)(nil),         // 71: tombola.v1.ReleaseWithdrawalsResponse
+	(*ResumeRequest)(nil),                      // 72: tombola.v1.ResumeRequest
+	(*ResumeResponse)(nil),                     // 73: tombola.v1.ResumeResponse
+	(*AwaitArchiveRequest)(nil),                // 74: tombola.v1.AwaitArchiveRequest
+	(*AwaitArchiveResponse)(nil),               // 75: tombola.v1.AwaitArchiveResponse
+	(*ListRevokedRequest)(nil),                 // 76: tombola.v1.ListRevokedRequest
+	(*ListRevokedResponse)(nil),                // 77: tombola.v1.ListRevokedResponse
+	(*GetNodeRequest)(nil),                     // 78: tombola.v1.GetNodeRequest
+	(*GetNodeResponse)(nil),                    // 79: tombola.v1.GetNodeResponse
+	(*GetVersionsRequest)(nil),                 // 80: tombola.v1.GetVersionsRequest
+	(*RaiseVersionRequest)(nil),                // 81: tombola.v1.RaiseVersionRequest
+	(*Versions)(nil),                           // 82: tombola.v1.Versions
+	(*Activity_Usage)(nil),                     // 83: tombola.v1.Activity.Usage
+	(*ListWithdrawalsResponse_Withdrawal)(nil), // 84: tombola.v1.ListWithdrawalsResponse.Withdrawal
+	(*BuyBooksRequest_Order)(nil),              // 85: tombola.v1.BuyBooksRequest.Order
+	(*BuyBooksResponse_Sale)(nil),              // 86: tombola.v1.BuyBooksResponse.Sale
+	(*BuyBooksResponse_Balance)(nil),           // 87: tombola.v1.BuyBooksResponse.Balance
+	(*ReportRequest_Voids)(nil),                // 88: tombola.v1.ReportRequest.Voids
+	(*ReportRequest_Passed)(nil),               // 89: tombola.v1.ReportRequest.Passed
+	(*ReportRequest_WorkerTally)(nil),          // 90: tombola.v1.ReportRequest.WorkerTally
+	nil,                                        // 91: tombola.v1.InspectResponse.StandbyEntry
+	nil,                                        // 92: tombola.v1.InspectResponse.GatewaysHeardEntry
+	(*Change_Payout)(nil),                      // 93: tombola.v1.Change.Payout
+	(*Change_Edit)(nil),                        // 94: tombola.v1.Change.Edit
+	(*Change_Prize)(nil),                       // 95: tombola.v1.Change.Prize
+	(*Change_HeldPrize)(nil),                   // 96: tombola.v1.Change.HeldPrize
+	(*Change_Convict)(nil),                     // 97: tombola.v1.Change.Convict
+	(*Change_Work)(nil),                        // 98: tombola.v1.Change.Work
+	(*Change_Lives)(nil),                       // 99: tombola.v1.Change.Lives
+	nil,                                        // 100: tombola.v1.Change.Convict.RefundsEntry
+	(*Life_Gap)(nil),                           // 101: tombola.v1.Life.Gap
+	(*RedoResponse_Refusal)(nil),               // 102: tombola.v1.RedoResponse.Refusal
+	nil,                                        // 103: tombola.v1.RedoResponse.DebtsEntry
+	nil,                                        // 104: tombola.v1.RedoResponse.LastChangesEntry
+	(*GetNodeResponse_Group)(nil),              // 105: tombola.v1.GetNodeResponse.Group
+	(*GetNodeResponse_Archive)(nil),            // 106: tombola.v1.GetNodeResponse.Archive
+	(*Versions_Node)(nil),                      // 107: tombola.v1.Versions.Node
+	(*ChannelSettings)(nil),                    // 108: tombola.v1.ChannelSettings
+	(*Account)(nil),                            // 109: tombola.v1.Account
+	(*Profile)(nil),                            // 110: tombola.v1.Profile
+	(*Channel)(nil),                            // 111: tombola.v1.Channel
+	(*Gateway)(nil),                            // 112: tombola.v1.Gateway
+	(*Ingest)(nil),                             // 113: tombola.v1.Ingest
+	(*Operator)(nil),                           // 114: tombola.v1.Operator
+	(*Worker)(nil),                             // 115: tombola.v1.Worker
+	(*Engine)(nil),                             // 116: tombola.v1.Engine
+	(*Rules)(nil),                              // 117: tombola.v1.Rules
+	(*Conviction)(nil),                         // 118: tombola.v1.Conviction
+	(*Day)(nil),                                // 119: tombola.v1.Day
+	(*Draw)(nil),                               // 120: tombola.v1.Draw
+	(*DisputeCursor)(nil),                      // 121: tombola.v1.DisputeCursor
+	(*Holder)(nil),                             // 122: tombola.v1.Holder
+	(*DisputeNews)(nil),                        // 123: tombola.v1.DisputeNews
+	(*Witnesses)(nil),                          // 124: tombola.v1.Witnesses
+	(*Cell)(nil),                               // 125: tombola.v1.Cell
+	(*Book)(nil),                               // 126: tombola.v1.Book
+	(*Fund)(nil),                               // 127: tombola.v1.Fund
+	(Book_Charge)(0),                           // 128: tombola.v1.Book.Charge
+	(*Slice)(nil),                              // 129: tombola.v1.Slice
+	(*Tally)(nil),                              // 130: tombola.v1.Tally
+	(*GetFundRequest)(nil),                     // 131: tombola.v1.GetFundRequest
+	(*UpdateFundRequest)(nil),                  // 132: tombola.v1.UpdateFundRequest
+	(*ReviewRefundsRequest)(nil),               // 133: tombola.v1.ReviewRefundsRequest
+	(*Evidence)(nil),                           // 134: tombola.v1.Evidence
+	(*JoinIngestRequest)(nil),                  // 135: tombola.v1.JoinIngestRequest
+	(*GetFundResponse)(nil),                    // 136: tombola.v1.GetFundResponse
+	(*Payment)(nil),                            // 137: tombola.v1.Payment
+	(*JoinIngestResponse)(nil),                 // 138: tombola.v1.JoinIngestResponse
 }
 var file_tombola_v1_ledger_proto_depIdxs = []int32{
-	107, // 0: tombola.v1.UpdateAccountRequest.limits:type_name -> tombola.v1.ChannelSettings
-	108, // 1: tombola.v1.ListAccountsResponse.accounts:type_name -> tombola.v1.Account
-	109, // 2: tombola.v1.CreateChannelRequest.ladder:type_name -> tombola.v1.Profile
-	107, // 3: tombola.v1.CreateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
-	109, // 4: tombola.v1.UpdateChannelRequest.ladder:type_name -> tombola.v1.Profile
-	107, // 5: tombola.v1.UpdateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
-	110, // 6: tombola.v1.ListChannelsResponse.channels:type_name -> tombola.v1.Channel
-	111, // 7: tombola.v1.ListChannelsResponse.gateways:type_name -> tombola.v1.Gateway
+	108, // 0: tombola.v1.UpdateAccountRequest.limits:type_name -> tombola.v1.ChannelSettings
+	109, // 1: tombola.v1.ListAccountsResponse.accounts:type_name -> tombola.v1.Account
+	110, // 2: tombola.v1.CreateChannelRequest.ladder:type_name -> tombola.v1.Profile
+	108, // 3: tombola.v1.CreateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
+	110, // 4: tombola.v1.UpdateChannelRequest.ladder:type_name -> tombola.v1.Profile
+	108, // 5: tombola.v1.UpdateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
+	111, // 6: tombola.v1.ListChannelsResponse.channels:type_name -> tombola.v1.Channel
+	112, // 7: tombola.v1.ListChannelsResponse.gateways:type_name -> tombola.v1.Gateway
 	12,  // 8: tombola.v1.ListChannelsResponse.activities:type_name -> tombola.v1.Activity
-	112, // 9: tombola.v1.ListChannelsResponse.ingests:type_name -> tombola.v1.Ingest
-	82,  // 10: tombola.v1.Activity.usage:type_name -> tombola.v1.Activity.Usage
-	82,  // 11: tombola.v1.Activity.latest:type_name -> tombola.v1.Activity.Usage
-	113, // 12: tombola.v1.GetOperatorResponse.operator:type_name -> tombola.v1.Operator
-	114, // 13: tombola.v1.GetOperatorResponse.workers:type_name -> tombola.v1.Worker
-	115, // 14: tombola.v1.GetOperatorResponse.engines:type_name -> tombola.v1.Engine
-	116, // 15: tombola.v1.GetOperatorResponse.rules:type_name -> tombola.v1.Rules
-	117, // 16: tombola.v1.GetOperatorResponse.convictions:type_name -> tombola.v1.Conviction
-	118, // 17: tombola.v1.GetOperatorResponse.days:type_name -> tombola.v1.Day
+	113, // 9: tombola.v1.ListChannelsResponse.ingests:type_name -> tombola.v1.Ingest
+	83,  // 10: tombola.v1.Activity.usage:type_name -> tombola.v1.Activity.Usage
+	83,  // 11: tombola.v1.Activity.latest:type_name -> tombola.v1.Activity.Usage
+	114, // 12: tombola.v1.GetOperatorResponse.operator:type_name -> tombola.v1.Operator
+	115, // 13: tombola.v1.GetOperatorResponse.workers:type_name -> tombola.v1.Worker
+	116, // 14: tombola.v1.GetOperatorResponse.engines:type_name -> tombola.v1.Engine
+	117, // 15: tombola.v1.GetOperatorResponse.rules:type_name -> tombola.v1.Rules
+	118, // 16: tombola.v1.GetOperatorResponse.convictions:type_name -> tombola.v1.Conviction
+	119, // 17: tombola.v1.GetOperatorResponse.days:type_name -> tombola.v1.Day
 	21,  // 18: tombola.v1.GetOperatorResponse.unlocking:type_name -> tombola.v1.Unlocking
 	22,  // 19: tombola.v1.GetOperatorResponse.rates:type_name -> tombola.v1.RateCount
-	83,  // 20: tombola.v1.ListWithdrawalsResponse.withdrawals:type_name -> tombola.v1.ListWithdrawalsResponse.Withdrawal
-	116, // 21: tombola.v1.PollResponse.rules:type_name -> tombola.v1.Rules
-	119, // 22: tombola.v1.PollResponse.draws:type_name -> tombola.v1.Draw
-	114, // 23: tombola.v1.PollResponse.worker:type_name -> tombola.v1.Worker
-	111, // 24: tombola.v1.PollResponse.gateways:type_name -> tombola.v1.Gateway
-	115, // 25: tombola.v1.PollResponse.engines:type_name -> tombola.v1.Engine
-	120, // 26: tombola.v1.SyncRequest.disputes:type_name -> tombola.v1.DisputeCursor
-	116, // 27: tombola.v1.SyncResponse.rules:type_name -> tombola.v1.Rules
-	119, // 28: tombola.v1.SyncResponse.draws:type_name -> tombola.v1.Draw
-	108, // 29: tombola.v1.SyncResponse.accounts:type_name -> tombola.v1.Account
-	110, // 30: tombola.v1.SyncResponse.channels:type_name -> tombola.v1.Channel
-	114, // 31: tombola.v1.SyncResponse.workers:type_name -> tombola.v1.Worker
-	111, // 32: tombola.v1.SyncResponse.gateways:type_name -> tombola.v1.Gateway
-	115, // 33: tombola.v1.SyncResponse.engines:type_name -> tombola.v1.Engine
-	121, // 34: tombola.v1.SyncResponse.revoked:type_name -> tombola.v1.Holder
-	122, // 35: tombola.v1.SyncResponse.disputes:type_name -> tombola.v1.DisputeNews
-	117, // 36: tombola.v1.SyncResponse.convictions:type_name -> tombola.v1.Conviction
-	123, // 37: tombola.v1.SyncResponse.witnesses:type_name -> tombola.v1.Witnesses
-	84,  // 38: tombola.v1.BuyBooksRequest.orders:type_name -> tombola.v1.BuyBooksRequest.Order
-	85,  // 39: tombola.v1.BuyBooksResponse.sales:type_name -> tombola.v1.BuyBooksResponse.Sale
-	48,  // 40: tombola.v1.LodgeRequest.stubs:type_name -> tombola.v1.Stub
-	48,  // 41: tombola.v1.LodgeRequest.charges:type_name -> tombola.v1.Stub
-	48,  // 42: tombola.v1.LodgeRequest.flagged:type_name -> tombola.v1.Stub
-	50,  // 43: tombola.v1.LodgeRequest.debts:type_name -> tombola.v1.EarnedDebt
-	84,  // 44: tombola.v1.EarnedDebt.order:type_name -> tombola.v1.BuyBooksRequest.Order
-	87,  // 45: tombola.v1.ReportRequest.voids:type_name -> tombola.v1.ReportRequest.Voids
-	88,  // 46: tombola.v1.ReportRequest.passed:type_name -> tombola.v1.ReportRequest.Passed
-	89,  // 47: tombola.v1.ReportRequest.tallies:type_name -> tombola.v1.ReportRequest.WorkerTally
-	116, // 48: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
-	108, // 49: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
-	113, // 50: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
-	114, // 51: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
-	111, // 52: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
-	117, // 53: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
-	110, // 54: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
-	124, // 55: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
-	119, // 56: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
-	90,  // 57: tombola.v1.InspectResponse.standby:type_name -> tombola.v1.InspectResponse.StandbyEntry
-	115, // 58: tombola.v1.InspectResponse.engines:type_name -> tombola.v1.Engine
-	125, // 59: tombola.v1.InspectResponse.fund:type_name -> tombola.v1.Fund
-	121, // 60: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
-	91,  // 61: tombola.v1.InspectResponse.gateways_heard:type_name -> tombola.v1.InspectResponse.GatewaysHeardEntry
-	112, // 62: tombola.v1.InspectResponse.ingests:type_name -> tombola.v1.Ingest
-	121, // 63: tombola.v1.InspectResponse.callers:type_name -> tombola.v1.Holder
-	46,  // 64: tombola.v1.InspectResponse.arrears:type_name -> tombola.v1.BuyBooksRequest
-	58,  // 65: tombola.v1.Members.members:type_name -> tombola.v1.Member
-	0,   // 66: tombola.v1.Change.create_account:type_name -> tombola.v1.CreateAccountRequest
-	17,  // 67: tombola.v1.Change.create_operator:type_name -> tombola.v1.CreateOperatorRequest
-	1,   // 68: tombola.v1.Change.fund_account:type_name -> tombola.v1.FundAccountRequest
-	18,  // 69: tombola.v1.Change.fund_operator:type_name -> tombola.v1.FundOperatorRequest
-	4,   // 70: tombola.v1.Change.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
-	23,  // 71: tombola.v1.Change.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
-	92,  // 72: tombola.v1.Change.payout:type_name -> tombola.v1.Change.Payout
-	121, // 73: tombola.v1.Change.revoke:type_name -> tombola.v1.Holder
-	37,  // 74: tombola.v1.Change.overturn:type_name -> tombola.v1.OverturnRequest
-	5,   // 75: tombola.v1.Change.update_account:type_name -> tombola.v1.UpdateAccountRequest
-	9,   // 76: tombola.v1.Change.update_channel:type_name -> tombola.v1.UpdateChannelRequest
-	93,  // 77: tombola.v1.Change.edit:type_name -> tombola.v1.Change.Edit
-	94,  // 78: tombola.v1.Change.prize:type_name -> tombola.v1.Change.Prize
-	95,  // 79: tombola.v1.Change.held_prize:type_name -> tombola.v1.Change.HeldPrize
-	114, // 80: tombola.v1.Change.join_worker:type_name -> tombola.v1.Worker
-	96,  // 81: tombola.v1.Change.convict:type_name -> tombola.v1.Change.Convict
-	117, // 82: tombola.v1.Change.more_evidence:type_name -> tombola.v1.Conviction
-	98,  // 83: tombola.v1.Change.follows:type_name -> tombola.v1.Change.Lives
-	87,  // 84: tombola.v1.Change.void_tickets:type_name -> tombola.v1.ReportRequest.Voids
-	97,  // 85: tombola.v1.Change.work:type_name -> tombola.v1.Change.Work
-	100, // 86: tombola.v1.Life.gaps:type_name -> tombola.v1.Life.Gap
-	64,  // 87: tombola.v1.RedoRequest.change:type_name -> tombola.v1.Change
-	64,  // 88: tombola.v1.RedoRequest.changes:type_name -> tombola.v1.Change
-	101, // 89: tombola.v1.RedoResponse.refusals:type_name -> tombola.v1.RedoResponse.Refusal
-	65,  // 90: tombola.v1.RedoResponse.lives:type_name -> tombola.v1.Life
-	102, // 91: tombola.v1.RedoResponse.debts:type_name -> tombola.v1.RedoResponse.DebtsEntry
-	103, // 92: tombola.v1.RedoResponse.last_changes:type_name -> tombola.v1.RedoResponse.LastChangesEntry
-	64,  // 93: tombola.v1.RedoResponse.release:type_name -> tombola.v1.Change
-	121, // 94: tombola.v1.ListRevokedResponse.revoked:type_name -> tombola.v1.Holder
-	104, // 95: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
-	121, // 96: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
-	105, // 97: tombola.v1.GetNodeResponse.archive:type_name -> tombola.v1.GetNodeResponse.Archive
-	106, // 98: tombola.v1.Versions.nodes:type_name -> tombola.v1.Versions.Node
-	48,  // 99: tombola.v1.BuyBooksRequest.Order.pledges:type_name -> tombola.v1.Stub
-	126, // 100: tombola.v1.BuyBooksRequest.Order.charge:type_name -> tombola.v1.Book.Charge
-	86,  // 101: tombola.v1.BuyBooksResponse.Sale.balance:type_name -> tombola.v1.BuyBooksResponse.Balance
-	127, // 102: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
-	128, // 103: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
-	108, // 104: tombola.v1.Change.Edit.account:type_name -> tombola.v1.Account
-	110, // 105: tombola.v1.Change.Edit.channel:type_name -> tombola.v1.Channel
-	115, // 106: tombola.v1.Change.Edit.engine:type_name -> tombola.v1.Engine
-	124, // 107: tombola.v1.Change.HeldPrize.book:type_name -> tombola.v1.Book
-	48,  // 108: tombola.v1.Change.HeldPrize.winner:type_name -> tombola.v1.Stub
-	117, // 109: tombola.v1.Change.Convict.conviction:type_name -> tombola.v1.Conviction
-	99,  // 110: tombola.v1.Change.Convict.refunds:type_name -> tombola.v1.Change.Convict.RefundsEntry
-	128, // 111: tombola.v1.Change.Work.tally:type_name -> tombola.v1.Tally
-	65,  // 112: tombola.v1.Change.Lives.lives:type_name -> tombola.v1.Life
-	68,  // 113: tombola.v1.RedoResponse.LastChangesEntry.value:type_name -> tombola.v1.LastChange
-	58,  // 114: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
-	0,   // 115: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
-	1,   // 116: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
-	2,   // 117: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
-	3,   // 118: tombola.v1.LedgerService.GetAccount:input_type -> tombola.v1.GetAccountRequest
-	4,   // 119: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
-	5,   // 120: tombola.v1.LedgerService.UpdateAccount:input_type -> tombola.v1.UpdateAccountRequest
-	6,   // 121: tombola.v1.LedgerService.ListAccounts:input_type -> tombola.v1.ListAccountsRequest
-	129, // 122: tombola.v1.LedgerService.GetFund:input_type -> tombola.v1.GetFundRequest
-	130, // 123: tombola.v1.LedgerService.UpdateFund:input_type -> tombola.v1.UpdateFundRequest
-	131, // 124: tombola.v1.LedgerService.ReviewRefunds:input_type -> tombola.v1.ReviewRefundsRequest
-	8,   // 125: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
-	9,   // 126: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
-	10,  // 127: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
-	15,  // 128: tombola.v1.LedgerService.PostCue:input_type -> tombola.v1.PostCueRequest
-	13,  // 129: tombola.v1.LedgerService.GetSlatePicture:input_type -> tombola.v1.GetSlatePictureRequest
-	17,  // 130: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
-	18,  // 131: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
-	19,  // 132: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
-	23,  // 133: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
-	29,  // 134: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
-	30,  // 135: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
-	24,  // 136: tombola.v1.LedgerService.SetOperatorKey:input_type -> tombola.v1.SetOperatorKeyRequest
-	25,  // 137: tombola.v1.LedgerService.ListWithdrawals:input_type -> tombola.v1.ListWithdrawalsRequest
-	27,  // 138: tombola.v1.LedgerService.CancelWithdrawal:input_type -> tombola.v1.CancelWithdrawalRequest
-	31,  // 139: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
-	33,  // 140: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
-	34,  // 141: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
-	35,  // 142: tombola.v1.LedgerService.WithdrawOutput:input_type -> tombola.v1.WithdrawOutputRequest
-	37,  // 143: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
-	132, // 144: tombola.v1.LedgerService.KeepEvidence:input_type -> tombola.v1.Evidence
-	39,  // 145: tombola.v1.LedgerService.GetEvidence:input_type -> tombola.v1.GetEvidenceRequest
-	40,  // 146: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
-	42,  // 147: tombola.v1.LedgerService.RenewRun:input_type -> tombola.v1.RenewRunRequest
-	44,  // 148: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
-	46,  // 149: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
-	49,  // 150: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
-	52,  // 151: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
-	54,  // 152: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
-	56,  // 153: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
-	57,  // 154: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
-	121, // 155: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
-	75,  // 156: tombola.v1.LedgerService.ListRevoked:input_type -> tombola.v1.ListRevokedRequest
-	77,  // 157: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
-	60,  // 158: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
-	58,  // 159: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
-	61,  // 160: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
-	79,  // 161: tombola.v1.LedgerService.GetVersions:input_type -> tombola.v1.GetVersionsRequest
-	80,  // 162: tombola.v1.LedgerService.RaiseVersion:input_type -> tombola.v1.RaiseVersionRequest
-	62,  // 163: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
-	73,  // 164: tombola.v1.LedgerService.AwaitArchive:input_type -> tombola.v1.AwaitArchiveRequest
-	71,  // 165: tombola.v1.LedgerService.Resume:input_type -> tombola.v1.ResumeRequest
-	69,  // 166: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
-	133, // 167: tombola.v1.LedgerService.JoinIngest:input_type -> tombola.v1.JoinIngestRequest
-	108, // 168: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
-	108, // 169: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
-	108, // 170: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
-	108, // 171: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
-	108, // 172: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
-	108, // 173: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
-	7,   // 174: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
-	134, // 175: tombola.v1.LedgerService.GetFund:output_type -> tombola.v1.GetFundResponse
-	125, // 176: tombola.v1.LedgerService.UpdateFund:output_type -> tombola.v1.Fund
-	108, // 177: tombola.v1.LedgerService.ReviewRefunds:output_type -> tombola.v1.Account
-	110, // 178: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
-	110, // 179: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
-	11,  // 180: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
-	16,  // 181: tombola.v1.LedgerService.PostCue:output_type -> tombola.v1.PostCueResponse
-	14,  // 182: tombola.v1.LedgerService.GetSlatePicture:output_type -> tombola.v1.GetSlatePictureResponse
-	113, // 183: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
-	113, // 184: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
-	20,  // 185: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
-	113, // 186: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
-	114, // 187: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
-	114, // 188: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
-	113, // 189: tombola.v1.LedgerService.SetOperatorKey:output_type -> tombola.v1.Operator
-	26,  // 190: tombola.v1.LedgerService.ListWithdrawals:output_type -> tombola.v1.ListWithdrawalsResponse
-	28,  // 191: tombola.v1.LedgerService.CancelWithdrawal:output_type -> tombola.v1.CancelWithdrawalResponse
-	32,  // 192: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
-	135, // 193: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
-	117, // 194: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
-	36,  // 195: tombola.v1.LedgerService.WithdrawOutput:output_type -> tombola.v1.WithdrawOutputResponse
-	117, // 196: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
-	38,  // 197: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
-	132, // 198: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
-	41,  // 199: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
-	43,  // 200: tombola.v1.LedgerService.RenewRun:output_type -> tombola.v1.RenewRunResponse
-	45,  // 201: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
-	47,  // 202: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
-	51,  // 203: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
-	53,  // 204: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
-	55,  // 205: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
-	115, // 206: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
-	115, // 207: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
-	121, // 208: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
-	76,  // 209: tombola.v1.LedgerService.ListRevoked:output_type -> tombola.v1.ListRevokedResponse
-	78,  // 210: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
-	59,  // 211: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
-	59,  // 212: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
-	59,  // 213: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
-	81,  // 214: tombola.v1.LedgerService.GetVersions:output_type -> tombola.v1.Versions
-	81,  // 215: tombola.v1.LedgerService.RaiseVersion:output_type -> tombola.v1.Versions
-	63,  // 216: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
-	74,  // 217: tombola.v1.LedgerService.AwaitArchive:output_type -> tombola.v1.AwaitArchiveResponse
-	72,  // 218: tombola.v1.LedgerService.Resume:output_type -> tombola.v1.ResumeResponse
-	70,  // 219: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
-	136, // 220: tombola.v1.LedgerService.JoinIngest:output_type -> tombola.v1.JoinIngestResponse
-	168, // [168:221] is the sub-list for method output_type
-	115, // [115:168] is the sub-list for method input_type
-	115, // [115:115] is the sub-list for extension type_name
-	115, // [115:115] is the sub-list for extension extendee
-	0,   // [0:115] is the sub-list for field type_name
+	84,  // 20: tombola.v1.ListWithdrawalsResponse.withdrawals:type_name -> tombola.v1.ListWithdrawalsResponse.Withdrawal
+	117, // 21: tombola.v1.PollResponse.rules:type_name -> tombola.v1.Rules
+	120, // 22: tombola.v1.PollResponse.draws:type_name -> tombola.v1.Draw
+	115, // 23: tombola.v1.PollResponse.worker:type_name -> tombola.v1.Worker
+	112, // 24: tombola.v1.PollResponse.gateways:type_name -> tombola.v1.Gateway
+	116, // 25: tombola.v1.PollResponse.engines:type_name -> tombola.v1.Engine
+	121, // 26: tombola.v1.SyncRequest.disputes:type_name -> tombola.v1.DisputeCursor
+	117, // 27: tombola.v1.SyncResponse.rules:type_name -> tombola.v1.Rules
+	120, // 28: tombola.v1.SyncResponse.draws:type_name -> tombola.v1.Draw
+	109, // 29: tombola.v1.SyncResponse.accounts:type_name -> tombola.v1.Account
+	111, // 30: tombola.v1.SyncResponse.channels:type_name -> tombola.v1.Channel
+	115, // 31: tombola.v1.SyncResponse.workers:type_name -> tombola.v1.Worker
+	112, // 32: tombola.v1.SyncResponse.gateways:type_name -> tombola.v1.Gateway
+	116, // 33: tombola.v1.SyncResponse.engines:type_name -> tombola.v1.Engine
+	122, // 34: tombola.v1.SyncResponse.revoked:type_name -> tombola.v1.Holder
+	123, // 35: tombola.v1.SyncResponse.disputes:type_name -> tombola.v1.DisputeNews
+	118, // 36: tombola.v1.SyncResponse.convictions:type_name -> tombola.v1.Conviction
+	124, // 37: tombola.v1.SyncResponse.witnesses:type_name -> tombola.v1.Witnesses
+	125, // 38: tombola.v1.SyncResponse.cells:type_name -> tombola.v1.Cell
+	85,  // 39: tombola.v1.BuyBooksRequest.orders:type_name -> tombola.v1.BuyBooksRequest.Order
+	86,  // 40: tombola.v1.BuyBooksResponse.sales:type_name -> tombola.v1.BuyBooksResponse.Sale
+	49,  // 41: tombola.v1.LodgeRequest.stubs:type_name -> tombola.v1.Stub
+	49,  // 42: tombola.v1.LodgeRequest.charges:type_name -> tombola.v1.Stub
+	49,  // 43: tombola.v1.LodgeRequest.flagged:type_name -> tombola.v1.Stub
+	51,  // 44: tombola.v1.LodgeRequest.debts:type_name -> tombola.v1.EarnedDebt
+	85,  // 45: tombola.v1.EarnedDebt.order:type_name -> tombola.v1.BuyBooksRequest.Order
+	88,  // 46: tombola.v1.ReportRequest.voids:type_name -> tombola.v1.ReportRequest.Voids
+	89,  // 47: tombola.v1.ReportRequest.passed:type_name -> tombola.v1.ReportRequest.Passed
+	90,  // 48: tombola.v1.ReportRequest.tallies:type_name -> tombola.v1.ReportRequest.WorkerTally
+	117, // 49: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
+	109, // 50: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
+	114, // 51: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
+	115, // 52: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
+	112, // 53: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
+	118, // 54: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
+	111, // 55: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
+	126, // 56: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
+	120, // 57: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
+	91,  // 58: tombola.v1.InspectResponse.standby:type_name -> tombola.v1.InspectResponse.StandbyEntry
+	116, // 59: tombola.v1.InspectResponse.engines:type_name -> tombola.v1.Engine
+	127, // 60: tombola.v1.InspectResponse.fund:type_name -> tombola.v1.Fund
+	122, // 61: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
+	92,  // 62: tombola.v1.InspectResponse.gateways_heard:type_name -> tombola.v1.InspectResponse.GatewaysHeardEntry
+	113, // 63: tombola.v1.InspectResponse.ingests:type_name -> tombola.v1.Ingest
+	122, // 64: tombola.v1.InspectResponse.callers:type_name -> tombola.v1.Holder
+	47,  // 65: tombola.v1.InspectResponse.arrears:type_name -> tombola.v1.BuyBooksRequest
+	125, // 66: tombola.v1.InspectResponse.cells:type_name -> tombola.v1.Cell
+	59,  // 67: tombola.v1.Members.members:type_name -> tombola.v1.Member
+	0,   // 68: tombola.v1.Change.create_account:type_name -> tombola.v1.CreateAccountRequest
+	17,  // 69: tombola.v1.Change.create_operator:type_name -> tombola.v1.CreateOperatorRequest
+	1,   // 70: tombola.v1.Change.fund_account:type_name -> tombola.v1.FundAccountRequest
+	18,  // 71: tombola.v1.Change.fund_operator:type_name -> tombola.v1.FundOperatorRequest
+	4,   // 72: tombola.v1.Change.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
+	23,  // 73: tombola.v1.Change.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
+	93,  // 74: tombola.v1.Change.payout:type_name -> tombola.v1.Change.Payout
+	122, // 75: tombola.v1.Change.revoke:type_name -> tombola.v1.Holder
+	38,  // 76: tombola.v1.Change.overturn:type_name -> tombola.v1.OverturnRequest
+	5,   // 77: tombola.v1.Change.update_account:type_name -> tombola.v1.UpdateAccountRequest
+	9,   // 78: tombola.v1.Change.update_channel:type_name -> tombola.v1.UpdateChannelRequest
+	94,  // 79: tombola.v1.Change.edit:type_name -> tombola.v1.Change.Edit
+	95,  // 80: tombola.v1.Change.prize:type_name -> tombola.v1.Change.Prize
+	96,  // 81: tombola.v1.Change.held_prize:type_name -> tombola.v1.Change.HeldPrize
+	115, // 82: tombola.v1.Change.join_worker:type_name -> tombola.v1.Worker
+	97,  // 83: tombola.v1.Change.convict:type_name -> tombola.v1.Change.Convict
+	118, // 84: tombola.v1.Change.more_evidence:type_name -> tombola.v1.Conviction
+	99,  // 85: tombola.v1.Change.follows:type_name -> tombola.v1.Change.Lives
+	88,  // 86: tombola.v1.Change.void_tickets:type_name -> tombola.v1.ReportRequest.Voids
+	98,  // 87: tombola.v1.Change.work:type_name -> tombola.v1.Change.Work
+	101, // 88: tombola.v1.Life.gaps:type_name -> tombola.v1.Life.Gap
+	65,  // 89: tombola.v1.RedoRequest.change:type_name -> tombola.v1.Change
+	65,  // 90: tombola.v1.RedoRequest.changes:type_name -> tombola.v1.Change
+	102, // 91: tombola.v1.RedoResponse.refusals:type_name -> tombola.v1.RedoResponse.Refusal
+	66,  // 92: tombola.v1.RedoResponse.lives:type_name -> tombola.v1.Life
+	103, // 93: tombola.v1.RedoResponse.debts:type_name -> tombola.v1.RedoResponse.DebtsEntry
+	104, // 94: tombola.v1.RedoResponse.last_changes:type_name -> tombola.v1.RedoResponse.LastChangesEntry
+	65,  // 95: tombola.v1.RedoResponse.release:type_name -> tombola.v1.Change
+	122, // 96: tombola.v1.ListRevokedResponse.revoked:type_name -> tombola.v1.Holder
+	105, // 97: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
+	122, // 98: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
+	106, // 99: tombola.v1.GetNodeResponse.archive:type_name -> tombola.v1.GetNodeResponse.Archive
+	107, // 100: tombola.v1.Versions.nodes:type_name -> tombola.v1.Versions.Node
+	49,  // 101: tombola.v1.BuyBooksRequest.Order.pledges:type_name -> tombola.v1.Stub
+	128, // 102: tombola.v1.BuyBooksRequest.Order.charge:type_name -> tombola.v1.Book.Charge
+	87,  // 103: tombola.v1.BuyBooksResponse.Sale.balance:type_name -> tombola.v1.BuyBooksResponse.Balance
+	129, // 104: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
+	130, // 105: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
+	109, // 106: tombola.v1.Change.Edit.account:type_name -> tombola.v1.Account
+	111, // 107: tombola.v1.Change.Edit.channel:type_name -> tombola.v1.Channel
+	116, // 108: tombola.v1.Change.Edit.engine:type_name -> tombola.v1.Engine
+	126, // 109: tombola.v1.Change.HeldPrize.book:type_name -> tombola.v1.Book
+	49,  // 110: tombola.v1.Change.HeldPrize.winner:type_name -> tombola.v1.Stub
+	118, // 111: tombola.v1.Change.Convict.conviction:type_name -> tombola.v1.Conviction
+	100, // 112: tombola.v1.Change.Convict.refunds:type_name -> tombola.v1.Change.Convict.RefundsEntry
+	130, // 113: tombola.v1.Change.Work.tally:type_name -> tombola.v1.Tally
+	66,  // 114: tombola.v1.Change.Lives.lives:type_name -> tombola.v1.Life
+	69,  // 115: tombola.v1.RedoResponse.LastChangesEntry.value:type_name -> tombola.v1.LastChange
+	59,  // 116: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
+	0,   // 117: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
+	1,   // 118: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
+	2,   // 119: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
+	3,   // 120: tombola.v1.LedgerService.GetAccount:input_type -> tombola.v1.GetAccountRequest
+	4,   // 121: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
+	5,   // 122: tombola.v1.LedgerService.UpdateAccount:input_type -> tombola.v1.UpdateAccountRequest
+	6,   // 123: tombola.v1.LedgerService.ListAccounts:input_type -> tombola.v1.ListAccountsRequest
+	131, // 124: tombola.v1.LedgerService.GetFund:input_type -> tombola.v1.GetFundRequest
+	132, // 125: tombola.v1.LedgerService.UpdateFund:input_type -> tombola.v1.UpdateFundRequest
+	133, // 126: tombola.v1.LedgerService.ReviewRefunds:input_type -> tombola.v1.ReviewRefundsRequest
+	8,   // 127: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
+	9,   // 128: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
+	10,  // 129: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
+	15,  // 130: tombola.v1.LedgerService.PostCue:input_type -> tombola.v1.PostCueRequest
+	13,  // 131: tombola.v1.LedgerService.GetSlatePicture:input_type -> tombola.v1.GetSlatePictureRequest
+	17,  // 132: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
+	18,  // 133: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
+	19,  // 134: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
+	23,  // 135: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
+	30,  // 136: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
+	31,  // 137: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
+	25,  // 138: tombola.v1.LedgerService.SetOperatorKey:input_type -> tombola.v1.SetOperatorKeyRequest
+	24,  // 139: tombola.v1.LedgerService.SetOperatorCells:input_type -> tombola.v1.SetOperatorCellsRequest
+	26,  // 140: tombola.v1.LedgerService.ListWithdrawals:input_type -> tombola.v1.ListWithdrawalsRequest
+	28,  // 141: tombola.v1.LedgerService.CancelWithdrawal:input_type -> tombola.v1.CancelWithdrawalRequest
+	32,  // 142: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
+	34,  // 143: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
+	35,  // 144: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
+	36,  // 145: tombola.v1.LedgerService.WithdrawOutput:input_type -> tombola.v1.WithdrawOutputRequest
+	38,  // 146: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
+	134, // 147: tombola.v1.LedgerService.KeepEvidence:input_type -> tombola.v1.Evidence
+	40,  // 148: tombola.v1.LedgerService.GetEvidence:input_type -> tombola.v1.GetEvidenceRequest
+	41,  // 149: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
+	43,  // 150: tombola.v1.LedgerService.RenewRun:input_type -> tombola.v1.RenewRunRequest
+	45,  // 151: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
+	47,  // 152: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
+	50,  // 153: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
+	53,  // 154: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
+	55,  // 155: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
+	57,  // 156: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
+	58,  // 157: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
+	122, // 158: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
+	76,  // 159: tombola.v1.LedgerService.ListRevoked:input_type -> tombola.v1.ListRevokedRequest
+	78,  // 160: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
+	61,  // 161: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
+	59,  // 162: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
+	62,  // 163: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
+	80,  // 164: tombola.v1.LedgerService.GetVersions:input_type -> tombola.v1.GetVersionsRequest
+	81,  // 165: tombola.v1.LedgerService.RaiseVersion:input_type -> tombola.v1.RaiseVersionRequest
+	63,  // 166: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
+	74,  // 167: tombola.v1.LedgerService.AwaitArchive:input_type -> tombola.v1.AwaitArchiveRequest
+	72,  // 168: tombola.v1.LedgerService.Resume:input_type -> tombola.v1.ResumeRequest
+	70,  // 169: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
+	135, // 170: tombola.v1.LedgerService.JoinIngest:input_type -> tombola.v1.JoinIngestRequest
+	109, // 171: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
+	109, // 172: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
+	109, // 173: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
+	109, // 174: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
+	109, // 175: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
+	109, // 176: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
+	7,   // 177: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
+	136, // 178: tombola.v1.LedgerService.GetFund:output_type -> tombola.v1.GetFundResponse
+	127, // 179: tombola.v1.LedgerService.UpdateFund:output_type -> tombola.v1.Fund
+	109, // 180: tombola.v1.LedgerService.ReviewRefunds:output_type -> tombola.v1.Account
+	111, // 181: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
+	111, // 182: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
+	11,  // 183: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
+	16,  // 184: tombola.v1.LedgerService.PostCue:output_type -> tombola.v1.PostCueResponse
+	14,  // 185: tombola.v1.LedgerService.GetSlatePicture:output_type -> tombola.v1.GetSlatePictureResponse
+	114, // 186: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
+	114, // 187: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
+	20,  // 188: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
+	114, // 189: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
+	115, // 190: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
+	115, // 191: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
+	114, // 192: tombola.v1.LedgerService.SetOperatorKey:output_type -> tombola.v1.Operator
+	114, // 193: tombola.v1.LedgerService.SetOperatorCells:output_type -> tombola.v1.Operator
+	27,  // 194: tombola.v1.LedgerService.ListWithdrawals:output_type -> tombola.v1.ListWithdrawalsResponse
+	29,  // 195: tombola.v1.LedgerService.CancelWithdrawal:output_type -> tombola.v1.CancelWithdrawalResponse
+	33,  // 196: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
+	137, // 197: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
+	118, // 198: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
+	37,  // 199: tombola.v1.LedgerService.WithdrawOutput:output_type -> tombola.v1.WithdrawOutputResponse
+	118, // 200: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
+	39,  // 201: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
+	134, // 202: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
+	42,  // 203: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
+	44,  // 204: tombola.v1.LedgerService.RenewRun:output_type -> tombola.v1.RenewRunResponse
+	46,  // 205: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
+	48,  // 206: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
+	52,  // 207: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
+	54,  // 208: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
+	56,  // 209: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
+	116, // 210: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
+	116, // 211: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
+	122, // 212: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
+	77,  // 213: tombola.v1.LedgerService.ListRevoked:output_type -> tombola.v1.ListRevokedResponse
+	79,  // 214: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
+	60,  // 215: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
+	60,  // 216: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
+	60,  // 217: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
+	82,  // 218: tombola.v1.LedgerService.GetVersions:output_type -> tombola.v1.Versions
+	82,  // 219: tombola.v1.LedgerService.RaiseVersion:output_type -> tombola.v1.Versions
+	64,  // 220: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
+	75,  // 221: tombola.v1.LedgerService.AwaitArchive:output_type -> tombola.v1.AwaitArchiveResponse
+	73,  // 222: tombola.v1.LedgerService.Resume:output_type -> tombola.v1.ResumeResponse
+	71,  // 223: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
+	138, // 224: tombola.v1.LedgerService.JoinIngest:output_type -> tombola.v1.JoinIngestResponse
+	171, // [171:225] is the sub-list for method output_type
+	117, // [117:171] is the sub-list for method input_type
+	117, // [117:117] is the sub-list for extension type_name
+	117, // [117:117] is the sub-list for extension extendee
+	0,   // [0:117] is the sub-list for field type_name
 }
 
 func init() { file_tombola_v1_ledger_proto_init() }
@@ -8191,13 +8363,14 @@ func file_tombola_v1_ledger_proto_init() {
 	file_tombola_v1_ingest_proto_init()
 	file_tombola_v1_records_proto_init()
 	file_tombola_v1_ledger_proto_msgTypes[5].OneofWrappers = []any{}
+	file_tombola_v1_ledger_proto_msgTypes[8].OneofWrappers = []any{}
 	file_tombola_v1_ledger_proto_msgTypes[9].OneofWrappers = []any{}
 	file_tombola_v1_ledger_proto_msgTypes[15].OneofWrappers = []any{
 		(*PostCueRequest_Metadata)(nil),
 		(*PostCueRequest_AdBreakMs)(nil),
 	}
-	file_tombola_v1_ledger_proto_msgTypes[44].OneofWrappers = []any{}
-	file_tombola_v1_ledger_proto_msgTypes[64].OneofWrappers = []any{
+	file_tombola_v1_ledger_proto_msgTypes[45].OneofWrappers = []any{}
+	file_tombola_v1_ledger_proto_msgTypes[65].OneofWrappers = []any{
 		(*Change_CreateAccount)(nil),
 		(*Change_CreateOperator)(nil),
 		(*Change_FundAccount)(nil),
@@ -8223,7 +8396,7 @@ func file_tombola_v1_ledger_proto_init() {
 		(*Change_VoidTickets)(nil),
 		(*Change_Work_)(nil),
 	}
-	file_tombola_v1_ledger_proto_msgTypes[93].OneofWrappers = []any{
+	file_tombola_v1_ledger_proto_msgTypes[94].OneofWrappers = []any{
 		(*Change_Edit_Account)(nil),
 		(*Change_Edit_Channel)(nil),
 		(*Change_Edit_Engine)(nil),
@@ -8234,7 +8407,7 @@ func file_tombola_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_v1_ledger_proto_rawDesc), len(file_tombola_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   107,
+			NumMessages:   108,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

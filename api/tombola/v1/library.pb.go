@@ -139,7 +139,9 @@ type GetRetentionResponse struct {
 	// The date on which the ledger's nodes agree.
 	NowUnixMs int64 `protobuf:"varint,3,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"`
 	// Since version 8, for a current channel. A hash that changes at each end, suspension and new key, and when recording is turned off.
-	SenderTerms   []byte `protobuf:"bytes,4,opt,name=sender_terms,json=senderTerms,proto3" json:"sender_terms,omitempty"`
+	SenderTerms []byte `protobuf:"bytes,4,opt,name=sender_terms,json=senderTerms,proto3" json:"sender_terms,omitempty"`
+	// The channel's. Only recorders of that cell look after its recordings.
+	Cell          uint32 `protobuf:"varint,5,opt,name=cell,proto3" json:"cell,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -200,6 +202,13 @@ func (x *GetRetentionResponse) GetSenderTerms() []byte {
 		return x.SenderTerms
 	}
 	return nil
+}
+
+func (x *GetRetentionResponse) GetCell() uint32 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
 }
 
 type AnnounceRecordingRequest struct {
@@ -557,12 +566,13 @@ const file_tombola_v1_library_proto_rawDesc = "" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x18\n" +
 	"\achannel\x18\x02 \x01(\tR\achannel\x12\x1f\n" +
 	"\vcreation_id\x18\x03 \x01(\x06R\n" +
-	"creationId\"\xf1\x01\n" +
+	"creationId\"\x85\x02\n" +
 	"\x14GetRetentionResponse\x12<\n" +
 	"\x05state\x18\x01 \x01(\x0e2&.tombola.v1.GetRetentionResponse.StateR\x05state\x12\x12\n" +
 	"\x04days\x18\x02 \x01(\rR\x04days\x12\x1e\n" +
 	"\vnow_unix_ms\x18\x03 \x01(\x03R\tnowUnixMs\x12!\n" +
-	"\fsender_terms\x18\x04 \x01(\fR\vsenderTerms\"D\n" +
+	"\fsender_terms\x18\x04 \x01(\fR\vsenderTerms\x12\x12\n" +
+	"\x04cell\x18\x05 \x01(\rR\x04cell\"D\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTATE_CURRENT\x10\x01\x12\x11\n" +

@@ -24,6 +24,59 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Cell_State int32
+
+const (
+	Cell_STATE_UNSPECIFIED Cell_State = 0
+	Cell_STATE_ACTIVE      Cell_State = 1
+	// Staff have declared it lost. The money group refuses its nodes for good.
+	Cell_STATE_EMPTYING Cell_State = 2
+	Cell_STATE_EMPTIED  Cell_State = 3
+)
+
+// Enum value maps for Cell_State.
+var (
+	Cell_State_name = map[int32]string{
+		0: "STATE_UNSPECIFIED",
+		1: "STATE_ACTIVE",
+		2: "STATE_EMPTYING",
+		3: "STATE_EMPTIED",
+	}
+	Cell_State_value = map[string]int32{
+		"STATE_UNSPECIFIED": 0,
+		"STATE_ACTIVE":      1,
+		"STATE_EMPTYING":    2,
+		"STATE_EMPTIED":     3,
+	}
+)
+
+func (x Cell_State) Enum() *Cell_State {
+	p := new(Cell_State)
+	*p = x
+	return p
+}
+
+func (x Cell_State) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Cell_State) Descriptor() protoreflect.EnumDescriptor {
+	return file_tombola_v1_records_proto_enumTypes[0].Descriptor()
+}
+
+func (Cell_State) Type() protoreflect.EnumType {
+	return &file_tombola_v1_records_proto_enumTypes[0]
+}
+
+func (x Cell_State) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Cell_State.Descriptor instead.
+func (Cell_State) EnumDescriptor() ([]byte, []int) {
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{6, 0}
+}
+
 type Worker_Standing int32
 
 const (
@@ -61,11 +114,11 @@ func (x Worker_Standing) String() string {
 }
 
 func (Worker_Standing) Descriptor() protoreflect.EnumDescriptor {
-	return file_tombola_v1_records_proto_enumTypes[0].Descriptor()
+	return file_tombola_v1_records_proto_enumTypes[1].Descriptor()
 }
 
 func (Worker_Standing) Type() protoreflect.EnumType {
-	return &file_tombola_v1_records_proto_enumTypes[0]
+	return &file_tombola_v1_records_proto_enumTypes[1]
 }
 
 func (x Worker_Standing) Number() protoreflect.EnumNumber {
@@ -74,7 +127,7 @@ func (x Worker_Standing) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Worker_Standing.Descriptor instead.
 func (Worker_Standing) EnumDescriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{8, 0}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{10, 0}
 }
 
 type Book_State int32
@@ -115,11 +168,11 @@ func (x Book_State) String() string {
 }
 
 func (Book_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_tombola_v1_records_proto_enumTypes[1].Descriptor()
+	return file_tombola_v1_records_proto_enumTypes[2].Descriptor()
 }
 
 func (Book_State) Type() protoreflect.EnumType {
-	return &file_tombola_v1_records_proto_enumTypes[1]
+	return &file_tombola_v1_records_proto_enumTypes[2]
 }
 
 func (x Book_State) Number() protoreflect.EnumNumber {
@@ -128,7 +181,7 @@ func (x Book_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Book_State.Descriptor instead.
 func (Book_State) EnumDescriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{14, 0}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{16, 0}
 }
 
 // Charge says who bears the prize in the end. It is as secret as the winner until the draw.
@@ -175,11 +228,11 @@ func (x Book_Charge) String() string {
 }
 
 func (Book_Charge) Descriptor() protoreflect.EnumDescriptor {
-	return file_tombola_v1_records_proto_enumTypes[2].Descriptor()
+	return file_tombola_v1_records_proto_enumTypes[3].Descriptor()
 }
 
 func (Book_Charge) Type() protoreflect.EnumType {
-	return &file_tombola_v1_records_proto_enumTypes[2]
+	return &file_tombola_v1_records_proto_enumTypes[3]
 }
 
 func (x Book_Charge) Number() protoreflect.EnumNumber {
@@ -188,7 +241,7 @@ func (x Book_Charge) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Book_Charge.Descriptor instead.
 func (Book_Charge) EnumDescriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{14, 1}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{16, 1}
 }
 
 // Why a ticket was void.
@@ -243,11 +296,11 @@ func (x Tally_Cause) String() string {
 }
 
 func (Tally_Cause) Descriptor() protoreflect.EnumDescriptor {
-	return file_tombola_v1_records_proto_enumTypes[3].Descriptor()
+	return file_tombola_v1_records_proto_enumTypes[4].Descriptor()
 }
 
 func (Tally_Cause) Type() protoreflect.EnumType {
-	return &file_tombola_v1_records_proto_enumTypes[3]
+	return &file_tombola_v1_records_proto_enumTypes[4]
 }
 
 func (x Tally_Cause) Number() protoreflect.EnumNumber {
@@ -256,7 +309,7 @@ func (x Tally_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Tally_Cause.Descriptor instead.
 func (Tally_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{18, 0}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{20, 0}
 }
 
 // Rules are fixed when a network is created.
@@ -900,8 +953,12 @@ type Channel struct {
 	DeletedAfterRestore uint64 `protobuf:"varint,52,opt,name=deleted_after_restore,json=deletedAfterRestore,proto3" json:"deleted_after_restore,omitempty"`
 	// The creation_ids of channels of this name and account that a restore has lost. It has their recordings, as private ones.
 	AdoptedCreations []uint64 `protobuf:"fixed64,60,rep,packed,name=adopted_creations,json=adoptedCreations,proto3" json:"adopted_creations,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The cell that orders its segments, and whose gateways carry it.
+	Cell uint32 `protobuf:"varint,400,opt,name=cell,proto3" json:"cell,omitempty"`
+	// Unset until it is first asked to move.
+	Move          *ChannelMove `protobuf:"bytes,401,opt,name=move,proto3" json:"move,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Channel) Reset() {
@@ -1060,6 +1117,164 @@ func (x *Channel) GetAdoptedCreations() []uint64 {
 	return nil
 }
 
+func (x *Channel) GetCell() uint32 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
+func (x *Channel) GetMove() *ChannelMove {
+	if x != nil {
+		return x.Move
+	}
+	return nil
+}
+
+// A ChannelMove is a channel's newest change of cell.
+type ChannelMove struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It rises with each request to move.
+	Epoch uint32 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Set until the new cell has taken the channel.
+	To *uint32 `protobuf:"varint,2,opt,name=to,proto3,oneof" json:"to,omitempty"`
+	// Set from then until the gateways of the old cell know of it.
+	From *uint32 `protobuf:"varint,3,opt,name=from,proto3,oneof" json:"from,omitempty"`
+	// Every cell that has had the channel, or has been asked to take it, in order of number.
+	Cells         []uint32 `protobuf:"varint,4,rep,packed,name=cells,proto3" json:"cells,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChannelMove) Reset() {
+	*x = ChannelMove{}
+	mi := &file_tombola_v1_records_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChannelMove) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChannelMove) ProtoMessage() {}
+
+func (x *ChannelMove) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_records_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChannelMove.ProtoReflect.Descriptor instead.
+func (*ChannelMove) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ChannelMove) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *ChannelMove) GetTo() uint32 {
+	if x != nil && x.To != nil {
+		return *x.To
+	}
+	return 0
+}
+
+func (x *ChannelMove) GetFrom() uint32 {
+	if x != nil && x.From != nil {
+		return *x.From
+	}
+	return 0
+}
+
+func (x *ChannelMove) GetCells() []uint32 {
+	if x != nil {
+		return x.Cells
+	}
+	return nil
+}
+
+// A Cell is one on nodes of its own. Cell 0, on the ledger's nodes, has no record.
+type Cell struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Number uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	State  Cell_State             `protobuf:"varint,2,opt,name=state,proto3,enum=tombola.v1.Cell_State" json:"state,omitempty"`
+	// A random number from its founding. Nodes with another have lost its playlists, and are refused.
+	History uint64 `protobuf:"fixed64,3,opt,name=history,proto3" json:"history,omitempty"`
+	// The cell that takes its channels and workers once it is lost.
+	Heir          uint32 `protobuf:"varint,4,opt,name=heir,proto3" json:"heir,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Cell) Reset() {
+	*x = Cell{}
+	mi := &file_tombola_v1_records_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Cell) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Cell) ProtoMessage() {}
+
+func (x *Cell) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_records_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Cell.ProtoReflect.Descriptor instead.
+func (*Cell) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Cell) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Cell) GetState() Cell_State {
+	if x != nil {
+		return x.State
+	}
+	return Cell_STATE_UNSPECIFIED
+}
+
+func (x *Cell) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
+func (x *Cell) GetHeir() uint32 {
+	if x != nil {
+		return x.Heir
+	}
+	return 0
+}
+
 // Limits are what the admin last set of a channel. They outlast its deletion.
 type Limits struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1076,7 +1291,7 @@ type Limits struct {
 
 func (x *Limits) Reset() {
 	*x = Limits{}
-	mi := &file_tombola_v1_records_proto_msgTypes[5]
+	mi := &file_tombola_v1_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1088,7 +1303,7 @@ func (x *Limits) String() string {
 func (*Limits) ProtoMessage() {}
 
 func (x *Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[5]
+	mi := &file_tombola_v1_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1101,7 +1316,7 @@ func (x *Limits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Limits.ProtoReflect.Descriptor instead.
 func (*Limits) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{5}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Limits) GetMaxPixels() uint32 {
@@ -1177,7 +1392,7 @@ type ChannelSettings struct {
 
 func (x *ChannelSettings) Reset() {
 	*x = ChannelSettings{}
-	mi := &file_tombola_v1_records_proto_msgTypes[6]
+	mi := &file_tombola_v1_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1189,7 +1404,7 @@ func (x *ChannelSettings) String() string {
 func (*ChannelSettings) ProtoMessage() {}
 
 func (x *ChannelSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[6]
+	mi := &file_tombola_v1_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1202,7 +1417,7 @@ func (x *ChannelSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChannelSettings.ProtoReflect.Descriptor instead.
 func (*ChannelSettings) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{6}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ChannelSettings) GetCheckPercent() uint32 {
@@ -1331,14 +1546,16 @@ type Operator struct {
 	Debt   uint64 `protobuf:"varint,7,opt,name=debt,proto3" json:"debt,omitempty"`
 	Frozen uint64 `protobuf:"varint,30,opt,name=frozen,proto3" json:"frozen,omitempty"`
 	// Oldest first.
-	FormerKeys    []*FormerOwner `protobuf:"bytes,40,rep,name=former_keys,json=formerKeys,proto3" json:"former_keys,omitempty"`
+	FormerKeys []*FormerOwner `protobuf:"bytes,40,rep,name=former_keys,json=formerKeys,proto3" json:"former_keys,omitempty"`
+	// The cells among which the ledger draws each worker's, in order. With none, it draws among all that have a gateway.
+	Cells         []uint32 `protobuf:"varint,400,rep,packed,name=cells,proto3" json:"cells,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Operator) Reset() {
 	*x = Operator{}
-	mi := &file_tombola_v1_records_proto_msgTypes[7]
+	mi := &file_tombola_v1_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1567,7 @@ func (x *Operator) String() string {
 func (*Operator) ProtoMessage() {}
 
 func (x *Operator) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[7]
+	mi := &file_tombola_v1_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1580,7 @@ func (x *Operator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operator.ProtoReflect.Descriptor instead.
 func (*Operator) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{7}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Operator) GetName() string {
@@ -1429,6 +1646,13 @@ func (x *Operator) GetFormerKeys() []*FormerOwner {
 	return nil
 }
 
+func (x *Operator) GetCells() []uint32 {
+	if x != nil {
+		return x.Cells
+	}
+	return nil
+}
+
 type Worker struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Key      []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1447,14 +1671,18 @@ type Worker struct {
 	// The sum of the prizes that it won while banned. They are in escrow while the bond is held.
 	HeldWins uint64 `protobuf:"varint,10,opt,name=held_wins,json=heldWins,proto3" json:"held_wins,omitempty"`
 	// How many of its convictions were overturned.
-	Overturned    uint32 `protobuf:"varint,11,opt,name=overturned,proto3" json:"overturned,omitempty"`
+	Overturned uint32 `protobuf:"varint,11,opt,name=overturned,proto3" json:"overturned,omitempty"`
+	// It serves the gateways of this cell alone.
+	Cell uint32 `protobuf:"varint,400,opt,name=cell,proto3" json:"cell,omitempty"`
+	// Set while it leaves that cell for another. It serves no gateway meanwhile.
+	NextCell      *uint32 `protobuf:"varint,401,opt,name=next_cell,json=nextCell,proto3,oneof" json:"next_cell,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Worker) Reset() {
 	*x = Worker{}
-	mi := &file_tombola_v1_records_proto_msgTypes[8]
+	mi := &file_tombola_v1_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1466,7 +1694,7 @@ func (x *Worker) String() string {
 func (*Worker) ProtoMessage() {}
 
 func (x *Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[8]
+	mi := &file_tombola_v1_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1479,7 +1707,7 @@ func (x *Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Worker.ProtoReflect.Descriptor instead.
 func (*Worker) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{8}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Worker) GetKey() []byte {
@@ -1559,6 +1787,20 @@ func (x *Worker) GetOverturned() uint32 {
 	return 0
 }
 
+func (x *Worker) GetCell() uint32 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
+func (x *Worker) GetNextCell() uint32 {
+	if x != nil && x.NextCell != nil {
+		return *x.NextCell
+	}
+	return 0
+}
+
 type Gateway struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1581,13 +1823,14 @@ type Gateway struct {
 	CdnUrl     string `protobuf:"bytes,44,opt,name=cdn_url,json=cdnUrl,proto3" json:"cdn_url,omitempty"`
 	// The base URL of its HTTPS port, if url may not be that.
 	HttpsUrl      string `protobuf:"bytes,70,opt,name=https_url,json=httpsUrl,proto3" json:"https_url,omitempty"`
+	Cell          uint32 `protobuf:"varint,400,opt,name=cell,proto3" json:"cell,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Gateway) Reset() {
 	*x = Gateway{}
-	mi := &file_tombola_v1_records_proto_msgTypes[9]
+	mi := &file_tombola_v1_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1599,7 +1842,7 @@ func (x *Gateway) String() string {
 func (*Gateway) ProtoMessage() {}
 
 func (x *Gateway) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[9]
+	mi := &file_tombola_v1_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1612,7 +1855,7 @@ func (x *Gateway) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gateway.ProtoReflect.Descriptor instead.
 func (*Gateway) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{9}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Gateway) GetName() string {
@@ -1699,6 +1942,13 @@ func (x *Gateway) GetHttpsUrl() string {
 	return ""
 }
 
+func (x *Gateway) GetCell() uint32 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
 // Witnesses are the gateways among which a takedown needs a majority. Each is named by its link address. Since version 8.
 type Witnesses struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1707,14 +1957,16 @@ type Witnesses struct {
 	// In order.
 	Addresses []string `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	// The list before this one, for as long as a gateway could still find a majority in it.
-	Former        []string `protobuf:"bytes,3,rep,name=former,proto3" json:"former,omitempty"`
+	Former []string `protobuf:"bytes,3,rep,name=former,proto3" json:"former,omitempty"`
+	// Each cell has a list of its own.
+	Cell          uint32 `protobuf:"varint,4,opt,name=cell,proto3" json:"cell,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Witnesses) Reset() {
 	*x = Witnesses{}
-	mi := &file_tombola_v1_records_proto_msgTypes[10]
+	mi := &file_tombola_v1_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1726,7 +1978,7 @@ func (x *Witnesses) String() string {
 func (*Witnesses) ProtoMessage() {}
 
 func (x *Witnesses) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[10]
+	mi := &file_tombola_v1_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1739,7 +1991,7 @@ func (x *Witnesses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witnesses.ProtoReflect.Descriptor instead.
 func (*Witnesses) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{10}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Witnesses) GetVersion() uint64 {
@@ -1763,6 +2015,13 @@ func (x *Witnesses) GetFormer() []string {
 	return nil
 }
 
+func (x *Witnesses) GetCell() uint32 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
 // An Engine is one build of a transcoder that the admin has approved.
 type Engine struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1778,7 +2037,7 @@ type Engine struct {
 
 func (x *Engine) Reset() {
 	*x = Engine{}
-	mi := &file_tombola_v1_records_proto_msgTypes[11]
+	mi := &file_tombola_v1_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1790,7 +2049,7 @@ func (x *Engine) String() string {
 func (*Engine) ProtoMessage() {}
 
 func (x *Engine) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[11]
+	mi := &file_tombola_v1_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1803,7 +2062,7 @@ func (x *Engine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Engine.ProtoReflect.Descriptor instead.
 func (*Engine) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{11}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Engine) GetId() string {
@@ -1841,7 +2100,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_tombola_v1_records_proto_msgTypes[12]
+	mi := &file_tombola_v1_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1853,7 +2112,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[12]
+	mi := &file_tombola_v1_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1866,7 +2125,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{12}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Holder) GetRole() string {
@@ -1901,7 +2160,7 @@ type Slice struct {
 
 func (x *Slice) Reset() {
 	*x = Slice{}
-	mi := &file_tombola_v1_records_proto_msgTypes[13]
+	mi := &file_tombola_v1_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1913,7 +2172,7 @@ func (x *Slice) String() string {
 func (*Slice) ProtoMessage() {}
 
 func (x *Slice) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[13]
+	mi := &file_tombola_v1_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1926,7 +2185,7 @@ func (x *Slice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slice.ProtoReflect.Descriptor instead.
 func (*Slice) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{13}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Slice) GetOffset() uint64 {
@@ -1979,7 +2238,7 @@ type Book struct {
 
 func (x *Book) Reset() {
 	*x = Book{}
-	mi := &file_tombola_v1_records_proto_msgTypes[14]
+	mi := &file_tombola_v1_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1991,7 +2250,7 @@ func (x *Book) String() string {
 func (*Book) ProtoMessage() {}
 
 func (x *Book) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[14]
+	mi := &file_tombola_v1_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2004,7 +2263,7 @@ func (x *Book) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Book.ProtoReflect.Descriptor instead.
 func (*Book) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{14}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Book) GetId() []byte {
@@ -2149,7 +2408,7 @@ type Payment struct {
 
 func (x *Payment) Reset() {
 	*x = Payment{}
-	mi := &file_tombola_v1_records_proto_msgTypes[15]
+	mi := &file_tombola_v1_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2161,7 +2420,7 @@ func (x *Payment) String() string {
 func (*Payment) ProtoMessage() {}
 
 func (x *Payment) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[15]
+	mi := &file_tombola_v1_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2174,7 +2433,7 @@ func (x *Payment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payment.ProtoReflect.Descriptor instead.
 func (*Payment) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{15}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Payment) GetBook() []byte {
@@ -2224,7 +2483,7 @@ type Draw struct {
 
 func (x *Draw) Reset() {
 	*x = Draw{}
-	mi := &file_tombola_v1_records_proto_msgTypes[16]
+	mi := &file_tombola_v1_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2236,7 +2495,7 @@ func (x *Draw) String() string {
 func (*Draw) ProtoMessage() {}
 
 func (x *Draw) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[16]
+	mi := &file_tombola_v1_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2249,7 +2508,7 @@ func (x *Draw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Draw.ProtoReflect.Descriptor instead.
 func (*Draw) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{16}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Draw) GetRound() uint64 {
@@ -2301,7 +2560,7 @@ type Conviction struct {
 
 func (x *Conviction) Reset() {
 	*x = Conviction{}
-	mi := &file_tombola_v1_records_proto_msgTypes[17]
+	mi := &file_tombola_v1_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2313,7 +2572,7 @@ func (x *Conviction) String() string {
 func (*Conviction) ProtoMessage() {}
 
 func (x *Conviction) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[17]
+	mi := &file_tombola_v1_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2326,7 +2585,7 @@ func (x *Conviction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conviction.ProtoReflect.Descriptor instead.
 func (*Conviction) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{17}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Conviction) GetWorker() []byte {
@@ -2434,7 +2693,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_tombola_v1_records_proto_msgTypes[18]
+	mi := &file_tombola_v1_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2446,7 +2705,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[18]
+	mi := &file_tombola_v1_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2459,7 +2718,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{18}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Tally) GetTickets() uint64 {
@@ -2507,7 +2766,7 @@ type Day struct {
 
 func (x *Day) Reset() {
 	*x = Day{}
-	mi := &file_tombola_v1_records_proto_msgTypes[19]
+	mi := &file_tombola_v1_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2519,7 +2778,7 @@ func (x *Day) String() string {
 func (*Day) ProtoMessage() {}
 
 func (x *Day) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[19]
+	mi := &file_tombola_v1_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2532,7 +2791,7 @@ func (x *Day) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Day.ProtoReflect.Descriptor instead.
 func (*Day) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{19}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Day) GetDay() uint32 {
@@ -2616,7 +2875,7 @@ type Tally_Void struct {
 
 func (x *Tally_Void) Reset() {
 	*x = Tally_Void{}
-	mi := &file_tombola_v1_records_proto_msgTypes[20]
+	mi := &file_tombola_v1_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2628,7 +2887,7 @@ func (x *Tally_Void) String() string {
 func (*Tally_Void) ProtoMessage() {}
 
 func (x *Tally_Void) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[20]
+	mi := &file_tombola_v1_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2641,7 +2900,7 @@ func (x *Tally_Void) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally_Void.ProtoReflect.Descriptor instead.
 func (*Tally_Void) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{18, 0}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{20, 0}
 }
 
 func (x *Tally_Void) GetCause() Tally_Cause {
@@ -2737,7 +2996,7 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x06height\x18\x02 \x01(\rR\x06height\x12\x12\n" +
 	"\x04kbps\x18\x03 \x01(\rR\x04kbps\x12)\n" +
 	"\x0emax_frame_rate\x18\x04 \x01(\rH\x00R\fmaxFrameRate\x88\x01\x01B\x11\n" +
-	"\x0f_max_frame_rate\"\x92\x05\n" +
+	"\x0f_max_frame_rate\"\xe1\x05\n" +
 	"\aChannel\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12 \n" +
@@ -2761,7 +3020,26 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x0eaccess_version\x182 \x01(\x04R\raccessVersion\x12\x1c\n" +
 	"\trecreated\x183 \x01(\bR\trecreated\x122\n" +
 	"\x15deleted_after_restore\x184 \x01(\x04R\x13deletedAfterRestore\x121\n" +
-	"\x11adopted_creations\x18< \x03(\x06B\x04\x88\xb5\x18\bR\x10adoptedCreations\"\xa5\x01\n" +
+	"\x11adopted_creations\x18< \x03(\x06B\x04\x88\xb5\x18\bR\x10adoptedCreations\x12\x19\n" +
+	"\x04cell\x18\x90\x03 \x01(\rB\x04\x88\xb5\x18\bR\x04cell\x122\n" +
+	"\x04move\x18\x91\x03 \x01(\v2\x17.tombola.v1.ChannelMoveB\x04\x88\xb5\x18\bR\x04move\"w\n" +
+	"\vChannelMove\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x13\n" +
+	"\x02to\x18\x02 \x01(\rH\x00R\x02to\x88\x01\x01\x12\x17\n" +
+	"\x04from\x18\x03 \x01(\rH\x01R\x04from\x88\x01\x01\x12\x14\n" +
+	"\x05cells\x18\x04 \x03(\rR\x05cellsB\x05\n" +
+	"\x03_toB\a\n" +
+	"\x05_from\"\xd3\x01\n" +
+	"\x04Cell\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\rR\x06number\x12,\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x16.tombola.v1.Cell.StateR\x05state\x12\x18\n" +
+	"\ahistory\x18\x03 \x01(\x06R\ahistory\x12\x12\n" +
+	"\x04heir\x18\x04 \x01(\rR\x04heir\"W\n" +
+	"\x05State\x12\x15\n" +
+	"\x11STATE_UNSPECIFIED\x10\x00\x12\x10\n" +
+	"\fSTATE_ACTIVE\x10\x01\x12\x12\n" +
+	"\x0eSTATE_EMPTYING\x10\x02\x12\x11\n" +
+	"\rSTATE_EMPTIED\x10\x03\"\xa5\x01\n" +
 	"\x06Limits\x12\x1d\n" +
 	"\n" +
 	"max_pixels\x18\x01 \x01(\rR\tmaxPixels\x12$\n" +
@@ -2807,7 +3085,7 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x0e_slate_pictureB\x11\n" +
 	"\x0f_metadata_trackB\f\n" +
 	"\n" +
-	"_on_demand\"\x8a\x02\n" +
+	"_on_demand\"\xa7\x02\n" +
 	"\bOperator\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x18\n" +
@@ -2818,7 +3096,8 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x04debt\x18\a \x01(\x04R\x04debt\x12\x16\n" +
 	"\x06frozen\x18\x1e \x01(\x04R\x06frozen\x12>\n" +
 	"\vformer_keys\x18( \x03(\v2\x17.tombola.v1.FormerOwnerB\x04\x88\xb5\x18\bR\n" +
-	"formerKeys\"\x9d\x03\n" +
+	"formerKeys\x12\x1b\n" +
+	"\x05cells\x18\x90\x03 \x03(\rB\x04\x88\xb5\x18\bR\x05cells\"\xef\x03\n" +
 	"\x06Worker\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12\x12\n" +
@@ -2834,12 +3113,16 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	" \x01(\x04R\bheldWins\x12\x1e\n" +
 	"\n" +
 	"overturned\x18\v \x01(\rR\n" +
-	"overturned\"d\n" +
+	"overturned\x12\x19\n" +
+	"\x04cell\x18\x90\x03 \x01(\rB\x04\x88\xb5\x18\bR\x04cell\x12'\n" +
+	"\tnext_cell\x18\x91\x03 \x01(\rB\x04\x88\xb5\x18\bH\x00R\bnextCell\x88\x01\x01\"d\n" +
 	"\bStanding\x12\x18\n" +
 	"\x14STANDING_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fSTANDING_ACTIVE\x10\x01\x12\x14\n" +
 	"\x10STANDING_RETIRED\x10\x02\x12\x13\n" +
-	"\x0fSTANDING_BANNED\x10\x03\"\xc5\x02\n" +
+	"\x0fSTANDING_BANNED\x10\x03B\f\n" +
+	"\n" +
+	"_next_cell\"\xe0\x02\n" +
 	"\aGateway\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\fR\x03run\x12!\n" +
@@ -2854,11 +3137,13 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\vingest_host\x18+ \x01(\tR\n" +
 	"ingestHost\x12\x17\n" +
 	"\acdn_url\x18, \x01(\tR\x06cdnUrl\x12\x1b\n" +
-	"\thttps_url\x18F \x01(\tR\bhttpsUrl\"[\n" +
+	"\thttps_url\x18F \x01(\tR\bhttpsUrl\x12\x19\n" +
+	"\x04cell\x18\x90\x03 \x01(\rB\x04\x88\xb5\x18\bR\x04cell\"o\n" +
 	"\tWitnesses\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12\x16\n" +
-	"\x06former\x18\x03 \x03(\tR\x06former\"T\n" +
+	"\x06former\x18\x03 \x03(\tR\x06former\x12\x12\n" +
+	"\x04cell\x18\x04 \x01(\rR\x04cell\"T\n" +
 	"\x06Engine\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12 \n" +
 	"\vdescription\x18\x02 \x01(\tR\vdescription\x12\x18\n" +
@@ -2976,61 +3261,66 @@ func file_tombola_v1_records_proto_rawDescGZIP() []byte {
 	return file_tombola_v1_records_proto_rawDescData
 }
 
-var file_tombola_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_tombola_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_tombola_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_tombola_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_tombola_v1_records_proto_goTypes = []any{
-	(Worker_Standing)(0),      // 0: tombola.v1.Worker.Standing
-	(Book_State)(0),           // 1: tombola.v1.Book.State
-	(Book_Charge)(0),          // 2: tombola.v1.Book.Charge
-	(Tally_Cause)(0),          // 3: tombola.v1.Tally.Cause
-	(*Rules)(nil),             // 4: tombola.v1.Rules
-	(*Account)(nil),           // 5: tombola.v1.Account
-	(*FormerOwner)(nil),       // 6: tombola.v1.FormerOwner
-	(*Profile)(nil),           // 7: tombola.v1.Profile
-	(*Channel)(nil),           // 8: tombola.v1.Channel
-	(*Limits)(nil),            // 9: tombola.v1.Limits
-	(*ChannelSettings)(nil),   // 10: tombola.v1.ChannelSettings
-	(*Operator)(nil),          // 11: tombola.v1.Operator
-	(*Worker)(nil),            // 12: tombola.v1.Worker
-	(*Gateway)(nil),           // 13: tombola.v1.Gateway
-	(*Witnesses)(nil),         // 14: tombola.v1.Witnesses
-	(*Engine)(nil),            // 15: tombola.v1.Engine
-	(*Holder)(nil),            // 16: tombola.v1.Holder
-	(*Slice)(nil),             // 17: tombola.v1.Slice
-	(*Book)(nil),              // 18: tombola.v1.Book
-	(*Payment)(nil),           // 19: tombola.v1.Payment
-	(*Draw)(nil),              // 20: tombola.v1.Draw
-	(*Conviction)(nil),        // 21: tombola.v1.Conviction
-	(*Tally)(nil),             // 22: tombola.v1.Tally
-	(*Day)(nil),               // 23: tombola.v1.Day
-	(*Tally_Void)(nil),        // 24: tombola.v1.Tally.Void
-	(*SigningKey)(nil),        // 25: tombola.v1.SigningKey
-	(*RecordingSettings)(nil), // 26: tombola.v1.RecordingSettings
+	(Cell_State)(0),           // 0: tombola.v1.Cell.State
+	(Worker_Standing)(0),      // 1: tombola.v1.Worker.Standing
+	(Book_State)(0),           // 2: tombola.v1.Book.State
+	(Book_Charge)(0),          // 3: tombola.v1.Book.Charge
+	(Tally_Cause)(0),          // 4: tombola.v1.Tally.Cause
+	(*Rules)(nil),             // 5: tombola.v1.Rules
+	(*Account)(nil),           // 6: tombola.v1.Account
+	(*FormerOwner)(nil),       // 7: tombola.v1.FormerOwner
+	(*Profile)(nil),           // 8: tombola.v1.Profile
+	(*Channel)(nil),           // 9: tombola.v1.Channel
+	(*ChannelMove)(nil),       // 10: tombola.v1.ChannelMove
+	(*Cell)(nil),              // 11: tombola.v1.Cell
+	(*Limits)(nil),            // 12: tombola.v1.Limits
+	(*ChannelSettings)(nil),   // 13: tombola.v1.ChannelSettings
+	(*Operator)(nil),          // 14: tombola.v1.Operator
+	(*Worker)(nil),            // 15: tombola.v1.Worker
+	(*Gateway)(nil),           // 16: tombola.v1.Gateway
+	(*Witnesses)(nil),         // 17: tombola.v1.Witnesses
+	(*Engine)(nil),            // 18: tombola.v1.Engine
+	(*Holder)(nil),            // 19: tombola.v1.Holder
+	(*Slice)(nil),             // 20: tombola.v1.Slice
+	(*Book)(nil),              // 21: tombola.v1.Book
+	(*Payment)(nil),           // 22: tombola.v1.Payment
+	(*Draw)(nil),              // 23: tombola.v1.Draw
+	(*Conviction)(nil),        // 24: tombola.v1.Conviction
+	(*Tally)(nil),             // 25: tombola.v1.Tally
+	(*Day)(nil),               // 26: tombola.v1.Day
+	(*Tally_Void)(nil),        // 27: tombola.v1.Tally.Void
+	(*SigningKey)(nil),        // 28: tombola.v1.SigningKey
+	(*RecordingSettings)(nil), // 29: tombola.v1.RecordingSettings
 }
 var file_tombola_v1_records_proto_depIdxs = []int32{
-	9,  // 0: tombola.v1.Account.limits:type_name -> tombola.v1.Limits
-	9,  // 1: tombola.v1.Account.own_limits:type_name -> tombola.v1.Limits
-	6,  // 2: tombola.v1.Account.former_owners:type_name -> tombola.v1.FormerOwner
-	25, // 3: tombola.v1.Account.signing_keys:type_name -> tombola.v1.SigningKey
-	7,  // 4: tombola.v1.Channel.ladder:type_name -> tombola.v1.Profile
-	10, // 5: tombola.v1.Channel.settings:type_name -> tombola.v1.ChannelSettings
-	9,  // 6: tombola.v1.Channel.limits:type_name -> tombola.v1.Limits
-	26, // 7: tombola.v1.ChannelSettings.recording:type_name -> tombola.v1.RecordingSettings
-	6,  // 8: tombola.v1.Operator.former_keys:type_name -> tombola.v1.FormerOwner
-	0,  // 9: tombola.v1.Worker.standing:type_name -> tombola.v1.Worker.Standing
-	17, // 10: tombola.v1.Book.voids:type_name -> tombola.v1.Slice
-	1,  // 11: tombola.v1.Book.state:type_name -> tombola.v1.Book.State
-	19, // 12: tombola.v1.Book.payment:type_name -> tombola.v1.Payment
-	2,  // 13: tombola.v1.Book.charge:type_name -> tombola.v1.Book.Charge
-	17, // 14: tombola.v1.Book.pledges:type_name -> tombola.v1.Slice
-	24, // 15: tombola.v1.Tally.voids:type_name -> tombola.v1.Tally.Void
-	22, // 16: tombola.v1.Day.tally:type_name -> tombola.v1.Tally
-	3,  // 17: tombola.v1.Tally.Void.cause:type_name -> tombola.v1.Tally.Cause
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	12, // 0: tombola.v1.Account.limits:type_name -> tombola.v1.Limits
+	12, // 1: tombola.v1.Account.own_limits:type_name -> tombola.v1.Limits
+	7,  // 2: tombola.v1.Account.former_owners:type_name -> tombola.v1.FormerOwner
+	28, // 3: tombola.v1.Account.signing_keys:type_name -> tombola.v1.SigningKey
+	8,  // 4: tombola.v1.Channel.ladder:type_name -> tombola.v1.Profile
+	13, // 5: tombola.v1.Channel.settings:type_name -> tombola.v1.ChannelSettings
+	12, // 6: tombola.v1.Channel.limits:type_name -> tombola.v1.Limits
+	10, // 7: tombola.v1.Channel.move:type_name -> tombola.v1.ChannelMove
+	0,  // 8: tombola.v1.Cell.state:type_name -> tombola.v1.Cell.State
+	29, // 9: tombola.v1.ChannelSettings.recording:type_name -> tombola.v1.RecordingSettings
+	7,  // 10: tombola.v1.Operator.former_keys:type_name -> tombola.v1.FormerOwner
+	1,  // 11: tombola.v1.Worker.standing:type_name -> tombola.v1.Worker.Standing
+	20, // 12: tombola.v1.Book.voids:type_name -> tombola.v1.Slice
+	2,  // 13: tombola.v1.Book.state:type_name -> tombola.v1.Book.State
+	22, // 14: tombola.v1.Book.payment:type_name -> tombola.v1.Payment
+	3,  // 15: tombola.v1.Book.charge:type_name -> tombola.v1.Book.Charge
+	20, // 16: tombola.v1.Book.pledges:type_name -> tombola.v1.Slice
+	27, // 17: tombola.v1.Tally.voids:type_name -> tombola.v1.Tally.Void
+	25, // 18: tombola.v1.Day.tally:type_name -> tombola.v1.Tally
+	4,  // 19: tombola.v1.Tally.Void.cause:type_name -> tombola.v1.Tally.Cause
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_tombola_v1_records_proto_init() }
@@ -3041,14 +3331,16 @@ func file_tombola_v1_records_proto_init() {
 	file_tombola_v1_playback_proto_init()
 	file_tombola_v1_recording_settings_proto_init()
 	file_tombola_v1_records_proto_msgTypes[3].OneofWrappers = []any{}
-	file_tombola_v1_records_proto_msgTypes[6].OneofWrappers = []any{}
+	file_tombola_v1_records_proto_msgTypes[5].OneofWrappers = []any{}
+	file_tombola_v1_records_proto_msgTypes[8].OneofWrappers = []any{}
+	file_tombola_v1_records_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_v1_records_proto_rawDesc), len(file_tombola_v1_records_proto_rawDesc)),
-			NumEnums:      4,
-			NumMessages:   21,
+			NumEnums:      5,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

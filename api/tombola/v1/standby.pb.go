@@ -391,9 +391,11 @@ type ExchangeStandbyRequest struct {
 	// The queue has more entries than these.
 	Backlog bool `protobuf:"varint,3,opt,name=backlog,proto3" json:"backlog,omitempty"`
 	// The number of the last grants that the cell took in that life.
-	GrantsSeen    uint64 `protobuf:"varint,4,opt,name=grants_seen,json=grantsSeen,proto3" json:"grants_seen,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	GrantsSeen uint64 `protobuf:"varint,4,opt,name=grants_seen,json=grantsSeen,proto3" json:"grants_seen,omitempty"`
+	// As in ReportCellRequest.
+	CatalogLifeUnixMs int64 `protobuf:"varint,5,opt,name=catalog_life_unix_ms,json=catalogLifeUnixMs,proto3" json:"catalog_life_unix_ms,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ExchangeStandbyRequest) Reset() {
@@ -450,6 +452,13 @@ func (x *ExchangeStandbyRequest) GetBacklog() bool {
 func (x *ExchangeStandbyRequest) GetGrantsSeen() uint64 {
 	if x != nil {
 		return x.GrantsSeen
+	}
+	return 0
+}
+
+func (x *ExchangeStandbyRequest) GetCatalogLifeUnixMs() int64 {
+	if x != nil {
+		return x.CatalogLifeUnixMs
 	}
 	return 0
 }
@@ -556,14 +565,15 @@ const file_tombola_v1_standby_proto_rawDesc = "" +
 	"\x12reset_life_unix_ms\x18\b \x01(\x03R\x0fresetLifeUnixMs\"\\\n" +
 	"\rStandbyGrants\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x123\n" +
-	"\aamounts\x18\x02 \x03(\v2\x19.tombola.v1.StandbyAmountR\aamounts\"\xa9\x01\n" +
+	"\aamounts\x18\x02 \x03(\v2\x19.tombola.v1.StandbyAmountR\aamounts\"\xda\x01\n" +
 	"\x16ExchangeStandbyRequest\x12 \n" +
 	"\flife_unix_ms\x18\x01 \x01(\x03R\n" +
 	"lifeUnixMs\x122\n" +
 	"\aentries\x18\x02 \x03(\v2\x18.tombola.v1.StandbyEntryR\aentries\x12\x18\n" +
 	"\abacklog\x18\x03 \x01(\bR\abacklog\x12\x1f\n" +
 	"\vgrants_seen\x18\x04 \x01(\x04R\n" +
-	"grantsSeen\"\xc2\x01\n" +
+	"grantsSeen\x12/\n" +
+	"\x14catalog_life_unix_ms\x18\x05 \x01(\x03R\x11catalogLifeUnixMs\"\xc2\x01\n" +
 	"\x17ExchangeStandbyResponse\x12 \n" +
 	"\flife_unix_ms\x18\x01 \x01(\x03R\n" +
 	"lifeUnixMs\x12\x1f\n" +

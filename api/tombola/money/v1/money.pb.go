@@ -38,6 +38,8 @@ type Command struct {
 	UnarchivedFrom uint64 `protobuf:"varint,51,opt,name=unarchived_from,json=unarchivedFrom,proto3" json:"unarchived_from,omitempty"`
 	// With update_channel, if that is the request of a cell's order.
 	CellEnds *CellEnds `protobuf:"bytes,170,opt,name=cell_ends,json=cellEnds,proto3" json:"cell_ends,omitempty"`
+	// With create_channel: the request named no cell, so the ledger chooses.
+	AnyCell bool `protobuf:"varint,405,opt,name=any_cell,json=anyCell,proto3" json:"any_cell,omitempty"`
 	// Types that are valid to be assigned to Change:
 	//
 	//	*Command_Found
@@ -86,6 +88,11 @@ type Command struct {
 	//	*Command_Resume
 	//	*Command_SetOperatorKey
 	//	*Command_CancelWithdrawal
+	//	*Command_AddCell
+	//	*Command_MoveChannel
+	//	*Command_SetOperatorCells
+	//	*Command_MoveWorkers
+	//	*Command_Mirror
 	Change        isCommand_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -161,6 +168,13 @@ func (x *Command) GetCellEnds() *CellEnds {
 		return x.CellEnds
 	}
 	return nil
+}
+
+func (x *Command) GetAnyCell() bool {
+	if x != nil {
+		return x.AnyCell
+	}
+	return false
 }
 
 func (x *Command) GetChange() isCommand_Change {
@@ -584,6 +598,51 @@ func (x *Command) GetCancelWithdrawal() *v1.CancelWithdrawalRequest {
 	return nil
 }
 
+func (x *Command) GetAddCell() *v1.Cell {
+	if x != nil {
+		if x, ok := x.Change.(*Command_AddCell); ok {
+			return x.AddCell
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetMoveChannel() *MoveChannel {
+	if x != nil {
+		if x, ok := x.Change.(*Command_MoveChannel); ok {
+			return x.MoveChannel
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetSetOperatorCells() *v1.SetOperatorCellsRequest {
+	if x != nil {
+		if x, ok := x.Change.(*Command_SetOperatorCells); ok {
+			return x.SetOperatorCells
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetMoveWorkers() *MoveWorkers {
+	if x != nil {
+		if x, ok := x.Change.(*Command_MoveWorkers); ok {
+			return x.MoveWorkers
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetMirror() *v1.Catalog {
+	if x != nil {
+		if x, ok := x.Change.(*Command_Mirror); ok {
+			return x.Mirror
+		}
+	}
+	return nil
+}
+
 type isCommand_Change interface {
 	isCommand_Change()
 }
@@ -784,6 +843,28 @@ type Command_CancelWithdrawal struct {
 	CancelWithdrawal *v1.CancelWithdrawalRequest `protobuf:"bytes,161,opt,name=cancel_withdrawal,json=cancelWithdrawal,proto3,oneof"`
 }
 
+type Command_AddCell struct {
+	// A cell on nodes of its own has called for the first time.
+	AddCell *v1.Cell `protobuf:"bytes,400,opt,name=add_cell,json=addCell,proto3,oneof"`
+}
+
+type Command_MoveChannel struct {
+	MoveChannel *MoveChannel `protobuf:"bytes,401,opt,name=move_channel,json=moveChannel,proto3,oneof"`
+}
+
+type Command_SetOperatorCells struct {
+	SetOperatorCells *v1.SetOperatorCellsRequest `protobuf:"bytes,402,opt,name=set_operator_cells,json=setOperatorCells,proto3,oneof"`
+}
+
+type Command_MoveWorkers struct {
+	MoveWorkers *MoveWorkers `protobuf:"bytes,403,opt,name=move_workers,json=moveWorkers,proto3,oneof"`
+}
+
+type Command_Mirror struct {
+	// The only command in group 0 of a cell on nodes of its own, and never in the money group.
+	Mirror *v1.Catalog `protobuf:"bytes,404,opt,name=mirror,proto3,oneof"`
+}
+
 func (*Command_Found) isCommand_Change() {}
 
 func (*Command_Draw) isCommand_Change() {}
@@ -876,6 +957,123 @@ func (*Command_SetOperatorKey) isCommand_Change() {}
 
 func (*Command_CancelWithdrawal) isCommand_Change() {}
 
+func (*Command_AddCell) isCommand_Change() {}
+
+func (*Command_MoveChannel) isCommand_Change() {}
+
+func (*Command_SetOperatorCells) isCommand_Change() {}
+
+func (*Command_MoveWorkers) isCommand_Change() {}
+
+func (*Command_Mirror) isCommand_Change() {}
+
+// MoveChannel takes the next step of a channel's move, if that still has this epoch.
+type MoveChannel struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Channel string                 `protobuf:"bytes,1,opt,name=channel,proto3" json:"channel,omitempty"`
+	Epoch   uint32                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Without it, the new cell has adopted the channel. With it, the old cell's gateways know that too.
+	Confirmed     bool `protobuf:"varint,3,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MoveChannel) Reset() {
+	*x = MoveChannel{}
+	mi := &file_tombola_money_v1_money_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MoveChannel) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MoveChannel) ProtoMessage() {}
+
+func (x *MoveChannel) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_money_v1_money_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MoveChannel.ProtoReflect.Descriptor instead.
+func (*MoveChannel) Descriptor() ([]byte, []int) {
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *MoveChannel) GetChannel() string {
+	if x != nil {
+		return x.Channel
+	}
+	return ""
+}
+
+func (x *MoveChannel) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *MoveChannel) GetConfirmed() bool {
+	if x != nil {
+		return x.Confirmed
+	}
+	return false
+}
+
+// MoveWorkers puts in their next cells those whose old cells have nothing against them.
+type MoveWorkers struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Moves         []*MoveWorkers_Move    `protobuf:"bytes,1,rep,name=moves,proto3" json:"moves,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MoveWorkers) Reset() {
+	*x = MoveWorkers{}
+	mi := &file_tombola_money_v1_money_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MoveWorkers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MoveWorkers) ProtoMessage() {}
+
+func (x *MoveWorkers) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_money_v1_money_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MoveWorkers.ProtoReflect.Descriptor instead.
+func (*MoveWorkers) Descriptor() ([]byte, []int) {
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *MoveWorkers) GetMoves() []*MoveWorkers_Move {
+	if x != nil {
+		return x.Moves
+	}
+	return nil
+}
+
 // CellEnds are the sum of the ends of a channel and its account: as the cell knew it, and from its order on.
 type CellEnds struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -887,7 +1085,7 @@ type CellEnds struct {
 
 func (x *CellEnds) Reset() {
 	*x = CellEnds{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[1]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -899,7 +1097,7 @@ func (x *CellEnds) String() string {
 func (*CellEnds) ProtoMessage() {}
 
 func (x *CellEnds) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[1]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -912,7 +1110,7 @@ func (x *CellEnds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellEnds.ProtoReflect.Descriptor instead.
 func (*CellEnds) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{1}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CellEnds) GetBefore() uint32 {
@@ -939,7 +1137,7 @@ type Forget struct {
 
 func (x *Forget) Reset() {
 	*x = Forget{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[2]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -951,7 +1149,7 @@ func (x *Forget) String() string {
 func (*Forget) ProtoMessage() {}
 
 func (x *Forget) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[2]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -964,7 +1162,7 @@ func (x *Forget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forget.ProtoReflect.Descriptor instead.
 func (*Forget) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{2}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Forget) GetGone() []*Forgetting {
@@ -986,7 +1184,7 @@ type Forgetting struct {
 
 func (x *Forgetting) Reset() {
 	*x = Forgetting{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[3]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -998,7 +1196,7 @@ func (x *Forgetting) String() string {
 func (*Forgetting) ProtoMessage() {}
 
 func (x *Forgetting) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[3]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1011,7 +1209,7 @@ func (x *Forgetting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forgetting.ProtoReflect.Descriptor instead.
 func (*Forgetting) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{3}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Forgetting) GetName() string {
@@ -1046,7 +1244,7 @@ type Caller struct {
 
 func (x *Caller) Reset() {
 	*x = Caller{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[4]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1058,7 +1256,7 @@ func (x *Caller) String() string {
 func (*Caller) ProtoMessage() {}
 
 func (x *Caller) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[4]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1071,7 +1269,7 @@ func (x *Caller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Caller.ProtoReflect.Descriptor instead.
 func (*Caller) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{4}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Caller) GetKey() []byte {
@@ -1127,7 +1325,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[5]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1139,7 +1337,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[5]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1152,7 +1350,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{5}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Restore) GetReplay() *Replay {
@@ -1175,7 +1373,7 @@ type RecordingStore struct {
 
 func (x *RecordingStore) Reset() {
 	*x = RecordingStore{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[6]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1187,7 +1385,7 @@ func (x *RecordingStore) String() string {
 func (*RecordingStore) ProtoMessage() {}
 
 func (x *RecordingStore) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[6]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1200,7 +1398,7 @@ func (x *RecordingStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordingStore.ProtoReflect.Descriptor instead.
 func (*RecordingStore) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{6}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RecordingStore) GetId() string {
@@ -1227,7 +1425,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[7]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1239,7 +1437,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[7]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1252,7 +1450,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{7}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Join) GetRequest() *v1.JoinWorkerRequest {
@@ -1283,7 +1481,7 @@ type Enrolment struct {
 
 func (x *Enrolment) Reset() {
 	*x = Enrolment{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[8]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1295,7 +1493,7 @@ func (x *Enrolment) String() string {
 func (*Enrolment) ProtoMessage() {}
 
 func (x *Enrolment) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[8]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1308,7 +1506,7 @@ func (x *Enrolment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrolment.ProtoReflect.Descriptor instead.
 func (*Enrolment) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{8}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Enrolment) GetSecretHash() []byte {
@@ -1353,7 +1551,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[9]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1365,7 +1563,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[9]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1378,7 +1576,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{9}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Claim) GetBook() []byte {
@@ -1421,7 +1619,7 @@ type TicketRegistration struct {
 
 func (x *TicketRegistration) Reset() {
 	*x = TicketRegistration{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[10]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1433,7 +1631,7 @@ func (x *TicketRegistration) String() string {
 func (*TicketRegistration) ProtoMessage() {}
 
 func (x *TicketRegistration) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[10]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1446,7 +1644,7 @@ func (x *TicketRegistration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TicketRegistration.ProtoReflect.Descriptor instead.
 func (*TicketRegistration) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{10}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TicketRegistration) GetRequest() *v1.LodgeRequest {
@@ -1471,13 +1669,14 @@ type StandbyExchange struct {
 	Entropy []byte `protobuf:"bytes,2,opt,name=entropy,proto3" json:"entropy,omitempty"`
 	// What the leader would add to the cell's allowances.
 	Grants        []*v1.StandbyAmount `protobuf:"bytes,3,rep,name=grants,proto3" json:"grants,omitempty"`
+	Cell          uint32              `protobuf:"varint,4,opt,name=cell,proto3" json:"cell,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StandbyExchange) Reset() {
 	*x = StandbyExchange{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[11]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1489,7 +1688,7 @@ func (x *StandbyExchange) String() string {
 func (*StandbyExchange) ProtoMessage() {}
 
 func (x *StandbyExchange) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[11]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1502,7 +1701,7 @@ func (x *StandbyExchange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandbyExchange.ProtoReflect.Descriptor instead.
 func (*StandbyExchange) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{11}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StandbyExchange) GetRequest() *v1.ExchangeStandbyRequest {
@@ -1526,6 +1725,13 @@ func (x *StandbyExchange) GetGrants() []*v1.StandbyAmount {
 	return nil
 }
 
+func (x *StandbyExchange) GetCell() uint32 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
 // Standby is what the money group knows of the cell's standby money.
 type Standby struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1544,13 +1750,14 @@ type Standby struct {
 	CutOff uint64 `protobuf:"varint,7,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
 	// Between a restore and the cell's reset: the first round whose seed workers are not told.
 	SecretFrom    uint64 `protobuf:"varint,8,opt,name=secret_from,json=secretFrom,proto3" json:"secret_from,omitempty"`
+	Cell          uint32 `protobuf:"varint,9,opt,name=cell,proto3" json:"cell,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Standby) Reset() {
 	*x = Standby{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[12]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1562,7 +1769,7 @@ func (x *Standby) String() string {
 func (*Standby) ProtoMessage() {}
 
 func (x *Standby) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[12]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1575,7 +1782,7 @@ func (x *Standby) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standby.ProtoReflect.Descriptor instead.
 func (*Standby) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{12}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Standby) GetSetAside() map[string]uint64 {
@@ -1634,6 +1841,13 @@ func (x *Standby) GetSecretFrom() uint64 {
 	return 0
 }
 
+func (x *Standby) GetCell() uint32 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
 // Version 1 had no sealed seeds and no winners, and its records were in order of version.
 // Version 2 had no engines and no convicts. Version 3 had nothing after convicts.
 type Snapshot struct {
@@ -1684,13 +1898,17 @@ type Snapshot struct {
 	TakedownBatches     [][]byte        `protobuf:"bytes,121,rep,name=takedown_batches,json=takedownBatches,proto3" json:"takedown_batches,omitempty"`
 	OldestTakedownBatch uint64          `protobuf:"varint,122,opt,name=oldest_takedown_batch,json=oldestTakedownBatch,proto3" json:"oldest_takedown_batch,omitempty"`
 	SlatePictures       []*SlatePicture `protobuf:"bytes,270,rep,name=slate_pictures,json=slatePictures,proto3" json:"slate_pictures,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Those of the cells after 0, in order.
+	CellStandbys []*Standby `protobuf:"bytes,400,rep,name=cell_standbys,json=cellStandbys,proto3" json:"cell_standbys,omitempty"`
+	// Only in a cell's copy of the catalog: the version that it has reached, which its newest record may be below.
+	MirroredVersion uint64 `protobuf:"varint,401,opt,name=mirrored_version,json=mirroredVersion,proto3" json:"mirrored_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[13]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1702,7 +1920,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[13]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1715,7 +1933,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{13}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Snapshot) GetVersion() uint32 {
@@ -1963,6 +2181,20 @@ func (x *Snapshot) GetSlatePictures() []*SlatePicture {
 	return nil
 }
 
+func (x *Snapshot) GetCellStandbys() []*Standby {
+	if x != nil {
+		return x.CellStandbys
+	}
+	return nil
+}
+
+func (x *Snapshot) GetMirroredVersion() uint64 {
+	if x != nil {
+		return x.MirroredVersion
+	}
+	return 0
+}
+
 // A Lineage says which changes of which change logs a ledger has.
 type Lineage struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1993,7 +2225,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[14]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2005,7 +2237,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[14]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2018,7 +2250,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{14}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Lineage) GetPresent() *v1.Life {
@@ -2121,7 +2353,7 @@ type Convict struct {
 
 func (x *Convict) Reset() {
 	*x = Convict{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[15]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2133,7 +2365,7 @@ func (x *Convict) String() string {
 func (*Convict) ProtoMessage() {}
 
 func (x *Convict) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[15]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2146,7 +2378,7 @@ func (x *Convict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Convict.ProtoReflect.Descriptor instead.
 func (*Convict) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{15}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Convict) GetWorker() []byte {
@@ -2190,6 +2422,7 @@ type Record struct {
 	//	*Record_Engine
 	//	*Record_Revoked
 	//	*Record_Witnesses
+	//	*Record_Cell
 	Record        isRecord_Record `protobuf_oneof:"record"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2197,7 +2430,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[16]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2209,7 +2442,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[16]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2222,7 +2455,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{16}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Record) GetVersion() uint64 {
@@ -2302,6 +2535,15 @@ func (x *Record) GetWitnesses() *v1.Witnesses {
 	return nil
 }
 
+func (x *Record) GetCell() *v1.Cell {
+	if x != nil {
+		if x, ok := x.Record.(*Record_Cell); ok {
+			return x.Cell
+		}
+	}
+	return nil
+}
+
 type isRecord_Record interface {
 	isRecord_Record()
 }
@@ -2334,6 +2576,10 @@ type Record_Witnesses struct {
 	Witnesses *v1.Witnesses `protobuf:"bytes,140,opt,name=witnesses,proto3,oneof"`
 }
 
+type Record_Cell struct {
+	Cell *v1.Cell `protobuf:"bytes,400,opt,name=cell,proto3,oneof"`
+}
+
 func (*Record_Account) isRecord_Record() {}
 
 func (*Record_Channel) isRecord_Record() {}
@@ -2347,6 +2593,8 @@ func (*Record_Engine) isRecord_Record() {}
 func (*Record_Revoked) isRecord_Record() {}
 
 func (*Record_Witnesses) isRecord_Record() {}
+
+func (*Record_Cell) isRecord_Record() {}
 
 type OperatorState struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -2362,7 +2610,7 @@ type OperatorState struct {
 
 func (x *OperatorState) Reset() {
 	*x = OperatorState{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[17]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2374,7 +2622,7 @@ func (x *OperatorState) String() string {
 func (*OperatorState) ProtoMessage() {}
 
 func (x *OperatorState) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[17]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2387,7 +2635,7 @@ func (x *OperatorState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperatorState.ProtoReflect.Descriptor instead.
 func (*OperatorState) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{17}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *OperatorState) GetOperator() *v1.Operator {
@@ -2429,7 +2677,7 @@ type UnpaidOrder struct {
 
 func (x *UnpaidOrder) Reset() {
 	*x = UnpaidOrder{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[18]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2441,7 +2689,7 @@ func (x *UnpaidOrder) String() string {
 func (*UnpaidOrder) ProtoMessage() {}
 
 func (x *UnpaidOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[18]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2454,7 +2702,7 @@ func (x *UnpaidOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnpaidOrder.ProtoReflect.Descriptor instead.
 func (*UnpaidOrder) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{18}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *UnpaidOrder) GetRun() []byte {
@@ -2481,7 +2729,7 @@ type Runs struct {
 
 func (x *Runs) Reset() {
 	*x = Runs{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[19]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2493,7 +2741,7 @@ func (x *Runs) String() string {
 func (*Runs) ProtoMessage() {}
 
 func (x *Runs) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[19]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2506,7 +2754,7 @@ func (x *Runs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Runs.ProtoReflect.Descriptor instead.
 func (*Runs) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{19}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Runs) GetGateway() string {
@@ -2534,7 +2782,7 @@ type DueBooks struct {
 
 func (x *DueBooks) Reset() {
 	*x = DueBooks{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[20]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2546,7 +2794,7 @@ func (x *DueBooks) String() string {
 func (*DueBooks) ProtoMessage() {}
 
 func (x *DueBooks) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[20]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2559,7 +2807,7 @@ func (x *DueBooks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DueBooks.ProtoReflect.Descriptor instead.
 func (*DueBooks) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{20}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DueBooks) GetRound() uint64 {
@@ -2598,7 +2846,7 @@ type Unlock struct {
 
 func (x *Unlock) Reset() {
 	*x = Unlock{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[21]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2610,7 +2858,7 @@ func (x *Unlock) String() string {
 func (*Unlock) ProtoMessage() {}
 
 func (x *Unlock) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[21]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2623,7 +2871,7 @@ func (x *Unlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unlock.ProtoReflect.Descriptor instead.
 func (*Unlock) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{21}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Unlock) GetRound() uint64 {
@@ -2729,7 +2977,7 @@ type Requests struct {
 
 func (x *Requests) Reset() {
 	*x = Requests{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[22]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2741,7 +2989,7 @@ func (x *Requests) String() string {
 func (*Requests) ProtoMessage() {}
 
 func (x *Requests) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[22]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2754,7 +3002,7 @@ func (x *Requests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Requests.ProtoReflect.Descriptor instead.
 func (*Requests) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{22}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Requests) GetScope() []byte {
@@ -2782,7 +3030,7 @@ type SlatePicture struct {
 
 func (x *SlatePicture) Reset() {
 	*x = SlatePicture{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[23]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2794,7 +3042,7 @@ func (x *SlatePicture) String() string {
 func (*SlatePicture) ProtoMessage() {}
 
 func (x *SlatePicture) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[23]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2807,7 +3055,7 @@ func (x *SlatePicture) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlatePicture.ProtoReflect.Descriptor instead.
 func (*SlatePicture) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{23}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SlatePicture) GetAccount() string {
@@ -2824,6 +3072,59 @@ func (x *SlatePicture) GetKeyframe() []byte {
 	return nil
 }
 
+type MoveWorkers_Move struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Worker []byte                 `protobuf:"bytes,1,opt,name=worker,proto3" json:"worker,omitempty"`
+	// That of the worker's record, which must not have changed since.
+	Version       uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MoveWorkers_Move) Reset() {
+	*x = MoveWorkers_Move{}
+	mi := &file_tombola_money_v1_money_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MoveWorkers_Move) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MoveWorkers_Move) ProtoMessage() {}
+
+func (x *MoveWorkers_Move) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_money_v1_money_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MoveWorkers_Move.ProtoReflect.Descriptor instead.
+func (*MoveWorkers_Move) Descriptor() ([]byte, []int) {
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{2, 0}
+}
+
+func (x *MoveWorkers_Move) GetWorker() []byte {
+	if x != nil {
+		return x.Worker
+	}
+	return nil
+}
+
+func (x *MoveWorkers_Move) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 // A Stamp names a change.
 type Lineage_Stamp struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2835,7 +3136,7 @@ type Lineage_Stamp struct {
 
 func (x *Lineage_Stamp) Reset() {
 	*x = Lineage_Stamp{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[25]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2847,7 +3148,7 @@ func (x *Lineage_Stamp) String() string {
 func (*Lineage_Stamp) ProtoMessage() {}
 
 func (x *Lineage_Stamp) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[25]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2860,7 +3161,7 @@ func (x *Lineage_Stamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage_Stamp.ProtoReflect.Descriptor instead.
 func (*Lineage_Stamp) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{14, 0}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{16, 0}
 }
 
 func (x *Lineage_Stamp) GetLifeUnixMs() int64 {
@@ -2892,7 +3193,7 @@ type Convict_Refund struct {
 
 func (x *Convict_Refund) Reset() {
 	*x = Convict_Refund{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[28]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2904,7 +3205,7 @@ func (x *Convict_Refund) String() string {
 func (*Convict_Refund) ProtoMessage() {}
 
 func (x *Convict_Refund) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[28]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2917,7 +3218,7 @@ func (x *Convict_Refund) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Convict_Refund.ProtoReflect.Descriptor instead.
 func (*Convict_Refund) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{15, 0}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{17, 0}
 }
 
 func (x *Convict_Refund) GetAccount() string {
@@ -2975,7 +3276,7 @@ type Runs_Run struct {
 
 func (x *Runs_Run) Reset() {
 	*x = Runs_Run{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[29]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2987,7 +3288,7 @@ func (x *Runs_Run) String() string {
 func (*Runs_Run) ProtoMessage() {}
 
 func (x *Runs_Run) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[29]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3000,7 +3301,7 @@ func (x *Runs_Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Runs_Run.ProtoReflect.Descriptor instead.
 func (*Runs_Run) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{19, 0}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{21, 0}
 }
 
 func (x *Runs_Run) GetStart() *v1.StartRunRequest {
@@ -3091,7 +3392,7 @@ type Runs_BookMark struct {
 
 func (x *Runs_BookMark) Reset() {
 	*x = Runs_BookMark{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[30]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3103,7 +3404,7 @@ func (x *Runs_BookMark) String() string {
 func (*Runs_BookMark) ProtoMessage() {}
 
 func (x *Runs_BookMark) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[30]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3116,7 +3417,7 @@ func (x *Runs_BookMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Runs_BookMark.ProtoReflect.Descriptor instead.
 func (*Runs_BookMark) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{19, 1}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{21, 1}
 }
 
 func (x *Runs_BookMark) GetReport() uint64 {
@@ -3137,7 +3438,7 @@ var File_tombola_money_v1_money_proto protoreflect.FileDescriptor
 
 const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctombola/money/v1/money.proto\x12\x10tombola.money.v1\x1a\x1etombola/money/v1/history.proto\x1a tombola/options/v1/options.proto\x1a\x1atombola/v1/enrolment.proto\x1a\x15tombola/v1/fund.proto\x1a\x17tombola/v1/ingest.proto\x1a\x17tombola/v1/ledger.proto\x1a\x18tombola/v1/library.proto\x1a\x19tombola/v1/playback.proto\x1a\x18tombola/v1/records.proto\x1a\x18tombola/v1/standby.proto\"\xdb\x1a\n" +
+	"\x1ctombola/money/v1/money.proto\x12\x10tombola.money.v1\x1a\x1etombola/money/v1/history.proto\x1a tombola/options/v1/options.proto\x1a\x1atombola/v1/enrolment.proto\x1a\x15tombola/v1/cell.proto\x1a\x15tombola/v1/fund.proto\x1a\x17tombola/v1/ingest.proto\x1a\x17tombola/v1/ledger.proto\x1a\x18tombola/v1/library.proto\x1a\x19tombola/v1/playback.proto\x1a\x18tombola/v1/records.proto\x1a\x18tombola/v1/standby.proto\"\xdb\x1d\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x120\n" +
 	"\x06caller\x18\x02 \x01(\v2\x18.tombola.money.v1.CallerR\x06caller\x12\x17\n" +
@@ -3146,7 +3447,8 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"leadership\x182 \x01(\x06R\n" +
 	"leadership\x12'\n" +
 	"\x0funarchived_from\x183 \x01(\x04R\x0eunarchivedFrom\x12>\n" +
-	"\tcell_ends\x18\xaa\x01 \x01(\v2\x1a.tombola.money.v1.CellEndsB\x04\x88\xb5\x18\bR\bcellEnds\x12)\n" +
+	"\tcell_ends\x18\xaa\x01 \x01(\v2\x1a.tombola.money.v1.CellEndsB\x04\x88\xb5\x18\bR\bcellEnds\x12 \n" +
+	"\bany_cell\x18\x95\x03 \x01(\bB\x04\x88\xb5\x18\bR\aanyCell\x12)\n" +
 	"\x05found\x18\x03 \x01(\v2\x11.tombola.v1.RulesH\x00R\x05found\x12&\n" +
 	"\x04draw\x18\x04 \x01(\v2\x10.tombola.v1.DrawH\x00R\x04draw\x12I\n" +
 	"\x0ecreate_account\x18\x05 \x01(\v2 .tombola.v1.CreateAccountRequestH\x00R\rcreateAccount\x12C\n" +
@@ -3197,8 +3499,22 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\x05leave\x18\xcb\x06 \x01(\v2\x18.tombola.v1.LeaveRequestB\x04\x88\xb5\x18\bH\x00R\x05leave\x12:\n" +
 	"\x06resume\x18\x96\x01 \x01(\v2\x19.tombola.v1.ResumeRequestB\x04\x88\xb5\x18\bH\x00R\x06resume\x12T\n" +
 	"\x10set_operator_key\x18\xa0\x01 \x01(\v2!.tombola.v1.SetOperatorKeyRequestB\x04\x88\xb5\x18\bH\x00R\x0esetOperatorKey\x12Y\n" +
-	"\x11cancel_withdrawal\x18\xa1\x01 \x01(\v2#.tombola.v1.CancelWithdrawalRequestB\x04\x88\xb5\x18\bH\x00R\x10cancelWithdrawalB\b\n" +
-	"\x06change\"8\n" +
+	"\x11cancel_withdrawal\x18\xa1\x01 \x01(\v2#.tombola.v1.CancelWithdrawalRequestB\x04\x88\xb5\x18\bH\x00R\x10cancelWithdrawal\x124\n" +
+	"\badd_cell\x18\x90\x03 \x01(\v2\x10.tombola.v1.CellB\x04\x88\xb5\x18\bH\x00R\aaddCell\x12I\n" +
+	"\fmove_channel\x18\x91\x03 \x01(\v2\x1d.tombola.money.v1.MoveChannelB\x04\x88\xb5\x18\bH\x00R\vmoveChannel\x12Z\n" +
+	"\x12set_operator_cells\x18\x92\x03 \x01(\v2#.tombola.v1.SetOperatorCellsRequestB\x04\x88\xb5\x18\bH\x00R\x10setOperatorCells\x12I\n" +
+	"\fmove_workers\x18\x93\x03 \x01(\v2\x1d.tombola.money.v1.MoveWorkersB\x04\x88\xb5\x18\bH\x00R\vmoveWorkers\x124\n" +
+	"\x06mirror\x18\x94\x03 \x01(\v2\x13.tombola.v1.CatalogB\x04\x88\xb5\x18\bH\x00R\x06mirrorB\b\n" +
+	"\x06change\"[\n" +
+	"\vMoveChannel\x12\x18\n" +
+	"\achannel\x18\x01 \x01(\tR\achannel\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1c\n" +
+	"\tconfirmed\x18\x03 \x01(\bR\tconfirmed\"\x81\x01\n" +
+	"\vMoveWorkers\x128\n" +
+	"\x05moves\x18\x01 \x03(\v2\".tombola.money.v1.MoveWorkers.MoveR\x05moves\x1a8\n" +
+	"\x04Move\x12\x16\n" +
+	"\x06worker\x18\x01 \x01(\fR\x06worker\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"8\n" +
 	"\bCellEnds\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\rR\x06before\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\rR\x05after\":\n" +
@@ -3237,11 +3553,12 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\x03run\x18\x04 \x01(\fR\x03run\"b\n" +
 	"\x12TicketRegistration\x122\n" +
 	"\arequest\x18\x01 \x01(\v2\x18.tombola.v1.LodgeRequestR\arequest\x12\x18\n" +
-	"\aentropy\x18\x02 \x01(\fR\aentropy\"\x9c\x01\n" +
+	"\aentropy\x18\x02 \x01(\fR\aentropy\"\xb0\x01\n" +
 	"\x0fStandbyExchange\x12<\n" +
 	"\arequest\x18\x01 \x01(\v2\".tombola.v1.ExchangeStandbyRequestR\arequest\x12\x18\n" +
 	"\aentropy\x18\x02 \x01(\fR\aentropy\x121\n" +
-	"\x06grants\x18\x03 \x03(\v2\x19.tombola.v1.StandbyAmountR\x06grants\"\xec\x02\n" +
+	"\x06grants\x18\x03 \x03(\v2\x19.tombola.v1.StandbyAmountR\x06grants\x12\x12\n" +
+	"\x04cell\x18\x04 \x01(\rR\x04cell\"\x80\x03\n" +
 	"\aStandby\x12D\n" +
 	"\tset_aside\x18\x01 \x03(\v2'.tombola.money.v1.Standby.SetAsideEntryR\bsetAside\x12 \n" +
 	"\flife_unix_ms\x18\x02 \x01(\x03R\n" +
@@ -3253,10 +3570,11 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\abacklog\x18\x06 \x01(\bR\abacklog\x12\x17\n" +
 	"\acut_off\x18\a \x01(\x04R\x06cutOff\x12\x1f\n" +
 	"\vsecret_from\x18\b \x01(\x04R\n" +
-	"secretFrom\x1a;\n" +
+	"secretFrom\x12\x12\n" +
+	"\x04cell\x18\t \x01(\rR\x04cell\x1a;\n" +
 	"\rSetAsideEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x9c\r\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x95\x0e\n" +
 	"\bSnapshot\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12'\n" +
 	"\x05rules\x18\x02 \x01(\v2\x11.tombola.v1.RulesR\x05rules\x12\x14\n" +
@@ -3296,7 +3614,9 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\astandby\x18\xc8\x01 \x01(\v2\x19.tombola.money.v1.StandbyB\x04\x88\xb5\x18\bR\astandby\x12/\n" +
 	"\x10takedown_batches\x18y \x03(\fB\x04\x88\xb5\x18\bR\x0ftakedownBatches\x128\n" +
 	"\x15oldest_takedown_batch\x18z \x01(\x04B\x04\x88\xb5\x18\bR\x13oldestTakedownBatch\x12L\n" +
-	"\x0eslate_pictures\x18\x8e\x02 \x03(\v2\x1e.tombola.money.v1.SlatePictureB\x04\x88\xb5\x18\bR\rslatePictures\"\xac\x06\n" +
+	"\x0eslate_pictures\x18\x8e\x02 \x03(\v2\x1e.tombola.money.v1.SlatePictureB\x04\x88\xb5\x18\bR\rslatePictures\x12E\n" +
+	"\rcell_standbys\x18\x90\x03 \x03(\v2\x19.tombola.money.v1.StandbyB\x04\x88\xb5\x18\bR\fcellStandbys\x120\n" +
+	"\x10mirrored_version\x18\x91\x03 \x01(\x04B\x04\x88\xb5\x18\bR\x0fmirroredVersion\"\xac\x06\n" +
 	"\aLineage\x12*\n" +
 	"\apresent\x18\x01 \x01(\v2\x10.tombola.v1.LifeR\apresent\x12*\n" +
 	"\aearlier\x18\x02 \x03(\v2\x10.tombola.v1.LifeR\aearlier\x12\x1a\n" +
@@ -3331,7 +3651,7 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x04R\x06amount\x12\x12\n" +
 	"\x04paid\x18\x03 \x01(\x04R\x04paid\x12\x17\n" +
-	"\apaid_by\x18\x04 \x01(\tR\x06paidBy\"\x89\x03\n" +
+	"\apaid_by\x18\x04 \x01(\tR\x06paidBy\"\xb8\x03\n" +
 	"\x06Record\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12/\n" +
 	"\aaccount\x18\x02 \x01(\v2\x13.tombola.v1.AccountH\x00R\aaccount\x12/\n" +
@@ -3340,7 +3660,8 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\agateway\x18\x05 \x01(\v2\x13.tombola.v1.GatewayH\x00R\agateway\x12,\n" +
 	"\x06engine\x18\x06 \x01(\v2\x12.tombola.v1.EngineH\x00R\x06engine\x12.\n" +
 	"\arevoked\x18( \x01(\v2\x12.tombola.v1.HolderH\x00R\arevoked\x12<\n" +
-	"\twitnesses\x18\x8c\x01 \x01(\v2\x15.tombola.v1.WitnessesB\x04\x88\xb5\x18\bH\x00R\twitnessesB\b\n" +
+	"\twitnesses\x18\x8c\x01 \x01(\v2\x15.tombola.v1.WitnessesB\x04\x88\xb5\x18\bH\x00R\twitnesses\x12-\n" +
+	"\x04cell\x18\x90\x03 \x01(\v2\x10.tombola.v1.CellB\x04\x88\xb5\x18\bH\x00R\x04cellB\b\n" +
 	"\x06record\"\xb4\x01\n" +
 	"\rOperatorState\x120\n" +
 	"\boperator\x18\x01 \x01(\v2\x14.tombola.v1.OperatorR\boperator\x12'\n" +
@@ -3403,219 +3724,233 @@ func file_tombola_money_v1_money_proto_rawDescGZIP() []byte {
 	return file_tombola_money_v1_money_proto_rawDescData
 }
 
-var file_tombola_money_v1_money_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_tombola_money_v1_money_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_tombola_money_v1_money_proto_goTypes = []any{
 	(*Command)(nil),                        // 0: tombola.money.v1.Command
-	(*CellEnds)(nil),                       // 1: tombola.money.v1.CellEnds
-	(*Forget)(nil),                         // 2: tombola.money.v1.Forget
-	(*Forgetting)(nil),                     // 3: tombola.money.v1.Forgetting
-	(*Caller)(nil),                         // 4: tombola.money.v1.Caller
-	(*Restore)(nil),                        // 5: tombola.money.v1.Restore
-	(*RecordingStore)(nil),                 // 6: tombola.money.v1.RecordingStore
-	(*Join)(nil),                           // 7: tombola.money.v1.Join
-	(*Enrolment)(nil),                      // 8: tombola.money.v1.Enrolment
-	(*Claim)(nil),                          // 9: tombola.money.v1.Claim
-	(*TicketRegistration)(nil),             // 10: tombola.money.v1.TicketRegistration
-	(*StandbyExchange)(nil),                // 11: tombola.money.v1.StandbyExchange
-	(*Standby)(nil),                        // 12: tombola.money.v1.Standby
-	(*Snapshot)(nil),                       // 13: tombola.money.v1.Snapshot
-	(*Lineage)(nil),                        // 14: tombola.money.v1.Lineage
-	(*Convict)(nil),                        // 15: tombola.money.v1.Convict
-	(*Record)(nil),                         // 16: tombola.money.v1.Record
-	(*OperatorState)(nil),                  // 17: tombola.money.v1.OperatorState
-	(*UnpaidOrder)(nil),                    // 18: tombola.money.v1.UnpaidOrder
-	(*Runs)(nil),                           // 19: tombola.money.v1.Runs
-	(*DueBooks)(nil),                       // 20: tombola.money.v1.DueBooks
-	(*Unlock)(nil),                         // 21: tombola.money.v1.Unlock
-	(*Requests)(nil),                       // 22: tombola.money.v1.Requests
-	(*SlatePicture)(nil),                   // 23: tombola.money.v1.SlatePicture
-	nil,                                    // 24: tombola.money.v1.Standby.SetAsideEntry
-	(*Lineage_Stamp)(nil),                  // 25: tombola.money.v1.Lineage.Stamp
-	nil,                                    // 26: tombola.money.v1.Lineage.StampsEntry
-	nil,                                    // 27: tombola.money.v1.Lineage.LastChangesEntry
-	(*Convict_Refund)(nil),                 // 28: tombola.money.v1.Convict.Refund
-	(*Runs_Run)(nil),                       // 29: tombola.money.v1.Runs.Run
-	(*Runs_BookMark)(nil),                  // 30: tombola.money.v1.Runs.BookMark
-	(*v1.Rules)(nil),                       // 31: tombola.v1.Rules
-	(*v1.Draw)(nil),                        // 32: tombola.v1.Draw
-	(*v1.CreateAccountRequest)(nil),        // 33: tombola.v1.CreateAccountRequest
-	(*v1.FundAccountRequest)(nil),          // 34: tombola.v1.FundAccountRequest
-	(*v1.SetRateCapRequest)(nil),           // 35: tombola.v1.SetRateCapRequest
-	(*v1.WithdrawFundsRequest)(nil),        // 36: tombola.v1.WithdrawFundsRequest
-	(*v1.Channel)(nil),                     // 37: tombola.v1.Channel
-	(*v1.UpdateChannelRequest)(nil),        // 38: tombola.v1.UpdateChannelRequest
-	(*v1.CreateOperatorRequest)(nil),       // 39: tombola.v1.CreateOperatorRequest
-	(*v1.FundOperatorRequest)(nil),         // 40: tombola.v1.FundOperatorRequest
-	(*v1.WithdrawEarningsRequest)(nil),     // 41: tombola.v1.WithdrawEarningsRequest
-	(*v1.RetireWorkerRequest)(nil),         // 42: tombola.v1.RetireWorkerRequest
-	(*v1.Conviction)(nil),                  // 43: tombola.v1.Conviction
-	(*v1.StartRunRequest)(nil),             // 44: tombola.v1.StartRunRequest
-	(*v1.BuyBooksRequest)(nil),             // 45: tombola.v1.BuyBooksRequest
-	(*v1.ReportRequest)(nil),               // 46: tombola.v1.ReportRequest
-	(*v1.Holder)(nil),                      // 47: tombola.v1.Holder
-	(*v1.ApproveEngineRequest)(nil),        // 48: tombola.v1.ApproveEngineRequest
-	(*v1.RetireEngineRequest)(nil),         // 49: tombola.v1.RetireEngineRequest
-	(*v1.OverturnRequest)(nil),             // 50: tombola.v1.OverturnRequest
-	(*v1.UpdateAccountRequest)(nil),        // 51: tombola.v1.UpdateAccountRequest
-	(*v1.RedoRequest)(nil),                 // 52: tombola.v1.RedoRequest
-	(*v1.ReleaseWithdrawalsRequest)(nil),   // 53: tombola.v1.ReleaseWithdrawalsRequest
-	(*v1.BackupRequest)(nil),               // 54: tombola.v1.BackupRequest
-	(*v1.UpdateFundRequest)(nil),           // 55: tombola.v1.UpdateFundRequest
-	(*v1.ReviewRefundsRequest)(nil),        // 56: tombola.v1.ReviewRefundsRequest
-	(*v1.CreateSigningKeyRequest)(nil),     // 57: tombola.v1.CreateSigningKeyRequest
-	(*v1.RevokeSigningKeyRequest)(nil),     // 58: tombola.v1.RevokeSigningKeyRequest
-	(*v1.Ingest)(nil),                      // 59: tombola.v1.Ingest
-	(*v1.RaiseVersionRequest)(nil),         // 60: tombola.v1.RaiseVersionRequest
-	(*v1.CommitTakedownsRequest)(nil),      // 61: tombola.v1.CommitTakedownsRequest
-	(*v1.Witnesses)(nil),                   // 62: tombola.v1.Witnesses
-	(*v1.CreateEnrolmentTokenRequest)(nil), // 63: tombola.v1.CreateEnrolmentTokenRequest
-	(*v1.RevokeEnrolmentTokenRequest)(nil), // 64: tombola.v1.RevokeEnrolmentTokenRequest
-	(*v1.LeaveRequest)(nil),                // 65: tombola.v1.LeaveRequest
-	(*v1.ResumeRequest)(nil),               // 66: tombola.v1.ResumeRequest
-	(*v1.SetOperatorKeyRequest)(nil),       // 67: tombola.v1.SetOperatorKeyRequest
-	(*v1.CancelWithdrawalRequest)(nil),     // 68: tombola.v1.CancelWithdrawalRequest
-	(*Replay)(nil),                         // 69: tombola.money.v1.Replay
-	(*v1.JoinWorkerRequest)(nil),           // 70: tombola.v1.JoinWorkerRequest
-	(*v1.Slice)(nil),                       // 71: tombola.v1.Slice
-	(*v1.LodgeRequest)(nil),                // 72: tombola.v1.LodgeRequest
-	(*v1.ExchangeStandbyRequest)(nil),      // 73: tombola.v1.ExchangeStandbyRequest
-	(*v1.StandbyAmount)(nil),               // 74: tombola.v1.StandbyAmount
-	(*v1.StandbyGrants)(nil),               // 75: tombola.v1.StandbyGrants
-	(*v1.Stub)(nil),                        // 76: tombola.v1.Stub
-	(*v1.Fund)(nil),                        // 77: tombola.v1.Fund
-	(*History)(nil),                        // 78: tombola.money.v1.History
-	(*Recovery)(nil),                       // 79: tombola.money.v1.Recovery
-	(*v1.EnrolmentToken)(nil),              // 80: tombola.v1.EnrolmentToken
-	(*v1.Life)(nil),                        // 81: tombola.v1.Life
-	(*v1.Change)(nil),                      // 82: tombola.v1.Change
-	(v1.Worker_Standing)(0),                // 83: tombola.v1.Worker.Standing
-	(*v1.Account)(nil),                     // 84: tombola.v1.Account
-	(*v1.Worker)(nil),                      // 85: tombola.v1.Worker
-	(*v1.Gateway)(nil),                     // 86: tombola.v1.Gateway
-	(*v1.Engine)(nil),                      // 87: tombola.v1.Engine
-	(*v1.Operator)(nil),                    // 88: tombola.v1.Operator
-	(*v1.Day)(nil),                         // 89: tombola.v1.Day
-	(*v1.BuyBooksRequest_Order)(nil),       // 90: tombola.v1.BuyBooksRequest.Order
-	(*v1.Book)(nil),                        // 91: tombola.v1.Book
-	(*v1.LastChange)(nil),                  // 92: tombola.v1.LastChange
-	(*v1.ReportResponse)(nil),              // 93: tombola.v1.ReportResponse
-	(*v1.EarnedDebt)(nil),                  // 94: tombola.v1.EarnedDebt
+	(*MoveChannel)(nil),                    // 1: tombola.money.v1.MoveChannel
+	(*MoveWorkers)(nil),                    // 2: tombola.money.v1.MoveWorkers
+	(*CellEnds)(nil),                       // 3: tombola.money.v1.CellEnds
+	(*Forget)(nil),                         // 4: tombola.money.v1.Forget
+	(*Forgetting)(nil),                     // 5: tombola.money.v1.Forgetting
+	(*Caller)(nil),                         // 6: tombola.money.v1.Caller
+	(*Restore)(nil),                        // 7: tombola.money.v1.Restore
+	(*RecordingStore)(nil),                 // 8: tombola.money.v1.RecordingStore
+	(*Join)(nil),                           // 9: tombola.money.v1.Join
+	(*Enrolment)(nil),                      // 10: tombola.money.v1.Enrolment
+	(*Claim)(nil),                          // 11: tombola.money.v1.Claim
+	(*TicketRegistration)(nil),             // 12: tombola.money.v1.TicketRegistration
+	(*StandbyExchange)(nil),                // 13: tombola.money.v1.StandbyExchange
+	(*Standby)(nil),                        // 14: tombola.money.v1.Standby
+	(*Snapshot)(nil),                       // 15: tombola.money.v1.Snapshot
+	(*Lineage)(nil),                        // 16: tombola.money.v1.Lineage
+	(*Convict)(nil),                        // 17: tombola.money.v1.Convict
+	(*Record)(nil),                         // 18: tombola.money.v1.Record
+	(*OperatorState)(nil),                  // 19: tombola.money.v1.OperatorState
+	(*UnpaidOrder)(nil),                    // 20: tombola.money.v1.UnpaidOrder
+	(*Runs)(nil),                           // 21: tombola.money.v1.Runs
+	(*DueBooks)(nil),                       // 22: tombola.money.v1.DueBooks
+	(*Unlock)(nil),                         // 23: tombola.money.v1.Unlock
+	(*Requests)(nil),                       // 24: tombola.money.v1.Requests
+	(*SlatePicture)(nil),                   // 25: tombola.money.v1.SlatePicture
+	(*MoveWorkers_Move)(nil),               // 26: tombola.money.v1.MoveWorkers.Move
+	nil,                                    // 27: tombola.money.v1.Standby.SetAsideEntry
+	(*Lineage_Stamp)(nil),                  // 28: tombola.money.v1.Lineage.Stamp
+	nil,                                    // 29: tombola.money.v1.Lineage.StampsEntry
+	nil,                                    // 30: tombola.money.v1.Lineage.LastChangesEntry
+	(*Convict_Refund)(nil),                 // 31: tombola.money.v1.Convict.Refund
+	(*Runs_Run)(nil),                       // 32: tombola.money.v1.Runs.Run
+	(*Runs_BookMark)(nil),                  // 33: tombola.money.v1.Runs.BookMark
+	(*v1.Rules)(nil),                       // 34: tombola.v1.Rules
+	(*v1.Draw)(nil),                        // 35: tombola.v1.Draw
+	(*v1.CreateAccountRequest)(nil),        // 36: tombola.v1.CreateAccountRequest
+	(*v1.FundAccountRequest)(nil),          // 37: tombola.v1.FundAccountRequest
+	(*v1.SetRateCapRequest)(nil),           // 38: tombola.v1.SetRateCapRequest
+	(*v1.WithdrawFundsRequest)(nil),        // 39: tombola.v1.WithdrawFundsRequest
+	(*v1.Channel)(nil),                     // 40: tombola.v1.Channel
+	(*v1.UpdateChannelRequest)(nil),        // 41: tombola.v1.UpdateChannelRequest
+	(*v1.CreateOperatorRequest)(nil),       // 42: tombola.v1.CreateOperatorRequest
+	(*v1.FundOperatorRequest)(nil),         // 43: tombola.v1.FundOperatorRequest
+	(*v1.WithdrawEarningsRequest)(nil),     // 44: tombola.v1.WithdrawEarningsRequest
+	(*v1.RetireWorkerRequest)(nil),         // 45: tombola.v1.RetireWorkerRequest
+	(*v1.Conviction)(nil),                  // 46: tombola.v1.Conviction
+	(*v1.StartRunRequest)(nil),             // 47: tombola.v1.StartRunRequest
+	(*v1.BuyBooksRequest)(nil),             // 48: tombola.v1.BuyBooksRequest
+	(*v1.ReportRequest)(nil),               // 49: tombola.v1.ReportRequest
+	(*v1.Holder)(nil),                      // 50: tombola.v1.Holder
+	(*v1.ApproveEngineRequest)(nil),        // 51: tombola.v1.ApproveEngineRequest
+	(*v1.RetireEngineRequest)(nil),         // 52: tombola.v1.RetireEngineRequest
+	(*v1.OverturnRequest)(nil),             // 53: tombola.v1.OverturnRequest
+	(*v1.UpdateAccountRequest)(nil),        // 54: tombola.v1.UpdateAccountRequest
+	(*v1.RedoRequest)(nil),                 // 55: tombola.v1.RedoRequest
+	(*v1.ReleaseWithdrawalsRequest)(nil),   // 56: tombola.v1.ReleaseWithdrawalsRequest
+	(*v1.BackupRequest)(nil),               // 57: tombola.v1.BackupRequest
+	(*v1.UpdateFundRequest)(nil),           // 58: tombola.v1.UpdateFundRequest
+	(*v1.ReviewRefundsRequest)(nil),        // 59: tombola.v1.ReviewRefundsRequest
+	(*v1.CreateSigningKeyRequest)(nil),     // 60: tombola.v1.CreateSigningKeyRequest
+	(*v1.RevokeSigningKeyRequest)(nil),     // 61: tombola.v1.RevokeSigningKeyRequest
+	(*v1.Ingest)(nil),                      // 62: tombola.v1.Ingest
+	(*v1.RaiseVersionRequest)(nil),         // 63: tombola.v1.RaiseVersionRequest
+	(*v1.CommitTakedownsRequest)(nil),      // 64: tombola.v1.CommitTakedownsRequest
+	(*v1.Witnesses)(nil),                   // 65: tombola.v1.Witnesses
+	(*v1.CreateEnrolmentTokenRequest)(nil), // 66: tombola.v1.CreateEnrolmentTokenRequest
+	(*v1.RevokeEnrolmentTokenRequest)(nil), // 67: tombola.v1.RevokeEnrolmentTokenRequest
+	(*v1.LeaveRequest)(nil),                // 68: tombola.v1.LeaveRequest
+	(*v1.ResumeRequest)(nil),               // 69: tombola.v1.ResumeRequest
+	(*v1.SetOperatorKeyRequest)(nil),       // 70: tombola.v1.SetOperatorKeyRequest
+	(*v1.CancelWithdrawalRequest)(nil),     // 71: tombola.v1.CancelWithdrawalRequest
+	(*v1.Cell)(nil),                        // 72: tombola.v1.Cell
+	(*v1.SetOperatorCellsRequest)(nil),     // 73: tombola.v1.SetOperatorCellsRequest
+	(*v1.Catalog)(nil),                     // 74: tombola.v1.Catalog
+	(*Replay)(nil),                         // 75: tombola.money.v1.Replay
+	(*v1.JoinWorkerRequest)(nil),           // 76: tombola.v1.JoinWorkerRequest
+	(*v1.Slice)(nil),                       // 77: tombola.v1.Slice
+	(*v1.LodgeRequest)(nil),                // 78: tombola.v1.LodgeRequest
+	(*v1.ExchangeStandbyRequest)(nil),      // 79: tombola.v1.ExchangeStandbyRequest
+	(*v1.StandbyAmount)(nil),               // 80: tombola.v1.StandbyAmount
+	(*v1.StandbyGrants)(nil),               // 81: tombola.v1.StandbyGrants
+	(*v1.Stub)(nil),                        // 82: tombola.v1.Stub
+	(*v1.Fund)(nil),                        // 83: tombola.v1.Fund
+	(*History)(nil),                        // 84: tombola.money.v1.History
+	(*Recovery)(nil),                       // 85: tombola.money.v1.Recovery
+	(*v1.EnrolmentToken)(nil),              // 86: tombola.v1.EnrolmentToken
+	(*v1.Life)(nil),                        // 87: tombola.v1.Life
+	(*v1.Change)(nil),                      // 88: tombola.v1.Change
+	(v1.Worker_Standing)(0),                // 89: tombola.v1.Worker.Standing
+	(*v1.Account)(nil),                     // 90: tombola.v1.Account
+	(*v1.Worker)(nil),                      // 91: tombola.v1.Worker
+	(*v1.Gateway)(nil),                     // 92: tombola.v1.Gateway
+	(*v1.Engine)(nil),                      // 93: tombola.v1.Engine
+	(*v1.Operator)(nil),                    // 94: tombola.v1.Operator
+	(*v1.Day)(nil),                         // 95: tombola.v1.Day
+	(*v1.BuyBooksRequest_Order)(nil),       // 96: tombola.v1.BuyBooksRequest.Order
+	(*v1.Book)(nil),                        // 97: tombola.v1.Book
+	(*v1.LastChange)(nil),                  // 98: tombola.v1.LastChange
+	(*v1.ReportResponse)(nil),              // 99: tombola.v1.ReportResponse
+	(*v1.EarnedDebt)(nil),                  // 100: tombola.v1.EarnedDebt
 }
 var file_tombola_money_v1_money_proto_depIdxs = []int32{
-	4,   // 0: tombola.money.v1.Command.caller:type_name -> tombola.money.v1.Caller
-	1,   // 1: tombola.money.v1.Command.cell_ends:type_name -> tombola.money.v1.CellEnds
-	31,  // 2: tombola.money.v1.Command.found:type_name -> tombola.v1.Rules
-	32,  // 3: tombola.money.v1.Command.draw:type_name -> tombola.v1.Draw
-	33,  // 4: tombola.money.v1.Command.create_account:type_name -> tombola.v1.CreateAccountRequest
-	34,  // 5: tombola.money.v1.Command.fund_account:type_name -> tombola.v1.FundAccountRequest
-	35,  // 6: tombola.money.v1.Command.set_rate_cap:type_name -> tombola.v1.SetRateCapRequest
-	36,  // 7: tombola.money.v1.Command.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
-	37,  // 8: tombola.money.v1.Command.create_channel:type_name -> tombola.v1.Channel
-	38,  // 9: tombola.money.v1.Command.update_channel:type_name -> tombola.v1.UpdateChannelRequest
-	39,  // 10: tombola.money.v1.Command.create_operator:type_name -> tombola.v1.CreateOperatorRequest
-	40,  // 11: tombola.money.v1.Command.fund_operator:type_name -> tombola.v1.FundOperatorRequest
-	41,  // 12: tombola.money.v1.Command.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
-	7,   // 13: tombola.money.v1.Command.join_worker:type_name -> tombola.money.v1.Join
-	42,  // 14: tombola.money.v1.Command.retire_worker:type_name -> tombola.v1.RetireWorkerRequest
-	9,   // 15: tombola.money.v1.Command.redeem:type_name -> tombola.money.v1.Claim
-	43,  // 16: tombola.money.v1.Command.convict:type_name -> tombola.v1.Conviction
-	44,  // 17: tombola.money.v1.Command.start_run:type_name -> tombola.v1.StartRunRequest
-	45,  // 18: tombola.money.v1.Command.buy_books:type_name -> tombola.v1.BuyBooksRequest
-	46,  // 19: tombola.money.v1.Command.report:type_name -> tombola.v1.ReportRequest
-	10,  // 20: tombola.money.v1.Command.lodge:type_name -> tombola.money.v1.TicketRegistration
-	47,  // 21: tombola.money.v1.Command.revoke:type_name -> tombola.v1.Holder
-	48,  // 22: tombola.money.v1.Command.approve_engine:type_name -> tombola.v1.ApproveEngineRequest
-	49,  // 23: tombola.money.v1.Command.retire_engine:type_name -> tombola.v1.RetireEngineRequest
-	50,  // 24: tombola.money.v1.Command.overturn:type_name -> tombola.v1.OverturnRequest
-	51,  // 25: tombola.money.v1.Command.update_account:type_name -> tombola.v1.UpdateAccountRequest
-	5,   // 26: tombola.money.v1.Command.restore:type_name -> tombola.money.v1.Restore
-	52,  // 27: tombola.money.v1.Command.redo:type_name -> tombola.v1.RedoRequest
-	53,  // 28: tombola.money.v1.Command.release_withdrawals:type_name -> tombola.v1.ReleaseWithdrawalsRequest
-	54,  // 29: tombola.money.v1.Command.backup:type_name -> tombola.v1.BackupRequest
-	2,   // 30: tombola.money.v1.Command.forget:type_name -> tombola.money.v1.Forget
-	55,  // 31: tombola.money.v1.Command.update_fund:type_name -> tombola.v1.UpdateFundRequest
-	56,  // 32: tombola.money.v1.Command.review_refunds:type_name -> tombola.v1.ReviewRefundsRequest
-	57,  // 33: tombola.money.v1.Command.create_signing_key:type_name -> tombola.v1.CreateSigningKeyRequest
-	58,  // 34: tombola.money.v1.Command.revoke_signing_key:type_name -> tombola.v1.RevokeSigningKeyRequest
-	59,  // 35: tombola.money.v1.Command.list_ingest:type_name -> tombola.v1.Ingest
-	6,   // 36: tombola.money.v1.Command.note_recording_store:type_name -> tombola.money.v1.RecordingStore
-	11,  // 37: tombola.money.v1.Command.exchange_standby:type_name -> tombola.money.v1.StandbyExchange
-	60,  // 38: tombola.money.v1.Command.raise_version:type_name -> tombola.v1.RaiseVersionRequest
-	61,  // 39: tombola.money.v1.Command.commit_takedowns:type_name -> tombola.v1.CommitTakedownsRequest
-	62,  // 40: tombola.money.v1.Command.set_witnesses:type_name -> tombola.v1.Witnesses
-	63,  // 41: tombola.money.v1.Command.create_enrolment_token:type_name -> tombola.v1.CreateEnrolmentTokenRequest
-	64,  // 42: tombola.money.v1.Command.revoke_enrolment_token:type_name -> tombola.v1.RevokeEnrolmentTokenRequest
-	8,   // 43: tombola.money.v1.Command.enrol:type_name -> tombola.money.v1.Enrolment
-	65,  // 44: tombola.money.v1.Command.leave:type_name -> tombola.v1.LeaveRequest
-	66,  // 45: tombola.money.v1.Command.resume:type_name -> tombola.v1.ResumeRequest
-	67,  // 46: tombola.money.v1.Command.set_operator_key:type_name -> tombola.v1.SetOperatorKeyRequest
-	68,  // 47: tombola.money.v1.Command.cancel_withdrawal:type_name -> tombola.v1.CancelWithdrawalRequest
-	3,   // 48: tombola.money.v1.Forget.gone:type_name -> tombola.money.v1.Forgetting
-	47,  // 49: tombola.money.v1.Caller.holder:type_name -> tombola.v1.Holder
-	69,  // 50: tombola.money.v1.Restore.replay:type_name -> tombola.money.v1.Replay
-	70,  // 51: tombola.money.v1.Join.request:type_name -> tombola.v1.JoinWorkerRequest
-	71,  // 52: tombola.money.v1.Claim.slice:type_name -> tombola.v1.Slice
-	72,  // 53: tombola.money.v1.TicketRegistration.request:type_name -> tombola.v1.LodgeRequest
-	73,  // 54: tombola.money.v1.StandbyExchange.request:type_name -> tombola.v1.ExchangeStandbyRequest
-	74,  // 55: tombola.money.v1.StandbyExchange.grants:type_name -> tombola.v1.StandbyAmount
-	24,  // 56: tombola.money.v1.Standby.set_aside:type_name -> tombola.money.v1.Standby.SetAsideEntry
-	75,  // 57: tombola.money.v1.Standby.grants:type_name -> tombola.v1.StandbyGrants
-	31,  // 58: tombola.money.v1.Snapshot.rules:type_name -> tombola.v1.Rules
-	16,  // 59: tombola.money.v1.Snapshot.records:type_name -> tombola.money.v1.Record
-	17,  // 60: tombola.money.v1.Snapshot.operators:type_name -> tombola.money.v1.OperatorState
-	19,  // 61: tombola.money.v1.Snapshot.runs:type_name -> tombola.money.v1.Runs
-	20,  // 62: tombola.money.v1.Snapshot.books:type_name -> tombola.money.v1.DueBooks
-	21,  // 63: tombola.money.v1.Snapshot.unlocks:type_name -> tombola.money.v1.Unlock
-	43,  // 64: tombola.money.v1.Snapshot.convictions:type_name -> tombola.v1.Conviction
-	22,  // 65: tombola.money.v1.Snapshot.requests:type_name -> tombola.money.v1.Requests
-	32,  // 66: tombola.money.v1.Snapshot.sealed:type_name -> tombola.v1.Draw
-	76,  // 67: tombola.money.v1.Snapshot.winners:type_name -> tombola.v1.Stub
-	15,  // 68: tombola.money.v1.Snapshot.convicts:type_name -> tombola.money.v1.Convict
-	22,  // 69: tombola.money.v1.Snapshot.transfers:type_name -> tombola.money.v1.Requests
-	14,  // 70: tombola.money.v1.Snapshot.lineage:type_name -> tombola.money.v1.Lineage
-	3,   // 71: tombola.money.v1.Snapshot.forgetting:type_name -> tombola.money.v1.Forgetting
-	77,  // 72: tombola.money.v1.Snapshot.fund:type_name -> tombola.v1.Fund
-	78,  // 73: tombola.money.v1.Snapshot.history:type_name -> tombola.money.v1.History
-	79,  // 74: tombola.money.v1.Snapshot.recovery:type_name -> tombola.money.v1.Recovery
-	59,  // 75: tombola.money.v1.Snapshot.ingests:type_name -> tombola.v1.Ingest
-	80,  // 76: tombola.money.v1.Snapshot.enrolment_tokens:type_name -> tombola.v1.EnrolmentToken
-	18,  // 77: tombola.money.v1.Snapshot.arrears:type_name -> tombola.money.v1.UnpaidOrder
-	6,   // 78: tombola.money.v1.Snapshot.recording_store:type_name -> tombola.money.v1.RecordingStore
-	47,  // 79: tombola.money.v1.Snapshot.callers:type_name -> tombola.v1.Holder
-	12,  // 80: tombola.money.v1.Snapshot.standby:type_name -> tombola.money.v1.Standby
-	23,  // 81: tombola.money.v1.Snapshot.slate_pictures:type_name -> tombola.money.v1.SlatePicture
-	81,  // 82: tombola.money.v1.Lineage.present:type_name -> tombola.v1.Life
-	81,  // 83: tombola.money.v1.Lineage.earlier:type_name -> tombola.v1.Life
-	26,  // 84: tombola.money.v1.Lineage.stamps:type_name -> tombola.money.v1.Lineage.StampsEntry
-	21,  // 85: tombola.money.v1.Lineage.paid_early:type_name -> tombola.money.v1.Unlock
-	27,  // 86: tombola.money.v1.Lineage.last_changes:type_name -> tombola.money.v1.Lineage.LastChangesEntry
-	82,  // 87: tombola.money.v1.Lineage.release:type_name -> tombola.v1.Change
-	28,  // 88: tombola.money.v1.Convict.refunds:type_name -> tombola.money.v1.Convict.Refund
-	83,  // 89: tombola.money.v1.Convict.standing:type_name -> tombola.v1.Worker.Standing
-	84,  // 90: tombola.money.v1.Record.account:type_name -> tombola.v1.Account
-	37,  // 91: tombola.money.v1.Record.channel:type_name -> tombola.v1.Channel
-	85,  // 92: tombola.money.v1.Record.worker:type_name -> tombola.v1.Worker
-	86,  // 93: tombola.money.v1.Record.gateway:type_name -> tombola.v1.Gateway
-	87,  // 94: tombola.money.v1.Record.engine:type_name -> tombola.v1.Engine
-	47,  // 95: tombola.money.v1.Record.revoked:type_name -> tombola.v1.Holder
-	62,  // 96: tombola.money.v1.Record.witnesses:type_name -> tombola.v1.Witnesses
-	88,  // 97: tombola.money.v1.OperatorState.operator:type_name -> tombola.v1.Operator
-	89,  // 98: tombola.money.v1.OperatorState.days:type_name -> tombola.v1.Day
-	90,  // 99: tombola.money.v1.UnpaidOrder.order:type_name -> tombola.v1.BuyBooksRequest.Order
-	29,  // 100: tombola.money.v1.Runs.runs:type_name -> tombola.money.v1.Runs.Run
-	91,  // 101: tombola.money.v1.DueBooks.books:type_name -> tombola.v1.Book
-	25,  // 102: tombola.money.v1.Lineage.StampsEntry.value:type_name -> tombola.money.v1.Lineage.Stamp
-	92,  // 103: tombola.money.v1.Lineage.LastChangesEntry.value:type_name -> tombola.v1.LastChange
-	44,  // 104: tombola.money.v1.Runs.Run.start:type_name -> tombola.v1.StartRunRequest
-	93,  // 105: tombola.money.v1.Runs.Run.answer:type_name -> tombola.v1.ReportResponse
-	30,  // 106: tombola.money.v1.Runs.Run.untaken_voids:type_name -> tombola.money.v1.Runs.BookMark
-	30,  // 107: tombola.money.v1.Runs.Run.paid_whole:type_name -> tombola.money.v1.Runs.BookMark
-	94,  // 108: tombola.money.v1.Runs.Run.debts_awaiting_voids:type_name -> tombola.v1.EarnedDebt
-	109, // [109:109] is the sub-list for method output_type
-	109, // [109:109] is the sub-list for method input_type
-	109, // [109:109] is the sub-list for extension type_name
-	109, // [109:109] is the sub-list for extension extendee
-	0,   // [0:109] is the sub-list for field type_name
+	6,   // 0: tombola.money.v1.Command.caller:type_name -> tombola.money.v1.Caller
+	3,   // 1: tombola.money.v1.Command.cell_ends:type_name -> tombola.money.v1.CellEnds
+	34,  // 2: tombola.money.v1.Command.found:type_name -> tombola.v1.Rules
+	35,  // 3: tombola.money.v1.Command.draw:type_name -> tombola.v1.Draw
+	36,  // 4: tombola.money.v1.Command.create_account:type_name -> tombola.v1.CreateAccountRequest
+	37,  // 5: tombola.money.v1.Command.fund_account:type_name -> tombola.v1.FundAccountRequest
+	38,  // 6: tombola.money.v1.Command.set_rate_cap:type_name -> tombola.v1.SetRateCapRequest
+	39,  // 7: tombola.money.v1.Command.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
+	40,  // 8: tombola.money.v1.Command.create_channel:type_name -> tombola.v1.Channel
+	41,  // 9: tombola.money.v1.Command.update_channel:type_name -> tombola.v1.UpdateChannelRequest
+	42,  // 10: tombola.money.v1.Command.create_operator:type_name -> tombola.v1.CreateOperatorRequest
+	43,  // 11: tombola.money.v1.Command.fund_operator:type_name -> tombola.v1.FundOperatorRequest
+	44,  // 12: tombola.money.v1.Command.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
+	9,   // 13: tombola.money.v1.Command.join_worker:type_name -> tombola.money.v1.Join
+	45,  // 14: tombola.money.v1.Command.retire_worker:type_name -> tombola.v1.RetireWorkerRequest
+	11,  // 15: tombola.money.v1.Command.redeem:type_name -> tombola.money.v1.Claim
+	46,  // 16: tombola.money.v1.Command.convict:type_name -> tombola.v1.Conviction
+	47,  // 17: tombola.money.v1.Command.start_run:type_name -> tombola.v1.StartRunRequest
+	48,  // 18: tombola.money.v1.Command.buy_books:type_name -> tombola.v1.BuyBooksRequest
+	49,  // 19: tombola.money.v1.Command.report:type_name -> tombola.v1.ReportRequest
+	12,  // 20: tombola.money.v1.Command.lodge:type_name -> tombola.money.v1.TicketRegistration
+	50,  // 21: tombola.money.v1.Command.revoke:type_name -> tombola.v1.Holder
+	51,  // 22: tombola.money.v1.Command.approve_engine:type_name -> tombola.v1.ApproveEngineRequest
+	52,  // 23: tombola.money.v1.Command.retire_engine:type_name -> tombola.v1.RetireEngineRequest
+	53,  // 24: tombola.money.v1.Command.overturn:type_name -> tombola.v1.OverturnRequest
+	54,  // 25: tombola.money.v1.Command.update_account:type_name -> tombola.v1.UpdateAccountRequest
+	7,   // 26: tombola.money.v1.Command.restore:type_name -> tombola.money.v1.Restore
+	55,  // 27: tombola.money.v1.Command.redo:type_name -> tombola.v1.RedoRequest
+	56,  // 28: tombola.money.v1.Command.release_withdrawals:type_name -> tombola.v1.ReleaseWithdrawalsRequest
+	57,  // 29: tombola.money.v1.Command.backup:type_name -> tombola.v1.BackupRequest
+	4,   // 30: tombola.money.v1.Command.forget:type_name -> tombola.money.v1.Forget
+	58,  // 31: tombola.money.v1.Command.update_fund:type_name -> tombola.v1.UpdateFundRequest
+	59,  // 32: tombola.money.v1.Command.review_refunds:type_name -> tombola.v1.ReviewRefundsRequest
+	60,  // 33: tombola.money.v1.Command.create_signing_key:type_name -> tombola.v1.CreateSigningKeyRequest
+	61,  // 34: tombola.money.v1.Command.revoke_signing_key:type_name -> tombola.v1.RevokeSigningKeyRequest
+	62,  // 35: tombola.money.v1.Command.list_ingest:type_name -> tombola.v1.Ingest
+	8,   // 36: tombola.money.v1.Command.note_recording_store:type_name -> tombola.money.v1.RecordingStore
+	13,  // 37: tombola.money.v1.Command.exchange_standby:type_name -> tombola.money.v1.StandbyExchange
+	63,  // 38: tombola.money.v1.Command.raise_version:type_name -> tombola.v1.RaiseVersionRequest
+	64,  // 39: tombola.money.v1.Command.commit_takedowns:type_name -> tombola.v1.CommitTakedownsRequest
+	65,  // 40: tombola.money.v1.Command.set_witnesses:type_name -> tombola.v1.Witnesses
+	66,  // 41: tombola.money.v1.Command.create_enrolment_token:type_name -> tombola.v1.CreateEnrolmentTokenRequest
+	67,  // 42: tombola.money.v1.Command.revoke_enrolment_token:type_name -> tombola.v1.RevokeEnrolmentTokenRequest
+	10,  // 43: tombola.money.v1.Command.enrol:type_name -> tombola.money.v1.Enrolment
+	68,  // 44: tombola.money.v1.Command.leave:type_name -> tombola.v1.LeaveRequest
+	69,  // 45: tombola.money.v1.Command.resume:type_name -> tombola.v1.ResumeRequest
+	70,  // 46: tombola.money.v1.Command.set_operator_key:type_name -> tombola.v1.SetOperatorKeyRequest
+	71,  // 47: tombola.money.v1.Command.cancel_withdrawal:type_name -> tombola.v1.CancelWithdrawalRequest
+	72,  // 48: tombola.money.v1.Command.add_cell:type_name -> tombola.v1.Cell
+	1,   // 49: tombola.money.v1.Command.move_channel:type_name -> tombola.money.v1.MoveChannel
+	73,  // 50: tombola.money.v1.Command.set_operator_cells:type_name -> tombola.v1.SetOperatorCellsRequest
+	2,   // 51: tombola.money.v1.Command.move_workers:type_name -> tombola.money.v1.MoveWorkers
+	74,  // 52: tombola.money.v1.Command.mirror:type_name -> tombola.v1.Catalog
+	26,  // 53: tombola.money.v1.MoveWorkers.moves:type_name -> tombola.money.v1.MoveWorkers.Move
+	5,   // 54: tombola.money.v1.Forget.gone:type_name -> tombola.money.v1.Forgetting
+	50,  // 55: tombola.money.v1.Caller.holder:type_name -> tombola.v1.Holder
+	75,  // 56: tombola.money.v1.Restore.replay:type_name -> tombola.money.v1.Replay
+	76,  // 57: tombola.money.v1.Join.request:type_name -> tombola.v1.JoinWorkerRequest
+	77,  // 58: tombola.money.v1.Claim.slice:type_name -> tombola.v1.Slice
+	78,  // 59: tombola.money.v1.TicketRegistration.request:type_name -> tombola.v1.LodgeRequest
+	79,  // 60: tombola.money.v1.StandbyExchange.request:type_name -> tombola.v1.ExchangeStandbyRequest
+	80,  // 61: tombola.money.v1.StandbyExchange.grants:type_name -> tombola.v1.StandbyAmount
+	27,  // 62: tombola.money.v1.Standby.set_aside:type_name -> tombola.money.v1.Standby.SetAsideEntry
+	81,  // 63: tombola.money.v1.Standby.grants:type_name -> tombola.v1.StandbyGrants
+	34,  // 64: tombola.money.v1.Snapshot.rules:type_name -> tombola.v1.Rules
+	18,  // 65: tombola.money.v1.Snapshot.records:type_name -> tombola.money.v1.Record
+	19,  // 66: tombola.money.v1.Snapshot.operators:type_name -> tombola.money.v1.OperatorState
+	21,  // 67: tombola.money.v1.Snapshot.runs:type_name -> tombola.money.v1.Runs
+	22,  // 68: tombola.money.v1.Snapshot.books:type_name -> tombola.money.v1.DueBooks
+	23,  // 69: tombola.money.v1.Snapshot.unlocks:type_name -> tombola.money.v1.Unlock
+	46,  // 70: tombola.money.v1.Snapshot.convictions:type_name -> tombola.v1.Conviction
+	24,  // 71: tombola.money.v1.Snapshot.requests:type_name -> tombola.money.v1.Requests
+	35,  // 72: tombola.money.v1.Snapshot.sealed:type_name -> tombola.v1.Draw
+	82,  // 73: tombola.money.v1.Snapshot.winners:type_name -> tombola.v1.Stub
+	17,  // 74: tombola.money.v1.Snapshot.convicts:type_name -> tombola.money.v1.Convict
+	24,  // 75: tombola.money.v1.Snapshot.transfers:type_name -> tombola.money.v1.Requests
+	16,  // 76: tombola.money.v1.Snapshot.lineage:type_name -> tombola.money.v1.Lineage
+	5,   // 77: tombola.money.v1.Snapshot.forgetting:type_name -> tombola.money.v1.Forgetting
+	83,  // 78: tombola.money.v1.Snapshot.fund:type_name -> tombola.v1.Fund
+	84,  // 79: tombola.money.v1.Snapshot.history:type_name -> tombola.money.v1.History
+	85,  // 80: tombola.money.v1.Snapshot.recovery:type_name -> tombola.money.v1.Recovery
+	62,  // 81: tombola.money.v1.Snapshot.ingests:type_name -> tombola.v1.Ingest
+	86,  // 82: tombola.money.v1.Snapshot.enrolment_tokens:type_name -> tombola.v1.EnrolmentToken
+	20,  // 83: tombola.money.v1.Snapshot.arrears:type_name -> tombola.money.v1.UnpaidOrder
+	8,   // 84: tombola.money.v1.Snapshot.recording_store:type_name -> tombola.money.v1.RecordingStore
+	50,  // 85: tombola.money.v1.Snapshot.callers:type_name -> tombola.v1.Holder
+	14,  // 86: tombola.money.v1.Snapshot.standby:type_name -> tombola.money.v1.Standby
+	25,  // 87: tombola.money.v1.Snapshot.slate_pictures:type_name -> tombola.money.v1.SlatePicture
+	14,  // 88: tombola.money.v1.Snapshot.cell_standbys:type_name -> tombola.money.v1.Standby
+	87,  // 89: tombola.money.v1.Lineage.present:type_name -> tombola.v1.Life
+	87,  // 90: tombola.money.v1.Lineage.earlier:type_name -> tombola.v1.Life
+	29,  // 91: tombola.money.v1.Lineage.stamps:type_name -> tombola.money.v1.Lineage.StampsEntry
+	23,  // 92: tombola.money.v1.Lineage.paid_early:type_name -> tombola.money.v1.Unlock
+	30,  // 93: tombola.money.v1.Lineage.last_changes:type_name -> tombola.money.v1.Lineage.LastChangesEntry
+	88,  // 94: tombola.money.v1.Lineage.release:type_name -> tombola.v1.Change
+	31,  // 95: tombola.money.v1.Convict.refunds:type_name -> tombola.money.v1.Convict.Refund
+	89,  // 96: tombola.money.v1.Convict.standing:type_name -> tombola.v1.Worker.Standing
+	90,  // 97: tombola.money.v1.Record.account:type_name -> tombola.v1.Account
+	40,  // 98: tombola.money.v1.Record.channel:type_name -> tombola.v1.Channel
+	91,  // 99: tombola.money.v1.Record.worker:type_name -> tombola.v1.Worker
+	92,  // 100: tombola.money.v1.Record.gateway:type_name -> tombola.v1.Gateway
+	93,  // 101: tombola.money.v1.Record.engine:type_name -> tombola.v1.Engine
+	50,  // 102: tombola.money.v1.Record.revoked:type_name -> tombola.v1.Holder
+	65,  // 103: tombola.money.v1.Record.witnesses:type_name -> tombola.v1.Witnesses
+	72,  // 104: tombola.money.v1.Record.cell:type_name -> tombola.v1.Cell
+	94,  // 105: tombola.money.v1.OperatorState.operator:type_name -> tombola.v1.Operator
+	95,  // 106: tombola.money.v1.OperatorState.days:type_name -> tombola.v1.Day
+	96,  // 107: tombola.money.v1.UnpaidOrder.order:type_name -> tombola.v1.BuyBooksRequest.Order
+	32,  // 108: tombola.money.v1.Runs.runs:type_name -> tombola.money.v1.Runs.Run
+	97,  // 109: tombola.money.v1.DueBooks.books:type_name -> tombola.v1.Book
+	28,  // 110: tombola.money.v1.Lineage.StampsEntry.value:type_name -> tombola.money.v1.Lineage.Stamp
+	98,  // 111: tombola.money.v1.Lineage.LastChangesEntry.value:type_name -> tombola.v1.LastChange
+	47,  // 112: tombola.money.v1.Runs.Run.start:type_name -> tombola.v1.StartRunRequest
+	99,  // 113: tombola.money.v1.Runs.Run.answer:type_name -> tombola.v1.ReportResponse
+	33,  // 114: tombola.money.v1.Runs.Run.untaken_voids:type_name -> tombola.money.v1.Runs.BookMark
+	33,  // 115: tombola.money.v1.Runs.Run.paid_whole:type_name -> tombola.money.v1.Runs.BookMark
+	100, // 116: tombola.money.v1.Runs.Run.debts_awaiting_voids:type_name -> tombola.v1.EarnedDebt
+	117, // [117:117] is the sub-list for method output_type
+	117, // [117:117] is the sub-list for method input_type
+	117, // [117:117] is the sub-list for extension type_name
+	117, // [117:117] is the sub-list for extension extendee
+	0,   // [0:117] is the sub-list for field type_name
 }
 
 func init() { file_tombola_money_v1_money_proto_init() }
@@ -3671,9 +4006,14 @@ func file_tombola_money_v1_money_proto_init() {
 		(*Command_Resume)(nil),
 		(*Command_SetOperatorKey)(nil),
 		(*Command_CancelWithdrawal)(nil),
+		(*Command_AddCell)(nil),
+		(*Command_MoveChannel)(nil),
+		(*Command_SetOperatorCells)(nil),
+		(*Command_MoveWorkers)(nil),
+		(*Command_Mirror)(nil),
 	}
-	file_tombola_money_v1_money_proto_msgTypes[4].OneofWrappers = []any{}
-	file_tombola_money_v1_money_proto_msgTypes[16].OneofWrappers = []any{
+	file_tombola_money_v1_money_proto_msgTypes[6].OneofWrappers = []any{}
+	file_tombola_money_v1_money_proto_msgTypes[18].OneofWrappers = []any{
 		(*Record_Account)(nil),
 		(*Record_Channel)(nil),
 		(*Record_Worker)(nil),
@@ -3681,8 +4021,9 @@ func file_tombola_money_v1_money_proto_init() {
 		(*Record_Engine)(nil),
 		(*Record_Revoked)(nil),
 		(*Record_Witnesses)(nil),
+		(*Record_Cell)(nil),
 	}
-	file_tombola_money_v1_money_proto_msgTypes[21].OneofWrappers = []any{
+	file_tombola_money_v1_money_proto_msgTypes[23].OneofWrappers = []any{
 		(*Unlock_Account)(nil),
 		(*Unlock_Operator)(nil),
 		(*Unlock_Worker)(nil),
@@ -3693,7 +4034,7 @@ func file_tombola_money_v1_money_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_money_v1_money_proto_rawDesc), len(file_tombola_money_v1_money_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   31,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

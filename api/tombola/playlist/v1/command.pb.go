@@ -183,6 +183,8 @@ type Command struct {
 	//	*Command_LookUp
 	//	*Command_AddSlate
 	//	*Command_Post
+	//	*Command_Release
+	//	*Command_Adopt
 	Op            isCommand_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -476,6 +478,24 @@ func (x *Command) GetPost() *Post {
 	return nil
 }
 
+func (x *Command) GetRelease() *Release {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Release); ok {
+			return x.Release
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetAdopt() *Adopt {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Adopt); ok {
+			return x.Adopt
+		}
+	}
+	return nil
+}
+
 type isCommand_Op interface {
 	isCommand_Op()
 }
@@ -577,6 +597,14 @@ type Command_Post struct {
 	Post *Post `protobuf:"bytes,71,opt,name=post,oneof"`
 }
 
+type Command_Release struct {
+	Release *Release `protobuf:"bytes,400,opt,name=release,oneof"`
+}
+
+type Command_Adopt struct {
+	Adopt *Adopt `protobuf:"bytes,401,opt,name=adopt,oneof"`
+}
+
 func (*Command_Lease) isCommand_Op() {}
 
 func (*Command_Open) isCommand_Op() {}
@@ -624,6 +652,10 @@ func (*Command_LookUp) isCommand_Op() {}
 func (*Command_AddSlate) isCommand_Op() {}
 
 func (*Command_Post) isCommand_Op() {}
+
+func (*Command_Release) isCommand_Op() {}
+
+func (*Command_Adopt) isCommand_Op() {}
 
 // Restored has every channel leap past the positions that the lost ledger can have used.
 type Restored struct {
@@ -679,6 +711,115 @@ func (x *Restored) GetFounded() uint64 {
 	return 0
 }
 
+// Release gives up a channel that is moving to another cell, if nothing of it waits for the clock.
+type Release struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of the move.
+	Epoch         uint32 `protobuf:"varint,1,opt,name=epoch" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Release) Reset() {
+	*x = Release{}
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Release) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Release) ProtoMessage() {}
+
+func (x *Release) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Release.ProtoReflect.Descriptor instead.
+func (*Release) Descriptor() ([]byte, []int) {
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Release) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+// Adopt takes a channel over from another cell.
+type Adopt struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Epoch uint32                 `protobuf:"varint,1,opt,name=epoch" json:"epoch,omitempty"`
+	// An encoded Channel of a snapshot, with only what outlasts a broadcast. It is empty if the old cell had none.
+	Handover []byte `protobuf:"bytes,2,opt,name=handover" json:"handover,omitempty"`
+	// Set if the old cell is lost, and the handover may be out of date. The channel then leaps, as after a restore.
+	Lost          *Restored `protobuf:"bytes,3,opt,name=lost" json:"lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Adopt) Reset() {
+	*x = Adopt{}
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Adopt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Adopt) ProtoMessage() {}
+
+func (x *Adopt) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Adopt.ProtoReflect.Descriptor instead.
+func (*Adopt) Descriptor() ([]byte, []int) {
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Adopt) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Adopt) GetHandover() []byte {
+	if x != nil {
+		return x.Handover
+	}
+	return nil
+}
+
+func (x *Adopt) GetLost() *Restored {
+	if x != nil {
+		return x.Lost
+	}
+	return nil
+}
+
 // A Segment names what a broadcast puts at one position.
 type Segment struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -696,7 +837,7 @@ type Segment struct {
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[3]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -708,7 +849,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[3]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -721,7 +862,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{3}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Segment) GetBroadcast() uint64 {
@@ -776,7 +917,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[4]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -788,7 +929,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[4]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -801,7 +942,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{4}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Lease) GetSegment() *Segment {
@@ -824,7 +965,7 @@ type Open struct {
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[5]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -836,7 +977,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[5]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -849,7 +990,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{5}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Open) GetSegment() *Segment {
@@ -896,7 +1037,7 @@ type Decide struct {
 
 func (x *Decide) Reset() {
 	*x = Decide{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[6]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -908,7 +1049,7 @@ func (x *Decide) String() string {
 func (*Decide) ProtoMessage() {}
 
 func (x *Decide) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[6]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -921,7 +1062,7 @@ func (x *Decide) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decide.ProtoReflect.Descriptor instead.
 func (*Decide) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{6}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Decide) GetSegment() *Segment {
@@ -1026,7 +1167,7 @@ type ReconnectSettings struct {
 
 func (x *ReconnectSettings) Reset() {
 	*x = ReconnectSettings{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[7]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1038,7 +1179,7 @@ func (x *ReconnectSettings) String() string {
 func (*ReconnectSettings) ProtoMessage() {}
 
 func (x *ReconnectSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[7]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1051,7 +1192,7 @@ func (x *ReconnectSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReconnectSettings.ProtoReflect.Descriptor instead.
 func (*ReconnectSettings) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{7}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReconnectSettings) GetWindowS() uint32 {
@@ -1081,7 +1222,7 @@ type AddSlate struct {
 
 func (x *AddSlate) Reset() {
 	*x = AddSlate{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[8]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1093,7 +1234,7 @@ func (x *AddSlate) String() string {
 func (*AddSlate) ProtoMessage() {}
 
 func (x *AddSlate) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[8]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1106,7 +1247,7 @@ func (x *AddSlate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddSlate.ProtoReflect.Descriptor instead.
 func (*AddSlate) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{8}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AddSlate) GetSegment() *Segment {
@@ -1151,7 +1292,7 @@ type Post struct {
 
 func (x *Post) Reset() {
 	*x = Post{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[9]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1304,7 @@ func (x *Post) String() string {
 func (*Post) ProtoMessage() {}
 
 func (x *Post) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[9]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1317,7 @@ func (x *Post) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Post.ProtoReflect.Descriptor instead.
 func (*Post) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{9}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Post) GetId() uint64 {
@@ -1218,7 +1359,7 @@ type AddPart struct {
 
 func (x *AddPart) Reset() {
 	*x = AddPart{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[10]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1230,7 +1371,7 @@ func (x *AddPart) String() string {
 func (*AddPart) ProtoMessage() {}
 
 func (x *AddPart) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[10]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1243,7 +1384,7 @@ func (x *AddPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddPart.ProtoReflect.Descriptor instead.
 func (*AddPart) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{10}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AddPart) GetSegment() *Segment {
@@ -1310,7 +1451,7 @@ type Withdraw struct {
 
 func (x *Withdraw) Reset() {
 	*x = Withdraw{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[11]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1322,7 +1463,7 @@ func (x *Withdraw) String() string {
 func (*Withdraw) ProtoMessage() {}
 
 func (x *Withdraw) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[11]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1335,7 +1476,7 @@ func (x *Withdraw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdraw.ProtoReflect.Descriptor instead.
 func (*Withdraw) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{11}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Withdraw) GetPosition() uint64 {
@@ -1376,7 +1517,7 @@ type GapReport struct {
 
 func (x *GapReport) Reset() {
 	*x = GapReport{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[12]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1388,7 +1529,7 @@ func (x *GapReport) String() string {
 func (*GapReport) ProtoMessage() {}
 
 func (x *GapReport) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[12]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1401,7 +1542,7 @@ func (x *GapReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GapReport.ProtoReflect.Descriptor instead.
 func (*GapReport) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{12}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GapReport) GetSegment() *Segment {
@@ -1421,7 +1562,7 @@ type Dispute struct {
 
 func (x *Dispute) Reset() {
 	*x = Dispute{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[13]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1433,7 +1574,7 @@ func (x *Dispute) String() string {
 func (*Dispute) ProtoMessage() {}
 
 func (x *Dispute) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[13]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1446,7 +1587,7 @@ func (x *Dispute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dispute.ProtoReflect.Descriptor instead.
 func (*Dispute) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{13}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Dispute) GetSegment() *Segment {
@@ -1467,7 +1608,7 @@ type LookUp struct {
 
 func (x *LookUp) Reset() {
 	*x = LookUp{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[14]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1479,7 +1620,7 @@ func (x *LookUp) String() string {
 func (*LookUp) ProtoMessage() {}
 
 func (x *LookUp) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[14]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1492,7 +1633,7 @@ func (x *LookUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookUp.ProtoReflect.Descriptor instead.
 func (*LookUp) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{14}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LookUp) GetPosition() uint64 {
@@ -1519,7 +1660,7 @@ type Abort struct {
 
 func (x *Abort) Reset() {
 	*x = Abort{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[15]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1531,7 +1672,7 @@ func (x *Abort) String() string {
 func (*Abort) ProtoMessage() {}
 
 func (x *Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[15]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1544,7 +1685,7 @@ func (x *Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abort.ProtoReflect.Descriptor instead.
 func (*Abort) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{15}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Abort) GetSegment() *Segment {
@@ -1575,7 +1716,7 @@ type Start struct {
 
 func (x *Start) Reset() {
 	*x = Start{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[16]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1587,7 +1728,7 @@ func (x *Start) String() string {
 func (*Start) ProtoMessage() {}
 
 func (x *Start) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[16]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1600,7 +1741,7 @@ func (x *Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Start.ProtoReflect.Descriptor instead.
 func (*Start) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{16}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Start) GetNonce() []byte {
@@ -1664,7 +1805,7 @@ type Handshake struct {
 
 func (x *Handshake) Reset() {
 	*x = Handshake{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[17]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1676,7 +1817,7 @@ func (x *Handshake) String() string {
 func (*Handshake) ProtoMessage() {}
 
 func (x *Handshake) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[17]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1689,7 +1830,7 @@ func (x *Handshake) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handshake.ProtoReflect.Descriptor instead.
 func (*Handshake) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{17}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Handshake) GetSession() uint64 {
@@ -1723,7 +1864,7 @@ type Sender struct {
 
 func (x *Sender) Reset() {
 	*x = Sender{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[18]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1735,7 +1876,7 @@ func (x *Sender) String() string {
 func (*Sender) ProtoMessage() {}
 
 func (x *Sender) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[18]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1748,7 +1889,7 @@ func (x *Sender) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sender.ProtoReflect.Descriptor instead.
 func (*Sender) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{18}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Sender) GetUnreadMs() uint32 {
@@ -1813,7 +1954,7 @@ type Switch struct {
 
 func (x *Switch) Reset() {
 	*x = Switch{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[19]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1825,7 +1966,7 @@ func (x *Switch) String() string {
 func (*Switch) ProtoMessage() {}
 
 func (x *Switch) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[19]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1838,7 +1979,7 @@ func (x *Switch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Switch.ProtoReflect.Descriptor instead.
 func (*Switch) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{19}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Switch) GetReason() uint32 {
@@ -1882,7 +2023,7 @@ type End struct {
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[20]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1894,7 +2035,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[20]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1907,7 +2048,7 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{20}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *End) GetBroadcast() uint64 {
@@ -1942,7 +2083,7 @@ type Skip struct {
 
 func (x *Skip) Reset() {
 	*x = Skip{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[21]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1954,7 +2095,7 @@ func (x *Skip) String() string {
 func (*Skip) ProtoMessage() {}
 
 func (x *Skip) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[21]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1967,7 +2108,7 @@ func (x *Skip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Skip.ProtoReflect.Descriptor instead.
 func (*Skip) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{21}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Skip) GetBroadcast() uint64 {
@@ -1995,7 +2136,7 @@ type Leap struct {
 
 func (x *Leap) Reset() {
 	*x = Leap{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[22]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2007,7 +2148,7 @@ func (x *Leap) String() string {
 func (*Leap) ProtoMessage() {}
 
 func (x *Leap) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[22]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2020,7 +2161,7 @@ func (x *Leap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leap.ProtoReflect.Descriptor instead.
 func (*Leap) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{22}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Leap) GetBroadcast() uint64 {
@@ -2054,7 +2195,7 @@ type ChannelControl struct {
 
 func (x *ChannelControl) Reset() {
 	*x = ChannelControl{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[23]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2066,7 +2207,7 @@ func (x *ChannelControl) String() string {
 func (*ChannelControl) ProtoMessage() {}
 
 func (x *ChannelControl) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[23]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2079,7 +2220,7 @@ func (x *ChannelControl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChannelControl.ProtoReflect.Descriptor instead.
 func (*ChannelControl) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{23}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ChannelControl) GetEnds() uint64 {
@@ -2135,7 +2276,7 @@ type Forget struct {
 
 func (x *Forget) Reset() {
 	*x = Forget{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[24]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2147,7 +2288,7 @@ func (x *Forget) String() string {
 func (*Forget) ProtoMessage() {}
 
 func (x *Forget) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[24]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2160,7 +2301,7 @@ func (x *Forget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forget.ProtoReflect.Descriptor instead.
 func (*Forget) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{24}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Forget) GetEnds() uint64 {
@@ -2180,7 +2321,7 @@ type Collect struct {
 
 func (x *Collect) Reset() {
 	*x = Collect{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[25]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2192,7 +2333,7 @@ func (x *Collect) String() string {
 func (*Collect) ProtoMessage() {}
 
 func (x *Collect) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[25]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2205,7 +2346,7 @@ func (x *Collect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collect.ProtoReflect.Descriptor instead.
 func (*Collect) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{25}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Collect) GetAnswers() []*Collect_Answer {
@@ -2224,7 +2365,7 @@ type Announce struct {
 
 func (x *Announce) Reset() {
 	*x = Announce{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[26]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2236,7 +2377,7 @@ func (x *Announce) String() string {
 func (*Announce) ProtoMessage() {}
 
 func (x *Announce) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[26]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2249,7 +2390,7 @@ func (x *Announce) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announce.ProtoReflect.Descriptor instead.
 func (*Announce) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{26}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{28}
 }
 
 // Report asks for a notice about the account or the worker that stands in the channel's place.
@@ -2265,7 +2406,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[27]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2277,7 +2418,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[27]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2290,7 +2431,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{27}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Report) GetTurn() uint32 {
@@ -2333,7 +2474,7 @@ type DeliveredEvent struct {
 
 func (x *DeliveredEvent) Reset() {
 	*x = DeliveredEvent{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[28]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2345,7 +2486,7 @@ func (x *DeliveredEvent) String() string {
 func (*DeliveredEvent) ProtoMessage() {}
 
 func (x *DeliveredEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[28]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2358,7 +2499,7 @@ func (x *DeliveredEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliveredEvent.ProtoReflect.Descriptor instead.
 func (*DeliveredEvent) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{28}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DeliveredEvent) GetBroadcast() uint64 {
@@ -2410,7 +2551,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[29]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2422,7 +2563,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[29]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2435,7 +2576,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{29}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Result) GetRefusal() uint32 {
@@ -2553,7 +2694,7 @@ type Demand struct {
 
 func (x *Demand) Reset() {
 	*x = Demand{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[30]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2565,7 +2706,7 @@ func (x *Demand) String() string {
 func (*Demand) ProtoMessage() {}
 
 func (x *Demand) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[30]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2578,7 +2719,7 @@ func (x *Demand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Demand.ProtoReflect.Descriptor instead.
 func (*Demand) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{30}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Demand) GetRenditions() []string {
@@ -2599,7 +2740,7 @@ type Collect_Answer struct {
 
 func (x *Collect_Answer) Reset() {
 	*x = Collect_Answer{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[31]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2611,7 +2752,7 @@ func (x *Collect_Answer) String() string {
 func (*Collect_Answer) ProtoMessage() {}
 
 func (x *Collect_Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[31]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2624,7 +2765,7 @@ func (x *Collect_Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collect_Answer.ProtoReflect.Descriptor instead.
 func (*Collect_Answer) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{25, 0}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{27, 0}
 }
 
 func (x *Collect_Answer) GetNumber() uint64 {
@@ -2662,7 +2803,7 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\x04hour\x18\x06 \x01(\rR\x04hour\x12\x17\n" +
 	"\aunix_ms\x18\a \x01(\x04R\x06unixMs\x128\n" +
 	"\bcommands\x18\b \x03(\v2\x1c.tombola.playlist.v1.CommandR\bcommands\x129\n" +
-	"\brestored\x18\t \x01(\v2\x1d.tombola.playlist.v1.RestoredR\brestored\"\xa7\f\n" +
+	"\brestored\x18\t \x01(\v2\x1d.tombola.playlist.v1.RestoredR\brestored\"\xa3\r\n" +
 	"\aCommand\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x06R\x05clock\x12\x19\n" +
@@ -2694,11 +2835,19 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\thandshake\x182 \x01(\v2\x1e.tombola.playlist.v1.HandshakeH\x00R\thandshake\x126\n" +
 	"\alook_up\x187 \x01(\v2\x1b.tombola.playlist.v1.LookUpH\x00R\x06lookUp\x12B\n" +
 	"\tadd_slate\x18F \x01(\v2\x1d.tombola.playlist.v1.AddSlateB\x04\x88\xb5\x18\bH\x00R\baddSlate\x125\n" +
-	"\x04post\x18G \x01(\v2\x19.tombola.playlist.v1.PostB\x04\x88\xb5\x18\bH\x00R\x04postB\x04\n" +
+	"\x04post\x18G \x01(\v2\x19.tombola.playlist.v1.PostB\x04\x88\xb5\x18\bH\x00R\x04post\x12?\n" +
+	"\arelease\x18\x90\x03 \x01(\v2\x1c.tombola.playlist.v1.ReleaseB\x04\x88\xb5\x18\bH\x00R\arelease\x129\n" +
+	"\x05adopt\x18\x91\x03 \x01(\v2\x1a.tombola.playlist.v1.AdoptB\x04\x88\xb5\x18\bH\x00R\x05adoptB\x04\n" +
 	"\x02op\":\n" +
 	"\bRestored\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
-	"\afounded\x18\x02 \x01(\x04R\afounded\"\xd7\x01\n" +
+	"\afounded\x18\x02 \x01(\x04R\afounded\"\x1f\n" +
+	"\aRelease\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\rR\x05epoch\"l\n" +
+	"\x05Adopt\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x1a\n" +
+	"\bhandover\x18\x02 \x01(\fR\bhandover\x121\n" +
+	"\x04lost\x18\x03 \x01(\v2\x1d.tombola.playlist.v1.RestoredR\x04lost\"\xd7\x01\n" +
 	"\aSegment\x12\x1c\n" +
 	"\tbroadcast\x18\x01 \x01(\x04R\tbroadcast\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x16\n" +
@@ -2865,120 +3014,125 @@ func file_tombola_playlist_v1_command_proto_rawDescGZIP() []byte {
 	return file_tombola_playlist_v1_command_proto_rawDescData
 }
 
-var file_tombola_playlist_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_tombola_playlist_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_tombola_playlist_v1_command_proto_goTypes = []any{
 	(*Batch)(nil),             // 0: tombola.playlist.v1.Batch
 	(*Command)(nil),           // 1: tombola.playlist.v1.Command
 	(*Restored)(nil),          // 2: tombola.playlist.v1.Restored
-	(*Segment)(nil),           // 3: tombola.playlist.v1.Segment
-	(*Lease)(nil),             // 4: tombola.playlist.v1.Lease
-	(*Open)(nil),              // 5: tombola.playlist.v1.Open
-	(*Decide)(nil),            // 6: tombola.playlist.v1.Decide
-	(*ReconnectSettings)(nil), // 7: tombola.playlist.v1.ReconnectSettings
-	(*AddSlate)(nil),          // 8: tombola.playlist.v1.AddSlate
-	(*Post)(nil),              // 9: tombola.playlist.v1.Post
-	(*AddPart)(nil),           // 10: tombola.playlist.v1.AddPart
-	(*Withdraw)(nil),          // 11: tombola.playlist.v1.Withdraw
-	(*GapReport)(nil),         // 12: tombola.playlist.v1.GapReport
-	(*Dispute)(nil),           // 13: tombola.playlist.v1.Dispute
-	(*LookUp)(nil),            // 14: tombola.playlist.v1.LookUp
-	(*Abort)(nil),             // 15: tombola.playlist.v1.Abort
-	(*Start)(nil),             // 16: tombola.playlist.v1.Start
-	(*Handshake)(nil),         // 17: tombola.playlist.v1.Handshake
-	(*Sender)(nil),            // 18: tombola.playlist.v1.Sender
-	(*Switch)(nil),            // 19: tombola.playlist.v1.Switch
-	(*End)(nil),               // 20: tombola.playlist.v1.End
-	(*Skip)(nil),              // 21: tombola.playlist.v1.Skip
-	(*Leap)(nil),              // 22: tombola.playlist.v1.Leap
-	(*ChannelControl)(nil),    // 23: tombola.playlist.v1.ChannelControl
-	(*Forget)(nil),            // 24: tombola.playlist.v1.Forget
-	(*Collect)(nil),           // 25: tombola.playlist.v1.Collect
-	(*Announce)(nil),          // 26: tombola.playlist.v1.Announce
-	(*Report)(nil),            // 27: tombola.playlist.v1.Report
-	(*DeliveredEvent)(nil),    // 28: tombola.playlist.v1.DeliveredEvent
-	(*Result)(nil),            // 29: tombola.playlist.v1.Result
-	(*Demand)(nil),            // 30: tombola.playlist.v1.Demand
-	(*Collect_Answer)(nil),    // 31: tombola.playlist.v1.Collect.Answer
-	(*Reading)(nil),           // 32: tombola.playlist.v1.Reading
-	(*UploadClaim)(nil),       // 33: tombola.playlist.v1.UploadClaim
-	(*Withdrawal)(nil),        // 34: tombola.playlist.v1.Withdrawal
-	(*UploadPart)(nil),        // 35: tombola.playlist.v1.UploadPart
-	(*Listing)(nil),           // 36: tombola.playlist.v1.Listing
-	(*Part)(nil),              // 37: tombola.playlist.v1.Part
-	(*Cue)(nil),               // 38: tombola.playlist.v1.Cue
-	(*PartInput)(nil),         // 39: tombola.playlist.v1.PartInput
-	(*Rung)(nil),              // 40: tombola.playlist.v1.Rung
-	(*Access)(nil),            // 41: tombola.playlist.v1.Access
-	(*RecordingOrder)(nil),    // 42: tombola.playlist.v1.RecordingOrder
-	(*RecordingLog)(nil),      // 43: tombola.playlist.v1.RecordingLog
-	(*Entry)(nil),             // 44: tombola.playlist.v1.Entry
-	(*Notice)(nil),            // 45: tombola.playlist.v1.Notice
-	(*Uploads)(nil),           // 46: tombola.playlist.v1.Uploads
-	(*CommittedParts)(nil),    // 47: tombola.playlist.v1.CommittedParts
+	(*Release)(nil),           // 3: tombola.playlist.v1.Release
+	(*Adopt)(nil),             // 4: tombola.playlist.v1.Adopt
+	(*Segment)(nil),           // 5: tombola.playlist.v1.Segment
+	(*Lease)(nil),             // 6: tombola.playlist.v1.Lease
+	(*Open)(nil),              // 7: tombola.playlist.v1.Open
+	(*Decide)(nil),            // 8: tombola.playlist.v1.Decide
+	(*ReconnectSettings)(nil), // 9: tombola.playlist.v1.ReconnectSettings
+	(*AddSlate)(nil),          // 10: tombola.playlist.v1.AddSlate
+	(*Post)(nil),              // 11: tombola.playlist.v1.Post
+	(*AddPart)(nil),           // 12: tombola.playlist.v1.AddPart
+	(*Withdraw)(nil),          // 13: tombola.playlist.v1.Withdraw
+	(*GapReport)(nil),         // 14: tombola.playlist.v1.GapReport
+	(*Dispute)(nil),           // 15: tombola.playlist.v1.Dispute
+	(*LookUp)(nil),            // 16: tombola.playlist.v1.LookUp
+	(*Abort)(nil),             // 17: tombola.playlist.v1.Abort
+	(*Start)(nil),             // 18: tombola.playlist.v1.Start
+	(*Handshake)(nil),         // 19: tombola.playlist.v1.Handshake
+	(*Sender)(nil),            // 20: tombola.playlist.v1.Sender
+	(*Switch)(nil),            // 21: tombola.playlist.v1.Switch
+	(*End)(nil),               // 22: tombola.playlist.v1.End
+	(*Skip)(nil),              // 23: tombola.playlist.v1.Skip
+	(*Leap)(nil),              // 24: tombola.playlist.v1.Leap
+	(*ChannelControl)(nil),    // 25: tombola.playlist.v1.ChannelControl
+	(*Forget)(nil),            // 26: tombola.playlist.v1.Forget
+	(*Collect)(nil),           // 27: tombola.playlist.v1.Collect
+	(*Announce)(nil),          // 28: tombola.playlist.v1.Announce
+	(*Report)(nil),            // 29: tombola.playlist.v1.Report
+	(*DeliveredEvent)(nil),    // 30: tombola.playlist.v1.DeliveredEvent
+	(*Result)(nil),            // 31: tombola.playlist.v1.Result
+	(*Demand)(nil),            // 32: tombola.playlist.v1.Demand
+	(*Collect_Answer)(nil),    // 33: tombola.playlist.v1.Collect.Answer
+	(*Reading)(nil),           // 34: tombola.playlist.v1.Reading
+	(*UploadClaim)(nil),       // 35: tombola.playlist.v1.UploadClaim
+	(*Withdrawal)(nil),        // 36: tombola.playlist.v1.Withdrawal
+	(*UploadPart)(nil),        // 37: tombola.playlist.v1.UploadPart
+	(*Listing)(nil),           // 38: tombola.playlist.v1.Listing
+	(*Part)(nil),              // 39: tombola.playlist.v1.Part
+	(*Cue)(nil),               // 40: tombola.playlist.v1.Cue
+	(*PartInput)(nil),         // 41: tombola.playlist.v1.PartInput
+	(*Rung)(nil),              // 42: tombola.playlist.v1.Rung
+	(*Access)(nil),            // 43: tombola.playlist.v1.Access
+	(*RecordingOrder)(nil),    // 44: tombola.playlist.v1.RecordingOrder
+	(*RecordingLog)(nil),      // 45: tombola.playlist.v1.RecordingLog
+	(*Entry)(nil),             // 46: tombola.playlist.v1.Entry
+	(*Notice)(nil),            // 47: tombola.playlist.v1.Notice
+	(*Uploads)(nil),           // 48: tombola.playlist.v1.Uploads
+	(*CommittedParts)(nil),    // 49: tombola.playlist.v1.CommittedParts
 }
 var file_tombola_playlist_v1_command_proto_depIdxs = []int32{
-	32, // 0: tombola.playlist.v1.Batch.readings:type_name -> tombola.playlist.v1.Reading
+	34, // 0: tombola.playlist.v1.Batch.readings:type_name -> tombola.playlist.v1.Reading
 	1,  // 1: tombola.playlist.v1.Batch.commands:type_name -> tombola.playlist.v1.Command
 	2,  // 2: tombola.playlist.v1.Batch.restored:type_name -> tombola.playlist.v1.Restored
-	4,  // 3: tombola.playlist.v1.Command.lease:type_name -> tombola.playlist.v1.Lease
-	5,  // 4: tombola.playlist.v1.Command.open:type_name -> tombola.playlist.v1.Open
-	6,  // 5: tombola.playlist.v1.Command.decide:type_name -> tombola.playlist.v1.Decide
-	12, // 6: tombola.playlist.v1.Command.gap_report:type_name -> tombola.playlist.v1.GapReport
-	13, // 7: tombola.playlist.v1.Command.dispute:type_name -> tombola.playlist.v1.Dispute
-	15, // 8: tombola.playlist.v1.Command.abort:type_name -> tombola.playlist.v1.Abort
-	16, // 9: tombola.playlist.v1.Command.start:type_name -> tombola.playlist.v1.Start
-	20, // 10: tombola.playlist.v1.Command.end:type_name -> tombola.playlist.v1.End
-	21, // 11: tombola.playlist.v1.Command.skip:type_name -> tombola.playlist.v1.Skip
-	22, // 12: tombola.playlist.v1.Command.leap:type_name -> tombola.playlist.v1.Leap
-	23, // 13: tombola.playlist.v1.Command.channel_control:type_name -> tombola.playlist.v1.ChannelControl
-	24, // 14: tombola.playlist.v1.Command.forget:type_name -> tombola.playlist.v1.Forget
-	25, // 15: tombola.playlist.v1.Command.collect:type_name -> tombola.playlist.v1.Collect
-	26, // 16: tombola.playlist.v1.Command.announce:type_name -> tombola.playlist.v1.Announce
-	27, // 17: tombola.playlist.v1.Command.report:type_name -> tombola.playlist.v1.Report
-	28, // 18: tombola.playlist.v1.Command.delivered_event:type_name -> tombola.playlist.v1.DeliveredEvent
-	33, // 19: tombola.playlist.v1.Command.upload_claim:type_name -> tombola.playlist.v1.UploadClaim
-	10, // 20: tombola.playlist.v1.Command.add_part:type_name -> tombola.playlist.v1.AddPart
-	11, // 21: tombola.playlist.v1.Command.withdraw:type_name -> tombola.playlist.v1.Withdraw
-	34, // 22: tombola.playlist.v1.Command.confirm_withdrawal:type_name -> tombola.playlist.v1.Withdrawal
-	17, // 23: tombola.playlist.v1.Command.handshake:type_name -> tombola.playlist.v1.Handshake
-	14, // 24: tombola.playlist.v1.Command.look_up:type_name -> tombola.playlist.v1.LookUp
-	8,  // 25: tombola.playlist.v1.Command.add_slate:type_name -> tombola.playlist.v1.AddSlate
-	9,  // 26: tombola.playlist.v1.Command.post:type_name -> tombola.playlist.v1.Post
-	35, // 27: tombola.playlist.v1.Segment.part:type_name -> tombola.playlist.v1.UploadPart
-	3,  // 28: tombola.playlist.v1.Lease.segment:type_name -> tombola.playlist.v1.Segment
-	3,  // 29: tombola.playlist.v1.Open.segment:type_name -> tombola.playlist.v1.Segment
-	3,  // 30: tombola.playlist.v1.Decide.segment:type_name -> tombola.playlist.v1.Segment
-	36, // 31: tombola.playlist.v1.Decide.listing:type_name -> tombola.playlist.v1.Listing
-	37, // 32: tombola.playlist.v1.Decide.parts:type_name -> tombola.playlist.v1.Part
-	7,  // 33: tombola.playlist.v1.Decide.reconnect:type_name -> tombola.playlist.v1.ReconnectSettings
-	3,  // 34: tombola.playlist.v1.AddSlate.segment:type_name -> tombola.playlist.v1.Segment
-	36, // 35: tombola.playlist.v1.AddSlate.listing:type_name -> tombola.playlist.v1.Listing
-	7,  // 36: tombola.playlist.v1.AddSlate.reconnect:type_name -> tombola.playlist.v1.ReconnectSettings
-	38, // 37: tombola.playlist.v1.Post.cue:type_name -> tombola.playlist.v1.Cue
-	3,  // 38: tombola.playlist.v1.AddPart.segment:type_name -> tombola.playlist.v1.Segment
-	37, // 39: tombola.playlist.v1.AddPart.part:type_name -> tombola.playlist.v1.Part
-	39, // 40: tombola.playlist.v1.AddPart.input:type_name -> tombola.playlist.v1.PartInput
-	3,  // 41: tombola.playlist.v1.GapReport.segment:type_name -> tombola.playlist.v1.Segment
-	3,  // 42: tombola.playlist.v1.Dispute.segment:type_name -> tombola.playlist.v1.Segment
-	3,  // 43: tombola.playlist.v1.Abort.segment:type_name -> tombola.playlist.v1.Segment
-	40, // 44: tombola.playlist.v1.Start.ladder:type_name -> tombola.playlist.v1.Rung
-	18, // 45: tombola.playlist.v1.Start.sender:type_name -> tombola.playlist.v1.Sender
-	19, // 46: tombola.playlist.v1.Sender.switch:type_name -> tombola.playlist.v1.Switch
-	41, // 47: tombola.playlist.v1.ChannelControl.access:type_name -> tombola.playlist.v1.Access
-	42, // 48: tombola.playlist.v1.ChannelControl.recording:type_name -> tombola.playlist.v1.RecordingOrder
-	43, // 49: tombola.playlist.v1.ChannelControl.recording_log:type_name -> tombola.playlist.v1.RecordingLog
-	31, // 50: tombola.playlist.v1.Collect.answers:type_name -> tombola.playlist.v1.Collect.Answer
-	44, // 51: tombola.playlist.v1.Result.entry:type_name -> tombola.playlist.v1.Entry
-	45, // 52: tombola.playlist.v1.Result.notices:type_name -> tombola.playlist.v1.Notice
-	46, // 53: tombola.playlist.v1.Result.uploads:type_name -> tombola.playlist.v1.Uploads
-	47, // 54: tombola.playlist.v1.Result.committed:type_name -> tombola.playlist.v1.CommittedParts
-	38, // 55: tombola.playlist.v1.Result.cues:type_name -> tombola.playlist.v1.Cue
-	30, // 56: tombola.playlist.v1.Result.demand:type_name -> tombola.playlist.v1.Demand
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	6,  // 3: tombola.playlist.v1.Command.lease:type_name -> tombola.playlist.v1.Lease
+	7,  // 4: tombola.playlist.v1.Command.open:type_name -> tombola.playlist.v1.Open
+	8,  // 5: tombola.playlist.v1.Command.decide:type_name -> tombola.playlist.v1.Decide
+	14, // 6: tombola.playlist.v1.Command.gap_report:type_name -> tombola.playlist.v1.GapReport
+	15, // 7: tombola.playlist.v1.Command.dispute:type_name -> tombola.playlist.v1.Dispute
+	17, // 8: tombola.playlist.v1.Command.abort:type_name -> tombola.playlist.v1.Abort
+	18, // 9: tombola.playlist.v1.Command.start:type_name -> tombola.playlist.v1.Start
+	22, // 10: tombola.playlist.v1.Command.end:type_name -> tombola.playlist.v1.End
+	23, // 11: tombola.playlist.v1.Command.skip:type_name -> tombola.playlist.v1.Skip
+	24, // 12: tombola.playlist.v1.Command.leap:type_name -> tombola.playlist.v1.Leap
+	25, // 13: tombola.playlist.v1.Command.channel_control:type_name -> tombola.playlist.v1.ChannelControl
+	26, // 14: tombola.playlist.v1.Command.forget:type_name -> tombola.playlist.v1.Forget
+	27, // 15: tombola.playlist.v1.Command.collect:type_name -> tombola.playlist.v1.Collect
+	28, // 16: tombola.playlist.v1.Command.announce:type_name -> tombola.playlist.v1.Announce
+	29, // 17: tombola.playlist.v1.Command.report:type_name -> tombola.playlist.v1.Report
+	30, // 18: tombola.playlist.v1.Command.delivered_event:type_name -> tombola.playlist.v1.DeliveredEvent
+	35, // 19: tombola.playlist.v1.Command.upload_claim:type_name -> tombola.playlist.v1.UploadClaim
+	12, // 20: tombola.playlist.v1.Command.add_part:type_name -> tombola.playlist.v1.AddPart
+	13, // 21: tombola.playlist.v1.Command.withdraw:type_name -> tombola.playlist.v1.Withdraw
+	36, // 22: tombola.playlist.v1.Command.confirm_withdrawal:type_name -> tombola.playlist.v1.Withdrawal
+	19, // 23: tombola.playlist.v1.Command.handshake:type_name -> tombola.playlist.v1.Handshake
+	16, // 24: tombola.playlist.v1.Command.look_up:type_name -> tombola.playlist.v1.LookUp
+	10, // 25: tombola.playlist.v1.Command.add_slate:type_name -> tombola.playlist.v1.AddSlate
+	11, // 26: tombola.playlist.v1.Command.post:type_name -> tombola.playlist.v1.Post
+	3,  // 27: tombola.playlist.v1.Command.release:type_name -> tombola.playlist.v1.Release
+	4,  // 28: tombola.playlist.v1.Command.adopt:type_name -> tombola.playlist.v1.Adopt
+	2,  // 29: tombola.playlist.v1.Adopt.lost:type_name -> tombola.playlist.v1.Restored
+	37, // 30: tombola.playlist.v1.Segment.part:type_name -> tombola.playlist.v1.UploadPart
+	5,  // 31: tombola.playlist.v1.Lease.segment:type_name -> tombola.playlist.v1.Segment
+	5,  // 32: tombola.playlist.v1.Open.segment:type_name -> tombola.playlist.v1.Segment
+	5,  // 33: tombola.playlist.v1.Decide.segment:type_name -> tombola.playlist.v1.Segment
+	38, // 34: tombola.playlist.v1.Decide.listing:type_name -> tombola.playlist.v1.Listing
+	39, // 35: tombola.playlist.v1.Decide.parts:type_name -> tombola.playlist.v1.Part
+	9,  // 36: tombola.playlist.v1.Decide.reconnect:type_name -> tombola.playlist.v1.ReconnectSettings
+	5,  // 37: tombola.playlist.v1.AddSlate.segment:type_name -> tombola.playlist.v1.Segment
+	38, // 38: tombola.playlist.v1.AddSlate.listing:type_name -> tombola.playlist.v1.Listing
+	9,  // 39: tombola.playlist.v1.AddSlate.reconnect:type_name -> tombola.playlist.v1.ReconnectSettings
+	40, // 40: tombola.playlist.v1.Post.cue:type_name -> tombola.playlist.v1.Cue
+	5,  // 41: tombola.playlist.v1.AddPart.segment:type_name -> tombola.playlist.v1.Segment
+	39, // 42: tombola.playlist.v1.AddPart.part:type_name -> tombola.playlist.v1.Part
+	41, // 43: tombola.playlist.v1.AddPart.input:type_name -> tombola.playlist.v1.PartInput
+	5,  // 44: tombola.playlist.v1.GapReport.segment:type_name -> tombola.playlist.v1.Segment
+	5,  // 45: tombola.playlist.v1.Dispute.segment:type_name -> tombola.playlist.v1.Segment
+	5,  // 46: tombola.playlist.v1.Abort.segment:type_name -> tombola.playlist.v1.Segment
+	42, // 47: tombola.playlist.v1.Start.ladder:type_name -> tombola.playlist.v1.Rung
+	20, // 48: tombola.playlist.v1.Start.sender:type_name -> tombola.playlist.v1.Sender
+	21, // 49: tombola.playlist.v1.Sender.switch:type_name -> tombola.playlist.v1.Switch
+	43, // 50: tombola.playlist.v1.ChannelControl.access:type_name -> tombola.playlist.v1.Access
+	44, // 51: tombola.playlist.v1.ChannelControl.recording:type_name -> tombola.playlist.v1.RecordingOrder
+	45, // 52: tombola.playlist.v1.ChannelControl.recording_log:type_name -> tombola.playlist.v1.RecordingLog
+	33, // 53: tombola.playlist.v1.Collect.answers:type_name -> tombola.playlist.v1.Collect.Answer
+	46, // 54: tombola.playlist.v1.Result.entry:type_name -> tombola.playlist.v1.Entry
+	47, // 55: tombola.playlist.v1.Result.notices:type_name -> tombola.playlist.v1.Notice
+	48, // 56: tombola.playlist.v1.Result.uploads:type_name -> tombola.playlist.v1.Uploads
+	49, // 57: tombola.playlist.v1.Result.committed:type_name -> tombola.playlist.v1.CommittedParts
+	40, // 58: tombola.playlist.v1.Result.cues:type_name -> tombola.playlist.v1.Cue
+	32, // 59: tombola.playlist.v1.Result.demand:type_name -> tombola.playlist.v1.Demand
+	60, // [60:60] is the sub-list for method output_type
+	60, // [60:60] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_tombola_playlist_v1_command_proto_init() }
@@ -3014,6 +3168,8 @@ func file_tombola_playlist_v1_command_proto_init() {
 		(*Command_LookUp)(nil),
 		(*Command_AddSlate)(nil),
 		(*Command_Post)(nil),
+		(*Command_Release)(nil),
+		(*Command_Adopt)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3021,7 +3177,7 @@ func file_tombola_playlist_v1_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_playlist_v1_command_proto_rawDesc), len(file_tombola_playlist_v1_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   32,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

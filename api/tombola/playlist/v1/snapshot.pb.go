@@ -229,11 +229,14 @@ type Channel struct {
 	// Since version 7.
 	RightParts []*Withdrawal `protobuf:"bytes,29,rep,name=right_parts,json=rightParts" json:"right_parts,omitempty"`
 	// One for each of the last sessions. Since version 7.
-	Connections   []uint64        `protobuf:"fixed64,50,rep,packed,name=connections" json:"connections,omitempty"`
-	Unseen        *UnseenUsage    `protobuf:"bytes,60,opt,name=unseen" json:"unseen,omitempty"`
-	ListedRanges  []*ListedRange  `protobuf:"bytes,61,rep,name=listed_ranges,json=listedRanges" json:"listed_ranges,omitempty"`
-	Reconnect     *ReconnectState `protobuf:"bytes,70,opt,name=reconnect" json:"reconnect,omitempty"`
-	Cues          *CueQueue       `protobuf:"bytes,71,opt,name=cues" json:"cues,omitempty"`
+	Connections  []uint64        `protobuf:"fixed64,50,rep,packed,name=connections" json:"connections,omitempty"`
+	Unseen       *UnseenUsage    `protobuf:"bytes,60,opt,name=unseen" json:"unseen,omitempty"`
+	ListedRanges []*ListedRange  `protobuf:"bytes,61,rep,name=listed_ranges,json=listedRanges" json:"listed_ranges,omitempty"`
+	Reconnect    *ReconnectState `protobuf:"bytes,70,opt,name=reconnect" json:"reconnect,omitempty"`
+	Cues         *CueQueue       `protobuf:"bytes,71,opt,name=cues" json:"cues,omitempty"`
+	// The epoch of the last Release or Adopt, and which of the two that was.
+	MoveEpoch     uint32 `protobuf:"varint,400,opt,name=move_epoch,json=moveEpoch" json:"move_epoch,omitempty"`
+	Released      bool   `protobuf:"varint,401,opt,name=released" json:"released,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -504,6 +507,20 @@ func (x *Channel) GetCues() *CueQueue {
 		return x.Cues
 	}
 	return nil
+}
+
+func (x *Channel) GetMoveEpoch() uint32 {
+	if x != nil {
+		return x.MoveEpoch
+	}
+	return 0
+}
+
+func (x *Channel) GetReleased() bool {
+	if x != nil {
+		return x.Released
+	}
+	return false
 }
 
 // A ListedRange is consecutive positions that one gateway listed.
@@ -1418,7 +1435,7 @@ const file_tombola_playlist_v1_snapshot_proto_rawDesc = "" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x12\n" +
 	"\x04turn\x18\x02 \x01(\rR\x04turn\x12\x14\n" +
 	"\x05times\x18\x03 \x01(\rR\x05times\x12\x14\n" +
-	"\x05until\x18\x04 \x01(\x04R\x05until\"\xdc\v\n" +
+	"\x05until\x18\x04 \x01(\x04R\x05until\"\xa5\f\n" +
 	"\aChannel\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06nonces\x18\x02 \x03(\fR\x06nonces\x12\x1a\n" +
@@ -1457,7 +1474,10 @@ const file_tombola_playlist_v1_snapshot_proto_rawDesc = "" +
 	"\x06unseen\x18< \x01(\v2 .tombola.playlist.v1.UnseenUsageR\x06unseen\x12K\n" +
 	"\rlisted_ranges\x18= \x03(\v2 .tombola.playlist.v1.ListedRangeB\x04\x88\xb5\x18\bR\flistedRanges\x12G\n" +
 	"\treconnect\x18F \x01(\v2#.tombola.playlist.v1.ReconnectStateB\x04\x88\xb5\x18\bR\treconnect\x127\n" +
-	"\x04cues\x18G \x01(\v2\x1d.tombola.playlist.v1.CueQueueB\x04\x88\xb5\x18\bR\x04cues\"Y\n" +
+	"\x04cues\x18G \x01(\v2\x1d.tombola.playlist.v1.CueQueueB\x04\x88\xb5\x18\bR\x04cues\x12$\n" +
+	"\n" +
+	"move_epoch\x18\x90\x03 \x01(\rB\x04\x88\xb5\x18\bR\tmoveEpoch\x12!\n" +
+	"\breleased\x18\x91\x03 \x01(\bB\x04\x88\xb5\x18\bR\breleased\"Y\n" +
 	"\vListedRange\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x16\n" +

@@ -51,9 +51,24 @@ const (
 	// CellServiceAwaitCellArchiveProcedure is the fully-qualified name of the CellService's
 	// AwaitCellArchive RPC.
 	CellServiceAwaitCellArchiveProcedure = "/tombola.v1.CellService/AwaitCellArchive"
+	// CellServiceAwaitControlsProcedure is the fully-qualified name of the CellService's AwaitControls
+	// RPC.
+	CellServiceAwaitControlsProcedure = "/tombola.v1.CellService/AwaitControls"
+	// CellServiceDescribeChannelsProcedure is the fully-qualified name of the CellService's
+	// DescribeChannels RPC.
+	CellServiceDescribeChannelsProcedure = "/tombola.v1.CellService/DescribeChannels"
+	// CellServiceReleaseChannelProcedure is the fully-qualified name of the CellService's
+	// ReleaseChannel RPC.
+	CellServiceReleaseChannelProcedure = "/tombola.v1.CellService/ReleaseChannel"
+	// CellServiceAdoptChannelProcedure is the fully-qualified name of the CellService's AdoptChannel
+	// RPC.
+	CellServiceAdoptChannelProcedure = "/tombola.v1.CellService/AdoptChannel"
 	// ReportServiceReportCellProcedure is the fully-qualified name of the ReportService's ReportCell
 	// RPC.
 	ReportServiceReportCellProcedure = "/tombola.v1.ReportService/ReportCell"
+	// ReportServiceReadCatalogProcedure is the fully-qualified name of the ReportService's ReadCatalog
+	// RPC.
+	ReportServiceReadCatalogProcedure = "/tombola.v1.ReportService/ReadCatalog"
 )
 
 // CellServiceClient is a client for the tombola.v1.CellService service.
@@ -72,6 +87,14 @@ type CellServiceClient interface {
 	ListRevokedInCell(context.Context, *v1.ListRevokedRequest) (*v1.ListRevokedResponse, error)
 	// Ledger node. Returns once the archive of the node that is asked has an entry of the cell's.
 	AwaitCellArchive(context.Context, *v1.AwaitCellArchiveRequest) (*v1.AwaitArchiveResponse, error)
+	// Returns once the cell has a version of the catalog, and its playlist groups enforce that.
+	AwaitControls(context.Context, *v1.AwaitControlsRequest) (*v1.AwaitControlsResponse, error)
+	// What the playlist groups know of channels.
+	DescribeChannels(context.Context, *v1.DescribeChannelsRequest) (*v1.DescribeChannelsResponse, error)
+	// The first step of a move. It is refused until the channel has long been off air. From then on the cell starts no broadcast of it.
+	ReleaseChannel(context.Context, *v1.ReleaseChannelRequest) (*v1.ReleaseChannelResponse, error)
+	// The second step. The channel goes on from where its old cell left off.
+	AdoptChannel(context.Context, *v1.AdoptChannelRequest) (*v1.AdoptChannelResponse, error)
 }
 
 // NewCellServiceClient constructs a client for the tombola.v1.CellService service. By default, it
@@ -127,6 +150,30 @@ func NewCellServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(cellServiceMethods.ByName("AwaitCellArchive")),
 			connect.WithClientOptions(opts...),
 		),
+		awaitControls: connect.NewClient[v1.AwaitControlsRequest, v1.AwaitControlsResponse](
+			httpClient,
+			baseURL+CellServiceAwaitControlsProcedure,
+			connect.WithSchema(cellServiceMethods.ByName("AwaitControls")),
+			connect.WithClientOptions(opts...),
+		),
+		describeChannels: connect.NewClient[v1.DescribeChannelsRequest, v1.DescribeChannelsResponse](
+			httpClient,
+			baseURL+CellServiceDescribeChannelsProcedure,
+			connect.WithSchema(cellServiceMethods.ByName("DescribeChannels")),
+			connect.WithClientOptions(opts...),
+		),
+		releaseChannel: connect.NewClient[v1.ReleaseChannelRequest, v1.ReleaseChannelResponse](
+			httpClient,
+			baseURL+CellServiceReleaseChannelProcedure,
+			connect.WithSchema(cellServiceMethods.ByName("ReleaseChannel")),
+			connect.WithClientOptions(opts...),
+		),
+		adoptChannel: connect.NewClient[v1.AdoptChannelRequest, v1.AdoptChannelResponse](
+			httpClient,
+			baseURL+CellServiceAdoptChannelProcedure,
+			connect.WithSchema(cellServiceMethods.ByName("AdoptChannel")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -139,6 +186,10 @@ type cellServiceClient struct {
 	raiseFloor        *connect.Client[v1.RaiseFloorRequest, v1.RaiseFloorResponse]
 	listRevokedInCell *connect.Client[v1.ListRevokedRequest, v1.ListRevokedResponse]
 	awaitCellArchive  *connect.Client[v1.AwaitCellArchiveRequest, v1.AwaitArchiveResponse]
+	awaitControls     *connect.Client[v1.AwaitControlsRequest, v1.AwaitControlsResponse]
+	describeChannels  *connect.Client[v1.DescribeChannelsRequest, v1.DescribeChannelsResponse]
+	releaseChannel    *connect.Client[v1.ReleaseChannelRequest, v1.ReleaseChannelResponse]
+	adoptChannel      *connect.Client[v1.AdoptChannelRequest, v1.AdoptChannelResponse]
 }
 
 // ReadCell calls tombola.v1.CellService.ReadCell.
@@ -204,6 +255,42 @@ func (c *cellServiceClient) AwaitCellArchive(ctx context.Context, req *v1.AwaitC
 	return nil, err
 }
 
+// AwaitControls calls tombola.v1.CellService.AwaitControls.
+func (c *cellServiceClient) AwaitControls(ctx context.Context, req *v1.AwaitControlsRequest) (*v1.AwaitControlsResponse, error) {
+	response, err := c.awaitControls.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// DescribeChannels calls tombola.v1.CellService.DescribeChannels.
+func (c *cellServiceClient) DescribeChannels(ctx context.Context, req *v1.DescribeChannelsRequest) (*v1.DescribeChannelsResponse, error) {
+	response, err := c.describeChannels.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ReleaseChannel calls tombola.v1.CellService.ReleaseChannel.
+func (c *cellServiceClient) ReleaseChannel(ctx context.Context, req *v1.ReleaseChannelRequest) (*v1.ReleaseChannelResponse, error) {
+	response, err := c.releaseChannel.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// AdoptChannel calls tombola.v1.CellService.AdoptChannel.
+func (c *cellServiceClient) AdoptChannel(ctx context.Context, req *v1.AdoptChannelRequest) (*v1.AdoptChannelResponse, error) {
+	response, err := c.adoptChannel.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // CellServiceHandler is an implementation of the tombola.v1.CellService service.
 type CellServiceHandler interface {
 	// Gateway. Returns the bans and orders that its copy of the money group may lack, and may renew its lease on that copy.
@@ -220,6 +307,14 @@ type CellServiceHandler interface {
 	ListRevokedInCell(context.Context, *v1.ListRevokedRequest) (*v1.ListRevokedResponse, error)
 	// Ledger node. Returns once the archive of the node that is asked has an entry of the cell's.
 	AwaitCellArchive(context.Context, *v1.AwaitCellArchiveRequest) (*v1.AwaitArchiveResponse, error)
+	// Returns once the cell has a version of the catalog, and its playlist groups enforce that.
+	AwaitControls(context.Context, *v1.AwaitControlsRequest) (*v1.AwaitControlsResponse, error)
+	// What the playlist groups know of channels.
+	DescribeChannels(context.Context, *v1.DescribeChannelsRequest) (*v1.DescribeChannelsResponse, error)
+	// The first step of a move. It is refused until the channel has long been off air. From then on the cell starts no broadcast of it.
+	ReleaseChannel(context.Context, *v1.ReleaseChannelRequest) (*v1.ReleaseChannelResponse, error)
+	// The second step. The channel goes on from where its old cell left off.
+	AdoptChannel(context.Context, *v1.AdoptChannelRequest) (*v1.AdoptChannelResponse, error)
 }
 
 // NewCellServiceHandler builds an HTTP handler from the service implementation. It returns the path
@@ -271,6 +366,30 @@ func NewCellServiceHandler(svc CellServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(cellServiceMethods.ByName("AwaitCellArchive")),
 		connect.WithHandlerOptions(opts...),
 	)
+	cellServiceAwaitControlsHandler := connect.NewUnaryHandlerSimple(
+		CellServiceAwaitControlsProcedure,
+		svc.AwaitControls,
+		connect.WithSchema(cellServiceMethods.ByName("AwaitControls")),
+		connect.WithHandlerOptions(opts...),
+	)
+	cellServiceDescribeChannelsHandler := connect.NewUnaryHandlerSimple(
+		CellServiceDescribeChannelsProcedure,
+		svc.DescribeChannels,
+		connect.WithSchema(cellServiceMethods.ByName("DescribeChannels")),
+		connect.WithHandlerOptions(opts...),
+	)
+	cellServiceReleaseChannelHandler := connect.NewUnaryHandlerSimple(
+		CellServiceReleaseChannelProcedure,
+		svc.ReleaseChannel,
+		connect.WithSchema(cellServiceMethods.ByName("ReleaseChannel")),
+		connect.WithHandlerOptions(opts...),
+	)
+	cellServiceAdoptChannelHandler := connect.NewUnaryHandlerSimple(
+		CellServiceAdoptChannelProcedure,
+		svc.AdoptChannel,
+		connect.WithSchema(cellServiceMethods.ByName("AdoptChannel")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/tombola.v1.CellService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case CellServiceReadCellProcedure:
@@ -287,6 +406,14 @@ func NewCellServiceHandler(svc CellServiceHandler, opts ...connect.HandlerOption
 			cellServiceListRevokedInCellHandler.ServeHTTP(w, r)
 		case CellServiceAwaitCellArchiveProcedure:
 			cellServiceAwaitCellArchiveHandler.ServeHTTP(w, r)
+		case CellServiceAwaitControlsProcedure:
+			cellServiceAwaitControlsHandler.ServeHTTP(w, r)
+		case CellServiceDescribeChannelsProcedure:
+			cellServiceDescribeChannelsHandler.ServeHTTP(w, r)
+		case CellServiceReleaseChannelProcedure:
+			cellServiceReleaseChannelHandler.ServeHTTP(w, r)
+		case CellServiceAdoptChannelProcedure:
+			cellServiceAdoptChannelHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -324,10 +451,28 @@ func (UnimplementedCellServiceHandler) AwaitCellArchive(context.Context, *v1.Awa
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.CellService.AwaitCellArchive is not implemented"))
 }
 
+func (UnimplementedCellServiceHandler) AwaitControls(context.Context, *v1.AwaitControlsRequest) (*v1.AwaitControlsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.CellService.AwaitControls is not implemented"))
+}
+
+func (UnimplementedCellServiceHandler) DescribeChannels(context.Context, *v1.DescribeChannelsRequest) (*v1.DescribeChannelsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.CellService.DescribeChannels is not implemented"))
+}
+
+func (UnimplementedCellServiceHandler) ReleaseChannel(context.Context, *v1.ReleaseChannelRequest) (*v1.ReleaseChannelResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.CellService.ReleaseChannel is not implemented"))
+}
+
+func (UnimplementedCellServiceHandler) AdoptChannel(context.Context, *v1.AdoptChannelRequest) (*v1.AdoptChannelResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.CellService.AdoptChannel is not implemented"))
+}
+
 // ReportServiceClient is a client for the tombola.v1.ReportService service.
 type ReportServiceClient interface {
 	// A cell's leader. Takes the verdicts and orders that the cell has committed, and answers once they are archived.
 	ReportCell(context.Context, *v1.ReportCellRequest) (*v1.ReportCellResponse, error)
+	// The leader of a cell on nodes of its own. Returns what its copy of the catalog lacks, and waits a moment if that is nothing.
+	ReadCatalog(context.Context, *v1.ReadCatalogRequest) (*v1.Catalog, error)
 }
 
 // NewReportServiceClient constructs a client for the tombola.v1.ReportService service. By default,
@@ -347,12 +492,19 @@ func NewReportServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(reportServiceMethods.ByName("ReportCell")),
 			connect.WithClientOptions(opts...),
 		),
+		readCatalog: connect.NewClient[v1.ReadCatalogRequest, v1.Catalog](
+			httpClient,
+			baseURL+ReportServiceReadCatalogProcedure,
+			connect.WithSchema(reportServiceMethods.ByName("ReadCatalog")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // reportServiceClient implements ReportServiceClient.
 type reportServiceClient struct {
-	reportCell *connect.Client[v1.ReportCellRequest, v1.ReportCellResponse]
+	reportCell  *connect.Client[v1.ReportCellRequest, v1.ReportCellResponse]
+	readCatalog *connect.Client[v1.ReadCatalogRequest, v1.Catalog]
 }
 
 // ReportCell calls tombola.v1.ReportService.ReportCell.
@@ -364,10 +516,21 @@ func (c *reportServiceClient) ReportCell(ctx context.Context, req *v1.ReportCell
 	return nil, err
 }
 
+// ReadCatalog calls tombola.v1.ReportService.ReadCatalog.
+func (c *reportServiceClient) ReadCatalog(ctx context.Context, req *v1.ReadCatalogRequest) (*v1.Catalog, error) {
+	response, err := c.readCatalog.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ReportServiceHandler is an implementation of the tombola.v1.ReportService service.
 type ReportServiceHandler interface {
 	// A cell's leader. Takes the verdicts and orders that the cell has committed, and answers once they are archived.
 	ReportCell(context.Context, *v1.ReportCellRequest) (*v1.ReportCellResponse, error)
+	// The leader of a cell on nodes of its own. Returns what its copy of the catalog lacks, and waits a moment if that is nothing.
+	ReadCatalog(context.Context, *v1.ReadCatalogRequest) (*v1.Catalog, error)
 }
 
 // NewReportServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -383,10 +546,18 @@ func NewReportServiceHandler(svc ReportServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(reportServiceMethods.ByName("ReportCell")),
 		connect.WithHandlerOptions(opts...),
 	)
+	reportServiceReadCatalogHandler := connect.NewUnaryHandlerSimple(
+		ReportServiceReadCatalogProcedure,
+		svc.ReadCatalog,
+		connect.WithSchema(reportServiceMethods.ByName("ReadCatalog")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/tombola.v1.ReportService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case ReportServiceReportCellProcedure:
 			reportServiceReportCellHandler.ServeHTTP(w, r)
+		case ReportServiceReadCatalogProcedure:
+			reportServiceReadCatalogHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -398,4 +569,8 @@ type UnimplementedReportServiceHandler struct{}
 
 func (UnimplementedReportServiceHandler) ReportCell(context.Context, *v1.ReportCellRequest) (*v1.ReportCellResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.ReportService.ReportCell is not implemented"))
+}
+
+func (UnimplementedReportServiceHandler) ReadCatalog(context.Context, *v1.ReadCatalogRequest) (*v1.Catalog, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.ReportService.ReadCatalog is not implemented"))
 }

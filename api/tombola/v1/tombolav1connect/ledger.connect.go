@@ -97,6 +97,9 @@ const (
 	// LedgerServiceSetOperatorKeyProcedure is the fully-qualified name of the LedgerService's
 	// SetOperatorKey RPC.
 	LedgerServiceSetOperatorKeyProcedure = "/tombola.v1.LedgerService/SetOperatorKey"
+	// LedgerServiceSetOperatorCellsProcedure is the fully-qualified name of the LedgerService's
+	// SetOperatorCells RPC.
+	LedgerServiceSetOperatorCellsProcedure = "/tombola.v1.LedgerService/SetOperatorCells"
 	// LedgerServiceListWithdrawalsProcedure is the fully-qualified name of the LedgerService's
 	// ListWithdrawals RPC.
 	LedgerServiceListWithdrawalsProcedure = "/tombola.v1.LedgerService/ListWithdrawals"
@@ -223,6 +226,8 @@ type LedgerServiceClient interface {
 	RetireWorker(context.Context, *v1.RetireWorkerRequest) (*v1.Worker, error)
 	// Admin. A key that the operator has had before is refused.
 	SetOperatorKey(context.Context, *v1.SetOperatorKeyRequest) (*v1.Operator, error)
+	// Admin. Its workers that are in other cells move, each once it has no dispute open.
+	SetOperatorCells(context.Context, *v1.SetOperatorCellsRequest) (*v1.Operator, error)
 	// Admin. Those that are waiting out the unlock period, oldest first.
 	ListWithdrawals(context.Context, *v1.ListWithdrawalsRequest) (*v1.ListWithdrawalsResponse, error)
 	// Admin. Puts the money back where it came from. One that has unlocked is "not_found".
@@ -438,6 +443,12 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(ledgerServiceMethods.ByName("SetOperatorKey")),
 			connect.WithClientOptions(opts...),
 		),
+		setOperatorCells: connect.NewClient[v1.SetOperatorCellsRequest, v1.Operator](
+			httpClient,
+			baseURL+LedgerServiceSetOperatorCellsProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("SetOperatorCells")),
+			connect.WithClientOptions(opts...),
+		),
 		listWithdrawals: connect.NewClient[v1.ListWithdrawalsRequest, v1.ListWithdrawalsResponse](
 			httpClient,
 			baseURL+LedgerServiceListWithdrawalsProcedure,
@@ -651,6 +662,7 @@ type ledgerServiceClient struct {
 	joinWorker         *connect.Client[v1.JoinWorkerRequest, v1.Worker]
 	retireWorker       *connect.Client[v1.RetireWorkerRequest, v1.Worker]
 	setOperatorKey     *connect.Client[v1.SetOperatorKeyRequest, v1.Operator]
+	setOperatorCells   *connect.Client[v1.SetOperatorCellsRequest, v1.Operator]
 	listWithdrawals    *connect.Client[v1.ListWithdrawalsRequest, v1.ListWithdrawalsResponse]
 	cancelWithdrawal   *connect.Client[v1.CancelWithdrawalRequest, v1.CancelWithdrawalResponse]
 	poll               *connect.Client[v1.PollRequest, v1.PollResponse]
@@ -876,6 +888,15 @@ func (c *ledgerServiceClient) RetireWorker(ctx context.Context, req *v1.RetireWo
 // SetOperatorKey calls tombola.v1.LedgerService.SetOperatorKey.
 func (c *ledgerServiceClient) SetOperatorKey(ctx context.Context, req *v1.SetOperatorKeyRequest) (*v1.Operator, error) {
 	response, err := c.setOperatorKey.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SetOperatorCells calls tombola.v1.LedgerService.SetOperatorCells.
+func (c *ledgerServiceClient) SetOperatorCells(ctx context.Context, req *v1.SetOperatorCellsRequest) (*v1.Operator, error) {
+	response, err := c.setOperatorCells.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1208,6 +1229,8 @@ type LedgerServiceHandler interface {
 	RetireWorker(context.Context, *v1.RetireWorkerRequest) (*v1.Worker, error)
 	// Admin. A key that the operator has had before is refused.
 	SetOperatorKey(context.Context, *v1.SetOperatorKeyRequest) (*v1.Operator, error)
+	// Admin. Its workers that are in other cells move, each once it has no dispute open.
+	SetOperatorCells(context.Context, *v1.SetOperatorCellsRequest) (*v1.Operator, error)
 	// Admin. Those that are waiting out the unlock period, oldest first.
 	ListWithdrawals(context.Context, *v1.ListWithdrawalsRequest) (*v1.ListWithdrawalsResponse, error)
 	// Admin. Puts the money back where it came from. One that has unlocked is "not_found".
@@ -1417,6 +1440,12 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		LedgerServiceSetOperatorKeyProcedure,
 		svc.SetOperatorKey,
 		connect.WithSchema(ledgerServiceMethods.ByName("SetOperatorKey")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceSetOperatorCellsHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceSetOperatorCellsProcedure,
+		svc.SetOperatorCells,
+		connect.WithSchema(ledgerServiceMethods.ByName("SetOperatorCells")),
 		connect.WithHandlerOptions(opts...),
 	)
 	ledgerServiceListWithdrawalsHandler := connect.NewUnaryHandlerSimple(
@@ -1651,6 +1680,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceRetireWorkerHandler.ServeHTTP(w, r)
 		case LedgerServiceSetOperatorKeyProcedure:
 			ledgerServiceSetOperatorKeyHandler.ServeHTTP(w, r)
+		case LedgerServiceSetOperatorCellsProcedure:
+			ledgerServiceSetOperatorCellsHandler.ServeHTTP(w, r)
 		case LedgerServiceListWithdrawalsProcedure:
 			ledgerServiceListWithdrawalsHandler.ServeHTTP(w, r)
 		case LedgerServiceCancelWithdrawalProcedure:
@@ -1808,6 +1839,10 @@ func (UnimplementedLedgerServiceHandler) RetireWorker(context.Context, *v1.Retir
 
 func (UnimplementedLedgerServiceHandler) SetOperatorKey(context.Context, *v1.SetOperatorKeyRequest) (*v1.Operator, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.LedgerService.SetOperatorKey is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) SetOperatorCells(context.Context, *v1.SetOperatorCellsRequest) (*v1.Operator, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.LedgerService.SetOperatorCells is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) ListWithdrawals(context.Context, *v1.ListWithdrawalsRequest) (*v1.ListWithdrawalsResponse, error) {
