@@ -1290,10 +1290,13 @@ func (x *ReleaseChannelResponse) GetHandover() []byte {
 }
 
 type AdoptChannelRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Channel       string                 `protobuf:"bytes,1,opt,name=channel,proto3" json:"channel,omitempty"`
-	Epoch         uint32                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Handover      []byte                 `protobuf:"bytes,3,opt,name=handover,proto3" json:"handover,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Channel  string                 `protobuf:"bytes,1,opt,name=channel,proto3" json:"channel,omitempty"`
+	Epoch    uint32                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Handover []byte                 `protobuf:"bytes,3,opt,name=handover,proto3" json:"handover,omitempty"`
+	// Both are set if the old cell is lost: today's date and that of the network's founding, in Unix ms.
+	LostUnixMs    uint64 `protobuf:"varint,20,opt,name=lost_unix_ms,json=lostUnixMs,proto3" json:"lost_unix_ms,omitempty"`
+	FoundedUnixMs uint64 `protobuf:"varint,21,opt,name=founded_unix_ms,json=foundedUnixMs,proto3" json:"founded_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1347,6 +1350,20 @@ func (x *AdoptChannelRequest) GetHandover() []byte {
 		return x.Handover
 	}
 	return nil
+}
+
+func (x *AdoptChannelRequest) GetLostUnixMs() uint64 {
+	if x != nil {
+		return x.LostUnixMs
+	}
+	return 0
+}
+
+func (x *AdoptChannelRequest) GetFoundedUnixMs() uint64 {
+	if x != nil {
+		return x.FoundedUnixMs
+	}
+	return 0
 }
 
 type AdoptChannelResponse struct {
@@ -1646,11 +1663,14 @@ const file_tombola_v1_cell_proto_rawDesc = "" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\"4\n" +
 	"\x16ReleaseChannelResponse\x12\x1a\n" +
-	"\bhandover\x18\x01 \x01(\fR\bhandover\"a\n" +
+	"\bhandover\x18\x01 \x01(\fR\bhandover\"\xab\x01\n" +
 	"\x13AdoptChannelRequest\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1a\n" +
-	"\bhandover\x18\x03 \x01(\fR\bhandover\"\x16\n" +
+	"\bhandover\x18\x03 \x01(\fR\bhandover\x12 \n" +
+	"\flost_unix_ms\x18\x14 \x01(\x04R\n" +
+	"lostUnixMs\x12&\n" +
+	"\x0ffounded_unix_ms\x18\x15 \x01(\x04R\rfoundedUnixMs\"\x16\n" +
 	"\x14AdoptChannelResponse2\xa2\a\n" +
 	"\vCellService\x12E\n" +
 	"\bReadCell\x12\x1b.tombola.v1.ReadCellRequest\x1a\x1c.tombola.v1.ReadCellResponse\x12J\n" +

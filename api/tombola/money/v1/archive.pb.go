@@ -45,6 +45,7 @@ type Batch struct {
 	Sessions       []*Batch_Session       `protobuf:"bytes,10,rep,name=sessions,proto3" json:"sessions,omitempty"`
 	EndedUploaders []*Batch_EndedUploader `protobuf:"bytes,20,rep,name=ended_uploaders,json=endedUploaders,proto3" json:"ended_uploaders,omitempty"`
 	CellEntries    []*Batch_CellEntry     `protobuf:"bytes,30,rep,name=cell_entries,json=cellEntries,proto3" json:"cell_entries,omitempty"`
+	Adoptions      []*Batch_Adoption      `protobuf:"bytes,40,rep,name=adoptions,proto3" json:"adoptions,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -166,6 +167,13 @@ func (x *Batch) GetEndedUploaders() []*Batch_EndedUploader {
 func (x *Batch) GetCellEntries() []*Batch_CellEntry {
 	if x != nil {
 		return x.CellEntries
+	}
+	return nil
+}
+
+func (x *Batch) GetAdoptions() []*Batch_Adoption {
+	if x != nil {
+		return x.Adoptions
 	}
 	return nil
 }
@@ -836,6 +844,60 @@ func (x *Batch_CellEntry) GetCommand() []byte {
 	return nil
 }
 
+// An Adoption is a channel that has come from another cell.
+type Batch_Adoption struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Channel string                 `protobuf:"bytes,1,opt,name=channel,proto3" json:"channel,omitempty"`
+	// A playlist group's Adopt.
+	Adopt         []byte `protobuf:"bytes,2,opt,name=adopt,proto3" json:"adopt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Batch_Adoption) Reset() {
+	*x = Batch_Adoption{}
+	mi := &file_tombola_money_v1_archive_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Batch_Adoption) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Batch_Adoption) ProtoMessage() {}
+
+func (x *Batch_Adoption) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_money_v1_archive_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Batch_Adoption.ProtoReflect.Descriptor instead.
+func (*Batch_Adoption) Descriptor() ([]byte, []int) {
+	return file_tombola_money_v1_archive_proto_rawDescGZIP(), []int{0, 6}
+}
+
+func (x *Batch_Adoption) GetChannel() string {
+	if x != nil {
+		return x.Channel
+	}
+	return ""
+}
+
+func (x *Batch_Adoption) GetAdopt() []byte {
+	if x != nil {
+		return x.Adopt
+	}
+	return nil
+}
+
 type BackupPart_Head struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Moment         *Moment                `protobuf:"bytes,1,opt,name=moment,proto3" json:"moment,omitempty"`
@@ -847,7 +909,7 @@ type BackupPart_Head struct {
 
 func (x *BackupPart_Head) Reset() {
 	*x = BackupPart_Head{}
-	mi := &file_tombola_money_v1_archive_proto_msgTypes[11]
+	mi := &file_tombola_money_v1_archive_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -859,7 +921,7 @@ func (x *BackupPart_Head) String() string {
 func (*BackupPart_Head) ProtoMessage() {}
 
 func (x *BackupPart_Head) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_archive_proto_msgTypes[11]
+	mi := &file_tombola_money_v1_archive_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -900,8 +962,7 @@ var File_tombola_money_v1_archive_proto protoreflect.FileDescriptor
 
 const file_tombola_money_v1_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x1etombola/money/v1/archive.proto\x12\x10tombola.money.v1\x1a\x1etombola/money/v1/history.proto\x1a\x17tombola/v1/docket.proto\"\x8b\n" +
-	"\n" +
+	"\x1etombola/money/v1/archive.proto\x12\x10tombola.money.v1\x1a\x1etombola/money/v1/history.proto\x1a\x17tombola/v1/docket.proto\"\x87\v\n" +
 	"\x05Batch\x120\n" +
 	"\afollows\x18\x01 \x01(\v2\x16.tombola.money.v1.MarkR\afollows\x127\n" +
 	"\aentries\x18\x02 \x03(\v2\x1d.tombola.money.v1.Batch.EntryR\aentries\x12*\n" +
@@ -917,7 +978,8 @@ const file_tombola_money_v1_archive_proto_rawDesc = "" +
 	"\bsessions\x18\n" +
 	" \x03(\v2\x1f.tombola.money.v1.Batch.SessionR\bsessions\x12N\n" +
 	"\x0fended_uploaders\x18\x14 \x03(\v2%.tombola.money.v1.Batch.EndedUploaderR\x0eendedUploaders\x12D\n" +
-	"\fcell_entries\x18\x1e \x03(\v2!.tombola.money.v1.Batch.CellEntryR\vcellEntries\x1ay\n" +
+	"\fcell_entries\x18\x1e \x03(\v2!.tombola.money.v1.Batch.CellEntryR\vcellEntries\x12>\n" +
+	"\tadoptions\x18( \x03(\v2 .tombola.money.v1.Batch.AdoptionR\tadoptions\x1ay\n" +
 	"\x05Entry\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\fR\acommand\x12\x1e\n" +
 	"\n" +
@@ -950,7 +1012,10 @@ const file_tombola_money_v1_archive_proto_rawDesc = "" +
 	"\tCellEntry\x12\x18\n" +
 	"\afollows\x18\x01 \x01(\fR\afollows\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\x12\x18\n" +
-	"\acommand\x18\x03 \x01(\fR\acommand\"a\n" +
+	"\acommand\x18\x03 \x01(\fR\acommand\x1a:\n" +
+	"\bAdoption\x12\x18\n" +
+	"\achannel\x18\x01 \x01(\tR\achannel\x12\x14\n" +
+	"\x05adopt\x18\x02 \x01(\fR\x05adopt\"a\n" +
 	"\x06Moment\x12*\n" +
 	"\x04mark\x18\x01 \x01(\v2\x16.tombola.money.v1.MarkR\x04mark\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x03R\x04life\x12\x17\n" +
@@ -987,7 +1052,7 @@ func file_tombola_money_v1_archive_proto_rawDescGZIP() []byte {
 	return file_tombola_money_v1_archive_proto_rawDescData
 }
 
-var file_tombola_money_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_tombola_money_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_tombola_money_v1_archive_proto_goTypes = []any{
 	(*Batch)(nil),               // 0: tombola.money.v1.Batch
 	(*Moment)(nil),              // 1: tombola.money.v1.Moment
@@ -1000,15 +1065,16 @@ var file_tombola_money_v1_archive_proto_goTypes = []any{
 	(*Batch_Session)(nil),       // 8: tombola.money.v1.Batch.Session
 	(*Batch_EndedUploader)(nil), // 9: tombola.money.v1.Batch.EndedUploader
 	(*Batch_CellEntry)(nil),     // 10: tombola.money.v1.Batch.CellEntry
-	(*BackupPart_Head)(nil),     // 11: tombola.money.v1.BackupPart.Head
-	(*Mark)(nil),                // 12: tombola.money.v1.Mark
-	(*v1.Dispute)(nil),          // 13: tombola.v1.Dispute
-	(*v1.Evidence)(nil),         // 14: tombola.v1.Evidence
-	(*Decision)(nil),            // 15: tombola.money.v1.Decision
-	(*History)(nil),             // 16: tombola.money.v1.History
+	(*Batch_Adoption)(nil),      // 11: tombola.money.v1.Batch.Adoption
+	(*BackupPart_Head)(nil),     // 12: tombola.money.v1.BackupPart.Head
+	(*Mark)(nil),                // 13: tombola.money.v1.Mark
+	(*v1.Dispute)(nil),          // 14: tombola.v1.Dispute
+	(*v1.Evidence)(nil),         // 15: tombola.v1.Evidence
+	(*Decision)(nil),            // 16: tombola.money.v1.Decision
+	(*History)(nil),             // 17: tombola.money.v1.History
 }
 var file_tombola_money_v1_archive_proto_depIdxs = []int32{
-	12, // 0: tombola.money.v1.Batch.follows:type_name -> tombola.money.v1.Mark
+	13, // 0: tombola.money.v1.Batch.follows:type_name -> tombola.money.v1.Mark
 	5,  // 1: tombola.money.v1.Batch.entries:type_name -> tombola.money.v1.Batch.Entry
 	1,  // 2: tombola.money.v1.Batch.end:type_name -> tombola.money.v1.Moment
 	6,  // 3: tombola.money.v1.Batch.delivered:type_name -> tombola.money.v1.Batch.Delivered
@@ -1016,19 +1082,20 @@ var file_tombola_money_v1_archive_proto_depIdxs = []int32{
 	8,  // 5: tombola.money.v1.Batch.sessions:type_name -> tombola.money.v1.Batch.Session
 	9,  // 6: tombola.money.v1.Batch.ended_uploaders:type_name -> tombola.money.v1.Batch.EndedUploader
 	10, // 7: tombola.money.v1.Batch.cell_entries:type_name -> tombola.money.v1.Batch.CellEntry
-	12, // 8: tombola.money.v1.Moment.mark:type_name -> tombola.money.v1.Mark
-	11, // 9: tombola.money.v1.BackupPart.head:type_name -> tombola.money.v1.BackupPart.Head
-	13, // 10: tombola.money.v1.EvidenceRecord.dispute:type_name -> tombola.v1.Dispute
-	14, // 11: tombola.money.v1.EvidenceRecord.evidence:type_name -> tombola.v1.Evidence
-	3,  // 12: tombola.money.v1.Restored.evidence_records:type_name -> tombola.money.v1.EvidenceRecord
-	15, // 13: tombola.money.v1.Batch.Entry.decision:type_name -> tombola.money.v1.Decision
-	1,  // 14: tombola.money.v1.BackupPart.Head.moment:type_name -> tombola.money.v1.Moment
-	16, // 15: tombola.money.v1.BackupPart.Head.history:type_name -> tombola.money.v1.History
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	11, // 8: tombola.money.v1.Batch.adoptions:type_name -> tombola.money.v1.Batch.Adoption
+	13, // 9: tombola.money.v1.Moment.mark:type_name -> tombola.money.v1.Mark
+	12, // 10: tombola.money.v1.BackupPart.head:type_name -> tombola.money.v1.BackupPart.Head
+	14, // 11: tombola.money.v1.EvidenceRecord.dispute:type_name -> tombola.v1.Dispute
+	15, // 12: tombola.money.v1.EvidenceRecord.evidence:type_name -> tombola.v1.Evidence
+	3,  // 13: tombola.money.v1.Restored.evidence_records:type_name -> tombola.money.v1.EvidenceRecord
+	16, // 14: tombola.money.v1.Batch.Entry.decision:type_name -> tombola.money.v1.Decision
+	1,  // 15: tombola.money.v1.BackupPart.Head.moment:type_name -> tombola.money.v1.Moment
+	17, // 16: tombola.money.v1.BackupPart.Head.history:type_name -> tombola.money.v1.History
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_tombola_money_v1_archive_proto_init() }
@@ -1043,7 +1110,7 @@ func file_tombola_money_v1_archive_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_money_v1_archive_proto_rawDesc), len(file_tombola_money_v1_archive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

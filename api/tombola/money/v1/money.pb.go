@@ -93,6 +93,8 @@ type Command struct {
 	//	*Command_SetOperatorCells
 	//	*Command_MoveWorkers
 	//	*Command_Mirror
+	//	*Command_FenceCell
+	//	*Command_EmptyCell
 	Change        isCommand_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -643,6 +645,24 @@ func (x *Command) GetMirror() *v1.Catalog {
 	return nil
 }
 
+func (x *Command) GetFenceCell() *v1.FenceCellRequest {
+	if x != nil {
+		if x, ok := x.Change.(*Command_FenceCell); ok {
+			return x.FenceCell
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetEmptyCell() *v1.EmptyCellRequest {
+	if x != nil {
+		if x, ok := x.Change.(*Command_EmptyCell); ok {
+			return x.EmptyCell
+		}
+	}
+	return nil
+}
+
 type isCommand_Change interface {
 	isCommand_Change()
 }
@@ -865,6 +885,14 @@ type Command_Mirror struct {
 	Mirror *v1.Catalog `protobuf:"bytes,404,opt,name=mirror,proto3,oneof"`
 }
 
+type Command_FenceCell struct {
+	FenceCell *v1.FenceCellRequest `protobuf:"bytes,420,opt,name=fence_cell,json=fenceCell,proto3,oneof"`
+}
+
+type Command_EmptyCell struct {
+	EmptyCell *v1.EmptyCellRequest `protobuf:"bytes,421,opt,name=empty_cell,json=emptyCell,proto3,oneof"`
+}
+
 func (*Command_Found) isCommand_Change() {}
 
 func (*Command_Draw) isCommand_Change() {}
@@ -966,6 +994,10 @@ func (*Command_SetOperatorCells) isCommand_Change() {}
 func (*Command_MoveWorkers) isCommand_Change() {}
 
 func (*Command_Mirror) isCommand_Change() {}
+
+func (*Command_FenceCell) isCommand_Change() {}
+
+func (*Command_EmptyCell) isCommand_Change() {}
 
 // MoveChannel takes the next step of a channel's move, if that still has this epoch.
 type MoveChannel struct {
@@ -3438,7 +3470,7 @@ var File_tombola_money_v1_money_proto protoreflect.FileDescriptor
 
 const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctombola/money/v1/money.proto\x12\x10tombola.money.v1\x1a\x1etombola/money/v1/history.proto\x1a tombola/options/v1/options.proto\x1a\x1atombola/v1/enrolment.proto\x1a\x15tombola/v1/cell.proto\x1a\x15tombola/v1/fund.proto\x1a\x17tombola/v1/ingest.proto\x1a\x17tombola/v1/ledger.proto\x1a\x18tombola/v1/library.proto\x1a\x19tombola/v1/playback.proto\x1a\x18tombola/v1/records.proto\x1a\x18tombola/v1/standby.proto\"\xdb\x1d\n" +
+	"\x1ctombola/money/v1/money.proto\x12\x10tombola.money.v1\x1a\x1etombola/money/v1/history.proto\x1a tombola/options/v1/options.proto\x1a\x1atombola/v1/enrolment.proto\x1a\x15tombola/v1/cell.proto\x1a\x15tombola/v1/fund.proto\x1a\x17tombola/v1/ingest.proto\x1a\x17tombola/v1/ledger.proto\x1a\x19tombola/v1/lostcell.proto\x1a\x18tombola/v1/library.proto\x1a\x19tombola/v1/playback.proto\x1a\x18tombola/v1/records.proto\x1a\x18tombola/v1/standby.proto\"\xe7\x1e\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x120\n" +
 	"\x06caller\x18\x02 \x01(\v2\x18.tombola.money.v1.CallerR\x06caller\x12\x17\n" +
@@ -3504,7 +3536,11 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\fmove_channel\x18\x91\x03 \x01(\v2\x1d.tombola.money.v1.MoveChannelB\x04\x88\xb5\x18\bH\x00R\vmoveChannel\x12Z\n" +
 	"\x12set_operator_cells\x18\x92\x03 \x01(\v2#.tombola.v1.SetOperatorCellsRequestB\x04\x88\xb5\x18\bH\x00R\x10setOperatorCells\x12I\n" +
 	"\fmove_workers\x18\x93\x03 \x01(\v2\x1d.tombola.money.v1.MoveWorkersB\x04\x88\xb5\x18\bH\x00R\vmoveWorkers\x124\n" +
-	"\x06mirror\x18\x94\x03 \x01(\v2\x13.tombola.v1.CatalogB\x04\x88\xb5\x18\bH\x00R\x06mirrorB\b\n" +
+	"\x06mirror\x18\x94\x03 \x01(\v2\x13.tombola.v1.CatalogB\x04\x88\xb5\x18\bH\x00R\x06mirror\x12D\n" +
+	"\n" +
+	"fence_cell\x18\xa4\x03 \x01(\v2\x1c.tombola.v1.FenceCellRequestB\x04\x88\xb5\x18\bH\x00R\tfenceCell\x12D\n" +
+	"\n" +
+	"empty_cell\x18\xa5\x03 \x01(\v2\x1c.tombola.v1.EmptyCellRequestB\x04\x88\xb5\x18\bH\x00R\temptyCellB\b\n" +
 	"\x06change\"[\n" +
 	"\vMoveChannel\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x14\n" +
@@ -3801,32 +3837,34 @@ var file_tombola_money_v1_money_proto_goTypes = []any{
 	(*v1.Cell)(nil),                        // 72: tombola.v1.Cell
 	(*v1.SetOperatorCellsRequest)(nil),     // 73: tombola.v1.SetOperatorCellsRequest
 	(*v1.Catalog)(nil),                     // 74: tombola.v1.Catalog
-	(*Replay)(nil),                         // 75: tombola.money.v1.Replay
-	(*v1.JoinWorkerRequest)(nil),           // 76: tombola.v1.JoinWorkerRequest
-	(*v1.Slice)(nil),                       // 77: tombola.v1.Slice
-	(*v1.LodgeRequest)(nil),                // 78: tombola.v1.LodgeRequest
-	(*v1.ExchangeStandbyRequest)(nil),      // 79: tombola.v1.ExchangeStandbyRequest
-	(*v1.StandbyAmount)(nil),               // 80: tombola.v1.StandbyAmount
-	(*v1.StandbyGrants)(nil),               // 81: tombola.v1.StandbyGrants
-	(*v1.Stub)(nil),                        // 82: tombola.v1.Stub
-	(*v1.Fund)(nil),                        // 83: tombola.v1.Fund
-	(*History)(nil),                        // 84: tombola.money.v1.History
-	(*Recovery)(nil),                       // 85: tombola.money.v1.Recovery
-	(*v1.EnrolmentToken)(nil),              // 86: tombola.v1.EnrolmentToken
-	(*v1.Life)(nil),                        // 87: tombola.v1.Life
-	(*v1.Change)(nil),                      // 88: tombola.v1.Change
-	(v1.Worker_Standing)(0),                // 89: tombola.v1.Worker.Standing
-	(*v1.Account)(nil),                     // 90: tombola.v1.Account
-	(*v1.Worker)(nil),                      // 91: tombola.v1.Worker
-	(*v1.Gateway)(nil),                     // 92: tombola.v1.Gateway
-	(*v1.Engine)(nil),                      // 93: tombola.v1.Engine
-	(*v1.Operator)(nil),                    // 94: tombola.v1.Operator
-	(*v1.Day)(nil),                         // 95: tombola.v1.Day
-	(*v1.BuyBooksRequest_Order)(nil),       // 96: tombola.v1.BuyBooksRequest.Order
-	(*v1.Book)(nil),                        // 97: tombola.v1.Book
-	(*v1.LastChange)(nil),                  // 98: tombola.v1.LastChange
-	(*v1.ReportResponse)(nil),              // 99: tombola.v1.ReportResponse
-	(*v1.EarnedDebt)(nil),                  // 100: tombola.v1.EarnedDebt
+	(*v1.FenceCellRequest)(nil),            // 75: tombola.v1.FenceCellRequest
+	(*v1.EmptyCellRequest)(nil),            // 76: tombola.v1.EmptyCellRequest
+	(*Replay)(nil),                         // 77: tombola.money.v1.Replay
+	(*v1.JoinWorkerRequest)(nil),           // 78: tombola.v1.JoinWorkerRequest
+	(*v1.Slice)(nil),                       // 79: tombola.v1.Slice
+	(*v1.LodgeRequest)(nil),                // 80: tombola.v1.LodgeRequest
+	(*v1.ExchangeStandbyRequest)(nil),      // 81: tombola.v1.ExchangeStandbyRequest
+	(*v1.StandbyAmount)(nil),               // 82: tombola.v1.StandbyAmount
+	(*v1.StandbyGrants)(nil),               // 83: tombola.v1.StandbyGrants
+	(*v1.Stub)(nil),                        // 84: tombola.v1.Stub
+	(*v1.Fund)(nil),                        // 85: tombola.v1.Fund
+	(*History)(nil),                        // 86: tombola.money.v1.History
+	(*Recovery)(nil),                       // 87: tombola.money.v1.Recovery
+	(*v1.EnrolmentToken)(nil),              // 88: tombola.v1.EnrolmentToken
+	(*v1.Life)(nil),                        // 89: tombola.v1.Life
+	(*v1.Change)(nil),                      // 90: tombola.v1.Change
+	(v1.Worker_Standing)(0),                // 91: tombola.v1.Worker.Standing
+	(*v1.Account)(nil),                     // 92: tombola.v1.Account
+	(*v1.Worker)(nil),                      // 93: tombola.v1.Worker
+	(*v1.Gateway)(nil),                     // 94: tombola.v1.Gateway
+	(*v1.Engine)(nil),                      // 95: tombola.v1.Engine
+	(*v1.Operator)(nil),                    // 96: tombola.v1.Operator
+	(*v1.Day)(nil),                         // 97: tombola.v1.Day
+	(*v1.BuyBooksRequest_Order)(nil),       // 98: tombola.v1.BuyBooksRequest.Order
+	(*v1.Book)(nil),                        // 99: tombola.v1.Book
+	(*v1.LastChange)(nil),                  // 100: tombola.v1.LastChange
+	(*v1.ReportResponse)(nil),              // 101: tombola.v1.ReportResponse
+	(*v1.EarnedDebt)(nil),                  // 102: tombola.v1.EarnedDebt
 }
 var file_tombola_money_v1_money_proto_depIdxs = []int32{
 	6,   // 0: tombola.money.v1.Command.caller:type_name -> tombola.money.v1.Caller
@@ -3882,75 +3920,77 @@ var file_tombola_money_v1_money_proto_depIdxs = []int32{
 	73,  // 50: tombola.money.v1.Command.set_operator_cells:type_name -> tombola.v1.SetOperatorCellsRequest
 	2,   // 51: tombola.money.v1.Command.move_workers:type_name -> tombola.money.v1.MoveWorkers
 	74,  // 52: tombola.money.v1.Command.mirror:type_name -> tombola.v1.Catalog
-	26,  // 53: tombola.money.v1.MoveWorkers.moves:type_name -> tombola.money.v1.MoveWorkers.Move
-	5,   // 54: tombola.money.v1.Forget.gone:type_name -> tombola.money.v1.Forgetting
-	50,  // 55: tombola.money.v1.Caller.holder:type_name -> tombola.v1.Holder
-	75,  // 56: tombola.money.v1.Restore.replay:type_name -> tombola.money.v1.Replay
-	76,  // 57: tombola.money.v1.Join.request:type_name -> tombola.v1.JoinWorkerRequest
-	77,  // 58: tombola.money.v1.Claim.slice:type_name -> tombola.v1.Slice
-	78,  // 59: tombola.money.v1.TicketRegistration.request:type_name -> tombola.v1.LodgeRequest
-	79,  // 60: tombola.money.v1.StandbyExchange.request:type_name -> tombola.v1.ExchangeStandbyRequest
-	80,  // 61: tombola.money.v1.StandbyExchange.grants:type_name -> tombola.v1.StandbyAmount
-	27,  // 62: tombola.money.v1.Standby.set_aside:type_name -> tombola.money.v1.Standby.SetAsideEntry
-	81,  // 63: tombola.money.v1.Standby.grants:type_name -> tombola.v1.StandbyGrants
-	34,  // 64: tombola.money.v1.Snapshot.rules:type_name -> tombola.v1.Rules
-	18,  // 65: tombola.money.v1.Snapshot.records:type_name -> tombola.money.v1.Record
-	19,  // 66: tombola.money.v1.Snapshot.operators:type_name -> tombola.money.v1.OperatorState
-	21,  // 67: tombola.money.v1.Snapshot.runs:type_name -> tombola.money.v1.Runs
-	22,  // 68: tombola.money.v1.Snapshot.books:type_name -> tombola.money.v1.DueBooks
-	23,  // 69: tombola.money.v1.Snapshot.unlocks:type_name -> tombola.money.v1.Unlock
-	46,  // 70: tombola.money.v1.Snapshot.convictions:type_name -> tombola.v1.Conviction
-	24,  // 71: tombola.money.v1.Snapshot.requests:type_name -> tombola.money.v1.Requests
-	35,  // 72: tombola.money.v1.Snapshot.sealed:type_name -> tombola.v1.Draw
-	82,  // 73: tombola.money.v1.Snapshot.winners:type_name -> tombola.v1.Stub
-	17,  // 74: tombola.money.v1.Snapshot.convicts:type_name -> tombola.money.v1.Convict
-	24,  // 75: tombola.money.v1.Snapshot.transfers:type_name -> tombola.money.v1.Requests
-	16,  // 76: tombola.money.v1.Snapshot.lineage:type_name -> tombola.money.v1.Lineage
-	5,   // 77: tombola.money.v1.Snapshot.forgetting:type_name -> tombola.money.v1.Forgetting
-	83,  // 78: tombola.money.v1.Snapshot.fund:type_name -> tombola.v1.Fund
-	84,  // 79: tombola.money.v1.Snapshot.history:type_name -> tombola.money.v1.History
-	85,  // 80: tombola.money.v1.Snapshot.recovery:type_name -> tombola.money.v1.Recovery
-	62,  // 81: tombola.money.v1.Snapshot.ingests:type_name -> tombola.v1.Ingest
-	86,  // 82: tombola.money.v1.Snapshot.enrolment_tokens:type_name -> tombola.v1.EnrolmentToken
-	20,  // 83: tombola.money.v1.Snapshot.arrears:type_name -> tombola.money.v1.UnpaidOrder
-	8,   // 84: tombola.money.v1.Snapshot.recording_store:type_name -> tombola.money.v1.RecordingStore
-	50,  // 85: tombola.money.v1.Snapshot.callers:type_name -> tombola.v1.Holder
-	14,  // 86: tombola.money.v1.Snapshot.standby:type_name -> tombola.money.v1.Standby
-	25,  // 87: tombola.money.v1.Snapshot.slate_pictures:type_name -> tombola.money.v1.SlatePicture
-	14,  // 88: tombola.money.v1.Snapshot.cell_standbys:type_name -> tombola.money.v1.Standby
-	87,  // 89: tombola.money.v1.Lineage.present:type_name -> tombola.v1.Life
-	87,  // 90: tombola.money.v1.Lineage.earlier:type_name -> tombola.v1.Life
-	29,  // 91: tombola.money.v1.Lineage.stamps:type_name -> tombola.money.v1.Lineage.StampsEntry
-	23,  // 92: tombola.money.v1.Lineage.paid_early:type_name -> tombola.money.v1.Unlock
-	30,  // 93: tombola.money.v1.Lineage.last_changes:type_name -> tombola.money.v1.Lineage.LastChangesEntry
-	88,  // 94: tombola.money.v1.Lineage.release:type_name -> tombola.v1.Change
-	31,  // 95: tombola.money.v1.Convict.refunds:type_name -> tombola.money.v1.Convict.Refund
-	89,  // 96: tombola.money.v1.Convict.standing:type_name -> tombola.v1.Worker.Standing
-	90,  // 97: tombola.money.v1.Record.account:type_name -> tombola.v1.Account
-	40,  // 98: tombola.money.v1.Record.channel:type_name -> tombola.v1.Channel
-	91,  // 99: tombola.money.v1.Record.worker:type_name -> tombola.v1.Worker
-	92,  // 100: tombola.money.v1.Record.gateway:type_name -> tombola.v1.Gateway
-	93,  // 101: tombola.money.v1.Record.engine:type_name -> tombola.v1.Engine
-	50,  // 102: tombola.money.v1.Record.revoked:type_name -> tombola.v1.Holder
-	65,  // 103: tombola.money.v1.Record.witnesses:type_name -> tombola.v1.Witnesses
-	72,  // 104: tombola.money.v1.Record.cell:type_name -> tombola.v1.Cell
-	94,  // 105: tombola.money.v1.OperatorState.operator:type_name -> tombola.v1.Operator
-	95,  // 106: tombola.money.v1.OperatorState.days:type_name -> tombola.v1.Day
-	96,  // 107: tombola.money.v1.UnpaidOrder.order:type_name -> tombola.v1.BuyBooksRequest.Order
-	32,  // 108: tombola.money.v1.Runs.runs:type_name -> tombola.money.v1.Runs.Run
-	97,  // 109: tombola.money.v1.DueBooks.books:type_name -> tombola.v1.Book
-	28,  // 110: tombola.money.v1.Lineage.StampsEntry.value:type_name -> tombola.money.v1.Lineage.Stamp
-	98,  // 111: tombola.money.v1.Lineage.LastChangesEntry.value:type_name -> tombola.v1.LastChange
-	47,  // 112: tombola.money.v1.Runs.Run.start:type_name -> tombola.v1.StartRunRequest
-	99,  // 113: tombola.money.v1.Runs.Run.answer:type_name -> tombola.v1.ReportResponse
-	33,  // 114: tombola.money.v1.Runs.Run.untaken_voids:type_name -> tombola.money.v1.Runs.BookMark
-	33,  // 115: tombola.money.v1.Runs.Run.paid_whole:type_name -> tombola.money.v1.Runs.BookMark
-	100, // 116: tombola.money.v1.Runs.Run.debts_awaiting_voids:type_name -> tombola.v1.EarnedDebt
-	117, // [117:117] is the sub-list for method output_type
-	117, // [117:117] is the sub-list for method input_type
-	117, // [117:117] is the sub-list for extension type_name
-	117, // [117:117] is the sub-list for extension extendee
-	0,   // [0:117] is the sub-list for field type_name
+	75,  // 53: tombola.money.v1.Command.fence_cell:type_name -> tombola.v1.FenceCellRequest
+	76,  // 54: tombola.money.v1.Command.empty_cell:type_name -> tombola.v1.EmptyCellRequest
+	26,  // 55: tombola.money.v1.MoveWorkers.moves:type_name -> tombola.money.v1.MoveWorkers.Move
+	5,   // 56: tombola.money.v1.Forget.gone:type_name -> tombola.money.v1.Forgetting
+	50,  // 57: tombola.money.v1.Caller.holder:type_name -> tombola.v1.Holder
+	77,  // 58: tombola.money.v1.Restore.replay:type_name -> tombola.money.v1.Replay
+	78,  // 59: tombola.money.v1.Join.request:type_name -> tombola.v1.JoinWorkerRequest
+	79,  // 60: tombola.money.v1.Claim.slice:type_name -> tombola.v1.Slice
+	80,  // 61: tombola.money.v1.TicketRegistration.request:type_name -> tombola.v1.LodgeRequest
+	81,  // 62: tombola.money.v1.StandbyExchange.request:type_name -> tombola.v1.ExchangeStandbyRequest
+	82,  // 63: tombola.money.v1.StandbyExchange.grants:type_name -> tombola.v1.StandbyAmount
+	27,  // 64: tombola.money.v1.Standby.set_aside:type_name -> tombola.money.v1.Standby.SetAsideEntry
+	83,  // 65: tombola.money.v1.Standby.grants:type_name -> tombola.v1.StandbyGrants
+	34,  // 66: tombola.money.v1.Snapshot.rules:type_name -> tombola.v1.Rules
+	18,  // 67: tombola.money.v1.Snapshot.records:type_name -> tombola.money.v1.Record
+	19,  // 68: tombola.money.v1.Snapshot.operators:type_name -> tombola.money.v1.OperatorState
+	21,  // 69: tombola.money.v1.Snapshot.runs:type_name -> tombola.money.v1.Runs
+	22,  // 70: tombola.money.v1.Snapshot.books:type_name -> tombola.money.v1.DueBooks
+	23,  // 71: tombola.money.v1.Snapshot.unlocks:type_name -> tombola.money.v1.Unlock
+	46,  // 72: tombola.money.v1.Snapshot.convictions:type_name -> tombola.v1.Conviction
+	24,  // 73: tombola.money.v1.Snapshot.requests:type_name -> tombola.money.v1.Requests
+	35,  // 74: tombola.money.v1.Snapshot.sealed:type_name -> tombola.v1.Draw
+	84,  // 75: tombola.money.v1.Snapshot.winners:type_name -> tombola.v1.Stub
+	17,  // 76: tombola.money.v1.Snapshot.convicts:type_name -> tombola.money.v1.Convict
+	24,  // 77: tombola.money.v1.Snapshot.transfers:type_name -> tombola.money.v1.Requests
+	16,  // 78: tombola.money.v1.Snapshot.lineage:type_name -> tombola.money.v1.Lineage
+	5,   // 79: tombola.money.v1.Snapshot.forgetting:type_name -> tombola.money.v1.Forgetting
+	85,  // 80: tombola.money.v1.Snapshot.fund:type_name -> tombola.v1.Fund
+	86,  // 81: tombola.money.v1.Snapshot.history:type_name -> tombola.money.v1.History
+	87,  // 82: tombola.money.v1.Snapshot.recovery:type_name -> tombola.money.v1.Recovery
+	62,  // 83: tombola.money.v1.Snapshot.ingests:type_name -> tombola.v1.Ingest
+	88,  // 84: tombola.money.v1.Snapshot.enrolment_tokens:type_name -> tombola.v1.EnrolmentToken
+	20,  // 85: tombola.money.v1.Snapshot.arrears:type_name -> tombola.money.v1.UnpaidOrder
+	8,   // 86: tombola.money.v1.Snapshot.recording_store:type_name -> tombola.money.v1.RecordingStore
+	50,  // 87: tombola.money.v1.Snapshot.callers:type_name -> tombola.v1.Holder
+	14,  // 88: tombola.money.v1.Snapshot.standby:type_name -> tombola.money.v1.Standby
+	25,  // 89: tombola.money.v1.Snapshot.slate_pictures:type_name -> tombola.money.v1.SlatePicture
+	14,  // 90: tombola.money.v1.Snapshot.cell_standbys:type_name -> tombola.money.v1.Standby
+	89,  // 91: tombola.money.v1.Lineage.present:type_name -> tombola.v1.Life
+	89,  // 92: tombola.money.v1.Lineage.earlier:type_name -> tombola.v1.Life
+	29,  // 93: tombola.money.v1.Lineage.stamps:type_name -> tombola.money.v1.Lineage.StampsEntry
+	23,  // 94: tombola.money.v1.Lineage.paid_early:type_name -> tombola.money.v1.Unlock
+	30,  // 95: tombola.money.v1.Lineage.last_changes:type_name -> tombola.money.v1.Lineage.LastChangesEntry
+	90,  // 96: tombola.money.v1.Lineage.release:type_name -> tombola.v1.Change
+	31,  // 97: tombola.money.v1.Convict.refunds:type_name -> tombola.money.v1.Convict.Refund
+	91,  // 98: tombola.money.v1.Convict.standing:type_name -> tombola.v1.Worker.Standing
+	92,  // 99: tombola.money.v1.Record.account:type_name -> tombola.v1.Account
+	40,  // 100: tombola.money.v1.Record.channel:type_name -> tombola.v1.Channel
+	93,  // 101: tombola.money.v1.Record.worker:type_name -> tombola.v1.Worker
+	94,  // 102: tombola.money.v1.Record.gateway:type_name -> tombola.v1.Gateway
+	95,  // 103: tombola.money.v1.Record.engine:type_name -> tombola.v1.Engine
+	50,  // 104: tombola.money.v1.Record.revoked:type_name -> tombola.v1.Holder
+	65,  // 105: tombola.money.v1.Record.witnesses:type_name -> tombola.v1.Witnesses
+	72,  // 106: tombola.money.v1.Record.cell:type_name -> tombola.v1.Cell
+	96,  // 107: tombola.money.v1.OperatorState.operator:type_name -> tombola.v1.Operator
+	97,  // 108: tombola.money.v1.OperatorState.days:type_name -> tombola.v1.Day
+	98,  // 109: tombola.money.v1.UnpaidOrder.order:type_name -> tombola.v1.BuyBooksRequest.Order
+	32,  // 110: tombola.money.v1.Runs.runs:type_name -> tombola.money.v1.Runs.Run
+	99,  // 111: tombola.money.v1.DueBooks.books:type_name -> tombola.v1.Book
+	28,  // 112: tombola.money.v1.Lineage.StampsEntry.value:type_name -> tombola.money.v1.Lineage.Stamp
+	100, // 113: tombola.money.v1.Lineage.LastChangesEntry.value:type_name -> tombola.v1.LastChange
+	47,  // 114: tombola.money.v1.Runs.Run.start:type_name -> tombola.v1.StartRunRequest
+	101, // 115: tombola.money.v1.Runs.Run.answer:type_name -> tombola.v1.ReportResponse
+	33,  // 116: tombola.money.v1.Runs.Run.untaken_voids:type_name -> tombola.money.v1.Runs.BookMark
+	33,  // 117: tombola.money.v1.Runs.Run.paid_whole:type_name -> tombola.money.v1.Runs.BookMark
+	102, // 118: tombola.money.v1.Runs.Run.debts_awaiting_voids:type_name -> tombola.v1.EarnedDebt
+	119, // [119:119] is the sub-list for method output_type
+	119, // [119:119] is the sub-list for method input_type
+	119, // [119:119] is the sub-list for extension type_name
+	119, // [119:119] is the sub-list for extension extendee
+	0,   // [0:119] is the sub-list for field type_name
 }
 
 func init() { file_tombola_money_v1_money_proto_init() }
@@ -4011,6 +4051,8 @@ func file_tombola_money_v1_money_proto_init() {
 		(*Command_SetOperatorCells)(nil),
 		(*Command_MoveWorkers)(nil),
 		(*Command_Mirror)(nil),
+		(*Command_FenceCell)(nil),
+		(*Command_EmptyCell)(nil),
 	}
 	file_tombola_money_v1_money_proto_msgTypes[6].OneofWrappers = []any{}
 	file_tombola_money_v1_money_proto_msgTypes[18].OneofWrappers = []any{

@@ -185,6 +185,7 @@ type Command struct {
 	//	*Command_Post
 	//	*Command_Release
 	//	*Command_Adopt
+	//	*Command_ResetControl
 	Op            isCommand_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -496,6 +497,15 @@ func (x *Command) GetAdopt() *Adopt {
 	return nil
 }
 
+func (x *Command) GetResetControl() *ChannelControl {
+	if x != nil {
+		if x, ok := x.Op.(*Command_ResetControl); ok {
+			return x.ResetControl
+		}
+	}
+	return nil
+}
+
 type isCommand_Op interface {
 	isCommand_Op()
 }
@@ -605,6 +615,11 @@ type Command_Adopt struct {
 	Adopt *Adopt `protobuf:"bytes,401,opt,name=adopt,oneof"`
 }
 
+type Command_ResetControl struct {
+	// Replaces a channel's stale control, whatever its counts and versions.
+	ResetControl *ChannelControl `protobuf:"bytes,420,opt,name=reset_control,json=resetControl,oneof"`
+}
+
 func (*Command_Lease) isCommand_Op() {}
 
 func (*Command_Open) isCommand_Op() {}
@@ -657,12 +672,16 @@ func (*Command_Release) isCommand_Op() {}
 
 func (*Command_Adopt) isCommand_Op() {}
 
+func (*Command_ResetControl) isCommand_Op() {}
+
 // Restored has every channel leap past the positions that the lost ledger can have used.
 type Restored struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The dates of the restore and of the network's founding, in Unix ms.
-	Epoch         uint64 `protobuf:"varint,1,opt,name=epoch" json:"epoch,omitempty"`
-	Founded       uint64 `protobuf:"varint,2,opt,name=founded" json:"founded,omitempty"`
+	Epoch   uint64 `protobuf:"varint,1,opt,name=epoch" json:"epoch,omitempty"`
+	Founded uint64 `protobuf:"varint,2,opt,name=founded" json:"founded,omitempty"`
+	// The group is in a cell that has lived through the restore, so its channels' controls may be ahead of the money group's.
+	Outlived      bool `protobuf:"varint,3,opt,name=outlived" json:"outlived,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -709,6 +728,13 @@ func (x *Restored) GetFounded() uint64 {
 		return x.Founded
 	}
 	return 0
+}
+
+func (x *Restored) GetOutlived() bool {
+	if x != nil {
+		return x.Outlived
+	}
+	return false
 }
 
 // Release gives up a channel that is moving to another cell, if nothing of it waits for the clock.
@@ -2803,7 +2829,7 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\x04hour\x18\x06 \x01(\rR\x04hour\x12\x17\n" +
 	"\aunix_ms\x18\a \x01(\x04R\x06unixMs\x128\n" +
 	"\bcommands\x18\b \x03(\v2\x1c.tombola.playlist.v1.CommandR\bcommands\x129\n" +
-	"\brestored\x18\t \x01(\v2\x1d.tombola.playlist.v1.RestoredR\brestored\"\xa3\r\n" +
+	"\brestored\x18\t \x01(\v2\x1d.tombola.playlist.v1.RestoredR\brestored\"\xf6\r\n" +
 	"\aCommand\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x06R\x05clock\x12\x19\n" +
@@ -2837,11 +2863,13 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\tadd_slate\x18F \x01(\v2\x1d.tombola.playlist.v1.AddSlateB\x04\x88\xb5\x18\bH\x00R\baddSlate\x125\n" +
 	"\x04post\x18G \x01(\v2\x19.tombola.playlist.v1.PostB\x04\x88\xb5\x18\bH\x00R\x04post\x12?\n" +
 	"\arelease\x18\x90\x03 \x01(\v2\x1c.tombola.playlist.v1.ReleaseB\x04\x88\xb5\x18\bH\x00R\arelease\x129\n" +
-	"\x05adopt\x18\x91\x03 \x01(\v2\x1a.tombola.playlist.v1.AdoptB\x04\x88\xb5\x18\bH\x00R\x05adoptB\x04\n" +
-	"\x02op\":\n" +
+	"\x05adopt\x18\x91\x03 \x01(\v2\x1a.tombola.playlist.v1.AdoptB\x04\x88\xb5\x18\bH\x00R\x05adopt\x12Q\n" +
+	"\rreset_control\x18\xa4\x03 \x01(\v2#.tombola.playlist.v1.ChannelControlB\x04\x88\xb5\x18\bH\x00R\fresetControlB\x04\n" +
+	"\x02op\"\\\n" +
 	"\bRestored\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
-	"\afounded\x18\x02 \x01(\x04R\afounded\"\x1f\n" +
+	"\afounded\x18\x02 \x01(\x04R\afounded\x12 \n" +
+	"\boutlived\x18\x03 \x01(\bB\x04\x88\xb5\x18\bR\boutlived\"\x1f\n" +
 	"\aRelease\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\"l\n" +
 	"\x05Adopt\x12\x14\n" +
@@ -3097,42 +3125,43 @@ var file_tombola_playlist_v1_command_proto_depIdxs = []int32{
 	11, // 26: tombola.playlist.v1.Command.post:type_name -> tombola.playlist.v1.Post
 	3,  // 27: tombola.playlist.v1.Command.release:type_name -> tombola.playlist.v1.Release
 	4,  // 28: tombola.playlist.v1.Command.adopt:type_name -> tombola.playlist.v1.Adopt
-	2,  // 29: tombola.playlist.v1.Adopt.lost:type_name -> tombola.playlist.v1.Restored
-	37, // 30: tombola.playlist.v1.Segment.part:type_name -> tombola.playlist.v1.UploadPart
-	5,  // 31: tombola.playlist.v1.Lease.segment:type_name -> tombola.playlist.v1.Segment
-	5,  // 32: tombola.playlist.v1.Open.segment:type_name -> tombola.playlist.v1.Segment
-	5,  // 33: tombola.playlist.v1.Decide.segment:type_name -> tombola.playlist.v1.Segment
-	38, // 34: tombola.playlist.v1.Decide.listing:type_name -> tombola.playlist.v1.Listing
-	39, // 35: tombola.playlist.v1.Decide.parts:type_name -> tombola.playlist.v1.Part
-	9,  // 36: tombola.playlist.v1.Decide.reconnect:type_name -> tombola.playlist.v1.ReconnectSettings
-	5,  // 37: tombola.playlist.v1.AddSlate.segment:type_name -> tombola.playlist.v1.Segment
-	38, // 38: tombola.playlist.v1.AddSlate.listing:type_name -> tombola.playlist.v1.Listing
-	9,  // 39: tombola.playlist.v1.AddSlate.reconnect:type_name -> tombola.playlist.v1.ReconnectSettings
-	40, // 40: tombola.playlist.v1.Post.cue:type_name -> tombola.playlist.v1.Cue
-	5,  // 41: tombola.playlist.v1.AddPart.segment:type_name -> tombola.playlist.v1.Segment
-	39, // 42: tombola.playlist.v1.AddPart.part:type_name -> tombola.playlist.v1.Part
-	41, // 43: tombola.playlist.v1.AddPart.input:type_name -> tombola.playlist.v1.PartInput
-	5,  // 44: tombola.playlist.v1.GapReport.segment:type_name -> tombola.playlist.v1.Segment
-	5,  // 45: tombola.playlist.v1.Dispute.segment:type_name -> tombola.playlist.v1.Segment
-	5,  // 46: tombola.playlist.v1.Abort.segment:type_name -> tombola.playlist.v1.Segment
-	42, // 47: tombola.playlist.v1.Start.ladder:type_name -> tombola.playlist.v1.Rung
-	20, // 48: tombola.playlist.v1.Start.sender:type_name -> tombola.playlist.v1.Sender
-	21, // 49: tombola.playlist.v1.Sender.switch:type_name -> tombola.playlist.v1.Switch
-	43, // 50: tombola.playlist.v1.ChannelControl.access:type_name -> tombola.playlist.v1.Access
-	44, // 51: tombola.playlist.v1.ChannelControl.recording:type_name -> tombola.playlist.v1.RecordingOrder
-	45, // 52: tombola.playlist.v1.ChannelControl.recording_log:type_name -> tombola.playlist.v1.RecordingLog
-	33, // 53: tombola.playlist.v1.Collect.answers:type_name -> tombola.playlist.v1.Collect.Answer
-	46, // 54: tombola.playlist.v1.Result.entry:type_name -> tombola.playlist.v1.Entry
-	47, // 55: tombola.playlist.v1.Result.notices:type_name -> tombola.playlist.v1.Notice
-	48, // 56: tombola.playlist.v1.Result.uploads:type_name -> tombola.playlist.v1.Uploads
-	49, // 57: tombola.playlist.v1.Result.committed:type_name -> tombola.playlist.v1.CommittedParts
-	40, // 58: tombola.playlist.v1.Result.cues:type_name -> tombola.playlist.v1.Cue
-	32, // 59: tombola.playlist.v1.Result.demand:type_name -> tombola.playlist.v1.Demand
-	60, // [60:60] is the sub-list for method output_type
-	60, // [60:60] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	25, // 29: tombola.playlist.v1.Command.reset_control:type_name -> tombola.playlist.v1.ChannelControl
+	2,  // 30: tombola.playlist.v1.Adopt.lost:type_name -> tombola.playlist.v1.Restored
+	37, // 31: tombola.playlist.v1.Segment.part:type_name -> tombola.playlist.v1.UploadPart
+	5,  // 32: tombola.playlist.v1.Lease.segment:type_name -> tombola.playlist.v1.Segment
+	5,  // 33: tombola.playlist.v1.Open.segment:type_name -> tombola.playlist.v1.Segment
+	5,  // 34: tombola.playlist.v1.Decide.segment:type_name -> tombola.playlist.v1.Segment
+	38, // 35: tombola.playlist.v1.Decide.listing:type_name -> tombola.playlist.v1.Listing
+	39, // 36: tombola.playlist.v1.Decide.parts:type_name -> tombola.playlist.v1.Part
+	9,  // 37: tombola.playlist.v1.Decide.reconnect:type_name -> tombola.playlist.v1.ReconnectSettings
+	5,  // 38: tombola.playlist.v1.AddSlate.segment:type_name -> tombola.playlist.v1.Segment
+	38, // 39: tombola.playlist.v1.AddSlate.listing:type_name -> tombola.playlist.v1.Listing
+	9,  // 40: tombola.playlist.v1.AddSlate.reconnect:type_name -> tombola.playlist.v1.ReconnectSettings
+	40, // 41: tombola.playlist.v1.Post.cue:type_name -> tombola.playlist.v1.Cue
+	5,  // 42: tombola.playlist.v1.AddPart.segment:type_name -> tombola.playlist.v1.Segment
+	39, // 43: tombola.playlist.v1.AddPart.part:type_name -> tombola.playlist.v1.Part
+	41, // 44: tombola.playlist.v1.AddPart.input:type_name -> tombola.playlist.v1.PartInput
+	5,  // 45: tombola.playlist.v1.GapReport.segment:type_name -> tombola.playlist.v1.Segment
+	5,  // 46: tombola.playlist.v1.Dispute.segment:type_name -> tombola.playlist.v1.Segment
+	5,  // 47: tombola.playlist.v1.Abort.segment:type_name -> tombola.playlist.v1.Segment
+	42, // 48: tombola.playlist.v1.Start.ladder:type_name -> tombola.playlist.v1.Rung
+	20, // 49: tombola.playlist.v1.Start.sender:type_name -> tombola.playlist.v1.Sender
+	21, // 50: tombola.playlist.v1.Sender.switch:type_name -> tombola.playlist.v1.Switch
+	43, // 51: tombola.playlist.v1.ChannelControl.access:type_name -> tombola.playlist.v1.Access
+	44, // 52: tombola.playlist.v1.ChannelControl.recording:type_name -> tombola.playlist.v1.RecordingOrder
+	45, // 53: tombola.playlist.v1.ChannelControl.recording_log:type_name -> tombola.playlist.v1.RecordingLog
+	33, // 54: tombola.playlist.v1.Collect.answers:type_name -> tombola.playlist.v1.Collect.Answer
+	46, // 55: tombola.playlist.v1.Result.entry:type_name -> tombola.playlist.v1.Entry
+	47, // 56: tombola.playlist.v1.Result.notices:type_name -> tombola.playlist.v1.Notice
+	48, // 57: tombola.playlist.v1.Result.uploads:type_name -> tombola.playlist.v1.Uploads
+	49, // 58: tombola.playlist.v1.Result.committed:type_name -> tombola.playlist.v1.CommittedParts
+	40, // 59: tombola.playlist.v1.Result.cues:type_name -> tombola.playlist.v1.Cue
+	32, // 60: tombola.playlist.v1.Result.demand:type_name -> tombola.playlist.v1.Demand
+	61, // [61:61] is the sub-list for method output_type
+	61, // [61:61] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_tombola_playlist_v1_command_proto_init() }
@@ -3170,6 +3199,7 @@ func file_tombola_playlist_v1_command_proto_init() {
 		(*Command_Post)(nil),
 		(*Command_Release)(nil),
 		(*Command_Adopt)(nil),
+		(*Command_ResetControl)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

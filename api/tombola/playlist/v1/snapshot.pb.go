@@ -235,10 +235,14 @@ type Channel struct {
 	Reconnect    *ReconnectState `protobuf:"bytes,70,opt,name=reconnect" json:"reconnect,omitempty"`
 	Cues         *CueQueue       `protobuf:"bytes,71,opt,name=cues" json:"cues,omitempty"`
 	// The epoch of the last Release or Adopt, and which of the two that was.
-	MoveEpoch     uint32 `protobuf:"varint,400,opt,name=move_epoch,json=moveEpoch" json:"move_epoch,omitempty"`
-	Released      bool   `protobuf:"varint,401,opt,name=released" json:"released,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MoveEpoch uint32 `protobuf:"varint,400,opt,name=move_epoch,json=moveEpoch" json:"move_epoch,omitempty"`
+	Released  bool   `protobuf:"varint,401,opt,name=released" json:"released,omitempty"`
+	// The date on which it was last taken from a lost cell, in Unix ms. No broadcast has had a number as high.
+	RescuedUnixMs uint64 `protobuf:"varint,420,opt,name=rescued_unix_ms,json=rescuedUnixMs" json:"rescued_unix_ms,omitempty"`
+	// Its control is from before the money group's restore. No broadcast starts until that has been replaced.
+	ControlIsStale bool `protobuf:"varint,421,opt,name=control_is_stale,json=controlIsStale" json:"control_is_stale,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Channel) Reset() {
@@ -519,6 +523,20 @@ func (x *Channel) GetMoveEpoch() uint32 {
 func (x *Channel) GetReleased() bool {
 	if x != nil {
 		return x.Released
+	}
+	return false
+}
+
+func (x *Channel) GetRescuedUnixMs() uint64 {
+	if x != nil {
+		return x.RescuedUnixMs
+	}
+	return 0
+}
+
+func (x *Channel) GetControlIsStale() bool {
+	if x != nil {
+		return x.ControlIsStale
 	}
 	return false
 }
@@ -1435,7 +1453,7 @@ const file_tombola_playlist_v1_snapshot_proto_rawDesc = "" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x12\n" +
 	"\x04turn\x18\x02 \x01(\rR\x04turn\x12\x14\n" +
 	"\x05times\x18\x03 \x01(\rR\x05times\x12\x14\n" +
-	"\x05until\x18\x04 \x01(\x04R\x05until\"\xa5\f\n" +
+	"\x05until\x18\x04 \x01(\x04R\x05until\"\x85\r\n" +
 	"\aChannel\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06nonces\x18\x02 \x03(\fR\x06nonces\x12\x1a\n" +
@@ -1477,7 +1495,9 @@ const file_tombola_playlist_v1_snapshot_proto_rawDesc = "" +
 	"\x04cues\x18G \x01(\v2\x1d.tombola.playlist.v1.CueQueueB\x04\x88\xb5\x18\bR\x04cues\x12$\n" +
 	"\n" +
 	"move_epoch\x18\x90\x03 \x01(\rB\x04\x88\xb5\x18\bR\tmoveEpoch\x12!\n" +
-	"\breleased\x18\x91\x03 \x01(\bB\x04\x88\xb5\x18\bR\breleased\"Y\n" +
+	"\breleased\x18\x91\x03 \x01(\bB\x04\x88\xb5\x18\bR\breleased\x12-\n" +
+	"\x0frescued_unix_ms\x18\xa4\x03 \x01(\x04B\x04\x88\xb5\x18\bR\rrescuedUnixMs\x12/\n" +
+	"\x10control_is_stale\x18\xa5\x03 \x01(\bB\x04\x88\xb5\x18\bR\x0econtrolIsStale\"Y\n" +
 	"\vListedRange\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x16\n" +
