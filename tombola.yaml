@@ -21,9 +21,9 @@ log:
 ledger:
   # The network file.
   network: network.json
-  # This node's key, from `tombola network issue ledger NAME`.
+  # This node's key, from `tombola network issue ledger NAME`. A cell's key makes it a node of that cell.
   key: ledger.key
-  # The network's secret key, which signs books and certificates.
+  # The network's secret key, which signs books and certificates. A cell's node does not read it.
   network_key: network.key
   # This node's disk. On an empty folder, the node copies everything from the others.
   dir: ledger-data
@@ -45,6 +45,8 @@ gateway:
   network: network.json
   # This gateway's key, from `tombola network issue gateway NAME`.
   key: gateway.key
+  # The cell whose channels it carries. It passes requests for other channels on to their cells' gateways.
+  cell: 0
   # Keeps disputes, and debts to workers, until the ledger has them. "" means gateway-data for gateway.key, beside it or in systemd's StateDirectory.
   dir: ""
   # For viewers, publishers and HTTP uploads, over HTTP/1.1 or HTTP/2.
@@ -113,6 +115,8 @@ recorder:
   network: network.json
   # This recorder's key, from `tombola network issue recorder NAME`.
   key: recorder.key
+  # The cell whose channels it records.
+  cell: 0
   # Where segments wait while the store is slow or down.
   dir: recorder-data
   # The same for all recorders: a folder that exists, or s3://BUCKET/PREFIX?region=NAME&endpoint=URL. Only BUCKET is needed.
@@ -134,6 +138,8 @@ worker:
   network: network.json
   # From `tombola worker join`, or for a referee from `tombola network issue referee NAME`.
   key: worker.key
+  # The cell that a referee serves. The ledger chooses a worker's.
+  cell: 0
   # The folder for its tickets. No two workers may share one. A referee keeps its verdicts there.
   dir: worker-data
   # How many cores it may keep busy. 0 means all that it has.

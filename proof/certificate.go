@@ -21,10 +21,12 @@ const (
 	RoleReferee
 	RoleIngest
 	RoleRecorder
+	// RoleCell is a node of a cell that has its own.
+	RoleCell
 )
 
 func (r Role) String() string {
-	names := [...]string{"none", "admin", "ledger", "gateway", "gateway run", "referee", "ingest", "recorder"}
+	names := [...]string{"none", "admin", "ledger", "gateway", "gateway run", "referee", "ingest", "recorder", "cell"}
 	if int(r) >= len(names) {
 		return "unknown"
 	}

@@ -18,6 +18,8 @@ type Config struct {
 	Network string `yaml:"network"`
 	// Key is the path of the gateway's key file.
 	Key string `yaml:"key"`
+	// Cell is the one whose channels it carries. It passes requests for any other channel on to a gateway of that one's.
+	Cell uint32 `yaml:"cell"`
 	// Dir is the folder for disputes that the ledger does not have yet. Empty means one that is named after Key.
 	Dir string `yaml:"dir"`
 	// HTTP is the address for viewers, publishers and HTTP uploads.

@@ -15,6 +15,8 @@ import (
 type Identity struct {
 	*proof.Signer
 	Certificate *proof.Certificate
+	// CellKey is set for a node of a cell. All of that cell's have the same.
+	CellKey *proof.Signer
 }
 
 // New makes an identity without a role: a broadcaster, an operator, a worker or the network itself.
@@ -33,6 +35,7 @@ type keyFile struct {
 	Key         proof.Key `json:"key"`
 	Seed        []byte    `json:"secret"`
 	Certificate []byte    `json:"certificate,omitempty"`
+	CellSeed    []byte    `json:"cell_secret,omitempty"`
 }
 
 // Load reads a key file.
@@ -46,6 +49,9 @@ func Load(path string) (*Identity, error) {
 	id := &Identity{Signer: proof.SignerFromSeed(seed)}
 	if id.Key() != f.Key {
 		return nil, fmt.Errorf("key file %s is damaged: its secret does not match its key", path)
+	}
+	if len(f.CellSeed) == len(seed) {
+		id.CellKey = proof.SignerFromSeed([ed25519.SeedSize]byte(f.CellSeed))
 	}
 	if f.Certificate != nil {
 		id.Certificate = new(proof.Certificate)
@@ -73,6 +79,9 @@ func (id *Identity) Save(path string) error {
 	f := keyFile{Version: fileVersion, Key: id.Key(), Seed: id.Private().Seed()}
 	if id.Certificate != nil {
 		f.Certificate = canon.Marshal(id.Certificate)
+	}
+	if id.CellKey != nil {
+		f.CellSeed = id.CellKey.Private().Seed()
 	}
 	return writeFile(path, f, 0o600)
 }

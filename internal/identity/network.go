@@ -22,7 +22,9 @@ type Network struct {
 	Key     proof.Key `json:"key"`
 	// Ledgers holds the host:port of each ledger node, as they were at the start. Nodes has today's.
 	Ledgers []string `json:"ledgers"`
-	// PlaylistGroups is fixed when the network is created.
+	// Cells lists those on nodes of their own, as they were at the start.
+	Cells []Cell `json:"cells,omitempty"`
+	// PlaylistGroups is fixed when the network is created. Each cell has as many.
 	PlaylistGroups int `json:"playlist_groups"`
 	// Engine is the kind that all workers run: "builtin" or "ffmpeg". The ledger lists the approved builds.
 	Engine string `json:"engine"`
@@ -33,6 +35,8 @@ type Network struct {
 
 	// file is nil unless the network was loaded.
 	file *networkFile
+	// cell is from OfCell.
+	cell uint32
 }
 
 // LoadNetwork reads a network file.
@@ -44,7 +48,10 @@ func LoadNetwork(path string) (*Network, error) {
 	if n.Key.Weak() {
 		return nil, fmt.Errorf("network file %s has no key, or one that anybody can sign for", path)
 	}
-	n.file = &networkFile{path: path, key: n.Key, ledgers: slices.Clone(n.Ledgers), read: time.Now()}
+	if err := checkCells(n.Cells); err != nil {
+		return nil, fmt.Errorf("network file %s: %w", path, err)
+	}
+	n.file = &networkFile{path: path, key: n.Key, last: addresses{slices.Clone(n.Ledgers), slices.Clone(n.Cells)}, read: time.Now()}
 	return &n, nil
 }
 

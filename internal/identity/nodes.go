@@ -2,6 +2,7 @@ package identity
 
 import (
 	"log/slog"
+	"reflect"
 	"slices"
 	"sync"
 	"time"
@@ -11,25 +12,42 @@ import (
 
 const rereadAfter = time.Second
 
-// A networkFile follows the ledger nodes of a file that staff replace while a program runs.
+// addresses are the part of a network file that may change.
+type addresses struct {
+	Ledgers []string
+	Cells   []Cell
+}
+
+// A networkFile follows the nodes of a file that staff replace while a program runs.
 type networkFile struct {
 	path string
 	key  proof.Key
 
 	mu      sync.Mutex
-	ledgers []string
+	last    addresses
 	changed bool
 	// read is when the last reading ended.
 	read    time.Time
 	reading bool
 }
 
-// Nodes returns the addresses of the ledger nodes, which must not be changed. It never waits for the disk, so
-// a change of the network file shows a moment after the first call that follows it by a second.
+// Nodes returns the addresses of the ledger's nodes, or after OfCell of that cell's. They must not be changed.
+// It never waits for the disk, so a change of the network file shows a moment after the first call that follows it by a second.
 func (n *Network) Nodes() []string {
+	now := n.current()
+	if n.cell == 0 {
+		return now.Ledgers
+	}
+	if at := slices.IndexFunc(now.Cells, func(c Cell) bool { return c.Number == n.cell }); at >= 0 {
+		return now.Cells[at].Nodes
+	}
+	return nil
+}
+
+func (n *Network) current() addresses {
 	f := n.file
 	if f == nil {
-		return n.Ledgers
+		return addresses{n.Ledgers, n.Cells}
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -38,9 +56,9 @@ func (n *Network) Nodes() []string {
 		go f.reread()
 	}
 	if f.changed {
-		return f.ledgers
+		return f.last
 	}
-	return n.Ledgers
+	return addresses{n.Ledgers, n.Cells}
 }
 
 // reread passes over a file that is missing, half written, or another network's.
@@ -49,8 +67,8 @@ func (f *networkFile) reread() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.reading, f.read = false, time.Now()
-	if err == nil && now.Key == f.key && len(now.Ledgers) > 0 && !slices.Equal(now.Ledgers, f.ledgers) {
-		f.ledgers, f.changed = now.Ledgers, true
-		slog.Info("the network file names other ledger nodes", "ledgers", f.ledgers)
+	if err == nil && now.Key == f.key && len(now.Ledgers) > 0 && !reflect.DeepEqual(now.file.last, f.last) {
+		f.last, f.changed = now.file.last, true
+		slog.Info("the network file names other ledger nodes", "ledgers", f.last.Ledgers, "cells", f.last.Cells)
 	}
 }

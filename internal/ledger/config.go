@@ -99,25 +99,32 @@ func (c Config) check() error {
 func logDir(dir string) string    { return filepath.Join(dir, "log") }
 func rulesFile(dir string) string { return filepath.Join(dir, "founding-rules.v1.json") }
 
-// Create prepares the folder of one of a new network's first ledger nodes.
+// Create prepares the folder of one of a new network's first ledger nodes. Without rules, it is one of a new cell's.
 func Create(dir, self string, members []raft.Member, network *identity.Network, rules *pb.Rules) error {
+	if rules == nil && identity.CellOf(self) != 0 {
+		return createLog(dir, self, members, network)
+	}
 	if err := money.CheckRules(rules); err != nil {
 		return err
-	}
-	if network.PlaylistGroups < 1 {
-		return errors.New("the network needs at least one playlist group")
 	}
 	text, err := protojson.MarshalOptions{Multiline: true, UseProtoNames: true}.Marshal(rules)
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(logDir(dir), 0o700); err != nil {
-		return err
-	}
-	if err := raft.Create(logDir(dir), self, members, 1+network.PlaylistGroups); err != nil {
+	if err := createLog(dir, self, members, network); err != nil {
 		return err
 	}
 	return durable.WriteFile(rulesFile(dir), text, 0o600)
+}
+
+func createLog(dir, self string, members []raft.Member, network *identity.Network) error {
+	if network.PlaylistGroups < 1 {
+		return errors.New("the network needs at least one playlist group")
+	}
+	if err := os.MkdirAll(logDir(dir), 0o700); err != nil {
+		return err
+	}
+	return raft.Create(logDir(dir), self, members, 1+network.PlaylistGroups)
 }
 
 // Restore is like Create, but the network carries on from a backup, with withdrawals held.

@@ -15,7 +15,6 @@ import (
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/raft/core"
 	"github.com/tombola-live/tombola/internal/transport"
-	"github.com/tombola-live/tombola/proof"
 )
 
 const protocol transport.Family = "tombola-replica"
@@ -61,7 +60,7 @@ type links struct {
 
 func newLinks(n *Node) *links {
 	return &links{
-		node: n, tls: n.cfg.Identity.ClientTLS(n.cfg.Network.Key, proof.RoleLedger, protocol.Names()...),
+		node: n, tls: n.cfg.Identity.ClientTLS(n.cfg.Network.Key, n.cfg.Network.NodeRole(), protocol.Names()...),
 		dialers: map[string]context.CancelFunc{}, open: map[string][]*transport.Conn{},
 		addresses: map[string]string{}, names: map[string]string{},
 	}
@@ -70,8 +69,8 @@ func newLinks(n *Node) *links {
 // Protocol takes links from the other ledger nodes.
 func (n *Node) Protocol() transport.Protocol {
 	return transport.Protocol{Family: protocol, Limits: limits, Serve: func(_ context.Context, conn *transport.Conn) error {
-		if conn.Peer().Role != proof.RoleLedger {
-			return errors.New("only a ledger node may replicate")
+		if peer := conn.Peer(); peer.Role != n.cfg.Network.NodeRole() || peer.Cell() != n.cfg.Network.Cell() {
+			return errors.New("only a ledger node may replicate, or in a cell a node of that cell")
 		}
 		first, err := conn.Next()
 		switch {

@@ -22,7 +22,6 @@ import (
 	"github.com/tombola-live/tombola/internal/process/crash"
 	"github.com/tombola-live/tombola/internal/raft/core"
 	"github.com/tombola-live/tombola/internal/raft/storage"
-	"github.com/tombola-live/tombola/proof"
 )
 
 const (
@@ -83,7 +82,7 @@ type Node struct {
 // Open reads a node's folder. The caller must Run the node, which closes it.
 func Open(cfg Config) (*Node, error) {
 	cert := cfg.Identity.Certificate
-	if cert == nil || cert.Role != proof.RoleLedger || cert.Name == "" {
+	if cert == nil || cert.Role != cfg.Network.NodeRole() || cert.Name == "" {
 		return nil, errors.New("a ledger node needs a named ledger key")
 	}
 	if cfg.Dir == "" {

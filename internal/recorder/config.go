@@ -19,6 +19,8 @@ type Config struct {
 	Network string `yaml:"network"`
 	// Key is the path of the recorder's key file.
 	Key string `yaml:"key"`
+	// Cell is the one whose channels it records.
+	Cell uint32 `yaml:"cell"`
 	// Dir is the folder in which segments wait while the store is slow or down.
 	Dir string `yaml:"dir"`
 	// Store is the folder or the s3:// URL that all recorders share.

@@ -26,6 +26,8 @@ type Config struct {
 	Network string `yaml:"network"`
 	// Key is the path of the worker's key file. A referee's key makes the process a referee.
 	Key string `yaml:"key"`
+	// Cell is the one that a referee serves. The ledger chooses a worker's.
+	Cell uint32 `yaml:"cell"`
 	// Dir is the folder for the worker's tickets, or for a referee's verdicts. No two workers may share one.
 	Dir string `yaml:"dir"`
 	// Slots is how many cores the worker may keep busy. 0 means all that it has.

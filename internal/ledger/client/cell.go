@@ -68,7 +68,7 @@ func (c *Client) Stop(ctx context.Context, r *pb.UpdateChannelRequest) (Stopped,
 
 // CellNode is Node, for the cell's API.
 func (c *Client) CellNode(address string) tombolav1connect.CellServiceClient {
-	return tombolav1connect.NewCellServiceClient(&http.Client{Transport: c.transport}, "https://"+address, options()...)
+	return tombolav1connect.NewCellServiceClient(&http.Client{Transport: c.cellNodes.transport}, "https://"+address, options()...)
 }
 
 // OnlyStops reports whether a request is staff's, and ends or suspends a channel and does nothing else. The cell can take those.

@@ -48,13 +48,17 @@ type Client struct {
 	network      *identity.Network
 	// caller is set for a key with a role.
 	caller *transport.Caller
+	id     *identity.Identity
+	// cellNodes calls the nodes of this client's cell. It is the client itself until InCell.
+	cellNodes *Client
+	cells     *cellClients
 }
 
 // New makes a client that calls as id. It dials a node when it first needs it.
 func New(network *identity.Network, id *identity.Identity) *Client {
 	h2 := &http.Transport{
 		DialContext:         dial,
-		TLSClientConfig:     id.ClientTLS(network.Key, proof.RoleLedger, "h2"),
+		TLSClientConfig:     id.ClientTLS(network.Key, network.NodeRole(), "h2"),
 		TLSHandshakeTimeout: 5 * time.Second,
 		Protocols:           new(http.Protocols),
 		MaxConnsPerHost:     1,
@@ -67,9 +71,10 @@ func New(network *identity.Network, id *identity.Identity) *Client {
 		},
 	}
 	h2.Protocols.SetHTTP2(true)
-	c, calls := &Client{transport: h2, network: network}, http.RoundTripper(h2)
+	c, calls := &Client{transport: h2, network: network, id: id}, http.RoundTripper(h2)
+	c.cellNodes, c.cells = c, &cellClients{byNumber: map[uint32]*Client{network.Cell(): c}}
 	if id.Certificate != nil {
-		c.caller = transport.NewCaller(id.ClientTLS(network.Key, proof.RoleLedger, transport.Family(transport.CallProtocol).Names()...))
+		c.caller = transport.NewCaller(id.ClientTLS(network.Key, network.NodeRole(), transport.Family(transport.CallProtocol).Names()...))
 		// Gateways make most of the ledger's calls, and all to one node.
 		if id.Certificate.Role == proof.RoleGateway {
 			calls = c.caller
@@ -110,13 +115,6 @@ func Refused(err error) bool {
 	return slices.Contains([]connect.Code{
 		connect.CodeInvalidArgument, connect.CodeNotFound, connect.CodeAlreadyExists, connect.CodePermissionDenied, connect.CodeFailedPrecondition,
 	}, connect.CodeOf(err))
-}
-
-// Close drops the connections. Calls under way end with their contexts.
-func (c *Client) Close() {
-	if c.transport.CloseIdleConnections(); c.caller != nil {
-		c.caller.Close()
-	}
 }
 
 func options() []connect.ClientOption {

@@ -8,15 +8,15 @@ import (
 	"github.com/tombola-live/tombola/api/tombola/v1/tombolav1connect"
 )
 
-// Nodes returns the addresses that the network file now names.
-func (c *Client) Nodes() []string { return c.network.Nodes() }
+// Nodes returns the addresses that the network file now names for the client's cell.
+func (c *Client) Nodes() []string { return c.cellNodes.network.Nodes() }
 
 // DisputeStores returns a maker of clients of a node's dispute store, for a key with a role.
 // Their connections are their own, so that no other call waits behind evidence.
 func (c *Client) DisputeStores() func(address string) tombolav1connect.DocketServiceClient {
-	apart := &Client{transport: c.transport.Clone()}
+	apart := &Client{transport: c.cellNodes.transport.Clone()}
 	return func(address string) tombolav1connect.DocketServiceClient {
-		return polled{apart.disputeStore(address), tombolav1connect.NewDocketServiceClient(&http.Client{Transport: c.caller}, "https://"+address, options()...)}
+		return polled{apart.disputeStore(address), tombolav1connect.NewDocketServiceClient(&http.Client{Transport: c.cellNodes.caller}, "https://"+address, options()...)}
 	}
 }
 

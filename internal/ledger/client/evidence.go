@@ -56,7 +56,7 @@ func (c *Client) Deposit(ctx context.Context, evidence *pb.Evidence) error {
 // depositAt returns the nodes that have kept the evidence, or refused it for good.
 func (c *Client) depositAt(ctx context.Context, addresses []string, evidence *pb.Evidence) (answered []string) {
 	apart := &Client{transport: c.transport.Clone()}
-	defer apart.Close()
+	defer apart.transport.CloseIdleConnections()
 	var nodes sync.WaitGroup
 	failures := make([]error, len(addresses))
 	for i, address := range addresses {

@@ -50,12 +50,7 @@ type router struct {
 }
 
 func newRouter(transport http.RoundTripper, nodes func() []string) *router {
-	r := &router{transport: transport, nodes: nodes, calls: make(chan struct{}, maxCalls), searches: rate.NewLimiter(searchesPerSecond, searchBurst)}
-	if all := nodes(); len(all) > 0 {
-		r.leader.Store(&all[0])
-		r.reader.Store(&all[0])
-	}
-	return r
+	return &router{transport: transport, nodes: nodes, calls: make(chan struct{}, maxCalls), searches: rate.NewLimiter(searchesPerSecond, searchBurst)}
 }
 
 type attempt struct {
@@ -90,9 +85,12 @@ type call struct {
 
 // Do implements connect.HTTPClient.
 func (r *router) Do(request *http.Request) (*http.Response, error) {
-	if len(r.nodes()) == 0 {
-		return nil, errors.New("the network file names no ledger node")
+	all := r.nodes()
+	if len(all) == 0 {
+		return nil, errors.New("the network file names no ledger node, or none of that cell")
 	}
+	r.leader.CompareAndSwap(nil, &all[0])
+	r.reader.CompareAndSwap(nil, &all[0])
 	body, err := readAll(request.Body)
 	if err != nil {
 		return nil, err

@@ -88,7 +88,7 @@ func Inspect(ctx context.Context, network *identity.Network, admin *identity.Ide
 func inspectAt(ctx context.Context, address string, network *identity.Network, admin *identity.Identity) (summaries, error) {
 	ctx, cancel := context.WithTimeout(ctx, inspectTimeout)
 	defer cancel()
-	conn, err := transport.Dial(ctx, address, admin.ClientTLS(network.Key, proof.RoleLedger, inspectProtocol.Names()...), transport.Limits{Head: 256 << 20})
+	conn, err := transport.Dial(ctx, address, admin.ClientTLS(network.Key, network.NodeRole(), inspectProtocol.Names()...), transport.Limits{Head: 256 << 20})
 	if err != nil {
 		return nil, err
 	}

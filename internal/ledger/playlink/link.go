@@ -14,7 +14,6 @@ import (
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/internal/version"
-	"github.com/tombola-live/tombola/proof"
 )
 
 const (
@@ -43,12 +42,16 @@ func (c *Client) connect(ctx context.Context, running *sync.WaitGroup, address s
 	}
 	l := new(link)
 	c.links[address] = l
-	config := c.id.ClientTLS(c.network.Key, proof.RoleLedger, protocol.Names()...)
+	config := c.id.ClientTLS(c.network.Key, c.network.NodeRole(), protocol.Names()...)
 	running.Go(func() {
 		for again := true; again; again = slices.Contains(c.network.Nodes(), address) && ctx.Err() == nil {
 			dialCtx, cancel := context.WithTimeout(ctx, dialTimeout)
 			conn, err := transport.DialEagerly(dialCtx, address, config, clientLimits)
 			cancel()
+			if err == nil && conn.Peer().Cell() != c.network.Cell() {
+				conn.Close()
+				err = fmt.Errorf("the address leads to %q, which is not of cell %d", conn.Peer().Name, c.network.Cell())
+			}
 			if err == nil {
 				err = c.use(ctx, l, conn)
 			}
