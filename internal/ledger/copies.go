@@ -11,6 +11,7 @@ import (
 
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/ledger/cell"
 	"github.com/tombola-live/tombola/internal/ledger/witness"
 	"github.com/tombola-live/tombola/internal/process/pace"
 )
@@ -63,19 +64,20 @@ func (s *service) awaitTakedown(ctx context.Context, version uint64) error {
 	})
 }
 
-// awaitCopies waits for the money group's leases, then for the cell's, and then until no gateway is unaware.
-// In that order, the cell's floor stops only gateways that have lost the money group while it was up.
+// awaitCopies waits for the leases of both groups, and until no gateway is unaware.
+// The cell's floor rises early in the wait for a silent gateway, so that the rest of it needs no ledger node but this one.
 func (s *service) awaitCopies(ctx context.Context, version uint64, recent []string, unaware func() []string) error {
 	s.copies.lead(s.node.Status(moneyGroup).Term)
 	ctx, cancel := context.WithTimeout(ctx, confirmLimit)
 	defer cancel()
-	if err := awaitGateways(ctx, func() []string { return s.copies.Leased(time.Now(), version, recent) }); err != nil {
-		return err
-	}
+	leased := func() []string { return s.copies.Leased(time.Now(), version, recent) }
+	headStart, stop := context.WithTimeout(ctx, cell.FloorDelay)
+	defer stop()
+	_ = awaitGateways(headStart, leased) // Those that are still behind are waited for below.
 	if err := s.raiseFloor(ctx, version); err != nil {
 		return err
 	}
-	return awaitGateways(ctx, unaware)
+	return awaitGateways(ctx, func() []string { return slices.Concat(leased(), unaware()) })
 }
 
 // awaitGateways waits until behind returns no link address.

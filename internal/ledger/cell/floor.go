@@ -2,6 +2,7 @@ package cell
 
 import (
 	"slices"
+	"time"
 
 	cellv1 "github.com/tombola-live/tombola/api/tombola/cell/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
@@ -10,6 +11,10 @@ import (
 
 // The cell has no copy of the money group's channels, keys or workers. Each gateway has its own, and the cell says whether that
 // is new enough: the money group confirms no change that takes something away until the cell's floor has reached it.
+
+// FloorDelay is the longest that the money group lets gateways read a change before it raises the floor to it. It is two of their reads,
+// so the floor stops only those that have lost the money group, even if that dies next.
+const FloorDelay = 500 * time.Millisecond
 
 func (m *Machine) raiseFloor(f *cellv1.Floor) error {
 	s := m.state

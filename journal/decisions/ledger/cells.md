@@ -42,7 +42,7 @@ All are calls over the network, even within one process, and all are safe to rep
 | The cell shares the first playlist group's log | A Raft group of its own | The number of groups is part of every node's folder, so a released network could not gain one on air |
 | A lease from either group | From the cell alone | The loss of that one group would stop every channel, where today it stops its share. Calm also costs no more reads |
 | A floor | A copy of the registry in the cell | A copy needs the secrets, and a second log entry for every change. The floor's cost is that no gateway can start in an outage |
-| The floor rises after the money group's own wait | At the commit | A floor that ran ahead of healthy gateways would stop them all if the money group died in that quarter of a second |
+| The floor rises once every gateway has the change, or after 500 ms | At the commit, or after the money group's own wait | A floor that ran ahead of healthy gateways would stop them all if the money group died in that quarter of a second. One that waited 5 s for a paused gateway left the takedown unconfirmed if the ledger failed meanwhile |
 | A committed flag says whether leases are out | Each new leader waits 5 s | Every takedown would wait 5 s after each election, though in calm the cell gives no lease |
 | An order's count of ends leaps by 1,024 | One more than the last | The money group may be alive. Its own next count would equal the cell's, and lift a suspension |
 | The archive takes the cell's entries | Its snapshot, each second | The cell may hold millions of registered tickets |

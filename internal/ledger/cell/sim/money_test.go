@@ -12,6 +12,7 @@ import (
 
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/ledger/cell"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/ledger/witness"
@@ -255,13 +256,23 @@ func (l *moneyLeader) updateChannel(ctx context.Context, r *pb.UpdateChannelRequ
 	}
 	version, recent := l.machine.SyncVersion(), l.machine.RecentLinkAddresses()
 	waitsForLeases := r.Suspended != nil || r.Settings != nil
-	for !l.pushControls() || waitsForLeases && len(l.copies.Leased(time.Now(), version, recent)) > 0 {
-		if !pace.Sleep(ctx, poll) {
-			return nil, errUnavailable
+	await := func(ctx context.Context, done func() bool) bool {
+		for !done() {
+			if !pace.Sleep(ctx, poll) {
+				return false
+			}
 		}
+		return true
+	}
+	if !await(ctx, l.pushControls) {
+		return nil, errUnavailable
 	}
 	if waitsForLeases {
-		if _, err := callCell(ctx, l.world, atMoney, l.floorAt(version), (*cellLeader).raiseFloor); err != nil {
+		noneBehind := func() bool { return len(l.copies.Leased(time.Now(), version, recent)) == 0 }
+		headStart, stop := context.WithTimeout(ctx, cell.FloorDelay)
+		defer stop()
+		await(headStart, noneBehind)
+		if _, err := callCell(ctx, l.world, atMoney, l.floorAt(version), (*cellLeader).raiseFloor); err != nil || !await(ctx, noneBehind) {
 			return nil, errUnavailable
 		}
 	}
