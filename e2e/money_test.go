@@ -122,6 +122,8 @@ func TestTwoProcessesThatShareBooksCannotMakeOnePayTwice(t *testing.T) {
 	key := run.Key()
 	_, err = ledger.StartRun(bounded(t), &tombolav1.StartRunRequest{Run: key[:], LinkAddress: gateway.Link(), Url: gateway.URL()})
 	require.NoError(t, err)
+	_, err = ledger.Report(bounded(t), &tombolav1.ReportRequest{Run: key[:], Sequence: 1}) // No void will come late.
+	require.NoError(t, err)
 
 	const books, prize = 48, 1000
 	first, request := n.inspect().Round+4, &tombolav1.BuyBooksRequest{Run: key[:]}

@@ -132,6 +132,8 @@ func newWorld(t *testing.T, tombola string, nodes int) *world {
 		run := customer.run.Key()
 		_, err = customer.gateway.StartRun(ctx, &pb.StartRunRequest{Run: run[:], LinkAddress: "127.0.0.1:1", Url: "http://127.0.0.1:1"})
 		require.NoError(t, err)
+		_, err = customer.gateway.Report(ctx, &pb.ReportRequest{Run: run[:], Sequence: 1}) // No void will come late.
+		require.NoError(t, err)
 		w.customers = append(w.customers, customer)
 	}
 	require.NoError(t, w.watcher.look(ctx))

@@ -105,6 +105,7 @@ func (n *network) populate() {
 		Operator: "op", Worker: bytesOf(n.worker.Key()), Consent: money.Consent(n.public.Key, n.worker.Signer, "op"),
 	}))
 	started := must(n.gateway.StartRun(ctx, &pb.StartRunRequest{Run: bytesOf(n.incarnation.Key()), LinkAddress: "gateway.invalid:1", Url: "http://gateway.invalid"}))
+	must(n.gateway.Report(ctx, &pb.ReportRequest{Run: bytesOf(n.incarnation.Key()), Sequence: 1})) // No void will come late.
 	var certificate proof.Certificate
 	n.signed(started.Certificate, &certificate)
 	require.Equal(n, proof.Certificate{Role: proof.RoleRun, Key: n.incarnation.Key(), Name: "gateway", Expires: certificate.Expires, Signed: certificate.Signed}, certificate)

@@ -50,7 +50,7 @@ func TestABookThatTheCellSellsIsSignedAndItsRegisteredWinnerIsPaid(t *testing.T)
 	require.Equal(t, n.incarnation.Key(), book.Gateway)
 	require.Equal(t, sale.Book, must(n.gateway.Standby.UseStandby(n.ctx, call)).Sales[0].Book, "a repeat gets the same book")
 	n.until(func() bool { return n.account().Paid == prize })
-	require.NotZero(t, must(n.gateway.Report(n.ctx, &pb.ReportRequest{Run: call.Run, Sequence: 1})).StandbyHandedOver)
+	require.NotZero(t, must(n.gateway.Report(n.ctx, &pb.ReportRequest{Run: call.Run, Sequence: 2})).StandbyHandedOver)
 }
 
 func TestOnlyGatewaysUseStandbyMoneyAndOnlyLedgerNodesHandItOver(t *testing.T) {

@@ -86,6 +86,7 @@ func (c *cluster) drawWinner() *moneyv1.Claim {
 		{Change: &moneyv1.Command_FundOperator{FundOperator: &pb.FundOperatorRequest{RequestId: "fund", Operator: "o", Amount: 1 << 40}}},
 		{Change: &moneyv1.Command_JoinWorker{JoinWorker: &moneyv1.Join{Request: join}}},
 		{Change: &moneyv1.Command_StartRun{StartRun: &pb.StartRunRequest{Run: key, LinkAddress: "gateway:1", Url: "http://gateway"}}},
+		{Change: &moneyv1.Command_Report{Report: &pb.ReportRequest{Run: key, Sequence: 1}}},
 		{Change: &moneyv1.Command_BuyBooks{BuyBooks: &pb.BuyBooksRequest{Run: key, Orders: []*pb.BuyBooksRequest_Order{order}}}},
 		{Change: &moneyv1.Command_Draw{Draw: &pb.Draw{Round: 1, Seed: key}}},
 	} {

@@ -122,7 +122,7 @@ func TestARepeatedReportGetsItsFirstAnswer(t *testing.T) {
 	drawn := w.buy("g0", w.order("acme", 1000, 1000))
 	w.advance(1)
 	report := voids(w.buy("g0", w.order("acme", 1000, 1000)), 0, 240)
-	report.Sequence, report.Voids = 1, append(report.Voids, voids(drawn, 0, 240).Voids...)
+	report.Sequence, report.Voids = 2, append(report.Voids, voids(drawn, 0, 240).Voids...)
 	for range 2 {
 		require.Equal(t, [][]byte{drawn.ID[:]}, w.must(gateway("g0"), report).(*pb.ReportResponse).TooLate)
 		w.advance(2)

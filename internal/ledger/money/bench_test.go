@@ -37,7 +37,7 @@ func busyWorld(b *testing.B, rounds int) (w *world, step func()) {
 		}
 	}
 	for i := range 10 {
-		w.must(gateway(fmt.Sprint("g", i)), start(fmt.Sprint("g", i)))
+		w.addGateway(fmt.Sprint("g", i))
 	}
 	workerOf := func(book *ticket.Book) string { return fmt.Sprint("w", binary.BigEndian.Uint64(book.ID[8:])%8000) }
 	waiting := map[uint64][]*ticket.Book{}

@@ -49,7 +49,7 @@ func TestTwoIssuersOfOneBookCannotMakeItPayTwice(t *testing.T) {
 
 func TestBuyingIsIdempotentAndBoundToARun(t *testing.T) {
 	w := newWorld(t, shortRules())
-	w.must(gateway("g1"), start("g1"))
+	w.addGateway("g1")
 	order := w.order("acme", 10, 1000)
 	book := w.buy("g0", order)
 	require.Equal(t, book, w.buy("g0", order))
@@ -187,7 +187,7 @@ func issuedAtFirstRefusal(t require.TestingT, deposit uint64, busy int) (share f
 		return w.buy(fmt.Sprint("g", g), order).Prize
 	}
 	for g := range payers {
-		w.must(gateway(fmt.Sprint("g", g)), start(fmt.Sprint("g", g)))
+		w.addGateway(fmt.Sprint("g", g))
 		for kind := range 2 {
 			payers[g][kind] = payer{refill(g, kind), refill(g, kind)}
 		}

@@ -16,7 +16,7 @@ func drawnInSilence(t *testing.T, registered bool) (*world, *ticket.Book) {
 	t.Helper()
 	w := newWorld(t, shortRules())
 	book := w.buy("g0", w.order("acme", 100, 100))
-	w.must(gateway("g0"), &pb.ReportRequest{Run: key("g0"), Sequence: 1, Unsettled: uint64(book.Draw)})
+	w.must(gateway("g0"), &pb.ReportRequest{Run: key("g0"), Sequence: 2, Unsettled: uint64(book.Draw)})
 	w.advance(1)
 	if registered {
 		stubs := []*pb.Stub{{Book: book.ID[:], Size: 100, Worker: key("w0")}}
@@ -36,7 +36,7 @@ func TestVoidsThatComeAfterTheDrawStillCount(t *testing.T) {
 	w, book := drawnInSilence(t, true)
 	point := uint64(book.Point(ticket.Seed(w.poll("w0", uint64(book.Draw)).Draws[0].Seed)))
 	report := voids(book, point, 1)
-	report.Sequence, report.Unsettled = 2, w.round()+5
+	report.Sequence, report.Unsettled = 3, w.round()+5
 	require.Empty(t, w.must(gateway("g0"), report).(*pb.ReportResponse).TooLate)
 	w.advance(1)
 	require.EqualValues(t, funds, w.account("acme").Deposit)
@@ -54,11 +54,11 @@ func TestAWinWaitsForItsGatewayOnlyWhileThatMayHaveVoids(t *testing.T) {
 		event  func(*world)
 		rounds uint64
 	}{
-		"it has no more":       {report(2, 2), 1},
-		"it stops":             {report(2, 0), 1},
+		"it has no more":       {report(3, 2), 1},
+		"it stops":             {report(3, 0), 1},
 		"it has started again": {func(w *world) { w.must(gateway("g0"), start("g0-again")) }, 1},
-		"it may have more":     {report(2, 1), longest},
-		"an old report comes":  {report(1, 0), longest},
+		"it may have more":     {report(3, 1), longest},
+		"an old report comes":  {report(2, 0), longest},
 		"it never returns":     {func(*world) {}, longest},
 	} {
 		for _, registered := range []bool{true, false} {

@@ -27,9 +27,9 @@ func TestAnOperatorsMoneyIsDated(t *testing.T) {
 		w.must(gateway("g0"), &pb.ReportRequest{Run: key("g0"), Sequence: sequence, Tallies: []*pb.ReportRequest_WorkerTally{tally}})
 	}
 	on(10)
-	report(1, "w0")
-	report(1, "w0") // A retry.
-	report(2, "w1")
+	report(2, "w0")
+	report(2, "w0") // A retry.
+	report(3, "w1")
 	w.pay("acme", "w0", 500)
 	w.must(as("op"), &pb.WithdrawEarningsRequest{RequestId: w.id(), Operator: "op", Amount: 7})
 	require.Equal(t, []uint64{w.round() + w.rules.UnlockRounds, 7}, []uint64{read().Unlocking[0].Round, read().Unlocking[0].Amount})

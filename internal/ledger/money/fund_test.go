@@ -168,7 +168,7 @@ func TestNoReadShowsAChargeBeforeItsDraw(t *testing.T) {
 
 func TestOnlyABooksOwnRunCanChargeIt(t *testing.T) {
 	w := newWorld(t, fundRules())
-	w.must(gateway("g1"), start("g1"))
+	w.addGateway("g1")
 	l := w.registration()
 	l.Request.Run, l.Request.Charges = key("g1"), []*pb.Stub{w.win("acme", 1000)}
 	w.refused(money.Invalid, gateway("g1"), l)
@@ -352,7 +352,7 @@ func TestARefundThatWaitsForStaffDrawsNoOtherToTheReserve(t *testing.T) {
 func TestADeadGatewaysWaitForVoidsDoesNotPutOffItsRefunds(t *testing.T) {
 	w := newWorld(t, fundRules())
 	w.fill(funds)
-	w.must(gateway("g0"), &pb.ReportRequest{Run: key("g0"), Sequence: 1, Unsettled: 1})
+	w.must(gateway("g0"), &pb.ReportRequest{Run: key("g0"), Sequence: 2, Unsettled: 1})
 	w.win("acme", 1000)
 	w.advance(w.rules.BookRounds - 1)
 	require.Zero(t, w.worker("w0").Won)

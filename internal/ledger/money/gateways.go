@@ -10,6 +10,7 @@ import (
 
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/version"
 )
 
 const (
@@ -91,6 +92,9 @@ func (s *membership) startIncarnation(name string, r *pb.StartRunRequest) error 
 	run := &moneyv1.Runs_Run{Start: r, Heard: s.round}
 	if s.since(version7) {
 		run.OwesFrom = 1
+	}
+	if s.since(version.V8) { // It may make tickets void before its first report.
+		run.Unsettled = s.round + 1
 	}
 	g.incarnations = append(g.incarnations, run)
 	s.announce(g, r)

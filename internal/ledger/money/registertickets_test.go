@@ -132,7 +132,7 @@ func TestNoReadShowsWhatWasRegisteredOrWillWin(t *testing.T) {
 
 func TestBadStubsAreRefused(t *testing.T) {
 	w := newWorld(t, shortRules())
-	w.must(gateway("g1"), start("g1"))
+	w.addGateway("g1")
 	book, other := w.buy("g0", w.order("acme", 1000, 1000)), w.buy("g1", w.order("acme", 1000, 1000))
 	w.refused(money.Denied, gateway("g1"), w.registration(stub(book, "w0", 0, 1)))
 	w.refused(money.Denied, gateway("g0"), &moneyv1.TicketRegistration{})

@@ -94,7 +94,7 @@ func (w *world) gatewaysSecond(sequence uint64) {
 		for worker := range 240 {
 			report.Tallies = append(report.Tallies, &pb.ReportRequest_WorkerTally{Worker: key(fmt.Sprint("w", 80*i+worker)), Tally: &pb.Tally{Tickets: 5, Value: 625}})
 		}
-		report.Sequence = sequence
+		report.Sequence = 1 + sequence
 		w.must(gateway(name), report)
 	}
 }

@@ -13,7 +13,7 @@ import (
 
 func TestRevokedGatewayStaysGoneAndItsTicketsStand(t *testing.T) {
 	w := newWorld(t, shortRules())
-	w.must(gateway("g1"), start("g1"))
+	w.addGateway("g1")
 	book, before := w.buy("g0", w.order("acme", 100, 100)), w.sync(0).Version
 	w.refused(money.Invalid, admin, &pb.Holder{Role: "worker", Name: "g0"})
 	w.must(admin, &pb.Holder{Role: "referee", Name: "g1"})

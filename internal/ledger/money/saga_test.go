@@ -67,7 +67,7 @@ func inSaga(t *testing.T, play func(*saga)) {
 		s.addAccount("acme", 3_000_000, 100_000)
 		s.addAccount("beta", 200_000, 100_000)
 		s.addOperator("op", "w0", "w1")
-		s.must(gateway("g0"), start("g0"))
+		s.addGateway("g0")
 		play(s)
 	})
 }

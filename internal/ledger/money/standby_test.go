@@ -149,7 +149,7 @@ func TestABookWhoseSeedIsForgottenIsDrawnAgain(t *testing.T) {
 func TestARestartedGatewaysBooksWaitForTheVoidsThatItLeftWithTheCell(t *testing.T) {
 	w := newCellWorld(t)
 	book := w.buy("g0", w.order("small", 1000, 1000))
-	w.must(gateway("g0"), &pb.ReportRequest{Run: key("g0"), Sequence: 1, Unsettled: uint64(book.Draw)})
+	w.must(gateway("g0"), &pb.ReportRequest{Run: key("g0"), Sequence: 2, Unsettled: uint64(book.Draw)})
 	w.must(gateway("g0"), &moneyv1.TicketRegistration{Request: &pb.LodgeRequest{Run: key("g0"), Stubs: []*pb.Stub{stub(book, "w0", 0, 1000)}}})
 	w.advance(20)
 	w.must(gateway("g0"), start("g0-again"))

@@ -106,9 +106,9 @@ func TestProbation(t *testing.T) {
 		})
 		return w.worker("honest").Probation
 	}
-	require.EqualValues(t, 15, passed(1, 5))
-	require.EqualValues(t, 15, passed(1, 5), "a repeated report")
-	require.Zero(t, passed(2, 99))
+	require.EqualValues(t, 15, passed(2, 5))
+	require.EqualValues(t, 15, passed(2, 5), "a repeated report")
+	require.Zero(t, passed(3, 99))
 
 	w.convict("a")
 	w.advance(299)

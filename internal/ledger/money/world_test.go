@@ -67,8 +67,14 @@ func newWorld(t require.TestingT, rules *pb.Rules) *world {
 	w := emptyWorld(t, rules)
 	w.addAccount("acme", funds, 0)
 	w.addOperator("op", "w0", "w1")
-	w.must(gateway("g0"), start("g0"))
+	w.addGateway("g0")
 	return w
+}
+
+// addGateway starts one, whose first report says that no void will come late. A test's own reports begin at sequence 2.
+func (w *world) addGateway(name string) {
+	w.must(gateway(name), start(name))
+	w.must(gateway(name), &pb.ReportRequest{Run: key(name), Sequence: 1})
 }
 
 func gateway(name string) *moneyv1.Caller {

@@ -86,7 +86,9 @@ func (k *bank) audit(entry []byte, result money.Result, m *money.Machine) {
 	case *moneyv1.Command_Redeem:
 		k.auditClaim(m, c.Redeem, result)
 	case *moneyv1.Command_Report:
-		k.auditVoid(c.Report.Voids[0], result.Reply.(*pb.ReportResponse))
+		for _, voids := range c.Report.Voids {
+			k.auditVoid(voids, result.Reply.(*pb.ReportResponse))
+		}
 	case *moneyv1.Command_Draw:
 		if result.Err == nil {
 			k.seeds = append(k.seeds, cmp.Or(k.sealed[ticket.Round(c.Draw.Round)], ticket.Seed(c.Draw.Seed)))

@@ -45,6 +45,7 @@ func setup() []*moneyv1.Command {
 		{Change: &moneyv1.Command_CreateOperator{CreateOperator: &pb.CreateOperatorRequest{Name: operator, Key: callerKey[:]}}},
 		{Change: &moneyv1.Command_FundOperator{FundOperator: &pb.FundOperatorRequest{RequestId: "bonds", Operator: operator, Amount: operatorFunds}}},
 		{Change: &moneyv1.Command_StartRun{StartRun: &pb.StartRunRequest{Run: runKey[:], LinkAddress: "gateway:1", Url: "http://gateway"}}},
+		{Change: &moneyv1.Command_Report{Report: &pb.ReportRequest{Run: runKey[:], Sequence: 1}}}, // No draw waits for its voids.
 	}
 	for _, key := range workers {
 		join := &pb.JoinWorkerRequest{RequestId: key.String(), Operator: operator, Worker: key[:], Consent: []byte("checked before the log")}

@@ -40,18 +40,17 @@ All four were in code that had passed its own tests, and were cured before or ju
 
 Reading the designs before any code found more, at less cost: both entries list those.
 
-## 10,000 seeds, and a fifth bug that is open
+## 10,000 seeds, and a fifth bug
 
 At `1bb8b0c3`, 9,998 seeds passed, and none broke P1 to P8 or P12. Seeds 2797 and 7637 paid a void ticket, which the fund refunded.
-In both, a gateway started, and was cut off from the money group before its first report, which comes a round later. Only a report sets a run's `Unsettled`, so its books waited for no voids.
+In both, a gateway started, and was cut off from the money group before its first report, which comes a round later. Only a report set a run's `Unsettled`, so its books waited for no voids.
 
 | Seed | Runs that fail | With `Unsettled` set to the next round in `startIncarnation` |
 |---|---|---|
 | 2797 | 7 of 89 | 0 of 90 |
 | 7637 | 58 of 250 | 0 of 250 |
 
-That cure has not landed. Guarded by version 8 it is three lines, but 36 tests of `money` then fail, since their gateways never report and so their wins wait. Their harness must report first.
-`TestAWinWaitsForAGatewayThatIsCutOffBeforeItsFirstReport` is marked until then.
+That is the cure, from version 8. It failed 36 tests of `money`, whose gateways never reported, so that their wins waited. Their harness now sends a first report, as a real gateway does, and no assertion changed.
 
 ## An open lead
 
