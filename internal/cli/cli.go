@@ -38,6 +38,7 @@ type commands struct {
 	Network  networkCommands `cmd:"" group:"Running a network" help:"Create a network, and issue or revoke its nodes' keys."`
 	Key      keyCommands     `cmd:"" group:"Running a network" help:"Make and read key files."`
 	Ledger   ledgerCommands  `cmd:"" group:"Running a network" help:"Run a ledger node, or change the set of them."`
+	Cell     cellCommands    `cmd:"" group:"Running a network" help:"Add a cell on nodes of its own, or empty one that is lost."`
 	Gateway  gatewayCommands `cmd:"" group:"Running a network" help:"Run a gateway, or remove one."`
 	Ingest   ingestCommand   `cmd:"" group:"Running a network" help:"Run an ingest process, which holds RTMP and SRT encoders."`
 	Recorder recorderCommand `cmd:"" group:"Running a network" help:"Run a recorder, which stores and serves recordings."`

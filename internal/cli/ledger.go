@@ -17,12 +17,11 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/process/durable"
 	"github.com/tombola-live/tombola/internal/raft"
-	"github.com/tombola-live/tombola/proof"
 )
 
 type ledgerCommands struct {
 	Serve   ledgerRun     `cmd:"" default:"withargs" help:"Run a ledger node. This is the default."`
-	Create  ledgerCreate  `cmd:"" help:"Prepare the disk of one of a new network's first ledger nodes."`
+	Create  ledgerCreate  `cmd:"" help:"Prepare the disk of one of the first nodes of a new network, or of a new cell."`
 	Members ledgerMembers `cmd:"" help:"List the ledger nodes, and how each is doing."`
 	Add     ledgerAdd     `cmd:"" help:"Add a ledger node, which runs on an empty folder."`
 	Remove  ledgerRemove  `cmd:"" help:"Remove a ledger node."`
@@ -71,8 +70,14 @@ func (c ledgerCreate) Run(w io.Writer) error {
 	if err != nil {
 		return err
 	}
-	id, err := identity.LoadAs(cfg.Key, network.Key, proof.RoleLedger)
-	if err != nil {
+	id, err := identity.Load(cfg.Key)
+	if err == nil && id.CellKey != nil && id.Certificate != nil {
+		network = network.OfCell(identity.CellOf(id.Certificate.Name))
+	}
+	if id, err = identity.LoadAs(cfg.Key, network.Key, network.NodeRole()); err != nil {
+		return err
+	}
+	if err := c.checkCell(network); err != nil {
 		return err
 	}
 	var members []raft.Member
@@ -81,8 +86,8 @@ func (c ledgerCreate) Run(w io.Writer) error {
 		members, addresses = append(members, raft.Member(m)), append(addresses, m.Address)
 	}
 	// A node that was told of too few members would be a majority by itself.
-	if slices.Sort(addresses); !slices.Equal(addresses, slices.Sorted(slices.Values(network.Ledgers))) {
-		return misuse("give one --member for each ledger node in %s: %s", cfg.Network, strings.Join(network.Ledgers, ", "))
+	if slices.Sort(addresses); !slices.Equal(addresses, slices.Sorted(slices.Values(network.Nodes()))) {
+		return misuse("give one --member for each %s node in %s: %s", network.NodeRole(), cfg.Network, strings.Join(network.Nodes(), ", "))
 	}
 	if c.FromBackup == "" {
 		err = ledger.Create(cfg.Dir, id.Certificate.Name, members, network, rules)
@@ -99,6 +104,23 @@ func (c ledgerCreate) Run(w io.Writer) error {
 		return err
 	}
 	return c.print(w, createdResult{id.Certificate.Name, cfg.Dir})
+}
+
+// checkCell refuses what only the ledger's own nodes can do, and a member that could never join the cell.
+func (c ledgerCreate) checkCell(network *identity.Network) error {
+	cell := network.Cell()
+	stranger := slices.IndexFunc(c.Member, func(m member) bool { return identity.CellOf(m.Name) != cell })
+	switch {
+	case cell == 0:
+		return nil
+	case c.FromBackup != "":
+		return misuse("a cell is never restored; empty a lost one with `tombola cell empty`, and add another")
+	case len(c.Rule) > 0:
+		return misuse("a cell has the network's rules; leave out --rule")
+	case stranger >= 0:
+		return misuse("%s cannot be a member of cell %d, whose nodes' names begin with cell-%[2]d-", c.Member[stranger].Name, cell)
+	}
+	return network.CheckCell(cell)
 }
 
 func changeRules(changes map[string]uint64) (*tombolav1.Rules, error) {

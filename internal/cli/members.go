@@ -40,7 +40,7 @@ func (r membersResult) Print(w io.Writer) {
 }
 
 // members prints the members that a call returns, with what each says of itself.
-func (a Access) members(ctx context.Context, w io.Writer, call func(context.Context, caller) (*tombolav1.Members, error)) error {
+func (a CellAccess) members(ctx context.Context, w io.Writer, call func(context.Context, caller) (*tombolav1.Members, error)) error {
 	return a.asAdmin(ctx, func(ctx context.Context, ledger caller) error {
 		list, err := call(ctx, ledger)
 		if err != nil {
@@ -79,7 +79,7 @@ func askMember(ctx context.Context, ledger caller, m *tombolav1.Member) memberRe
 	return r
 }
 
-type ledgerMembers struct{ Access }
+type ledgerMembers struct{ CellAccess }
 
 // Run shows the nodes of the network file if the ledger cannot say who its members are.
 func (c ledgerMembers) Run(ctx context.Context, w io.Writer) error {
@@ -102,7 +102,7 @@ func (c ledgerMembers) Run(ctx context.Context, w io.Writer) error {
 type ledgerAdd struct {
 	Name    name    `arg:"" help:"The name in its key."`
 	Address address `arg:"" help:"Its host:port."`
-	Access
+	CellAccess
 }
 
 func (c ledgerAdd) Run(ctx context.Context, w io.Writer) error {
@@ -121,7 +121,7 @@ func (c ledgerAdd) Run(ctx context.Context, w io.Writer) error {
 
 type ledgerRemove struct {
 	Name name `arg:"" help:"The node."`
-	Access
+	CellAccess
 }
 
 func (c ledgerRemove) Run(ctx context.Context, w io.Writer) error {

@@ -82,8 +82,8 @@ func (c networkInit) Run(w io.Writer) error {
 }
 
 type networkIssue struct {
-	Role string `arg:"" help:"ledger, gateway, ingest, recorder, referee or admin." enum:"ledger,gateway,ingest,recorder,referee,admin"`
-	Name name   `arg:"" help:"The node's name. No two nodes of a role may share one."`
+	Role string `arg:"" help:"ledger, cell, gateway, ingest, recorder, referee or admin." enum:"ledger,cell,gateway,ingest,recorder,referee,admin"`
+	Name name   `arg:"" help:"The node's name. No two nodes of a role may share one. That of a node of cell 1 begins with cell-1-."`
 	Out  string `help:"Where to write the key." required:"" placeholder:"FILE"`
 	Location
 	Key string `help:"The network's secret key, in place of the folder's." placeholder:"FILE"`
@@ -108,6 +108,11 @@ func (c networkIssue) Run(w io.Writer) error {
 		"referee": proof.RoleReferee, "admin": proof.RoleAdmin,
 	}
 	id := identity.Issue(root.Signer, roles[c.Role], string(c.Name))
+	if c.Role == proof.RoleCell.String() {
+		if id, err = identity.IssueCell(root.Signer, string(c.Name)); err != nil {
+			return usageError{err}
+		}
+	}
 	if err := id.SaveNew(c.Out); err != nil {
 		return err
 	}

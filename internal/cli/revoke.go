@@ -96,7 +96,7 @@ func (c networkKeys) Run(ctx context.Context, w io.Writer) error {
 }
 
 type networkRevoke struct {
-	Role   string `arg:"" help:"ledger, gateway, ingest, recorder, referee or admin." enum:"ledger,gateway,ingest,recorder,referee,admin"`
+	Role   string `arg:"" help:"ledger, cell, gateway, ingest, recorder, referee or admin." enum:"ledger,cell,gateway,ingest,recorder,referee,admin"`
 	Name   name   `arg:"" help:"The name that the key was issued under. It can never be used again."`
 	Unseen bool   `help:"Revoke a name that 'network keys' does not list, such as that of a key that was never used."`
 	Access

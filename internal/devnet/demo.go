@@ -11,8 +11,10 @@ import (
 	"strings"
 	"time"
 
+	"connectrpc.com/connect"
 	"golang.org/x/time/rate"
 
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
@@ -90,7 +92,13 @@ func describeDemo(ctx context.Context, c *cluster.Cluster) (demo playlist.Summar
 	if err != nil {
 		return demo, err
 	}
-	all, err := playlink.Inspect(ctx, c.Network, admin)
+	listed, err := c.Admin.ListChannels(ctx, &pb.ListChannelsRequest{Name: demoChannel})
+	if connect.CodeOf(err) == connect.CodeNotFound {
+		return demo, nil
+	} else if err != nil {
+		return demo, err
+	}
+	all, err := playlink.Inspect(ctx, c.Network.OfCell(listed.Channels[0].Cell), admin)
 	if i := slices.IndexFunc(all, func(s playlist.Summary) bool { return s.Channel == demoChannel }); i >= 0 {
 		demo = all[i]
 	}

@@ -23,7 +23,14 @@ import (
 	"github.com/tombola-live/tombola/internal/worker/engine"
 )
 
-const startTimeout = 2 * time.Minute
+const (
+	startTimeout = 2 * time.Minute
+	// consolePort counts from the first. The API's follows it.
+	consolePort = 26
+)
+
+// Each cell has so many of each kind of node.
+const gateways, recorders, referees, workers = 3, 2, 1, 4
 
 // Options say where and how a dev network runs.
 type Options struct {
@@ -32,7 +39,9 @@ type Options struct {
 	Engine string
 	// FirstPort, unless set, is found.
 	FirstPort int
-	Demo      bool
+	// Cells is how many have nodes of their own. Unless set, it is the folder's.
+	Cells int
+	Demo  bool
 	// Tell is given each thing that the user should know, one at a time.
 	Tell func(Event)
 }
@@ -77,15 +86,18 @@ func serve(ctx context.Context, c *cluster.Cluster, o Options, manifest string) 
 	if err := cluster.Start(starting, c.Ledgers...); err != nil {
 		return err
 	}
+	if err := leaveOutGone(starting, c); err != nil {
+		return err
+	}
+	if err := cluster.Start(starting, c.Cells...); err != nil {
+		return err
+	}
 	// At each start, because ffmpeg may have been upgraded since the last.
 	if err := c.ApproveEngine(starting); err != nil {
 		return err
 	}
 	account, err := register(starting, c)
 	if err != nil {
-		return err
-	}
-	if err := leaveOutRevoked(starting, c); err != nil {
 		return err
 	}
 	lastRun, err := describeDemo(starting, c)
@@ -124,15 +136,13 @@ func serve(ctx context.Context, c *cluster.Cluster, o Options, manifest string) 
 	return nil
 }
 
-// ownAddresses returns where the console and the API listen. With --port they follow the workers, and otherwise any free port will do.
+// ownAddresses returns where the console and the API listen. Without --port, any free port will do.
 func ownAddresses(c *cluster.Cluster, o Options) (console, api string) {
 	const host = "127.0.0.1:"
 	if o.FirstPort == 0 {
 		return host + "0", host + "0"
 	}
-	last := c.Workers[len(c.Workers)-1]
-	next := last.Port + last.Role.Ports()
-	return host + strconv.Itoa(next), host + strconv.Itoa(next+1)
+	return host + strconv.Itoa(o.FirstPort+consolePort), host + strconv.Itoa(o.FirstPort+consolePort+1)
 }
 
 func openConsole(c *cluster.Cluster, address string) (*console.Console, error) {
@@ -177,6 +187,8 @@ func open(o Options) (*cluster.Cluster, error) {
 		return nil, fmt.Errorf("the network in %s was created for the %s engine; leave out --engine, or name another folder", o.Dir, c.Network.Engine)
 	case o.FirstPort != 0 && o.FirstPort != c.Ledgers[0].Port:
 		return nil, fmt.Errorf("the network in %s was created with ports from %d; leave out --port, or name another folder", o.Dir, c.Ledgers[0].Port)
+	case o.Cells != 0 && o.Cells != len(c.CellNumbers()):
+		return nil, fmt.Errorf("the network in %s was created with %d cells on nodes of their own; leave out --cells, or name another folder", o.Dir, len(c.CellNumbers()))
 	}
 	return c, nil
 }
@@ -192,17 +204,18 @@ func spec(o Options) cluster.Spec {
 	// Probation runs every job twice, which two cores can afford only briefly.
 	rules.ProbationJobs = 4
 	// The workers share this machine's cores.
-	const workers = 4
-	cores := (runtime.GOMAXPROCS(0) + workers - 1) / workers
-	// With --port, the console and the API are at 26 and 27 after it. Ingest processes and recorders follow those.
-	next := o.FirstPort + 28
+	cells := max(o.Cells, 1)
+	cores := (runtime.GOMAXPROCS(0) + cells*workers - 1) / (cells * workers)
+	// With --port, only these nodes come before the console and the API.
+	first := map[cluster.Role]int{cluster.Ledger: 3, cluster.Gateway: gateways, cluster.Referee: referees, cluster.Worker: workers}
+	next := o.FirstPort + consolePort + 2
 	placeLast := func(n *cluster.Node) {
-		if o.FirstPort != 0 && (n.Role == cluster.Ingest || n.Role == cluster.Recorder) {
+		if o.FirstPort != 0 && n.Index >= first[n.Role] {
 			n.Port, next = next, next+n.Role.Ports()
 		}
 	}
 	return cluster.Spec{
-		Ledgers: 3, Gateways: 3, Ingests: 2, Recorders: 2, Referees: 1, Workers: workers,
+		Ledgers: 3, Cells: o.Cells, Gateways: cells * gateways, Ingests: 2, Recorders: cells * recorders, Referees: cells * referees, Workers: cells * workers,
 		Engine: cmp.Or(o.Engine, installed), Rules: rules,
 		Host: "127.0.0.1", FirstPort: o.FirstPort, Customize: placeLast,
 		Settings: map[cluster.Role]cluster.Settings{cluster.Worker: {"slots": cores}},

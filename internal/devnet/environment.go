@@ -10,7 +10,7 @@ import (
 var (
 	nodeSetting = regexp.MustCompile(`^TOMBOLA_(LEDGER|GATEWAY|INGEST|RECORDER|WORKER)_`)
 	// layoutSetting matches those that would send all nodes to one port, key or disk.
-	layoutSetting = regexp.MustCompile(`^TOMBOLA_[A-Z]+_(NETWORK|KEY|NETWORK_KEY|DIR|ARCHIVE|CHANGE_LOG|LISTEN|HTTPS?|RTMPS?|SRT|LINK|ADVERTISE_LINK|URL)$`)
+	layoutSetting = regexp.MustCompile(`^TOMBOLA_[A-Z]+_(NETWORK|KEY|NETWORK_KEY|CELL|DIR|ARCHIVE|CHANGE_LOG|LISTEN|HTTPS?|RTMPS?|SRT|LINK|ADVERTISE_LINK|URL)$`)
 )
 
 // passOnSettings gives the nodes each TOMBOLA_<SECTION>_<KEY> that they can share.

@@ -54,7 +54,11 @@ func ready(c *cluster.Cluster, account *cluster.Account, o Options, console, api
 	// A folder of an earlier release has no ingest process.
 	waysIn := slices.Concat(c.Ingests, c.Gateways)
 	wayIn, other := waysIn[0], waysIn[1%len(waysIn)]
-	r := Ready{Event: "ready", Engine: c.Network.Engine, RTMP: wayIn.RTMPURL(key), SRT: wayIn.SRTURL(key), StudioWatch: g.URL() + "/watch/" + ownChannel, dir: o.Dir}
+	studio := g
+	if cells := c.CellNumbers(); len(cells) > 0 {
+		studio = append(cluster.InCell(cells[len(cells)-1], c.Gateways), g)[0]
+	}
+	r := Ready{Event: "ready", Engine: c.Network.Engine, RTMP: wayIn.RTMPURL(key), SRT: wayIn.SRTURL(key), StudioWatch: studio.URL() + "/watch/" + ownChannel, dir: o.Dir}
 	r.BackupRTMP, r.BackupSRT = other.BackupRTMPURL(key), other.BackupSRTURL(key)
 	r.Console, r.API = console, api
 	if o.Demo {
@@ -110,7 +114,9 @@ type Manifest struct {
 type ManifestNode struct {
 	Role cluster.Role `json:"role"`
 	Name string       `json:"name"`
-	PID  int          `json:"pid"`
+	// Cell is left out for cell 0.
+	Cell uint32 `json:"cell,omitempty"`
+	PID  int    `json:"pid"`
 	// HTTP is a gateway's public base URL. For other roles it is Ops.
 	HTTP string `json:"http"`
 	Ops  string `json:"ops"`
@@ -119,7 +125,7 @@ type ManifestNode struct {
 func writeManifest(path string, c *cluster.Cluster, api ManifestAPI) error {
 	m := Manifest{Version: 1, API: api}
 	for _, n := range c.Nodes() {
-		node := ManifestNode{Role: n.Role, Name: n.Name, PID: n.Process().PID(), HTTP: n.OpsURL(), Ops: n.OpsURL()}
+		node := ManifestNode{Role: n.Role, Name: n.Name, Cell: n.Cell, PID: n.Process().PID(), HTTP: n.OpsURL(), Ops: n.OpsURL()}
 		if n.Role == cluster.Gateway {
 			node.HTTP = n.URL()
 		}

@@ -2,8 +2,11 @@ package devnet
 
 import (
 	"context"
+	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
@@ -25,6 +28,9 @@ func register(ctx context.Context, c *cluster.Cluster) (account *cluster.Account
 		Name: demoAccount, Deposit: 1_000_000_000, Reserve: 100_000_000,
 		Channels: []cluster.Channel{{Name: demoChannel, Settings: demo}, {Name: ownChannel}},
 	}
+	if cells := c.CellNumbers(); len(cells) > 0 {
+		account.Channels[0].Cell, account.Channels[1].Cell = &cells[0], &cells[len(cells)-1]
+	}
 	mark := filepath.Join(string(c.Folder), "registered")
 	if _, err := os.Stat(mark); err == nil {
 		account.Owner, err = identity.Load(c.AccountKey(demoAccount))
@@ -36,13 +42,24 @@ func register(ctx context.Context, c *cluster.Cluster) (account *cluster.Account
 	if err := c.FillFund(ctx, 1_000_000_000); err != nil {
 		return nil, err
 	}
-	operators := []*cluster.Operator{{Name: "alder"}, {Name: "birch"}, {Name: "cedar"}}
-	for i, worker := range c.Workers {
-		o := operators[i%len(operators)]
-		o.Funds, o.Workers = 5_000_000, append(o.Workers, worker)
-	}
-	if err := c.AddOperators(ctx, operators...); err != nil {
+	if err := c.AddOperators(ctx, operatorsOf(c.Workers)...); err != nil {
 		return nil, err
 	}
 	return account, os.WriteFile(mark, nil, 0o644)
+}
+
+// operatorsOf shares each cell's workers among three operators of its own.
+func operatorsOf(workers []*cluster.Node) []*cluster.Operator {
+	byName, dealt := map[string]*cluster.Operator{}, map[uint32]int{}
+	for _, worker := range workers {
+		name := []string{"alder", "birch", "cedar"}[dealt[worker.Cell]%3]
+		if dealt[worker.Cell]++; worker.Cell > 1 {
+			name = fmt.Sprint(name, "-", worker.Cell)
+		}
+		if byName[name] == nil {
+			byName[name] = &cluster.Operator{Name: name, Funds: 5_000_000}
+		}
+		byName[name].Workers = append(byName[name].Workers, worker)
+	}
+	return slices.Collect(maps.Values(byName))
 }

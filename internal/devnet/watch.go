@@ -22,11 +22,11 @@ func watch(ctx context.Context, c *cluster.Cluster, tell func(Event)) {
 		for _, n := range c.Nodes() {
 			if !n.Running() && !exitLogged[n] && ctx.Err() == nil {
 				exitLogged[n] = true
-				tell(notice("%s ended (%s). To start it again: %s %s --config %s", n.Name, n.Process().State(), shellWord(c.Binary), n.Role, shellWord(n.ConfigFile())))
+				tell(notice("%s ended (%s). To start it again: %s %s --config %s", n.Name, n.Process().State(), shellWord(c.Binary), n.Role.Command(), shellWord(n.ConfigFile())))
 			}
 		}
 		if wins < winsShown {
-			if now := workers(ctx, c); now != nil {
+			if now := workerRecords(ctx, c); now != nil {
 				for _, n := range c.Workers {
 					if old, w := before[n.Key], now[n.Key]; old != nil && w.GetWon() > old.Won {
 						wins++
@@ -45,8 +45,8 @@ func watch(ctx context.Context, c *cluster.Cluster, tell func(Event)) {
 	}
 }
 
-// workers returns nil while the ledger does not answer.
-func workers(ctx context.Context, c *cluster.Cluster) map[proof.Key]*tombolav1.Worker {
+// workerRecords returns nil while the ledger does not answer.
+func workerRecords(ctx context.Context, c *cluster.Cluster) map[proof.Key]*tombolav1.Worker {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
 	state, err := c.Admin.Inspect(ctx, &tombolav1.InspectRequest{})

@@ -24,7 +24,7 @@ var errNoPlaylists = connect.NewError(connect.CodeUnavailable, errors.New("no le
 
 // MembersOf returns the nodes that a network file names.
 func MembersOf(network *identity.Network) (members []*tombolav1.Member) {
-	for _, address := range network.Ledgers {
+	for _, address := range network.Nodes() {
 		members = append(members, &tombolav1.Member{Address: address})
 	}
 	return members

@@ -140,16 +140,15 @@ func (r *Reader) readCell(ctx context.Context, nodes []LedgerNode, withLedger bo
 func (r *Reader) readPlaylists(ctx context.Context, timeout time.Duration, nodes []LedgerNode) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	network := *r.network
-	network.Ledgers = nil
+	var addresses []string
 	for _, node := range slices.SortedFunc(slices.Values(nodes), func(a, b LedgerNode) int {
 		return cmp.Or(trueFirst(a.Problem == "", b.Problem == ""), cmp.Compare(len(a.Leads), len(b.Leads)))
 	}) {
-		network.Ledgers = append(network.Ledgers, node.Address)
+		addresses = append(addresses, node.Address)
 	}
 	// The money group has just taken this key. After an outage, the other groups may elect their leaders a moment later.
 	for began := time.Now(); ; {
-		playlists, err := playlink.Inspect(ctx, &network, r.admin)
+		playlists, err := playlink.InspectAt(ctx, addresses, r.network, r.admin)
 		if err == nil {
 			r.playlists = playlists
 			return nil

@@ -1,7 +1,7 @@
 // Package cluster lays out a whole network in one folder, and runs its nodes as
 // child processes. It serves `tombola dev`, the lab and the end-to-end tests.
 //
-// A cluster comes up in this order: Create or Open, Start the ledger nodes,
+// A cluster comes up in this order: Create or Open, Start the ledger nodes and then the cells',
 // ApproveEngine, AddAccounts and AddOperators, Start the gateways, then ingest processes, recorders, referees and workers.
 package cluster
 
@@ -33,6 +33,8 @@ const layoutVersion = 1
 // A Spec says what a new cluster is made of.
 type Spec struct {
 	Ledgers, Gateways, Ingests, Recorders, Referees, Workers int
+	// Cells is how many have nodes of their own: CellNodes each, or else three. Gateways, recorders, referees and workers are dealt among them in turn.
+	Cells, CellNodes int
 	// Engine is "builtin" unless set.
 	Engine string
 	// EngineCost is the builtin engine's CPU cost, as in identity.Network.
@@ -47,7 +49,7 @@ type Spec struct {
 	Host string
 	// FirstPort starts the run of ports that the nodes take. Unless set, a free run is found.
 	FirstPort int
-	// Customize may change a node's Host, Bind, Port, Settings and how it is
+	// Customize may change a node's Cell, Host, Bind, Port, Settings and how it is
 	// started, before its files are written.
 	Customize func(*Node)
 }
@@ -61,7 +63,8 @@ type Cluster struct {
 	// Admin calls the ledger with the admin's key.
 	Admin *client.Client
 
-	Ledgers, Gateways, Ingests, Recorders, Referees, Workers []*Node
+	// Cells has the nodes of all cells.
+	Ledgers, Cells, Gateways, Ingests, Recorders, Referees, Workers []*Node
 }
 
 type layout struct {
@@ -84,7 +87,7 @@ func Create(dir, binary string, spec Spec) (*Cluster, error) {
 			return nil, fmt.Errorf("%s already holds a network's keys or files, such as %s; name another folder", dir, filepath.Base(path))
 		}
 	}
-	nodes := spec.nodes()
+	nodes := spec.nodes(nil)
 	if err := place(nodes, spec.FirstPort); err != nil {
 		return nil, err
 	}
@@ -121,7 +124,7 @@ func Open(dir, binary string) (*Cluster, error) {
 
 // Nodes returns all nodes, in the order in which they start.
 func (c *Cluster) Nodes() []*Node {
-	return slices.Concat(c.Ledgers, c.Gateways, c.Ingests, c.Recorders, c.Referees, c.Workers)
+	return slices.Concat(c.Ledgers, c.Cells, c.Gateways, c.Ingests, c.Recorders, c.Referees, c.Workers)
 }
 
 // Recordings is the folder that the recorders use as their store.
@@ -137,13 +140,24 @@ func (c *Cluster) Node(name string) *Node {
 	return nil
 }
 
-func (s Spec) nodes() []*Node {
-	host := cmp.Or(s.Host, PrivateHost())
-	counts := map[Role]int{Ledger: s.Ledgers, Gateway: s.Gateways, Ingest: s.Ingests, Recorder: s.Recorders, Referee: s.Referees, Worker: s.Workers}
+// nodes returns new ones, whose names and cells follow those of the existing.
+func (s Spec) nodes(existing []*Node) []*Node {
+	host, cellNodes := cmp.Or(s.Host, PrivateHost()), cmp.Or(s.CellNodes, 3)
+	counts := map[Role]int{Ledger: s.Ledgers, Cell: s.Cells * cellNodes, Gateway: s.Gateways, Ingest: s.Ingests, Recorder: s.Recorders, Referee: s.Referees, Worker: s.Workers}
+	first, firstCell := map[Role]int{}, uint32(1)
+	for _, n := range existing {
+		first[n.Role], firstCell = first[n.Role]+1, max(firstCell, n.Cell+1)
+	}
 	var nodes []*Node
-	for _, role := range []Role{Ledger, Gateway, Ingest, Recorder, Referee, Worker} {
+	for _, role := range []Role{Ledger, Cell, Gateway, Ingest, Recorder, Referee, Worker} {
 		for i := range counts[role] {
-			n := &Node{Role: role, Index: i, Name: fmt.Sprintf("%s-%d", role, i+1), Host: host, Settings: Settings{}}
+			n := &Node{Role: role, Index: first[role] + i, Name: fmt.Sprintf("%s-%d", role, first[role]+i+1), Host: host, Settings: Settings{}}
+			if role == Cell {
+				n.Cell = firstCell + uint32(i/cellNodes)
+				n.Name = CellNodeName(n.Cell, i%cellNodes)
+			} else if s.Cells > 0 && role != Ledger && role != Ingest {
+				n.Cell = firstCell + uint32(i%s.Cells)
+			}
 			maps.Copy(n.Settings, s.Settings[role])
 			if s.Customize != nil {
 				s.Customize(n)
@@ -160,16 +174,20 @@ func assemble(dir, binary string, nodes []*Node) (*Cluster, error) {
 		return nil, err
 	}
 	c := &Cluster{Folder: Folder(dir), Binary: binary}
-	lists := map[Role]*[]*Node{Ledger: &c.Ledgers, Gateway: &c.Gateways, Ingest: &c.Ingests, Recorder: &c.Recorders, Referee: &c.Referees, Worker: &c.Workers}
+	return c, c.include(nodes)
+}
+
+func (c *Cluster) include(nodes []*Node) error {
+	lists := map[Role]*[]*Node{Ledger: &c.Ledgers, Cell: &c.Cells, Gateway: &c.Gateways, Ingest: &c.Ingests, Recorder: &c.Recorders, Referee: &c.Referees, Worker: &c.Workers}
 	for _, n := range nodes {
 		list, ok := lists[n.Role]
 		if !ok {
-			return nil, fmt.Errorf("node %s has the unknown role %q", n.Name, n.Role)
+			return fmt.Errorf("node %s has the unknown role %q", n.Name, n.Role)
 		}
 		n.cluster = c
 		*list = append(*list, n)
 	}
-	return c, nil
+	return nil
 }
 
 // write saves the layout last, so that a folder that has one is whole.
@@ -193,11 +211,7 @@ func (c *Cluster) write(spec Spec) error {
 			return err
 		}
 	}
-	var members []raft.Member
-	for _, n := range c.Ledgers {
-		network.Ledgers = append(network.Ledgers, n.Link())
-		members = append(members, raft.Member{Name: n.Name, Address: n.Link()})
-	}
+	network.Ledgers, network.Cells = links(c.Ledgers), c.listCells()
 	if err := root.SaveNew(c.NetworkKey()); err != nil {
 		return err
 	}
@@ -207,10 +221,17 @@ func (c *Cluster) write(spec Spec) error {
 	if err := identity.Issue(root.Signer, proof.RoleAdmin, "admin").SaveNew(c.AdminKey()); err != nil {
 		return err
 	}
-	rules := cmp.Or(spec.Rules, money.DefaultRules())
-	err := each(context.Background(), c.Nodes(), func(_ context.Context, n *Node) error {
-		if err := n.create(root.Signer); err != nil || n.Role != Ledger {
+	return c.writeNodes(c.Nodes(), root.Signer, network, cmp.Or(spec.Rules, money.DefaultRules()))
+}
+
+func (c *Cluster) writeNodes(nodes []*Node, root *proof.Signer, network *identity.Network, rules *tombolav1.Rules) error {
+	err := each(context.Background(), nodes, func(_ context.Context, n *Node) error {
+		if err := n.create(root); err != nil || n.Role != Ledger && n.Role != Cell {
 			return err
+		}
+		var members []raft.Member
+		for _, peer := range c.CellNodes(n.Cell) {
+			members = append(members, raft.Member{Name: peer.Name, Address: peer.Link()})
 		}
 		return ledger.Create(n.DataDir(), n.Name, members, network, rules)
 	})

@@ -18,18 +18,27 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-// A Role is a kind of node, and the tombola command that runs it.
+// A Role is a kind of node.
 type Role string
 
 // The roles, in the order in which they start.
 const (
 	Ledger   Role = "ledger"
+	Cell     Role = "cell"
 	Gateway  Role = "gateway"
 	Ingest   Role = "ingest"
 	Recorder Role = "recorder"
 	Referee  Role = "referee"
 	Worker   Role = "worker"
 )
+
+// Command returns the tombola command that runs a node of this role.
+func (r Role) Command() string {
+	if r == Cell {
+		return string(Ledger)
+	}
+	return string(r)
+}
 
 // A node's ports follow its first, in this order.
 const (
@@ -43,7 +52,7 @@ const (
 // Ports says how many consecutive ports a node of this role takes.
 func (r Role) Ports() int {
 	switch r {
-	case Ledger, Recorder:
+	case Ledger, Cell, Recorder:
 		return linkPort + 1
 	case Gateway, Ingest:
 		return srtPort + 1
@@ -62,6 +71,8 @@ type Node struct {
 	Index int       `json:"index"`
 	Name  string    `json:"name"`
 	Key   proof.Key `json:"key"`
+	// Cell is the one that it is a node of, or serves. A worker's is only for whoever registers it.
+	Cell uint32 `json:"cell,omitempty"`
 	// Host is where others reach the node.
 	Host string `json:"host"`
 	// Bind is where it listens, if that is not Host.
@@ -136,7 +147,7 @@ func (n *Node) listen(port int) string {
 	return net.JoinHostPort(n.Bind, strconv.Itoa(n.Port+port))
 }
 
-func (n *Node) create(network *proof.Signer) error {
+func (n *Node) create(network *proof.Signer) (err error) {
 	if err := os.MkdirAll(n.Dir(), 0o700); err != nil {
 		return err
 	}
@@ -144,6 +155,10 @@ func (n *Node) create(network *proof.Signer) error {
 	roles := map[Role]proof.Role{Ledger: proof.RoleLedger, Gateway: proof.RoleGateway, Ingest: proof.RoleIngest, Recorder: proof.RoleRecorder, Referee: proof.RoleReferee}
 	if role, ok := roles[n.Role]; ok {
 		id = identity.Issue(network, role, n.Name)
+	} else if n.Role == Cell {
+		if id, err = identity.IssueCell(network, n.Name); err != nil {
+			return err
+		}
 	}
 	n.Key = id.Key()
 	if err := id.Save(n.KeyFile()); err != nil {
@@ -158,6 +173,9 @@ func (n *Node) WriteConfig() error {
 	switch n.Role {
 	case Ledger:
 		maps.Copy(section, Settings{"network_key": "../../network.key", "dir": "data", "listen": n.listen(linkPort), "archive_may_share_disk": true})
+	case Cell:
+		name = Ledger
+		maps.Copy(section, Settings{"dir": "data", "listen": n.listen(linkPort), "archive_may_share_disk": true})
 	case Gateway:
 		maps.Copy(section, Settings{
 			"dir": "data", "link": n.listen(linkPort), "advertise_link": n.Link(),
@@ -173,6 +191,9 @@ func (n *Node) WriteConfig() error {
 		if !engine.HasSandbox() {
 			section["unconfined"] = true // A network on one machine decodes only its own user's video.
 		}
+	}
+	if n.Cell != 0 && (n.Role == Gateway || n.Role == Recorder || n.Role == Referee) {
+		section["cell"] = n.Cell
 	}
 	maps.Copy(section, n.Settings)
 	text, err := yaml.Marshal(map[Role]any{"ops": n.listen(opsPort), name: section})

@@ -32,6 +32,8 @@ type Channel struct {
 	// Ladder is the default unless set.
 	Ladder   []*tombolav1.Profile
 	Settings *tombolav1.ChannelSettings
+	// Cell is the ledger's choice unless set.
+	Cell *uint32
 }
 
 // StreamKey returns the stream key that AddAccounts gives one of the account's channels.
@@ -85,13 +87,14 @@ func (c *Cluster) addAccount(ctx context.Context, a *Account) (err error) {
 		hash := proof.Sum([]byte(a.StreamKey(channel.Name)))
 		_, err := owner.CreateChannel(ctx, &tombolav1.CreateChannelRequest{
 			Name: channel.Name, Account: a.Name, Delegation: canon.Marshal(delegation), StreamKeyHash: hash[:], Ladder: channel.Ladder,
-			Settings: channel.Settings,
+			Settings: channel.Settings, Cell: channel.Cell,
 		})
 		return err
 	})
 }
 
 // AddOperators registers and funds operators, and bonds their workers. A repeated call changes nothing.
+// An operator gets the cells of its workers, among which the ledger draws each one's.
 func (c *Cluster) AddOperators(ctx context.Context, operators ...*Operator) error {
 	return each(ctx, operators, func(ctx context.Context, o *Operator) error {
 		if err := c.addOperator(ctx, o); err != nil {
@@ -112,6 +115,11 @@ func (c *Cluster) addOperator(ctx context.Context, o *Operator) (err error) {
 	if o.Funds > 0 {
 		funds := &tombolav1.FundOperatorRequest{RequestId: "open/operator/" + o.Name, Operator: o.Name, Amount: o.Funds}
 		if _, err := c.Admin.FundOperator(ctx, funds); err != nil {
+			return err
+		}
+	}
+	if cells := cellsOf(o.Workers); len(c.Cells) > 0 && len(cells) > 0 {
+		if _, err := c.Admin.SetOperatorCells(ctx, &tombolav1.SetOperatorCellsRequest{Operator: o.Name, Cells: cells}); err != nil {
 			return err
 		}
 	}

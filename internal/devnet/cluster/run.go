@@ -28,7 +28,7 @@ func (n *Node) Start() error {
 	}
 	args := n.Args
 	if args == nil {
-		args = []string{string(n.Role), "--config", n.ConfigFile()}
+		args = []string{n.Role.Command(), "--config", n.ConfigFile()}
 	}
 	args = slices.Concat(n.Launcher, []string{cmp.Or(n.Binary, n.cluster.Binary)}, args)
 	cmd := exec.Command(args[0], args[1:]...)
@@ -174,6 +174,7 @@ func (c *Cluster) Stop(ctx context.Context) error {
 		Stop(ctx, c.Ingests...),
 		Stop(ctx, c.Gateways...),
 		Stop(ctx, slices.Concat(c.Workers, c.Referees, c.Recorders)...),
+		Stop(ctx, c.Cells...),
 		Stop(ctx, c.Ledgers...),
 	)
 }

@@ -72,10 +72,15 @@ func (s *Server) InspectProtocol() transport.Protocol {
 	}}
 }
 
-// Inspect describes every channel, as the first ledger node to answer knows it. It needs an admin key.
+// Inspect describes every channel of the network's cell, as the first of its nodes to answer knows it. It needs an admin key.
 func Inspect(ctx context.Context, network *identity.Network, admin *identity.Identity) ([]playlist.Summary, error) {
+	return InspectAt(ctx, network.Nodes(), network, admin)
+}
+
+// InspectAt is Inspect, for the nodes at these addresses in turn.
+func InspectAt(ctx context.Context, addresses []string, network *identity.Network, admin *identity.Identity) ([]playlist.Summary, error) {
 	failures := []error{errors.New("no ledger node described the playlists; check that they run, and that the key is an admin's")}
-	for _, address := range network.Ledgers {
+	for _, address := range addresses {
 		all, err := inspectAt(ctx, address, network, admin)
 		if err == nil {
 			return all, nil
