@@ -315,6 +315,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [One higher qpmin for all renditions harms the picture](decisions/transcoding/raising-qpmin.md)
 - [Rate control for an encoder that starts cold](decisions/transcoding/rate-control.md) *(replaced in part)*
 - [Which renditions a channel gets](decisions/transcoding/renditions.md)
+- [Rungs on demand](decisions/transcoding/rungs-on-demand.md)
 - [A sandbox for ffmpeg](decisions/transcoding/sandbox.md)
 - [Starting and ending ffmpeg](decisions/transcoding/starting-ffmpeg.md)
 - [An engine that transcodes while the segment arrives](decisions/transcoding/streaming-engine.md)

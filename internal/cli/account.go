@@ -16,6 +16,7 @@ type accountCommands struct {
 	Fund              accountFund              `cmd:"" help:"Add to an account's deposit and reserve. Needs the admin key."`
 	Show              accountShow              `cmd:"" help:"Show an account's balances."`
 	Cap               accountCap               `cmd:"" help:"Set the highest rate that an account pays."`
+	Defaults          accountDefaults          `cmd:"" help:"Choose the settings of the channels that are created from now on."`
 	Limit             accountLimit             `cmd:"" help:"Set or lift the limits of the channels that are created from now on. Needs the admin key."`
 	Withdraw          accountWithdraw          `cmd:"" help:"Take money out, after the unlock period. Needs the owner's key."`
 	SetOwner          accountSetOwner          `cmd:"" help:"Give an account another owner, as when its key is lost or stolen. Needs the admin key."`
@@ -32,7 +33,7 @@ type accountResult struct {
 }
 
 func (r accountResult) Print(w io.Writer) {
-	lines(w, "Account", r.Name, "State", r.State, "Owner", r.Owner, "Owner's key file", r.KeyFile, "Rate cap", r.RateCap, "New channels", describeLimits(r.Limits),
+	lines(w, "Account", r.Name, "State", r.State, "Owner", r.Owner, "Owner's key file", r.KeyFile, "Rate cap", r.RateCap, "New channels", describeNewChannels(r.Defaults, r.Limits),
 		"Deposit", r.Deposit, "Reserve", r.Reserve, "In escrow", r.Escrow, "Unlocking", r.Unlocking,
 		"Funded in all", r.Funded, "Paid", r.Paid, "Refunded", r.Refunded, "Repaid", r.Repaid, "Owed", describeOwed(r.Owed, r.Unapproved),
 		"Denied", unlessZero(r.Denied), "Advanced", unlessZero(r.Advanced), "Arrears", unlessZero(r.Arrears), "Trusted", unlessZero(r.Trusted),
@@ -41,8 +42,11 @@ func (r accountResult) Print(w io.Writer) {
 	printFormerOwners(w, r.FormerOwners)
 }
 
-func describeLimits(l manage.AccountLimits) string {
+func describeNewChannels(defaults manage.AccountDefaults, l manage.AccountLimits) string {
 	var parts []string
+	if defaults.OnDemand {
+		parts = append(parts, "on demand")
+	}
 	if l.Priority != 0 {
 		parts = append(parts, fmt.Sprint("priority ", l.Priority))
 	}
@@ -121,6 +125,21 @@ type accountCap struct {
 func (c accountCap) Run(ctx context.Context, w io.Writer) error {
 	return c.asAdminOrOwner(ctx, c.Name, func(ctx context.Context, ledger caller) error {
 		account, err := ledger.SetRateCap(ctx, &tombolav1.SetRateCapRequest{Account: string(c.Name), RateCap: c.Rate})
+		return c.printAccount(w, account, err)
+	})
+}
+
+type accountDefaults struct {
+	OnDemand *bool `help:"Make a rung only while it is watched or recorded. Channels that exist keep their setting." negatable:""`
+	OneAccount
+}
+
+func (c accountDefaults) Run(ctx context.Context, w io.Writer) error {
+	if c.OnDemand == nil {
+		return misuse("name a default to change: --on-demand or --no-on-demand")
+	}
+	return c.asAdminOrOwner(ctx, c.Name, func(ctx context.Context, ledger caller) error {
+		account, err := ledger.UpdateAccount(ctx, &tombolav1.UpdateAccountRequest{Account: string(c.Name), OnDemandDefault: c.OnDemand})
 		return c.printAccount(w, account, err)
 	})
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -29,6 +30,9 @@ func (r healthResult) Print(w io.Writer) {
 			"Level", f.Level, "Last minute", fmt.Sprintf("%d segments, of which %d gaps", f.Segments, f.Gaps))
 		if f.KeyframeMs > 0 {
 			lines(w, "Keyframes", fmt.Sprintf("%.1f s apart", float64(f.KeyframeMs)/1000))
+		}
+		if f.OnDemand != nil {
+			lines(w, "Resting rungs", cmp.Or(strings.Join(f.OnDemand.Resting, ", "), "none"))
 		}
 		if l := f.LowLatency; l != nil {
 			lines(w, "Low latency", fmt.Sprintf("%d of %d segments in parts", l.InParts, f.Segments))

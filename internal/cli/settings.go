@@ -24,6 +24,7 @@ type Settings struct {
 	SourceRendition  *bool         `help:"Also list the source itself, from the next broadcast." negatable:""`
 	AudioRendition   *bool         `help:"Also list the sound alone, from the next broadcast." negatable:""`
 	LowLatency       *bool         `help:"Also list each segment in parts, while it is made. Shown video can then be withdrawn." negatable:""`
+	OnDemand         *bool         `help:"Make a rung only while it is watched or recorded, and the lowest always. The default is the account's." negatable:""`
 	ReconnectWindowS *uint32       `name:"reconnect-window-s" help:"Keep the playlist open for this many seconds after the encoder has left, up to 1800. The default is 0." placeholder:"SECONDS"`
 	Slate            *bool         `help:"Show a still picture during the reconnect window." negatable:""`
 	SlatePicture     *slatePicture `help:"A PNG or a JPEG for that, or 'default'." placeholder:"FILE"`
@@ -49,6 +50,7 @@ func (s Settings) record() *tombolav1.ChannelSettings {
 		SourceRendition:  s.SourceRendition,
 		AudioRendition:   s.AudioRendition,
 		LowLatency:       s.LowLatency,
+		OnDemand:         s.OnDemand,
 		ReconnectWindowS: s.ReconnectWindowS,
 		Slate:            s.Slate,
 		SlatePicture:     s.SlatePicture.keyframe(),
@@ -71,6 +73,7 @@ func printSettings(w io.Writer, r manage.Channel) {
 		"Source rendition", r.SourceRendition,
 		"Audio rendition", r.AudioRendition,
 		"Low latency", r.LowLatency,
+		"On demand", r.OnDemand,
 		"Reconnect window", fmt.Sprintf("%d s", r.ReconnectWindowS),
 		"Slate", fmt.Sprintf("%t, with the %s picture", r.Slate, r.SlatePicture),
 		"Metadata track", r.MetadataTrack,

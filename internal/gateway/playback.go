@@ -18,9 +18,16 @@ import (
 func (g *gateway) newLiveRoute() *hls.Handler {
 	return &hls.Handler{
 		Playlists: g.playlistRelays, Bytes: liveBytes{g.Store, &g.Pipeline}, Known: g.Registry.MayExist, SeenElsewhere: peers.NewSearch(g.Peers).Seen, Clock: g.Playlists.Clock,
-		HasSuccessor: g.Registry.HasSuccessor,
+		HasSuccessor: g.Registry.HasSuccessor, OnDemand: g.reportDemand,
 		// Each held request has a slot. Half are left for recordings, the channels of other playlist groups, and senders.
 		AwaitGroup: g.Peers.AwaitGroup, MaxHeld: connectionLimit(g.config.MemoryMB, fileLimit()) / 2,
+	}
+}
+
+// reportDemand leaves out a channel that is known to make all of its rungs.
+func (g *gateway) reportDemand(name, rendition string) {
+	if channel := g.Registry.Channel(name); channel == nil || channel.Settings.GetOnDemand() {
+		g.Playlists.ReportDemand(name, rendition)
 	}
 }
 

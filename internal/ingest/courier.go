@@ -54,7 +54,7 @@ func (c *courier) offer(ctx context.Context, f *Flight) (result Result, err erro
 		result, err = submitThroughFailures(ctx, pipeline, f.stream, func() Segment {
 			return Segment{
 				Header: f.header, Stream: f.stream, Memory: f.memory, Delegated: true, Pinned: true, Encoder: f.encoder, Upload: f.upload,
-				Overdue: c.positions.unanswered.Overdue(f.name()), Opened: f.noteOpened,
+				Overdue: c.positions.unanswered.Overdue(f.name()), Opened: f.noteOpened, WantsRenditions: f.part != nil && f.part.wantsRenditions,
 			}
 		})
 		if f.gapReported = f.gapReported || MayBeGapReported(err); Curable(err) {

@@ -107,6 +107,8 @@ type Segment struct {
 	Encoder Request
 	// Upload, if set, says which file it is a part of, or returns nil. Ask again once the stream has ended, since more is known then.
 	Upload func() *playlist.UploadPart
+	// WantsRenditions says that its sender has asked to be sent them, so that none may rest.
+	WantsRenditions bool
 	// Overdue, if not zero, says that the broadcast's positions before it are over 6 s old, and some may be undecided.
 	Overdue proof.Position
 	// Began is when its first frame was in its publisher's hand. It is zero if the segment is Pinned, or came whole.

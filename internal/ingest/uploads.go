@@ -34,6 +34,8 @@ type UploadArrival struct {
 type uploadFeed struct {
 	// next describes the file's next segment. Its Serial is 0 for a stream.
 	next playlist.UploadPart
+	// wantsRenditions says that the file's sender has asked for them.
+	wantsRenditions bool
 	// onFlight, if set, is told of each segment as it ends.
 	onFlight func(*Flight)
 	// undescribed is the segment that has just ended, until it shows whether that was the file's last.
@@ -48,8 +50,9 @@ type uploadFeed struct {
 
 // An uploadPart says which upload a flight's segment is from. That is final once described is closed, a moment after the segment's end.
 type uploadPart struct {
-	value     atomic.Pointer[playlist.UploadPart]
-	described chan struct{}
+	value           atomic.Pointer[playlist.UploadPart]
+	described       chan struct{}
+	wantsRenditions bool
 }
 
 // Join goes on, from its next position, with a broadcast that an upload began elsewhere or earlier.
@@ -96,8 +99,9 @@ func (b *Broadcast) passShown(c segmenter.Chunk) error {
 }
 
 // BeginUpload says that the frames from now on are another file's. onFlight is told of each of its segments as that ends.
-func (b *Broadcast) BeginUpload(serial uint64, onFlight func(*Flight)) {
+func (b *Broadcast) BeginUpload(serial uint64, wantsRenditions bool, onFlight func(*Flight)) {
 	feed := &b.submitter.upload
+	feed.wantsRenditions = wantsRenditions
 	feed.next, feed.onFlight, feed.placedMs = playlist.UploadPart{Epoch: b.request.UploadEpoch, Serial: serial}, onFlight, 0
 }
 
@@ -149,7 +153,7 @@ func (u *uploadFeed) newPart() *uploadPart {
 	if u.next.Serial == 0 {
 		return nil
 	}
-	part := &uploadPart{described: make(chan struct{})}
+	part := &uploadPart{described: make(chan struct{}), wantsRenditions: u.wantsRenditions}
 	part.value.Store(new(u.next))
 	u.next.Index++
 	return part

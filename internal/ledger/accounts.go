@@ -34,6 +34,9 @@ func (s *service) GetAccount(ctx context.Context, r *pb.GetAccountRequest) (*pb.
 }
 
 func (s *service) UpdateAccount(ctx context.Context, r *pb.UpdateAccountRequest) (*pb.Account, error) {
+	if !callerOf(ctx).GetAdmin() && !money.IsForOwner(r) {
+		return nil, money.Refuse(money.Denied, "an account's owner may change only its default for on_demand; the rest needs the admin key")
+	}
 	a, err := change[*pb.Account](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_UpdateAccount{UpdateAccount: r}})
 	if err == nil && r.Suspended != nil {
 		err = cmp.Or(s.controls.await(ctx, ""), s.awaitLeases(ctx))

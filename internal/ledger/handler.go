@@ -47,7 +47,7 @@ var callers = map[string][]proof.Role{
 	api.LedgerServiceSetRateCapProcedure:         owner,
 	api.LedgerServiceGetAccountProcedure:         owner,
 	api.LedgerServiceWithdrawFundsProcedure:      owner,
-	api.LedgerServiceUpdateAccountProcedure:      admin,
+	api.LedgerServiceUpdateAccountProcedure:      owner,
 	api.LedgerServiceListAccountsProcedure:       admin,
 	api.LedgerServiceGetFundProcedure:            admin,
 	api.LedgerServiceUpdateFundProcedure:         admin,

@@ -61,6 +61,9 @@ func Parse(name string) (Options, error) {
 // It is false if none begins with a keyframe.
 func Rendition(renditions []playview.Rendition, width int) (playview.Rendition, bool) {
 	usable := slices.DeleteFunc(slices.Clone(renditions), func(r playview.Rendition) bool { return r.Width == 0 || r.Flags&playview.Dependent != 0 })
+	if own := slices.DeleteFunc(slices.Clone(usable), func(r playview.Rendition) bool { return r.StandsIn() }); len(own) > 0 {
+		usable = own // The others are narrower than they say.
+	}
 	slices.SortStableFunc(usable, func(a, b playview.Rendition) int { return cmp.Compare(a.Width, b.Width) })
 	for i, r := range usable {
 		if int(r.Width) >= width || i == len(usable)-1 {

@@ -8,7 +8,8 @@
  * @typedef {{state: State, what: string, effect: string, action: string, table?: string}} Alert
  * @typedef {{codecs: string, width: number, height: number, frame_rate: number, kbps: number, level: string,
  *   segments: number, gaps: number, median_wait_ms: number | null, longest_wait_ms: number | null,
- *   recent: Segment[], low_latency?: {segments_in_parts: number, delays: string[]}}} Feed
+ *   recent: Segment[], low_latency?: {segments_in_parts: number, delays: string[]},
+ *   on_demand?: {resting: string[]}}} Feed
  * @typedef {{gateway: string, cause: string, count: number, age_ms: number}} Trouble
  * @typedef {Trouble & {what: "video" | "audio" | "data" | "rendition"}} Drop
  * @typedef {{video_in: number, video_out: number, audio_in: number, audio_out: number}} Frames

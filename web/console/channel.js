@@ -44,6 +44,7 @@ function tiles({ feed, gateway, silent_gateways }) {
     tile("Median wait", wait(feed.median_wait_ms ?? undefined), `longest ${wait(feed.longest_wait_ms ?? undefined)}`),
     tile("Gaps", whole(feed.gaps), `of ${whole(feed.segments)} segments in a minute`, feed.gaps ? "bad" : ""),
     ...lowLatencyTiles(feed),
+    ...onDemandTiles(feed),
   ];
 }
 
@@ -52,6 +53,13 @@ function lowLatencyTiles({ low_latency, segments }) {
   if (!low_latency) return [];
   const tone = low_latency.delays.length > 0 ? "gold" : "";
   return [tile("Low latency", whole(low_latency.segments_in_parts), `of ${whole(segments)} segments in parts`, tone)];
+}
+
+/** @param {NonNullable<ChannelPage["health"]["feed"]>} feed */
+function onDemandTiles({ on_demand }) {
+  if (!on_demand) return [];
+  const { resting } = on_demand;
+  return [tile("On demand", `${whole(resting.length)} resting`, resting.join(", ") || "every rung is wanted")];
 }
 
 /** @param {ChannelPage} page */

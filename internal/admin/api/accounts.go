@@ -67,6 +67,15 @@ func (s *Server) routeAccounts() {
 		func(ctx context.Context, _ Token, in *namedBody[Limits]) (manage.Account, error) {
 			return manage.DescribeAccount(s.admin.UpdateAccount(ctx, &pb.UpdateAccountRequest{Account: in.Name, Limits: in.Body.record()}))
 		})
+	route(s, call{"setAccountDefaults", "PATCH /v1/accounts/{name}/defaults", ScopeChannels, "Choose the settings of the channels that are created from now on", 0},
+		func(ctx context.Context, token Token, in *namedBody[manage.AccountDefaults]) (manage.AccountDefaults, error) {
+			name, err := token.reach(in.Name)
+			if err != nil {
+				return manage.AccountDefaults{}, err
+			}
+			account, err := manage.DescribeAccount(s.admin.UpdateAccount(ctx, &pb.UpdateAccountRequest{Account: name, OnDemandDefault: &in.Body.OnDemand}))
+			return account.Defaults, err // Its balances take the scope to read.
+		})
 	route(s, call{"fundAccount", "POST /v1/accounts/{name}/fund", ScopeMoney, "Add to the deposit and the reserve", 0},
 		func(ctx context.Context, _ Token, in *namedBody[transfer]) (manage.Account, error) {
 			t := in.Body

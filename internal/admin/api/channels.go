@@ -18,6 +18,7 @@ type ChannelChange struct {
 	SourceRendition *bool   `json:"source_rendition,omitempty" doc:"Also list the source itself, from the next broadcast."`
 	AudioRendition  *bool   `json:"audio_rendition,omitempty" doc:"Also list the sound alone, from the next broadcast."`
 	LowLatency      *bool   `json:"low_latency,omitempty" doc:"Also list each segment in parts while it is made, at low_latency_url. Shown video can then be withdrawn. The default is false."`
+	OnDemand        *bool   `json:"on_demand,omitempty" doc:"Make a rung only while it is watched or recorded, and the lowest always. A rung's first viewer gets a lower one for some seconds. The default is the account's."`
 
 	ReconnectWindowS *uint32 `json:"reconnect_window_s,omitempty" maximum:"1800" doc:"Keep the playlist open for this many seconds after the encoder has left, however it left. If it returns, there is one broadcast and one recording. The default is 0."`
 	Slate            *bool   `json:"slate,omitempty" doc:"Show a still picture during the reconnect window. The default is false."`
@@ -57,7 +58,7 @@ func (c ChannelChange) record() ([]*pb.Profile, *pb.ChannelSettings, error) {
 		}
 	}
 	settings := c.Limits.record()
-	settings.Private, settings.LowLatency = c.PlaybackPolicy.Private(), c.LowLatency
+	settings.Private, settings.LowLatency, settings.OnDemand = c.PlaybackPolicy.Private(), c.LowLatency, c.OnDemand
 	settings.CheckPercent, settings.SourceRendition, settings.AudioRendition = c.CheckPercent, c.SourceRendition, c.AudioRendition
 	settings.ReconnectWindowS, settings.Slate, settings.MetadataTrack = c.ReconnectWindowS, c.Slate, c.MetadataTrack
 	settings.Recording, settings.Meta = c.Recording.Record(), c.Meta.Record()

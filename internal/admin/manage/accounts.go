@@ -32,10 +32,11 @@ type Account struct {
 	PledgesSold uint64 `json:"pledges_sold" doc:"What the fund paid for void tickets that were pledged for advances."`
 	PledgesWon  uint64 `json:"pledges_won" doc:"The prizes that those tickets won for the fund."`
 
-	Withdrawn uint64        `json:"withdrawn"`
-	Debt      uint64        `json:"debt,omitempty" doc:"What it spent before a restore that the restored ledger could not cover. It is taken from all that comes in."`
-	Frozen    uint64        `json:"frozen,omitempty" doc:"What it withdrew before a restore that its restored funds do not cover yet. Until they do, it can spend nothing."`
-	Limits    AccountLimits `json:"limits" doc:"What a new channel starts with, unless staff create it. Staff tighten them by limiting any of its channels."`
+	Withdrawn uint64          `json:"withdrawn"`
+	Debt      uint64          `json:"debt,omitempty" doc:"What it spent before a restore that the restored ledger could not cover. It is taken from all that comes in."`
+	Frozen    uint64          `json:"frozen,omitempty" doc:"What it withdrew before a restore that its restored funds do not cover yet. Until they do, it can spend nothing."`
+	Limits    AccountLimits   `json:"limits" doc:"What a new channel starts with, unless staff create it. Staff tighten them by limiting any of its channels."`
+	Defaults  AccountDefaults `json:"defaults"`
 
 	FormerOwners []FormerOwner `json:"former_owners,omitempty" doc:"The keys that staff have replaced, the oldest first."`
 }
@@ -65,6 +66,11 @@ type AccountLimits struct {
 	MaxKbps      uint32 `json:"max_kbps"`
 }
 
+// AccountDefaults are the settings of a new channel whose request does not name them. Channels that exist keep theirs.
+type AccountDefaults struct {
+	OnDemand bool `json:"on_demand" doc:"Whether a new channel has that setting, unless its request names it."`
+}
+
 // DescribeAccount takes the results of any call that returns an account.
 func DescribeAccount(a *pb.Account, err error) (Account, error) {
 	if err != nil {
@@ -79,7 +85,7 @@ func describeAccount(a *pb.Account) Account {
 		Deposit: a.Deposit, Reserve: a.Reserve, Escrow: a.Escrow, Unlocking: a.Unlocking,
 		Funded: a.Funded, Paid: a.Paid, Refunded: a.Refunded, Withdrawn: a.Withdrawn, Debt: a.Debt, Frozen: a.Frozen,
 		Repaid: a.Repaid, Owed: a.Owed, Unapproved: a.Unapproved, Denied: a.Denied, Trusted: a.Trusted, Advanced: a.Advanced,
-		PledgesSold: a.PledgesSold, PledgesWon: a.PledgesWon, Arrears: a.Arrears,
+		PledgesSold: a.PledgesSold, PledgesWon: a.PledgesWon, Arrears: a.Arrears, Defaults: AccountDefaults{a.OnDemandDefault},
 		Limits: AccountLimits{a.Limits.GetPriority(), a.Limits.GetMaxPixels(), a.Limits.GetMaxFrameRate(), a.Limits.GetMaxKbps()},
 	}
 	r.FormerOwners = append(r.FormerOwners, DescribeFormerOwners(a.FormerOwners)...)

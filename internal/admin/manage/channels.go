@@ -39,6 +39,7 @@ type Channel struct {
 	LowLatency    bool   `json:"low_latency"`
 	LowLatencyURL string `json:"low_latency_url,omitempty" doc:"The playlist with parts, if the channel has low_latency."`
 
+	OnDemand         bool   `json:"on_demand"`
 	ReconnectWindowS uint32 `json:"reconnect_window_s"`
 	Slate            bool   `json:"slate"`
 	SlatePicture     string `json:"slate_picture" enum:"default,own"`
@@ -99,7 +100,7 @@ func (r *Channel) lowLatencyBeside(playlistURL string) string {
 
 func (r *Channel) describeSettings(s *pb.ChannelSettings) {
 	r.CheckPercent, r.Priority = cmp.Or(s.GetCheckPercent(), money.LeastCheckPercent), s.GetPriority()
-	r.SourceRendition, r.AudioRendition, r.LowLatency = s.GetSourceRendition(), s.GetAudioRendition(), s.GetLowLatency()
+	r.SourceRendition, r.AudioRendition, r.LowLatency, r.OnDemand = s.GetSourceRendition(), s.GetAudioRendition(), s.GetLowLatency(), s.GetOnDemand()
 	r.MaxPixels, r.MaxFrameRate, r.MaxKbps = s.GetMaxPixels(), s.GetMaxFrameRate(), s.GetMaxKbps()
 	if r.ReconnectWindowS, r.Slate, r.SlatePicture = s.GetReconnectWindowS(), s.GetSlate(), "default"; len(s.GetSlatePicture()) > 0 {
 		r.SlatePicture = "own"

@@ -144,6 +144,8 @@ type Account struct {
 	Unfunded  bool   `json:"unfunded"`
 	Suspended bool   `json:"suspended"`
 	RateCap   uint32 `json:"rate_cap"`
+	// OnDemand says that its new channels have that setting.
+	OnDemand bool `json:"on_demand_default"`
 	// PricedOut says that every worker asks more than RateCap.
 	PricedOut bool `json:"priced_out"`
 

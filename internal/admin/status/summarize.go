@@ -95,7 +95,7 @@ func (s *Summary) addAccounts(state *tombolav1.InspectResponse) {
 		}
 		s.Accounts = append(s.Accounts, Account{
 			Name: a.Name, Deposit: a.Deposit, Reserve: a.Reserve, Escrow: a.Escrow, Paid: a.Paid,
-			Repaid: a.Repaid, Owed: a.Owed, RateCap: a.RateCap, Unfunded: a.Funded == 0, Suspended: a.Suspended, rate: rate,
+			Repaid: a.Repaid, Owed: a.Owed, RateCap: a.RateCap, OnDemand: a.OnDemandDefault, Unfunded: a.Funded == 0, Suspended: a.Suspended, rate: rate,
 		})
 	}
 }

@@ -68,6 +68,12 @@ type Feed struct {
 	Recent        []Segment `json:"recent" doc:"In order of position."`
 
 	LowLatency *LowLatency `json:"low_latency,omitempty" doc:"Absent unless the channel has that setting."`
+	OnDemand   *OnDemand   `json:"on_demand,omitempty" doc:"Absent unless the channel has that setting."`
+}
+
+// OnDemand says what that setting saves.
+type OnDemand struct {
+	Resting []string `json:"resting" doc:"The rungs that the last segment left out, because nobody watched or recorded them."`
 }
 
 // LowLatency says how far a feed gets what that setting asks for.

@@ -54,13 +54,14 @@ var avcLevels = []struct {
 	{42, 8704, 522_240, 62_500}, {50, 22_080, 589_824, 168_750}, {51, 36_864, 983_040, 300_000}, {52, 36_864, 2_073_600, 300_000},
 }
 
-// cover raises H.264's level to what the rung needs at 16:9 and its highest usual frame rate.
-// An encoder takes the level from the source's size and rate, and the declaration should not change with those.
-func (c *codecs) cover(rung proof.Profile) {
-	height := int(rung.Height)
-	blocks := (height + 15) / 16 * ((height*16/9 + 15) / 16)
+// cover raises H.264's level to what the rung needs at 16:9 and its highest usual frame rate, and at the size and rate that it has.
+// An encoder takes the level from the source's size and rate, and the declaration should not change with those, or while the rung rests.
+func (c *codecs) cover(rung proof.Profile, width, height, frameRate int) {
+	blocksOf := func(width, height int) int { return (width + 15) / 16 * ((height + 15) / 16) }
+	usual, own := blocksOf(int(rung.Height)*16/9, int(rung.Height)), blocksOf(width, height)
+	blocks, rate := max(usual, own), max(usual*int(cmp.Or(rung.MaxFrameRate, 60)), own*frameRate)
 	for _, l := range avcLevels {
-		if c.avc != nil && blocks <= l.perFrame && blocks*int(cmp.Or(rung.MaxFrameRate, 60)) <= l.rate && int(rung.Kbps) <= l.kbits {
+		if c.avc != nil && blocks <= l.perFrame && rate <= l.rate && int(rung.Kbps) <= l.kbits {
 			c.avc[2] = max(c.avc[2], l.level)
 			return
 		}

@@ -50,6 +50,8 @@ type Handler struct {
 	SeenElsewhere func(ctx context.Context, channel string, reach playview.Cursor) (*playview.View, playview.Time)
 	// Clock reads the clock of a channel's playlist group.
 	Clock func(channel string) playview.Time
+	// OnDemand, if set, is told of each request for a rendition's playlist, before any wait. It must be quick.
+	OnDemand func(channel, rendition string)
 
 	pages pages
 	held  atomic.Int64
@@ -154,8 +156,10 @@ func (h *Handler) serveMedia(r *viewers.Request, channel, rendition string, form
 	var p *page
 	if wait != nil {
 		p, err = h.readBlocking(r.Context(), channel, rendition, *wait)
-	} else if p, err = h.currentFor(r, channel); err == nil && form == chromium {
-		p, err = h.awaitEnoughToStart(r, channel, h.awaitMore(r.Context(), channel, p))
+	} else if p, err = h.currentFor(r, channel); err == nil {
+		if h.noteDemand(p, channel, rendition); form == chromium {
+			p, err = h.awaitEnoughToStart(r, channel, h.awaitMore(r.Context(), channel, p))
+		}
 	}
 	if err != nil {
 		return err
@@ -175,13 +179,23 @@ func (h *Handler) serveMedia(r *viewers.Request, channel, rendition string, form
 	return r.Send(p.answer(kind, p.media(form, rung)))
 }
 
+func (h *Handler) noteDemand(p *page, channel, rendition string) {
+	if h.OnDemand != nil && p.rung(rendition) >= 0 {
+		h.OnDemand(channel, rendition)
+	}
+}
+
 // readBlocking returns a current page that answers a blocking reload, or that has no such rendition.
 func (h *Handler) readBlocking(ctx context.Context, channel, rendition string, wait target) (*page, error) {
 	// A page seen earlier can show that a wait is not too far ahead, which saves the usual request one read.
 	if p := h.pages.last(channel); p != nil && p.mayWait(wait.position) && p.rung(rendition) >= 0 {
+		h.noteDemand(p, channel, rendition)
 		return h.read(ctx, channel, &wait)
 	}
 	p, err := h.read(ctx, channel, nil)
+	if err == nil {
+		h.noteDemand(p, channel, rendition)
+	}
 	switch {
 	case errors.Is(err, errOffAir):
 		pace.Sleep(ctx, briefLimit) // Its reader is ready to wait, and would ask again at once.

@@ -12,6 +12,8 @@ const (
 	// Its average is at least the bitrate and that audio. Players read the declaration once, so it must hold when a still picture begins to move.
 	peakPerKbps = 1200
 	usualAudio  = 160_000
+	// HLS lets a live rendition's average be over the declared one by one part in averageSlack.
+	averageSlack = 10
 	// leastBandwidth is the first of the steps in which a measured peak is declared.
 	leastBandwidth = 32_000
 )
@@ -86,8 +88,12 @@ func measure(entries []playview.Entry, first proof.Position, rung proof.Profile)
 		if onlySlates { // Every rung has the same one. This declares what the rung will have when the sender is back.
 			v.width, v.height, v.frameRate = (rung.Height*16/9+1)&^1, rung.Height, 0
 		}
-		v.bandwidth, v.average = uint64(rung.Kbps)*peakPerKbps+usualAudio, max(v.average, uint64(rung.Kbps)*1000+usualAudio)
-		v.codecs.cover(rung)
+		usual := uint64(rung.Kbps)*1000 + usualAudio
+		if v.flags&playview.OnDemand != 0 && v.average < usual+usual/averageSlack {
+			v.average = usual // As it was while the rung rested.
+		}
+		v.bandwidth, v.average = uint64(rung.Kbps)*peakPerKbps+usualAudio, max(v.average, usual)
+		v.codecs.cover(rung, int(v.width), int(v.height), int(v.frameRate+99)/100)
 	}
 	for peak := max(v.average, peakBitRate(spans)); v.bandwidth < peak; {
 		v.bandwidth += v.bandwidth / 4
@@ -101,7 +107,7 @@ func (v *variant) note(r *playview.Rendition) {
 	}
 	v.frameRate, v.flags = max(v.frameRate, r.FrameRate), v.flags|r.Flags
 	v.codecs.add(r.Codecs)
-	if r.Flags&playview.Substitute != 0 {
+	if r.Flags&playview.Substitute != 0 && !r.StandsIn() {
 		v.substitutes++
 	} else {
 		v.own++

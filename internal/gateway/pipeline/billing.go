@@ -104,9 +104,11 @@ func (t *transcoding) noteOffer(listing *playview.Listing) {
 }
 
 func (p *Pipeline) billListed(t *transcoding, renditions []playview.Rendition) {
-	listed := make([]string, len(renditions))
-	for i, r := range renditions {
-		listed[i] = r.Name
+	listed := make([]string, 0, len(renditions))
+	for _, r := range renditions {
+		if !r.StandsIn() {
+			listed = append(listed, r.Name)
+		}
 	}
 	others := flagged
 	if !t.isComplete() && p.sleptThrough(t) {

@@ -36,12 +36,16 @@ var transferFlags = map[uint8]playview.Flags{16: playview.PQ, 18: playview.HLG}
 func newRendition(name string, hash proof.Hash, data []byte, shape validate.Shape) rendition {
 	r := rendition{data: data, media: data, mediaHash: hash, Rendition: playview.Rendition{
 		Name: name, Hash: hash, Bytes: uint32(len(data)), Width: shape.Width, Height: shape.Height, Codecs: shape.Codecs,
-		FrameRate: uint16(min(shape.FrameRate/10, math.MaxUint16)), Flags: transferFlags[shape.Transfer],
+		FrameRate: listedFrameRate(shape), Flags: transferFlags[shape.Transfer],
 	}}
 	if shape.Dependent {
 		r.Flags |= playview.Dependent
 	}
 	return r
+}
+
+func listedFrameRate(shape validate.Shape) uint16 {
+	return uint16(min(shape.FrameRate/10, math.MaxUint16))
 }
 
 // renditionOf lists a worker's output under a name, which need not be its job's.
@@ -66,12 +70,16 @@ func audioRendition(source *validate.Expectation, data []byte) rendition {
 // renditions returns all that can be listed of a segment that the scheduler is done with, in the order of its channel's.
 func (p *Pipeline) renditions(t *transcoding) []rendition {
 	all, source := make([]rendition, 0, len(t.channel.Renditions)), t.source.Expect
+	made := make([]proof.Profile, len(t.result.Outputs))
+	for i := range made {
+		made[i] = t.result.Outputs[i].Receipt.Job.Profile
+	}
 	for _, rung := range t.channel.Renditions {
 		switch {
 		case rung.Transcoded():
-			job := t.madeAs(rung)
-			if i := slices.IndexFunc(t.result.Outputs, func(o scheduler.Output) bool { return o.Receipt.Job.Profile == job }); i >= 0 {
+			if i := slices.Index(made, t.listedAs(rung, made)); i >= 0 {
 				all = append(all, renditionOf(rung.Name, &t.result.Outputs[i]))
+				t.describeOnDemand(&all[len(all)-1], rung, source)
 			}
 		case rung.Name == proof.SourceRendition:
 			shape, obstacle := source.Passthrough()

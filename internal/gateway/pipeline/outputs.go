@@ -22,7 +22,7 @@ func (p *Pipeline) FetchOutputs(ctx context.Context, channel string, position pr
 		return nil, nil
 	}
 	for _, listed := range entry.Renditions {
-		if view.Withdrawn(position, listed.ResultID) {
+		if listed.StandsIn() || view.Withdrawn(position, listed.ResultID) {
 			continue
 		}
 		pieces, done, err := p.Store.LendEntry(ctx, channel, entry, listed.Hash, func() {})

@@ -39,8 +39,10 @@ type partState struct {
 	checked bool
 	// released has those that the scheduler has released, whether or not they could be committed.
 	released []madePart
-	sealed   [proof.MaxParts]*sealedPart
-	audio    [proof.MaxParts]rendition
+	// firstJobs made the first of those. Every later part of a rung must come from the same job as that did.
+	firstJobs []proof.Profile
+	sealed    [proof.MaxParts]*sealedPart
+	audio     [proof.MaxParts]rendition
 	// disputed has the renditions whose replay has differed from a part that an earlier pass committed.
 	disputed []string
 }
@@ -97,6 +99,9 @@ func (p *Pipeline) commitParts(ctx context.Context, t *transcoding, events <-cha
 // takePart seals and copies a part, unless that was done before its release. It commits one that is released.
 func (p *Pipeline) takePart(ctx, wanted context.Context, t *transcoding, e partEvent) error {
 	part, committed := e.outputs[0].Part, t.claim.Committed()
+	if e.released && t.parts.firstJobs == nil {
+		t.parts.firstJobs = jobsOf(e.outputs)
+	}
 	made := t.makePart(part, e.outputs)
 	alreadyShown := int(part.Index) < len(committed.Parts)
 	switch {

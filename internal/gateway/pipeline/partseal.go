@@ -25,6 +25,10 @@ func (m madePart) find(name string) *rendition {
 
 // makePart takes one part of some jobs. The source rendition has no parts, since no receipt or seal vouches for a slice of it.
 func (t *transcoding) makePart(part *scheduler.Part, outputs []*scheduler.Output) (made madePart) {
+	jobs := t.parts.firstJobs
+	if jobs == nil {
+		jobs = jobsOf(outputs)
+	}
 	for _, rung := range t.channel.Renditions {
 		if rung.Name == proof.AudioRendition && !rung.Transcoded() && part.Expect.Info.Audio.Codec != 0 {
 			audio := &t.parts.audio[part.Index]
@@ -34,7 +38,7 @@ func (t *transcoding) makePart(part *scheduler.Part, outputs []*scheduler.Output
 			made = append(made, *audio)
 		}
 		for _, out := range outputs {
-			if rung.Transcoded() && out.Receipt.Job.Profile == t.madeAs(rung) {
+			if rung.Transcoded() && out.Receipt.Job.Profile == t.listedAs(rung, jobs) {
 				made = append(made, renditionOf(rung.Name, out))
 			}
 		}

@@ -66,7 +66,11 @@ func (t *transcoding) mismatches(committed playview.CommittedParts, made []madeP
 			continue // The scheduler compares those.
 		}
 		for k, replay := range made[i] {
-			if r := shown.Find(replay.Name); r != nil && r.Hash != replay.Hash && !replay.isServedAs(r.Hash) && replay.receipt != nil && replay.engine == committed.EngineOf(replay.Name) {
+			r := shown.Find(replay.Name)
+			if r == nil || replay.receipt == nil || showsSubstitute(shown, r.Name) {
+				continue // They are not of one job.
+			}
+			if r.Hash != replay.Hash && !replay.isServedAs(r.Hash) && replay.engine == committed.EngineOf(replay.Name) {
 				all = append(all, mismatch{shown, &made[i][k]})
 			}
 		}

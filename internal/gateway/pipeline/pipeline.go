@@ -68,6 +68,7 @@ type channelState struct {
 	unanswered sync.Map
 	// lastBound is the bound on its last segment's renditions.
 	lastBound atomic.Int64
+	demand    demandState
 
 	mu    sync.Mutex
 	input inputState

@@ -13,7 +13,8 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-// A plan is what a gateway decides of a segment from the first that comes of it. It never changes, so any goroutine may read it.
+// A plan is what a gateway decides of a segment from the first that comes of it. Only restUnwanted changes it,
+// before the jobs start. From then on any goroutine may read it.
 type plan struct {
 	// The Request lacks what depends on the segment's position, which start adds to a copy.
 	scheduler.Request
@@ -29,6 +30,9 @@ type plan struct {
 	firstMark *proof.Signed
 	// partsObstacle says why it is not to be made in parts, or is empty.
 	partsObstacle string
+	// onDemand says that a rung with no output lists a lower one. resting names the jobs that nobody wanted.
+	onDemand bool
+	resting  []string
 }
 
 // newPlan takes the header that the workers are to get.
@@ -51,7 +55,7 @@ func (p *Pipeline) newPlan(channel *registry.Channel, header *proof.Header, in *
 	return pl, nil
 }
 
-// planJobs is the one place that decides which rungs of a segment get a job. Funds, memory and admission follow from jobs, and
+// planJobs decides which rungs of a segment are worth a job. Funds, memory and admission follow from jobs, and
 // the listing from makers: a rung that another's job makes is listed as a substitute.
 //
 // A rung is made as the lowest that would have the same picture. Rungs of one height differ on purpose, and each is made.

@@ -67,6 +67,7 @@ func (p *Pipeline) process(ctx, arriving context.Context, a *arrival) (ingest.Re
 	if p.reportOverdue(in); decided != nil {
 		return p.alreadyDecided(t, decided), nil
 	}
+	t.restUnwanted()
 	if err := p.takeOverParts(t); err != nil {
 		return ingest.Result{}, err
 	}

@@ -18,6 +18,8 @@ import (
 func (p *Pipeline) conclude(t *transcoding, entry *playview.Entry, renditions []rendition) ingest.Result {
 	r, level, bytes := result(entry, t.channel, renditions), admission.LevelOf(len(t.Ladder), t.result.Cut), 0
 	p.tellFleet(t, entry)
+	// A lower rung that stands in for one that was wanted is a loss too.
+	r.Partial = r.Partial || t.onDemand && !t.isComplete() && slices.Contains(t.offered, entry.Proof)
 	if r.Gap || r.Partial && !t.isComplete() {
 		r.Cause = p.cause(t, r.Gap)
 	} else {
@@ -34,7 +36,7 @@ func (p *Pipeline) conclude(t *transcoding, entry *playview.Entry, renditions []
 	p.Channels.Note(&status.Decision{
 		Source: t.source, FreshBytes: freshBytes(t.source.Expect), Result: r, Level: level, Price: price(renditions),
 		Awake: p.Awake(), Attempts: t.result.Attempts, Times: t.times,
-		LowLatency: t.channel.Settings.GetLowLatency(), PartsObstacle: t.partsObstacle,
+		LowLatency: t.channel.Settings.GetLowLatency(), PartsObstacle: t.partsObstacle, OnDemand: t.onDemand, Resting: t.resting,
 	})
 	return r
 }
@@ -89,12 +91,16 @@ func result(entry *playview.Entry, channel *registry.Channel, renditions []rendi
 	if r.Gap {
 		r.Cause = ingest.CauseLateInput
 	}
-	r.Renditions = make([]ingest.Output, len(entry.Renditions))
-	for i, listed := range entry.Renditions {
-		r.Renditions[i].Name = listed.Name
-		if k := slices.IndexFunc(renditions, func(r rendition) bool { return r.Hash == listed.Hash }); k >= 0 {
-			r.Renditions[i].Data = renditions[k].data
+	r.Renditions = make([]ingest.Output, 0, len(entry.Renditions))
+	for _, listed := range entry.Renditions {
+		if listed.StandsIn() {
+			continue
 		}
+		output := ingest.Output{Name: listed.Name}
+		if k := slices.IndexFunc(renditions, func(r rendition) bool { return r.Hash == listed.Hash }); k >= 0 {
+			output.Data = renditions[k].data
+		}
+		r.Renditions = append(r.Renditions, output)
 	}
 	return r
 }

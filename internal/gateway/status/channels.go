@@ -48,6 +48,9 @@ type Decision struct {
 	// LowLatency is the channel's setting. PartsObstacle then says why the segment had no parts, if it had none.
 	LowLatency    bool
 	PartsObstacle string
+	// OnDemand is the channel's setting. Resting then names the rungs that nobody wanted.
+	OnDemand bool
+	Resting  []string
 	Times
 }
 

@@ -101,6 +101,9 @@ func (c *Channels) feed(recent []*segment, paused longPauses, now time.Time) *vi
 		KeyframeMs: newest.keyframeInterval.Milliseconds(), LowLatency: describeLowLatency(recent),
 		Segments: len(recent), Gaps: len(recent) - len(waits), Kbps: 8 * bytes / ms, FrameRate: float64(frames*100_000/ms) / 100,
 	}
+	if newest.OnDemand {
+		f.OnDemand = &vitals.OnDemand{Resting: append([]string{}, newest.Resting...)}
+	}
 	f.StallMs = c.stallMs(newest.channel, f.Recent, paused, now)
 	if slices.Sort(waits); len(waits) > 0 {
 		f.MedianWaitMs, f.LongestWaitMs = &waits[len(waits)/2], &waits[len(waits)-1]

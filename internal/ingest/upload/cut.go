@@ -106,7 +106,7 @@ func (c *channel) newEntry(f *file, arrived time.Time) *entry {
 
 func (c *channel) beginFile(b *ingest.Broadcast, f *file, e *entry) {
 	e.answer = newAnswer(b.Context(), f.wantsRenditions(), c.server.Memory.Hold(c.name))
-	b.BeginUpload(e.Serial, e.answer.follow)
+	b.BeginUpload(e.Serial, f.wantsRenditions(), e.answer.follow)
 }
 
 // cut gives a broadcast the file's frames from an index on.

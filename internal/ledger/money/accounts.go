@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
@@ -105,11 +107,26 @@ func (s *catalog) updateAccount(caller *moneyv1.Caller, r *pb.UpdateAccountReque
 			a.OwnLimits = cmp.Or(a.OwnLimits, &pb.Limits{})
 			setLimits(a.OwnLimits, r.Limits, nil)
 		}
+		if r.OnDemandDefault != nil {
+			a.OnDemandDefault = *r.OnDemandDefault
+		}
 		s.orderChannels(a)
 		s.countChange(inLogs4)
 		s.feed.touch(a.Account)
 		return nil
 	})
+}
+
+// IsForOwner reports whether a request asks only for what an account's owner may change. The rest takes the admin's key.
+func IsForOwner(r *pb.UpdateAccountRequest) bool {
+	return r.OnDemandDefault != nil && proto.Equal(r, &pb.UpdateAccountRequest{RequestId: r.RequestId, Account: r.Account, OnDemandDefault: r.OnDemandDefault})
+}
+
+// applyDefaults gives a channel that is being created the settings that its request leaves to its account.
+func (a *account) applyDefaults(c *pb.Channel) {
+	if settings := cmp.Or(c.Settings, &pb.ChannelSettings{}); a.OnDemandDefault && settings.OnDemand == nil {
+		settings.OnDemand, c.Settings = new(true), settings
+	}
 }
 
 func (s *catalog) accountFor(caller *moneyv1.Caller, name string, who access) (*account, error) {

@@ -150,6 +150,8 @@ func (s *state) carryAccount(r *pb.CreateAccountRequest) CarryResult {
 func (s *state) carryAccountUpdate(cmd *moneyv1.Command, subject Presence, byName bool) CarryResult {
 	r := cmd.GetUpdateAccount()
 	switch {
+	case r.OnDemandDefault != nil && s.format < version.V8: // The restore is to a time before the upgrade.
+		return NotCarried
 	case subject == Missing:
 		return Waits
 	case subject == NameTaken && (!byName || !r.GetSuspended()):

@@ -61,6 +61,7 @@ func (s *catalog) createChannel(caller *moneyv1.Caller, c *pb.Channel) (*pb.Chan
 		}
 		inherit(c)
 	}
+	s.accounts[c.Account].applyDefaults(c)
 	s.accounts[c.Account].takeSlatePicture(c, c.Settings)
 	if len(c.Ladder) == 0 {
 		c.Ladder = Profiles(proof.DefaultLadder())

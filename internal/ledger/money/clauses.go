@@ -93,6 +93,9 @@ func (s *splitter) splitAccountUpdate(r *pb.UpdateAccountRequest) {
 	for i, limit := range eachLimit(r.Limits) { // They bind the channels whose creations are carried over.
 		add(Replaceable, fmt.Sprintf("limit %d of account %s", i, r.Account), &pb.UpdateAccountRequest{Limits: limit})
 	}
+	if r.OnDemandDefault != nil {
+		add(Replaceable, "on_demand of account "+r.Account, &pb.UpdateAccountRequest{OnDemandDefault: r.OnDemandDefault})
+	}
 	if r.Delete {
 		add(Ordinary, "", &pb.UpdateAccountRequest{Delete: true})
 	}

@@ -28,7 +28,7 @@ func (s *catalog) changeOwner(caller *moneyv1.Caller, a *account, r *pb.UpdateAc
 		return err
 	}
 	switch {
-	case r.Delete || r.Suspended != nil || r.Limits != nil:
+	case r.Delete || r.Suspended != nil || r.Limits != nil || r.OnDemandDefault != nil:
 		return Refuse(Invalid, "a change of owner must be a request of its own")
 	case bytes.Equal(a.Owner, r.NewOwner):
 		return nil

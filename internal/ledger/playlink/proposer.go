@@ -29,6 +29,7 @@ type proposer struct {
 	server *Server
 	id     raft.GroupID
 	leases *leases
+	demand demandTable
 
 	mu          sync.Mutex
 	commands    []*pb.Command
@@ -206,6 +207,7 @@ func (p *proposer) propose(r *round, term uint64, commands []*pb.Command, caller
 		}
 		commitSeconds.Observe((p.server.now() - now).Seconds())
 		commandsApplied.Add(float64(len(callers)))
+		p.demand.answer(time.Now(), term, commands, outcome.Results)
 		p.answer(commands, callers, outcome.Results)
 		tellAll(readIndexes, kindCurrent)
 	})

@@ -41,6 +41,7 @@ const (
 	kindKeepalive                           // keepalive
 	kindRelease                             // place that the gateway does not work on
 	kindEncoders                            // ref, and pb.EncoderReports as the payload
+	kindDemand                              // watchedRendition
 )
 
 // From a ledger node.

@@ -31,6 +31,7 @@ type remote struct {
 	ready        atomic.Bool
 	// following is nil while there is no leader.
 	following atomic.Pointer[following]
+	demand    demandReports
 
 	mu         sync.Mutex
 	leader     *transport.Conn // nil while there is none

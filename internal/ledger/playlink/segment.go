@@ -47,7 +47,8 @@ type Claim struct {
 	lost   chan struct{}
 	shown  atomic.Bool
 	// cues has those that were posted for the position. It is nil until Take, and until version 8.
-	cues atomic.Pointer[[]proof.Cue]
+	cues   atomic.Pointer[[]proof.Cue]
+	demand atomic.Pointer[playlist.Demand]
 
 	mu sync.Mutex
 	// whole is the segment once it has ended.
@@ -143,6 +144,7 @@ func (cl *Claim) Take(ctx context.Context) (Opened, error) {
 	cl.learn(result.Committed)
 	if err == nil && result.Entry == nil {
 		cl.noteCues(result.Cues)
+		cl.demand.Store(result.Demand)
 		cl.mu.Lock()
 		defer cl.mu.Unlock()
 		if cl.asked.IsZero() {

@@ -269,6 +269,8 @@ func (s *Server) handle(l *gatewayLink, frame transport.Frame) error {
 			return err
 		}
 		l.asked.Store(int64(p.Grace))
+	case kindDemand:
+		return s.takeDemand(frame)
 	case kindRelease:
 		var at place
 		if err := frame.Decode(&at); err != nil {

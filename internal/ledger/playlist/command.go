@@ -182,6 +182,8 @@ type Result struct {
 	Committed playview.CommittedParts
 	// Cues answers Lease and Open. The position's listing must carry them.
 	Cues []proof.Cue
+	// Demand answers those too, unless the leader is too new to know it. The leader adds it, and the machine has none.
+	Demand *Demand
 	// Behind is the clock of the gateway that the command must wait for, or 0, and At the position which that holds.
 	// They are for the leader, which keeps such an answer back.
 	Behind uint64

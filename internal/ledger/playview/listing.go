@@ -36,7 +36,12 @@ const (
 	// PQ and HLG mark high dynamic range.
 	PQ
 	HLG
+	// OnDemand marks a rung that is made only while it is wanted. Its size and frame rate are the rung's own, also as a Substitute.
+	OnDemand
 )
+
+// StandsIn reports whether it has a lower rung's picture, because its own was not made.
+func (r *Rendition) StandsIn() bool { return r.Flags&OnDemand != 0 && r.Flags&Substitute != 0 }
 
 // A Listing says what a segment became, and where its bytes are.
 type Listing struct {

@@ -38,11 +38,7 @@ func (e *Expectation) check(scanner *mpegts.Scanner, profile proof.Profile, outp
 	if err := mpegts.Match(output, &got, audio, e.Form.Descriptors); err != nil {
 		return Shape{}, fmt.Errorf("the output's audio is not the source's, or its packets are not as an engine writes them: %w", err)
 	}
-	frameRate := e.Source.Header().FrameRate
-	if !e.Form.Copied {
-		frameRate = profile.FrameRate(frameRate)
-	}
-	return shapeOf(&got, frameRate), nil
+	return shapeOf(&got, e.frameRateOf(profile)), nil
 }
 
 func (e *Expectation) checkVideo(profile proof.Profile, got *mpegts.Info, pictures []mpegts.AccessUnit) error {

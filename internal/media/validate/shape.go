@@ -5,6 +5,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/media/h26x"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/proof"
 )
 
 // A Shape is what a playlist says of a rendition. Without video, it has only Codecs.
@@ -25,6 +26,19 @@ func shapeOf(info *mpegts.Info, frameRate uint32) Shape {
 		return Shape{Codecs: info.Codecs()}
 	}
 	return Shape{uint16(info.Picture.Width), uint16(info.Picture.Height), info.Codecs(), frameRate, info.Coding.Color.Transfer, !info.Picture.Refresh}
+}
+
+// ShapeOf returns the size and the frame rate that a rendition of the source would have. The source must have video.
+func (e *Expectation) ShapeOf(profile proof.Profile) Shape {
+	width, height := e.Form.Size(e.Info.Picture, profile)
+	return Shape{Width: uint16(width), Height: uint16(height), FrameRate: e.frameRateOf(profile)}
+}
+
+func (e *Expectation) frameRateOf(profile proof.Profile) uint32 {
+	if e.Form.Copied {
+		return e.Source.Header().FrameRate
+	}
+	return profile.FrameRate(e.Source.Header().FrameRate)
 }
 
 // browserProfiles begin the names of H.264's Baseline, Main and High profiles, which have 8 bits and 4:2:0.
