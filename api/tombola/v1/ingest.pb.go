@@ -35,7 +35,9 @@ type Ingest struct {
 	RtmpsPort uint32 `protobuf:"varint,4,opt,name=rtmps_port,json=rtmpsPort,proto3" json:"rtmps_port,omitempty"`
 	SrtPort   uint32 `protobuf:"varint,5,opt,name=srt_port,json=srtPort,proto3" json:"srt_port,omitempty"`
 	// It takes no new encoder, and is about to stop.
-	Draining      bool `protobuf:"varint,6,opt,name=draining,proto3" json:"draining,omitempty"`
+	Draining bool `protobuf:"varint,6,opt,name=draining,proto3" json:"draining,omitempty"`
+	// The URL at which it takes WHIP, if it does.
+	WhipUrl       string `protobuf:"bytes,160,opt,name=whip_url,json=whipUrl,proto3" json:"whip_url,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -110,6 +112,13 @@ func (x *Ingest) GetDraining() bool {
 		return x.Draining
 	}
 	return false
+}
+
+func (x *Ingest) GetWhipUrl() string {
+	if x != nil {
+		return x.WhipUrl
+	}
+	return ""
 }
 
 type JoinIngestRequest struct {
@@ -216,7 +225,7 @@ var File_tombola_v1_ingest_proto protoreflect.FileDescriptor
 const file_tombola_v1_ingest_proto_rawDesc = "" +
 	"\n" +
 	"\x17tombola/v1/ingest.proto\x12\n" +
-	"tombola.v1\x1a tombola/options/v1/options.proto\x1a\x18tombola/v1/records.proto\"\xa9\x01\n" +
+	"tombola.v1\x1a tombola/options/v1/options.proto\x1a\x18tombola/v1/records.proto\"\xcb\x01\n" +
 	"\x06Ingest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x1b\n" +
@@ -224,7 +233,8 @@ const file_tombola_v1_ingest_proto_rawDesc = "" +
 	"\n" +
 	"rtmps_port\x18\x04 \x01(\rR\trtmpsPort\x12\x19\n" +
 	"\bsrt_port\x18\x05 \x01(\rR\asrtPort\x12 \n" +
-	"\bdraining\x18\x06 \x01(\bB\x04\x88\xb5\x18\bR\bdraining\"Y\n" +
+	"\bdraining\x18\x06 \x01(\bB\x04\x88\xb5\x18\bR\bdraining\x12 \n" +
+	"\bwhip_url\x18\xa0\x01 \x01(\tB\x04\x88\xb5\x18\bR\awhipUrl\"Y\n" +
 	"\x11JoinIngestRequest\x12*\n" +
 	"\x06ingest\x18\x01 \x01(\v2\x12.tombola.v1.IngestR\x06ingest\x12\x18\n" +
 	"\areplace\x18\x02 \x01(\bR\areplace\"E\n" +

@@ -666,9 +666,13 @@ type UpdateChannelRequest struct {
 	// Only the admin may set it. It is added to the channel's adopted_creations.
 	AdoptCreation *uint64 `protobuf:"fixed64,20,opt,name=adopt_creation,json=adoptCreation,proto3,oneof" json:"adopt_creation,omitempty"`
 	// The channel moves to this cell once it is off air.
-	Cell          *uint32 `protobuf:"varint,400,opt,name=cell,proto3,oneof" json:"cell,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Cell *uint32 `protobuf:"varint,400,opt,name=cell,proto3,oneof" json:"cell,omitempty"`
+	// The caller gives only its url. One that the channel has already is left as it is.
+	AddRestream *Restream `protobuf:"bytes,160,opt,name=add_restream,json=addRestream,proto3" json:"add_restream,omitempty"`
+	// The id of one to remove.
+	RemoveRestream string `protobuf:"bytes,161,opt,name=remove_restream,json=removeRestream,proto3" json:"remove_restream,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *UpdateChannelRequest) Reset() {
@@ -776,6 +780,20 @@ func (x *UpdateChannelRequest) GetCell() uint32 {
 		return *x.Cell
 	}
 	return 0
+}
+
+func (x *UpdateChannelRequest) GetAddRestream() *Restream {
+	if x != nil {
+		return x.AddRestream
+	}
+	return nil
+}
+
+func (x *UpdateChannelRequest) GetRemoveRestream() string {
+	if x != nil {
+		return x.RemoveRestream
+	}
+	return ""
 }
 
 type ListChannelsRequest struct {
@@ -7383,7 +7401,7 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\bsettings\x18\x06 \x01(\v2\x1b.tombola.v1.ChannelSettingsR\bsettings\x12\x1b\n" +
 	"\tas_tenant\x18\a \x01(\bR\basTenant\x12\x1e\n" +
 	"\x04cell\x18\x90\x03 \x01(\rB\x04\x88\xb5\x18\bH\x00R\x04cell\x88\x01\x01B\a\n" +
-	"\x05_cell\"\xbd\x03\n" +
+	"\x05_cell\"\xad\x04\n" +
 	"\x14UpdateChannelRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
@@ -7396,7 +7414,9 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x06delete\x18\b \x01(\bR\x06delete\x12\x1b\n" +
 	"\tas_tenant\x18\t \x01(\bR\basTenant\x120\n" +
 	"\x0eadopt_creation\x18\x14 \x01(\x06B\x04\x88\xb5\x18\bH\x01R\radoptCreation\x88\x01\x01\x12\x1e\n" +
-	"\x04cell\x18\x90\x03 \x01(\rB\x04\x88\xb5\x18\bH\x02R\x04cell\x88\x01\x01B\f\n" +
+	"\x04cell\x18\x90\x03 \x01(\rB\x04\x88\xb5\x18\bH\x02R\x04cell\x88\x01\x01\x12>\n" +
+	"\fadd_restream\x18\xa0\x01 \x01(\v2\x14.tombola.v1.RestreamB\x04\x88\xb5\x18\bR\vaddRestream\x12.\n" +
+	"\x0fremove_restream\x18\xa1\x01 \x01(\tB\x04\x88\xb5\x18\bR\x0eremoveRestreamB\f\n" +
 	"\n" +
 	"_suspendedB\x11\n" +
 	"\x0f_adopt_creationB\a\n" +
@@ -8091,34 +8111,35 @@ var file_tombola_v1_ledger_proto_goTypes = []any{
 	(*ChannelSettings)(nil),                    // 108: tombola.v1.ChannelSettings
 	(*Account)(nil),                            // 109: tombola.v1.Account
 	(*Profile)(nil),                            // 110: tombola.v1.Profile
-	(*Channel)(nil),                            // 111: tombola.v1.Channel
-	(*Gateway)(nil),                            // 112: tombola.v1.Gateway
-	(*Ingest)(nil),                             // 113: tombola.v1.Ingest
-	(*Operator)(nil),                           // 114: tombola.v1.Operator
-	(*Worker)(nil),                             // 115: tombola.v1.Worker
-	(*Engine)(nil),                             // 116: tombola.v1.Engine
-	(*Rules)(nil),                              // 117: tombola.v1.Rules
-	(*Conviction)(nil),                         // 118: tombola.v1.Conviction
-	(*Day)(nil),                                // 119: tombola.v1.Day
-	(*Draw)(nil),                               // 120: tombola.v1.Draw
-	(*DisputeCursor)(nil),                      // 121: tombola.v1.DisputeCursor
-	(*Holder)(nil),                             // 122: tombola.v1.Holder
-	(*DisputeNews)(nil),                        // 123: tombola.v1.DisputeNews
-	(*Witnesses)(nil),                          // 124: tombola.v1.Witnesses
-	(*Cell)(nil),                               // 125: tombola.v1.Cell
-	(*Book)(nil),                               // 126: tombola.v1.Book
-	(*Fund)(nil),                               // 127: tombola.v1.Fund
-	(Book_Charge)(0),                           // 128: tombola.v1.Book.Charge
-	(*Slice)(nil),                              // 129: tombola.v1.Slice
-	(*Tally)(nil),                              // 130: tombola.v1.Tally
-	(*GetFundRequest)(nil),                     // 131: tombola.v1.GetFundRequest
-	(*UpdateFundRequest)(nil),                  // 132: tombola.v1.UpdateFundRequest
-	(*ReviewRefundsRequest)(nil),               // 133: tombola.v1.ReviewRefundsRequest
-	(*Evidence)(nil),                           // 134: tombola.v1.Evidence
-	(*JoinIngestRequest)(nil),                  // 135: tombola.v1.JoinIngestRequest
-	(*GetFundResponse)(nil),                    // 136: tombola.v1.GetFundResponse
-	(*Payment)(nil),                            // 137: tombola.v1.Payment
-	(*JoinIngestResponse)(nil),                 // 138: tombola.v1.JoinIngestResponse
+	(*Restream)(nil),                           // 111: tombola.v1.Restream
+	(*Channel)(nil),                            // 112: tombola.v1.Channel
+	(*Gateway)(nil),                            // 113: tombola.v1.Gateway
+	(*Ingest)(nil),                             // 114: tombola.v1.Ingest
+	(*Operator)(nil),                           // 115: tombola.v1.Operator
+	(*Worker)(nil),                             // 116: tombola.v1.Worker
+	(*Engine)(nil),                             // 117: tombola.v1.Engine
+	(*Rules)(nil),                              // 118: tombola.v1.Rules
+	(*Conviction)(nil),                         // 119: tombola.v1.Conviction
+	(*Day)(nil),                                // 120: tombola.v1.Day
+	(*Draw)(nil),                               // 121: tombola.v1.Draw
+	(*DisputeCursor)(nil),                      // 122: tombola.v1.DisputeCursor
+	(*Holder)(nil),                             // 123: tombola.v1.Holder
+	(*DisputeNews)(nil),                        // 124: tombola.v1.DisputeNews
+	(*Witnesses)(nil),                          // 125: tombola.v1.Witnesses
+	(*Cell)(nil),                               // 126: tombola.v1.Cell
+	(*Book)(nil),                               // 127: tombola.v1.Book
+	(*Fund)(nil),                               // 128: tombola.v1.Fund
+	(Book_Charge)(0),                           // 129: tombola.v1.Book.Charge
+	(*Slice)(nil),                              // 130: tombola.v1.Slice
+	(*Tally)(nil),                              // 131: tombola.v1.Tally
+	(*GetFundRequest)(nil),                     // 132: tombola.v1.GetFundRequest
+	(*UpdateFundRequest)(nil),                  // 133: tombola.v1.UpdateFundRequest
+	(*ReviewRefundsRequest)(nil),               // 134: tombola.v1.ReviewRefundsRequest
+	(*Evidence)(nil),                           // 135: tombola.v1.Evidence
+	(*JoinIngestRequest)(nil),                  // 136: tombola.v1.JoinIngestRequest
+	(*GetFundResponse)(nil),                    // 137: tombola.v1.GetFundResponse
+	(*Payment)(nil),                            // 138: tombola.v1.Payment
+	(*JoinIngestResponse)(nil),                 // 139: tombola.v1.JoinIngestResponse
 }
 var file_tombola_v1_ledger_proto_depIdxs = []int32{
 	108, // 0: tombola.v1.UpdateAccountRequest.limits:type_name -> tombola.v1.ChannelSettings
@@ -8127,230 +8148,231 @@ var file_tombola_v1_ledger_proto_depIdxs = []int32{
 	108, // 3: tombola.v1.CreateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
 	110, // 4: tombola.v1.UpdateChannelRequest.ladder:type_name -> tombola.v1.Profile
 	108, // 5: tombola.v1.UpdateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
-	111, // 6: tombola.v1.ListChannelsResponse.channels:type_name -> tombola.v1.Channel
-	112, // 7: tombola.v1.ListChannelsResponse.gateways:type_name -> tombola.v1.Gateway
-	12,  // 8: tombola.v1.ListChannelsResponse.activities:type_name -> tombola.v1.Activity
-	113, // 9: tombola.v1.ListChannelsResponse.ingests:type_name -> tombola.v1.Ingest
-	83,  // 10: tombola.v1.Activity.usage:type_name -> tombola.v1.Activity.Usage
-	83,  // 11: tombola.v1.Activity.latest:type_name -> tombola.v1.Activity.Usage
-	114, // 12: tombola.v1.GetOperatorResponse.operator:type_name -> tombola.v1.Operator
-	115, // 13: tombola.v1.GetOperatorResponse.workers:type_name -> tombola.v1.Worker
-	116, // 14: tombola.v1.GetOperatorResponse.engines:type_name -> tombola.v1.Engine
-	117, // 15: tombola.v1.GetOperatorResponse.rules:type_name -> tombola.v1.Rules
-	118, // 16: tombola.v1.GetOperatorResponse.convictions:type_name -> tombola.v1.Conviction
-	119, // 17: tombola.v1.GetOperatorResponse.days:type_name -> tombola.v1.Day
-	21,  // 18: tombola.v1.GetOperatorResponse.unlocking:type_name -> tombola.v1.Unlocking
-	22,  // 19: tombola.v1.GetOperatorResponse.rates:type_name -> tombola.v1.RateCount
-	84,  // 20: tombola.v1.ListWithdrawalsResponse.withdrawals:type_name -> tombola.v1.ListWithdrawalsResponse.Withdrawal
-	117, // 21: tombola.v1.PollResponse.rules:type_name -> tombola.v1.Rules
-	120, // 22: tombola.v1.PollResponse.draws:type_name -> tombola.v1.Draw
-	115, // 23: tombola.v1.PollResponse.worker:type_name -> tombola.v1.Worker
-	112, // 24: tombola.v1.PollResponse.gateways:type_name -> tombola.v1.Gateway
-	116, // 25: tombola.v1.PollResponse.engines:type_name -> tombola.v1.Engine
-	121, // 26: tombola.v1.SyncRequest.disputes:type_name -> tombola.v1.DisputeCursor
-	117, // 27: tombola.v1.SyncResponse.rules:type_name -> tombola.v1.Rules
-	120, // 28: tombola.v1.SyncResponse.draws:type_name -> tombola.v1.Draw
-	109, // 29: tombola.v1.SyncResponse.accounts:type_name -> tombola.v1.Account
-	111, // 30: tombola.v1.SyncResponse.channels:type_name -> tombola.v1.Channel
-	115, // 31: tombola.v1.SyncResponse.workers:type_name -> tombola.v1.Worker
-	112, // 32: tombola.v1.SyncResponse.gateways:type_name -> tombola.v1.Gateway
-	116, // 33: tombola.v1.SyncResponse.engines:type_name -> tombola.v1.Engine
-	122, // 34: tombola.v1.SyncResponse.revoked:type_name -> tombola.v1.Holder
-	123, // 35: tombola.v1.SyncResponse.disputes:type_name -> tombola.v1.DisputeNews
-	118, // 36: tombola.v1.SyncResponse.convictions:type_name -> tombola.v1.Conviction
-	124, // 37: tombola.v1.SyncResponse.witnesses:type_name -> tombola.v1.Witnesses
-	125, // 38: tombola.v1.SyncResponse.cells:type_name -> tombola.v1.Cell
-	85,  // 39: tombola.v1.BuyBooksRequest.orders:type_name -> tombola.v1.BuyBooksRequest.Order
-	86,  // 40: tombola.v1.BuyBooksResponse.sales:type_name -> tombola.v1.BuyBooksResponse.Sale
-	49,  // 41: tombola.v1.LodgeRequest.stubs:type_name -> tombola.v1.Stub
-	49,  // 42: tombola.v1.LodgeRequest.charges:type_name -> tombola.v1.Stub
-	49,  // 43: tombola.v1.LodgeRequest.flagged:type_name -> tombola.v1.Stub
-	51,  // 44: tombola.v1.LodgeRequest.debts:type_name -> tombola.v1.EarnedDebt
-	85,  // 45: tombola.v1.EarnedDebt.order:type_name -> tombola.v1.BuyBooksRequest.Order
-	88,  // 46: tombola.v1.ReportRequest.voids:type_name -> tombola.v1.ReportRequest.Voids
-	89,  // 47: tombola.v1.ReportRequest.passed:type_name -> tombola.v1.ReportRequest.Passed
-	90,  // 48: tombola.v1.ReportRequest.tallies:type_name -> tombola.v1.ReportRequest.WorkerTally
-	117, // 49: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
-	109, // 50: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
-	114, // 51: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
-	115, // 52: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
-	112, // 53: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
-	118, // 54: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
-	111, // 55: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
-	126, // 56: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
-	120, // 57: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
-	91,  // 58: tombola.v1.InspectResponse.standby:type_name -> tombola.v1.InspectResponse.StandbyEntry
-	116, // 59: tombola.v1.InspectResponse.engines:type_name -> tombola.v1.Engine
-	127, // 60: tombola.v1.InspectResponse.fund:type_name -> tombola.v1.Fund
-	122, // 61: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
-	92,  // 62: tombola.v1.InspectResponse.gateways_heard:type_name -> tombola.v1.InspectResponse.GatewaysHeardEntry
-	113, // 63: tombola.v1.InspectResponse.ingests:type_name -> tombola.v1.Ingest
-	122, // 64: tombola.v1.InspectResponse.callers:type_name -> tombola.v1.Holder
-	47,  // 65: tombola.v1.InspectResponse.arrears:type_name -> tombola.v1.BuyBooksRequest
-	125, // 66: tombola.v1.InspectResponse.cells:type_name -> tombola.v1.Cell
-	59,  // 67: tombola.v1.Members.members:type_name -> tombola.v1.Member
-	0,   // 68: tombola.v1.Change.create_account:type_name -> tombola.v1.CreateAccountRequest
-	17,  // 69: tombola.v1.Change.create_operator:type_name -> tombola.v1.CreateOperatorRequest
-	1,   // 70: tombola.v1.Change.fund_account:type_name -> tombola.v1.FundAccountRequest
-	18,  // 71: tombola.v1.Change.fund_operator:type_name -> tombola.v1.FundOperatorRequest
-	4,   // 72: tombola.v1.Change.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
-	23,  // 73: tombola.v1.Change.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
-	93,  // 74: tombola.v1.Change.payout:type_name -> tombola.v1.Change.Payout
-	122, // 75: tombola.v1.Change.revoke:type_name -> tombola.v1.Holder
-	38,  // 76: tombola.v1.Change.overturn:type_name -> tombola.v1.OverturnRequest
-	5,   // 77: tombola.v1.Change.update_account:type_name -> tombola.v1.UpdateAccountRequest
-	9,   // 78: tombola.v1.Change.update_channel:type_name -> tombola.v1.UpdateChannelRequest
-	94,  // 79: tombola.v1.Change.edit:type_name -> tombola.v1.Change.Edit
-	95,  // 80: tombola.v1.Change.prize:type_name -> tombola.v1.Change.Prize
-	96,  // 81: tombola.v1.Change.held_prize:type_name -> tombola.v1.Change.HeldPrize
-	115, // 82: tombola.v1.Change.join_worker:type_name -> tombola.v1.Worker
-	97,  // 83: tombola.v1.Change.convict:type_name -> tombola.v1.Change.Convict
-	118, // 84: tombola.v1.Change.more_evidence:type_name -> tombola.v1.Conviction
-	99,  // 85: tombola.v1.Change.follows:type_name -> tombola.v1.Change.Lives
-	88,  // 86: tombola.v1.Change.void_tickets:type_name -> tombola.v1.ReportRequest.Voids
-	98,  // 87: tombola.v1.Change.work:type_name -> tombola.v1.Change.Work
-	101, // 88: tombola.v1.Life.gaps:type_name -> tombola.v1.Life.Gap
-	65,  // 89: tombola.v1.RedoRequest.change:type_name -> tombola.v1.Change
-	65,  // 90: tombola.v1.RedoRequest.changes:type_name -> tombola.v1.Change
-	102, // 91: tombola.v1.RedoResponse.refusals:type_name -> tombola.v1.RedoResponse.Refusal
-	66,  // 92: tombola.v1.RedoResponse.lives:type_name -> tombola.v1.Life
-	103, // 93: tombola.v1.RedoResponse.debts:type_name -> tombola.v1.RedoResponse.DebtsEntry
-	104, // 94: tombola.v1.RedoResponse.last_changes:type_name -> tombola.v1.RedoResponse.LastChangesEntry
-	65,  // 95: tombola.v1.RedoResponse.release:type_name -> tombola.v1.Change
-	122, // 96: tombola.v1.ListRevokedResponse.revoked:type_name -> tombola.v1.Holder
-	105, // 97: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
-	122, // 98: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
-	106, // 99: tombola.v1.GetNodeResponse.archive:type_name -> tombola.v1.GetNodeResponse.Archive
-	107, // 100: tombola.v1.Versions.nodes:type_name -> tombola.v1.Versions.Node
-	49,  // 101: tombola.v1.BuyBooksRequest.Order.pledges:type_name -> tombola.v1.Stub
-	128, // 102: tombola.v1.BuyBooksRequest.Order.charge:type_name -> tombola.v1.Book.Charge
-	87,  // 103: tombola.v1.BuyBooksResponse.Sale.balance:type_name -> tombola.v1.BuyBooksResponse.Balance
-	129, // 104: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
-	130, // 105: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
-	109, // 106: tombola.v1.Change.Edit.account:type_name -> tombola.v1.Account
-	111, // 107: tombola.v1.Change.Edit.channel:type_name -> tombola.v1.Channel
-	116, // 108: tombola.v1.Change.Edit.engine:type_name -> tombola.v1.Engine
-	126, // 109: tombola.v1.Change.HeldPrize.book:type_name -> tombola.v1.Book
-	49,  // 110: tombola.v1.Change.HeldPrize.winner:type_name -> tombola.v1.Stub
-	118, // 111: tombola.v1.Change.Convict.conviction:type_name -> tombola.v1.Conviction
-	100, // 112: tombola.v1.Change.Convict.refunds:type_name -> tombola.v1.Change.Convict.RefundsEntry
-	130, // 113: tombola.v1.Change.Work.tally:type_name -> tombola.v1.Tally
-	66,  // 114: tombola.v1.Change.Lives.lives:type_name -> tombola.v1.Life
-	69,  // 115: tombola.v1.RedoResponse.LastChangesEntry.value:type_name -> tombola.v1.LastChange
-	59,  // 116: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
-	0,   // 117: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
-	1,   // 118: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
-	2,   // 119: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
-	3,   // 120: tombola.v1.LedgerService.GetAccount:input_type -> tombola.v1.GetAccountRequest
-	4,   // 121: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
-	5,   // 122: tombola.v1.LedgerService.UpdateAccount:input_type -> tombola.v1.UpdateAccountRequest
-	6,   // 123: tombola.v1.LedgerService.ListAccounts:input_type -> tombola.v1.ListAccountsRequest
-	131, // 124: tombola.v1.LedgerService.GetFund:input_type -> tombola.v1.GetFundRequest
-	132, // 125: tombola.v1.LedgerService.UpdateFund:input_type -> tombola.v1.UpdateFundRequest
-	133, // 126: tombola.v1.LedgerService.ReviewRefunds:input_type -> tombola.v1.ReviewRefundsRequest
-	8,   // 127: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
-	9,   // 128: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
-	10,  // 129: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
-	15,  // 130: tombola.v1.LedgerService.PostCue:input_type -> tombola.v1.PostCueRequest
-	13,  // 131: tombola.v1.LedgerService.GetSlatePicture:input_type -> tombola.v1.GetSlatePictureRequest
-	17,  // 132: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
-	18,  // 133: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
-	19,  // 134: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
-	23,  // 135: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
-	30,  // 136: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
-	31,  // 137: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
-	25,  // 138: tombola.v1.LedgerService.SetOperatorKey:input_type -> tombola.v1.SetOperatorKeyRequest
-	24,  // 139: tombola.v1.LedgerService.SetOperatorCells:input_type -> tombola.v1.SetOperatorCellsRequest
-	26,  // 140: tombola.v1.LedgerService.ListWithdrawals:input_type -> tombola.v1.ListWithdrawalsRequest
-	28,  // 141: tombola.v1.LedgerService.CancelWithdrawal:input_type -> tombola.v1.CancelWithdrawalRequest
-	32,  // 142: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
-	34,  // 143: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
-	35,  // 144: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
-	36,  // 145: tombola.v1.LedgerService.WithdrawOutput:input_type -> tombola.v1.WithdrawOutputRequest
-	38,  // 146: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
-	134, // 147: tombola.v1.LedgerService.KeepEvidence:input_type -> tombola.v1.Evidence
-	40,  // 148: tombola.v1.LedgerService.GetEvidence:input_type -> tombola.v1.GetEvidenceRequest
-	41,  // 149: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
-	43,  // 150: tombola.v1.LedgerService.RenewRun:input_type -> tombola.v1.RenewRunRequest
-	45,  // 151: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
-	47,  // 152: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
-	50,  // 153: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
-	53,  // 154: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
-	55,  // 155: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
-	57,  // 156: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
-	58,  // 157: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
-	122, // 158: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
-	76,  // 159: tombola.v1.LedgerService.ListRevoked:input_type -> tombola.v1.ListRevokedRequest
-	78,  // 160: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
-	61,  // 161: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
-	59,  // 162: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
-	62,  // 163: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
-	80,  // 164: tombola.v1.LedgerService.GetVersions:input_type -> tombola.v1.GetVersionsRequest
-	81,  // 165: tombola.v1.LedgerService.RaiseVersion:input_type -> tombola.v1.RaiseVersionRequest
-	63,  // 166: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
-	74,  // 167: tombola.v1.LedgerService.AwaitArchive:input_type -> tombola.v1.AwaitArchiveRequest
-	72,  // 168: tombola.v1.LedgerService.Resume:input_type -> tombola.v1.ResumeRequest
-	70,  // 169: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
-	135, // 170: tombola.v1.LedgerService.JoinIngest:input_type -> tombola.v1.JoinIngestRequest
-	109, // 171: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
-	109, // 172: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
-	109, // 173: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
-	109, // 174: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
-	109, // 175: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
-	109, // 176: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
-	7,   // 177: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
-	136, // 178: tombola.v1.LedgerService.GetFund:output_type -> tombola.v1.GetFundResponse
-	127, // 179: tombola.v1.LedgerService.UpdateFund:output_type -> tombola.v1.Fund
-	109, // 180: tombola.v1.LedgerService.ReviewRefunds:output_type -> tombola.v1.Account
-	111, // 181: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
-	111, // 182: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
-	11,  // 183: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
-	16,  // 184: tombola.v1.LedgerService.PostCue:output_type -> tombola.v1.PostCueResponse
-	14,  // 185: tombola.v1.LedgerService.GetSlatePicture:output_type -> tombola.v1.GetSlatePictureResponse
-	114, // 186: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
-	114, // 187: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
-	20,  // 188: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
-	114, // 189: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
-	115, // 190: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
-	115, // 191: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
-	114, // 192: tombola.v1.LedgerService.SetOperatorKey:output_type -> tombola.v1.Operator
-	114, // 193: tombola.v1.LedgerService.SetOperatorCells:output_type -> tombola.v1.Operator
-	27,  // 194: tombola.v1.LedgerService.ListWithdrawals:output_type -> tombola.v1.ListWithdrawalsResponse
-	29,  // 195: tombola.v1.LedgerService.CancelWithdrawal:output_type -> tombola.v1.CancelWithdrawalResponse
-	33,  // 196: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
-	137, // 197: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
-	118, // 198: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
-	37,  // 199: tombola.v1.LedgerService.WithdrawOutput:output_type -> tombola.v1.WithdrawOutputResponse
-	118, // 200: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
-	39,  // 201: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
-	134, // 202: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
-	42,  // 203: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
-	44,  // 204: tombola.v1.LedgerService.RenewRun:output_type -> tombola.v1.RenewRunResponse
-	46,  // 205: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
-	48,  // 206: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
-	52,  // 207: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
-	54,  // 208: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
-	56,  // 209: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
-	116, // 210: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
-	116, // 211: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
-	122, // 212: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
-	77,  // 213: tombola.v1.LedgerService.ListRevoked:output_type -> tombola.v1.ListRevokedResponse
-	79,  // 214: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
-	60,  // 215: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
-	60,  // 216: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
-	60,  // 217: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
-	82,  // 218: tombola.v1.LedgerService.GetVersions:output_type -> tombola.v1.Versions
-	82,  // 219: tombola.v1.LedgerService.RaiseVersion:output_type -> tombola.v1.Versions
-	64,  // 220: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
-	75,  // 221: tombola.v1.LedgerService.AwaitArchive:output_type -> tombola.v1.AwaitArchiveResponse
-	73,  // 222: tombola.v1.LedgerService.Resume:output_type -> tombola.v1.ResumeResponse
-	71,  // 223: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
-	138, // 224: tombola.v1.LedgerService.JoinIngest:output_type -> tombola.v1.JoinIngestResponse
-	171, // [171:225] is the sub-list for method output_type
-	117, // [117:171] is the sub-list for method input_type
-	117, // [117:117] is the sub-list for extension type_name
-	117, // [117:117] is the sub-list for extension extendee
-	0,   // [0:117] is the sub-list for field type_name
+	111, // 6: tombola.v1.UpdateChannelRequest.add_restream:type_name -> tombola.v1.Restream
+	112, // 7: tombola.v1.ListChannelsResponse.channels:type_name -> tombola.v1.Channel
+	113, // 8: tombola.v1.ListChannelsResponse.gateways:type_name -> tombola.v1.Gateway
+	12,  // 9: tombola.v1.ListChannelsResponse.activities:type_name -> tombola.v1.Activity
+	114, // 10: tombola.v1.ListChannelsResponse.ingests:type_name -> tombola.v1.Ingest
+	83,  // 11: tombola.v1.Activity.usage:type_name -> tombola.v1.Activity.Usage
+	83,  // 12: tombola.v1.Activity.latest:type_name -> tombola.v1.Activity.Usage
+	115, // 13: tombola.v1.GetOperatorResponse.operator:type_name -> tombola.v1.Operator
+	116, // 14: tombola.v1.GetOperatorResponse.workers:type_name -> tombola.v1.Worker
+	117, // 15: tombola.v1.GetOperatorResponse.engines:type_name -> tombola.v1.Engine
+	118, // 16: tombola.v1.GetOperatorResponse.rules:type_name -> tombola.v1.Rules
+	119, // 17: tombola.v1.GetOperatorResponse.convictions:type_name -> tombola.v1.Conviction
+	120, // 18: tombola.v1.GetOperatorResponse.days:type_name -> tombola.v1.Day
+	21,  // 19: tombola.v1.GetOperatorResponse.unlocking:type_name -> tombola.v1.Unlocking
+	22,  // 20: tombola.v1.GetOperatorResponse.rates:type_name -> tombola.v1.RateCount
+	84,  // 21: tombola.v1.ListWithdrawalsResponse.withdrawals:type_name -> tombola.v1.ListWithdrawalsResponse.Withdrawal
+	118, // 22: tombola.v1.PollResponse.rules:type_name -> tombola.v1.Rules
+	121, // 23: tombola.v1.PollResponse.draws:type_name -> tombola.v1.Draw
+	116, // 24: tombola.v1.PollResponse.worker:type_name -> tombola.v1.Worker
+	113, // 25: tombola.v1.PollResponse.gateways:type_name -> tombola.v1.Gateway
+	117, // 26: tombola.v1.PollResponse.engines:type_name -> tombola.v1.Engine
+	122, // 27: tombola.v1.SyncRequest.disputes:type_name -> tombola.v1.DisputeCursor
+	118, // 28: tombola.v1.SyncResponse.rules:type_name -> tombola.v1.Rules
+	121, // 29: tombola.v1.SyncResponse.draws:type_name -> tombola.v1.Draw
+	109, // 30: tombola.v1.SyncResponse.accounts:type_name -> tombola.v1.Account
+	112, // 31: tombola.v1.SyncResponse.channels:type_name -> tombola.v1.Channel
+	116, // 32: tombola.v1.SyncResponse.workers:type_name -> tombola.v1.Worker
+	113, // 33: tombola.v1.SyncResponse.gateways:type_name -> tombola.v1.Gateway
+	117, // 34: tombola.v1.SyncResponse.engines:type_name -> tombola.v1.Engine
+	123, // 35: tombola.v1.SyncResponse.revoked:type_name -> tombola.v1.Holder
+	124, // 36: tombola.v1.SyncResponse.disputes:type_name -> tombola.v1.DisputeNews
+	119, // 37: tombola.v1.SyncResponse.convictions:type_name -> tombola.v1.Conviction
+	125, // 38: tombola.v1.SyncResponse.witnesses:type_name -> tombola.v1.Witnesses
+	126, // 39: tombola.v1.SyncResponse.cells:type_name -> tombola.v1.Cell
+	85,  // 40: tombola.v1.BuyBooksRequest.orders:type_name -> tombola.v1.BuyBooksRequest.Order
+	86,  // 41: tombola.v1.BuyBooksResponse.sales:type_name -> tombola.v1.BuyBooksResponse.Sale
+	49,  // 42: tombola.v1.LodgeRequest.stubs:type_name -> tombola.v1.Stub
+	49,  // 43: tombola.v1.LodgeRequest.charges:type_name -> tombola.v1.Stub
+	49,  // 44: tombola.v1.LodgeRequest.flagged:type_name -> tombola.v1.Stub
+	51,  // 45: tombola.v1.LodgeRequest.debts:type_name -> tombola.v1.EarnedDebt
+	85,  // 46: tombola.v1.EarnedDebt.order:type_name -> tombola.v1.BuyBooksRequest.Order
+	88,  // 47: tombola.v1.ReportRequest.voids:type_name -> tombola.v1.ReportRequest.Voids
+	89,  // 48: tombola.v1.ReportRequest.passed:type_name -> tombola.v1.ReportRequest.Passed
+	90,  // 49: tombola.v1.ReportRequest.tallies:type_name -> tombola.v1.ReportRequest.WorkerTally
+	118, // 50: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
+	109, // 51: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
+	115, // 52: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
+	116, // 53: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
+	113, // 54: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
+	119, // 55: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
+	112, // 56: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
+	127, // 57: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
+	121, // 58: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
+	91,  // 59: tombola.v1.InspectResponse.standby:type_name -> tombola.v1.InspectResponse.StandbyEntry
+	117, // 60: tombola.v1.InspectResponse.engines:type_name -> tombola.v1.Engine
+	128, // 61: tombola.v1.InspectResponse.fund:type_name -> tombola.v1.Fund
+	123, // 62: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
+	92,  // 63: tombola.v1.InspectResponse.gateways_heard:type_name -> tombola.v1.InspectResponse.GatewaysHeardEntry
+	114, // 64: tombola.v1.InspectResponse.ingests:type_name -> tombola.v1.Ingest
+	123, // 65: tombola.v1.InspectResponse.callers:type_name -> tombola.v1.Holder
+	47,  // 66: tombola.v1.InspectResponse.arrears:type_name -> tombola.v1.BuyBooksRequest
+	126, // 67: tombola.v1.InspectResponse.cells:type_name -> tombola.v1.Cell
+	59,  // 68: tombola.v1.Members.members:type_name -> tombola.v1.Member
+	0,   // 69: tombola.v1.Change.create_account:type_name -> tombola.v1.CreateAccountRequest
+	17,  // 70: tombola.v1.Change.create_operator:type_name -> tombola.v1.CreateOperatorRequest
+	1,   // 71: tombola.v1.Change.fund_account:type_name -> tombola.v1.FundAccountRequest
+	18,  // 72: tombola.v1.Change.fund_operator:type_name -> tombola.v1.FundOperatorRequest
+	4,   // 73: tombola.v1.Change.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
+	23,  // 74: tombola.v1.Change.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
+	93,  // 75: tombola.v1.Change.payout:type_name -> tombola.v1.Change.Payout
+	123, // 76: tombola.v1.Change.revoke:type_name -> tombola.v1.Holder
+	38,  // 77: tombola.v1.Change.overturn:type_name -> tombola.v1.OverturnRequest
+	5,   // 78: tombola.v1.Change.update_account:type_name -> tombola.v1.UpdateAccountRequest
+	9,   // 79: tombola.v1.Change.update_channel:type_name -> tombola.v1.UpdateChannelRequest
+	94,  // 80: tombola.v1.Change.edit:type_name -> tombola.v1.Change.Edit
+	95,  // 81: tombola.v1.Change.prize:type_name -> tombola.v1.Change.Prize
+	96,  // 82: tombola.v1.Change.held_prize:type_name -> tombola.v1.Change.HeldPrize
+	116, // 83: tombola.v1.Change.join_worker:type_name -> tombola.v1.Worker
+	97,  // 84: tombola.v1.Change.convict:type_name -> tombola.v1.Change.Convict
+	119, // 85: tombola.v1.Change.more_evidence:type_name -> tombola.v1.Conviction
+	99,  // 86: tombola.v1.Change.follows:type_name -> tombola.v1.Change.Lives
+	88,  // 87: tombola.v1.Change.void_tickets:type_name -> tombola.v1.ReportRequest.Voids
+	98,  // 88: tombola.v1.Change.work:type_name -> tombola.v1.Change.Work
+	101, // 89: tombola.v1.Life.gaps:type_name -> tombola.v1.Life.Gap
+	65,  // 90: tombola.v1.RedoRequest.change:type_name -> tombola.v1.Change
+	65,  // 91: tombola.v1.RedoRequest.changes:type_name -> tombola.v1.Change
+	102, // 92: tombola.v1.RedoResponse.refusals:type_name -> tombola.v1.RedoResponse.Refusal
+	66,  // 93: tombola.v1.RedoResponse.lives:type_name -> tombola.v1.Life
+	103, // 94: tombola.v1.RedoResponse.debts:type_name -> tombola.v1.RedoResponse.DebtsEntry
+	104, // 95: tombola.v1.RedoResponse.last_changes:type_name -> tombola.v1.RedoResponse.LastChangesEntry
+	65,  // 96: tombola.v1.RedoResponse.release:type_name -> tombola.v1.Change
+	123, // 97: tombola.v1.ListRevokedResponse.revoked:type_name -> tombola.v1.Holder
+	105, // 98: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
+	123, // 99: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
+	106, // 100: tombola.v1.GetNodeResponse.archive:type_name -> tombola.v1.GetNodeResponse.Archive
+	107, // 101: tombola.v1.Versions.nodes:type_name -> tombola.v1.Versions.Node
+	49,  // 102: tombola.v1.BuyBooksRequest.Order.pledges:type_name -> tombola.v1.Stub
+	129, // 103: tombola.v1.BuyBooksRequest.Order.charge:type_name -> tombola.v1.Book.Charge
+	87,  // 104: tombola.v1.BuyBooksResponse.Sale.balance:type_name -> tombola.v1.BuyBooksResponse.Balance
+	130, // 105: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
+	131, // 106: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
+	109, // 107: tombola.v1.Change.Edit.account:type_name -> tombola.v1.Account
+	112, // 108: tombola.v1.Change.Edit.channel:type_name -> tombola.v1.Channel
+	117, // 109: tombola.v1.Change.Edit.engine:type_name -> tombola.v1.Engine
+	127, // 110: tombola.v1.Change.HeldPrize.book:type_name -> tombola.v1.Book
+	49,  // 111: tombola.v1.Change.HeldPrize.winner:type_name -> tombola.v1.Stub
+	119, // 112: tombola.v1.Change.Convict.conviction:type_name -> tombola.v1.Conviction
+	100, // 113: tombola.v1.Change.Convict.refunds:type_name -> tombola.v1.Change.Convict.RefundsEntry
+	131, // 114: tombola.v1.Change.Work.tally:type_name -> tombola.v1.Tally
+	66,  // 115: tombola.v1.Change.Lives.lives:type_name -> tombola.v1.Life
+	69,  // 116: tombola.v1.RedoResponse.LastChangesEntry.value:type_name -> tombola.v1.LastChange
+	59,  // 117: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
+	0,   // 118: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
+	1,   // 119: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
+	2,   // 120: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
+	3,   // 121: tombola.v1.LedgerService.GetAccount:input_type -> tombola.v1.GetAccountRequest
+	4,   // 122: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
+	5,   // 123: tombola.v1.LedgerService.UpdateAccount:input_type -> tombola.v1.UpdateAccountRequest
+	6,   // 124: tombola.v1.LedgerService.ListAccounts:input_type -> tombola.v1.ListAccountsRequest
+	132, // 125: tombola.v1.LedgerService.GetFund:input_type -> tombola.v1.GetFundRequest
+	133, // 126: tombola.v1.LedgerService.UpdateFund:input_type -> tombola.v1.UpdateFundRequest
+	134, // 127: tombola.v1.LedgerService.ReviewRefunds:input_type -> tombola.v1.ReviewRefundsRequest
+	8,   // 128: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
+	9,   // 129: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
+	10,  // 130: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
+	15,  // 131: tombola.v1.LedgerService.PostCue:input_type -> tombola.v1.PostCueRequest
+	13,  // 132: tombola.v1.LedgerService.GetSlatePicture:input_type -> tombola.v1.GetSlatePictureRequest
+	17,  // 133: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
+	18,  // 134: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
+	19,  // 135: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
+	23,  // 136: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
+	30,  // 137: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
+	31,  // 138: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
+	25,  // 139: tombola.v1.LedgerService.SetOperatorKey:input_type -> tombola.v1.SetOperatorKeyRequest
+	24,  // 140: tombola.v1.LedgerService.SetOperatorCells:input_type -> tombola.v1.SetOperatorCellsRequest
+	26,  // 141: tombola.v1.LedgerService.ListWithdrawals:input_type -> tombola.v1.ListWithdrawalsRequest
+	28,  // 142: tombola.v1.LedgerService.CancelWithdrawal:input_type -> tombola.v1.CancelWithdrawalRequest
+	32,  // 143: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
+	34,  // 144: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
+	35,  // 145: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
+	36,  // 146: tombola.v1.LedgerService.WithdrawOutput:input_type -> tombola.v1.WithdrawOutputRequest
+	38,  // 147: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
+	135, // 148: tombola.v1.LedgerService.KeepEvidence:input_type -> tombola.v1.Evidence
+	40,  // 149: tombola.v1.LedgerService.GetEvidence:input_type -> tombola.v1.GetEvidenceRequest
+	41,  // 150: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
+	43,  // 151: tombola.v1.LedgerService.RenewRun:input_type -> tombola.v1.RenewRunRequest
+	45,  // 152: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
+	47,  // 153: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
+	50,  // 154: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
+	53,  // 155: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
+	55,  // 156: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
+	57,  // 157: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
+	58,  // 158: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
+	123, // 159: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
+	76,  // 160: tombola.v1.LedgerService.ListRevoked:input_type -> tombola.v1.ListRevokedRequest
+	78,  // 161: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
+	61,  // 162: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
+	59,  // 163: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
+	62,  // 164: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
+	80,  // 165: tombola.v1.LedgerService.GetVersions:input_type -> tombola.v1.GetVersionsRequest
+	81,  // 166: tombola.v1.LedgerService.RaiseVersion:input_type -> tombola.v1.RaiseVersionRequest
+	63,  // 167: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
+	74,  // 168: tombola.v1.LedgerService.AwaitArchive:input_type -> tombola.v1.AwaitArchiveRequest
+	72,  // 169: tombola.v1.LedgerService.Resume:input_type -> tombola.v1.ResumeRequest
+	70,  // 170: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
+	136, // 171: tombola.v1.LedgerService.JoinIngest:input_type -> tombola.v1.JoinIngestRequest
+	109, // 172: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
+	109, // 173: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
+	109, // 174: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
+	109, // 175: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
+	109, // 176: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
+	109, // 177: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
+	7,   // 178: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
+	137, // 179: tombola.v1.LedgerService.GetFund:output_type -> tombola.v1.GetFundResponse
+	128, // 180: tombola.v1.LedgerService.UpdateFund:output_type -> tombola.v1.Fund
+	109, // 181: tombola.v1.LedgerService.ReviewRefunds:output_type -> tombola.v1.Account
+	112, // 182: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
+	112, // 183: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
+	11,  // 184: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
+	16,  // 185: tombola.v1.LedgerService.PostCue:output_type -> tombola.v1.PostCueResponse
+	14,  // 186: tombola.v1.LedgerService.GetSlatePicture:output_type -> tombola.v1.GetSlatePictureResponse
+	115, // 187: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
+	115, // 188: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
+	20,  // 189: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
+	115, // 190: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
+	116, // 191: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
+	116, // 192: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
+	115, // 193: tombola.v1.LedgerService.SetOperatorKey:output_type -> tombola.v1.Operator
+	115, // 194: tombola.v1.LedgerService.SetOperatorCells:output_type -> tombola.v1.Operator
+	27,  // 195: tombola.v1.LedgerService.ListWithdrawals:output_type -> tombola.v1.ListWithdrawalsResponse
+	29,  // 196: tombola.v1.LedgerService.CancelWithdrawal:output_type -> tombola.v1.CancelWithdrawalResponse
+	33,  // 197: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
+	138, // 198: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
+	119, // 199: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
+	37,  // 200: tombola.v1.LedgerService.WithdrawOutput:output_type -> tombola.v1.WithdrawOutputResponse
+	119, // 201: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
+	39,  // 202: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
+	135, // 203: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
+	42,  // 204: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
+	44,  // 205: tombola.v1.LedgerService.RenewRun:output_type -> tombola.v1.RenewRunResponse
+	46,  // 206: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
+	48,  // 207: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
+	52,  // 208: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
+	54,  // 209: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
+	56,  // 210: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
+	117, // 211: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
+	117, // 212: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
+	123, // 213: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
+	77,  // 214: tombola.v1.LedgerService.ListRevoked:output_type -> tombola.v1.ListRevokedResponse
+	79,  // 215: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
+	60,  // 216: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
+	60,  // 217: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
+	60,  // 218: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
+	82,  // 219: tombola.v1.LedgerService.GetVersions:output_type -> tombola.v1.Versions
+	82,  // 220: tombola.v1.LedgerService.RaiseVersion:output_type -> tombola.v1.Versions
+	64,  // 221: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
+	75,  // 222: tombola.v1.LedgerService.AwaitArchive:output_type -> tombola.v1.AwaitArchiveResponse
+	73,  // 223: tombola.v1.LedgerService.Resume:output_type -> tombola.v1.ResumeResponse
+	71,  // 224: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
+	139, // 225: tombola.v1.LedgerService.JoinIngest:output_type -> tombola.v1.JoinIngestResponse
+	172, // [172:226] is the sub-list for method output_type
+	118, // [118:172] is the sub-list for method input_type
+	118, // [118:118] is the sub-list for extension type_name
+	118, // [118:118] is the sub-list for extension extendee
+	0,   // [0:118] is the sub-list for field type_name
 }
 
 func init() { file_tombola_v1_ledger_proto_init() }

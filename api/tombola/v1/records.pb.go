@@ -127,7 +127,7 @@ func (x Worker_Standing) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Worker_Standing.Descriptor instead.
 func (Worker_Standing) EnumDescriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{10, 0}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{11, 0}
 }
 
 type Book_State int32
@@ -181,7 +181,7 @@ func (x Book_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Book_State.Descriptor instead.
 func (Book_State) EnumDescriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{16, 0}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{17, 0}
 }
 
 // Charge says who bears the prize in the end. It is as secret as the winner until the draw.
@@ -241,7 +241,7 @@ func (x Book_Charge) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Book_Charge.Descriptor instead.
 func (Book_Charge) EnumDescriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{16, 1}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{17, 1}
 }
 
 // Why a ticket was void.
@@ -309,7 +309,7 @@ func (x Tally_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Tally_Cause.Descriptor instead.
 func (Tally_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{20, 0}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{21, 0}
 }
 
 // Rules are fixed when a network is created.
@@ -1212,7 +1212,9 @@ type Cell struct {
 	// A random number from its founding. Nodes with another have lost its playlists, and are refused.
 	History uint64 `protobuf:"fixed64,3,opt,name=history,proto3" json:"history,omitempty"`
 	// The cell that takes its channels and workers once it is lost.
-	Heir          uint32 `protobuf:"varint,4,opt,name=heir,proto3" json:"heir,omitempty"`
+	Heir uint32 `protobuf:"varint,4,opt,name=heir,proto3" json:"heir,omitempty"`
+	// Oldest first.
+	Restreams     []*Restream `protobuf:"bytes,160,rep,name=restreams,proto3" json:"restreams,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1275,6 +1277,86 @@ func (x *Cell) GetHeir() uint32 {
 	return 0
 }
 
+func (x *Cell) GetRestreams() []*Restream {
+	if x != nil {
+		return x.Restreams
+	}
+	return nil
+}
+
+// A Restream is another service to which a channel's source is sent.
+type Restream struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The ledger derives it from the channel's name and the URL.
+	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The URL's scheme, host and port, which are no secret.
+	Server string `protobuf:"bytes,2,opt,name=server,proto3" json:"server,omitempty"`
+	// Never stored. It is set in a request, and for gateways.
+	Url string `protobuf:"bytes,3,opt,name=url,proto3" json:"url,omitempty"`
+	// The URL, encrypted under the network's secret key. It never leaves the ledger in an answer.
+	SealedUrl     []byte `protobuf:"bytes,4,opt,name=sealed_url,json=sealedUrl,proto3" json:"sealed_url,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Restream) Reset() {
+	*x = Restream{}
+	mi := &file_tombola_v1_records_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Restream) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Restream) ProtoMessage() {}
+
+func (x *Restream) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_records_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Restream.ProtoReflect.Descriptor instead.
+func (*Restream) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Restream) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Restream) GetServer() string {
+	if x != nil {
+		return x.Server
+	}
+	return ""
+}
+
+func (x *Restream) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *Restream) GetSealedUrl() []byte {
+	if x != nil {
+		return x.SealedUrl
+	}
+	return nil
+}
+
 // Limits are what the admin last set of a channel. They outlast its deletion.
 type Limits struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1291,7 +1373,7 @@ type Limits struct {
 
 func (x *Limits) Reset() {
 	*x = Limits{}
-	mi := &file_tombola_v1_records_proto_msgTypes[7]
+	mi := &file_tombola_v1_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1303,7 +1385,7 @@ func (x *Limits) String() string {
 func (*Limits) ProtoMessage() {}
 
 func (x *Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[7]
+	mi := &file_tombola_v1_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1316,7 +1398,7 @@ func (x *Limits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Limits.ProtoReflect.Descriptor instead.
 func (*Limits) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{7}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Limits) GetMaxPixels() uint32 {
@@ -1392,7 +1474,7 @@ type ChannelSettings struct {
 
 func (x *ChannelSettings) Reset() {
 	*x = ChannelSettings{}
-	mi := &file_tombola_v1_records_proto_msgTypes[8]
+	mi := &file_tombola_v1_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1404,7 +1486,7 @@ func (x *ChannelSettings) String() string {
 func (*ChannelSettings) ProtoMessage() {}
 
 func (x *ChannelSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[8]
+	mi := &file_tombola_v1_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1417,7 +1499,7 @@ func (x *ChannelSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChannelSettings.ProtoReflect.Descriptor instead.
 func (*ChannelSettings) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{8}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ChannelSettings) GetCheckPercent() uint32 {
@@ -1555,7 +1637,7 @@ type Operator struct {
 
 func (x *Operator) Reset() {
 	*x = Operator{}
-	mi := &file_tombola_v1_records_proto_msgTypes[9]
+	mi := &file_tombola_v1_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1567,7 +1649,7 @@ func (x *Operator) String() string {
 func (*Operator) ProtoMessage() {}
 
 func (x *Operator) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[9]
+	mi := &file_tombola_v1_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1580,7 +1662,7 @@ func (x *Operator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operator.ProtoReflect.Descriptor instead.
 func (*Operator) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{9}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Operator) GetName() string {
@@ -1682,7 +1764,7 @@ type Worker struct {
 
 func (x *Worker) Reset() {
 	*x = Worker{}
-	mi := &file_tombola_v1_records_proto_msgTypes[10]
+	mi := &file_tombola_v1_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1694,7 +1776,7 @@ func (x *Worker) String() string {
 func (*Worker) ProtoMessage() {}
 
 func (x *Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[10]
+	mi := &file_tombola_v1_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1707,7 +1789,7 @@ func (x *Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Worker.ProtoReflect.Descriptor instead.
 func (*Worker) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{10}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Worker) GetKey() []byte {
@@ -1830,7 +1912,7 @@ type Gateway struct {
 
 func (x *Gateway) Reset() {
 	*x = Gateway{}
-	mi := &file_tombola_v1_records_proto_msgTypes[11]
+	mi := &file_tombola_v1_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1842,7 +1924,7 @@ func (x *Gateway) String() string {
 func (*Gateway) ProtoMessage() {}
 
 func (x *Gateway) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[11]
+	mi := &file_tombola_v1_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1855,7 +1937,7 @@ func (x *Gateway) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gateway.ProtoReflect.Descriptor instead.
 func (*Gateway) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{11}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Gateway) GetName() string {
@@ -1966,7 +2048,7 @@ type Witnesses struct {
 
 func (x *Witnesses) Reset() {
 	*x = Witnesses{}
-	mi := &file_tombola_v1_records_proto_msgTypes[12]
+	mi := &file_tombola_v1_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1978,7 +2060,7 @@ func (x *Witnesses) String() string {
 func (*Witnesses) ProtoMessage() {}
 
 func (x *Witnesses) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[12]
+	mi := &file_tombola_v1_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1991,7 +2073,7 @@ func (x *Witnesses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witnesses.ProtoReflect.Descriptor instead.
 func (*Witnesses) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{12}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Witnesses) GetVersion() uint64 {
@@ -2037,7 +2119,7 @@ type Engine struct {
 
 func (x *Engine) Reset() {
 	*x = Engine{}
-	mi := &file_tombola_v1_records_proto_msgTypes[13]
+	mi := &file_tombola_v1_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2049,7 +2131,7 @@ func (x *Engine) String() string {
 func (*Engine) ProtoMessage() {}
 
 func (x *Engine) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[13]
+	mi := &file_tombola_v1_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2062,7 +2144,7 @@ func (x *Engine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Engine.ProtoReflect.Descriptor instead.
 func (*Engine) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{13}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Engine) GetId() string {
@@ -2100,7 +2182,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_tombola_v1_records_proto_msgTypes[14]
+	mi := &file_tombola_v1_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2112,7 +2194,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[14]
+	mi := &file_tombola_v1_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2125,7 +2207,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{14}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Holder) GetRole() string {
@@ -2160,7 +2242,7 @@ type Slice struct {
 
 func (x *Slice) Reset() {
 	*x = Slice{}
-	mi := &file_tombola_v1_records_proto_msgTypes[15]
+	mi := &file_tombola_v1_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2172,7 +2254,7 @@ func (x *Slice) String() string {
 func (*Slice) ProtoMessage() {}
 
 func (x *Slice) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[15]
+	mi := &file_tombola_v1_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2185,7 +2267,7 @@ func (x *Slice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slice.ProtoReflect.Descriptor instead.
 func (*Slice) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{15}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Slice) GetOffset() uint64 {
@@ -2238,7 +2320,7 @@ type Book struct {
 
 func (x *Book) Reset() {
 	*x = Book{}
-	mi := &file_tombola_v1_records_proto_msgTypes[16]
+	mi := &file_tombola_v1_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2250,7 +2332,7 @@ func (x *Book) String() string {
 func (*Book) ProtoMessage() {}
 
 func (x *Book) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[16]
+	mi := &file_tombola_v1_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2263,7 +2345,7 @@ func (x *Book) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Book.ProtoReflect.Descriptor instead.
 func (*Book) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{16}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Book) GetId() []byte {
@@ -2408,7 +2490,7 @@ type Payment struct {
 
 func (x *Payment) Reset() {
 	*x = Payment{}
-	mi := &file_tombola_v1_records_proto_msgTypes[17]
+	mi := &file_tombola_v1_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2420,7 +2502,7 @@ func (x *Payment) String() string {
 func (*Payment) ProtoMessage() {}
 
 func (x *Payment) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[17]
+	mi := &file_tombola_v1_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2433,7 +2515,7 @@ func (x *Payment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payment.ProtoReflect.Descriptor instead.
 func (*Payment) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{17}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Payment) GetBook() []byte {
@@ -2483,7 +2565,7 @@ type Draw struct {
 
 func (x *Draw) Reset() {
 	*x = Draw{}
-	mi := &file_tombola_v1_records_proto_msgTypes[18]
+	mi := &file_tombola_v1_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2495,7 +2577,7 @@ func (x *Draw) String() string {
 func (*Draw) ProtoMessage() {}
 
 func (x *Draw) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[18]
+	mi := &file_tombola_v1_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2508,7 +2590,7 @@ func (x *Draw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Draw.ProtoReflect.Descriptor instead.
 func (*Draw) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{18}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Draw) GetRound() uint64 {
@@ -2560,7 +2642,7 @@ type Conviction struct {
 
 func (x *Conviction) Reset() {
 	*x = Conviction{}
-	mi := &file_tombola_v1_records_proto_msgTypes[19]
+	mi := &file_tombola_v1_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2572,7 +2654,7 @@ func (x *Conviction) String() string {
 func (*Conviction) ProtoMessage() {}
 
 func (x *Conviction) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[19]
+	mi := &file_tombola_v1_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2585,7 +2667,7 @@ func (x *Conviction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conviction.ProtoReflect.Descriptor instead.
 func (*Conviction) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{19}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Conviction) GetWorker() []byte {
@@ -2693,7 +2775,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_tombola_v1_records_proto_msgTypes[20]
+	mi := &file_tombola_v1_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2705,7 +2787,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[20]
+	mi := &file_tombola_v1_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2718,7 +2800,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{20}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Tally) GetTickets() uint64 {
@@ -2766,7 +2848,7 @@ type Day struct {
 
 func (x *Day) Reset() {
 	*x = Day{}
-	mi := &file_tombola_v1_records_proto_msgTypes[21]
+	mi := &file_tombola_v1_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2778,7 +2860,7 @@ func (x *Day) String() string {
 func (*Day) ProtoMessage() {}
 
 func (x *Day) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[21]
+	mi := &file_tombola_v1_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2791,7 +2873,7 @@ func (x *Day) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Day.ProtoReflect.Descriptor instead.
 func (*Day) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{21}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Day) GetDay() uint32 {
@@ -2875,7 +2957,7 @@ type Tally_Void struct {
 
 func (x *Tally_Void) Reset() {
 	*x = Tally_Void{}
-	mi := &file_tombola_v1_records_proto_msgTypes[22]
+	mi := &file_tombola_v1_records_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2887,7 +2969,7 @@ func (x *Tally_Void) String() string {
 func (*Tally_Void) ProtoMessage() {}
 
 func (x *Tally_Void) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[22]
+	mi := &file_tombola_v1_records_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2900,7 +2982,7 @@ func (x *Tally_Void) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally_Void.ProtoReflect.Descriptor instead.
 func (*Tally_Void) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{20, 0}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{21, 0}
 }
 
 func (x *Tally_Void) GetCause() Tally_Cause {
@@ -3029,17 +3111,24 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x04from\x18\x03 \x01(\rH\x01R\x04from\x88\x01\x01\x12\x14\n" +
 	"\x05cells\x18\x04 \x03(\rR\x05cellsB\x05\n" +
 	"\x03_toB\a\n" +
-	"\x05_from\"\xd3\x01\n" +
+	"\x05_from\"\x8e\x02\n" +
 	"\x04Cell\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12,\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x16.tombola.v1.Cell.StateR\x05state\x12\x18\n" +
 	"\ahistory\x18\x03 \x01(\x06R\ahistory\x12\x12\n" +
-	"\x04heir\x18\x04 \x01(\rR\x04heir\"W\n" +
+	"\x04heir\x18\x04 \x01(\rR\x04heir\x129\n" +
+	"\trestreams\x18\xa0\x01 \x03(\v2\x14.tombola.v1.RestreamB\x04\x88\xb5\x18\bR\trestreams\"W\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fSTATE_ACTIVE\x10\x01\x12\x12\n" +
 	"\x0eSTATE_EMPTYING\x10\x02\x12\x11\n" +
-	"\rSTATE_EMPTIED\x10\x03\"\xa5\x01\n" +
+	"\rSTATE_EMPTIED\x10\x03\"c\n" +
+	"\bRestream\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
+	"\x06server\x18\x02 \x01(\tR\x06server\x12\x10\n" +
+	"\x03url\x18\x03 \x01(\tR\x03url\x12\x1d\n" +
+	"\n" +
+	"sealed_url\x18\x04 \x01(\fR\tsealedUrl\"\xa5\x01\n" +
 	"\x06Limits\x12\x1d\n" +
 	"\n" +
 	"max_pixels\x18\x01 \x01(\rR\tmaxPixels\x12$\n" +
@@ -3262,7 +3351,7 @@ func file_tombola_v1_records_proto_rawDescGZIP() []byte {
 }
 
 var file_tombola_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_tombola_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_tombola_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_tombola_v1_records_proto_goTypes = []any{
 	(Cell_State)(0),           // 0: tombola.v1.Cell.State
 	(Worker_Standing)(0),      // 1: tombola.v1.Worker.Standing
@@ -3276,51 +3365,53 @@ var file_tombola_v1_records_proto_goTypes = []any{
 	(*Channel)(nil),           // 9: tombola.v1.Channel
 	(*ChannelMove)(nil),       // 10: tombola.v1.ChannelMove
 	(*Cell)(nil),              // 11: tombola.v1.Cell
-	(*Limits)(nil),            // 12: tombola.v1.Limits
-	(*ChannelSettings)(nil),   // 13: tombola.v1.ChannelSettings
-	(*Operator)(nil),          // 14: tombola.v1.Operator
-	(*Worker)(nil),            // 15: tombola.v1.Worker
-	(*Gateway)(nil),           // 16: tombola.v1.Gateway
-	(*Witnesses)(nil),         // 17: tombola.v1.Witnesses
-	(*Engine)(nil),            // 18: tombola.v1.Engine
-	(*Holder)(nil),            // 19: tombola.v1.Holder
-	(*Slice)(nil),             // 20: tombola.v1.Slice
-	(*Book)(nil),              // 21: tombola.v1.Book
-	(*Payment)(nil),           // 22: tombola.v1.Payment
-	(*Draw)(nil),              // 23: tombola.v1.Draw
-	(*Conviction)(nil),        // 24: tombola.v1.Conviction
-	(*Tally)(nil),             // 25: tombola.v1.Tally
-	(*Day)(nil),               // 26: tombola.v1.Day
-	(*Tally_Void)(nil),        // 27: tombola.v1.Tally.Void
-	(*SigningKey)(nil),        // 28: tombola.v1.SigningKey
-	(*RecordingSettings)(nil), // 29: tombola.v1.RecordingSettings
+	(*Restream)(nil),          // 12: tombola.v1.Restream
+	(*Limits)(nil),            // 13: tombola.v1.Limits
+	(*ChannelSettings)(nil),   // 14: tombola.v1.ChannelSettings
+	(*Operator)(nil),          // 15: tombola.v1.Operator
+	(*Worker)(nil),            // 16: tombola.v1.Worker
+	(*Gateway)(nil),           // 17: tombola.v1.Gateway
+	(*Witnesses)(nil),         // 18: tombola.v1.Witnesses
+	(*Engine)(nil),            // 19: tombola.v1.Engine
+	(*Holder)(nil),            // 20: tombola.v1.Holder
+	(*Slice)(nil),             // 21: tombola.v1.Slice
+	(*Book)(nil),              // 22: tombola.v1.Book
+	(*Payment)(nil),           // 23: tombola.v1.Payment
+	(*Draw)(nil),              // 24: tombola.v1.Draw
+	(*Conviction)(nil),        // 25: tombola.v1.Conviction
+	(*Tally)(nil),             // 26: tombola.v1.Tally
+	(*Day)(nil),               // 27: tombola.v1.Day
+	(*Tally_Void)(nil),        // 28: tombola.v1.Tally.Void
+	(*SigningKey)(nil),        // 29: tombola.v1.SigningKey
+	(*RecordingSettings)(nil), // 30: tombola.v1.RecordingSettings
 }
 var file_tombola_v1_records_proto_depIdxs = []int32{
-	12, // 0: tombola.v1.Account.limits:type_name -> tombola.v1.Limits
-	12, // 1: tombola.v1.Account.own_limits:type_name -> tombola.v1.Limits
+	13, // 0: tombola.v1.Account.limits:type_name -> tombola.v1.Limits
+	13, // 1: tombola.v1.Account.own_limits:type_name -> tombola.v1.Limits
 	7,  // 2: tombola.v1.Account.former_owners:type_name -> tombola.v1.FormerOwner
-	28, // 3: tombola.v1.Account.signing_keys:type_name -> tombola.v1.SigningKey
+	29, // 3: tombola.v1.Account.signing_keys:type_name -> tombola.v1.SigningKey
 	8,  // 4: tombola.v1.Channel.ladder:type_name -> tombola.v1.Profile
-	13, // 5: tombola.v1.Channel.settings:type_name -> tombola.v1.ChannelSettings
-	12, // 6: tombola.v1.Channel.limits:type_name -> tombola.v1.Limits
+	14, // 5: tombola.v1.Channel.settings:type_name -> tombola.v1.ChannelSettings
+	13, // 6: tombola.v1.Channel.limits:type_name -> tombola.v1.Limits
 	10, // 7: tombola.v1.Channel.move:type_name -> tombola.v1.ChannelMove
 	0,  // 8: tombola.v1.Cell.state:type_name -> tombola.v1.Cell.State
-	29, // 9: tombola.v1.ChannelSettings.recording:type_name -> tombola.v1.RecordingSettings
-	7,  // 10: tombola.v1.Operator.former_keys:type_name -> tombola.v1.FormerOwner
-	1,  // 11: tombola.v1.Worker.standing:type_name -> tombola.v1.Worker.Standing
-	20, // 12: tombola.v1.Book.voids:type_name -> tombola.v1.Slice
-	2,  // 13: tombola.v1.Book.state:type_name -> tombola.v1.Book.State
-	22, // 14: tombola.v1.Book.payment:type_name -> tombola.v1.Payment
-	3,  // 15: tombola.v1.Book.charge:type_name -> tombola.v1.Book.Charge
-	20, // 16: tombola.v1.Book.pledges:type_name -> tombola.v1.Slice
-	27, // 17: tombola.v1.Tally.voids:type_name -> tombola.v1.Tally.Void
-	25, // 18: tombola.v1.Day.tally:type_name -> tombola.v1.Tally
-	4,  // 19: tombola.v1.Tally.Void.cause:type_name -> tombola.v1.Tally.Cause
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	12, // 9: tombola.v1.Cell.restreams:type_name -> tombola.v1.Restream
+	30, // 10: tombola.v1.ChannelSettings.recording:type_name -> tombola.v1.RecordingSettings
+	7,  // 11: tombola.v1.Operator.former_keys:type_name -> tombola.v1.FormerOwner
+	1,  // 12: tombola.v1.Worker.standing:type_name -> tombola.v1.Worker.Standing
+	21, // 13: tombola.v1.Book.voids:type_name -> tombola.v1.Slice
+	2,  // 14: tombola.v1.Book.state:type_name -> tombola.v1.Book.State
+	23, // 15: tombola.v1.Book.payment:type_name -> tombola.v1.Payment
+	3,  // 16: tombola.v1.Book.charge:type_name -> tombola.v1.Book.Charge
+	21, // 17: tombola.v1.Book.pledges:type_name -> tombola.v1.Slice
+	28, // 18: tombola.v1.Tally.voids:type_name -> tombola.v1.Tally.Void
+	26, // 19: tombola.v1.Day.tally:type_name -> tombola.v1.Tally
+	4,  // 20: tombola.v1.Tally.Void.cause:type_name -> tombola.v1.Tally.Cause
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_tombola_v1_records_proto_init() }
@@ -3332,15 +3423,15 @@ func file_tombola_v1_records_proto_init() {
 	file_tombola_v1_recording_settings_proto_init()
 	file_tombola_v1_records_proto_msgTypes[3].OneofWrappers = []any{}
 	file_tombola_v1_records_proto_msgTypes[5].OneofWrappers = []any{}
-	file_tombola_v1_records_proto_msgTypes[8].OneofWrappers = []any{}
-	file_tombola_v1_records_proto_msgTypes[10].OneofWrappers = []any{}
+	file_tombola_v1_records_proto_msgTypes[9].OneofWrappers = []any{}
+	file_tombola_v1_records_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_v1_records_proto_rawDesc), len(file_tombola_v1_records_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2421,11 +2421,14 @@ func (*Announce) Descriptor() ([]byte, []int) {
 
 // Report asks for a notice about the account or the worker that stands in the channel's place.
 type Report struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Turn          uint32                 `protobuf:"varint,1,opt,name=turn" json:"turn,omitempty"`
-	Times         uint32                 `protobuf:"varint,2,opt,name=times" json:"times,omitempty"`
-	Operator      string                 `protobuf:"bytes,3,opt,name=operator" json:"operator,omitempty"`
-	Lost          uint32                 `protobuf:"varint,40,opt,name=lost" json:"lost,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Turn     uint32                 `protobuf:"varint,1,opt,name=turn" json:"turn,omitempty"`
+	Times    uint32                 `protobuf:"varint,2,opt,name=times" json:"times,omitempty"`
+	Operator string                 `protobuf:"bytes,3,opt,name=operator" json:"operator,omitempty"`
+	Lost     uint32                 `protobuf:"varint,40,opt,name=lost" json:"lost,omitempty"`
+	// As in a Notice.
+	Restream      string `protobuf:"bytes,160,opt,name=restream" json:"restream,omitempty"`
+	Cause         string `protobuf:"bytes,161,opt,name=cause" json:"cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2486,6 +2489,20 @@ func (x *Report) GetLost() uint32 {
 		return x.Lost
 	}
 	return 0
+}
+
+func (x *Report) GetRestream() string {
+	if x != nil {
+		return x.Restream
+	}
+	return ""
+}
+
+func (x *Report) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
 }
 
 // DeliveredEvent says, after a restore, what the webhook's service has last heard of the channel. Only an admin sends it.
@@ -2996,12 +3013,14 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\x05taken\x18\x02 \x01(\bR\x05taken\x12\x17\n" +
 	"\await_ms\x18\x03 \x01(\rR\x06waitMs\"\n" +
 	"\n" +
-	"\bAnnounce\"b\n" +
+	"\bAnnounce\"\xa2\x01\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04turn\x18\x01 \x01(\rR\x04turn\x12\x14\n" +
 	"\x05times\x18\x02 \x01(\rR\x05times\x12\x1a\n" +
 	"\boperator\x18\x03 \x01(\tR\boperator\x12\x12\n" +
-	"\x04lost\x18( \x01(\rR\x04lost\"X\n" +
+	"\x04lost\x18( \x01(\rR\x04lost\x12!\n" +
+	"\brestream\x18\xa0\x01 \x01(\tB\x04\x88\xb5\x18\bR\brestream\x12\x1b\n" +
+	"\x05cause\x18\xa1\x01 \x01(\tB\x04\x88\xb5\x18\bR\x05cause\"X\n" +
 	"\x0eDeliveredEvent\x12\x1c\n" +
 	"\tbroadcast\x18\x01 \x01(\x04R\tbroadcast\x12\x12\n" +
 	"\x04turn\x18\x02 \x01(\rR\x04turn\x12\x14\n" +

@@ -213,7 +213,8 @@ type EncoderReports struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Reports []*EncoderReport       `protobuf:"bytes,1,rep,name=reports" json:"reports,omitempty"`
 	// The clock of a gateway that asks which slates it should make, or 0.
-	SlateMaker    uint64 `protobuf:"fixed64,2,opt,name=slate_maker,json=slateMaker" json:"slate_maker,omitempty"`
+	SlateMaker    uint64           `protobuf:"fixed64,2,opt,name=slate_maker,json=slateMaker" json:"slate_maker,omitempty"`
+	Restreams     []*RestreamLease `protobuf:"bytes,160,rep,name=restreams" json:"restreams,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -260,6 +261,13 @@ func (x *EncoderReports) GetSlateMaker() uint64 {
 		return x.SlateMaker
 	}
 	return 0
+}
+
+func (x *EncoderReports) GetRestreams() []*RestreamLease {
+	if x != nil {
+		return x.Restreams
+	}
+	return nil
 }
 
 // An AirStatus describes a channel's newest broadcast, and its sender.
@@ -544,9 +552,11 @@ func (x *AirStatus) GetNeedsKeyframe() bool {
 
 // AirStatuses answers EncoderReports. It has one for each standby's report and each question, unless its group did not answer.
 type AirStatuses struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Statuses      []*AirStatus           `protobuf:"bytes,1,rep,name=statuses" json:"statuses,omitempty"`
-	Slates        []*SlateOrder          `protobuf:"bytes,2,rep,name=slates" json:"slates,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Statuses []*AirStatus           `protobuf:"bytes,1,rep,name=statuses" json:"statuses,omitempty"`
+	Slates   []*SlateOrder          `protobuf:"bytes,2,rep,name=slates" json:"slates,omitempty"`
+	// Those of the restreams that were named, as the leader now has them.
+	Restreams     []*RestreamLease `protobuf:"bytes,160,rep,name=restreams" json:"restreams,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -591,6 +601,13 @@ func (x *AirStatuses) GetStatuses() []*AirStatus {
 func (x *AirStatuses) GetSlates() []*SlateOrder {
 	if x != nil {
 		return x.Slates
+	}
+	return nil
+}
+
+func (x *AirStatuses) GetRestreams() []*RestreamLease {
+	if x != nil {
+		return x.Restreams
 	}
 	return nil
 }
@@ -665,6 +682,120 @@ func (x *SlateOrder) GetIndex() uint32 {
 	return 0
 }
 
+// A RestreamLease says which gateway sends a restream, and how far it has come. A gateway asks for one, and renews it, by sending its own.
+type RestreamLease struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Channel string                 `protobuf:"bytes,1,opt,name=channel" json:"channel,omitempty"`
+	Id      string                 `protobuf:"bytes,2,opt,name=id" json:"id,omitempty"`
+	// A random number for the one who sends it. It is zero in a question, and in an answer if nobody has the lease.
+	Holder  uint64 `protobuf:"fixed64,3,opt,name=holder" json:"holder,omitempty"`
+	Gateway string `protobuf:"bytes,4,opt,name=gateway" json:"gateway,omitempty"`
+	// The holder gives the lease up.
+	Released bool `protobuf:"varint,5,opt,name=released" json:"released,omitempty"`
+	// The first position that it may not have sent whole, if it has begun.
+	Next *uint64 `protobuf:"varint,6,opt,name=next" json:"next,omitempty"`
+	// A restream.State, and the restream.Cause of a failure.
+	State string `protobuf:"bytes,7,opt,name=state" json:"state,omitempty"`
+	Cause string `protobuf:"bytes,8,opt,name=cause" json:"cause,omitempty"`
+	// The leader is new, and may not have heard from the holder yet.
+	Unsure        bool `protobuf:"varint,9,opt,name=unsure" json:"unsure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestreamLease) Reset() {
+	*x = RestreamLease{}
+	mi := &file_tombola_playlist_v1_encoders_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestreamLease) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestreamLease) ProtoMessage() {}
+
+func (x *RestreamLease) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_playlist_v1_encoders_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestreamLease.ProtoReflect.Descriptor instead.
+func (*RestreamLease) Descriptor() ([]byte, []int) {
+	return file_tombola_playlist_v1_encoders_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RestreamLease) GetChannel() string {
+	if x != nil {
+		return x.Channel
+	}
+	return ""
+}
+
+func (x *RestreamLease) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *RestreamLease) GetHolder() uint64 {
+	if x != nil {
+		return x.Holder
+	}
+	return 0
+}
+
+func (x *RestreamLease) GetGateway() string {
+	if x != nil {
+		return x.Gateway
+	}
+	return ""
+}
+
+func (x *RestreamLease) GetReleased() bool {
+	if x != nil {
+		return x.Released
+	}
+	return false
+}
+
+func (x *RestreamLease) GetNext() uint64 {
+	if x != nil && x.Next != nil {
+		return *x.Next
+	}
+	return 0
+}
+
+func (x *RestreamLease) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *RestreamLease) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
+func (x *RestreamLease) GetUnsure() bool {
+	if x != nil {
+		return x.Unsure
+	}
+	return false
+}
+
 var File_tombola_playlist_v1_encoders_proto protoreflect.FileDescriptor
 
 const file_tombola_playlist_v1_encoders_proto_rawDesc = "" +
@@ -690,11 +821,12 @@ const file_tombola_playlist_v1_encoders_proto_rawDesc = "" +
 	"cut_before\x18\x0f \x01(\x04R\tcutBefore\x12'\n" +
 	"\x10since_cut_due_ms\x18\x10 \x01(\rR\rsinceCutDueMs\x12 \n" +
 	"\fcut_early_ms\x18\x11 \x01(\rR\n" +
-	"cutEarlyMs\"o\n" +
+	"cutEarlyMs\"\xb2\x01\n" +
 	"\x0eEncoderReports\x12<\n" +
 	"\areports\x18\x01 \x03(\v2\".tombola.playlist.v1.EncoderReportR\areports\x12\x1f\n" +
 	"\vslate_maker\x18\x02 \x01(\x06R\n" +
-	"slateMaker\"\xa6\a\n" +
+	"slateMaker\x12A\n" +
+	"\trestreams\x18\xa0\x01 \x03(\v2\".tombola.playlist.v1.RestreamLeaseR\trestreams\"\xa6\a\n" +
 	"\tAirStatus\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x1c\n" +
 	"\tbroadcast\x18\x02 \x01(\x04R\tbroadcast\x12\x12\n" +
@@ -728,16 +860,27 @@ const file_tombola_playlist_v1_encoders_proto_rawDesc = "" +
 	"\fvideo_before\x18\x18 \x01(\x04R\vvideoBefore\x12(\n" +
 	"\x10last_segments_ms\x18\x19 \x03(\rR\x0elastSegmentsMs\x12)\n" +
 	"\x10frequent_uploads\x18\x1a \x01(\bR\x0ffrequentUploads\x12%\n" +
-	"\x0eneeds_keyframe\x18\x1b \x01(\bR\rneedsKeyframe\"\x82\x01\n" +
+	"\x0eneeds_keyframe\x18\x1b \x01(\bR\rneedsKeyframe\"\xc5\x01\n" +
 	"\vAirStatuses\x12:\n" +
 	"\bstatuses\x18\x01 \x03(\v2\x1e.tombola.playlist.v1.AirStatusR\bstatuses\x127\n" +
-	"\x06slates\x18\x02 \x03(\v2\x1f.tombola.playlist.v1.SlateOrderR\x06slates\"v\n" +
+	"\x06slates\x18\x02 \x03(\v2\x1f.tombola.playlist.v1.SlateOrderR\x06slates\x12A\n" +
+	"\trestreams\x18\xa0\x01 \x03(\v2\".tombola.playlist.v1.RestreamLeaseR\trestreams\"v\n" +
 	"\n" +
 	"SlateOrder\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x1c\n" +
 	"\tbroadcast\x18\x02 \x01(\x04R\tbroadcast\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x14\n" +
-	"\x05index\x18\x04 \x01(\rR\x05indexBKZBgithub.com/tombola-live/tombola/api/tombola/playlist/v1;playlistv1\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
+	"\x05index\x18\x04 \x01(\rR\x05index\"\xe6\x01\n" +
+	"\rRestreamLease\x12\x18\n" +
+	"\achannel\x18\x01 \x01(\tR\achannel\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
+	"\x06holder\x18\x03 \x01(\x06R\x06holder\x12\x18\n" +
+	"\agateway\x18\x04 \x01(\tR\agateway\x12\x1a\n" +
+	"\breleased\x18\x05 \x01(\bR\breleased\x12\x19\n" +
+	"\x04next\x18\x06 \x01(\x04B\x05\xaa\x01\x02\b\x01R\x04next\x12\x14\n" +
+	"\x05state\x18\a \x01(\tR\x05state\x12\x14\n" +
+	"\x05cause\x18\b \x01(\tR\x05cause\x12\x16\n" +
+	"\x06unsure\x18\t \x01(\bR\x06unsureBKZBgithub.com/tombola-live/tombola/api/tombola/playlist/v1;playlistv1\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_tombola_playlist_v1_encoders_proto_rawDescOnce sync.Once
@@ -751,24 +894,27 @@ func file_tombola_playlist_v1_encoders_proto_rawDescGZIP() []byte {
 	return file_tombola_playlist_v1_encoders_proto_rawDescData
 }
 
-var file_tombola_playlist_v1_encoders_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_tombola_playlist_v1_encoders_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_tombola_playlist_v1_encoders_proto_goTypes = []any{
 	(*EncoderReport)(nil),  // 0: tombola.playlist.v1.EncoderReport
 	(*EncoderReports)(nil), // 1: tombola.playlist.v1.EncoderReports
 	(*AirStatus)(nil),      // 2: tombola.playlist.v1.AirStatus
 	(*AirStatuses)(nil),    // 3: tombola.playlist.v1.AirStatuses
 	(*SlateOrder)(nil),     // 4: tombola.playlist.v1.SlateOrder
+	(*RestreamLease)(nil),  // 5: tombola.playlist.v1.RestreamLease
 }
 var file_tombola_playlist_v1_encoders_proto_depIdxs = []int32{
 	0, // 0: tombola.playlist.v1.EncoderReports.reports:type_name -> tombola.playlist.v1.EncoderReport
-	0, // 1: tombola.playlist.v1.AirStatus.encoders:type_name -> tombola.playlist.v1.EncoderReport
-	2, // 2: tombola.playlist.v1.AirStatuses.statuses:type_name -> tombola.playlist.v1.AirStatus
-	4, // 3: tombola.playlist.v1.AirStatuses.slates:type_name -> tombola.playlist.v1.SlateOrder
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	5, // 1: tombola.playlist.v1.EncoderReports.restreams:type_name -> tombola.playlist.v1.RestreamLease
+	0, // 2: tombola.playlist.v1.AirStatus.encoders:type_name -> tombola.playlist.v1.EncoderReport
+	2, // 3: tombola.playlist.v1.AirStatuses.statuses:type_name -> tombola.playlist.v1.AirStatus
+	4, // 4: tombola.playlist.v1.AirStatuses.slates:type_name -> tombola.playlist.v1.SlateOrder
+	5, // 5: tombola.playlist.v1.AirStatuses.restreams:type_name -> tombola.playlist.v1.RestreamLease
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_tombola_playlist_v1_encoders_proto_init() }
@@ -782,7 +928,7 @@ func file_tombola_playlist_v1_encoders_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_playlist_v1_encoders_proto_rawDesc), len(file_tombola_playlist_v1_encoders_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -937,19 +937,22 @@ func (x *RecordingLog) GetSteps() []*RecordingLog_Step {
 
 // A Notice says what has happened to a channel, an account or a worker.
 type Notice struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Number        uint64                 `protobuf:"varint,1,opt,name=number" json:"number,omitempty"`
-	Subject       string                 `protobuf:"bytes,2,opt,name=subject" json:"subject,omitempty"`
-	Broadcast     uint64                 `protobuf:"varint,3,opt,name=broadcast" json:"broadcast,omitempty"`
-	Turn          uint32                 `protobuf:"varint,4,opt,name=turn" json:"turn,omitempty"`
-	Times         uint32                 `protobuf:"varint,5,opt,name=times" json:"times,omitempty"`
-	At            uint64                 `protobuf:"varint,6,opt,name=at" json:"at,omitempty"`
-	UnixMs        uint64                 `protobuf:"varint,7,opt,name=unix_ms,json=unixMs" json:"unix_ms,omitempty"`
-	Position      uint64                 `protobuf:"varint,8,opt,name=position" json:"position,omitempty"`
-	Operator      string                 `protobuf:"bytes,9,opt,name=operator" json:"operator,omitempty"`
-	Refusals      uint32                 `protobuf:"varint,10,opt,name=refusals" json:"refusals,omitempty"`
-	Lost          uint32                 `protobuf:"varint,40,opt,name=lost" json:"lost,omitempty"`
-	Backup        bool                   `protobuf:"varint,11,opt,name=backup" json:"backup,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Number    uint64                 `protobuf:"varint,1,opt,name=number" json:"number,omitempty"`
+	Subject   string                 `protobuf:"bytes,2,opt,name=subject" json:"subject,omitempty"`
+	Broadcast uint64                 `protobuf:"varint,3,opt,name=broadcast" json:"broadcast,omitempty"`
+	Turn      uint32                 `protobuf:"varint,4,opt,name=turn" json:"turn,omitempty"`
+	Times     uint32                 `protobuf:"varint,5,opt,name=times" json:"times,omitempty"`
+	At        uint64                 `protobuf:"varint,6,opt,name=at" json:"at,omitempty"`
+	UnixMs    uint64                 `protobuf:"varint,7,opt,name=unix_ms,json=unixMs" json:"unix_ms,omitempty"`
+	Position  uint64                 `protobuf:"varint,8,opt,name=position" json:"position,omitempty"`
+	Operator  string                 `protobuf:"bytes,9,opt,name=operator" json:"operator,omitempty"`
+	Refusals  uint32                 `protobuf:"varint,10,opt,name=refusals" json:"refusals,omitempty"`
+	Lost      uint32                 `protobuf:"varint,40,opt,name=lost" json:"lost,omitempty"`
+	Backup    bool                   `protobuf:"varint,11,opt,name=backup" json:"backup,omitempty"`
+	// The id of the restream that has changed its state, and why it has failed.
+	Restream      string `protobuf:"bytes,160,opt,name=restream" json:"restream,omitempty"`
+	Cause         string `protobuf:"bytes,161,opt,name=cause" json:"cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1066,6 +1069,20 @@ func (x *Notice) GetBackup() bool {
 		return x.Backup
 	}
 	return false
+}
+
+func (x *Notice) GetRestream() string {
+	if x != nil {
+		return x.Restream
+	}
+	return ""
+}
+
+func (x *Notice) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
 }
 
 // A Reading is a moment on one gateway's monotonic clock.
@@ -1292,7 +1309,7 @@ const file_tombola_playlist_v1_playlist_proto_rawDesc = "" +
 	"\x02on\x18\x03 \x01(\bR\x02on\x12\x1e\n" +
 	"\n" +
 	"renditions\x18\x04 \x01(\tR\n" +
-	"renditions\"\xab\x02\n" +
+	"renditions\"\xeb\x02\n" +
 	"\x06Notice\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x1c\n" +
@@ -1306,7 +1323,9 @@ const file_tombola_playlist_v1_playlist_proto_rawDesc = "" +
 	"\brefusals\x18\n" +
 	" \x01(\rR\brefusals\x12\x12\n" +
 	"\x04lost\x18( \x01(\rR\x04lost\x12\x16\n" +
-	"\x06backup\x18\v \x01(\bR\x06backup\"/\n" +
+	"\x06backup\x18\v \x01(\bR\x06backup\x12!\n" +
+	"\brestream\x18\xa0\x01 \x01(\tB\x04\x88\xb5\x18\bR\brestream\x12\x1b\n" +
+	"\x05cause\x18\xa1\x01 \x01(\tB\x04\x88\xb5\x18\bR\x05cause\"/\n" +
 	"\aReading\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x06R\x05clock\x12\x0e\n" +
 	"\x02ms\x18\x02 \x01(\x12R\x02msBKZBgithub.com/tombola-live/tombola/api/tombola/playlist/v1;playlistv1\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
