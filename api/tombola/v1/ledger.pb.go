@@ -554,6 +554,8 @@ type CreateChannelRequest struct {
 	Settings *ChannelSettings `protobuf:"bytes,6,opt,name=settings,proto3" json:"settings,omitempty"`
 	// As in UpdateChannelRequest.
 	AsTenant bool `protobuf:"varint,7,opt,name=as_tenant,json=asTenant,proto3" json:"as_tenant,omitempty"`
+	// As in Channel. Only the admin may set it.
+	ImportedKeyHash []byte `protobuf:"bytes,330,opt,name=imported_key_hash,json=importedKeyHash,proto3" json:"imported_key_hash,omitempty"`
 	// If unset, the ledger chooses.
 	Cell          *uint32 `protobuf:"varint,400,opt,name=cell,proto3,oneof" json:"cell,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -639,6 +641,13 @@ func (x *CreateChannelRequest) GetAsTenant() bool {
 	return false
 }
 
+func (x *CreateChannelRequest) GetImportedKeyHash() []byte {
+	if x != nil {
+		return x.ImportedKeyHash
+	}
+	return nil
+}
+
 func (x *CreateChannelRequest) GetCell() uint32 {
 	if x != nil && x.Cell != nil {
 		return *x.Cell
@@ -657,6 +666,9 @@ type UpdateChannelRequest struct {
 	Settings *ChannelSettings `protobuf:"bytes,5,opt,name=settings,proto3" json:"settings,omitempty"`
 	// Only the admin may set it.
 	Suspended *bool `protobuf:"varint,6,opt,name=suspended,proto3,oneof" json:"suspended,omitempty"`
+	// It goes with suspended.
+	Moderation  *Moderation   `protobuf:"bytes,330,opt,name=moderation,proto3" json:"moderation,omitempty"`
+	RevokeToken *RevokedToken `protobuf:"bytes,331,opt,name=revoke_token,json=revokeToken,proto3" json:"revoke_token,omitempty"`
 	// End the broadcast that is on air.
 	End    bool `protobuf:"varint,7,opt,name=end,proto3" json:"end,omitempty"`
 	Delete bool `protobuf:"varint,8,opt,name=delete,proto3" json:"delete,omitempty"`
@@ -745,6 +757,20 @@ func (x *UpdateChannelRequest) GetSuspended() bool {
 		return *x.Suspended
 	}
 	return false
+}
+
+func (x *UpdateChannelRequest) GetModeration() *Moderation {
+	if x != nil {
+		return x.Moderation
+	}
+	return nil
+}
+
+func (x *UpdateChannelRequest) GetRevokeToken() *RevokedToken {
+	if x != nil {
+		return x.RevokeToken
+	}
+	return nil
 }
 
 func (x *UpdateChannelRequest) GetEnd() bool {
@@ -971,6 +997,8 @@ type Activity struct {
 	Latest *Activity_Usage `protobuf:"bytes,7,opt,name=latest,proto3" json:"latest,omitempty"`
 	// When it came on air. It is 0 while it is off air.
 	StartedUnixMs uint64 `protobuf:"varint,8,opt,name=started_unix_ms,json=startedUnixMs,proto3" json:"started_unix_ms,omitempty"`
+	// It is from gateways' reports, and not from the playlist group.
+	Audience *Audience `protobuf:"bytes,330,opt,name=audience,proto3" json:"audience,omitempty"`
 	// Its sender is away, and its reconnect window keeps the playlist open.
 	Reconnecting bool `protobuf:"varint,70,opt,name=reconnecting,proto3" json:"reconnecting,omitempty"`
 	// Its cell has not answered, so nothing is known of its broadcast.
@@ -1065,6 +1093,13 @@ func (x *Activity) GetStartedUnixMs() uint64 {
 	return 0
 }
 
+func (x *Activity) GetAudience() *Audience {
+	if x != nil {
+		return x.Audience
+	}
+	return nil
+}
+
 func (x *Activity) GetReconnecting() bool {
 	if x != nil {
 		return x.Reconnecting
@@ -1079,6 +1114,103 @@ func (x *Activity) GetCellIsSilent() bool {
 	return false
 }
 
+type GetChannelLabelsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Channel       string                 `protobuf:"bytes,1,opt,name=channel,proto3" json:"channel,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetChannelLabelsRequest) Reset() {
+	*x = GetChannelLabelsRequest{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetChannelLabelsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetChannelLabelsRequest) ProtoMessage() {}
+
+func (x *GetChannelLabelsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetChannelLabelsRequest.ProtoReflect.Descriptor instead.
+func (*GetChannelLabelsRequest) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *GetChannelLabelsRequest) GetChannel() string {
+	if x != nil {
+		return x.Channel
+	}
+	return ""
+}
+
+type ChannelLabels struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Account string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	// As in ChannelSettings.
+	Meta          string `protobuf:"bytes,2,opt,name=meta,proto3" json:"meta,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChannelLabels) Reset() {
+	*x = ChannelLabels{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChannelLabels) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChannelLabels) ProtoMessage() {}
+
+func (x *ChannelLabels) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChannelLabels.ProtoReflect.Descriptor instead.
+func (*ChannelLabels) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ChannelLabels) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *ChannelLabels) GetMeta() string {
+	if x != nil {
+		return x.Meta
+	}
+	return ""
+}
+
 type GetSlatePictureRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Account string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
@@ -1090,7 +1222,7 @@ type GetSlatePictureRequest struct {
 
 func (x *GetSlatePictureRequest) Reset() {
 	*x = GetSlatePictureRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[13]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1102,7 +1234,7 @@ func (x *GetSlatePictureRequest) String() string {
 func (*GetSlatePictureRequest) ProtoMessage() {}
 
 func (x *GetSlatePictureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[13]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1115,7 +1247,7 @@ func (x *GetSlatePictureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSlatePictureRequest.ProtoReflect.Descriptor instead.
 func (*GetSlatePictureRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetSlatePictureRequest) GetAccount() string {
@@ -1141,7 +1273,7 @@ type GetSlatePictureResponse struct {
 
 func (x *GetSlatePictureResponse) Reset() {
 	*x = GetSlatePictureResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[14]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1153,7 +1285,7 @@ func (x *GetSlatePictureResponse) String() string {
 func (*GetSlatePictureResponse) ProtoMessage() {}
 
 func (x *GetSlatePictureResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[14]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,7 +1298,7 @@ func (x *GetSlatePictureResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSlatePictureResponse.ProtoReflect.Descriptor instead.
 func (*GetSlatePictureResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetSlatePictureResponse) GetKeyframe() []byte {
@@ -1193,7 +1325,7 @@ type PostCueRequest struct {
 
 func (x *PostCueRequest) Reset() {
 	*x = PostCueRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[15]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1205,7 +1337,7 @@ func (x *PostCueRequest) String() string {
 func (*PostCueRequest) ProtoMessage() {}
 
 func (x *PostCueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[15]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1218,7 +1350,7 @@ func (x *PostCueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostCueRequest.ProtoReflect.Descriptor instead.
 func (*PostCueRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PostCueRequest) GetChannel() string {
@@ -1284,7 +1416,7 @@ type PostCueResponse struct {
 
 func (x *PostCueResponse) Reset() {
 	*x = PostCueResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[16]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1296,7 +1428,7 @@ func (x *PostCueResponse) String() string {
 func (*PostCueResponse) ProtoMessage() {}
 
 func (x *PostCueResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[16]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1309,7 +1441,7 @@ func (x *PostCueResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostCueResponse.ProtoReflect.Descriptor instead.
 func (*PostCueResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 type CreateOperatorRequest struct {
@@ -1322,7 +1454,7 @@ type CreateOperatorRequest struct {
 
 func (x *CreateOperatorRequest) Reset() {
 	*x = CreateOperatorRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[17]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1334,7 +1466,7 @@ func (x *CreateOperatorRequest) String() string {
 func (*CreateOperatorRequest) ProtoMessage() {}
 
 func (x *CreateOperatorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[17]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1347,7 +1479,7 @@ func (x *CreateOperatorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateOperatorRequest.ProtoReflect.Descriptor instead.
 func (*CreateOperatorRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CreateOperatorRequest) GetName() string {
@@ -1375,7 +1507,7 @@ type FundOperatorRequest struct {
 
 func (x *FundOperatorRequest) Reset() {
 	*x = FundOperatorRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[18]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1387,7 +1519,7 @@ func (x *FundOperatorRequest) String() string {
 func (*FundOperatorRequest) ProtoMessage() {}
 
 func (x *FundOperatorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[18]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1400,7 +1532,7 @@ func (x *FundOperatorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FundOperatorRequest.ProtoReflect.Descriptor instead.
 func (*FundOperatorRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FundOperatorRequest) GetRequestId() string {
@@ -1433,7 +1565,7 @@ type GetOperatorRequest struct {
 
 func (x *GetOperatorRequest) Reset() {
 	*x = GetOperatorRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[19]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1445,7 +1577,7 @@ func (x *GetOperatorRequest) String() string {
 func (*GetOperatorRequest) ProtoMessage() {}
 
 func (x *GetOperatorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[19]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1458,7 +1590,7 @@ func (x *GetOperatorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOperatorRequest.ProtoReflect.Descriptor instead.
 func (*GetOperatorRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetOperatorRequest) GetOperator() string {
@@ -1487,14 +1619,16 @@ type GetOperatorResponse struct {
 	// As in InspectResponse.
 	WithdrawalsHeld bool `protobuf:"varint,10,opt,name=withdrawals_held,json=withdrawalsHeld,proto3" json:"withdrawals_held,omitempty"`
 	// How many active workers the network has at each rate, lowest first.
-	Rates         []*RateCount `protobuf:"bytes,11,rep,name=rates,proto3" json:"rates,omitempty"`
+	Rates []*RateCount `protobuf:"bytes,11,rep,name=rates,proto3" json:"rates,omitempty"`
+	// Those of the last 92 days, oldest first.
+	Payouts       []*Payout `protobuf:"bytes,330,rep,name=payouts,proto3" json:"payouts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetOperatorResponse) Reset() {
 	*x = GetOperatorResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[20]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1506,7 +1640,7 @@ func (x *GetOperatorResponse) String() string {
 func (*GetOperatorResponse) ProtoMessage() {}
 
 func (x *GetOperatorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[20]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1519,7 +1653,7 @@ func (x *GetOperatorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOperatorResponse.ProtoReflect.Descriptor instead.
 func (*GetOperatorResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetOperatorResponse) GetOperator() *Operator {
@@ -1599,19 +1733,230 @@ func (x *GetOperatorResponse) GetRates() []*RateCount {
 	return nil
 }
 
+func (x *GetOperatorResponse) GetPayouts() []*Payout {
+	if x != nil {
+		return x.Payouts
+	}
+	return nil
+}
+
+// It is as a ListAccountsRequest.
+type ListOperatorsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	After         string                 `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
+	Limit         uint32                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListOperatorsRequest) Reset() {
+	*x = ListOperatorsRequest{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListOperatorsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListOperatorsRequest) ProtoMessage() {}
+
+func (x *ListOperatorsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListOperatorsRequest.ProtoReflect.Descriptor instead.
+func (*ListOperatorsRequest) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *ListOperatorsRequest) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+func (x *ListOperatorsRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+type ListOperatorsResponse struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Operators []*Operator            `protobuf:"bytes,1,rep,name=operators,proto3" json:"operators,omitempty"`
+	// For each, how many of its workers are active.
+	ActiveWorkers []uint32 `protobuf:"varint,2,rep,packed,name=active_workers,json=activeWorkers,proto3" json:"active_workers,omitempty"`
+	Next          string   `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListOperatorsResponse) Reset() {
+	*x = ListOperatorsResponse{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListOperatorsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListOperatorsResponse) ProtoMessage() {}
+
+func (x *ListOperatorsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListOperatorsResponse.ProtoReflect.Descriptor instead.
+func (*ListOperatorsResponse) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *ListOperatorsResponse) GetOperators() []*Operator {
+	if x != nil {
+		return x.Operators
+	}
+	return nil
+}
+
+func (x *ListOperatorsResponse) GetActiveWorkers() []uint32 {
+	if x != nil {
+		return x.ActiveWorkers
+	}
+	return nil
+}
+
+func (x *ListOperatorsResponse) GetNext() string {
+	if x != nil {
+		return x.Next
+	}
+	return ""
+}
+
+type ListPayoutsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AfterSerial   uint64                 `protobuf:"varint,1,opt,name=after_serial,json=afterSerial,proto3" json:"after_serial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListPayoutsRequest) Reset() {
+	*x = ListPayoutsRequest{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListPayoutsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListPayoutsRequest) ProtoMessage() {}
+
+func (x *ListPayoutsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListPayoutsRequest.ProtoReflect.Descriptor instead.
+func (*ListPayoutsRequest) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *ListPayoutsRequest) GetAfterSerial() uint64 {
+	if x != nil {
+		return x.AfterSerial
+	}
+	return 0
+}
+
+type ListPayoutsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Payouts       []*Payout              `protobuf:"bytes,1,rep,name=payouts,proto3" json:"payouts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListPayoutsResponse) Reset() {
+	*x = ListPayoutsResponse{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListPayoutsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListPayoutsResponse) ProtoMessage() {}
+
+func (x *ListPayoutsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListPayoutsResponse.ProtoReflect.Descriptor instead.
+func (*ListPayoutsResponse) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *ListPayoutsResponse) GetPayouts() []*Payout {
+	if x != nil {
+		return x.Payouts
+	}
+	return nil
+}
+
 type Unlocking struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Round  uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
 	Amount uint64                 `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
 	// Set if it is a worker's bond, which goes to the balance.
-	Worker        []byte `protobuf:"bytes,3,opt,name=worker,proto3" json:"worker,omitempty"`
+	Worker []byte `protobuf:"bytes,3,opt,name=worker,proto3" json:"worker,omitempty"`
+	// Otherwise, the request_id of the withdrawal.
+	WithdrawalId  string `protobuf:"bytes,330,opt,name=withdrawal_id,json=withdrawalId,proto3" json:"withdrawal_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Unlocking) Reset() {
 	*x = Unlocking{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[21]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1623,7 +1968,7 @@ func (x *Unlocking) String() string {
 func (*Unlocking) ProtoMessage() {}
 
 func (x *Unlocking) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[21]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1636,7 +1981,7 @@ func (x *Unlocking) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unlocking.ProtoReflect.Descriptor instead.
 func (*Unlocking) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Unlocking) GetRound() uint64 {
@@ -1660,6 +2005,13 @@ func (x *Unlocking) GetWorker() []byte {
 	return nil
 }
 
+func (x *Unlocking) GetWithdrawalId() string {
+	if x != nil {
+		return x.WithdrawalId
+	}
+	return ""
+}
+
 type RateCount struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Rate          uint32                 `protobuf:"varint,1,opt,name=rate,proto3" json:"rate,omitempty"`
@@ -1670,7 +2022,7 @@ type RateCount struct {
 
 func (x *RateCount) Reset() {
 	*x = RateCount{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[22]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1682,7 +2034,7 @@ func (x *RateCount) String() string {
 func (*RateCount) ProtoMessage() {}
 
 func (x *RateCount) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[22]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1695,7 +2047,7 @@ func (x *RateCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RateCount.ProtoReflect.Descriptor instead.
 func (*RateCount) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RateCount) GetRate() uint32 {
@@ -1723,7 +2075,7 @@ type WithdrawEarningsRequest struct {
 
 func (x *WithdrawEarningsRequest) Reset() {
 	*x = WithdrawEarningsRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[23]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1735,7 +2087,7 @@ func (x *WithdrawEarningsRequest) String() string {
 func (*WithdrawEarningsRequest) ProtoMessage() {}
 
 func (x *WithdrawEarningsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[23]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1748,7 +2100,7 @@ func (x *WithdrawEarningsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawEarningsRequest.ProtoReflect.Descriptor instead.
 func (*WithdrawEarningsRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *WithdrawEarningsRequest) GetRequestId() string {
@@ -1783,7 +2135,7 @@ type SetOperatorCellsRequest struct {
 
 func (x *SetOperatorCellsRequest) Reset() {
 	*x = SetOperatorCellsRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[24]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1795,7 +2147,7 @@ func (x *SetOperatorCellsRequest) String() string {
 func (*SetOperatorCellsRequest) ProtoMessage() {}
 
 func (x *SetOperatorCellsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[24]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1808,7 +2160,7 @@ func (x *SetOperatorCellsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetOperatorCellsRequest.ProtoReflect.Descriptor instead.
 func (*SetOperatorCellsRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SetOperatorCellsRequest) GetRequestId() string {
@@ -1843,7 +2195,7 @@ type SetOperatorKeyRequest struct {
 
 func (x *SetOperatorKeyRequest) Reset() {
 	*x = SetOperatorKeyRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[25]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1855,7 +2207,7 @@ func (x *SetOperatorKeyRequest) String() string {
 func (*SetOperatorKeyRequest) ProtoMessage() {}
 
 func (x *SetOperatorKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[25]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1868,7 +2220,7 @@ func (x *SetOperatorKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetOperatorKeyRequest.ProtoReflect.Descriptor instead.
 func (*SetOperatorKeyRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SetOperatorKeyRequest) GetOperator() string {
@@ -1903,7 +2255,7 @@ type ListWithdrawalsRequest struct {
 
 func (x *ListWithdrawalsRequest) Reset() {
 	*x = ListWithdrawalsRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[26]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1915,7 +2267,7 @@ func (x *ListWithdrawalsRequest) String() string {
 func (*ListWithdrawalsRequest) ProtoMessage() {}
 
 func (x *ListWithdrawalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[26]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1928,7 +2280,7 @@ func (x *ListWithdrawalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWithdrawalsRequest.ProtoReflect.Descriptor instead.
 func (*ListWithdrawalsRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListWithdrawalsRequest) GetAccount() string {
@@ -1954,7 +2306,7 @@ type ListWithdrawalsResponse struct {
 
 func (x *ListWithdrawalsResponse) Reset() {
 	*x = ListWithdrawalsResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[27]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1966,7 +2318,7 @@ func (x *ListWithdrawalsResponse) String() string {
 func (*ListWithdrawalsResponse) ProtoMessage() {}
 
 func (x *ListWithdrawalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[27]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1979,7 +2331,7 @@ func (x *ListWithdrawalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWithdrawalsResponse.ProtoReflect.Descriptor instead.
 func (*ListWithdrawalsResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListWithdrawalsResponse) GetWithdrawals() []*ListWithdrawalsResponse_Withdrawal {
@@ -2002,7 +2354,7 @@ type CancelWithdrawalRequest struct {
 
 func (x *CancelWithdrawalRequest) Reset() {
 	*x = CancelWithdrawalRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[28]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2014,7 +2366,7 @@ func (x *CancelWithdrawalRequest) String() string {
 func (*CancelWithdrawalRequest) ProtoMessage() {}
 
 func (x *CancelWithdrawalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[28]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2027,7 +2379,7 @@ func (x *CancelWithdrawalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelWithdrawalRequest.ProtoReflect.Descriptor instead.
 func (*CancelWithdrawalRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CancelWithdrawalRequest) GetAccount() string {
@@ -2059,7 +2411,7 @@ type CancelWithdrawalResponse struct {
 
 func (x *CancelWithdrawalResponse) Reset() {
 	*x = CancelWithdrawalResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[29]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2071,7 +2423,7 @@ func (x *CancelWithdrawalResponse) String() string {
 func (*CancelWithdrawalResponse) ProtoMessage() {}
 
 func (x *CancelWithdrawalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[29]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2084,7 +2436,7 @@ func (x *CancelWithdrawalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelWithdrawalResponse.ProtoReflect.Descriptor instead.
 func (*CancelWithdrawalResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 type JoinWorkerRequest struct {
@@ -2102,7 +2454,7 @@ type JoinWorkerRequest struct {
 
 func (x *JoinWorkerRequest) Reset() {
 	*x = JoinWorkerRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[30]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2114,7 +2466,7 @@ func (x *JoinWorkerRequest) String() string {
 func (*JoinWorkerRequest) ProtoMessage() {}
 
 func (x *JoinWorkerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[30]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2127,7 +2479,7 @@ func (x *JoinWorkerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinWorkerRequest.ProtoReflect.Descriptor instead.
 func (*JoinWorkerRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *JoinWorkerRequest) GetRequestId() string {
@@ -2176,7 +2528,7 @@ type RetireWorkerRequest struct {
 
 func (x *RetireWorkerRequest) Reset() {
 	*x = RetireWorkerRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[31]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2188,7 +2540,7 @@ func (x *RetireWorkerRequest) String() string {
 func (*RetireWorkerRequest) ProtoMessage() {}
 
 func (x *RetireWorkerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[31]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2201,7 +2553,7 @@ func (x *RetireWorkerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireWorkerRequest.ProtoReflect.Descriptor instead.
 func (*RetireWorkerRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RetireWorkerRequest) GetWorker() []byte {
@@ -2233,7 +2585,7 @@ type PollRequest struct {
 
 func (x *PollRequest) Reset() {
 	*x = PollRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[32]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2245,7 +2597,7 @@ func (x *PollRequest) String() string {
 func (*PollRequest) ProtoMessage() {}
 
 func (x *PollRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[32]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2258,7 +2610,7 @@ func (x *PollRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollRequest.ProtoReflect.Descriptor instead.
 func (*PollRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *PollRequest) GetDrawsFrom() uint64 {
@@ -2305,7 +2657,7 @@ type PollResponse struct {
 
 func (x *PollResponse) Reset() {
 	*x = PollResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[33]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2317,7 +2669,7 @@ func (x *PollResponse) String() string {
 func (*PollResponse) ProtoMessage() {}
 
 func (x *PollResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[33]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2330,7 +2682,7 @@ func (x *PollResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollResponse.ProtoReflect.Descriptor instead.
 func (*PollResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *PollResponse) GetRules() *Rules {
@@ -2399,7 +2751,7 @@ type RedeemRequest struct {
 
 func (x *RedeemRequest) Reset() {
 	*x = RedeemRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[34]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2411,7 +2763,7 @@ func (x *RedeemRequest) String() string {
 func (*RedeemRequest) ProtoMessage() {}
 
 func (x *RedeemRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[34]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2424,7 +2776,7 @@ func (x *RedeemRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedeemRequest.ProtoReflect.Descriptor instead.
 func (*RedeemRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RedeemRequest) GetTicket() []byte {
@@ -2448,7 +2800,7 @@ type ConvictRequest struct {
 
 func (x *ConvictRequest) Reset() {
 	*x = ConvictRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[35]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2460,7 +2812,7 @@ func (x *ConvictRequest) String() string {
 func (*ConvictRequest) ProtoMessage() {}
 
 func (x *ConvictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[35]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2473,7 +2825,7 @@ func (x *ConvictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConvictRequest.ProtoReflect.Descriptor instead.
 func (*ConvictRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ConvictRequest) GetReceipt() []byte {
@@ -2511,7 +2863,7 @@ type WithdrawOutputRequest struct {
 
 func (x *WithdrawOutputRequest) Reset() {
 	*x = WithdrawOutputRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[36]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2523,7 +2875,7 @@ func (x *WithdrawOutputRequest) String() string {
 func (*WithdrawOutputRequest) ProtoMessage() {}
 
 func (x *WithdrawOutputRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[36]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2536,7 +2888,7 @@ func (x *WithdrawOutputRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawOutputRequest.ProtoReflect.Descriptor instead.
 func (*WithdrawOutputRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *WithdrawOutputRequest) GetReceipt() []byte {
@@ -2568,7 +2920,7 @@ type WithdrawOutputResponse struct {
 
 func (x *WithdrawOutputResponse) Reset() {
 	*x = WithdrawOutputResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[37]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2580,7 +2932,7 @@ func (x *WithdrawOutputResponse) String() string {
 func (*WithdrawOutputResponse) ProtoMessage() {}
 
 func (x *WithdrawOutputResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[37]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2593,7 +2945,7 @@ func (x *WithdrawOutputResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawOutputResponse.ProtoReflect.Descriptor instead.
 func (*WithdrawOutputResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 type OverturnRequest struct {
@@ -2606,7 +2958,7 @@ type OverturnRequest struct {
 
 func (x *OverturnRequest) Reset() {
 	*x = OverturnRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[38]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2618,7 +2970,7 @@ func (x *OverturnRequest) String() string {
 func (*OverturnRequest) ProtoMessage() {}
 
 func (x *OverturnRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[38]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2631,7 +2983,7 @@ func (x *OverturnRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverturnRequest.ProtoReflect.Descriptor instead.
 func (*OverturnRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *OverturnRequest) GetId() []byte {
@@ -2649,7 +3001,7 @@ type KeepEvidenceResponse struct {
 
 func (x *KeepEvidenceResponse) Reset() {
 	*x = KeepEvidenceResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[39]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2661,7 +3013,7 @@ func (x *KeepEvidenceResponse) String() string {
 func (*KeepEvidenceResponse) ProtoMessage() {}
 
 func (x *KeepEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[39]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2674,7 +3026,7 @@ func (x *KeepEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*KeepEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 type GetEvidenceRequest struct {
@@ -2688,7 +3040,7 @@ type GetEvidenceRequest struct {
 
 func (x *GetEvidenceRequest) Reset() {
 	*x = GetEvidenceRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[40]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2700,7 +3052,7 @@ func (x *GetEvidenceRequest) String() string {
 func (*GetEvidenceRequest) ProtoMessage() {}
 
 func (x *GetEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[40]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2713,7 +3065,7 @@ func (x *GetEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*GetEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GetEvidenceRequest) GetConviction() []byte {
@@ -2749,7 +3101,7 @@ type StartRunRequest struct {
 
 func (x *StartRunRequest) Reset() {
 	*x = StartRunRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[41]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2761,7 +3113,7 @@ func (x *StartRunRequest) String() string {
 func (*StartRunRequest) ProtoMessage() {}
 
 func (x *StartRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[41]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2774,7 +3126,7 @@ func (x *StartRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRunRequest.ProtoReflect.Descriptor instead.
 func (*StartRunRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *StartRunRequest) GetRun() []byte {
@@ -2859,7 +3211,7 @@ type StartRunResponse struct {
 
 func (x *StartRunResponse) Reset() {
 	*x = StartRunResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[42]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2871,7 +3223,7 @@ func (x *StartRunResponse) String() string {
 func (*StartRunResponse) ProtoMessage() {}
 
 func (x *StartRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[42]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2884,7 +3236,7 @@ func (x *StartRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRunResponse.ProtoReflect.Descriptor instead.
 func (*StartRunResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *StartRunResponse) GetCertificate() []byte {
@@ -2910,7 +3262,7 @@ type RenewRunRequest struct {
 
 func (x *RenewRunRequest) Reset() {
 	*x = RenewRunRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[43]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2922,7 +3274,7 @@ func (x *RenewRunRequest) String() string {
 func (*RenewRunRequest) ProtoMessage() {}
 
 func (x *RenewRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[43]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2935,7 +3287,7 @@ func (x *RenewRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRunRequest.ProtoReflect.Descriptor instead.
 func (*RenewRunRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *RenewRunRequest) GetRun() []byte {
@@ -2955,7 +3307,7 @@ type RenewRunResponse struct {
 
 func (x *RenewRunResponse) Reset() {
 	*x = RenewRunResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[44]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2967,7 +3319,7 @@ func (x *RenewRunResponse) String() string {
 func (*RenewRunResponse) ProtoMessage() {}
 
 func (x *RenewRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[44]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2980,7 +3332,7 @@ func (x *RenewRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRunResponse.ProtoReflect.Descriptor instead.
 func (*RenewRunResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *RenewRunResponse) GetCertificate() []byte {
@@ -3001,6 +3353,8 @@ type SyncRequest struct {
 	MaxChannels uint32 `protobuf:"varint,4,opt,name=max_channels,json=maxChannels,proto3" json:"max_channels,omitempty"`
 	// The channels of these names are sent whether or not they have changed.
 	Channels []string `protobuf:"bytes,5,rep,name=channels,proto3" json:"channels,omitempty"`
+	// So are those with these imported_key_hashes.
+	ImportedKeyHashes [][]byte `protobuf:"bytes,330,rep,name=imported_key_hashes,json=importedKeyHashes,proto3" json:"imported_key_hashes,omitempty"`
 	// A gateway sets it to hear of disputes: empty at first, and then as in the last response.
 	Disputes *DisputeCursor `protobuf:"bytes,30,opt,name=disputes,proto3" json:"disputes,omitempty"`
 	// A gateway's own. One of version 7 sends none.
@@ -3019,7 +3373,7 @@ type SyncRequest struct {
 
 func (x *SyncRequest) Reset() {
 	*x = SyncRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[45]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3031,7 +3385,7 @@ func (x *SyncRequest) String() string {
 func (*SyncRequest) ProtoMessage() {}
 
 func (x *SyncRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[45]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3044,7 +3398,7 @@ func (x *SyncRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncRequest.ProtoReflect.Descriptor instead.
 func (*SyncRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *SyncRequest) GetVersion() uint64 {
@@ -3078,6 +3432,13 @@ func (x *SyncRequest) GetMaxChannels() uint32 {
 func (x *SyncRequest) GetChannels() []string {
 	if x != nil {
 		return x.Channels
+	}
+	return nil
+}
+
+func (x *SyncRequest) GetImportedKeyHashes() [][]byte {
+	if x != nil {
+		return x.ImportedKeyHashes
 	}
 	return nil
 }
@@ -3161,7 +3522,7 @@ type SyncResponse struct {
 
 func (x *SyncResponse) Reset() {
 	*x = SyncResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[46]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3173,7 +3534,7 @@ func (x *SyncResponse) String() string {
 func (*SyncResponse) ProtoMessage() {}
 
 func (x *SyncResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[46]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3186,7 +3547,7 @@ func (x *SyncResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncResponse.ProtoReflect.Descriptor instead.
 func (*SyncResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *SyncResponse) GetVersion() uint64 {
@@ -3326,7 +3687,7 @@ type BuyBooksRequest struct {
 
 func (x *BuyBooksRequest) Reset() {
 	*x = BuyBooksRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[47]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3338,7 +3699,7 @@ func (x *BuyBooksRequest) String() string {
 func (*BuyBooksRequest) ProtoMessage() {}
 
 func (x *BuyBooksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[47]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3351,7 +3712,7 @@ func (x *BuyBooksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyBooksRequest.ProtoReflect.Descriptor instead.
 func (*BuyBooksRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{47}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *BuyBooksRequest) GetRun() []byte {
@@ -3378,7 +3739,7 @@ type BuyBooksResponse struct {
 
 func (x *BuyBooksResponse) Reset() {
 	*x = BuyBooksResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[48]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3390,7 +3751,7 @@ func (x *BuyBooksResponse) String() string {
 func (*BuyBooksResponse) ProtoMessage() {}
 
 func (x *BuyBooksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[48]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3403,7 +3764,7 @@ func (x *BuyBooksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyBooksResponse.ProtoReflect.Descriptor instead.
 func (*BuyBooksResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{48}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *BuyBooksResponse) GetSales() []*BuyBooksResponse_Sale {
@@ -3426,7 +3787,7 @@ type Stub struct {
 
 func (x *Stub) Reset() {
 	*x = Stub{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[49]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3438,7 +3799,7 @@ func (x *Stub) String() string {
 func (*Stub) ProtoMessage() {}
 
 func (x *Stub) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[49]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3451,7 +3812,7 @@ func (x *Stub) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stub.ProtoReflect.Descriptor instead.
 func (*Stub) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{49}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Stub) GetBook() []byte {
@@ -3499,7 +3860,7 @@ type LodgeRequest struct {
 
 func (x *LodgeRequest) Reset() {
 	*x = LodgeRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[50]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3511,7 +3872,7 @@ func (x *LodgeRequest) String() string {
 func (*LodgeRequest) ProtoMessage() {}
 
 func (x *LodgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[50]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3524,7 +3885,7 @@ func (x *LodgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LodgeRequest.ProtoReflect.Descriptor instead.
 func (*LodgeRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{50}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *LodgeRequest) GetRun() []byte {
@@ -3579,7 +3940,7 @@ type EarnedDebt struct {
 
 func (x *EarnedDebt) Reset() {
 	*x = EarnedDebt{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[51]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3591,7 +3952,7 @@ func (x *EarnedDebt) String() string {
 func (*EarnedDebt) ProtoMessage() {}
 
 func (x *EarnedDebt) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[51]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3604,7 +3965,7 @@ func (x *EarnedDebt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarnedDebt.ProtoReflect.Descriptor instead.
 func (*EarnedDebt) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{51}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *EarnedDebt) GetRun() []byte {
@@ -3650,7 +4011,7 @@ type LodgeResponse struct {
 
 func (x *LodgeResponse) Reset() {
 	*x = LodgeResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[52]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3662,7 +4023,7 @@ func (x *LodgeResponse) String() string {
 func (*LodgeResponse) ProtoMessage() {}
 
 func (x *LodgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[52]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3675,7 +4036,7 @@ func (x *LodgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LodgeResponse.ProtoReflect.Descriptor instead.
 func (*LodgeResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{52}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{58}
 }
 
 type ReportRequest struct {
@@ -3698,7 +4059,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[53]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3710,7 +4071,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[53]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3723,7 +4084,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{53}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ReportRequest) GetRun() []byte {
@@ -3789,7 +4150,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[54]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3801,7 +4162,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[54]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3814,7 +4175,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{54}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ReportResponse) GetTooLate() [][]byte {
@@ -3843,13 +4204,14 @@ type InspectRequest struct {
 	Books         bool                   `protobuf:"varint,1,opt,name=books,proto3" json:"books,omitempty"`
 	Channels      bool                   `protobuf:"varint,2,opt,name=channels,proto3" json:"channels,omitempty"`
 	GatewaysHeard bool                   `protobuf:"varint,70,opt,name=gateways_heard,json=gatewaysHeard,proto3" json:"gateways_heard,omitempty"`
+	Audiences     bool                   `protobuf:"varint,330,opt,name=audiences,proto3" json:"audiences,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InspectRequest) Reset() {
 	*x = InspectRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[55]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3861,7 +4223,7 @@ func (x *InspectRequest) String() string {
 func (*InspectRequest) ProtoMessage() {}
 
 func (x *InspectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[55]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3874,7 +4236,7 @@ func (x *InspectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
 func (*InspectRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{55}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *InspectRequest) GetBooks() bool {
@@ -3894,6 +4256,13 @@ func (x *InspectRequest) GetChannels() bool {
 func (x *InspectRequest) GetGatewaysHeard() bool {
 	if x != nil {
 		return x.GatewaysHeard
+	}
+	return false
+}
+
+func (x *InspectRequest) GetAudiences() bool {
+	if x != nil {
+		return x.Audiences
 	}
 	return false
 }
@@ -3936,15 +4305,17 @@ type InspectResponse struct {
 	// As in SyncResponse.
 	Paused bool `protobuf:"varint,17,opt,name=paused,proto3" json:"paused,omitempty"`
 	// While withdrawals are held: the date of the state that was restored. It is 0 if that was before version 8.
-	BackupUnixMs  int64   `protobuf:"varint,18,opt,name=backup_unix_ms,json=backupUnixMs,proto3" json:"backup_unix_ms,omitempty"`
-	Cells         []*Cell `protobuf:"bytes,400,rep,name=cells,proto3" json:"cells,omitempty"`
+	BackupUnixMs int64 `protobuf:"varint,18,opt,name=backup_unix_ms,json=backupUnixMs,proto3" json:"backup_unix_ms,omitempty"`
+	// If they were asked for: by channel, for those that have viewers.
+	Audiences     map[string]*Audience `protobuf:"bytes,330,rep,name=audiences,proto3" json:"audiences,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Cells         []*Cell              `protobuf:"bytes,400,rep,name=cells,proto3" json:"cells,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InspectResponse) Reset() {
 	*x = InspectResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[56]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3956,7 +4327,7 @@ func (x *InspectResponse) String() string {
 func (*InspectResponse) ProtoMessage() {}
 
 func (x *InspectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[56]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3969,7 +4340,7 @@ func (x *InspectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectResponse.ProtoReflect.Descriptor instead.
 func (*InspectResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{56}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *InspectResponse) GetRules() *Rules {
@@ -4147,6 +4518,13 @@ func (x *InspectResponse) GetBackupUnixMs() int64 {
 	return 0
 }
 
+func (x *InspectResponse) GetAudiences() map[string]*Audience {
+	if x != nil {
+		return x.Audiences
+	}
+	return nil
+}
+
 func (x *InspectResponse) GetCells() []*Cell {
 	if x != nil {
 		return x.Cells
@@ -4166,7 +4544,7 @@ type ApproveEngineRequest struct {
 
 func (x *ApproveEngineRequest) Reset() {
 	*x = ApproveEngineRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[57]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4178,7 +4556,7 @@ func (x *ApproveEngineRequest) String() string {
 func (*ApproveEngineRequest) ProtoMessage() {}
 
 func (x *ApproveEngineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[57]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4191,7 +4569,7 @@ func (x *ApproveEngineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApproveEngineRequest.ProtoReflect.Descriptor instead.
 func (*ApproveEngineRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{57}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ApproveEngineRequest) GetRequestId() string {
@@ -4225,7 +4603,7 @@ type RetireEngineRequest struct {
 
 func (x *RetireEngineRequest) Reset() {
 	*x = RetireEngineRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[58]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4237,7 +4615,7 @@ func (x *RetireEngineRequest) String() string {
 func (*RetireEngineRequest) ProtoMessage() {}
 
 func (x *RetireEngineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[58]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4250,7 +4628,7 @@ func (x *RetireEngineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireEngineRequest.ProtoReflect.Descriptor instead.
 func (*RetireEngineRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{58}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *RetireEngineRequest) GetRequestId() string {
@@ -4280,7 +4658,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[59]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4292,7 +4670,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[59]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4305,7 +4683,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{59}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Member) GetName() string {
@@ -4331,7 +4709,7 @@ type Members struct {
 
 func (x *Members) Reset() {
 	*x = Members{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[60]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4343,7 +4721,7 @@ func (x *Members) String() string {
 func (*Members) ProtoMessage() {}
 
 func (x *Members) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[60]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4356,7 +4734,7 @@ func (x *Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Members.ProtoReflect.Descriptor instead.
 func (*Members) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{60}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Members) GetMembers() []*Member {
@@ -4374,7 +4752,7 @@ type ListMembersRequest struct {
 
 func (x *ListMembersRequest) Reset() {
 	*x = ListMembersRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[61]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4386,7 +4764,7 @@ func (x *ListMembersRequest) String() string {
 func (*ListMembersRequest) ProtoMessage() {}
 
 func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[61]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4399,7 +4777,7 @@ func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersRequest.ProtoReflect.Descriptor instead.
 func (*ListMembersRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{61}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{67}
 }
 
 type RemoveMemberRequest struct {
@@ -4411,7 +4789,7 @@ type RemoveMemberRequest struct {
 
 func (x *RemoveMemberRequest) Reset() {
 	*x = RemoveMemberRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[62]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4423,7 +4801,7 @@ func (x *RemoveMemberRequest) String() string {
 func (*RemoveMemberRequest) ProtoMessage() {}
 
 func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[62]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4436,7 +4814,7 @@ func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMemberRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{62}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *RemoveMemberRequest) GetName() string {
@@ -4454,7 +4832,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[63]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4466,7 +4844,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[63]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4479,7 +4857,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{63}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{69}
 }
 
 type BackupResponse struct {
@@ -4491,7 +4869,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[64]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4503,7 +4881,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[64]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4516,7 +4894,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{64}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *BackupResponse) GetBackup() []byte {
@@ -4571,7 +4949,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[65]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4583,7 +4961,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[65]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4596,7 +4974,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{65}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Change) GetRestoredUnixMs() int64 {
@@ -5030,7 +5408,7 @@ type Life struct {
 
 func (x *Life) Reset() {
 	*x = Life{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[66]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5042,7 +5420,7 @@ func (x *Life) String() string {
 func (*Life) ProtoMessage() {}
 
 func (x *Life) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[66]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5055,7 +5433,7 @@ func (x *Life) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Life.ProtoReflect.Descriptor instead.
 func (*Life) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{66}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Life) GetRestoredUnixMs() int64 {
@@ -5100,7 +5478,7 @@ type RedoRequest struct {
 
 func (x *RedoRequest) Reset() {
 	*x = RedoRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[67]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5112,7 +5490,7 @@ func (x *RedoRequest) String() string {
 func (*RedoRequest) ProtoMessage() {}
 
 func (x *RedoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[67]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5125,7 +5503,7 @@ func (x *RedoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedoRequest.ProtoReflect.Descriptor instead.
 func (*RedoRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{67}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *RedoRequest) GetChange() *Change {
@@ -5168,7 +5546,7 @@ type RedoResponse struct {
 
 func (x *RedoResponse) Reset() {
 	*x = RedoResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[68]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5180,7 +5558,7 @@ func (x *RedoResponse) String() string {
 func (*RedoResponse) ProtoMessage() {}
 
 func (x *RedoResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[68]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5193,7 +5571,7 @@ func (x *RedoResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedoResponse.ProtoReflect.Descriptor instead.
 func (*RedoResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{68}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *RedoResponse) GetRefusals() []*RedoResponse_Refusal {
@@ -5250,7 +5628,7 @@ type LastChange struct {
 
 func (x *LastChange) Reset() {
 	*x = LastChange{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[69]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5262,7 +5640,7 @@ func (x *LastChange) String() string {
 func (*LastChange) ProtoMessage() {}
 
 func (x *LastChange) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[69]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5275,7 +5653,7 @@ func (x *LastChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastChange.ProtoReflect.Descriptor instead.
 func (*LastChange) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{69}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *LastChange) GetSerial() uint64 {
@@ -5302,7 +5680,7 @@ type ReleaseWithdrawalsRequest struct {
 
 func (x *ReleaseWithdrawalsRequest) Reset() {
 	*x = ReleaseWithdrawalsRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[70]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5314,7 +5692,7 @@ func (x *ReleaseWithdrawalsRequest) String() string {
 func (*ReleaseWithdrawalsRequest) ProtoMessage() {}
 
 func (x *ReleaseWithdrawalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[70]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5327,7 +5705,7 @@ func (x *ReleaseWithdrawalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseWithdrawalsRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseWithdrawalsRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{70}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *ReleaseWithdrawalsRequest) GetOnlyIfRedone() bool {
@@ -5345,7 +5723,7 @@ type ReleaseWithdrawalsResponse struct {
 
 func (x *ReleaseWithdrawalsResponse) Reset() {
 	*x = ReleaseWithdrawalsResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[71]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5357,7 +5735,7 @@ func (x *ReleaseWithdrawalsResponse) String() string {
 func (*ReleaseWithdrawalsResponse) ProtoMessage() {}
 
 func (x *ReleaseWithdrawalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[71]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5370,7 +5748,7 @@ func (x *ReleaseWithdrawalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseWithdrawalsResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseWithdrawalsResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{71}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{77}
 }
 
 type ResumeRequest struct {
@@ -5381,7 +5759,7 @@ type ResumeRequest struct {
 
 func (x *ResumeRequest) Reset() {
 	*x = ResumeRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[72]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5393,7 +5771,7 @@ func (x *ResumeRequest) String() string {
 func (*ResumeRequest) ProtoMessage() {}
 
 func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[72]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5406,7 +5784,7 @@ func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeRequest.ProtoReflect.Descriptor instead.
 func (*ResumeRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{72}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{78}
 }
 
 type ResumeResponse struct {
@@ -5420,7 +5798,7 @@ type ResumeResponse struct {
 
 func (x *ResumeResponse) Reset() {
 	*x = ResumeResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[73]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5432,7 +5810,7 @@ func (x *ResumeResponse) String() string {
 func (*ResumeResponse) ProtoMessage() {}
 
 func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[73]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5445,7 +5823,7 @@ func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeResponse.ProtoReflect.Descriptor instead.
 func (*ResumeResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{73}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *ResumeResponse) GetWithdrawalsHeld() bool {
@@ -5473,7 +5851,7 @@ type AwaitArchiveRequest struct {
 
 func (x *AwaitArchiveRequest) Reset() {
 	*x = AwaitArchiveRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[74]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5485,7 +5863,7 @@ func (x *AwaitArchiveRequest) String() string {
 func (*AwaitArchiveRequest) ProtoMessage() {}
 
 func (x *AwaitArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[74]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5498,7 +5876,7 @@ func (x *AwaitArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitArchiveRequest.ProtoReflect.Descriptor instead.
 func (*AwaitArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{74}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *AwaitArchiveRequest) GetCount() uint64 {
@@ -5523,7 +5901,7 @@ type AwaitArchiveResponse struct {
 
 func (x *AwaitArchiveResponse) Reset() {
 	*x = AwaitArchiveResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[75]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5535,7 +5913,7 @@ func (x *AwaitArchiveResponse) String() string {
 func (*AwaitArchiveResponse) ProtoMessage() {}
 
 func (x *AwaitArchiveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[75]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5548,7 +5926,7 @@ func (x *AwaitArchiveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitArchiveResponse.ProtoReflect.Descriptor instead.
 func (*AwaitArchiveResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{75}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{81}
 }
 
 type ListRevokedRequest struct {
@@ -5559,7 +5937,7 @@ type ListRevokedRequest struct {
 
 func (x *ListRevokedRequest) Reset() {
 	*x = ListRevokedRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[76]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5571,7 +5949,7 @@ func (x *ListRevokedRequest) String() string {
 func (*ListRevokedRequest) ProtoMessage() {}
 
 func (x *ListRevokedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[76]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5584,7 +5962,7 @@ func (x *ListRevokedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevokedRequest.ProtoReflect.Descriptor instead.
 func (*ListRevokedRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{76}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{82}
 }
 
 type ListRevokedResponse struct {
@@ -5596,7 +5974,7 @@ type ListRevokedResponse struct {
 
 func (x *ListRevokedResponse) Reset() {
 	*x = ListRevokedResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[77]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5608,7 +5986,7 @@ func (x *ListRevokedResponse) String() string {
 func (*ListRevokedResponse) ProtoMessage() {}
 
 func (x *ListRevokedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[77]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5621,7 +5999,7 @@ func (x *ListRevokedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevokedResponse.ProtoReflect.Descriptor instead.
 func (*ListRevokedResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{77}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *ListRevokedResponse) GetRevoked() []*Holder {
@@ -5639,7 +6017,7 @@ type GetNodeRequest struct {
 
 func (x *GetNodeRequest) Reset() {
 	*x = GetNodeRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[78]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5651,7 +6029,7 @@ func (x *GetNodeRequest) String() string {
 func (*GetNodeRequest) ProtoMessage() {}
 
 func (x *GetNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[78]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5664,7 +6042,7 @@ func (x *GetNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{78}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{84}
 }
 
 type GetNodeResponse struct {
@@ -5696,7 +6074,7 @@ type GetNodeResponse struct {
 
 func (x *GetNodeResponse) Reset() {
 	*x = GetNodeResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[79]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5708,7 +6086,7 @@ func (x *GetNodeResponse) String() string {
 func (*GetNodeResponse) ProtoMessage() {}
 
 func (x *GetNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[79]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5721,7 +6099,7 @@ func (x *GetNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeResponse.ProtoReflect.Descriptor instead.
 func (*GetNodeResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{79}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *GetNodeResponse) GetName() string {
@@ -5823,7 +6201,7 @@ type GetVersionsRequest struct {
 
 func (x *GetVersionsRequest) Reset() {
 	*x = GetVersionsRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[80]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5835,7 +6213,7 @@ func (x *GetVersionsRequest) String() string {
 func (*GetVersionsRequest) ProtoMessage() {}
 
 func (x *GetVersionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[80]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5848,7 +6226,7 @@ func (x *GetVersionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVersionsRequest.ProtoReflect.Descriptor instead.
 func (*GetVersionsRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{80}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{86}
 }
 
 type RaiseVersionRequest struct {
@@ -5860,7 +6238,7 @@ type RaiseVersionRequest struct {
 
 func (x *RaiseVersionRequest) Reset() {
 	*x = RaiseVersionRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[81]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5872,7 +6250,7 @@ func (x *RaiseVersionRequest) String() string {
 func (*RaiseVersionRequest) ProtoMessage() {}
 
 func (x *RaiseVersionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[81]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5885,7 +6263,7 @@ func (x *RaiseVersionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseVersionRequest.ProtoReflect.Descriptor instead.
 func (*RaiseVersionRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{81}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *RaiseVersionRequest) GetVersion() uint32 {
@@ -5907,7 +6285,7 @@ type Versions struct {
 
 func (x *Versions) Reset() {
 	*x = Versions{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[82]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5919,7 +6297,7 @@ func (x *Versions) String() string {
 func (*Versions) ProtoMessage() {}
 
 func (x *Versions) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[82]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5932,7 +6310,7 @@ func (x *Versions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Versions.ProtoReflect.Descriptor instead.
 func (*Versions) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{82}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *Versions) GetActive() uint32 {
@@ -5962,7 +6340,7 @@ type Activity_Usage struct {
 
 func (x *Activity_Usage) Reset() {
 	*x = Activity_Usage{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[83]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5974,7 +6352,7 @@ func (x *Activity_Usage) String() string {
 func (*Activity_Usage) ProtoMessage() {}
 
 func (x *Activity_Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[83]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6021,7 +6399,7 @@ type ListWithdrawalsResponse_Withdrawal struct {
 
 func (x *ListWithdrawalsResponse_Withdrawal) Reset() {
 	*x = ListWithdrawalsResponse_Withdrawal{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[84]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6033,7 +6411,7 @@ func (x *ListWithdrawalsResponse_Withdrawal) String() string {
 func (*ListWithdrawalsResponse_Withdrawal) ProtoMessage() {}
 
 func (x *ListWithdrawalsResponse_Withdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[84]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6046,7 +6424,7 @@ func (x *ListWithdrawalsResponse_Withdrawal) ProtoReflect() protoreflect.Message
 
 // Deprecated: Use ListWithdrawalsResponse_Withdrawal.ProtoReflect.Descriptor instead.
 func (*ListWithdrawalsResponse_Withdrawal) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{27, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{33, 0}
 }
 
 func (x *ListWithdrawalsResponse_Withdrawal) GetRequestId() string {
@@ -6088,7 +6466,7 @@ type BuyBooksRequest_Order struct {
 
 func (x *BuyBooksRequest_Order) Reset() {
 	*x = BuyBooksRequest_Order{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[85]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6100,7 +6478,7 @@ func (x *BuyBooksRequest_Order) String() string {
 func (*BuyBooksRequest_Order) ProtoMessage() {}
 
 func (x *BuyBooksRequest_Order) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[85]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6113,7 +6491,7 @@ func (x *BuyBooksRequest_Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyBooksRequest_Order.ProtoReflect.Descriptor instead.
 func (*BuyBooksRequest_Order) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{47, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{53, 0}
 }
 
 func (x *BuyBooksRequest_Order) GetId() []byte {
@@ -6206,7 +6584,7 @@ type BuyBooksResponse_Sale struct {
 
 func (x *BuyBooksResponse_Sale) Reset() {
 	*x = BuyBooksResponse_Sale{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[86]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6218,7 +6596,7 @@ func (x *BuyBooksResponse_Sale) String() string {
 func (*BuyBooksResponse_Sale) ProtoMessage() {}
 
 func (x *BuyBooksResponse_Sale) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[86]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6231,7 +6609,7 @@ func (x *BuyBooksResponse_Sale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyBooksResponse_Sale.ProtoReflect.Descriptor instead.
 func (*BuyBooksResponse_Sale) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{48, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{54, 0}
 }
 
 func (x *BuyBooksResponse_Sale) GetBook() []byte {
@@ -6287,7 +6665,7 @@ type BuyBooksResponse_Balance struct {
 
 func (x *BuyBooksResponse_Balance) Reset() {
 	*x = BuyBooksResponse_Balance{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[87]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6299,7 +6677,7 @@ func (x *BuyBooksResponse_Balance) String() string {
 func (*BuyBooksResponse_Balance) ProtoMessage() {}
 
 func (x *BuyBooksResponse_Balance) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[87]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6312,7 +6690,7 @@ func (x *BuyBooksResponse_Balance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyBooksResponse_Balance.ProtoReflect.Descriptor instead.
 func (*BuyBooksResponse_Balance) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{48, 1}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{54, 1}
 }
 
 func (x *BuyBooksResponse_Balance) GetDeposit() uint64 {
@@ -6340,7 +6718,7 @@ type ReportRequest_Voids struct {
 
 func (x *ReportRequest_Voids) Reset() {
 	*x = ReportRequest_Voids{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[88]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6352,7 +6730,7 @@ func (x *ReportRequest_Voids) String() string {
 func (*ReportRequest_Voids) ProtoMessage() {}
 
 func (x *ReportRequest_Voids) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[88]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6365,7 +6743,7 @@ func (x *ReportRequest_Voids) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest_Voids.ProtoReflect.Descriptor instead.
 func (*ReportRequest_Voids) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{53, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{59, 0}
 }
 
 func (x *ReportRequest_Voids) GetBook() []byte {
@@ -6393,7 +6771,7 @@ type ReportRequest_Passed struct {
 
 func (x *ReportRequest_Passed) Reset() {
 	*x = ReportRequest_Passed{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[89]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6405,7 +6783,7 @@ func (x *ReportRequest_Passed) String() string {
 func (*ReportRequest_Passed) ProtoMessage() {}
 
 func (x *ReportRequest_Passed) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[89]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6418,7 +6796,7 @@ func (x *ReportRequest_Passed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest_Passed.ProtoReflect.Descriptor instead.
 func (*ReportRequest_Passed) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{53, 1}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{59, 1}
 }
 
 func (x *ReportRequest_Passed) GetWorker() []byte {
@@ -6446,7 +6824,7 @@ type ReportRequest_WorkerTally struct {
 
 func (x *ReportRequest_WorkerTally) Reset() {
 	*x = ReportRequest_WorkerTally{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[90]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6458,7 +6836,7 @@ func (x *ReportRequest_WorkerTally) String() string {
 func (*ReportRequest_WorkerTally) ProtoMessage() {}
 
 func (x *ReportRequest_WorkerTally) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[90]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6471,7 +6849,7 @@ func (x *ReportRequest_WorkerTally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest_WorkerTally.ProtoReflect.Descriptor instead.
 func (*ReportRequest_WorkerTally) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{53, 2}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{59, 2}
 }
 
 func (x *ReportRequest_WorkerTally) GetWorker() []byte {
@@ -6500,7 +6878,7 @@ type Change_Payout struct {
 
 func (x *Change_Payout) Reset() {
 	*x = Change_Payout{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[93]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6512,7 +6890,7 @@ func (x *Change_Payout) String() string {
 func (*Change_Payout) ProtoMessage() {}
 
 func (x *Change_Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[93]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6525,7 +6903,7 @@ func (x *Change_Payout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Payout.ProtoReflect.Descriptor instead.
 func (*Change_Payout) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{65, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{71, 0}
 }
 
 func (x *Change_Payout) GetAccount() string {
@@ -6569,7 +6947,7 @@ type Change_Edit struct {
 
 func (x *Change_Edit) Reset() {
 	*x = Change_Edit{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[94]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6581,7 +6959,7 @@ func (x *Change_Edit) String() string {
 func (*Change_Edit) ProtoMessage() {}
 
 func (x *Change_Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[94]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6594,7 +6972,7 @@ func (x *Change_Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Edit.ProtoReflect.Descriptor instead.
 func (*Change_Edit) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{65, 1}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{71, 1}
 }
 
 func (x *Change_Edit) GetRecord() isChange_Edit_Record {
@@ -6685,7 +7063,7 @@ type Change_Prize struct {
 
 func (x *Change_Prize) Reset() {
 	*x = Change_Prize{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[95]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6697,7 +7075,7 @@ func (x *Change_Prize) String() string {
 func (*Change_Prize) ProtoMessage() {}
 
 func (x *Change_Prize) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[95]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6710,7 +7088,7 @@ func (x *Change_Prize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Prize.ProtoReflect.Descriptor instead.
 func (*Change_Prize) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{65, 2}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{71, 2}
 }
 
 func (x *Change_Prize) GetBook() []byte {
@@ -6782,7 +7160,7 @@ type Change_HeldPrize struct {
 
 func (x *Change_HeldPrize) Reset() {
 	*x = Change_HeldPrize{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[96]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6794,7 +7172,7 @@ func (x *Change_HeldPrize) String() string {
 func (*Change_HeldPrize) ProtoMessage() {}
 
 func (x *Change_HeldPrize) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[96]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6807,7 +7185,7 @@ func (x *Change_HeldPrize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_HeldPrize.ProtoReflect.Descriptor instead.
 func (*Change_HeldPrize) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{65, 3}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{71, 3}
 }
 
 func (x *Change_HeldPrize) GetBook() *Book {
@@ -6842,7 +7220,7 @@ type Change_Convict struct {
 
 func (x *Change_Convict) Reset() {
 	*x = Change_Convict{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[97]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6854,7 +7232,7 @@ func (x *Change_Convict) String() string {
 func (*Change_Convict) ProtoMessage() {}
 
 func (x *Change_Convict) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[97]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6867,7 +7245,7 @@ func (x *Change_Convict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Convict.ProtoReflect.Descriptor instead.
 func (*Change_Convict) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{65, 4}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{71, 4}
 }
 
 func (x *Change_Convict) GetConviction() *Conviction {
@@ -6897,7 +7275,7 @@ type Change_Work struct {
 
 func (x *Change_Work) Reset() {
 	*x = Change_Work{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[98]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6909,7 +7287,7 @@ func (x *Change_Work) String() string {
 func (*Change_Work) ProtoMessage() {}
 
 func (x *Change_Work) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[98]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6922,7 +7300,7 @@ func (x *Change_Work) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Work.ProtoReflect.Descriptor instead.
 func (*Change_Work) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{65, 5}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{71, 5}
 }
 
 func (x *Change_Work) GetOperator() string {
@@ -6957,7 +7335,7 @@ type Change_Lives struct {
 
 func (x *Change_Lives) Reset() {
 	*x = Change_Lives{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[99]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6969,7 +7347,7 @@ func (x *Change_Lives) String() string {
 func (*Change_Lives) ProtoMessage() {}
 
 func (x *Change_Lives) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[99]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6982,7 +7360,7 @@ func (x *Change_Lives) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Lives.ProtoReflect.Descriptor instead.
 func (*Change_Lives) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{65, 6}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{71, 6}
 }
 
 func (x *Change_Lives) GetLives() []*Life {
@@ -7010,7 +7388,7 @@ type Life_Gap struct {
 
 func (x *Life_Gap) Reset() {
 	*x = Life_Gap{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[101]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[108]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7022,7 +7400,7 @@ func (x *Life_Gap) String() string {
 func (*Life_Gap) ProtoMessage() {}
 
 func (x *Life_Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[101]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[108]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7035,7 +7413,7 @@ func (x *Life_Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Life_Gap.ProtoReflect.Descriptor instead.
 func (*Life_Gap) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{66, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{72, 0}
 }
 
 func (x *Life_Gap) GetFirst() uint64 {
@@ -7063,7 +7441,7 @@ type RedoResponse_Refusal struct {
 
 func (x *RedoResponse_Refusal) Reset() {
 	*x = RedoResponse_Refusal{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[102]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[109]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7075,7 +7453,7 @@ func (x *RedoResponse_Refusal) String() string {
 func (*RedoResponse_Refusal) ProtoMessage() {}
 
 func (x *RedoResponse_Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[102]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[109]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7088,7 +7466,7 @@ func (x *RedoResponse_Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedoResponse_Refusal.ProtoReflect.Descriptor instead.
 func (*RedoResponse_Refusal) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{68, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{74, 0}
 }
 
 func (x *RedoResponse_Refusal) GetIndex() uint32 {
@@ -7120,7 +7498,7 @@ type GetNodeResponse_Group struct {
 
 func (x *GetNodeResponse_Group) Reset() {
 	*x = GetNodeResponse_Group{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[105]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[112]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7132,7 +7510,7 @@ func (x *GetNodeResponse_Group) String() string {
 func (*GetNodeResponse_Group) ProtoMessage() {}
 
 func (x *GetNodeResponse_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[105]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[112]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7145,7 +7523,7 @@ func (x *GetNodeResponse_Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeResponse_Group.ProtoReflect.Descriptor instead.
 func (*GetNodeResponse_Group) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{79, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{85, 0}
 }
 
 func (x *GetNodeResponse_Group) GetId() uint32 {
@@ -7197,7 +7575,7 @@ type GetNodeResponse_Archive struct {
 
 func (x *GetNodeResponse_Archive) Reset() {
 	*x = GetNodeResponse_Archive{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[106]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[113]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7209,7 +7587,7 @@ func (x *GetNodeResponse_Archive) String() string {
 func (*GetNodeResponse_Archive) ProtoMessage() {}
 
 func (x *GetNodeResponse_Archive) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[106]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[113]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7222,7 +7600,7 @@ func (x *GetNodeResponse_Archive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeResponse_Archive.ProtoReflect.Descriptor instead.
 func (*GetNodeResponse_Archive) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{79, 1}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{85, 1}
 }
 
 func (x *GetNodeResponse_Archive) GetSharesDisk() bool {
@@ -7264,7 +7642,7 @@ type Versions_Node struct {
 
 func (x *Versions_Node) Reset() {
 	*x = Versions_Node{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[107]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[114]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7276,7 +7654,7 @@ func (x *Versions_Node) String() string {
 func (*Versions_Node) ProtoMessage() {}
 
 func (x *Versions_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[107]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[114]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7289,7 +7667,7 @@ func (x *Versions_Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Versions_Node.ProtoReflect.Descriptor instead.
 func (*Versions_Node) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{82, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{88, 0}
 }
 
 func (x *Versions_Node) GetRole() string {
@@ -7346,7 +7724,7 @@ var File_tombola_v1_ledger_proto protoreflect.FileDescriptor
 const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"\x17tombola/v1/ledger.proto\x12\n" +
-	"tombola.v1\x1a tombola/options/v1/options.proto\x1a\x17tombola/v1/docket.proto\x1a\x15tombola/v1/fund.proto\x1a\x17tombola/v1/ingest.proto\x1a\x18tombola/v1/records.proto\"q\n" +
+	"tombola.v1\x1a tombola/options/v1/options.proto\x1a\x19tombola/v1/audience.proto\x1a\x17tombola/v1/docket.proto\x1a\x15tombola/v1/fund.proto\x1a\x17tombola/v1/ingest.proto\x1a\x18tombola/v1/records.proto\"q\n" +
 	"\x14CreateAccountRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\fR\x05owner\x12\x19\n" +
@@ -7389,7 +7767,7 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"[\n" +
 	"\x14ListAccountsResponse\x12/\n" +
 	"\baccounts\x18\x01 \x03(\v2\x13.tombola.v1.AccountR\baccounts\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\tR\x04next\"\xb8\x02\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\"\xeb\x02\n" +
 	"\x14CreateChannelRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x1e\n" +
@@ -7399,9 +7777,10 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x0fstream_key_hash\x18\x04 \x01(\fR\rstreamKeyHash\x12+\n" +
 	"\x06ladder\x18\x05 \x03(\v2\x13.tombola.v1.ProfileR\x06ladder\x127\n" +
 	"\bsettings\x18\x06 \x01(\v2\x1b.tombola.v1.ChannelSettingsR\bsettings\x12\x1b\n" +
-	"\tas_tenant\x18\a \x01(\bR\basTenant\x12\x1e\n" +
+	"\tas_tenant\x18\a \x01(\bR\basTenant\x121\n" +
+	"\x11imported_key_hash\x18\xca\x02 \x01(\fB\x04\x88\xb5\x18\bR\x0fimportedKeyHash\x12\x1e\n" +
 	"\x04cell\x18\x90\x03 \x01(\rB\x04\x88\xb5\x18\bH\x00R\x04cell\x88\x01\x01B\a\n" +
-	"\x05_cell\"\xad\x04\n" +
+	"\x05_cell\"\xb0\x05\n" +
 	"\x14UpdateChannelRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
@@ -7409,7 +7788,11 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x0fstream_key_hash\x18\x03 \x01(\fR\rstreamKeyHash\x12+\n" +
 	"\x06ladder\x18\x04 \x03(\v2\x13.tombola.v1.ProfileR\x06ladder\x127\n" +
 	"\bsettings\x18\x05 \x01(\v2\x1b.tombola.v1.ChannelSettingsR\bsettings\x12!\n" +
-	"\tsuspended\x18\x06 \x01(\bH\x00R\tsuspended\x88\x01\x01\x12\x10\n" +
+	"\tsuspended\x18\x06 \x01(\bH\x00R\tsuspended\x88\x01\x01\x12=\n" +
+	"\n" +
+	"moderation\x18\xca\x02 \x01(\v2\x16.tombola.v1.ModerationB\x04\x88\xb5\x18\bR\n" +
+	"moderation\x12B\n" +
+	"\frevoke_token\x18\xcb\x02 \x01(\v2\x18.tombola.v1.RevokedTokenB\x04\x88\xb5\x18\bR\vrevokeToken\x12\x10\n" +
 	"\x03end\x18\a \x01(\bR\x03end\x12\x16\n" +
 	"\x06delete\x18\b \x01(\bR\x06delete\x12\x1b\n" +
 	"\tas_tenant\x18\t \x01(\bR\basTenant\x120\n" +
@@ -7434,7 +7817,7 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"activities\x18\x04 \x03(\v2\x14.tombola.v1.ActivityR\n" +
 	"activities\x12,\n" +
-	"\aingests\x18n \x03(\v2\x12.tombola.v1.IngestR\aingests\"\xc1\x03\n" +
+	"\aingests\x18n \x03(\v2\x12.tombola.v1.IngestR\aingests\"\xf4\x03\n" +
 	"\bActivity\x12\x1c\n" +
 	"\tbroadcast\x18\x01 \x01(\x04R\tbroadcast\x12\x15\n" +
 	"\x06on_air\x18\x02 \x01(\bR\x05onAir\x12#\n" +
@@ -7443,13 +7826,19 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x05usage\x18\x05 \x03(\v2\x1a.tombola.v1.Activity.UsageR\x05usage\x12+\n" +
 	"\x11account_suspended\x18\x06 \x01(\bR\x10accountSuspended\x122\n" +
 	"\x06latest\x18\a \x01(\v2\x1a.tombola.v1.Activity.UsageR\x06latest\x12&\n" +
-	"\x0fstarted_unix_ms\x18\b \x01(\x04R\rstartedUnixMs\x12\"\n" +
+	"\x0fstarted_unix_ms\x18\b \x01(\x04R\rstartedUnixMs\x121\n" +
+	"\baudience\x18\xca\x02 \x01(\v2\x14.tombola.v1.AudienceR\baudience\x12\"\n" +
 	"\freconnecting\x18F \x01(\bR\freconnecting\x12%\n" +
 	"\x0ecell_is_silent\x18\x90\x03 \x01(\bR\fcellIsSilent\x1aA\n" +
 	"\x05Usage\x12\x12\n" +
 	"\x04hour\x18\x01 \x01(\rR\x04hour\x12\x0e\n" +
 	"\x02ms\x18\x02 \x01(\x04R\x02ms\x12\x14\n" +
-	"\x05price\x18\x03 \x01(\x04R\x05price\"F\n" +
+	"\x05price\x18\x03 \x01(\x04R\x05price\"3\n" +
+	"\x17GetChannelLabelsRequest\x12\x18\n" +
+	"\achannel\x18\x01 \x01(\tR\achannel\"=\n" +
+	"\rChannelLabels\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x12\n" +
+	"\x04meta\x18\x02 \x01(\tR\x04meta\"F\n" +
 	"\x16GetSlatePictureRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\"5\n" +
@@ -7471,7 +7860,7 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12\x16\n" +
 	"\x06amount\x18\x03 \x01(\x04R\x06amount\"0\n" +
 	"\x12GetOperatorRequest\x12\x1a\n" +
-	"\boperator\x18\x01 \x01(\tR\boperator\"\xf2\x03\n" +
+	"\boperator\x18\x01 \x01(\tR\boperator\"\xa1\x04\n" +
 	"\x13GetOperatorResponse\x120\n" +
 	"\boperator\x18\x01 \x01(\v2\x14.tombola.v1.OperatorR\boperator\x12,\n" +
 	"\aworkers\x18\x02 \x03(\v2\x12.tombola.v1.WorkerR\aworkers\x12,\n" +
@@ -7484,11 +7873,24 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\tunlocking\x18\t \x03(\v2\x15.tombola.v1.UnlockingR\tunlocking\x12)\n" +
 	"\x10withdrawals_held\x18\n" +
 	" \x01(\bR\x0fwithdrawalsHeld\x12+\n" +
-	"\x05rates\x18\v \x03(\v2\x15.tombola.v1.RateCountR\x05rates\"Q\n" +
+	"\x05rates\x18\v \x03(\v2\x15.tombola.v1.RateCountR\x05rates\x12-\n" +
+	"\apayouts\x18\xca\x02 \x03(\v2\x12.tombola.v1.PayoutR\apayouts\"B\n" +
+	"\x14ListOperatorsRequest\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\tR\x05after\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"\x86\x01\n" +
+	"\x15ListOperatorsResponse\x122\n" +
+	"\toperators\x18\x01 \x03(\v2\x14.tombola.v1.OperatorR\toperators\x12%\n" +
+	"\x0eactive_workers\x18\x02 \x03(\rR\ractiveWorkers\x12\x12\n" +
+	"\x04next\x18\x03 \x01(\tR\x04next\"7\n" +
+	"\x12ListPayoutsRequest\x12!\n" +
+	"\fafter_serial\x18\x01 \x01(\x04R\vafterSerial\"C\n" +
+	"\x13ListPayoutsResponse\x12,\n" +
+	"\apayouts\x18\x01 \x03(\v2\x12.tombola.v1.PayoutR\apayouts\"w\n" +
 	"\tUnlocking\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x04R\x06amount\x12\x16\n" +
-	"\x06worker\x18\x03 \x01(\fR\x06worker\"9\n" +
+	"\x06worker\x18\x03 \x01(\fR\x06worker\x12$\n" +
+	"\rwithdrawal_id\x18\xca\x02 \x01(\tR\fwithdrawalId\"9\n" +
 	"\tRateCount\x12\x12\n" +
 	"\x04rate\x18\x01 \x01(\rR\x04rate\x12\x18\n" +
 	"\aworkers\x18\x02 \x01(\rR\aworkers\"l\n" +
@@ -7587,7 +7989,7 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x0fRenewRunRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\fR\x03run\"4\n" +
 	"\x10RenewRunResponse\x12 \n" +
-	"\vcertificate\x18\x01 \x01(\fR\vcertificate\"\x93\x03\n" +
+	"\vcertificate\x18\x01 \x01(\fR\vcertificate\"\xc4\x03\n" +
 	"\vSyncRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
@@ -7595,7 +7997,8 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\flife_unix_ms\x18\x03 \x01(\x03R\n" +
 	"lifeUnixMs\x12!\n" +
 	"\fmax_channels\x18\x04 \x01(\rR\vmaxChannels\x12\x1a\n" +
-	"\bchannels\x18\x05 \x03(\tR\bchannels\x125\n" +
+	"\bchannels\x18\x05 \x03(\tR\bchannels\x12/\n" +
+	"\x13imported_key_hashes\x18\xca\x02 \x03(\fR\x11importedKeyHashes\x125\n" +
 	"\bdisputes\x18\x1e \x01(\v2\x19.tombola.v1.DisputeCursorR\bdisputes\x12!\n" +
 	"\flink_address\x182 \x01(\tR\vlinkAddress\x12,\n" +
 	"\x0fvouched_version\x183 \x01(\x04H\x00R\x0evouchedVersion\x88\x01\x01\x12\x1f\n" +
@@ -7693,12 +8096,12 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x0eReportResponse\x12\x19\n" +
 	"\btoo_late\x18\x01 \x03(\fR\atooLate\x12\x18\n" +
 	"\arefused\x18\x02 \x03(\fR\arefused\x125\n" +
-	"\x13standby_handed_over\x18\xc8\x01 \x01(\x04B\x04\x88\xb5\x18\bR\x11standbyHandedOver\"i\n" +
+	"\x13standby_handed_over\x18\xc8\x01 \x01(\x04B\x04\x88\xb5\x18\bR\x11standbyHandedOver\"\x88\x01\n" +
 	"\x0eInspectRequest\x12\x14\n" +
 	"\x05books\x18\x01 \x01(\bR\x05books\x12\x1a\n" +
 	"\bchannels\x18\x02 \x01(\bR\bchannels\x12%\n" +
-	"\x0egateways_heard\x18F \x01(\bR\rgatewaysHeard\"\x8e\n" +
-	"\n" +
+	"\x0egateways_heard\x18F \x01(\bR\rgatewaysHeard\x12\x1d\n" +
+	"\taudiences\x18\xca\x02 \x01(\bR\taudiences\"\xad\v\n" +
 	"\x0fInspectResponse\x12'\n" +
 	"\x05rules\x18\x01 \x01(\v2\x11.tombola.v1.RulesR\x05rules\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12/\n" +
@@ -7725,14 +8128,18 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\acallers\x18\x82\x01 \x03(\v2\x12.tombola.v1.HolderR\acallers\x126\n" +
 	"\aarrears\x18\xbe\x01 \x03(\v2\x1b.tombola.v1.BuyBooksRequestR\aarrears\x12\x16\n" +
 	"\x06paused\x18\x11 \x01(\bR\x06paused\x12$\n" +
-	"\x0ebackup_unix_ms\x18\x12 \x01(\x03R\fbackupUnixMs\x12'\n" +
+	"\x0ebackup_unix_ms\x18\x12 \x01(\x03R\fbackupUnixMs\x12I\n" +
+	"\taudiences\x18\xca\x02 \x03(\v2*.tombola.v1.InspectResponse.AudiencesEntryR\taudiences\x12'\n" +
 	"\x05cells\x18\x90\x03 \x03(\v2\x10.tombola.v1.CellR\x05cells\x1a:\n" +
 	"\fStandbyEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a@\n" +
 	"\x12GatewaysHeardEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"g\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aR\n" +
+	"\x0eAudiencesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
+	"\x05value\x18\x02 \x01(\v2\x14.tombola.v1.AudienceR\x05value:\x028\x01\"g\n" +
 	"\x14ApproveEngineRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x0e\n" +
@@ -7924,7 +8331,7 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"mismatched\x18\x06 \x01(\bR\n" +
 	"mismatched\x12\x17\n" +
-	"\amay_lag\x18\a \x01(\bR\x06mayLag2\xaf\x1e\n" +
+	"\amay_lag\x18\a \x01(\bR\x06mayLag2\xa9 \n" +
 	"\rLedgerService\x12F\n" +
 	"\rCreateAccount\x12 .tombola.v1.CreateAccountRequest\x1a\x13.tombola.v1.Account\x12B\n" +
 	"\vFundAccount\x12\x1e.tombola.v1.FundAccountRequest\x1a\x13.tombola.v1.Account\x12@\n" +
@@ -7943,10 +8350,13 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\rUpdateChannel\x12 .tombola.v1.UpdateChannelRequest\x1a\x13.tombola.v1.Channel\x12Q\n" +
 	"\fListChannels\x12\x1f.tombola.v1.ListChannelsRequest\x1a .tombola.v1.ListChannelsResponse\x12B\n" +
 	"\aPostCue\x12\x1a.tombola.v1.PostCueRequest\x1a\x1b.tombola.v1.PostCueResponse\x12Z\n" +
-	"\x0fGetSlatePicture\x12\".tombola.v1.GetSlatePictureRequest\x1a#.tombola.v1.GetSlatePictureResponse\x12I\n" +
+	"\x0fGetSlatePicture\x12\".tombola.v1.GetSlatePictureRequest\x1a#.tombola.v1.GetSlatePictureResponse\x12R\n" +
+	"\x10GetChannelLabels\x12#.tombola.v1.GetChannelLabelsRequest\x1a\x19.tombola.v1.ChannelLabels\x12I\n" +
 	"\x0eCreateOperator\x12!.tombola.v1.CreateOperatorRequest\x1a\x14.tombola.v1.Operator\x12E\n" +
 	"\fFundOperator\x12\x1f.tombola.v1.FundOperatorRequest\x1a\x14.tombola.v1.Operator\x12N\n" +
-	"\vGetOperator\x12\x1e.tombola.v1.GetOperatorRequest\x1a\x1f.tombola.v1.GetOperatorResponse\x12M\n" +
+	"\vGetOperator\x12\x1e.tombola.v1.GetOperatorRequest\x1a\x1f.tombola.v1.GetOperatorResponse\x12T\n" +
+	"\rListOperators\x12 .tombola.v1.ListOperatorsRequest\x1a!.tombola.v1.ListOperatorsResponse\x12N\n" +
+	"\vListPayouts\x12\x1e.tombola.v1.ListPayoutsRequest\x1a\x1f.tombola.v1.ListPayoutsResponse\x12M\n" +
 	"\x10WithdrawEarnings\x12#.tombola.v1.WithdrawEarningsRequest\x1a\x14.tombola.v1.Operator\x12?\n" +
 	"\n" +
 	"JoinWorker\x12\x1d.tombola.v1.JoinWorkerRequest\x1a\x12.tombola.v1.Worker\x12C\n" +
@@ -7998,7 +8408,7 @@ func file_tombola_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_tombola_v1_ledger_proto_rawDescData
 }
 
-var file_tombola_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 108)
+var file_tombola_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 115)
 var file_tombola_v1_ledger_proto_goTypes = []any{
 	(*CreateAccountRequest)(nil),               // 0: tombola.v1.CreateAccountRequest
 	(*FundAccountRequest)(nil),                 // 1: tombola.v1.FundAccountRequest
@@ -8013,366 +8423,391 @@ var file_tombola_v1_ledger_proto_goTypes = []any{
 	(*ListChannelsRequest)(nil),                // 10: tombola.v1.ListChannelsRequest
 	(*ListChannelsResponse)(nil),               // 11: tombola.v1.ListChannelsResponse
 	(*Activity)(nil),                           // 12: tombola.v1.Activity
-	(*GetSlatePictureRequest)(nil),             // 13: tombola.v1.GetSlatePictureRequest
-	(*GetSlatePictureResponse)(nil),            // 14: tombola.v1.GetSlatePictureResponse
-	(*PostCueRequest)(nil),                     // 15: tombola.v1.PostCueRequest
-	(*PostCueResponse)(nil),                    // 16: tombola.v1.PostCueResponse
-	(*CreateOperatorRequest)(nil),              // 17: tombola.v1.CreateOperatorRequest
-	(*FundOperatorRequest)(nil),                // 18: tombola.v1.FundOperatorRequest
-	(*GetOperatorRequest)(nil),                 // 19: tombola.v1.GetOperatorRequest
-	(*GetOperatorResponse)(nil),                // 20: tombola.v1.GetOperatorResponse
-	(*Unlocking)(nil),                          // 21: tombola.v1.Unlocking
-	(*RateCount)(nil),                          // 22: tombola.v1.RateCount
-	(*WithdrawEarningsRequest)(nil),            // 23: tombola.v1.WithdrawEarningsRequest
-	(*SetOperatorCellsRequest)(nil),            // 24: tombola.v1.SetOperatorCellsRequest
-	(*SetOperatorKeyRequest)(nil),              // 25: tombola.v1.SetOperatorKeyRequest
-	(*ListWithdrawalsRequest)(nil),             // 26: tombola.v1.ListWithdrawalsRequest
-	(*ListWithdrawalsResponse)(nil),            // 27: tombola.v1.ListWithdrawalsResponse
-	(*CancelWithdrawalRequest)(nil),            // 28: tombola.v1.CancelWithdrawalRequest
-	(*CancelWithdrawalResponse)(nil),           // 29: tombola.v1.CancelWithdrawalResponse
-	(*JoinWorkerRequest)(nil),                  // 30: tombola.v1.JoinWorkerRequest
-	(*RetireWorkerRequest)(nil),                // 31: tombola.v1.RetireWorkerRequest
-	(*PollRequest)(nil),                        // 32: tombola.v1.PollRequest
-	(*PollResponse)(nil),                       // 33: tombola.v1.PollResponse
-	(*RedeemRequest)(nil),                      // 34: tombola.v1.RedeemRequest
-	(*ConvictRequest)(nil),                     // 35: tombola.v1.ConvictRequest
-	(*WithdrawOutputRequest)(nil),              // 36: tombola.v1.WithdrawOutputRequest
-	(*WithdrawOutputResponse)(nil),             // 37: tombola.v1.WithdrawOutputResponse
-	(*OverturnRequest)(nil),                    // 38: tombola.v1.OverturnRequest
-	(*KeepEvidenceResponse)(nil),               // 39: tombola.v1.KeepEvidenceResponse
-	(*GetEvidenceRequest)(nil),                 // 40: tombola.v1.GetEvidenceRequest
-	(*StartRunRequest)(nil),                    // 41: tombola.v1.StartRunRequest
-	(*StartRunResponse)(nil),                   // 42: tombola.v1.StartRunResponse
-	(*RenewRunRequest)(nil),                    // 43: tombola.v1.RenewRunRequest
-	(*RenewRunResponse)(nil),                   // 44: tombola.v1.RenewRunResponse
-	(*SyncRequest)(nil),                        // 45: tombola.v1.SyncRequest
-	(*SyncResponse)(nil),                       // 46: tombola.v1.SyncResponse
-	(*BuyBooksRequest)(nil),                    // 47: tombola.v1.BuyBooksRequest
-	(*BuyBooksResponse)(nil),                   // 48: tombola.v1.BuyBooksResponse
-	(*Stub)(nil),                               // 49: tombola.v1.Stub
-	(*LodgeRequest)(nil),                       // 50: tombola.v1.LodgeRequest
-	(*EarnedDebt)(nil),                         // 51: tombola.v1.EarnedDebt
-	(*LodgeResponse)(nil),                      // 52: tombola.v1.LodgeResponse
-	(*ReportRequest)(nil),                      // 53: tombola.v1.ReportRequest
-	(*ReportResponse)(nil),                     // 54: tombola.v1.ReportResponse
-	(*InspectRequest)(nil),                     // 55: tombola.v1.InspectRequest
-	(*InspectResponse)(nil),                    // 56: tombola.v1.InspectResponse
-	(*ApproveEngineRequest)(nil),               // 57: tombola.v1.ApproveEngineRequest
-	(*RetireEngineRequest)(nil),                // 58: tombola.v1.RetireEngineRequest
-	(*Member)(nil),                             // 59: tombola.v1.Member
-	(*Members)(nil),                            // 60: tombola.v1.Members
-	(*ListMembersRequest)(nil),                 // 61: tombola.v1.ListMembersRequest
-	(*RemoveMemberRequest)(nil),                // 62: tombola.v1.RemoveMemberRequest
-	(*BackupRequest)(nil),                      // 63: tombola.v1.BackupRequest
-	(*BackupResponse)(nil),                     // 64: tombola.v1.BackupResponse
-	(*Change)(nil),                             // 65: tombola.v1.Change
-	(*Life)(nil),                               // 66: tombola.v1.Life
-	(*RedoRequest)(nil),                        // 67: tombola.v1.RedoRequest
-	(*RedoResponse)(nil),                       // 68: tombola.v1.RedoResponse
-	(*LastChange)(nil),                         // 69: tombola.v1.LastChange
-	(*ReleaseWithdrawalsRequest)(nil),          // 70: tombola.v1.ReleaseWithdrawalsRequest
-	(*ReleaseWithdrawalsResponse)(nil),         // 71: tombola.v1.ReleaseWithdrawalsResponse
-	(*ResumeRequest)(nil),                      // 72: tombola.v1.ResumeRequest
-	(*ResumeResponse)(nil),                     // 73: tombola.v1.ResumeResponse
-	(*AwaitArchiveRequest)(nil),                // 74: tombola.v1.AwaitArchiveRequest
-	(*AwaitArchiveResponse)(nil),               // 75: tombola.v1.AwaitArchiveResponse
-	(*ListRevokedRequest)(nil),                 // 76: tombola.v1.ListRevokedRequest
-	(*ListRevokedResponse)(nil),                // 77: tombola.v1.ListRevokedResponse
-	(*GetNodeRequest)(nil),                     // 78: tombola.v1.GetNodeRequest
-	(*GetNodeResponse)(nil),                    // 79: tombola.v1.GetNodeResponse
-	(*GetVersionsRequest)(nil),                 // 80: tombola.v1.GetVersionsRequest
-	(*RaiseVersionRequest)(nil),                // 81: tombola.v1.RaiseVersionRequest
-	(*Versions)(nil),                           // 82: tombola.v1.Versions
-	(*Activity_Usage)(nil),                     // 83: tombola.v1.Activity.Usage
-	(*ListWithdrawalsResponse_Withdrawal)(nil), // 84: tombola.v1.ListWithdrawalsResponse.Withdrawal
-	(*BuyBooksRequest_Order)(nil),              // 85: tombola.v1.BuyBooksRequest.Order
-	(*BuyBooksResponse_Sale)(nil),              // 86: tombola.v1.BuyBooksResponse.Sale
-	(*BuyBooksResponse_Balance)(nil),           // 87: tombola.v1.BuyBooksResponse.Balance
-	(*ReportRequest_Voids)(nil),                // 88: tombola.v1.ReportRequest.Voids
-	(*ReportRequest_Passed)(nil),               // 89: tombola.v1.ReportRequest.Passed
-	(*ReportRequest_WorkerTally)(nil),          // 90: tombola.v1.ReportRequest.WorkerTally
-	nil,                                        // 91: tombola.v1.InspectResponse.StandbyEntry
-	nil,                                        // 92: tombola.v1.InspectResponse.GatewaysHeardEntry
-	(*Change_Payout)(nil),                      // 93: tombola.v1.Change.Payout
-	(*Change_Edit)(nil),                        // 94: tombola.v1.Change.Edit
-	(*Change_Prize)(nil),                       // 95: tombola.v1.Change.Prize
-	(*Change_HeldPrize)(nil),                   // 96: tombola.v1.Change.HeldPrize
-	(*Change_Convict)(nil),                     // 97: tombola.v1.Change.Convict
-	(*Change_Work)(nil),                        // 98: tombola.v1.Change.Work
-	(*Change_Lives)(nil),                       // 99: tombola.v1.Change.Lives
-	nil,                                        // 100: tombola.v1.Change.Convict.RefundsEntry
-	(*Life_Gap)(nil),                           // 101: tombola.v1.Life.Gap
-	(*RedoResponse_Refusal)(nil),               // 102: tombola.v1.RedoResponse.Refusal
-	nil,                                        // 103: tombola.v1.RedoResponse.DebtsEntry
-	nil,                                        // 104: tombola.v1.RedoResponse.LastChangesEntry
-	(*GetNodeResponse_Group)(nil),              // 105: tombola.v1.GetNodeResponse.Group
-	(*GetNodeResponse_Archive)(nil),            // 106: tombola.v1.GetNodeResponse.Archive
-	(*Versions_Node)(nil),                      // 107: tombola.v1.Versions.Node
-	(*ChannelSettings)(nil),                    // 108: tombola.v1.ChannelSettings
-	(*Account)(nil),                            // 109: tombola.v1.Account
-	(*Profile)(nil),                            // 110: tombola.v1.Profile
-	(*Restream)(nil),                           // 111: tombola.v1.Restream
-	(*Channel)(nil),                            // 112: tombola.v1.Channel
-	(*Gateway)(nil),                            // 113: tombola.v1.Gateway
-	(*Ingest)(nil),                             // 114: tombola.v1.Ingest
-	(*Operator)(nil),                           // 115: tombola.v1.Operator
-	(*Worker)(nil),                             // 116: tombola.v1.Worker
-	(*Engine)(nil),                             // 117: tombola.v1.Engine
-	(*Rules)(nil),                              // 118: tombola.v1.Rules
-	(*Conviction)(nil),                         // 119: tombola.v1.Conviction
-	(*Day)(nil),                                // 120: tombola.v1.Day
-	(*Draw)(nil),                               // 121: tombola.v1.Draw
-	(*DisputeCursor)(nil),                      // 122: tombola.v1.DisputeCursor
-	(*Holder)(nil),                             // 123: tombola.v1.Holder
-	(*DisputeNews)(nil),                        // 124: tombola.v1.DisputeNews
-	(*Witnesses)(nil),                          // 125: tombola.v1.Witnesses
-	(*Cell)(nil),                               // 126: tombola.v1.Cell
-	(*Book)(nil),                               // 127: tombola.v1.Book
-	(*Fund)(nil),                               // 128: tombola.v1.Fund
-	(Book_Charge)(0),                           // 129: tombola.v1.Book.Charge
-	(*Slice)(nil),                              // 130: tombola.v1.Slice
-	(*Tally)(nil),                              // 131: tombola.v1.Tally
-	(*GetFundRequest)(nil),                     // 132: tombola.v1.GetFundRequest
-	(*UpdateFundRequest)(nil),                  // 133: tombola.v1.UpdateFundRequest
-	(*ReviewRefundsRequest)(nil),               // 134: tombola.v1.ReviewRefundsRequest
-	(*Evidence)(nil),                           // 135: tombola.v1.Evidence
-	(*JoinIngestRequest)(nil),                  // 136: tombola.v1.JoinIngestRequest
-	(*GetFundResponse)(nil),                    // 137: tombola.v1.GetFundResponse
-	(*Payment)(nil),                            // 138: tombola.v1.Payment
-	(*JoinIngestResponse)(nil),                 // 139: tombola.v1.JoinIngestResponse
+	(*GetChannelLabelsRequest)(nil),            // 13: tombola.v1.GetChannelLabelsRequest
+	(*ChannelLabels)(nil),                      // 14: tombola.v1.ChannelLabels
+	(*GetSlatePictureRequest)(nil),             // 15: tombola.v1.GetSlatePictureRequest
+	(*GetSlatePictureResponse)(nil),            // 16: tombola.v1.GetSlatePictureResponse
+	(*PostCueRequest)(nil),                     // 17: tombola.v1.PostCueRequest
+	(*PostCueResponse)(nil),                    // 18: tombola.v1.PostCueResponse
+	(*CreateOperatorRequest)(nil),              // 19: tombola.v1.CreateOperatorRequest
+	(*FundOperatorRequest)(nil),                // 20: tombola.v1.FundOperatorRequest
+	(*GetOperatorRequest)(nil),                 // 21: tombola.v1.GetOperatorRequest
+	(*GetOperatorResponse)(nil),                // 22: tombola.v1.GetOperatorResponse
+	(*ListOperatorsRequest)(nil),               // 23: tombola.v1.ListOperatorsRequest
+	(*ListOperatorsResponse)(nil),              // 24: tombola.v1.ListOperatorsResponse
+	(*ListPayoutsRequest)(nil),                 // 25: tombola.v1.ListPayoutsRequest
+	(*ListPayoutsResponse)(nil),                // 26: tombola.v1.ListPayoutsResponse
+	(*Unlocking)(nil),                          // 27: tombola.v1.Unlocking
+	(*RateCount)(nil),                          // 28: tombola.v1.RateCount
+	(*WithdrawEarningsRequest)(nil),            // 29: tombola.v1.WithdrawEarningsRequest
+	(*SetOperatorCellsRequest)(nil),            // 30: tombola.v1.SetOperatorCellsRequest
+	(*SetOperatorKeyRequest)(nil),              // 31: tombola.v1.SetOperatorKeyRequest
+	(*ListWithdrawalsRequest)(nil),             // 32: tombola.v1.ListWithdrawalsRequest
+	(*ListWithdrawalsResponse)(nil),            // 33: tombola.v1.ListWithdrawalsResponse
+	(*CancelWithdrawalRequest)(nil),            // 34: tombola.v1.CancelWithdrawalRequest
+	(*CancelWithdrawalResponse)(nil),           // 35: tombola.v1.CancelWithdrawalResponse
+	(*JoinWorkerRequest)(nil),                  // 36: tombola.v1.JoinWorkerRequest
+	(*RetireWorkerRequest)(nil),                // 37: tombola.v1.RetireWorkerRequest
+	(*PollRequest)(nil),                        // 38: tombola.v1.PollRequest
+	(*PollResponse)(nil),                       // 39: tombola.v1.PollResponse
+	(*RedeemRequest)(nil),                      // 40: tombola.v1.RedeemRequest
+	(*ConvictRequest)(nil),                     // 41: tombola.v1.ConvictRequest
+	(*WithdrawOutputRequest)(nil),              // 42: tombola.v1.WithdrawOutputRequest
+	(*WithdrawOutputResponse)(nil),             // 43: tombola.v1.WithdrawOutputResponse
+	(*OverturnRequest)(nil),                    // 44: tombola.v1.OverturnRequest
+	(*KeepEvidenceResponse)(nil),               // 45: tombola.v1.KeepEvidenceResponse
+	(*GetEvidenceRequest)(nil),                 // 46: tombola.v1.GetEvidenceRequest
+	(*StartRunRequest)(nil),                    // 47: tombola.v1.StartRunRequest
+	(*StartRunResponse)(nil),                   // 48: tombola.v1.StartRunResponse
+	(*RenewRunRequest)(nil),                    // 49: tombola.v1.RenewRunRequest
+	(*RenewRunResponse)(nil),                   // 50: tombola.v1.RenewRunResponse
+	(*SyncRequest)(nil),                        // 51: tombola.v1.SyncRequest
+	(*SyncResponse)(nil),                       // 52: tombola.v1.SyncResponse
+	(*BuyBooksRequest)(nil),                    // 53: tombola.v1.BuyBooksRequest
+	(*BuyBooksResponse)(nil),                   // 54: tombola.v1.BuyBooksResponse
+	(*Stub)(nil),                               // 55: tombola.v1.Stub
+	(*LodgeRequest)(nil),                       // 56: tombola.v1.LodgeRequest
+	(*EarnedDebt)(nil),                         // 57: tombola.v1.EarnedDebt
+	(*LodgeResponse)(nil),                      // 58: tombola.v1.LodgeResponse
+	(*ReportRequest)(nil),                      // 59: tombola.v1.ReportRequest
+	(*ReportResponse)(nil),                     // 60: tombola.v1.ReportResponse
+	(*InspectRequest)(nil),                     // 61: tombola.v1.InspectRequest
+	(*InspectResponse)(nil),                    // 62: tombola.v1.InspectResponse
+	(*ApproveEngineRequest)(nil),               // 63: tombola.v1.ApproveEngineRequest
+	(*RetireEngineRequest)(nil),                // 64: tombola.v1.RetireEngineRequest
+	(*Member)(nil),                             // 65: tombola.v1.Member
+	(*Members)(nil),                            // 66: tombola.v1.Members
+	(*ListMembersRequest)(nil),                 // 67: tombola.v1.ListMembersRequest
+	(*RemoveMemberRequest)(nil),                // 68: tombola.v1.RemoveMemberRequest
+	(*BackupRequest)(nil),                      // 69: tombola.v1.BackupRequest
+	(*BackupResponse)(nil),                     // 70: tombola.v1.BackupResponse
+	(*Change)(nil),                             // 71: tombola.v1.Change
+	(*Life)(nil),                               // 72: tombola.v1.Life
+	(*RedoRequest)(nil),                        // 73: tombola.v1.RedoRequest
+	(*RedoResponse)(nil),                       // 74: tombola.v1.RedoResponse
+	(*LastChange)(nil),                         // 75: tombola.v1.LastChange
+	(*ReleaseWithdrawalsRequest)(nil),          // 76: tombola.v1.ReleaseWithdrawalsRequest
+	(*ReleaseWithdrawalsResponse)(nil),         // 77: tombola.v1.ReleaseWithdrawalsResponse
+	(*ResumeRequest)(nil),                      // 78: tombola.v1.ResumeRequest
+	(*ResumeResponse)(nil),                     // 79: tombola.v1.ResumeResponse
+	(*AwaitArchiveRequest)(nil),                // 80: tombola.v1.AwaitArchiveRequest
+	(*AwaitArchiveResponse)(nil),               // 81: tombola.v1.AwaitArchiveResponse
+	(*ListRevokedRequest)(nil),                 // 82: tombola.v1.ListRevokedRequest
+	(*ListRevokedResponse)(nil),                // 83: tombola.v1.ListRevokedResponse
+	(*GetNodeRequest)(nil),                     // 84: tombola.v1.GetNodeRequest
+	(*GetNodeResponse)(nil),                    // 85: tombola.v1.GetNodeResponse
+	(*GetVersionsRequest)(nil),                 // 86: tombola.v1.GetVersionsRequest
+	(*RaiseVersionRequest)(nil),                // 87: tombola.v1.RaiseVersionRequest
+	(*Versions)(nil),                           // 88: tombola.v1.Versions
+	(*Activity_Usage)(nil),                     // 89: tombola.v1.Activity.Usage
+	(*ListWithdrawalsResponse_Withdrawal)(nil), // 90: tombola.v1.ListWithdrawalsResponse.Withdrawal
+	(*BuyBooksRequest_Order)(nil),              // 91: tombola.v1.BuyBooksRequest.Order
+	(*BuyBooksResponse_Sale)(nil),              // 92: tombola.v1.BuyBooksResponse.Sale
+	(*BuyBooksResponse_Balance)(nil),           // 93: tombola.v1.BuyBooksResponse.Balance
+	(*ReportRequest_Voids)(nil),                // 94: tombola.v1.ReportRequest.Voids
+	(*ReportRequest_Passed)(nil),               // 95: tombola.v1.ReportRequest.Passed
+	(*ReportRequest_WorkerTally)(nil),          // 96: tombola.v1.ReportRequest.WorkerTally
+	nil,                                        // 97: tombola.v1.InspectResponse.StandbyEntry
+	nil,                                        // 98: tombola.v1.InspectResponse.GatewaysHeardEntry
+	nil,                                        // 99: tombola.v1.InspectResponse.AudiencesEntry
+	(*Change_Payout)(nil),                      // 100: tombola.v1.Change.Payout
+	(*Change_Edit)(nil),                        // 101: tombola.v1.Change.Edit
+	(*Change_Prize)(nil),                       // 102: tombola.v1.Change.Prize
+	(*Change_HeldPrize)(nil),                   // 103: tombola.v1.Change.HeldPrize
+	(*Change_Convict)(nil),                     // 104: tombola.v1.Change.Convict
+	(*Change_Work)(nil),                        // 105: tombola.v1.Change.Work
+	(*Change_Lives)(nil),                       // 106: tombola.v1.Change.Lives
+	nil,                                        // 107: tombola.v1.Change.Convict.RefundsEntry
+	(*Life_Gap)(nil),                           // 108: tombola.v1.Life.Gap
+	(*RedoResponse_Refusal)(nil),               // 109: tombola.v1.RedoResponse.Refusal
+	nil,                                        // 110: tombola.v1.RedoResponse.DebtsEntry
+	nil,                                        // 111: tombola.v1.RedoResponse.LastChangesEntry
+	(*GetNodeResponse_Group)(nil),              // 112: tombola.v1.GetNodeResponse.Group
+	(*GetNodeResponse_Archive)(nil),            // 113: tombola.v1.GetNodeResponse.Archive
+	(*Versions_Node)(nil),                      // 114: tombola.v1.Versions.Node
+	(*ChannelSettings)(nil),                    // 115: tombola.v1.ChannelSettings
+	(*Account)(nil),                            // 116: tombola.v1.Account
+	(*Profile)(nil),                            // 117: tombola.v1.Profile
+	(*Moderation)(nil),                         // 118: tombola.v1.Moderation
+	(*RevokedToken)(nil),                       // 119: tombola.v1.RevokedToken
+	(*Restream)(nil),                           // 120: tombola.v1.Restream
+	(*Channel)(nil),                            // 121: tombola.v1.Channel
+	(*Gateway)(nil),                            // 122: tombola.v1.Gateway
+	(*Ingest)(nil),                             // 123: tombola.v1.Ingest
+	(*Audience)(nil),                           // 124: tombola.v1.Audience
+	(*Operator)(nil),                           // 125: tombola.v1.Operator
+	(*Worker)(nil),                             // 126: tombola.v1.Worker
+	(*Engine)(nil),                             // 127: tombola.v1.Engine
+	(*Rules)(nil),                              // 128: tombola.v1.Rules
+	(*Conviction)(nil),                         // 129: tombola.v1.Conviction
+	(*Day)(nil),                                // 130: tombola.v1.Day
+	(*Payout)(nil),                             // 131: tombola.v1.Payout
+	(*Draw)(nil),                               // 132: tombola.v1.Draw
+	(*DisputeCursor)(nil),                      // 133: tombola.v1.DisputeCursor
+	(*Holder)(nil),                             // 134: tombola.v1.Holder
+	(*DisputeNews)(nil),                        // 135: tombola.v1.DisputeNews
+	(*Witnesses)(nil),                          // 136: tombola.v1.Witnesses
+	(*Cell)(nil),                               // 137: tombola.v1.Cell
+	(*Book)(nil),                               // 138: tombola.v1.Book
+	(*Fund)(nil),                               // 139: tombola.v1.Fund
+	(Book_Charge)(0),                           // 140: tombola.v1.Book.Charge
+	(*Slice)(nil),                              // 141: tombola.v1.Slice
+	(*Tally)(nil),                              // 142: tombola.v1.Tally
+	(*GetFundRequest)(nil),                     // 143: tombola.v1.GetFundRequest
+	(*UpdateFundRequest)(nil),                  // 144: tombola.v1.UpdateFundRequest
+	(*ReviewRefundsRequest)(nil),               // 145: tombola.v1.ReviewRefundsRequest
+	(*Evidence)(nil),                           // 146: tombola.v1.Evidence
+	(*JoinIngestRequest)(nil),                  // 147: tombola.v1.JoinIngestRequest
+	(*GetFundResponse)(nil),                    // 148: tombola.v1.GetFundResponse
+	(*Payment)(nil),                            // 149: tombola.v1.Payment
+	(*JoinIngestResponse)(nil),                 // 150: tombola.v1.JoinIngestResponse
 }
 var file_tombola_v1_ledger_proto_depIdxs = []int32{
-	108, // 0: tombola.v1.UpdateAccountRequest.limits:type_name -> tombola.v1.ChannelSettings
-	109, // 1: tombola.v1.ListAccountsResponse.accounts:type_name -> tombola.v1.Account
-	110, // 2: tombola.v1.CreateChannelRequest.ladder:type_name -> tombola.v1.Profile
-	108, // 3: tombola.v1.CreateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
-	110, // 4: tombola.v1.UpdateChannelRequest.ladder:type_name -> tombola.v1.Profile
-	108, // 5: tombola.v1.UpdateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
-	111, // 6: tombola.v1.UpdateChannelRequest.add_restream:type_name -> tombola.v1.Restream
-	112, // 7: tombola.v1.ListChannelsResponse.channels:type_name -> tombola.v1.Channel
-	113, // 8: tombola.v1.ListChannelsResponse.gateways:type_name -> tombola.v1.Gateway
-	12,  // 9: tombola.v1.ListChannelsResponse.activities:type_name -> tombola.v1.Activity
-	114, // 10: tombola.v1.ListChannelsResponse.ingests:type_name -> tombola.v1.Ingest
-	83,  // 11: tombola.v1.Activity.usage:type_name -> tombola.v1.Activity.Usage
-	83,  // 12: tombola.v1.Activity.latest:type_name -> tombola.v1.Activity.Usage
-	115, // 13: tombola.v1.GetOperatorResponse.operator:type_name -> tombola.v1.Operator
-	116, // 14: tombola.v1.GetOperatorResponse.workers:type_name -> tombola.v1.Worker
-	117, // 15: tombola.v1.GetOperatorResponse.engines:type_name -> tombola.v1.Engine
-	118, // 16: tombola.v1.GetOperatorResponse.rules:type_name -> tombola.v1.Rules
-	119, // 17: tombola.v1.GetOperatorResponse.convictions:type_name -> tombola.v1.Conviction
-	120, // 18: tombola.v1.GetOperatorResponse.days:type_name -> tombola.v1.Day
-	21,  // 19: tombola.v1.GetOperatorResponse.unlocking:type_name -> tombola.v1.Unlocking
-	22,  // 20: tombola.v1.GetOperatorResponse.rates:type_name -> tombola.v1.RateCount
-	84,  // 21: tombola.v1.ListWithdrawalsResponse.withdrawals:type_name -> tombola.v1.ListWithdrawalsResponse.Withdrawal
-	118, // 22: tombola.v1.PollResponse.rules:type_name -> tombola.v1.Rules
-	121, // 23: tombola.v1.PollResponse.draws:type_name -> tombola.v1.Draw
-	116, // 24: tombola.v1.PollResponse.worker:type_name -> tombola.v1.Worker
-	113, // 25: tombola.v1.PollResponse.gateways:type_name -> tombola.v1.Gateway
-	117, // 26: tombola.v1.PollResponse.engines:type_name -> tombola.v1.Engine
-	122, // 27: tombola.v1.SyncRequest.disputes:type_name -> tombola.v1.DisputeCursor
-	118, // 28: tombola.v1.SyncResponse.rules:type_name -> tombola.v1.Rules
-	121, // 29: tombola.v1.SyncResponse.draws:type_name -> tombola.v1.Draw
-	109, // 30: tombola.v1.SyncResponse.accounts:type_name -> tombola.v1.Account
-	112, // 31: tombola.v1.SyncResponse.channels:type_name -> tombola.v1.Channel
-	116, // 32: tombola.v1.SyncResponse.workers:type_name -> tombola.v1.Worker
-	113, // 33: tombola.v1.SyncResponse.gateways:type_name -> tombola.v1.Gateway
-	117, // 34: tombola.v1.SyncResponse.engines:type_name -> tombola.v1.Engine
-	123, // 35: tombola.v1.SyncResponse.revoked:type_name -> tombola.v1.Holder
-	124, // 36: tombola.v1.SyncResponse.disputes:type_name -> tombola.v1.DisputeNews
-	119, // 37: tombola.v1.SyncResponse.convictions:type_name -> tombola.v1.Conviction
-	125, // 38: tombola.v1.SyncResponse.witnesses:type_name -> tombola.v1.Witnesses
-	126, // 39: tombola.v1.SyncResponse.cells:type_name -> tombola.v1.Cell
-	85,  // 40: tombola.v1.BuyBooksRequest.orders:type_name -> tombola.v1.BuyBooksRequest.Order
-	86,  // 41: tombola.v1.BuyBooksResponse.sales:type_name -> tombola.v1.BuyBooksResponse.Sale
-	49,  // 42: tombola.v1.LodgeRequest.stubs:type_name -> tombola.v1.Stub
-	49,  // 43: tombola.v1.LodgeRequest.charges:type_name -> tombola.v1.Stub
-	49,  // 44: tombola.v1.LodgeRequest.flagged:type_name -> tombola.v1.Stub
-	51,  // 45: tombola.v1.LodgeRequest.debts:type_name -> tombola.v1.EarnedDebt
-	85,  // 46: tombola.v1.EarnedDebt.order:type_name -> tombola.v1.BuyBooksRequest.Order
-	88,  // 47: tombola.v1.ReportRequest.voids:type_name -> tombola.v1.ReportRequest.Voids
-	89,  // 48: tombola.v1.ReportRequest.passed:type_name -> tombola.v1.ReportRequest.Passed
-	90,  // 49: tombola.v1.ReportRequest.tallies:type_name -> tombola.v1.ReportRequest.WorkerTally
-	118, // 50: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
-	109, // 51: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
-	115, // 52: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
-	116, // 53: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
-	113, // 54: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
-	119, // 55: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
-	112, // 56: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
-	127, // 57: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
-	121, // 58: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
-	91,  // 59: tombola.v1.InspectResponse.standby:type_name -> tombola.v1.InspectResponse.StandbyEntry
-	117, // 60: tombola.v1.InspectResponse.engines:type_name -> tombola.v1.Engine
-	128, // 61: tombola.v1.InspectResponse.fund:type_name -> tombola.v1.Fund
-	123, // 62: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
-	92,  // 63: tombola.v1.InspectResponse.gateways_heard:type_name -> tombola.v1.InspectResponse.GatewaysHeardEntry
-	114, // 64: tombola.v1.InspectResponse.ingests:type_name -> tombola.v1.Ingest
-	123, // 65: tombola.v1.InspectResponse.callers:type_name -> tombola.v1.Holder
-	47,  // 66: tombola.v1.InspectResponse.arrears:type_name -> tombola.v1.BuyBooksRequest
-	126, // 67: tombola.v1.InspectResponse.cells:type_name -> tombola.v1.Cell
-	59,  // 68: tombola.v1.Members.members:type_name -> tombola.v1.Member
-	0,   // 69: tombola.v1.Change.create_account:type_name -> tombola.v1.CreateAccountRequest
-	17,  // 70: tombola.v1.Change.create_operator:type_name -> tombola.v1.CreateOperatorRequest
-	1,   // 71: tombola.v1.Change.fund_account:type_name -> tombola.v1.FundAccountRequest
-	18,  // 72: tombola.v1.Change.fund_operator:type_name -> tombola.v1.FundOperatorRequest
-	4,   // 73: tombola.v1.Change.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
-	23,  // 74: tombola.v1.Change.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
-	93,  // 75: tombola.v1.Change.payout:type_name -> tombola.v1.Change.Payout
-	123, // 76: tombola.v1.Change.revoke:type_name -> tombola.v1.Holder
-	38,  // 77: tombola.v1.Change.overturn:type_name -> tombola.v1.OverturnRequest
-	5,   // 78: tombola.v1.Change.update_account:type_name -> tombola.v1.UpdateAccountRequest
-	9,   // 79: tombola.v1.Change.update_channel:type_name -> tombola.v1.UpdateChannelRequest
-	94,  // 80: tombola.v1.Change.edit:type_name -> tombola.v1.Change.Edit
-	95,  // 81: tombola.v1.Change.prize:type_name -> tombola.v1.Change.Prize
-	96,  // 82: tombola.v1.Change.held_prize:type_name -> tombola.v1.Change.HeldPrize
-	116, // 83: tombola.v1.Change.join_worker:type_name -> tombola.v1.Worker
-	97,  // 84: tombola.v1.Change.convict:type_name -> tombola.v1.Change.Convict
-	119, // 85: tombola.v1.Change.more_evidence:type_name -> tombola.v1.Conviction
-	99,  // 86: tombola.v1.Change.follows:type_name -> tombola.v1.Change.Lives
-	88,  // 87: tombola.v1.Change.void_tickets:type_name -> tombola.v1.ReportRequest.Voids
-	98,  // 88: tombola.v1.Change.work:type_name -> tombola.v1.Change.Work
-	101, // 89: tombola.v1.Life.gaps:type_name -> tombola.v1.Life.Gap
-	65,  // 90: tombola.v1.RedoRequest.change:type_name -> tombola.v1.Change
-	65,  // 91: tombola.v1.RedoRequest.changes:type_name -> tombola.v1.Change
-	102, // 92: tombola.v1.RedoResponse.refusals:type_name -> tombola.v1.RedoResponse.Refusal
-	66,  // 93: tombola.v1.RedoResponse.lives:type_name -> tombola.v1.Life
-	103, // 94: tombola.v1.RedoResponse.debts:type_name -> tombola.v1.RedoResponse.DebtsEntry
-	104, // 95: tombola.v1.RedoResponse.last_changes:type_name -> tombola.v1.RedoResponse.LastChangesEntry
-	65,  // 96: tombola.v1.RedoResponse.release:type_name -> tombola.v1.Change
-	123, // 97: tombola.v1.ListRevokedResponse.revoked:type_name -> tombola.v1.Holder
-	105, // 98: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
-	123, // 99: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
-	106, // 100: tombola.v1.GetNodeResponse.archive:type_name -> tombola.v1.GetNodeResponse.Archive
-	107, // 101: tombola.v1.Versions.nodes:type_name -> tombola.v1.Versions.Node
-	49,  // 102: tombola.v1.BuyBooksRequest.Order.pledges:type_name -> tombola.v1.Stub
-	129, // 103: tombola.v1.BuyBooksRequest.Order.charge:type_name -> tombola.v1.Book.Charge
-	87,  // 104: tombola.v1.BuyBooksResponse.Sale.balance:type_name -> tombola.v1.BuyBooksResponse.Balance
-	130, // 105: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
-	131, // 106: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
-	109, // 107: tombola.v1.Change.Edit.account:type_name -> tombola.v1.Account
-	112, // 108: tombola.v1.Change.Edit.channel:type_name -> tombola.v1.Channel
-	117, // 109: tombola.v1.Change.Edit.engine:type_name -> tombola.v1.Engine
-	127, // 110: tombola.v1.Change.HeldPrize.book:type_name -> tombola.v1.Book
-	49,  // 111: tombola.v1.Change.HeldPrize.winner:type_name -> tombola.v1.Stub
-	119, // 112: tombola.v1.Change.Convict.conviction:type_name -> tombola.v1.Conviction
-	100, // 113: tombola.v1.Change.Convict.refunds:type_name -> tombola.v1.Change.Convict.RefundsEntry
-	131, // 114: tombola.v1.Change.Work.tally:type_name -> tombola.v1.Tally
-	66,  // 115: tombola.v1.Change.Lives.lives:type_name -> tombola.v1.Life
-	69,  // 116: tombola.v1.RedoResponse.LastChangesEntry.value:type_name -> tombola.v1.LastChange
-	59,  // 117: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
-	0,   // 118: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
-	1,   // 119: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
-	2,   // 120: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
-	3,   // 121: tombola.v1.LedgerService.GetAccount:input_type -> tombola.v1.GetAccountRequest
-	4,   // 122: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
-	5,   // 123: tombola.v1.LedgerService.UpdateAccount:input_type -> tombola.v1.UpdateAccountRequest
-	6,   // 124: tombola.v1.LedgerService.ListAccounts:input_type -> tombola.v1.ListAccountsRequest
-	132, // 125: tombola.v1.LedgerService.GetFund:input_type -> tombola.v1.GetFundRequest
-	133, // 126: tombola.v1.LedgerService.UpdateFund:input_type -> tombola.v1.UpdateFundRequest
-	134, // 127: tombola.v1.LedgerService.ReviewRefunds:input_type -> tombola.v1.ReviewRefundsRequest
-	8,   // 128: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
-	9,   // 129: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
-	10,  // 130: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
-	15,  // 131: tombola.v1.LedgerService.PostCue:input_type -> tombola.v1.PostCueRequest
-	13,  // 132: tombola.v1.LedgerService.GetSlatePicture:input_type -> tombola.v1.GetSlatePictureRequest
-	17,  // 133: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
-	18,  // 134: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
-	19,  // 135: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
-	23,  // 136: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
-	30,  // 137: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
-	31,  // 138: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
-	25,  // 139: tombola.v1.LedgerService.SetOperatorKey:input_type -> tombola.v1.SetOperatorKeyRequest
-	24,  // 140: tombola.v1.LedgerService.SetOperatorCells:input_type -> tombola.v1.SetOperatorCellsRequest
-	26,  // 141: tombola.v1.LedgerService.ListWithdrawals:input_type -> tombola.v1.ListWithdrawalsRequest
-	28,  // 142: tombola.v1.LedgerService.CancelWithdrawal:input_type -> tombola.v1.CancelWithdrawalRequest
-	32,  // 143: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
-	34,  // 144: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
-	35,  // 145: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
-	36,  // 146: tombola.v1.LedgerService.WithdrawOutput:input_type -> tombola.v1.WithdrawOutputRequest
-	38,  // 147: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
-	135, // 148: tombola.v1.LedgerService.KeepEvidence:input_type -> tombola.v1.Evidence
-	40,  // 149: tombola.v1.LedgerService.GetEvidence:input_type -> tombola.v1.GetEvidenceRequest
-	41,  // 150: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
-	43,  // 151: tombola.v1.LedgerService.RenewRun:input_type -> tombola.v1.RenewRunRequest
-	45,  // 152: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
-	47,  // 153: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
-	50,  // 154: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
-	53,  // 155: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
-	55,  // 156: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
-	57,  // 157: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
-	58,  // 158: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
-	123, // 159: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
-	76,  // 160: tombola.v1.LedgerService.ListRevoked:input_type -> tombola.v1.ListRevokedRequest
-	78,  // 161: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
-	61,  // 162: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
-	59,  // 163: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
-	62,  // 164: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
-	80,  // 165: tombola.v1.LedgerService.GetVersions:input_type -> tombola.v1.GetVersionsRequest
-	81,  // 166: tombola.v1.LedgerService.RaiseVersion:input_type -> tombola.v1.RaiseVersionRequest
-	63,  // 167: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
-	74,  // 168: tombola.v1.LedgerService.AwaitArchive:input_type -> tombola.v1.AwaitArchiveRequest
-	72,  // 169: tombola.v1.LedgerService.Resume:input_type -> tombola.v1.ResumeRequest
-	70,  // 170: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
-	136, // 171: tombola.v1.LedgerService.JoinIngest:input_type -> tombola.v1.JoinIngestRequest
-	109, // 172: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
-	109, // 173: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
-	109, // 174: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
-	109, // 175: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
-	109, // 176: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
-	109, // 177: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
-	7,   // 178: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
-	137, // 179: tombola.v1.LedgerService.GetFund:output_type -> tombola.v1.GetFundResponse
-	128, // 180: tombola.v1.LedgerService.UpdateFund:output_type -> tombola.v1.Fund
-	109, // 181: tombola.v1.LedgerService.ReviewRefunds:output_type -> tombola.v1.Account
-	112, // 182: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
-	112, // 183: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
-	11,  // 184: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
-	16,  // 185: tombola.v1.LedgerService.PostCue:output_type -> tombola.v1.PostCueResponse
-	14,  // 186: tombola.v1.LedgerService.GetSlatePicture:output_type -> tombola.v1.GetSlatePictureResponse
-	115, // 187: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
-	115, // 188: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
-	20,  // 189: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
-	115, // 190: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
-	116, // 191: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
-	116, // 192: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
-	115, // 193: tombola.v1.LedgerService.SetOperatorKey:output_type -> tombola.v1.Operator
-	115, // 194: tombola.v1.LedgerService.SetOperatorCells:output_type -> tombola.v1.Operator
-	27,  // 195: tombola.v1.LedgerService.ListWithdrawals:output_type -> tombola.v1.ListWithdrawalsResponse
-	29,  // 196: tombola.v1.LedgerService.CancelWithdrawal:output_type -> tombola.v1.CancelWithdrawalResponse
-	33,  // 197: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
-	138, // 198: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
-	119, // 199: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
-	37,  // 200: tombola.v1.LedgerService.WithdrawOutput:output_type -> tombola.v1.WithdrawOutputResponse
-	119, // 201: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
-	39,  // 202: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
-	135, // 203: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
-	42,  // 204: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
-	44,  // 205: tombola.v1.LedgerService.RenewRun:output_type -> tombola.v1.RenewRunResponse
-	46,  // 206: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
-	48,  // 207: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
-	52,  // 208: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
-	54,  // 209: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
-	56,  // 210: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
-	117, // 211: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
-	117, // 212: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
-	123, // 213: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
-	77,  // 214: tombola.v1.LedgerService.ListRevoked:output_type -> tombola.v1.ListRevokedResponse
-	79,  // 215: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
-	60,  // 216: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
-	60,  // 217: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
-	60,  // 218: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
-	82,  // 219: tombola.v1.LedgerService.GetVersions:output_type -> tombola.v1.Versions
-	82,  // 220: tombola.v1.LedgerService.RaiseVersion:output_type -> tombola.v1.Versions
-	64,  // 221: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
-	75,  // 222: tombola.v1.LedgerService.AwaitArchive:output_type -> tombola.v1.AwaitArchiveResponse
-	73,  // 223: tombola.v1.LedgerService.Resume:output_type -> tombola.v1.ResumeResponse
-	71,  // 224: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
-	139, // 225: tombola.v1.LedgerService.JoinIngest:output_type -> tombola.v1.JoinIngestResponse
-	172, // [172:226] is the sub-list for method output_type
-	118, // [118:172] is the sub-list for method input_type
-	118, // [118:118] is the sub-list for extension type_name
-	118, // [118:118] is the sub-list for extension extendee
-	0,   // [0:118] is the sub-list for field type_name
+	115, // 0: tombola.v1.UpdateAccountRequest.limits:type_name -> tombola.v1.ChannelSettings
+	116, // 1: tombola.v1.ListAccountsResponse.accounts:type_name -> tombola.v1.Account
+	117, // 2: tombola.v1.CreateChannelRequest.ladder:type_name -> tombola.v1.Profile
+	115, // 3: tombola.v1.CreateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
+	117, // 4: tombola.v1.UpdateChannelRequest.ladder:type_name -> tombola.v1.Profile
+	115, // 5: tombola.v1.UpdateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
+	118, // 6: tombola.v1.UpdateChannelRequest.moderation:type_name -> tombola.v1.Moderation
+	119, // 7: tombola.v1.UpdateChannelRequest.revoke_token:type_name -> tombola.v1.RevokedToken
+	120, // 8: tombola.v1.UpdateChannelRequest.add_restream:type_name -> tombola.v1.Restream
+	121, // 9: tombola.v1.ListChannelsResponse.channels:type_name -> tombola.v1.Channel
+	122, // 10: tombola.v1.ListChannelsResponse.gateways:type_name -> tombola.v1.Gateway
+	12,  // 11: tombola.v1.ListChannelsResponse.activities:type_name -> tombola.v1.Activity
+	123, // 12: tombola.v1.ListChannelsResponse.ingests:type_name -> tombola.v1.Ingest
+	89,  // 13: tombola.v1.Activity.usage:type_name -> tombola.v1.Activity.Usage
+	89,  // 14: tombola.v1.Activity.latest:type_name -> tombola.v1.Activity.Usage
+	124, // 15: tombola.v1.Activity.audience:type_name -> tombola.v1.Audience
+	125, // 16: tombola.v1.GetOperatorResponse.operator:type_name -> tombola.v1.Operator
+	126, // 17: tombola.v1.GetOperatorResponse.workers:type_name -> tombola.v1.Worker
+	127, // 18: tombola.v1.GetOperatorResponse.engines:type_name -> tombola.v1.Engine
+	128, // 19: tombola.v1.GetOperatorResponse.rules:type_name -> tombola.v1.Rules
+	129, // 20: tombola.v1.GetOperatorResponse.convictions:type_name -> tombola.v1.Conviction
+	130, // 21: tombola.v1.GetOperatorResponse.days:type_name -> tombola.v1.Day
+	27,  // 22: tombola.v1.GetOperatorResponse.unlocking:type_name -> tombola.v1.Unlocking
+	28,  // 23: tombola.v1.GetOperatorResponse.rates:type_name -> tombola.v1.RateCount
+	131, // 24: tombola.v1.GetOperatorResponse.payouts:type_name -> tombola.v1.Payout
+	125, // 25: tombola.v1.ListOperatorsResponse.operators:type_name -> tombola.v1.Operator
+	131, // 26: tombola.v1.ListPayoutsResponse.payouts:type_name -> tombola.v1.Payout
+	90,  // 27: tombola.v1.ListWithdrawalsResponse.withdrawals:type_name -> tombola.v1.ListWithdrawalsResponse.Withdrawal
+	128, // 28: tombola.v1.PollResponse.rules:type_name -> tombola.v1.Rules
+	132, // 29: tombola.v1.PollResponse.draws:type_name -> tombola.v1.Draw
+	126, // 30: tombola.v1.PollResponse.worker:type_name -> tombola.v1.Worker
+	122, // 31: tombola.v1.PollResponse.gateways:type_name -> tombola.v1.Gateway
+	127, // 32: tombola.v1.PollResponse.engines:type_name -> tombola.v1.Engine
+	133, // 33: tombola.v1.SyncRequest.disputes:type_name -> tombola.v1.DisputeCursor
+	128, // 34: tombola.v1.SyncResponse.rules:type_name -> tombola.v1.Rules
+	132, // 35: tombola.v1.SyncResponse.draws:type_name -> tombola.v1.Draw
+	116, // 36: tombola.v1.SyncResponse.accounts:type_name -> tombola.v1.Account
+	121, // 37: tombola.v1.SyncResponse.channels:type_name -> tombola.v1.Channel
+	126, // 38: tombola.v1.SyncResponse.workers:type_name -> tombola.v1.Worker
+	122, // 39: tombola.v1.SyncResponse.gateways:type_name -> tombola.v1.Gateway
+	127, // 40: tombola.v1.SyncResponse.engines:type_name -> tombola.v1.Engine
+	134, // 41: tombola.v1.SyncResponse.revoked:type_name -> tombola.v1.Holder
+	135, // 42: tombola.v1.SyncResponse.disputes:type_name -> tombola.v1.DisputeNews
+	129, // 43: tombola.v1.SyncResponse.convictions:type_name -> tombola.v1.Conviction
+	136, // 44: tombola.v1.SyncResponse.witnesses:type_name -> tombola.v1.Witnesses
+	137, // 45: tombola.v1.SyncResponse.cells:type_name -> tombola.v1.Cell
+	91,  // 46: tombola.v1.BuyBooksRequest.orders:type_name -> tombola.v1.BuyBooksRequest.Order
+	92,  // 47: tombola.v1.BuyBooksResponse.sales:type_name -> tombola.v1.BuyBooksResponse.Sale
+	55,  // 48: tombola.v1.LodgeRequest.stubs:type_name -> tombola.v1.Stub
+	55,  // 49: tombola.v1.LodgeRequest.charges:type_name -> tombola.v1.Stub
+	55,  // 50: tombola.v1.LodgeRequest.flagged:type_name -> tombola.v1.Stub
+	57,  // 51: tombola.v1.LodgeRequest.debts:type_name -> tombola.v1.EarnedDebt
+	91,  // 52: tombola.v1.EarnedDebt.order:type_name -> tombola.v1.BuyBooksRequest.Order
+	94,  // 53: tombola.v1.ReportRequest.voids:type_name -> tombola.v1.ReportRequest.Voids
+	95,  // 54: tombola.v1.ReportRequest.passed:type_name -> tombola.v1.ReportRequest.Passed
+	96,  // 55: tombola.v1.ReportRequest.tallies:type_name -> tombola.v1.ReportRequest.WorkerTally
+	128, // 56: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
+	116, // 57: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
+	125, // 58: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
+	126, // 59: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
+	122, // 60: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
+	129, // 61: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
+	121, // 62: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
+	138, // 63: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
+	132, // 64: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
+	97,  // 65: tombola.v1.InspectResponse.standby:type_name -> tombola.v1.InspectResponse.StandbyEntry
+	127, // 66: tombola.v1.InspectResponse.engines:type_name -> tombola.v1.Engine
+	139, // 67: tombola.v1.InspectResponse.fund:type_name -> tombola.v1.Fund
+	134, // 68: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
+	98,  // 69: tombola.v1.InspectResponse.gateways_heard:type_name -> tombola.v1.InspectResponse.GatewaysHeardEntry
+	123, // 70: tombola.v1.InspectResponse.ingests:type_name -> tombola.v1.Ingest
+	134, // 71: tombola.v1.InspectResponse.callers:type_name -> tombola.v1.Holder
+	53,  // 72: tombola.v1.InspectResponse.arrears:type_name -> tombola.v1.BuyBooksRequest
+	99,  // 73: tombola.v1.InspectResponse.audiences:type_name -> tombola.v1.InspectResponse.AudiencesEntry
+	137, // 74: tombola.v1.InspectResponse.cells:type_name -> tombola.v1.Cell
+	65,  // 75: tombola.v1.Members.members:type_name -> tombola.v1.Member
+	0,   // 76: tombola.v1.Change.create_account:type_name -> tombola.v1.CreateAccountRequest
+	19,  // 77: tombola.v1.Change.create_operator:type_name -> tombola.v1.CreateOperatorRequest
+	1,   // 78: tombola.v1.Change.fund_account:type_name -> tombola.v1.FundAccountRequest
+	20,  // 79: tombola.v1.Change.fund_operator:type_name -> tombola.v1.FundOperatorRequest
+	4,   // 80: tombola.v1.Change.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
+	29,  // 81: tombola.v1.Change.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
+	100, // 82: tombola.v1.Change.payout:type_name -> tombola.v1.Change.Payout
+	134, // 83: tombola.v1.Change.revoke:type_name -> tombola.v1.Holder
+	44,  // 84: tombola.v1.Change.overturn:type_name -> tombola.v1.OverturnRequest
+	5,   // 85: tombola.v1.Change.update_account:type_name -> tombola.v1.UpdateAccountRequest
+	9,   // 86: tombola.v1.Change.update_channel:type_name -> tombola.v1.UpdateChannelRequest
+	101, // 87: tombola.v1.Change.edit:type_name -> tombola.v1.Change.Edit
+	102, // 88: tombola.v1.Change.prize:type_name -> tombola.v1.Change.Prize
+	103, // 89: tombola.v1.Change.held_prize:type_name -> tombola.v1.Change.HeldPrize
+	126, // 90: tombola.v1.Change.join_worker:type_name -> tombola.v1.Worker
+	104, // 91: tombola.v1.Change.convict:type_name -> tombola.v1.Change.Convict
+	129, // 92: tombola.v1.Change.more_evidence:type_name -> tombola.v1.Conviction
+	106, // 93: tombola.v1.Change.follows:type_name -> tombola.v1.Change.Lives
+	94,  // 94: tombola.v1.Change.void_tickets:type_name -> tombola.v1.ReportRequest.Voids
+	105, // 95: tombola.v1.Change.work:type_name -> tombola.v1.Change.Work
+	108, // 96: tombola.v1.Life.gaps:type_name -> tombola.v1.Life.Gap
+	71,  // 97: tombola.v1.RedoRequest.change:type_name -> tombola.v1.Change
+	71,  // 98: tombola.v1.RedoRequest.changes:type_name -> tombola.v1.Change
+	109, // 99: tombola.v1.RedoResponse.refusals:type_name -> tombola.v1.RedoResponse.Refusal
+	72,  // 100: tombola.v1.RedoResponse.lives:type_name -> tombola.v1.Life
+	110, // 101: tombola.v1.RedoResponse.debts:type_name -> tombola.v1.RedoResponse.DebtsEntry
+	111, // 102: tombola.v1.RedoResponse.last_changes:type_name -> tombola.v1.RedoResponse.LastChangesEntry
+	71,  // 103: tombola.v1.RedoResponse.release:type_name -> tombola.v1.Change
+	134, // 104: tombola.v1.ListRevokedResponse.revoked:type_name -> tombola.v1.Holder
+	112, // 105: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
+	134, // 106: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
+	113, // 107: tombola.v1.GetNodeResponse.archive:type_name -> tombola.v1.GetNodeResponse.Archive
+	114, // 108: tombola.v1.Versions.nodes:type_name -> tombola.v1.Versions.Node
+	55,  // 109: tombola.v1.BuyBooksRequest.Order.pledges:type_name -> tombola.v1.Stub
+	140, // 110: tombola.v1.BuyBooksRequest.Order.charge:type_name -> tombola.v1.Book.Charge
+	93,  // 111: tombola.v1.BuyBooksResponse.Sale.balance:type_name -> tombola.v1.BuyBooksResponse.Balance
+	141, // 112: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
+	142, // 113: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
+	124, // 114: tombola.v1.InspectResponse.AudiencesEntry.value:type_name -> tombola.v1.Audience
+	116, // 115: tombola.v1.Change.Edit.account:type_name -> tombola.v1.Account
+	121, // 116: tombola.v1.Change.Edit.channel:type_name -> tombola.v1.Channel
+	127, // 117: tombola.v1.Change.Edit.engine:type_name -> tombola.v1.Engine
+	138, // 118: tombola.v1.Change.HeldPrize.book:type_name -> tombola.v1.Book
+	55,  // 119: tombola.v1.Change.HeldPrize.winner:type_name -> tombola.v1.Stub
+	129, // 120: tombola.v1.Change.Convict.conviction:type_name -> tombola.v1.Conviction
+	107, // 121: tombola.v1.Change.Convict.refunds:type_name -> tombola.v1.Change.Convict.RefundsEntry
+	142, // 122: tombola.v1.Change.Work.tally:type_name -> tombola.v1.Tally
+	72,  // 123: tombola.v1.Change.Lives.lives:type_name -> tombola.v1.Life
+	75,  // 124: tombola.v1.RedoResponse.LastChangesEntry.value:type_name -> tombola.v1.LastChange
+	65,  // 125: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
+	0,   // 126: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
+	1,   // 127: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
+	2,   // 128: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
+	3,   // 129: tombola.v1.LedgerService.GetAccount:input_type -> tombola.v1.GetAccountRequest
+	4,   // 130: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
+	5,   // 131: tombola.v1.LedgerService.UpdateAccount:input_type -> tombola.v1.UpdateAccountRequest
+	6,   // 132: tombola.v1.LedgerService.ListAccounts:input_type -> tombola.v1.ListAccountsRequest
+	143, // 133: tombola.v1.LedgerService.GetFund:input_type -> tombola.v1.GetFundRequest
+	144, // 134: tombola.v1.LedgerService.UpdateFund:input_type -> tombola.v1.UpdateFundRequest
+	145, // 135: tombola.v1.LedgerService.ReviewRefunds:input_type -> tombola.v1.ReviewRefundsRequest
+	8,   // 136: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
+	9,   // 137: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
+	10,  // 138: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
+	17,  // 139: tombola.v1.LedgerService.PostCue:input_type -> tombola.v1.PostCueRequest
+	15,  // 140: tombola.v1.LedgerService.GetSlatePicture:input_type -> tombola.v1.GetSlatePictureRequest
+	13,  // 141: tombola.v1.LedgerService.GetChannelLabels:input_type -> tombola.v1.GetChannelLabelsRequest
+	19,  // 142: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
+	20,  // 143: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
+	21,  // 144: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
+	23,  // 145: tombola.v1.LedgerService.ListOperators:input_type -> tombola.v1.ListOperatorsRequest
+	25,  // 146: tombola.v1.LedgerService.ListPayouts:input_type -> tombola.v1.ListPayoutsRequest
+	29,  // 147: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
+	36,  // 148: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
+	37,  // 149: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
+	31,  // 150: tombola.v1.LedgerService.SetOperatorKey:input_type -> tombola.v1.SetOperatorKeyRequest
+	30,  // 151: tombola.v1.LedgerService.SetOperatorCells:input_type -> tombola.v1.SetOperatorCellsRequest
+	32,  // 152: tombola.v1.LedgerService.ListWithdrawals:input_type -> tombola.v1.ListWithdrawalsRequest
+	34,  // 153: tombola.v1.LedgerService.CancelWithdrawal:input_type -> tombola.v1.CancelWithdrawalRequest
+	38,  // 154: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
+	40,  // 155: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
+	41,  // 156: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
+	42,  // 157: tombola.v1.LedgerService.WithdrawOutput:input_type -> tombola.v1.WithdrawOutputRequest
+	44,  // 158: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
+	146, // 159: tombola.v1.LedgerService.KeepEvidence:input_type -> tombola.v1.Evidence
+	46,  // 160: tombola.v1.LedgerService.GetEvidence:input_type -> tombola.v1.GetEvidenceRequest
+	47,  // 161: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
+	49,  // 162: tombola.v1.LedgerService.RenewRun:input_type -> tombola.v1.RenewRunRequest
+	51,  // 163: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
+	53,  // 164: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
+	56,  // 165: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
+	59,  // 166: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
+	61,  // 167: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
+	63,  // 168: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
+	64,  // 169: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
+	134, // 170: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
+	82,  // 171: tombola.v1.LedgerService.ListRevoked:input_type -> tombola.v1.ListRevokedRequest
+	84,  // 172: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
+	67,  // 173: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
+	65,  // 174: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
+	68,  // 175: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
+	86,  // 176: tombola.v1.LedgerService.GetVersions:input_type -> tombola.v1.GetVersionsRequest
+	87,  // 177: tombola.v1.LedgerService.RaiseVersion:input_type -> tombola.v1.RaiseVersionRequest
+	69,  // 178: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
+	80,  // 179: tombola.v1.LedgerService.AwaitArchive:input_type -> tombola.v1.AwaitArchiveRequest
+	78,  // 180: tombola.v1.LedgerService.Resume:input_type -> tombola.v1.ResumeRequest
+	76,  // 181: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
+	147, // 182: tombola.v1.LedgerService.JoinIngest:input_type -> tombola.v1.JoinIngestRequest
+	116, // 183: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
+	116, // 184: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
+	116, // 185: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
+	116, // 186: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
+	116, // 187: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
+	116, // 188: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
+	7,   // 189: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
+	148, // 190: tombola.v1.LedgerService.GetFund:output_type -> tombola.v1.GetFundResponse
+	139, // 191: tombola.v1.LedgerService.UpdateFund:output_type -> tombola.v1.Fund
+	116, // 192: tombola.v1.LedgerService.ReviewRefunds:output_type -> tombola.v1.Account
+	121, // 193: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
+	121, // 194: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
+	11,  // 195: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
+	18,  // 196: tombola.v1.LedgerService.PostCue:output_type -> tombola.v1.PostCueResponse
+	16,  // 197: tombola.v1.LedgerService.GetSlatePicture:output_type -> tombola.v1.GetSlatePictureResponse
+	14,  // 198: tombola.v1.LedgerService.GetChannelLabels:output_type -> tombola.v1.ChannelLabels
+	125, // 199: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
+	125, // 200: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
+	22,  // 201: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
+	24,  // 202: tombola.v1.LedgerService.ListOperators:output_type -> tombola.v1.ListOperatorsResponse
+	26,  // 203: tombola.v1.LedgerService.ListPayouts:output_type -> tombola.v1.ListPayoutsResponse
+	125, // 204: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
+	126, // 205: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
+	126, // 206: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
+	125, // 207: tombola.v1.LedgerService.SetOperatorKey:output_type -> tombola.v1.Operator
+	125, // 208: tombola.v1.LedgerService.SetOperatorCells:output_type -> tombola.v1.Operator
+	33,  // 209: tombola.v1.LedgerService.ListWithdrawals:output_type -> tombola.v1.ListWithdrawalsResponse
+	35,  // 210: tombola.v1.LedgerService.CancelWithdrawal:output_type -> tombola.v1.CancelWithdrawalResponse
+	39,  // 211: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
+	149, // 212: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
+	129, // 213: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
+	43,  // 214: tombola.v1.LedgerService.WithdrawOutput:output_type -> tombola.v1.WithdrawOutputResponse
+	129, // 215: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
+	45,  // 216: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
+	146, // 217: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
+	48,  // 218: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
+	50,  // 219: tombola.v1.LedgerService.RenewRun:output_type -> tombola.v1.RenewRunResponse
+	52,  // 220: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
+	54,  // 221: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
+	58,  // 222: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
+	60,  // 223: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
+	62,  // 224: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
+	127, // 225: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
+	127, // 226: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
+	134, // 227: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
+	83,  // 228: tombola.v1.LedgerService.ListRevoked:output_type -> tombola.v1.ListRevokedResponse
+	85,  // 229: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
+	66,  // 230: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
+	66,  // 231: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
+	66,  // 232: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
+	88,  // 233: tombola.v1.LedgerService.GetVersions:output_type -> tombola.v1.Versions
+	88,  // 234: tombola.v1.LedgerService.RaiseVersion:output_type -> tombola.v1.Versions
+	70,  // 235: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
+	81,  // 236: tombola.v1.LedgerService.AwaitArchive:output_type -> tombola.v1.AwaitArchiveResponse
+	79,  // 237: tombola.v1.LedgerService.Resume:output_type -> tombola.v1.ResumeResponse
+	77,  // 238: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
+	150, // 239: tombola.v1.LedgerService.JoinIngest:output_type -> tombola.v1.JoinIngestResponse
+	183, // [183:240] is the sub-list for method output_type
+	126, // [126:183] is the sub-list for method input_type
+	126, // [126:126] is the sub-list for extension type_name
+	126, // [126:126] is the sub-list for extension extendee
+	0,   // [0:126] is the sub-list for field type_name
 }
 
 func init() { file_tombola_v1_ledger_proto_init() }
@@ -8380,6 +8815,7 @@ func file_tombola_v1_ledger_proto_init() {
 	if File_tombola_v1_ledger_proto != nil {
 		return
 	}
+	file_tombola_v1_audience_proto_init()
 	file_tombola_v1_docket_proto_init()
 	file_tombola_v1_fund_proto_init()
 	file_tombola_v1_ingest_proto_init()
@@ -8387,12 +8823,12 @@ func file_tombola_v1_ledger_proto_init() {
 	file_tombola_v1_ledger_proto_msgTypes[5].OneofWrappers = []any{}
 	file_tombola_v1_ledger_proto_msgTypes[8].OneofWrappers = []any{}
 	file_tombola_v1_ledger_proto_msgTypes[9].OneofWrappers = []any{}
-	file_tombola_v1_ledger_proto_msgTypes[15].OneofWrappers = []any{
+	file_tombola_v1_ledger_proto_msgTypes[17].OneofWrappers = []any{
 		(*PostCueRequest_Metadata)(nil),
 		(*PostCueRequest_AdBreakMs)(nil),
 	}
-	file_tombola_v1_ledger_proto_msgTypes[45].OneofWrappers = []any{}
-	file_tombola_v1_ledger_proto_msgTypes[65].OneofWrappers = []any{
+	file_tombola_v1_ledger_proto_msgTypes[51].OneofWrappers = []any{}
+	file_tombola_v1_ledger_proto_msgTypes[71].OneofWrappers = []any{
 		(*Change_CreateAccount)(nil),
 		(*Change_CreateOperator)(nil),
 		(*Change_FundAccount)(nil),
@@ -8418,7 +8854,7 @@ func file_tombola_v1_ledger_proto_init() {
 		(*Change_VoidTickets)(nil),
 		(*Change_Work_)(nil),
 	}
-	file_tombola_v1_ledger_proto_msgTypes[94].OneofWrappers = []any{
+	file_tombola_v1_ledger_proto_msgTypes[101].OneofWrappers = []any{
 		(*Change_Edit_Account)(nil),
 		(*Change_Edit_Channel)(nil),
 		(*Change_Edit_Engine)(nil),
@@ -8429,7 +8865,7 @@ func file_tombola_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_v1_ledger_proto_rawDesc), len(file_tombola_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   108,
+			NumMessages:   115,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

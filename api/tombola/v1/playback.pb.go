@@ -7,6 +7,7 @@
 package tombolav1
 
 import (
+	_ "github.com/tombola-live/tombola/api/tombola/options/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -252,8 +253,10 @@ type CreatePlaybackTokenRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Channel string                 `protobuf:"bytes,1,opt,name=channel,proto3" json:"channel,omitempty"`
 	// If it is set, the token opens only this recording of the channel.
-	Recording     string `protobuf:"bytes,2,opt,name=recording,proto3" json:"recording,omitempty"`
-	Seconds       uint32 `protobuf:"varint,3,opt,name=seconds,proto3" json:"seconds,omitempty"`
+	Recording string `protobuf:"bytes,2,opt,name=recording,proto3" json:"recording,omitempty"`
+	Seconds   uint32 `protobuf:"varint,3,opt,name=seconds,proto3" json:"seconds,omitempty"`
+	// Only the admin may set it. The token also opens the recordings of a suspended channel, from any site.
+	ForReview     bool `protobuf:"varint,330,opt,name=for_review,json=forReview,proto3" json:"for_review,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -307,6 +310,13 @@ func (x *CreatePlaybackTokenRequest) GetSeconds() uint32 {
 		return x.Seconds
 	}
 	return 0
+}
+
+func (x *CreatePlaybackTokenRequest) GetForReview() bool {
+	if x != nil {
+		return x.ForReview
+	}
+	return false
 }
 
 type PlaybackToken struct {
@@ -366,7 +376,7 @@ var File_tombola_v1_playback_proto protoreflect.FileDescriptor
 const file_tombola_v1_playback_proto_rawDesc = "" +
 	"\n" +
 	"\x19tombola/v1/playback.proto\x12\n" +
-	"tombola.v1\"\x8b\x01\n" +
+	"tombola.v1\x1a tombola/options/v1/options.proto\"\x8b\x01\n" +
 	"\n" +
 	"SigningKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
@@ -386,11 +396,13 @@ const file_tombola_v1_playback_proto_rawDesc = "" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\tR\x02id\x12\x1b\n" +
-	"\tas_tenant\x18\x04 \x01(\bR\basTenant\"n\n" +
+	"\tas_tenant\x18\x04 \x01(\bR\basTenant\"\x94\x01\n" +
 	"\x1aCreatePlaybackTokenRequest\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x1c\n" +
 	"\trecording\x18\x02 \x01(\tR\trecording\x12\x18\n" +
-	"\aseconds\x18\x03 \x01(\rR\aseconds\"M\n" +
+	"\aseconds\x18\x03 \x01(\rR\aseconds\x12$\n" +
+	"\n" +
+	"for_review\x18\xca\x02 \x01(\bB\x04\x88\xb5\x18\bR\tforReview\"M\n" +
 	"\rPlaybackToken\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12&\n" +
 	"\x0fexpires_unix_ms\x18\x02 \x01(\x03R\rexpiresUnixMs2\x8d\x02\n" +

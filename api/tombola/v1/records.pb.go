@@ -127,7 +127,7 @@ func (x Worker_Standing) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Worker_Standing.Descriptor instead.
 func (Worker_Standing) EnumDescriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{11, 0}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{13, 0}
 }
 
 type Book_State int32
@@ -181,7 +181,7 @@ func (x Book_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Book_State.Descriptor instead.
 func (Book_State) EnumDescriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{17, 0}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{19, 0}
 }
 
 // Charge says who bears the prize in the end. It is as secret as the winner until the draw.
@@ -241,7 +241,7 @@ func (x Book_Charge) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Book_Charge.Descriptor instead.
 func (Book_Charge) EnumDescriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{17, 1}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{19, 1}
 }
 
 // Why a ticket was void.
@@ -309,7 +309,7 @@ func (x Tally_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Tally_Cause.Descriptor instead.
 func (Tally_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{21, 0}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{23, 0}
 }
 
 // Rules are fixed when a network is created.
@@ -951,6 +951,11 @@ type Channel struct {
 	Recreated bool `protobuf:"varint,51,opt,name=recreated,proto3" json:"recreated,omitempty"`
 	// Since version 7. The date of the last restore after whose release a channel of this name was deleted.
 	DeletedAfterRestore uint64 `protobuf:"varint,52,opt,name=deleted_after_restore,json=deletedAfterRestore,proto3" json:"deleted_after_restore,omitempty"`
+	// The hash by which a stream key that staff imported is found. A new stream_key_hash, or a deletion, clears it.
+	ImportedKeyHash []byte `protobuf:"bytes,330,opt,name=imported_key_hash,json=importedKeyHash,proto3" json:"imported_key_hash,omitempty"`
+	// The last suspensions and resumptions, oldest first.
+	Moderations   []*Moderation   `protobuf:"bytes,331,rep,name=moderations,proto3" json:"moderations,omitempty"`
+	RevokedTokens []*RevokedToken `protobuf:"bytes,332,rep,name=revoked_tokens,json=revokedTokens,proto3" json:"revoked_tokens,omitempty"`
 	// The creation_ids of channels of this name and account that a restore has lost. It has their recordings, as private ones.
 	AdoptedCreations []uint64 `protobuf:"fixed64,60,rep,packed,name=adopted_creations,json=adoptedCreations,proto3" json:"adopted_creations,omitempty"`
 	// The cell that orders its segments, and whose gateways carry it.
@@ -1108,6 +1113,27 @@ func (x *Channel) GetDeletedAfterRestore() uint64 {
 		return x.DeletedAfterRestore
 	}
 	return 0
+}
+
+func (x *Channel) GetImportedKeyHash() []byte {
+	if x != nil {
+		return x.ImportedKeyHash
+	}
+	return nil
+}
+
+func (x *Channel) GetModerations() []*Moderation {
+	if x != nil {
+		return x.Moderations
+	}
+	return nil
+}
+
+func (x *Channel) GetRevokedTokens() []*RevokedToken {
+	if x != nil {
+		return x.RevokedTokens
+	}
+	return nil
 }
 
 func (x *Channel) GetAdoptedCreations() []uint64 {
@@ -1357,6 +1383,131 @@ func (x *Restream) GetSealedUrl() []byte {
 	return nil
 }
 
+// A Moderation is a suspension or a resumption of a channel.
+type Moderation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The name of the moderator's token, or of the admin's key. Only staff are shown it.
+	By     string `protobuf:"bytes,1,opt,name=by,proto3" json:"by,omitempty"`
+	Reason string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	// The ledger fills these two in.
+	Suspended     bool  `protobuf:"varint,3,opt,name=suspended,proto3" json:"suspended,omitempty"`
+	UnixMs        int64 `protobuf:"varint,4,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Moderation) Reset() {
+	*x = Moderation{}
+	mi := &file_tombola_v1_records_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Moderation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Moderation) ProtoMessage() {}
+
+func (x *Moderation) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_records_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Moderation.ProtoReflect.Descriptor instead.
+func (*Moderation) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Moderation) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
+}
+
+func (x *Moderation) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Moderation) GetSuspended() bool {
+	if x != nil {
+		return x.Suspended
+	}
+	return false
+}
+
+func (x *Moderation) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
+// A RevokedToken refuses one playback token, or all that have one jti.
+type RevokedToken struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 16 bytes of a hash.
+	Mark          []byte `protobuf:"bytes,1,opt,name=mark,proto3" json:"mark,omitempty"`
+	UntilUnixMs   int64  `protobuf:"varint,2,opt,name=until_unix_ms,json=untilUnixMs,proto3" json:"until_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokedToken) Reset() {
+	*x = RevokedToken{}
+	mi := &file_tombola_v1_records_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokedToken) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokedToken) ProtoMessage() {}
+
+func (x *RevokedToken) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_records_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokedToken.ProtoReflect.Descriptor instead.
+func (*RevokedToken) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *RevokedToken) GetMark() []byte {
+	if x != nil {
+		return x.Mark
+	}
+	return nil
+}
+
+func (x *RevokedToken) GetUntilUnixMs() int64 {
+	if x != nil {
+		return x.UntilUnixMs
+	}
+	return 0
+}
+
 // Limits are what the admin last set of a channel. They outlast its deletion.
 type Limits struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1373,7 +1524,7 @@ type Limits struct {
 
 func (x *Limits) Reset() {
 	*x = Limits{}
-	mi := &file_tombola_v1_records_proto_msgTypes[8]
+	mi := &file_tombola_v1_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1385,7 +1536,7 @@ func (x *Limits) String() string {
 func (*Limits) ProtoMessage() {}
 
 func (x *Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[8]
+	mi := &file_tombola_v1_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1398,7 +1549,7 @@ func (x *Limits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Limits.ProtoReflect.Descriptor instead.
 func (*Limits) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{8}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Limits) GetMaxPixels() uint32 {
@@ -1453,6 +1604,8 @@ type ChannelSettings struct {
 	MaxKbps      *uint32 `protobuf:"varint,22,opt,name=max_kbps,json=maxKbps,proto3,oneof" json:"max_kbps,omitempty"`
 	// Viewers need a playback token. Workers still see the video.
 	Private *bool `protobuf:"varint,50,opt,name=private,proto3,oneof" json:"private,omitempty"`
+	// The origins of the sites that may play it, with spaces between. With none, every site may.
+	AllowedOrigins *string `protobuf:"bytes,330,opt,name=allowed_origins,json=allowedOrigins,proto3,oneof" json:"allowed_origins,omitempty"`
 	// Make each segment in parts of a third of a second.
 	LowLatency *bool              `protobuf:"varint,60,opt,name=low_latency,json=lowLatency,proto3,oneof" json:"low_latency,omitempty"`
 	Recording  *RecordingSettings `protobuf:"bytes,45,opt,name=recording,proto3" json:"recording,omitempty"`
@@ -1474,7 +1627,7 @@ type ChannelSettings struct {
 
 func (x *ChannelSettings) Reset() {
 	*x = ChannelSettings{}
-	mi := &file_tombola_v1_records_proto_msgTypes[9]
+	mi := &file_tombola_v1_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1486,7 +1639,7 @@ func (x *ChannelSettings) String() string {
 func (*ChannelSettings) ProtoMessage() {}
 
 func (x *ChannelSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[9]
+	mi := &file_tombola_v1_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1499,7 +1652,7 @@ func (x *ChannelSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChannelSettings.ProtoReflect.Descriptor instead.
 func (*ChannelSettings) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{9}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ChannelSettings) GetCheckPercent() uint32 {
@@ -1556,6 +1709,13 @@ func (x *ChannelSettings) GetPrivate() bool {
 		return *x.Private
 	}
 	return false
+}
+
+func (x *ChannelSettings) GetAllowedOrigins() string {
+	if x != nil && x.AllowedOrigins != nil {
+		return *x.AllowedOrigins
+	}
+	return ""
 }
 
 func (x *ChannelSettings) GetLowLatency() bool {
@@ -1637,7 +1797,7 @@ type Operator struct {
 
 func (x *Operator) Reset() {
 	*x = Operator{}
-	mi := &file_tombola_v1_records_proto_msgTypes[10]
+	mi := &file_tombola_v1_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1649,7 +1809,7 @@ func (x *Operator) String() string {
 func (*Operator) ProtoMessage() {}
 
 func (x *Operator) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[10]
+	mi := &file_tombola_v1_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1662,7 +1822,7 @@ func (x *Operator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operator.ProtoReflect.Descriptor instead.
 func (*Operator) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{10}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Operator) GetName() string {
@@ -1764,7 +1924,7 @@ type Worker struct {
 
 func (x *Worker) Reset() {
 	*x = Worker{}
-	mi := &file_tombola_v1_records_proto_msgTypes[11]
+	mi := &file_tombola_v1_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1776,7 +1936,7 @@ func (x *Worker) String() string {
 func (*Worker) ProtoMessage() {}
 
 func (x *Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[11]
+	mi := &file_tombola_v1_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1789,7 +1949,7 @@ func (x *Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Worker.ProtoReflect.Descriptor instead.
 func (*Worker) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{11}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Worker) GetKey() []byte {
@@ -1912,7 +2072,7 @@ type Gateway struct {
 
 func (x *Gateway) Reset() {
 	*x = Gateway{}
-	mi := &file_tombola_v1_records_proto_msgTypes[12]
+	mi := &file_tombola_v1_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1924,7 +2084,7 @@ func (x *Gateway) String() string {
 func (*Gateway) ProtoMessage() {}
 
 func (x *Gateway) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[12]
+	mi := &file_tombola_v1_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1937,7 +2097,7 @@ func (x *Gateway) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gateway.ProtoReflect.Descriptor instead.
 func (*Gateway) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{12}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Gateway) GetName() string {
@@ -2048,7 +2208,7 @@ type Witnesses struct {
 
 func (x *Witnesses) Reset() {
 	*x = Witnesses{}
-	mi := &file_tombola_v1_records_proto_msgTypes[13]
+	mi := &file_tombola_v1_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2060,7 +2220,7 @@ func (x *Witnesses) String() string {
 func (*Witnesses) ProtoMessage() {}
 
 func (x *Witnesses) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[13]
+	mi := &file_tombola_v1_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2073,7 +2233,7 @@ func (x *Witnesses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witnesses.ProtoReflect.Descriptor instead.
 func (*Witnesses) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{13}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Witnesses) GetVersion() uint64 {
@@ -2119,7 +2279,7 @@ type Engine struct {
 
 func (x *Engine) Reset() {
 	*x = Engine{}
-	mi := &file_tombola_v1_records_proto_msgTypes[14]
+	mi := &file_tombola_v1_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2131,7 +2291,7 @@ func (x *Engine) String() string {
 func (*Engine) ProtoMessage() {}
 
 func (x *Engine) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[14]
+	mi := &file_tombola_v1_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2144,7 +2304,7 @@ func (x *Engine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Engine.ProtoReflect.Descriptor instead.
 func (*Engine) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{14}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Engine) GetId() string {
@@ -2182,7 +2342,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_tombola_v1_records_proto_msgTypes[15]
+	mi := &file_tombola_v1_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2194,7 +2354,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[15]
+	mi := &file_tombola_v1_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2207,7 +2367,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{15}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Holder) GetRole() string {
@@ -2242,7 +2402,7 @@ type Slice struct {
 
 func (x *Slice) Reset() {
 	*x = Slice{}
-	mi := &file_tombola_v1_records_proto_msgTypes[16]
+	mi := &file_tombola_v1_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2254,7 +2414,7 @@ func (x *Slice) String() string {
 func (*Slice) ProtoMessage() {}
 
 func (x *Slice) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[16]
+	mi := &file_tombola_v1_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2267,7 +2427,7 @@ func (x *Slice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slice.ProtoReflect.Descriptor instead.
 func (*Slice) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{16}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Slice) GetOffset() uint64 {
@@ -2320,7 +2480,7 @@ type Book struct {
 
 func (x *Book) Reset() {
 	*x = Book{}
-	mi := &file_tombola_v1_records_proto_msgTypes[17]
+	mi := &file_tombola_v1_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2332,7 +2492,7 @@ func (x *Book) String() string {
 func (*Book) ProtoMessage() {}
 
 func (x *Book) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[17]
+	mi := &file_tombola_v1_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2345,7 +2505,7 @@ func (x *Book) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Book.ProtoReflect.Descriptor instead.
 func (*Book) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{17}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Book) GetId() []byte {
@@ -2490,7 +2650,7 @@ type Payment struct {
 
 func (x *Payment) Reset() {
 	*x = Payment{}
-	mi := &file_tombola_v1_records_proto_msgTypes[18]
+	mi := &file_tombola_v1_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2502,7 +2662,7 @@ func (x *Payment) String() string {
 func (*Payment) ProtoMessage() {}
 
 func (x *Payment) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[18]
+	mi := &file_tombola_v1_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2515,7 +2675,7 @@ func (x *Payment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payment.ProtoReflect.Descriptor instead.
 func (*Payment) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{18}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Payment) GetBook() []byte {
@@ -2565,7 +2725,7 @@ type Draw struct {
 
 func (x *Draw) Reset() {
 	*x = Draw{}
-	mi := &file_tombola_v1_records_proto_msgTypes[19]
+	mi := &file_tombola_v1_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2577,7 +2737,7 @@ func (x *Draw) String() string {
 func (*Draw) ProtoMessage() {}
 
 func (x *Draw) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[19]
+	mi := &file_tombola_v1_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2590,7 +2750,7 @@ func (x *Draw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Draw.ProtoReflect.Descriptor instead.
 func (*Draw) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{19}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Draw) GetRound() uint64 {
@@ -2642,7 +2802,7 @@ type Conviction struct {
 
 func (x *Conviction) Reset() {
 	*x = Conviction{}
-	mi := &file_tombola_v1_records_proto_msgTypes[20]
+	mi := &file_tombola_v1_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2654,7 +2814,7 @@ func (x *Conviction) String() string {
 func (*Conviction) ProtoMessage() {}
 
 func (x *Conviction) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[20]
+	mi := &file_tombola_v1_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2667,7 +2827,7 @@ func (x *Conviction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conviction.ProtoReflect.Descriptor instead.
 func (*Conviction) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{20}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Conviction) GetWorker() []byte {
@@ -2775,7 +2935,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_tombola_v1_records_proto_msgTypes[21]
+	mi := &file_tombola_v1_records_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2787,7 +2947,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[21]
+	mi := &file_tombola_v1_records_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2800,7 +2960,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{21}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Tally) GetTickets() uint64 {
@@ -2822,6 +2982,93 @@ func (x *Tally) GetVoids() []*Tally_Void {
 		return x.Voids
 	}
 	return nil
+}
+
+// A Payout is a withdrawal that has unlocked, and that staff must now pay.
+type Payout struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It counts the ledger's payouts from 1.
+	Serial uint64 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
+	// One of these two is set.
+	Account       string `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"`
+	Operator      string `protobuf:"bytes,3,opt,name=operator,proto3" json:"operator,omitempty"`
+	WithdrawalId  string `protobuf:"bytes,4,opt,name=withdrawal_id,json=withdrawalId,proto3" json:"withdrawal_id,omitempty"`
+	Amount        uint64 `protobuf:"varint,5,opt,name=amount,proto3" json:"amount,omitempty"`
+	UnixMs        int64  `protobuf:"varint,6,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Payout) Reset() {
+	*x = Payout{}
+	mi := &file_tombola_v1_records_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Payout) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Payout) ProtoMessage() {}
+
+func (x *Payout) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_records_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Payout.ProtoReflect.Descriptor instead.
+func (*Payout) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *Payout) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *Payout) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *Payout) GetOperator() string {
+	if x != nil {
+		return x.Operator
+	}
+	return ""
+}
+
+func (x *Payout) GetWithdrawalId() string {
+	if x != nil {
+		return x.WithdrawalId
+	}
+	return ""
+}
+
+func (x *Payout) GetAmount() uint64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *Payout) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
 }
 
 // A Day is what happened to an operator's money from one midnight to the next, in UTC.
@@ -2848,7 +3095,7 @@ type Day struct {
 
 func (x *Day) Reset() {
 	*x = Day{}
-	mi := &file_tombola_v1_records_proto_msgTypes[22]
+	mi := &file_tombola_v1_records_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2860,7 +3107,7 @@ func (x *Day) String() string {
 func (*Day) ProtoMessage() {}
 
 func (x *Day) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[22]
+	mi := &file_tombola_v1_records_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2873,7 +3120,7 @@ func (x *Day) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Day.ProtoReflect.Descriptor instead.
 func (*Day) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{22}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Day) GetDay() uint32 {
@@ -2957,7 +3204,7 @@ type Tally_Void struct {
 
 func (x *Tally_Void) Reset() {
 	*x = Tally_Void{}
-	mi := &file_tombola_v1_records_proto_msgTypes[23]
+	mi := &file_tombola_v1_records_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2969,7 +3216,7 @@ func (x *Tally_Void) String() string {
 func (*Tally_Void) ProtoMessage() {}
 
 func (x *Tally_Void) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[23]
+	mi := &file_tombola_v1_records_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2982,7 +3229,7 @@ func (x *Tally_Void) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally_Void.ProtoReflect.Descriptor instead.
 func (*Tally_Void) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{21, 0}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{23, 0}
 }
 
 func (x *Tally_Void) GetCause() Tally_Cause {
@@ -3078,7 +3325,7 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x06height\x18\x02 \x01(\rR\x06height\x12\x12\n" +
 	"\x04kbps\x18\x03 \x01(\rR\x04kbps\x12)\n" +
 	"\x0emax_frame_rate\x18\x04 \x01(\rH\x00R\fmaxFrameRate\x88\x01\x01B\x11\n" +
-	"\x0f_max_frame_rate\"\xe1\x05\n" +
+	"\x0f_max_frame_rate\"\x9d\a\n" +
 	"\aChannel\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12 \n" +
@@ -3102,6 +3349,9 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x0eaccess_version\x182 \x01(\x04R\raccessVersion\x12\x1c\n" +
 	"\trecreated\x183 \x01(\bR\trecreated\x122\n" +
 	"\x15deleted_after_restore\x184 \x01(\x04R\x13deletedAfterRestore\x121\n" +
+	"\x11imported_key_hash\x18\xca\x02 \x01(\fB\x04\x88\xb5\x18\bR\x0fimportedKeyHash\x12?\n" +
+	"\vmoderations\x18\xcb\x02 \x03(\v2\x16.tombola.v1.ModerationB\x04\x88\xb5\x18\bR\vmoderations\x12F\n" +
+	"\x0erevoked_tokens\x18\xcc\x02 \x03(\v2\x18.tombola.v1.RevokedTokenB\x04\x88\xb5\x18\bR\rrevokedTokens\x121\n" +
 	"\x11adopted_creations\x18< \x03(\x06B\x04\x88\xb5\x18\bR\x10adoptedCreations\x12\x19\n" +
 	"\x04cell\x18\x90\x03 \x01(\rB\x04\x88\xb5\x18\bR\x04cell\x122\n" +
 	"\x04move\x18\x91\x03 \x01(\v2\x17.tombola.v1.ChannelMoveB\x04\x88\xb5\x18\bR\x04move\"w\n" +
@@ -3128,7 +3378,16 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x06server\x18\x02 \x01(\tR\x06server\x12\x10\n" +
 	"\x03url\x18\x03 \x01(\tR\x03url\x12\x1d\n" +
 	"\n" +
-	"sealed_url\x18\x04 \x01(\fR\tsealedUrl\"\xa5\x01\n" +
+	"sealed_url\x18\x04 \x01(\fR\tsealedUrl\"k\n" +
+	"\n" +
+	"Moderation\x12\x0e\n" +
+	"\x02by\x18\x01 \x01(\tR\x02by\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x1c\n" +
+	"\tsuspended\x18\x03 \x01(\bR\tsuspended\x12\x17\n" +
+	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\"F\n" +
+	"\fRevokedToken\x12\x12\n" +
+	"\x04mark\x18\x01 \x01(\fR\x04mark\x12\"\n" +
+	"\runtil_unix_ms\x18\x02 \x01(\x03R\vuntilUnixMs\"\xa5\x01\n" +
 	"\x06Limits\x12\x1d\n" +
 	"\n" +
 	"max_pixels\x18\x01 \x01(\rR\tmaxPixels\x12$\n" +
@@ -3136,7 +3395,7 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\bmax_kbps\x18\x03 \x01(\rR\amaxKbps\x12\x1a\n" +
 	"\bpriority\x18\x04 \x01(\x11R\bpriority\x12\x1f\n" +
 	"\vladder_size\x18\x05 \x01(\x04R\n" +
-	"ladderSize\"\x98\a\n" +
+	"ladderSize\"\xe1\a\n" +
 	"\x0fChannelSettings\x12(\n" +
 	"\rcheck_percent\x18\x01 \x01(\rH\x00R\fcheckPercent\x88\x01\x01\x12.\n" +
 	"\x10source_rendition\x18\x02 \x01(\bH\x01R\x0fsourceRendition\x88\x01\x01\x12,\n" +
@@ -3147,17 +3406,18 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"max_pixels\x18\x14 \x01(\rH\x04R\tmaxPixels\x88\x01\x01\x12)\n" +
 	"\x0emax_frame_rate\x18\x15 \x01(\rH\x05R\fmaxFrameRate\x88\x01\x01\x12\x1e\n" +
 	"\bmax_kbps\x18\x16 \x01(\rH\x06R\amaxKbps\x88\x01\x01\x12\x1d\n" +
-	"\aprivate\x182 \x01(\bH\aR\aprivate\x88\x01\x01\x12$\n" +
-	"\vlow_latency\x18< \x01(\bH\bR\n" +
+	"\aprivate\x182 \x01(\bH\aR\aprivate\x88\x01\x01\x123\n" +
+	"\x0fallowed_origins\x18\xca\x02 \x01(\tB\x04\x88\xb5\x18\bH\bR\x0eallowedOrigins\x88\x01\x01\x12$\n" +
+	"\vlow_latency\x18< \x01(\bH\tR\n" +
 	"lowLatency\x88\x01\x01\x12;\n" +
 	"\trecording\x18- \x01(\v2\x1d.tombola.v1.RecordingSettingsR\trecording\x12\x17\n" +
-	"\x04meta\x18F \x01(\tH\tR\x04meta\x88\x01\x01\x127\n" +
-	"\x12reconnect_window_s\x18P \x01(\rB\x04\x88\xb5\x18\bH\n" +
-	"R\x10reconnectWindowS\x88\x01\x01\x12\x1f\n" +
-	"\x05slate\x18Q \x01(\bB\x04\x88\xb5\x18\bH\vR\x05slate\x88\x01\x01\x12.\n" +
-	"\rslate_picture\x18R \x01(\fB\x04\x88\xb5\x18\bH\fR\fslatePicture\x88\x01\x01\x120\n" +
-	"\x0emetadata_track\x18S \x01(\bB\x04\x88\xb5\x18\bH\rR\rmetadataTrack\x88\x01\x01\x12&\n" +
-	"\ton_demand\x18n \x01(\bB\x04\x88\xb5\x18\bH\x0eR\bonDemand\x88\x01\x01B\x10\n" +
+	"\x04meta\x18F \x01(\tH\n" +
+	"R\x04meta\x88\x01\x01\x127\n" +
+	"\x12reconnect_window_s\x18P \x01(\rB\x04\x88\xb5\x18\bH\vR\x10reconnectWindowS\x88\x01\x01\x12\x1f\n" +
+	"\x05slate\x18Q \x01(\bB\x04\x88\xb5\x18\bH\fR\x05slate\x88\x01\x01\x12.\n" +
+	"\rslate_picture\x18R \x01(\fB\x04\x88\xb5\x18\bH\rR\fslatePicture\x88\x01\x01\x120\n" +
+	"\x0emetadata_track\x18S \x01(\bB\x04\x88\xb5\x18\bH\x0eR\rmetadataTrack\x88\x01\x01\x12&\n" +
+	"\ton_demand\x18n \x01(\bB\x04\x88\xb5\x18\bH\x0fR\bonDemand\x88\x01\x01B\x10\n" +
 	"\x0e_check_percentB\x13\n" +
 	"\x11_source_renditionB\x12\n" +
 	"\x10_audio_renditionB\v\n" +
@@ -3166,7 +3426,8 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x0f_max_frame_rateB\v\n" +
 	"\t_max_kbpsB\n" +
 	"\n" +
-	"\b_privateB\x0e\n" +
+	"\b_privateB\x12\n" +
+	"\x10_allowed_originsB\x0e\n" +
 	"\f_low_latencyB\a\n" +
 	"\x05_metaB\x15\n" +
 	"\x13_reconnect_window_sB\b\n" +
@@ -3324,7 +3585,14 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\n" +
 	"CAUSE_LATE\x10\x04\x12\x12\n" +
 	"\x0eCAUSE_REJECTED\x10\x05\x12\x12\n" +
-	"\x0eCAUSE_REPRICED\x10\x06\"\x88\x02\n" +
+	"\x0eCAUSE_REPRICED\x10\x06\"\xac\x01\n" +
+	"\x06Payout\x12\x16\n" +
+	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x18\n" +
+	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x1a\n" +
+	"\boperator\x18\x03 \x01(\tR\boperator\x12#\n" +
+	"\rwithdrawal_id\x18\x04 \x01(\tR\fwithdrawalId\x12\x16\n" +
+	"\x06amount\x18\x05 \x01(\x04R\x06amount\x12\x17\n" +
+	"\aunix_ms\x18\x06 \x01(\x03R\x06unixMs\"\x88\x02\n" +
 	"\x03Day\x12\x10\n" +
 	"\x03day\x18\x01 \x01(\rR\x03day\x12'\n" +
 	"\x05tally\x18\x02 \x01(\v2\x11.tombola.v1.TallyR\x05tally\x12\x12\n" +
@@ -3351,7 +3619,7 @@ func file_tombola_v1_records_proto_rawDescGZIP() []byte {
 }
 
 var file_tombola_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_tombola_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_tombola_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_tombola_v1_records_proto_goTypes = []any{
 	(Cell_State)(0),           // 0: tombola.v1.Cell.State
 	(Worker_Standing)(0),      // 1: tombola.v1.Worker.Standing
@@ -3366,52 +3634,57 @@ var file_tombola_v1_records_proto_goTypes = []any{
 	(*ChannelMove)(nil),       // 10: tombola.v1.ChannelMove
 	(*Cell)(nil),              // 11: tombola.v1.Cell
 	(*Restream)(nil),          // 12: tombola.v1.Restream
-	(*Limits)(nil),            // 13: tombola.v1.Limits
-	(*ChannelSettings)(nil),   // 14: tombola.v1.ChannelSettings
-	(*Operator)(nil),          // 15: tombola.v1.Operator
-	(*Worker)(nil),            // 16: tombola.v1.Worker
-	(*Gateway)(nil),           // 17: tombola.v1.Gateway
-	(*Witnesses)(nil),         // 18: tombola.v1.Witnesses
-	(*Engine)(nil),            // 19: tombola.v1.Engine
-	(*Holder)(nil),            // 20: tombola.v1.Holder
-	(*Slice)(nil),             // 21: tombola.v1.Slice
-	(*Book)(nil),              // 22: tombola.v1.Book
-	(*Payment)(nil),           // 23: tombola.v1.Payment
-	(*Draw)(nil),              // 24: tombola.v1.Draw
-	(*Conviction)(nil),        // 25: tombola.v1.Conviction
-	(*Tally)(nil),             // 26: tombola.v1.Tally
-	(*Day)(nil),               // 27: tombola.v1.Day
-	(*Tally_Void)(nil),        // 28: tombola.v1.Tally.Void
-	(*SigningKey)(nil),        // 29: tombola.v1.SigningKey
-	(*RecordingSettings)(nil), // 30: tombola.v1.RecordingSettings
+	(*Moderation)(nil),        // 13: tombola.v1.Moderation
+	(*RevokedToken)(nil),      // 14: tombola.v1.RevokedToken
+	(*Limits)(nil),            // 15: tombola.v1.Limits
+	(*ChannelSettings)(nil),   // 16: tombola.v1.ChannelSettings
+	(*Operator)(nil),          // 17: tombola.v1.Operator
+	(*Worker)(nil),            // 18: tombola.v1.Worker
+	(*Gateway)(nil),           // 19: tombola.v1.Gateway
+	(*Witnesses)(nil),         // 20: tombola.v1.Witnesses
+	(*Engine)(nil),            // 21: tombola.v1.Engine
+	(*Holder)(nil),            // 22: tombola.v1.Holder
+	(*Slice)(nil),             // 23: tombola.v1.Slice
+	(*Book)(nil),              // 24: tombola.v1.Book
+	(*Payment)(nil),           // 25: tombola.v1.Payment
+	(*Draw)(nil),              // 26: tombola.v1.Draw
+	(*Conviction)(nil),        // 27: tombola.v1.Conviction
+	(*Tally)(nil),             // 28: tombola.v1.Tally
+	(*Payout)(nil),            // 29: tombola.v1.Payout
+	(*Day)(nil),               // 30: tombola.v1.Day
+	(*Tally_Void)(nil),        // 31: tombola.v1.Tally.Void
+	(*SigningKey)(nil),        // 32: tombola.v1.SigningKey
+	(*RecordingSettings)(nil), // 33: tombola.v1.RecordingSettings
 }
 var file_tombola_v1_records_proto_depIdxs = []int32{
-	13, // 0: tombola.v1.Account.limits:type_name -> tombola.v1.Limits
-	13, // 1: tombola.v1.Account.own_limits:type_name -> tombola.v1.Limits
+	15, // 0: tombola.v1.Account.limits:type_name -> tombola.v1.Limits
+	15, // 1: tombola.v1.Account.own_limits:type_name -> tombola.v1.Limits
 	7,  // 2: tombola.v1.Account.former_owners:type_name -> tombola.v1.FormerOwner
-	29, // 3: tombola.v1.Account.signing_keys:type_name -> tombola.v1.SigningKey
+	32, // 3: tombola.v1.Account.signing_keys:type_name -> tombola.v1.SigningKey
 	8,  // 4: tombola.v1.Channel.ladder:type_name -> tombola.v1.Profile
-	14, // 5: tombola.v1.Channel.settings:type_name -> tombola.v1.ChannelSettings
-	13, // 6: tombola.v1.Channel.limits:type_name -> tombola.v1.Limits
-	10, // 7: tombola.v1.Channel.move:type_name -> tombola.v1.ChannelMove
-	0,  // 8: tombola.v1.Cell.state:type_name -> tombola.v1.Cell.State
-	12, // 9: tombola.v1.Cell.restreams:type_name -> tombola.v1.Restream
-	30, // 10: tombola.v1.ChannelSettings.recording:type_name -> tombola.v1.RecordingSettings
-	7,  // 11: tombola.v1.Operator.former_keys:type_name -> tombola.v1.FormerOwner
-	1,  // 12: tombola.v1.Worker.standing:type_name -> tombola.v1.Worker.Standing
-	21, // 13: tombola.v1.Book.voids:type_name -> tombola.v1.Slice
-	2,  // 14: tombola.v1.Book.state:type_name -> tombola.v1.Book.State
-	23, // 15: tombola.v1.Book.payment:type_name -> tombola.v1.Payment
-	3,  // 16: tombola.v1.Book.charge:type_name -> tombola.v1.Book.Charge
-	21, // 17: tombola.v1.Book.pledges:type_name -> tombola.v1.Slice
-	28, // 18: tombola.v1.Tally.voids:type_name -> tombola.v1.Tally.Void
-	26, // 19: tombola.v1.Day.tally:type_name -> tombola.v1.Tally
-	4,  // 20: tombola.v1.Tally.Void.cause:type_name -> tombola.v1.Tally.Cause
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	16, // 5: tombola.v1.Channel.settings:type_name -> tombola.v1.ChannelSettings
+	15, // 6: tombola.v1.Channel.limits:type_name -> tombola.v1.Limits
+	13, // 7: tombola.v1.Channel.moderations:type_name -> tombola.v1.Moderation
+	14, // 8: tombola.v1.Channel.revoked_tokens:type_name -> tombola.v1.RevokedToken
+	10, // 9: tombola.v1.Channel.move:type_name -> tombola.v1.ChannelMove
+	0,  // 10: tombola.v1.Cell.state:type_name -> tombola.v1.Cell.State
+	12, // 11: tombola.v1.Cell.restreams:type_name -> tombola.v1.Restream
+	33, // 12: tombola.v1.ChannelSettings.recording:type_name -> tombola.v1.RecordingSettings
+	7,  // 13: tombola.v1.Operator.former_keys:type_name -> tombola.v1.FormerOwner
+	1,  // 14: tombola.v1.Worker.standing:type_name -> tombola.v1.Worker.Standing
+	23, // 15: tombola.v1.Book.voids:type_name -> tombola.v1.Slice
+	2,  // 16: tombola.v1.Book.state:type_name -> tombola.v1.Book.State
+	25, // 17: tombola.v1.Book.payment:type_name -> tombola.v1.Payment
+	3,  // 18: tombola.v1.Book.charge:type_name -> tombola.v1.Book.Charge
+	23, // 19: tombola.v1.Book.pledges:type_name -> tombola.v1.Slice
+	31, // 20: tombola.v1.Tally.voids:type_name -> tombola.v1.Tally.Void
+	28, // 21: tombola.v1.Day.tally:type_name -> tombola.v1.Tally
+	4,  // 22: tombola.v1.Tally.Void.cause:type_name -> tombola.v1.Tally.Cause
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_tombola_v1_records_proto_init() }
@@ -3423,15 +3696,15 @@ func file_tombola_v1_records_proto_init() {
 	file_tombola_v1_recording_settings_proto_init()
 	file_tombola_v1_records_proto_msgTypes[3].OneofWrappers = []any{}
 	file_tombola_v1_records_proto_msgTypes[5].OneofWrappers = []any{}
-	file_tombola_v1_records_proto_msgTypes[9].OneofWrappers = []any{}
 	file_tombola_v1_records_proto_msgTypes[11].OneofWrappers = []any{}
+	file_tombola_v1_records_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_v1_records_proto_rawDesc), len(file_tombola_v1_records_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   24,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1927,9 +1927,11 @@ type Snapshot struct {
 	Callers []*v1.Holder `protobuf:"bytes,130,rep,name=callers,proto3" json:"callers,omitempty"`
 	Standby *Standby     `protobuf:"bytes,200,opt,name=standby,proto3" json:"standby,omitempty"`
 	// Each batch is an encoded CommitTakedownsRequest, and the first has the number oldest_takedown_batch.
-	TakedownBatches     [][]byte        `protobuf:"bytes,121,rep,name=takedown_batches,json=takedownBatches,proto3" json:"takedown_batches,omitempty"`
-	OldestTakedownBatch uint64          `protobuf:"varint,122,opt,name=oldest_takedown_batch,json=oldestTakedownBatch,proto3" json:"oldest_takedown_batch,omitempty"`
-	SlatePictures       []*SlatePicture `protobuf:"bytes,270,rep,name=slate_pictures,json=slatePictures,proto3" json:"slate_pictures,omitempty"`
+	TakedownBatches     [][]byte `protobuf:"bytes,121,rep,name=takedown_batches,json=takedownBatches,proto3" json:"takedown_batches,omitempty"`
+	OldestTakedownBatch uint64   `protobuf:"varint,122,opt,name=oldest_takedown_batch,json=oldestTakedownBatch,proto3" json:"oldest_takedown_batch,omitempty"`
+	// Oldest first.
+	Payouts       []*v1.Payout    `protobuf:"bytes,330,rep,name=payouts,proto3" json:"payouts,omitempty"`
+	SlatePictures []*SlatePicture `protobuf:"bytes,270,rep,name=slate_pictures,json=slatePictures,proto3" json:"slate_pictures,omitempty"`
 	// Those of the cells after 0, in order.
 	CellStandbys []*Standby `protobuf:"bytes,400,rep,name=cell_standbys,json=cellStandbys,proto3" json:"cell_standbys,omitempty"`
 	// Only in a cell's copy of the catalog: the version that it has reached, which its newest record may be below.
@@ -2204,6 +2206,13 @@ func (x *Snapshot) GetOldestTakedownBatch() uint64 {
 		return x.OldestTakedownBatch
 	}
 	return 0
+}
+
+func (x *Snapshot) GetPayouts() []*v1.Payout {
+	if x != nil {
+		return x.Payouts
+	}
+	return nil
 }
 
 func (x *Snapshot) GetSlatePictures() []*SlatePicture {
@@ -3610,7 +3619,7 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\x04cell\x18\t \x01(\rR\x04cell\x1a;\n" +
 	"\rSetAsideEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x95\x0e\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xca\x0e\n" +
 	"\bSnapshot\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12'\n" +
 	"\x05rules\x18\x02 \x01(\v2\x11.tombola.v1.RulesR\x05rules\x12\x14\n" +
@@ -3649,7 +3658,8 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\acallers\x18\x82\x01 \x03(\v2\x12.tombola.v1.HolderR\acallers\x12:\n" +
 	"\astandby\x18\xc8\x01 \x01(\v2\x19.tombola.money.v1.StandbyB\x04\x88\xb5\x18\bR\astandby\x12/\n" +
 	"\x10takedown_batches\x18y \x03(\fB\x04\x88\xb5\x18\bR\x0ftakedownBatches\x128\n" +
-	"\x15oldest_takedown_batch\x18z \x01(\x04B\x04\x88\xb5\x18\bR\x13oldestTakedownBatch\x12L\n" +
+	"\x15oldest_takedown_batch\x18z \x01(\x04B\x04\x88\xb5\x18\bR\x13oldestTakedownBatch\x123\n" +
+	"\apayouts\x18\xca\x02 \x03(\v2\x12.tombola.v1.PayoutB\x04\x88\xb5\x18\bR\apayouts\x12L\n" +
 	"\x0eslate_pictures\x18\x8e\x02 \x03(\v2\x1e.tombola.money.v1.SlatePictureB\x04\x88\xb5\x18\bR\rslatePictures\x12E\n" +
 	"\rcell_standbys\x18\x90\x03 \x03(\v2\x19.tombola.money.v1.StandbyB\x04\x88\xb5\x18\bR\fcellStandbys\x120\n" +
 	"\x10mirrored_version\x18\x91\x03 \x01(\x04B\x04\x88\xb5\x18\bR\x0fmirroredVersion\"\xac\x06\n" +
@@ -3851,20 +3861,21 @@ var file_tombola_money_v1_money_proto_goTypes = []any{
 	(*History)(nil),                        // 86: tombola.money.v1.History
 	(*Recovery)(nil),                       // 87: tombola.money.v1.Recovery
 	(*v1.EnrolmentToken)(nil),              // 88: tombola.v1.EnrolmentToken
-	(*v1.Life)(nil),                        // 89: tombola.v1.Life
-	(*v1.Change)(nil),                      // 90: tombola.v1.Change
-	(v1.Worker_Standing)(0),                // 91: tombola.v1.Worker.Standing
-	(*v1.Account)(nil),                     // 92: tombola.v1.Account
-	(*v1.Worker)(nil),                      // 93: tombola.v1.Worker
-	(*v1.Gateway)(nil),                     // 94: tombola.v1.Gateway
-	(*v1.Engine)(nil),                      // 95: tombola.v1.Engine
-	(*v1.Operator)(nil),                    // 96: tombola.v1.Operator
-	(*v1.Day)(nil),                         // 97: tombola.v1.Day
-	(*v1.BuyBooksRequest_Order)(nil),       // 98: tombola.v1.BuyBooksRequest.Order
-	(*v1.Book)(nil),                        // 99: tombola.v1.Book
-	(*v1.LastChange)(nil),                  // 100: tombola.v1.LastChange
-	(*v1.ReportResponse)(nil),              // 101: tombola.v1.ReportResponse
-	(*v1.EarnedDebt)(nil),                  // 102: tombola.v1.EarnedDebt
+	(*v1.Payout)(nil),                      // 89: tombola.v1.Payout
+	(*v1.Life)(nil),                        // 90: tombola.v1.Life
+	(*v1.Change)(nil),                      // 91: tombola.v1.Change
+	(v1.Worker_Standing)(0),                // 92: tombola.v1.Worker.Standing
+	(*v1.Account)(nil),                     // 93: tombola.v1.Account
+	(*v1.Worker)(nil),                      // 94: tombola.v1.Worker
+	(*v1.Gateway)(nil),                     // 95: tombola.v1.Gateway
+	(*v1.Engine)(nil),                      // 96: tombola.v1.Engine
+	(*v1.Operator)(nil),                    // 97: tombola.v1.Operator
+	(*v1.Day)(nil),                         // 98: tombola.v1.Day
+	(*v1.BuyBooksRequest_Order)(nil),       // 99: tombola.v1.BuyBooksRequest.Order
+	(*v1.Book)(nil),                        // 100: tombola.v1.Book
+	(*v1.LastChange)(nil),                  // 101: tombola.v1.LastChange
+	(*v1.ReportResponse)(nil),              // 102: tombola.v1.ReportResponse
+	(*v1.EarnedDebt)(nil),                  // 103: tombola.v1.EarnedDebt
 }
 var file_tombola_money_v1_money_proto_depIdxs = []int32{
 	6,   // 0: tombola.money.v1.Command.caller:type_name -> tombola.money.v1.Caller
@@ -3956,41 +3967,42 @@ var file_tombola_money_v1_money_proto_depIdxs = []int32{
 	8,   // 86: tombola.money.v1.Snapshot.recording_store:type_name -> tombola.money.v1.RecordingStore
 	50,  // 87: tombola.money.v1.Snapshot.callers:type_name -> tombola.v1.Holder
 	14,  // 88: tombola.money.v1.Snapshot.standby:type_name -> tombola.money.v1.Standby
-	25,  // 89: tombola.money.v1.Snapshot.slate_pictures:type_name -> tombola.money.v1.SlatePicture
-	14,  // 90: tombola.money.v1.Snapshot.cell_standbys:type_name -> tombola.money.v1.Standby
-	89,  // 91: tombola.money.v1.Lineage.present:type_name -> tombola.v1.Life
-	89,  // 92: tombola.money.v1.Lineage.earlier:type_name -> tombola.v1.Life
-	29,  // 93: tombola.money.v1.Lineage.stamps:type_name -> tombola.money.v1.Lineage.StampsEntry
-	23,  // 94: tombola.money.v1.Lineage.paid_early:type_name -> tombola.money.v1.Unlock
-	30,  // 95: tombola.money.v1.Lineage.last_changes:type_name -> tombola.money.v1.Lineage.LastChangesEntry
-	90,  // 96: tombola.money.v1.Lineage.release:type_name -> tombola.v1.Change
-	31,  // 97: tombola.money.v1.Convict.refunds:type_name -> tombola.money.v1.Convict.Refund
-	91,  // 98: tombola.money.v1.Convict.standing:type_name -> tombola.v1.Worker.Standing
-	92,  // 99: tombola.money.v1.Record.account:type_name -> tombola.v1.Account
-	40,  // 100: tombola.money.v1.Record.channel:type_name -> tombola.v1.Channel
-	93,  // 101: tombola.money.v1.Record.worker:type_name -> tombola.v1.Worker
-	94,  // 102: tombola.money.v1.Record.gateway:type_name -> tombola.v1.Gateway
-	95,  // 103: tombola.money.v1.Record.engine:type_name -> tombola.v1.Engine
-	50,  // 104: tombola.money.v1.Record.revoked:type_name -> tombola.v1.Holder
-	65,  // 105: tombola.money.v1.Record.witnesses:type_name -> tombola.v1.Witnesses
-	72,  // 106: tombola.money.v1.Record.cell:type_name -> tombola.v1.Cell
-	96,  // 107: tombola.money.v1.OperatorState.operator:type_name -> tombola.v1.Operator
-	97,  // 108: tombola.money.v1.OperatorState.days:type_name -> tombola.v1.Day
-	98,  // 109: tombola.money.v1.UnpaidOrder.order:type_name -> tombola.v1.BuyBooksRequest.Order
-	32,  // 110: tombola.money.v1.Runs.runs:type_name -> tombola.money.v1.Runs.Run
-	99,  // 111: tombola.money.v1.DueBooks.books:type_name -> tombola.v1.Book
-	28,  // 112: tombola.money.v1.Lineage.StampsEntry.value:type_name -> tombola.money.v1.Lineage.Stamp
-	100, // 113: tombola.money.v1.Lineage.LastChangesEntry.value:type_name -> tombola.v1.LastChange
-	47,  // 114: tombola.money.v1.Runs.Run.start:type_name -> tombola.v1.StartRunRequest
-	101, // 115: tombola.money.v1.Runs.Run.answer:type_name -> tombola.v1.ReportResponse
-	33,  // 116: tombola.money.v1.Runs.Run.untaken_voids:type_name -> tombola.money.v1.Runs.BookMark
-	33,  // 117: tombola.money.v1.Runs.Run.paid_whole:type_name -> tombola.money.v1.Runs.BookMark
-	102, // 118: tombola.money.v1.Runs.Run.debts_awaiting_voids:type_name -> tombola.v1.EarnedDebt
-	119, // [119:119] is the sub-list for method output_type
-	119, // [119:119] is the sub-list for method input_type
-	119, // [119:119] is the sub-list for extension type_name
-	119, // [119:119] is the sub-list for extension extendee
-	0,   // [0:119] is the sub-list for field type_name
+	89,  // 89: tombola.money.v1.Snapshot.payouts:type_name -> tombola.v1.Payout
+	25,  // 90: tombola.money.v1.Snapshot.slate_pictures:type_name -> tombola.money.v1.SlatePicture
+	14,  // 91: tombola.money.v1.Snapshot.cell_standbys:type_name -> tombola.money.v1.Standby
+	90,  // 92: tombola.money.v1.Lineage.present:type_name -> tombola.v1.Life
+	90,  // 93: tombola.money.v1.Lineage.earlier:type_name -> tombola.v1.Life
+	29,  // 94: tombola.money.v1.Lineage.stamps:type_name -> tombola.money.v1.Lineage.StampsEntry
+	23,  // 95: tombola.money.v1.Lineage.paid_early:type_name -> tombola.money.v1.Unlock
+	30,  // 96: tombola.money.v1.Lineage.last_changes:type_name -> tombola.money.v1.Lineage.LastChangesEntry
+	91,  // 97: tombola.money.v1.Lineage.release:type_name -> tombola.v1.Change
+	31,  // 98: tombola.money.v1.Convict.refunds:type_name -> tombola.money.v1.Convict.Refund
+	92,  // 99: tombola.money.v1.Convict.standing:type_name -> tombola.v1.Worker.Standing
+	93,  // 100: tombola.money.v1.Record.account:type_name -> tombola.v1.Account
+	40,  // 101: tombola.money.v1.Record.channel:type_name -> tombola.v1.Channel
+	94,  // 102: tombola.money.v1.Record.worker:type_name -> tombola.v1.Worker
+	95,  // 103: tombola.money.v1.Record.gateway:type_name -> tombola.v1.Gateway
+	96,  // 104: tombola.money.v1.Record.engine:type_name -> tombola.v1.Engine
+	50,  // 105: tombola.money.v1.Record.revoked:type_name -> tombola.v1.Holder
+	65,  // 106: tombola.money.v1.Record.witnesses:type_name -> tombola.v1.Witnesses
+	72,  // 107: tombola.money.v1.Record.cell:type_name -> tombola.v1.Cell
+	97,  // 108: tombola.money.v1.OperatorState.operator:type_name -> tombola.v1.Operator
+	98,  // 109: tombola.money.v1.OperatorState.days:type_name -> tombola.v1.Day
+	99,  // 110: tombola.money.v1.UnpaidOrder.order:type_name -> tombola.v1.BuyBooksRequest.Order
+	32,  // 111: tombola.money.v1.Runs.runs:type_name -> tombola.money.v1.Runs.Run
+	100, // 112: tombola.money.v1.DueBooks.books:type_name -> tombola.v1.Book
+	28,  // 113: tombola.money.v1.Lineage.StampsEntry.value:type_name -> tombola.money.v1.Lineage.Stamp
+	101, // 114: tombola.money.v1.Lineage.LastChangesEntry.value:type_name -> tombola.v1.LastChange
+	47,  // 115: tombola.money.v1.Runs.Run.start:type_name -> tombola.v1.StartRunRequest
+	102, // 116: tombola.money.v1.Runs.Run.answer:type_name -> tombola.v1.ReportResponse
+	33,  // 117: tombola.money.v1.Runs.Run.untaken_voids:type_name -> tombola.money.v1.Runs.BookMark
+	33,  // 118: tombola.money.v1.Runs.Run.paid_whole:type_name -> tombola.money.v1.Runs.BookMark
+	103, // 119: tombola.money.v1.Runs.Run.debts_awaiting_voids:type_name -> tombola.v1.EarnedDebt
+	120, // [120:120] is the sub-list for method output_type
+	120, // [120:120] is the sub-list for method input_type
+	120, // [120:120] is the sub-list for extension type_name
+	120, // [120:120] is the sub-list for extension extendee
+	0,   // [0:120] is the sub-list for field type_name
 }
 
 func init() { file_tombola_money_v1_money_proto_init() }

@@ -2429,6 +2429,8 @@ type Report struct {
 	// As in a Notice.
 	Restream      string `protobuf:"bytes,160,opt,name=restream" json:"restream,omitempty"`
 	Cause         string `protobuf:"bytes,161,opt,name=cause" json:"cause,omitempty"`
+	WithdrawalId  string `protobuf:"bytes,330,opt,name=withdrawal_id,json=withdrawalId" json:"withdrawal_id,omitempty"`
+	Amount        uint64 `protobuf:"varint,331,opt,name=amount" json:"amount,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2503,6 +2505,20 @@ func (x *Report) GetCause() string {
 		return x.Cause
 	}
 	return ""
+}
+
+func (x *Report) GetWithdrawalId() string {
+	if x != nil {
+		return x.WithdrawalId
+	}
+	return ""
+}
+
+func (x *Report) GetAmount() uint64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
 }
 
 // DeliveredEvent says, after a restore, what the webhook's service has last heard of the channel. Only an admin sends it.
@@ -3013,14 +3029,16 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\x05taken\x18\x02 \x01(\bR\x05taken\x12\x17\n" +
 	"\await_ms\x18\x03 \x01(\rR\x06waitMs\"\n" +
 	"\n" +
-	"\bAnnounce\"\xa2\x01\n" +
+	"\bAnnounce\"\xed\x01\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04turn\x18\x01 \x01(\rR\x04turn\x12\x14\n" +
 	"\x05times\x18\x02 \x01(\rR\x05times\x12\x1a\n" +
 	"\boperator\x18\x03 \x01(\tR\boperator\x12\x12\n" +
 	"\x04lost\x18( \x01(\rR\x04lost\x12!\n" +
 	"\brestream\x18\xa0\x01 \x01(\tB\x04\x88\xb5\x18\bR\brestream\x12\x1b\n" +
-	"\x05cause\x18\xa1\x01 \x01(\tB\x04\x88\xb5\x18\bR\x05cause\"X\n" +
+	"\x05cause\x18\xa1\x01 \x01(\tB\x04\x88\xb5\x18\bR\x05cause\x12*\n" +
+	"\rwithdrawal_id\x18\xca\x02 \x01(\tB\x04\x88\xb5\x18\bR\fwithdrawalId\x12\x1d\n" +
+	"\x06amount\x18\xcb\x02 \x01(\x04B\x04\x88\xb5\x18\bR\x06amount\"X\n" +
 	"\x0eDeliveredEvent\x12\x1c\n" +
 	"\tbroadcast\x18\x01 \x01(\x04R\tbroadcast\x12\x12\n" +
 	"\x04turn\x18\x02 \x01(\rR\x04turn\x12\x14\n" +

@@ -953,6 +953,8 @@ type Notice struct {
 	// The id of the restream that has changed its state, and why it has failed.
 	Restream      string `protobuf:"bytes,160,opt,name=restream" json:"restream,omitempty"`
 	Cause         string `protobuf:"bytes,161,opt,name=cause" json:"cause,omitempty"`
+	WithdrawalId  string `protobuf:"bytes,330,opt,name=withdrawal_id,json=withdrawalId" json:"withdrawal_id,omitempty"`
+	Amount        uint64 `protobuf:"varint,331,opt,name=amount" json:"amount,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1083,6 +1085,20 @@ func (x *Notice) GetCause() string {
 		return x.Cause
 	}
 	return ""
+}
+
+func (x *Notice) GetWithdrawalId() string {
+	if x != nil {
+		return x.WithdrawalId
+	}
+	return ""
+}
+
+func (x *Notice) GetAmount() uint64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
 }
 
 // A Reading is a moment on one gateway's monotonic clock.
@@ -1309,7 +1325,7 @@ const file_tombola_playlist_v1_playlist_proto_rawDesc = "" +
 	"\x02on\x18\x03 \x01(\bR\x02on\x12\x1e\n" +
 	"\n" +
 	"renditions\x18\x04 \x01(\tR\n" +
-	"renditions\"\xeb\x02\n" +
+	"renditions\"\xb6\x03\n" +
 	"\x06Notice\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x1c\n" +
@@ -1325,7 +1341,9 @@ const file_tombola_playlist_v1_playlist_proto_rawDesc = "" +
 	"\x04lost\x18( \x01(\rR\x04lost\x12\x16\n" +
 	"\x06backup\x18\v \x01(\bR\x06backup\x12!\n" +
 	"\brestream\x18\xa0\x01 \x01(\tB\x04\x88\xb5\x18\bR\brestream\x12\x1b\n" +
-	"\x05cause\x18\xa1\x01 \x01(\tB\x04\x88\xb5\x18\bR\x05cause\"/\n" +
+	"\x05cause\x18\xa1\x01 \x01(\tB\x04\x88\xb5\x18\bR\x05cause\x12*\n" +
+	"\rwithdrawal_id\x18\xca\x02 \x01(\tB\x04\x88\xb5\x18\bR\fwithdrawalId\x12\x1d\n" +
+	"\x06amount\x18\xcb\x02 \x01(\x04B\x04\x88\xb5\x18\bR\x06amount\"/\n" +
 	"\aReading\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x06R\x05clock\x12\x0e\n" +
 	"\x02ms\x18\x02 \x01(\x12R\x02msBKZBgithub.com/tombola-live/tombola/api/tombola/playlist/v1;playlistv1\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"

@@ -76,6 +76,9 @@ const (
 	// LedgerServiceGetSlatePictureProcedure is the fully-qualified name of the LedgerService's
 	// GetSlatePicture RPC.
 	LedgerServiceGetSlatePictureProcedure = "/tombola.v1.LedgerService/GetSlatePicture"
+	// LedgerServiceGetChannelLabelsProcedure is the fully-qualified name of the LedgerService's
+	// GetChannelLabels RPC.
+	LedgerServiceGetChannelLabelsProcedure = "/tombola.v1.LedgerService/GetChannelLabels"
 	// LedgerServiceCreateOperatorProcedure is the fully-qualified name of the LedgerService's
 	// CreateOperator RPC.
 	LedgerServiceCreateOperatorProcedure = "/tombola.v1.LedgerService/CreateOperator"
@@ -85,6 +88,12 @@ const (
 	// LedgerServiceGetOperatorProcedure is the fully-qualified name of the LedgerService's GetOperator
 	// RPC.
 	LedgerServiceGetOperatorProcedure = "/tombola.v1.LedgerService/GetOperator"
+	// LedgerServiceListOperatorsProcedure is the fully-qualified name of the LedgerService's
+	// ListOperators RPC.
+	LedgerServiceListOperatorsProcedure = "/tombola.v1.LedgerService/ListOperators"
+	// LedgerServiceListPayoutsProcedure is the fully-qualified name of the LedgerService's ListPayouts
+	// RPC.
+	LedgerServiceListPayoutsProcedure = "/tombola.v1.LedgerService/ListPayouts"
 	// LedgerServiceWithdrawEarningsProcedure is the fully-qualified name of the LedgerService's
 	// WithdrawEarnings RPC.
 	LedgerServiceWithdrawEarningsProcedure = "/tombola.v1.LedgerService/WithdrawEarnings"
@@ -212,12 +221,18 @@ type LedgerServiceClient interface {
 	PostCue(context.Context, *v1.PostCueRequest) (*v1.PostCueResponse, error)
 	// A gateway.
 	GetSlatePicture(context.Context, *v1.GetSlatePictureRequest) (*v1.GetSlatePictureResponse, error)
+	// A gateway, for its events. A deleted channel has labels too.
+	GetChannelLabels(context.Context, *v1.GetChannelLabelsRequest) (*v1.ChannelLabels, error)
 	// Admin.
 	CreateOperator(context.Context, *v1.CreateOperatorRequest) (*v1.Operator, error)
 	// Admin.
 	FundOperator(context.Context, *v1.FundOperatorRequest) (*v1.Operator, error)
 	// Operator or admin.
 	GetOperator(context.Context, *v1.GetOperatorRequest) (*v1.GetOperatorResponse, error)
+	// Admin.
+	ListOperators(context.Context, *v1.ListOperatorsRequest) (*v1.ListOperatorsResponse, error)
+	// A gateway, for its events. Those of the last day, oldest first and at most 1,000.
+	ListPayouts(context.Context, *v1.ListPayoutsRequest) (*v1.ListPayoutsResponse, error)
 	// Operator.
 	WithdrawEarnings(context.Context, *v1.WithdrawEarningsRequest) (*v1.Operator, error)
 	// Operator. Moves the bond out of its balance. For a worker that has joined, changes the rate.
@@ -401,6 +416,12 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(ledgerServiceMethods.ByName("GetSlatePicture")),
 			connect.WithClientOptions(opts...),
 		),
+		getChannelLabels: connect.NewClient[v1.GetChannelLabelsRequest, v1.ChannelLabels](
+			httpClient,
+			baseURL+LedgerServiceGetChannelLabelsProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("GetChannelLabels")),
+			connect.WithClientOptions(opts...),
+		),
 		createOperator: connect.NewClient[v1.CreateOperatorRequest, v1.Operator](
 			httpClient,
 			baseURL+LedgerServiceCreateOperatorProcedure,
@@ -417,6 +438,18 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			httpClient,
 			baseURL+LedgerServiceGetOperatorProcedure,
 			connect.WithSchema(ledgerServiceMethods.ByName("GetOperator")),
+			connect.WithClientOptions(opts...),
+		),
+		listOperators: connect.NewClient[v1.ListOperatorsRequest, v1.ListOperatorsResponse](
+			httpClient,
+			baseURL+LedgerServiceListOperatorsProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("ListOperators")),
+			connect.WithClientOptions(opts...),
+		),
+		listPayouts: connect.NewClient[v1.ListPayoutsRequest, v1.ListPayoutsResponse](
+			httpClient,
+			baseURL+LedgerServiceListPayoutsProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("ListPayouts")),
 			connect.WithClientOptions(opts...),
 		),
 		withdrawEarnings: connect.NewClient[v1.WithdrawEarningsRequest, v1.Operator](
@@ -655,9 +688,12 @@ type ledgerServiceClient struct {
 	listChannels       *connect.Client[v1.ListChannelsRequest, v1.ListChannelsResponse]
 	postCue            *connect.Client[v1.PostCueRequest, v1.PostCueResponse]
 	getSlatePicture    *connect.Client[v1.GetSlatePictureRequest, v1.GetSlatePictureResponse]
+	getChannelLabels   *connect.Client[v1.GetChannelLabelsRequest, v1.ChannelLabels]
 	createOperator     *connect.Client[v1.CreateOperatorRequest, v1.Operator]
 	fundOperator       *connect.Client[v1.FundOperatorRequest, v1.Operator]
 	getOperator        *connect.Client[v1.GetOperatorRequest, v1.GetOperatorResponse]
+	listOperators      *connect.Client[v1.ListOperatorsRequest, v1.ListOperatorsResponse]
+	listPayouts        *connect.Client[v1.ListPayoutsRequest, v1.ListPayoutsResponse]
 	withdrawEarnings   *connect.Client[v1.WithdrawEarningsRequest, v1.Operator]
 	joinWorker         *connect.Client[v1.JoinWorkerRequest, v1.Worker]
 	retireWorker       *connect.Client[v1.RetireWorkerRequest, v1.Worker]
@@ -831,6 +867,15 @@ func (c *ledgerServiceClient) GetSlatePicture(ctx context.Context, req *v1.GetSl
 	return nil, err
 }
 
+// GetChannelLabels calls tombola.v1.LedgerService.GetChannelLabels.
+func (c *ledgerServiceClient) GetChannelLabels(ctx context.Context, req *v1.GetChannelLabelsRequest) (*v1.ChannelLabels, error) {
+	response, err := c.getChannelLabels.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // CreateOperator calls tombola.v1.LedgerService.CreateOperator.
 func (c *ledgerServiceClient) CreateOperator(ctx context.Context, req *v1.CreateOperatorRequest) (*v1.Operator, error) {
 	response, err := c.createOperator.CallUnary(ctx, connect.NewRequest(req))
@@ -852,6 +897,24 @@ func (c *ledgerServiceClient) FundOperator(ctx context.Context, req *v1.FundOper
 // GetOperator calls tombola.v1.LedgerService.GetOperator.
 func (c *ledgerServiceClient) GetOperator(ctx context.Context, req *v1.GetOperatorRequest) (*v1.GetOperatorResponse, error) {
 	response, err := c.getOperator.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListOperators calls tombola.v1.LedgerService.ListOperators.
+func (c *ledgerServiceClient) ListOperators(ctx context.Context, req *v1.ListOperatorsRequest) (*v1.ListOperatorsResponse, error) {
+	response, err := c.listOperators.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListPayouts calls tombola.v1.LedgerService.ListPayouts.
+func (c *ledgerServiceClient) ListPayouts(ctx context.Context, req *v1.ListPayoutsRequest) (*v1.ListPayoutsResponse, error) {
+	response, err := c.listPayouts.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1215,12 +1278,18 @@ type LedgerServiceHandler interface {
 	PostCue(context.Context, *v1.PostCueRequest) (*v1.PostCueResponse, error)
 	// A gateway.
 	GetSlatePicture(context.Context, *v1.GetSlatePictureRequest) (*v1.GetSlatePictureResponse, error)
+	// A gateway, for its events. A deleted channel has labels too.
+	GetChannelLabels(context.Context, *v1.GetChannelLabelsRequest) (*v1.ChannelLabels, error)
 	// Admin.
 	CreateOperator(context.Context, *v1.CreateOperatorRequest) (*v1.Operator, error)
 	// Admin.
 	FundOperator(context.Context, *v1.FundOperatorRequest) (*v1.Operator, error)
 	// Operator or admin.
 	GetOperator(context.Context, *v1.GetOperatorRequest) (*v1.GetOperatorResponse, error)
+	// Admin.
+	ListOperators(context.Context, *v1.ListOperatorsRequest) (*v1.ListOperatorsResponse, error)
+	// A gateway, for its events. Those of the last day, oldest first and at most 1,000.
+	ListPayouts(context.Context, *v1.ListPayoutsRequest) (*v1.ListPayoutsResponse, error)
 	// Operator.
 	WithdrawEarnings(context.Context, *v1.WithdrawEarningsRequest) (*v1.Operator, error)
 	// Operator. Moves the bond out of its balance. For a worker that has joined, changes the rate.
@@ -1400,6 +1469,12 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(ledgerServiceMethods.ByName("GetSlatePicture")),
 		connect.WithHandlerOptions(opts...),
 	)
+	ledgerServiceGetChannelLabelsHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceGetChannelLabelsProcedure,
+		svc.GetChannelLabels,
+		connect.WithSchema(ledgerServiceMethods.ByName("GetChannelLabels")),
+		connect.WithHandlerOptions(opts...),
+	)
 	ledgerServiceCreateOperatorHandler := connect.NewUnaryHandlerSimple(
 		LedgerServiceCreateOperatorProcedure,
 		svc.CreateOperator,
@@ -1416,6 +1491,18 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		LedgerServiceGetOperatorProcedure,
 		svc.GetOperator,
 		connect.WithSchema(ledgerServiceMethods.ByName("GetOperator")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceListOperatorsHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceListOperatorsProcedure,
+		svc.ListOperators,
+		connect.WithSchema(ledgerServiceMethods.ByName("ListOperators")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceListPayoutsHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceListPayoutsProcedure,
+		svc.ListPayouts,
+		connect.WithSchema(ledgerServiceMethods.ByName("ListPayouts")),
 		connect.WithHandlerOptions(opts...),
 	)
 	ledgerServiceWithdrawEarningsHandler := connect.NewUnaryHandlerSimple(
@@ -1666,12 +1753,18 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServicePostCueHandler.ServeHTTP(w, r)
 		case LedgerServiceGetSlatePictureProcedure:
 			ledgerServiceGetSlatePictureHandler.ServeHTTP(w, r)
+		case LedgerServiceGetChannelLabelsProcedure:
+			ledgerServiceGetChannelLabelsHandler.ServeHTTP(w, r)
 		case LedgerServiceCreateOperatorProcedure:
 			ledgerServiceCreateOperatorHandler.ServeHTTP(w, r)
 		case LedgerServiceFundOperatorProcedure:
 			ledgerServiceFundOperatorHandler.ServeHTTP(w, r)
 		case LedgerServiceGetOperatorProcedure:
 			ledgerServiceGetOperatorHandler.ServeHTTP(w, r)
+		case LedgerServiceListOperatorsProcedure:
+			ledgerServiceListOperatorsHandler.ServeHTTP(w, r)
+		case LedgerServiceListPayoutsProcedure:
+			ledgerServiceListPayoutsHandler.ServeHTTP(w, r)
 		case LedgerServiceWithdrawEarningsProcedure:
 			ledgerServiceWithdrawEarningsHandler.ServeHTTP(w, r)
 		case LedgerServiceJoinWorkerProcedure:
@@ -1813,6 +1906,10 @@ func (UnimplementedLedgerServiceHandler) GetSlatePicture(context.Context, *v1.Ge
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.LedgerService.GetSlatePicture is not implemented"))
 }
 
+func (UnimplementedLedgerServiceHandler) GetChannelLabels(context.Context, *v1.GetChannelLabelsRequest) (*v1.ChannelLabels, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.LedgerService.GetChannelLabels is not implemented"))
+}
+
 func (UnimplementedLedgerServiceHandler) CreateOperator(context.Context, *v1.CreateOperatorRequest) (*v1.Operator, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.LedgerService.CreateOperator is not implemented"))
 }
@@ -1823,6 +1920,14 @@ func (UnimplementedLedgerServiceHandler) FundOperator(context.Context, *v1.FundO
 
 func (UnimplementedLedgerServiceHandler) GetOperator(context.Context, *v1.GetOperatorRequest) (*v1.GetOperatorResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.LedgerService.GetOperator is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) ListOperators(context.Context, *v1.ListOperatorsRequest) (*v1.ListOperatorsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.LedgerService.ListOperators is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) ListPayouts(context.Context, *v1.ListPayoutsRequest) (*v1.ListPayoutsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.LedgerService.ListPayouts is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) WithdrawEarnings(context.Context, *v1.WithdrawEarningsRequest) (*v1.Operator, error) {
