@@ -56,7 +56,7 @@ func (h *Host) injectFaults(ctx context.Context) error {
 				if n == nil {
 					return nil
 				}
-				losesDisk := n.Role == cluster.Ledger && (f.Do == scenario.Wipe || f.Do == scenario.OldDisk)
+				losesDisk := (n.Role == cluster.Ledger || n.Role == cluster.Cell) && (f.Do == scenario.Wipe || f.Do == scenario.OldDisk)
 				if losesDisk {
 					ledgerDisk.Lock()
 					defer ledgerDisk.Unlock()
@@ -98,7 +98,7 @@ func (h *Host) fault(ctx context.Context, n *node, f scenario.Fault) (err error)
 		n.Binary, f.Do = h.programFor(n, f.Do), scenario.Stop
 	}
 	e := &record.Fault{Node: n.Name, Do: string(f.Do), Began: h.clock.Now()}
-	if n.Role == cluster.Ledger || n.Role == cluster.Gateway || n.Role == cluster.Recorder {
+	if n.Role == cluster.Ledger || n.Role == cluster.Cell || n.Role == cluster.Gateway || n.Role == cluster.Recorder {
 		slog.Info("fault", "do", f.Do, "node", n.Name, "at", e.Began.Round(time.Millisecond), "for", f.For.Round(time.Millisecond))
 	}
 	wait := func() { h.clock.Sleep(ctx, e.Began+f.For) }

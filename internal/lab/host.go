@@ -134,6 +134,9 @@ func (h *Host) start(ctx context.Context) error {
 	if err := cluster.Start(ctx, h.local(h.Cluster.Ledgers)...); err != nil {
 		return err
 	}
+	if err := cluster.Start(ctx, h.local(h.Cluster.Cells)...); err != nil {
+		return err
+	}
 	if h.isAdmin() {
 		if err := h.Cluster.ApproveEngine(ctx); err != nil {
 			return err
@@ -209,7 +212,7 @@ func (h *Host) play(ctx context.Context) error {
 	for _, n := range h.local(h.Cluster.Gateways) {
 		load.Go(func() error { h.meterStages(loading, n); return nil })
 	}
-	for _, n := range h.local(h.Cluster.Ledgers) {
+	for _, n := range h.local(slices.Concat(h.Cluster.Ledgers, h.Cluster.Cells)) {
 		load.Go(func() error { h.meterLedger(loading, n); return nil })
 	}
 	load.Go(func() error { return h.profile(loading) })

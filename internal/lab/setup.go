@@ -62,20 +62,28 @@ func prepare(dir string, resolved []byte, hosts []string, customize func(*cluste
 	if len(hosts) > 0 && plan.Network.Recorders > 0 {
 		return errors.New("the lab runs recorders only on one machine; use its run command")
 	}
+	if len(hosts) > 0 && plan.Has(scenario.LoseCell) {
+		return errors.New("the lab loses a cell only on one machine, which has all of its archives; use its run command")
+	}
 	if entries, _ := os.ReadDir(dir); len(entries) > 0 {
 		return fmt.Errorf("%s is not empty; name a new folder", dir)
 	}
 	n := plan.Network
 	spec := cluster.Spec{
 		Ledgers: n.Ledgers, Gateways: n.Gateways, Ingests: n.Ingests, Recorders: n.Recorders, Referees: n.Referees, Workers: len(plan.Workers) - n.Referees,
-		PlaylistGroups: n.PlaylistGroups, Rules: rules, Customize: customize,
-		Settings: map[cluster.Role]cluster.Settings{cluster.Gateway: plan.Gateway, cluster.Ledger: plan.Ledger},
+		Cells: n.Cells, CellNodes: n.CellNodes, PlaylistGroups: n.PlaylistGroups, Rules: rules,
+		Settings: map[cluster.Role]cluster.Settings{cluster.Gateway: plan.Gateway, cluster.Ledger: plan.Ledger, cluster.Cell: plan.Ledger},
 	}
 	if plan.RunsFFmpeg() {
 		spec.Engine = engine.FFmpeg
 	}
 	if len(hosts) > 0 {
-		spec.Customize = placement(plan, hosts)
+		customize = placement(plan, hosts)
+	}
+	spec.Customize = func(n *cluster.Node) {
+		if n.Cell = plan.CellOf(n.Name); customize != nil {
+			customize(n)
+		}
 	}
 	c, err := cluster.Create(filepath.Join(dir, "cluster"), "", spec)
 	if err != nil {
@@ -151,6 +159,11 @@ func cast(plan *scenario.Plan, c *cluster.Cluster, rules *tombolav1.Rules) (*rec
 		Fund:     plan.Network.Fund,
 		Gateways: plan.Nodes(scenario.RoleGateway), Ledgers: plan.Nodes(scenario.RoleLedger), Recorders: plan.Nodes(scenario.RoleRecorder),
 	}
+	for _, n := range c.Nodes() {
+		if n.Cell > 0 {
+			run.Place(n.Name, n.Cell, n.Role == cluster.Cell)
+		}
+	}
 	var errs []error
 	newKey := func(path string) proof.Key {
 		id := identity.New()
@@ -164,7 +177,7 @@ func cast(plan *scenario.Plan, c *cluster.Cluster, rules *tombolav1.Rules) (*rec
 		usual := channel.Basis()
 		run.Channels = append(run.Channels, record.Channel{
 			Name: channel.Name, Account: channel.Account, Width: usual.Width, Height: usual.Height, MadeAs: channel.MadeAs(),
-			External: plan.Scenario.Channels[channel.Group].External,
+			External: plan.Scenario.Channels[channel.Group].External, Cell: plan.CellOfChannel(&channel),
 		})
 	}
 	for _, name := range plan.Operators {
@@ -197,7 +210,11 @@ func (s *Setup) register(ctx context.Context, run *record.Run) error {
 		if s.Plan.Network.Recorders > 0 {
 			settings.Recording = &tombolav1.RecordingSettings{Automatic: new(true)}
 		}
-		accounts[c.Account].Channels = append(accounts[c.Account].Channels, cluster.Channel{Name: c.Name, Settings: settings})
+		channel := cluster.Channel{Name: c.Name, Settings: settings}
+		if cell := s.Plan.CellOfChannel(&c); cell > 0 {
+			channel.Cell = &cell
+		}
+		accounts[c.Account].Channels = append(accounts[c.Account].Channels, channel)
 	}
 	// An operator is named once for each of its rates.
 	type offer struct {

@@ -61,7 +61,7 @@ func checkSimulated(plan *scenario.Plan) error {
 	if plan.RunsFFmpeg() || plan.Network.Ingests+plan.Network.Recorders+len(plan.Links)+len(plan.Budgets)+len(plan.Suspensions) > 0 {
 		return errors.New("a simulation has no ffmpeg, ingest process, recorder, shaped link, budget of CPU or suspension")
 	}
-	possible := []scenario.Action{scenario.Kill, scenario.Stop, scenario.Wipe, scenario.Cut, scenario.CutOff, scenario.MuteGroup}
+	possible := []scenario.Action{scenario.Kill, scenario.Stop, scenario.Wipe, scenario.Cut, scenario.CutOff, scenario.MuteGroup, scenario.LoseCell}
 	for _, f := range plan.Faults {
 		if !slices.Contains(possible, f.Do) {
 			return fmt.Errorf("a simulation cannot make the fault %s, only %v", f.Do, possible)
@@ -74,7 +74,7 @@ func (h *Host) startSimulated(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, simulatedStart)
 	defer cancel()
 	start := func(nodes ...[]*cluster.Node) error { return h.simulated.start(ctx, slices.Concat(nodes...)) }
-	if err := start(h.Cluster.Ledgers); err != nil {
+	if err := start(h.Cluster.Ledgers, h.Cluster.Cells); err != nil {
 		return err
 	}
 	if err := cmp.Or(h.Cluster.ApproveEngine(ctx), h.register(ctx, h.run)); err != nil {

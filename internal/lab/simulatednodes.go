@@ -17,6 +17,7 @@ import (
 	"github.com/tombola-live/tombola/internal/lab/record"
 	"github.com/tombola-live/tombola/internal/lab/scenario"
 	"github.com/tombola-live/tombola/internal/ledger"
+	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/internal/raft"
 	"github.com/tombola-live/tombola/internal/raft/core"
 	"github.com/tombola-live/tombola/internal/transport/memnet"
@@ -35,13 +36,13 @@ func (h *Host) programOf(n *cluster.Node) program {
 		if err != nil {
 			return err
 		}
-		if n.Role == cluster.Ledger {
+		if n.Role == cluster.Ledger || n.Role == cluster.Cell {
 			f.Ledger.Ready, f.Ledger.Location = ready, h.Plan.LocationOf(n.Name)
 			f.Ledger.Mutes = func(group raft.GroupID) bool { return h.simulated[n.Name].muted[group].Load() }
 			return ledger.Run(ctx, f.Ledger)
 		}
 		f.Gateway.Ready, f.Gateway.Location, f.Gateway.Simulated = ready, h.Plan.LocationOf(n.Name), true
-		return gateway.Run(ctx, f.Gateway)
+		return client.Afresh(ctx, func() error { return gateway.Run(ctx, f.Gateway) })
 	}
 }
 
@@ -94,7 +95,7 @@ func (s simulatedNodes) place(n *cluster.Node) {
 	switch n.Role {
 	case cluster.Gateway:
 		maps.Copy(n.Settings, cluster.Settings{"rtmp": "", "srt": ""})
-	case cluster.Ledger:
+	case cluster.Ledger, cluster.Cell:
 		n.Settings["spread_kb_s"] = 1 << 20 // It would otherwise go by this machine's CPU.
 	default:
 	}

@@ -61,9 +61,17 @@ type audience struct {
 	inCrowd bool
 }
 
-// urlsFrom lists all gateways, with the given one first.
+// urlsFrom lists all gateways: the given one, the others of its cell, and then the rest.
 func (a *audience) urlsFrom(gateway int) []string {
-	return slices.Concat(a.urls[gateway:], a.urls[:gateway])
+	var near, far []string
+	for step := range a.urls {
+		if i := (gateway + step) % len(a.urls); a.Cluster.Gateways[i].Cell == a.Cluster.Gateways[gateway].Cell {
+			near = append(near, a.urls[i])
+		} else {
+			far = append(far, a.urls[i])
+		}
+	}
+	return slices.Concat(near, far)
 }
 
 // Run returns when the load is over and the last segments have been seen.

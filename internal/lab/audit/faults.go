@@ -76,27 +76,40 @@ func (a *audit) reaches(x, y string, from, to record.Time) bool {
 	return !a.faulted(x, from, to) && !a.faulted(y, from, to) && !a.parted(x, from, to, y)
 }
 
-// ledgerSplit reports whether ledger nodes were cut from each other between two times, or just before.
-func (a *audit) ledgerSplit(from, to record.Time) bool {
-	return slices.ContainsFunc(a.run.Ledgers, func(node string) bool { return a.parted(node, from-recovery, to, a.run.Ledgers...) })
+// split reports whether the nodes of a Raft cluster were cut from each other between two times, or just before.
+func (a *audit) split(nodes []string, from, to record.Time) bool {
+	return slices.ContainsFunc(nodes, func(node string) bool { return a.parted(node, from-recovery, to, nodes...) })
 }
 
-// cutFromLedger reports whether a node was cut from a ledger node, which may have led, between two times.
+// ledgersOf returns the money group's nodes, and those of a node's cell.
+func (a *audit) ledgersOf(node string) []string {
+	return slices.Concat(a.run.Ledgers, a.run.CellNodes[a.run.CellOf[node]])
+}
+
+// cutFromLedger reports whether a node was cut from a node of the money group or of its cell, which may have led, between two times.
 func (a *audit) cutFromLedger(node string, from, to record.Time) bool {
-	return a.faulted(node, from, to, "cut-off") || a.parted(node, from, to, a.run.Ledgers...) || a.countFaulted(a.run.Ledgers, from, to, "hide-money") > 0
+	return a.faulted(node, from, to, "cut-off") || a.parted(node, from, to, a.ledgersOf(node)...) || a.countFaulted(a.run.Ledgers, from, to, "hide-money") > 0
 }
 
-// ledgerChanged reports whether a ledger node failed or returned between two times.
-func (a *audit) ledgerChanged(from, to record.Time) bool {
+// changed reports whether one of some nodes failed or returned between two times.
+func (a *audit) changed(nodes []string, from, to record.Time) bool {
 	within := func(t record.Time) bool { return !a.before(t, from) && !a.before(to, t) }
-	return slices.ContainsFunc(a.run.Ledgers, func(node string) bool {
+	return slices.ContainsFunc(nodes, func(node string) bool {
 		return slices.ContainsFunc(a.faults[node], func(f *record.Fault) bool { return within(f.Began) || within(f.Ended) })
 	})
 }
 
-// ledgerShaky reports whether a group may have lacked a leader at some time between two.
-func (a *audit) ledgerShaky(from, to record.Time) bool {
-	return a.ledgerChanged(from-recovery, to) || a.ledgerSplit(from, to) || 2*a.countFaulted(a.run.Ledgers, from, to) >= len(a.run.Ledgers)
+// shaky reports whether a group on these nodes may have lacked a leader at some time between two.
+func (a *audit) shaky(nodes []string, from, to record.Time) bool {
+	return a.changed(nodes, from-recovery, to) || a.split(nodes, from, to) || 2*a.countFaulted(nodes, from, to) >= len(nodes)
+}
+
+// ledgerShaky is about the money group's nodes.
+func (a *audit) ledgerShaky(from, to record.Time) bool { return a.shaky(a.run.Ledgers, from, to) }
+
+// ledgerShaky is about the money group's nodes and the channel's cell. Another cell's trouble excuses nothing.
+func (c *channel) ledgerShaky(from, to record.Time) bool {
+	return c.audit.ledgerShaky(from, to) || c.Cell > 0 && c.shaky(c.run.CellNodes[c.Cell], from, to)
 }
 
 func (a *audit) countFaulted(nodes []string, from, to record.Time, kinds ...string) (n int) {

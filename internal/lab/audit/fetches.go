@@ -117,7 +117,7 @@ func (c *channel) whyFailed(s *slot, f failure, later *read) allowance {
 
 // cutFromPeers reports whether a cut lay between a gateway and viewers, the ledger or another gateway.
 func (a *audit) cutFromPeers(gateway string, from, to record.Time) bool {
-	return a.parted(gateway, from, to, slices.Concat(a.run.Gateways, a.run.Ledgers, []string{record.Audience})...)
+	return a.parted(gateway, from, to, slices.Concat(a.run.Gateways, a.ledgersOf(gateway), []string{record.Audience})...)
 }
 
 // listerFaulted reports whether a gateway that may have listed an entry had a fault between its making and a time.

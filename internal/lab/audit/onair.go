@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/tombola-live/tombola/internal/lab/record"
@@ -36,10 +37,10 @@ func (a *audit) onlyRestarts(from, to record.Time) bool {
 			return false
 		}
 	}
-	return a.countFaulted(slices.Concat(a.run.Gateways, a.run.Ledgers), from, to) > 0
+	return a.countFaulted(slices.Concat(a.run.Gateways, a.run.Ledgers, slices.Concat(slices.Collect(maps.Values(a.run.CellNodes))...)), from, to) > 0
 }
 
 // restartInTurn reports whether a fault is a planned stop, during which no second gateway or ledger node was down.
 func (a *audit) restartInTurn(f *record.Fault) bool {
-	return f.Do == "stop" && a.countFaulted(a.run.Gateways, f.Began, f.Ended) <= 1 && a.countFaulted(a.run.Ledgers, f.Began, f.Ended) <= 1
+	return f.Do == "stop" && a.countFaulted(a.run.Gateways, f.Began, f.Ended) <= 1 && a.countFaulted(a.ledgersOf(f.Node), f.Began, f.Ended) <= 1
 }

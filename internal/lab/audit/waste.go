@@ -45,7 +45,7 @@ func (c *channel) hopeless(s *slot, r *attempt) (since record.Time, grace time.D
 			since, cause = seen.read.Received, fmt.Sprint("it was decided by ", at(seen.read.Received))
 		}
 	}
-	for peers, names := range map[string][]string{"the ledger": c.run.Ledgers, "every other gateway": c.run.Gateways} {
+	for peers, names := range map[string][]string{"the ledger": c.run.NodesOfCell(c.Cell), "every other gateway": c.run.Gateways} {
 		// A cut that heals before the segment is due costs nothing.
 		if began := c.isolatedSince(gateway, names, r.At, s.lastDue()+gapAfter); began+notice < since+grace {
 			since, grace, cause = began, notice, fmt.Sprintf("it had been cut from %s since %s", peers, at(began))

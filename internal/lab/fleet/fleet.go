@@ -142,12 +142,15 @@ func (m *machine) start(ctx context.Context, agents *errgroup.Group, n int) {
 		if a.id, err = identity.Load(cfg.Key); err != nil {
 			return err
 		}
+		if m.Referee {
+			cfg.Cell = m.Cell
+		}
 		if n > 0 {
 			if err := a.join(ctx); err != nil && ctx.Err() == nil {
 				return fmt.Errorf("join under a new key: %w", err)
 			}
 		}
-		return worker.Run(ctx, cfg)
+		return client.Afresh(ctx, func() error { return worker.Run(ctx, cfg) })
 	})
 }
 

@@ -28,7 +28,7 @@ func NewPart(dir string, plan *scenario.Plan, c *cluster.Cluster, n *cluster.Nod
 		Worker: plan.Workers[index], RunDir: dir, Network: c.NetworkFile(), Key: n.KeyFile(), Disk: n.DataDir(),
 		Ops: strings.TrimPrefix(n.OpsURL(), "http://"), Gateways: plan.Nodes(scenario.RoleGateway),
 	}
-	if !p.Referee {
+	if p.Cell = n.Cell; !p.Referee {
 		p.OperatorName = plan.Operators[p.Operator]
 		p.OperatorKey = c.OperatorKey(p.OperatorName)
 	}

@@ -41,6 +41,9 @@ type Run struct {
 	Channels     []Channel       `json:"channels"`
 	Operators    []Operator      `json:"operators"`
 	Workers      []Worker        `json:"workers"`
+	// CellNodes has those of each cell after 0, and CellOf the cell that a node is of or serves, unless that is 0.
+	CellNodes map[uint32][]string `json:"cell_nodes,omitempty"`
+	CellOf    map[string]uint32   `json:"cell_of,omitempty"`
 	// Recorders record every channel.
 	Recorders []string `json:"recorders,omitempty"`
 	// Fund is what the network's fund was given before the load began.
@@ -84,6 +87,26 @@ type Channel struct {
 	MadeAs []int `json:"made_as,omitempty"`
 	// External says that the lab does not send to it, so the record has only what workers saw of it.
 	External bool `json:"external,omitempty"`
+	// Cell is the one that it is created in.
+	Cell uint32 `json:"cell,omitempty"`
+}
+
+// Place notes a node's cell, and whether it is one of that cell's own.
+func (r *Run) Place(node string, cell uint32, own bool) {
+	if r.CellOf == nil {
+		r.CellOf, r.CellNodes = map[string]uint32{}, map[uint32][]string{}
+	}
+	if r.CellOf[node] = cell; own {
+		r.CellNodes[cell] = append(r.CellNodes[cell], node)
+	}
+}
+
+// NodesOfCell returns those that have a cell's playlists.
+func (r *Run) NodesOfCell(cell uint32) []string {
+	if cell == 0 {
+		return r.Ledgers
+	}
+	return r.CellNodes[cell]
 }
 
 // ExternalAccounts returns, by name, those that have only external channels.

@@ -49,12 +49,12 @@ func (f *facts) costs(wholeSegments, jobs int) Costs {
 			series[i] = max(series[i], Number(u.RSSBytes/mb))
 		}
 	}
-	gateway, ledger := cpu[scenario.RoleGateway], cpu[scenario.RoleLedger]
+	gateway, ledger := cpu[scenario.RoleGateway], cpu[scenario.RoleLedger]+cpu[scenario.RoleCell]
 	c.GatewayCPUS, c.LedgerCPUS = ratio(gateway, time.Second), ratio(ledger, time.Second)
 	c.GatewayCores, c.LedgerCores = ratio(gateway, f.plan.Duration), ratio(ledger, f.plan.Duration)
 	c.WorkerCores, c.AudienceCores = ratio(cpu["worker"], f.plan.Duration), ratio(cpu["audience"], f.plan.Duration)
 	c.IngestCores, c.IngestPeakRSSMB = ratio(cpu["ingest"], f.plan.Duration), Number(peak["ingest"]/mb)
-	c.GatewayPeakRSSMB, c.LedgerPeakRSSMB = Number(peak[scenario.RoleGateway]/mb), Number(peak[scenario.RoleLedger]/mb)
+	c.GatewayPeakRSSMB, c.LedgerPeakRSSMB = Number(peak[scenario.RoleGateway]/mb), Number(max(peak[scenario.RoleLedger], peak[scenario.RoleCell])/mb)
 	c.RecorderCores, c.RecorderPeakRSSMB = ratio(cpu[scenario.RoleRecorder], f.plan.Duration), Number(peak[scenario.RoleRecorder]/mb)
 	c.GatewayUsPerJob, c.LedgerUsPerJob = ratio(gateway.Microseconds(), jobs), ratio(ledger.Microseconds(), jobs)
 	// A channel is a whole ladder listed every two seconds.

@@ -104,7 +104,7 @@ func (r *Report) Plot() []byte {
 
 	right, seconds := panel{svg, 510, top, r.Incomplete > 0}, float64(len(r.tally.Seconds))
 	for _, f := range r.faults {
-		if from := max(0, f.Began.Seconds()/seconds); strings.HasPrefix(f.Node, scenario.RoleGateway) || strings.HasPrefix(f.Node, scenario.RoleLedger) {
+		if from := max(0, f.Began.Seconds()/seconds); strings.HasPrefix(f.Node, scenario.RoleGateway) || strings.HasPrefix(f.Node, scenario.RoleLedger) || strings.HasPrefix(f.Node, scenario.RoleCell) {
 			fmt.Fprintf(svg, `<rect x="%.1f" y="%.0f" width="%.1f" height="%.0f" fill="#fbe9d0"><title>%s %s</title></rect>`+"\n",
 				right.x(from), plotTop, max(1, panelWidth*(min(1, f.Ended.Seconds()/seconds)-from)), panelHeight, html.EscapeString(f.Do), html.EscapeString(f.Node))
 		}

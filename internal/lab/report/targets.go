@@ -116,7 +116,7 @@ func (r *Report) Timeline(w io.Writer) {
 	fmt.Fprintln(w, "from s  offered refused    gaps trimmed   p50 ms   p99 ms | cores: gateways ledger workers audience")
 	for _, x := range r.Windows {
 		fmt.Fprintf(w, "%6v %8d %7d %7d %7d %8v %8v | %15.2f %6.2f %7.2f %8.2f\n", x.FromS, x.Segments, x.Refused, x.Gaps, x.Incomplete-x.Refused-x.Gaps,
-			x.WaitMs.P50, x.WaitMs.P99, x.Cores[scenario.RoleGateway], x.Cores[scenario.RoleLedger], x.Cores["worker"], x.Cores["audience"])
+			x.WaitMs.P50, x.WaitMs.P99, x.Cores[scenario.RoleGateway], x.Cores[scenario.RoleLedger]+x.Cores[scenario.RoleCell], x.Cores["worker"], x.Cores["audience"])
 	}
 }
 

@@ -78,6 +78,7 @@ func (s *Scenario) check() error {
 			need(slices.Contains(actions, do), "faults.%s.do: %q is not one of %v", name, do, actions)
 		}
 	}
+	s.checkCells(need)
 	s.checkVideo(need)
 	s.checkStore(need)
 	s.checkMishaps(need)

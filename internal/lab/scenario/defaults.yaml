@@ -15,6 +15,8 @@ network:
   gateways: 3
   ingests: 0             # With any, RTMP and SRT encoders connect to these, and not to gateways.
   ledgers: 3
+  cells: 0               # On nodes of their own. Cell 1 has the first gateways, referees and recorders, and so on. A channel is in its entry gateway's.
+  cell_nodes: 3          # Of each, named cell-1-1 and so on.
   playlist_groups: 4
   referees: 1
   referee_slots: 64
@@ -134,6 +136,7 @@ workers:
     round_trip_ms: 0   # dist; half is added each way, on top of any in links.
     rate: 0            # dist; 0 is the ledger's default.
     operators: 0       # Above 0, the group has this many operators to itself.
+    cell: 0            # With 0, the group is dealt among the cells. Each cell has operators of its own.
     strategy: honest
     owns: ""           # The group of accounts for which the strategy drain makes gaps.
     share: 1           # How often a cheat takes its chance.
@@ -146,9 +149,11 @@ workers:
 
 faults:
   "*":
-    do: [kill]      # One is drawn: kill, stop, pause, cut-off, cut, wipe, old-disk, wrong-clock, mute-group, hide-money.
+    do: [kill]      # One is drawn: kill, stop, pause, cut-off, cut, wipe, old-disk, wrong-clock, mute-group, hide-money,
+                    # or lose-cell, which kills a cell's nodes for good and has staff empty it after for_s.
     on: [gateway]   # One is drawn: a node's name; a role, for any one of its nodes; all-ROLE;
                     # operator-N, for all of its workers; workers.GROUP; sites.NAME; money-leader;
+                    # cell-N, for its own nodes; all-in-cell-N, for those and all that serve it;
                     # store, which takes kill, slow (8 s for each write) and errors (half of all requests).
     from: []        # The other side of a cut: all of these. Written like on, and may name the audience.
     direction: both # Of a cut. With out, only what on sends is lost; with in, only what it is sent.

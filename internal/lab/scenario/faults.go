@@ -122,6 +122,9 @@ func (p *Plan) candidates(on string) []string {
 	if site, ok := strings.CutPrefix(on, sitePrefix); ok {
 		return p.siteNodes[site]
 	}
+	if nodes := p.cellCandidates(on); nodes != nil {
+		return nodes
+	}
 	role, _, _ := strings.Cut(on, "-")
 	if on == MoneyLeader || on == Store || slices.Contains(p.Nodes(role), on) {
 		return []string{on}

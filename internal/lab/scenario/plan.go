@@ -35,6 +35,8 @@ type Worker struct {
 	Referee     bool
 	// Operator is -1 for a referee.
 	Operator int
+	// Cell is 0 for a referee too; see Plan.CellOf.
+	Cell uint32
 	// Its keys have the indexes from FirstKey to FirstKey+NewKeys, among those of all workers.
 	FirstKey, NewKeys int
 	Slots, Cores      int
@@ -45,16 +47,17 @@ type Worker struct {
 	Misbehaviour
 }
 
-// The roles of nodes. A node's name is its role, a dash and its number, from 1.
+// The roles of nodes. A node's name is its role, a dash and its number, from 1. A cell's node has its cell's number first.
 const (
 	RoleLedger   = "ledger"
+	RoleCell     = "cell"
 	RoleGateway  = "gateway"
 	RoleWorker   = "worker"
 	RoleReferee  = "referee"
 	RoleRecorder = "recorder"
 )
 
-var roles = []string{RoleLedger, RoleGateway, RoleWorker, RoleReferee, RoleRecorder}
+var roles = []string{RoleLedger, RoleCell, RoleGateway, RoleWorker, RoleReferee, RoleRecorder}
 
 // NodeName names the node of a role that has the given index.
 func NodeName(role string, index int) string { return fmt.Sprint(role, "-", index+1) }
@@ -76,6 +79,9 @@ func (p *Plan) Nodes(role string) []string {
 		RoleWorker: len(p.Workers) - p.Network.Referees, RoleReferee: p.Network.Referees,
 	}
 	var nodes []string
+	for cell := 1; role == RoleCell && cell <= p.Network.Cells; cell++ {
+		nodes = append(nodes, p.CellNodes(uint32(cell))...)
+	}
 	for i := range counts[role] {
 		nodes = append(nodes, NodeName(role, i))
 	}
@@ -113,7 +119,7 @@ func (p *Plan) planWorkers() {
 		}
 		operators += g.Operators
 	}
-	for i := range operators {
+	for i := range p.placeWorkers(operators) {
 		p.Operators = append(p.Operators, NodeName("operator", i))
 	}
 	for i := range s.Network.Referees {

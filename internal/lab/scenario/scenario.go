@@ -47,6 +47,9 @@ type Network struct {
 	PlaylistGroups int `yaml:"playlist_groups"`
 	Referees       int `yaml:"referees"`
 	RefereeSlots   int `yaml:"referee_slots"`
+	// Cells is how many have nodes of their own, CellNodes each.
+	Cells     int `yaml:"cells"`
+	CellNodes int `yaml:"cell_nodes"`
 	// Recorders record every channel, in a Store that is Folder or S3.
 	Recorders int    `yaml:"recorders"`
 	Store     string `yaml:"store"`
@@ -122,6 +125,7 @@ type Workers struct {
 	RoundTripMs Dist     `yaml:"round_trip_ms"`
 	Rate        Dist     `yaml:"rate"`
 	Operators   int      `yaml:"operators"`
+	Cell        int      `yaml:"cell"`
 	Strategy    Strategy `yaml:"strategy"`
 	Owns        string   `yaml:"owns"`
 	Share       float64  `yaml:"share"`
@@ -225,9 +229,11 @@ const (
 	MuteGroup Action = "mute-group"
 	// HideMoney has a ledger node hold back all calls to the money group but the admin's.
 	HideMoney Action = "hide-money"
+	// LoseCell kills a cell's nodes for good. Staff empty it when the fault ends.
+	LoseCell Action = "lose-cell"
 	// Slow and Errors are for the store.
 	Slow   Action = "slow"
 	Errors Action = "errors"
 )
 
-var actions = []Action{Kill, Stop, Pause, CutOff, Cut, Wipe, OldDisk, WrongClock, Upgrade, Downgrade, Finalize, MuteGroup, HideMoney, Slow, Errors}
+var actions = []Action{Kill, Stop, Pause, CutOff, Cut, Wipe, OldDisk, WrongClock, Upgrade, Downgrade, Finalize, MuteGroup, HideMoney, LoseCell, Slow, Errors}
