@@ -1,4 +1,5 @@
 # Example Prometheus rules. They expect the jobs tombola-ledger, tombola-gateway, tombola-ingest, tombola-referee and tombola-recorder.
+# The nodes of other cells are in the job tombola-cell, with the label `cell`.
 groups:
   - name: tombola-viewers
     rules:
@@ -59,10 +60,15 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} lacks the memory to hold all of its segments through an outage. Raise ingest.memory_mb, or add an ingest process."}
       - alert: TombolaGroupWithoutLeader
-        expr: max by (group) (tombola_replica_leading) == 0 or absent(tombola_replica_leading)
+        expr: max by (cell, group) (tombola_replica_leading) == 0 or absent(tombola_replica_leading{cell=""})
         for: 15s
         labels: {severity: page}
-        annotations: {summary: "Ledger group {{ $labels.group }} has no leader."}
+        annotations: {summary: "Ledger group {{ $labels.group }} has no leader{{ with $labels.cell }} in cell {{ . }}{{ end }}."}
+      - alert: TombolaCellWithoutQuorum
+        expr: 2 * sum by (cell) (up{job="tombola-cell"}) <= count by (cell) (up{job="tombola-cell"})
+        for: 15s
+        labels: {severity: page}
+        annotations: {summary: "Most nodes of cell {{ $labels.cell }} are down, so its channels are off air. Start them, or run `tombola cell empty` if their disks are lost."}
       - alert: TombolaMoneyGroupSilent
         expr: tombola_gateway_money_silence_seconds > 10
         labels: {severity: page}

@@ -56,6 +56,21 @@ func TestALedgerThatIsAllDownPagesAsOneWithNoLeader(t *testing.T) {
 	requireAlert(t, alert, leading, "1 1 stale", 40*time.Second, true)
 }
 
+func TestACellWithoutQuorumPagesThoughTheOthersHaveLeaders(t *testing.T) {
+	t.Parallel()
+	nodes := func(first, second string) map[string]string {
+		return map[string]string{
+			`up{job="tombola-cell", cell="1", instance="a"}`: first, `up{job="tombola-cell", cell="1", instance="b"}`: second,
+			`up{job="tombola-cell", cell="1", instance="c"}`: "1x4", `up{job="tombola-cell", cell="2", instance="d"}`: "1x4",
+		}
+	}
+	requireAlertOn(t, "TombolaCellWithoutQuorum", nodes("0x4", "1x4"), 40*time.Second, false)
+	requireAlertOn(t, "TombolaCellWithoutQuorum", nodes("0x4", "0x4"), 40*time.Second, true)
+	const ofLedger, ofCell = `tombola_replica_leading{group="1"}`, `tombola_replica_leading{cell="1", group="1"}`
+	requireAlertOn(t, "TombolaGroupWithoutLeader", map[string]string{ofLedger: "1x4", ofCell: "0x4"}, 40*time.Second, true)
+	requireAlertOn(t, "TombolaGroupWithoutLeader", map[string]string{ofLedger: "1 1 stale", ofCell: "1x4"}, 40*time.Second, true)
+}
+
 func TestABriefDipDoesNotRestartTheWaitOfAnAlertOnCapacity(t *testing.T) {
 	t.Parallel()
 	dipping := strings.Repeat("90 90 90 90 90 20 ", 20)
@@ -73,7 +88,7 @@ func TestTheManualScrapesEveryKindOfNodeThatHasAlerts(t *testing.T) {
 	t.Parallel()
 	manual, err := os.ReadFile("../docs/tasks/monitor.md")
 	require.NoError(t, err)
-	for _, role := range []string{"ledger", "gateway", "ingest", "referee", "recorder"} {
+	for _, role := range []string{"ledger", "cell", "gateway", "ingest", "referee", "recorder"} {
 		require.True(t, regexp.MustCompile("job_name: tombola-"+role).Match(manual), role)
 	}
 }

@@ -89,7 +89,9 @@ export function showTable(at, page, o) {
   if (search.value !== place().q) search.value = place().q;
   patch(
     element("tabs"),
-    Object.keys(tables).map((name) => tab(name, at, o)),
+    Object.keys(tables)
+      .filter((name) => !tables[name].optional || o.rows[name] > 0)
+      .map((name) => tab(name, at, o)),
   );
   patch(
     element("head"),

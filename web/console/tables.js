@@ -7,7 +7,7 @@ import { decimal, duration, unknown, wait, whole } from "./format.js";
 
 /**
  * @typedef {{title: string, sort?: string, numeric?: boolean, optional?: boolean, cell: (row: Row, o: Overview) => Child}} Column
- * @typedef {{title: string, search: string, columns: Column[]}} Table
+ * @typedef {{title: string, search: string, optional?: boolean, columns: Column[]}} Table
  */
 
 /** @type {(tone: string, text: string) => Element} */
@@ -46,6 +46,9 @@ const health = { title: "State", cell: nodeState };
 
 /** It is left out of a page on which no node names one. @type {Column} */
 const zone = { title: "Zone", optional: true, cell: (r) => [r.region, r.zone].filter(Boolean).join("/") };
+
+/** It is left out of a page that has only cell 0. @type {Column} */
+const cellNumber = { title: "Cell", optional: true, cell: (r) => (r.cell ? String(r.cell) : "") };
 
 /** @type {Column} */
 const operator = { title: "Operator", sort: "operator", cell: (r) => link("operators", "name", r.operator) };
@@ -151,10 +154,10 @@ function outcome(r) {
   return pill(r.state === "overturned" ? "good" : "bad", r.state);
 }
 
-/** @param {number[]} groups */
-function leads(groups) {
+/** @type {(groups: number[], first: string) => string} */
+function leads(groups, first) {
   const playlists = groups.filter((group) => group > 0);
-  const parts = [groups.includes(0) && "money", playlists.length > 0 && `playlists ${playlists.join(", ")}`];
+  const parts = [groups.includes(0) && first, playlists.length > 0 && `playlists ${playlists.join(", ")}`];
   return parts.filter(Boolean).join("; ") || "–";
 }
 
@@ -184,6 +187,7 @@ export const tables = {
       { ...name("Channel"), cell: (r) => anchor({ channel: r.name }, r.name) },
       { title: "State", sort: "live", cell: channelState },
       { title: "Account", sort: "account", cell: (r) => link("accounts", "name", r.account) },
+      cellNumber,
       number("Next position", "next_position"),
       number("In playlist", "listed"),
       number("Gaps", "gaps", "bad"),
@@ -268,6 +272,7 @@ export const tables = {
     columns: [
       name("Gateway"),
       health,
+      cellNumber,
       zone,
       { title: "URL", cell: (r) => r.url },
       ...gatewayFigures.map((column) => only((r) => r.answered, column)),
@@ -303,6 +308,19 @@ export const tables = {
       { ...number("On its disk", "spooled_bytes"), cell: (r) => size(r.spooled_bytes) },
     ],
   },
+  cells: {
+    title: "Cells",
+    search: "number",
+    optional: true,
+    columns: [
+      { title: "Cell", sort: "number", cell: (r) => html("b", {}, String(r.number)) },
+      { title: "State", cell: (r) => (r.problem === "emptied" ? pill("dim", r.problem) : nodeState(r)) },
+      { title: "Gateways", numeric: true, cell: (r) => `${whole(r.serving_gateways)} of ${whole(r.gateways)}` },
+      number("Workers", "active_workers"),
+      number("Channels", "channels"),
+      number("Live", "live_channels"),
+    ],
+  },
   ledger: {
     title: "Ledger",
     search: "node or address",
@@ -311,7 +329,10 @@ export const tables = {
       health,
       zone,
       { title: "Address", cell: (r) => r.address },
-      { title: "Leads", cell: (r) => leads(r.leads) + (r.avoided ? ` (avoided: ${r.avoided})` : "") },
+      {
+        title: "Leads",
+        cell: (r) => leads(r.leads, r.cell ? "catalog" : "money") + (r.avoided ? ` (avoided: ${r.avoided})` : ""),
+      },
       only((r) => r.problem !== "no answer", number("Round", "round")),
       only((r) => r.disk_total_bytes, {
         ...number("Disk free", "disk_free_bytes"),

@@ -175,8 +175,19 @@ var tables = map[string]table{
 			"knows_version": by(func(r status.NodeRelease) uint32 { return r.Knows }),
 		},
 	},
+	"cells": list[status.Cell]{
+		rows:     func(s *status.Summary) []status.Cell { return s.Cells },
+		names:    names[status.Cell]{"number": func(r status.Cell) string { return strconv.FormatUint(uint64(r.Number), 10) }},
+		troubled: status.Cell.Troubled,
+		columns: columns[status.Cell]{
+			"number":         by(func(r status.Cell) uint32 { return r.Number }),
+			"active_workers": by(func(r status.Cell) int { return r.Workers }),
+			"channels":       by(func(r status.Cell) int { return r.Channels }),
+			"live_channels":  by(func(r status.Cell) int { return r.Live }),
+		},
+	},
 	"ledger": list[status.LedgerNode]{
-		rows: func(s *status.Summary) []status.LedgerNode { return s.Ledgers },
+		rows: func(s *status.Summary) []status.LedgerNode { return s.ReplicaNodes() },
 		names: names[status.LedgerNode]{
 			"name":    func(r status.LedgerNode) string { return r.Name },
 			"address": func(r status.LedgerNode) string { return r.Address },

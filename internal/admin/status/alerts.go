@@ -48,6 +48,7 @@ func (s *Summary) diagnose(ledger error) {
 	if !onStandby {
 		s.diagnoseLedger(ledger)
 	}
+	s.diagnoseCells()
 	s.diagnoseStorage()
 	if onStandby {
 		s.diagnoseGateways()
@@ -121,7 +122,7 @@ func (s *Summary) diagnoseLedger(err error) {
 }
 
 func (s *Summary) diagnoseStorage() {
-	low := namesOf(s.Ledgers, func(n LedgerNode) (string, bool) {
+	low := namesOf(s.ReplicaNodes(), func(n LedgerNode) (string, bool) {
 		return fmt.Sprintf("%s (%s left)", n.Name, size(n.DiskFreeBytes)), n.DiskLow
 	})
 	if len(low) > 0 {
@@ -171,7 +172,7 @@ func (s *Summary) diagnoseFleet() {
 	}
 	t := s.Totals
 	switch idle := lacking(func(g Gateway) int { return g.Workers }); {
-	case len(idle) == len(serving) || t.Connected == 0 && len(serving) == len(s.Gateways):
+	case len(idle) == len(serving) || t.Connected == 0 && !s.FundsUnread && len(serving) == len(s.Gateways):
 		s.alert(Down, "workers", fmt.Sprintf("No worker is connected, of %d bonded.", t.Workers), "Nothing is transcoded, so live channels get only gaps.",
 			"Start the workers, and check that they reach the gateways' link ports and have an approved engine.")
 	case len(idle) > 0:
@@ -220,7 +221,7 @@ func (s *Summary) diagnoseChannels() {
 	}
 	// Among thousands some encoder is always in trouble, and that is none of the network's.
 	if losing := namesOf(s.Channels, func(c Channel) (string, bool) {
-		return c.Name, c.losingVideo() && (c.Condition != paused || c.pausedAt == "")
+		return c.Name, c.losingVideo() && !s.isUnread(c.Cell) && (c.Condition != paused || c.pausedAt == "")
 	}); len(losing) > 0 {
 		s.alert(Degraded, "channels", either(len(losing) == 1, "The channel ", "The channels ")+are(losing, "is", "are")+" losing video.",
 			"Viewers see a stutter, a lower quality or nothing.", "Open a channel's page for the cause.")

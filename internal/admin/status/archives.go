@@ -30,8 +30,15 @@ func (a *Archive) describe() string {
 }
 
 func (s *Summary) diagnoseArchives() {
+	s.diagnoseArchivesOf("ledger node", s.Ledgers)
+	for _, c := range s.Cells {
+		s.diagnoseArchivesOf(fmt.Sprint("node of cell ", c.Number), c.Nodes)
+	}
+}
+
+func (s *Summary) diagnoseArchivesOf(kind string, nodes []LedgerNode) {
 	var answered []*Archive
-	for _, n := range s.Ledgers {
+	for _, n := range nodes {
 		if n.Archive == nil {
 			continue
 		}
@@ -44,11 +51,11 @@ func (s *Summary) diagnoseArchives() {
 		return
 	}
 	if !slices.ContainsFunc(answered, func(a *Archive) bool { return !a.SharesDisk }) {
-		s.alert(AtRisk, "ledger", "No ledger node keeps its archive on a second disk.", "If the nodes' disks are lost, there is nothing to restore from.",
+		s.alert(AtRisk, "ledger", "No "+kind+" keeps its archive on a second disk.", "If the nodes' disks are lost, there is nothing to restore from.",
 			"Set `ledger.archive` to a folder on another disk. If a tool copies the archive away, set `ledger.archive_may_share_disk`.")
 	}
 	if !slices.ContainsFunc(answered, func(a *Archive) bool { return a.backupAge() < oldBackup }) {
-		s.alert(AtRisk, "ledger", "No ledger node has made a backup in the last two hours.", "A restore would be slow, and may not reach the present.",
+		s.alert(AtRisk, "ledger", "No "+kind+" has made a backup in the last two hours.", "A restore would be slow, and may not reach the present.",
 			"Read the nodes' logs, and check the disk of `ledger.archive`.")
 	}
 }

@@ -22,6 +22,7 @@ type Gateway struct {
 	Name   string `json:"name"`
 	URL    string `json:"url"`
 	Absent bool   `json:"absent"`
+	Cell   uint32 `json:"cell"`
 	zones.Location
 	// Problem is empty while it serves.
 	Problem string `json:"problem"`
@@ -42,17 +43,18 @@ type Gateway struct {
 	silentMs uint64
 }
 
-// A LedgerNode is a member of the ledger, as it describes itself.
+// A LedgerNode is a member of the ledger or of a cell, as it describes itself.
 type LedgerNode struct {
 	Name    string `json:"name"`
 	Address string `json:"address"`
+	Cell    uint32 `json:"cell"`
 	zones.Location
 	// Problem is empty while it serves every group.
 	Problem string `json:"problem"`
 	Round   uint64 `json:"round"`
 	// Avoided says why it leads only if no other node is better off, or is empty.
 	Avoided string `json:"avoided"`
-	// Leads has the numbers of groups; 0 is money.
+	// Leads has the numbers of groups; 0 is money, or a cell's copy of the catalog.
 	Leads []uint32 `json:"leads"`
 	// Both are 0 unless it answered. DiskLow says that it should be given more room.
 	DiskFreeBytes  uint64 `json:"disk_free_bytes"`
@@ -93,9 +95,9 @@ func ledgerNode(member *tombolav1.Member, answer *tombolav1.GetNodeResponse) Led
 	return node
 }
 
-// LedgersReached counts the ledger nodes that answered.
+// LedgersReached counts the ReplicaNodes that answered.
 func (s *Summary) LedgersReached() int {
-	return len(namesOf(s.Ledgers, func(n LedgerNode) (string, bool) { return n.Name, n.Problem != noAnswer }))
+	return len(namesOf(s.ReplicaNodes(), func(n LedgerNode) (string, bool) { return n.Name, n.Problem != noAnswer }))
 }
 
 // addReports adds what only gateways know: waits, and who is connected.

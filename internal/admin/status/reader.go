@@ -11,11 +11,7 @@ import (
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/admin/vitals"
 	"github.com/tombola-live/tombola/internal/identity"
-	"github.com/tombola-live/tombola/internal/ledger/cell"
 	"github.com/tombola-live/tombola/internal/ledger/client"
-	"github.com/tombola-live/tombola/internal/ledger/playlink"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
-	"github.com/tombola-live/tombola/internal/process/pace"
 )
 
 // probeTimeout is how long a node has to answer for itself.
@@ -34,11 +30,12 @@ type Reader struct {
 	channels map[string]*tombolav1.Channel
 
 	// The last answers, which stand in during an outage.
-	members   []*tombolav1.Member
-	state     *tombolav1.InspectResponse
-	versions  *tombolav1.Versions
-	playlists []playlist.Summary
-	costs     map[string]vitals.FeedSummary
+	cells    map[uint32]*cellReader
+	state    *tombolav1.InspectResponse
+	versions *tombolav1.Versions
+	costs    map[string]vitals.FeedSummary
+	// fundsUnread says that state is from cells on nodes of their own.
+	fundsUnread bool
 }
 
 // NewReader returns a reader that calls as admin.
@@ -47,7 +44,7 @@ func NewReader(network *identity.Network, admin *identity.Identity) *Reader {
 		ledger: client.New(network, admin), gateways: vitals.NewClient(network.Key, admin), network: network, admin: admin,
 		channels: map[string]*tombolav1.Channel{}, state: &tombolav1.InspectResponse{},
 	}
-	r.members = MembersOf(network)
+	r.cells = map[uint32]*cellReader{0: newCellReader(network, admin, r.ledger)}
 	return r
 }
 
@@ -60,25 +57,37 @@ func (r *Reader) Close() {
 // Read gives the ledger so long to answer. With an error it still returns a summary:
 // the ledger's last answers or the cell's copy of them, and what each node says of itself now.
 func (r *Reader) Read(ctx context.Context, timeout time.Duration) (*Summary, error) {
-	err := WithQuorum(ctx, r.ledger, r.members, func(ctx context.Context) error { return r.readMoney(ctx, timeout) })
-	nodes, reports := r.probe(ctx)
-	inCell := r.readCell(ctx, nodes, err != nil && r.state.Rules == nil)
-	if inCell.GetLedger() != nil {
-		r.state = inCell.Ledger
-		nodes, reports = r.probe(ctx)
+	home := r.cells[0]
+	err := WithQuorum(ctx, r.ledger, home.members, func(ctx context.Context) error { return r.readMoney(ctx, timeout) })
+	cells, needsCopy := r.cellsToRead(), err != nil && (r.state.Rules == nil || r.fundsUnread)
+	var asking sync.WaitGroup
+	for _, c := range cells {
+		asking.Go(func() {
+			c.probe(ctx)
+			c.read(ctx, timeout, err == nil, needsCopy)
+		})
 	}
-	var playlistsErr error
-	if err == nil || inCell != nil {
-		playlistsErr = r.readPlaylists(ctx, timeout, nodes)
+	reports := r.askGateways(ctx)
+	asking.Wait()
+	if copied, withFunds := stateFromCells(cells); copied != nil {
+		r.state, r.fundsUnread = copied, !withFunds
+		reports = r.askGateways(ctx)
 	}
-	err = cmp.Or(err, playlistsErr)
-	s := Summarize(r.state, r.playlists)
-	s.Ledgers, s.Unread = nodes, err != nil && r.state.Rules == nil
+	registered := err == nil
+	err = cmp.Or(err, home.playlistsErr)
+	s := Summarize(r.state, playlistsOf(cells, r.state.Channels))
+	s.Ledgers, s.Unread, s.FundsUnread = home.nodes, err != nil && r.state.Rules == nil, r.fundsUnread
 	s.costs, s.Versions = r.costs, versionsOf(r.versions)
 	s.addReports(reports)
-	s.addStandby(inCell)
-	r.costs, s.playlistsUnread = s.costs, playlistsErr != nil
-	r.readRecorders(ctx, s)
+	s.addStandby(heldBy(cells))
+	s.addCells(cells, r.state, registered)
+	r.costs, s.playlistsUnread = s.costs, home.playlistsErr != nil
+	var recorders []*tombolav1.ListRecordersResponse
+	for _, c := range cells {
+		recorders = append(recorders, c.recorders...)
+	}
+	s.RecordersUnread = len(recorders) == 0
+	s.addRecorders(recorders...)
 	s.diagnose(err)
 	return s, err
 }
@@ -90,7 +99,7 @@ func (r *Reader) readMoney(ctx context.Context, timeout time.Duration) error {
 	if err != nil {
 		return err
 	}
-	r.members = members.Members
+	r.cells[0].members = members.Members
 	if err := r.syncChannels(ctx); err != nil {
 		return err
 	}
@@ -103,7 +112,7 @@ func (r *Reader) readMoney(ctx context.Context, timeout time.Duration) error {
 		return err
 	}
 	state.Channels = slices.Collect(maps.Values(r.channels))
-	r.state, r.versions = state, versions
+	r.state, r.versions, r.fundsUnread = state, versions, false
 	return nil
 }
 
@@ -119,62 +128,34 @@ func (r *Reader) syncChannels(ctx context.Context) error {
 	}
 	r.version, r.life = changes.Version, changes.LifeUnixMs
 	for _, c := range changes.Channels {
-		r.channels[c.Name] = &tombolav1.Channel{Name: c.Name, Account: c.Account, Settings: c.Settings, Suspended: c.Suspended, Deleted: c.Deleted}
+		r.channels[c.Name] = &tombolav1.Channel{Name: c.Name, Account: c.Account, Settings: c.Settings, Suspended: c.Suspended, Deleted: c.Deleted, Cell: c.Cell}
 	}
 	return nil
 }
 
-// readCell returns nil unless the cell's leader answers.
-func (r *Reader) readCell(ctx context.Context, nodes []LedgerNode, withLedger bool) *tombolav1.InspectCellResponse {
-	leader := slices.IndexFunc(nodes, func(n LedgerNode) bool { return slices.Contains(n.Leads, uint32(cell.Group)) })
-	if leader < 0 {
-		return nil
+// cellsToRead returns a reader for cell 0, and for each that the network file lists and that is not known to be lost.
+func (r *Reader) cellsToRead() (cells []*cellReader) {
+	for _, number := range r.network.CellNumbers() {
+		if slices.ContainsFunc(r.state.Cells, func(c *tombolav1.Cell) bool { return c.Number == number && c.State != tombolav1.Cell_STATE_ACTIVE }) {
+			continue
+		}
+		if r.cells[number] == nil {
+			r.cells[number] = newCellReader(r.network.OfCell(number), r.admin, r.ledger.InCell(number))
+		}
+		cells = append(cells, r.cells[number])
 	}
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	answer, _ := r.ledger.CellNode(nodes[leader].Address).InspectCell(ctx, &tombolav1.InspectCellRequest{WithLedger: withLedger}) // Before version 8 there is no cell.
-	return answer
+	return cells
 }
 
-// readPlaylists asks first the healthy node that leads least, which keeps the cost off segments' path.
-func (r *Reader) readPlaylists(ctx context.Context, timeout time.Duration, nodes []LedgerNode) error {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	var addresses []string
-	for _, node := range slices.SortedFunc(slices.Values(nodes), func(a, b LedgerNode) int {
-		return cmp.Or(trueFirst(a.Problem == "", b.Problem == ""), cmp.Compare(len(a.Leads), len(b.Leads)))
-	}) {
-		addresses = append(addresses, node.Address)
-	}
-	// The money group has just taken this key. After an outage, the other groups may elect their leaders a moment later.
-	for began := time.Now(); ; {
-		playlists, err := playlink.InspectAt(ctx, addresses, r.network, r.admin)
-		if err == nil {
-			r.playlists = playlists
-			return nil
-		}
-		if time.Since(began) > electionTime || !pace.Sleep(ctx, quorumCheck) {
-			return errNoPlaylists
-		}
-	}
-}
-
-// probe asks every node at once. A gateway that does not answer has no report.
-func (r *Reader) probe(ctx context.Context) ([]LedgerNode, map[string]*vitals.Report) {
+// askGateways asks all at once. One that does not answer has no report.
+func (r *Reader) askGateways(ctx context.Context) map[string]*vitals.Report {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	var (
 		asking  sync.WaitGroup
 		mu      sync.Mutex
-		nodes   = make([]LedgerNode, len(r.members))
 		reports = map[string]*vitals.Report{}
 	)
-	for i, m := range r.members {
-		asking.Go(func() {
-			answer, _ := r.ledger.Node(m.Address).GetNode(ctx, &tombolav1.GetNodeRequest{}) // Its absence says enough.
-			nodes[i] = ledgerNode(m, answer)
-		})
-	}
 	for _, g := range r.state.Gateways {
 		asking.Go(func() {
 			// Another gateway may have taken over a retired one's address.
@@ -186,8 +167,5 @@ func (r *Reader) probe(ctx context.Context) ([]LedgerNode, map[string]*vitals.Re
 		})
 	}
 	asking.Wait()
-	slices.SortFunc(nodes, func(a, b LedgerNode) int {
-		return cmp.Or(trueFirst(a.Problem != "", b.Problem != ""), cmp.Compare(a.Name, b.Name))
-	})
-	return nodes, reports
+	return reports
 }

@@ -2,7 +2,6 @@ package status
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"io"
 	"slices"
@@ -40,21 +39,6 @@ const (
 	storeFails = "store fails"
 	behind     = "behind"
 )
-
-// readRecorders asks each node that serves, since one that has just started has not heard them all.
-func (r *Reader) readRecorders(ctx context.Context, s *Summary) {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	var answers []*tombolav1.ListRecordersResponse
-	for _, node := range s.Ledgers {
-		if node.Problem == "" {
-			answer, _ := r.ledger.RecordersAt(node.Address).ListRecorders(ctx, &tombolav1.ListRecordersRequest{})
-			answers = append(answers, answer)
-		}
-	}
-	s.RecordersUnread = cmp.Or(answers...) == nil
-	s.addRecorders(answers...)
-}
 
 func (s *Summary) addRecorders(answers ...*tombolav1.ListRecordersResponse) {
 	heard := map[string]*tombolav1.Recorder{}

@@ -17,6 +17,8 @@ type Summary struct {
 	Alerts []Alert `json:"alerts"`
 	// Unread says that the ledger has not answered, so only the states of its nodes are known.
 	Unread bool `json:"ledger_unread,omitempty"`
+	// FundsUnread says that only cells have answered, which know of no account, operator or worker.
+	FundsUnread bool `json:"funds_unread,omitempty"`
 	// RecordersUnread says that no ledger node could say which recorders there are.
 	RecordersUnread bool   `json:"recorders_unread,omitempty"`
 	Round           uint64 `json:"round"`
@@ -26,6 +28,7 @@ type Summary struct {
 	// LastMinute covers the gateways that answered.
 	LastMinute  vitals.Figures `json:"last_minute"`
 	Ledgers     []LedgerNode   `json:"ledger_nodes"`
+	Cells       []Cell         `json:"cells"`
 	Gateways    []Gateway      `json:"gateways"`
 	Ingests     []Ingest       `json:"ingests"`
 	Referees    []Referee      `json:"referees"`
@@ -70,6 +73,7 @@ type Totals struct {
 type Channel struct {
 	Name    string         `json:"name"`
 	Account string         `json:"account"`
+	Cell    uint32         `json:"cell"`
 	Live    bool           `json:"live"`
 	Next    proof.Position `json:"next_position"`
 	// Listed counts the positions in the playlist, and Gaps those of them with nothing to play.

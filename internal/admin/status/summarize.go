@@ -33,11 +33,11 @@ func orderOf(c *tombolav1.Channel, renditions []proof.Profile) order {
 
 // Summarize joins the money group's state, channels included, with the playlist groups'.
 func Summarize(state *tombolav1.InspectResponse, playlists []playlist.Summary) *Summary {
-	s := &Summary{Round: state.Round, Totals: Totals{Funded: state.Funded, Burnt: state.Burnt, Fund: fundOf(state.Fund)}, Gateways: []Gateway{}, restore: restoreStateOf(state)}
+	s := &Summary{Round: state.Round, Totals: Totals{Funded: state.Funded, Burnt: state.Burnt, Fund: fundOf(state.Fund)}, Gateways: []Gateway{}, Cells: []Cell{}, restore: restoreStateOf(state)}
 	s.roundMs = uint64(state.Rules.GetRoundMs())
 	for _, g := range state.Gateways {
 		s.Gateways = append(s.Gateways, Gateway{
-			Name: g.Name, URL: g.Url, Record: g, Absent: g.Absent, Problem: either(g.Absent, "absent", ""),
+			Name: g.Name, URL: g.Url, Cell: g.Cell, Record: g, Absent: g.Absent, Problem: either(g.Absent, "absent", ""),
 			silentMs: (state.Round - state.GatewaysHeard[g.Name]) * s.roundMs,
 		})
 	}
@@ -69,7 +69,7 @@ func (s *Summary) addChannels(state *tombolav1.InspectResponse, playlists []play
 		}
 		p := byName[c.Name]
 		s.Channels = append(s.Channels, Channel{
-			Name: c.Name, Account: c.Account, Live: p.Live, Next: p.Next, Listed: uint64(p.Next - p.First), Gaps: p.Gaps,
+			Name: c.Name, Account: c.Account, Cell: c.Cell, Live: p.Live, Next: p.Next, Listed: uint64(p.Next - p.First), Gaps: p.Gaps,
 			Silent: p.Live && !p.OnAir, Suspended: c.Suspended || suspended[c.Account], order: orderOf(c, p.Ladder), lostMs: p.LostMs,
 			Private: c.Settings.GetPrivate(),
 		})

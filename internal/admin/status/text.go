@@ -29,16 +29,23 @@ func (s *Summary) WriteText(w io.Writer, rows int) {
 		s.writeLedgers(w, rows)
 		return
 	}
-	fmt.Fprintf(w, "Round %d. Live channels: %d of %d, %d with gaps. Active workers: %d, %d connected. Convictions: %d, %d overturned.\n",
-		s.Round, t.Live, len(s.Channels), t.WithGaps, t.Workers, t.Connected, len(s.Convictions), overturned)
+	if s.FundsUnread {
+		fmt.Fprintf(w, "Live channels: %d of %d, %d with gaps. Only the money group knows of accounts and workers.\n", t.Live, len(s.Channels), t.WithGaps)
+	} else {
+		fmt.Fprintf(w, "Round %d. Live channels: %d of %d, %d with gaps. Active workers: %d, %d connected. Convictions: %d, %d overturned.\n",
+			s.Round, t.Live, len(s.Channels), t.WithGaps, t.Workers, t.Connected, len(s.Convictions), overturned)
+	}
 	m := s.LastMinute
 	fmt.Fprintf(w, "Last minute: %d segments listed, %d partial, %d gaps, %d requests refused. Wait p50/p99/p99.9: %s.\n",
 		m.Listed, m.Partial, m.Gaps, m.Refused, waits(m.Wait))
-	fmt.Fprintf(w, "Funded %d, paid %d, burnt %d, held from convicts %d.\n", t.Funded, t.Paid, t.Burnt, t.Held)
-	fmt.Fprintf(w, "The network's fund has %d, has repaid %d, and owes %d, of which %d waits for approval.\n", t.Balance, t.Repaid, t.Owed, t.Unapproved)
+	if !s.FundsUnread {
+		fmt.Fprintf(w, "Funded %d, paid %d, burnt %d, held from convicts %d.\n", t.Funded, t.Paid, t.Burnt, t.Held)
+		fmt.Fprintf(w, "The network's fund has %d, has repaid %d, and owes %d, of which %d waits for approval.\n", t.Balance, t.Repaid, t.Owed, t.Unapproved)
+	}
 	s.writeStandby(w)
 	fmt.Fprint(w, s.Versions.DescribeUpgrade())
 
+	s.writeCells(w, rows)
 	table(w, rows, "GATEWAY\tSTATE\tWORKERS\tSEGMENTS/S\tP50/P99/P99.9\tGAPS\tURL", s.Gateways, func(g Gateway) []any {
 		if !g.Answered {
 			return []any{g.Name, cmp.Or(g.Problem, "up"), "-", "-", "-", "-", g.URL}
@@ -87,7 +94,7 @@ func (c *Channel) describe() string {
 }
 
 func (s *Summary) writeLedgers(w io.Writer, rows int) {
-	table(w, rows, "LEDGER NODE\tSTATE\tROUND\tLEADS GROUPS\tADDRESS\tDISK FREE\tLAST BACKUP", s.Ledgers, func(n LedgerNode) []any {
+	table(w, rows, "LEDGER NODE\tSTATE\tROUND\tLEADS GROUPS\tADDRESS\tDISK FREE\tLAST BACKUP", s.ReplicaNodes(), func(n LedgerNode) []any {
 		if n.Problem == noAnswer {
 			return []any{cmp.Or(n.Name, "-"), n.Problem, "-", "-", n.Address, "-", "-"}
 		}
@@ -95,7 +102,7 @@ func (s *Summary) writeLedgers(w io.Writer, rows int) {
 		if n.Avoided != "" {
 			state = "up, but avoided as leader: " + n.Avoided
 		}
-		return []any{n.Name, cmp.Or(n.Problem, state), n.Round, n.Leads, n.Address, size(n.DiskFreeBytes), n.Archive.describe()}
+		return []any{n.Name, cmp.Or(n.Problem, state), either(n.Cell > 0, "-", fmt.Sprint(n.Round)), n.Leads, n.Address, size(n.DiskFreeBytes), n.Archive.describe()}
 	})
 }
 

@@ -1,0 +1,171 @@
+package status
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+
+	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
+)
+
+// These are problems of cells.
+const (
+	noQuorum     = "no quorum"
+	unregistered = "has not reached the money group"
+	unlisted     = "not in this network file"
+	halfEmptied  = "lost, and not yet empty"
+	emptied      = "emptied"
+)
+
+// A Cell is listed only in a network that has one on nodes of its own. Cell 0 is then listed while anything is in it.
+type Cell struct {
+	Number uint32 `json:"number"`
+	// Problem is empty while it lists segments.
+	Problem string `json:"problem"`
+	// Nodes is empty for cell 0, which is on the ledger's, and for one that is lost.
+	Nodes []LedgerNode `json:"nodes"`
+	// Serving counts those of its Gateways that do.
+	Gateways int `json:"gateways"`
+	Serving  int `json:"serving_gateways"`
+	Workers  int `json:"active_workers"`
+	Channels int `json:"channels"`
+	Live     int `json:"live_channels"`
+
+	// The recorders are those that run.
+	recorders, recordedChannels int
+}
+
+// Troubled is false for one that has been emptied.
+func (c Cell) Troubled() bool { return c.Problem != "" && c.Problem != emptied }
+
+// ReplicaNodes returns the ledger's nodes, and then the cells'.
+func (s *Summary) ReplicaNodes() []LedgerNode {
+	nodes := slices.Clone(s.Ledgers)
+	for _, c := range s.Cells {
+		nodes = append(nodes, c.Nodes...)
+	}
+	return nodes
+}
+
+// addCells follows addReports. The readers are in order of number. registered says that the state lists every cell that the money group knows.
+func (s *Summary) addCells(readers []*cellReader, state *tombolav1.InspectResponse, registered bool) {
+	cells := map[uint32]*Cell{}
+	of := func(number uint32) *Cell {
+		if cells[number] == nil {
+			cells[number] = &Cell{Number: number, Nodes: []LedgerNode{}, Problem: either(number > 0, unlisted, "")}
+		}
+		return cells[number]
+	}
+	for _, r := range readers[1:] {
+		c := of(r.network.Cell())
+		c.Nodes, c.Problem = r.nodes, either(r.playlistsErr == nil, "", noQuorum)
+		if registered && !slices.ContainsFunc(state.Cells, func(record *tombolav1.Cell) bool { return record.Number == c.Number }) {
+			c.Problem = unregistered
+		}
+		c.recorders, c.recordedChannels = countRecorders(r.recorders)
+	}
+	for _, record := range state.Cells {
+		if c := of(record.Number); record.State != tombolav1.Cell_STATE_ACTIVE {
+			c.Nodes, c.Problem = []LedgerNode{}, either(record.State == tombolav1.Cell_STATE_EMPTIED, emptied, halfEmptied)
+		}
+	}
+	if s.Cells = []Cell{}; len(cells) == 0 {
+		return
+	}
+	for _, g := range s.Gateways {
+		if of(g.Cell).Gateways++; g.Problem == "" {
+			of(g.Cell).Serving++
+		}
+	}
+	for _, w := range state.Workers {
+		if w.Standing == tombolav1.Worker_STANDING_ACTIVE {
+			of(w.Cell).Workers++
+		}
+	}
+	for _, channel := range s.Channels {
+		c := of(channel.Cell)
+		if c.Channels++; channel.Live {
+			c.Live++
+		}
+		if c.Problem == emptied {
+			c.Problem = halfEmptied
+		}
+	}
+	for _, c := range cells {
+		s.Cells = append(s.Cells, *c)
+	}
+	slices.SortFunc(s.Cells, func(a, b Cell) int {
+		return cmp.Or(trueFirst(a.Troubled(), b.Troubled()), cmp.Compare(a.Number, b.Number))
+	})
+}
+
+func countRecorders(answers []*tombolav1.ListRecordersResponse) (running, recordedChannels int) {
+	var s Summary
+	s.addRecorders(answers...)
+	gone, _ := s.recordersWith(absent)
+	return len(s.Recorders) - len(gone), int(s.recordedChannels)
+}
+
+// isUnread reports whether what is known of a cell's channels is old.
+func (s *Summary) isUnread(cell uint32) bool {
+	return slices.ContainsFunc(s.Cells, func(c Cell) bool { return c.Number == cell && c.Problem != "" })
+}
+
+func (s *Summary) diagnoseCells() {
+	for _, c := range s.Cells {
+		stopped, effect := AtRisk, "It has no channel."
+		if c.Channels > 0 {
+			stopped, effect = Degraded, fmt.Sprintf("Its %d channels are not listed, and no takedown of one is confirmed.", c.Channels)
+		}
+		if c.Channels > 0 && c.Channels == len(s.Channels) {
+			stopped = Down
+		}
+		lost := namesOf(c.Nodes, func(n LedgerNode) (string, bool) { return cmp.Or(n.Name, n.Address), n.Problem != "" })
+		switch spare := len(c.Nodes) - len(lost) - most(len(c.Nodes)); {
+		case c.Problem == unlisted:
+			s.alert(AtRisk, "cells", fmt.Sprintf("This network file does not list cell %d.", c.Number), "Its nodes and playlists are not shown.", "Copy today's network file here.")
+		case c.Problem == unregistered:
+			s.alert(AtRisk, "cells", fmt.Sprintf("Cell %d has not reached the money group.", c.Number), "Its gateways wait for it, and no channel can be put there.",
+				"Start its nodes, and read their logs. It needs the last upgrade finalized.")
+		case c.Problem == halfEmptied:
+			s.alert(stopped, "cells", fmt.Sprintf("Cell %d was declared lost, and is not empty yet.", c.Number), effect, fmt.Sprintf("Run `tombola cell empty %d` again.", c.Number))
+		case c.Problem == noQuorum:
+			s.alert(stopped, "cells", fmt.Sprintf("Cell %d does not answer: %d of its %d nodes serve, and it needs %d that reach each other.", c.Number, len(c.Nodes)-len(lost), len(c.Nodes), most(len(c.Nodes))),
+				effect, fmt.Sprintf("Start or reconnect its nodes. If most of their disks are gone for good, run `tombola cell empty %d`.", c.Number))
+		case c.Number == 0, c.Problem == emptied:
+		case len(lost) > 0:
+			s.alert(AtRisk, "ledger", fmt.Sprintf("In cell %d, %s not serving.", c.Number, are(lost, "is", "are")),
+				either(spare > 0, fmt.Sprintf("It can lose %d more before its channels stop.", spare), "If another of its nodes fails, its channels stop."), "Start or replace "+list(lost)+".")
+		case spare == 0:
+			s.alert(AtRisk, "ledger", fmt.Sprintf("Cell %d is one failure from stopping: it needs %d of its %d nodes.", c.Number, most(len(c.Nodes)), len(c.Nodes)),
+				"If a node fails, its channels stop.", fmt.Sprintf("Run three or five nodes; see `tombola ledger add --cell %d`.", c.Number))
+		}
+		if c.Problem == "" && c.Channels > 0 && c.Channels < len(s.Channels) { // The alerts of the whole network cover a cell that has every channel.
+			s.diagnoseCellsFleet(c)
+		}
+	}
+}
+
+func (s *Summary) diagnoseCellsFleet(c Cell) {
+	switch {
+	case c.Serving == 0:
+		s.alert(Degraded, "gateways", fmt.Sprintf("No gateway of cell %d is serving.", c.Number), fmt.Sprintf("Nobody can broadcast or watch its %d channels.", c.Channels),
+			fmt.Sprintf("Start gateways with `gateway.cell` set to %d, or move its channels.", c.Number))
+	case c.Serving == 1:
+		s.alert(AtRisk, "gateways", fmt.Sprintf("Cell %d has only one gateway that serves.", c.Number), "If it fails, the cell's channels stop.", "Run three gateways in each cell.")
+	}
+	if c.Workers == 0 && !s.FundsUnread {
+		s.alert(Degraded, "workers", fmt.Sprintf("Cell %d has no worker.", c.Number), "Its live channels get only gaps.", "Give it an operator with `tombola operator cells`.")
+	}
+	if c.recorders == 0 && c.recordedChannels > 0 {
+		s.alert(Degraded, "recorders", fmt.Sprintf("Channels of cell %d are to be recorded, and it has no recorder.", c.Number), "Their broadcasts are not kept.",
+			fmt.Sprintf("Start two recorders with `recorder.cell` set to %d.", c.Number))
+	}
+}
+
+func (s *Summary) writeCells(w io.Writer, rows int) {
+	table(w, rows, "CELL\tSTATE\tGATEWAYS\tWORKERS\tCHANNELS\tLIVE", s.Cells, func(c Cell) []any {
+		return []any{c.Number, cmp.Or(c.Problem, "up"), fmt.Sprintf("%d of %d", c.Serving, c.Gateways), either(s.FundsUnread, "-", fmt.Sprint(c.Workers)), c.Channels, c.Live}
+	})
+}
