@@ -958,6 +958,8 @@ type Channel struct {
 	RevokedTokens []*RevokedToken `protobuf:"bytes,332,rep,name=revoked_tokens,json=revokedTokens,proto3" json:"revoked_tokens,omitempty"`
 	// The creation_ids of channels of this name and account that a restore has lost. It has their recordings, as private ones.
 	AdoptedCreations []uint64 `protobuf:"fixed64,60,rep,packed,name=adopted_creations,json=adoptedCreations,proto3" json:"adopted_creations,omitempty"`
+	// Oldest first.
+	Restreams []*Restream `protobuf:"bytes,160,rep,name=restreams,proto3" json:"restreams,omitempty"`
 	// The cell that orders its segments, and whose gateways carry it.
 	Cell uint32 `protobuf:"varint,400,opt,name=cell,proto3" json:"cell,omitempty"`
 	// Unset until it is first asked to move.
@@ -1143,6 +1145,13 @@ func (x *Channel) GetAdoptedCreations() []uint64 {
 	return nil
 }
 
+func (x *Channel) GetRestreams() []*Restream {
+	if x != nil {
+		return x.Restreams
+	}
+	return nil
+}
+
 func (x *Channel) GetCell() uint32 {
 	if x != nil {
 		return x.Cell
@@ -1238,9 +1247,7 @@ type Cell struct {
 	// A random number from its founding. Nodes with another have lost its playlists, and are refused.
 	History uint64 `protobuf:"fixed64,3,opt,name=history,proto3" json:"history,omitempty"`
 	// The cell that takes its channels and workers once it is lost.
-	Heir uint32 `protobuf:"varint,4,opt,name=heir,proto3" json:"heir,omitempty"`
-	// Oldest first.
-	Restreams     []*Restream `protobuf:"bytes,160,rep,name=restreams,proto3" json:"restreams,omitempty"`
+	Heir          uint32 `protobuf:"varint,4,opt,name=heir,proto3" json:"heir,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1303,13 +1310,6 @@ func (x *Cell) GetHeir() uint32 {
 	return 0
 }
 
-func (x *Cell) GetRestreams() []*Restream {
-	if x != nil {
-		return x.Restreams
-	}
-	return nil
-}
-
 // A Restream is another service to which a channel's source is sent.
 type Restream struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1319,7 +1319,7 @@ type Restream struct {
 	Server string `protobuf:"bytes,2,opt,name=server,proto3" json:"server,omitempty"`
 	// Never stored. It is set in a request, and for gateways.
 	Url string `protobuf:"bytes,3,opt,name=url,proto3" json:"url,omitempty"`
-	// The URL, encrypted under the network's secret key. It never leaves the ledger in an answer.
+	// The URL, encrypted under the network's secret key.
 	SealedUrl     []byte `protobuf:"bytes,4,opt,name=sealed_url,json=sealedUrl,proto3" json:"sealed_url,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3325,7 +3325,7 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x06height\x18\x02 \x01(\rR\x06height\x12\x12\n" +
 	"\x04kbps\x18\x03 \x01(\rR\x04kbps\x12)\n" +
 	"\x0emax_frame_rate\x18\x04 \x01(\rH\x00R\fmaxFrameRate\x88\x01\x01B\x11\n" +
-	"\x0f_max_frame_rate\"\x9d\a\n" +
+	"\x0f_max_frame_rate\"\xd8\a\n" +
 	"\aChannel\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12 \n" +
@@ -3352,7 +3352,8 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x11imported_key_hash\x18\xca\x02 \x01(\fB\x04\x88\xb5\x18\bR\x0fimportedKeyHash\x12?\n" +
 	"\vmoderations\x18\xcb\x02 \x03(\v2\x16.tombola.v1.ModerationB\x04\x88\xb5\x18\bR\vmoderations\x12F\n" +
 	"\x0erevoked_tokens\x18\xcc\x02 \x03(\v2\x18.tombola.v1.RevokedTokenB\x04\x88\xb5\x18\bR\rrevokedTokens\x121\n" +
-	"\x11adopted_creations\x18< \x03(\x06B\x04\x88\xb5\x18\bR\x10adoptedCreations\x12\x19\n" +
+	"\x11adopted_creations\x18< \x03(\x06B\x04\x88\xb5\x18\bR\x10adoptedCreations\x129\n" +
+	"\trestreams\x18\xa0\x01 \x03(\v2\x14.tombola.v1.RestreamB\x04\x88\xb5\x18\bR\trestreams\x12\x19\n" +
 	"\x04cell\x18\x90\x03 \x01(\rB\x04\x88\xb5\x18\bR\x04cell\x122\n" +
 	"\x04move\x18\x91\x03 \x01(\v2\x17.tombola.v1.ChannelMoveB\x04\x88\xb5\x18\bR\x04move\"w\n" +
 	"\vChannelMove\x12\x14\n" +
@@ -3361,13 +3362,12 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x04from\x18\x03 \x01(\rH\x01R\x04from\x88\x01\x01\x12\x14\n" +
 	"\x05cells\x18\x04 \x03(\rR\x05cellsB\x05\n" +
 	"\x03_toB\a\n" +
-	"\x05_from\"\x8e\x02\n" +
+	"\x05_from\"\xd3\x01\n" +
 	"\x04Cell\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12,\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x16.tombola.v1.Cell.StateR\x05state\x12\x18\n" +
 	"\ahistory\x18\x03 \x01(\x06R\ahistory\x12\x12\n" +
-	"\x04heir\x18\x04 \x01(\rR\x04heir\x129\n" +
-	"\trestreams\x18\xa0\x01 \x03(\v2\x14.tombola.v1.RestreamB\x04\x88\xb5\x18\bR\trestreams\"W\n" +
+	"\x04heir\x18\x04 \x01(\rR\x04heir\"W\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fSTATE_ACTIVE\x10\x01\x12\x12\n" +
@@ -3666,9 +3666,9 @@ var file_tombola_v1_records_proto_depIdxs = []int32{
 	15, // 6: tombola.v1.Channel.limits:type_name -> tombola.v1.Limits
 	13, // 7: tombola.v1.Channel.moderations:type_name -> tombola.v1.Moderation
 	14, // 8: tombola.v1.Channel.revoked_tokens:type_name -> tombola.v1.RevokedToken
-	10, // 9: tombola.v1.Channel.move:type_name -> tombola.v1.ChannelMove
-	0,  // 10: tombola.v1.Cell.state:type_name -> tombola.v1.Cell.State
-	12, // 11: tombola.v1.Cell.restreams:type_name -> tombola.v1.Restream
+	12, // 9: tombola.v1.Channel.restreams:type_name -> tombola.v1.Restream
+	10, // 10: tombola.v1.Channel.move:type_name -> tombola.v1.ChannelMove
+	0,  // 11: tombola.v1.Cell.state:type_name -> tombola.v1.Cell.State
 	33, // 12: tombola.v1.ChannelSettings.recording:type_name -> tombola.v1.RecordingSettings
 	7,  // 13: tombola.v1.Operator.former_keys:type_name -> tombola.v1.FormerOwner
 	1,  // 14: tombola.v1.Worker.standing:type_name -> tombola.v1.Worker.Standing
