@@ -155,7 +155,7 @@ func rulesOf(plan *scenario.Plan) (*tombolav1.Rules, error) {
 func cast(plan *scenario.Plan, c *cluster.Cluster, rules *tombolav1.Rules) (*record.Run, error) {
 	run := &record.Run{
 		Scenario: plan.Name, Network: c.Network.Key, Warmup: plan.Warmup, Duration: plan.Duration,
-		Ladder: plan.Settings.Renditions(), CheckPercent: plan.Settings.CheckPercent,
+		Ladder: plan.Settings.Renditions(), CheckPercent: plan.Settings.CheckPercent, OnDemand: plan.Settings.OnDemand,
 		Fund:     plan.Network.Fund,
 		Gateways: plan.Nodes(scenario.RoleGateway), Ledgers: plan.Nodes(scenario.RoleLedger), Recorders: plan.Nodes(scenario.RoleRecorder),
 	}

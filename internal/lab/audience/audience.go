@@ -112,8 +112,12 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	for _, b := range broadcasters {
 		actors.Go(func() { b.run(ctx) })
-		for rendition := range a.Plan.Service.Ms {
-			actors.Go(func() { a.observe(ctx, b.channel, rendition, b.schedule) })
+		for rendition, from := range a.Plan.ObservedFrom(b.channel.Index) {
+			actors.Go(func() {
+				if from != record.Never && a.Clock.Sleep(ctx, from) {
+					a.observe(ctx, b.channel, rendition, b.schedule)
+				}
+			})
 		}
 	}
 	for i := cfg.Shard; i < len(cfg.Plan.Viewers); i += cfg.Shards {

@@ -61,7 +61,11 @@ func (e *encoder) run(ctx context.Context) {
 			return
 		}
 		for i := 0; n == 0 && i < len(readers); i++ {
-			observers.Go(func() { readers[i].follow(ctx, &over) })
+			observers.Go(func() {
+				if from := e.Plan.ObservedFrom(e.channel.Index)[i]; from != record.Never && e.Clock.Sleep(ctx, from) {
+					readers[i].follow(ctx, &over)
+				}
+			})
 		}
 		for i := 0; i < b.Segments && ctx.Err() == nil; i++ {
 			e.send(ctx, b.FirstDue+time.Duration(i)*e.channel.Period)

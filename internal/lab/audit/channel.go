@@ -32,6 +32,8 @@ type channel struct {
 	// partReads are in the order in which they were sent, once they have been checked.
 	partReads    []partRead
 	partFailures []*record.PartFetch
+	// requests has those for a playlist, if the channel has on_demand.
+	requests []record.Request
 	// suspension is nil unless staff suspended it.
 	suspension *record.Suspension
 }
@@ -63,6 +65,8 @@ type sighting struct {
 	fetched, proved record.Time
 	// askedFor is when the last request for its bytes that succeeded began.
 	askedFor record.Time
+	// standsIn says that it has a lower rung's output, in a channel with on_demand.
+	standsIn bool
 }
 
 // An attempt is a task and what became of it. Its Task has as much of its first ticket as is due.
@@ -118,6 +122,7 @@ func (a *audit) checkChannels(dir string) error {
 		case *record.Recorded:
 			of(e.Channel).recorded = append(of(e.Channel).recorded, e)
 		case *record.Playlist:
+			of(e.Channel).noteRequest(e.Request)
 			of(e.Channel).notePlaylist(e)
 		case *record.Capture:
 			c := of(e.Channel)
@@ -131,6 +136,7 @@ func (a *audit) checkChannels(dir string) error {
 		case *record.Proof:
 			of(e.Channel).noteProof(e)
 		case *record.PartList:
+			of(e.Channel).noteRequest(e.Request)
 			of(e.Channel).notePartList(e)
 		case *record.PartFetch:
 			of(e.Channel).notePartFetch(e)
@@ -204,6 +210,8 @@ func (c *channel) check() error {
 
 func (c *channel) checkSlot(s *slot) error {
 	own, closed := c.split(s)
+	c.checkStandIns(own)
+	c.checkWanted(s)
 	if err := c.checkOutputs(own); err != nil {
 		return err
 	}
@@ -244,9 +252,9 @@ func (s *slot) lastDue() record.Time {
 	return slices.MaxFunc(s.segments, func(x, y *record.Segment) int { return cmp.Compare(x.Due, y.Due) }).Due
 }
 
-// shows reports whether a rendition was listed.
+// shows reports whether a rendition was listed with an output of its own.
 func (s *slot) shows(rendition uint8) bool {
-	return s.shown[rendition] != nil && !s.shown[rendition].Gap
+	return s.shown[rendition] != nil && !s.shown[rendition].Gap && !s.shown[rendition].standsIn
 }
 
 func (c *channel) job(position proof.Position, rendition uint8) string {

@@ -57,7 +57,7 @@ func (c *channel) useOf(s *slot, r *attempt) use {
 		return eitherUse
 	case seen == nil && !toldGap:
 		return eitherUse
-	case seen == nil || seen.Gap:
+	case seen == nil || seen.Gap || seen.standsIn:
 		if c.senderWasted(s, r) {
 			return eitherUse
 		}

@@ -114,6 +114,7 @@ func forgiven(t *testing.T) map[allowance]func(w *world) {
 		lostInFlight:     func(w *world) { w.lose(t, 3*sec); w.fault("kill", "gateway-2", 3500*ms, 20*sec) },
 		lostRefused:      func(w *world) { w.lose(t, 8*sec).Outcome = record.NoFunds; w.fault("kill", "gateway-2", 3*sec, 20*sec) },
 		chargeLost:       func(w *world) { w.refund(); w.fault("kill", "gateway-1", 550*ms, 3*sec) },
+		demandUnknown:    func(w *world) { w.onDemand(); w.makeMiddle(t); w.stopLedger(-6*sec, -3*sec) },
 		lostOtherFault: func(w *world) {
 			w.lose(t, 8*sec)
 			w.fault("kill", "gateway-2", 3*sec, 20*sec)

@@ -21,7 +21,7 @@ func (c *channel) checkOutputs(s *slot) error {
 			return err
 		}
 		fits := slices.ContainsFunc(s.shown, func(seen *sighting) bool {
-			return seen != nil && !seen.Gap && (seen.Hash == outputs[c.jobOf(seen.read.Rendition)] || seen.Hash == c.ownBytes(s, segment, seen.read.Rendition))
+			return seen != nil && !seen.Gap && (seen.Hash == outputs[c.jobShown(s, seen)] || seen.Hash == c.ownBytes(s, segment, seen.read.Rendition))
 		})
 		if fits || len(s.segments) == 1 {
 			s.listed, right = segment, outputs
@@ -32,7 +32,7 @@ func (c *channel) checkOutputs(s *slot) error {
 			continue
 		}
 		if c.checkTrailer(s, seen); !c.checkAdded(s, seen) {
-			c.checkOutput(s, c.asJob(seen), right != nil && seen.Hash == right[c.jobOf(seen.read.Rendition)])
+			c.checkOutput(s, c.asJob(s, seen), right != nil && seen.Hash == right[c.jobShown(s, seen)])
 		}
 	}
 	return nil

@@ -58,7 +58,7 @@ func (c *channel) checkPartFailures() {
 // asFirstMade names a part that nobody could fetch by its first receipt, since a playlist has no hash of it.
 func (c *channel) asFirstMade(part *slot, seen *sighting) *sighting {
 	named := *seen
-	if i := slices.IndexFunc(part.attempts, func(r *attempt) bool { return r.reply != nil && r.Rendition == c.jobOf(seen.read.Rendition) }); i >= 0 {
+	if i := slices.IndexFunc(part.attempts, func(r *attempt) bool { return r.reply != nil && c.mayFill(r, seen.read.Rendition) }); i >= 0 {
 		named.Hash = part.attempts[i].reply.Output
 	}
 	return &named
@@ -92,7 +92,7 @@ func (c *channel) checkGoneParts() {
 func (c *channel) makersOfShownParts(s *slot, rendition uint8) (makers []*attempt) {
 	for _, r := range s.attempts {
 		otherOutput := s.partsMakeUpListed(rendition) && !r.gave(s.shown[rendition].Hash)
-		if r.Rendition == c.jobOf(rendition) && len(r.parts) > 0 && s.signedFetchedParts(r, rendition) && !otherOutput {
+		if c.mayFill(r, rendition) && len(r.parts) > 0 && s.signedFetchedParts(r, rendition) && !otherOutput {
 			makers = append(makers, r)
 		}
 	}
@@ -120,7 +120,7 @@ func (c *channel) checkGoneSegments() {
 		right := seen != nil && slices.ContainsFunc(s.attempts, func(r *attempt) bool { return r.gave(seen.Hash) && r.reply.Quality == record.Right })
 		spoiled := slices.ContainsFunc(s.attempts, func(r *attempt) bool {
 			madeListed := seen != nil && r.gave(seen.Hash)
-			return madeListed || r.Rendition == c.jobOf(e.Rendition) && s.hasWrongPart(r, proof.MaxParts)
+			return madeListed || c.mayFill(r, e.Rendition) && s.hasWrongPart(r, proof.MaxParts)
 		})
 		if c.breaks(fetchable, right || !spoiled) {
 			c.report(fetchable, "%s was withdrawn in %s, though it is not a wrong output", c.job(e.Position, e.Rendition), c.describe(e.Request))
@@ -139,8 +139,11 @@ func (c *channel) checkWithdrawn(s *slot) {
 		if c.mayBeHeldUp(r, due) {
 			why = withdrawalHeldUp
 		}
-		if c.breaks(wrongWithdrawn, c.before(due, seen.askedFor)) && !c.excuse(why) {
-			c.report(wrongWithdrawn, "%s, which a referee found wrong at %s, and which was still served at %s", c.describeEntry(seen), at(r.reply.At), at(seen.askedFor))
+		for _, copied := range s.shown {
+			isCopy := copied == seen || copied != nil && copied.standsIn && copied.Hash == seen.Hash
+			if isCopy && c.breaks(wrongWithdrawn, c.before(due, copied.askedFor)) && !c.excuse(why) {
+				c.report(wrongWithdrawn, "%s, which a referee found wrong at %s, and which was still served at %s", c.describeEntry(copied), at(r.reply.At), at(copied.askedFor))
+			}
 		}
 		for _, e := range c.recorded {
 			if e.Position == s.position && c.breaks(wrongWithdrawn, stillServes(e, r.Rendition, seen.Hash)) && !c.excuse(why) {

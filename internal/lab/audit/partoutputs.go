@@ -57,7 +57,7 @@ func (c *channel) checkParts(s *slot) {
 		part := s.partSlot(index)
 		for _, seen := range part.shown[:len(c.rungs())] {
 			if seen != nil && seen.Hash != (proof.Hash{}) {
-				c.checkPartOutput(part, c.asJob(seen), c.part(record.PartName{Position: s.position, Index: uint8(index)}, seen.read.Rendition))
+				c.checkPartOutput(part, c.asJob(part, seen), c.part(record.PartName{Position: s.position, Index: uint8(index)}, seen.read.Rendition))
 			}
 		}
 	}
@@ -149,7 +149,7 @@ func (s *slot) hasPartGap(rendition uint8) bool {
 
 // partsMakeUpListed reports whether a playlist showed a rendition whole, and its parts without a gap.
 func (s *slot) partsMakeUpListed(rendition uint8) bool {
-	return s.parts != nil && s.parts[rendition].final != nil && !s.hasPartGap(rendition) && s.shows(rendition)
+	return s.parts != nil && s.parts[rendition].final != nil && !s.hasPartGap(rendition) && s.shown[rendition] != nil && !s.shown[rendition].Gap
 }
 
 func (c *channel) verifyPart(e *record.PartFetch) error {

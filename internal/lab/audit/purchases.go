@@ -128,6 +128,9 @@ func (c *channel) startedOver(s *slot, r *attempt) bool {
 			return false
 		}
 		for rung := range c.rungs() {
+			if c.run.OnDemand && !slices.ContainsFunc(s.attempts, func(o *attempt) bool { return o.Rendition == c.jobOf(uint8(rung)) }) {
+				continue
+			}
 			var had, again bool
 			for _, o := range s.attempts {
 				if o.Rendition == c.jobOf(uint8(rung)) && c.sameIncarnation(o, r) && !c.run.Workers[o.Worker].Referee {

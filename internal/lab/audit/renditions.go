@@ -37,9 +37,9 @@ func (c *channel) jobsFrom(first uint8) (jobs int) {
 }
 
 // asJob returns a sighting as one of the job that should have made its bytes.
-func (c *channel) asJob(seen *sighting) *sighting {
+func (c *channel) asJob(s *slot, seen *sighting) *sighting {
 	job := *seen
-	job.read.Rendition = c.jobOf(seen.read.Rendition)
+	job.read.Rendition = c.jobShown(s, seen)
 	return &job
 }
 

@@ -25,6 +25,7 @@ const (
 	gapStays
 	partGapStays
 	signedOutput
+	nearestStandsIn
 	trailerFirst
 	passedChecks
 	checkAwaited
@@ -54,6 +55,7 @@ const (
 	fetchable
 	partFetchable
 	boughtOnce
+	boughtOnDemand
 	unearnedVoid
 	rightPrice
 	closedForCause
@@ -88,6 +90,7 @@ var rules = [ruleCount]struct{ promise, text string }{
 	gapStays:          {"P2", "a gap is never filled"},
 	partGapStays:      {"P2", "no part fills a gap, or is added to a listed segment"},
 	signedOutput:      {"P3", "a listed output is well-formed, and signed for its source"},
+	nearestStandsIn:   {"P3", "on demand, a rung with no output lists the nearest lower one that has"},
 	trailerFirst:      {"P3", "a listing follows the broadcaster's trailer for those bytes"},
 	passedChecks:      {"P3", "a wrong output that met a check is not listed"},
 	checkAwaited:      {"P3", "an output is not listed before its check"},
@@ -117,6 +120,7 @@ var rules = [ruleCount]struct{ promise, text string }{
 	fetchable:         {"P9", "a listed segment and its proof can be fetched"},
 	partFetchable:     {"P9", "a listed part can be fetched"},
 	boughtOnce:        {"P10", "a rendition is bought once, checks and hedges apart"},
+	boughtOnDemand:    {"P10", "on demand, a rung that nobody watches is not bought"},
 	unearnedVoid:      {"P10", "a ticket that was replaced, or has no result, is not paid"},
 	rightPrice:        {"P10", "the ticket in force has the price of the frames that were sent"},
 	closedForCause:    {"P10", "a source is closed only if its sender failed"},

@@ -101,6 +101,9 @@ func (c *channel) checkPrice(s *slot, r *attempt) {
 	picture, stated := c.run.Channels[r.Channel], &proof.Source{DurationMs: length, FrameRate: r.trailer.FrameRate, Frames: r.trailer.Frames, LeadIn: r.trailer.PreRoll}
 	// Too few jobs would make each pay for too much of the decoding. A shorter ladder has lost its highest rungs.
 	jobs := max(int(r.Jobs), c.jobsFrom(r.Rendition))
+	if c.run.OnDemand {
+		jobs = max(int(r.Jobs), s.triedFrom(r))
+	}
 	price := work.Final(stated, picture.Width, picture.Height, jobs).Price(rate, c.run.Ladder[r.Rendition])
 	// A gateway must void what the first ticket has beyond the price, and add exactly what it lacks.
 	if r.Slice.Size > price {

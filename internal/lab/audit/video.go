@@ -61,11 +61,11 @@ func (c *channel) checkVideo(s *slot) {
 	if c.breaks(sentFrames, e.Altered != "") {
 		c.report(sentFrames, "%s position %d, the encoder's segment %d: %s", c.Name, s.position, s.listed.Index, e.Altered)
 	}
-	for rendition, seen := range s.shown[:len(c.rungs())] {
+	for _, seen := range s.shown[:len(c.rungs())] {
 		if !e.Remade || seen == nil || seen.Gap {
 			continue
 		}
-		right := e.Outputs[c.jobOf(uint8(rendition))]
+		right := e.Outputs[c.jobShown(s, seen)]
 		if seen.Hash != right.Hash && slices.ContainsFunc(s.attempts, func(r *attempt) bool { return r.gave(seen.Hash) && r.reply.Quality != record.Right }) {
 			continue // A cheat's output is for checkOutput to judge.
 		}

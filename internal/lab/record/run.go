@@ -32,6 +32,8 @@ type Run struct {
 	// multiple of Sample, and only for a few of its viewers. Of the Inspections there is then only
 	// the final one, with every paid book and those of the sample's accounts.
 	Sample uint32 `json:"sample,omitempty"`
+	// OnDemand says that every channel has that setting.
+	OnDemand bool `json:"on_demand,omitempty"`
 	// CheckPercent and Ladder are the same for all channels. Renditions that need no worker come last.
 	CheckPercent uint32          `json:"check_percent,omitempty"`
 	Ladder       []proof.Profile `json:"ladder"`

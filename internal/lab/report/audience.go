@@ -89,6 +89,9 @@ func (f *facts) untilListed(e *record.Segment) (wait time.Duration) {
 		return record.Never
 	}
 	for i := range renditions {
+		if !f.wants(e, i) {
+			continue
+		}
 		first := record.Never
 		for _, seen := range []sighting{s.seen[i], s.witnessed[i]} {
 			if seen.listed() {

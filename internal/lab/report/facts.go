@@ -47,6 +47,8 @@ type facts struct {
 	// references is by clip, and remade counts the segments of real video whose outputs were made again.
 	references map[string]*record.Reference
 	remade     int
+	// wantedFrom is when the observer first had a rung's playlist, with on_demand.
+	wantedFrom map[rungOf]record.Time
 	// failed counts viewers' requests that got no 200, and asked counts all.
 	asked, failed int
 }
@@ -143,7 +145,7 @@ type book struct {
 func gather(dir string) (f *facts, err error) {
 	f = &facts{slots: map[place]*slot{}, books: map[ticket.BookID]*book{}, bans: map[uint32]*record.Ban{}, ledgerCounts: map[string]uint64{}}
 	f.found, f.machines = map[proof.Key]record.Time{}, map[uint16]*machineSpan{}
-	f.own, f.references = map[string]*record.Stage{}, map[string]*record.Reference{}
+	f.own, f.references, f.wantedFrom = map[string]*record.Stage{}, map[string]*record.Reference{}, map[rungOf]record.Time{}
 	if f.run, err = record.LoadRun(dir); err != nil {
 		return nil, err
 	}
@@ -281,6 +283,7 @@ func (f *facts) addPlaylist(e *record.Playlist) {
 		f.count(e.Request)
 		return
 	}
+	f.noteDemand(e.Request)
 	for _, entry := range e.Changes {
 		s := f.slot(e.Channel, entry.Position)
 		seen := &s.seen[e.Rendition]
@@ -334,7 +337,7 @@ func (f *facts) worked(scope scenario.Scope) iter.Seq[*slot] {
 			if len(s.tasks) == 0 || int(at.channel) >= len(f.plan.Channels) {
 				continue
 			}
-			s.jobs = f.plan.Channels[at.channel].Jobs()
+			s.jobs = f.jobsOf(at.channel, s)
 			due := s.tasks[0].at
 			if s.segment != nil {
 				due = s.segment.Due

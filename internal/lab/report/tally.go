@@ -98,19 +98,20 @@ func refused(e *record.Segment) bool {
 	return !e.Placed || e.Outcome == record.NoFunds || e.Outcome == record.Overloaded
 }
 
-// waitOf returns the time until the observer had seen every rendition listed, and which it saw.
+// waitOf returns the time until the observer had seen every wanted rendition listed, and which it saw.
 func (f *facts) waitOf(e *record.Segment) (wait time.Duration, listed []int) {
 	s := f.slots[place{e.Channel, e.Source.Position}]
 	if refused(e) || s.segment != e || e.Outcome == record.Short {
 		return record.Never, nil
 	}
 	for i, seen := range s.seen {
-		if seen.listed() {
+		switch {
+		case !f.wants(e, i):
+		case seen.listed() && !f.standsIn(e, s, i):
 			wait, listed = max(wait, seen.at-e.Due), append(listed, i)
+		default:
+			wait = record.Never
 		}
-	}
-	if len(listed) < renditions {
-		wait = record.Never
 	}
 	return wait, listed
 }
@@ -122,7 +123,7 @@ func (f *facts) countOf(e *record.Segment, wait time.Duration, listed []int) Cou
 	} else if len(listed) == 0 {
 		c.Gaps++
 	}
-	if len(listed) < renditions {
+	if wait == record.Never {
 		c.Incomplete++
 	}
 	if wait > lateWait {

@@ -17,6 +17,9 @@ type Work struct {
 	Declined  Number `json:"declined_ratio"`
 	Cancelled Number `json:"cancelled_ratio"`
 	Refereed  Number `json:"refereed_ratio"`
+	// JobsPerSegment and PricePerSegment count each rendition once. The price is that of the right outputs which were listed.
+	JobsPerSegment  Number `json:"jobs_per_segment"`
+	PricePerSegment Number `json:"price_per_segment"`
 	// SourceCopies is how many workers a segment's source went to.
 	SourceCopies Number    `json:"source_copies"`
 	StallHoldMs  Quantiles `json:"stall_hold_ms"`
@@ -67,7 +70,7 @@ func (f *facts) work(scope scenario.Scope) Work {
 	}
 	holds := f.stallHolds(scope)
 	return Work{
-		WorkRatio: ratio(runs, jobs), PayRatio: ratio(valid, value),
+		WorkRatio: ratio(runs, jobs), PayRatio: ratio(valid, value), JobsPerSegment: ratio(jobs, segments), PricePerSegment: ratio(value, segments),
 		Declined: ratio(declined, jobs), Cancelled: ratio(cancelled, jobs), Refereed: ratio(refereed, jobs),
 		SourceCopies: ratio(copies, segments), StallHoldMs: holds.quantiles(), StalledJobs: holds.count(),
 		DispatchMs: dispatch.quantiles(), ListingMs: listing.quantiles(),

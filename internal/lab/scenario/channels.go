@@ -181,6 +181,7 @@ func (p *Plan) planViewers() {
 	for _, rank := range append(make([]int, hot), zipfShares(v.Count-hot, len(p.Channels), v.Skew)...) {
 		p.Viewers = append(p.Viewers, Viewer{byRank[rank], r.IntN(renditions)})
 	}
+	p.planPlatformViewers()
 	for i := 0; v.FetchAll && i < len(p.Channels)*renditions; i++ {
 		p.Viewers = append(p.Viewers, Viewer{i / renditions, i % renditions})
 	}

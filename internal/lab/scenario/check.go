@@ -80,6 +80,7 @@ func (s *Scenario) check() error {
 	}
 	s.checkCells(need)
 	s.checkVideo(need)
+	s.checkDemand(need)
 	s.checkStore(need)
 	s.checkMishaps(need)
 	s.checkTargets(need)

@@ -37,6 +37,7 @@ settings:
   check_percent: 5
   source_rendition: false
   low_latency_share: 0     # This share of the channels is shown in parts, and their viewers play those.
+  on_demand: false         # The observer then follows only the lowest rung, and those that have viewers.
   audio_rendition: false   # Filler has no audio, so only real video lists it.
 
 service:
@@ -67,8 +68,11 @@ viewers:
   crowd: 0           # More players, of the first channel's top rendition. They are only a load: the audit does not see them.
   crowd_from_s: 0    # They come within four segments from then.
   private_channels: 0  # So many of the first channels turn private and public again and again, while an intruder asks for their video.
+  # With any channels, the scenario's are a sample of so many, with the same skew. Each rung that is watched there gets a probe.
+  platform: {channels: 0, mean_viewers: 25, rung_shares: [0.7, 0.15, 0.1, 0.05]}
 
 observer:
+  wake_at_s: null    # dist; with on_demand, it follows every rung from then, and so wakes them.
   scatter: false     # Follow a channel's renditions through four gateways, not through one.
   redial_s: 0        # Hang up this often while a segment is overdue, and dial the next gateway. 0 is as patient as a player.
 

@@ -12,6 +12,7 @@ type Settings struct {
 	CheckPercent    uint32 `yaml:"check_percent"`
 	SourceRendition bool   `yaml:"source_rendition"`
 	AudioRendition  bool   `yaml:"audio_rendition"`
+	OnDemand        bool   `yaml:"on_demand"`
 	// LowLatencyShare is the share of channels that have that setting. They are spread evenly.
 	LowLatencyShare float64 `yaml:"low_latency_share"`
 }
@@ -19,7 +20,11 @@ type Settings struct {
 // Record returns those of one channel as the ledger takes them.
 func (s Settings) Record(channel int) *tombolav1.ChannelSettings {
 	lowLatency := int(float64(channel+1)*s.LowLatencyShare) > int(float64(channel)*s.LowLatencyShare)
-	return &tombolav1.ChannelSettings{CheckPercent: &s.CheckPercent, SourceRendition: &s.SourceRendition, AudioRendition: &s.AudioRendition, LowLatency: &lowLatency}
+	settings := &tombolav1.ChannelSettings{CheckPercent: &s.CheckPercent, SourceRendition: &s.SourceRendition, AudioRendition: &s.AudioRendition, LowLatency: &lowLatency}
+	if s.OnDemand { // A network of the last release refuses the field.
+		settings.OnDemand = &s.OnDemand
+	}
+	return settings
 }
 
 // Renditions returns the default ladder, and then the renditions that need no worker.

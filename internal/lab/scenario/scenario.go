@@ -182,7 +182,8 @@ type Viewers struct {
 	Crowd      int     `yaml:"crowd"`
 	CrowdFromS float64 `yaml:"crowd_from_s"`
 	// PrivateChannels is how many of the first channels have an intruder.
-	PrivateChannels int `yaml:"private_channels"`
+	PrivateChannels int      `yaml:"private_channels"`
+	Platform        Platform `yaml:"platform"`
 }
 
 // Observer is how the lab follows playlists.
@@ -190,6 +191,7 @@ type Observer struct {
 	Scatter bool `yaml:"scatter"`
 	// RedialS is how long it bears a gateway's silence once a segment is due. With 0 it is as patient as a player.
 	RedialS float64 `yaml:"redial_s"`
+	WakeAtS Dist    `yaml:"wake_at_s"`
 }
 
 // Faults is one fault, or a series of them.
