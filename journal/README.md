@@ -262,6 +262,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Checks of resent segments keep off workers that are catching up](decisions/scheduling/late-checks.md)
 - [Placing work by what a line delivers](decisions/scheduling/lines.md) *(replaced in part)*
 - [One goroutine owns the scheduler](decisions/scheduling/mailbox.md)
+- [First attempts stay near](decisions/scheduling/nearness.md)
 - [A rescue is limited by room](decisions/scheduling/rescue.md)
 - [Routing by the wait that a worker would add](decisions/scheduling/routing-by-wait.md)
 - [Routing and the tail](decisions/scheduling/routing.md) *(replaced in part)*

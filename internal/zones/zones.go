@@ -7,7 +7,11 @@ import (
 	"fmt"
 	"regexp"
 	"strings"
+	"time"
 )
+
+// SameRegion is the most by which the round trips to two nodes of one region differ.
+const SameRegion = 20 * time.Millisecond
 
 // A Location is a node's. Zones are told apart within their region, and a region with no zone is one zone. The zero Location is unknown.
 type Location struct {

@@ -76,6 +76,7 @@ func (w *Watch) askOne(ctx context.Context, client *vitals.Client, peer *v1.Gate
 	asked, address := time.Now(), peer.GetLinkAddress()
 	answer, err := client.AskReadiness(ctx, address)
 	if answer != nil {
+		w.survey.noteDistance(peer.GetUrl(), w.Store.IsFar(peer.GetName()))
 		w.survey.note(time.Now(), peer.GetUrl(), answer) // A segment that waits for the verdict must find this gateway's room.
 	}
 	if w.slow.note(peer.GetName(), asked, answer) && answer == nil {

@@ -27,6 +27,8 @@ type survey struct {
 	mu sync.Mutex
 	// answers is by the gateway's URL.
 	answers map[string]answer
+	// far has those of them that are in another region.
+	far map[string]bool
 	// referrals is by channel. An uploader asks again with each file, and each change of gateway would start a new broadcast.
 	referrals map[string]referral
 	// advisedAt is when a channel was last advised to move for a missing rendition.
@@ -36,7 +38,7 @@ type survey struct {
 }
 
 func newSurvey() *survey {
-	return &survey{answers: map[string]answer{}, referrals: map[string]referral{}, moves: map[string]*move{}}
+	return &survey{answers: map[string]answer{}, far: map[string]bool{}, referrals: map[string]referral{}, moves: map[string]*move{}}
 }
 
 type answer struct {
@@ -53,8 +55,8 @@ type referral struct {
 	at  time.Time
 }
 
-// emptiest counts one more channel at the gateway that has the fewest, of those that suit and have so much headroom, and returns it. So the channels
-// of a gateway that stops go to the one that has just restarted, and do not pile up on those whose turn is to come.
+// emptiest counts one more channel at the gateway that has the fewest, of those that suit and have so much headroom, and returns it. A far one is the last resort.
+// So the channels of a gateway that stops go to the one that has just restarted, and do not pile up on those whose turn is to come.
 //
 // Headroom is for new broadcasts, which an idle gateway lets in by small steps. So for one of a gateway's own channels, which
 // is on air, any headroom will do where there are under half as many.
@@ -62,7 +64,7 @@ func (s *survey) emptiest(least, own int, suits func(answer) bool) (url string) 
 	var best answer
 	for other, a := range s.answers {
 		hasRoom := a.headroom >= least || a.headroom > 0 && 2*a.channels < own
-		if hasRoom && suits(a) && (url == "" || a.channels < best.channels) {
+		if hasRoom && suits(a) && (url == "" || s.far[url] && !s.far[other] || s.far[url] == s.far[other] && a.channels < best.channels) {
 			url, best = other, a
 		}
 	}
@@ -112,6 +114,14 @@ func (s *survey) note(now time.Time, url string, r *vitals.Readiness) {
 		delete(s.answers, url)
 	default:
 		s.answers[url] = answer{r.Headroom, r.Channels, r.Used, r.Avoided, r.Ration, r.Evicted, now}
+	}
+}
+
+func (s *survey) noteDistance(url string, far bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if delete(s.far, url); far {
+		s.far[url] = true
 	}
 }
 

@@ -311,7 +311,7 @@ func (s *Scheduler) best(pool []*Worker, jobs []*job, why purpose, needed work.C
 		some := w.share(jobs, why, room(w))
 		used, added := w.lineShares(some)
 		score := s.score(w, seg, used, added) + s.suspicion(w) + float64(len(jobs)-len(some))
-		switch handicap := s.handicap(w, jobs[0], why); {
+		switch handicap := s.handicap(w, jobs[0], why) + s.distanceHandicap(w, seg, why); {
 		case handicap > 0:
 			score += handicap
 		case used+added > 1: // Its score says so, and it uses up no choice.

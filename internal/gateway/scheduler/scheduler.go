@@ -112,6 +112,8 @@ type Scheduler struct {
 	usualPace pace
 	// usualSpeed is the median worker's, which a few liars cannot move.
 	usualSpeed float64
+	// nearLimit is the longest round trip of a worker that is near.
+	nearLimit time.Duration
 	// usualCapacity is 0 until some worker has delivered.
 	usualCapacity work.CPU
 	// hedges and trials are how many more jobs may run twice for lagging, and for their worker's probation.
@@ -212,6 +214,7 @@ func (s *Scheduler) sweep() {
 	s.recall()
 	s.payroll.coverDebts(s.recallable())
 	s.findUsualCapacity()
+	s.findNearLimit()
 	if len(s.workers) > 0 {
 		slices.SortFunc(s.workers, func(a, b *Worker) int { return cmp.Compare(a.speed(), b.speed()) })
 		s.usualSpeed = s.workers[(len(s.workers)-1)/2].speed()

@@ -64,6 +64,8 @@ type Worker struct {
 	link      Link
 	state     linkState
 	roundTrip time.Duration
+	// distance follows roundTrip down at once, and up slowly.
+	distance time.Duration
 	// timedFrom is when it was sent the message whose answer times its round trip, or zero.
 	timedFrom, pingedAt, judgedAt time.Time
 	// Its silence counts from quietFrom, or from when it was last heard, and the gateway's own pauses since are excused.

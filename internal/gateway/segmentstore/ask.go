@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/process/pace"
+	"github.com/tombola-live/tombola/internal/zones"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -86,7 +87,7 @@ func (q *inquiry) needsAnotherPeer() bool {
 // for a while, so when all are slow each is hedged at most once in that time.
 func (q *inquiry) shouldHedge() bool {
 	first, next := q.awaited[0], q.unasked[0]
-	asGood := next.quick() && next.hasBandwidth() && next.placement <= first.placement && next.distance() <= first.distance()+sameSite
+	asGood := next.quick() && next.hasBandwidth() && next.placement <= first.placement && next.distance() <= first.distance()+zones.SameRegion
 	return len(q.awaited) == 1 && first.silence() >= q.hedgeDelay && asGood && !first.ownLink.full()
 }
 

@@ -9,9 +9,6 @@ import (
 	"github.com/tombola-live/tombola/internal/zones"
 )
 
-// A peer is in the same site if its round trip is within sameSite of the nearest one's.
-const sameSite = 20 * time.Millisecond
-
 // ranked returns the links to other gateways in the channel's rendezvous order, on which all gateways agree.
 func (s *Store) ranked(channel string) []*link {
 	links := s.links()
@@ -22,11 +19,23 @@ func (s *Store) ranked(channel string) []*link {
 // Near returns the other gateways of this site to which there is a link, less those that have asked to be spared.
 func (s *Store) Near() (near []Peer) {
 	for _, p := range s.others() {
-		if l := p.link.Load(); l != nil && !l.closed.Load() && l.distance() <= sameSite && l.hasBandwidth() {
+		if l := p.link.Load(); l != nil && !l.closed.Load() && l.distance() <= zones.SameRegion && l.hasBandwidth() {
 			near = append(near, p.Peer)
 		}
 	}
 	return near
+}
+
+// IsFar reports whether another gateway is in a farther region than the nearest that is linked.
+func (s *Store) IsFar(name string) bool {
+	nearest, its := time.Hour, time.Duration(0)
+	for _, l := range s.links() {
+		distance := l.distance()
+		if nearest = min(nearest, distance); l.name == name {
+			its = distance
+		}
+	}
+	return its > nearest+zones.SameRegion
 }
 
 // takers returns where a new segment's copy should go, best first. Above all that is another zone, which must not fail together with this one.
@@ -45,7 +54,9 @@ func (s *Store) takers(seg *segment, partner incarnation) []*link {
 	preferring(links, 1, func(l *link) bool { return l.name == reader && l.fill().underHalf() })
 	preferring(links, len(links), (*link).quick)
 	preferring(links, len(links), (*link).hasBandwidth)
-	preferring(links, len(links), func(l *link) bool { return l.distance() <= nearest[s.cfg.Location.PlacementAt(l.location)]+sameSite })
+	preferring(links, len(links), func(l *link) bool {
+		return l.distance() <= nearest[s.cfg.Location.PlacementAt(l.location)]+zones.SameRegion
+	})
 	preferring(links, 1, func(l *link) bool { return l.incarnation == partner })
 	sortAwayFrom(s.cfg.Location, links)
 	return preferring(zonesInTurn(preferring(links, len(links), seg.fitsAt)), searchDepth, seg.fitsAt)

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/testutil/simnet"
+	"github.com/tombola-live/tombola/internal/zones"
 )
 
 // readBy has g0 see a gateway fetch a channel.
@@ -20,7 +21,7 @@ func (f *fleet) nearby(name string) {
 	f.eventually("the distances are measured", func() bool {
 		links := f.nodes[name].ranked("")
 		for _, l := range links {
-			if l.distance() >= sameSite {
+			if l.distance() >= zones.SameRegion {
 				return false
 			}
 		}
@@ -62,11 +63,11 @@ func TestTheCopyStaysInTheSiteWhileItCan(t *testing.T) {
 		f := newFleet(t, 0)
 		f.start("g0", 0)
 		f.start("near", 0)
-		f.start("far", 0).readDelay.Store(int64(3 * sameSite))
+		f.start("far", 0).readDelay.Store(int64(3 * zones.SameRegion))
 		f.announce()
 		f.eventually("the near one is measured", func() bool {
 			order := f.nodes["g0"].ranked("")
-			return max(order[0].distance(), order[1].distance()) > min(order[0].distance(), order[1].distance())+sameSite
+			return max(order[0].distance(), order[1].distance()) > min(order[0].distance(), order[1].distance())+zones.SameRegion
 		})
 		for i := range 20 {
 			channel := fmt.Sprint("channel-", i)

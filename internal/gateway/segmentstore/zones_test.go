@@ -59,7 +59,7 @@ func (f *fleet) requireCopiesGoTo(prefix string) {
 
 func TestTheCopyGoesToTheSafestZoneThatIsLeft(t *testing.T) {
 	inZones(t, "east.a.1 east.a.2 east.a.3 east.b.1 east.b.2 west.a.1 unnamed", func(f *fleet) {
-		f.nodes["west.a.1"].readDelay.Store(int64(3 * sameSite))
+		f.nodes["west.a.1"].readDelay.Store(int64(3 * zones.SameRegion))
 		for _, prefix := range []string{"east.b.", "west.", "unnamed"} {
 			f.requireCopiesGoTo(prefix)
 			f.killAll(prefix)

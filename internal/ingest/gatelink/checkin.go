@@ -25,7 +25,7 @@ func (c *Client) CheckIn(ctx context.Context, process CheckIn) error {
 	return err
 }
 
-// Announce checks in at every gateway, and ignores their answers. So no gateway's failure hides the process, and each can explain its own channels.
+// Announce checks in at every gateway, and only times their answers. So no gateway's failure hides the process, and each can explain its own channels.
 func (c *Client) Announce(ctx context.Context, process CheckIn) {
 	ctx, cancel := context.WithTimeout(ctx, announceTimeout)
 	defer cancel()
@@ -34,17 +34,21 @@ func (c *Client) Announce(ctx context.Context, process CheckIn) {
 	c.mu.Unlock()
 	body, _ := json.Marshal(envelope[CheckIn]{c.ownRoute, process}) // Text and numbers always encode.
 	var telling sync.WaitGroup
-	defer telling.Wait()
-	for _, t := range targets {
+	took := make([]time.Duration, len(targets))
+	for i, t := range targets {
 		request, err := http.NewRequestWithContext(ctx, http.MethodPost, t.forSender().Base+string(callCheckIn), bytes.NewReader(body))
 		if err != nil {
 			continue
 		}
 		telling.Go(func() {
+			asked := time.Now()
 			if response, err := c.http.Do(request); err == nil {
+				took[i] = max(time.Since(asked), 1)
 				_, _ = io.Copy(io.Discard, response.Body)
 				response.Body.Close()
 			}
 		})
 	}
+	telling.Wait()
+	c.noteRoundTrips(targets, took)
 }

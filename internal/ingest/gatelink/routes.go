@@ -66,6 +66,9 @@ type Client struct {
 	mu      sync.Mutex
 	targets []Target
 	routes  map[string]*route
+	// far has the addresses of the targets in other regions.
+	far       map[string]bool
+	distances distances
 }
 
 // A route is one channel's way to the gateways.
@@ -97,6 +100,10 @@ func (c *Client) SetGateways(targets []Target) {
 		return
 	}
 	c.targets = targets
+	c.outdateRoutes()
+}
+
+func (c *Client) outdateRoutes() {
 	for _, r := range c.routes {
 		r.outdated = true
 	}
@@ -119,19 +126,22 @@ func (c *Client) route(channel string) (*route, error) {
 	return r, nil
 }
 
-// newRoute puts near gateways first. Each channel has its own order, so that a failed gateway's channels scatter.
+// newRoute puts this machine's gateways first, and other regions' last. Each channel has its own order, so that a failed gateway's channels scatter.
 func (c *Client) newRoute(channel string, last *route) *route {
 	ranked := slices.Clone(c.targets)
 	rendezvous.Sort(ranked, channel, func(t Target) rendezvous.Node { return rendezvous.NodeOf(t.Name) })
-	var near, far []pushclient.Target
+	var near, others, far []pushclient.Target
 	for _, t := range ranked {
-		if t.Near {
-			near = append(near, t.forSender())
-		} else {
+		switch {
+		case c.far[t.Address]:
 			far = append(far, t.forSender())
+		case t.Near:
+			near = append(near, t.forSender())
+		default:
+			others = append(others, t.forSender())
 		}
 	}
-	all := slices.Concat(near, far)
+	all := slices.Concat(near, others, far)
 	return &route{sender: pushclient.NewForwarder(c.http, channel, all, last.sender, noteFailure), first: all[0], used: last.used, returned: last.returned}
 }
 
