@@ -25,6 +25,9 @@ func (r healthResult) Print(w io.Writer) {
 		}
 		lines(w, label, fmt.Sprintf("%s encoder, by %s from %s", e.Role, strings.ToUpper(e.Protocol), e.Remote))
 	}
+	for _, one := range r.Restreams {
+		lines(w, "Restream", strings.TrimSuffix(fmt.Sprintf("%s to %s is %s: %s", one.ID, one.Server, one.State, one.Detail), ": "))
+	}
 	if f := r.Feed; f != nil {
 		lines(w, "Input", fmt.Sprintf("%dx%d, %g frames a second, %d kbit/s, %s", f.Width, f.Height, f.FrameRate, f.Kbps, f.Codecs),
 			"Level", f.Level, "Last minute", fmt.Sprintf("%d segments, of which %d gaps", f.Segments, f.Gaps))

@@ -17,9 +17,10 @@
  *   end_ms: number | null}} Run
  * @typedef {{gateway: string, time: string, position: number, outcome: string, cause: string, late_ms: number,
  *   wait_ms: number, stages_ms: Record<string, number>, runs?: Run[]}} Incident
+ * @typedef {{id: string, server: string, state: string, detail?: string, gateway?: string}} Restream
  * @typedef {{channel: Row, alerts: Alert[],
  *   health: {gateway?: string, feed?: Feed, troubles: Trouble[], incidents: Incident[],
- *     frames?: Frames, dropped: Drop[], silent_gateways?: string[]}}} ChannelPage
+ *     restreams?: Restream[], frames?: Frames, dropped: Drop[], silent_gateways?: string[]}}} ChannelPage
  * @typedef {{network: string, round: number, trouble: string, age_seconds: number | null, watch: string,
  *   state: State, alerts: Alert[], reporting: number, ledgers_reached: number, recorders_unread: boolean, upgrade: string,
  *   totals: Record<string, number>, rows: Record<string, number>, troubled: Record<string, number>,

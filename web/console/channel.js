@@ -96,6 +96,17 @@ function drops({ frames: f, dropped }) {
   return [...items, html("li", { class: "dim" }, `${pictures} and ${sound} are in segments so far.`)];
 }
 
+/** @param {import("./api.js").Restream} r */
+function restreamItem(r) {
+  const where = r.gateway ? `, from ${r.gateway}` : "";
+  return html(
+    "li",
+    {},
+    html("span", { class: "dim" }, `${r.id} to ${r.server}${where}`),
+    html("p", {}, r.detail ? `${r.state}: ${r.detail}` : r.state),
+  );
+}
+
 const picture = /** @type {HTMLImageElement} */ (element("channel-picture"));
 let fetchingPicture = false;
 
@@ -149,6 +160,8 @@ export function showChannel(name, page, o) {
   );
   const none = () => html("li", { class: "dim" }, health.silent_gateways ? "None at the gateways that answer" : "None");
   patch(element("channel-troubles"), troubles.length > 0 ? troubles : [none()]);
+  element("channel-restreams-card").hidden = !health.restreams;
+  patch(element("channel-restreams"), (health.restreams ?? []).map(restreamItem));
   patch(element("channel-drops"), health.dropped.length > 0 ? drops(health) : [none(), ...drops(health)]);
   patch(element("channel-incidents"), health.incidents.length > 0 ? health.incidents.map(incidentItem) : [none()]);
 }

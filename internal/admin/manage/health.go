@@ -16,17 +16,18 @@ const askTimeout = 2 * time.Second
 
 // Health is what the gateways say of a channel.
 type Health struct {
-	Channel   string           `json:"channel"`
-	State     string           `json:"state" enum:"idle,live,suspended"`
-	Broadcast uint64           `json:"broadcast"`
-	Gateway   string           `json:"gateway,omitempty" doc:"The one that had its newest segment."`
-	Feed      *vitals.Feed     `json:"feed,omitempty" doc:"Its last minute at that gateway. Absent if no segment came."`
-	Encoders  []vitals.Encoder `json:"encoders,omitempty" doc:"The one on air and the standbys, if they send by RTMP or SRT."`
-	Troubles  []Trouble        `json:"troubles" doc:"The causes of its gaps and refusals in the last 10 minutes, newest first."`
-	Incidents []Incident       `json:"incidents" doc:"Its slow and incomplete segments of the last day, newest first, and up to 64 from each gateway."`
-	Frames    *vitals.Frames   `json:"frames,omitempty" doc:"Summed over the gateways that cut its stream. Absent if none has in 10 minutes."`
-	Drops     []Drop           `json:"dropped" doc:"All that came and does not reach viewers, but for gaps, by cause and newest first."`
-	Silent    []string         `json:"silent_gateways,omitempty" doc:"Those that did not answer, so what they know is missing."`
+	Channel   string            `json:"channel"`
+	State     string            `json:"state" enum:"idle,live,suspended"`
+	Broadcast uint64            `json:"broadcast"`
+	Gateway   string            `json:"gateway,omitempty" doc:"The one that had its newest segment."`
+	Feed      *vitals.Feed      `json:"feed,omitempty" doc:"Its last minute at that gateway. Absent if no segment came."`
+	Encoders  []vitals.Encoder  `json:"encoders,omitempty" doc:"The one on air and the standbys, if they send by RTMP or SRT."`
+	Restreams []vitals.Restream `json:"restreams,omitempty"`
+	Troubles  []Trouble         `json:"troubles" doc:"The causes of its gaps and refusals in the last 10 minutes, newest first."`
+	Incidents []Incident        `json:"incidents" doc:"Its slow and incomplete segments of the last day, newest first, and up to 64 from each gateway."`
+	Frames    *vitals.Frames    `json:"frames,omitempty" doc:"Summed over the gateways that cut its stream. Absent if none has in 10 minutes."`
+	Drops     []Drop            `json:"dropped" doc:"All that came and does not reach viewers, but for gaps, by cause and newest first."`
+	Silent    []string          `json:"silent_gateways,omitempty" doc:"Those that did not answer, so what they know is missing."`
 }
 
 // A Trouble is a cause of gaps or refusals at one gateway.
@@ -80,6 +81,9 @@ func AskHealth(ctx context.Context, gateways *vitals.Client, all []*pb.Gateway, 
 		}
 		if h.Encoders == nil {
 			h.Encoders = answer.Encoders
+		}
+		if h.Restreams == nil {
+			h.Restreams = answer.Restreams
 		}
 		for _, t := range answer.Troubles {
 			h.Troubles = append(h.Troubles, Trouble{all[i].Name, t})

@@ -20,8 +20,9 @@ type Channel struct {
 	// Frames is nil unless a stream was cut into segments here in the last 10 minutes.
 	Frames *Frames `json:"frames,omitempty"`
 	Drops  []Drop  `json:"dropped,omitempty"`
-	// Encoders are the whole network's.
-	Encoders []Encoder `json:"encoders,omitempty"`
+	// Restreams and Encoders are the whole network's.
+	Restreams []Restream `json:"restreams,omitempty"`
+	Encoders  []Encoder  `json:"encoders,omitempty"`
 }
 
 // An Encoder is connected by RTMP or SRT, to the network or to a publisher.

@@ -104,14 +104,16 @@ func (p *Pipeline) offer(ctx context.Context, t *transcoding, renditions []rendi
 	committed, made := t.claim.Committed(), t.partsOfListing(renditions)
 	p.disputeEarlierParts(t, committed, t.cutEarlierParts(committed, renditions), t.input.Data)
 	lastParts := p.sealLastParts(t, committed.Parts, made)
-	blobs := append(t.blobs(renditions, made), segmentstore.Blob{Hash: listing.Proof, Data: sealed})
+	blobs, sourceBytes := p.withSource(t, t.blobs(renditions, made))
+	blobs = append(blobs, segmentstore.Blob{Hash: listing.Proof, Data: sealed})
 	for again := true; again; again = pace.Sleep(ctx, retryEvery) {
-		copied := p.Link.BeginCopy(max(distinctBytes(renditions)-t.parts.bytesHeld(), 0))
+		copied := p.Link.BeginCopy(max(distinctBytes(renditions)-t.parts.bytesHeld(), 0) + sourceBytes)
 		holders, until, err := p.Store.Hold(ctx, t.Header.Channel, t.Header.Position, blobs)
 		if copied(err == nil); err == nil {
 			listing.Holders, t.times.Copied = holders, time.Now()
 			offer.Listing, offer.Until = listing, until
 			t.noteOffer(&listing)
+			p.offerToRestreams(t.Header.Channel, t.Header.Position)
 			offer.PartsSeen, offer.Parts = len(committed.Parts), lastParts
 			break
 		}

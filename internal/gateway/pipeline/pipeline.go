@@ -42,6 +42,8 @@ type Pipeline struct {
 	Events      *webhook.Events
 	// Awake times a sender's silence.
 	Awake func() time.Duration
+	// OnSourceHeld, if set, is told of each position that is about to be listed here.
+	OnSourceHeld func(channel string, position proof.Position)
 
 	// renewed replaces the incarnation's first certificate in proofs.
 	renewed atomic.Pointer[proof.Certificate]

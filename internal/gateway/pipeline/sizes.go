@@ -22,7 +22,7 @@ func (pl *plan) mostBytes(src *fleet.Source) (bytes int) {
 	for _, profile := range pl.Ladder {
 		bytes += src.Expect.MaxBytes(profile)
 	}
-	if pl.channel.Adds(proof.SourceRendition) {
+	if pl.channel.Adds(proof.SourceRendition) || len(pl.channel.Restreams) > 0 {
 		bytes += len(src.Whole.Data)
 	}
 	if audio := &src.Expect.Info.Audio; pl.channel.Adds(proof.AudioRendition) {

@@ -101,6 +101,7 @@ func (p slateMaker) listSlate(ctx context.Context, order *pb.SlateOrder, marks [
 		return p.listSlate(ctx, order, wanted)
 	} else if err == nil && settings.Slate {
 		slatesMade.WithLabelValues("listed").Inc()
+		p.offerToRestreams(order.Channel, sealed.Source.Position)
 	}
 	return err
 }

@@ -49,6 +49,8 @@ type Channel struct {
 	// AdoptedCreations are the lost channels whose recordings it has.
 	AdoptedCreations []uint64
 	SRTPassphrase    string
+	// Restreams have their URLs, which are secret.
+	Restreams []*v1.Restream
 	// Renditions are for the next broadcast. One that is on air keeps those that it began with.
 	// Ladder has those of them that workers make.
 	Renditions, Ladder []proof.Profile
@@ -238,7 +240,7 @@ func parseChannels(records []*v1.Channel) (channels []*Channel, err error) {
 			Renditions: money.Renditions(record), Ladder: money.Ladder(record.GetLadder()),
 			AdoptedCreations: record.GetAdoptedCreations(), name: record.GetName(), playbackID: money.PlaybackID(record),
 			suspended: record.GetSuspended(), deleted: record.GetDeleted(), ends: record.GetEnds(),
-			recreated: record.GetRecreated(), accessVersion: record.GetAccessVersion(),
+			recreated: record.GetRecreated(), accessVersion: record.GetAccessVersion(), Restreams: record.GetRestreams(),
 		}
 		copy(c.StreamKeyHash[:], record.GetStreamKeyHash())
 		if err = canon.Unmarshal(record.GetCertificate(), &c.Certificate); err == nil && len(record.GetDelegation()) > 0 {

@@ -10,8 +10,8 @@ import (
 
 const (
 	protocol transport.Family = "tombola-store"
-	// maxBlobs is a whole ladder, its parts and its proof.
-	maxBlobs = proof.MaxRenditions*(1+proof.MaxParts) + 1
+	// maxBlobs is a whole ladder, its parts, its source and its proof.
+	maxBlobs = proof.MaxRenditions*(1+proof.MaxParts) + 2
 )
 
 // The backlog points at bytes that are held anyway, so it costs little memory of its own.

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/admin/vitals"
 	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/gateway/admission"
 	"github.com/tombola-live/tombola/internal/gateway/fleet"
@@ -104,8 +105,10 @@ type channel struct {
 // Channels keeps each channel's last segments, and a bounded record of those that were slow or incomplete.
 // Its zero value is ready, and any goroutine may call it.
 type Channels struct {
-	Troubles ingest.Troubles
-	Ingests  Ingests
+	// AskRestreams, if set before it is used, returns those of a channel.
+	AskRestreams func(channel string) []vitals.Restream
+	Troubles     ingest.Troubles
+	Ingests      Ingests
 	// AskEncoders, if set, reaches the playlist groups' leaders, and gives up by itself.
 	AskEncoders func(context.Context, *pb.EncoderReports) (*pb.AirStatuses, error)
 

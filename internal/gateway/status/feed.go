@@ -28,7 +28,9 @@ func (c *Channels) health(name string, now time.Time) (health vitals.Channel) {
 	own := c.longPauses()
 	health.Troubles, health.Feed = c.troublesOf(name, own, now), c.feed(recent, own.with(ingestNaps), now)
 	health.Frames, health.Drops = c.frames(name, now)
-	health.Encoders = c.encoders(name)
+	if health.Encoders = c.encoders(name); c.AskRestreams != nil {
+		health.Restreams = c.AskRestreams(name)
+	}
 	return health
 }
 

@@ -36,7 +36,7 @@ var (
 type Event struct {
 	// ID is the same wherever and however often one event is reported.
 	ID        string          `json:"id"`
-	Type      string          `json:"type" enum:"broadcast.started,broadcast.ended,broadcast.resumed,segment.gap,funds.low,funds.empty,worker.convicted,recording.ready,recording.gap,clip.ready"`
+	Type      string          `json:"type" enum:"broadcast.started,broadcast.ended,broadcast.resumed,segment.gap,funds.low,funds.empty,worker.convicted,recording.ready,recording.gap,clip.ready,restream.live,restream.failed,restream.idle"`
 	Time      time.Time       `json:"time"`
 	Gateway   string          `json:"gateway"`
 	Channel   string          `json:"channel,omitempty"`
@@ -51,6 +51,8 @@ type Event struct {
 	Clip      string          `json:"clip,omitempty"`
 	Segment   *uint32         `json:"segment,omitempty" doc:"The number in the recording of the first segment that it lost, from 0."`
 	Lost      uint32          `json:"lost_segments,omitempty"`
+	Restream  string          `json:"restream,omitempty"`
+	Cause     string          `json:"cause,omitempty" doc:"As in the list of a channel's restreams."`
 }
 
 // Events posts the playlist groups' notices, and tells the groups what only gateways see. Its reporting methods never block.
@@ -106,6 +108,10 @@ func (e *Events) add(r report) {
 	}
 	e.told.Store(r, time.Now())
 	slog.Info(kinds[r.Turn].name, "of", r.subject)
+	e.enqueue(r)
+}
+
+func (e *Events) enqueue(r report) {
 	if e.endpoint.URL == "" {
 		return
 	}

@@ -104,6 +104,7 @@ var kinds = map[outbox.Turn]struct{ name, reason string }{
 	outbox.Gapped:      {name: "segment.gap"}, outbox.Convicted: {name: "worker.convicted"},
 	outbox.FundsLow: {name: "funds.low"}, outbox.FundsEmpty: {name: "funds.empty"},
 	outbox.RecordingReady: {name: "recording.ready"}, outbox.RecordingGapped: {name: "recording.gap"},
+	outbox.RestreamLive: {name: "restream.live"}, outbox.RestreamFailed: {name: "restream.failed"}, outbox.RestreamIdle: {name: "restream.idle"},
 }
 
 func (e *Events) describe(n outbox.Notice, groupClock playview.Time) Event {
@@ -128,6 +129,8 @@ func (e *Events) describe(n outbox.Notice, groupClock playview.Time) Event {
 		}
 		event.ID = fmt.Sprintf("%s/%s/%d", event.Type, n.Subject, n.Times) // No restore uses a recording's ID again.
 		return event
+	case outbox.RestreamLive, outbox.RestreamFailed, outbox.RestreamIdle:
+		event.Channel, event.Restream, event.Cause, instance, n.Times = n.Subject, n.Restream, n.Cause, n.Number, 0
 	case outbox.Convicted:
 		_ = event.Worker.UnmarshalText([]byte(n.Subject)) // Convicted wrote it.
 		event.Operator, subject, instance = n.Operator, n.Operator, n.Subject

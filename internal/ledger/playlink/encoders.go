@@ -65,6 +65,7 @@ func gatherStatuses(ctx context.Context, answers <-chan *pb.AirStatuses, asked i
 		select {
 		case answer := <-answers:
 			all.Statuses, all.Slates = append(all.Statuses, answer.Statuses...), append(all.Slates, answer.Slates...)
+			all.Restreams = append(all.Restreams, answer.Restreams...)
 		case <-ctx.Done():
 			err = ErrUnavailable
 		}
@@ -95,6 +96,7 @@ func (g *hosted) takeReports(conn *transport.Conn, r ref) error {
 	}
 	g.mu.Lock()
 	statuses := &pb.AirStatuses{Statuses: g.roster.Take(time.Now(), g.machine, all.Reports)}
+	statuses.Restreams = g.roster.LeaseRestreams(time.Now(), g.machine, all.Restreams)
 	if all.SlateMaker != 0 {
 		statuses.Slates = g.roster.SlateOrders(time.Now(), g.machine, all.SlateMaker)
 	}

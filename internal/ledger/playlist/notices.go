@@ -181,12 +181,14 @@ func (m *Machine) noteSilence(ch *channel) {
 
 func (m *Machine) post(n outbox.Notice) { m.outbox.Post(m.now, m.date, n) }
 
-func validReport(r *outbox.Report) bool { return r.Valid() && short(r.Operator) }
+func validReport(r *outbox.Report) bool {
+	return r.Valid() && short(r.Operator) && short(r.Restream) && short(r.Cause)
+}
 
 // report posts what a gateway has seen, unless one has said so already.
 func (m *Machine) report(subject string, r *outbox.Report) {
 	if m.outbox.IsNews(m.now, subject, r) {
-		m.post(outbox.Notice{Subject: subject, Turn: r.Turn, Times: r.Times, Operator: r.Operator, Lost: r.Lost})
+		m.post(outbox.Notice{Subject: subject, Turn: r.Turn, Times: r.Times, Operator: r.Operator, Lost: r.Lost, Restream: r.Restream, Cause: r.Cause})
 	}
 }
 

@@ -35,6 +35,8 @@ type Roster struct {
 	epoch  uint64
 	filled time.Time
 	slates slateOrders
+
+	restreams restreamLeases
 }
 
 type heardReport struct {

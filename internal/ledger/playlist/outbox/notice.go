@@ -28,6 +28,10 @@ const (
 	// The subject of these two is a recording's ID.
 	RecordingReady
 	RecordingGapped
+	// The subject of these three is the channel.
+	RestreamLive
+	RestreamFailed
+	RestreamIdle
 )
 
 // A Notice says what has happened to a channel, an account or a worker.
@@ -52,6 +56,8 @@ type Notice struct {
 	Lost uint32
 	// Backup says that a broadcast which has Started or Resumed comes by a backup URL.
 	Backup bool
+	// Restream is the id of one, and Cause says why it has failed.
+	Restream, Cause string
 }
 
 // Events is how many a notice that waits stands for.
@@ -68,9 +74,14 @@ type Report struct {
 	Times    uint32
 	Operator string
 	Lost     uint32
+
+	Restream, Cause string
 }
 
 // Valid reports whether a gateway or a recorder may report this.
 func (r *Report) Valid() bool {
+	if r.Turn.Queue() == restreamQueue {
+		return r.Restream != "" // No command has that before version 8.
+	}
 	return slices.Contains([]Turn{FundsLow, FundsEmpty, Convicted, RecordingReady, RecordingGapped}, r.Turn)
 }

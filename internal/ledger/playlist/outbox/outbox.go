@@ -23,7 +23,7 @@ const (
 	CollectorTerm = 5 * time.Second
 	// FirstPause follows a refusal. It doubles with each, up to lastPause.
 	FirstPause, lastPause = 500 * time.Millisecond, 7 * time.Second
-	// patience is how long a gap or a word on funds is tried, so that one which is never taken does not stop its lane for good.
+	// patience is how long a gap, or a word on funds or on a restream, is tried, so that one which is never taken does not stop its lane for good.
 	patience = time.Hour
 	// fundsEvery is how often an account's funds may be mentioned.
 	fundsEvery = 10 * time.Minute
@@ -36,6 +36,7 @@ const (
 	fundsQueue
 	GapQueue
 	recordingQueue
+	restreamQueue
 	queues
 )
 
@@ -50,6 +51,8 @@ func (t Turn) Queue() int {
 		return GapQueue
 	case RecordingReady, RecordingGapped:
 		return recordingQueue
+	case RestreamLive, RestreamFailed, RestreamIdle:
+		return restreamQueue
 	default:
 		return BroadcastQueue
 	}
@@ -209,7 +212,7 @@ func (o *Outbox) settle(now playview.Time, gateway uint64, answer Answer, out *C
 				out.Delivered = append(out.Delivered, queue[i].Delivered())
 			}
 			o.letters[q] = withoutEvent(now, queue, i)
-		case (q == fundsQueue || q == GapQueue || queue[i].Turn == RecordingGapped) && queue[i].At.Add(patience) <= now:
+		case (q == fundsQueue || q == GapQueue || q == restreamQueue || queue[i].Turn == RecordingGapped) && queue[i].At.Add(patience) <= now:
 			o.letters[q], o.dropped = withoutEvent(now, queue, i), o.dropped+1
 		case queue[i].carrier == gateway:
 			queue[i].refuse(now, time.Duration(answer.WaitMs)*time.Millisecond)

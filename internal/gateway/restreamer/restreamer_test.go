@@ -1,0 +1,166 @@
+package restreamer
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/restream"
+)
+
+func simulate(t *testing.T, story func(*testing.T, *world, *gateway), hosts ...string) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, hosts...)
+		story(t, w, w.startGateway())
+	})
+}
+
+func requireEveryFrame(t *testing.T, w *world, sessions []session) {
+	t.Helper()
+	var all []int
+	for _, s := range sessions {
+		require.Equal(t, numbers(s.pictures[0], s.pictures[0]+len(s.pictures)), s.pictures)
+		require.Zero(t, s.pictures[0]%framesPerGOP, "it begins at a keyframe")
+		all = append(all, s.pictures...)
+	}
+	slices.Sort(all)
+	require.Equal(t, numbers(0, w.frame), slices.Compact(all))
+}
+
+func TestEachFrameIsSentOnceAndInRealTime(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world, g *gateway) {
+		w.broadcast(g, 10)
+		w.end()
+		sessions := w.service("a").seen()
+		require.Equal(t, 1, len(sessions))
+		requireEveryFrame(t, w, sessions)
+		require.Equal(t, w.frame, sessions[0].sounds)
+		require.True(t, sessions[0].finished)
+		for n, came := range sessions[0].came {
+			due := w.listedAt[n/framesPerSegment].Add(time.Duration(n%framesPerSegment) * 40 * time.Millisecond)
+			require.WithinDuration(t, due, came, 100*time.Millisecond, "picture %d", n)
+		}
+		require.Equal(t, "live, idle", w.told("a"))
+	}, "a")
+}
+
+func TestAnEncodersReconnectKeepsTheConnectionAndItsTimestamps(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world, g *gateway) {
+		w.broadcast(g, 3)
+		time.Sleep(8 * time.Second)
+		w.zero = w.frame
+		w.broadcast(g, 3)
+		w.end()
+		sessions := w.service("a").seen()
+		require.Equal(t, 1, len(sessions))
+		requireEveryFrame(t, w, sessions)
+		require.IsIncreasing(t, sessions[0].stamps)
+		require.Equal(t, "live, idle", w.told("a"))
+	}, "a")
+}
+
+func TestAServiceThatHangsUpForWantOfVideoHasNotFailed(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world, g *gateway) {
+		w.broadcast(g, 3)
+		time.Sleep(12 * time.Second)
+		w.service("a").sessions[0].abort()
+		w.broadcast(g, 3)
+		time.Sleep(time.Minute) // The playlist stays open, and silent.
+		requireEveryFrame(t, w, w.service("a").seen())
+		require.Equal(t, "live, idle", w.told("a"))
+	}, "a")
+}
+
+func TestARestreamStaysAtItsGatewayWhenItsChannelMoves(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world, first *gateway) {
+		w.broadcast(first, 3)
+		w.broadcast(w.startGateway(), 20)
+		w.with(func() { // A new leader.
+			w.roster = playlist.Roster{}
+			w.machine.Apply(&pb.Batch{Begins: true, Epoch: 2})
+		})
+		w.broadcast(first, 3)
+		w.end()
+		require.Equal(t, 1, len(w.service("a").seen()))
+		requireEveryFrame(t, w, w.service("a").seen())
+	}, "a")
+}
+
+func TestTheNextGatewayGoesOnWhereTheLastStoppedAndCatchesUp(t *testing.T) {
+	for name, fault := range map[string]func(*world, *gateway){
+		"killed":   func(_ *world, g *gateway) { g.kill() },
+		"cut off":  func(w *world, g *gateway) { w.with(func() { g.cutOff = true }) },
+		"draining": func(w *world, g *gateway) { w.with(func() { g.draining = true }) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T, w *world, first *gateway) {
+				w.broadcast(first, 4)
+				time.Sleep(700 * time.Millisecond)
+				fault(w, first)
+				second := w.startGateway()
+				w.broadcast(second, 5)
+				w.with(func() { first.cutOff = false })
+				w.broadcast(second, 5)
+				w.end()
+				sessions := w.service("a").seen()
+				require.Equal(t, 2, len(sessions))
+				requireEveryFrame(t, w, sessions)
+				require.True(t, sessions[0].closed && !sessions[0].finished)
+				require.Less(t, sessions[0].pictures[len(sessions[0].pictures)-1], 4*framesPerSegment, "the first sent nothing without its lease")
+				require.WithinDuration(t, w.listedAt[len(w.listedAt)-1], sessions[1].came[len(sessions[1].came)-framesPerSegment], time.Second)
+				require.Equal(t, "live, idle", w.told("a"))
+			}, "a")
+		})
+	}
+}
+
+func TestFailingAndSlowServicesHarmNoOther(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world, g *gateway) {
+		down, slow := w.service("down"), w.service("slow")
+		down.refusal, slow.perPicture = restream.Unreachable, 80*time.Millisecond
+		w.broadcast(g, 30)
+		require.Equal(t, "failed unreachable", w.told("down"))
+		require.Equal(t, "live, failed too_slow", w.told("slow"))
+		returned := w.frame
+		down.with(func() { down.refusal = nil })
+		w.broadcast(g, 10)
+		w.end()
+		require.Equal(t, "failed unreachable, live, idle", w.told("down"))
+		require.GreaterOrEqual(t, down.seen()[0].pictures[0], returned-2*framesPerGOP, "it gets no old video")
+		require.Equal(t, 1, len(w.service("good").seen()))
+		requireEveryFrame(t, w, w.service("good").seen())
+	}, "good", "down", "slow")
+}
+
+func TestADroppedConnectionIsMadeAgainWithNoFrameLost(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world, g *gateway) {
+		w.broadcast(g, 10)
+		time.Sleep(time.Second)
+		w.service("a").sessions[0].abort()
+		w.broadcast(g, 5)
+		w.end()
+		requireEveryFrame(t, w, w.service("a").seen())
+		require.Equal(t, "live, failed disconnected, live, idle", w.told("a"))
+	}, "a")
+}
+
+func TestRestreamsAreAddedAndRemovedOnAir(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world, g *gateway) {
+		w.broadcast(g, 4)
+		w.add("a")
+		w.broadcast(g, 3)
+		w.with(func() { w.restreams = nil })
+		time.Sleep(2 * renewEvery)
+		removed := w.service("a").seen()
+		require.True(t, removed[0].closed)
+		require.Equal(t, 2*framesPerGOP, removed[0].pictures[0], "the keyframe of the next segment")
+		w.broadcast(g, 3)
+		require.Equal(t, removed, w.service("a").seen())
+		require.Equal(t, "live, idle", w.told("a"))
+	})
+}

@@ -1,0 +1,248 @@
+package restreamer
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/internal/process/crash"
+	"github.com/tombola-live/tombola/internal/process/pace"
+	"github.com/tombola-live/tombola/internal/restream"
+)
+
+const (
+	// A segment that begins more than allowedLag after its listing is sent faster, at up to twice real time.
+	allowedLag = 500 * time.Millisecond
+	// Frames that are due within writeEvery leave together, which halves the wake-ups.
+	writeEvery = 50 * time.Millisecond
+	// writeLimit is how long a service may take nothing.
+	writeLimit = 5 * time.Second
+	// The pause after a failure doubles, until a connection has lasted for steadyAfter.
+	firstPause, lastPause, steadyAfter = time.Second, 8 * time.Second, 10 * time.Second
+	// A service that hangs up after starvedAfter without video has not failed.
+	starvedAfter = 3 * time.Second
+	// A restream is live once its service has kept the connection for acceptedAfter. Many refuse a key by hanging up.
+	acceptedAfter = time.Second
+)
+
+var (
+	sentBytes = promauto.NewCounter(prometheus.CounterOpts{Name: "tombola_restream_bytes_total", Help: "Video and sound that this gateway has sent to other services."})
+	connected = promauto.NewGauge(prometheus.GaugeOpts{Name: "tombola_restream_connections", Help: "This gateway's open connections to other services."})
+	failures  = promauto.NewCounterVec(prometheus.CounterOpts{Name: "tombola_restream_failures_total", Help: "Failed tries of restreams."}, []string{"cause"})
+)
+
+// A connection is to one service. Only abort may be called by another goroutine.
+type connection interface {
+	// write may keep a frame until flush.
+	write(frame) error
+	flush() error
+	// lost reports whether the service has hung up.
+	lost() bool
+	// finish closes it once the service has had all that was written.
+	finish()
+	abort()
+}
+
+// A sender sends one restream, for as long as this gateway has the lease and the channel has video.
+type sender struct {
+	*Restreamer
+	job    *job
+	target restream.Target
+
+	// conn is nil between connections.
+	conn     connection
+	tracks   tracks
+	timeline timeline
+	// opened is when conn was, and fed when its last segment had been written. blocked is how long those writes took.
+	opened, fed time.Time
+	blocked     time.Duration
+	// pause is the next one after a failure.
+	pause time.Duration
+	// probation is how long a service that was too slow must keep up, to count as live again.
+	probation time.Duration
+}
+
+func (r *Restreamer) send(ctx context.Context, j *job) {
+	defer j.release()
+	defer r.Registry.Want(j.channel)()
+	target, err := restream.Parse(j.url)
+	if err != nil {
+		slog.Error("the ledger has a restream that this gateway cannot read", "channel", j.channel, "restream", j.id, "error", err)
+		return
+	}
+	s := &sender{Restreamer: r, job: j, target: target}
+	s.report(status{state: restream.Connecting})
+	listings := make(chan listing, queuedSegments)
+	r.senders.Go(func() { r.follow(ctx, j.channel, j.first, listings) })
+	for l := range listings {
+		if s.deliver(ctx, &l); ctx.Err() != nil {
+			break
+		}
+	}
+	if s.conn != nil && ctx.Err() == nil {
+		s.conn.finish()
+	}
+	s.disconnect()
+	if cause := context.Cause(ctx); errors.Is(cause, errRemoved) {
+		j.setNext(nil)
+	} else if cause != nil {
+		return // The next holder takes its state over.
+	}
+	s.report(status{state: restream.Idle})
+}
+
+// deliver sends a segment, unless it is too old by the time that the service takes any.
+func (s *sender) deliver(ctx context.Context, l *listing) {
+	for ctx.Err() == nil && s.wants(l) {
+		if !s.job.hasLease() || !s.Registry.Fresh() {
+			pace.Sleep(ctx, retryEvery)
+			continue
+		}
+		s.job.setNext(new(uint64(l.Position)))
+		cause, failed := errors.AsType[restream.Cause](s.try(ctx, l))
+		if ctx.Err() != nil {
+			return
+		} else if !failed {
+			s.job.setNext(new(uint64(l.Position + 1)))
+			return
+		}
+		s.fail(ctx, cause)
+	}
+}
+
+// wants lets a service that was away for longer than a moment begin again at the newest segment.
+func (s *sender) wants(l *listing) bool {
+	behind := time.Since(l.at)
+	if s.conn == nil && s.pause > firstPause {
+		return behind < starvedAfter
+	}
+	return behind < maxBehind
+}
+
+func (s *sender) fail(ctx context.Context, cause restream.Cause) {
+	if s.conn != nil && time.Since(s.opened) > steadyAfter && cause != restream.TooSlow {
+		s.pause = 0
+	}
+	if s.probation = 0; cause == restream.TooSlow {
+		s.probation = 2 * maxBehind
+	}
+	s.disconnect()
+	failures.WithLabelValues(string(cause)).Inc()
+	s.report(status{restream.Failed, cause})
+	pace.Sleep(ctx, s.pause)
+	s.pause = min(max(2*s.pause, firstPause), lastPause)
+}
+
+// try returns a restream.Cause if the service is at fault. After any other error the segment is left out.
+func (s *sender) try(ctx context.Context, l *listing) error {
+	if s.conn != nil && time.Since(l.at) > maxBehind/2 && s.blocked > time.Duration(l.DurationMs)*time.Millisecond {
+		return restream.TooSlow
+	}
+	ctx, cut := context.WithCancel(ctx)
+	defer cut()
+	src, done, err := s.borrowSource(ctx, s.job.channel, l, cut)
+	if err != nil {
+		slog.Debug("a restream leaves a segment out", "channel", s.job.channel, "position", l.Position, "error", err)
+		return err
+	}
+	defer done()
+	if err := s.connectFor(ctx, src); err != nil {
+		return err
+	}
+	defer context.AfterFunc(ctx, s.conn.abort)()
+	err = crash.Contain(func() error { return s.play(ctx, src, l) })
+	switch s.fed = time.Now(); {
+	case err == nil:
+		return nil
+	case errors.Is(err, os.ErrDeadlineExceeded), errors.Is(err, restream.TooSlow), ctx.Err() != nil: // The store has wanted its bytes back.
+		return restream.TooSlow
+	case time.Since(s.opened) < acceptedAfter:
+		return restream.Refused
+	}
+	return restream.Disconnected
+}
+
+// connectFor leaves a connection that can carry the source.
+func (s *sender) connectFor(ctx context.Context, src *source) (err error) {
+	if s.conn != nil && s.conn.lost() && time.Since(s.fed) > starvedAfter {
+		s.disconnect()
+	} else if s.conn != nil && !s.tracks.covers(src.tracks()) {
+		s.conn.finish()
+		s.disconnect()
+	}
+	if s.conn != nil {
+		return nil
+	}
+	conn, err := s.connect(ctx, s.target, src.tracks())
+	if err != nil {
+		return err
+	}
+	connected.Inc()
+	s.conn, s.tracks, s.timeline, s.opened = conn, src.tracks(), timeline{}, time.Now()
+	return nil
+}
+
+func (s *sender) disconnect() {
+	if s.conn != nil {
+		s.conn.abort()
+		s.conn = nil
+		connected.Dec()
+	}
+}
+
+// play writes a source's frames, each at its time. Those that are only there to decode the rest leave at once.
+func (s *sender) play(ctx context.Context, src *source, l *listing) error {
+	length := time.Duration(src.DurationMs) * time.Millisecond
+	began, end := time.Now(), s.timeline.place(src)
+	takes := min(max(length-(began.Sub(l.at)-allowedLag), length/2), length)
+	s.blocked = 0
+	for f := range s.timeline.frames(src) {
+		left := float64(duration(end-f.dts)) / float64(max(length, 1))
+		if due := began.Add(time.Duration((1 - left) * float64(takes))); time.Until(due) > writeEvery {
+			if err := s.flush(); err != nil {
+				return err
+			}
+			if !pace.Sleep(ctx, time.Until(due)) {
+				return ctx.Err()
+			}
+		}
+		wrote := time.Now()
+		if err := s.conn.write(f); err != nil {
+			return err
+		}
+		s.blocked += time.Since(wrote)
+		sentBytes.Add(float64(len(f.data)))
+	}
+	return s.flush()
+}
+
+func (s *sender) flush() error {
+	began := time.Now()
+	err := s.conn.flush()
+	switch s.blocked += time.Since(began); {
+	case err != nil:
+		return err
+	case s.conn.lost():
+		return restream.Disconnected
+	case time.Since(s.opened) > max(acceptedAfter, s.probation):
+		s.report(status{state: restream.Live})
+	}
+	return nil
+}
+
+func (s *sender) report(now status) {
+	if s.job.setStatus(now) {
+		slog.Info("a restream has changed its state", "channel", s.job.channel, "restream", s.job.id, "state", now.state, "cause", string(now.cause))
+		s.Announce(s.job.channel, s.job.id, now.state, now.cause)
+	}
+}
+
+func duration(t mpegts.Ticks) time.Duration {
+	return time.Duration(t/mpegts.Second)*time.Second + time.Duration(t%mpegts.Second)*time.Second/time.Duration(mpegts.Second)
+}

@@ -1,0 +1,276 @@
+package restreamer
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	v1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/gateway/segmentstore"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
+	"github.com/tombola-live/tombola/internal/media/aac"
+	"github.com/tombola-live/tombola/internal/media/h26x"
+	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/internal/media/slate"
+	"github.com/tombola-live/tombola/internal/restream"
+	"github.com/tombola-live/tombola/proof"
+	"github.com/tombola-live/tombola/proof/canon"
+)
+
+const (
+	channel                        = "news"
+	framesPerSegment, framesPerGOP = 50, 75
+	frameTicks                     = 40 * mpegts.TicksPerMs
+)
+
+// A world is one channel, its playlist group with real leases, and the services that it is sent to. It runs on a simulated clock.
+type world struct {
+	t *testing.T
+
+	mu        sync.Mutex
+	view      playview.View
+	changed   chan struct{}
+	blobs     map[proof.Hash][]byte
+	restreams []*v1.Restream
+	roster    playlist.Roster
+	machine   *playlist.Machine
+	services  map[string]*service
+	events    []string
+	// frame is the number of the encoder's next, and zero that of the one whose timestamp is 0.
+	frame, zero int
+	listedAt    []time.Time
+}
+
+func newWorld(t *testing.T, hosts ...string) *world {
+	w := &world{t: t, changed: make(chan struct{}), blobs: map[proof.Hash][]byte{}, services: map[string]*service{}, machine: playlist.NewMachine()}
+	w.machine.Apply(&pb.Batch{Begins: true, Epoch: 1})
+	w.machine.Apply(&pb.Batch{Epoch: 1, Elapsed: 60_000})
+	for _, host := range hosts {
+		w.add(host)
+	}
+	return w
+}
+
+func (w *world) with(change func()) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	change()
+	close(w.changed)
+	w.changed = make(chan struct{})
+}
+
+func (w *world) add(host string) {
+	w.with(func() {
+		w.services[host] = new(service)
+		w.restreams = append(w.restreams, &v1.Restream{Id: host, Url: "rtmp://" + host + "/live/key"})
+	})
+}
+
+// broadcast has a gateway list so many segments, in real time.
+func (w *world) broadcast(at *gateway, segments int) {
+	for range segments {
+		time.Sleep(2 * time.Second)
+		position := w.view.Next()
+		w.with(w.list)
+		at.Listed(channel, position)
+	}
+}
+
+// list adds a source that begins at its keyframe, as the segmenter's do. Each picture ends with its number.
+func (w *world) list() {
+	var video, audio []mpegts.Frame
+	stamp := func(n int) mpegts.Time { return mpegts.Time((n - w.zero) * frameTicks) }
+	key := w.frame - (w.frame-w.zero)%framesPerGOP
+	for n := key; n < w.frame+framesPerSegment; n++ {
+		data := binary.BigEndian.AppendUint32(h26x.BlackKeyframe(), uint32(n))
+		video = append(video, mpegts.Frame{PTS: stamp(n), DTS: stamp(n), Key: (n-w.zero)%framesPerGOP == 0, Data: data})
+		if n >= w.frame && n%2 == 0 {
+			audio = append(audio, mpegts.Frame{PTS: stamp(n), DTS: stamp(n), Data: slices.Repeat(aac.SilenceLike(slate.UsualSound), 2)})
+		}
+	}
+	data := mpegts.Write(mpegts.H264, video, audio)
+	source := proof.Source{Channel: channel, Hash: proof.Sum(data), DurationMs: 2000, Broadcast: uint64(w.zero + 1), FrameRate: 25000}
+	sealed := canon.Marshal(&proof.Proof{Source: source})
+	w.blobs[source.Hash], w.blobs[proof.Sum(sealed)] = data, sealed
+	entry := playview.Entry{Position: w.view.Next(), DurationMs: 2000}
+	entry.Proof, entry.Renditions = proof.Sum(sealed), make([]playview.Rendition, 1)
+	w.view.Entries, w.view.Ended = append(w.view.Entries, entry), false
+	w.frame, w.listedAt = w.frame+framesPerSegment, append(w.listedAt, time.Now())
+}
+
+func (w *world) end() {
+	w.with(func() { w.view.Ended = true })
+	time.Sleep(10 * time.Second)
+}
+
+func (w *world) told(host string) string {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	var all []string
+	for _, event := range w.events {
+		if rest, ok := strings.CutPrefix(event, host+" "); ok {
+			all = append(all, rest)
+		}
+	}
+	return strings.Join(all, ", ")
+}
+
+// A gateway is a Restreamer, and its view of the world.
+type gateway struct {
+	*world
+	Listed func(string, proof.Position)
+	kill   func()
+	// These are guarded by the world's lock.
+	cutOff, draining bool
+}
+
+func (w *world) startGateway() *gateway {
+	g := &gateway{world: w}
+	r := New(Config{
+		Playlists: g, Store: g, Registry: g,
+		Draining: func() bool { w.mu.Lock(); defer w.mu.Unlock(); return g.draining },
+		Announce: func(_, id string, state restream.State, cause restream.Cause) {
+			w.with(func() { w.events = append(w.events, strings.TrimSpace(id+" "+string(state)+" "+string(cause))) })
+		},
+	})
+	r.connect = func(_ context.Context, target restream.Target, _ tracks) (connection, error) {
+		return w.service(target.Host).accept()
+	}
+	ctx, cancel := context.WithCancel(w.t.Context())
+	var running sync.WaitGroup
+	running.Go(func() { r.Run(ctx) })
+	g.Listed, g.kill = r.Listed, func() { cancel(); running.Wait() }
+	w.t.Cleanup(g.kill)
+	return g
+}
+
+func (w *world) service(host string) *service {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.services[host]
+}
+
+func (g *gateway) Read(ctx context.Context, _ string, wait *proof.Position) (*playview.View, error) {
+	for ctx.Err() == nil {
+		g.mu.Lock()
+		view, changed, cutOff := g.view, g.changed, g.cutOff
+		g.mu.Unlock()
+		if !cutOff && (view.Ended || view.Next() > *wait) {
+			return &view, nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+	return nil, ctx.Err()
+}
+
+func (g *gateway) LeaseRestreams(_ context.Context, leases []*pb.RestreamLease) []*pb.RestreamLease {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.cutOff {
+		return nil
+	}
+	return g.roster.LeaseRestreams(time.Now(), g.machine, leases)
+}
+
+func (g *gateway) LendEntry(_ context.Context, _ string, _ *playview.Entry, hash proof.Hash, _ func()) ([][]byte, func(), error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.blobs[hash] == nil {
+		return nil, nil, segmentstore.ErrNotFound
+	}
+	return [][]byte{g.blobs[hash]}, func() {}, nil
+}
+
+func (g *gateway) Restreams(string) []*v1.Restream {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.restreams
+}
+
+func (*gateway) Want(string) func() { return func() {} }
+func (*gateway) Fresh() bool        { return true }
+
+// A service takes connections, and notes what they bring.
+type service struct {
+	mu sync.Mutex
+	// refusal, if set, fails each connection. Each picture takes perPicture to write.
+	refusal    error
+	perPicture time.Duration
+	sessions   []*session
+}
+
+type session struct {
+	service          *service
+	pictures         []int
+	came             []time.Time
+	stamps           []mpegts.Ticks
+	sounds           int
+	closed, finished bool
+}
+
+func (s *service) with(change func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	change()
+}
+
+func (s *service) accept() (connection, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.refusal != nil {
+		return nil, s.refusal
+	}
+	s.sessions = append(s.sessions, &session{service: s})
+	return s.sessions[len(s.sessions)-1], nil
+}
+
+// seen returns copies of its sessions.
+func (s *service) seen() (all []session) {
+	s.with(func() {
+		for _, one := range s.sessions {
+			all = append(all, *one)
+		}
+	})
+	return all
+}
+
+func (c *session) write(f frame) error {
+	var takes time.Duration
+	c.service.with(func() {
+		if c.closed {
+			return
+		} else if !f.video {
+			c.sounds++
+			return
+		}
+		c.pictures = append(c.pictures, int(binary.BigEndian.Uint32(f.data[len(f.data)-4:])))
+		c.came, c.stamps, takes = append(c.came, time.Now()), append(c.stamps, f.dts), c.service.perPicture
+	})
+	time.Sleep(takes)
+	return nil
+}
+
+func (c *session) flush() error { return nil }
+func (c *session) finish()      { c.service.with(func() { c.finished = true }) }
+func (c *session) abort()       { c.service.with(func() { c.closed = true }) }
+
+func (c *session) lost() (closed bool) {
+	c.service.with(func() { closed = c.closed })
+	return closed
+}
+
+func numbers(from, to int) (all []int) {
+	for n := from; n < to; n++ {
+		all = append(all, n)
+	}
+	return all
+}
