@@ -153,6 +153,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A restore must not pay twice](decisions/ledger/restores.md) *(replaced)*
 - [A budget for retries](decisions/ledger/retry-budget.md)
 - [Revoking keys, and keeping strangers out](decisions/ledger/revocation.md)
+- [Several cells](decisions/ledger/several-cells.md)
 - [A second without a majority](decisions/ledger/short-outages.md)
 - [Cells are simulated with their real parts, on a simulated clock](decisions/ledger/simulating-cells.md)
 - [A leader with a slow disk, and a leader left alone](decisions/ledger/slow-leaders.md)

@@ -24,7 +24,7 @@ func (s *service) FundAccount(ctx context.Context, r *pb.FundAccountRequest) (*p
 func (s *service) SetRateCap(ctx context.Context, r *pb.SetRateCapRequest) (*pb.Account, error) {
 	a, err := change[*pb.Account](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_SetRateCap{SetRateCap: r}})
 	if err == nil {
-		err = s.awaitLeases(ctx)
+		err = s.awaitLeases(ctx, s.machine.CellsOfAccount(r.Account))
 	}
 	return a, err
 }
@@ -39,9 +39,10 @@ func (s *service) UpdateAccount(ctx context.Context, r *pb.UpdateAccountRequest)
 	}
 	a, err := change[*pb.Account](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_UpdateAccount{UpdateAccount: r}})
 	if err == nil && r.Suspended != nil {
-		err = cmp.Or(s.controls.await(ctx, ""), s.awaitLeases(ctx))
+		cells := s.machine.CellsOfAccount(r.Account)
+		err = cmp.Or(s.awaitControls(ctx, cells, ""), s.awaitLeases(ctx, cells))
 	} else if err == nil && len(r.NewOwner) > 0 {
-		err = s.awaitLeases(ctx)
+		err = s.awaitLeases(ctx, s.machine.CellsOfAccount(r.Account))
 	}
 	return a, err
 }
@@ -67,9 +68,12 @@ func (s *service) CreateChannel(ctx context.Context, r *pb.CreateChannelRequest)
 		Name: r.Name, Account: r.Account, Delegation: r.Delegation, StreamKeyHash: r.StreamKeyHash, Ladder: r.Ladder,
 		Certificate: s.sign(&proof.Channel{Name: r.Name, Broadcaster: broadcaster}), Settings: r.Settings,
 	}
+	if channel.Cell = r.GetCell(); r.Cell == nil {
+		channel.Cell = s.machine.CellForChannel(r.Name)
+	}
 	created, err := change[*pb.Channel](ctx, s, &moneyv1.Command{Caller: &moneyv1.Caller{Tenant: r.AsTenant}, Change: &moneyv1.Command_CreateChannel{CreateChannel: channel}})
 	if err == nil && money.ConcernsPlaylist(created) {
-		err = s.controls.await(ctx, r.Name)
+		err = s.awaitControls(ctx, money.CellsOf(created), r.Name)
 	}
 	if err != nil {
 		return nil, err
@@ -81,12 +85,12 @@ func (s *service) UpdateChannel(ctx context.Context, r *pb.UpdateChannelRequest)
 	r.End = r.End || len(r.StreamKeyHash) > 0 // So the playlist group closes the old key's playlist, whatever becomes of its gateway.
 	c, err := change[*pb.Channel](ctx, s, &moneyv1.Command{Caller: &moneyv1.Caller{Tenant: r.AsTenant}, Change: &moneyv1.Command_UpdateChannel{UpdateChannel: r}})
 	if err == nil && (r.Suspended != nil || r.End || r.Delete || money.ConcernsPlaylist(c)) {
-		err = s.controls.await(ctx, r.Name)
+		err = s.awaitControls(ctx, money.CellsOf(c), r.Name)
 	}
 	if err == nil && (r.Delete || r.Settings.GetPrivate()) {
-		err = s.awaitTakedown(ctx, s.machine.SyncVersion())
+		err = s.awaitTakedown(ctx, money.CellsOf(c), s.machine.SyncVersion())
 	} else if err == nil && changesWhatIsAllowed(r) {
-		err = s.awaitLeases(ctx)
+		err = s.awaitLeases(ctx, money.CellsOf(c))
 	}
 	if err == nil && bytes.Equal(c.StreamKeyHash, r.StreamKeyHash) {
 		c = s.withPassphrase(c)
@@ -110,7 +114,8 @@ func (s *service) awaitDeletion(ctx context.Context, r *pb.ListChannelsRequest) 
 	if withDeleted == nil {
 		return nil
 	}
-	return cmp.Or(s.controls.await(ctx, r.Name), s.awaitTakedown(ctx, cmp.Or(withDeleted.Channels[0].AccessVersion, s.machine.SyncVersion())))
+	cells := money.CellsOf(withDeleted.Channels[0])
+	return cmp.Or(s.awaitControls(ctx, cells, r.Name), s.awaitTakedown(ctx, cells, cmp.Or(withDeleted.Channels[0].AccessVersion, s.machine.SyncVersion())))
 }
 
 func (s *service) ListChannels(ctx context.Context, r *pb.ListChannelsRequest) (*pb.ListChannelsResponse, error) {
@@ -120,23 +125,5 @@ func (s *service) ListChannels(ctx context.Context, r *pb.ListChannelsRequest) (
 	} else if err != nil {
 		return nil, err
 	}
-	for i, c := range reply.Channels {
-		summary, usage, err := s.playlists.Describe(c.Name)
-		if err != nil {
-			return nil, err
-		}
-		a := reply.Activities[i]
-		a.Broadcast, a.OnAir, a.NextPosition, a.Gaps = summary.Broadcast, summary.OnAir, uint64(summary.Next), summary.Gaps
-		a.StartedUnixMs, a.Reconnecting = summary.StartedUnixMs, summary.Reconnecting
-		if u := usage.Latest(); u.Ms > 0 {
-			a.Latest = &pb.Activity_Usage{Hour: u.Hour, Ms: u.Ms, Price: u.Price}
-		}
-		if !r.Usage {
-			continue
-		}
-		for _, u := range usage.ByHour() {
-			a.Usage = append(a.Usage, &pb.Activity_Usage{Hour: u.Hour, Ms: u.Ms, Price: u.Price})
-		}
-	}
-	return reply, nil
+	return reply, s.addActivities(ctx, reply, r.Usage)
 }

@@ -7,7 +7,6 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/raft"
-	"github.com/tombola-live/tombola/proof"
 )
 
 func (s *service) Inspect(ctx context.Context, r *pb.InspectRequest) (*pb.InspectResponse, error) {
@@ -40,7 +39,7 @@ func (s *service) ListMembers(ctx context.Context, _ *pb.ListMembersRequest) (*p
 }
 
 func (s *memberService) AddMember(ctx context.Context, r *pb.Member) (*pb.Members, error) {
-	if s.machine.Revoked(proof.RoleLedger, r.Name) {
+	if s.machine.Revoked(s.network.NodeRole(), r.Name) {
 		return nil, money.Refuse(money.Denied, "ledger node %q is revoked; issue a key under a new name", r.Name)
 	}
 	return s.changeMember(ctx, r, func(ctx context.Context) error {

@@ -31,6 +31,11 @@ func TestEveryMethodOfTheCellRefusesEveryWrongKeyAndARevokedOne(t *testing.T) {
 		"RaiseFloor":        {"ledger", func(p party) connect.Code { return codeOf(n.ctx, p.Cell.RaiseFloor) }},
 		"ListRevokedInCell": {"ledger recorder", func(p party) connect.Code { return codeOf(n.ctx, p.Cell.ListRevokedInCell) }},
 		"AwaitCellArchive":  {"ledger", func(p party) connect.Code { return codeOf(n.ctx, p.Cell.AwaitCellArchive) }},
+		"AwaitControls":     {"", func(p party) connect.Code { return codeOf(n.ctx, p.Cell.AwaitControls) }},
+		"DescribeChannels":  {"", func(p party) connect.Code { return codeOf(n.ctx, p.Cell.DescribeChannels) }},
+		"ReleaseChannel":    {"ledger", func(p party) connect.Code { return codeOf(n.ctx, p.Cell.ReleaseChannel) }},
+		"AdoptChannel":      {"ledger", func(p party) connect.Code { return codeOf(n.ctx, p.Cell.AdoptChannel) }},
+		"ReadCatalog":       {"", func(p party) connect.Code { return codeOf(n.ctx, p.Reports.ReadCatalog) }},
 		"ReportCell":        {"ledger", func(p party) connect.Code { return codeOf(n.ctx, p.Reports.ReportCell) }},
 	}
 	services := pb.File_tombola_v1_cell_proto.Services()

@@ -18,7 +18,7 @@ import (
 	"github.com/tombola-live/tombola/internal/version"
 )
 
-// This file is the money group's side of its dealings with the cell. They all cross the network, even within one node.
+// This file is the money group's side of its dealings with each cell. They all cross the network, even within one node.
 
 const (
 	briefEvery, briefTimeout = 100 * time.Millisecond, 3 * time.Second
@@ -28,6 +28,9 @@ const (
 
 // ReportCell stops at a verdict or an order that may yet be taken, and the cell reports it again.
 func (s *service) ReportCell(ctx context.Context, r *pb.ReportCellRequest) (*pb.ReportCellResponse, error) {
+	if _, err := s.callingCell(ctx, r.CatalogLifeUnixMs); err != nil {
+		return nil, err
+	}
 	reply := new(pb.ReportCellResponse)
 	for _, verdict := range r.Verdicts {
 		if !isFinal(s.takeCellVerdict(ctx, verdict)) {
@@ -91,14 +94,14 @@ func (s *service) floorAt(floor uint64) *pb.RaiseFloorRequest {
 	return &pb.RaiseFloorRequest{LifeUnixMs: s.machine.Stats().Life, Version: floor, Revoked: s.machine.AllRevoked(), ConvictionsVersion: s.machine.SyncVersion()}
 }
 
-// raiseFloor returns once the cell has every revocation, and no gateway has its lease on a copy below that version.
-func (s *service) raiseFloor(ctx context.Context, floor uint64) error {
+// raiseFloor returns once a cell has every revocation, and no gateway has its lease on a copy below that version.
+func (s *service) raiseFloor(ctx context.Context, cell uint32, floor uint64) error {
 	r := s.floorAt(floor)
 	if r == nil {
 		return nil
 	}
-	if _, err := s.leader.Cell.RaiseFloor(ctx, r); err != nil {
-		return unconfirmedError{"the change is made, but the cell has not confirmed it, and its gateways may act on what they knew before", deadlines.MoneyOutage}
+	if _, err := s.cellService(cell).RaiseFloor(ctx, r); err != nil {
+		return errCellUnconfirmed(cell)
 	}
 	return nil
 }
@@ -110,14 +113,16 @@ func (s *service) awaitCellOrders(ctx context.Context, r *pb.UpdateChannelReques
 	}
 	ctx, cancel := context.WithTimeout(ctx, briefTimeout)
 	defer cancel()
-	if _, err := s.leader.Cell.RaiseFloor(ctx, &pb.RaiseFloorRequest{AwaitsOrders: true}); err != nil {
-		return errors.New("the cell has not said whether it holds a suspension")
-	}
-	return nil
+	return inEach(s.machine.CellsOfChannel(r.Name), func(cell uint32) error {
+		if _, err := s.cellService(cell).RaiseFloor(ctx, &pb.RaiseFloorRequest{AwaitsOrders: true}); err != nil {
+			return errors.New("the channel's cell has not said whether it holds a suspension")
+		}
+		return nil
+	})
 }
 
-// briefCell tells the cell of the money group's life, and of each revocation and conviction, whatever becomes of the call that made it.
-func (s *service) briefCell(ctx context.Context) {
+// briefCell tells a cell of the money group's life, and of each revocation and conviction, whatever becomes of the call that made it.
+func (s *service) briefCell(ctx context.Context, cell uint32) {
 	var told *pb.RaiseFloorRequest
 	pace.Repeat(ctx, briefEvery, func() {
 		if !s.node.Status(moneyGroup).Leading || !s.machine.Dates().Settled {
@@ -138,7 +143,7 @@ func (s *service) briefCell(ctx context.Context) {
 		}
 		ctx, cancel := context.WithTimeout(ctx, briefTimeout)
 		defer cancel()
-		if _, err := s.leader.Cell.RaiseFloor(ctx, news); err == nil {
+		if _, err := s.cellService(cell).RaiseFloor(ctx, news); err == nil {
 			told = proto.CloneOf(news)
 		}
 	})

@@ -23,7 +23,11 @@ const maxVerdictsPerRead = 32
 
 func (s *service) newCellServer(machine *cell.Machine) *cell.Server {
 	return cell.NewServer(cell.Config{
-		Node: s.node, Machine: machine, Date: s.playlists.Date, Report: s.leader.Reports.ReportCell, Control: s.playlists.Control,
+		Node: s.node, Machine: machine, Date: s.playlists.Date, Control: s.playlists.Control,
+		Report: func(ctx context.Context, r *pb.ReportCellRequest) (*pb.ReportCellResponse, error) {
+			r.CatalogLifeUnixMs = s.catalogLife()
+			return s.moneyGroup.Reports.ReportCell(ctx, r)
+		},
 		Active: func() bool { return machine.Mark() != nil || s.machine.ActiveVersion() >= version.V8 },
 	})
 }
@@ -71,7 +75,7 @@ func (s *service) FileVerdict(ctx context.Context, r *pb.ConvictRequest) (*pb.Fi
 	return &pb.FileVerdictResponse{}, s.cell.Ban(ctx, conviction, r)
 }
 
-// StopChannel knows the channel from this node's replica of the money group, however far behind that is.
+// StopChannel knows the channel from this node's replica of the money group, or its mirror, however far behind that is.
 func (s *service) StopChannel(ctx context.Context, r *pb.UpdateChannelRequest) (*pb.ListChannelsResponse, error) {
 	if !client.OnlyStops(r) || r.RequestId == "" {
 		return nil, money.Refuse(money.Invalid, "the cell takes only staff's orders to end or suspend a channel, with a request_id")
@@ -85,6 +89,9 @@ func (s *service) StopChannel(ctx context.Context, r *pb.UpdateChannelRequest) (
 		return nil, err
 	}
 	channel := proto.CloneOf(reply.Channels[0])
+	if !s.hasChannel(channel) {
+		return nil, money.Refuse(money.Unknown, "channel %q is not in cell %d", r.Name, s.network.Cell())
+	}
 	account, err := s.machine.Account(caller, channel.Account)
 	if err != nil {
 		return nil, err
@@ -107,7 +114,17 @@ func (s *service) RaiseFloor(ctx context.Context, r *pb.RaiseFloorRequest) (*pb.
 	if slices.ContainsFunc(r.Convictions, func(c *pb.Conviction) bool { return len(c.Worker) != len(proof.Key{}) }) {
 		return nil, money.Refuse(money.Invalid, "a conviction names no worker")
 	}
-	return &pb.RaiseFloorResponse{}, s.cell.RaiseFloor(ctx, r)
+	if r.LifeUnixMs == 0 {
+		return &pb.RaiseFloorResponse{}, s.cell.RaiseFloor(ctx, r)
+	}
+	err := s.awaitMirror(ctx, r.LifeUnixMs, 0)
+	if err == nil {
+		err = s.cell.RaiseFloor(ctx, r)
+	}
+	if err == nil { // A cell's own nodes judge keys by their mirror too.
+		err = s.awaitMirror(ctx, r.LifeUnixMs, r.ConvictionsVersion)
+	}
+	return &pb.RaiseFloorResponse{}, err
 }
 
 func (s *service) ListRevokedInCell(context.Context, *pb.ListRevokedRequest) (*pb.ListRevokedResponse, error) {

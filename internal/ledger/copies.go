@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
@@ -25,9 +26,25 @@ const (
 )
 
 // gatewayCopies is what this node has heard of the gateways' copies while it has led.
-type gatewayCopies struct{ witness.Tally }
+// Each cell's gateways vouch only for each other, so each has a tally of its own. Its zero value is ready.
+type gatewayCopies struct{ byCell sync.Map }
 
-func (g *gatewayCopies) lead(term uint64) { g.Lead(time.Now(), term) }
+// lead notes that this node leads in a term, and returns a cell's tally.
+func (g *gatewayCopies) lead(cell uint32, term uint64) *witness.Tally {
+	stored, ok := g.byCell.Load(cell)
+	if !ok {
+		stored, _ = g.byCell.LoadOrStore(cell, new(witness.Tally))
+	}
+	tally := stored.(*witness.Tally)
+	tally.Lead(time.Now(), term)
+	return tally
+}
+
+func (g *gatewayCopies) leadAll(cells []uint32, term uint64) {
+	for _, cell := range cells {
+		g.lead(cell, term)
+	}
+}
 
 // An unconfirmedError says who may not know of a change which is made, and for how long they can go on without the money group.
 type unconfirmedError struct {
@@ -45,39 +62,38 @@ func (s *service) noteRead(name string, r *pb.SyncRequest) {
 	if read.Left = len(r.LeavingRun) > 0; read.Left && s.machine.HasSuccessor(read.Address, r.LeavingRun) {
 		return
 	}
-	s.copies.lead(s.node.Status(moneyGroup).Term)
-	s.copies.Note(time.Now(), read)
+	s.copies.lead(r.Cell, s.node.Status(moneyGroup).Term).Note(time.Now(), read)
 }
 
-// awaitLeases follows a commit. It returns once each gateway has that, or holds a lapsed copy.
+// awaitLeases follows a commit. It returns once each gateway of these cells has that, or holds a lapsed copy.
 // That is enough for all that a gateway does only under a lease: admitting, dispatching, and serving recordings.
-func (s *service) awaitLeases(ctx context.Context) error {
-	version, recent := s.machine.SyncVersion(), s.machine.RecentLinkAddresses()
-	return s.awaitCopies(ctx, version, recent, func() []string { return nil })
+func (s *service) awaitLeases(ctx context.Context, cells []uint32) error {
+	version := s.machine.SyncVersion()
+	return inEach(cells, func(number uint32) error { return s.awaitCopies(ctx, number, version, false) })
 }
 
 // awaitTakedown is awaitLeases for what a gateway also does in an outage: serving listed segments, and taking keys.
-func (s *service) awaitTakedown(ctx context.Context, version uint64) error {
-	recent := s.machine.RecentLinkAddresses()
-	return s.awaitCopies(ctx, version, recent, func() []string {
-		return s.copies.Unconfirmed(time.Now(), version, recent, s.machine.Witnesses())
-	})
+func (s *service) awaitTakedown(ctx context.Context, cells []uint32, version uint64) error {
+	return inEach(cells, func(number uint32) error { return s.awaitCopies(ctx, number, version, true) })
 }
 
-// awaitCopies waits for the leases of both groups, and until no gateway is unaware.
+// awaitCopies waits for the leases that a cell's gateways have from both groups, and for a takedown until none of them is unaware.
 // The cell's floor rises early in the wait for a silent gateway, so that the rest of it needs no ledger node but this one.
-func (s *service) awaitCopies(ctx context.Context, version uint64, recent []string, unaware func() []string) error {
-	s.copies.lead(s.node.Status(moneyGroup).Term)
+func (s *service) awaitCopies(ctx context.Context, number uint32, version uint64, isTakedown bool) error {
+	copies, recent := s.copies.lead(number, s.node.Status(moneyGroup).Term), s.machine.RecentLinkAddresses(number)
 	ctx, cancel := context.WithTimeout(ctx, confirmLimit)
 	defer cancel()
-	leased := func() []string { return s.copies.Leased(time.Now(), version, recent) }
+	leased := func() []string { return copies.Leased(time.Now(), version, recent) }
 	headStart, stop := context.WithTimeout(ctx, cell.FloorDelay)
 	defer stop()
 	_ = awaitGateways(headStart, leased) // Those that are still behind are waited for below.
-	if err := s.raiseFloor(ctx, version); err != nil {
+	if err := s.raiseFloor(ctx, number, version); err != nil {
 		return err
 	}
-	return awaitGateways(ctx, func() []string { return slices.Concat(leased(), unaware()) })
+	if !isTakedown {
+		return awaitGateways(ctx, leased)
+	}
+	return awaitGateways(ctx, func() []string { return copies.Unconfirmed(time.Now(), version, recent, s.machine.Witnesses(number)) })
 }
 
 // awaitGateways waits until behind returns no link address.
@@ -91,15 +107,15 @@ func awaitGateways(ctx context.Context, behind func() []string) error {
 	return nil
 }
 
-// updateWitnesses keeps the list in step with the gateways that read the ledger.
-func (s *service) updateWitnesses(ctx context.Context) {
+// updateWitnesses keeps a cell's list in step with those of its gateways that read the ledger.
+func (s *service) updateWitnesses(ctx context.Context, number uint32) {
 	pace.Repeat(ctx, listPoll, func() {
 		status := s.node.Status(moneyGroup)
 		if !status.Leading || !s.machine.StoresWitnesses() {
 			return
 		}
-		s.copies.lead(status.Term)
-		if next := s.copies.NextList(time.Now(), s.machine.Witnesses()); next != nil {
+		if next := s.copies.lead(number, status.Term).NextList(time.Now(), s.machine.Witnesses(number)); next != nil {
+			next.Cell = number
 			if _, err := s.propose(ctx, &moneyv1.Command{Change: &moneyv1.Command_SetWitnesses{SetWitnesses: next}}); err != nil {
 				slog.Debug("the list of witnesses is unchanged", "error", err)
 			}

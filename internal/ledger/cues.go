@@ -5,6 +5,7 @@ import (
 	"errors"
 	"strings"
 
+	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	playlistv1 "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/money"
@@ -21,6 +22,9 @@ const (
 )
 
 func (s *service) PostCue(ctx context.Context, r *pb.PostCueRequest) (*pb.PostCueResponse, error) {
+	if s.isOwnCell() {
+		return s.postCueFromMoneyGroup(ctx, r)
+	}
 	listed, err := optimistic(ctx, s, func() (*pb.ListChannelsResponse, error) {
 		if err := money.CheckName("channel", r.Channel); err != nil {
 			return nil, err
@@ -39,8 +43,28 @@ func (s *service) PostCue(ctx context.Context, r *pb.PostCueRequest) (*pb.PostCu
 		return nil, money.Refuse(money.Unmet, "metadata and ad breaks need version %d; finalize the network's upgrade first", version.V8)
 	case len(channel.Delegation) == 0:
 		return nil, money.Refuse(money.Unmet, "channel %q takes only what its publisher has signed; have its encoder send ID3 or SCTE-35", r.Channel)
+	case channel.Cell != 0:
+		reply, err := s.leader.InCell(channel.Cell).CellNodes().PostCue(ctx, r)
+		return reply, relayed(err)
 	}
-	err = s.playlists.Post(ctx, r.Channel, &playlistv1.Post{Id: r.Id, Cue: playview.CueProto(cue), CreationId: channel.CreationId})
+	return s.post(ctx, channel, r.Id, cue)
+}
+
+// postCueFromMoneyGroup takes a post whose caller and channel that group has checked.
+func (s *service) postCueFromMoneyGroup(ctx context.Context, r *pb.PostCueRequest) (*pb.PostCueResponse, error) {
+	listed, err := s.machine.Channels(&moneyv1.Caller{Admin: true}, &pb.ListChannelsRequest{Name: r.Channel})
+	if err != nil {
+		return nil, money.Refuse(money.Unmet, "%v", playview.ErrOffAir) // It is only moments old.
+	}
+	cue, err := cueOf(r)
+	if err != nil {
+		return nil, err
+	}
+	return s.post(ctx, listed.Channels[0], r.Id, cue)
+}
+
+func (s *service) post(ctx context.Context, channel *pb.Channel, id uint64, cue proof.Cue) (*pb.PostCueResponse, error) {
+	err := s.playlists.Post(ctx, channel.Name, &playlistv1.Post{Id: id, Cue: playview.CueProto(cue), CreationId: channel.CreationId})
 	if refusal, refused := errors.AsType[playview.Refusal](err); refusal == playview.ErrTooManyPosts {
 		return nil, money.Refuse(money.Full, "%v", refusal)
 	} else if refused {

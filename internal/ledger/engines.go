@@ -14,7 +14,7 @@ func (s *service) ApproveEngine(ctx context.Context, r *pb.ApproveEngineRequest)
 func (s *service) RetireEngine(ctx context.Context, r *pb.RetireEngineRequest) (*pb.Engine, error) {
 	retired, err := change[*pb.Engine](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_RetireEngine{RetireEngine: r}})
 	if err == nil {
-		err = s.awaitLeases(ctx)
+		err = s.awaitLeases(ctx, s.machine.Cells())
 	}
 	return retired, err
 }

@@ -40,7 +40,7 @@ func (f *forgetter) step() {
 }
 
 func (s *service) forgetChannels(ctx context.Context) {
-	f := forgetter{forgetting: s.machine.Forgetting, forget: s.playlists.Forget, propose: func(cmd *moneyv1.Forget) {
+	f := forgetter{forgetting: s.machine.Forgetting, forget: s.forgetEverywhere, propose: func(cmd *moneyv1.Forget) {
 		if _, err := s.propose(ctx, &moneyv1.Command{Change: &moneyv1.Command_Forget{Forget: cmd}}); err != nil {
 			slog.Debug("no channels forgotten", "error", err) // Only the leader can.
 		}

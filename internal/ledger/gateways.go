@@ -49,6 +49,7 @@ func (s *service) Sync(ctx context.Context, r *pb.SyncRequest) (*pb.SyncResponse
 	reply, err := current(ctx, s, func() (*pb.SyncResponse, error) {
 		if peer.Role == proof.RoleGateway {
 			s.noteRead(peer.Name, r)
+			s.playlists.HearDate(peer.Name, r.UnixMs)
 		}
 		return s.machine.Sync(r)
 	})
@@ -64,7 +65,9 @@ func (s *service) Sync(ctx context.Context, r *pb.SyncRequest) (*pb.SyncResponse
 	if r.Version > 0 {
 		reply.Convictions = s.heldConvictions(reply.Workers)
 	}
-	reply.Disputes = s.disputeNews(r.Disputes)
+	if r.Cell == 0 { // Any other cell has its own disputes.
+		reply.Disputes = s.disputeNews(r.Disputes)
+	}
 	return reply, nil
 }
 
@@ -117,7 +120,7 @@ func (s *service) Report(ctx context.Context, r *pb.ReportRequest) (*pb.ReportRe
 	reply, err := change[*pb.ReportResponse](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_Report{Report: r}})
 	if err == nil {
 		s.voids.note(peerOf(ctx).Name, r.GetUnsettled())
-		reply.StandbyHandedOver = s.machine.StandbyHandedOver()
+		reply.StandbyHandedOver = s.machine.StandbyHandedOver(s.machine.CellOfRun(peerOf(ctx).Name, r.Run))
 	}
 	return reply, err
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"path"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -62,6 +61,7 @@ var callers = map[string][]proof.Role{
 	api.LedgerServiceJoinWorkerProcedure:         owner,
 	api.LedgerServiceRetireWorkerProcedure:       owner,
 	api.LedgerServiceSetOperatorKeyProcedure:     admin,
+	api.LedgerServiceSetOperatorCellsProcedure:   admin,
 	api.LedgerServiceListWithdrawalsProcedure:    admin,
 	api.LedgerServiceCancelWithdrawalProcedure:   admin,
 	api.LedgerServicePollProcedure:               worker,
@@ -107,10 +107,13 @@ var callers = map[string][]proof.Role{
 	api.CellServiceRaiseFloorProcedure:        {proof.RoleLedger},
 	api.CellServiceListRevokedInCellProcedure: {proof.RoleLedger, proof.RoleRecorder},
 	api.CellServiceAwaitCellArchiveProcedure:  {proof.RoleLedger},
-	api.ReportServiceReportCellProcedure:      {proof.RoleLedger},
+	api.CellServiceReleaseChannelProcedure:    moneyNode,
+	api.CellServiceAdoptChannelProcedure:      moneyNode,
+	api.ReportServiceReportCellProcedure:      {proof.RoleLedger, proof.RoleCell},
+	api.ReportServiceReadCatalogProcedure:     cellNode,
 
 	api.CellStandbyServiceUseStandbyProcedure:       gateway,
-	api.StandbyFundsServiceExchangeStandbyProcedure: {proof.RoleLedger},
+	api.StandbyFundsServiceExchangeStandbyProcedure: {proof.RoleLedger, proof.RoleCell},
 
 	api.RecorderServiceFollowProcedure:           {proof.RoleRecorder},
 	api.RecorderServiceListRecordersProcedure:    {proof.RoleGateway, proof.RoleAdmin},
@@ -174,11 +177,12 @@ func (s *service) intercept(next connect.UnaryFunc) connect.UnaryFunc {
 		if seen, err := strconv.ParseUint(request.Header().Get(client.VersionHeader), 10, 64); err == nil {
 			ctx = context.WithValue(ctx, seenKey{}, &seen)
 		}
-		if role, roles := peerOf(ctx).Role, callers[procedure]; !slices.Contains(roles, role) {
-			err = money.Refuse(money.Denied, "%s needs a key with one of the roles %v, and this key's is %v", method, roles, role)
-		} else if err = awaitTurn(ctx, procedure); err == nil {
+		if err = s.checkRole(peerOf(ctx), procedure); err == nil {
+			err = awaitTurn(ctx, procedure)
+		}
+		if err == nil {
 			s.awaitLeader(ctx, groupOf(procedure), request.Header())
-			if err = s.checkKey(ctx, keyCheckOf(procedure)); err == nil {
+			if err = s.checkKey(ctx, s.keyCheckOf(procedure)); err == nil {
 				response, err = next(ctx, request)
 			}
 		}
@@ -204,6 +208,9 @@ func groupOf(procedure string) raft.GroupID {
 func coded(err error) *connect.Error {
 	if refusal, ok := errors.AsType[*money.Refusal](err); ok {
 		return connect.NewError(refusal.Reason.Code(), err)
+	}
+	if refusal, ok := errors.AsType[relayedError](err); ok {
+		return refusal.answer
 	}
 	if unseen, ok := errors.AsType[*money.Unseen](err); ok {
 		answer := connect.NewError(connect.CodeAborted, err)

@@ -75,6 +75,7 @@ func TestEveryMethodRefusesEveryWrongKey(t *testing.T) {
 		"JoinWorker":         {"operator", &pb.JoinWorkerRequest{Operator: "op", Worker: worker}},
 		"RetireWorker":       {"operator", &pb.RetireWorkerRequest{Worker: worker}},
 		"SetOperatorKey":     {"admin", &pb.SetOperatorKeyRequest{Operator: "op"}},
+		"SetOperatorCells":   {"admin", &pb.SetOperatorCellsRequest{Operator: "op"}},
 		"ListWithdrawals":    {"admin", &pb.ListWithdrawalsRequest{Account: "acme"}},
 		"CancelWithdrawal":   {"admin", &pb.CancelWithdrawalRequest{Account: "acme"}},
 		"Poll":               {"worker referee", &pb.PollRequest{}},

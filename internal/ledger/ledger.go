@@ -76,7 +76,7 @@ func run(ctx context.Context, cfg Config) error {
 	if err := s.openArchive(cfg); err != nil {
 		return fmt.Errorf("ledger.archive: %w", err)
 	}
-	machine.Hook(money.Hooks{Applied: s.archive.Append, Unlocked: logUnlocked, Order: controls.add, Ending: controls.ending, Access: controls.setAccess})
+	machine.Hook(money.Hooks{Cell: network.Cell(), Applied: s.archive.Append, Unlocked: logUnlocked, Order: controls.add, Ending: controls.ending, Access: controls.setAccess})
 	cellMachine := cell.New()
 	cellMachine.Hooks = cell.Hooks{Applied: s.archive.AppendCell, Jumped: s.archive.CellJumped}
 	playlists.OnDelivered, playlists.ActiveVersion = s.archiveDelivered, machine.ActiveVersion
@@ -107,6 +107,7 @@ func run(ctx context.Context, cfg Config) error {
 	s.edits.paidUntil = map[string]time.Time{}
 	s.roster = roster.New()
 	s.leader, s.revocations.List = client.New(network, id), s.listRevoked
+	s.moneyGroup = s.leader.InCell(0).CellNodes()
 	defer s.leader.Close()
 	s.cell = s.newCellServer(cellMachine)
 	s.port = transport.NewServer(s.trust)
@@ -147,10 +148,7 @@ func run(ctx context.Context, cfg Config) error {
 		s.runEvidenceRecords(ctx)
 		return nil
 	})
-	go s.forgetChannels(ctx)
-	go s.updateWitnesses(ctx)
 	go s.cell.Run(ctx)
-	go s.briefCell(ctx)
 	go s.exchangeStandby(ctx)
 	s.trimFeeds()
 	go pace.Repeat(ctx, roster.CallEvery, s.trimFeeds)
@@ -163,6 +161,15 @@ func run(ctx context.Context, cfg Config) error {
 			node.Protocol(), playlists.Protocol(), s.withKeyCheck(playlists.InspectProtocol()))
 	})
 	tasks.Go(func() error {
+		if s.isOwnCell() {
+			go pace.Repeat(ctx, forgetEvery, s.forgetInCell)
+			s.runMirror(ctx)
+			return nil
+		}
+		go s.forgetChannels(ctx)
+		go s.forEachCell(ctx, s.updateWitnesses)
+		go s.forEachCell(ctx, s.briefCell)
+		go s.forEachCell(ctx, s.moveOutOf)
 		s.found(ctx, cfg.Dir)
 		runRounds(ctx, machine, s.proposeRound)
 		return nil
@@ -186,6 +193,13 @@ func loadKeys(cfg Config) (*identity.Network, *identity.Identity, *proof.Signer,
 	network, err := identity.LoadNetwork(cfg.Network)
 	if err != nil {
 		return nil, nil, nil, err
+	}
+	if id, err := identity.LoadAs(cfg.Key, network.Key, proof.RoleCell); err == nil {
+		number := identity.CellOf(id.Certificate.Name)
+		if id.CellKey == nil || number == 0 {
+			return nil, nil, nil, fmt.Errorf("ledger.key: %s lacks its cell's secret; issue it again", cfg.Key)
+		}
+		return network.OfCell(number), id, id.CellKey, network.CheckCell(number)
 	}
 	id, err := identity.LoadAs(cfg.Key, network.Key, proof.RoleLedger)
 	if err != nil {
@@ -219,7 +233,9 @@ func (s *service) serving() error {
 	if err := s.groupsServe(); err != nil {
 		return err
 	}
-	if s.machine.Stats().RoundMs == 0 {
+	if s.machine.Stats().RoundMs == 0 && s.isOwnCell() {
+		return s.errNoCatalog()
+	} else if s.machine.Stats().RoundMs == 0 {
 		return errors.New("the ledger has no rules yet")
 	}
 	if !s.hasCopied() {

@@ -53,7 +53,7 @@ func (s *service) CreateSigningKey(ctx context.Context, r *pb.CreateSigningKeyRe
 func (s *service) RevokeSigningKey(ctx context.Context, r *pb.RevokeSigningKeyRequest) (*pb.SigningKey, error) {
 	key, err := change[*pb.SigningKey](ctx, s, &moneyv1.Command{Caller: &moneyv1.Caller{Tenant: r.AsTenant}, Change: &moneyv1.Command_RevokeSigningKey{RevokeSigningKey: r}})
 	// A caller who tries again, and hears that the key is gone, takes it for revoked too.
-	if err := s.controls.await(ctx, ""); err != nil {
+	if err := s.awaitControls(ctx, s.machine.CellsOfAccount(r.Account), ""); err != nil {
 		return nil, err
 	}
 	return key, err

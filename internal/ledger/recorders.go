@@ -64,6 +64,10 @@ func (s *service) noteStore(ctx context.Context, r *pb.Recorder) {
 	if !s.node.Status(moneyGroup).Leading || !s.machine.WouldNoteStore(r.StoreId, r.Store) {
 		return
 	}
+	if s.isOwnCell() {
+		s.mirror.store.Store(r)
+		return
+	}
 	ctx, cancel := context.WithTimeout(ctx, roster.CallEvery)
 	defer cancel()
 	store := &moneyv1.RecordingStore{Id: r.StoreId, Locations: []string{r.Store}}

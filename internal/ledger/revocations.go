@@ -32,11 +32,12 @@ func (s *service) Revoke(ctx context.Context, r *pb.Holder) (*pb.Holder, error) 
 	}
 	ctx, cancel := context.WithTimeout(ctx, confirmLimit)
 	defer cancel()
-	if err := s.raiseFloor(ctx, 0); err != nil { // The cell's list is used too.
+	cells := s.machine.Cells()
+	if err := inEach(cells, func(cell uint32) error { return s.raiseFloor(ctx, cell, 0) }); err != nil { // Their lists are used too.
 		return nil, err
 	}
 	committed := time.Now()
-	if err := s.awaitTakedown(ctx, s.machine.SyncVersion()); err != nil {
+	if err := s.awaitTakedown(ctx, cells, s.machine.SyncVersion()); err != nil {
 		return nil, err
 	}
 	pace.Sleep(ctx, client.RevocationLease-time.Since(committed))
@@ -66,7 +67,10 @@ const (
 	byLeadersListIfAny
 )
 
-func keyCheckOf(procedure string) keyCheck {
+func (s *service) keyCheckOf(procedure string) keyCheck {
+	if s.isOwnCell() && procedure == api.LedgerServicePostCueProcedure { // The money group has checked who posts.
+		return byLeadersList
+	}
 	how, listed := keyChecks[procedure]
 	if !listed && groupOf(procedure) == cell.Group {
 		return byCellReadIndex
@@ -88,6 +92,10 @@ var keyChecks = map[string]keyCheck{
 	api.LedgerServiceKeepEvidenceProcedure:       byLeadersList,
 	api.LedgerServiceAwaitArchiveProcedure:       byLeadersList,
 	api.CellServiceAwaitCellArchiveProcedure:     byLeadersList,
+	api.CellServiceAwaitControlsProcedure:        byLeadersList,
+	api.CellServiceDescribeChannelsProcedure:     byLeadersList,
+	api.CellServiceReleaseChannelProcedure:       byLeadersList,
+	api.CellServiceAdoptChannelProcedure:         byLeadersList,
 	api.LedgerServiceGetEvidenceProcedure:        byLeadersList,
 	api.LibraryServiceAnnounceRecordingProcedure: byLeadersList,
 	api.LibraryServiceConfirmWithdrawalProcedure: byLeadersList,

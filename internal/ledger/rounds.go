@@ -11,7 +11,6 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
-	"github.com/tombola-live/tombola/proof"
 )
 
 // found returns once the ledger has rules, which this node proposes if it is the first to lead.
@@ -63,10 +62,7 @@ func (s *service) proposeRound(ctx context.Context, draw *pb.Draw) {
 			return
 		}
 	}
-	// A node can lead before it has copied the disputes that it lost, and then anybody may be accused.
-	known := s.hasDisputes()
-	accused := s.disputes.Accused()
-	draw.Accused = s.machine.Retiring(func(worker proof.Key) bool { return !known || accused[worker] })
+	draw.Accused = s.machine.Retiring(s.accused())
 	cmd := &moneyv1.Command{UnarchivedFrom: s.archives.Saved() + 1, Change: &moneyv1.Command_Draw{Draw: draw}}
 	if _, err := s.propose(ctx, cmd); err != nil {
 		slog.Debug("round not drawn", "round", draw.Round, "error", err)

@@ -3,6 +3,7 @@ package ledger
 import (
 	"context"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -31,7 +32,8 @@ type service struct {
 	dir      string
 	location zones.Location
 
-	name      string
+	name string
+	// network is as this node's cell sees it. secret is the network's key, or on a cell's own nodes that cell's.
 	network   *identity.Network
 	secret    *proof.Signer
 	node      *raft.Node
@@ -56,7 +58,12 @@ type service struct {
 	copies        gatewayCopies
 	revocations   client.Revocations
 	// leader is only for small calls, so that they never wait behind evidence.
-	leader *client.Client
+	// It calls this node's own cluster. moneyGroup is the same on the ledger's nodes.
+	leader, moneyGroup *client.Client
+	mirror             mirror
+	cellNews           cellNews
+	// cellKeys has the public key of each cell, by its number.
+	cellKeys sync.Map
 	// disk is the folder's.
 	disk, archiveDisk atomic.Pointer[vfs.DiskUsage]
 	archiveSharesDisk bool
@@ -73,7 +80,7 @@ func callerOf(ctx context.Context) *moneyv1.Caller {
 	return caller
 }
 
-// sign returns a statement of the network's.
+// sign returns a statement of the network's, or a standby book of a cell's.
 func (s *service) sign(statement proof.Statement) []byte {
 	s.secret.Sign(s.network.Key, statement)
 	return canon.Marshal(statement)
@@ -113,7 +120,7 @@ func (s *service) propose(ctx context.Context, cmd *moneyv1.Command) (proto.Mess
 	select {
 	case result := <-done:
 		if result.Err == nil {
-			s.copies.lead(term)
+			s.copies.leadAll(s.machine.Cells(), term)
 		}
 		if result.Decision != nil {
 			slog.Info("ledger change", "change", money.Describe(cmd))

@@ -53,14 +53,22 @@ func (s *service) UseStandby(ctx context.Context, r *pb.UseStandbyRequest) (*pb.
 // exchangeStandby runs on every node, and acts while that leads the cell.
 func (s *service) exchangeStandby(ctx context.Context) {
 	standby.Exchanger{
-		State: &s.cell.Machine.Standby, Propose: s.cell.ProposeStandby, Call: s.leader.StandbyFunds.ExchangeStandby,
+		State: &s.cell.Machine.Standby, Propose: s.cell.ProposeStandby,
+		Call: func(ctx context.Context, r *pb.ExchangeStandbyRequest) (*pb.ExchangeStandbyResponse, error) {
+			r.CatalogLifeUnixMs = s.catalogLife()
+			return s.moneyGroup.StandbyFunds.ExchangeStandby(ctx, r)
+		},
 		Leading: func() bool { return s.cell.Leading() && s.cell.Active() },
 	}.Run(ctx)
 }
 
 // ExchangeStandby is the money group's.
 func (s *service) ExchangeStandby(ctx context.Context, r *pb.ExchangeStandbyRequest) (*pb.ExchangeStandbyResponse, error) {
-	plan, err := s.machine.PlanStandby(r, s.withdrawals.byAccount())
+	cell, err := s.callingCell(ctx, r.CatalogLifeUnixMs)
+	if err != nil {
+		return nil, err
+	}
+	plan, err := s.machine.PlanStandby(cell, r, s.withdrawals.byAccount())
 	if err != nil {
 		return nil, err
 	}

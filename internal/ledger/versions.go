@@ -71,7 +71,7 @@ func (s *service) versions() *pb.Versions {
 		}
 	}
 	for _, m := range s.node.Members() {
-		builds[holder{proof.RoleLedger, m.Name}] = transport.Build{}
+		builds[holder{s.network.NodeRole(), m.Name}] = transport.Build{}
 	}
 	for _, name := range s.machine.GatewayNames() {
 		expect(proof.RoleGateway, name)
@@ -89,7 +89,7 @@ func (s *service) versions() *pb.Versions {
 			builds[h] = build
 		}
 	}
-	builds[holder{proof.RoleLedger, s.name}] = transport.Build{Release: version.Release(), Knows: version.Newest, Connected: true}
+	builds[holder{s.network.NodeRole(), s.name}] = transport.Build{Release: version.Release(), Knows: version.Newest, Connected: true}
 	reply := &pb.Versions{Active: s.machine.ActiveVersion()}
 	for _, h := range slices.SortedFunc(maps.Keys(builds), func(a, b holder) int { return cmp.Or(cmp.Compare(a.role, b.role), cmp.Compare(a.name, b.name)) }) {
 		b := builds[h]
@@ -103,5 +103,5 @@ func (s *service) versions() *pb.Versions {
 
 // isOtherNode reports whether a peer is a node of the network, though not of its ledger.
 func (s *service) isOtherNode(peer identity.Peer) bool {
-	return !slices.Contains([]proof.Role{proof.RoleNone, proof.RoleAdmin, proof.RoleLedger}, peer.Role) && !s.machine.Revoked(peer.Role, peer.Name)
+	return !slices.Contains([]proof.Role{proof.RoleNone, proof.RoleAdmin, proof.RoleLedger, s.network.NodeRole()}, peer.Role) && !s.machine.Revoked(peer.Role, peer.Name)
 }

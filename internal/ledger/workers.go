@@ -58,9 +58,13 @@ func (s *service) Poll(ctx context.Context, r *pb.PollRequest) (*pb.PollResponse
 		return nil, &raft.NotLeaderError{}
 	}
 	peer := peerOf(ctx)
-	return optimistic(ctx, s, func() (*pb.PollResponse, error) {
+	reply, err := optimistic(ctx, s, func() (*pb.PollResponse, error) {
 		return s.machine.Poll(peer.Key, peer.Role == proof.RoleReferee, r)
 	})
+	if err == nil {
+		reply.CellKey = s.cellKey(reply.Worker.GetCell())
+	}
+	return reply, err
 }
 
 func (s *service) Redeem(ctx context.Context, r *pb.RedeemRequest) (*pb.Payment, error) {

@@ -142,7 +142,7 @@ func (w *cellWorld) exchange(ctx context.Context, r *v1.ExchangeStandbyRequest) 
 		return away
 	}
 	return retried(ctx, w, away, func() (*v1.ExchangeStandbyResponse, error) {
-		plan, err := w.machine.PlanStandby(proto.CloneOf(r), nil)
+		plan, err := w.machine.PlanStandby(0, proto.CloneOf(r), nil)
 		if err != nil {
 			return nil, err
 		}
@@ -207,7 +207,7 @@ func (g *cellGateway) Lodge(ctx context.Context, r *v1.LodgeRequest) (*v1.LodgeR
 func (g *cellGateway) Report(ctx context.Context, r *v1.ReportRequest) (*v1.ReportResponse, error) {
 	reply, err := callMoney[*v1.ReportResponse](ctx, g, &moneyv1.Command{Change: &moneyv1.Command_Report{Report: r}})
 	if err == nil {
-		reply.StandbyHandedOver = g.w.machine.StandbyHandedOver()
+		reply.StandbyHandedOver = g.w.machine.StandbyHandedOver(0)
 	}
 	return reply, err
 }

@@ -10,6 +10,7 @@ import (
 	cellv1 "github.com/tombola-live/tombola/api/tombola/cell/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/proof"
 )
 
 // This file has the bans and orders that the cell commits by itself, and keeps until the money group has them.
@@ -46,6 +47,18 @@ func (m *Machine) covers(c *pb.Conviction) bool {
 	return slices.ContainsFunc(m.state.Bans, func(b *cellv1.Ban) bool {
 		return bytes.Equal(b.Conviction.Id, c.Id) || b.MoneyVersion == 0 && bytes.Equal(b.Conviction.Worker, c.Worker)
 	})
+}
+
+// UnreportedBans returns the workers whose verdicts the money group may lack.
+func (m *Machine) UnreportedBans() (workers []proof.Key) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	for _, b := range m.state.Bans {
+		if b.MoneyVersion == 0 {
+			workers = append(workers, proof.Key(b.Conviction.Worker))
+		}
+	}
+	return workers
 }
 
 func (m *Machine) indexOfBan(id []byte) int {

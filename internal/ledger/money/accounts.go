@@ -28,7 +28,9 @@ type account struct {
 	*pb.Account
 	// deleted has those of the channels that are, in the order of their last changes.
 	channels, deleted []*pb.Channel
-	withdrawals       int
+	// inOtherCells counts those that are not, in each cell but 0.
+	inOtherCells map[uint32]int
+	withdrawals  int
 	// awaitingCharge is the part of Paid that is neither charged nor refunded yet.
 	awaitingCharge uint64
 	// unpaid holds the orders that make up Arrears, oldest first.

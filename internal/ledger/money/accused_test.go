@@ -15,7 +15,7 @@ func TestABondIsUnlockedOnlyOnceItsWorkerIsNoLongerAccused(t *testing.T) {
 		w.must(as("op"), &pb.RetireWorkerRequest{RequestId: w.id(), Worker: key(name)})
 	}
 	for range 3 * w.rules.UnlockRounds {
-		accused := w.m.Retiring(func(k proof.Key) bool { return k == proof.Key(key("w0")) })
+		accused := w.m.Retiring(func(k proof.Key, _ uint32) bool { return k == proof.Key(key("w0")) })
 		w.must(nil, &pb.Draw{Round: w.round() + 1, Seed: key(w.id()), Accused: accused})
 	}
 	require.Equal(t, []uint64{bond, 0}, []uint64{w.worker("w0").Bond, w.worker("w1").Bond})

@@ -42,16 +42,16 @@ func Reach(k, gateways, workers int) int {
 	return min(max(k, enoughWorkers*gateways/max(workers, 1)), 4*k)
 }
 
-func (s *funds) reach() int {
-	return Reach(int(s.rules.GatewaysPerWorker), len(s.membership.present), s.active)
+func (s *funds) reach(cell uint32) int {
+	return Reach(int(s.rules.GatewaysPerWorker), len(s.membership.presentIn(cell)), s.active[cell])
 }
 
 // countActive runs once a round. Retired and banned keys are kept for ever, and serve no gateway.
 func (s *funds) countActive() {
-	s.active = 0
+	s.active = map[uint32]int{}
 	for _, w := range s.workers {
 		if w.Standing == pb.Worker_STANDING_ACTIVE {
-			s.active++
+			s.active[w.Cell]++
 		}
 	}
 }

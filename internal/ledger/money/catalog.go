@@ -12,6 +12,9 @@ type catalog struct {
 	*common
 	accounts map[string]*account
 	channels map[string]*pb.Channel
+	// channelsIn counts those that are not deleted, by cell. moving has those whose moves have not ended.
+	channelsIn map[uint32]int
+	moving     map[string]*pb.Channel
 	// recordingStore is nil until a recorder has named one, and never changes in place.
 	recordingStore *moneyv1.RecordingStore
 	takedowns      takedowns.Log
@@ -23,5 +26,8 @@ type catalog struct {
 }
 
 func newCatalog(c *common) *catalog {
-	return &catalog{common: c, accounts: map[string]*account{}, channels: map[string]*pb.Channel{}, forgetting: map[string]uint32{}}
+	return &catalog{
+		common: c, accounts: map[string]*account{}, channels: map[string]*pb.Channel{}, forgetting: map[string]uint32{},
+		channelsIn: map[uint32]int{}, moving: map[string]*pb.Channel{},
+	}
 }

@@ -73,6 +73,7 @@ func (s *catalog) createChannel(caller *moneyv1.Caller, c *pb.Channel) (*pb.Chan
 	if old != nil {
 		c.Suspended, c.Ends = old.Suspended, old.Ends // Deleting a channel is no way out of a suspension.
 		c.Recreated = s.since(version7)
+		inheritCell(c, old)
 		s.replaceChannel(old, c)
 	} else {
 		c.Ends = max(c.Ends, s.firstEnds)
@@ -113,6 +114,7 @@ func (s *catalog) addChannel(c *pb.Channel) {
 	if a.channels = append(a.channels, c); c.Deleted {
 		a.deleted = append(a.deleted, c)
 	}
+	s.countChannel(c, 1)
 	s.order(c)
 }
 
@@ -146,6 +148,9 @@ func (s *catalog) updateChannel(caller *moneyv1.Caller, r *pb.UpdateChannelReque
 				s.hooks.Ending(c.Name)
 			}
 		}
+		if r.Cell != nil {
+			askToMove(changed, *r.Cell)
+		}
 		s.dateRecording(c, changed)
 		if r.AdoptCreation != nil {
 			if err := s.adopt(caller, changed, *r.AdoptCreation); err != nil {
@@ -175,6 +180,8 @@ func (s *catalog) replaceChannel(old, changed *pb.Channel) {
 	if changed.Deleted {
 		a.deleted = append(a.deleted, changed)
 	}
+	s.countChannel(old, -1)
+	s.countChannel(changed, 1)
 	a.dropSlatePicture(old, changed)
 	s.dateAccess(old, changed)
 	s.feed.drop(old)

@@ -156,6 +156,9 @@ func (s *splitter) splitChannelUpdate(r *pb.UpdateChannelRequest) {
 	if len(r.Ladder)+proto.Size(rest) > 0 {
 		add(Ordinary, "", &pb.UpdateChannelRequest{Ladder: r.Ladder, Settings: r.Settings, AsTenant: r.AsTenant})
 	}
+	if r.Cell != nil {
+		add(Ordinary, "", &pb.UpdateChannelRequest{Cell: r.Cell})
+	}
 	if r.AdoptCreation != nil {
 		add(Ordinary, "", &pb.UpdateChannelRequest{AdoptCreation: r.AdoptCreation})
 	}

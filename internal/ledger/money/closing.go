@@ -18,7 +18,7 @@ func (s *funds) unsettledRuns() map[proof.Key]uint64 {
 	unsettled := map[proof.Key]uint64{}
 	for _, g := range s.membership.gateways {
 		for _, run := range g.incarnations {
-			if run.Unsettled > 0 && (bytes.Equal(run.Start.Run, g.Run) || s.round-run.Heard <= supersededAfter || s.cellIsBehind()) {
+			if run.Unsettled > 0 && (bytes.Equal(run.Start.Run, g.Run) || s.round-run.Heard <= supersededAfter || s.cellIsBehind(run.Start.Cell)) {
 				unsettled[proof.Key(run.Start.Run)] = run.Unsettled
 			}
 		}
@@ -32,7 +32,7 @@ func (s *funds) awaitVoids(b *book, unsettled map[proof.Key]uint64) bool {
 		return false
 	}
 	from, open := unsettled[proof.Key(b.Run)]
-	open = open && from <= b.Draw || b.HandedOver > 0 && s.cellIsBehind()
+	open = open && from <= b.Draw || b.HandedOver > 0 && s.sellerIsBehind(b)
 	if !open || s.round >= b.closesAt()+VoidRounds(s.rules) {
 		return false
 	}

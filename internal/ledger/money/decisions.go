@@ -46,7 +46,7 @@ func CommandOf(d *moneyv1.Decision) *moneyv1.Command {
 func operatorNamed(cmd *moneyv1.Command) string {
 	return cmp.Or(
 		cmd.GetFundOperator().GetOperator(), cmd.GetWithdrawEarnings().GetOperator(),
-		cmd.GetSetOperatorKey().GetOperator(), cmd.GetCancelWithdrawal().GetOperator(),
+		cmd.GetSetOperatorKey().GetOperator(), cmd.GetCancelWithdrawal().GetOperator(), cmd.GetSetOperatorCells().GetOperator(),
 	)
 }
 

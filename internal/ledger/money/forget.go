@@ -97,6 +97,7 @@ func (s *catalog) dropRecords(channels []*pb.Channel) {
 		dropped[c], s.forgetting[c.Name] = true, c.Ends+a.Ends+1
 		s.firstEnds, s.forgottenVersion = max(s.firstEnds, s.forgetting[c.Name]), max(s.forgottenVersion, s.feed.versionOf(c))
 		s.feed.drop(c)
+		s.countChannel(c, -1)
 		delete(s.channels, c.Name)
 		delete(s.requests, creationsOf(c))
 		if s.hooks.Order != nil {

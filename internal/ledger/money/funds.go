@@ -24,8 +24,8 @@ type funds struct {
 
 	operators map[string]*operator
 	workers   map[proof.Key]*worker
-	// active is how many workers were so at the last round. Only reads may depend on it.
-	active int
+	// active is how many workers were so at the last round, by cell. Only reads may depend on it.
+	active map[uint32]int
 
 	books map[ticket.BookID]*book
 	// due files each book under the next round in which something happens to it.
@@ -36,8 +36,8 @@ type funds struct {
 	// held lists the convictions whose bonds are held. All holds are equally long, so the first ends first.
 	held     []*pb.Conviction
 	convicts map[string]*moneyv1.Convict
-	// standby is nil until the cell's first exchange.
-	standby *moneyv1.Standby
+	// standbys has each cell's from its first exchange.
+	standbys map[uint32]*moneyv1.Standby
 	// debtors points to each debt, by its record's scope.
 	debtors map[string]*uint64
 }
@@ -52,6 +52,7 @@ func newFunds(c *common, accounts map[string]*account, membership *membership) *
 		books:     map[ticket.BookID]*book{},
 		due:       map[uint64][]*book{},
 		convicts:  map[string]*moneyv1.Convict{},
+		standbys:  map[uint32]*moneyv1.Standby{},
 		debtors:   map[string]*uint64{},
 	}
 }

@@ -68,7 +68,7 @@ func checkAddresses(r *pb.StartRunRequest) error {
 }
 
 func (s *membership) startIncarnation(name string, r *pb.StartRunRequest) error {
-	if err := cmp.Or(s.checkNewKey("run", r.Run), checkAddresses(r)); err != nil {
+	if err := cmp.Or(s.checkNewKey("run", r.Run), checkAddresses(r), s.checkCell(r.Cell)); err != nil {
 		return err
 	}
 	g := s.gateways[name]
@@ -106,6 +106,7 @@ func (s *membership) announce(g *gateway, start *pb.StartRunRequest) {
 	g.Run, g.LinkAddress, g.Url, g.Absent = start.Run, start.LinkAddress, start.Url, false
 	g.RtmpPort, g.SrtPort, g.RtmpsPort = start.RtmpPort, start.SrtPort, start.RtmpsPort
 	g.IngestHost, g.CdnUrl, g.HttpsUrl = start.IngestHost, start.CdnUrl, start.HttpsUrl
+	g.Cell = start.Cell
 	s.markPresent(g.Name)
 	s.feed.touch(g.Gateway)
 }
@@ -116,12 +117,12 @@ func (s *membership) markPresent(name string) {
 	}
 }
 
-// markAbsentees counts no silence from before the round in which the cell was last cut off.
-func (s *membership) markAbsentees(cutOff uint64) {
+// markAbsentees counts no silence from before the round in which a gateway's cell was last cut off.
+func (s *membership) markAbsentees(cutOff map[uint32]uint64) {
 	limit := roundsIn(s.rules, absentAfter)
 	s.present = slices.DeleteFunc(s.present, func(name string) bool {
 		g := s.gateways[name]
-		if g.Absent = s.round-max(g.incarnation(g.Run).Heard, cutOff) > limit; g.Absent {
+		if g.Absent = s.round-max(g.incarnation(g.Run).Heard, cutOff[g.Cell]) > limit; g.Absent {
 			s.feed.touch(g.Gateway)
 		}
 		return g.Absent

@@ -8,6 +8,8 @@ import (
 // Hooks tell the rest of a node what its machine has applied. They run inside Apply and Restore, so they
 // must be quick and must not call the machine. After a restart they hear again of all that the log holds.
 type Hooks struct {
+	// Cell is the node's. Order and Access hear only of the channels that have been in it.
+	Cell uint32
 	// Applied is given each entry of version 6 or later, the mark before it, and the state after it. It may keep them.
 	Applied func(follows *moneyv1.Mark, entry *moneyv1.Batch_Entry, after *moneyv1.Moment)
 	// Unlocked is given each withdrawal that has waited out its period.
@@ -24,6 +26,9 @@ type Hooks struct {
 func (m *Machine) Hook(hooks Hooks) { m.hooks = hooks }
 
 func (s *catalog) order(c *pb.Channel) {
+	if !HasBeenIn(c, s.hooks.Cell) {
+		return
+	}
 	a := s.accounts[c.Account]
 	if ends := c.Ends + a.Ends; ends > 0 && s.hooks.Order != nil {
 		s.hooks.Order(c.Name, ends, c.Suspended || a.Suspended)

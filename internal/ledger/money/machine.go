@@ -111,6 +111,9 @@ func (m *Machine) Apply(entry []byte) any {
 }
 
 func (s *state) run(cmd *moneyv1.Command) Result {
+	if news := cmd.GetMirror(); news != nil {
+		return Result{Err: s.mirror(news)}
+	}
 	s.nameLife(cmd)
 	if err := s.permit(cmd); err != nil {
 		return Result{Err: err}
@@ -216,6 +219,15 @@ func (s *state) apply(cmd *moneyv1.Command) (proto.Message, error) {
 		return nil, s.membership.startIncarnation(cmd.Caller.GetGateway(), c.StartRun)
 	case *moneyv1.Command_SetWitnesses:
 		return nil, s.membership.setWitnesses(c.SetWitnesses)
+	case *moneyv1.Command_AddCell:
+		return nil, s.membership.addCell(c.AddCell)
+	case *moneyv1.Command_MoveChannel:
+		return nil, s.catalog.moveChannel(c.MoveChannel)
+	case *moneyv1.Command_SetOperatorCells:
+		return s.funds.setOperatorCells(cmd.Caller, c.SetOperatorCells)
+	case *moneyv1.Command_MoveWorkers:
+		s.funds.moveWorkers(c.MoveWorkers)
+		return nil, nil
 	case *moneyv1.Command_ListIngest:
 		return nil, s.membership.listIngest(c.ListIngest)
 	case *moneyv1.Command_NoteRecordingStore:

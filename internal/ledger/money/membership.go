@@ -17,12 +17,14 @@ type membership struct {
 	ingests map[string]*pb.Ingest
 	// callers is as in a Snapshot, and never changes in place.
 	callers []*pb.Holder
-	// witnesses is nil until the first gateway has read a ledger of version 8. Its slices never change in place.
-	witnesses *pb.Witnesses
+	// witnesses has a cell's list once a gateway of that has read a ledger of version 8. Their slices never change in place.
+	witnesses map[uint32]*pb.Witnesses
+	cells     map[uint32]*pb.Cell
 }
 
 func newMembership(c *common) *membership {
 	return &membership{
 		common: c, gateways: map[string]*gateway{}, revoked: map[holder]*pb.Holder{}, engines: map[string]*pb.Engine{}, ingests: map[string]*pb.Ingest{},
+		witnesses: map[uint32]*pb.Witnesses{}, cells: map[uint32]*pb.Cell{},
 	}
 }

@@ -77,6 +77,8 @@ func (s *state) permit(cmd *moneyv1.Command) (err error) {
 		err = s.catalog.checkOpen(caller, c.RevokeSigningKey.Account, ownerOrAdmin)
 	case *moneyv1.Command_FundOperator:
 		_, err = s.funds.operatorFor(caller, c.FundOperator.Operator, ownerOrAdmin)
+	case *moneyv1.Command_SetOperatorCells:
+		_, err = s.funds.operatorFor(caller, c.SetOperatorCells.Operator, ownerOrAdmin)
 	case *moneyv1.Command_SetOperatorKey:
 		_, err = s.funds.operatorFor(caller, c.SetOperatorKey.Operator, ownerOrAdmin)
 	case *moneyv1.Command_WithdrawEarnings:
@@ -105,6 +107,7 @@ func (s *state) permit(cmd *moneyv1.Command) (err error) {
 	case *moneyv1.Command_Report:
 		err = s.membership.checkIncarnation(caller.GetGateway(), c.Report.Run)
 	}
+	err = cmp.Or(err, s.membership.checkCell(cmd.GetCreateChannel().GetCell()), s.membership.checkCell(cmd.GetUpdateChannel().GetCell()))
 	if err == nil && s.paused() {
 		err = s.permitWhilePaused(cmd)
 	}

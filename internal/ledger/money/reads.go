@@ -99,15 +99,15 @@ func (m *Machine) Poll(key proof.Key, referee bool, r *pb.PollRequest) (*pb.Poll
 	return readOn(m, r.LifeUnixMs, func() (*pb.PollResponse, error) {
 		reply := &pb.PollResponse{Rules: m.rules, Round: m.round, Engines: m.membership.liveEngines(), LifeUnixMs: Name(m.lineage.Present)}
 		if referee {
-			reply.Gateways = m.membership.gatewaysNamed(m.membership.present)
+			reply.Gateways = m.membership.gatewaysNamed(m.membership.presentIn(r.Cell))
 		} else {
 			w, err := m.funds.worker(key[:])
 			if err != nil {
 				return nil, err
 			}
 			reply.Worker = w.Worker
-			if w.Standing == pb.Worker_STANDING_ACTIVE {
-				reply.Gateways = m.membership.gatewaysNamed(Assigned(w.Salt, m.membership.present, m.funds.reach()))
+			if w.Standing == pb.Worker_STANDING_ACTIVE && w.NextCell == nil {
+				reply.Gateways = m.membership.gatewaysNamed(Assigned(w.Salt, m.membership.presentIn(w.Cell), m.funds.reach(w.Cell)))
 			}
 		}
 		reply.Draws = m.funds.draws(r.DrawsFrom)
@@ -127,7 +127,7 @@ func (m *Machine) Sync(r *pb.SyncRequest) (*pb.SyncResponse, error) {
 			return nil, Refuse(Outlived, "a channel was deleted and forgotten since version %d; start again from 0", r.Version)
 		}
 		reply := &pb.SyncResponse{Version: m.feed.version, Rules: m.rules, Round: m.round, Draws: m.funds.draws(r.DrawsFrom), Paused: m.paused()}
-		if reach := uint32(m.funds.reach()); reach != m.rules.GatewaysPerWorker {
+		if reach := uint32(m.funds.reach(r.Cell)); reach != m.rules.GatewaysPerWorker {
 			reply.Rules = proto.CloneOf(m.rules)
 			reply.Rules.GatewaysPerWorker = reach
 		}
@@ -147,7 +147,11 @@ func (m *Machine) Sync(r *pb.SyncRequest) (*pb.SyncResponse, error) {
 			case *pb.Engine:
 				reply.Engines = append(reply.Engines, record)
 			case *pb.Witnesses:
-				reply.Witnesses = record
+				if record.Cell == r.Cell {
+					reply.Witnesses = record
+				}
+			case *pb.Cell:
+				reply.Cells = append(reply.Cells, record)
 			case *pb.Holder:
 				reply.Revoked = append(reply.Revoked, record)
 			}
@@ -189,6 +193,7 @@ func (m *Machine) Inspect(r *pb.InspectRequest) (*pb.InspectResponse, error) {
 			Callers:  m.membership.callers,
 			Engines:  m.membership.allEngines(),
 			Fund:     m.funds.fund.Fund,
+			Cells:    m.membership.allCells(),
 		}
 		if r.GatewaysHeard {
 			reply.GatewaysHeard = map[string]uint64{}
@@ -208,7 +213,7 @@ func (m *Machine) Inspect(r *pb.InspectRequest) (*pb.InspectResponse, error) {
 		}
 		if r.Books {
 			books, _ = m.funds.dueBooks()
-			reply.Standby = m.funds.standby.GetSetAside()
+			reply.Standby = m.funds.allSetAside()
 			for _, u := range m.funds.allArrears() {
 				reply.Arrears = append(reply.Arrears, &pb.BuyBooksRequest{Run: u.Run, Orders: []*pb.BuyBooksRequest_Order{u.Order}})
 			}

@@ -10,7 +10,7 @@ import (
 )
 
 func (s *funds) errUnknownBook(id []byte) error {
-	if s.cellIsBehind() {
+	if s.anyCellIsBehind() {
 		return Refuse(Early, "there is no book %.16x yet; it may be one of standby money, which the cell has yet to hand over", id)
 	}
 	return Refuse(Unknown, "there is no book %.16x; if there was, it was paid or given back, and has been forgotten", id)

@@ -8,6 +8,7 @@ import (
 
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -20,6 +21,9 @@ func (s *membership) revoke(h *pb.Holder) (*pb.Holder, error) {
 	roles := []string{"ledger", "gateway", "referee", "admin"}
 	if s.since(version6) {
 		roles = append(roles, "ingest", "recorder")
+	}
+	if s.since(version.V8) {
+		roles = append(roles, "cell")
 	}
 	if !slices.Contains(roles, h.Role) {
 		return nil, Refuse(Invalid, "role %.80q is not one of %s", h.Role, strings.Join(roles, ", "))

@@ -68,7 +68,14 @@ func (m *Machine) freeze() func(io.Writer) error {
 	for _, worker := range keys(m.funds.convicts) {
 		live.Convicts = append(live.Convicts, m.funds.convicts[worker])
 	}
-	live.Standby = m.funds.standby
+	for _, cell := range keys(m.funds.standbys) {
+		if cell == 0 {
+			live.Standby = m.funds.standbys[cell]
+		} else {
+			live.CellStandbys = append(live.CellStandbys, m.funds.standbys[cell])
+		}
+	}
+	live.MirroredVersion = m.mirrored
 	live.OldestTakedownBatch = m.catalog.takedowns.Oldest
 	takedownBatches, slatePictures := slices.Clone(m.catalog.takedowns.Batches), m.catalog.allSlatePictures()
 	books, winners := m.funds.dueBooks()
@@ -141,6 +148,8 @@ func (c change) stored() *moneyv1.Record {
 		stored.Record = &moneyv1.Record_Engine{Engine: record}
 	case *pb.Witnesses:
 		stored.Record = &moneyv1.Record_Witnesses{Witnesses: record}
+	case *pb.Cell:
+		stored.Record = &moneyv1.Record_Cell{Cell: record}
 	case *pb.Holder:
 		stored.Record = &moneyv1.Record_Revoked{Revoked: record}
 	}
@@ -188,7 +197,12 @@ func (m *Machine) Restore(snapshot []byte) error {
 	for _, f := range snap.Forgetting {
 		s.catalog.forgetting[f.Name] = f.Below
 	}
-	s.funds.standby = snap.Standby
+	s.mirrored, s.feed.version = snap.MirroredVersion, max(s.feed.version, snap.MirroredVersion)
+	for _, standby := range append(snap.CellStandbys, snap.Standby) {
+		if standby != nil {
+			s.funds.standbys[standby.Cell] = standby
+		}
+	}
 	s.funds.findDebtors()
 	s.funds.restoreFund(snap.Fund, snap.Arrears)
 	s.funds.countActive()
@@ -257,8 +271,11 @@ func (s *state) restoreRecords(records []*moneyv1.Record) {
 			s.membership.engines[r.Engine.Id] = r.Engine
 			s.feed.touchAt(stored.Version, r.Engine)
 		case *moneyv1.Record_Witnesses:
-			s.membership.witnesses = r.Witnesses
+			s.membership.witnesses[r.Witnesses.Cell] = r.Witnesses
 			s.feed.touchAt(stored.Version, r.Witnesses)
+		case *moneyv1.Record_Cell:
+			s.membership.cells[r.Cell.Number] = r.Cell
+			s.feed.touchAt(stored.Version, r.Cell)
 		case *moneyv1.Record_Revoked:
 			s.membership.revoked[holderOf(r.Revoked)] = r.Revoked
 			s.feed.touchAt(stored.Version, r.Revoked)

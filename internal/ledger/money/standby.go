@@ -2,6 +2,7 @@ package money
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -12,7 +13,7 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-// A part of each deposit is set aside for the cell, which sells books from it while the money group is away.
+// A part of each deposit is set aside for each cell that has channels of the account, which sells books from it while the money group is away.
 // That part stays in the deposit, and only the cell's own entries lower it: a sale, a release or a reset.
 // This file applies those entries. See journal/decisions/payments/standby-money.md.
 
@@ -24,123 +25,158 @@ const (
 )
 
 // ErrStandbyNotReleased refuses a withdrawal that needs what is set aside for the cell.
-var ErrStandbyNotReleased = Refuse(Unmet, "up to half of the deposit is standby money, which the ledger's cell has not released; "+
-	"withdraw less, or try again once `tombola status` shows every ledger group with a leader")
+var ErrStandbyNotReleased = Refuse(Unmet, "up to half of the deposit is standby money, which a cell has not released; "+
+	"withdraw less, or try again once `tombola status` shows every cell and ledger group with a leader")
 
-// spendable returns the part of an account's deposit that is not set aside for the cell.
-func (s *funds) spendable(a *account) uint64 {
-	return a.Deposit - min(s.standby.GetSetAside()[a.Name], a.Deposit)
+// setAside returns the part of an account's deposit that only cells may spend.
+func (s *funds) setAside(account string) (sum uint64) {
+	for _, standby := range s.standbys {
+		sum += standby.SetAside[account]
+	}
+	return sum
 }
 
-// standbyFenced is true from a restore until the cell has given up the allowances of the life before.
-func (s *funds) standbyFenced() bool {
-	return s.standby != nil && (s.lineage.Resuming || s.standby.LifeUnixMs != Name(s.lineage.Present))
+func (s *funds) allSetAside() map[string]uint64 {
+	all := map[string]uint64{}
+	for _, standby := range s.standbys {
+		for account, amount := range standby.SetAside {
+			all[account] += amount
+		}
+	}
+	return all
+}
+
+// spendable returns the rest of the deposit.
+func (s *funds) spendable(a *account) uint64 {
+	return a.Deposit - min(s.setAside(a.Name), a.Deposit)
+}
+
+// standbyFenced is true from a restore until a cell has given up the allowances of the life before.
+func (s *funds) standbyFenced(standby *moneyv1.Standby) bool {
+	return standby != nil && (s.lineage.Resuming || standby.LifeUnixMs != Name(s.lineage.Present))
 }
 
 func (s *funds) silentSince(round uint64) bool {
 	return s.round-round > max(supersededAfter, roundsIn(s.rules, cellSilence))
 }
 
-// cellIsBehind reports whether the cell may have books, tickets or voids that the money group lacks. It takes none before its first reset.
-func (s *funds) cellIsBehind() bool {
-	return s.standby.GetLifeUnixMs() != 0 && (s.standby.Backlog || s.silentSince(s.standby.Heard) || s.standbyFenced())
+// cellIsBehind reports whether a cell may have books, tickets or voids that the money group lacks. It takes none before its first reset.
+func (s *funds) cellIsBehind(cell uint32) bool {
+	standby := s.standbys[cell]
+	return standby.GetLifeUnixMs() != 0 && (standby.Backlog || s.silentSince(standby.Heard) || s.standbyFenced(standby))
 }
 
-// noteCutOff returns the last round in which the whole cell may have been at work out of reach.
+func (s *funds) anyCellIsBehind() bool { return slices.ContainsFunc(keys(s.standbys), s.cellIsBehind) }
+
+// sellerIsBehind is cellIsBehind for the one that sold a book. If the book's run is forgotten, that may be any.
+func (s *funds) sellerIsBehind(b *book) bool {
+	if !s.anyCellIsBehind() {
+		return false
+	}
+	run := s.membership.findRun(b.Run)
+	return run == nil || s.cellIsBehind(run.Start.Cell)
+}
+
+// noteCutOff returns, by cell, the last round in which all of it may have been at work out of reach.
 // Its gateways are not absent then, or the workers that still reach the money group would leave them.
-func (s *funds) noteCutOff() uint64 {
+func (s *funds) noteCutOff() map[uint32]uint64 {
 	heard := func(name string) bool {
 		g := s.membership.gateways[name]
 		return !s.silentSince(g.incarnation(g.Run).Heard)
 	}
-	if cell := s.standby; cell != nil && s.silentSince(cell.Heard) && s.round-cell.Heard <= roundsIn(s.rules, deadlines.MoneyOutage) {
-		if !slices.ContainsFunc(s.membership.present, heard) {
-			cell.CutOff = s.round
+	rounds := map[uint32]uint64{}
+	for cell, standby := range s.standbys {
+		mayRide := s.silentSince(standby.Heard) && s.round-standby.Heard <= roundsIn(s.rules, deadlines.MoneyOutage)
+		if mayRide && !slices.ContainsFunc(s.membership.presentIn(cell), heard) {
+			standby.CutOff = s.round
 		}
+		rounds[cell] = standby.CutOff
 	}
-	return s.standby.GetCutOff()
+	return rounds
 }
 
 // fenceStandby comes with a restore, which may draw rounds long before their time. A gateway that has not heard of it
 // may still issue tickets for those, and a worker that knew their seeds would take only winners.
 func (s *funds) fenceStandby() {
-	if s.standby != nil && s.standby.SecretFrom == 0 {
-		s.standby.SecretFrom = s.round + 1
+	for _, standby := range s.standbys {
+		standby.SecretFrom = cmp.Or(standby.SecretFrom, s.round+1)
 	}
 }
 
 // publicRound returns the newest round whose seed workers may know.
 func (s *funds) publicRound() uint64 {
-	if from := s.standby.GetSecretFrom(); from > 0 && s.roundUnixMs-Name(s.lineage.Present) < deadlines.MoneyOutage.Milliseconds() {
-		return from - 1
+	round := s.round
+	if s.roundUnixMs-Name(s.lineage.Present) < deadlines.MoneyOutage.Milliseconds() {
+		for _, standby := range s.standbys {
+			if standby.SecretFrom > 0 {
+				round = min(round, standby.SecretFrom-1)
+			}
+		}
 	}
-	return s.round
+	return round
 }
 
 func (s *state) exchangeStandby(x *moneyv1.StandbyExchange) *pb.ExchangeStandbyResponse {
 	f, r := s.funds, x.GetRequest()
-	if f.standby == nil {
-		f.standby = &moneyv1.Standby{}
-	}
-	f.standby.Heard, f.standby.Backlog = s.round, r.GetBacklog()
-	if f.sawGrants(r) {
-		f.standby.Grants = &pb.StandbyGrants{Number: r.GrantsSeen}
+	standby := cmp.Or(f.standbys[x.Cell], &moneyv1.Standby{Cell: x.Cell})
+	f.standbys[x.Cell], standby.Heard, standby.Backlog = standby, s.round, r.GetBacklog()
+	if sawGrants(standby, r) {
+		standby.Grants = &pb.StandbyGrants{Number: r.GrantsSeen}
 	}
 	for _, entry := range r.GetEntries() {
 		// Numbers are skipped only if a restore has lost entries.
-		if entry.Number > f.standby.HandedOver {
-			f.standby.HandedOver = entry.Number
-			f.takeStandbyEntry(entry, x.Entropy)
+		if entry.Number > standby.HandedOver {
+			standby.HandedOver = entry.Number
+			f.takeStandbyEntry(standby, entry, x.Entropy)
 		}
 	}
-	if s.mayGrant(r) {
-		f.grant(x.Grants)
+	if s.mayGrant(standby, r) {
+		f.grant(standby, x.Grants)
 	}
-	return f.standbyAnswer()
+	return f.standbyAnswer(standby)
 }
 
 // sawGrants reports whether a request acknowledges the grants that are on their way.
-func (s *funds) sawGrants(r *pb.ExchangeStandbyRequest) bool {
-	grants := s.standby.GetGrants()
-	return len(grants.GetAmounts()) > 0 && r.GetGrantsSeen() == grants.Number && r.GetLifeUnixMs() == s.standby.LifeUnixMs
+func sawGrants(standby *moneyv1.Standby, r *pb.ExchangeStandbyRequest) bool {
+	grants := standby.GetGrants()
+	return len(grants.GetAmounts()) > 0 && r.GetGrantsSeen() == grants.Number && r.GetLifeUnixMs() == standby.LifeUnixMs
 }
 
-func (s *state) mayGrant(r *pb.ExchangeStandbyRequest) bool {
-	f := s.funds
-	return f.standby != nil && !f.standbyFenced() && !s.paused() && (len(f.standby.Grants.GetAmounts()) == 0 || f.sawGrants(r))
+func (s *state) mayGrant(standby *moneyv1.Standby, r *pb.ExchangeStandbyRequest) bool {
+	return standby != nil && !s.funds.standbyFenced(standby) && !s.paused() && (len(standby.Grants.GetAmounts()) == 0 || sawGrants(standby, r))
 }
 
-func (s *funds) standbyAnswer() *pb.ExchangeStandbyResponse {
-	answer := &pb.ExchangeStandbyResponse{LifeUnixMs: Name(s.lineage.Present), HandedOver: s.standby.GetHandedOver()}
-	if !s.standbyFenced() {
-		answer.Grants = s.standby.GetGrants()
+func (s *funds) standbyAnswer(standby *moneyv1.Standby) *pb.ExchangeStandbyResponse {
+	answer := &pb.ExchangeStandbyResponse{LifeUnixMs: Name(s.lineage.Present), HandedOver: standby.GetHandedOver()}
+	if !s.standbyFenced(standby) {
+		answer.Grants = standby.GetGrants()
 	}
 	return answer
 }
 
 // grant leaves out what an account no longer has, since the leader made its plan a moment ago.
-func (s *funds) grant(planned []*pb.StandbyAmount) {
-	grants := &pb.StandbyGrants{Number: s.standby.Grants.GetNumber() + 1}
-	if s.standby.SetAside == nil {
-		s.standby.SetAside = map[string]uint64{}
+func (s *funds) grant(standby *moneyv1.Standby, planned []*pb.StandbyAmount) {
+	grants := &pb.StandbyGrants{Number: standby.Grants.GetNumber() + 1}
+	if standby.SetAside == nil {
+		standby.SetAside = map[string]uint64{}
 	}
 	for _, g := range planned {
 		if a := s.accounts[g.Account]; a != nil && a.Frozen == 0 && g.Amount > 0 && g.Amount <= s.spendable(a) {
-			s.standby.SetAside[g.Account] += g.Amount
+			standby.SetAside[g.Account] += g.Amount
 			grants.Amounts = append(grants.Amounts, g)
 		}
 	}
 	if len(grants.Amounts) > 0 {
-		s.standby.Grants = grants
+		standby.Grants = grants
 	}
 }
 
-func (s *funds) takeStandbyEntry(entry *pb.StandbyEntry, entropy []byte) {
+func (s *funds) takeStandbyEntry(standby *moneyv1.Standby, entry *pb.StandbyEntry, entropy []byte) {
 	if run := s.membership.findRun(entry.Run); run != nil {
 		run.Heard = s.round
 	}
 	for _, sold := range entry.Books {
-		s.openStandbyBook(entry.Run, sold)
+		s.openStandbyBook(standby, entry.Run, sold)
 	}
 	if t := entry.Tickets; t != nil {
 		own := &pb.LodgeRequest{
@@ -152,12 +188,12 @@ func (s *funds) takeStandbyEntry(entry *pb.StandbyEntry, entropy []byte) {
 	s.tally(entry.Tallies)
 	for _, released := range entry.Released {
 		if a := s.accounts[released.Account]; a != nil {
-			s.lowerSetAside(a, released.Amount)
+			lowerSetAside(standby, a, released.Amount)
 			s.collectDues(a)
 		}
 	}
 	if entry.ResetLifeUnixMs == Name(s.lineage.Present) {
-		s.resetStandby()
+		s.resetStandby(standby)
 	}
 }
 
@@ -166,16 +202,16 @@ func (s *funds) ownStubs(incarnation []byte, stubs []*pb.Stub) []*pb.Stub {
 	return slices.DeleteFunc(stubs, func(stub *pb.Stub) bool { return s.isForeign(incarnation, stub) })
 }
 
-func (s *funds) lowerSetAside(a *account, amount uint64) {
-	if s.standby.SetAside[a.Name] > amount {
-		s.standby.SetAside[a.Name] -= amount
+func lowerSetAside(standby *moneyv1.Standby, a *account, amount uint64) {
+	if standby.SetAside[a.Name] > amount {
+		standby.SetAside[a.Name] -= amount
 	} else {
-		delete(s.standby.SetAside, a.Name)
+		delete(standby.SetAside, a.Name)
 	}
 }
 
-func (s *funds) resetStandby() {
-	cell, names := s.standby, keys(s.standby.SetAside)
+func (s *funds) resetStandby(cell *moneyv1.Standby) {
+	names := keys(cell.SetAside)
 	cell.LifeUnixMs, cell.SetAside, cell.SecretFrom = Name(s.lineage.Present), nil, 0
 	cell.Grants = &pb.StandbyGrants{Number: cell.Grants.GetNumber()}
 	for _, name := range names {
@@ -185,12 +221,12 @@ func (s *funds) resetStandby() {
 
 // openStandbyBook escrows one that the cell has sold. After a restore the deposit may be less than is set aside, so that is not asked.
 // It lacks the prize only if the restore has lost a funding. The network's fund then advances the rest, if it can.
-func (s *funds) openStandbyBook(incarnation []byte, sold *pb.Book) {
+func (s *funds) openStandbyBook(standby *moneyv1.Standby, incarnation []byte, sold *pb.Book) {
 	a := s.accounts[sold.Account]
 	if a == nil {
 		return
 	}
-	s.lowerSetAside(a, sold.Prize)
+	lowerSetAside(standby, a, sold.Prize)
 	lacking := sold.Prize - min(sold.Prize, a.Deposit)
 	if s.book(sold.Id) != nil || lacking > s.fund.Balance {
 		return
@@ -216,11 +252,11 @@ func (s *funds) openStandbyBook(incarnation []byte, sold *pb.Book) {
 // closesAt returns the round from which a book's waits for its voids, its charge and its claim count.
 func (b *book) closesAt() uint64 { return max(b.Draw, b.HandedOver) }
 
-// StandbyHandedOver returns the number of the last entry of the cell's that the money group has.
-func (m *Machine) StandbyHandedOver() uint64 {
+// StandbyHandedOver returns the number of the last entry of a cell's that the money group has.
+func (m *Machine) StandbyHandedOver(cell uint32) uint64 {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	return m.funds.standby.GetHandedOver()
+	return m.funds.standbys[cell].GetHandedOver()
 }
 
 // HasBook reports whether the ledger remembers one.

@@ -45,7 +45,7 @@ func (w *cellWorld) exchange(entries ...*pb.StandbyEntry) money.StandbyPlan {
 			entry.Number = w.entries
 		}
 	}
-	plan, err := w.m.PlanStandby(&pb.ExchangeStandbyRequest{LifeUnixMs: w.m.Stats().Life, Entries: entries, Backlog: w.backlog, GrantsSeen: w.grantsSeen}, nil)
+	plan, err := w.m.PlanStandby(0, &pb.ExchangeStandbyRequest{LifeUnixMs: w.m.Stats().Life, Entries: entries, Backlog: w.backlog, GrantsSeen: w.grantsSeen}, nil)
 	require.NoError(w, err)
 	if plan.Exchange != nil {
 		plan.Exchange.Entropy = key("entropy")
@@ -89,7 +89,7 @@ func TestAWithdrawalHasTheCellReleaseStandbyMoney(t *testing.T) {
 	require.False(t, w.m.StandbyBlocks("small", smallDeposit/2))
 	require.False(t, w.m.StandbyBlocks("small", smallDeposit+1), "no release would help")
 	require.True(t, w.m.StandbyBlocks("small", smallDeposit))
-	plan, err := w.m.PlanStandby(&pb.ExchangeStandbyRequest{}, map[string]uint64{"small": smallDeposit})
+	plan, err := w.m.PlanStandby(0, &pb.ExchangeStandbyRequest{}, map[string]uint64{"small": smallDeposit})
 	require.NoError(t, err)
 	require.Len(t, plan.Limits, 1)
 	require.Zero(t, plan.Limits[0].Amount)

@@ -2,13 +2,14 @@ package money
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 )
 
-// This file decides how much of each deposit is set aside for the cell.
+// This file decides how much of each deposit is set aside for each cell.
 
 const (
 	// standbyPerChannel, times an account's rate cap, pays for 330 s of 2160p60 with every job checked.
@@ -20,22 +21,27 @@ const (
 	maxStandbyChanges = 5000
 )
 
-// standbyWanted returns how much should be set aside of an account's deposit, once a withdrawal has left it: half, or what its channels can spend.
-func (a *account) standbyWanted(withdrawal uint64) uint64 {
-	deposit, rate := a.Deposit-min(withdrawal, a.Deposit), uint64(a.RateCap)
-	if deposit < leastStandbyDeposit*rate || a.Frozen > 0 {
+// standbyWanted returns how much a cell should have of an account's deposit, once a withdrawal has left it:
+// its channels' share of a half, or what they can spend.
+func (a *account) standbyWanted(cell uint32, withdrawal uint64) uint64 {
+	deposit, rate, channels := a.Deposit-min(withdrawal, a.Deposit), uint64(a.RateCap), uint64(a.channelsIn(cell))
+	if deposit < leastStandbyDeposit*rate || a.Frozen > 0 || channels == 0 {
 		return 0
 	}
-	return min(deposit/2, uint64(len(a.channels)-len(a.deleted))*standbyPerChannel*rate)
+	high, low := bits.Mul64(deposit/2, channels)
+	share, _ := bits.Div64(high, low, uint64(len(a.channels)-len(a.deleted)))
+	return min(share, channels*standbyPerChannel*rate)
 }
 
 // A standby may be a third above what is wanted, or a quarter below, so that an account that spends does not change it all the time.
 func tooMuchStandby(setAside, wanted uint64) bool   { return setAside > wanted+wanted/3 }
 func tooLittleStandby(setAside, wanted uint64) bool { return setAside < wanted-wanted/4 }
 
-// awaitsRelease reports whether the cell is about to give back some of an account's deposit.
+// awaitsRelease reports whether a cell is about to give back some of an account's deposit.
 func (s *funds) awaitsRelease(a *account) bool {
-	return !s.cellIsBehind() && tooMuchStandby(s.standby.GetSetAside()[a.Name], a.standbyWanted(0))
+	return slices.ContainsFunc(keys(s.standbys), func(cell uint32) bool {
+		return !s.cellIsBehind(cell) && tooMuchStandby(s.standbys[cell].SetAside[a.Name], a.standbyWanted(cell, 0))
+	})
 }
 
 // StandbyBlocks reports whether a withdrawal from an account's deposit must wait for the cell to release some of it.
@@ -55,35 +61,39 @@ type StandbyPlan struct {
 	Limits []*pb.StandbyAmount
 }
 
-// PlanStandby answers the cell's request, from which it drops the stubs that can never win.
+// PlanStandby answers a cell's request, from which it drops the stubs that can never win.
 // The withdrawals, by account, are those that StandbyBlocks.
-func (m *Machine) PlanStandby(r *pb.ExchangeStandbyRequest, withdrawals map[string]uint64) (plan StandbyPlan, err error) {
+func (m *Machine) PlanStandby(cell uint32, r *pb.ExchangeStandbyRequest, withdrawals map[string]uint64) (plan StandbyPlan, err error) {
 	for _, entry := range r.Entries {
 		if entry.Tickets != nil {
 			m.DropLosers(entry.Tickets)
 		}
 	}
 	plan.Answer, err = read(m, func() (*pb.ExchangeStandbyResponse, error) {
-		f, cell := m.funds, m.funds.standby
+		f, standby := m.funds, m.funds.standbys[cell]
 		var grants []*pb.StandbyAmount
-		if grants, plan.Limits = f.standbyChanges(withdrawals); !m.mayGrant(r) {
+		if grants, plan.Limits = f.standbyChanges(cell, withdrawals); !m.mayGrant(standby, r) {
 			grants = nil
 		}
-		if cell == nil || cell.Heard != m.round || cell.Backlog != r.Backlog || len(r.Entries)+len(grants) > 0 || f.sawGrants(r) {
-			plan.Exchange = &moneyv1.StandbyExchange{Request: r, Grants: grants}
+		if standby == nil || standby.Heard != m.round || standby.Backlog != r.Backlog || len(r.Entries)+len(grants) > 0 || sawGrants(standby, r) {
+			plan.Exchange = &moneyv1.StandbyExchange{Cell: cell, Request: r, Grants: grants}
 		}
-		return f.standbyAnswer(), nil
+		return f.standbyAnswer(standby), nil
 	})
 	return plan, err
 }
 
-func (s *funds) standbyChanges(withdrawals map[string]uint64) (grants, limits []*pb.StandbyAmount) {
+func (s *funds) standbyChanges(cell uint32, withdrawals map[string]uint64) (grants, limits []*pb.StandbyAmount) {
 	for name, a := range s.accounts {
-		switch setAside, wanted := s.standby.GetSetAside()[name], a.standbyWanted(withdrawals[name]); {
+		switch setAside, wanted := s.standbys[cell].GetSetAside()[name], a.standbyWanted(cell, withdrawals[name]); {
 		case tooMuchStandby(setAside, wanted):
 			limits = append(limits, &pb.StandbyAmount{Account: name, Amount: wanted})
 		case tooLittleStandby(setAside, wanted):
-			grants = append(grants, &pb.StandbyAmount{Account: name, Amount: wanted - setAside})
+			// A silent cell keeps its part, though the channels have left it. The money group must still have some to sell.
+			most := a.Deposit - a.Deposit/3
+			if amount := min(wanted-setAside, most-min(most, s.setAside(name))); amount > 0 {
+				grants = append(grants, &pb.StandbyAmount{Account: name, Amount: amount})
+			}
 		}
 	}
 	return firstByAccount(grants), firstByAccount(limits)

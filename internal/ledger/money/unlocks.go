@@ -42,13 +42,13 @@ func (s *funds) enqueue(u *moneyv1.Unlock) {
 }
 
 // Retiring returns the accused workers whose bonds are due to be unlocked in the next round.
-func (m *Machine) Retiring(accused func(proof.Key) bool) (keys [][]byte) {
+func (m *Machine) Retiring(accused func(worker proof.Key, cell uint32) bool) (keys [][]byte) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	for _, u := range m.funds.unlocks {
 		if u.Round > m.round+1 {
 			break
-		} else if key := u.GetWorker(); key != nil && accused(proof.Key(key)) {
+		} else if key := u.GetWorker(); key != nil && accused(proof.Key(key), m.funds.workers[proof.Key(key)].Cell) {
 			keys = append(keys, key)
 		}
 	}

@@ -14,12 +14,12 @@ func (m *Machine) ActiveVersion() uint32 {
 	return max(m.format, version.Oldest)
 }
 
-// VersionOf returns the version with which a command goes to the log. Only the founding and a raise go above the active one.
+// VersionOf returns the version with which a command goes to the log. Only the founding, a raise and its mirror go above the active one.
 func (m *Machine) VersionOf(cmd *moneyv1.Command) uint32 {
 	if cmd.GetFound() != nil && m.Stats().RoundMs == 0 {
 		return version.Newest
 	}
-	return max(m.ActiveVersion(), cmd.GetRaiseVersion().GetVersion())
+	return max(m.ActiveVersion(), cmd.GetRaiseVersion().GetVersion(), cmd.GetMirror().GetActiveVersion())
 }
 
 // CheckActive refuses a command that sets a field of a later version than the active one. A node of the last release could not apply that.

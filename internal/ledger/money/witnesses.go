@@ -11,16 +11,17 @@ import (
 
 // setWitnesses keeps the list in the feed, which brings it to gateways.
 func (s *membership) setWitnesses(proposed *pb.Witnesses) error {
-	next := witness.Replace(s.witnesses, proposed, s.feed.version+1)
+	list := s.witnesses[proposed.Cell]
+	next := witness.Replace(list, proposed, s.feed.version+1)
 	switch {
 	case next == nil:
 		return Refuse(Unmet, "the list of witnesses has changed since version %d", proposed.GetVersion())
-	case next.Version != s.witnesses.GetVersion():
-		s.feed.drop(s.witnesses)
-		s.witnesses = next
+	case next.Version != list.GetVersion():
+		s.feed.drop(list)
+		next.Cell, s.witnesses[proposed.Cell] = proposed.Cell, next
 		s.feed.touch(next)
-	case s.witnesses != nil:
-		s.witnesses.Former = next.Former
+	case list != nil:
+		list.Former = next.Former
 	}
 	return nil
 }
@@ -28,11 +29,12 @@ func (s *membership) setWitnesses(proposed *pb.Witnesses) error {
 // StoresWitnesses reports whether the active version has the list.
 func (m *Machine) StoresWitnesses() bool { return m.ActiveVersion() >= version.V8 }
 
-// Witnesses returns the list. Before version 8 it has the gateways that are present.
-func (m *Machine) Witnesses() *pb.Witnesses {
+// Witnesses returns a cell's list. Before version 8 it has the gateways that are present.
+func (m *Machine) Witnesses(cell uint32) *pb.Witnesses {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	list := &pb.Witnesses{Version: m.membership.witnesses.GetVersion(), Addresses: m.membership.witnesses.GetAddresses(), Former: m.membership.witnesses.GetFormer()}
+	stored := m.membership.witnesses[cell]
+	list := &pb.Witnesses{Version: stored.GetVersion(), Addresses: stored.GetAddresses(), Former: stored.GetFormer()}
 	if m.format < version.V8 {
 		for _, name := range m.membership.present {
 			list.Addresses = append(list.Addresses, m.membership.gateways[name].LinkAddress)
@@ -41,13 +43,13 @@ func (m *Machine) Witnesses() *pb.Witnesses {
 	return list
 }
 
-// RecentLinkAddresses returns those of the gateways' incarnations that have lately started or reported.
-func (m *Machine) RecentLinkAddresses() (addresses []string) {
+// RecentLinkAddresses returns those of a cell's incarnations that have lately started or reported.
+func (m *Machine) RecentLinkAddresses(cell uint32) (addresses []string) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	for _, name := range m.membership.present {
 		for _, incarnation := range m.membership.gateways[name].incarnations {
-			if m.round-incarnation.Heard <= roundsIn(m.rules, absentAfter) {
+			if incarnation.Start.Cell == cell && m.round-incarnation.Heard <= roundsIn(m.rules, absentAfter) {
 				addresses = append(addresses, incarnation.Start.LinkAddress)
 			}
 		}

@@ -45,7 +45,7 @@ func (s *funds) joinWorker(caller *moneyv1.Caller, join *moneyv1.Join) (*pb.Work
 	case w == nil && (len(s.workers) >= maxWorkers || len(o.workers) >= maxWorkersPerOperator):
 		return nil, Refuse(Full, "the limit is %d worker keys for an operator and %d in all; join a retired one again", maxWorkersPerOperator, maxWorkers)
 	case w == nil:
-		w = &worker{Worker: &pb.Worker{Key: r.Worker, Operator: o.Name, Salt: join.Salt}}
+		w = &worker{Worker: &pb.Worker{Key: r.Worker, Operator: o.Name, Salt: join.Salt, Cell: s.cellForWorker(o, join.Salt)}}
 	}
 	return w.Worker, s.once(caller, o.scope(), r, func() error {
 		return s.activate(o, w, cmp.Or(ticket.Rate(r.Rate), ticket.DefaultRate))

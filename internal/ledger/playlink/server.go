@@ -338,8 +338,8 @@ func (s *Server) command(l *gatewayLink, g *hosted, r ref) error {
 	}
 	from := caller{s.writeBatcher, l.conn, r}
 	switch {
-	case cmd.GetChannelControl() != nil || cmd.GetForget() != nil:
-		return errors.New("only a ledger node may control or forget a channel")
+	case cmd.GetChannelControl() != nil || cmd.GetForget() != nil || cmd.GetRelease() != nil || cmd.GetAdopt() != nil:
+		return errors.New("only a ledger node may control, move or forget a channel")
 	case cmd.GetConfirmWithdrawal() != nil || cmd.GetWithdraw().GetEarlierBroadcast() != 0:
 		return errors.New("only a ledger node may confirm a withdrawal, or make one from before a restore")
 	case cmd.GetDeliveredEvent() != nil:

@@ -56,6 +56,7 @@ type channel struct {
 	sessions  sessionLog
 	reconnect reconnectState
 	cues      cueQueue
+	placement placement
 
 	// Only logs before version 6 use these.
 	old        oldChannel

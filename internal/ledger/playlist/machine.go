@@ -144,7 +144,14 @@ func (m *Machine) run(cmd *pb.Command, hour uint32, out *Outcome) (r Result) {
 	if !Valid(cmd) {
 		return Result{Refusal: playview.ErrInvalid}
 	}
+	if m.refusesAsMoved(cmd) {
+		return Result{Refusal: playview.ErrMoved}
+	}
 	switch op := cmd.Op.(type) {
+	case *pb.Command_Release:
+		r.Refusal = m.release(cmd.Channel, op.Release)
+	case *pb.Command_Adopt:
+		r.Refusal = m.adopt(cmd.Channel, op.Adopt, out)
 	case *pb.Command_Collect:
 		r = m.collect(cmd.Clock, pbconv.Slice(op.Collect.Answers, outbox.AnswerOf), out)
 	case *pb.Command_Announce:

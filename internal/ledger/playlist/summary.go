@@ -47,7 +47,7 @@ func (s *Summary) Fields(c *canon.Codec) {
 func (m *Machine) Summaries() []Summary {
 	all := make([]Summary, 0, len(m.channels))
 	for _, ch := range m.channels {
-		if ch.broadcast.Number > 0 {
+		if ch.broadcast.Number > 0 && !ch.placement.released {
 			all = append(all, ch.summary(m.now))
 		}
 	}

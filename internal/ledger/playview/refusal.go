@@ -31,6 +31,7 @@ const (
 	ErrOffAir
 	ErrTooManyPosts
 	ErrInBreak
+	ErrMoved
 )
 
 func (r Refusal) Error() string {
@@ -73,6 +74,8 @@ func (r Refusal) Error() string {
 		return "a channel takes five posts a second, and 64 that are not listed yet; slow down"
 	case ErrInBreak:
 		return "the channel is in an ad break, or is about to be; wait until that has ended"
+	case ErrMoved:
+		return "the channel is moving to another cell; try again"
 	case ErrOldGap, ErrOldUnsure, ErrOldAlike: // Only old logs have them.
 	}
 	return fmt.Sprintf("playlist refusal %d, from a newer build", uint8(r))

@@ -78,7 +78,7 @@ func (w *world) inspect() *pb.InspectResponse {
 }
 
 func (w *world) answer(r *pb.ExchangeStandbyRequest) *pb.ExchangeStandbyResponse {
-	plan, err := w.money.PlanStandby(proto.CloneOf(r), nil)
+	plan, err := w.money.PlanStandby(0, proto.CloneOf(r), nil)
 	require.NoError(w, err)
 	if plan.Exchange != nil {
 		plan.Answer = w.must(&moneyv1.Command{Change: &moneyv1.Command_ExchangeStandby{ExchangeStandby: plan.Exchange}}).(*pb.ExchangeStandbyResponse)

@@ -67,6 +67,10 @@ func (l *Log) Add(r *pb.CommitTakedownsRequest) {
 			l.Batches = append(l.Batches, append(make([]byte, 0, batchBytes), encoded...))
 		}
 	}
+	l.forgetOldest()
+}
+
+func (l *Log) forgetOldest() {
 	if surplus := len(l.Batches) - keptBatches; surplus > 0 {
 		l.Batches, l.Oldest = slices.Delete(l.Batches, 0, surplus), l.Oldest+uint64(surplus)
 	}
@@ -91,3 +95,28 @@ func (l *Log) Feed(epoch uint64, copied *pb.TakedownCursor) *pb.TakedownFeed {
 
 // HasMore reports whether a later batch follows a feed, which may be nil.
 func HasMore(feed *pb.TakedownFeed) bool { return feed.GetFrom().GetBatch() < feed.GetNewestBatch() }
+
+// End returns the cursor of a log that is a copy of the money group's.
+func (l *Log) End(epoch uint64) *pb.TakedownCursor {
+	end := &pb.TakedownCursor{RestoreEpoch: epoch, Batch: l.Oldest}
+	if last := len(l.Batches) - 1; last >= 0 {
+		end.Batch, end.Offset = l.Oldest+uint64(last), uint32(len(l.Batches[last]))
+	}
+	return end
+}
+
+// Extend adds to such a copy the feed that followed its End. It ignores a repeat.
+func (l *Log) Extend(feed *pb.TakedownFeed) {
+	from, next := feed.GetFrom(), l.Oldest+uint64(len(l.Batches))
+	switch {
+	case len(feed.GetTakedowns()) == 0:
+		return
+	case from.Batch > next: // The money group has forgotten the batches between.
+		l.Batches, l.Oldest = [][]byte{feed.Takedowns}, from.Batch
+	case from.Batch == next:
+		l.Batches = append(l.Batches, feed.Takedowns)
+	case from.Batch == next-1 && int(from.Offset) == len(l.Batches[len(l.Batches)-1]):
+		l.Batches[len(l.Batches)-1] = append(l.Batches[len(l.Batches)-1], feed.Takedowns...)
+	}
+	l.forgetOldest()
+}

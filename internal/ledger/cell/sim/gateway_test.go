@@ -176,7 +176,7 @@ func (g *gateway) Report(ctx context.Context, r *pb.ReportRequest) (*pb.ReportRe
 	return callMoney(ctx, g.world, g.name, r, func(l *moneyLeader, _ context.Context, r *pb.ReportRequest) (*pb.ReportResponse, error) {
 		reply, err := replyAs[*pb.ReportResponse](l.commit(g.caller(), &moneyv1.Command{Change: &moneyv1.Command_Report{Report: r}}))
 		if err == nil {
-			reply.StandbyHandedOver = l.machine.StandbyHandedOver()
+			reply.StandbyHandedOver = l.machine.StandbyHandedOver(0)
 		}
 		return reply, err
 	})

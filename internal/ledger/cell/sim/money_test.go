@@ -201,7 +201,7 @@ func (l *moneyLeader) reportCell(ctx context.Context, r *pb.ReportCellRequest) (
 }
 
 func (l *moneyLeader) exchangeStandby(_ context.Context, r *pb.ExchangeStandbyRequest) (*pb.ExchangeStandbyResponse, error) {
-	plan, err := l.machine.PlanStandby(r, nil)
+	plan, err := l.machine.PlanStandby(0, r, nil)
 	answer := plan.Answer
 	if err == nil && plan.Exchange != nil {
 		plan.Exchange.Entropy = l.entropy()
@@ -254,7 +254,7 @@ func (l *moneyLeader) updateChannel(ctx context.Context, r *pb.UpdateChannelRequ
 	if err != nil {
 		return nil, err
 	}
-	version, recent := l.machine.SyncVersion(), l.machine.RecentLinkAddresses()
+	version, recent := l.machine.SyncVersion(), l.machine.RecentLinkAddresses(0)
 	waitsForLeases := r.Suspended != nil || r.Settings != nil
 	await := func(ctx context.Context, done func() bool) bool {
 		for !done() {
