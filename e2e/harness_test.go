@@ -83,6 +83,7 @@ func startNetwork(t *testing.T, spec cluster.Spec) *network {
 	})
 	ctx := bounded(t)
 	require.NoError(t, cluster.Start(ctx, c.Ledgers...))
+	require.NoError(t, cluster.Start(ctx, c.Cells...))
 	if len(c.Referees) == 0 {
 		require.NoError(t, c.ApproveEngine(ctx))
 	}

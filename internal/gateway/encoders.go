@@ -21,11 +21,11 @@ func (g *gateway) holdEncoders() {
 
 // routeEncoders has the channels of those ports use this gateway while it can serve them, and otherwise any other.
 func (g *gateway) routeEncoders() {
-	own := gatelink.Target{Name: g.id.Certificate.Name, Address: g.config.Link, URL: g.config.URL, Near: true}
+	own := gatelink.Target{Name: g.id.Certificate.Name, Address: g.config.Link, URL: g.config.URL, Cell: g.config.Cell, Near: true}
 	targets := []gatelink.Target{own}
-	for _, other := range g.Registry.Gateways() {
+	for _, other := range g.Registry.AllGateways() {
 		if other.GetName() != own.Name {
-			targets = append(targets, gatelink.Target{Name: other.GetName(), Address: other.GetLinkAddress(), URL: other.GetUrl()})
+			targets = append(targets, gatelink.Target{Name: other.GetName(), Address: other.GetLinkAddress(), URL: other.GetUrl(), Cell: other.GetCell()})
 		}
 	}
 	g.gateways.SetGateways(targets)
@@ -40,7 +40,7 @@ func (g *gateway) dropPinnedSenders() {
 
 // withIngestLink adds to the link port's handler the requests of ingest processes.
 func (g *gateway) withIngestLink(next http.Handler) http.Handler {
-	link := gatelink.Server{Name: g.id.Certificate.Name, Gateway: &g.Pipeline, Intake: g.intake, Health: g.Peers.Health}
+	link := gatelink.Server{Name: g.id.Certificate.Name, Gateway: &g.Pipeline, Intake: g.intake, Health: g.Peers.Health, CheckCell: g.CheckCell}
 	link.OnCheckIn = func(name string, c gatelink.CheckIn) {
 		g.Channels.Ingests.NoteCheckIn(vitals.Ingest{Name: name, Location: c.Location, Run: c.Run, Encoders: c.Encoders}, time.Duration(c.SleptMs)*time.Millisecond)
 	}

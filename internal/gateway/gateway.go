@@ -62,6 +62,9 @@ func open(config Config) (*gateway, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := network.CheckCell(config.Cell); err != nil {
+		return nil, fmt.Errorf("gateway.cell: %w", err)
+	}
 	if err := engine.CheckKind(network.Engine); err != nil {
 		return nil, err
 	}
@@ -69,10 +72,10 @@ func open(config Config) (*gateway, error) {
 	if err != nil {
 		return nil, fmt.Errorf("gateway.webhook_secret: %w", err)
 	}
-	g := &gateway{config: config, id: id, ledger: client.New(network, id), readers: readers.New(), memory: budget.New(sharesOf(config.MemoryMB).budget)}
+	g := &gateway{config: config, id: id, ledger: client.New(network, id).InCell(config.Cell), readers: readers.New(), memory: budget.New(sharesOf(config.MemoryMB).budget)}
 	g.cores.Simulated = config.Simulated
 	g.Pipeline = pipeline.Pipeline{
-		Network: network, Incarnation: identity.New(), Registry: registry.New(g.ledger, sharesOf(config.MemoryMB).channels), Playlists: playlink.NewClient(network, id),
+		Network: network, Incarnation: identity.New(), Registry: registry.New(g.ledger, sharesOf(config.MemoryMB).channels), Playlists: playlink.NewClient(network.OfCell(config.Cell), id),
 		Auth:   webhook.Endpoint{URL: config.AuthWebhook, Signer: signer},
 		Events: webhook.NewEvents(webhook.Endpoint{URL: config.EventWebhook, Signer: signer}, id.Certificate.Name),
 		Link:   new(admission.LinkMeter), Channels: new(status.Channels), Awake: g.cores.Awake,
@@ -103,8 +106,8 @@ func (g *gateway) near() (near []playlink.Gateway) {
 // join has the ledger certify this incarnation's key, and waits for the ledger if it is down.
 func (g *gateway) join(ctx context.Context) error {
 	key := g.Incarnation.Key()
-	started, err := g.ledger.StartRun(ctx, &v1.StartRunRequest{
-		Run: key[:], LinkAddress: g.config.AdvertiseLink, Url: g.config.URL,
+	started, err := g.startRun(ctx, &v1.StartRunRequest{
+		Run: key[:], Cell: g.config.Cell, LinkAddress: g.config.AdvertiseLink, Url: g.config.URL,
 		RtmpPort: g.config.PublicRTMPPort, SrtPort: g.config.PublicSRTPort, RtmpsPort: g.config.PublicRTMPSPort,
 		IngestHost: g.config.IngestHost, CdnUrl: g.config.CDNURL, HttpsUrl: g.config.httpsURL,
 	})

@@ -88,19 +88,20 @@ func Run(ctx context.Context, config Config) error {
 		core.Go(func() error { g.Events.Relay(life, g.Playlists.Outbox(number), g.Registry.ConfirmLease); return nil })
 	}
 	core.Go(func() error { return g.Registry.Follow(life, g.apply) })
+	routes, otherCells := g.routes(), g.newProxy()
 	core.Go(func() error {
 		port := transport.NewLinkServer(g.trust, sharesOf(config.MemoryMB).link)
 		calls := peers.WithForwarded(status.Handler(life, g.Incarnation.Key(), g.config.Location, g.Peers, g.Fleet, port, g.Channels, g.Awake), g.uploads.Forwarded)
 		calls = vitals.WithTestimony(peers.WithSeen(calls, g.Playlists.RestoreEpoch(), g.live.LastSeen), g.Peers.Testify)
 		links := g.judgingFrames(g.Fleet.Protocol(work.Protocol), g.Fleet.Protocol(work.ProtocolWithoutParts),
 			fleet.Outdated(1), fleet.Outdated(2), g.Store.Protocol(), g.playlistRelays.Protocol())
-		return port.Serve(life, bound.link, g.id.ServerTLS(g.Network.Key), g.judgingRequests(g.withIngestLink(calls)), links...)
+		return port.Serve(life, bound.link, g.id.ServerTLS(g.Network.Key), g.judgingRequests(otherCells.WithPassed(g.withIngestLink(calls), routes)), links...)
 	})
 
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	context.AfterFunc(life, func() { cancel(context.Cause(life)) })
-	err = g.serve(ctx, bound)
+	err = g.serve(ctx, bound, otherCells.Handler(routes))
 	stop()
 	defer g.leave()
 	return errors.Join(err, core.Wait())
@@ -116,8 +117,8 @@ func (g *gateway) leave() {
 }
 
 // serve runs the public ports, and then drains.
-func (g *gateway) serve(ctx context.Context, bound listeners) error {
-	stopHTTP := g.serveHTTP(bound, g.routes())
+func (g *gateway) serve(ctx context.Context, bound listeners, routes http.Handler) error {
+	stopHTTP := g.serveHTTP(bound, routes)
 	defer stopHTTP()
 	encoders, ctx := errgroup.WithContext(ctx)
 	encoders.Go(func() error { return bound.encoders.Serve(ctx, g.encoders) })
@@ -159,7 +160,7 @@ func (g *gateway) routes() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/live/", g.uploads)
 	mux.Handle("/push/", httppush.New(g.intake, &g.Pipeline))
-	g.playback().Mount(mux)
+	g.onlyOwnCell(g.playback()).Mount(mux)
 	player := g.readers.Handler(web.Player(g.Network.Key, g.Registry.Spares))
 	mux.Handle("/watch/", player)
 	mux.Handle("/embed/", player)

@@ -31,7 +31,7 @@ func (n *node) join(ctx context.Context, replace bool) error {
 	}
 	var targets []gatelink.Target
 	for _, g := range gateways {
-		targets = append(targets, gatelink.Target{Name: g.Name, Address: g.LinkAddress, URL: g.Url, Near: n.machine.has(ctx, g.LinkAddress)})
+		targets = append(targets, gatelink.Target{Name: g.Name, Address: g.LinkAddress, URL: g.Url, Cell: g.Cell, Near: n.machine.has(ctx, g.LinkAddress)})
 	}
 	n.gateways.SetGateways(targets)
 	return nil

@@ -87,8 +87,11 @@ func open(ctx context.Context, config Config) (*process, error) {
 	if err != nil {
 		return nil, fmt.Errorf("recorder.store: %w", err)
 	}
+	if err := network.CheckCell(config.Cell); err != nil {
+		return nil, fmt.Errorf("recorder.cell: %w", err)
+	}
 	started := time.Now()
-	p := &process{config: config, ledger: client.New(network, id)}
+	p := &process{config: config, ledger: client.New(network, id).InCell(config.Cell)}
 	p.claim = &StoreClaim{Store: store, Network: network.Key, Location: config.Store, File: filepath.Join(config.Dir, "store.json")}
 	if err := p.claim.Open(ctx); err != nil {
 		return nil, err

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"time"
 
@@ -26,6 +27,16 @@ const (
 
 // ErrBanned ends a convict once its bond is forfeited. Until then it goes on redeeming its wins, in case of an overturn.
 var ErrBanned = errors.New("this worker was convicted of a wrong output, and its key is banned for good")
+
+func (w *worker) checkCell() error {
+	if w.wallet != nil && w.cfg.Cell != 0 {
+		return errors.New("worker.cell is only for a referee; the network's staff choose an operator's cells")
+	}
+	if err := w.network.CheckCell(w.cfg.Cell); err != nil {
+		return fmt.Errorf("worker.cell: %w", err)
+	}
+	return nil
+}
 
 // follow polls the ledger until ctx ends or the worker cannot go on.
 func (w *worker) follow(ctx context.Context) error {
@@ -71,7 +82,7 @@ func (w *worker) follow(ctx context.Context) error {
 }
 
 func (w *worker) poll(ctx context.Context) error {
-	request := &pb.PollRequest{LifeUnixMs: w.life.Load()}
+	request := &pb.PollRequest{LifeUnixMs: w.life.Load(), Cell: w.cfg.Cell}
 	if w.wallet != nil {
 		defer w.wallet.Flush()
 		request.DrawsFrom = uint64(w.wallet.NextDraw())
@@ -104,6 +115,7 @@ func (w *worker) poll(ctx context.Context) error {
 		roundLength: time.Duration(reply.GetRules().GetRoundMs()) * time.Millisecond,
 		learned:     time.Now(),
 		banned:      banned,
+		cellKey:     reply.CellKey,
 	}
 	w.mu.Unlock()
 	if w.wallet != nil {

@@ -21,6 +21,13 @@ type terms struct {
 	roundLength time.Duration
 	learned     time.Time
 	banned      bool
+	// cellKey signs standby books. It is empty in cell 0, where the network's key does.
+	cellKey []byte
+}
+
+func (t terms) cellSigns(network proof.Key, book *ticket.Book) bool {
+	key, err := proof.KeyFrom(t.cellKey)
+	return err == nil && key.Signs(network, book)
 }
 
 // roundAt assumes that rounds have gone on unheard, so a worker that is cut off takes no ticket that may have been drawn.
@@ -126,8 +133,8 @@ func (l *link) checkTicket(pay *work.Pay, job proof.Hash, round ticket.Round) er
 		return fmt.Errorf("the book is drawn in round %d, and round %d may have been", book.Draw, round)
 	case book.Gateway != l.incarnation:
 		return errors.New("the book is another gateway's")
-	case !l.w.wallet.Knows(book) && !network.Signs(network, book):
-		return errors.New("the book is not signed by the network")
+	case !l.w.wallet.Knows(book) && !network.Signs(network, book) && !l.w.currentTerms().cellSigns(network, book):
+		return errors.New("the book is not signed by the network, or by the worker's cell")
 	case !book.Gateway.Signs(network, offered):
 		return errors.New("the ticket is not signed by its book's gateway")
 	}

@@ -118,7 +118,10 @@ func Run(ctx context.Context, cfg Config) (err error) {
 		defer watcher.Wait()
 		defer stop()
 	}
-	ledger := client.New(w.network, w.id)
+	if err := w.checkCell(); err != nil {
+		return err
+	}
+	ledger := client.New(w.network, w.id).InCell(cfg.Cell)
 	defer ledger.Close()
 	if w.ledger = ledger; cfg.WrapLedger != nil {
 		w.ledger = cfg.WrapLedger(ledger)

@@ -226,7 +226,7 @@ func (f *Fleet) Linked() (workers, referees []proof.Key) {
 // Apply takes news from the ledger. Bans take hold before the view that has them counts as fresh.
 func (f *Fleet) Apply(update registry.Update) {
 	for _, w := range update.GetWorkers() {
-		if w.GetHeldUntil() > 0 { // The record changes again when the bond is forfeited, which is no news.
+		if w.GetHeldUntil() > 0 && w.GetCell() == f.config.Registry.Cell() { // The record changes again when the bond is forfeited, which is no news.
 			f.config.Events.Convicted(proof.Key(w.GetKey()), w.GetOperator(), w.GetOverturned())
 		}
 	}

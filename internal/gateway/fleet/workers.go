@@ -33,7 +33,7 @@ func (f *Fleet) member(key proof.Key) scheduler.Member {
 	w := f.config.Registry.Worker(key)
 	return scheduler.Member{
 		Key: key, Operator: w.GetOperator(), Rate: ticket.Rate(w.GetRate()), Probation: w.GetProbation(),
-		Retired: w.GetStanding() == v1.Worker_STANDING_RETIRED,
+		Retired: w.GetStanding() == v1.Worker_STANDING_RETIRED || !money.Serves(w, f.config.Registry.Cell()),
 		Banned:  w.GetStanding() == v1.Worker_STANDING_BANNED || f.verdicts[key] > 0 || f.config.Registry.BannedInCell(key),
 	}
 }
@@ -107,7 +107,7 @@ func (f *Fleet) vet(peer identity.Peer, hello *work.Hello) error {
 	for _, gw := range f.config.Registry.Gateways() {
 		names = append(names, gw.GetName())
 	}
-	if !slices.Contains(money.Assigned(w.GetSalt(), names, int(cmp.Or(f.reach.Load(), f.config.Rules.GetGatewaysPerWorker()))), f.config.Name) {
+	if !money.Serves(w, f.config.Registry.Cell()) || !slices.Contains(money.Assigned(w.GetSalt(), names, int(cmp.Or(f.reach.Load(), f.config.Rules.GetGatewaysPerWorker()))), f.config.Name) {
 		return errors.New("the ledger has assigned this worker to other gateways")
 	}
 	return nil

@@ -35,7 +35,7 @@ var (
 
 // passing marks a playlist group's outage as one that a caller should ride out. So is a suspension that the registry does not show.
 func passing(err error) error {
-	if errors.Is(err, playlink.ErrUnavailable) || errors.Is(err, playview.ErrTakenOver) || errors.Is(err, playview.ErrSuspended) || errors.Is(err, playview.ErrOnItsWay) {
+	if errors.Is(err, playlink.ErrUnavailable) || errors.Is(err, playview.ErrTakenOver) || errors.Is(err, playview.ErrSuspended) || errors.Is(err, playview.ErrOnItsWay) || errors.Is(err, playview.ErrMoved) {
 		return fmt.Errorf("%w: %w", ingest.ErrUnavailable, err)
 	}
 	return err
@@ -57,7 +57,9 @@ func (p *Pipeline) Authorize(ctx context.Context, r ingest.Request) (string, err
 	refuses := func() bool { return !opens() || p.Registry.Suspended(name) }
 	// The channel, its key or its resumption may be moments old, so only a later read can refuse for good.
 	unconfirmed := refuses() && !p.Registry.Confirm(ctx)
-	switch {
+	switch elsewhere := p.CheckCell(name); {
+	case elsewhere != nil:
+		return "", elsewhere
 	case opens() && p.Registry.SuspendedInCell(name): // Only the money group could resume it.
 		return name, errSuspended
 	case (unconfirmed || !p.Registry.Knows(name)) && refuses():
@@ -77,7 +79,9 @@ func (p *Pipeline) Authorize(ctx context.Context, r ingest.Request) (string, err
 func (p *Pipeline) Passphrase(ctx context.Context, channel string) (string, error) {
 	defer p.Registry.Want(channel)()
 	confirmed := p.Registry.ConfirmLease(ctx) // The channel or its key may be moments old.
-	switch c := p.Registry.Channel(channel); {
+	switch c, elsewhere := p.Registry.Channel(channel), p.CheckCell(channel); {
+	case elsewhere != nil:
+		return "", elsewhere
 	case !confirmed || !p.Registry.Knows(channel):
 		return "", errOutOfTouch
 	case c == nil:
@@ -90,9 +94,11 @@ func (p *Pipeline) Passphrase(ctx context.Context, channel string) (string, erro
 // channel returns an authorized channel, if it allows this way of signing.
 func (p *Pipeline) channel(name string, delegated bool) (*registry.Channel, error) {
 	c := p.Registry.Channel(name)
-	switch {
+	switch elsewhere := p.CheckCell(name); {
 	case c == nil:
 		return nil, playview.ErrUnknownChannel
+	case elsewhere != nil:
+		return nil, elsewhere
 	case p.Registry.Suspended(name):
 		return nil, errSuspended
 	case delegated && c.Delegation == nil:

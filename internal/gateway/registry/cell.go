@@ -73,7 +73,7 @@ func (d *Registry) followCell(ctx context.Context) {
 // awaitCellRead reports false if ctx ends before the next is due, or is asked for.
 func (d *Registry) awaitCellRead(ctx context.Context, last time.Time) bool {
 	for ctx.Err() == nil {
-		wait := d.view.Load().cellReadInterval(last) - time.Since(last)
+		wait := d.cellReadInterval(last) - time.Since(last)
 		if wait <= 0 {
 			return true
 		}
@@ -88,8 +88,10 @@ func (d *Registry) awaitCellRead(ctx context.Context, last time.Time) bool {
 }
 
 // cellReadInterval returns how long after the last read of the cell the next is due.
-func (v *view) cellReadInterval(last time.Time) time.Duration {
-	if time.Now().Before(v.cellLeaseUntil) { // While a lease runs, a takedown waits to hear that this copy is newer.
+func (d *Registry) cellReadInterval(last time.Time) time.Duration {
+	v := d.view.Load()
+	// While a lease runs, a takedown waits to hear that this copy is newer. A cell on nodes of its own is the only one to have its disputes.
+	if time.Now().Before(v.cellLeaseUntil) || d.ownCell != 0 {
 		return syncEvery
 	}
 	// In calm it still reads the cell, for a verdict or an order that has reached only that.
@@ -101,6 +103,9 @@ func (v *view) moneyIsSilent() bool { return time.Since(v.answeredAt) >= silentA
 func (d *Registry) renew(ctx context.Context) {
 	v := d.view.Load()
 	r := &v1.ReadCellRequest{Version: v.version, NewestOrder: v.newestOrder}
+	if d.ownCell != 0 {
+		r.Disputes = d.disputes.Load()
+	}
 	if v.moneyIsSilent() {
 		r.WantsLease, r.Disputes, r.Verdicts = time.Since(v.readAt) < deadlines.MoneyOutage, d.disputes.Load(), d.cell.Unfiled(maxVerdicts)
 	}

@@ -14,7 +14,7 @@ func (d *Registry) Holders(self string) []*v1.Gateway {
 	if slices.ContainsFunc(present, func(g *v1.Gateway) bool { return g.GetName() != self }) {
 		return present
 	}
-	return slices.DeleteFunc(inOrder(d.view.Load().gateways), func(g *v1.Gateway) bool { return d.Revoked(proof.RoleGateway, g.GetName()) })
+	return slices.DeleteFunc(inOrder(d.view.Load().gateways), func(g *v1.Gateway) bool { return g.GetCell() != d.ownCell || d.Revoked(proof.RoleGateway, g.GetName()) })
 }
 
 // Rival returns the link address of another process that has taken over the name of this gateway, or "".

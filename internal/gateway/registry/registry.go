@@ -59,7 +59,7 @@ type Channel struct {
 
 	name, playbackID   string
 	suspended, deleted bool
-	ends               uint32
+	ends, cell         uint32
 	recreated          bool
 	accessVersion      uint64
 }
@@ -95,6 +95,9 @@ type Registry struct {
 	hearsay atomic.Pointer[[]Revocation]
 	life    int64
 	address string
+	ownCell uint32
+	// date is nil until SetCell.
+	date    func() int64
 	witness *witness.Witness
 	// hasList says that the ledger has sent a list of witnesses.
 	hasList bool
@@ -105,12 +108,13 @@ type view struct {
 	version uint64
 	// readAt is when the money group was asked, and answeredAt when it answered.
 	readAt, answeredAt time.Time
-	paused             bool
-	accounts           map[string]*v1.Account
-	workers            map[proof.Key]*v1.Worker
-	gateways           map[string]*v1.Gateway
-	engines            map[string]*v1.Engine
-	revoked            map[[2]string]*v1.Holder
+	// hasCells says that the network has one on nodes of its own.
+	paused, hasCells bool
+	accounts         map[string]*v1.Account
+	workers          map[proof.Key]*v1.Worker
+	gateways         map[string]*v1.Gateway
+	engines          map[string]*v1.Engine
+	revoked          map[[2]string]*v1.Holder
 	// changedAt is the version of the last read that had news of a channel or of a revocation.
 	changedAt uint64
 	// convictions has each worker's last, of those that were made since the first read.
@@ -160,7 +164,9 @@ func (d *Registry) Sync(ctx context.Context) (Update, error) {
 
 func (d *Registry) sync(ctx context.Context, apply func(Update), applyCell func(CellUpdate)) (Update, error) {
 	asked := time.Now()
-	d.request.Disputes = d.disputes.Load()
+	if d.request.Disputes = d.disputes.Load(); d.ownCell != 0 { // It has no playlist link with the money group's nodes.
+		d.request.UnixMs = d.date()
+	}
 	d.request.Channels, d.request.VouchedVersion = d.channels.unanswered(), d.witness.Vouched(asked)
 	changes, err := d.ledger.Sync(ctx, &d.request)
 	leftOut := changes.GetChannelsLeftOut()
@@ -195,6 +201,7 @@ func (d *Registry) sync(ctx context.Context, apply func(Update), applyCell func(
 		readAt:      asked,
 		answeredAt:  time.Now(),
 		paused:      changes.GetPaused(),
+		hasCells:    old.hasCells || len(changes.GetCells()) > 0,
 		accounts:    merged(old.accounts, changes.GetAccounts(), (*v1.Account).GetName),
 		workers:     merged(old.workers, changes.GetWorkers(), func(w *v1.Worker) proof.Key { return proof.Key(w.GetKey()) }),
 		gateways:    merged(old.gateways, changes.GetGateways(), (*v1.Gateway).GetName),
@@ -240,7 +247,7 @@ func parseChannels(records []*v1.Channel) (channels []*Channel, err error) {
 			Renditions: money.Renditions(record), Ladder: money.Ladder(record.GetLadder()),
 			AdoptedCreations: record.GetAdoptedCreations(), name: record.GetName(), playbackID: money.PlaybackID(record),
 			suspended: record.GetSuspended(), deleted: record.GetDeleted(), ends: record.GetEnds(),
-			recreated: record.GetRecreated(), accessVersion: record.GetAccessVersion(), Restreams: record.GetRestreams(),
+			recreated: record.GetRecreated(), accessVersion: record.GetAccessVersion(), cell: record.GetCell(), Restreams: record.GetRestreams(),
 		}
 		copy(c.StreamKeyHash[:], record.GetStreamKeyHash())
 		if err = canon.Unmarshal(record.GetCertificate(), &c.Certificate); err == nil && len(record.GetDelegation()) > 0 {
@@ -337,10 +344,8 @@ func (d *Registry) Conviction(worker proof.Key) *v1.Conviction {
 	return d.view.Load().convictions[worker]
 }
 
-// Gateways returns those that are not absent, by name.
-func (d *Registry) Gateways() []*v1.Gateway {
-	return slices.DeleteFunc(inOrder(d.view.Load().gateways), (*v1.Gateway).GetAbsent)
-}
+// Gateways returns those of the gateway's own cell that are not absent, by name.
+func (d *Registry) Gateways() []*v1.Gateway { return d.GatewaysOf(d.ownCell) }
 
 // Engines returns those that are approved and not retired, by ID.
 func (d *Registry) Engines() []*v1.Engine {

@@ -30,8 +30,14 @@ func ask[Question, Answer any](ctx context.Context, c *Client, channel string, c
 		return none, err
 	}
 	answer, err := askThrough(ctx, r.sender, channel, call, q)
+	if c.noteOutcome(channel, r, err) && errors.As(err, new(*ingest.Referral)) {
+		if r, err = c.route(channel); err == nil {
+			answer, err = askThrough(ctx, r.sender, channel, call, q)
+		}
+	}
 	if err == nil {
 		c.keep(channel, r)
+		c.noteOutcome(channel, r, nil)
 	}
 	return answer, withoutAddress(err)
 }
@@ -126,7 +132,7 @@ func (c *Client) Submit(ctx context.Context, s ingest.Segment) (ingest.Result, e
 	onOpened := s.Opened
 	s.Opened = func() { opened.Store(true); onOpened() }
 	result, err := r.sender.Forward(ctx, s, authorizationOf(s.Encoder))
-	if opened.Load() && lostForGood(s, err) {
+	if c.noteOutcome(channel, r, err); opened.Load() && lostForGood(s, err) {
 		ctx, cancel := context.WithTimeout(ctx, abortTimeout)
 		defer cancel()
 		_, _ = ask(ctx, c, channel, callAbort, canon.Marshal(&s.Header))

@@ -48,6 +48,7 @@ var (
 type Target struct {
 	// Address is the host:port of its link, and URL its public one.
 	Name, Address, URL string
+	Cell               uint32
 	// Near says that media reaches it without leaving this machine.
 	Near bool
 }
@@ -61,11 +62,14 @@ type Client struct {
 	http *http.Client
 	// ownRoute takes the place of a channel's name in calls that are about the whole process.
 	ownRoute string
-	reports  reportlink.Client
 
 	mu      sync.Mutex
 	targets []Target
 	routes  map[string]*route
+	// cells has those of the targets. channelCells is empty unless they are several.
+	cells        []uint32
+	channelCells map[string]knownCell
+	reports      map[uint32]*reportlink.Client
 	// far has the addresses of the targets in other regions.
 	far       map[string]bool
 	distances distances
@@ -88,7 +92,7 @@ func NewClient(network proof.Key, id *identity.Identity) *Client {
 	// HTTP/1.1 gives each segment in flight a connection, so that none waits behind another.
 	transport.TLSClientConfig, transport.ForceAttemptHTTP2, transport.Proxy = id.ClientTLS(network, proof.RoleGateway, "http/1.1"), false, nil
 	c := &Client{http: &http.Client{Transport: transport}, ownRoute: "/" + id.Certificate.Name, routes: map[string]*route{}}
-	c.reports = reportlink.Client{HTTP: c.http, URLs: c.reportURLs, Hedge: reportHedge}
+	c.channelCells, c.reports = map[string]knownCell{}, map[uint32]*reportlink.Client{}
 	return c
 }
 
@@ -99,7 +103,7 @@ func (c *Client) SetGateways(targets []Target) {
 	if slices.Equal(c.targets, targets) {
 		return
 	}
-	c.targets = targets
+	c.targets, c.cells = targets, cellsOf(targets)
 	c.outdateRoutes()
 }
 
@@ -129,6 +133,9 @@ func (c *Client) route(channel string) (*route, error) {
 // newRoute puts this machine's gateways first, and other regions' last. Each channel has its own order, so that a failed gateway's channels scatter.
 func (c *Client) newRoute(channel string, last *route) *route {
 	ranked := slices.Clone(c.targets)
+	if cell, known := c.cellOf(channel); known {
+		ranked = c.targetsIn(cell)
+	}
 	rendezvous.Sort(ranked, channel, func(t Target) rendezvous.Node { return rendezvous.NodeOf(t.Name) })
 	var near, others, far []pushclient.Target
 	for _, t := range ranked {
@@ -178,6 +185,7 @@ func (c *Client) displaced() map[string]*route {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	maps.DeleteFunc(c.routes, func(_ string, r *route) bool { return time.Since(r.used) > routeLife })
+	maps.DeleteFunc(c.channelCells, func(_ string, cell knownCell) bool { return time.Since(cell.used) > routeLife })
 	away := map[string]*route{}
 	for channel, r := range c.routes {
 		onAir := channel != c.ownRoute && time.Since(r.used) < activeFor

@@ -45,6 +45,8 @@ type Server struct {
 	OnCheckIn func(name string, c CheckIn)
 	// OnSegment is told of each that an ingest process begins to send. remote is its encoder's address.
 	OnSegment func(name, channel, remote string)
+	// CheckCell, if set, refuses a channel of another cell.
+	CheckCell func(channel string) error
 	// Health fails while the gateway is cut off. An ingest process that reaches only such gateways is cut off too.
 	Health func() error
 }
@@ -95,7 +97,12 @@ func serve[Question, Answer any](s *Server, mux *http.ServeMux, c call[Question,
 		}
 		var reply Answer
 		var err error
-		s.withHeartbeats(w, asked.Channel, func() { reply, err = answer(r.Context(), asked.Question) })
+		if s.CheckCell != nil {
+			err = s.CheckCell(asked.Channel)
+		}
+		if err == nil {
+			s.withHeartbeats(w, asked.Channel, func() { reply, err = answer(r.Context(), asked.Question) })
+		}
 		if err != nil {
 			ingest.WriteRefusal(w, err, "")
 			return

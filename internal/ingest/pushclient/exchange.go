@@ -116,7 +116,7 @@ func (s *Sender) timedExchange(ctx context.Context, g *gateway, r *request, repo
 	}
 	now := time.Now()
 	if _, ok := g.reading(now); !ok {
-		if _, err := s.exchange(ctx, g, &request{path: push.PathClock}, report); err != nil {
+		if _, err := s.exchange(ctx, g, &request{path: push.PathClock, authorization: s.bearer}, report); err != nil {
 			return reply{}, err
 		}
 	}

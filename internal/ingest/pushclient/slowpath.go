@@ -156,7 +156,7 @@ func (u *uplink) isQueued() bool {
 func (s *Sender) uplinkIsFree(ctx context.Context, g *gateway) bool {
 	for _, limit := range []time.Duration{3 * freeTrip, freeTrip} {
 		asking, cancel := context.WithTimeout(ctx, limit)
-		_, err := s.exchange(asking, g, &request{path: push.PathClock}, func(sign) {})
+		_, err := s.exchange(asking, g, &request{path: push.PathClock, authorization: s.bearer}, func(sign) {})
 		late := asking.Err() != nil
 		if cancel(); err != nil {
 			return !late

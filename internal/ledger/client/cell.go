@@ -24,13 +24,15 @@ const (
 	fileTimeout = 5 * time.Second
 )
 
-// Convict also files the verdict with the cell, in the background. A gateway may have its lease from either.
+// Convict also files the verdict with every cell, in the background. A gateway may have its lease from that alone, and the worker may have moved.
 func (c *Client) Convict(ctx context.Context, r *pb.ConvictRequest) (*pb.Conviction, error) {
-	go func(r *pb.ConvictRequest) {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), fileTimeout)
-		defer cancel()
-		_, _ = c.Cell.FileVerdict(ctx, r) // The caller repeats its call until the money group answers, and that tells the cell too.
-	}(proto.CloneOf(r))
+	for _, cell := range c.network.CellNumbers() {
+		go func(r *pb.ConvictRequest) {
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), fileTimeout)
+			defer cancel()
+			_, _ = c.InCell(cell).Cell.FileVerdict(ctx, r) // The caller repeats its call until the money group answers, and that tells the cell too.
+		}(proto.CloneOf(r))
+	}
 	return c.LedgerServiceClient.Convict(ctx, r)
 }
 
@@ -50,7 +52,7 @@ type Stopped struct {
 	InCell *pb.ListChannelsResponse
 }
 
-// Stop is UpdateChannel for an end or a suspension. If the money group is silent and the request OnlyStops, the cell takes it.
+// Stop is UpdateChannel for an end or a suspension. If the money group is silent and the request OnlyStops, the channel's cell takes it.
 func (c *Client) Stop(ctx context.Context, r *pb.UpdateChannelRequest) (Stopped, error) {
 	r = proto.CloneOf(r)
 	r.RequestId = cmp.Or(r.RequestId, rand.Text()) // Both may take it, and it counts once.
@@ -58,12 +60,32 @@ func (c *Client) Stop(ctx context.Context, r *pb.UpdateChannelRequest) (Stopped,
 		channel, err := c.UpdateChannel(ctx, r)
 		return Stopped{Channel: channel}, err
 	}, func(ctx context.Context) (Stopped, error) {
-		listed, err := c.Cell.StopChannel(ctx, r)
+		listed, err := c.stopInCell(ctx, r)
 		if err != nil {
 			return Stopped{}, err
 		}
 		return Stopped{listed.Channels[0], listed}, nil
 	})
+}
+
+// stopInCell asks every cell, since only the money group could say which has the channel.
+func (c *Client) stopInCell(ctx context.Context, r *pb.UpdateChannelRequest) (listed *pb.ListChannelsResponse, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	cells := c.network.CellNumbers()
+	answers := make(chan func() (*pb.ListChannelsResponse, error), len(cells))
+	for _, cell := range cells {
+		go func() {
+			listed, err := c.InCell(cell).Cell.StopChannel(ctx, r)
+			answers <- func() (*pb.ListChannelsResponse, error) { return listed, err }
+		}()
+	}
+	for range cells {
+		if listed, err = (<-answers)(); err == nil {
+			break
+		}
+	}
+	return listed, err
 }
 
 // CellNode is Node, for the cell's API.

@@ -1,0 +1,24 @@
+package pipeline
+
+import (
+	"fmt"
+
+	v1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/rendezvous"
+)
+
+// CheckCell refuses a channel of another cell, and names a gateway of that.
+func (p *Pipeline) CheckCell(channel string) error {
+	cell, elsewhere := p.Registry.Elsewhere(channel)
+	if !elsewhere {
+		return nil
+	}
+	refusal := fmt.Errorf("%w: channel %q is in cell %d", ingest.ErrUnavailable, channel, cell)
+	gateways := p.Registry.GatewaysOf(cell)
+	if len(gateways) == 0 {
+		return fmt.Errorf("%w, which has no gateway", refusal)
+	}
+	rendezvous.Sort(gateways, channel, func(g *v1.Gateway) rendezvous.Node { return rendezvous.NodeOf(g.GetName()) })
+	return &ingest.Referral{Err: refusal, URL: gateways[0].GetUrl()}
+}
