@@ -20,7 +20,7 @@ import (
 
 // carrier returns a worker's link to a gateway that reads the court.
 func (c *court) carrier(t *testing.T, network proof.Key) *link {
-	f := New(Config{Network: network, Incarnation: identity.New(), Registry: registry.New(c, 1<<20), Ledger: &client.Client{Cell: tombolav1connect.UnimplementedCellServiceHandler{}, LedgerServiceClient: c}})
+	f := New(Config{Network: network, Incarnation: identity.New(), Registry: registry.New(c, 1<<20), Ledger: ledgerOf(c)})
 	go f.takeTurns(t.Context())
 	t.Cleanup(func() { <-f.stopped })
 	go func() { _ = f.config.Registry.Follow(t.Context(), func(registry.Update) {}) }()
@@ -68,4 +68,11 @@ func TestANoticeIsFiledOnceHoweverOftenItIsRepeated(t *testing.T) {
 			require.Empty(t, l.fleet.UnfiledVerdicts(1), "the gateway keeps no ban of its own")
 		})
 	}
+}
+
+// ledgerOf returns a client of a money group, whose one cell takes no verdict.
+func ledgerOf(money tombolav1connect.LedgerServiceClient) *client.Client {
+	c := client.New(new(identity.Network), identity.New())
+	c.LedgerServiceClient, c.Cell = money, tombolav1connect.UnimplementedCellServiceHandler{}
+	return c
 }

@@ -17,7 +17,6 @@ import (
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/api/tombola/v1/tombolav1connect"
 	"github.com/tombola-live/tombola/internal/gateway/registry"
-	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/proof"
@@ -75,7 +74,7 @@ func (c *court) hear(t *testing.T, picked func(turn int) bool) time.Duration {
 		if !picked(turn) {
 			continue
 		}
-		f := &Fleet{config: Config{Registry: registry.New(c, 1<<20), Ledger: &client.Client{Cell: tombolav1connect.UnimplementedCellServiceHandler{}, LedgerServiceClient: c}}}
+		f := &Fleet{config: Config{Registry: registry.New(c, 1<<20), Ledger: ledgerOf(c)}}
 		go func() {
 			time.Sleep(time.Duration(i) * time.Millisecond)
 			_ = f.config.Registry.Follow(t.Context(), func(registry.Update) {})
