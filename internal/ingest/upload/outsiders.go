@@ -176,9 +176,11 @@ func (o *outsider) distance(f *playlist.UploadFile) time.Duration {
 	return distance(&o.last, f)
 }
 
-// keepsOut reports whether an outsider's standing still holds.
-func (h *history) keepsOut(o *outsider, arrived, now time.Time) bool {
-	return o.isUnderOrder() || o.standing == replaced && h.sending(now) || !h.overdue(arrived)
+// keepsOut reports whether an outsider's standing still holds for one of its files.
+// A retry comes at any moment, with no file of the sender on air beside it, so it does not show that sender to be late.
+func (h *history) keepsOut(o *outsider, f *playlist.UploadFile, arrived, now time.Time) bool {
+	untilStopped := o.standing == replaced || sameFile(&o.last, f)
+	return o.isUnderOrder() || untilStopped && h.sending(now) || !h.overdue(arrived)
 }
 
 // oust returns the outsider whose last file on air this is, which it adds if need be.

@@ -59,7 +59,7 @@ func (h *history) judge(f *playlist.UploadFile, arrived, now time.Time) (verdict
 		}
 		v = stranger
 	}
-	if o != nil && h.keepsOut(o, arrived, now) && h.isLikelierFrom(o, f, v, arrived) {
+	if o != nil && h.keepsOut(o, f, arrived, now) && h.isLikelierFrom(o, f, v, arrived) {
 		return ousted, nil
 	}
 	if v == stranger && earlier == nil {

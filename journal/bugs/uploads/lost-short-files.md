@@ -27,7 +27,9 @@ Seeds up to 12,000 showed five more, which had always failed. In four, a replace
 | Its files were taken for late ones of an ended uploader that was 30 s ahead, so nobody followed it | Of several outsiders, one whose clock the file keeps comes first. Saying that a file with a later date is no late one mended this seed, and broke another |
 | Its names were dates. Each second between two counted as a missing file of up to 10 s, so a leap of its timestamps passed | Only a count may be sent faster than real time |
 
-In the fifth, seed 9336, an ended uploader gets back on air while two earlier ones are out too. It is not traced, and its test is marked. No other seed of the 12,000 fails.
+The fifth, seed 9336, was first put down to an ended uploader that got back on air. Tracing it showed none. The uploader on air sent two variants, and lost a long file of both, so it was overdue.
+Just then its refused variant retried the file before, which took the channel and showed one second twice. A new file does not do that, since its twin on air comes within the 300 ms that it waits.
+A retry of a refused file now gets the same answer until the sender on air has stopped. The story failed only in some orders of its goroutines, so `TestARefusedVariantsRetryTakesTheChannelOnlyOnceTheOtherHasStopped` has the case by itself.
 
 ## A count that goes on in a new broadcast
 
