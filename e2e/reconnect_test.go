@@ -46,7 +46,6 @@ func TestViewersStayThroughAReconnectWindow(t *testing.T) {
 			players.watch(c)
 			own, before := openPlayer(t, c.WatchURL), n.describeChannel("news")
 			awaitSegments(t, c, 7)
-			time.Sleep(300 * time.Millisecond) // See TestVideoJSPlaysOnAfterALastSegmentOfOnePicture.
 			encoder.Kill()
 
 			time.Sleep(*encoderAway)

@@ -85,7 +85,6 @@ func TestPlayersShowTheSlateAndThenTheStreamer(t *testing.T) {
 			own.playsOn("at first")
 			own.eval(`window.turns = [], document.querySelector("tombola-player").on("slate", ({showing}) => turns.push(showing))`)
 			awaitSegments(t, c, 7)
-			time.Sleep(300 * time.Millisecond) // See TestVideoJSPlaysOnAfterALastSegmentOfOnePicture.
 			encoder.Kill()
 
 			awaitKinds(t, c, "s")

@@ -3,11 +3,7 @@ package e2e
 import (
 	"sync"
 	"testing"
-	"time"
 
-	"github.com/stretchr/testify/require"
-
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/internal/testutil/samples"
 	"github.com/tombola-live/tombola/internal/worker/engine"
 )
@@ -26,9 +22,6 @@ func untilKeyframe(flv []byte, second int) []byte {
 
 func TestVideoJSPlaysOnAfterALastSegmentOfOnePicture(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "video.js stands still") {
-		return
-	}
 	spec := usualWindowSpec
 	spec.Engine = engine.FFmpeg
 	n := startNetwork(t, spec)
@@ -43,7 +36,5 @@ func TestVideoJSPlaysOnAfterALastSegmentOfOnePicture(t *testing.T) {
 	players.watch(c)
 	onAir.Wait()
 
-	players.matches(`Object.entries(reports).every(([name, {shown}]) => name == "video.js" || shown.some((second) => second > 12))`, "true")
-	time.Sleep(4 * time.Second)
-	require.Equal(t, "true", players.eval(`String(reports["video.js"].shown.some((second) => second > 12))`), "video.js stands still")
+	players.matches(`"video.js" in reports && Object.values(reports).every(({shown}) => shown.some((second) => second > 12))`, "true")
 }

@@ -52,14 +52,15 @@ func (s *Segmenter) passAudio(q queued) error {
 }
 
 // fillToLastPicture has the tracks end together. Near a recording's end, Chromium's own player stops for good at a hole of over two frames.
+// video.js stops at a segment that has no sound at all, so that gets a frame however small the hole.
 func (s *Segmenter) fillToLastPicture() error {
 	u := &s.interleaver.mute
-	end := u.last.Near(s.end().Stamp())
-	if hole := end - u.next; s.video.unshown() == 0 || hole <= 2*u.like.duration || hole > maxLength {
+	end, soundless := u.last.Near(s.end().Stamp()), len(s.audio.frames) == 0
+	if hole := end - u.next; s.video.unshown() == 0 || hole <= 2*u.like.duration && !soundless || hole < -u.like.duration || hole > maxLength {
 		return nil
 	}
 	u.filling = true
-	return s.fill(end)
+	return s.fill(max(end, u.next+u.like.duration))
 }
 
 // fill adds silence up to a time. Players get over a short hole by themselves.

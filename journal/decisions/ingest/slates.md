@@ -47,6 +47,10 @@ With real ffmpeg on one machine, from the event until the playlist showed it, on
 
 `status` counts a channel as live only for as long as it would without a window. Otherwise every finished show would raise "no video" for up to 30 minutes.
 
-## Open: video.js after a last segment of one picture
+## video.js after a last segment of one picture
 
-An encoder that leaves just after a keyframe leaves a segment of one picture and no sound. video.js then buffers nothing more: 4 of 4, with a slate and without, after a goodbye and after a drop. With three frames of sound in that segment it played on, 6 of 6. It also played on in one run with the tests' default engine and an encoder that came back, which is not explained. The other players do not mind. The likely fix is for the segmenter's `fillToLastPicture` to give such a segment a frame of silence, however small the hole. It was found too late in the round to change the segmenter.
+An encoder that leaves just after a keyframe leaves a segment of one picture and no sound. video.js then buffers nothing more: 4 of 4, with a slate and without, after a goodbye and after a drop. With three frames of sound in that segment it played on, 6 of 6. It also played on in one run with the tests' default engine and an encoder that came back, which is not explained. The other players do not mind.
+
+The segmenter's `fillToLastPicture` now gives such a segment a frame of silence, however small the hole. Streams that were stopped at each 5 ms around a keyframe had left 2 of 1,920 last segments with no sound. Their test now finds none.
+
+A stall is not mended: 32 of those 1,920 still end in a segment with no sound, and `TestAStalledStreamsLastSegmentHasSound` is marked. Silence there takes the time of sound that may yet come, as [three tries](../../bugs/viewers/chromium-freezes-near-a-recordings-end.md#three-tries-for-a-stalled-stream) showed.
