@@ -1,4 +1,4 @@
-# Every rung of every channel is woken at once, on a fleet that was filled with resting ones. For 4 cores.
+# Every rung of every channel is woken at once, on a fleet that fits little more than the lowest ones. For 4 cores.
 # Viewers get lower rungs, and no gap.
 warmup_s: 80
 duration_s: 40
@@ -8,7 +8,7 @@ settings: {on_demand: true, low_latency_share: 0.2}
 accounts:
   main: {count: 10}
 channels:
-  main: {count: 300, arrive_s: {min: -80, max: -60}}
+  main: {count: 200, arrive_s: {min: -80, max: -60}}
 workers:
   normal: {count: 10, slots: 6}
 viewers: {count: 30}

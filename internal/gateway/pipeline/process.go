@@ -107,6 +107,7 @@ func (p *Pipeline) process(ctx, arriving context.Context, a *arrival) (ingest.Re
 func (p *Pipeline) start(ctx context.Context, t *transcoding) (finishParts func()) {
 	request := t.Request
 	request.Newcomer, request.MayBuy = p.count(t), t.mayBuy
+	request.OnDemand = t.onDemand && !t.in.WantsRenditions
 	request.Resent = (t.source != nil || t.inParts) && t.exposed()
 	request.PreferredEngine = cmp.Or(t.claim.Committed().Input.Engines...)
 	var parts *partWatcher

@@ -21,7 +21,9 @@ func (p *Pipeline) conclude(t *transcoding, entry *playview.Entry, renditions []
 	// A lower rung that stands in for one that was wanted is a loss too.
 	r.Partial = r.Partial || t.onDemand && !t.isComplete() && slices.Contains(t.offered, entry.Proof)
 	if r.Gap || r.Partial && !t.isComplete() {
-		r.Cause = p.cause(t, r.Gap)
+		if r.Cause = p.cause(t, r.Gap); !r.Gap && t.onDemand {
+			r.Cause += "; where a lower rung was made, viewers get that"
+		}
 	} else {
 		bytes = distinctBytes(renditions)
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/gateway/ration"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
+	"github.com/tombola-live/tombola/proof"
 )
 
 // checkFullyFor is how long all of a channel's jobs are checked, after a source on which a cheat would risk nothing.
@@ -19,6 +20,7 @@ type channel struct {
 	onAirUntil time.Time
 	// rateCap is its account's.
 	rateCap ticket.Rate
+	ladder  []proof.Profile
 	// demands has that of its last ladder with each number of top renditions cut, and cut is the plan's number.
 	demands []demand
 	cut     int
@@ -47,7 +49,7 @@ func (c *channel) note(now time.Time, r *Request) {
 	}
 	c.rank.Newcomer, c.rank.Priority = r.Newcomer, r.Priority
 	c.onAirUntil = now.Add(time.Duration(r.Header.NominalMs)*time.Millisecond + time.Second)
-	c.rateCap, c.demands = r.RateCap, c.demands[:0]
+	c.rateCap, c.ladder, c.demands = r.RateCap, r.Ladder, c.demands[:0]
 	for cut := range max(len(r.Ladder), 1) {
 		d := demand{cores: r.Cost(r.Ladder[cut:])}
 		for _, profile := range r.Ladder[cut:] {

@@ -14,6 +14,8 @@ import (
 const (
 	// New channels are admitted up to admittedLoad. Ladders stay whole up to safeLoad, so that costs may drift a little.
 	admittedLoad, safeLoad = 0.90, 0.95
+	// Resting rungs wake up to wakeLoad, and so go before new channels.
+	wakeLoad = 0.92
 	// Past plainOverload no error in the estimates is waited out.
 	// Past deepOverload, half of the channels are trimmed.
 	plainOverload, deepOverload = 1.05, 1.4
@@ -62,6 +64,8 @@ type partPlan struct {
 	averagedFor  time.Duration
 	// These are as in Fleet.
 	admissible, surplus float64
+	// roomToWake is how many cores resting rungs may take before the next plan.
+	roomToWake float64
 	// busy says that little was free at the last plan, and trims that some gateway cuts ladders.
 	busy, trims, crowded bool
 	// noRoomAt is when a first attempt last found no room, and safeAt when the load was last safe.
@@ -164,6 +168,7 @@ func (p *partPlan) measure(f Fleet, channels []*channel, others []ration.Report)
 	if outage {
 		p.report.Load = 0 // It is no overload.
 	}
+	p.roomToWake = wakeLoad*capacity - theirs - ration.Sum(ours).Whole
 	p.followRoom(admittedLoad*capacity-theirs, doubtedRoom*capacity)
 }
 

@@ -9,7 +9,7 @@ import (
 
 // This file has all that a segment's owner gives the scheduler, and all that it gets back. segment.go has what happens in between.
 
-// A Request asks for one segment's renditions. It never changes.
+// A Request asks for one segment's renditions. It never changes once it is submitted.
 type Request struct {
 	Header *proof.Header
 	// Digest is the header's.
@@ -20,6 +20,8 @@ type Request struct {
 	Ladder []proof.Profile
 	// StandsAlone says that its channel has a rendition that needs no worker, so it is listed in time with no output at all.
 	StandsAlone bool
+	// OnDemand says that a rung which its channel's last segment lacked may be left out until there is room.
+	OnDemand bool
 
 	Account string
 	RateCap ticket.Rate

@@ -88,6 +88,7 @@ func NewSegment(request Request) *Segment {
 // Submit starts a segment's jobs on what has come of it, which may be all.
 func (s *Scheduler) Submit(seg *Segment, in Input) {
 	c := s.channelOf(seg.request.Header.Channel)
+	s.holdBackWoken(c, seg)
 	c.note(s.now, &seg.request)
 	seg.channel, seg.hold = c, s.checker.holdFor(c)
 	seg.take(s.now, in)

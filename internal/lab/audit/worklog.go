@@ -72,7 +72,11 @@ func (l *workLog) note(e record.Event) {
 
 // assignment returns the tasks that came in one message, given the first.
 func (l *workLog) assignment(first record.TaskKey) (keys []record.TaskKey) {
-	for key := first; l.tasks[key] != nil && l.tasks[key].at == l.tasks[first].at; key.Serial++ {
+	// On a simulated clock, two channels' messages can have one time.
+	together := func(t *loggedTask) bool {
+		return t != nil && t.at == l.tasks[first].at && t.channel == l.tasks[first].channel
+	}
+	for key := first; together(l.tasks[key]); key.Serial++ {
 		keys = append(keys, key)
 	}
 	return keys

@@ -213,7 +213,7 @@ func (f *facts) add(event record.Event, open map[record.TaskKey]taskRef) {
 		s.tasks = append(s.tasks, t)
 	case *record.Trailer:
 		first := open[e.TaskKey]
-		for key := e.TaskKey; open[key].slot != nil && open[key].task().at == first.task().at; key.Serial++ {
+		for key := e.TaskKey; open[key].slot != nil && open[key].slot == first.slot && open[key].task().at == first.task().at; key.Serial++ {
 			open[key].task().ended = e.At
 		}
 	case *record.Repay:
