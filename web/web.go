@@ -42,7 +42,7 @@ func player(files fs.FS, network proof.Key, gateways func() []string) http.Handl
 	mux := http.NewServeMux()
 	show := func(w http.ResponseWriter, name string, data map[string]any) {
 		w.Header().Set("Content-Type", "text/html; charset=utf-8")
-		w.Header().Set("Content-Security-Policy", policy)
+		w.Header().Add("Content-Security-Policy", policy) // The gateway may have set one for framing.
 		w.Header().Set("Cache-Control", "no-cache")
 		w.Header().Set("Referrer-Policy", "no-referrer") // The address may hold a playback token.
 		_ = page.ExecuteTemplate(w, name, data)          // It fails only if the viewer has left.

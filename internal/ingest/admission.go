@@ -23,9 +23,9 @@ const AdmitWithin = 5 * time.Second
 // Admit answers a connection's handshake. Its broadcast begins only at its first frame,
 // because a player that was given the ingest address shakes hands just as an encoder does.
 func (s *Server) Admit(ctx context.Context, r *Request) error {
-	channel, err := s.Pipeline.Authorize(ctx, *r)
-	r.Channel, r.Came = channel, s.present()
-	if err != nil {
+	err := s.Authorize(ctx, r)
+	channel := r.Channel
+	if r.Came = s.present(); err != nil {
 		return err
 	}
 	// Handshakes have a count of their own, so that players use up no start that the broadcast on air may need.

@@ -10,7 +10,7 @@ import (
 // NewStreamKey returns "{channel}.{secret}". The secret has 128 random bits, in letters and digits.
 func NewStreamKey(channel string) string { return channel + "." + strings.ToLower(rand.Text()) }
 
-// ChannelOf returns the channel that a stream key names, or "" if it is not a stream key.
+// ChannelOf returns the channel that a key of the form CHANNEL.SECRET names, or "". Server.Authorize gives every good key that form.
 func ChannelOf(streamKey string) string {
 	dot := strings.LastIndexByte(streamKey, '.')
 	if dot < 0 {
@@ -32,7 +32,7 @@ func withoutKeys(cause error) string {
 
 // KeyIn finds the stream key in an RTMP path or an SRT stream id. Encoders and other servers' guides put
 // it after an application, a host or a mode, before a stream's name, or in a parameter.
-// Without one of the usual form, it returns the last word that has a dot, from the path if it can.
+// Without one of the usual form, it returns the last word that has a dot or could be an imported key, from the path if it can.
 func KeyIn(address string) string {
 	if key := issuedKey.FindString(address); key != "" {
 		return key
@@ -40,7 +40,7 @@ func KeyIn(address string) string {
 	path, _, _ := strings.Cut(address, "?")
 	for _, part := range []string{path, address} {
 		for _, word := range slices.Backward(strings.FieldsFunc(part, func(r rune) bool { return strings.ContainsRune("/?&=,: \t\r\n\x00", r) })) {
-			if strings.Contains(word, ".") {
+			if strings.Contains(word, ".") || importable.MatchString(word) {
 				return word
 			}
 		}

@@ -71,8 +71,7 @@ func (s *server) authorizePush(w http.ResponseWriter, r *http.Request) (sender, 
 		return sender{}, fmt.Errorf("%w: send the stream key as a bearer token", ingest.ErrUnauthorized)
 	}
 	request := ingest.Request{StreamKey: key, Protocol: ingest.ProtocolPush, Remote: r.RemoteAddr}
-	channel, err := s.Pipeline.Authorize(r.Context(), request)
-	request.Channel = channel
+	err := s.Authorize(r.Context(), &request)
 	return sender{Request: request}, err
 }
 

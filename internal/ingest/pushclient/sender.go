@@ -75,7 +75,7 @@ type Sender struct {
 func NewSender(cfg SenderConfig) (*Sender, error) {
 	s := &Sender{cfg: cfg, channel: ingest.ChannelOf(cfg.StreamKey), bearer: []string{"Bearer " + cfg.StreamKey}, unanswered: new(ingest.Unanswered), keeping: newKeeping()}
 	if s.channel == "" {
-		return nil, errors.New("the stream key must have the form CHANNEL.SECRET")
+		return nil, errors.New("the stream key must have the form CHANNEL.SECRET; with an imported one, add --channel")
 	}
 	if len(cfg.Gateways) == 0 {
 		return nil, errors.New("no gateway to publish to: give at least one URL")

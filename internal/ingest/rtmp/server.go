@@ -72,9 +72,10 @@ func serve(ctx context.Context, s *ingest.Server, conn net.Conn) {
 	}
 	var b *ingest.Broadcast
 	var first codedFrame
-	held := s.Memory.Hold(ingest.ChannelOf(r.StreamKey))
+	err = s.Admit(ctx, &r)
+	held := s.Memory.Hold(r.Channel)
 	defer held.Release()
-	if err = s.Admit(ctx, &r); err == nil {
+	if err == nil {
 		err = held.Resize(connectionBytes)
 	}
 	if err == nil {

@@ -24,7 +24,7 @@ var errNotOnAir = ingest.Reword(playview.ErrFenced, "the playlist ends nothing, 
 func (r *request) readPlaylist(name string) (ended bool, err error) {
 	extension := strings.ToLower(path.Ext(name))
 	if extension != ".m3u8" && extension != "" {
-		return false, errBadName(name)
+		return false, r.errBadName(name)
 	}
 	content, err := r.body.open()
 	if err != nil {
@@ -35,7 +35,7 @@ func (r *request) readPlaylist(name string) (ended bool, err error) {
 	tagged := bytes.HasPrefix(bytes.TrimPrefix(start, []byte("\ufeff")), []byte("#EXT"))
 	const syncByte = 0x47
 	if isVideo := bytes.IndexByte(start, syncByte) == 0 && bytes.IndexByte(start, 0) > 0; isVideo || extension == "" && !tagged {
-		return false, errBadName(name)
+		return false, r.errBadName(name)
 	}
 	lines := bufio.NewScanner(buffered)
 	lines.Buffer(nil, ingest.PieceBytes)

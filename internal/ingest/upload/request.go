@@ -96,7 +96,7 @@ func (r *request) mayGoTo(url string) bool {
 
 // admit checks a request's key and limits, and serves it.
 func (s *Server) admit(w http.ResponseWriter, r *request) (err error) {
-	r.Channel, err = s.Pipeline.Authorize(r.ctx, r.Request)
+	err = s.Authorize(r.ctx, &r.Request)
 	if err != nil || r.http.Method == http.MethodDelete { // ffmpeg deletes old segments, which were never stored.
 		return err
 	}
@@ -160,6 +160,8 @@ func (r *request) host() string {
 	return address
 }
 
-func errBadName(path string) error {
+// errBadName hides the key as it was sent. The log would not know an imported one for a secret.
+func (r *request) errBadName(path string) error {
+	path = strings.ReplaceAll(path, r.http.PathValue("key"), "[secret]")
 	return fmt.Errorf("%w name %.200q: upload MPEG-TS as NUMBER.ts, such as /live/KEY/0.ts, and a playlist as NAME.m3u8", ingest.ErrMalformed, path)
 }
