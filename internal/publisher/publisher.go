@@ -26,6 +26,8 @@ type Config struct {
 	Key string `yaml:"key"`
 	// StreamKey is the channel's stream key. An encoder that connects by RTMP must give it too.
 	StreamKey string `yaml:"stream_key"`
+	// Channel is needed only with an imported key, which does not name it.
+	Channel string `yaml:"channel"`
 	// Gateways holds the gateways' base URLs. The first is used whenever it is healthy.
 	Gateways []string `yaml:"gateways"`
 	// Listen is the address for an encoder's RTMP. If it is empty, MPEG-TS is read from standard input.
@@ -53,6 +55,9 @@ func Run(ctx context.Context, cfg Config) error {
 	id, err := identity.Load(cfg.Key)
 	if err != nil {
 		return err
+	}
+	if cfg.Channel != "" {
+		cfg.StreamKey = ingest.AsIssued(cfg.Channel, cfg.StreamKey)
 	}
 	if cfg.OnAttempt == nil {
 		cfg.OnAttempt = logFailure

@@ -19,7 +19,7 @@ type remote struct {
 }
 
 func (r remote) Authorize(_ context.Context, request ingest.Request) (string, error) {
-	if subtle.ConstantTimeCompare([]byte(request.StreamKey), []byte(r.streamKey)) != 1 {
+	if subtle.ConstantTimeCompare([]byte(ingest.AsIssued(r.sender.Channel(), request.StreamKey)), []byte(r.streamKey)) != 1 {
 		return "", fmt.Errorf("%w: this is not the stream key that the publisher was given", ingest.ErrUnauthorized)
 	}
 	return r.sender.Channel(), nil

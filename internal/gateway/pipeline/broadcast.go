@@ -3,7 +3,6 @@ package pipeline
 import (
 	"cmp"
 	"context"
-	"crypto/subtle"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -15,7 +14,6 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/registry"
 	"github.com/tombola-live/tombola/internal/gateway/webhook"
 	"github.com/tombola-live/tombola/internal/ingest"
-	"github.com/tombola-live/tombola/internal/ingest/srt"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
@@ -43,16 +41,15 @@ func passing(err error) error {
 
 // Authorize implements ingest.Pipeline.
 func (p *Pipeline) Authorize(ctx context.Context, r ingest.Request) (string, error) {
-	name, hash := ingest.ChannelOf(r.StreamKey), proof.Sum([]byte(r.StreamKey))
-	defer p.Registry.Want(name)()
-	opens := func() bool {
-		c := p.Registry.Channel(name)
-		return c != nil && (subtle.ConstantTimeCompare(c.StreamKeyHash[:], hash[:]) == 1 ||
-			r.Protocol == ingest.ProtocolSRT && srt.Opens(r.StreamKey, c.SRTPassphrase))
+	name, err := p.channelOfKey(ctx, &r)
+	if err != nil {
+		return "", err
 	}
+	defer p.Registry.Want(name)()
+	opens := func() bool { return p.opens(&r, name) }
 	// All but uploaders choose their gateways by themselves.
 	if err := p.Peers.Refusal(health.Admit, name); err != nil && r.Capabilities().SendsFiles && opens() {
-		return "", err
+		return name, err
 	}
 	refuses := func() bool { return !opens() || p.Registry.Suspended(name) }
 	// The channel, its key or its resumption may be moments old, so only a later read can refuse for good.

@@ -33,6 +33,7 @@ var (
 	errOtherVideo   = errors.New("the playback token is for another channel or recording; its sub must be this channel's playback_id")
 	errMakerUnknown = errors.New("the playback token is from before an upgrade, and may be that of an admin whose key is revoked; get a new one")
 	errMakerRevoked = errors.New("the playback token was made by an admin whose key is revoked")
+	errNotReviewer  = errors.New("the playback token claims to be a moderator's, and is not one that staff had the ledger make")
 	errBehind       = viewers.Refuse(http.StatusServiceUnavailable, "this gateway cannot learn who may watch; try again, or try another gateway")
 )
 
@@ -164,6 +165,10 @@ func (g Gate) judge(access registry.Access, view *playview.View, subject viewers
 		return errOtherVideo
 	case view != nil && view.Access.Version > 0 && view.Access.CreationID != access.CreationID:
 		return errBehind // The playlist is still that of an earlier channel of this name.
+	case access.Revokes(token, grant.ID, g.Date()):
+		return playtoken.ErrRevoked
+	case grant.ForReview && (grant.Admin == "" || !access.IsBuiltIn(grant.KeyID)):
+		return errNotReviewer
 	case grant.ByOwner, !access.IsBuiltIn(grant.KeyID) && grant.Admin == "":
 		return nil
 	}

@@ -6,6 +6,7 @@ import (
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
+	"github.com/tombola-live/tombola/internal/protocol/origins"
 )
 
 // Access says who may watch a channel.
@@ -22,8 +23,10 @@ type Access struct {
 	Deleted, MayBeNew bool
 	PlaybackID        string
 	CreationID        uint64
+	AllowedOrigins    origins.List
 
-	keys []*v1.SigningKey
+	keys    []*v1.SigningKey
+	revoked revokedTokens
 }
 
 // Access returns what the copy says now.
@@ -39,6 +42,7 @@ func (d *Registry) Access(channel string) Access {
 	return Access{
 		Version: v.version, Known: true, Private: c.Settings.GetPrivate(), Fresh: fresh, Current: current,
 		PlaybackID: c.playbackID, CreationID: c.CreationID, keys: v.accounts[c.Account].GetSigningKeys(),
+		AllowedOrigins: origins.List(c.Settings.GetAllowedOrigins()), revoked: c.revoked,
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/transport/connlimit"
+	"github.com/tombola-live/tombola/proof"
 )
 
 const (
@@ -36,8 +37,9 @@ type shelf struct {
 	wanted        map[string]*want
 	partial       bool
 	// dropped waits for the next Update.
-	dropped []string
-	deleted tombstones
+	dropped  []string
+	deleted  tombstones
+	imported importedKeys
 }
 
 // A heldChannel has a place among the sending if it has a slot, and otherwise among the idle.
@@ -58,7 +60,10 @@ type want struct {
 func newShelf(bytes int) *shelf {
 	most := bytes / channelBytes
 	senders := min(most/2, mostSending)
-	return &shelf{most: most, senders: senders, slots: connlimit.New("channels", senders), held: map[string]*heldChannel{}, wanted: map[string]*want{}}
+	return &shelf{
+		most: most, senders: senders, slots: connlimit.New("channels", senders), held: map[string]*heldChannel{}, wanted: map[string]*want{},
+		imported: importedKeys{map[proof.Hash]string{}, map[proof.Hash]int{}},
+	}
 }
 
 // Want has the next read bring a channel, and keeps it until done is called. It does not wait: Refresh does.
@@ -176,6 +181,7 @@ func (s *shelf) unplace(h *heldChannel) {
 
 func (s *shelf) drop(h *heldChannel) {
 	s.unplace(h)
+	s.imported.replace(h.Channel, nil)
 	delete(s.held, h.name)
 	s.dropped = append(s.dropped, h.name)
 }
@@ -257,6 +263,7 @@ func (s *shelf) put(c *Channel, u *Update) {
 	case h.StreamKeyHash != c.StreamKeyHash:
 		u.Rotated = append(u.Rotated, c.name)
 	}
+	s.imported.replace(h.Channel, c)
 	if h.Channel = c; c.deleted {
 		s.drop(h)
 	}

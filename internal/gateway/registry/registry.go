@@ -46,6 +46,8 @@ type Channel struct {
 	Account       string
 	CreationID    uint64
 	StreamKeyHash proof.Hash
+	// ImportedKeyHash is empty unless staff imported its stream key.
+	ImportedKeyHash []byte
 	// AdoptedCreations are the lost channels whose recordings it has.
 	AdoptedCreations []uint64
 	SRTPassphrase    string
@@ -62,6 +64,7 @@ type Channel struct {
 	ends, cell         uint32
 	recreated          bool
 	accessVersion      uint64
+	revoked            revokedTokens
 }
 
 // Adds reports whether the channel has the rendition of that name that needs no worker.
@@ -168,10 +171,11 @@ func (d *Registry) sync(ctx context.Context, apply func(Update), applyCell func(
 		d.request.UnixMs = d.date()
 	}
 	d.request.Channels, d.request.VouchedVersion = d.channels.unanswered(), d.witness.Vouched(asked)
+	d.request.ImportedKeyHashes = d.channels.wantedKeys()
 	changes, err := d.ledger.Sync(ctx, &d.request)
 	leftOut := changes.GetChannelsLeftOut()
 	if err == nil && leftOut {
-		if d.request.Channels = append(d.channels.startOver(), d.channels.unanswered()...); len(d.request.Channels) > 0 {
+		if d.request.Channels = append(d.channels.startOver(), d.channels.unanswered()...); len(d.request.Channels)+len(d.request.ImportedKeyHashes) > 0 {
 			changes, err = d.ledger.Sync(ctx, &d.request)
 		}
 	}
@@ -250,6 +254,7 @@ func parseChannels(records []*v1.Channel) (channels []*Channel, err error) {
 			recreated: record.GetRecreated(), accessVersion: record.GetAccessVersion(), cell: record.GetCell(), Restreams: record.GetRestreams(),
 		}
 		copy(c.StreamKeyHash[:], record.GetStreamKeyHash())
+		c.ImportedKeyHash, c.revoked = record.GetImportedKeyHash(), revokedTokensOf(record)
 		if err = canon.Unmarshal(record.GetCertificate(), &c.Certificate); err == nil && len(record.GetDelegation()) > 0 {
 			c.Delegation = new(proof.Delegation)
 			err = canon.Unmarshal(record.GetDelegation(), c.Delegation)

@@ -57,6 +57,7 @@ func (r *Request) refuse(err error) {
 	errors.As(err, &cause)
 	refused.WithLabelValues(strconv.Itoa(cause.status)).Inc()
 	r.setCaching(cause.caching)
+	r.varyByOrigin()
 	if cause.status == http.StatusServiceUnavailable {
 		r.w.Header().Set("Retry-After", "1")
 	}

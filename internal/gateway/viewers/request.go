@@ -42,6 +42,8 @@ type Request struct {
 	hadTurn    bool
 	authorised time.Time
 	stamp      Stamp
+	// limitsOrigins says that the channel has allowed origins.
+	limitsOrigins bool
 }
 
 // An Answer is what a route sends.
@@ -96,8 +98,10 @@ func (r *Request) reauthorise() error {
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), reauthoriseLimit)
 	defer cancel()
-	_, err := r.router.Authorise(ctx, r.Subject, r.token)
-	return err
+	if _, err := r.router.Authorise(ctx, r.Subject, r.token); err != nil {
+		return err
+	}
+	return r.checkOrigin(ctx)
 }
 
 // Send writes an answer. If it returns an error it has written nothing.
@@ -122,6 +126,7 @@ func (r *Request) Send(a Answer) error {
 	}
 	a.Kind.served.Inc()
 	r.adviseMove()
+	r.varyByOrigin()
 	header := r.w.Header()
 	header["Content-Type"], header["X-Content-Type-Options"] = a.Kind.contentType, noSniff
 	r.setCaching(a.Kind.caching)

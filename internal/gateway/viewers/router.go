@@ -8,6 +8,9 @@ import (
 	"net/http"
 	"strings"
 	"time"
+
+	"github.com/tombola-live/tombola/internal/protocol/origins"
+	"github.com/tombola-live/tombola/internal/protocol/playtoken"
 )
 
 // TokenPrefix begins the path of a request with a playback token: /t/TOKEN/hls/news/index.m3u8.
@@ -24,6 +27,8 @@ type Subject struct {
 	Channel string
 	// Recording is the ID of one of its recordings or clips, and empty for the live channel.
 	Recording string
+	// ForReview says that the viewer is a moderator. It is set once the viewer is authorised.
+	ForReview bool
 }
 
 // A Stamp sums up what a gateway has heard of who may watch a channel, in its copy of the ledger and in the playlist.
@@ -47,6 +52,9 @@ type Router struct {
 	// Authorise refuses a token that is not valid for the subject, and an empty one if the channel is private.
 	// It returns the playback ID that a valid token is for.
 	Authorise func(ctx context.Context, subject Subject, token string) (playbackID string, err error)
+	// AllowedOrigins, if set, returns those of a channel, as current as Authorise is. IsOwnOrigin passes the network's own pages.
+	AllowedOrigins func(ctx context.Context, channel string) (origins.List, error)
+	IsOwnOrigin    func(origin string) bool
 	// Stamp returns one that changes whenever Authorise may have changed its mind about a channel.
 	Stamp func(channel string) Stamp
 	// Date is the one by which Authorise judges a token. It is this machine's if nil.
@@ -121,9 +129,19 @@ func (router *Router) serve(r *Request) error {
 	if err != nil {
 		return err
 	}
+	if r.HasToken() {
+		grant, _, _ := playtoken.Read(r.token) // It has just been verified.
+		r.Subject.ForReview = grant.ForReview
+	}
+	if err := r.checkOrigin(r.Context()); err != nil {
+		return err
+	}
 	r.authorised = time.Now()
 	if r.File == checkFile && r.HasToken() {
-		// The cache files its answers under this, since a later channel may have the same paths.
+		// The cache files its answers under this, since a later channel may have the same paths. A moderator may see more than other viewers.
+		if r.Subject.ForReview {
+			playbackID += "/review"
+		}
 		r.ResponseHeader().Set("Tombola-Playback-Id", playbackID)
 		return r.Send(Answer{Kind: check})
 	}

@@ -25,9 +25,10 @@ type Registry interface {
 	Suspended(name string) bool
 }
 
-// servedChannel refuses a channel that is deleted or suspended. It waits for a fresh copy of the ledger,
+// servedChannel refuses a channel that is deleted, or suspended unless a moderator asks. It waits for a fresh copy of the ledger,
 // because a gateway that is cut off must not go on serving what has been taken down.
-func servedChannel(ctx context.Context, ledger Registry, name string) (*registry.Channel, error) {
+func servedChannel(ctx context.Context, ledger Registry, subject viewers.Subject) (*registry.Channel, error) {
+	name := subject.Channel
 	defer ledger.Want(name)()
 	for !ledger.Knows(name) {
 		if ledger.Refresh(ctx); ctx.Err() != nil {
@@ -38,7 +39,7 @@ func servedChannel(ctx context.Context, ledger Registry, name string) (*registry
 	switch {
 	case channel == nil:
 		return nil, errNotFound
-	case ledger.Suspended(name):
+	case ledger.Suspended(name) && !subject.ForReview:
 		return nil, errSuspended
 	}
 	return channel, nil
@@ -46,7 +47,7 @@ func servedChannel(ctx context.Context, ledger Registry, name string) (*registry
 
 // recordingOf names the subject's recording, if it has one, to the recorders. It also refuses a channel that has no recordings.
 func recordingOf(ctx context.Context, ledger Registry, subject viewers.Subject) (library.Recording, error) {
-	channel, err := servedChannel(ctx, ledger, subject.Channel)
+	channel, err := servedChannel(ctx, ledger, subject)
 	if err != nil {
 		return library.Recording{}, err
 	}

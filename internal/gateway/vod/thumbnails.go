@@ -57,7 +57,7 @@ func (l liveThumbnails) Serve(r *viewers.Request) error {
 		if options.Second != nil {
 			return none, errLiveMoment
 		}
-		if _, err := servedChannel(ctx, l.route.registry, r.Name); errors.Is(err, errNotFound) {
+		if _, err := servedChannel(ctx, l.route.registry, r.Subject); errors.Is(err, errNotFound) {
 			return none, errNoPicture
 		} else if err != nil {
 			return none, err

@@ -35,28 +35,34 @@ var (
 // An Event is the one element of the JSON array that the event webhook gets.
 type Event struct {
 	// ID is the same wherever and however often one event is reported.
-	ID        string          `json:"id"`
-	Type      string          `json:"type" enum:"broadcast.started,broadcast.ended,broadcast.resumed,segment.gap,funds.low,funds.empty,worker.convicted,recording.ready,recording.gap,clip.ready,restream.live,restream.failed,restream.idle"`
-	Time      time.Time       `json:"time"`
-	Gateway   string          `json:"gateway"`
-	Channel   string          `json:"channel,omitempty"`
-	Broadcast uint64          `json:"broadcast,omitempty"`
-	Reason    string          `json:"reason,omitempty" enum:"finished,stopped,replaced,lost,interrupted"`
-	Encoder   string          `json:"encoder,omitempty" enum:"primary,backup"`
-	Position  *proof.Position `json:"position,omitempty"`
-	Account   string          `json:"account,omitempty"`
-	Worker    proof.Key       `json:"worker,omitzero" required:"false"`
-	Operator  string          `json:"operator,omitempty"`
-	Recording string          `json:"recording,omitempty"`
-	Clip      string          `json:"clip,omitempty"`
-	Segment   *uint32         `json:"segment,omitempty" doc:"The number in the recording of the first segment that it lost, from 0."`
-	Lost      uint32          `json:"lost_segments,omitempty"`
-	Restream  string          `json:"restream,omitempty"`
-	Cause     string          `json:"cause,omitempty" doc:"As in the list of a channel's restreams."`
+	ID         string            `json:"id"`
+	Type       string            `json:"type" enum:"broadcast.started,broadcast.ended,broadcast.resumed,segment.gap,funds.low,funds.empty,worker.convicted,recording.ready,recording.gap,clip.ready,restream.live,restream.failed,restream.idle,withdrawal.unlocked"`
+	Time       time.Time         `json:"time"`
+	Gateway    string            `json:"gateway"`
+	Channel    string            `json:"channel,omitempty"`
+	Broadcast  uint64            `json:"broadcast,omitempty"`
+	Reason     string            `json:"reason,omitempty" enum:"finished,stopped,replaced,lost,interrupted"`
+	Encoder    string            `json:"encoder,omitempty" enum:"primary,backup"`
+	Position   *proof.Position   `json:"position,omitempty"`
+	Account    string            `json:"account,omitempty"`
+	Worker     proof.Key         `json:"worker,omitzero" required:"false"`
+	Operator   string            `json:"operator,omitempty"`
+	Recording  string            `json:"recording,omitempty"`
+	Clip       string            `json:"clip,omitempty"`
+	Segment    *uint32           `json:"segment,omitempty" doc:"The number in the recording of the first segment that it lost, from 0."`
+	Lost       uint32            `json:"lost_segments,omitempty"`
+	Restream   string            `json:"restream,omitempty"`
+	Cause      string            `json:"cause,omitempty" doc:"As in the list of a channel's restreams."`
+	Meta       map[string]string `json:"meta,omitzero" required:"false" doc:"The channel's, when the event is sent."`
+	Withdrawal string            `json:"withdrawal,omitempty" doc:"The id that its owner gave it."`
+	Amount     uint64            `json:"amount,omitempty"`
 }
 
 // Events posts the playlist groups' notices, and tells the groups what only gateways see. Its reporting methods never block.
 type Events struct {
+	// Labels, if set before Relay runs, adds to the events about channels.
+	Labels Labels
+
 	endpoint Endpoint
 	gateway  string
 	queue    chan *report // Of values, every collection would scan them all.

@@ -79,7 +79,7 @@ func (e *Events) deliver(ctx context.Context, group Group, notices []outbox.Noti
 	var posting sync.WaitGroup
 	for i, n := range notices {
 		event := e.describe(n, group.Clock(n.Subject))
-		posting.Go(func() { replies[i] = e.endpoint.post(ctx, event.ID, []Event{event}) })
+		posting.Go(func() { replies[i] = e.endpoint.post(ctx, event.ID, []Event{e.label(ctx, event)}) })
 	}
 	posting.Wait()
 	var worst answer
@@ -103,7 +103,8 @@ var kinds = map[outbox.Turn]struct{ name, reason string }{
 	outbox.Interrupted: {"broadcast.ended", "interrupted"},
 	outbox.Gapped:      {name: "segment.gap"}, outbox.Convicted: {name: "worker.convicted"},
 	outbox.FundsLow: {name: "funds.low"}, outbox.FundsEmpty: {name: "funds.empty"},
-	outbox.RecordingReady: {name: "recording.ready"}, outbox.RecordingGapped: {name: "recording.gap"},
+	outbox.WithdrawalUnlocked: {name: "withdrawal.unlocked"},
+	outbox.RecordingReady:     {name: "recording.ready"}, outbox.RecordingGapped: {name: "recording.gap"},
 	outbox.RestreamLive: {name: "restream.live"}, outbox.RestreamFailed: {name: "restream.failed"}, outbox.RestreamIdle: {name: "restream.idle"},
 }
 
@@ -131,6 +132,8 @@ func (e *Events) describe(n outbox.Notice, groupClock playview.Time) Event {
 		return event
 	case outbox.RestreamLive, outbox.RestreamFailed, outbox.RestreamIdle:
 		event.Channel, event.Restream, event.Cause, instance, n.Times = n.Subject, n.Restream, n.Cause, n.Number, 0
+	case outbox.WithdrawalUnlocked:
+		return describePayout(event, n)
 	case outbox.Convicted:
 		_ = event.Worker.UnmarshalText([]byte(n.Subject)) // Convicted wrote it.
 		event.Operator, subject, instance = n.Operator, n.Operator, n.Subject

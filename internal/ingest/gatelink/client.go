@@ -1,6 +1,7 @@
 package gatelink
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -76,7 +77,7 @@ func (c *Client) Authorize(ctx context.Context, r ingest.Request) (string, error
 	if r.Channel != "" {
 		return r.Channel, nil
 	}
-	answer, err := ask(ctx, c, ingest.ChannelOf(r.StreamKey), callAuthorize, r)
+	answer, err := ask(ctx, c, cmp.Or(ingest.ChannelOf(r.StreamKey), c.ownRoute), callAuthorize, r)
 	if answer.Suspension != "" {
 		err = ingest.Reword(ingest.ErrUnauthorized, answer.Suspension)
 	}

@@ -97,7 +97,7 @@ func (c *Client) CellNode(address string) tombolav1connect.CellServiceClient {
 func OnlyStops(r *pb.UpdateChannelRequest) bool {
 	stop := &pb.UpdateChannelRequest{RequestId: r.RequestId, Name: r.Name, End: r.End}
 	if r.GetSuspended() {
-		stop.Suspended = r.Suspended
+		stop.Suspended, stop.Moderation = r.Suspended, r.Moderation
 	}
 	return (r.End || r.GetSuspended()) && proto.Equal(r, stop)
 }

@@ -58,6 +58,9 @@ func (s *state) carryChannel(cmd *moneyv1.Command, subject Presence) CarryResult
 	case a.Deleted:
 		return Superseded
 	}
+	if s.catalog.checkImportedKey(c) != nil { // Another branch gave it to another channel.
+		c.ImportedKeyHash = nil
+	}
 	_, err := s.catalog.createChannel(cmd.Caller, proto.CloneOf(c))
 	if err != nil { // The limits that allowed it may be lost.
 		clearLimits(c.Settings)

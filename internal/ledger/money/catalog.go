@@ -12,6 +12,8 @@ type catalog struct {
 	*common
 	accounts map[string]*account
 	channels map[string]*pb.Channel
+	// importedKeys has the channels that have an imported stream key, by its hash.
+	importedKeys map[string]*pb.Channel
 	// channelsIn counts those that are not deleted, by cell. moving has those whose moves have not ended.
 	channelsIn map[uint32]int
 	moving     map[string]*pb.Channel
@@ -27,7 +29,7 @@ type catalog struct {
 
 func newCatalog(c *common) *catalog {
 	return &catalog{
-		common: c, accounts: map[string]*account{}, channels: map[string]*pb.Channel{}, forgetting: map[string]uint32{},
+		common: c, accounts: map[string]*account{}, channels: map[string]*pb.Channel{}, importedKeys: map[string]*pb.Channel{}, forgetting: map[string]uint32{},
 		channelsIn: map[uint32]int{}, moving: map[string]*pb.Channel{},
 	}
 }

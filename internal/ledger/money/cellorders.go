@@ -30,6 +30,9 @@ func (s *catalog) mergeCellOrder(admin *moneyv1.Caller, r *pb.UpdateChannelReque
 		changed.Ends = ends.After - a.Ends
 	}
 	changed.Suspended = c.Suspended || isNew && r.GetSuspended()
+	if isNew {
+		s.noteModeration(admin, changed, r)
+	}
 	s.replaceChannel(c, changed)
 	return changed
 }

@@ -46,12 +46,12 @@ func (s *catalog) createChannel(caller *moneyv1.Caller, c *pb.Channel) (*pb.Chan
 		}
 	case old.GetDeleted():
 		return nil, Refuse(Taken, "channel %q was another account's, and viewers may still have its links; choose another name", c.Name)
-	case old != nil && old.Account == c.Account && bytes.Equal(old.StreamKeyHash, c.StreamKeyHash):
+	case old != nil && old.Account == c.Account && (bytes.Equal(old.StreamKeyHash, c.StreamKeyHash) || importsAgain(old, c)):
 		return old, nil
 	case old != nil:
 		return nil, Refuse(Taken, "channel %q exists; choose another name, or change its stream key if it is yours", c.Name)
 	}
-	if err := cmp.Or(s.checkRoom(s.accounts[c.Account], c.Name, old), s.accounts[c.Account].checkSlate(c, c.Settings)); err != nil {
+	if err := cmp.Or(s.checkImportedKey(c), s.checkRoom(s.accounts[c.Account], c.Name, old), s.accounts[c.Account].checkSlate(c, c.Settings)); err != nil {
 		return nil, err
 	}
 	if s.upgraded {
@@ -72,6 +72,7 @@ func (s *catalog) createChannel(caller *moneyv1.Caller, c *pb.Channel) (*pb.Chan
 	}
 	if old != nil {
 		c.Suspended, c.Ends = old.Suspended, old.Ends // Deleting a channel is no way out of a suspension.
+		c.Moderations = old.Moderations
 		c.Recreated = s.since(version7)
 		inheritCell(c, old)
 		s.replaceChannel(old, c)
@@ -110,6 +111,7 @@ func shedUnknown(c *pb.Channel) *pb.Channel {
 
 func (s *catalog) addChannel(c *pb.Channel) {
 	s.channels[c.Name] = c
+	s.indexImportedKey(nil, c)
 	a := s.accounts[c.Account]
 	if a.channels = append(a.channels, c); c.Deleted {
 		a.deleted = append(a.deleted, c)
@@ -130,7 +132,7 @@ func (s *catalog) updateChannel(caller *moneyv1.Caller, r *pb.UpdateChannelReque
 		if s.since(version5) {
 			changed = shedUnknown(changed)
 		}
-		if err := cmp.Or(checkChannel(changed), s.accounts[c.Account].checkSlate(c, r.Settings)); err != nil {
+		if err := cmp.Or(checkChannel(changed), CheckModeration(r.Moderation), s.accounts[c.Account].checkSlate(c, r.Settings)); err != nil {
 			return err
 		}
 		if s.upgraded {
@@ -139,6 +141,10 @@ func (s *catalog) updateChannel(caller *moneyv1.Caller, r *pb.UpdateChannelReque
 			}
 		}
 		changed.Deleted = c.Deleted || r.Delete
+		if r.Delete || len(r.StreamKeyHash) > 0 {
+			changed.ImportedKeyHash = nil
+		}
+		s.noteModeration(caller, changed, r)
 		if r.Suspended != nil {
 			changed.Suspended = *r.Suspended
 		}
@@ -154,6 +160,13 @@ func (s *catalog) updateChannel(caller *moneyv1.Caller, r *pb.UpdateChannelReque
 		s.dateRecording(c, changed)
 		if r.AdoptCreation != nil {
 			if err := s.adopt(caller, changed, *r.AdoptCreation); err != nil {
+				return err
+			}
+		}
+		if r.Delete {
+			changed.RevokedTokens = nil
+		} else if r.RevokeToken != nil {
+			if err := s.revokeToken(changed, r.RevokeToken); err != nil {
 				return err
 			}
 		}
@@ -173,6 +186,7 @@ func (s *catalog) replaceChannel(old, changed *pb.Channel) {
 		changed.KeptUntil = s.round + roundsIn(s.rules, keptFor)
 	}
 	s.noteDeletion(old, changed)
+	s.indexImportedKey(old, changed)
 	s.channels[old.Name], a.channels[slices.Index(a.channels, old)] = changed, changed
 	if old.Deleted {
 		a.deleted = slices.DeleteFunc(a.deleted, func(c *pb.Channel) bool { return c == old })

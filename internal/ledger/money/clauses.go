@@ -130,13 +130,20 @@ func (s *splitter) splitChannelUpdate(r *pb.UpdateChannelRequest) {
 		add(Replaceable, streamKeyOf+r.Name, &pb.UpdateChannelRequest{StreamKeyHash: r.StreamKeyHash})
 	}
 	if r.Suspended != nil {
-		add(lastingIf(*r.Suspended), "suspension of channel "+r.Name, &pb.UpdateChannelRequest{Suspended: r.Suspended})
+		add(lastingIf(*r.Suspended), "suspension of channel "+r.Name, &pb.UpdateChannelRequest{Suspended: r.Suspended, Moderation: r.Moderation})
 		s.clauses[len(s.clauses)-1].Creations = nil // It is about the name, since every later channel of that inherits it.
 	}
 	rest := cmp.Or(r.Settings, &pb.ChannelSettings{})
 	if rest.Private != nil {
 		add(lastingIf(*rest.Private), "policy of "+r.Name, &pb.UpdateChannelRequest{Settings: &pb.ChannelSettings{Private: rest.Private}})
 		rest.Private = nil
+	}
+	if allowed := rest.AllowedOrigins; allowed != nil {
+		add(lastingIf(*allowed != ""), "allowed origins of "+r.Name, &pb.UpdateChannelRequest{Settings: &pb.ChannelSettings{AllowedOrigins: allowed}})
+		rest.AllowedOrigins = nil
+	}
+	if r.RevokeToken != nil {
+		add(Lasting, "", &pb.UpdateChannelRequest{RevokeToken: r.RevokeToken})
 	}
 	if recording := rest.Recording; recording != nil && recording.RetentionDays != nil {
 		retention := &pb.RecordingSettings{RetentionDays: recording.RetentionDays}

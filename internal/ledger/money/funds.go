@@ -33,6 +33,8 @@ type funds struct {
 
 	unlocks     []*moneyv1.Unlock
 	convictions []*pb.Conviction
+	// payouts has the withdrawals that have unlocked, oldest first.
+	payouts []*pb.Payout
 	// held lists the convictions whose bonds are held. All holds are equally long, so the first ends first.
 	held     []*pb.Conviction
 	convicts map[string]*moneyv1.Convict

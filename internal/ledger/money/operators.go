@@ -98,7 +98,7 @@ func (s *funds) operatorFor(caller *moneyv1.Caller, name string, who access) (*o
 func (s *funds) unlocking(o *operator) (all []*pb.Unlocking) {
 	for _, u := range s.unlocks {
 		if u.GetOperator() == o.Name {
-			all = append(all, &pb.Unlocking{Round: u.Round, Amount: u.Amount})
+			all = append(all, &pb.Unlocking{Round: u.Round, Amount: u.Amount, WithdrawalId: u.RequestId})
 		} else if key := u.GetWorker(); key != nil {
 			if w := s.workers[proof.Key(key)]; w.Operator == o.Name && w.Standing == pb.Worker_STANDING_RETIRED {
 				all = append(all, &pb.Unlocking{Round: u.Round, Amount: w.Bond, Worker: key})

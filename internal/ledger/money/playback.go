@@ -26,9 +26,9 @@ func (s *catalog) permitPlayback(cmd *moneyv1.Command) error {
 }
 
 // dateAccess must come just before a changed channel goes to the feed. old is nil under a new name.
-// Any change counts once a name has been private or deleted. Until then, the playlist group has nothing to refuse or hide.
+// Any change counts once a name has restricted its viewers, or been deleted. Until then, the playlist group has nothing to refuse or hide.
 func (s *catalog) dateAccess(old, changed *pb.Channel) {
-	if old.GetAccessVersion() > 0 || changed.Settings.GetPrivate() || changed.Recreated || changed.Deleted && s.since(version7) {
+	if old.GetAccessVersion() > 0 || restrictsViewers(changed) || changed.Recreated || changed.Deleted && s.since(version7) {
 		changed.AccessVersion = s.feed.version + 1
 	}
 }

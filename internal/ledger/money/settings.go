@@ -1,11 +1,13 @@
 package money
 
 import (
+	"cmp"
 	"encoding/json"
 	"slices"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
+	"github.com/tombola-live/tombola/internal/protocol/origins"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -21,7 +23,7 @@ func checkSettings(s *pb.ChannelSettings) error {
 	if window, most := s.GetReconnectWindowS(), uint32(playview.MaxReconnectWindow.Seconds()); window > most {
 		return Refuse(Invalid, "the reconnect window is %d s; it must be from 0 to %d", window, most)
 	}
-	return checkMeta(s.GetMeta())
+	return cmp.Or(checkMeta(s.GetMeta()), checkAllowedOrigins(origins.List(s.GetAllowedOrigins())))
 }
 
 func checkMeta(meta string) error {

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/raft"
@@ -48,6 +49,8 @@ type hosted struct {
 	roster        playlist.Roster
 	subscriptions map[string]*subscription
 	watching      map[*transport.Conn]map[string]struct{}
+	// chronicle, if set, is told of the machine's broadcasts.
+	chronicle func(*v1.BroadcastRecord)
 }
 
 func newHosted(s *Server, index int) *hosted {
@@ -110,6 +113,7 @@ func (g *hosted) Restore(snapshot []byte) error {
 	if err := g.machine.Restore(snapshot); err != nil {
 		return err
 	}
+	g.watchBroadcasts()
 	for channel := range g.subscriptions {
 		g.push(channel)
 	}

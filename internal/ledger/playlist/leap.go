@@ -37,6 +37,7 @@ func (m *Machine) leap(ch *channel, broadcast uint64, reached proof.Position, ou
 	m.settle(ch, out)
 	if from := ch.shown.next(); from < to {
 		m.announceLeap(ch, from, to)
+		m.chronicleGaps(ch, from, to)
 		ch.shown.skipTo(to)
 		out.Changed = append(out.Changed, ch.name)
 	}

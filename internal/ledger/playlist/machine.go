@@ -30,6 +30,7 @@ type Machine struct {
 	withWrongOutputs map[string]*channel
 	// withForgotten has those whose forgotten entries are kept.
 	withForgotten map[string]*channel
+	chronicle     *chronicle
 }
 
 // NewMachine returns a group with no channels, at time zero.
@@ -306,6 +307,7 @@ func (m *Machine) settle(ch *channel, out *Outcome) {
 	shown := func(e *playview.Entry) {
 		if e.Gap() {
 			m.announceGap(ch, e.Position, out.ShowedGap)
+			m.chronicleGaps(ch, e.Position, e.Position+1)
 			out.ShowedGap = true
 		}
 		m.announceShown(ch, e)
@@ -315,6 +317,7 @@ func (m *Machine) settle(ch *channel, out *Outcome) {
 	}
 	m.forgetSeen(ch)
 	m.noteSilence(ch)
+	m.chronicleState(ch)
 	m.indexWrongOutputs(ch)
 	m.timerHeap.schedule(ch, m.version)
 }

@@ -188,7 +188,7 @@ func validReport(r *outbox.Report) bool {
 // report posts what a gateway has seen, unless one has said so already.
 func (m *Machine) report(subject string, r *outbox.Report) {
 	if m.outbox.IsNews(m.now, subject, r) {
-		m.post(outbox.Notice{Subject: subject, Turn: r.Turn, Times: r.Times, Operator: r.Operator, Lost: r.Lost, Restream: r.Restream, Cause: r.Cause})
+		m.post(outbox.Notice{Subject: subject, Turn: r.Turn, Times: r.Times, Operator: r.Operator, Lost: r.Lost, Restream: r.Restream, Cause: r.Cause, WithdrawalID: r.WithdrawalID, Amount: r.Amount})
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
@@ -26,6 +27,10 @@ type Grant struct {
 	Admin string
 	// ByOwner says that the ledger made it for an account's own key. One that it made before version 7 has neither.
 	ByOwner bool
+	// ID is its jti, if it has one.
+	ID string
+	// ForReview also opens a suspended channel's recordings, from any site. It counts only with Admin, under the built-in key.
+	ForReview bool
 	// KeyID is set by Verify.
 	KeyID string
 }
@@ -36,7 +41,7 @@ func (g Grant) Covers(wanted Grant) bool {
 }
 
 // These are named so that no backend's own claim is taken for them.
-const adminClaim, ownerClaim = "tombola_admin", "tombola_owner"
+const adminClaim, ownerClaim, reviewClaim = "tombola_admin", "tombola_owner", "tombola_review"
 
 // A RecordingClaim may be left out, but not be empty or null. A backend's unset variable would otherwise open the whole channel.
 type RecordingClaim string
@@ -51,7 +56,10 @@ func (c *RecordingClaim) UnmarshalJSON(text []byte) error {
 
 // Sign returns a token. The key is the text of the secret itself.
 func Sign(keyID, secret string, grant Grant, expires time.Time) (string, error) {
-	claims := jwt.MapClaims{"sub": grant.PlaybackID, "exp": expires.Unix(), "recording": grant.Recording, adminClaim: grant.Admin, ownerClaim: grant.ByOwner}
+	claims := jwt.MapClaims{
+		"sub": grant.PlaybackID, "exp": expires.Unix(), "jti": grant.ID, "recording": grant.Recording,
+		adminClaim: grant.Admin, ownerClaim: grant.ByOwner, reviewClaim: grant.ForReview,
+	}
 	maps.DeleteFunc(claims, func(_ string, value any) bool { return value == "" || value == false })
 	token := jwt.NewWithClaims(jwt.SigningMethodHS256, claims)
 	token.Header["kid"] = keyID
@@ -158,6 +166,12 @@ func grantOf(header map[string]any, claims jwt.MapClaims) (grant Grant, _ error)
 	grant.KeyID, _ = header["kid"].(string)
 	grant.ByOwner, _ = claims[ownerClaim].(bool)
 	grant.Admin, _ = claims[adminClaim].(string)
+	grant.ForReview, _ = claims[reviewClaim].(bool)
+	if number, isNumber := claims["jti"].(float64); isNumber { // A backend may put its user's id there.
+		grant.ID = strconv.FormatFloat(number, 'f', -1, 64)
+	} else {
+		grant.ID, _ = claims["jti"].(string)
+	}
 	grant.Recording, _ = claims["recording"].(string)
 	// A backend's unset variable must not open the whole channel.
 	if _, narrowed := claims["recording"]; narrowed && grant.Recording == "" {

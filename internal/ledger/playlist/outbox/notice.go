@@ -32,6 +32,8 @@ const (
 	RestreamLive
 	RestreamFailed
 	RestreamIdle
+	// The subject of this one is an account, or the Operator.
+	WithdrawalUnlocked
 )
 
 // A Notice says what has happened to a channel, an account or a worker.
@@ -58,6 +60,8 @@ type Notice struct {
 	Backup bool
 	// Restream is the id of one, and Cause says why it has failed.
 	Restream, Cause string
+	WithdrawalID    string
+	Amount          uint64
 }
 
 // Events is how many a notice that waits stands for.
@@ -76,6 +80,8 @@ type Report struct {
 	Lost     uint32
 
 	Restream, Cause string
+	WithdrawalID    string
+	Amount          uint64
 }
 
 // Valid reports whether a gateway or a recorder may report this.
@@ -83,5 +89,5 @@ func (r *Report) Valid() bool {
 	if r.Turn.Queue() == restreamQueue {
 		return r.Restream != "" // No command has that before version 8.
 	}
-	return slices.Contains([]Turn{FundsLow, FundsEmpty, Convicted, RecordingReady, RecordingGapped}, r.Turn)
+	return slices.Contains([]Turn{FundsLow, FundsEmpty, Convicted, RecordingReady, RecordingGapped, WithdrawalUnlocked}, r.Turn)
 }

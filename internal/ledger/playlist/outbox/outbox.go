@@ -27,6 +27,8 @@ const (
 	patience = time.Hour
 	// fundsEvery is how often an account's funds may be mentioned.
 	fundsEvery = 10 * time.Minute
+	// payoutMemory outlasts the day for which gateways report a payout.
+	payoutMemory = 25 * time.Hour
 )
 
 // The queues, in the order in which they are served. A flood in one drops nothing from another.
@@ -37,6 +39,7 @@ const (
 	GapQueue
 	recordingQueue
 	restreamQueue
+	payoutQueue
 	queues
 )
 
@@ -47,6 +50,8 @@ func (t Turn) Queue() int {
 		return ConvictionQueue
 	case FundsLow, FundsEmpty:
 		return fundsQueue
+	case WithdrawalUnlocked:
+		return payoutQueue
 	case Gapped:
 		return GapQueue
 	case RecordingReady, RecordingGapped:
@@ -150,7 +155,9 @@ func (o *Outbox) IsNews(now playview.Time, subject string, r *Report) bool {
 		return false
 	}
 	until := playview.Time(math.MaxUint64)
-	if r.Turn != Convicted {
+	if r.Turn == WithdrawalUnlocked {
+		until = now.Add(payoutMemory)
+	} else if r.Turn != Convicted {
 		until = now.Add(fundsEvery)
 	}
 	o.mentions = append(o.mentions[max(0, len(o.mentions)+1-MaxNotices):], mention{subject, r.Turn, r.Times, until})

@@ -1,0 +1,52 @@
+package playauth
+
+import (
+	"context"
+	"net/http"
+	"strings"
+
+	"github.com/tombola-live/tombola/internal/protocol/origins"
+	"github.com/tombola-live/tombola/internal/recording"
+)
+
+// AllowedOrigins is the router's step after Authorise, which has read the playlist unless the copy is current.
+func (g Gate) AllowedOrigins(ctx context.Context, channel string) (origins.List, error) {
+	access := g.Registry.Access(channel)
+	if access.Current && access.Known {
+		return access.AllowedOrigins, nil
+	}
+	// Without a playlist there are only recordings. Those wait for a fresh copy, and are then judged again.
+	if view, _ := g.LastSeen(channel); view == nil || view.Access.Version <= access.Version {
+		return access.AllowedOrigins, nil
+	}
+	access, err := g.refreshed(ctx, channel)
+	return access.AllowedOrigins, err
+}
+
+// IsOwnOrigin reports whether an origin is a gateway's or the network's cache's. Our player's page may move from one to another.
+func (g Gate) IsOwnOrigin(origin string) bool {
+	for _, gateway := range g.Registry.Gateways() {
+		for _, base := range []string{gateway.GetUrl(), gateway.GetHttpsUrl(), gateway.GetCdnUrl()} {
+			if base != "" && origins.Of(base) == origin {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// LimitFraming lets only a channel's allowed origins frame its pages, which are at /watch/NAME and /embed/NAME.
+func (g Gate) LimitFraming(pages http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_, name, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/"), "/")
+		if channel, _, ok := recording.ParseID(name); ok {
+			name = channel
+		}
+		if name != "" && !strings.Contains(name, "/") && g.Registry.MayExist(r.Context(), name) {
+			if allowed := g.Registry.Access(name).AllowedOrigins; allowed != "" {
+				w.Header().Add("Content-Security-Policy", "frame-ancestors 'self' "+string(allowed))
+			}
+		}
+		pages.ServeHTTP(w, r)
+	})
+}

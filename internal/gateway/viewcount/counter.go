@@ -1,0 +1,114 @@
+// Package viewcount counts the viewers of live channels: every player fetches each segment once, so it counts the fetches of every fifth.
+//
+// A cache hides those fetches, so it reports them, and so does our player. A gateway takes only a sample of a large audience,
+// and lets the cache answer the rest. See journal/decisions/viewers/counting-viewers.md.
+package viewcount
+
+import (
+	"maps"
+	"net/netip"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/proof"
+)
+
+const (
+	// countEvery is also in deploy/nginx.conf and web/player/audience.js.
+	countEvery = 5
+	// A segment's count stands for keptFor, so two or three stand at once. The newest is incomplete, and one may be a gap.
+	keptFor = 25 * time.Second
+)
+
+// A witness is who says that a viewer has fetched a segment. A viewer with our player has both.
+type witness int
+
+const (
+	// server is this gateway, or a cache.
+	server witness = iota
+	player
+	witnesses
+)
+
+// A fetch is one viewer's, of a segment that is counted.
+type fetch struct {
+	channel   string
+	broadcast uint64
+	position  proof.Position
+	witness   witness
+	from      netip.Addr
+	level     uint8
+	// Only a player knows these. The first is 0 until it has shown a frame.
+	startMs, stallMs uint64
+}
+
+type tally struct {
+	broadcast uint64
+	began     time.Time
+	samples   [witnesses]sample
+	quality   pb.PlaybackQuality
+}
+
+// A Counter has a gateway's counts. Its zero value is ready, and any goroutine may call it.
+type Counter struct {
+	mu       sync.Mutex
+	channels map[string]map[proof.Position]*tally
+}
+
+// count reports whether later fetches of this segment, witness and level can still count.
+func (c *Counter) count(f fetch, now time.Time) (wanted bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	t := c.tallyOf(f, now)
+	s := &t.samples[f.witness]
+	if s.add(report{addressOf(f.from), f.level}) && f.witness == player {
+		q := &t.quality
+		q.Reports++
+		q.Starts, q.StartMs = q.Starts+uint32(min(f.startMs, 1)), q.StartMs+f.startMs
+		q.Stalled, q.StallMs = q.Stalled+uint32(min(f.stallMs, 1)), q.StallMs+f.stallMs
+	}
+	return f.level >= s.level
+}
+
+func (c *Counter) tallyOf(f fetch, now time.Time) *tally {
+	if c.channels == nil {
+		c.channels = map[string]map[proof.Position]*tally{}
+	}
+	tallies := c.channels[f.channel]
+	if tallies == nil {
+		tallies = map[proof.Position]*tally{}
+		c.channels[f.channel] = tallies
+	}
+	if t := tallies[f.position]; t != nil {
+		return t
+	}
+	t := &tally{broadcast: f.broadcast, began: now}
+	if before := tallies[f.position-countEvery]; before != nil {
+		for w := range witnesses {
+			t.samples[w].level = levelFor(before.samples[w].estimate())
+		}
+	}
+	tallies[f.position] = t
+	return t
+}
+
+// Segments returns the counts that stand, and forgets the rest.
+func (c *Counter) Segments(now time.Time) (all []*pb.SegmentAudience) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for channel, tallies := range c.channels {
+		if maps.DeleteFunc(tallies, func(_ proof.Position, t *tally) bool { return now.Sub(t.began) > keptFor }); len(tallies) == 0 {
+			delete(c.channels, channel)
+		}
+		for position, t := range tallies {
+			all = append(all, &pb.SegmentAudience{
+				Channel: channel, Broadcast: t.broadcast, Position: uint64(position),
+				Downloads: t.samples[server].estimate(), Players: t.samples[player].estimate(), Quality: proto.CloneOf(&t.quality),
+			})
+		}
+	}
+	return all
+}

@@ -1,0 +1,114 @@
+// Package audience adds up what gateways have counted of each channel's viewers. Each node of the money group does so in its own memory.
+package audience
+
+import (
+	"maps"
+	"sync"
+	"time"
+
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+)
+
+const (
+	// ReportEvery is how often a gateway with viewers reports. Its last report stands for reportLife.
+	ReportEvery, reportLife = 3 * time.Second, 15 * time.Second
+	// sumLife keeps the cost of adding up the same however many ask.
+	sumLife = time.Second
+)
+
+// Totals is safe for concurrent use, and its zero value is ready.
+type Totals struct {
+	mu      sync.Mutex
+	reports map[string]report
+	sum     sum
+	// peaks has those that Peaks has returned, of broadcasts that still have viewers.
+	peaks map[broadcast]uint32
+}
+
+type report struct {
+	came     time.Time
+	segments []*pb.SegmentAudience
+}
+
+type broadcast struct {
+	channel string
+	number  uint64
+}
+
+// A sum never changes once it is made.
+type sum struct {
+	made       time.Time
+	channels   map[string]*pb.Audience
+	broadcasts map[broadcast]uint32
+}
+
+// Take replaces a gateway's last report.
+func (t *Totals) Take(gateway string, segments []*pb.SegmentAudience, now time.Time) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.reports == nil {
+		t.reports = map[string]report{}
+	}
+	t.reports[gateway] = report{now, segments}
+}
+
+// Channels returns the audience of each channel that has one. The caller must not change it.
+func (t *Totals) Channels(now time.Time) map[string]*pb.Audience {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.current(now).channels
+}
+
+// Peaks returns a record for each broadcast that has more viewers than at any earlier call.
+func (t *Totals) Peaks(now time.Time) (risen []*pb.BroadcastRecord) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	peaks := map[broadcast]uint32{}
+	for b, viewers := range t.current(now).broadcasts {
+		if peaks[b] = max(viewers, t.peaks[b]); viewers > t.peaks[b] {
+			risen = append(risen, &pb.BroadcastRecord{Channel: b.channel, Number: b.number, PeakViewers: viewers})
+		}
+	}
+	t.peaks = peaks
+	return risen
+}
+
+func (t *Totals) current(now time.Time) sum {
+	if now.Sub(t.sum.made) >= sumLife {
+		maps.DeleteFunc(t.reports, func(_ string, r report) bool { return now.Sub(r.came) > reportLife })
+		t.sum = add(t.reports, now)
+	}
+	return t.sum
+}
+
+// add sums each segment's counts over the gateways. A channel's audience is that of its most watched segment, by the witness
+// that saw more: our player's viewers are among the downloads too, unless a cache hides those.
+func add(reports map[string]report, now time.Time) sum {
+	type segment struct {
+		channel  string
+		position uint64
+	}
+	type counts struct{ downloads, players uint32 }
+	s, segments := sum{now, map[string]*pb.Audience{}, map[broadcast]uint32{}}, map[segment]counts{}
+	for _, r := range reports {
+		for _, counted := range r.segments {
+			key, of := segment{counted.Channel, counted.Position}, broadcast{counted.Channel, counted.Broadcast}
+			all := counts{segments[key].downloads + counted.Downloads, segments[key].players + counted.Players}
+			segments[key], s.broadcasts[of] = all, max(s.broadcasts[of], all.downloads, all.players)
+			a := s.channels[counted.Channel]
+			if a == nil {
+				a = &pb.Audience{Quality: new(pb.PlaybackQuality)}
+				s.channels[counted.Channel] = a
+			}
+			a.Viewers = max(a.Viewers, all.downloads, all.players)
+			addQuality(a.Quality, counted.Quality)
+		}
+	}
+	return s
+}
+
+func addQuality(to, q *pb.PlaybackQuality) {
+	to.Reports += q.GetReports()
+	to.Starts, to.StartMs = to.Starts+q.GetStarts(), to.StartMs+q.GetStartMs()
+	to.Stalled, to.StallMs = to.Stalled+q.GetStalled(), to.StallMs+q.GetStallMs()
+}

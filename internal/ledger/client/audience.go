@@ -1,0 +1,12 @@
+package client
+
+import (
+	"net/http"
+
+	"github.com/tombola-live/tombola/api/tombola/v1/tombolav1connect"
+)
+
+// AudienceNode is Node, for viewers' counts and the history of broadcasts.
+func (c *Client) AudienceNode(address string) tombolav1connect.AudienceServiceClient {
+	return tombolav1connect.NewAudienceServiceClient(&http.Client{Transport: c.transport}, "https://"+address, options()...)
+}

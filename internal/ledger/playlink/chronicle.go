@@ -1,0 +1,19 @@
+package playlink
+
+import v1 "github.com/tombola-live/tombola/api/tombola/v1"
+
+// Chronicle has tell hear when each broadcast begins, has a gap, and ends. It must be quick.
+func (s *Server) Chronicle(tell func(*v1.BroadcastRecord)) {
+	for _, g := range s.groups {
+		g.mu.Lock()
+		g.chronicle = tell
+		g.watchBroadcasts()
+		g.mu.Unlock()
+	}
+}
+
+func (g *hosted) watchBroadcasts() {
+	if g.chronicle != nil {
+		g.machine.Chronicle(g.chronicle)
+	}
+}
