@@ -1,6 +1,6 @@
 # Every setting of a Tombola node, at its default. A file needs only the keys that it changes.
 #
-# A node reads ops, region, zone, log and the section of its role. Paths are relative to this file.
+# A node reads the section of its role, and all that comes before ledger. Paths are relative to this file.
 # The variable TOMBOLA_<SECTION>_<KEY>, such as TOMBOLA_GATEWAY_MEMORY_MB, overrides a key.
 
 # The private port: /metrics, /healthz and /readyz for whoever can reach it, and
@@ -11,6 +11,17 @@ ops: 127.0.0.1:9470
 # See docs/tasks/lay-out-zones.md.
 region: ""
 zone: ""
+
+# For a node that makes its own key, and joins by itself. See docs/tasks/add-and-remove-nodes.md.
+enrol:
+  # From `tombola enrolment create`. It is used only while the node has no key, or a worker no bond. "" means none.
+  token: ""
+  # The node's name. "" means the first part of the machine's.
+  name: ""
+
+# Whether a gateway, an ingest process or a worker that is stopped leaves the network, so that it does not show as down.
+# It is true if enrol.token is set, and otherwise false, since staff want to hear of a fixed machine that is down.
+# leave_on_stop: false
 
 log:
   # debug, info, warn or error.
@@ -86,6 +97,12 @@ gateway:
   event_webhook: ""
   # Signs the requests to both: 24 to 64 random bytes, in base64. Either URL needs it.
   webhook_secret: ""
+  # Addresses or ranges of balancers that begin each connection to http, https, rtmp and rtmps with a PROXY header.
+  proxy_protocol_from: []
+  # Those of HTTP proxies whose X-Forwarded-For is believed. See docs/tasks/use-a-load-balancer.md.
+  forwarded_for_from: []
+  # How long it goes on serving after it is told to stop, while it fails /readyz and takes no new encoder.
+  drain_time: 0s
 
 ingest:
   network: network.json
@@ -110,6 +127,10 @@ ingest:
   memory_mb: 0
   # How long it keeps its encoders after a new process has taken over its ports.
   drain_limit: 12h
+  # How long it keeps them after it is told to stop. It takes no new one meanwhile, so a restart in place wants 0s.
+  drain_time: 0s
+  # Addresses or ranges of balancers that begin each connection to rtmp and rtmps with a PROXY header.
+  proxy_protocol_from: []
 
 recorder:
   network: network.json

@@ -282,6 +282,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A console that costs the ledger little](decisions/staff/console.md)
 - [Following the deployment guide under systemd](decisions/staff/deployment.md)
 - [A demo that two cores can carry](decisions/staff/dev-demo.md)
+- [Nodes enrol with tokens, and leave without losing their names](decisions/staff/enrolment-and-leaving.md)
 - [An HTTP API beside the ledger](decisions/staff/http-api.md)
 - [Lost and leaked keys](decisions/staff/lost-and-leaked-keys.md)
 - [The record of slow segments](decisions/staff/slow-segments.md)

@@ -10,12 +10,14 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/admin/api"
+	"github.com/tombola-live/tombola/internal/transport/proxies"
 )
 
 type apiCommand struct {
-	Listen  string `help:"Address to serve on. One that is not loopback needs a certificate." default:"127.0.0.1:7310" placeholder:"HOST:PORT"`
-	TLSCert string `help:"Serve HTTPS with this certificate chain, in PEM." and:"tls" placeholder:"FILE"`
-	TLSKey  string `help:"Its private key." and:"tls" placeholder:"FILE"`
+	Listen  string   `help:"Address to serve on. One that is not loopback needs a certificate, or --behind." default:"127.0.0.1:7310" env:"TOMBOLA_API_LISTEN" placeholder:"HOST:PORT"`
+	TLSCert string   `help:"Serve HTTPS with this certificate chain, in PEM." and:"tls" env:"TOMBOLA_API_TLS_CERT" placeholder:"FILE"`
+	TLSKey  string   `help:"Its private key." and:"tls" env:"TOMBOLA_API_TLS_KEY" placeholder:"FILE"`
+	Behind  []string `help:"Addresses or ranges of the proxies that serve HTTPS for it. It takes calls only from those." env:"TOMBOLA_API_BEHIND" placeholder:"CIDR"`
 	Access
 }
 
@@ -28,7 +30,11 @@ func (r apiResult) Print(w io.Writer) {
 }
 
 func (c apiCommand) Run(ctx context.Context, w io.Writer) error {
-	config := api.Config{Tokens: api.Tokens(c.folder().Tokens()), AccountKey: c.folder().AccountKey, Listen: c.Listen}
+	behind, err := proxies.Parse("--behind", c.Behind)
+	if err != nil {
+		return usageError{err}
+	}
+	config := api.Config{Tokens: api.Tokens(c.folder().Tokens()), AccountKey: c.folder().AccountKey, Listen: c.Listen, Behind: behind}
 	if c.TLSCert != "" {
 		certificate, err := tls.LoadX509KeyPair(c.TLSCert, c.TLSKey)
 		if err != nil {

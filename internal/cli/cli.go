@@ -35,14 +35,15 @@ type commands struct {
 	Worker   workerCommands   `cmd:"" group:"Transcoding" help:"Run a worker, or join, watch or retire one."`
 	Operator operatorCommands `cmd:"" group:"Transcoding" help:"Create and fund the operators of workers."`
 
-	Network  networkCommands `cmd:"" group:"Running a network" help:"Create a network, and issue or revoke its nodes' keys."`
-	Key      keyCommands     `cmd:"" group:"Running a network" help:"Make and read key files."`
-	Ledger   ledgerCommands  `cmd:"" group:"Running a network" help:"Run a ledger node, or change the set of them."`
-	Cell     cellCommands    `cmd:"" group:"Running a network" help:"Add a cell on nodes of its own, or empty one that is lost."`
-	Gateway  gatewayCommands `cmd:"" group:"Running a network" help:"Run a gateway, or remove one."`
-	Ingest   ingestCommand   `cmd:"" group:"Running a network" help:"Run an ingest process, which holds RTMP and SRT encoders."`
-	Recorder recorderCommand `cmd:"" group:"Running a network" help:"Run a recorder, which stores and serves recordings."`
-	Referee  refereeCommand  `cmd:"" group:"Running a network" help:"Run a referee."`
+	Network   networkCommands   `cmd:"" group:"Running a network" help:"Create a network, and issue or revoke its nodes' keys."`
+	Enrolment enrolmentCommands `cmd:"" group:"Running a network" help:"Make, list and revoke the tokens with which nodes join."`
+	Key       keyCommands       `cmd:"" group:"Running a network" help:"Make and read key files."`
+	Ledger    ledgerCommands    `cmd:"" group:"Running a network" help:"Run a ledger node, or change the set of them."`
+	Cell      cellCommands      `cmd:"" group:"Running a network" help:"Add a cell on nodes of its own, or empty one that is lost."`
+	Gateway   gatewayCommands   `cmd:"" group:"Running a network" help:"Run a gateway, or remove one."`
+	Ingest    ingestCommand     `cmd:"" group:"Running a network" help:"Run an ingest process, which holds RTMP and SRT encoders."`
+	Recorder  recorderCommand   `cmd:"" group:"Running a network" help:"Run a recorder, which stores and serves recordings."`
+	Referee   refereeCommand    `cmd:"" group:"Running a network" help:"Run a referee."`
 
 	Fund       fundCommands       `cmd:"" group:"Running a network" help:"Fill or show the fund that repays accounts for the network's trouble. Needs the admin key."`
 	Engine     engineCommands     `cmd:"" group:"Running a network" help:"Name this machine's engine, or list, approve or retire engines."`

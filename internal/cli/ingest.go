@@ -14,8 +14,8 @@ type ingestCommand struct {
 }
 
 func (c ingestCommand) Run(ctx context.Context) error {
-	return c.runWithoutOps("ingest", func(f *config.File) error {
-		f.Ingest.Ops, f.Ingest.TakeOver, f.Ingest.Instance = f.Ops, c.TakeOver, c.Instance
+	return c.runWithoutOps(ctx, "ingest", func(f *config.File) error {
+		f.Ingest.Ops, f.Ingest.TakeOver, f.Ingest.Instance, f.Ingest.Leaves = f.Ops, c.TakeOver, c.Instance, f.Leaves()
 		return ingestnode.Run(ctx, f.Ingest)
 	})
 }

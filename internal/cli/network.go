@@ -19,6 +19,7 @@ type networkCommands struct {
 	Issue  networkIssue  `cmd:"" help:"Make a key that the network vouches for."`
 	Keys   networkKeys   `cmd:"" help:"List the nodes and admins that the ledger has seen, and those that are revoked."`
 	Revoke networkRevoke `cmd:"" help:"Refuse a node's or an admin's key everywhere, for good."`
+	Forget networkForget `cmd:"" help:"Stop expecting a gateway or an ingest process that is gone. Its name can be used again."`
 }
 
 // An address is a host:port that others can dial.

@@ -34,13 +34,13 @@ type Node struct {
 }
 
 func (n Node) run(ctx context.Context, role string, node func(*config.File, *ops.Probe) error) error {
-	return n.runWithoutOps(role, func(file *config.File) error {
+	return n.runWithoutOps(ctx, role, func(file *config.File) error {
 		return ops.Run(ctx, file.Ops, func(probe *ops.Probe) error { return afresh(ctx, file, probe, node) })
 	})
 }
 
 // runWithoutOps is run for a node that serves the private port itself.
-func (n Node) runWithoutOps(role string, node func(*config.File) error) error {
+func (n Node) runWithoutOps(ctx context.Context, role string, node func(*config.File) error) error {
 	file, err := n.load()
 	if err != nil {
 		return err
@@ -52,6 +52,11 @@ func (n Node) runWithoutOps(role string, node func(*config.File) error) error {
 		return usageError{err}
 	}
 	slog.Info("starting", "role", role, "ops", file.Ops)
+	if err := enrol(ctx, role, file); ctx.Err() != nil {
+		return nil // It was stopped while it waited for the ledger.
+	} else if err != nil {
+		return err
+	}
 	if err := node(file); err != nil {
 		return err
 	}
@@ -96,7 +101,7 @@ func (c gatewayRun) Run(ctx context.Context) error {
 	ports := gateway.KeptPorts{}
 	defer ports.Close()
 	return c.run(ctx, "gateway", func(f *config.File, probe *ops.Probe) error {
-		f.Gateway.Ready, f.Gateway.Health, f.Gateway.Ports = probe.Ready, probe.Health, ports
+		f.Gateway.Ready, f.Gateway.Health, f.Gateway.Ports, f.Gateway.Leaves = probe.Ready, probe.Health, ports, f.Leaves()
 		return gateway.Run(ctx, f.Gateway)
 	})
 }
@@ -104,7 +109,12 @@ func (c gatewayRun) Run(ctx context.Context) error {
 type workerRun struct{ Node }
 
 func (c workerRun) Run(ctx context.Context) error {
-	return c.run(ctx, "worker", func(f *config.File, probe *ops.Probe) error { return work(ctx, f.Worker, probe) })
+	return c.run(ctx, "worker", func(f *config.File, probe *ops.Probe) error {
+		if err := work(ctx, f.Worker, probe); err != nil || !f.Leaves() {
+			return err
+		}
+		return retireSelf(f)
+	})
 }
 
 type refereeCommand struct{ Node }

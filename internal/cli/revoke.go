@@ -71,6 +71,9 @@ func holders(ctx context.Context, ledger caller) (map[holder]bool, error) {
 	for _, g := range state.Gateways {
 		known[holder{"gateway", g.Name}] = false
 	}
+	for _, i := range state.Ingests {
+		known[holder{"ingest", i.Name}] = false
+	}
 	for _, h := range state.Revoked {
 		known[holder{h.Role, h.Name}] = true
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/ingest/ports"
+	"github.com/tombola-live/tombola/internal/transport/proxies"
 	"github.com/tombola-live/tombola/internal/zones"
 )
 
@@ -59,7 +60,15 @@ type Config struct {
 	EventWebhook string `yaml:"event_webhook"`
 	// WebhookSecret signs the requests to both, and must be set with either.
 	WebhookSecret string `yaml:"webhook_secret"`
+	// ProxyProtocolFrom lists the balancers that begin each connection to HTTP, HTTPS, RTMP and RTMPS with a PROXY header.
+	ProxyProtocolFrom []string `yaml:"proxy_protocol_from"`
+	// ForwardedForFrom lists the HTTP proxies whose X-Forwarded-For is believed.
+	ForwardedForFrom []string `yaml:"forwarded_for_from"`
+	// DrainTime is how long it goes on serving after it is told to stop.
+	DrainTime time.Duration `yaml:"drain_time"`
 
+	// Leaves has it leave the network once it has been told to stop, and has drained.
+	Leaves bool `yaml:"-"`
 	// Location is where it runs.
 	Location zones.Location `yaml:"-"`
 	// Simulated says that it shares its process with other nodes, on a simulated clock. It then neither measures nor tunes the process.
@@ -73,6 +82,8 @@ type Config struct {
 
 	// httpsURL is the base URL of HTTPS, unless URL was given as one.
 	httpsURL string
+	// These are ProxyProtocolFrom and ForwardedForFrom.
+	balancers, forwarders proxies.List
 }
 
 // Defaults returns the settings of a gateway on loopback.
@@ -80,7 +91,7 @@ func Defaults() Config {
 	return Config{
 		Network: "network.json", Key: "gateway.key",
 		HTTP: "127.0.0.1:8080", RTMP: "127.0.0.1:1935", SRT: "127.0.0.1:8890", Link: "127.0.0.1:7200",
-		Window: 13500 * time.Millisecond,
+		Window: 13500 * time.Millisecond, ProxyProtocolFrom: []string{}, ForwardedForFrom: []string{},
 	}
 }
 
@@ -104,6 +115,9 @@ func (c *Config) complete() error {
 	if c.Window < 8*time.Second || c.Window > 10*time.Minute {
 		return errors.New("gateway.window must be between 8s and 10m")
 	}
+	if c.DrainTime < 0 {
+		return errors.New("gateway.drain_time must be 0 or more, such as 30s")
+	}
 	if c.HTTPS+c.RTMPS == "" && c.TLSCert+c.TLSKey != "" {
 		return errors.New("gateway.tls_cert and gateway.tls_key are for gateway.https or gateway.rtmps, and neither is set; give one an address such as 0.0.0.0:443")
 	}
@@ -116,7 +130,7 @@ func (c *Config) complete() error {
 		return err
 	}
 	c.IngestHost, c.PublicRTMPPort, c.PublicRTMPSPort, c.PublicSRTPort = public.Host, public.RTMP, public.RTMPS, public.SRT
-	if err := c.completeURLs(); err != nil {
+	if err := errors.Join(c.completeURLs(), c.completeProxies()); err != nil {
 		return err
 	}
 	if c.AuthWebhook+c.EventWebhook != "" && c.WebhookSecret == "" {

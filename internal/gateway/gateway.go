@@ -51,6 +51,8 @@ type gateway struct {
 	intake, encoders *ingest.Server
 	gateways         *gatelink.Client
 	uploads          *upload.Server
+	// booksClosed says that the ledger has had its last tickets, voids and debts.
+	booksClosed bool
 }
 
 func open(config Config) (*gateway, error) {

@@ -32,7 +32,7 @@ func (g *gateway) serveHTTP(ports listeners, handler http.Handler) (stop func())
 	limiter := connlimit.New("http", slots)
 	serve := func(l net.Listener, secure bool) *http.Server {
 		server := &http.Server{
-			Handler:           handler,
+			Handler:           g.config.withClientAddresses(handler),
 			ReadHeaderTimeout: 10 * time.Second,
 			MaxHeaderBytes:    16 << 10,
 			ErrorLog:          crash.ServerLog(),
@@ -55,16 +55,17 @@ func (g *gateway) serveHTTP(ports listeners, handler http.Handler) (stop func())
 		go server.Serve(l) //nolint:errcheck // It returns only when it is closed.
 		return server
 	}
-	withSlots := func(l net.Listener) net.Listener { return limiter.Listener(l, nil) }
+	withSlots := func(l net.Listener) net.Listener { return limiter.Listener(g.config.balancers.Listener(l), nil) }
+	withoutSlots := func(l net.Listener) net.Listener { return connlimit.Retrying(g.config.balancers.Listener(l)) }
 	senders, closeSenders := limiter.TrustedQueues(ports.http, withSlots)
 	plain := serve(g.readers.Listener(withSlots(ports.http), slots/4, senders...), false)
 	if ports.https == nil {
 		return func() { _ = plain.Close(); closeSenders() }
 	}
 	certificate, _ := ports.tls.GetCertificate(nil) // It gives the last that could be read.
-	secureSenders, closeSecureSenders := limiter.TrustedQueues(ports.https, connlimit.Retrying)
+	secureSenders, closeSecureSenders := limiter.TrustedQueues(ports.https, withoutSlots)
 	// Those that wait for a handshake have no slot yet, so that they push out nobody who is being served.
-	waiting := g.readers.SecureListener(connlimit.Retrying(ports.https), certificate.PrivateKey, int(lobby), limiter.Vouches, secureSenders...)
+	waiting := g.readers.SecureListener(withoutSlots(ports.https), certificate.PrivateKey, int(lobby), limiter.Vouches, secureSenders...)
 	secure := serve(limiter.Listener(waiting, ports.tls), true)
 	return func() {
 		_, _ = plain.Close(), secure.Close()

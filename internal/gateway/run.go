@@ -98,17 +98,20 @@ func Run(ctx context.Context, config Config) error {
 		return port.Serve(life, bound.link, g.id.ServerTLS(g.Network.Key), g.judgingRequests(otherCells.WithPassed(g.withIngestLink(calls), routes)), links...)
 	})
 
-	ctx, cancel := context.WithCancelCause(ctx)
+	serving, cancel := g.afterDrainTime(ctx, bound)
 	defer cancel(nil)
 	context.AfterFunc(life, func() { cancel(context.Cause(life)) })
-	err = g.serve(ctx, bound, otherCells.Handler(routes))
+	err = g.serve(serving, bound, otherCells.Handler(routes))
 	stop()
-	defer g.leave()
-	return errors.Join(err, core.Wait())
+	err = errors.Join(err, core.Wait())
+	if g.endLease(); err == nil && config.Leaves {
+		g.leaveNetwork()
+	}
+	return err
 }
 
-// leave comes once nothing is served any more.
-func (g *gateway) leave() {
+// endLease comes once nothing is served any more.
+func (g *gateway) endLease() {
 	ctx, cancel := context.WithTimeout(context.Background(), leaveTimeout)
 	defer cancel()
 	if err := g.Registry.Leave(ctx, g.Incarnation.Key()); err != nil {
@@ -146,7 +149,11 @@ func (g *gateway) serve(ctx context.Context, bound listeners, routes http.Handle
 	last.Go(func() error { g.encoders.AwaitKeptSources(); g.intake.AwaitKeptSources(); return nil })
 	if g.Drain(ctx) == nil {
 		last.Go(func() error { return g.Store.Drain(ctx) })
-		last.Go(func() error { return g.Fleet.CloseBooks(ctx) })
+		last.Go(func() error {
+			err := g.Fleet.CloseBooks(ctx)
+			g.booksClosed = err == nil
+			return err
+		})
 	}
 	undrained = errors.Join(undrained, last.Wait())
 	g.uploads.AwaitAnswers(ctx)
@@ -192,7 +199,7 @@ func listen(config Config) (l listeners, err error) {
 			return l, fmt.Errorf("gateway.https: %w", err)
 		}
 	}
-	l.encoders, err = ports.Listen(ports.Config{Section: "gateway", RTMP: config.RTMP, RTMPS: config.RTMPS, SRT: config.SRT, TLS: l.tls})
+	l.encoders, err = ports.Listen(ports.Config{Section: "gateway", RTMP: config.RTMP, RTMPS: config.RTMPS, SRT: config.SRT, TLS: l.tls, Balancers: config.balancers})
 	return l, err
 }
 

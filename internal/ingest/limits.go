@@ -24,6 +24,7 @@ const (
 
 // Limits keeps one channel from taking what all of them share. Only authorized channels get an entry.
 type Limits struct {
+	draining atomic.Bool
 	mu       sync.Mutex
 	requests map[string]int
 	starts   map[string]int
@@ -83,6 +84,12 @@ func (l *Limits) Encoders() int { return int(l.encoders.Load()) }
 // Connections also counts those that have yet to.
 func (l *Limits) Connections() int { return int(l.connections.Load()) }
 
+// Drain has Enter refuse every connection from now on.
+func (l *Limits) Drain() { l.draining.Store(true) }
+
+// Draining reports whether it does.
+func (l *Limits) Draining() bool { return l.draining.Load() }
+
 // A Peer is a connection that counts against the limits.
 type Peer struct {
 	limits  *Limits
@@ -92,6 +99,9 @@ type Peer struct {
 
 // Enter lets a connection in. If others push it out before it has shown a stream key, evict is called.
 func (l *Limits) Enter(remote net.Addr, evict func()) (*Peer, error) {
+	if l.Draining() {
+		return nil, ErrStopping
+	}
 	if l.encoders.Load() >= maxEncoders {
 		return nil, fmt.Errorf("%w: this server has its limit of %d encoders", ErrOverloaded, maxEncoders)
 	}

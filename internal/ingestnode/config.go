@@ -11,6 +11,7 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/budget"
 	"github.com/tombola-live/tombola/internal/ingest/ports"
 	"github.com/tombola-live/tombola/internal/transport/certfile"
+	"github.com/tombola-live/tombola/internal/transport/proxies"
 	"github.com/tombola-live/tombola/internal/zones"
 )
 
@@ -35,11 +36,17 @@ type Config struct {
 	PublicRTMPPort  uint32 `yaml:"public_rtmp_port"`
 	PublicRTMPSPort uint32 `yaml:"public_rtmps_port"`
 	PublicSRTPort   uint32 `yaml:"public_srt_port"`
+	// ProxyProtocolFrom lists the balancers that begin each connection to RTMP and RTMPS with a PROXY header.
+	ProxyProtocolFrom []string `yaml:"proxy_protocol_from"`
 	// MemoryMB bounds the process. 0 means an eighth of the machine's.
 	MemoryMB int `yaml:"memory_mb"`
 	// DrainLimit is how long it keeps its encoders after a new process has taken over its ports.
 	DrainLimit time.Duration `yaml:"drain_limit"`
+	// DrainTime is how long it keeps them after it is told to stop.
+	DrainTime time.Duration `yaml:"drain_time"`
 
+	// Leaves has it leave the network once it has been told to stop, and has drained.
+	Leaves bool `yaml:"-"`
 	// Location is where it runs.
 	Location zones.Location `yaml:"-"`
 	// Ops is the address of the private port, or empty.
@@ -52,7 +59,7 @@ type Config struct {
 
 // Defaults returns the settings of an ingest process on loopback.
 func Defaults() Config {
-	return Config{Network: "network.json", Key: "ingest.key", RTMP: "127.0.0.1:1935", SRT: "127.0.0.1:8890", DrainLimit: 12 * time.Hour}
+	return Config{Network: "network.json", Key: "ingest.key", RTMP: "127.0.0.1:1935", SRT: "127.0.0.1:8890", DrainLimit: 12 * time.Hour, ProxyProtocolFrom: []string{}}
 }
 
 // complete checks the settings, and fills in those that follow from others.
@@ -63,6 +70,8 @@ func (c *Config) complete() error {
 		return errors.New("ingest.rtmp, ingest.rtmps and ingest.srt are all empty; give one an address such as 0.0.0.0:1935")
 	case c.DrainLimit <= 0:
 		return errors.New("ingest.drain_limit must be more than 0, such as 12h")
+	case c.DrainTime < 0:
+		return errors.New("ingest.drain_time must be 0 or more, such as 30m")
 	case c.RTMPS == "" && c.TLSCert+c.TLSKey != "":
 		return errors.New("ingest.tls_cert and ingest.tls_key are for ingest.rtmps, which is not set; give it an address such as 0.0.0.0:1936")
 	case c.RTMPS != "" && (c.TLSCert == "" || c.TLSKey == ""):
@@ -107,6 +116,9 @@ func (c *Config) ports() ports.Config {
 // listen binds the TCP ports.
 func (c *Config) listen(listen func(address string) (net.Listener, error)) (_ *ports.Ports, err error) {
 	wanted := c.ports()
+	if wanted.Balancers, err = proxies.Parse("ingest.proxy_protocol_from", c.ProxyProtocolFrom); err != nil {
+		return nil, err
+	}
 	if c.RTMPS != "" {
 		if wanted.TLS, err = certfile.Load("ingest", c.TLSCert, c.TLSKey); err != nil {
 			return nil, err

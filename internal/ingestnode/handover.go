@@ -53,14 +53,16 @@ func (n *node) retire(ctx context.Context, bound *ports.Ports) {
 	if !n.sockets.AwaitSuccessor(ctx, bound.PrepareHandOver) {
 		return
 	}
-	limits := &n.server.Limits
-	slog.Info("a new process has the ports; this one keeps its encoders", "encoders", limits.Encoders(), "drain_limit", n.config.DrainLimit)
-	ctx, cancel := context.WithTimeout(ctx, n.config.DrainLimit)
-	defer cancel()
-	for pace.Sleep(ctx, time.Second) {
-		if limits.Connections() == 0 {
-			return
-		}
+	slog.Info("a new process has the ports; this one keeps its encoders", "encoders", n.server.Limits.Encoders(), "drain_limit", n.config.DrainLimit)
+	n.awaitEncoders(ctx, n.config.DrainLimit)
+}
+
+// ownsName is false once a successor has taken over, and with it the ledger's record.
+func (n *node) ownsName() bool {
+	select {
+	case <-n.sockets.HandedOver():
+		return false
+	default:
+		return true
 	}
-	slog.Warn("the last encoders are disconnected", "encoders", limits.Encoders())
 }

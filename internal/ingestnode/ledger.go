@@ -20,7 +20,9 @@ import (
 
 // join reads the gateways. It lists this process if the ledger has no record of its name, or in place of that.
 func (n *node) join(ctx context.Context, replace bool) error {
-	joined, err := n.ledger.JoinIngest(ctx, &v1.JoinIngestRequest{Ingest: n.config.record(), Replace: replace})
+	record := n.config.record()
+	record.Draining = n.showsDraining.Load()
+	joined, err := n.ledger.JoinIngest(ctx, &v1.JoinIngestRequest{Ingest: record, Replace: replace})
 	if err != nil {
 		return fmt.Errorf("join the network: %w", err)
 	}
@@ -42,11 +44,14 @@ func (n *node) followLedger(ctx context.Context) error {
 	warn := rate.Sometimes{Interval: 10 * time.Second}
 	for pace.Sleep(ctx, askEvery) {
 		asking, cancel := context.WithTimeout(ctx, askTimeout)
-		replace := n.mustList.Load()
+		replace := n.mustList.Swap(false)
 		err := n.join(asking, replace)
 		cancel()
-		if replace && err == nil {
-			n.mustList.Store(false)
+		if connect.CodeOf(err) == connect.CodeFailedPrecondition { // The network is not finalized at version 8.
+			n.showsDraining.Store(false)
+		}
+		if replace && err != nil {
+			n.mustList.Store(true)
 		}
 		if connect.CodeOf(err) == connect.CodePermissionDenied {
 			return err

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tombola-live/tombola/internal/admin/ops"
+	"github.com/tombola-live/tombola/internal/enrolment"
 	"github.com/tombola-live/tombola/internal/gateway/budget"
 	"github.com/tombola-live/tombola/internal/gateway/cores"
 	"github.com/tombola-live/tombola/internal/identity"
@@ -41,8 +42,8 @@ type node struct {
 	cores    cores.Governor
 	reach    reach
 	machine  machine
-	// mustList says that the process has taken the ports, and that the ledger may still have its predecessor's addresses.
-	mustList atomic.Bool
+	// mustList says that the ledger's record is out of date: it may have a predecessor's addresses, or lack that the process is draining.
+	mustList, showsDraining atomic.Bool
 }
 
 // Run serves until ctx ends or it has retired for a successor, and then until the segments in hand are decided.
@@ -113,28 +114,38 @@ func (n *node) serve(ctx context.Context, bound *ports.Ports) error {
 	loops.Go(func() error { n.gateways.ForwardHealth(life, outbox); return nil })
 
 	defer n.registerMetrics()()
+	err := n.serveEncoders(ctx, life, bound)
+	n.server.AwaitKeptSources()
+	stop()
+	if err = errors.Join(err, loops.Wait()); err == nil && n.config.Leaves && n.ownsName() {
+		enrolment.Leave(n.ledger, nil)
+	}
+	return err
+}
+
+// serveEncoders drains when ctx ends, and stops at once when life does.
+func (n *node) serveEncoders(ctx, life context.Context, bound *ports.Ports) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(life, cancel)
-	err := n.serveEncoders(ctx, bound)
-	n.server.AwaitKeptSources()
-	stop()
-	return errors.Join(err, loops.Wait())
-}
-
-func (n *node) serveEncoders(ctx context.Context, bound *ports.Ports) error {
 	n.probe.Health(n.reach.health)
 	if err := n.takePorts(ctx, bound); err != nil {
 		return err
 	}
 	n.mustList.Store(true)
 	slog.Info("ingest is serving", "name", n.name, "host", n.config.Host, "memory_mb", n.config.MemoryMB)
-	ctx, stop := context.WithCancel(ctx)
+	serving, stop := context.WithCancel(life)
 	var retiring sync.WaitGroup
 	defer retiring.Wait()
+	defer cancel()
 	defer stop()
-	retiring.Go(func() { n.retire(ctx, bound); stop() })
-	return bound.Serve(ctx, n.server)
+	retiring.Go(func() {
+		defer stop()
+		if n.retire(ctx, bound); ctx.Err() != nil {
+			n.drain(serving, bound)
+		}
+	})
+	return bound.Serve(serving, n.server)
 }
 
 // checkIn tells the gateways of this process every second, until ctx ends.

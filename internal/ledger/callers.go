@@ -40,6 +40,7 @@ const (
 var longReads = []string{
 	api.LedgerServiceGetAccountProcedure, api.LedgerServiceListChannelsProcedure,
 	api.LedgerServiceGetOperatorProcedure, api.LedgerServiceGetEvidenceProcedure, api.LedgerServicePollProcedure,
+	api.EnrolmentServiceListEnrolmentTokensProcedure,
 }
 
 // turns has a queue for each key that has a long read under way. A call that waits holds only its request.

@@ -100,6 +100,12 @@ var callers = map[string][]proof.Role{
 	api.PlaybackServiceRevokeSigningKeyProcedure:    owner,
 	api.PlaybackServiceCreatePlaybackTokenProcedure: owner,
 
+	api.EnrolmentServiceCreateEnrolmentTokenProcedure: owner,
+	api.EnrolmentServiceListEnrolmentTokensProcedure:  owner,
+	api.EnrolmentServiceRevokeEnrolmentTokenProcedure: owner,
+	api.EnrolmentServiceEnrolProcedure:                {proof.RoleNone},
+	api.EnrolmentServiceLeaveProcedure:                {proof.RoleNone, proof.RoleAdmin, proof.RoleGateway, proof.RoleIngest},
+
 	api.CellServiceReadCellProcedure:          gateway,
 	api.CellServiceFileVerdictProcedure:       {proof.RoleReferee, proof.RoleGateway},
 	api.CellServiceInspectCellProcedure:       admin,
@@ -146,6 +152,7 @@ func (s *service) handler() http.Handler {
 	methods := http.NewServeMux()
 	methods.Handle(api.NewLedgerServiceHandler(&memberService{service: s}, options))
 	methods.Handle(api.NewPlaybackServiceHandler(s, options))
+	methods.Handle(api.NewEnrolmentServiceHandler(s, options))
 	methods.Handle(api.NewRecorderServiceHandler(s, options))
 	methods.Handle(api.NewLibraryServiceHandler(s, options))
 	methods.Handle(api.NewCellServiceHandler(s, options))

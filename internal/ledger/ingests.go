@@ -20,7 +20,7 @@ func (s *service) JoinIngest(ctx context.Context, r *pb.JoinIngestRequest) (*pb.
 		return nil, err
 	}
 	r.Ingest.Name = peerOf(ctx).Name
-	if listed := s.machine.Ingest(r.Ingest.Name); listed == nil || r.Replace && !proto.Equal(listed, r.Ingest) {
+	if listed := s.machine.Ingest(r.Ingest.Name); listed == nil && !r.Ingest.Draining || listed != nil && r.Replace && !proto.Equal(listed, r.Ingest) {
 		_, err = change[proto.Message](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_ListIngest{ListIngest: r.Ingest}})
 	}
 	return reply, err

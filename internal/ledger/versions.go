@@ -103,5 +103,6 @@ func (s *service) versions() *pb.Versions {
 
 // isOtherNode reports whether a peer is a node of the network, though not of its ledger.
 func (s *service) isOtherNode(peer identity.Peer) bool {
-	return !slices.Contains([]proof.Role{proof.RoleNone, proof.RoleAdmin, proof.RoleLedger, s.network.NodeRole()}, peer.Role) && !s.machine.Revoked(peer.Role, peer.Name)
+	return !slices.Contains([]proof.Role{proof.RoleNone, proof.RoleAdmin, proof.RoleLedger, s.network.NodeRole()}, peer.Role) &&
+		!s.machine.Revoked(peer.Role, peer.Name) && !s.machine.HasLeft(peer.Role, peer.Name)
 }

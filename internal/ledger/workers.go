@@ -42,11 +42,15 @@ func (s *service) JoinWorker(ctx context.Context, r *pb.JoinWorkerRequest) (*pb.
 	if len(r.Consent) > 0 && !money.Consents(s.network.Key, key, r.Operator, r.Consent) {
 		return nil, money.Refuse(money.Denied, "the consent is not worker %s's to operator %.80q in this network", key, r.Operator)
 	}
-	// The salt is drawn after the key is chosen, so nobody can search for a key that serves a chosen gateway.
+	join := &moneyv1.Join{Request: r, Salt: newSalt()}
+	return change[*pb.Worker](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_JoinWorker{JoinWorker: join}})
+}
+
+// newSalt is drawn after a worker's key is chosen, so nobody can search for a key that serves a chosen gateway.
+func newSalt() uint64 {
 	var salt [8]byte
 	rand.Read(salt[:])
-	join := &moneyv1.Join{Request: r, Salt: binary.BigEndian.Uint64(salt[:])}
-	return change[*pb.Worker](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_JoinWorker{JoinWorker: join}})
+	return binary.BigEndian.Uint64(salt[:])
 }
 
 func (s *service) RetireWorker(ctx context.Context, r *pb.RetireWorkerRequest) (*pb.Worker, error) {

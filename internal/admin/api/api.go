@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,6 +25,7 @@ import (
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/process/crash"
 	"github.com/tombola-live/tombola/internal/transport/connlimit"
+	"github.com/tombola-live/tombola/internal/transport/proxies"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -43,9 +45,11 @@ type Config struct {
 	Tokens  Tokens
 	// AccountKey returns the path of the key of an account that is hosted here.
 	AccountKey func(account string) string
-	// Listen is a host:port. Unless it is loopback, TLS must be set.
+	// Listen is a host:port. Unless it is loopback, TLS or Behind must be set.
 	Listen string
 	TLS    *tls.Config
+	// Behind lists the proxies that take TLS off for it. If there are any, others may ask only for its health and metrics.
+	Behind proxies.List
 }
 
 // A Server is a port, and the API on it.
@@ -76,9 +80,9 @@ func Open(config Config) (*Server, error) {
 	if err != nil {
 		return nil, fmt.Errorf("API: %w; name a free address with --listen", err)
 	}
-	if config.TLS == nil && !listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
+	if config.TLS == nil && len(config.Behind) == 0 && !listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
 		listener.Close()
-		return nil, fmt.Errorf("%s is not loopback, so tokens would travel in the clear; add --tls-cert and --tls-key", config.Listen)
+		return nil, fmt.Errorf("%s is not loopback, so tokens would travel in the clear; add --tls-cert and --tls-key, or name your ingress with --behind", config.Listen)
 	}
 	return &Server{
 		config: config, listener: listener, metrics: newMetrics(),
@@ -143,12 +147,20 @@ func (s *Server) handler() http.Handler {
 		r.Header.Set("Content-Type", "application/json")
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		w.Header().Set("Cache-Control", "no-store")
+		if s.bypassesProxies(r) {
+			_ = huma.WriteErr(s.api, humago.NewContext(&huma.Operation{}, r, w), http.StatusForbidden, "the API takes calls only through its ingress, and "+r.RemoteAddr+" is not in --behind")
+			return
+		}
 		if status, cause := misdirected(mux, r); status != 0 {
 			_ = huma.WriteErr(s.api, humago.NewContext(&huma.Operation{}, r, w), status, cause)
 			return
 		}
 		mux.ServeHTTP(w, r)
 	})
+}
+
+func (s *Server) bypassesProxies(r *http.Request) bool {
+	return len(s.config.Behind) > 0 && !s.config.Behind.Has(r.RemoteAddr) && !slices.Contains([]string{"/healthz", "/readyz", "/metrics"}, r.URL.Path)
 }
 
 // misdirected refuses a request that no call takes. It refuses an empty filter too, which would select everything.

@@ -18,7 +18,7 @@ const checkInMs = 4000
 
 const reachesNoGateway = "heard by no gateway"
 
-// An Ingest is a process that holds encoders. It is listed from its first start until its key is revoked.
+// An Ingest is a process that holds encoders. It is listed from its first start until it leaves, or its key is revoked.
 type Ingest struct {
 	Name string `json:"name"`
 	Host string `json:"host"`
@@ -26,12 +26,14 @@ type Ingest struct {
 	// Problem is empty while it serves. It may be Unknown.
 	Problem  string `json:"problem"`
 	Encoders int    `json:"encoders"`
+	// Draining says that it takes no new encoder, and is about to stop.
+	Draining bool `json:"draining"`
 }
 
 func ingestsOf(state *tombolav1.InspectResponse) []Ingest {
 	all := []Ingest{}
 	for _, i := range state.Ingests {
-		all = append(all, Ingest{Name: i.Name, Host: i.Host})
+		all = append(all, Ingest{Name: i.Name, Host: i.Host, Draining: i.Draining})
 	}
 	return all
 }
@@ -97,7 +99,7 @@ func (s *Summary) diagnoseIngests() {
 	if len(lost) == 0 || !slices.ContainsFunc(s.Gateways, func(g Gateway) bool { return g.Problem == "" }) {
 		return
 	}
-	const action = "Start it again or read its log. If it is gone for good, run `tombola network revoke ingest`."
+	const action = "Start it again or read its log. If it is gone for good, run `tombola network forget ingest`."
 	if serving := len(s.Ingests) - len(lost); serving > 0 {
 		s.alert(AtRisk, "ingest", "Of the ingest processes, "+are(lost, "is", "are")+" not serving.", fmt.Sprintf("Encoders must use the other %d.", serving), action)
 	} else {
@@ -107,6 +109,6 @@ func (s *Summary) diagnoseIngests() {
 
 func (s *Summary) writeIngests(w io.Writer, rows int) {
 	table(w, rows, "INGEST\tSTATE\tENCODERS\tHOST", s.Ingests, func(i Ingest) []any {
-		return []any{i.Name, cmp.Or(i.Problem, "up"), either(i.Problem == "", fmt.Sprint(i.Encoders), "-"), i.Host}
+		return []any{i.Name, cmp.Or(i.Problem, either(i.Draining, "draining", "up")), either(i.Problem == "", fmt.Sprint(i.Encoders), "-"), i.Host}
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"reflect"
 
+	"github.com/tombola-live/tombola/internal/enrolment"
 	"github.com/tombola-live/tombola/internal/gateway"
 	"github.com/tombola-live/tombola/internal/ingestnode"
 	"github.com/tombola-live/tombola/internal/ledger"
@@ -21,14 +22,27 @@ type File struct {
 	// Ops is the address of the private port, or empty for none.
 	Ops string `yaml:"ops"`
 	// Region and Zone say where the machine is. Both may be empty.
-	Region   string            `yaml:"region"`
-	Zone     string            `yaml:"zone"`
-	Log      Log               `yaml:"log"`
-	Ledger   ledger.Config     `yaml:"ledger"`
-	Gateway  gateway.Config    `yaml:"gateway"`
-	Ingest   ingestnode.Config `yaml:"ingest"`
-	Recorder recorder.Config   `yaml:"recorder"`
-	Worker   worker.Config     `yaml:"worker"`
+	Region string `yaml:"region"`
+	Zone   string `yaml:"zone"`
+	// LeaveOnStop is nil unless it was set. See Leaves.
+	LeaveOnStop *bool             `yaml:"leave_on_stop"`
+	Enrol       enrolment.Config  `yaml:"enrol"`
+	Log         Log               `yaml:"log"`
+	Ledger      ledger.Config     `yaml:"ledger"`
+	Gateway     gateway.Config    `yaml:"gateway"`
+	Ingest      ingestnode.Config `yaml:"ingest"`
+	Recorder    recorder.Config   `yaml:"recorder"`
+	Worker      worker.Config     `yaml:"worker"`
+}
+
+// Leaves reports whether a gateway, an ingest process or a worker leaves the network when it is told to stop.
+// By default only one that enrols by itself does. Staff want to hear of any other that is down.
+// See journal/decisions/staff/enrolment-and-leaving.md.
+func (f *File) Leaves() bool {
+	if f.LeaveOnStop == nil {
+		return f.Enrol.Token != ""
+	}
+	return *f.LeaveOnStop
 }
 
 // Defaults returns the settings of a node that has no file.

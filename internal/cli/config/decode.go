@@ -96,7 +96,7 @@ func describe(v reflect.Value) string {
 		return "a whole number in plain digits"
 	case v.CanFloat():
 		return "a number such as 0.5"
-	case v.Kind() == reflect.Bool:
+	case v.Kind() == reflect.Bool, v.Type() == reflect.TypeFor[*bool]():
 		return "true or false"
 	case v.Kind() == reflect.Slice:
 		return "a list such as [a, b]"

@@ -12,6 +12,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ingest/rtmp"
 	"github.com/tombola-live/tombola/internal/ingest/srt"
+	"github.com/tombola-live/tombola/internal/transport/proxies"
 )
 
 // Config says which ports to open.
@@ -22,6 +23,8 @@ type Config struct {
 	RTMP, RTMPS, SRT string
 	// TLS has the certificate of RTMPS, in its GetCertificate.
 	TLS *tls.Config
+	// Balancers begin each connection to RTMP and RTMPS with a PROXY header.
+	Balancers proxies.List
 }
 
 // Ports are bound, and take no connection until they are served.
@@ -61,7 +64,7 @@ func (p *Ports) listenTCP(listen func(address string) (net.Listener, error)) err
 		if err != nil {
 			return fmt.Errorf("%s.rtmp: %w", c.Section, err)
 		}
-		p.rtmp = append(p.rtmp, l)
+		p.rtmp = append(p.rtmp, c.Balancers.Listener(l))
 	}
 	if c.RTMPS != "" {
 		l, err := listen(c.RTMPS)
@@ -69,7 +72,7 @@ func (p *Ports) listenTCP(listen func(address string) (net.Listener, error)) err
 			return fmt.Errorf("%s.rtmps: %w", c.Section, err)
 		}
 		// Encoders name no protocol, or one that an https port does not have.
-		p.rtmp = append(p.rtmp, tls.NewListener(l, &tls.Config{GetCertificate: c.TLS.GetCertificate}))
+		p.rtmp = append(p.rtmp, tls.NewListener(c.Balancers.Listener(l), &tls.Config{GetCertificate: c.TLS.GetCertificate}))
 	}
 	return nil
 }
@@ -103,6 +106,14 @@ func (p *Ports) Serve(ctx context.Context, s *ingest.Server) error {
 	}
 	<-ctx.Done()
 	return serving.Wait()
+}
+
+// Drain takes no new encoder, and keeps those that Serve has. RTMP's ports close, so that a caller tries its next address at once.
+func (p *Ports) Drain(s *ingest.Server) {
+	s.Limits.Drain()
+	for _, l := range p.rtmp {
+		_ = l.Close()
+	}
 }
 
 // Close releases the ports.

@@ -36,7 +36,8 @@ func Serve(ctx context.Context, s *ingest.Server, listener net.Listener) error {
 		switch {
 		case err == nil:
 			conns.Go(func() { serve(ctx, s, conn) })
-		case ctx.Err() != nil:
+		case ctx.Err() != nil, s.Limits.Draining():
+			<-ctx.Done()
 			return nil
 		default:
 			return err

@@ -38,6 +38,7 @@ func Unconfirmed(err error) bool {
 type Client struct {
 	tombolav1connect.LedgerServiceClient
 	tombolav1connect.PlaybackServiceClient
+	Enrolment tombolav1connect.EnrolmentServiceClient
 	// Cell finds the cell's leader. Reports is for that leader's calls of the money group.
 	Cell    tombolav1connect.CellServiceClient
 	Reports tombolav1connect.ReportServiceClient
@@ -93,6 +94,7 @@ func New(network *identity.Network, id *identity.Identity) *Client {
 	}
 	c.LedgerServiceClient = tombolav1connect.NewLedgerServiceClient(leader, "https://ledger", settings...)
 	c.PlaybackServiceClient = tombolav1connect.NewPlaybackServiceClient(leader, "https://ledger", settings...)
+	c.Enrolment = tombolav1connect.NewEnrolmentServiceClient(leader, "https://ledger", settings...)
 	c.Reports = tombolav1connect.NewReportServiceClient(leader, "https://ledger", options()...)
 	cellLeader := newRouter(calls, shuffled)
 	c.Cell = tombolav1connect.NewCellServiceClient(cellLeader, "https://ledger", options()...)

@@ -22,6 +22,8 @@ func (s *state) decisionOf(cmd *moneyv1.Command) *moneyv1.Decision {
 		return s.decisionToConvict(cmd.GetConvict().Worker)
 	case cmd.Caller == nil, cmd.Caller.Gateway != "", cmd.GetRedeem() != nil, cmd.GetReleaseWithdrawals() != nil, cmd.GetResume() != nil:
 		return nil
+	case isEnrolment(cmd): // A restore revokes every token, and a node that is running lists itself again.
+		return nil
 	case cmd.GetApproveEngine() != nil && !cmd.Caller.Admin: // A referee asks at every start.
 		return nil
 	}

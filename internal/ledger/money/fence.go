@@ -86,6 +86,9 @@ type Edit struct {
 func (m *Machine) EditOf(cmd *moneyv1.Command) Edit {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
+	if isEnrolment(cmd) {
+		return m.enrolmentEdit(cmd)
+	}
 	edited := m.setBy(cmd)
 	// Keys come and go without end, so a new one counts too. The built-in key is made again only after a revocation.
 	if key := cmd.GetCreateSigningKey(); key != nil && !key.BuiltIn && m.catalog.accounts[key.Account] != nil {

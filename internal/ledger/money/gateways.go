@@ -106,7 +106,7 @@ func (s *membership) announce(g *gateway, start *pb.StartRunRequest) {
 	g.Run, g.LinkAddress, g.Url, g.Absent = start.Run, start.LinkAddress, start.Url, false
 	g.RtmpPort, g.SrtPort, g.RtmpsPort = start.RtmpPort, start.SrtPort, start.RtmpsPort
 	g.IngestHost, g.CdnUrl, g.HttpsUrl = start.IngestHost, start.CdnUrl, start.HttpsUrl
-	g.Cell = start.Cell
+	g.Cell, g.Left = start.Cell, false
 	s.markPresent(g.Name)
 	s.feed.touch(g.Gateway)
 }

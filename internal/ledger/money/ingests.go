@@ -17,6 +17,8 @@ func (s *membership) listIngest(record *pb.Ingest) error {
 		return Refuse(Invalid, "an ingest process's host must have from 1 to %d bytes", maxAddress)
 	case max(record.RtmpPort, record.RtmpsPort, record.SrtPort) > math.MaxUint16:
 		return Refuse(Invalid, "an ingest process's ports must be at most %d", math.MaxUint16)
+	case s.ingests[record.Name] == nil && record.Draining: // The process has left since it asked.
+		return nil
 	case s.ingests[record.Name] == nil && len(s.ingests) >= maxIngests:
 		return Refuse(Full, "the ledger has its limit of %d names of ingest processes; reuse one", maxIngests)
 	}

@@ -39,7 +39,8 @@ func (m *Machine) Channels(caller *moneyv1.Caller, r *pb.ListChannelsRequest) (*
 	var channels []*pb.Channel
 	reply, err := read(m, func() (_ *pb.ListChannelsResponse, err error) {
 		channels, err = m.catalog.channelsFor(caller, r)
-		return &pb.ListChannelsResponse{Gateways: m.membership.gatewaysNamed(m.membership.present), Ingests: m.membership.listedIngests()}, err
+		ingests := slices.DeleteFunc(m.membership.listedIngests(), (*pb.Ingest).GetDraining)
+		return &pb.ListChannelsResponse{Gateways: m.membership.gatewaysNamed(m.membership.present), Ingests: ingests}, err
 	})
 	if err != nil {
 		return nil, err

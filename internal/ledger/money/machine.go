@@ -198,6 +198,14 @@ func (s *state) apply(cmd *moneyv1.Command) (proto.Message, error) {
 		return s.membership.retireEngine(cmd.Caller, c.RetireEngine)
 	case *moneyv1.Command_Revoke:
 		return s.membership.revoke(c.Revoke)
+	case *moneyv1.Command_CreateEnrolmentToken:
+		return s.createEnrolmentToken(cmd.Caller, c.CreateEnrolmentToken)
+	case *moneyv1.Command_RevokeEnrolmentToken:
+		return s.membership.revokeEnrolmentToken(c.RevokeEnrolmentToken), nil
+	case *moneyv1.Command_Enrol:
+		return s.enrol(cmd.Caller.GetKey(), c.Enrol)
+	case *moneyv1.Command_Leave:
+		return s.leave(cmd.Caller, c.Leave)
 	case *moneyv1.Command_RaiseVersion:
 		return nil, nil
 	case *moneyv1.Command_Forget:

@@ -20,6 +20,8 @@ type membership struct {
 	// witnesses has a cell's list once a gateway of that has read a ledger of version 8. Their slices never change in place.
 	witnesses map[uint32]*pb.Witnesses
 	cells     map[uint32]*pb.Cell
+	// enrolmentTokens has the oldest first.
+	enrolmentTokens []*pb.EnrolmentToken
 }
 
 func newMembership(c *common) *membership {

@@ -114,7 +114,7 @@ func (s *state) permit(cmd *moneyv1.Command) (err error) {
 	if err == nil && s.awaitsRedo() {
 		err = s.permitBeforeRedo(cmd)
 	}
-	return cmp.Or(err, s.catalog.permitPlayback(cmd), s.checkSeen(cmd))
+	return cmp.Or(err, s.catalog.permitPlayback(cmd), s.permitEnrolment(cmd), s.checkSeen(cmd))
 }
 
 func errNoChannel(name string) error { return Refuse(Unknown, "there is no channel %.80q", name) }

@@ -15,7 +15,7 @@ func (s *funds) report(name string, r *pb.ReportRequest) *pb.ReportResponse {
 	incarnation := g.incarnation(r.Run)
 	incarnation.Heard = s.round
 	// The start of an incarnation that died at once can reach the log after its successor's.
-	if g.Absent || s.round-g.incarnation(g.Run).Heard > supersededAfter {
+	if !incarnation.Left && (g.Absent || s.round-g.incarnation(g.Run).Heard > supersededAfter) {
 		s.membership.announce(g, incarnation.Start)
 	}
 	isNew := r.Sequence > incarnation.Sequence

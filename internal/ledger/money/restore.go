@@ -59,6 +59,7 @@ func (s *state) restore(replay *moneyv1.Replay) {
 	}
 	l.Resuming, l.WithdrawalsHeld = false, true
 	s.funds.fenceStandby()
+	s.membership.revokeTokensAtRestore()
 	s.history.LeftOut = Spans(append(s.history.LeftOut, replay.GetLeftOut()...)).newest()
 	s.retryCarried()
 	r.Paused, r.NewestLife = r.Paused || !replay.GetWhole(), max(r.NewestLife, replay.GetNewestLife())

@@ -76,6 +76,7 @@ func (m *Machine) freeze() func(io.Writer) error {
 		}
 	}
 	live.MirroredVersion = m.mirrored
+	live.EnrolmentTokens = m.membership.enrolmentTokens
 	live.OldestTakedownBatch = m.catalog.takedowns.Oldest
 	takedownBatches, slatePictures := slices.Clone(m.catalog.takedowns.Batches), m.catalog.allSlatePictures()
 	books, winners := m.funds.dueBooks()
@@ -203,6 +204,7 @@ func (m *Machine) Restore(snapshot []byte) error {
 			s.funds.standbys[standby.Cell] = standby
 		}
 	}
+	s.membership.enrolmentTokens = snap.EnrolmentTokens
 	s.funds.findDebtors()
 	s.funds.restoreFund(snap.Fund, snap.Arrears)
 	s.funds.countActive()

@@ -37,9 +37,9 @@ func (m *Machine) PresentGateways() []string {
 	return slices.Clone(m.membership.present)
 }
 
-// GatewayNames has all that have ever joined.
+// GatewayNames has all that have joined, and have neither left nor been removed.
 func (m *Machine) GatewayNames() []string {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	return keys(m.membership.gateways)
+	return m.membership.expectedGateways()
 }

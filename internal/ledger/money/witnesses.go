@@ -47,9 +47,12 @@ func (m *Machine) Witnesses(cell uint32) *pb.Witnesses {
 func (m *Machine) RecentLinkAddresses(cell uint32) (addresses []string) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	for _, name := range m.membership.present {
-		for _, incarnation := range m.membership.gateways[name].incarnations {
-			if incarnation.Start.Cell == cell && m.round-incarnation.Heard <= roundsIn(m.rules, absentAfter) {
+	for name, g := range m.membership.gateways {
+		if g.Absent && !g.Left || m.membership.removed(name) { // An earlier incarnation may outlive the one that left.
+			continue
+		}
+		for _, incarnation := range g.incarnations {
+			if incarnation.Start.Cell == cell && !incarnation.Left && m.round-incarnation.Heard <= roundsIn(m.rules, absentAfter) {
 				addresses = append(addresses, incarnation.Start.LinkAddress)
 			}
 		}

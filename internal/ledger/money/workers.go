@@ -36,20 +36,36 @@ func (s *funds) joinWorker(caller *moneyv1.Caller, join *moneyv1.Join) (*pb.Work
 	if err := s.checkNewKey("worker", r.Worker); err != nil {
 		return nil, err
 	}
-	o, w := s.operators[r.Operator], s.workers[proof.Key(r.Worker)]
-	switch {
-	case w != nil && w.Operator != o.Name:
-		return nil, Refuse(Taken, "worker %x belongs to another operator; make a new key for it", r.Worker)
-	case w == nil && len(r.Consent) == 0:
+	if s.workers[proof.Key(r.Worker)] == nil && len(r.Consent) == 0 {
 		return nil, Refuse(Denied, "worker %x is new, so the request needs its consent, signed with its key", r.Worker)
-	case w == nil && (len(s.workers) >= maxWorkers || len(o.workers) >= maxWorkersPerOperator):
-		return nil, Refuse(Full, "the limit is %d worker keys for an operator and %d in all; join a retired one again", maxWorkersPerOperator, maxWorkers)
-	case w == nil:
-		w = &worker{Worker: &pb.Worker{Key: r.Worker, Operator: o.Name, Salt: join.Salt, Cell: s.cellForWorker(o, join.Salt)}}
 	}
+	o := s.operators[r.Operator]
+	if err := s.checkWorkerKey(o, r.Worker); err != nil {
+		return nil, err
+	}
+	w := s.workerOrNew(o, r.Worker, join.Salt)
 	return w.Worker, s.once(caller, o.scope(), r, func() error {
 		return s.activate(o, w, cmp.Or(ticket.Rate(r.Rate), ticket.DefaultRate))
 	})
+}
+
+// checkWorkerKey says whether an operator may join a key.
+func (s *funds) checkWorkerKey(o *operator, key []byte) error {
+	switch w := s.workers[proof.Key(key)]; {
+	case w != nil && w.Operator != o.Name:
+		return Refuse(Taken, "worker %x belongs to another operator; make a new key for it", key)
+	case w == nil && (len(s.workers) >= maxWorkers || len(o.workers) >= maxWorkersPerOperator):
+		return Refuse(Full, "the limit is %d worker keys for an operator and %d in all; join a retired one again", maxWorkersPerOperator, maxWorkers)
+	}
+	return nil
+}
+
+// workerOrNew adds no worker: activate does that.
+func (s *funds) workerOrNew(o *operator, key []byte, salt uint64) *worker {
+	if w := s.workers[proof.Key(key)]; w != nil {
+		return w
+	}
+	return &worker{Worker: &pb.Worker{Key: key, Operator: o.Name, Salt: salt, Cell: s.cellForWorker(o, salt)}}
 }
 
 // activate sets a worker's rate and tops up its bond. A bond never shrinks with the rate,

@@ -1,0 +1,25 @@
+package enrolment
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/ledger/client"
+)
+
+// leaveTimeout outlasts an election.
+const leaveTimeout = 5 * time.Second
+
+// Leave tells the ledger that a node which has stopped is not expected back. run is a gateway's incarnation.
+// A failure only leaves the node listed as down.
+func Leave(ledger *client.Client, run []byte) {
+	ctx, cancel := context.WithTimeout(context.Background(), leaveTimeout)
+	defer cancel()
+	if _, err := ledger.Enrolment.Leave(ctx, &pb.LeaveRequest{Run: run}); err != nil {
+		slog.Warn("the ledger was not told that this node has left, so it will show as down; `tombola network forget` or `tombola worker retire` ends that", "error", err)
+		return
+	}
+	slog.Info("this node has left the network")
+}
