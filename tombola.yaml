@@ -97,6 +97,8 @@ gateway:
   event_webhook: ""
   # Signs the requests to both: 24 to 64 random bytes, in base64. Either URL needs it.
   webhook_secret: ""
+  # Loopback, private or link-local networks to which any tenant may restream all the same, such as [10.1.0.0/16].
+  restream_networks: []
   # Addresses or ranges of balancers that begin each connection to http, https, rtmp and rtmps with a PROXY header.
   proxy_protocol_from: []
   # Those of HTTP proxies whose X-Forwarded-For is believed. See docs/tasks/use-a-load-balancer.md.

@@ -218,6 +218,6 @@ func spec(o Options) cluster.Spec {
 		Ledgers: 3, Cells: o.Cells, Gateways: cells * gateways, Ingests: 2, Recorders: cells * recorders, Referees: cells * referees, Workers: cells * workers,
 		Engine: cmp.Or(o.Engine, installed), Rules: rules,
 		Host: "127.0.0.1", FirstPort: o.FirstPort, Customize: placeLast,
-		Settings: map[cluster.Role]cluster.Settings{cluster.Worker: {"slots": cores}},
+		Settings: map[cluster.Role]cluster.Settings{cluster.Worker: {"slots": cores}, cluster.Gateway: {"restream_networks": []string{"127.0.0.0/8", "::1"}}},
 	}
 }

@@ -60,6 +60,8 @@ type Config struct {
 	EventWebhook string `yaml:"event_webhook"`
 	// WebhookSecret signs the requests to both, and must be set with either.
 	WebhookSecret string `yaml:"webhook_secret"`
+	// RestreamNetworks are the loopback, private or link-local networks to which tenants may restream all the same.
+	RestreamNetworks []string `yaml:"restream_networks"`
 	// ProxyProtocolFrom lists the balancers that begin each connection to HTTP, HTTPS, RTMP and RTMPS with a PROXY header.
 	ProxyProtocolFrom []string `yaml:"proxy_protocol_from"`
 	// ForwardedForFrom lists the HTTP proxies whose X-Forwarded-For is believed.

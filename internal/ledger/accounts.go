@@ -82,6 +82,9 @@ func (s *service) CreateChannel(ctx context.Context, r *pb.CreateChannelRequest)
 }
 
 func (s *service) UpdateChannel(ctx context.Context, r *pb.UpdateChannelRequest) (*pb.Channel, error) {
+	if err := s.sealAddedRestream(r); err != nil {
+		return nil, err
+	}
 	r.End = r.End || len(r.StreamKeyHash) > 0 // So the playlist group closes the old key's playlist, whatever becomes of its gateway.
 	c, err := change[*pb.Channel](ctx, s, &moneyv1.Command{Caller: &moneyv1.Caller{Tenant: r.AsTenant}, Change: &moneyv1.Command_UpdateChannel{UpdateChannel: r}})
 	if err == nil && (r.Suspended != nil || r.End || r.Delete || money.ConcernsPlaylist(c)) {
@@ -95,12 +98,15 @@ func (s *service) UpdateChannel(ctx context.Context, r *pb.UpdateChannelRequest)
 	if err == nil && bytes.Equal(c.StreamKeyHash, r.StreamKeyHash) {
 		c = s.withPassphrase(c)
 	}
+	if err == nil && r.AddRestream != nil {
+		c = withRestreamLast(c, r.AddRestream)
+	}
 	return c, err
 }
 
 // changesWhatIsAllowed reports whether gateways would allow or refuse something wrongly, by copies that lack a change.
 func changesWhatIsAllowed(r *pb.UpdateChannelRequest) bool {
-	if r.Suspended != nil || len(r.StreamKeyHash) > 0 || r.AdoptCreation != nil {
+	if r.Suspended != nil || len(r.StreamKeyHash) > 0 || r.AdoptCreation != nil || r.AddRestream != nil || r.RemoveRestream != "" {
 		return true
 	}
 	s := r.Settings

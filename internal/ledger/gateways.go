@@ -58,6 +58,7 @@ func (s *service) Sync(ctx context.Context, r *pb.SyncRequest) (*pb.SyncResponse
 	}
 	for i, c := range reply.Channels {
 		reply.Channels[i] = s.withPassphrase(c)
+		openRestreams(s.secret, reply.Channels[i])
 	}
 	for i, a := range reply.Accounts {
 		reply.Accounts[i] = s.withSecrets(a)

@@ -170,6 +170,9 @@ func (s *catalog) updateChannel(caller *moneyv1.Caller, r *pb.UpdateChannelReque
 				return err
 			}
 		}
+		if err := changeRestreams(changed, r); err != nil {
+			return err
+		}
 		s.accounts[c.Account].takeSlatePicture(changed, r.Settings)
 		s.replaceChannel(c, changed)
 		if len(r.StreamKeyHash) > 0 || r.Suspended != nil || r.Delete {

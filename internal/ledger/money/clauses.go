@@ -169,6 +169,12 @@ func (s *splitter) splitChannelUpdate(r *pb.UpdateChannelRequest) {
 	if r.AdoptCreation != nil {
 		add(Ordinary, "", &pb.UpdateChannelRequest{AdoptCreation: r.AdoptCreation})
 	}
+	if r.AddRestream != nil {
+		add(Ordinary, "restream "+r.AddRestream.Id, &pb.UpdateChannelRequest{AddRestream: r.AddRestream})
+	}
+	if r.RemoveRestream != "" {
+		add(Lasting, "restream "+r.RemoveRestream, &pb.UpdateChannelRequest{RemoveRestream: r.RemoveRestream})
+	}
 	if r.Delete { // An order to end needs no clause, since a restore ends every broadcast.
 		add(Lasting, "", &pb.UpdateChannelRequest{Delete: true})
 	}
