@@ -78,6 +78,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 
 - [The broadcast in parts, and one sender that retries](decisions/ingest/broadcast-in-parts.md)
 - [When a broadcast begins](decisions/ingest/first-frame.md) *(replaced in part)*
+- [Imported stream keys](decisions/ingest/imported-keys.md)
 - [A process that holds the encoders](decisions/ingest/ingest-process.md)
 - [Tracks are ordered by their timestamps before they are cut](decisions/ingest/interleaving.md)
 - [One way on air, and one way off](decisions/ingest/one-way-on-and-off-air.md)
@@ -123,6 +124,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 
 - [One active version for the whole network](decisions/ledger/active-version.md)
 - [A restored ledger always starts paused](decisions/ledger/always-paused.md)
+- [The history of broadcasts](decisions/ledger/broadcast-history.md)
 - [Carrying left-out decisions over](decisions/ledger/carrying-decisions-over.md)
 - [A cell on nodes of its own](decisions/ledger/cell-on-its-own-nodes.md)
 - [A cell that outlasts the money group](decisions/ledger/cells.md)
@@ -328,6 +330,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 
 - [The shipped cache](decisions/viewers/cache-configuration.md)
 - [A change that takes something away waits for the gateways](decisions/viewers/changes-wait-for-gateways.md) *(replaced in part)*
+- [Counting viewers](decisions/viewers/counting-viewers.md)
 - [One element for the watch page, the frame and a platform's own pages](decisions/viewers/embedding.md)
 - [A gateway's certificate expires, and no verifier breaks](decisions/viewers/expiring-certificates.md)
 - [Measuring the delay from a camera to a screen](decisions/viewers/glass-to-glass.md)
@@ -590,6 +593,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [An operator that lowered its rate had its own worker decline jobs](bugs/payments/lower-rate-declines-jobs.md)
 - [A gateway on an old disk paid a late result twice](bugs/payments/old-debt-file-pays-twice.md)
 - [Work that is paid for can become a gap](bugs/payments/paid-for-and-not-listed.md) *(replaced in part)*
+- [A worker lost a part's receipt, and with it its pay](bugs/payments/part-receipt-lost-beside-a-result.md)
 - [Prizes that awaited their charge raised the limit on refunds](bugs/payments/pending-prizes-raise-the-limit.md)
 - [A publisher could hide video from its usage](bugs/payments/publisher-hides-video-from-usage.md)
 - [A worker raised its rate in mid-job, and was paid twenty times the cap](bugs/payments/rate-raised-in-mid-job.md)

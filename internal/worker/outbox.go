@@ -64,7 +64,7 @@ func (a *attempt) sendNext() {
 		}
 		unsent := t.output[t.sentBytes:]
 		if t.receipt != nil && len(unsent) <= budget {
-			if len(payload) == 0 {
+			if len(payload)+len(message.Parts) == 0 { // Otherwise what has been taken for this message goes first.
 				t.sendResult()
 				return
 			}

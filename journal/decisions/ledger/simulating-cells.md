@@ -52,10 +52,10 @@ In both, a gateway started, and was cut off from the money group before its firs
 
 That is the cure, from version 8. It failed 36 tests of `money`, whose gateways never reported, so that their wins waited. Their harness now sends a first report, as a real gateway does, and no assertion changed.
 
-## An open lead
+## A lead
 
 With no outage, 7 of 12 simulated lab runs broke P8 in a scenario of 60 s: `calm` with half of its channels at low latency, `check_percent: 30`, five kinds of cheat, and workers and the referee cut off by turns.
-Each void ticket was a `collude` worker's, for a low-latency 240p job, some from before it began to cheat. I suspect the lab's cheating worker, and have not shown it.
+Each void ticket was a `collude` worker's, for a low-latency 240p job, some from before it began to cheat. I suspected the lab's cheating worker. It was [a bug of every worker](../../bugs/payments/part-receipt-lost-beside-a-result.md).
 
 ## My own wrong guesses
 
