@@ -28,6 +28,11 @@ func forgiven(t *testing.T) map[allowance]func(w *world) {
 	return map[allowance]func(w *world){
 		gapInTransit: func(w *world) { undecided(w, 8400*ms) },
 		gapUnopened:  func(w *world) { w.lose(t, 2*sec).Sent = 9 * sec; w.read(1, 9*sec, 10*sec, *w.entry) },
+		gapSuspended: func(w *world) {
+			w.lose(t, 2*sec)
+			w.read(1, 9*sec, 9*sec+ms, *w.entry)
+			add(w, &record.Suspension{Sent: 2 * sec, Received: 3 * sec})
+		},
 		listingInTransit: func(w *world) {
 			w.first.Received = 7 * sec
 			w.read(1, 6400*ms, 6401*ms)
@@ -107,6 +112,11 @@ func forgiven(t *testing.T) map[allowance]func(w *world) {
 			task.Gateway = 1
 			w.fault("pause", "gateway-1", 0, 415*ms)
 		},
+		boughtForTwoSources: func(w *world) {
+			w.work(other, 420*ms, w.right)
+			w.lose(t, 2*sec).Source.Position = 0
+		},
+		closedSuspended:  func(w *world) { w.stream(); w.closeEarly(); add(w, &record.Suspension{Sent: -sec, Received: sec}) },
 		voidNotFiled:     func(w *world) { w.unpaidWinner(); w.cut(0, 20*sec, "gateway-1", "ledger-1") },
 		closedAfterFault: func(w *world) { w.stream(); w.closeEarly(); w.fault("pause", "gateway-1", -1900*ms, -700*ms) },
 		workInTransit:    func(w *world) { w.feed(t, 2*sec, 9*sec); w.fault("pause", "other", 2*sec, 9*sec) },

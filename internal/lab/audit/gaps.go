@@ -70,7 +70,11 @@ func (c *channel) checkDecided(s *slot, last read) {
 	}
 	// A refused segment was never ingested, and its channel's next one takes its place.
 	refused := !slices.ContainsFunc(s.segments, func(e *record.Segment) bool { return !wasRefused(e) })
-	if opened == record.Never && refused || c.endedByStaff(s) || !c.breaks(gapOnTime, c.before(due, last.Sent)) {
+	if opened == record.Never && refused || !c.breaks(gapOnTime, c.before(due, last.Sent)) {
+		return
+	}
+	if c.endedByStaff(s) {
+		c.excuse(gapSuspended)
 		return
 	}
 	if !c.before(due+transit, last.Sent) {

@@ -11,10 +11,6 @@ func (c *channel) checkPurchases(s *slot) {
 	for _, r := range s.attempts {
 		c.checkNeeded(r)
 	}
-	// A position that was taken over has jobs of two sources, which the record does not tell apart.
-	if len(slices.DeleteFunc(slices.Clone(s.segments), wasRefused)) > 1 {
-		return
-	}
 	for i, r := range s.attempts {
 		if !c.bought(r) {
 			continue
@@ -63,6 +59,10 @@ func (c *channel) endedAbout(r *attempt, t record.Time) bool {
 
 // whyBoughtAgain explains an attempt that began after others had given its output.
 func (c *channel) whyBoughtAgain(s *slot, r *attempt, earlier []*attempt) allowance {
+	// A position that was taken over has jobs of two sources, which the record does not tell apart.
+	if len(slices.DeleteFunc(slices.Clone(s.segments), wasRefused)) > 1 {
+		return boughtForTwoSources
+	}
 	own := slices.DeleteFunc(slices.Clone(earlier), func(o *attempt) bool { return !c.sameIncarnation(o, r) })
 	if len(own) == 0 {
 		// Of two that overlap, either may be the one that was left.

@@ -157,10 +157,12 @@ func (c *channel) checkCause(s *slot) {
 	bySender := slices.ContainsFunc(s.segments, func(e *record.Segment) bool {
 		return c.unsigned(e) || silenceOf(e) >= senderSilence
 	})
-	if !c.breaks(closedForCause, !bySender && c.vanishedIn(s, r) == nil && !c.endedByStaff(s)) {
+	if !c.breaks(closedForCause, !bySender && c.vanishedIn(s, r) == nil) {
 		return
 	}
 	switch {
+	case c.endedByStaff(s):
+		c.excuse(closedSuspended)
 	case c.mayHaveFailed(s, r, r.ended()) || c.sluggish(r.Gateway, s.firstBegan(), r.ended()):
 		c.excuse(closedAfterFault)
 	default:

@@ -16,4 +16,4 @@ So a receipt was lost whenever its bytes had left before it was signed, and a hi
 | Runs that broke P3 for a part, with two | 4 of 12 | 0 of 12 |
 
 **The same runs showed a fault of the audit.** It knew the tasks of one assignment by their time, which two assignments can share on a simulated clock. One's trailer then went to the other's tasks, which seemed closed early (P10) or signed for another source (P3).
-It now compares their channels and positions too.
+It now compares their channels too.

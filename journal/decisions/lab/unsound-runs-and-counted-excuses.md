@@ -43,6 +43,9 @@ It still checks that only one gateway charges for a position.
 
 `check_by_convict` is not added to its rule's checked cases. Otherwise each ban would thin out the share that bounds `check_interrupted`.
 
+A second reading found three more, which are now counted. `gap_suspended` and `closed_suspended` were skipped by `endedByStaff`, and `bought_for_two_sources` by an early return for any position that two segments had.
+What is still skipped lies outside its promise, such as an encoder's connection while its ingest process is dead.
+
 ## The bounds
 
 `e2e/promises` bounds all six, and `kestrel` and `cheats` do not yet. The first bound on `charge_unknown` was 12. `one-way` then had 3 and 6 cases in two runs, so it got 24 before it could fail by chance.
