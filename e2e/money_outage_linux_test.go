@@ -79,8 +79,8 @@ func (n *network) channelState(name string) string {
 	return shown.State
 }
 
-// fileWithCell gives the cell a new referee's verdict against a receipt.
-func (n *network) fileWithCell(receipt proof.Receipt) {
+// fileWithCell gives a cell a new referee's verdict against a receipt.
+func (n *network) fileWithCell(cell uint32, receipt proof.Receipt) {
 	secret, err := identity.Load(n.NetworkKey())
 	require.NoError(n.t, err)
 	referee := identity.Issue(secret.Signer, proof.RoleReferee, "passing")
@@ -88,7 +88,7 @@ func (n *network) fileWithCell(receipt proof.Receipt) {
 	defer ledger.Close()
 	verdict := proof.Receipt{Job: receipt.Job, Worker: referee.Key()}
 	referee.Sign(n.Network.Key, &verdict)
-	_, err = ledger.Cell.FileVerdict(bounded(n.t), &tombolav1.ConvictRequest{
+	_, err = ledger.InCell(cell).Cell.FileVerdict(bounded(n.t), &tombolav1.ConvictRequest{
 		Receipt: canon.Marshal(&receipt), Verdict: canon.Marshal(&verdict), RefereeCertificate: canon.Marshal(referee.Certificate),
 	})
 	require.NoError(n.t, err)
@@ -186,7 +186,7 @@ func TestAVerdictThatOnlyTheCellHasBansAtOnceAndConvictsLater(t *testing.T) {
 	b, other := n.broadcaster("news", n.Gateways[0]), n.addAccount("other", plenty)
 	n.silence(moneyIsDead)
 	receipt := b.workersReceipt()
-	n.fileWithCell(receipt)
+	n.fileWithCell(0, receipt)
 	time.Sleep(10 * time.Second)
 	for _, g := range n.Gateways {
 		b = n.broadcasterOf(other, g)
@@ -205,7 +205,7 @@ func TestARestoreKeepsTheSuspensionAndTheBanThatOnlyTheCellHad(t *testing.T) {
 	b := n.broadcaster("news", n.Gateways[0])
 	n.silence(moneyIsDead)
 	receipt := b.workersReceipt()
-	n.fileWithCell(receipt)
+	n.fileWithCell(0, receipt)
 	n.tombola("channel", "suspend", "news").ok()
 	together(n.Ledgers, func(node *cluster.Node) bool { node.Kill(); return true })
 	n.endSilence()

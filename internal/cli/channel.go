@@ -22,6 +22,7 @@ type channelCommands struct {
 	RotateKey channelRotate   `cmd:"" help:"Replace a channel's stream key."`
 	Ladder    channelLadder   `cmd:"" help:"Set a channel's renditions, from its next broadcast."`
 	Set       channelSet      `cmd:"" help:"Change a channel's settings. Those that are not named stay as they are."`
+	Move      channelMove     `cmd:"" help:"Move channels to another cell, each once it is off air."`
 	Metadata  channelMetadata `cmd:"" help:"Add timed metadata to the next segment."`
 	AdBreak   channelAdBreak  `cmd:"" help:"Start an ad break with the next segment."`
 	End       channelEnd      `cmd:"" help:"End the broadcast that is on air."`
@@ -69,7 +70,7 @@ func (o Owned) update(ctx context.Context, w io.Writer, request *tombolav1.Updat
 type channelResult manage.Channel
 
 func (r channelResult) Print(w io.Writer) {
-	lines(w, "Channel", r.Name, "Account", r.Account, "State", r.State, "Ladder", strings.Join(r.Ladder, ","))
+	lines(w, "Channel", r.Name, "Account", r.Account, "State", r.State, "Cell", describeCell(r.Cell, r.MovingToCell), "Ladder", strings.Join(r.Ladder, ","))
 	if !r.StartedAt.IsZero() {
 		lines(w, "Started", r.StartedAt.Format(time.RFC3339))
 	}
@@ -94,6 +95,7 @@ type channelCreate struct {
 	Name          name          `arg:"" help:"The channel."`
 	Ladder        []manage.Rung `help:"Renditions, highest first. The default is 720p, 480p, 360p and 240p." placeholder:"NAME:HEIGHT:KBPS[:FPS]"`
 	PublisherOnly bool          `help:"Take only what 'publish' signed with the owner's key; gateways may not sign for the channel."`
+	Cell          *uint32       `help:"The cell that carries it, best one near its encoder. By default the ledger chooses." placeholder:"CELL"`
 	Settings
 	Owned
 }
@@ -104,7 +106,7 @@ func (c channelCreate) Run(ctx context.Context, w io.Writer) error {
 		return misuse("name the account that will own the channel, with --account")
 	}
 	return c.asOwner(ctx, account, func(ctx context.Context, ledger caller) error {
-		request := &tombolav1.CreateChannelRequest{Name: string(c.Name), Account: string(account), Ladder: manage.Profiles(c.Ladder), Settings: c.record()}
+		request := &tombolav1.CreateChannelRequest{Name: string(c.Name), Account: string(account), Ladder: manage.Profiles(c.Ladder), Settings: c.record(), Cell: c.Cell}
 		admin, err := identity.Load(c.folder().AdminKey())
 		if err != nil || c.Key != "" {
 			channel, err := ledger.NewChannel(ctx, request, c.PublisherOnly)

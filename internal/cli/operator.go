@@ -19,6 +19,7 @@ type operatorCommands struct {
 	Statement         operatorStatement         `cmd:"" help:"Account for all that an operator has brought in and won."`
 	Withdraw          operatorWithdraw          `cmd:"" help:"Take money out, after the unlock period. Needs the operator's key."`
 	SetOwner          operatorSetOwner          `cmd:"" help:"Give an operator another key, as when its key is lost or stolen. Needs the admin key."`
+	SetCells          operatorSetCells          `cmd:"" help:"Name the cells that an operator's workers serve. Needs the admin key."`
 	CancelWithdrawals operatorCancelWithdrawals `cmd:"" help:"Put back the money that is unlocking. Needs the admin key."`
 }
 
@@ -31,12 +32,14 @@ type operatorResult struct {
 	Withdrawn    uint64               `json:"withdrawn"`
 	Debt         uint64               `json:"debt,omitempty"`
 	Frozen       uint64               `json:"frozen,omitempty"`
+	Cells        []uint32             `json:"cells,omitempty"`
 	Workers      []workerResult       `json:"workers,omitempty"`
 	FormerOwners []manage.FormerOwner `json:"former_owners,omitempty"`
 }
 
 func (r operatorResult) Print(w io.Writer) {
 	lines(w, "Operator", r.Name, "Public key", r.Key, "Key file", r.KeyFile, "Balance", r.Balance, "Unlocking", r.Unlocking, "Withdrawn", r.Withdrawn, "Debt", debt(r.Debt), "Frozen", frozen(r.Frozen))
+	lines(w, "Cells", describeCells(r.Cells))
 	printFormerOwners(w, r.FormerOwners)
 	if len(r.Workers) > 0 {
 		fmt.Fprintln(w, "\nWORKER\tSTANDING\tRATE\tBOND\tPROBATION\tWON")
@@ -45,6 +48,9 @@ func (r operatorResult) Print(w io.Writer) {
 		if k.HeldUntil > 0 {
 			k.Standing += ", bond held"
 		}
+		if cell := describeCell(k.Cell, k.MovingToCell); cell != "" {
+			k.Standing += ", cell " + cell
+		}
 		fmt.Fprintf(w, "%s\t%s\t%d\t%d\t%d\t%d\n", k.Key, k.Standing, k.Rate, k.Bond, k.Probation, k.Won)
 	}
 }
@@ -52,7 +58,7 @@ func (r operatorResult) Print(w io.Writer) {
 func describeOperator(o *tombolav1.Operator) operatorResult {
 	return operatorResult{
 		Name: o.Name, Key: hex.EncodeToString(o.Key), Balance: o.Balance, Unlocking: o.Unlocking, Withdrawn: o.Withdrawn, Debt: o.Debt, Frozen: o.Frozen,
-		FormerOwners: manage.DescribeFormerOwners(o.FormerKeys),
+		Cells: o.Cells, FormerOwners: manage.DescribeFormerOwners(o.FormerKeys),
 	}
 }
 
@@ -64,26 +70,30 @@ func (o Output) printOperator(w io.Writer, operator *tombolav1.Operator, err err
 }
 
 type workerResult struct {
-	Key       string `json:"key"`
-	Operator  string `json:"operator"`
-	Standing  string `json:"standing"`
-	Rate      uint32 `json:"rate"`
-	Bond      uint64 `json:"bond"`
-	Probation uint32 `json:"probation"`
-	Won       uint64 `json:"won"`
+	Key          string  `json:"key"`
+	Operator     string  `json:"operator"`
+	Standing     string  `json:"standing"`
+	Rate         uint32  `json:"rate"`
+	Bond         uint64  `json:"bond"`
+	Probation    uint32  `json:"probation"`
+	Won          uint64  `json:"won"`
+	Cell         uint32  `json:"cell,omitempty"`
+	MovingToCell *uint32 `json:"moving_to_cell,omitempty"`
 	// HeldUntil is the round in which a convict's bond and HeldWins are forfeited.
 	HeldUntil uint64 `json:"held_until_round,omitempty"`
 	HeldWins  uint64 `json:"held_wins,omitempty"`
 }
 
 func (r workerResult) Print(w io.Writer) {
-	lines(w, "Worker", r.Key, "Operator", r.Operator, "Standing", r.Standing, "Rate", r.Rate, "Bond", r.Bond, "Jobs of probation left", r.Probation, "Won", r.Won)
+	lines(w, "Worker", r.Key, "Operator", r.Operator, "Standing", r.Standing, "Rate", r.Rate, "Bond", r.Bond, "Jobs of probation left", r.Probation, "Won", r.Won,
+		"Cell", describeCell(r.Cell, r.MovingToCell))
 }
 
 func describeWorker(k *tombolav1.Worker) workerResult {
 	return workerResult{
 		Key: hex.EncodeToString(k.Key), Operator: k.Operator, Standing: strings.ToLower(strings.TrimPrefix(k.Standing.String(), "STANDING_")),
 		Rate: k.Rate, Bond: k.Bond, Probation: k.Probation, Won: k.Won, HeldUntil: k.HeldUntil, HeldWins: k.HeldWins,
+		Cell: k.Cell, MovingToCell: k.NextCell,
 	}
 }
 

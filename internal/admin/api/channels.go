@@ -24,6 +24,8 @@ type ChannelChange struct {
 	Slate            *bool   `json:"slate,omitempty" doc:"Show a still picture during the reconnect window. The default is false."`
 	MetadataTrack    *bool   `json:"metadata_track,omitempty" doc:"Declare a track of ID3 in every segment, for players that look for it only at their start. The default is false."`
 
+	Cell *uint32 `json:"cell,omitempty" maximum:"4294967295" doc:"The cell that carries it, best one near its encoder. By default the ledger chooses. A channel that exists moves once it is off air."`
+
 	Recording manage.RecordingChange `json:"recording,omitzero" required:"false"`
 	Meta      *manage.Meta           `json:"meta,omitempty" doc:"Your own strings, up to 1,024 bytes as JSON. It replaces all that the channel had, so {} clears it."`
 
@@ -135,7 +137,7 @@ func (s *Server) createChannel(ctx context.Context, token Token, in *body[newCha
 	if err != nil {
 		return none, err
 	}
-	request := &pb.CreateChannelRequest{Name: string(in.Body.Name), Account: account, AsTenant: token.Account != ""}
+	request := &pb.CreateChannelRequest{Name: string(in.Body.Name), Account: account, Cell: in.Body.Cell, AsTenant: token.Account != ""}
 	if request.Ladder, request.Settings, err = in.Body.record(); err != nil {
 		return none, err
 	}
@@ -155,7 +157,7 @@ func (s *Server) changeChannel(ctx context.Context, token Token, in *namedBody[C
 	if err != nil {
 		return none, err
 	}
-	request := &pb.UpdateChannelRequest{Name: in.Name, AsTenant: token.Account != ""}
+	request := &pb.UpdateChannelRequest{Name: in.Name, Cell: in.Body.Cell, AsTenant: token.Account != ""}
 	if request.Ladder, request.Settings, err = in.Body.record(); err != nil {
 		return none, err
 	}

@@ -20,7 +20,7 @@ import (
 type Channel struct {
 	Name          string   `json:"name"`
 	Account       string   `json:"account"`
-	State         string   `json:"state" enum:"idle,live,suspended"`
+	State         string   `json:"state" enum:"idle,live,suspended,unknown" doc:"It is unknown only while its cell, on nodes of its own, does not answer."`
 	Broadcast     uint64   `json:"broadcast" doc:"The number of its newest broadcast, or 0. It counts them, but leaps after a restore."`
 	Ladder        []string `json:"ladder"`
 	PublisherOnly bool     `json:"publisher_only"`
@@ -60,6 +60,9 @@ type Channel struct {
 
 	Recording RecordingSettings `json:"recording"`
 
+	Cell         uint32  `json:"cell" doc:"The cell whose gateways carry it. Any other gateway passes its requests on."`
+	MovingToCell *uint32 `json:"moving_to_cell,omitempty" doc:"Where it moves once it is off air."`
+
 	StartedAt time.Time `json:"started_at,omitzero" doc:"When it came on air, while it is live. An encoder that takes over from another keeps it."`
 	Meta      Meta      `json:"meta" doc:"Your own strings. Viewers are never sent them."`
 }
@@ -69,9 +72,14 @@ func describeChannel(c *pb.Channel, activity *pb.Activity, gateways addresses) C
 		Name: c.Name, Account: c.Account, State: "idle", Broadcast: activity.GetBroadcast(), PublisherOnly: len(c.Delegation) == 0,
 	}
 	r.describeSettings(c.Settings)
+	if r.Cell = c.Cell; c.Move != nil {
+		r.MovingToCell = c.Move.To
+	}
 	r.PlaybackPolicy, r.PlaybackID = policyOf(c.Settings), money.PlaybackID(c)
 	if c.Suspended || activity.GetAccountSuspended() {
 		r.State = "suspended"
+	} else if activity.GetCellIsSilent() {
+		r.State = "unknown"
 	} else if activity.GetOnAir() || activity.GetReconnecting() {
 		r.State, r.Reconnecting = "live", activity.GetReconnecting()
 		if started := activity.GetStartedUnixMs(); started != 0 {
@@ -127,9 +135,12 @@ func (c Client) Channels(ctx context.Context, account, state string, page Page) 
 		if err != nil {
 			return result, err
 		}
-		gateways := c.addresses(ctx, listed.Gateways)
+		byCell := map[uint32]addresses{}
 		for i, record := range listed.Channels {
-			channel := describeChannel(record, listed.Activities[i], gateways)
+			if _, known := byCell[record.Cell]; !known {
+				byCell[record.Cell] = c.addresses(ctx, gatewaysOf(record.Cell, listed.Gateways))
+			}
+			channel := describeChannel(record, listed.Activities[i], byCell[record.Cell])
 			if state != "" && channel.State != state {
 				continue
 			}
@@ -157,7 +168,7 @@ func (c Client) channel(ctx context.Context, account, name string) (Channel, *pb
 	if err != nil {
 		return Channel{}, nil, err
 	}
-	return describeChannel(listed.Channels[0], listed.Activities[0], c.addresses(ctx, listed.Gateways)), listed, nil
+	return describeChannel(listed.Channels[0], listed.Activities[0], c.addressesOf(ctx, listed)), listed, nil
 }
 
 // changed describes a channel after a change. It cannot fail, because a key that has been set must be shown.
@@ -169,7 +180,7 @@ func (c Client) changed(ctx context.Context, record *pb.Channel, key string) Cha
 	if r.StreamKey = key; key == "" || len(r.Gateways) == 0 || r.PublisherOnly {
 		return r
 	}
-	at := c.addresses(ctx, listed.Gateways)
+	at := c.addressesOf(ctx, listed)
 	ingests := c.liveness.ingests.sort(ctx, record.Name, listed.Ingests)
 	at.preferIngests(ingests)
 	r.BackupURLs = backupURLs(at, ingests, record, key)

@@ -54,7 +54,7 @@ func (c Client) Health(ctx context.Context, gateways *vitals.Client, account, na
 	if err != nil {
 		return Health{}, err
 	}
-	h := AskHealth(ctx, gateways, listed.Gateways, name)
+	h := AskHealth(ctx, gateways, gatewaysOf(channel.Cell, listed.Gateways), name)
 	h.State, h.Broadcast = channel.State, channel.Broadcast
 	return h, nil
 }

@@ -27,7 +27,9 @@ type Client struct {
 // New returns a client that must be closed.
 func New(network *identity.Network, id *identity.Identity) Client {
 	ledger := client.New(network, id)
-	return Client{Client: ledger, Network: network, ID: id, Recorded: library.NewClient(network.Key, id, ledger.Recorders()), liveness: new(liveness)}
+	c := Client{Client: ledger, Network: network, ID: id, Recorded: library.NewClient(network.Key, id, ledger.Recorders()), liveness: new(liveness)}
+	c.Recorded.Addresses = c.recorderAddresses()
+	return c
 }
 
 // Close drops the connections.

@@ -92,7 +92,7 @@ func (c Client) NewPlaybackToken(ctx context.Context, account string, request *p
 	if request.Recording != "" {
 		route, name = "/vod/", request.Recording
 	}
-	if base := c.addresses(ctx, listed.Gateways).viewers; base != "" {
+	if base := c.addressesOf(ctx, listed).viewers; base != "" {
 		folder := base + "/t/" + t.Token + route + name + "/"
 		t.Playlist, t.Thumbnail, t.Watch = folder+"index.m3u8", folder+thumbnail.File, base+"/watch/"+name+"?token="+t.Token
 		if request.Recording == "" {

@@ -74,7 +74,7 @@ func (c Client) listRecordings(ctx context.Context, account, channel string, pag
 		request.Limit = int(page.Limit) + 1 // One more shows whether there is another page.
 	}
 	summaries, err := c.Recorded.List(ctx, request)
-	gateways := c.addresses(ctx, listed.Gateways)
+	gateways := c.addressesOf(ctx, listed)
 	for _, s := range summaries {
 		switch shown := len(result.Recordings); {
 		case shown > 0 && shown == int(page.Limit):
@@ -113,7 +113,7 @@ func (c Client) findRecording(ctx context.Context, account string, name *library
 	}
 	name.Channel, name.Adopted = inStore(listed.Channels[0]), listed.Channels[0].AdoptedCreations
 	summary, err := c.Recorded.Describe(ctx, *name)
-	return describeRecording(summary, c.addresses(ctx, listed.Gateways)), err
+	return describeRecording(summary, c.addressesOf(ctx, listed)), err
 }
 
 // DeleteRecording deletes one for good. If it is live, the broadcast goes on in a new one.

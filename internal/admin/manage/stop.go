@@ -16,7 +16,7 @@ func (c Client) stop(ctx context.Context, request *pb.UpdateChannelRequest) (_ C
 	case err != nil:
 		return Channel{}, false, err
 	case stopped.InCell != nil:
-		return describeChannel(stopped.Channel, stopped.InCell.Activities[0], c.addresses(ctx, stopped.InCell.Gateways)), true, nil
+		return describeChannel(stopped.Channel, stopped.InCell.Activities[0], c.addressesOf(ctx, stopped.InCell)), true, nil
 	default:
 		return c.changed(ctx, stopped.Channel, ""), false, nil
 	}

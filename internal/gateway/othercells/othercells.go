@@ -128,9 +128,14 @@ func (p *Proxy) pass(w http.ResponseWriter, r *http.Request, t *trip, hops int) 
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	if t.isSender { // A publisher is told of its progress while it sends.
-		_ = connection.EnableFullDuplex() // HTTP/2 is so already.
-		_ = connection.SetReadDeadline(time.Now().Add(passLimit))
+	if t.isSender {
+		_ = connection.SetReadDeadline(time.Now().Add(passLimit)) // It fails only if the client has left.
+	}
+	// HTTP/1 would hold an early answer back until the rest of the body had come.
+	closeIfEarly := func(header http.Header) {
+		if r.ProtoMajor == 1 && r.ContentLength != 0 && !t.bodyEnded.Load() {
+			header.Set("Connection", "close")
+		}
 	}
 	proxy := httputil.ReverseProxy{
 		Transport: t, BufferPool: buffers, ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
@@ -146,13 +151,14 @@ func (p *Proxy) pass(w http.ResponseWriter, r *http.Request, t *trip, hops int) 
 			}
 		},
 		ModifyResponse: func(answer *http.Response) error {
-			if t.isSender {
+			if closeIfEarly(answer.Header); t.isSender {
 				return nil
 			}
 			return p.admit(r, t.channel, int(min(max(answer.ContentLength, 0), proof.MaxSourceBytes)))
 		},
 		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) {
 			slog.Debug("a request was not passed on", "channel", t.channel, "cell", t.cell, "error", err)
+			closeIfEarly(w.Header())
 			refuse(w, fmt.Errorf("the channel is in cell %d, and no answer came from there", t.cell))
 		},
 	}

@@ -98,6 +98,8 @@ type trip struct {
 	channel  string
 	cell     uint32
 	isSender bool
+	// bodyEnded says that all of the request has been read.
+	bodyEnded atomic.Bool
 }
 
 // RoundTrip goes on to another gateway if one cannot be reached or cannot serve, for as long as none has read of the body.
@@ -109,7 +111,7 @@ func (t *trip) RoundTrip(r *http.Request) (answer *http.Response, err error) {
 	gateways := choices.order(t.channel, t.proxy.registry.GatewaysOf(t.cell))
 	err = errors.New("it has no gateway")
 	for i, g := range gateways[:min(len(gateways), maxTries)] {
-		try, body := r.Clone(r.Context()), &triedBody{body: r.Body}
+		try, body := r.Clone(r.Context()), &triedBody{body: r.Body, ended: &t.bodyEnded}
 		if try.URL.Host = g.GetLinkAddress(); r.Body != nil {
 			try.Body = body
 		}
@@ -151,6 +153,7 @@ func successor(gateways []*v1.Gateway, i int, answer *http.Response, isUnfit boo
 // A triedBody is one try's use of a request's body.
 type triedBody struct {
 	body  io.Reader
+	ended *atomic.Bool
 	state atomic.Int32
 	// failed says that the client has broken off, which is no fault of the gateway's.
 	failed atomic.Bool
@@ -167,6 +170,7 @@ func (b *triedBody) Read(into []byte) (int, error) {
 		return 0, io.ErrClosedPipe
 	}
 	n, err := b.body.Read(into)
+	b.ended.Store(errors.Is(err, io.EOF))
 	b.failed.Store(err != nil && !errors.Is(err, io.EOF))
 	return n, err
 }

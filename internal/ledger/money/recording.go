@@ -92,7 +92,6 @@ func (m *Machine) Retention(r *pb.GetRetentionRequest) *pb.GetRetentionResponse 
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	retention := new(pb.GetRetentionResponse)
-	retention.Cell = m.catalog.channels[r.Channel].GetCell()
 	switch c := m.catalog.channels[r.Channel]; {
 	case c == nil || c.Account != r.Account:
 	case (c.CreationId == r.CreationId || slices.Contains(c.AdoptedCreations, r.CreationId)) && !c.Deleted:
