@@ -38,7 +38,7 @@ const (
 
 // longReads are open to keys without a role, and their answers grow with what the caller owns.
 var longReads = []string{
-	api.LedgerServiceGetAccountProcedure, api.LedgerServiceListChannelsProcedure,
+	api.LedgerServiceGetAccountProcedure, api.LedgerServiceListChannelsProcedure, api.AudienceServiceListBroadcastsProcedure,
 	api.LedgerServiceGetOperatorProcedure, api.LedgerServiceGetEvidenceProcedure, api.LedgerServicePollProcedure,
 	api.EnrolmentServiceListEnrolmentTokensProcedure,
 }

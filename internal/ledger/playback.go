@@ -14,6 +14,7 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/protocol/playtoken"
+	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -63,6 +64,12 @@ func (s *service) CreatePlaybackToken(ctx context.Context, r *pb.CreatePlaybackT
 	if r.Seconds == 0 || r.Seconds > maxTokenSeconds {
 		return nil, money.Refuse(money.Invalid, "a playback token lasts from 1 to %d seconds, which is 30 days", maxTokenSeconds)
 	}
+	if r.ForReview && peerOf(ctx).Role != proof.RoleAdmin {
+		return nil, money.Refuse(money.Denied, "only staff may make a token for review")
+	}
+	if r.ForReview && s.machine.ActiveVersion() < version.V8 {
+		return nil, money.Refuse(money.Unmet, "a token for review needs version %d; upgrade every node, and run `tombola upgrade finalize` first", version.V8)
+	}
 	if r.Recording != "" && !strings.HasPrefix(r.Recording, r.Channel+".") {
 		return nil, money.Refuse(money.Invalid, "%.100q is not the ID of a recording of channel %.80q", r.Recording, r.Channel)
 	}
@@ -82,7 +89,7 @@ func (s *service) CreatePlaybackToken(ctx context.Context, r *pb.CreatePlaybackT
 	}
 	// A JWT counts whole seconds, so this rounds up.
 	expires := time.Unix(s.playlists.Date()/1000+1+int64(r.Seconds), 0)
-	grant := playtoken.Grant{PlaybackID: money.PlaybackID(channel), Recording: r.Recording}
+	grant := playtoken.Grant{PlaybackID: money.PlaybackID(channel), Recording: r.Recording, ID: strings.ToLower(rand.Text()[:16]), ForReview: r.ForReview}
 	if peer := peerOf(ctx); peer.Role == proof.RoleAdmin {
 		grant.Admin = peer.Name
 	}

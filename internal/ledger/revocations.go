@@ -103,10 +103,13 @@ var keyChecks = map[string]keyCheck{
 	api.DocketServiceOfferEvidenceProcedure:      byLeadersList,
 	api.DocketServiceGetDisputeProcedure:         byLeadersList,
 
-	api.LedgerServiceGetNodeProcedure:         byLeadersListIfAny,
-	api.RecorderServiceListRecordersProcedure: byLeadersListIfAny,
-	api.RecorderServiceFollowProcedure:        byLeadersListIfAny,
-	api.DocketServiceListDisputesProcedure:    byLeadersListIfAny,
+	api.LedgerServiceGetNodeProcedure:           byLeadersListIfAny,
+	api.RecorderServiceListRecordersProcedure:   byLeadersListIfAny,
+	api.RecorderServiceFollowProcedure:          byLeadersListIfAny,
+	api.DocketServiceListDisputesProcedure:      byLeadersListIfAny,
+	api.AudienceServiceReportAudienceProcedure:  byLeadersListIfAny,
+	api.AudienceServiceMergeBroadcastsProcedure: byLeadersListIfAny,
+	api.AudienceServiceCopyBroadcastsProcedure:  byLeadersListIfAny,
 }
 
 // checkKey refuses a caller whose revocation had returned before the call, though this node may not have applied it.

@@ -10,3 +10,6 @@ import (
 func (c *Client) AudienceNode(address string) tombolav1connect.AudienceServiceClient {
 	return tombolav1connect.NewAudienceServiceClient(&http.Client{Transport: c.transport}, "https://"+address, options()...)
 }
+
+// MoneyNodes returns the addresses of the money group, whatever the client's cell.
+func (c *Client) MoneyNodes() []string { return c.network.Nodes() }

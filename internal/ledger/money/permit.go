@@ -60,7 +60,7 @@ func (s *state) permit(cmd *moneyv1.Command) (err error) {
 		_, err = s.catalog.accountFor(caller, c.ReviewRefunds.Account, ownerOrAdmin)
 	case *moneyv1.Command_CreateChannel:
 		err = s.catalog.checkOpen(caller, c.CreateChannel.Account, access(s.upgraded))
-		err = cmp.Or(err, permitPriority(caller, nil, c.CreateChannel.Settings), s.catalog.permitSettings(c.CreateChannel.Settings))
+		err = cmp.Or(err, permitImport(caller, c.CreateChannel), permitPriority(caller, nil, c.CreateChannel.Settings), s.catalog.permitSettings(c.CreateChannel.Settings))
 	case *moneyv1.Command_UpdateChannel:
 		channel := s.catalog.channels[c.UpdateChannel.Name]
 		if channel == nil || channel.Deleted && !c.UpdateChannel.Delete && cmd.CellEnds == nil {
