@@ -140,6 +140,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A ledger node with a hundred gateways](decisions/ledger/ledger-packets.md) *(replaced in part)*
 - [Recovering a ledger node whose disk may be old](decisions/ledger/ledger-recovery.md)
 - [Three bugs of restores and old disks that were said to have no fix](decisions/ledger/limits-of-restores.md)
+- [A lost cell is emptied, and a living one outlives a restore](decisions/ledger/lost-cells.md)
 - [A ledger for a hundred gateways](decisions/ledger/many-gateways.md)
 - [Money format 4: ids, names, limits and secrets](decisions/ledger/money-format-4.md)
 - [A change is confirmed once most archives have it](decisions/ledger/most-archives.md)

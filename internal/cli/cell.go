@@ -11,7 +11,8 @@ import (
 )
 
 type cellCommands struct {
-	Add cellAdd `cmd:"" help:"List a new cell's nodes in the network file."`
+	Add   cellAdd   `cmd:"" help:"List a new cell's nodes in the network file."`
+	Empty cellEmpty `cmd:"" help:"Give up a cell that has lost its quorum for good, and move its channels, gateways and workers to another."`
 }
 
 // CellAccess holds the flags of a command that calls the nodes of one cell.

@@ -64,17 +64,14 @@ func (n Node) runWithoutOps(ctx context.Context, role string, node func(*config.
 	return nil
 }
 
-// afresh runs a node again after each restore of the ledger, which voids all that the node holds in memory.
 func afresh(ctx context.Context, file *config.File, probe *ops.Probe, node func(*config.File, *ops.Probe) error) error {
-	for again := true; again; again = ctx.Err() == nil {
+	return client.Afresh(ctx, func() error {
 		err := node(file, probe)
-		if !client.Restored(err) {
-			return err
+		if client.Restored(err) {
+			probe.Reset()
 		}
-		slog.Warn("starting afresh", "cause", err)
-		probe.Reset()
-	}
-	return nil
+		return err
+	})
 }
 
 type ledgerRun struct {

@@ -55,13 +55,16 @@ type gateway struct {
 	booksClosed bool
 }
 
-func open(config Config) (*gateway, error) {
+func open(ctx context.Context, config Config) (*gateway, error) {
 	network, err := identity.LoadNetwork(config.Network)
 	if err != nil {
 		return nil, err
 	}
 	id, err := identity.LoadAs(config.Key, network.Key, proof.RoleGateway)
 	if err != nil {
+		return nil, err
+	}
+	if config.Cell, err = client.ResolveCell(ctx, network, id, config.Cell); err != nil {
 		return nil, err
 	}
 	if err := network.CheckCell(config.Cell); err != nil {

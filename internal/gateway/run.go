@@ -43,8 +43,10 @@ func Run(ctx context.Context, config Config) error {
 	if !config.Simulated {
 		debug.SetMemoryLimit(int64(config.MemoryMB) << 20)
 	}
-	g, err := open(config)
-	if err != nil {
+	g, err := open(ctx, config)
+	if errors.Is(err, context.Canceled) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	defer g.ledger.Close()

@@ -40,6 +40,10 @@ func (h *Host) injectFaults(ctx context.Context) error {
 			faults.Go(func() error { return h.cut(ctx, f) })
 			continue
 		}
+		if f.Do == scenario.LoseCell {
+			faults.Go(func() error { return h.loseCell(ctx, f) })
+			continue
+		}
 		if f.Do == scenario.Finalize {
 			faults.Go(func() error { return h.finalize(ctx) })
 			continue

@@ -19,6 +19,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/ledger/playlist/outbox"
 	"github.com/tombola-live/tombola/internal/process/pace"
+	"github.com/tombola-live/tombola/internal/protocol/pbconv"
 	"github.com/tombola-live/tombola/internal/raft"
 )
 
@@ -38,7 +39,7 @@ func (s *service) openArchive(cfg Config) (err error) {
 	})
 	s.archives = archive.NewQuorum(s.archivingNodes, s.awaitArchiveOf)
 	s.cellArchives = archive.NewQuorum(s.memberNames, s.awaitCellArchiveOf)
-	s.playlists.UploaderEnded = s.archiveEndedUploader
+	s.playlists.UploaderEnded, s.playlists.Adopted = s.archiveEndedUploader, s.archiveAdoption
 	if s.archiveSharesDisk = !cfg.ArchiveMayShareDisk && isOneDisk(cfg.Dir, cfg.archiveDir()); s.archiveSharesDisk {
 		if cfg.RequireArchiveDisk {
 			return fmt.Errorf("%s is on the same disk as ledger.dir, so one failure would lose both; mount a second disk there, "+
@@ -119,6 +120,10 @@ func (s *service) archiveSession(shown playlist.Session) {
 
 func (s *service) archiveEndedUploader(news playlist.EndedUploaderNews) {
 	s.archive.AppendNews(&moneyv1.Batch{EndedUploaders: []*moneyv1.Batch_EndedUploader{{Channel: news.Channel, Uploader: news.Encode()}}})
+}
+
+func (s *service) archiveAdoption(a playlist.Adoption) {
+	s.archive.AppendNews(&moneyv1.Batch{Adoptions: []*moneyv1.Batch_Adoption{{Channel: a.Channel, Adopt: pbconv.Append(nil, a.Adopt)}}})
 }
 
 // archiveNotices looks each second, so most notices are delivered before it sees them.

@@ -44,7 +44,7 @@ var cellCallers = map[string][]proof.Role{
 	api.LibraryServiceAnnounceRecordingProcedure: {proof.RoleRecorder},
 	api.LibraryServiceConfirmWithdrawalProcedure: {proof.RoleRecorder},
 
-	api.DocketServiceFileDisputeProcedure:   {proof.RoleReferee, proof.RoleGateway},
+	api.DocketServiceFileDisputeProcedure:   {proof.RoleReferee, proof.RoleGateway, proof.RoleAdmin},
 	api.DocketServiceOfferEvidenceProcedure: {proof.RoleReferee, proof.RoleGateway},
 	api.DocketServiceListDisputesProcedure:  {proof.RoleReferee, proof.RoleCell},
 	api.DocketServiceGetDisputeProcedure:    {proof.RoleReferee, proof.RoleCell},

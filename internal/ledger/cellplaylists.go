@@ -6,12 +6,16 @@ import (
 	playlistv1 "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
 )
 
 // This file answers the money group's calls of a cell's playlist groups.
 
 func (s *service) AwaitControls(ctx context.Context, r *pb.AwaitControlsRequest) (*pb.AwaitControlsResponse, error) {
 	if err := s.awaitMirror(ctx, r.LifeUnixMs, r.Version); err != nil {
+		return nil, err
+	}
+	if err := s.awaitResets(ctx); err != nil {
 		return nil, err
 	}
 	return &pb.AwaitControlsResponse{}, s.controls.await(ctx, r.Channel)
@@ -56,7 +60,8 @@ func (s *service) AdoptChannel(ctx context.Context, r *pb.AdoptChannelRequest) (
 	if err := money.CheckName("channel", r.Channel); err != nil {
 		return nil, err
 	}
-	return &pb.AdoptChannelResponse{}, s.playlists.Adopt(ctx, r.Channel, &playlistv1.Adopt{Epoch: r.Epoch, Handover: r.Handover})
+	lost := playlist.Restored{Epoch: r.LostUnixMs, Founded: r.FoundedUnixMs}
+	return &pb.AdoptChannelResponse{}, s.playlists.Adopt(ctx, r.Channel, &playlistv1.Adopt{Epoch: r.Epoch, Handover: r.Handover, Lost: lost.Proto()})
 }
 
 // hasChannel reports whether this cell orders a channel's segments. Its playlist group learns of a move before its catalog does.

@@ -26,19 +26,23 @@ const (
 	briefedConvictions = 256
 )
 
-// ReportCell stops at a verdict or an order that may yet be taken, and the cell reports it again.
 func (s *service) ReportCell(ctx context.Context, r *pb.ReportCellRequest) (*pb.ReportCellResponse, error) {
 	if _, err := s.callingCell(ctx, r.CatalogLifeUnixMs); err != nil {
 		return nil, err
 	}
+	return s.takeCellReport(ctx, r)
+}
+
+// takeCellReport stops at a verdict or an order that may yet be taken, and the cell reports it again.
+func (s *service) takeCellReport(ctx context.Context, r *pb.ReportCellRequest) (*pb.ReportCellResponse, error) {
 	reply := new(pb.ReportCellResponse)
-	for _, verdict := range r.Verdicts {
+	for _, verdict := range r.GetVerdicts() {
 		if !isFinal(s.takeCellVerdict(ctx, verdict)) {
 			break
 		}
 		reply.Verdicts++
 	}
-	for _, order := range r.Orders {
+	for _, order := range r.GetOrders() {
 		if !isFinal(s.takeCellOrder(ctx, order)) {
 			break
 		}

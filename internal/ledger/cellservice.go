@@ -72,7 +72,11 @@ func (s *service) FileVerdict(ctx context.Context, r *pb.ConvictRequest) (*pb.Fi
 	case s.cell.Machine.IsRevoked(proof.RoleReferee, conviction.Referee):
 		return nil, money.Refuse(money.Denied, "the verdict is by referee %q, which is revoked", conviction.Referee)
 	}
-	return &pb.FileVerdictResponse{}, s.cell.Ban(ctx, conviction, r)
+	if err := s.cell.Ban(ctx, conviction, r); err != nil {
+		return nil, err
+	}
+	s.giveCellArchivesTime(ctx) // The cell may be lost before it reaches the money group.
+	return &pb.FileVerdictResponse{}, nil
 }
 
 // StopChannel knows the channel from this node's replica of the money group, or its mirror, however far behind that is.

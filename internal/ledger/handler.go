@@ -128,7 +128,13 @@ var callers = map[string][]proof.Role{
 	api.LibraryServiceCommitTakedownsProcedure:   {proof.RoleRecorder},
 	api.LibraryServiceConfirmWithdrawalProcedure: {proof.RoleRecorder},
 
-	api.DocketServiceFileDisputeProcedure:   {proof.RoleReferee, proof.RoleGateway},
+	api.LostCellServiceFenceCellProcedure:      admin,
+	api.LostCellServiceImportCellProcedure:     admin,
+	api.LostCellServiceEmptyCellProcedure:      admin,
+	api.LostCellServiceRescueChannelsProcedure: admin,
+	api.LostCellServiceResolveCellProcedure:    {proof.RoleGateway, proof.RoleReferee, proof.RoleRecorder},
+
+	api.DocketServiceFileDisputeProcedure:   {proof.RoleReferee, proof.RoleGateway, proof.RoleAdmin},
 	api.DocketServiceOfferEvidenceProcedure: {proof.RoleReferee, proof.RoleGateway},
 	api.DocketServiceListDisputesProcedure:  {proof.RoleReferee, proof.RoleLedger},
 	api.DocketServiceGetDisputeProcedure:    {proof.RoleReferee, proof.RoleLedger},
@@ -159,6 +165,7 @@ func (s *service) handler() http.Handler {
 	methods.Handle(api.NewCellStandbyServiceHandler(s, options))
 	methods.Handle(api.NewStandbyFundsServiceHandler(s, options))
 	methods.Handle(api.NewReportServiceHandler(s, options))
+	methods.Handle(api.NewLostCellServiceHandler(s, options))
 	methods.Handle(api.NewDocketServiceHandler(s.disputes, options))
 	reads := &turns{queues: map[proof.Key]*turnQueue{}}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -149,6 +149,7 @@ func run(ctx context.Context, cfg Config) error {
 		return nil
 	})
 	go s.cell.Run(ctx)
+	go s.resetControls(ctx)
 	go s.exchangeStandby(ctx)
 	s.trimFeeds()
 	go pace.Repeat(ctx, roster.CallEvery, s.trimFeeds)

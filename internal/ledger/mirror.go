@@ -74,6 +74,11 @@ func (s *service) mirrorOnce(ctx context.Context) error {
 	store := s.mirror.store.Swap(nil)
 	request.StoreId, request.StoreLocation = store.GetStoreId(), store.GetStore()
 	news, err := s.moneyGroup.Reports.ReadCatalog(ctx, request)
+	if client.Restored(err) {
+		slog.Warn("the money group was restored, so the cell copies its catalog again")
+		s.mirror.forgotten.Store(nil)
+		news, err = s.moneyGroup.Reports.ReadCatalog(ctx, &pb.ReadCatalogRequest{History: request.History})
+	}
 	if err != nil || !s.machine.MirrorLacks(news) {
 		return err
 	}

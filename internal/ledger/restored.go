@@ -22,7 +22,7 @@ func (s *service) lastRestore() func() *playlink.Restore {
 		if !hasServed || !dates.Settled {
 			return nil
 		}
-		return &playlink.Restore{Restored: playlist.Restored{Epoch: dates.Restored, Founded: dates.Founded}, Leaps: dates.PlaylistsLeap}
+		return &playlink.Restore{Restored: playlist.Restored{Epoch: dates.Restored, Founded: dates.Founded, Outlived: s.isOwnCell()}, Leaps: dates.PlaylistsLeap}
 	}
 }
 

@@ -42,12 +42,16 @@ func (s *service) UseStandby(ctx context.Context, r *pb.UseStandbyRequest) (*pb.
 	}
 	answer := reply.(*pb.UseStandbyResponse)
 	if slices.ContainsFunc(answer.Sales, func(sale *pb.BuyBooksResponse_Sale) bool { return len(sale.Book) > 0 }) {
-		// Workers can claim a ticket that a restore has lost, but not if it has lost the book.
-		ctx, cancel := context.WithTimeout(ctx, archivePatience)
-		defer cancel()
-		_ = s.cellArchives.Await(ctx, &moneyv1.Mark{Count: s.cell.Machine.Mark().Count}) // Each node reports its own archive's failure.
+		s.giveCellArchivesTime(ctx) // Workers can claim a ticket that a restore has lost, but not if it has lost the book.
 	}
 	return answer, s.signBooks(answer.Sales)
+}
+
+// giveCellArchivesTime waits until most have all of the cell's entries, but only for archivePatience.
+func (s *service) giveCellArchivesTime(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, archivePatience)
+	defer cancel()
+	_ = s.cellArchives.Await(ctx, &moneyv1.Mark{Count: s.cell.Machine.Mark().Count}) // Each node reports its own archive's failure.
 }
 
 // exchangeStandby runs on every node, and acts while that leads the cell.

@@ -63,6 +63,7 @@ func Run(ctx context.Context, config Config) error {
 	tasks.Go(func() error { p.Run(ctx); return nil })
 	tasks.Go(func() error { return p.gateways.Run(ctx) })
 	tasks.Go(func() error { return p.follow(ctx) })
+	tasks.Go(func() error { return p.ledger.AwaitLossOfCell(ctx, p.config.Cell) })
 	// Half of the cores are left for recording.
 	p.Library.Thumbnails = library.Thumbnails{Maker: thumbnail.NewMaker(new(engine.Thumbnailer), max(runtime.GOMAXPROCS(0)/2, 1)), Fetch: p.gateways.FetchFrom}
 	tasks.Go(func() error { p.Library.RunRetention(ctx, p.Owns); return nil })
@@ -87,6 +88,10 @@ func open(ctx context.Context, config Config) (*process, error) {
 	if err != nil {
 		return nil, fmt.Errorf("recorder.store: %w", err)
 	}
+	// A recorder can start without the money group. If its cell is lost, it then starts again once that answers.
+	resolving, cancel := context.WithTimeout(ctx, time.Second)
+	config.Cell, _ = client.ResolveCell(resolving, network, id, config.Cell)
+	cancel()
 	if err := network.CheckCell(config.Cell); err != nil {
 		return nil, fmt.Errorf("recorder.cell: %w", err)
 	}

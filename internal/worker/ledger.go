@@ -28,9 +28,12 @@ const (
 // ErrBanned ends a convict once its bond is forfeited. Until then it goes on redeeming its wins, in case of an overturn.
 var ErrBanned = errors.New("this worker was convicted of a wrong output, and its key is banned for good")
 
-func (w *worker) checkCell() error {
+func (w *worker) checkCell(ctx context.Context) (err error) {
 	if w.wallet != nil && w.cfg.Cell != 0 {
 		return errors.New("worker.cell is only for a referee; the network's staff choose an operator's cells")
+	}
+	if w.cfg.Cell, err = client.ResolveCell(ctx, w.network, w.id, w.cfg.Cell); err != nil {
+		return err
 	}
 	if err := w.network.CheckCell(w.cfg.Cell); err != nil {
 		return fmt.Errorf("worker.cell: %w", err)

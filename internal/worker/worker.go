@@ -118,10 +118,12 @@ func Run(ctx context.Context, cfg Config) (err error) {
 		defer watcher.Wait()
 		defer stop()
 	}
-	if err := w.checkCell(); err != nil {
+	if err := w.checkCell(ctx); errors.Is(err, context.Canceled) {
+		return nil
+	} else if err != nil {
 		return err
 	}
-	ledger := client.New(w.network, w.id).InCell(cfg.Cell)
+	ledger := client.New(w.network, w.id).InCell(w.cfg.Cell)
 	defer ledger.Close()
 	if w.ledger = ledger; cfg.WrapLedger != nil {
 		w.ledger = cfg.WrapLedger(ledger)

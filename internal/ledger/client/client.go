@@ -45,6 +45,7 @@ type Client struct {
 	// Standby and StandbyFunds are the same two for standby money.
 	Standby      tombolav1connect.CellStandbyServiceClient
 	StandbyFunds tombolav1connect.StandbyFundsServiceClient
+	LostCells    tombolav1connect.LostCellServiceClient
 	transport    *http.Transport
 	network      *identity.Network
 	// caller is set for a key with a role.
@@ -99,6 +100,7 @@ func New(network *identity.Network, id *identity.Identity) *Client {
 	cellLeader := newRouter(calls, shuffled)
 	c.Cell = tombolav1connect.NewCellServiceClient(cellLeader, "https://ledger", options()...)
 	c.Standby = tombolav1connect.NewCellStandbyServiceClient(cellLeader, "https://ledger", options()...)
+	c.LostCells = tombolav1connect.NewLostCellServiceClient(leader, "https://ledger", options()...)
 	c.StandbyFunds = tombolav1connect.NewStandbyFundsServiceClient(leader, "https://ledger", options()...)
 	return c
 }

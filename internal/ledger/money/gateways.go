@@ -68,7 +68,7 @@ func checkAddresses(r *pb.StartRunRequest) error {
 }
 
 func (s *membership) startIncarnation(name string, r *pb.StartRunRequest) error {
-	if err := cmp.Or(s.checkNewKey("run", r.Run), checkAddresses(r), s.checkCell(r.Cell)); err != nil {
+	if err := cmp.Or(s.checkNewKey("run", r.Run), checkAddresses(r), s.checkServed(r.Cell), s.checkCell(r.Cell)); err != nil {
 		return err
 	}
 	g := s.gateways[name]

@@ -230,7 +230,11 @@ func (s *state) apply(cmd *moneyv1.Command) (proto.Message, error) {
 	case *moneyv1.Command_AddCell:
 		return nil, s.membership.addCell(c.AddCell)
 	case *moneyv1.Command_MoveChannel:
-		return nil, s.catalog.moveChannel(c.MoveChannel)
+		return nil, s.moveChannel(c.MoveChannel)
+	case *moneyv1.Command_FenceCell:
+		return s.fenceCell(c.FenceCell)
+	case *moneyv1.Command_EmptyCell:
+		return s.emptyCell(c.EmptyCell)
 	case *moneyv1.Command_SetOperatorCells:
 		return s.funds.setOperatorCells(cmd.Caller, c.SetOperatorCells)
 	case *moneyv1.Command_MoveWorkers:

@@ -89,7 +89,7 @@ func (m *Machine) MirrorLacks(news *pb.Catalog) bool {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	store := m.catalog.recordingStore
-	return news.Version != m.mirrored || news.ActiveVersion != m.format || len(news.Takedowns.GetTakedowns()) > 0 ||
+	return Name(news.Life) != Name(m.lineage.Present) || news.Version != m.mirrored || news.ActiveVersion != m.format || len(news.Takedowns.GetTakedowns()) > 0 ||
 		!maps.Equal(news.Forgetting, m.catalog.forgetting) || !slices.Equal(news.StoreLocations, store.GetLocations())
 }
 
@@ -99,6 +99,9 @@ func (s *state) mirror(news *pb.Catalog) error {
 			s.mirrorCell(news.Cell)
 		}
 		return nil
+	}
+	if life := Name(s.lineage.Present); life != 0 && life < Name(news.Life) && news.FromVersion == 0 {
+		s.startMirrorOver()
 	}
 	if life := Name(s.lineage.Present); news.FromVersion != s.feed.version || life != 0 && life != Name(news.Life) {
 		return Refuse(Unmet, "the mirror has moved on")
@@ -118,6 +121,23 @@ func (s *state) mirror(news *pb.Catalog) error {
 		s.mirrored = news.Version
 	}
 	return nil
+}
+
+// startMirrorOver follows a restore of the money group, whose versions say nothing of what the mirror has. The mirror's own log goes on.
+func (s *state) startMirrorOver() {
+	s.catalog.withdrawOrders()
+	old := s.common
+	*s = newState()
+	s.hooks, s.format, s.upgraded, s.history, s.now, s.version = old.hooks, old.format, old.upgraded, old.history, old.now, old.version
+}
+
+// withdrawOrders tells the hooks that what they have heard of every channel no longer holds.
+func (s *catalog) withdrawOrders() {
+	for name := range s.channels {
+		if s.hooks.Order != nil {
+			s.hooks.Order(name, 0, false)
+		}
+	}
 }
 
 func (s *state) mirrorCell(c *pb.Cell) {

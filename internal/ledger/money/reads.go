@@ -97,6 +97,9 @@ func (o *operator) appendWorkers(to []*pb.Worker) []*pb.Worker {
 // Poll answers a referee or a worker that has joined. Only an active worker is given gateways.
 func (m *Machine) Poll(key proof.Key, referee bool, r *pb.PollRequest) (*pb.PollResponse, error) {
 	return readOn(m, r.LifeUnixMs, func() (*pb.PollResponse, error) {
+		if err := m.membership.checkServed(r.Cell); err != nil {
+			return nil, err
+		}
 		reply := &pb.PollResponse{Rules: m.rules, Round: m.round, Engines: m.membership.liveEngines(), LifeUnixMs: Name(m.lineage.Present)}
 		if referee {
 			reply.Gateways = m.membership.gatewaysNamed(m.membership.presentIn(r.Cell))
@@ -125,6 +128,9 @@ func (m *Machine) Sync(r *pb.SyncRequest) (*pb.SyncResponse, error) {
 		missed := r.Version > 0 && r.Version < m.catalog.forgottenVersion
 		if missed && r.MaxChannels == 0 {
 			return nil, Refuse(Outlived, "a channel was deleted and forgotten since version %d; start again from 0", r.Version)
+		}
+		if err := m.membership.checkServed(r.Cell); err != nil {
+			return nil, err
 		}
 		reply := &pb.SyncResponse{Version: m.feed.version, Rules: m.rules, Round: m.round, Draws: m.funds.draws(r.DrawsFrom), Paused: m.paused()}
 		if reach := uint32(m.funds.reach(r.Cell)); reach != m.rules.GatewaysPerWorker {

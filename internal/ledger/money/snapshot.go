@@ -168,6 +168,9 @@ func (m *Machine) Restore(snapshot []byte) error {
 	} else if snap.Version == 0 {
 		return errors.New("the money snapshot has no version")
 	}
+	if m.mirrored > 0 && Name(snap.Lineage.GetPresent()) != Name(m.lineage.Present) {
+		m.catalog.withdrawOrders()
+	}
 	s := newState()
 	s.format = max(s.format, snap.Version)
 	s.hooks, s.upgraded, s.lineage, s.roundUnixMs = m.hooks, snap.Upgraded, cmp.Or(snap.Lineage, s.lineage), snap.RoundUnixMs

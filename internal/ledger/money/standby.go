@@ -63,7 +63,7 @@ func (s *funds) silentSince(round uint64) bool {
 // cellIsBehind reports whether a cell may have books, tickets or voids that the money group lacks. It takes none before its first reset.
 func (s *funds) cellIsBehind(cell uint32) bool {
 	standby := s.standbys[cell]
-	return standby.GetLifeUnixMs() != 0 && (standby.Backlog || s.silentSince(standby.Heard) || s.standbyFenced(standby))
+	return standby.GetLifeUnixMs() != 0 && !s.membership.isEmptied(cell) && (standby.Backlog || s.silentSince(standby.Heard) || s.standbyFenced(standby))
 }
 
 func (s *funds) anyCellIsBehind() bool { return slices.ContainsFunc(keys(s.standbys), s.cellIsBehind) }
@@ -98,8 +98,10 @@ func (s *funds) noteCutOff() map[uint32]uint64 {
 // fenceStandby comes with a restore, which may draw rounds long before their time. A gateway that has not heard of it
 // may still issue tickets for those, and a worker that knew their seeds would take only winners.
 func (s *funds) fenceStandby() {
-	for _, standby := range s.standbys {
-		standby.SecretFrom = cmp.Or(standby.SecretFrom, s.round+1)
+	for cell, standby := range s.standbys {
+		if !s.membership.isEmptied(cell) {
+			standby.SecretFrom = cmp.Or(standby.SecretFrom, s.round+1)
+		}
 	}
 }
 
@@ -143,7 +145,8 @@ func sawGrants(standby *moneyv1.Standby, r *pb.ExchangeStandbyRequest) bool {
 }
 
 func (s *state) mayGrant(standby *moneyv1.Standby, r *pb.ExchangeStandbyRequest) bool {
-	return standby != nil && !s.funds.standbyFenced(standby) && !s.paused() && (len(standby.Grants.GetAmounts()) == 0 || sawGrants(standby, r))
+	return standby != nil && !s.funds.standbyFenced(standby) && !s.paused() && !s.membership.isLost(standby.Cell) &&
+		(len(standby.Grants.GetAmounts()) == 0 || sawGrants(standby, r))
 }
 
 func (s *funds) standbyAnswer(standby *moneyv1.Standby) *pb.ExchangeStandbyResponse {

@@ -95,6 +95,9 @@ func (g *hosted) Apply(entry []byte) any {
 	for _, news := range outcome.EndedUploaders {
 		g.server.UploaderEnded(news)
 	}
+	for _, adoption := range outcome.Adopted {
+		g.server.Adopted(adoption)
+	}
 	g.publish()
 	return &outcome
 }

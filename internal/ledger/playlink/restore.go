@@ -42,7 +42,8 @@ func (c *Client) RestoreEpoch() uint64 { return c.joined.epoch }
 
 // proposingTerm is leadingTerm, once the node knows whether the group's next entry must make it leap.
 func (s *Server) proposingTerm(id raft.GroupID) uint64 {
-	if s.restore.Load() == nil {
+	// In a cell on nodes of its own, this node's catalog may still be of a life that the group has left.
+	if r := s.restore.Load(); r == nil || r.Outlived && r.Epoch < s.groups[id-1].restoreEpoch.Load() {
 		return 0
 	}
 	return leadingTerm(s.node.Status(id))

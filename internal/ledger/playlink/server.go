@@ -55,6 +55,8 @@ type Server struct {
 	SessionShown func(playlist.Session)
 	// UploaderEnded is given the news of those that `channel end` took off the air, on the same terms.
 	UploaderEnded func(playlist.EndedUploaderNews)
+	// Adopted is given each channel that comes from another cell, on the same terms.
+	Adopted func(playlist.Adoption)
 	// LastRestore returns nil while the node cannot tell. Only Run calls it. Set it before that.
 	LastRestore func() *Restore
 	// ActiveVersion returns the network's, as far as this node knows. Set it before any machine is used.
@@ -83,8 +85,8 @@ type Server struct {
 func NewServer(network *identity.Network) *Server {
 	s := &Server{
 		OnDelivered: func(outbox.DeliveredEvent) {}, Started: func(string) {}, SessionShown: func(playlist.Session) {}, LastRestore: func() *Restore { return new(Restore) },
-		UploaderEnded: func(playlist.EndedUploaderNews) {},
-		born:          time.Now(), pauses: pause.NewClock(pollInterval + ownPause), clocks: clocks{known: map[uint64]timedEcho{}}, calendar: newCalendar(true), writeBatcher: newWriteBatcher(),
+		UploaderEnded: func(playlist.EndedUploaderNews) {}, Adopted: func(playlist.Adoption) {},
+		born: time.Now(), pauses: pause.NewClock(pollInterval + ownPause), clocks: clocks{known: map[uint64]timedEcho{}}, calendar: newCalendar(true), writeBatcher: newWriteBatcher(),
 		links: map[*transport.Conn]*gatewayLink{}, byClock: map[uint64][]*gatewayLink{}, rounds: rounds{asking: map[*transport.Conn]struct{}{}},
 	}
 	s.ActiveVersion = func() uint32 { return version.Oldest }
@@ -338,7 +340,7 @@ func (s *Server) command(l *gatewayLink, g *hosted, r ref) error {
 	}
 	from := caller{s.writeBatcher, l.conn, r}
 	switch {
-	case cmd.GetChannelControl() != nil || cmd.GetForget() != nil || cmd.GetRelease() != nil || cmd.GetAdopt() != nil:
+	case cmd.GetChannelControl() != nil || cmd.GetForget() != nil || cmd.GetRelease() != nil || cmd.GetAdopt() != nil || cmd.GetResetControl() != nil:
 		return errors.New("only a ledger node may control, move or forget a channel")
 	case cmd.GetConfirmWithdrawal() != nil || cmd.GetWithdraw().GetEarlierBroadcast() != 0:
 		return errors.New("only a ledger node may confirm a withdrawal, or make one from before a restore")

@@ -57,6 +57,9 @@ type channel struct {
 	reconnect reconnectState
 	cues      cueQueue
 	placement placement
+	// These two are as in a snapshot.
+	rescuedUnixMs  uint64
+	controlIsStale bool
 
 	// Only logs before version 6 use these.
 	old        oldChannel
@@ -172,7 +175,7 @@ func (ch *channel) begin(now playview.Time, cmd *start) {
 			ch.gap(now, i) // Nobody can open it any more, so the new broadcast need not wait.
 		}
 	}
-	ch.broadcast = playview.Broadcast{Number: max(ch.broadcast.Number+1, cmd.LeastNumber), Next: ch.next()}
+	ch.broadcast = playview.Broadcast{Number: max(ch.broadcast.Number+1, cmd.LeastNumber, ch.rescuedUnixMs), Next: ch.next()}
 	ch.ladder, ch.phase, ch.heard, ch.beganUnderControl = cmd.Ladder, onAir, now, true
 	ch.reconnect.finished, ch.reconnect.slates = 0, slateRun{}
 }

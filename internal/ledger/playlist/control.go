@@ -29,7 +29,7 @@ func (m *Machine) HasControl(channel string, control ChannelControl) bool {
 	if ch := m.channels[channel]; ch != nil {
 		has = ch.control
 	}
-	return !control.follows(has) && control.Access.Version <= has.Access.Version && !m.isNewOrder(has.recordingLog, control.Recording)
+	return !m.withStaleControl[channel] && !control.follows(has) && control.Access.Version <= has.Access.Version && !m.isNewOrder(has.recordingLog, control.Recording)
 }
 
 func (m *Machine) applyControl(ch *channel, control ChannelControl) Result {

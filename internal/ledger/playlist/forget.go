@@ -12,5 +12,6 @@ func (m *Machine) forget(channel string, below uint64) {
 	if m.Remembers(channel, below) && m.channels[channel].nextDue(m.version) == never {
 		delete(m.channels, channel)
 		delete(m.withWrongOutputs, channel)
+		delete(m.withStaleControl, channel)
 	}
 }

@@ -28,7 +28,7 @@ func (m *Machine) HasReleased(name string) (epoch uint32, released bool) {
 // MayRelease reports whether a Release would be taken. Nothing of the channel may wait for the clock, which no other group could go on with.
 func (m *Machine) MayRelease(name string, epoch uint32) bool {
 	ch := m.channels[name]
-	return ch == nil || epoch > ch.placement.epoch && ch.nextDue(m.version) == never
+	return ch == nil || epoch > ch.placement.epoch && !ch.controlIsStale && ch.nextDue(m.version) == never
 }
 
 // MayAdopt reports whether an Adopt would be taken.
@@ -46,7 +46,7 @@ func (m *Machine) Handover(name string) []byte {
 	lasting := &channel{
 		name: name, nonces: ch.nonces, broadcast: ch.broadcast, ladder: ch.ladder, phase: max(ch.phase, silent), lifetime: ch.lifetime,
 		announced: ch.announced, resumes: ch.resumes, announcesGaps: ch.announcesGaps, usage: ch.usage, startedUnixMs: ch.startedUnixMs,
-		control: ch.control, beganUnderControl: ch.beganUnderControl, sessions: ch.sessions, partsEnd: ch.partsEnd,
+		control: ch.control, beganUnderControl: ch.beganUnderControl, sessions: ch.sessions, partsEnd: ch.partsEnd, rescuedUnixMs: ch.rescuedUnixMs,
 		arbiter:   arbiter{ends: ch.arbiter.ends, newest: ch.arbiter.newest},
 		uploadLog: uploadLog{epoch: ch.uploadLog.epoch, broadcast: ch.uploadLog.broadcast, ordered: ch.uploadLog.ordered, ended: ch.uploadLog.ended},
 		reconnect: reconnectState{announcedAs: ch.reconnect.announcedAs},
@@ -81,11 +81,13 @@ func (m *Machine) adopt(name string, cmd *pb.Adopt, out *Outcome) playview.Refus
 	if refusal != 0 {
 		return refusal
 	}
-	// With the epoch of its own Release, the move was called off.
-	if handed != nil && cmd.Epoch != ch.placement.epoch {
+	switch {
+	case cmd.Lost != nil:
+		m.rescue(ch, handed, restoredOf(cmd.Lost))
+	case handed != nil && cmd.Epoch != ch.placement.epoch: // With the epoch of its own Release, the move was called off.
 		m.goOnFrom(ch, handed)
-		out.Changed = append(out.Changed, name)
 	}
+	out.Changed, out.Adopted = append(out.Changed, name), append(out.Adopted, Adoption{name, cmd})
 	ch.placement = placement{epoch: cmd.Epoch}
 	m.settle(ch, out)
 	return 0
@@ -108,6 +110,7 @@ func (m *Machine) goOnFrom(ch, handed *channel) {
 	own := *ch
 	*ch = *handed
 	ch.name, ch.due, ch.place, ch.shown.forgotten = own.name, own.due, own.place, own.shown.forgotten
+	ch.rescuedUnixMs, ch.controlIsStale = max(own.rescuedUnixMs, handed.rescuedUnixMs), own.controlIsStale
 	ch.wrongOutputs, ch.rightParts, ch.shown.Revision = own.wrongOutputs, own.rightParts, max(own.shown.Revision, handed.shown.Revision)+1
 
 	m.now = max(m.now, playview.Time(0).Add(playview.Silence)) // A new group's clock may not reach back to the sender's silence.
@@ -122,9 +125,9 @@ func (m *Machine) goOnFrom(ch, handed *channel) {
 	m.applyControl(ch, ChannelControl{Ends: own.control.Ends, Suspended: own.control.Suspended, Access: own.control.Access})
 }
 
-// refusesAsMoved reports whether a command is a sender's, about a channel that the group has released.
+// refusesAsMoved reports whether a command is a sender's, about a channel that the group has released, or has not quite taken up.
 func (m *Machine) refusesAsMoved(cmd *pb.Command) bool {
 	_, released := m.HasReleased(cmd.Channel)
-	return released && (SegmentOf(cmd) != nil || cmd.GetStart() != nil || cmd.GetEnd() != nil || cmd.GetLeap() != nil || cmd.GetSkip() != nil ||
+	return (released || m.withStaleControl[cmd.Channel]) && (SegmentOf(cmd) != nil || cmd.GetStart() != nil || cmd.GetEnd() != nil || cmd.GetLeap() != nil || cmd.GetSkip() != nil ||
 		cmd.GetHandshake() != nil || cmd.GetUploadClaim() != nil || cmd.GetAddSlate() != nil)
 }

@@ -30,7 +30,9 @@ type Machine struct {
 	withWrongOutputs map[string]*channel
 	// withForgotten has those whose forgotten entries are kept.
 	withForgotten map[string]*channel
-	chronicle     *chronicle
+	// withStaleControl names those whose controls are.
+	withStaleControl map[string]bool
+	chronicle        *chronicle
 }
 
 // NewMachine returns a group with no channels, at time zero.
@@ -54,6 +56,8 @@ type Outcome struct {
 	Sessions []Session
 	// EndedUploaders has what a restore must be told of those.
 	EndedUploaders []EndedUploaderNews
+	// Adopted has the channels that came from other cells.
+	Adopted []Adoption
 	// Delivered has the starts and ends that the webhook's service has now taken.
 	Delivered []outbox.DeliveredEvent
 }
@@ -153,6 +157,8 @@ func (m *Machine) run(cmd *pb.Command, hour uint32, out *Outcome) (r Result) {
 		r.Refusal = m.release(cmd.Channel, op.Release)
 	case *pb.Command_Adopt:
 		r.Refusal = m.adopt(cmd.Channel, op.Adopt, out)
+	case *pb.Command_ResetControl:
+		m.resetControl(cmd.Channel, controlOf(op.ResetControl), out)
 	case *pb.Command_Collect:
 		r = m.collect(cmd.Clock, pbconv.Slice(op.Collect.Answers, outbox.AnswerOf), out)
 	case *pb.Command_Announce:

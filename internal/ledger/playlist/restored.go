@@ -17,16 +17,22 @@ import (
 // The methods whose names end in Offline are no commands, so they are only for a machine that no node is running.
 
 // Restored has the dates of a restore and of its network's founding, in Unix ms. It is zero for no restore.
-type Restored struct{ Epoch, Founded uint64 }
+type Restored struct {
+	Epoch, Founded uint64
+	// Outlived says that the group is in a cell which has lived through it.
+	Outlived bool
+}
 
-func restoredOf(m *pb.Restored) Restored { return Restored{m.GetEpoch(), m.GetFounded()} }
+func restoredOf(m *pb.Restored) Restored {
+	return Restored{m.GetEpoch(), m.GetFounded(), m.GetOutlived()}
+}
 
 // Proto returns nil for no restore.
 func (r Restored) Proto() *pb.Restored {
 	if r.Epoch == 0 {
 		return nil
 	}
-	return &pb.Restored{Epoch: r.Epoch, Founded: r.Founded}
+	return &pb.Restored{Epoch: r.Epoch, Founded: r.Founded, Outlived: r.Outlived}
 }
 
 // usedSince bounds the positions that a channel has used from a date until the restore.
@@ -53,7 +59,11 @@ func (m *Machine) takeUp(r Restored) []string {
 	}
 	names := slices.Sorted(maps.Keys(m.channels))
 	for _, name := range names {
-		m.leapPast(m.channels[name], r)
+		ch := m.channels[name]
+		ch.placement = placement{} // The restored money group says where it is, and may use its moves' epochs again.
+		if m.leapPast(ch, r); r.Outlived {
+			m.markStale(ch)
+		}
 	}
 	m.restored = r
 	return names
@@ -105,4 +115,6 @@ func (m *Machine) loseBroadcast(ch *channel) {
 }
 
 // mustStartAgain reports whether a channel has had no broadcast since its leap. Its sender was not replaced, and so is not fenced.
-func (m *Machine) mustStartAgain(ch *channel) bool { return ch.broadcast.Number < m.restored.Epoch }
+func (m *Machine) mustStartAgain(ch *channel) bool {
+	return ch.broadcast.Number < max(m.restored.Epoch, ch.rescuedUnixMs)
+}

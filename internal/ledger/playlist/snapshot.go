@@ -99,7 +99,9 @@ func (m *Machine) restore(snapshot []byte) error {
 		if err != nil {
 			return fmt.Errorf("channel %q: %w", stored.Name, err)
 		}
-		m.channels[ch.name] = ch
+		if m.channels[ch.name] = ch; stored.ControlIsStale {
+			m.markStale(ch)
+		}
 	}
 	return nil
 }
@@ -124,6 +126,7 @@ func (ch *channel) proto() *pb.Channel {
 		Uploads: ch.uploadLog.proto(), Unseen: ch.unseen.proto(), ListedRanges: pbconv.Slice(ch.listers, listedRange.proto), StartedUnixMs: ch.startedUnixMs,
 		WrongOutputs: pbconv.Slice(ch.wrongOutputs, savedWrongOutput), PartsEnd: uint64(ch.partsEnd), RightParts: pbconv.Slice(ch.rightParts, playview.Withdrawal.Proto),
 		Reconnect: ch.reconnect.proto(), Cues: ch.cues.proto(), MoveEpoch: ch.placement.epoch, Released: ch.placement.released,
+		RescuedUnixMs: ch.rescuedUnixMs, ControlIsStale: ch.controlIsStale,
 	}
 }
 
@@ -140,6 +143,7 @@ func channelOf(m *pb.Channel) (*channel, error) {
 		uploadLog: uploadLogOf(m.Uploads), unseen: unseenUsageOf(m.Unseen), listers: pbconv.Slice(m.ListedRanges, listedRangeOf), startedUnixMs: m.StartedUnixMs,
 		wrongOutputs: pbconv.Slice(m.WrongOutputs, savedWrongOutputOf), partsEnd: proof.Position(m.PartsEnd), rightParts: pbconv.Slice(m.RightParts, playview.WithdrawalOf),
 		reconnect: reconnectStateOf(m.Reconnect), cues: cueQueueOf(m.Cues), placement: placement{m.MoveEpoch, m.Released},
+		rescuedUnixMs: m.RescuedUnixMs,
 	}
 	shown, err := playview.DecodeChange(m.Shown)
 	if err != nil {

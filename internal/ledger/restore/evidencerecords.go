@@ -39,7 +39,16 @@ type candidate struct {
 }
 
 // addEvidenceRecords packs the backup with the disputes, and with the evidence of the bonds that may still be held.
-func (o *Outcome) addEvidenceRecords(r Request, f *files, m *money.Machine) (err error) {
+func (o *Outcome) addEvidenceRecords(r Request, f *files, m *money.Machine) error {
+	records, warnings, err := bestEvidenceRecords(r, f, m)
+	if o.Warnings = append(o.Warnings, warnings...); err == nil && len(records) > 0 {
+		restored := &moneyv1.Restored{Network: new(r.Network.Key())[:], Backup: o.Backup, EvidenceRecords: records}
+		o.Backup, err = proto.MarshalOptions{}.MarshalAppend([]byte(restoredHeader), restored)
+	}
+	return err
+}
+
+func bestEvidenceRecords(r Request, f *files, m *money.Machine) (records []*moneyv1.EvidenceRecord, warnings []string, _ error) {
 	key, best := archive.NewKey(r.Network), map[string]candidate{}
 	consider := func(e *moneyv1.EvidenceRecord, read func() (*moneyv1.EvidenceRecord, error)) {
 		if subject, rank := identify(e); rank > best[subject].rank {
@@ -54,24 +63,20 @@ func (o *Outcome) addEvidenceRecords(r Request, f *files, m *money.Machine) (err
 		if e, _ := read(); e != nil {
 			consider(e, read)
 		} else {
-			o.Warnings = append(o.Warnings, path+" cannot be read, so its dispute or evidence is lost unless another archive has it")
+			warnings = append(warnings, path+" cannot be read, so its dispute or evidence is lost unless another archive has it")
 		}
 	}
-	restored := &moneyv1.Restored{Network: new(r.Network.Key())[:], Backup: o.Backup}
 	for _, subject := range slices.Sorted(maps.Keys(best)) {
 		if !best[subject].wanted {
 			continue
 		}
 		e, err := best[subject].read()
 		if err != nil {
-			return err
+			return nil, nil, err
 		}
-		restored.EvidenceRecords = append(restored.EvidenceRecords, e)
+		records = append(records, e)
 	}
-	if len(restored.EvidenceRecords) > 0 {
-		o.Backup, err = proto.MarshalOptions{}.MarshalAppend([]byte(restoredHeader), restored)
-	}
-	return err
+	return records, warnings, nil
 }
 
 // identify says what an evidence record is a copy of. Of a dispute's copies, a later ruling ranks higher, and then one with evidence.

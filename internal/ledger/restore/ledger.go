@@ -7,7 +7,10 @@ import (
 	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
+	playlistv1 "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/archive"
@@ -84,6 +87,9 @@ func replay(network proof.Key, set *archive.Set, end *archive.End) (*ledger, err
 	}
 	delivered, settled, ofCell := deliveries{}, notices{}, cellEntries{next: map[string][]byte{}}
 	applied := money.Spans(l.money.History().Applied)
+	if err := l.adopt(set.Adoptions(applied, end.Base.Head.Moment.Mark.Count)); err != nil {
+		return nil, err
+	}
 	err = set.Batches(end.Base.Head.Moment.Mark.Count, func(b *moneyv1.Batch) {
 		if !applied.Has(b.End.Mark) {
 			return
@@ -106,6 +112,17 @@ func replay(network proof.Key, set *archive.Set, end *archive.End) (*ledger, err
 	err = cmp.Or(err, l.repost(settled))
 	l.catchUp(delivered)
 	return l, err
+}
+
+// adopt brings in the channels that came from other cells since the backup, with their usage until then.
+func (l *ledger) adopt(adoptions []*moneyv1.Batch_Adoption) error {
+	for _, archived := range adoptions {
+		a := playlist.Adoption{Channel: archived.Channel, Adopt: new(playlistv1.Adopt)}
+		if err := cmp.Or(proto.Unmarshal(archived.Adopt, a.Adopt), l.playlists.MachineOf(a.Channel).AdoptOffline(a)); err != nil {
+			return fmt.Errorf("the move of channel %s: %w", a.Channel, err)
+		}
+	}
+	return nil
 }
 
 // notices says of each encoded one that has waited for the webhook whether any node saw it settled.

@@ -99,13 +99,7 @@ func Run(r Request) (*Outcome, error) {
 }
 
 func replayArchives(r Request, set *archive.Set, files *files) (*Outcome, error) {
-	ends, warnings := set.Ends(), []string{}
-	for _, path := range set.Damaged {
-		warnings = append(warnings, path+" is damaged, and only the rest of it was used")
-	}
-	for _, path := range files.renamed {
-		warnings = append(warnings, path+" was not read; unpack it, or give it back the name that the node gave it")
-	}
+	ends, warnings := set.Ends(), fileWarnings(set, files.renamed)
 	stop := func(cause string) error { return &Stopped{cause, describeAll(ends), warnings} }
 	end, err := choose(ends, r.To)
 	if err != nil {
@@ -136,6 +130,17 @@ func replayArchives(r Request, set *archive.Set, files *files) (*Outcome, error)
 		return nil, err
 	}
 	return out, out.addEvidenceRecords(r, files, ledger.money)
+}
+
+func fileWarnings(set *archive.Set, renamed []string) []string {
+	warnings := []string{}
+	for _, path := range set.Damaged {
+		warnings = append(warnings, path+" is damaged, and only the rest of it was used")
+	}
+	for _, path := range renamed {
+		warnings = append(warnings, path+" was not read; unpack it, or give it back the name that the node gave it")
+	}
+	return warnings
 }
 
 // doubts says why the files may lack entries that the ledger had confirmed.

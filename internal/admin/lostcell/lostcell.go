@@ -1,0 +1,176 @@
+// Package lostcell empties a cell that has lost its quorum for good. See journal/decisions/ledger/lost-cells.md.
+//
+// Each step is safe to repeat, so a call that is cut short is simply made again.
+package lostcell
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/deadlines"
+	"github.com/tombola-live/tombola/internal/ledger/cell"
+	"github.com/tombola-live/tombola/internal/ledger/client"
+	"github.com/tombola-live/tombola/internal/ledger/restore"
+	"github.com/tombola-live/tombola/internal/process/pace"
+	"github.com/tombola-live/tombola/proof"
+)
+
+const (
+	// SilenceLimit is how long after the fence a gateway that has not heard of it may go on, with room for its clock's drift.
+	SilenceLimit = deadlines.MoneyOutage + 10*time.Second
+	// A gateway that answers starts in the heir well within announceAfter.
+	announceAfter, fencePoll = 5 * time.Second, 100 * time.Millisecond
+	// callTimeout is for one call, however many a cell needs.
+	callTimeout = 15 * time.Second
+	// One call rescues at most so many channels, or about so many bytes of their handovers.
+	batchChannels, batchBytes = 500, 512 << 10
+)
+
+// A Request says which cell to empty, and from what.
+type Request struct {
+	Cell uint32
+	// Heir is the ledger's choice unless set.
+	Heir *uint32
+	// Archives are folders. With none, all that only the cell had is lost. Network is the secret key that opens them.
+	Archives []string
+	Network  *proof.Signer
+	// Dead names the cell's gateways that staff know to have stopped.
+	Dead []string
+	// Waiting, if set, is told once of the gateways that are silent, and of how long they are waited for.
+	Waiting func(gateways []string, left time.Duration)
+}
+
+// An Outcome says what one call did.
+type Outcome struct {
+	Cell uint32 `json:"cell"`
+	Heir uint32 `json:"heir"`
+	// ArchiveTime is that of the archives' last entry. It is absent without archives.
+	ArchiveTime time.Time `json:"archive_time,omitzero"`
+	Channels    int       `json:"channels_moved"`
+	Disputes    int       `json:"disputes"`
+	Imported
+	Warnings []string `json:"warnings"`
+}
+
+// Remains are what is left of a cell.
+type Remains struct {
+	Machine  *cell.Machine
+	Handover func(channel string) []byte
+	// FileDisputes gives the open ones to another cell.
+	FileDisputes func(ctx context.Context, cell uint32) error
+}
+
+// Empty fences a cell, imports its archives, and moves its workers and channels to its heir. The ledger must be called as an admin.
+func Empty(ctx context.Context, ledger *client.Client, r Request) (*Outcome, error) {
+	out := &Outcome{Cell: r.Cell, Warnings: []string{}}
+	remains := Remains{cell.New(), func(string) []byte { return nil }, func(context.Context, uint32) error { return nil }}
+	// The fence cannot be undone, so a mistake in the folders must show first.
+	if len(r.Archives) > 0 {
+		lost, err := restore.ReadLostCell(vfs.Default, r.Network, r.Cell, r.Archives)
+		if err != nil {
+			return nil, err
+		}
+		out.ArchiveTime, out.Disputes, out.Warnings = lost.Time, len(lost.Disputes), append(out.Warnings, lost.Warnings...)
+		remains = Remains{lost.Machine, lost.Handover, func(ctx context.Context, cell uint32) error {
+			return fileDisputes(ctx, ledger.InCell(cell), lost.Disputes)
+		}}
+	}
+	return out, out.Empty(ctx, ledger.LostCells, r, func() Remains { return remains })
+}
+
+// A Ledger is the money group.
+type Ledger interface {
+	FenceCell(context.Context, *pb.FenceCellRequest) (*pb.FenceCellResponse, error)
+	ImportCell(context.Context, *pb.ImportCellRequest) (*pb.ImportCellResponse, error)
+	EmptyCell(context.Context, *pb.EmptyCellRequest) (*pb.EmptyCellResponse, error)
+	RescueChannels(context.Context, *pb.RescueChannelsRequest) (*pb.RescueChannelsResponse, error)
+}
+
+// Empty makes the calls. It asks for the remains once no gateway serves the cell.
+func (out *Outcome) Empty(ctx context.Context, ledger Ledger, r Request, read func() Remains) error {
+	fenced, err := fence(ctx, ledger, r)
+	if err != nil {
+		return err
+	}
+	out.Heir = fenced.Cell.Heir
+	remains := read()
+	// Its workers move only once its bans and disputes are in.
+	if out.Imported, err = importCell(ctx, ledger, r.Cell, remains.Machine); err != nil {
+		return err
+	}
+	if err := remains.FileDisputes(ctx, out.Heir); err != nil {
+		return err
+	}
+	left, err := call(ctx, ledger.EmptyCell, &pb.EmptyCellRequest{Cell: r.Cell, DeadGateways: fenced.Gateways})
+	if err != nil {
+		return err
+	}
+	for names := left.Channels; len(names) > 0; {
+		batch := &pb.RescueChannelsRequest{Cell: r.Cell}
+		for size := 0; len(names) > 0 && len(batch.Channels) < batchChannels && size < batchBytes; names = names[1:] {
+			channel := &pb.RescueChannelsRequest_Channel{Name: names[0], Handover: remains.Handover(names[0])}
+			batch.Channels, size = append(batch.Channels, channel), size+proto.Size(channel)
+		}
+		if _, err := call(ctx, ledger.RescueChannels, batch); err != nil {
+			return err
+		}
+		out.Channels += len(batch.Channels)
+	}
+	return nil
+}
+
+func call[Request, Reply any](ctx context.Context, method func(context.Context, Request) (Reply, error), r Request) (Reply, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return method(ctx, r)
+}
+
+// fence returns once each of the cell's gateways has left it, is declared dead, or can hold no lease any more.
+func fence(ctx context.Context, ledger Ledger, r Request) (*pb.FenceCellResponse, error) {
+	var since time.Time
+	for announced := r.Waiting == nil; ; {
+		fenced, err := call(ctx, ledger.FenceCell, &pb.FenceCellRequest{Cell: r.Cell, Heir: r.Heir})
+		if err != nil {
+			return nil, err
+		}
+		since = cmp.Or(since, time.Now())
+		silent := slices.DeleteFunc(slices.Clone(fenced.Gateways), func(name string) bool { return slices.Contains(r.Dead, name) })
+		if len(silent) == 0 || time.Since(since) > SilenceLimit {
+			return fenced, nil
+		}
+		if !announced && time.Since(since) > announceAfter {
+			announced = true
+			r.Waiting(silent, SilenceLimit-time.Since(since))
+		}
+		if !pace.Sleep(ctx, fencePoll) {
+			return nil, fmt.Errorf("cell %d is fenced, but %s may still serve it; run this again to finish", r.Cell, strings.Join(silent, ", "))
+		}
+	}
+}
+
+// fileDisputes needs one node to take each, since the others copy it from there.
+func fileDisputes(ctx context.Context, heir *client.Client, disputes []*pb.Dispute) error {
+	storeAt := heir.DisputeStores()
+	for _, d := range disputes {
+		nodes := heir.Nodes()
+		failures := make([]error, len(nodes))
+		var filing sync.WaitGroup
+		for i, address := range nodes {
+			filing.Go(func() { _, failures[i] = call(ctx, storeAt(address).FileDispute, d) })
+		}
+		if filing.Wait(); !slices.ContainsFunc(failures, func(err error) bool { return err == nil || client.Refused(err) }) {
+			return errors.Join(append([]error{errors.New("no node of the heir took the lost cell's disputes; check that the network file lists them, and run this again")}, failures...)...)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,42 @@
+# A lost cell is emptied, and a living one outlives a restore
+
+Code: `internal/admin/lostcell`, `money/lostcells.go`, `playlist/rescue.go` and `playlist/stalecontrols.go`.
+
+## The problem
+
+A cell on nodes of its own holds things that nothing else has: its channels' positions and usage, and, while the money group is away, books, tickets, bans and staff's orders.
+It can be lost without the money group, and the money group without it. Either way one side goes back in time while the other does not.
+
+## Emptying
+
+| Step | Does | Why it comes here |
+|---|---|---|
+| Read the archives | Replays them on staff's machine | A wrong folder must show before the fence, which cannot be undone |
+| Fence | The money group refuses the cell for good, and tells each of its gateways to start afresh in the heir | |
+| Wait | Until each gateway has started elsewhere, is declared dead, or can hold no lease | Gateways are the only writers, and the only readers for viewers |
+| Import | Verdicts, orders and the standby queue, by the calls that the cell's leader would have made. Open disputes go to the heir | Each already counts once, however often it comes |
+| Empty | Frees the standby money, and moves the workers | Only now are its books in escrow, and its bans known |
+| Rescue | The heir adopts each channel from the archive's handover, and [leaps](positions-after-a-restore.md) | |
+
+## The choices
+
+| Choice | Other option | Why |
+|---|---|---|
+| Never restore a cell | Restore it from its archive, under its old number | Its old nodes may live. Every message between a cell and the money group would need an epoch, and the first simulation had already shown a late one swallowing entry numbers. A number that is never used again is that epoch |
+| A new run of the gateway is its word that it has left | A tally of the versions that gateways have read | The run is in the log, so it outlasts an election. Gateways already start afresh at a restore |
+| The command times the 340 s | The money group counts rounds | A restore draws hundreds of rounds at once, and a wall clock may be wrong |
+| An absent gateway must be declared dead too | Trust its absence | A gateway that is cut off with its cell looks just the same |
+| The command reads the archive | Upload it to a ledger node | The archive is opened with the network's key, and may be gigabytes |
+| Workers follow the channels to the heir | Draw them among all cells | The heir's load doubles at once |
+
+## A restore of the money group
+
+| Option | Outcome |
+|---|---|
+| Restore every cell with it | Rejected. It stops healthy cells, takes their playlists back an hour, and needs all of their archives at hand |
+| Cells go on, and the money group rereads counts and placements from them | Rejected. Two cells can both claim a channel, and the restore could not finish while one cell is silent |
+| **Cells go on, leap, and take the restored catalog as the truth** | Chosen. Once every group has leapt by the date, any cell can have any channel |
+
+A playlist group takes a channel's control only if its count of ends or its version is higher. After a restore that lacks entries, the cell's are ahead: the next `channel end` would be swallowed, and a turn to private ignored.
+So the leap marks each control as stale. The channel starts nothing until the cell has replaced that from its new copy of the catalog. A channel that is rescued from an archive gets the same.
+Zeroing the controls at the leap would have been shorter, but leaves a private channel public until the next control comes.
