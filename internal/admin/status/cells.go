@@ -156,7 +156,7 @@ func (s *Summary) diagnoseCellsFleet(c Cell) {
 		s.alert(AtRisk, "gateways", fmt.Sprintf("Cell %d has only one gateway that serves.", c.Number), "If it fails, the cell's channels stop.", "Run three gateways in each cell.")
 	}
 	if c.Workers == 0 && !s.FundsUnread {
-		s.alert(Degraded, "workers", fmt.Sprintf("Cell %d has no worker.", c.Number), "Its live channels get only gaps.", "Give it an operator with `tombola operator cells`.")
+		s.alert(Degraded, "workers", fmt.Sprintf("Cell %d has no worker.", c.Number), "Its live channels get only gaps.", "Give it an operator with `tombola operator set-cells`.")
 	}
 	if c.recorders == 0 && c.recordedChannels > 0 {
 		s.alert(Degraded, "recorders", fmt.Sprintf("Channels of cell %d are to be recorded, and it has no recorder.", c.Number), "Their broadcasts are not kept.",
