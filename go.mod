@@ -67,6 +67,7 @@ require (
 	github.com/landlock-lsm/go-landlock v0.11.2
 	github.com/oasisprotocol/curve25519-voi v0.0.0-20230904125328-1f23a7beb09a
 	github.com/pires/go-proxyproto v0.15.0
+	go.etcd.io/bbolt v1.5.0
 	gocloud.dev v0.51.0
 	golang.org/x/crypto v0.61.0
 )

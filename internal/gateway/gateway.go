@@ -21,6 +21,7 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/registry"
 	"github.com/tombola-live/tombola/internal/gateway/segmentstore"
 	"github.com/tombola-live/tombola/internal/gateway/status"
+	"github.com/tombola-live/tombola/internal/gateway/viewcount"
 	"github.com/tombola-live/tombola/internal/gateway/webhook"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ingest"
@@ -45,6 +46,7 @@ type gateway struct {
 	readers        *readers.Queue
 	playlistRelays *playlink.Relays
 	live           *hls.Handler
+	viewCounts     viewcount.Counter
 	cores          cores.Governor
 	memory         *budget.Budget
 	// intake feeds the pipeline. encoders holds those of this gateway's own ports, and sends their segments through gateways.
@@ -85,6 +87,7 @@ func open(ctx context.Context, config Config) (*gateway, error) {
 		Events: webhook.NewEvents(webhook.Endpoint{URL: config.EventWebhook, Signer: signer}, id.Certificate.Name),
 		Link:   new(admission.LinkMeter), Channels: new(status.Channels), Awake: g.cores.Awake,
 	}
+	g.Events.Labels = g.labelsOf
 	g.Playlists.Awake, g.Playlists.Lag = g.cores.Awake, g.cores.Lag
 	if config.EventWebhook != "" {
 		g.Playlists.Announce = playlist.AnnounceAll

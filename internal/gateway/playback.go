@@ -9,6 +9,7 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/pipeline"
 	"github.com/tombola-live/tombola/internal/gateway/playauth"
 	"github.com/tombola-live/tombola/internal/gateway/segmentstore"
+	"github.com/tombola-live/tombola/internal/gateway/viewcount"
 	"github.com/tombola-live/tombola/internal/gateway/viewers"
 	"github.com/tombola-live/tombola/internal/gateway/vod"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
@@ -54,14 +55,19 @@ func (g *gateway) playback() *viewers.Router {
 	// Thumbnails have connections of their own, so that video never waits behind them.
 	recorded := vod.New(g.Registry, recorders(), recorders(), g.memory)
 	recorded.Hold = vod.HoldPolicy{MaxHeld: g.live.MaxHeld / 2, Healthy: func() bool { return g.Peers.Health() == nil && !g.Peers.Draining() }}
-	routes := map[string]viewers.Route{"hls": recorded.WithThumbnails(withoutRefuted{g.live}), "vod": recorded}
-	gate := playauth.Gate{
-		Registry: g.Registry, Current: g.live.Current, TryCurrent: g.live.TryCurrent, LastSeen: g.live.LastSeen,
-		Date: g.Playlists.Date, AwaitWitnesses: g.Peers.AwaitWitnesses, Allows: g.Peers.Allows,
-	}
+	reports, gate := viewcount.Reports{Live: g.live, Counter: &g.viewCounts}, g.gate()
+	routes := map[string]viewers.Route{"hls": reports.Counting(recorded.WithThumbnails(withoutRefuted{g.live})), "vod": recorded, "audience": reports}
 	router := &viewers.Router{Routes: routes, Authorise: gate.Authorise, Stamp: gate.Stamp, Date: gate.Date, Turn: g.readers.Turn, Room: g.OwnLink.AwaitRoom}
+	router.AllowedOrigins, router.IsOwnOrigin = gate.AllowedOrigins, gate.IsOwnOrigin
 	if router.AvoidedSince = g.Peers.AvoidedSince; g.config.CDNURL == "" {
 		router.URLs = strings.TrimSpace(g.config.URL + " " + g.config.httpsURL)
 	}
 	return router
+}
+
+func (g *gateway) gate() playauth.Gate {
+	return playauth.Gate{
+		Registry: g.Registry, Current: g.live.Current, TryCurrent: g.live.TryCurrent, LastSeen: g.live.LastSeen,
+		Date: g.Playlists.Date, AwaitWitnesses: g.Peers.AwaitWitnesses, Allows: g.Peers.Allows,
+	}
 }

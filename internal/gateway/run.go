@@ -78,6 +78,8 @@ func Run(ctx context.Context, config Config) error {
 		func(ctx context.Context) { g.RenewCertificate(ctx, g.ledger, g.Playlists.Date) },
 		func(ctx context.Context) { g.MakeSlates(ctx, g.ledger) },
 		func(ctx context.Context) { g.Events.Run(ctx, g.Playlists) },
+		func(ctx context.Context) { g.Events.ReportPayouts(ctx, g.ledger, g.Playlists) },
+		g.reportAudience, g.reportFormats,
 		func(ctx context.Context) { g.Peers.Run(ctx, g.dropPinnedSenders) },
 		func(ctx context.Context) { admission.Watch(ctx, g.Admission, g.Fleet, &g.cores, g.Link, g.Store) },
 	} {
@@ -170,7 +172,7 @@ func (g *gateway) routes() http.Handler {
 	mux.Handle("/live/", g.uploads)
 	mux.Handle("/push/", httppush.New(g.intake, &g.Pipeline))
 	g.onlyOwnCell(g.playback()).Mount(mux)
-	player := g.readers.Handler(web.Player(g.Network.Key, g.Registry.Spares))
+	player := g.readers.Handler(g.gate().LimitFraming(web.Player(g.Network.Key, g.Registry.Spares)))
 	mux.Handle("/watch/", player)
 	mux.Handle("/embed/", player)
 	mux.Handle("/{$}", player)

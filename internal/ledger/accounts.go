@@ -66,7 +66,7 @@ func (s *service) CreateChannel(ctx context.Context, r *pb.CreateChannelRequest)
 	// The certificate leaves the ledger only in the record of a channel that the machine accepted.
 	channel := &pb.Channel{
 		Name: r.Name, Account: r.Account, Delegation: r.Delegation, StreamKeyHash: r.StreamKeyHash, Ladder: r.Ladder,
-		Certificate: s.sign(&proof.Channel{Name: r.Name, Broadcaster: broadcaster}), Settings: r.Settings,
+		Certificate: s.sign(&proof.Channel{Name: r.Name, Broadcaster: broadcaster}), Settings: r.Settings, ImportedKeyHash: r.ImportedKeyHash,
 	}
 	if channel.Cell = r.GetCell(); r.Cell == nil {
 		channel.Cell = s.machine.CellForChannel(r.Name)
@@ -78,7 +78,7 @@ func (s *service) CreateChannel(ctx context.Context, r *pb.CreateChannelRequest)
 	if err != nil {
 		return nil, err
 	}
-	return s.withPassphrase(created), nil
+	return asShownTo(ctx, s.withPassphrase(created)), nil
 }
 
 func (s *service) UpdateChannel(ctx context.Context, r *pb.UpdateChannelRequest) (*pb.Channel, error) {
@@ -90,7 +90,7 @@ func (s *service) UpdateChannel(ctx context.Context, r *pb.UpdateChannelRequest)
 	if err == nil && (r.Suspended != nil || r.End || r.Delete || money.ConcernsPlaylist(c)) {
 		err = s.awaitControls(ctx, money.CellsOf(c), r.Name)
 	}
-	if err == nil && (r.Delete || r.Settings.GetPrivate()) {
+	if err == nil && money.ShutsViewersOut(r) {
 		err = s.awaitTakedown(ctx, money.CellsOf(c), s.machine.SyncVersion())
 	} else if err == nil && changesWhatIsAllowed(r) {
 		err = s.awaitLeases(ctx, money.CellsOf(c))
@@ -101,7 +101,7 @@ func (s *service) UpdateChannel(ctx context.Context, r *pb.UpdateChannelRequest)
 	if err == nil && r.AddRestream != nil {
 		c = withRestreamLast(c, r.AddRestream)
 	}
-	return c, err
+	return asShownTo(ctx, c), err
 }
 
 // changesWhatIsAllowed reports whether gateways would allow or refuse something wrongly, by copies that lack a change.
@@ -110,7 +110,7 @@ func changesWhatIsAllowed(r *pb.UpdateChannelRequest) bool {
 		return true
 	}
 	s := r.Settings
-	return s != nil && (s.Private != nil || s.CheckPercent != nil || s.LowLatency != nil || s.MaxPixels != nil || s.MaxFrameRate != nil || s.MaxKbps != nil)
+	return s != nil && (s.Private != nil || s.AllowedOrigins != nil || s.CheckPercent != nil || s.LowLatency != nil || s.MaxPixels != nil || s.MaxFrameRate != nil || s.MaxKbps != nil)
 }
 
 // awaitDeletion returns once no gateway serves a channel, if it is a deleted one. A caller whose deletion got no answer, and who then
@@ -131,5 +131,9 @@ func (s *service) ListChannels(ctx context.Context, r *pb.ListChannelsRequest) (
 	} else if err != nil {
 		return nil, err
 	}
+	for i, c := range reply.Channels {
+		reply.Channels[i] = asShownTo(ctx, c)
+	}
+	s.audience.addAudiences(reply)
 	return reply, s.addActivities(ctx, reply, r.Usage)
 }

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"time"
 
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
@@ -10,7 +11,11 @@ import (
 )
 
 func (s *service) Inspect(ctx context.Context, r *pb.InspectRequest) (*pb.InspectResponse, error) {
-	return current(ctx, s, func() (*pb.InspectResponse, error) { return s.machine.Inspect(r) })
+	reply, err := current(ctx, s, func() (*pb.InspectResponse, error) { return s.machine.Inspect(r) })
+	if err == nil && r.Audiences {
+		reply.Audiences = s.audience.totals.Channels(time.Now())
+	}
+	return reply, err
 }
 
 func (s *service) GetNode(context.Context, *pb.GetNodeRequest) (*pb.GetNodeResponse, error) {

@@ -96,6 +96,15 @@ var callers = map[string][]proof.Role{
 	api.LedgerServiceResumeProcedure:             admin,
 	api.LedgerServiceReleaseWithdrawalsProcedure: admin,
 
+	api.LedgerServiceListOperatorsProcedure:    admin,
+	api.LedgerServiceListPayoutsProcedure:      gateway,
+	api.LedgerServiceGetChannelLabelsProcedure: gateway,
+
+	api.AudienceServiceReportAudienceProcedure:  gateway,
+	api.AudienceServiceMergeBroadcastsProcedure: {proof.RoleGateway, proof.RoleLedger, proof.RoleCell},
+	api.AudienceServiceCopyBroadcastsProcedure:  {proof.RoleLedger},
+	api.AudienceServiceListBroadcastsProcedure:  owner,
+
 	api.PlaybackServiceCreateSigningKeyProcedure:    owner,
 	api.PlaybackServiceRevokeSigningKeyProcedure:    owner,
 	api.PlaybackServiceCreatePlaybackTokenProcedure: owner,
@@ -159,6 +168,7 @@ func (s *service) handler() http.Handler {
 	methods.Handle(api.NewLedgerServiceHandler(&memberService{service: s}, options))
 	methods.Handle(api.NewPlaybackServiceHandler(s, options))
 	methods.Handle(api.NewEnrolmentServiceHandler(s, options))
+	methods.Handle(api.NewAudienceServiceHandler(s.audience, options))
 	methods.Handle(api.NewRecorderServiceHandler(s, options))
 	methods.Handle(api.NewLibraryServiceHandler(s, options))
 	methods.Handle(api.NewCellServiceHandler(s, options))

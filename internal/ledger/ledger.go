@@ -84,6 +84,7 @@ func run(ctx context.Context, cfg Config) error {
 	if cfg.Wall != nil {
 		playlists.Wall = cfg.Wall
 	}
+	s.audience = newAudienceService(s)
 	store, err := disputes.OpenStore(disputesDir(cfg.Dir), network.Key, s.spares)
 	if err != nil {
 		return fmt.Errorf("ledger.dir: %w", err)
@@ -141,6 +142,10 @@ func run(ctx context.Context, cfg Config) error {
 	})
 	tasks.Go(func() error {
 		s.noteCallers(ctx)
+		return nil
+	})
+	tasks.Go(func() error {
+		s.audience.run(ctx)
 		return nil
 	})
 	go s.watchEvidence(ctx)

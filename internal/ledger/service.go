@@ -41,6 +41,7 @@ type service struct {
 	playlists *playlink.Server
 	cell      *cell.Server
 	roster    *roster.Roster
+	audience  *audienceService
 	evidence  evidenceFolder
 	// evidenceRecordsDue takes a channel, which is closed once the archive has been brought up to date.
 	evidenceRecordsDue chan chan struct{}

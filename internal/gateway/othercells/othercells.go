@@ -3,6 +3,7 @@
 package othercells
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,6 +44,7 @@ var passed = promauto.NewCounter(prometheus.CounterOpts{
 type Registry interface {
 	// FindElsewhere returns a channel's cell, if that is not this gateway's. It may first read the ledger.
 	FindElsewhere(ctx context.Context, channel string) (cell uint32, elsewhere bool)
+	FindImportedKey(ctx context.Context, hash proof.Hash) (channel string, known bool)
 	GatewaysOf(cell uint32) []*v1.Gateway
 }
 
@@ -62,7 +64,7 @@ func New(network proof.Key, id *identity.Identity, registry Registry, admit func
 }
 
 // channelOf returns the one that a request is about, if any, and whether the request is a sender's.
-func channelOf(r *http.Request) (channel string, isSender bool) {
+func (p *Proxy) channelOf(r *http.Request) (channel string, isSender bool) {
 	path := r.URL.Path
 	if rest, ok := strings.CutPrefix(path, viewers.TokenPrefix); ok {
 		_, path, _ = strings.Cut(rest, "/")
@@ -71,16 +73,24 @@ func channelOf(r *http.Request) (channel string, isSender bool) {
 	name, _, _ := strings.Cut(path, "/")
 	switch route {
 	case "live":
-		return ingest.ChannelOf(name), true
+		return p.channelOfKey(r.Context(), name), true
 	case "push":
-		return ingest.ChannelOf(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")), true
-	case "hls", "vod":
+		return p.channelOfKey(r.Context(), strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")), true
+	case "hls", "vod", "audience":
 		if channel, _, ok := recording.ParseID(name); ok {
 			return channel, false
 		}
 		return name, false
 	}
 	return "", false
+}
+
+func (p *Proxy) channelOfKey(ctx context.Context, key string) string {
+	if !ingest.MayHideChannel(key) {
+		return ingest.ChannelOf(key)
+	}
+	channel, _ := p.registry.FindImportedKey(ctx, ingest.ImportedKeyHash(key)) // Authorize refuses what nobody can tell.
+	return cmp.Or(channel, ingest.ChannelOf(key))
 }
 
 // Handler gives own every request that is not about a channel of another cell.
@@ -108,7 +118,7 @@ func (p *Proxy) WithPassed(next, own http.Handler) http.Handler {
 }
 
 func (p *Proxy) serve(own http.Handler, w http.ResponseWriter, r *http.Request, hops int) {
-	channel, isSender := channelOf(r)
+	channel, isSender := p.channelOf(r)
 	cell, elsewhere := p.registry.FindElsewhere(r.Context(), channel)
 	switch {
 	case !elsewhere:

@@ -171,3 +171,5 @@ func TestOnlyAGatewayMayNameAClientsAddress(t *testing.T) {
 	_, address := ask(identity.Issue(s.root.Signer, proof.RoleGateway, "c").ClientTLS(s.root.Key(), proof.RoleGateway, "h2"))
 	require.Equal(t, "192.0.2.1:1", address)
 }
+
+func (view) FindImportedKey(context.Context, proof.Hash) (string, bool) { return "", true }

@@ -42,6 +42,8 @@ type Client struct {
 	// Cell finds the cell's leader. Reports is for that leader's calls of the money group.
 	Cell    tombolav1connect.CellServiceClient
 	Reports tombolav1connect.ReportServiceClient
+	// History finds the money group's leader.
+	History tombolav1connect.AudienceServiceClient
 	// Standby and StandbyFunds are the same two for standby money.
 	Standby      tombolav1connect.CellStandbyServiceClient
 	StandbyFunds tombolav1connect.StandbyFundsServiceClient
@@ -96,6 +98,7 @@ func New(network *identity.Network, id *identity.Identity) *Client {
 	c.LedgerServiceClient = tombolav1connect.NewLedgerServiceClient(leader, "https://ledger", settings...)
 	c.PlaybackServiceClient = tombolav1connect.NewPlaybackServiceClient(leader, "https://ledger", settings...)
 	c.Enrolment = tombolav1connect.NewEnrolmentServiceClient(leader, "https://ledger", settings...)
+	c.History = tombolav1connect.NewAudienceServiceClient(leader, "https://ledger", settings...)
 	c.Reports = tombolav1connect.NewReportServiceClient(leader, "https://ledger", options()...)
 	cellLeader := newRouter(calls, shuffled)
 	c.Cell = tombolav1connect.NewCellServiceClient(cellLeader, "https://ledger", options()...)

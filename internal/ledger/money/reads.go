@@ -77,6 +77,7 @@ func (m *Machine) Operator(caller *moneyv1.Caller, name string) (*pb.GetOperator
 		reply := &pb.GetOperatorResponse{
 			Operator: o.Operator, Workers: o.appendWorkers(nil), Engines: m.membership.liveEngines(), Rules: m.rules, Rates: m.funds.rates(),
 			Round: m.round, RoundUnixMs: m.roundUnixMs, Days: o.days, Unlocking: m.funds.unlocking(o), WithdrawalsHeld: m.lineage.WithdrawalsHeld,
+			Payouts: m.funds.payoutsTo(name),
 		}
 		for _, c := range m.funds.convictions {
 			if c.Operator == name {
@@ -165,6 +166,7 @@ func (m *Machine) Sync(r *pb.SyncRequest) (*pb.SyncResponse, error) {
 		if reply.ChannelsLeftOut = missed || r.MaxChannels > 0 && len(channels) > int(r.MaxChannels); reply.ChannelsLeftOut {
 			channels = nil
 		}
+		channels = append(channels, m.catalog.withImportedKeys(r.ImportedKeyHashes)...)
 		for _, name := range r.Channels {
 			if c := m.catalog.channels[name]; c != nil {
 				channels = append(channels, c)

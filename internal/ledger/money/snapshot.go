@@ -77,6 +77,7 @@ func (m *Machine) freeze() func(io.Writer) error {
 	}
 	live.MirroredVersion = m.mirrored
 	live.EnrolmentTokens = m.membership.enrolmentTokens
+	live.Payouts = m.funds.payouts
 	live.OldestTakedownBatch = m.catalog.takedowns.Oldest
 	takedownBatches, slatePictures := slices.Clone(m.catalog.takedowns.Batches), m.catalog.allSlatePictures()
 	books, winners := m.funds.dueBooks()
@@ -208,6 +209,7 @@ func (m *Machine) Restore(snapshot []byte) error {
 		}
 	}
 	s.membership.enrolmentTokens = snap.EnrolmentTokens
+	s.funds.payouts = snap.Payouts
 	s.funds.findDebtors()
 	s.funds.restoreFund(snap.Fund, snap.Arrears)
 	s.funds.countActive()

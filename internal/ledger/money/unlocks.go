@@ -93,9 +93,10 @@ func (s *funds) unlock(u *moneyv1.Unlock) {
 		}
 		return
 	}
+	// One from before version 6 has lost its id. Its holder's total is the same on every node, and differs for each withdrawal.
+	id := cmp.Or(u.RequestId, fmt.Sprint("withdrawn-up-to-", withdrawn))
+	s.notePayout(id, u)
 	if s.hooks.Unlocked != nil && s.since(version6) {
-		// One from before version 6 has lost its id. Its holder's total is the same on every node, and differs for each withdrawal.
-		id := cmp.Or(u.RequestId, fmt.Sprint("withdrawn-up-to-", withdrawn))
 		s.hooks.Unlocked(&moneyv1.Unlock{RequestId: id, Amount: u.Amount, Holder: u.Holder})
 	}
 	s.countChange(inLogs4And5)

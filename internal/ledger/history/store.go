@@ -1,0 +1,194 @@
+package history
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"runtime/debug"
+	"sync"
+	"time"
+
+	"go.etcd.io/bbolt"
+	bolterrors "go.etcd.io/bbolt/errors"
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+)
+
+var (
+	recordsBucket = []byte("broadcasts")
+	errDamaged    = errors.New("the file is damaged")
+)
+
+// A Store is one node's history. It is safe for concurrent use.
+//
+// News waits in memory for the next Flush, so that no caller waits for the disk, and the log's disk gets few writes.
+// The file is made by the first, and one that is damaged is replaced, since other nodes have what it had.
+type Store struct {
+	path string
+
+	mu      sync.Mutex
+	waiting backlog
+	// whole is false until the store has what its peers had when it was opened or replaced.
+	whole bool
+
+	// file is held for each transaction.
+	file sync.Mutex
+	db   *bbolt.DB
+}
+
+// NewStore returns one that must be closed.
+func NewStore(path string) *Store { return &Store{path: path, waiting: backlog{}} }
+
+// Merge takes news. Records with no date get this one.
+func (s *Store) Merge(records []*pb.BroadcastRecord, now time.Time) {
+	for _, r := range records {
+		if r.ChangedUnixMs == 0 {
+			r.ChangedUnixMs = now.UnixMilli()
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.waiting.add(records...)
+}
+
+// Flush writes the news. They wait for the next if it fails.
+func (s *Store) Flush() error { return s.flush(anyRecord) }
+
+func (s *Store) flush(wanted func(*pb.BroadcastRecord) bool) error {
+	s.file.Lock() // A read must find each record either waiting or written.
+	defer s.file.Unlock()
+	s.mu.Lock()
+	news := s.waiting.take(wanted)
+	s.mu.Unlock()
+	if len(news) == 0 {
+		return nil
+	}
+	err := s.transact(true, func(bucket *bbolt.Bucket) (changed bool, _ error) {
+		for _, r := range news {
+			key := keyOf(r.Channel, r.Number)
+			stored := decode(bucket.Get(key))
+			if merged := merge(stored, r); addsTo(merged, stored) {
+				value, err := proto.Marshal(merged)
+				if err = errors.Join(err, bucket.Put(key, value)); err != nil {
+					return false, err
+				}
+				changed = true
+			}
+		}
+		return changed, nil
+	})
+	if err != nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.waiting.add(news...)
+	}
+	return err
+}
+
+// scan runs a read of the file, if there is one.
+func (s *Store) scan(read func(*bbolt.Cursor)) error {
+	s.file.Lock()
+	defer s.file.Unlock()
+	return s.transact(false, func(bucket *bbolt.Bucket) (bool, error) { read(bucket.Cursor()); return false, nil })
+}
+
+// transact commits only a change, since each commit syncs the disk. Its caller holds the file.
+func (s *Store) transact(writes bool, do func(*bbolt.Bucket) (changed bool, _ error)) (err error) {
+	// The library panics at a damaged page, and its map of the file faults at a bad sector. Neither may stop the ledger.
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("%w: %v", errDamaged, cause)
+		}
+		if errors.Is(err, errDamaged) || errors.Is(err, bolterrors.ErrInvalid) || errors.Is(err, bolterrors.ErrChecksum) || errors.Is(err, bolterrors.ErrVersionMismatch) {
+			s.discard(err)
+		}
+	}()
+	if s.db == nil {
+		if _, err := os.Stat(s.path); !writes && errors.Is(err, os.ErrNotExist) {
+			return nil
+		}
+		if s.db, err = bbolt.Open(s.path, 0o600, &bbolt.Options{Timeout: time.Second}); err != nil {
+			return err
+		}
+	}
+	tx, err := s.db.Begin(writes)
+	if err != nil {
+		return err
+	}
+	defer tx.Rollback() //nolint:errcheck // It fails only after a commit.
+	bucket := tx.Bucket(recordsBucket)
+	if bucket == nil && !writes {
+		return nil
+	} else if bucket == nil {
+		if bucket, err = tx.CreateBucket(recordsBucket); err != nil {
+			return err
+		}
+	}
+	if changed, err := do(bucket); err != nil || !changed {
+		return err
+	}
+	return tx.Commit()
+}
+
+func (s *Store) discard(cause error) {
+	slog.Error("the history of broadcasts is damaged here, and will be copied from the other nodes", "file", s.path, "error", cause)
+	if s.db != nil {
+		go s.db.Close() //nolint:errcheck // A panic may have left it locked.
+	}
+	s.db = nil
+	_ = os.Rename(s.path, s.path+".damaged") // If that fails, so will the next open.
+	s.setWhole(false)
+}
+
+// Close writes the news first.
+func (s *Store) Close() error {
+	err := s.Flush()
+	s.file.Lock()
+	defer s.file.Unlock()
+	if s.db == nil {
+		return err
+	}
+	return errors.Join(err, s.db.Close())
+}
+
+// keyOf puts a channel's records together, in order. No name has a zero byte.
+func keyOf(channel string, number uint64) []byte {
+	return binary.BigEndian.AppendUint64(prefixOf(channel), number)
+}
+
+func prefixOf(channel string) []byte { return append([]byte(channel), 0) }
+
+// decode returns nil for no value. It panics at one that is damaged, as the library does.
+func decode(value []byte) *pb.BroadcastRecord {
+	if value == nil {
+		return nil
+	}
+	r := new(pb.BroadcastRecord)
+	if err := proto.Unmarshal(value, r); err != nil {
+		panic(err)
+	}
+	return r
+}
+
+// Page returns the records that follow one, in the order of the file. It is empty at the end.
+func (s *Store) Page(afterChannel string, afterNumber uint64) (records []*pb.BroadcastRecord, _ error) {
+	after, fits := keyOf(afterChannel, afterNumber), onePage()
+	err := s.scan(func(c *bbolt.Cursor) {
+		for key, value := c.Seek(after); key != nil; key, value = c.Next() {
+			if bytes.Equal(key, after) {
+				continue
+			}
+			r := decode(value)
+			if !fits(r) {
+				return
+			}
+			records = append(records, r)
+		}
+	})
+	return records, err
+}
