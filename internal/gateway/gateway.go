@@ -19,6 +19,7 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/ration"
 	"github.com/tombola-live/tombola/internal/gateway/readers"
 	"github.com/tombola-live/tombola/internal/gateway/registry"
+	"github.com/tombola-live/tombola/internal/gateway/restreamer"
 	"github.com/tombola-live/tombola/internal/gateway/segmentstore"
 	"github.com/tombola-live/tombola/internal/gateway/status"
 	"github.com/tombola-live/tombola/internal/gateway/viewcount"
@@ -53,6 +54,7 @@ type gateway struct {
 	intake, encoders *ingest.Server
 	gateways         *gatelink.Client
 	uploads          *upload.Server
+	restreams        *restreamer.Restreamer
 	// booksClosed says that the ledger has had its last tickets, voids and debts.
 	booksClosed bool
 }
@@ -99,6 +101,9 @@ func open(ctx context.Context, config Config) (*gateway, error) {
 	})
 	g.playlistRelays = playlink.NewRelays(g.Playlists, g.near)
 	g.Admission = admission.New(g.Store.Keeps())
+	if err := g.openRestreams(); err != nil {
+		return nil, err
+	}
 	g.disputes, err = openDisputeTracker(config, network.Key, g.ledger, g.memory)
 	return g, err
 }

@@ -74,7 +74,7 @@ func Run(ctx context.Context, config Config) error {
 		core.Go(func() error { hugepages.Run(life); return nil })
 	}
 	for _, loop := range []func(context.Context){
-		g.Fleet.Run, g.OwnLink.Run, g.gateways.Run, g.keepSources(),
+		g.Fleet.Run, g.OwnLink.Run, g.gateways.Run, g.keepSources(), g.restreams.Run,
 		func(ctx context.Context) { g.RenewCertificate(ctx, g.ledger, g.Playlists.Date) },
 		func(ctx context.Context) { g.MakeSlates(ctx, g.ledger) },
 		func(ctx context.Context) { g.Events.Run(ctx, g.Playlists) },

@@ -136,6 +136,7 @@ func (s *Server) handler() http.Handler {
 	s.routeFund()
 	s.routeChannels()
 	s.routeCues()
+	s.routeRestreams()
 	s.routeRecordings()
 	s.routePlayback()
 	s.routeReports()
