@@ -18,7 +18,7 @@ func TestAnEncoderThatIsRefusedLeavesTheOneOnAir(t *testing.T) {
 	good := contents(t, samples.Encode(t, "good.flv", source+"160x90 -t 9"+encode+"aac"))
 	refused := map[string][]byte{
 		"the channel's cap": contents(t, samples.Encode(t, "large.flv", source+"320x180 -t 3"+encode+"aac")),
-		"MP3":               contents(t, samples.Encode(t, "mp3.flv", source+"160x90 -t 3"+encode+"libmp3lame")),
+		"Nellymoser":        contents(t, samples.Encode(t, "other.flv", source+"160x90 -t 3"+encode+"nellymoser")),
 	}
 	n := startNetwork(t, cluster.Spec{Ledgers: 1})
 	c := n.createChannel("show", "--max-pixels", "160x90")

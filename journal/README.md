@@ -77,6 +77,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 ### Ingest
 
 - [The broadcast in parts, and one sender that retries](decisions/ingest/broadcast-in-parts.md)
+- [Sound that is not AAC is converted once, where the encoder is held](decisions/ingest/converting-sound.md)
 - [When a broadcast begins](decisions/ingest/first-frame.md) *(replaced in part)*
 - [Imported stream keys](decisions/ingest/imported-keys.md)
 - [A process that holds the encoders](decisions/ingest/ingest-process.md)
@@ -288,6 +289,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Nodes enrol with tokens, and leave without losing their names](decisions/staff/enrolment-and-leaving.md)
 - [An HTTP API beside the ledger](decisions/staff/http-api.md)
 - [Lost and leaked keys](decisions/staff/lost-and-leaked-keys.md)
+- [Moderators sign in to the console with API tokens, and review with a claim that only the ledger can make](decisions/staff/moderation.md)
 - [The record of slow segments](decisions/staff/slow-segments.md)
 - [Whom the console blames](decisions/staff/status-blame.md) *(replaced in part)*
 - [A stolen owner's key](decisions/staff/stolen-owner-keys.md)

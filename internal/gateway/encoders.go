@@ -8,6 +8,7 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/health"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ingest/gatelink"
+	"github.com/tombola-live/tombola/internal/worker/engine"
 )
 
 // holdEncoders makes the gateway an ingest process for its own RTMP and SRT ports.
@@ -16,7 +17,7 @@ func (g *gateway) holdEncoders() {
 	g.encoders = ingest.NewServerWithin(g.gateways, g.memory)
 	g.encoders.Troubles, g.encoders.Slept = g.intake.Troubles, g.intake.Slept
 	g.encoders.Successors, g.encoders.ReportEncoders = g.Peers, g.gateways.ReportEncoders
-	g.encoders.Keeper = g.gateways
+	g.encoders.Keeper, g.encoders.Sound = g.gateways, new(engine.SoundConverter)
 }
 
 // routeEncoders has the channels of those ports use this gateway while it can serve them, and otherwise any other.

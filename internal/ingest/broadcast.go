@@ -232,7 +232,7 @@ func (b *Broadcast) flush(cause error) (unflushed error) {
 	case errors.Is(cause, ErrUnauthorized): // It would be refused too.
 	case !onAir && (errors.Is(cause, ErrMalformed) || OutOfMemory(cause)): // It must not take the channel over with the little that came before.
 	default:
-		b.Feed(func() error { unflushed = Malformed(b.cutter.segmenter.End()); return unflushed })
+		b.Feed(func() error { unflushed = Malformed(b.cutter.end()); return unflushed })
 	}
 	return unflushed
 }

@@ -20,6 +20,8 @@ type cutter struct {
 	clock captureClock
 	uncut uncutVideo
 	out   cutterOutput
+
+	conversion conversion
 }
 
 // A cutterOutput takes what a cutter makes.
@@ -91,11 +93,34 @@ func (c *cutter) feed(read func() error) {
 }
 
 func (c *cutter) add(codec mpegts.Codec, frame mpegts.Frame) error {
-	if err := c.segmenter.Add(codec, frame); err != nil {
+	if err := c.route(codec, frame); err != nil {
 		return err
 	}
 	c.uncut.grow(time.Now(), millis(c.segmenter.RemainderMs()))
 	return nil
+}
+
+func (c *cutter) route(codec mpegts.Codec, frame mpegts.Frame) (err error) {
+	switch {
+	case codec == mpegts.AAC:
+		err = c.conversion.finish()
+	case codec.IsAudio():
+		return c.convert(codec, frame)
+	default:
+		err = c.conversion.collect()
+	}
+	if err != nil {
+		return err
+	}
+	return c.segmenter.Add(codec, frame)
+}
+
+// end cuts all that is left of a stream that is over.
+func (c *cutter) end() error {
+	if err := c.conversion.finish(); err != nil {
+		return err
+	}
+	return c.segmenter.End()
 }
 
 // date dates a segment at its first chunk.
@@ -132,6 +157,7 @@ func flawOf(s *segmenter.Segmenter) error {
 
 // dropFrames gives up those that are in no segment.
 func (c *cutter) dropFrames() {
+	c.conversion.abandon()
 	c.segmenter.Abandon()
 	c.segmenter = c.newSegmenter()
 }

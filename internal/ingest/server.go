@@ -9,6 +9,7 @@ import (
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/gateway/budget"
+	"github.com/tombola-live/tombola/internal/ingest/sound"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 )
 
@@ -31,6 +32,8 @@ type Server struct {
 	ReportEncoders func(context.Context, *pb.EncoderReports) (*pb.AirStatuses, error)
 	// Keeper, if set likewise, takes the sources of recorded channels' segments that are not listed.
 	Keeper Keeper
+	// Sound, if set likewise, converts Opus, MPEG audio and AC-3 to AAC. Without it they are refused.
+	Sound sound.Launcher
 	// Publisher says that the server is `tombola publish`. There are thousands, so one reports an encoder that is on air less often.
 	Publisher bool
 	// HandedOver, if set likewise, is closed once a new process has the ports.

@@ -38,7 +38,7 @@ func AwaitFrame(ctx context.Context, pieces <-chan []byte, held *budget.Hold) (h
 	ctx, cancel := context.WithTimeoutCause(ctx, IdleTimeout, ErrNoMedia)
 	defer cancel()
 	found := false
-	reader := mpegts.Reader{OnFrame: func(mpegts.Codec, mpegts.Frame) error { found = true; return nil }}
+	reader := mpegts.Reader{OnFrame: func(mpegts.Codec, mpegts.Frame) error { found = true; return nil }, Converts: true}
 	for more := true; more && len(head) < maxHeadBytes; {
 		var piece []byte
 		select {
@@ -77,7 +77,7 @@ func AwaitFrame(ctx context.Context, pieces <-chan []byte, held *budget.Hold) (h
 // ReadTS feeds the broadcast head, and then pieces, until it stops or pieces is closed, for the cause that is then in end.
 func (b *Broadcast) ReadTS(head []byte, pieces <-chan []byte, end *error) error {
 	reader := Demuxer{Held: b.server.Memory.Hold(b.channel)}
-	reader.OnSkip, reader.OnCue = b.server.Skipped(b.channel), b.AddCue
+	reader.OnSkip, reader.OnCue, reader.Converts = b.server.Skipped(b.channel), b.AddCue, true
 	reader.OnFrame = func(codec mpegts.Codec, frame mpegts.Frame) error {
 		b.Expect(reader.Lists())
 		return b.Add(codec, frame)

@@ -25,6 +25,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/internal/process/handover"
 	"github.com/tombola-live/tombola/internal/process/pace"
+	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -98,7 +99,7 @@ func open(config Config) (*node, error) {
 	n.server.Memory.Role, n.server.Memory.Reclaim = "ingest", n.server.ShedOldest
 	n.server.Slept, n.reach.awake = n.cores.Slept, n.cores.Awake
 	n.server.ReportEncoders, n.server.HandedOver = n.gateways.ReportEncoders, sockets.HandedOver()
-	n.server.Keeper = n.gateways
+	n.server.Keeper, n.server.Sound = n.gateways, new(engine.SoundConverter)
 	return n, nil
 }
 

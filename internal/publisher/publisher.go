@@ -16,6 +16,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ingest/pushclient"
 	"github.com/tombola-live/tombola/internal/ingest/rtmp"
 	"github.com/tombola-live/tombola/internal/protocol/push"
+	"github.com/tombola-live/tombola/internal/worker/engine"
 )
 
 // Config describes a publisher for one channel.
@@ -73,7 +74,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	gateways := remote{sender, cfg.StreamKey}
 	server := ingest.NewServer(gateways)
-	server.Keeper = gateways
+	server.Keeper, server.Sound = gateways, &engine.SoundConverter{MayBeUnconfined: true}
 	defer server.AwaitKeptSources()
 	server.ReportEncoders, server.Publisher = sender.ReportClient().Report, true
 	if cfg.Ready == nil {

@@ -120,9 +120,11 @@ const canDecode, multitrackAndModifiers = 1.0, 6.0
 var abilities = amf0.Object{
 	{Key: "capabilities", Value: 31.0},
 	{Key: "capsEx", Value: multitrackAndModifiers + canReconnect},
-	{Key: "fourCcList", Value: amf0.StrictArray{"avc1", "hvc1", "mp4a"}},
+	{Key: "fourCcList", Value: amf0.StrictArray{"avc1", "hvc1", "mp4a", "Opus", "ac-3", ".mp3"}},
 	{Key: "videoFourCcInfoMap", Value: amf0.Object{{Key: "avc1", Value: canDecode}, {Key: "hvc1", Value: canDecode}}},
-	{Key: "audioFourCcInfoMap", Value: amf0.Object{{Key: "mp4a", Value: canDecode}}},
+	{Key: "audioFourCcInfoMap", Value: amf0.Object{
+		{Key: "mp4a", Value: canDecode}, {Key: "Opus", Value: canDecode}, {Key: "ac-3", Value: canDecode}, {Key: ".mp3", Value: canDecode},
+	}},
 }
 
 func (c *Conn) greet(id int) error {

@@ -173,7 +173,8 @@ func TestTimestampsGoOnPastAnyWrap(t *testing.T) {
 
 func TestWhatCannotBeReadIsNamed(t *testing.T) {
 	for want, m := range map[string]message{
-		"AV1": {video, 0, "\x91av01x"}, "VP9": {video, 0, "\x91vp09x"}, "Opus": {audio, 0, "\x91Opusx"}, "MP3": {audio, 0, "\x2fxx"},
+		"AV1": {video, 0, "\x91av01x"}, "VP9": {video, 0, "\x91vp09x"}, "FLAC": {audio, 0, "\x91fLaCx"}, "Speex": {audio, 0, "\xbfxx"},
+		"surround sound in Opus":   {audio, 0, "\x90OpusOpusHead\x01\x06"},
 		"record is cut short":      {video, 0, "\x17\x00\x00\x00\x00" + avcC[:9]},
 		"aggregate message is cut": {aggregate, 0, aggregated.body[:15]},
 		"frames of 960 samples":    {audio, 0, "\xaf\x00\x11\x94"},

@@ -116,7 +116,10 @@ func (r *tagReader) read(msg *rawmessage.Message) (mpegts.Codec, mpegts.Frame, e
 	}
 	// A track that we cannot read is refused at its first frame, unless another of its kind has been configured that we can.
 	if !t.readable() {
-		if t.enhanced && t.packet == packetConfig || *lowest != noTrack && *lowest != t.track {
+		hasOther := *lowest != noTrack && *lowest != t.track
+		if lowest == &r.audioTrack && convertedCodecs[t.codec] != 0 && !hasOther {
+			return r.converted(t, msg)
+		} else if t.enhanced && t.packet == packetConfig || hasOther {
 			return 0, mpegts.Frame{}, nil
 		}
 		return 0, mpegts.Frame{}, unsupported(t.codec)

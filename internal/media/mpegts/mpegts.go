@@ -39,7 +39,7 @@ const (
 	HEVC       = Codec(h26x.HEVC)
 )
 
-var codecNames = map[Codec]string{AAC: "AAC", H264: "H.264", HEVC: "HEVC"}
+var codecNames = map[Codec]string{AAC: "AAC", H264: "H.264", HEVC: "HEVC", Opus: "Opus"}
 
 func (c Codec) String() string { return cmp.Or(codecNames[c], foreignTypes[c].name, "none") }
 

@@ -102,7 +102,7 @@ func (r *Reader) weigh(p packet) error {
 		if c.maps[pid] == nil {
 			c.maps[pid] = new(sections)
 		}
-		_ = c.maps[pid].add(p, func(section []byte) error { c.note(pid, section); return nil })
+		_ = c.maps[pid].add(p, func(section []byte) error { c.note(pid, section, r.Converts); return nil })
 	}
 	if len(r.programs) > 0 && c.rank(r.programs[0]) == bestRank || c.rounds > choiceRounds || len(c.early) >= maxEarlyBytes {
 		return r.choose()
@@ -110,11 +110,11 @@ func (r *Reader) weigh(p packet) error {
 	return nil
 }
 
-func (c *choice) note(pid uint16, section []byte) {
+func (c *choice) note(pid uint16, section []byte, converts bool) {
 	if section[0] != tablePMT || len(c.tracks) > maxPrograms {
 		return
 	}
-	if s, err := tracksOf(pid, section); err != nil {
+	if s, err := tracksOf(pid, section, converts); err != nil {
 		c.refusal = cmp.Or(c.refusal, err)
 	} else if s != nil {
 		c.tracks[binary.BigEndian.Uint16(section[3:])] = s
@@ -153,8 +153,8 @@ func (r *Reader) choose() error {
 }
 
 // tracksOf returns nil for an empty PMT, which marks a splice. A whole one follows (2.4.3.5).
-func tracksOf(pid uint16, section []byte) (*scanner, error) {
-	body, s := section[8:len(section)-4], &scanner{pmtPID: pid}
+func tracksOf(pid uint16, section []byte, converts bool) (*scanner, error) {
+	body, s := section[8:len(section)-4], &scanner{pmtPID: pid, converts: converts}
 	if len(body) == 4 {
 		return nil, nil //nolint:nilnil // See above.
 	}
@@ -171,7 +171,7 @@ func (r *Reader) readPMT(section []byte) error {
 	if section[0] != tablePMT || binary.BigEndian.Uint16(section[3:]) != r.program.number {
 		return nil
 	}
-	s, err := tracksOf(r.program.pmtPID, section)
+	s, err := tracksOf(r.program.pmtPID, section, r.Converts)
 	if s == nil {
 		return err
 	}
@@ -180,6 +180,7 @@ func (r *Reader) readPMT(section []byte) error {
 
 func (r *Reader) takeTracks(s *scanner) error {
 	spare, listed := &r.spare, s.otherAudio
+	r.converted = s.converted
 	if s.Audio.Codec != 0 {
 		listed = slices.Insert(listed, 0, s.Audio.pid)
 	}
@@ -190,7 +191,7 @@ func (r *Reader) takeTracks(s *scanner) error {
 		spare.tracks, spare.listed, spare.packets = listed, listed, nil
 	}
 	if slices.Contains(spare.tracks, spare.heard) {
-		s.Audio = Track{Codec: AAC, pid: spare.heard}
+		s.Audio = Track{Codec: r.audioCodec(spare.heard), pid: spare.heard}
 	} else {
 		spare.heard = 0
 	}

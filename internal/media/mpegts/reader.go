@@ -28,6 +28,8 @@ type Reader struct {
 	OnCue func(Codec, Frame)
 	// Prefer is what was followed in the stream's last file, or 0. It is followed again if it is listed.
 	Prefer Selection
+	// Converts says that OnFrame also takes Opus, MPEG audio and AC-3, from a program that has no AAC.
+	Converts bool
 
 	rest     []byte // the start of a packet
 	noise    int
@@ -40,6 +42,7 @@ type Reader struct {
 	choice       choice
 	video, audio assembly
 	spare        spare
+	converted    Track
 	cues         map[uint16]*cueStream
 	// listed has the program's streams, and data those of no known codec.
 	listed, data []uint16
@@ -270,7 +273,7 @@ func (r *Reader) assemble(a *assembly, p packet) error {
 	}
 	if lost || p.starts() && len(a.header) > 0 {
 		// The part before the loss is kept: a decoder conceals the rest, and the frame still counts.
-		a.frame.Damaged = a.frame.Damaged || a.filling && !a.padded && a.codec != AAC
+		a.frame.Damaged = a.frame.Damaged || a.filling && !a.padded && !a.codec.IsAudio()
 		a.filling, a.header = false, nil
 	}
 	a.padded = p.padded()
@@ -288,7 +291,7 @@ func (r *Reader) assemble(a *assembly, p packet) error {
 		return fmt.Errorf("a frame of %s has more than %d MiB", a.codec, MaxFrameBytes>>20)
 	}
 	// A video frame may go on in a PES packet without a timestamp, so only the next one shows its end.
-	if a.missing -= len(payload); a.missing == 0 && a.codec == AAC {
+	if a.missing -= len(payload); a.missing == 0 && a.codec.IsAudio() {
 		err := r.deliver(a)
 		a.filling, a.frame.Untimed = true, true
 		return err
@@ -328,7 +331,7 @@ func (r *Reader) deliver(a *assembly) error {
 	if a.frame.Data, a.frame.Damaged, a.filling = frame.Data[:0], false, false; len(frame.Data) == 0 {
 		return nil
 	}
-	if a.codec == AAC {
+	if a.codec.IsAudio() {
 		if !r.alone {
 			r.alone, r.aloneSince = true, frame.PTS
 		}
@@ -338,6 +341,9 @@ func (r *Reader) deliver(a *assembly) error {
 				return err
 			}
 		}
+	}
+	if a.codec == Opus {
+		return r.deliverOpus(frame)
 	}
 	return r.OnFrame(a.codec, frame)
 }

@@ -115,6 +115,10 @@ func (t *Track) grew(since trackEnd) bool {
 }
 
 type scanner struct {
+	// If converts is set and the program has no AAC, converted is its first audio that can be.
+	converts  bool
+	converted Track
+
 	Info
 	pmtPID uint16
 	mapped bool

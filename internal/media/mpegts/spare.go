@@ -59,7 +59,7 @@ func (r *Reader) takeSpare() error {
 
 // takeAudio follows another track, from these packets of it.
 func (r *Reader) takeAudio(pid uint16, packets []byte) error {
-	if err := r.assign(&r.audio, &Track{Codec: AAC, pid: pid}); err != nil {
+	if err := r.assign(&r.audio, &Track{Codec: r.audioCodec(pid), pid: pid}); err != nil {
 		return err
 	}
 	r.spare.heard = pid

@@ -53,6 +53,7 @@ func (s *scanner) readStreams(body []byte) error {
 	descriptors := body[4 : 4+low12(body[2:])]
 	s.mapped, s.Descriptors = true, string(descriptors)
 	var foreigners []foreignCodec
+	var convertible Track
 	for body = body[4+len(descriptors):]; len(body) >= 5; body = body[min(len(body), 5+low12(body[3:])):] {
 		codec, pid, track := Codec(body[0]), low13(body[1:]), &s.Video
 		s.listed, s.listedAs = append(s.listed, pid), append(s.listedAs, codec)
@@ -61,14 +62,18 @@ func (s *scanner) readStreams(body []byte) error {
 		case AAC:
 			track = &s.Audio
 		default:
-			if other, known := foreign(codec, body[5:min(len(body), 5+low12(body[3:]))]); known {
+			own := body[5:min(len(body), 5+low12(body[3:]))]
+			if other, known := foreign(codec, own); known {
 				foreigners = append(foreigners, other)
+				if s.converts && convertible.Codec == 0 {
+					convertible = Track{Codec: convertedAs(other, own), pid: pid}
+				}
 			} else {
 				s.data = append(s.data, pid)
 			}
 			continue
 		}
-		if pid == patPID || pid == nullPID || pid == s.pmtPID || pid == s.Video.pid || pid == s.Audio.pid {
+		if s.isTaken(pid) {
 			return fmt.Errorf("the program map gives %s the id %d, which is taken", codec, pid)
 		}
 		if track.Codec == 0 {
@@ -77,12 +82,19 @@ func (s *scanner) readStreams(body []byte) error {
 			s.otherAudio = append(s.otherAudio, pid)
 		}
 	}
+	if s.Audio.Codec == 0 && convertible.Codec != 0 && !s.isTaken(convertible.pid) {
+		s.Audio, s.converted = convertible, convertible
+	}
 	for _, other := range foreigners {
 		if other.video && s.Video.Codec == 0 || !other.video && s.Audio.Codec == 0 {
 			return other.refusal()
 		}
 	}
 	return nil
+}
+
+func (s *scanner) isTaken(pid uint16) bool {
+	return pid == patPID || pid == nullPID || pid == s.pmtPID || pid == s.Video.pid || pid == s.Audio.pid
 }
 
 // tables starts a stream: its PAT, then its PMT.

@@ -3,13 +3,10 @@ package engine
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
-	"os/exec"
 	"slices"
 	"strings"
-	"sync"
 
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 )
@@ -23,38 +20,9 @@ const (
 	maxThumbnailBytes = 4 << 20
 )
 
-// ErrNoFFmpeg fails every thumbnail on a machine that lacks it.
-var ErrNoFFmpeg = errors.New("thumbnails need ffmpeg 5.1 or later on the PATH")
-
 // A Thumbnailer makes JPEGs with this machine's ffmpeg, in a sandbox. It looks for ffmpeg at its first use, and again after an upgrade.
 // Its zero value is ready, and any goroutine may call it.
-type Thumbnailer struct {
-	mu    sync.Mutex
-	found *installation
-}
-
-func (t *Thumbnailer) installation() (*installation, error) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.found != nil && !t.found.replaced() {
-		return t.found, nil
-	}
-	if _, err := exec.LookPath("ffmpeg"); err != nil {
-		return nil, ErrNoFFmpeg
-	}
-	if err := CheckSandbox(FFmpeg); err != nil {
-		return nil, err
-	}
-	in, err := findInstallation()
-	if err != nil {
-		return nil, err
-	}
-	if err := in.useSandbox(); err != nil {
-		return nil, err
-	}
-	t.found, in.cannotLoad = in, func() { in.strayed.Store(true) }
-	return in, nil
-}
+type Thumbnailer struct{ finder finder }
 
 // JPEG returns a segment's first frame, upright and at most twice as high as width. It fails with ErrBadSource if that is no keyframe.
 // Each picture has a fresh process, so no channel's video can show in another's thumbnail.
@@ -63,9 +31,9 @@ func (t *Thumbnailer) JPEG(ctx context.Context, segment []byte, width int) ([]by
 	if err != nil || !info.Picture.Refresh {
 		return nil, fmt.Errorf("%w: it does not begin with a keyframe", ErrBadSource)
 	}
-	in, err := t.installation()
+	in, err := t.finder.installation(false)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("no thumbnail can be made: %w", err)
 	}
 	r := recipe{codec: info.Video.Codec, picture: info.Picture, coding: info.Coding}
 	input := slices.Concat([]byte(inputMagic), r.inputHeader(), slices.Concat(inputFrame(&info.Video, info.Video.Frame(0))...))
