@@ -114,7 +114,13 @@ ingest:
   rtmp: 127.0.0.1:1935
   srt: 127.0.0.1:8890
   rtmps: ""
-  # The certificate chain and private key of rtmps, in PEM. A renewal needs no restart.
+  # For browsers and other WebRTC senders, on both TCP and UDP, such as 0.0.0.0:8889. With tls_cert it takes HTTPS. It needs `upgrade finalize`.
+  whip: ""
+  # The scheme and host at which they reach it, if a proxy or a NAT is in front. "" means host, with the port of whip.
+  whip_url: ""
+  # The IP addresses, each with a port if that differs, at which their UDP reaches this very process. [] means those of host.
+  whip_media: []
+  # The certificate chain and private key of rtmps and whip, in PEM. A renewal needs no restart.
   tls_cert: ""
   tls_key: ""
   # The name at which encoders reach those ports. Channels' URLs have it. "" means the host that they listen on.

@@ -36,11 +36,13 @@ type Ready struct {
 	Watch      string `json:"watch_url,omitempty"`
 	Playlist   string `json:"playlist_url,omitempty"`
 	LowLatency string `json:"low_latency_url,omitempty"`
-	// The next four lead to the channel that StudioWatch shows.
+	// These lead to the channel that StudioWatch shows.
 	RTMP        string `json:"rtmp_url"`
 	SRT         string `json:"srt_url"`
 	BackupRTMP  string `json:"backup_rtmp_url"`
 	BackupSRT   string `json:"backup_srt_url"`
+	WHIP        string `json:"whip_url,omitempty"`
+	Camera      string `json:"camera_url,omitempty"`
 	StudioWatch string `json:"studio_watch_url"`
 	// Console holds the token that lets a browser in.
 	Console string `json:"console_url"`
@@ -60,6 +62,7 @@ func ready(c *cluster.Cluster, account *cluster.Account, o Options, console, api
 	}
 	r := Ready{Event: "ready", Engine: c.Network.Engine, RTMP: wayIn.RTMPURL(key), SRT: wayIn.SRTURL(key), StudioWatch: studio.URL() + "/watch/" + ownChannel, dir: o.Dir}
 	r.BackupRTMP, r.BackupSRT = other.BackupRTMPURL(key), other.BackupSRTURL(key)
+	r.WHIP, r.Camera = wayIn.WHIPURL(), wayIn.CameraURL(key)
 	r.Console, r.API = console, api
 	if o.Demo {
 		r.Watch, r.Playlist = g.URL()+"/watch/"+demoChannel, g.PlaylistURL(demoChannel)
@@ -75,6 +78,9 @@ func (r Ready) Print(w io.Writer) {
 	if r.Watch != "" {
 		fmt.Fprintf(w, "  Watch the demo\t%s\n  or in any player\t%s\n  or with low latency\t%s\n", r.Watch, r.Playlist, r.LowLatency)
 		fmt.Fprintf(w, "  Check its proofs\t%s verify %s --dir %s\n\t\n", program, r.Playlist, dir)
+	}
+	if r.Camera != "" {
+		fmt.Fprintf(w, "  Go live from a camera\t%s\n", r.Camera)
 	}
 	fmt.Fprintf(w, "  Point an encoder at\t%s\n  or at\t%s\n  and watch it at\t%s\n", r.RTMP, r.SRT, r.StudioWatch)
 	fmt.Fprintf(w, "  Point a backup at\t%s\n\t\n", r.BackupRTMP)

@@ -33,6 +33,7 @@ var (
 const (
 	ProtocolRTMP = "rtmp"
 	ProtocolSRT  = "srt"
+	ProtocolWHIP = "whip"
 	ProtocolHTTP = "http"
 	ProtocolPush = "push"
 	ProtocolPipe = "pipe"

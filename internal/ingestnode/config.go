@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"time"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
@@ -13,6 +14,7 @@ import (
 	"github.com/tombola-live/tombola/internal/transport/certfile"
 	"github.com/tombola-live/tombola/internal/transport/proxies"
 	"github.com/tombola-live/tombola/internal/zones"
+	"github.com/tombola-live/tombola/web"
 )
 
 const leastMemoryMB = 128
@@ -27,7 +29,12 @@ type Config struct {
 	RTMP  string `yaml:"rtmp"`
 	RTMPS string `yaml:"rtmps"`
 	SRT   string `yaml:"srt"`
-	// TLSCert and TLSKey are the paths of RTMPS's certificate chain and private key, in PEM.
+	// WHIP is the address for browsers, on both TCP and UDP. Empty turns it off.
+	WHIP string `yaml:"whip"`
+	// WHIPURL is the scheme and host at which they reach it, and WHIPMedia the IP addresses for their media. By default both follow from Host.
+	WHIPURL   string   `yaml:"whip_url"`
+	WHIPMedia []string `yaml:"whip_media"`
+	// TLSCert and TLSKey are the paths of RTMPS's and WHIP's certificate chain and private key, in PEM.
 	TLSCert string `yaml:"tls_cert"`
 	TLSKey  string `yaml:"tls_key"`
 	// Host is the name at which encoders reach those ports. Channels' URLs have it. Empty means the host that they listen on.
@@ -36,7 +43,7 @@ type Config struct {
 	PublicRTMPPort  uint32 `yaml:"public_rtmp_port"`
 	PublicRTMPSPort uint32 `yaml:"public_rtmps_port"`
 	PublicSRTPort   uint32 `yaml:"public_srt_port"`
-	// ProxyProtocolFrom lists the balancers that begin each connection to RTMP and RTMPS with a PROXY header.
+	// ProxyProtocolFrom lists the balancers that begin each connection to RTMP, RTMPS and WHIP with a PROXY header.
 	ProxyProtocolFrom []string `yaml:"proxy_protocol_from"`
 	// MemoryMB bounds the process. 0 means an eighth of the machine's.
 	MemoryMB int `yaml:"memory_mb"`
@@ -55,24 +62,26 @@ type Config struct {
 	TakeOver bool `yaml:"-"`
 	// Instance, if not 0, has it take them only from a process with a lower number.
 	Instance uint64 `yaml:"-"`
+
+	whipMedia []netip.AddrPort
 }
 
 // Defaults returns the settings of an ingest process on loopback.
 func Defaults() Config {
-	return Config{Network: "network.json", Key: "ingest.key", RTMP: "127.0.0.1:1935", SRT: "127.0.0.1:8890", DrainLimit: 12 * time.Hour, ProxyProtocolFrom: []string{}}
+	return Config{Network: "network.json", Key: "ingest.key", RTMP: "127.0.0.1:1935", SRT: "127.0.0.1:8890", DrainLimit: 12 * time.Hour, ProxyProtocolFrom: []string{}, WHIPMedia: []string{}}
 }
 
 // complete checks the settings, and fills in those that follow from others.
 func (c *Config) complete() error {
-	listening := cmp.Or(c.RTMP, c.RTMPS, c.SRT)
+	listening := cmp.Or(c.RTMP, c.RTMPS, c.SRT, c.WHIP)
 	switch {
 	case listening == "":
-		return errors.New("ingest.rtmp, ingest.rtmps and ingest.srt are all empty; give one an address such as 0.0.0.0:1935")
+		return errors.New("ingest.rtmp, ingest.rtmps, ingest.srt and ingest.whip are all empty; give one an address such as 0.0.0.0:1935")
 	case c.DrainLimit <= 0:
 		return errors.New("ingest.drain_limit must be more than 0, such as 12h")
 	case c.DrainTime < 0:
 		return errors.New("ingest.drain_time must be 0 or more, such as 30m")
-	case c.RTMPS == "" && c.TLSCert+c.TLSKey != "":
+	case c.RTMPS+c.WHIP == "" && c.TLSCert+c.TLSKey != "":
 		return errors.New("ingest.tls_cert and ingest.tls_key are for ingest.rtmps, which is not set; give it an address such as 0.0.0.0:1936")
 	case c.RTMPS != "" && (c.TLSCert == "" || c.TLSKey == ""):
 		return errors.New("ingest.rtmps needs a certificate; set ingest.tls_cert and ingest.tls_key to its PEM files")
@@ -92,7 +101,7 @@ func (c *Config) complete() error {
 	if c.Host == "" || net.ParseIP(c.Host).IsUnspecified() {
 		return fmt.Errorf("encoders cannot dial %q; set ingest.host to this machine's name", c.Host)
 	}
-	return c.completeMemory()
+	return cmp.Or(c.completeWHIP(), c.completeMemory())
 }
 
 func (c *Config) completeMemory() error {
@@ -119,15 +128,16 @@ func (c *Config) listen(listen func(address string) (net.Listener, error)) (_ *p
 	if wanted.Balancers, err = proxies.Parse("ingest.proxy_protocol_from", c.ProxyProtocolFrom); err != nil {
 		return nil, err
 	}
-	if c.RTMPS != "" {
+	if c.TLSCert+c.TLSKey != "" {
 		if wanted.TLS, err = certfile.Load("ingest", c.TLSCert, c.TLSKey); err != nil {
 			return nil, err
 		}
 	}
+	wanted.WHIP = ports.WHIP{Address: c.WHIP, TLS: wanted.TLS, Media: c.whipMedia, Pages: web.Camera()}
 	return ports.ListenTCP(wanted, listen)
 }
 
 // record is what the ledger lists of the process.
 func (c *Config) record() *v1.Ingest {
-	return &v1.Ingest{Host: c.Host, RtmpPort: c.PublicRTMPPort, RtmpsPort: c.PublicRTMPSPort, SrtPort: c.PublicSRTPort}
+	return &v1.Ingest{Host: c.Host, RtmpPort: c.PublicRTMPPort, RtmpsPort: c.PublicRTMPSPort, SrtPort: c.PublicSRTPort, WhipUrl: c.WHIPURL}
 }

@@ -42,9 +42,10 @@ func (n *node) takePorts(ctx context.Context, bound *ports.Ports) error {
 			return fmt.Errorf("the ports stay with the running process, because of this one: %w", errors.Join(n.reach.health(), ctx.Err()))
 		}
 	}
+	succeeds := n.sockets.HasPredecessor()
 	return n.sockets.Take(func(state string) error {
 		defer n.probe.Ready() // Before the ops port is this process's, so that a balancer sees no failed check.
-		return bound.ListenSRT(state)
+		return errors.Join(bound.ListenSRT(state), bound.ListenWHIP(succeeds))
 	})
 }
 

@@ -26,6 +26,8 @@ type addresses struct {
 	viewers, uploads string
 	// These are host:port.
 	rtmp, rtmps, srt string
+	// whip is a base URL.
+	whip string
 }
 
 // addresses prefers the network's public names, and otherwise names the first gateway that answers.

@@ -6,6 +6,7 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ingest/srt"
+	"github.com/tombola-live/tombola/internal/ingest/whip"
 )
 
 // BackupURLs are for a second encoder, which is on air only while the first is not.
@@ -14,6 +15,7 @@ type BackupURLs struct {
 	BackupEncryptedSRT string `json:"backup_srt_encrypted_url,omitempty"`
 	BackupRTMP         string `json:"backup_rtmp_url,omitempty"`
 	BackupSRT          string `json:"backup_srt_url,omitempty"`
+	BackupWHIP         string `json:"backup_whip_url,omitempty"`
 }
 
 // backupURLs lead to the channel's second ingest process, so that no one process holds both encoders.
@@ -30,6 +32,9 @@ func backupURLs(at addresses, ingests []*pb.Ingest, channel *pb.Channel, key str
 	}
 	if at.srt != "" {
 		urls.BackupSRT, urls.BackupEncryptedSRT = srt.URL(at.srt, app+key), srt.EncryptedURL(at.srt, app+channel.Name, channel.SrtPassphrase)
+	}
+	if at.whip != "" {
+		urls.BackupWHIP = at.whip + whip.BackupPath
 	}
 	return urls
 }

@@ -19,6 +19,7 @@ func (a *addresses) preferIngests(ingests []*pb.Ingest) {
 		a.rtmp = cmp.Or(hostPort(i.Host, i.RtmpPort), a.rtmp)
 		a.rtmps = cmp.Or(hostPort(i.Host, i.RtmpsPort), a.rtmps)
 		a.srt = cmp.Or(hostPort(i.Host, i.SrtPort), a.srt)
+		a.whip = cmp.Or(i.WhipUrl, a.whip)
 	}
 }
 

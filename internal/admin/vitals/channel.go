@@ -29,7 +29,7 @@ type Channel struct {
 type Encoder struct {
 	Role     string `json:"role" enum:"primary,backup" doc:"By the URL that it uses."`
 	OnAir    bool   `json:"on_air" doc:"Otherwise it is a standby."`
-	Protocol string `json:"protocol" enum:"rtmp,srt,push"`
+	Protocol string `json:"protocol" enum:"rtmp,srt,whip,push"`
 	Remote   string `json:"remote" doc:"Its address."`
 	SilentMs uint32 `json:"silent_ms" doc:"Since its last frame, in steps of 250."`
 }

@@ -79,6 +79,8 @@ type Node struct {
 	Bind string `json:"bind,omitempty"`
 	// Port is the first of its Role.Ports.
 	Port int `json:"port"`
+	// WHIP says that an ingest process takes that too.
+	WHIP bool `json:"whip,omitempty"`
 	// Settings go into its config file, over those of the Spec.
 	Settings Settings `json:"settings,omitempty"`
 
@@ -184,6 +186,9 @@ func (n *Node) WriteConfig() error {
 		})
 	case Ingest:
 		maps.Copy(section, Settings{"host": n.Host, "rtmp": n.listen(rtmpPort), "srt": n.listen(srtPort)})
+		if n.WHIP {
+			section["whip"] = n.listen(httpPort)
+		}
 	case Recorder:
 		maps.Copy(section, Settings{"dir": "data", "store": "../../recordings", "link": n.listen(linkPort), "advertise_link": n.Link()})
 	default:

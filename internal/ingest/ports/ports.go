@@ -1,4 +1,4 @@
-// Package ports opens and serves the ports for RTMP, RTMPS and SRT encoders.
+// Package ports opens and serves the ports for RTMP, RTMPS, SRT and WHIP encoders.
 package ports
 
 import (
@@ -12,6 +12,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ingest/rtmp"
 	"github.com/tombola-live/tombola/internal/ingest/srt"
+	"github.com/tombola-live/tombola/internal/ingest/whip"
 	"github.com/tombola-live/tombola/internal/transport/proxies"
 )
 
@@ -23,8 +24,9 @@ type Config struct {
 	RTMP, RTMPS, SRT string
 	// TLS has the certificate of RTMPS, in its GetCertificate.
 	TLS *tls.Config
-	// Balancers begin each connection to RTMP and RTMPS with a PROXY header.
+	// Balancers begin each connection to RTMP, RTMPS and WHIP with a PROXY header.
 	Balancers proxies.List
+	WHIP      WHIP
 }
 
 // Ports are bound, and take no connection until they are served.
@@ -32,6 +34,8 @@ type Ports struct {
 	config Config
 	rtmp   []net.Listener
 	srt    *srt.Listener
+	offers net.Listener
+	media  *whip.Port
 }
 
 // Listen binds all the ports, or none.
@@ -47,7 +51,7 @@ func Listen(c Config) (*Ports, error) {
 	return p, nil
 }
 
-// ListenTCP opens the ports for RTMP and RTMPS with listen, or none. Call ListenSRT for the last.
+// ListenTCP opens the ports for RTMP, RTMPS and WHIP's offers with listen, or none. Call ListenSRT and ListenWHIP for the rest.
 func ListenTCP(c Config, listen func(address string) (net.Listener, error)) (*Ports, error) {
 	p := &Ports{config: c}
 	if err := p.listenTCP(listen); err != nil {
@@ -74,7 +78,7 @@ func (p *Ports) listenTCP(listen func(address string) (net.Listener, error)) err
 		// Encoders name no protocol, or one that an https port does not have.
 		p.rtmp = append(p.rtmp, tls.NewListener(c.Balancers.Listener(l), &tls.Config{GetCertificate: c.TLS.GetCertificate}))
 	}
-	return nil
+	return p.listenForOffers(listen)
 }
 
 // ListenSRT binds the port for SRT, if there is one. The state is from a predecessor, or is empty.
@@ -87,14 +91,6 @@ func (p *Ports) ListenSRT(state string) (err error) {
 	return nil
 }
 
-// PrepareHandOver is a handover.Prepare.
-func (p *Ports) PrepareHandOver() (state string, finish func(taken bool), err error) {
-	if p.srt == nil {
-		return "", func(bool) {}, nil
-	}
-	return p.srt.PrepareHandOver()
-}
-
 // Serve takes broadcasts until ctx ends or a port fails. It returns once the segments in hand are decided.
 func (p *Ports) Serve(ctx context.Context, s *ingest.Server) error {
 	serving, ctx := errgroup.WithContext(ctx)
@@ -103,6 +99,9 @@ func (p *Ports) Serve(ctx context.Context, s *ingest.Server) error {
 	}
 	if p.srt != nil {
 		serving.Go(func() error { return srt.Serve(ctx, s, p.srt) })
+	}
+	if p.media != nil {
+		serving.Go(func() error { return whip.Serve(ctx, s, p.offers, p.media, p.config.WHIP.Pages) })
 	}
 	<-ctx.Done()
 	return serving.Wait()
@@ -123,5 +122,11 @@ func (p *Ports) Close() {
 	}
 	if p.srt != nil {
 		p.srt.Close()
+	}
+	if p.offers != nil {
+		_ = p.offers.Close()
+	}
+	if p.media != nil {
+		_ = p.media.Close()
 	}
 }

@@ -15,6 +15,8 @@ func (s *membership) listIngest(record *pb.Ingest) error {
 	switch {
 	case record.Host == "" || len(record.Host) > maxAddress:
 		return Refuse(Invalid, "an ingest process's host must have from 1 to %d bytes", maxAddress)
+	case len(record.WhipUrl) > maxAddress:
+		return Refuse(Invalid, "an ingest process's URL for WHIP must have at most %d bytes", maxAddress)
 	case max(record.RtmpPort, record.RtmpsPort, record.SrtPort) > math.MaxUint16:
 		return Refuse(Invalid, "an ingest process's ports must be at most %d", math.MaxUint16)
 	case s.ingests[record.Name] == nil && record.Draining: // The process has left since it asked.
