@@ -20,7 +20,7 @@ TIMED_TMPDIR ?= /dev/shm
 
 MAKEFLAGS += --no-print-directory
 
-.PHONY: run build libraries test test-system needs timed untimed lint unit-patient unit-simulated unit-one-thread generate journal glass dist clean
+.PHONY: run build libraries test test-system needs timed untimed lint unit-patient unit-simulated unit-one-thread generate journal glass dist image clean
 
 # Starts a whole network on this machine, with a demo channel on air.
 run: build
@@ -98,6 +98,12 @@ dist: libraries
 		rm -r dist/$$name; \
 	done
 	cd dist && shasum -a 256 *.tar.gz > SHA256SUMS
+
+# An OCI image for this machine's architecture, with the ffmpeg that the systemd units would use. FFMPEG=PATH names another.
+FFMPEG ?= $(firstword $(wildcard /opt/tombola-ffmpeg/bin/ffmpeg) ffmpeg)
+image: build
+	rm -rf dist/image
+	go run ./tools/image -program bin/tombola -ffmpeg $(FFMPEG) -tag $(VERSION) -out dist/image
 
 clean:
 	rm -rf bin dist

@@ -3,10 +3,11 @@
 groups:
   - name: tombola-viewers
     rules:
+      # Fewer gaps raise only the next alert. The floor of five keeps one gap from paging in a small network.
       - alert: TombolaGaps
-        expr: sum(increase(tombola_gateway_segments_total{outcome="gap"}[5m])) > 0
+        expr: sum(increase(tombola_gateway_segments_total{outcome="gap"}[5m])) > clamp_min(0.001 * sum(increase(tombola_gateway_segments_total[5m])), 5)
         labels: {severity: page}
-        annotations: {summary: "Segments became gaps. Look at workers, referees and the ledger."}
+        annotations: {summary: "Over 0.1% of segments became gaps. Look at workers, referees and the ledger."}
       # It does not page, since any broadcaster whose uplink fails can leave a gap.
       - alert: TombolaPlaylistGaps
         expr: min(tombola_playlist_gap_age_seconds) < 300

@@ -288,6 +288,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A demo that two cores can carry](decisions/staff/dev-demo.md)
 - [Nodes enrol with tokens, and leave without losing their names](decisions/staff/enrolment-and-leaving.md)
 - [An HTTP API beside the ledger](decisions/staff/http-api.md)
+- [An image with no base, a chart with no ledger, and one command for each machine](decisions/staff/image-and-chart.md)
 - [Lost and leaked keys](decisions/staff/lost-and-leaked-keys.md)
 - [Moderators sign in to the console with API tokens, and review with a claim that only the ledger can make](decisions/staff/moderation.md)
 - [The record of slow segments](decisions/staff/slow-segments.md)

@@ -37,6 +37,7 @@ type commands struct {
 
 	Network   networkCommands   `cmd:"" group:"Running a network" help:"Create a network, and issue or revoke its nodes' keys."`
 	Enrolment enrolmentCommands `cmd:"" group:"Running a network" help:"Make, list and revoke the tokens with which nodes join."`
+	Setup     setupCommands     `cmd:"" group:"Running a network" help:"Write this machine's configs, and give it its keys."`
 	Key       keyCommands       `cmd:"" group:"Running a network" help:"Make and read key files."`
 	Ledger    ledgerCommands    `cmd:"" group:"Running a network" help:"Run a ledger node, or change the set of them."`
 	Cell      cellCommands      `cmd:"" group:"Running a network" help:"Add a cell on nodes of its own, or empty one that is lost."`

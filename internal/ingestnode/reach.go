@@ -82,6 +82,7 @@ func (n *node) registerMetrics() (unregister func()) {
 	memory := n.server.Memory
 	all := []prometheus.Collector{
 		gauge("tombola_ingest_gateway_silence_seconds", "Time since any gateway answered this ingest process.", func() float64 { return n.reach.gatewaySilence().Seconds() }),
+		gauge("tombola_ingest_encoders", "Encoders that this process holds. Scale ingest processes by it.", func() float64 { return float64(n.server.Limits.Encoders()) }),
 		gauge("tombola_ingest_budget_used_bytes", "Memory in encoders' connections and undecided segments.", func() float64 { return float64(memory.Used()) }),
 		gauge("tombola_ingest_budget_bytes", "The limit of that memory.", func() float64 { return float64(memory.Limit()) }),
 	}

@@ -153,7 +153,7 @@ func (s *Summary) diagnoseGateways() {
 func (s *Summary) howToMendGateways() string {
 	var steps []string
 	if silent := namesOf(s.Gateways, func(g Gateway) (string, bool) { return g.Name, !g.Answered }); len(silent) > 0 {
-		steps = append(steps, "Check whether "+are(silent, "has", "have")+" stopped, hung or been cut off. If one is gone for good, run `tombola gateway remove`.")
+		steps = append(steps, "Check whether "+are(silent, "has", "have")+" stopped, hung or been cut off. If one is gone for good, run `tombola network forget gateway`.")
 	}
 	if unfit := namesOf(s.Gateways, func(g Gateway) (string, bool) { return g.Name, g.Answered && g.Problem != "" }); len(unfit) > 0 {
 		steps = append(steps, "Do not restart "+list(unfit)+": a gateway that answers serves again by itself, seconds after an outage ends. Its row says what it lacks.")

@@ -110,6 +110,7 @@ func (c *Controller) Collect(metrics chan<- prometheus.Metric) {
 		add(gauge, "delay_seconds", "How long work waits for a resource.", of, status.Delay[r].Seconds())
 		add(counter, "refusals_total", "Requests that were refused for want of a resource.", of, float64(status.Refusals[r]))
 	}
+	add(gauge, "used_ratio", "The share of its own scarcest resource that its channels need. Scale gateways by it.", nil, status.Used)
 	add(gauge, "headroom_channels", "How many more channels like those on air would be admitted. It is infinite while none is known.", nil, status.Headroom)
 	for l := range Levels {
 		at := prometheus.Labels{"level": l.String()}
