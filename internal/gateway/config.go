@@ -93,7 +93,7 @@ func Defaults() Config {
 	return Config{
 		Network: "network.json", Key: "gateway.key",
 		HTTP: "127.0.0.1:8080", RTMP: "127.0.0.1:1935", SRT: "127.0.0.1:8890", Link: "127.0.0.1:7200",
-		Window: 13500 * time.Millisecond, ProxyProtocolFrom: []string{}, ForwardedForFrom: []string{},
+		Window: 13500 * time.Millisecond, RestreamNetworks: []string{}, ProxyProtocolFrom: []string{}, ForwardedForFrom: []string{},
 	}
 }
 

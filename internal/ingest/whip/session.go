@@ -115,8 +115,9 @@ func (s *session) take(r *receiver, arrivals []arrival) error {
 		feedback, err := r.tick(time.Now())
 		if err != nil {
 			return err
-		} else if len(feedback) > 0 {
-			_ = s.peer.WriteRTCP(feedback) // It is sent again if it is still wanted.
+		}
+		for i := range feedback { // ffmpeg reads no request for packets that shares its datagram.
+			_ = s.peer.WriteRTCP(feedback[i : i+1]) // It is sent again if it is still wanted.
 		}
 	}
 	return s.held.Resize(sessionBytes + r.buffered()/ingest.PieceBytes*ingest.PieceBytes)
