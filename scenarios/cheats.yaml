@@ -54,3 +54,11 @@ targets:
   allowances.bought_after_loss.share: {max: 0.001}
   allowances.bought_elsewhere.cases: {max: 0}
   allowances.void_not_filed.cases: {max: 0}
+  allowances.check_by_convict.share: {max: 0.01}
+  allowances.part_check_interrupted.share: {max: 0.01}
+  allowances.withdrawal_held_up.cases: {max: 0}
+  allowances.voids_awaited.cases: {max: 0}
+  allowances.bought_for_two_sources.cases: {max: 0}
+  allowances.closed_suspended.cases: {max: 0}
+  allowances.charge_surplus.share: {max: 0.01}
+  allowances.charge_unknown.share: {max: 0.01}

@@ -22,6 +22,8 @@ targets:
   players.no_picture: {max: 0}
   excused.P9: null
   allowances.void_not_filed.cases: null
+  allowances.voids_awaited.cases: null
+  allowances.charge_unknown.share: {max: 0.05}
   allowances.fetch_holders_died.cases: {max: 0}
   allowances.fetch_holders_away.cases: {max: 0}
   allowances.bought_elsewhere.share: {max: 0.01}

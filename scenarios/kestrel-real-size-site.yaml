@@ -16,6 +16,8 @@ targets:
   players.stalls: null
   excused.P9: null
   allowances.void_not_filed.cases: null
+  allowances.voids_awaited.cases: null
+  allowances.charge_unknown.share: {max: 0.05}
   allowances.bought_after_loss.share: {max: 0.01}
   allowances.bought_elsewhere.share: {max: 0.01}
   allowances.fetch_holders_died.cases: {max: 0}

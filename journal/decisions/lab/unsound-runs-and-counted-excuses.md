@@ -48,5 +48,6 @@ What is still skipped lies outside its promise, such as an encoder's connection 
 
 ## The bounds
 
-`e2e/promises` bounds all six, and `kestrel` and `cheats` do not yet. The first bound on `charge_unknown` was 12. `one-way` then had 3 and 6 cases in two runs, so it got 24 before it could fail by chance.
+`e2e/promises` bounds the first six, and `kestrel` and `cheats` all nine. Theirs rest on one run of each at an eighth of its size or less, which had two cases in all, of `check_by_convict`.
+The first bound on `charge_unknown` was 12. `one-way` then had 3 and 6 cases in two runs, so it got 24 before it could fail by chance.
 The bounds on `voids_awaited` and `check_by_convict` are slack, since no small run has had a case. `half-kestrel` had 3, 2 and 0 of the second.
