@@ -14,21 +14,23 @@ import (
 )
 
 type channelCommands struct {
-	Create    channelCreate   `cmd:"" help:"Create a channel, and print its stream key and URLs. Needs the owner's key."`
-	List      channelList     `cmd:"" help:"List an account's channels."`
-	Show      channelShow     `cmd:"" help:"Show a channel's state and settings."`
-	Health    channelHealth   `cmd:"" help:"Show a channel's input, waits and recent troubles. Needs the admin key."`
-	Usage     channelUsage    `cmd:"" help:"Show the time and the price of what was listed, by channel and hour."`
-	RotateKey channelRotate   `cmd:"" help:"Replace a channel's stream key."`
-	Ladder    channelLadder   `cmd:"" help:"Set a channel's renditions, from its next broadcast."`
-	Set       channelSet      `cmd:"" help:"Change a channel's settings. Those that are not named stay as they are."`
-	Move      channelMove     `cmd:"" help:"Move channels to another cell, each once it is off air."`
-	Metadata  channelMetadata `cmd:"" help:"Add timed metadata to the next segment."`
-	AdBreak   channelAdBreak  `cmd:"" help:"Start an ad break with the next segment."`
-	End       channelEnd      `cmd:"" help:"End the broadcast that is on air."`
-	Suspend   channelSuspend  `cmd:"" help:"End the broadcast, and refuse new ones. Needs the admin key."`
-	Resume    channelResume   `cmd:"" help:"Lift a suspension. Needs the admin key."`
-	Delete    channelDelete   `cmd:"" help:"End the broadcast, and delete the channel."`
+	Create      channelCreate      `cmd:"" help:"Create a channel, and print its stream key and URLs. Needs the owner's key."`
+	List        channelList        `cmd:"" help:"List an account's channels."`
+	Show        channelShow        `cmd:"" help:"Show a channel's state and settings."`
+	Health      channelHealth      `cmd:"" help:"Show a channel's input, waits and recent troubles. Needs the admin key."`
+	Broadcasts  channelBroadcasts  `cmd:"" help:"List a channel's broadcasts of the last 30 days."`
+	Usage       channelUsage       `cmd:"" help:"Show the time and the price of what was listed, by channel and hour."`
+	RotateKey   channelRotate      `cmd:"" help:"Replace a channel's stream key."`
+	Ladder      channelLadder      `cmd:"" help:"Set a channel's renditions, from its next broadcast."`
+	Set         channelSet         `cmd:"" help:"Change a channel's settings. Those that are not named stay as they are."`
+	Move        channelMove        `cmd:"" help:"Move channels to another cell, each once it is off air."`
+	Metadata    channelMetadata    `cmd:"" help:"Add timed metadata to the next segment."`
+	AdBreak     channelAdBreak     `cmd:"" help:"Start an ad break with the next segment."`
+	End         channelEnd         `cmd:"" help:"End the broadcast that is on air."`
+	Suspend     channelSuspend     `cmd:"" help:"End the broadcast, and refuse new ones. Needs the admin key."`
+	Resume      channelResume      `cmd:"" help:"Lift a suspension. Needs the admin key."`
+	Moderations channelModerations `cmd:"" help:"List who last suspended and resumed a channel, and why. Needs the admin key."`
+	Delete      channelDelete      `cmd:"" help:"End the broadcast, and delete the channel."`
 }
 
 // Owned holds the flags of a command on an account's channels.
@@ -74,6 +76,7 @@ func (r channelResult) Print(w io.Writer) {
 	if !r.StartedAt.IsZero() {
 		lines(w, "Started", r.StartedAt.Format(time.RFC3339))
 	}
+	printAudience(w, manage.Channel(r))
 	printSettings(w, manage.Channel(r))
 	securePush, plainPush := r.Push, ""
 	if !strings.HasPrefix(r.Push, "https:") {
@@ -96,6 +99,7 @@ type channelCreate struct {
 	Ladder        []manage.Rung `help:"Renditions, highest first. The default is 720p, 480p, 360p and 240p." placeholder:"NAME:HEIGHT:KBPS[:FPS]"`
 	PublisherOnly bool          `help:"Take only what 'publish' signed with the owner's key; gateways may not sign for the channel."`
 	Cell          *uint32       `help:"The cell that carries it, best one near its encoder. By default the ledger chooses." placeholder:"CELL"`
+	StreamKey     *importedKey  `help:"Import the streamer's key from another service. With -, it is read from standard input. Needs the admin key too." placeholder:"KEY"`
 	Settings
 	Owned
 }
@@ -108,12 +112,19 @@ func (c channelCreate) Run(ctx context.Context, w io.Writer) error {
 	return c.asOwner(ctx, account, func(ctx context.Context, ledger caller) error {
 		request := &tombolav1.CreateChannelRequest{Name: string(c.Name), Account: string(account), Ladder: manage.Profiles(c.Ladder), Settings: c.record(), Cell: c.Cell}
 		admin, err := identity.Load(c.folder().AdminKey())
-		if err != nil || c.Key != "" {
+		if c.StreamKey != nil && err != nil {
+			return misuse("only staff may import a stream key; run this in a folder that has admin.key")
+		}
+		if c.StreamKey == nil && (err != nil || c.Key != "") {
 			channel, err := ledger.NewChannel(ctx, request, c.PublisherOnly)
 			return c.printOrFail(w, channelResult(channel), err)
 		}
 		staff := manage.New(ledger.Network, admin)
 		defer staff.Close()
+		if c.StreamKey != nil {
+			channel, err := staff.ImportChannel(ctx, ledger, request, c.PublisherOnly, manage.Secret(*c.StreamKey))
+			return c.printOrFail(w, channelResult(channel), err)
+		}
 		channel, err := staff.NewChannelFor(ctx, ledger, request, c.PublisherOnly)
 		return c.printOrFail(w, channelResult(channel), err)
 	})
@@ -136,12 +147,10 @@ type OneChannel struct {
 }
 
 type (
-	channelShow    struct{ OneChannel }
-	channelRotate  struct{ OneChannel }
-	channelEnd     struct{ OneChannel }
-	channelSuspend struct{ OneChannel }
-	channelResume  struct{ OneChannel }
-	channelDelete  struct{ OneChannel }
+	channelShow   struct{ OneChannel }
+	channelRotate struct{ OneChannel }
+	channelEnd    struct{ OneChannel }
+	channelDelete struct{ OneChannel }
 )
 
 func (c channelShow) Run(ctx context.Context, w io.Writer) error {
@@ -162,14 +171,6 @@ func (c channelEnd) Run(ctx context.Context, w io.Writer) error {
 	})
 }
 
-func (c channelSuspend) Run(ctx context.Context, w io.Writer) error {
-	return c.update(ctx, w, &tombolav1.UpdateChannelRequest{Name: string(c.Name), Suspended: new(true)})
-}
-
-func (c channelResume) Run(ctx context.Context, w io.Writer) error {
-	return c.update(ctx, w, &tombolav1.UpdateChannelRequest{Name: string(c.Name), Suspended: new(false)})
-}
-
 type deletedResult struct {
 	Deleted string `json:"deleted"`
 }
@@ -185,6 +186,7 @@ func (c channelDelete) Run(ctx context.Context, w io.Writer) error {
 
 type channelList struct {
 	State string `help:"Only those that are idle, live or suspended." enum:",idle,live,suspended" default:"" placeholder:"STATE"`
+	Sort  string `help:"By name, or by viewers with the most watched first." enum:"name,viewers" default:"name" placeholder:"ORDER"`
 	Paged
 	Owned
 }
@@ -192,16 +194,20 @@ type channelList struct {
 type channelsResult manage.Channels
 
 func (r channelsResult) Print(w io.Writer) {
-	fmt.Fprintln(w, "CHANNEL\tLADDER\tPLAYLIST\tSTATE")
+	fmt.Fprintln(w, "CHANNEL\tLADDER\tPLAYLIST\tVIEWERS\tSTATE")
 	for _, c := range r.Channels {
-		fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", c.Name, strings.Join(c.Ladder, ","), c.Playlist, c.State)
+		fmt.Fprintf(w, "%s\t%s\t%s\t%d\t%s\n", c.Name, strings.Join(c.Ladder, ","), c.Playlist, c.Viewers, c.State)
 	}
 	printNext(w, r.Next)
 }
 
 func (c channelList) Run(ctx context.Context, w io.Writer) error {
 	return c.as(ctx, func(ctx context.Context, ledger caller) error {
-		channels, err := ledger.Channels(ctx, string(c.account()), c.State, manage.Page(c.Paged))
+		list := ledger.Channels
+		if c.Sort == "viewers" {
+			list = ledger.ChannelsByViewers
+		}
+		channels, err := list(ctx, string(c.account()), c.State, manage.Page(c.Paged))
 		return c.printOrFail(w, channelsResult(channels), err)
 	})
 }

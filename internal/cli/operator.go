@@ -15,6 +15,7 @@ import (
 type operatorCommands struct {
 	Create            operatorCreate            `cmd:"" help:"Create an operator. Needs the admin key."`
 	Fund              operatorFund              `cmd:"" help:"Add to the balance that an operator's bonds come from. Needs the admin key."`
+	List              operatorList              `cmd:"" help:"List operators, with what they have withdrawn. Needs the admin key."`
 	Show              operatorShow              `cmd:"" help:"Show an operator's balance and workers."`
 	Statement         operatorStatement         `cmd:"" help:"Account for all that an operator has brought in and won."`
 	Withdraw          operatorWithdraw          `cmd:"" help:"Take money out, after the unlock period. Needs the operator's key."`

@@ -11,27 +11,29 @@ import (
 )
 
 type playbackCommands struct {
-	Token     playbackToken     `cmd:"" help:"Make a token that lets a viewer watch a private channel, and print its URLs."`
-	CreateKey playbackCreateKey `cmd:"" help:"Make a key with which a backend signs its own tokens, and print its secret."`
-	ListKeys  playbackListKeys  `cmd:"" help:"List an account's signing keys."`
-	RevokeKey playbackRevokeKey `cmd:"" help:"Revoke a signing key, and all tokens that it signed."`
+	Token       playbackToken       `cmd:"" help:"Make a token that lets a viewer watch a private channel, and print its URLs."`
+	RevokeToken playbackRevokeToken `cmd:"" help:"Revoke one viewer's token."`
+	CreateKey   playbackCreateKey   `cmd:"" help:"Make a key with which a backend signs its own tokens, and print its secret."`
+	ListKeys    playbackListKeys    `cmd:"" help:"List an account's signing keys."`
+	RevokeKey   playbackRevokeKey   `cmd:"" help:"Revoke a signing key, and all tokens that it signed."`
 }
 
 type playbackToken struct {
 	Channel   name    `arg:"" help:"The channel."`
 	Seconds   uint32  `help:"How long it lasts." default:"3600" placeholder:"N"`
 	Recording *string `help:"Open only this recording of the channel." placeholder:"ID"`
+	Review    bool    `help:"Also open the recordings of a suspended channel. Needs the admin key."`
 	Owned
 }
 
 type playbackTokenResult manage.PlaybackToken
 
 func (r playbackTokenResult) Print(w io.Writer) {
-	lines(w, "Token", r.Token, "Expires", r.Expires.Format(time.RFC3339), "Playlist", r.Playlist, "Low-latency playlist", r.LowLatencyURL, "Watch", r.Watch, "Thumbnail", r.Thumbnail)
+	lines(w, "Token", r.Token, "ID", r.ID, "Expires", r.Expires.Format(time.RFC3339), "Playlist", r.Playlist, "Low-latency playlist", r.LowLatencyURL, "Watch", r.Watch, "Thumbnail", r.Thumbnail)
 }
 
 func (c playbackToken) Run(ctx context.Context, w io.Writer) error {
-	request := &tombolav1.CreatePlaybackTokenRequest{Channel: string(c.Channel), Seconds: c.Seconds}
+	request := &tombolav1.CreatePlaybackTokenRequest{Channel: string(c.Channel), Seconds: c.Seconds, ForReview: c.Review}
 	if c.Recording != nil {
 		if *c.Recording == "" {
 			return misuse("--recording is empty; leave it out to open the whole channel")

@@ -33,6 +33,7 @@ type Settings struct {
 	Meta *meta `help:"Your own strings, as a JSON object of up to 1,024 bytes. It replaces all that the channel had." placeholder:"JSON"`
 
 	PlaybackPolicy *manage.PlaybackPolicy `help:"public, the default, or signed: viewers then need a playback token. Workers still see the video." enum:"public,signed" placeholder:"POLICY"`
+	AllowedOrigins *allowedOrigins        `help:"The only sites whose pages may play it, such as https://example.com,https://*.example.com. The default is 'any'." placeholder:"ORIGINS"`
 	Limits
 }
 
@@ -55,6 +56,7 @@ func (s Settings) record() *tombolav1.ChannelSettings {
 		Slate:            s.Slate,
 		SlatePicture:     s.SlatePicture.keyframe(),
 		MetadataTrack:    s.MetadataTrack,
+		AllowedOrigins:   (*string)(s.AllowedOrigins),
 		Private:          s.PlaybackPolicy.Private(),
 		Priority:         s.Priority,
 		MaxPixels:        (*uint32)(s.MaxPixels),

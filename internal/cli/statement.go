@@ -60,11 +60,17 @@ func (r statementResult) Print(w io.Writer) {
 		fmt.Fprintln(w, "\nUNLOCKS\tAMOUNT\tWHAT")
 	}
 	for _, u := range r.Unlocks {
-		what := "A withdrawal"
+		what := fmt.Sprintf("A withdrawal, with the id %q", u.ID)
 		if u.Worker != "" {
 			what = fmt.Sprintf("The bond of %.12s", u.Worker)
 		}
 		fmt.Fprintf(w, "%s\t%d\t%s\n", date(u.Time), u.Amount, what)
+	}
+	if len(r.Payouts) > 0 {
+		fmt.Fprintln(w, "\nUNLOCKED\tAMOUNT\tWITHDRAWAL'S ID")
+	}
+	for _, p := range r.Payouts {
+		fmt.Fprintf(w, "%s\t%d\t%q\n", date(p.Time), p.Amount, p.ID)
 	}
 	if r.WithdrawalsHeld {
 		fmt.Fprintln(w, "\nThe ledger was restored from a backup. Nothing unlocks until the network's staff release withdrawals.")

@@ -16,6 +16,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/admin/api"
 	"github.com/tombola-live/tombola/internal/admin/console"
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/identity"
@@ -150,7 +151,7 @@ func openConsole(c *cluster.Cluster, address string) (*console.Console, error) {
 	if err != nil {
 		return nil, err
 	}
-	return console.Open(console.Config{Network: c.Network, Admin: admin, Listen: address})
+	return console.Open(console.Config{Network: c.Network, Admin: admin, Listen: address, Moderator: api.Tokens(c.Tokens()).Moderator})
 }
 
 func lock(dir string) (unlock func(), err error) {

@@ -25,12 +25,14 @@
  *   state: State, alerts: Alert[], reporting: number, ledgers_reached: number, recorders_unread: boolean, upgrade: string,
  *   totals: Record<string, number>, rows: Record<string, number>, troubled: Record<string, number>,
  *   last_minute: Figures, points: Point[], step_seconds: number}} Overview
+ * @typedef {{offered: boolean, name: string}} Moderator
  * @typedef {Record<string, any>} Row
  * @typedef {{rows: Row[], page: number, pages: number, matches: number, sort: string}} Page
  */
 
 const header = "Tombola-Console";
 const stored = "tombola-console";
+const storedModerator = "tombola-moderator";
 const timeoutMs = 10_000;
 
 /** A Refusal is an answer from the console, as opposed to its silence. */
@@ -58,10 +60,16 @@ const exact = (_key, value, context) =>
  * @param {string} method
  * @param {string} path
  * @param {string} key
+ * @param {object} [sent]
  */
-async function call(method, path, key) {
+async function call(method, path, key, sent) {
   const signal = AbortSignal.timeout(timeoutMs);
-  const response = await fetch(`/api/${path}`, { method, headers: { [header]: key }, signal });
+  const response = await fetch(`/api/${path}`, {
+    method,
+    headers: { [header]: key },
+    body: JSON.stringify(sent),
+    signal,
+  });
   const text = await response.text();
   if (!response.ok) throw new Refusal(response.status, text);
   return JSON.parse(text, exact);
@@ -80,8 +88,23 @@ export async function enter() {
   history.replaceState(null, "", "/");
 }
 
-/** @param {string} path */
-export const get = (path) => call("GET", path, localStorage.getItem(stored) ?? "");
+const pageKey = () => localStorage.getItem(storedModerator) ?? localStorage.getItem(stored) ?? "";
 
 /** @param {string} path */
-export const post = (path) => call("POST", path, localStorage.getItem(stored) ?? "");
+export const get = (path) => call("GET", path, pageKey());
+
+/** @type {(path: string, sent?: object) => Promise<any>} */
+export const post = (path, sent) => call("POST", path, pageKey(), sent);
+
+/** Exchanges a moderator's own token for a session. The page does not keep the token. @param {string} token */
+export async function signIn(token) {
+  localStorage.setItem(storedModerator, await call("POST", "moderator", token));
+}
+
+/** Asks who is signed in, and forgets a moderator's session that has ended. @returns {Promise<Moderator>} */
+export async function whoModerates() {
+  const asked = pageKey();
+  const moderator = await call("GET", "moderator", asked);
+  if (!moderator.name && localStorage.getItem(storedModerator) === asked) localStorage.removeItem(storedModerator);
+  return moderator;
+}

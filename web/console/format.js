@@ -24,3 +24,6 @@ export function duration(seconds) {
   if (seconds < 172_800) return `${Math.floor(seconds / 3600)} h`;
   return `${whole(Math.floor(seconds / 86_400))} days`;
 }
+
+/** In UTC, as logs and events are. @param {string} time */
+export const date = (time) => `${new Date(time).toISOString().slice(0, 19).replace("T", " ")} UTC`;

@@ -4,7 +4,9 @@ import { enter, get, Refusal } from "./api.js";
 import { showChannel } from "./channel.js";
 import { element, html, patch } from "./dom.js";
 import { duration, whole } from "./format.js";
+import { moderator, showModerator, showRecordings } from "./moderation.js";
 import { showOverview } from "./overview.js";
+import { showRecords } from "./records.js";
 import { place, showTable } from "./table.js";
 
 const refreshMs = 2000;
@@ -63,6 +65,7 @@ async function refresh() {
   const turn = ++newest;
   try {
     await enter();
+    await showModerator();
     const [at, seconds] = [place(), Number(span.value)];
     const channel = new URLSearchParams(location.hash.slice(1)).get("channel");
     const [overview, page] = await Promise.all([
@@ -75,6 +78,8 @@ async function refresh() {
     showHealth(overview, !channel);
     if (channel) {
       showChannel(channel, page, overview);
+      if (page) showRecords(channel, moderator.name !== "");
+      if (page) showRecordings(channel, overview);
     } else {
       showOverview(overview, seconds);
       showTable(at, page, overview);
@@ -87,6 +92,7 @@ async function refresh() {
 }
 
 addEventListener("hashchange", refresh);
+addEventListener("moderated", refresh);
 document.addEventListener("visibilitychange", refresh);
 // The table is far below an alert's link to it.
 element("alert").addEventListener(

@@ -5,6 +5,7 @@ import { element, html, patch } from "./dom.js";
 import { showEvidence } from "./evidence.js";
 import { unknown, whole } from "./format.js";
 import { tables } from "./tables.js";
+import { showWithdrawals } from "./withdrawals.js";
 
 /** @typedef {{table: string, q: string, in: string, sort: string, page: string}} Place */
 
@@ -37,6 +38,8 @@ element("rows").addEventListener("click", ({ target }) => {
   const receipt = /** @type {HTMLElement} */ (target).dataset.evidence;
   const conviction = receipt && shown.rows.find((row) => row.receipt === receipt);
   if (conviction) showEvidence(conviction);
+  const operator = /** @type {HTMLElement} */ (target).dataset.withdrawals;
+  if (operator) showWithdrawals(operator);
 });
 
 /** All tables but that of its own nodes come from the ledger. @type {(table: string, o: Overview) => boolean} */

@@ -53,10 +53,16 @@ const cellNumber = { title: "Cell", optional: true, cell: (r) => (r.cell ? Strin
 /** @type {Column} */
 const operator = { title: "Operator", sort: "operator", cell: (r) => link("operators", "name", r.operator) };
 
+/** Of a channel or a recording. It is empty while no gateway serves. @type {(name: string, o: Overview) => string} */
+export function watchURL(name, o) {
+  if (!/^https?:\/\//i.test(o.watch)) return "";
+  return `${o.watch.replace(/\/$/, "")}/watch/${encodeURIComponent(name)}#key=${o.network}`;
+}
+
 /** @type {Column["cell"]} */
 export function watch(r, o) {
-  if (!/^https?:\/\//i.test(o.watch)) return "";
-  const href = `${o.watch.replace(/\/$/, "")}/watch/${encodeURIComponent(r.name)}#key=${o.network}`;
+  const href = watchURL(r.name, o);
+  if (!href) return "";
   if (r.private) return html("a", { href, "data-private": r.name }, "Watch private ↗");
   return html("a", { href, target: "_blank", rel: "noreferrer" }, "Watch ↗");
 }
@@ -69,7 +75,7 @@ for (const event of /** @type {const} */ (["click", "auxclick"])) {
     const { target, button } = click;
     if (!(target instanceof HTMLAnchorElement && target.dataset.private) || button > middleButton) return;
     click.preventDefault();
-    watchWithToken(new URL(target.href), target.dataset.private);
+    watchWithToken(new URL(target.href), target.dataset.private, target.dataset.token ?? "token");
   });
 }
 
@@ -77,13 +83,14 @@ for (const event of /** @type {const} */ (["click", "auxclick"])) {
  * The tab opens before the token has come, since a browser lets only a click open one.
  * @param {URL} page
  * @param {string} channel
+ * @param {string} kind the call that makes the token
  */
-async function watchWithToken(page, channel) {
+async function watchWithToken(page, channel, kind) {
   const tab = open();
   if (!tab) return;
   tab.opener = null;
   try {
-    page.searchParams.set("token", await post(`channels/${encodeURIComponent(channel)}/token`));
+    page.searchParams.set("token", await post(`channels/${encodeURIComponent(channel)}/${kind}`));
     tab.location.href = page.href;
   } catch (error) {
     tab.document.body.textContent = /** @type {Error} */ (error).message;
@@ -182,12 +189,13 @@ const gatewayFigures = [
 export const tables = {
   channels: {
     title: "Channels",
-    search: "channel, account or state",
+    search: "channel, account, state or watch URL",
     columns: [
       { ...name("Channel"), cell: (r) => anchor({ channel: r.name }, r.name) },
       { title: "State", sort: "live", cell: channelState },
       { title: "Account", sort: "account", cell: (r) => link("accounts", "name", r.account) },
       cellNumber,
+      { ...number("Viewers", "viewers"), cell: (r) => (r.live ? count(r.viewers) : "") },
       number("Next position", "next_position"),
       number("In playlist", "listed"),
       number("Gaps", "gaps", "bad"),
@@ -231,6 +239,7 @@ export const tables = {
       number("Held", "held", "gold"),
       number("Won", "won"),
       number("Balance", "balance"),
+      { title: "Withdrawals", numeric: true, cell: (r) => html("button", { "data-withdrawals": r.name }, "Show") },
     ],
   },
   workers: {

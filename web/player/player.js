@@ -10,6 +10,7 @@
 /** @import { Recording } from "./recording.js" */
 /** @import { Address } from "./source.js" */
 /** @import { Cause } from "./steps.js" */
+import { AudienceReports } from "./audience.js";
 import { canDecode, MediaBuffer } from "./buffer.js";
 import { CueClock } from "./cues.js";
 import { Feed } from "./feed.js";
@@ -75,6 +76,7 @@ export class Player {
   #feedLife = new AbortController();
   #ladder = new Ladder();
   #pace = new Pace();
+  #reports = new AudienceReports();
   #life = new AbortController();
   /** @type {MediaBuffer | undefined} */
   #buffer;
@@ -115,7 +117,10 @@ export class Player {
     this.#cues = new CueClock(observer);
     this.#source = new Source(address, {
       onRefused: observer.onRefused,
-      onGateway: (base, ofRecording) => ofRecording === !this.#live && observer.onGateway(base),
+      onGateway: (base, ofRecording) => {
+        if (!ofRecording) this.#reports.gateway = base;
+        if (ofRecording === !this.#live) observer.onGateway(base);
+      },
     });
     const { live, recording } = this.#source;
     this.#feed = live
@@ -333,6 +338,7 @@ export class Player {
     this.#queue.push(segment);
     this.#newest = segment.verdict;
     this.#cues.add(segment.verdict);
+    if (this.#live) this.#reports.noteSegment(segment.verdict.position, this.#source.reportsPath);
     this.#observer.onVerified(segment.verdict);
     queueMicrotask(() => this.#tick());
   }
@@ -370,7 +376,9 @@ export class Player {
     this.#goToWantedStart();
     this.#returnToChannel();
     if (this.#onScreen) this.#cues.reach(this.#onScreen.verdict.position, this.#onScreen.played);
-    this.#observer.onStatus(this.#status());
+    const status = this.#status();
+    this.#reports.noteState(status.state);
+    this.#observer.onStatus(status);
   }
 
   /** Notes what the video has done since the last tick, whoever made it do so. */

@@ -70,6 +70,11 @@ export class Source {
     return this.token && `t/${encodeURIComponent(this.token)}/`;
   }
 
+  /** The folder, under a gateway, in which a viewer of the live channel is counted. */
+  get reportsPath() {
+    return `${this.tokenPrefix}audience/${encodeURIComponent(channelOf(this.#address.name))}/`;
+  }
+
   /** Whether the viewer came for a broadcast that was still going on, and not for a past one. */
   get #followsChannel() {
     return this.live !== undefined || !this.recording?.ready || this.recording.seenGrowing;

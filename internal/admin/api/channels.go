@@ -29,6 +29,7 @@ type ChannelChange struct {
 	Recording manage.RecordingChange `json:"recording,omitzero" required:"false"`
 	Meta      *manage.Meta           `json:"meta,omitempty" doc:"Your own strings, up to 1,024 bytes as JSON. It replaces all that the channel had, so {} clears it."`
 
+	AllowedOrigins *[]string              `json:"allowed_origins,omitempty" nullable:"false" maxItems:"64" doc:"The only sites whose pages may play or frame it, such as https://example.com or https://*.example.com. With [], every site may."`
 	PlaybackPolicy *manage.PlaybackPolicy `json:"playback_policy,omitempty" enum:"public,signed" doc:"Viewers of a signed channel need a playback token. The workers that transcode it still see its video. The default is public."`
 	Limits
 }
@@ -64,31 +65,40 @@ func (c ChannelChange) record() ([]*pb.Profile, *pb.ChannelSettings, error) {
 	settings.CheckPercent, settings.SourceRendition, settings.AudioRendition = c.CheckPercent, c.SourceRendition, c.AudioRendition
 	settings.ReconnectWindowS, settings.Slate, settings.MetadataTrack = c.ReconnectWindowS, c.Slate, c.MetadataTrack
 	settings.Recording, settings.Meta = c.Recording.Record(), c.Meta.Record()
-	return manage.Profiles(rungs), settings, nil
+	var err error
+	settings.AllowedOrigins, err = manage.AllowedOrigins(c.AllowedOrigins)
+	return manage.Profiles(rungs), settings, err
 }
 
 type newChannel struct {
-	Name          name `json:"name"`
-	Account       name `json:"account" doc:"Its key must be held by this API."`
-	PublisherOnly bool `json:"publisher_only,omitempty" doc:"Take only what a publisher signed with the account's key."`
+	Name          name           `json:"name"`
+	Account       name           `json:"account" doc:"Its key must be held by this API."`
+	PublisherOnly bool           `json:"publisher_only,omitempty" doc:"Take only what a publisher signed with the account's key."`
+	StreamKey     *manage.Secret `json:"stream_key,omitempty" nullable:"false" doc:"The streamer's key at another service: 16 to 256 letters, digits, -, _, . or ~. Only staff may give one."`
 	ChannelChange
 }
 
 type channelQuery struct {
 	Account string `query:"account" maxLength:"64"`
 	State   string `query:"state" enum:"idle,live,suspended" doc:"Only the channels in this state."`
-	Paged
+	Sort    string `query:"sort" enum:"name,viewers" default:"name" doc:"By viewers, the most watched come first. One whose count changes between two pages may be missed, or be on both."`
+	After   string `query:"after" maxLength:"80" doc:"The next of the page before."`
+	Limit   uint32 `query:"limit" default:"100" minimum:"1" maximum:"1000"`
 }
 
 func (s *Server) routeChannels() {
 	route(s, call{"createChannel", "POST /v1/channels", ScopeChannels, "Create a channel, and show its stream key once", http.StatusCreated}, s.createChannel)
-	route(s, call{"listChannels", "GET /v1/channels", ScopeRead, "List channels by name", 0},
+	route(s, call{"listChannels", "GET /v1/channels", ScopeRead, "List channels, by name or by viewers", 0},
 		func(ctx context.Context, token Token, in *channelQuery) (manage.Channels, error) {
 			account, err := token.reach(in.Account)
 			if err != nil {
 				return manage.Channels{}, err
 			}
-			return s.admin.Channels(ctx, account, in.State, manage.Page(in.Paged))
+			page := manage.Page{After: in.After, Limit: in.Limit}
+			if in.Sort == "viewers" {
+				return s.admin.ChannelsByViewers(ctx, account, in.State, page)
+			}
+			return s.admin.Channels(ctx, account, in.State, page)
 		})
 	route(s, call{"getChannel", "GET /v1/channels/{name}", ScopeRead, "Show a channel and its state", 0},
 		func(ctx context.Context, token Token, in *Named) (manage.Channel, error) {
@@ -97,8 +107,7 @@ func (s *Server) routeChannels() {
 	route(s, call{"changeChannel", "PATCH /v1/channels/{name}", ScopeChannels, "Change a channel's ladder or settings", 0}, s.changeChannel)
 	route(s, call{"rotateKey", "POST /v1/channels/{name}/rotate-key", ScopeChannels, "Replace the stream key, and show the new one once", 0}, s.onChannel(manage.Client.RotateKey))
 	route(s, call{"endBroadcast", "POST /v1/channels/{name}/end", ScopeChannels, "End the broadcast that is on air", 0}, s.onChannel(manage.Client.EndBroadcast))
-	route(s, call{"suspendChannel", "POST /v1/channels/{name}/suspend", ScopeModerate, "End the broadcast, and refuse new ones", 0}, s.suspendChannel(true))
-	route(s, call{"resumeChannel", "POST /v1/channels/{name}/resume", ScopeModerate, "Lift a channel's suspension", 0}, s.suspendChannel(false))
+	s.routeAudience()
 	s.routeSlatePicture()
 	routeDeletion(s, call{"deleteChannel", "DELETE /v1/channels/{name}", ScopeChannels, "End the broadcast, and delete the channel", 0},
 		func(ctx context.Context, token Token, in *Named) error {
@@ -126,18 +135,15 @@ func (s *Server) onChannel(act func(c manage.Client, ctx context.Context, name s
 	}
 }
 
-func (s *Server) suspendChannel(suspended bool) channelAction {
-	return func(ctx context.Context, _ Token, in *Named) (manage.Channel, error) {
-		return s.admin.ChangeChannel(ctx, &pb.UpdateChannelRequest{Name: in.Name, Suspended: new(suspended)})
-	}
-}
-
 func (s *Server) createChannel(ctx context.Context, token Token, in *body[newChannel]) (none manage.Channel, _ error) {
 	account, err := token.reach(string(in.Body.Account))
 	if err != nil {
 		return none, err
 	}
 	request := &pb.CreateChannelRequest{Name: string(in.Body.Name), Account: account, Cell: in.Body.Cell, AsTenant: token.Account != ""}
+	if in.Body.StreamKey != nil && request.AsTenant {
+		return none, money.Refuse(money.Denied, "only staff may import a stream key; leave it out to get a new one")
+	}
 	if request.Ladder, request.Settings, err = in.Body.record(); err != nil {
 		return none, err
 	}
@@ -146,6 +152,9 @@ func (s *Server) createChannel(ctx context.Context, token Token, in *body[newCha
 		return none, err
 	}
 	defer owner.Close()
+	if key := in.Body.StreamKey; key != nil {
+		return s.admin.ImportChannel(ctx, owner, request, in.Body.PublisherOnly, *key)
+	}
 	if request.AsTenant {
 		return owner.NewChannel(ctx, request, in.Body.PublisherOnly)
 	}

@@ -10,6 +10,8 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger/money"
 )
 
+var errNoOperators = money.Refuse(money.Denied, "a token for one account reaches no operator")
+
 type usageQuery struct {
 	Channel string    `query:"channel" maxLength:"64"`
 	Account string    `query:"account" maxLength:"64"`
@@ -47,10 +49,17 @@ func (s *Server) routeReports() {
 			}
 			return s.admin.Usage(ctx, manage.UsageQuery{Account: account, Channel: in.Channel, From: in.From, To: in.to, Page: manage.Page(in.Paged)})
 		})
+	route(s, call{"listOperators", "GET /v1/operators", ScopeRead, "List operators by name, with what they have withdrawn", 0},
+		func(ctx context.Context, token Token, in *Paged) (manage.Operators, error) {
+			if token.Account != "" {
+				return manage.Operators{}, errNoOperators
+			}
+			return s.admin.Operators(ctx, manage.Page(*in))
+		})
 	route(s, call{"getStatement", "GET /v1/operators/{name}/statement", ScopeRead, "Account for all of an operator's money", 0},
 		func(ctx context.Context, token Token, in *Named) (manage.Statement, error) {
 			if token.Account != "" {
-				return manage.Statement{}, money.Refuse(money.Denied, "a token for one account reaches no operator")
+				return manage.Statement{}, errNoOperators
 			}
 			return s.admin.Statement(ctx, in.Name)
 		})

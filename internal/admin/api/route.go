@@ -43,7 +43,7 @@ type visit struct {
 	secret string
 	// badField is what checkFields says of the body.
 	badField error
-	// body is set once it has been read and found valid. No call takes a secret.
+	// body is set once it has been read and found valid. A secret in it must be a type that JSON does not show, such as manage.Secret.
 	body any
 }
 

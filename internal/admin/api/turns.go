@@ -12,7 +12,7 @@ import (
 // channels, get only some: listsPerAccount for each, and customersLists together. Staff and /readyz have the rest.
 const listsPerAccount, customersLists = 2, 16
 
-var longLists = []string{"listChannels", "getUsage"}
+var longLists = []string{"listChannels", "getUsage", "listBroadcasts"}
 
 // awaitTurn returns once the call may ask the ledger. done gives the turn back.
 func (s *Server) awaitTurn(ctx context.Context, c call, token Token) (done func(), err error) {

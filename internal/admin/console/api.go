@@ -27,6 +27,16 @@ func (c *Console) handler() http.Handler {
 	mux.HandleFunc("GET /api/channels/{name}", c.auth.requireSession(c.serveChannel))
 	mux.HandleFunc("GET /api/channels/{name}/thumbnail", c.auth.requireSession(c.serveThumbnail))
 	mux.HandleFunc("POST /api/channels/{name}/token", c.auth.requireSession(c.serveToken))
+	mux.HandleFunc("GET /api/channels/{name}/settings", c.auth.requireSession(c.serveSettings))
+	mux.HandleFunc("GET /api/channels/{name}/broadcasts", c.auth.requireSession(c.serveBroadcasts))
+	mux.HandleFunc("GET /api/operators/{name}/statement", c.auth.requireSession(c.serveStatement))
+	mux.HandleFunc("GET /api/moderator", c.auth.describeModerator)
+	mux.HandleFunc("POST /api/moderator", c.auth.signInModerator)
+	mux.HandleFunc("POST /api/moderator/sign-out", c.auth.requireModerator(c.auth.signOutModerator))
+	mux.HandleFunc("POST /api/channels/{name}/suspend", c.auth.requireModerator(c.serveModeration(true)))
+	mux.HandleFunc("POST /api/channels/{name}/resume", c.auth.requireModerator(c.serveModeration(false)))
+	mux.HandleFunc("POST /api/channels/{name}/review-token", c.auth.requireModerator(c.serveReviewToken))
+	mux.HandleFunc("GET /api/channels/{name}/recordings", c.auth.requireModerator(c.serveRecordings))
 	return c.auth.guard(mux)
 }
 
@@ -102,7 +112,7 @@ func (c *Console) serveTable(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	number, _ := strconv.Atoi(r.FormValue("page")) // Anything else is the first page.
-	reply(w, t.page(s, query{search: r.FormValue("q"), in: r.FormValue("in"), sort: r.FormValue("sort"), page: number}))
+	reply(w, t.page(s, query{search: r.FormValue("q"), in: r.FormValue("in"), sort: r.FormValue("sort"), page: number}.withChannelOfURL()))
 }
 
 // latest returns the summary, which nobody changes, or answers why there is none.

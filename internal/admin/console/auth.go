@@ -24,14 +24,17 @@ type authenticator struct {
 	base           *url.URL
 	token, pageKey string
 	cookie         http.Cookie
+	moderators     moderators
 }
 
-func newAuthenticator(base *url.URL) *authenticator {
-	return &authenticator{base: base, token: rand.Text(), pageKey: rand.Text(), cookie: http.Cookie{
+func newAuthenticator(base *url.URL, moderator func(token string) (string, error)) *authenticator {
+	a := &authenticator{base: base, token: rand.Text(), pageKey: rand.Text(), cookie: http.Cookie{
 		// The port keeps two consoles on one host apart.
 		Name: "tombola-console" + base.Port(), Value: rand.Text(), Path: "/api/",
 		HttpOnly: true, SameSite: http.SameSiteStrictMode, Secure: base.Scheme == "https",
 	}}
+	a.moderators.check, a.moderators.sessions = moderator, map[string]moderatorSession{}
+	return a
 }
 
 // guard refuses host names that are not the console's, which is how DNS rebinding shows.
@@ -68,13 +71,17 @@ func (a *authenticator) signIn(w http.ResponseWriter, r *http.Request) {
 
 func (a *authenticator) requireSession(next http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		cookie, err := r.Cookie(a.cookie.Name)
-		if err != nil || !same(cookie.Value, a.cookie.Value) || !same(r.Header.Get(keyHeader), a.pageKey) {
+		if !a.hasCookie(r) || !same(r.Header.Get(keyHeader), a.pageKey) && a.moderatorOf(r) == "" {
 			turnAway(w)
 			return
 		}
 		next(w, r)
 	}
+}
+
+func (a *authenticator) hasCookie(r *http.Request) bool {
+	cookie, err := r.Cookie(a.cookie.Name)
+	return err == nil && same(cookie.Value, a.cookie.Value)
 }
 
 func turnAway(w http.ResponseWriter) {

@@ -1,7 +1,7 @@
-// Package console serves a live view of a network to its staff's browsers. It only reads.
+// Package console serves a live view of a network to its staff's browsers. It only reads, unless it is started for moderators.
 //
 // One loop reads the network, and browsers are answered from its last summary,
-// so the load on the ledger does not depend on who is looking.
+// so the load on the ledger does not depend on who is looking. Only one channel's or operator's records are read when they are asked for.
 package console
 
 import (
@@ -20,6 +20,7 @@ import (
 	"golang.org/x/time/rate"
 
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/admin/manage"
 	"github.com/tombola-live/tombola/internal/admin/status"
 	"github.com/tombola-live/tombola/internal/admin/vitals"
 	"github.com/tombola-live/tombola/internal/identity"
@@ -44,6 +45,9 @@ type Config struct {
 	Listen string
 	// URL is where browsers reach the console, if not at Listen.
 	URL string
+	// Moderator, if set, lets moderators sign in, suspend and resume. It names the bearer of a token, or says why that may not.
+	// It is off so that a console on a wall can change nothing. See journal/decisions/staff/moderation.md.
+	Moderator func(token string) (name string, _ error)
 }
 
 const maxConnections = 1024
@@ -65,8 +69,8 @@ type Console struct {
 
 	// gateways is asked only for a channel's page.
 	gateways *vitals.Client
-	// ledger is asked for playback tokens, and in keyChecks whether the key still holds.
-	ledger    *client.Client
+	// ledger is asked for records, playback tokens and moderation, and in keyChecks whether the key still holds.
+	ledger    manage.Client
 	keyChecks rate.Sometimes
 }
 
@@ -85,9 +89,9 @@ func Open(config Config) (*Console, error) {
 		return nil, err
 	}
 	return &Console{
-		config: config, listener: listener, auth: newAuthenticator(base), history: newHistory(time.Now()),
+		config: config, listener: listener, auth: newAuthenticator(base, config.Moderator), history: newHistory(time.Now()),
 		gateways: vitals.NewClient(config.Network.Key, config.Admin),
-		ledger:   client.New(config.Network, config.Admin), keyChecks: rate.Sometimes{Interval: client.RevocationLease - client.OutagePatience},
+		ledger:   manage.New(config.Network, config.Admin), keyChecks: rate.Sometimes{Interval: client.RevocationLease - client.OutagePatience},
 	}, nil
 }
 

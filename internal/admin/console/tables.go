@@ -25,6 +25,7 @@ var tables = map[string]table{
 			"name":          by(func(r status.Channel) string { return r.Name }),
 			"account":       by(func(r status.Channel) string { return r.Account }),
 			"live":          by(func(r status.Channel) string { return strconv.FormatBool(r.Live) }),
+			"viewers":       by(func(r status.Channel) uint32 { return r.Viewers }),
 			"next_position": by(func(r status.Channel) uint64 { return uint64(r.Next) }),
 			"listed":        by(func(r status.Channel) uint64 { return r.Listed }),
 			"gaps":          by(func(r status.Channel) uint32 { return r.Gaps }),

@@ -11,6 +11,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ingest/srt"
 	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/protocol/origins"
 	"github.com/tombola-live/tombola/internal/thumbnail"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
@@ -63,25 +64,28 @@ type Channel struct {
 	Cell         uint32  `json:"cell" doc:"The cell whose gateways carry it. Any other gateway passes its requests on."`
 	MovingToCell *uint32 `json:"moving_to_cell,omitempty" doc:"Where it moves once it is off air."`
 
+	Viewers           uint32    `json:"viewers" doc:"How many are watching it live."`
+	Playback          *Playback `json:"playback,omitempty" doc:"Absent unless our own player has lately reported."`
+	AllowedOrigins    []string  `json:"allowed_origins" doc:"If there are none, every site may play it."`
+	RevokedTokens     int       `json:"revoked_tokens" doc:"How many revocations of playback tokens it holds."`
+	StreamKeyImported bool      `json:"stream_key_imported"`
+
 	StartedAt time.Time `json:"started_at,omitzero" doc:"When it came on air, while it is live. An encoder that takes over from another keeps it."`
 	Meta      Meta      `json:"meta" doc:"Your own strings. Viewers are never sent them."`
 }
 
 func describeChannel(c *pb.Channel, activity *pb.Activity, gateways addresses) Channel {
 	r := Channel{
-		Name: c.Name, Account: c.Account, State: "idle", Broadcast: activity.GetBroadcast(), PublisherOnly: len(c.Delegation) == 0,
+		Name: c.Name, Account: c.Account, State: stateOf(c, activity), Broadcast: activity.GetBroadcast(), PublisherOnly: len(c.Delegation) == 0,
 	}
 	r.describeSettings(c.Settings)
 	if r.Cell = c.Cell; c.Move != nil {
 		r.MovingToCell = c.Move.To
 	}
 	r.PlaybackPolicy, r.PlaybackID = policyOf(c.Settings), money.PlaybackID(c)
-	if c.Suspended || activity.GetAccountSuspended() {
-		r.State = "suspended"
-	} else if activity.GetCellIsSilent() {
-		r.State = "unknown"
-	} else if activity.GetOnAir() || activity.GetReconnecting() {
-		r.State, r.Reconnecting = "live", activity.GetReconnecting()
+	r.RevokedTokens, r.StreamKeyImported = len(c.RevokedTokens), len(c.ImportedKeyHash) > 0
+	if r.State == "live" {
+		r.Reconnecting, r.Viewers, r.Playback = activity.GetReconnecting(), viewersOf(c, activity), DescribePlayback(activity.GetAudience().GetQuality())
 		if started := activity.GetStartedUnixMs(); started != 0 {
 			r.StartedAt = time.UnixMilli(int64(started)).UTC()
 		}
@@ -96,6 +100,18 @@ func describeChannel(c *pb.Channel, activity *pb.Activity, gateways addresses) C
 		r.LowLatencyURL = r.lowLatencyBeside(r.Playlist)
 	}
 	return r
+}
+
+func stateOf(c *pb.Channel, activity *pb.Activity) string {
+	switch {
+	case c.Suspended || activity.GetAccountSuspended():
+		return "suspended"
+	case activity.GetCellIsSilent():
+		return "unknown"
+	case activity.GetOnAir() || activity.GetReconnecting():
+		return "live"
+	}
+	return "idle"
 }
 
 // lowLatencyBeside takes the URL of the channel's index.m3u8. It returns none if the setting is off.
@@ -114,8 +130,12 @@ func (r *Channel) describeSettings(s *pb.ChannelSettings) {
 		r.SlatePicture = "own"
 	}
 	r.MetadataTrack = s.GetMetadataTrack()
+	r.AllowedOrigins = origins.List(s.GetAllowedOrigins()).All()
 	r.Recording, r.Meta = describeRecordingSettings(s.GetRecording()), metaOf(s)
 }
+
+// channelsPerRead is for a list that leaves some out. Most channels are idle.
+const channelsPerRead = 10_000
 
 // Channels is one page of them.
 type Channels struct {
@@ -127,7 +147,7 @@ type Channels struct {
 func (c Client) Channels(ctx context.Context, account, state string, page Page) (Channels, error) {
 	request := &pb.ListChannelsRequest{Account: account, After: page.After, Limit: page.Limit}
 	if state != "" && page.Limit > 0 {
-		request.Limit = max(page.Limit, 10_000) // Most channels are idle.
+		request.Limit = max(page.Limit, channelsPerRead)
 	}
 	result := Channels{Channels: []Channel{}}
 	for {
@@ -208,17 +228,21 @@ func (c Client) NewChannel(ctx context.Context, request *pb.CreateChannelRequest
 
 // NewChannelFor creates a channel that its owner delegates. If the client is the admin, its caps, priority and ladder are limits.
 func (c Client) NewChannelFor(ctx context.Context, owner Client, request *pb.CreateChannelRequest, publisherOnly bool) (Channel, error) {
-	var key string
+	record, key, err := c.create(ctx, owner, request, publisherOnly)
+	if err != nil {
+		return Channel{}, err
+	}
+	return c.changed(ctx, record, key), nil
+}
+
+func (c Client) create(ctx context.Context, owner Client, request *pb.CreateChannelRequest, publisherOnly bool) (_ *pb.Channel, key string, _ error) {
 	if key, request.StreamKeyHash = newKey(request.Name); !publisherOnly {
 		delegation := &proof.Delegation{Channel: request.Name}
 		owner.ID.Sign(c.Network.Key, delegation)
 		request.Delegation = canon.Marshal(delegation)
 	}
 	record, err := c.CreateChannel(ctx, request)
-	if err != nil {
-		return Channel{}, err
-	}
-	return c.changed(ctx, record, key), nil
+	return record, key, err
 }
 
 // RotateKey gives a channel a new key. A broadcast under the old one is refused from its next segment.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/protocol/playtoken"
 	"github.com/tombola-live/tombola/internal/thumbnail"
 )
 
@@ -69,6 +70,7 @@ func (c Client) SigningKeys(ctx context.Context, account string) (SigningKeys, e
 // A PlaybackToken comes with the URLs that hold it.
 type PlaybackToken struct {
 	Token     string    `json:"token"`
+	ID        string    `json:"id,omitempty" doc:"Its jti, by which it can be revoked."`
 	Playlist  string    `json:"playlist_url,omitempty"`
 	Watch     string    `json:"watch_url,omitempty"`
 	Thumbnail string    `json:"thumbnail_url,omitempty"`
@@ -88,6 +90,9 @@ func (c Client) NewPlaybackToken(ctx context.Context, account string, request *p
 		return PlaybackToken{}, err
 	}
 	t := PlaybackToken{Token: signed.Token, Expires: time.UnixMilli(signed.ExpiresUnixMs).UTC()}
+	if grant, _, err := playtoken.Read(t.Token); err == nil {
+		t.ID = grant.ID
+	}
 	route, name := "/hls/", request.Channel
 	if request.Recording != "" {
 		route, name = "/vod/", request.Recording

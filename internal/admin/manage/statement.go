@@ -31,6 +31,7 @@ type Statement struct {
 	Total Day   `json:"total" doc:"The sum of the days."`
 
 	Unlocks         []Unlock `json:"unlocks" doc:"Withdrawals and retired workers' bonds that are waiting."`
+	Payouts         []Payout `json:"payouts" doc:"The withdrawals that have unlocked in the last 92 days, oldest first."`
 	WithdrawalsHeld bool     `json:"withdrawals_held" doc:"The ledger was restored, and nothing unlocks until staff release it."`
 }
 
@@ -75,6 +76,14 @@ type Unlock struct {
 	Time   time.Time `json:"time,omitzero" doc:"The earliest at which it ends. Rounds stop while the ledger does."`
 	Amount uint64    `json:"amount"`
 	Worker string    `json:"worker,omitempty" doc:"Set for a bond, which goes to the balance."`
+	ID     string    `json:"id,omitempty" doc:"Set for a withdrawal: the id that the operator gave it."`
+}
+
+// A Payout is a withdrawal that has unlocked, and that staff should pay.
+type Payout struct {
+	ID     string    `json:"id" doc:"The id that the operator gave it. The event withdrawal.unlocked has it too."`
+	Time   time.Time `json:"time"`
+	Amount uint64    `json:"amount"`
 }
 
 // RoundTime returns when a round was, or will be at the earliest, given the date of another. Without that it returns the zero time.
@@ -94,7 +103,7 @@ func (c Client) Statement(ctx context.Context, operator string) (Statement, erro
 	o, at := reply.Operator, func(round uint64) time.Time { return RoundTime(reply.Rules, reply.Round, reply.RoundUnixMs, round) }
 	s := Statement{
 		Operator: o.Name, Time: at(reply.Round), Funded: o.Funded, Balance: o.Balance, Unlocking: o.Unlocking, Withdrawn: o.Withdrawn, Debt: o.Debt, Frozen: o.Frozen,
-		Workers: []Earnings{}, Days: []Day{}, Unlocks: []Unlock{}, WithdrawalsHeld: reply.WithdrawalsHeld,
+		Workers: []Earnings{}, Days: []Day{}, Unlocks: []Unlock{}, Payouts: []Payout{}, WithdrawalsHeld: reply.WithdrawalsHeld,
 	}
 	for _, w := range reply.Workers {
 		s.Won, s.Bonded = s.Won+w.Won, s.Bonded+w.Bond
@@ -106,7 +115,10 @@ func (c Client) Statement(ctx context.Context, operator string) (Statement, erro
 	}
 	s.Forfeited = s.Funded + s.Won + s.Debt - s.Balance - s.Bonded - s.Unlocking - s.Withdrawn // Money leaves an operator in no other way.
 	for _, u := range reply.Unlocking {
-		s.Unlocks = append(s.Unlocks, Unlock{at(u.Round), u.Amount, hex.EncodeToString(u.Worker)})
+		s.Unlocks = append(s.Unlocks, Unlock{at(u.Round), u.Amount, hex.EncodeToString(u.Worker), u.WithdrawalId})
+	}
+	for _, p := range reply.Payouts {
+		s.Payouts = append(s.Payouts, Payout{p.WithdrawalId, time.UnixMilli(p.UnixMs).UTC(), p.Amount})
 	}
 	for _, d := range reply.Days {
 		described := sumDays(d)

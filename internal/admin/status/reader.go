@@ -103,7 +103,7 @@ func (r *Reader) readMoney(ctx context.Context, timeout time.Duration) error {
 	if err := r.syncChannels(ctx); err != nil {
 		return err
 	}
-	state, err := r.ledger.Inspect(ctx, &tombolav1.InspectRequest{GatewaysHeard: true})
+	state, err := r.ledger.Inspect(ctx, &tombolav1.InspectRequest{Audiences: true, GatewaysHeard: true})
 	if err != nil {
 		return err
 	}

@@ -76,6 +76,7 @@ type Channel struct {
 	Cell    uint32         `json:"cell"`
 	Live    bool           `json:"live"`
 	Next    proof.Position `json:"next_position"`
+	Viewers uint32         `json:"viewers"`
 	// Listed counts the positions in the playlist, and Gaps those of them with nothing to play.
 	Listed uint64 `json:"listed"`
 	Gaps   uint32 `json:"gaps"`

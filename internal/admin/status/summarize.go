@@ -74,6 +74,7 @@ func (s *Summary) addChannels(state *tombolav1.InspectResponse, playlists []play
 			Private: c.Settings.GetPrivate(),
 		})
 		if p.Live {
+			s.Channels[len(s.Channels)-1].Viewers = state.Audiences[c.Name].GetViewers()
 			s.Totals.Live++
 			s.Totals.Gaps += int(p.Gaps)
 			s.Totals.WithGaps += int(min(p.Gaps, 1))

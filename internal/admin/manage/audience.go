@@ -1,0 +1,101 @@
+package manage
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+)
+
+// Playback is what our own player has reported of a channel in the last 25 s. Each reports every 10 s.
+type Playback struct {
+	Reports        uint32  `json:"reports" doc:"How many reports this rests on. Of a large audience, they are a sample."`
+	StartMs        uint64  `json:"start_ms" doc:"The mean wait for the first frame."`
+	StalledPercent float64 `json:"stalled_percent" doc:"The share of the reports that had a stall."`
+	StallMs        uint64  `json:"stall_ms" doc:"The mean time that those stood still."`
+}
+
+// DescribePlayback returns nil if no player has reported.
+func DescribePlayback(q *pb.PlaybackQuality) *Playback {
+	if q.GetReports() == 0 {
+		return nil
+	}
+	return &Playback{
+		Reports: q.Reports, StartMs: q.StartMs / uint64(max(q.Starts, 1)), StallMs: q.StallMs / uint64(max(q.Stalled, 1)),
+		StalledPercent: math.Round(1000*float64(q.Stalled)/float64(q.Reports)) / 10,
+	}
+}
+
+// A rank is a channel's place in a list by viewers. As a cursor, it is VIEWERS.NAME.
+type rank struct {
+	viewers uint32
+	name    string
+}
+
+func (r rank) compare(other rank) int {
+	return cmp.Or(cmp.Compare(other.viewers, r.viewers), strings.Compare(r.name, other.name))
+}
+
+func parseRank(cursor string) (rank, error) {
+	if cursor == "" {
+		return rank{viewers: math.MaxUint32}, nil
+	}
+	number, name, _ := strings.Cut(cursor, ".")
+	viewers, err := strconv.ParseUint(number, 10, 32)
+	if err != nil || name == "" {
+		return rank{}, refuse(connect.CodeInvalidArgument, "in a list by viewers, after must be the next of the page before")
+	}
+	return rank{uint32(viewers), name}, nil
+}
+
+// ChannelsByViewers is Channels, with the most watched first.
+func (c Client) ChannelsByViewers(ctx context.Context, account, state string, page Page) (Channels, error) {
+	type ranked struct {
+		rank
+		record   *pb.Channel
+		activity *pb.Activity
+	}
+	result := Channels{Channels: []Channel{}}
+	after, err := parseRank(page.After)
+	if err != nil {
+		return result, err
+	}
+	var all []ranked
+	var listed *pb.ListChannelsResponse
+	for listed == nil || listed.Next != "" {
+		if listed, err = c.ListChannels(ctx, &pb.ListChannelsRequest{Account: account, After: listed.GetNext(), Limit: channelsPerRead}); err != nil {
+			return result, err
+		}
+		for i, record := range listed.Channels {
+			activity := listed.Activities[i]
+			if r := (rank{viewersOf(record, activity), record.Name}); r.compare(after) > 0 && (state == "" || stateOf(record, activity) == state) {
+				all = append(all, ranked{r, record, activity})
+			}
+		}
+	}
+	slices.SortFunc(all, func(a, b ranked) int { return a.compare(b.rank) })
+	if page.Limit > 0 && len(all) > int(page.Limit) {
+		all = all[:page.Limit]
+		result.Next = fmt.Sprintf("%d.%s", all[len(all)-1].viewers, all[len(all)-1].name)
+	}
+	gateways := c.addresses(ctx, listed.Gateways)
+	for _, r := range all {
+		result.Channels = append(result.Channels, describeChannel(r.record, r.activity, gateways))
+	}
+	return result, nil
+}
+
+// viewersOf is 0 off air, though the last segments' counts stand for a while.
+func viewersOf(c *pb.Channel, activity *pb.Activity) uint32 {
+	if stateOf(c, activity) != "live" {
+		return 0
+	}
+	return activity.GetAudience().GetViewers()
+}
