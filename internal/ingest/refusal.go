@@ -69,15 +69,17 @@ func kindOf(err error) refusalKind {
 }
 
 func countRefusal(err error) {
-	if !errors.Is(err, ErrMoved) {
+	if !errors.Is(err, ErrMoved) && !errors.Is(err, ErrOtherCell) {
 		refusals.WithLabelValues(kindOf(err).code).Inc()
 	}
 }
 
 // RefusalFrom rebuilds a gateway's error from its code and its text. An unknown code is ErrUnavailable.
 func RefusalFrom(code, text string) error {
-	if strings.HasPrefix(text, ErrAuthWebhook.Error()) {
-		return &remoteError{ErrAuthWebhook, text}
+	for _, withoutCode := range []error{ErrAuthWebhook, ErrOtherCell} {
+		if strings.HasPrefix(text, withoutCode.Error()) {
+			return &remoteError{withoutCode, text}
+		}
 	}
 	for _, kind := range refusalKinds {
 		if kind.code == code {

@@ -19,6 +19,9 @@ func (r *Referral) Unwrap() error { return r.Err }
 // ErrMoved is the Err of a Referral that sends a channel to a quicker gateway. Nothing is lost, so it is not counted, or shown to a broadcaster.
 var ErrMoved = fmt.Errorf("%w: it is much slower than another just now", ErrUnavailable)
 
+// ErrOtherCell is the Err of a Referral that sends a channel to a gateway of its own cell. It is not counted either.
+var ErrOtherCell = fmt.Errorf("%w: the channel is in another cell", ErrUnavailable)
+
 // retryAfter is how many seconds a client is asked to wait when no gateway has room.
 const retryAfter = "2"
 

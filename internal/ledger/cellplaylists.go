@@ -2,11 +2,15 @@ package ledger
 
 import (
 	"context"
+	"fmt"
+	"math"
+	"time"
 
 	playlistv1 "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 )
 
 // This file answers the money group's calls of a cell's playlist groups.
@@ -49,6 +53,9 @@ func (s *service) ReleaseChannel(ctx context.Context, r *pb.ReleaseChannelReques
 	if err := money.CheckName("channel", r.Channel); err != nil {
 		return nil, err
 	}
+	if s.mayStillBeRecording(r.Channel) {
+		return nil, money.Refuse(money.Unmet, "the last recording of channel %.80q is not finished", r.Channel)
+	}
 	handover, released, err := s.playlists.Release(ctx, r.Channel, r.Epoch)
 	if err == nil && !released {
 		err = money.Refuse(money.Unmet, "channel %.80q has been on air too lately to move", r.Channel)
@@ -68,4 +75,40 @@ func (s *service) AdoptChannel(ctx context.Context, r *pb.AdoptChannelRequest) (
 func (s *service) hasChannel(c *pb.Channel) bool {
 	epoch, released := s.playlists.HasReleased(c.Name)
 	return !released && (c.Cell == s.network.Cell() || epoch > 0 && epoch >= c.Move.GetEpoch())
+}
+
+// isElsewhere is the opposite of hasChannel. A name that the catalog lacks is cell 0's.
+func (s *service) isElsewhere(name string) bool {
+	c := s.machine.ChannelRecord(name)
+	return c == nil && s.isOwnCell() || c != nil && !s.hasChannel(c)
+}
+
+// recordingEndsAfter is the minute within which a broadcast may resume in the same recording, and the time to store its end.
+const recordingEndsAfter = 70 * time.Second
+
+// mayStillBeRecording reports whether this cell's recorders may have more to store of a channel.
+func (s *service) mayStillBeRecording(name string) bool {
+	if _, released := s.playlists.HasReleased(name); released || !money.WasEverRecorded(s.machine.RecordedChannel(name).GetSettings()) {
+		return false
+	}
+	feed := s.playlists.Feed(name, math.MaxUint64)
+	silence := time.Duration(feed.Now-feed.Heard) * time.Millisecond
+	return feed.Heard != 0 && (silence < recordingEndsAfter || !s.roster.HasStoredAllOlderThan(silence-recordingEndsAfter/2))
+}
+
+// A movedError says that a channel is in another cell.
+type movedError struct{ cell uint32 }
+
+func (e movedError) Error() string { return fmt.Sprintf("the channel has moved to cell %d", e.cell) }
+
+// checkNotMoved returns a movedError, or another while the catalog has yet to name the cell.
+func (s *service) checkNotMoved(name string) error {
+	switch c := s.machine.ChannelRecord(name); {
+	case c == nil || c.Deleted || s.hasChannel(c):
+		return nil
+	case c.Cell == s.network.Cell():
+		return playview.ErrMoved
+	default:
+		return movedError{c.Cell}
+	}
 }

@@ -107,7 +107,10 @@ func (s *service) WithdrawOutput(ctx context.Context, r *pb.WithdrawOutputReques
 		earlierBroadcast = r.Broadcast
 	}
 	wrong := playview.Withdrawal{Position: receipt.Job.Position, ResultID: playview.ResultIDOf(&receipt)}
-	return &pb.WithdrawOutputResponse{}, s.playlists.Withdraw(ctx, receipt.Job.Channel, wrong, earlierBroadcast, r.RightPartHashes)
+	if err := s.playlists.Withdraw(ctx, receipt.Job.Channel, wrong, earlierBroadcast, r.RightPartHashes); err != nil {
+		return nil, err
+	}
+	return &pb.WithdrawOutputResponse{}, s.checkNotMoved(receipt.Job.Channel) // If it has not moved by now, its handover will have the withdrawal.
 }
 
 func (s *service) ConfirmWithdrawal(ctx context.Context, r *pb.ConfirmWithdrawalRequest) (*pb.ConfirmWithdrawalResponse, error) {

@@ -241,6 +241,11 @@ func coded(err error) *connect.Error {
 		answer.Meta().Set(client.VersionHeader, strconv.FormatUint(unseen.Version, 10))
 		return answer
 	}
+	if moved, ok := errors.AsType[movedError](err); ok {
+		answer := connect.NewError(connect.CodeNotFound, err)
+		answer.Meta().Set(client.CellHeader, strconv.FormatUint(uint64(moved.cell), 10))
+		return answer
+	}
 	if errors.As(err, new(unconfirmedError)) {
 		answer := connect.NewError(connect.CodeUnavailable, err)
 		answer.Meta().Set(client.UnconfirmedHeader, "true")

@@ -31,6 +31,8 @@ type view struct {
 	recordedSince, turnedOff playview.Time
 	// stretches say the same exactly, as far back as they reach.
 	stretches []playlist.Stretch
+	// arrived is the position from which this cell has had the channel, or first recorded it. Earlier ones were listed on another clock.
+	arrived proof.Position
 	// reconnecting says that the channel's reconnect window keeps its playlist open.
 	reconnecting bool
 	// othersHeld is the first segment that another recorder may yet store, or nil.
@@ -114,6 +116,7 @@ func (c *channel) apply(whole *v1.Feed, feed *v1.ChannelFeed) (added []*segment,
 		}
 		c.next.Position = max(c.next.Position, endOf(&change))
 		c.recordedSince, c.turnedOff, c.stretches = playview.Time(feed.RecordedSince), playview.Time(feed.EarlierUntil), fed.stretches
+		c.arrived = playlist.FirstOrdered(change.RecordingLog)
 	}
 	return added, nil
 }

@@ -61,6 +61,8 @@ func (p *plan) empty() bool { return len(p.steps) == 0 && !p.ends }
 func planPack(head *recording.Head, queue []*segment, v *view, maxSegments int) *plan {
 	p := new(plan)
 	switch {
+	case head != nil && !head.Closed() && v.isOfEarlierCell(head):
+		return planCutOff(head, v)
 	case head != nil && !head.Closed():
 		p = planAfter(head)
 	case len(queue) == 0, v.othersMayFill(nextOf(head), queue[0].cursor()):
@@ -83,6 +85,19 @@ func planPack(head *recording.Head, queue []*segment, v *view, maxSegments int) 
 // planAfter returns one with no steps yet, for an open recording.
 func planAfter(head *recording.Head) *plan {
 	return &plan{private: head.Private, next: head.Next, lastListed: head.LastListed, durationMs: head.DurationMs, tracks: head.Tracks}
+}
+
+// isOfEarlierCell reports whether a recording was begun before its channel came to this cell.
+func (v *view) isOfEarlierCell(head *recording.Head) bool {
+	return head.Next.RestoreEpoch == v.next.RestoreEpoch && head.Next.Position <= v.arrived && v.arrived > 0
+}
+
+// planCutOff ends a recording that its channel's earlier cell left open. One lost entry stands for whatever else that cell listed.
+func planCutOff(head *recording.Head, v *view) *plan {
+	p := planAfter(head)
+	p.loseUntil(recording.Cursor{RestoreEpoch: p.next.RestoreEpoch, Position: min(v.arrived, p.next.Position+1)})
+	p.ends = true
+	return p
 }
 
 // take adds a segment, or else ends the recording before it.
@@ -110,6 +125,9 @@ func (v *view) othersMayFill(from, until recording.Cursor) bool {
 
 // graceIsOver reports whether a recording can end, if this recorder has no more segments for it.
 func (v *view) graceIsOver(head *recording.Head) bool {
+	if v.isOfEarlierCell(head) {
+		return true
+	}
 	last := head.LastListed
 	if head.Next.RestoreEpoch != v.next.RestoreEpoch {
 		last = v.epochSeen // The clock has gone back, and the ledger's outage is not the broadcaster's.

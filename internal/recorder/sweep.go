@@ -42,6 +42,9 @@ func (r *Recorder) adopt(ctx context.Context, ref recording.Ref) error {
 	tip, err := r.Store.Tip(ctx, ref)
 	switch {
 	case errors.Is(err, recording.ErrNotFound) && c == nil:
+		if _, isHere, err := r.awaitView(ctx, ref.Channel); !isHere {
+			return err // Another cell's recorder may be about to store its first pack.
+		}
 		return r.Store.UnmarkLive(ctx, ref)
 	case err != nil:
 		return err
@@ -86,8 +89,8 @@ func (r *Recorder) endOvertaken(ctx context.Context, c *channel, tip recording.T
 		}
 		break
 	}
-	v, err := r.awaitView(ctx, c)
-	if err != nil {
+	v, isHere, err := r.awaitView(ctx, c.Channel)
+	if !isHere {
 		return err
 	}
 	p := planAfter(tip.Head)
@@ -99,12 +102,13 @@ func (r *Recorder) endOvertaken(ctx context.Context, c *channel, tip recording.T
 	return r.announceEnd(ctx, pack.Head)
 }
 
-// awaitView returns a channel's, once a feed has given one.
-func (r *Recorder) awaitView(ctx context.Context, c *channel) (v view, _ error) {
+// awaitView returns a channel's, once a feed has given one. isHere says that the feed gives this recorder a part in it.
+func (r *Recorder) awaitView(ctx context.Context, name recording.Channel) (v view, isHere bool, _ error) {
 	for v.clock == 0 && pace.Sleep(ctx, tickInterval) {
 		r.mu.Lock()
-		v = c.view
+		c := r.channel(name)
+		v, isHere = c.view, c.owned || c.backedUp
 		r.mu.Unlock()
 	}
-	return v, ctx.Err()
+	return v, isHere && ctx.Err() == nil, ctx.Err()
 }

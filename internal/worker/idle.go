@@ -26,6 +26,14 @@ var standingCauses = map[pb.Worker_Standing]string{
 	pb.Worker_STANDING_RETIRED: "it has been retired; run `tombola worker join` to bring it back",
 }
 
+// causeInRecord returns one of those, or another that the record shows, or nothing.
+func causeInRecord(record *pb.Worker) string {
+	if cause := standingCauses[record.GetStanding()]; cause != "" || record == nil || record.NextCell == nil {
+		return cause
+	}
+	return fmt.Sprintf("staff are moving it to cell %d, which takes half a minute, or until its disputes are settled", *record.NextCell)
+}
+
 // A trouble is what the worker last heard that may keep it idle. The worker's lock guards it.
 type trouble struct {
 	// These are empty if all is well.

@@ -111,7 +111,7 @@ func (w *worker) poll(ctx context.Context) error {
 		slog.Info("this worker's conviction was overturned")
 	}
 	w.mu.Lock()
-	w.trouble.standing = standingCauses[standing]
+	w.trouble.standing = causeInRecord(reply.GetWorker())
 	w.terms = terms{
 		rate:        ticket.Rate(reply.GetWorker().GetRate()),
 		round:       max(w.terms.round, ticket.Round(reply.Round)),

@@ -104,7 +104,7 @@ func (s *Status) addState(dir string) (err error) {
 func (s *Status) addLedger(reply *pb.PollResponse) {
 	w := reply.GetWorker()
 	s.Record = &Record{Gateways: []string{}}
-	s.IdleCause = cmp.Or(standingCauses[w.GetStanding()], s.IdleCause)
+	s.IdleCause = cmp.Or(causeInRecord(w), s.IdleCause)
 	s.Standing = strings.ToLower(strings.TrimPrefix(w.GetStanding().String(), "STANDING_"))
 	s.Operator, s.Rate, s.Probation = w.GetOperator(), ticket.Rate(w.GetRate()), w.GetProbation()
 	s.Bond, s.Earned = ticket.Amount(w.GetBond()), ticket.Amount(w.GetWon())

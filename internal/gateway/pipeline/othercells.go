@@ -14,11 +14,10 @@ func (p *Pipeline) CheckCell(channel string) error {
 	if !elsewhere {
 		return nil
 	}
-	refusal := fmt.Errorf("%w: channel %q is in cell %d", ingest.ErrUnavailable, channel, cell)
 	gateways := p.Registry.GatewaysOf(cell)
 	if len(gateways) == 0 {
-		return fmt.Errorf("%w, which has no gateway", refusal)
+		return fmt.Errorf("%w: channel %q is in cell %d, which has no gateway", ingest.ErrUnavailable, channel, cell)
 	}
 	rendezvous.Sort(gateways, channel, func(g *v1.Gateway) rendezvous.Node { return rendezvous.NodeOf(g.GetName()) })
-	return &ingest.Referral{Err: refusal, URL: gateways[0].GetUrl()}
+	return &ingest.Referral{Err: fmt.Errorf("%w, number %d", ingest.ErrOtherCell, cell), URL: gateways[0].GetUrl()}
 }

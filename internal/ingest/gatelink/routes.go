@@ -160,7 +160,7 @@ func (c *Client) keep(channel string, r *route) {
 }
 
 func noteFailure(a pushclient.Attempt) {
-	if errors.Is(a.Err, ingest.ErrUnavailable) {
+	if errors.Is(a.Err, ingest.ErrUnavailable) && !errors.Is(a.Err, ingest.ErrOtherCell) {
 		failures.Inc()
 		failureLog.Do(func() { slog.Warn("a gateway did not take an encoder's request", "gateway", a.Gateway, "cause", a.Err) })
 	}

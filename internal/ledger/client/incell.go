@@ -2,7 +2,11 @@ package client
 
 import (
 	"context"
+	"errors"
+	"strconv"
 	"sync"
+
+	"connectrpc.com/connect"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 )
@@ -30,9 +34,24 @@ func (c *Client) InCell(number uint32) *Client {
 // CellNodes returns a client of the cell's nodes alone.
 func (c *Client) CellNodes() *Client { return c.cellNodes }
 
-// WithdrawOutput is answered by a playlist group.
+// CellHeader is on a refusal that is about a channel which has moved. It has the number of the new cell.
+const CellHeader = "Tombola-Cell"
+
+// WithdrawOutput is answered by a playlist group, in whichever cell has the channel by now.
 func (c *Client) WithdrawOutput(ctx context.Context, r *pb.WithdrawOutputRequest) (*pb.WithdrawOutputResponse, error) {
-	return c.cellNodes.LedgerServiceClient.WithdrawOutput(ctx, r)
+	reply, err := c.cellNodes.LedgerServiceClient.WithdrawOutput(ctx, r)
+	refusal, refused := errors.AsType[*connect.Error](err)
+	if !refused {
+		return reply, err
+	}
+	cell, notMoved := strconv.ParseUint(refusal.Meta().Get(CellHeader), 10, 32)
+	if notMoved != nil {
+		return nil, err
+	}
+	if err := c.network.CheckCell(uint32(cell)); err != nil {
+		return nil, err // It is no refusal, so the caller keeps the verdict until its network file has the cell.
+	}
+	return c.InCell(uint32(cell)).WithdrawOutput(ctx, r)
 }
 
 // Close drops the connections, with every cell. Calls under way end with their contexts.

@@ -2,6 +2,7 @@ package playlist
 
 import (
 	"google.golang.org/protobuf/proto"
+	"slices"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
@@ -47,9 +48,10 @@ func (m *Machine) Handover(name string) []byte {
 		name: name, nonces: ch.nonces, broadcast: ch.broadcast, ladder: ch.ladder, phase: max(ch.phase, silent), lifetime: ch.lifetime,
 		announced: ch.announced, resumes: ch.resumes, announcesGaps: ch.announcesGaps, usage: ch.usage, startedUnixMs: ch.startedUnixMs,
 		control: ch.control, beganUnderControl: ch.beganUnderControl, sessions: ch.sessions, partsEnd: ch.partsEnd, rescuedUnixMs: ch.rescuedUnixMs,
-		arbiter:   arbiter{ends: ch.arbiter.ends, newest: ch.arbiter.newest},
-		uploadLog: uploadLog{epoch: ch.uploadLog.epoch, broadcast: ch.uploadLog.broadcast, ordered: ch.uploadLog.ordered, ended: ch.uploadLog.ended},
-		reconnect: reconnectState{announcedAs: ch.reconnect.announcedAs},
+		wrongOutputs: ch.wrongOutputs,
+		arbiter:      arbiter{ends: ch.arbiter.ends, newest: ch.arbiter.newest},
+		uploadLog:    uploadLog{epoch: ch.uploadLog.epoch, broadcast: ch.uploadLog.broadcast, ordered: ch.uploadLog.ordered, ended: ch.uploadLog.ended},
+		reconnect:    reconnectState{announcedAs: ch.reconnect.announcedAs},
 	}
 	lasting.shown.Header = playview.Header{
 		Revision: ch.shown.Revision, First: ch.next(), Discontinuities: ch.shown.Discontinuities,
@@ -105,13 +107,18 @@ func decodeHandover(encoded []byte) (*channel, error) {
 	return channelOf(&stored)
 }
 
-// goOnFrom replaces a channel with one that was handed over. It keeps what this group's recorders have yet to do, and the newer of each order.
+// goOnFrom replaces a channel with one that was handed over. It keeps what recorders have yet to do, and the newer of each order.
 func (m *Machine) goOnFrom(ch, handed *channel) {
 	own := *ch
 	*ch = *handed
 	ch.name, ch.due, ch.place, ch.shown.forgotten = own.name, own.due, own.place, own.shown.forgotten
 	ch.rescuedUnixMs, ch.controlIsStale = max(own.rescuedUnixMs, handed.rescuedUnixMs), own.controlIsStale
-	ch.wrongOutputs, ch.rightParts, ch.shown.Revision = own.wrongOutputs, own.rightParts, max(own.shown.Revision, handed.shown.Revision)+1
+	ch.rightParts, ch.shown.Revision = own.rightParts, max(own.shown.Revision, handed.shown.Revision)+1
+	for _, wrong := range own.wrongOutputs {
+		if !slices.Contains(ch.wrongOutputs, wrong) {
+			ch.wrongOutputs = withNewest(ch.wrongOutputs, wrong)
+		}
+	}
 
 	m.now = max(m.now, playview.Time(0).Add(playview.Silence)) // A new group's clock may not reach back to the sender's silence.
 	log := ch.control.recordingLog

@@ -50,6 +50,9 @@ func (m *Machine) isNewOrder(log *pb.RecordingLog, o RecordingOrder) bool {
 func (m *Machine) orderRecording(ch *channel, o RecordingOrder) {
 	if m.isNewOrder(ch.control.recordingLog, o) {
 		o.First = o.First && uint64(o.ChangedUnixMs) > m.restored.Epoch // A restore empties the log, so an old order can come again.
+		if wasRescued := ch.rescuedUnixMs > m.restored.Epoch; wasRescued && ch.control.recordingLog == nil && m.mustStartAgain(ch) {
+			o.First = true // What a lost cell listed is not this group's to record.
+		}
 		ch.control.recordingLog = o.AddTo(ch.control.recordingLog, max(ch.shown.next(), ch.control.Access.FirstOwn), m.now)
 	}
 }
@@ -63,6 +66,14 @@ func (o RecordingOrder) AddTo(log *pb.RecordingLog, from proof.Position, now pla
 	steps = slices.DeleteFunc(steps, func(s *pb.RecordingLog_Step) bool { return s.From >= uint64(from) })
 	steps = append(steps, &pb.RecordingLog_Step{From: uint64(from), At: uint64(now), On: o.On, Renditions: o.Renditions})
 	return &pb.RecordingLog{ChangedUnixMs: o.ChangedUnixMs, Steps: steps[max(len(steps)-maxRecordingSteps, 0):]}
+}
+
+// FirstOrdered returns the position before which this group has had nothing to record. It is 0 if the log does not reach back so far.
+func FirstOrdered(log *pb.RecordingLog) proof.Position {
+	if steps := log.GetSteps(); len(steps) > 1 && steps[0].From == 0 && steps[0].At == 0 && !steps[0].On {
+		return proof.Position(steps[1].From)
+	}
+	return 0
 }
 
 // A Stretch is a run of positions that are to be recorded.

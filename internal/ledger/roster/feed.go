@@ -141,6 +141,9 @@ func (r *Roster) dropStalePairs(recorders []*pb.Recorder, active int) {
 }
 
 func (r *Roster) recorderRole(recorder, channel string, recorders []*pb.Recorder) pb.ChannelFeed_RecorderRole {
+	if r.IsElsewhere(channel) {
+		return pb.ChannelFeed_RECORDER_ROLE_NONE
+	}
 	pair, known := r.pairs[channel]
 	if !known {
 		order := recording.Order(recorders, channel)

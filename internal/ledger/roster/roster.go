@@ -36,6 +36,9 @@ var errWarmingUp = errors.New("this node has yet to hear all recorders")
 
 // A Roster may be called by any goroutine.
 type Roster struct {
+	// IsElsewhere reports whether a channel is another cell's, whose recorders share the store. It is set before the first call.
+	IsElsewhere func(channel string) bool
+
 	mu      sync.Mutex
 	members map[string]*member
 	// The node has heard calls without a break from listeningSince until lastCall.
@@ -62,7 +65,10 @@ type member struct {
 
 // New returns a roster that knows of no recorder.
 func New() *Roster {
-	return &Roster{members: map[string]*member{}, pairs: map[string][2]string{}, lastCall: time.Now().Add(-assumedBreak), unwatched: unwatched{sinceEver: true}}
+	return &Roster{
+		IsElsewhere: func(string) bool { return false },
+		members:     map[string]*member{}, pairs: map[string][2]string{}, lastCall: time.Now().Add(-assumedBreak), unwatched: unwatched{sinceEver: true},
+	}
 }
 
 // Hear takes a recorder's call. It fails if the node cannot give that recorder a feed. store is the money group's record, or nil.
@@ -163,6 +169,19 @@ func (r *Roster) Forget(revoked func(name string) bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	maps.DeleteFunc(r.members, func(name string, _ *member) bool { return revoked(name) })
+}
+
+// HasStoredAllOlderThan reports whether no recorder that is waited for may still hold a segment of that age.
+func (r *Roster) HasStoredAllOlderThan(age time.Duration) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, m := range r.members {
+		silence := time.Since(m.heard)
+		if silence <= diskPatience && (m.hearsay || silence+time.Duration(m.BehindMs)*time.Millisecond >= age) {
+			return false
+		}
+	}
+	return true
 }
 
 // Recorders returns all that have called, by name.

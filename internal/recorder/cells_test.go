@@ -1,0 +1,88 @@
+package recorder_test
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
+	"github.com/tombola-live/tombola/internal/recording"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// addCell returns a world with the same store, one recorder, and a clock of that age. It has channels only while hasChannels is set.
+func (w *world) addCell(age time.Duration, hasChannels *atomic.Bool) *world {
+	other := &world{
+		t: w.t, network: w.network, store: w.store, born: time.Now().Add(-age),
+		channels: map[string]*channel{}, runs: map[string]*run{}, ready: map[string]int{}, gaps: map[string][]int{},
+	}
+	other.startLedger()
+	for _, node := range other.rosters {
+		node.IsElsewhere = func(string) bool { return !hasChannels.Load() }
+	}
+	other.addRecorder("far-recorder")
+	w.t.Cleanup(other.nodes[0].kill)
+	return other
+}
+
+func TestARecorderLeavesAnotherCellsRecordingOpen(t *testing.T) {
+	inWorld(t, 1, func(t *testing.T, w *world) {
+		w.addCell(5*time.Hour, new(atomic.Bool))
+		w.broadcast("a", 3*time.Minute)
+		time.Sleep(2 * time.Minute)
+		require.Len(t, w.recordings("a"), 1)
+		w.requireWhole("a")
+	})
+}
+
+func TestARecorderKeepsTheMarkOfAnotherCellsFirstPack(t *testing.T) {
+	inWorld(t, 0, func(t *testing.T, w *world) {
+		var hasChannels atomic.Bool
+		store := w.addCell(time.Hour, &hasChannels).nodes[0].Store
+		marks := func() []recording.Ref {
+			time.Sleep(5 * time.Minute)
+			refs, err := store.Live(t.Context())
+			require.NoError(t, err)
+			return refs
+		}
+		require.Empty(t, marks())
+		require.NoError(t, store.MarkLive(t.Context(), refOf("a", 1)))
+		require.Len(t, marks(), 1)
+		hasChannels.Store(true)
+		require.Empty(t, marks())
+	})
+}
+
+func TestARecordingThatALostCellLeftOpenEndsWithOneGap(t *testing.T) {
+	for name, age := range map[string]time.Duration{"with an earlier clock": time.Minute, "with a later clock": 5 * time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, 1, func(t *testing.T, w *world) {
+				var hasChannels atomic.Bool
+				next := w.addCell(age, &hasChannels)
+				w.broadcast("a", 30*time.Second)
+				w.nodes[0].kill()
+				const leap = 500
+				next.with(func() {
+					c := next.channel("a")
+					c.playlist, c.log = make([]playview.Entry, leap), playlist.RecordingOrder{On: true, First: true}.AddTo(nil, leap, next.clock())
+				})
+				hasChannels.Store(true)
+				next.broadcast("a", 20*time.Second)
+				time.Sleep(2 * time.Minute)
+
+				store := next.nodes[0].Store
+				cutOff, err := store.Head(t.Context(), refOf("a", 1))
+				require.NoError(t, err)
+				require.True(t, cutOff.Manifest.Ready)
+				require.LessOrEqual(t, cutOff.Next.Position, proof.Position(16))
+				require.Len(t, next.gaps[cutOff.Manifest.ID], 1)
+				second, err := store.Head(t.Context(), refOf("a", 2))
+				require.NoError(t, err)
+				require.Equal(t, []proof.Position{leap, leap + 10}, []proof.Position{second.First().Position, second.Next.Position})
+			})
+		})
+	}
+}
