@@ -108,6 +108,9 @@ func TestTheCacheKeepsOneChannelsTroubleFromTheOthers(t *testing.T) {
 	for i := range 3 {
 		name := fmt.Sprint("gateway-", i)
 		origin := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if strings.HasPrefix(r.URL.Path, "/audience/") { // It reports a viewer, and asks for no video.
+				return
+			}
 			requests.Add(1)
 			answer := func(status int, cacheControl, text string) {
 				w.Header().Set("Cache-Control", cacheControl)

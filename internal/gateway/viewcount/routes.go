@@ -20,6 +20,8 @@ const (
 	cacheHeader = "Tombola-Counts-Viewers"
 	// A player may be mostBehind segments behind the playlist, and ask for parts that are mostAhead past it.
 	mostBehind, mostAhead = 30, 2
+	// readLimit is well under the second after which a cache takes this gateway for frozen.
+	readLimit = 300 * time.Millisecond
 	// These bound what one report can do to an average.
 	longestStartMs, longestStallMs = 60_000, 60_000
 )
@@ -71,7 +73,9 @@ func (route Reports) Serve(r *viewers.Request) error {
 func (route Reports) count(r *viewers.Request, f fetch) (wanted bool) {
 	view, _ := route.LastSeen(r.Name)
 	if view == nil || view.Ended || f.position > view.Next()+mostAhead {
-		view, _ = route.TryCurrent(r.Context(), r.Name) // In an outage there is nothing new to watch.
+		ctx, cancel := context.WithTimeout(r.Context(), readLimit)
+		defer cancel()
+		view, _ = route.TryCurrent(ctx, r.Name) // In an outage there is nothing new to watch.
 	}
 	if view == nil || view.Ended || f.position > view.Next()+mostAhead || f.position+mostBehind < view.Next() {
 		return true
