@@ -127,7 +127,6 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A restored ledger always starts paused](decisions/ledger/always-paused.md)
 - [The history of broadcasts](decisions/ledger/broadcast-history.md)
 - [Carrying left-out decisions over](decisions/ledger/carrying-decisions-over.md)
-- [A cell on nodes of its own](decisions/ledger/cell-on-its-own-nodes.md)
 - [A cell that outlasts the money group](decisions/ledger/cells.md)
 - [Parts in the one history](decisions/ledger/committed-parts.md)
 - [What a node still has to do after it has said "done"](decisions/ledger/duties-after-done.md)

@@ -11,7 +11,7 @@ A prototype that simply removed the waits carried 300 s, but kept no log of bans
 
 ## The design
 
-A *cell* is the playlist groups and a little state of its own. This entry has that state. The money that a cell sells has [an entry of its own](../payments/standby-money.md), and so has [a cell on nodes of its own](cell-on-its-own-nodes.md).
+A *cell* is the playlist groups and a little state of its own. This entry has that state. The money that a cell sells has [an entry of its own](../payments/standby-money.md), and so has [a cell on nodes of its own](several-cells.md).
 
 **The cell holds no copy of the registry.** Each gateway keeps its own, from the money group. When that has been silent for 550 ms,
 the gateway asks the cell whether its copy is still good enough. The cell compares the copy's version with its *floor*, and answers with

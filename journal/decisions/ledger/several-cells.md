@@ -3,8 +3,39 @@
 ## The problem
 
 [One cell](cells.md) outlasts a money group that is silent, but both run in the same three processes. A crash in the money code, or the loss of those machines, still stops every channel.
+And one set of playlist leaders is far from all regions but one.
 
 ## The design
 
-A cell on nodes of its own is a Raft cluster with the same groups as the ledger. Its group 0 is a mirror of the catalog.
+A cell on nodes of its own is a Raft cluster with the same groups as the ledger. Its group 0 is a mirror of the catalog: a `money.Machine` that is only ever given pages of channels, gateways, engines and revoked keys.
+The mirror fires the same hooks as the money group, so ends, access, recording orders and the recorders' feed needed no second implementation. Cell 0 stays where it was, so a network that wants one cell runs as before.
 Each gateway, referee, recorder, worker and channel is in one cell.
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| How a cell learns the catalog | It long-polls the money group, and commits each page | Turning some thirty reads into calls: they would fail in the very outage that a cell is for |
+| The cell's key | One that is derived from the network's, for standby books and the archive. Its nodes have a role and a list of methods of their own | The network's key, which would let any cell's disk sign certificates |
+| A request for another cell's channel | The gateway passes it on over its link port | Playlist links from every gateway to every cell: each cell's takedowns would wait for all gateways. A redirect: behind one load balancer or cache, a gateway has no address of its own for clients |
+| A worker's cell | One at a time, drawn among those that staff name for its operator | Several at once: its bond could be freed while another cell has a dispute open. The worker's choice: colluders would gather |
+| A move | Off air only: `Release` in the old group, `Adopt` in the new, then the catalog. Both name the move's epoch | On air: every pending position, deadline and copy would have to cross between two clocks |
+| Standby money | Each cell has its channels' share of half the deposit | One pool, which two cells that are cut off could both spend |
+
+A mirror has a random history number, which the money group notes. A cell that is created again under an old number has another, and is refused: it would use positions twice.
+
+## What went wrong first
+
+- **A recorder ended other cells' live recordings.** All cells share one store, and each recorder sweeps it for recordings that were left open. It chose the owner among its own cell's recorders, and compared the other cell's clock with its own.
+  No test ran a recording for over 30 s with recorders in two cells. The feed now gives a recorder no part in another cell's channel.
+- **A recording's head has its group's clock.** After a move, the new cell's recorder went on with the old recording. A recorded channel now moves only once its recording has ended. One that a lost cell left open is ended by position, with one gap.
+- **A verdict can come after a move.** The old cell took the withdrawal, and its recorders no longer had the channel. Withdrawals are now part of the handover, and the old cell refers later ones to the new.
+- **The proxy crashed a gateway** when an upload was refused before its body had been read. It needed full duplex.
+- We expected to make the mirror a type of its own. It would have repeated the catalog's reads and hooks, so it is the same type, and the list of methods keeps calls about money away from it.
+
+The first prototype had one cell, fixed at the network's founding, with the network's key. It took 290 lines, and showed that the mirror was enough. It planned to restore both clusters together; a cell now outlives a restore instead.
+
+## Left open
+
+- No gateway or worker can start while the money group is away, since only that keeps their records.
+- A channel that is always on air cannot move. End it first.
+- `channel show` names ingest processes without regard to the channel's cell.
+- Every cell's recorders sweep the whole store for expired recordings.

@@ -90,7 +90,6 @@ With its pauses and commits, that handover should take a little over a minute. T
 
 ## Left open
 
-- The cell signs its books with the network's key, which every ledger node has today. A cell on nodes of its own needs another. The plan: the money group derives a key for each cell, sends it with its grants, and lists the public halves in `Poll`. A worker takes a book that any of them has signed. Workers of `6ed46092` would decline those.
 - If the cell's group fails after an outage but before the handover, a gateway that has standby books lists nothing until it is back, even for channels of other playlist groups.
 - A restore while the cell has a backlog can draw enough rounds at once to end the waits of ordinary books. The fund then bears a listed job or a void ticket.
 - An allowance grows only by the money group's grants. What is void of a standby book does not return to it during the outage.
