@@ -215,7 +215,6 @@ export const tables = {
         ...number("Rate cap", "rate_cap"),
         cell: (r) => (r.priced_out ? pill("bad", `${whole(r.rate_cap)}, below all workers`) : count(r.rate_cap)),
       },
-      { title: "New channels", cell: (r) => (r.on_demand_default ? "on demand" : "all rungs") },
       number("Deposit", "deposit"),
       only((r) => r.standby !== null, number("Standby", "standby")),
       number("Reserve", "reserve"),
@@ -223,6 +222,7 @@ export const tables = {
       number("Paid", "paid"),
       number("Repaid", "repaid"),
       number("Owed", "owed", "gold"),
+      { title: "New channels", cell: (r) => (r.on_demand_default ? "on demand" : "all rungs") },
     ],
   },
   operators: {
