@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
@@ -33,7 +34,7 @@ func (o *oracle) noteBan(worker proof.Key, group string) {
 	defer o.facts.Unlock()
 	if b := (ban{worker, group}); o.bannedAt[b].IsZero() {
 		o.tell("the %s has a verdict against %.4x", group, worker[:])
-		if o.bannedAt[b] = time.Now(); group == atCell {
+		if o.bannedAt[b] = time.Now(); group != atMoney {
 			o.counts.bansInCell++
 		}
 	}
@@ -54,6 +55,7 @@ func (o *oracle) isPardoned(worker proof.Key) bool {
 // checkTask counts a ban's 10 s from when a group had it, if the gateway's lease is from that group. Otherwise it counts from when the
 // verdict had a way to the gateway, directly or through the other group.
 func (w *world) checkTask(g *gateway, hired worker) {
+	atCell := g.cell.end
 	moneyRead, cellRead := g.lastRead(atMoney), g.lastRead(atCell)
 	reach := map[string]time.Time{atMoney: w.net.openSince(g.name, atMoney), atCell: w.net.openSince(g.name, atCell)}
 	if missed := g.missedCell.Load(); missed != nil {
@@ -74,6 +76,9 @@ func (w *world) checkTask(g *gateway, hired worker) {
 	}
 	if !unaware(atMoney, moneyRead) && !unaware(atCell, cellRead) {
 		w.broken("P7", "%s hires %s, with no lease from a group that has lacked its ban", g.name, hired.name)
+	}
+	if lost := w.loss; lost != nil && lost.group != g.cell && !lost.noArchive && !w.bannedAt[ban{hired.key(), lost.group.end}].IsZero() && !w.pardoned[hired.key()] {
+		w.broken("P7", "%s hires %s, whom the lost cell had banned", g.name, hired.name)
 	}
 	for group, other := range map[string]string{atMoney: atCell, atCell: atMoney} {
 		bannedAt := w.bannedAt[ban{hired.key(), group}]
@@ -106,6 +111,13 @@ func (w *world) noteConfirmed(r *pb.UpdateChannelRequest) {
 	w.checkCopies()
 }
 
+// forgetStops is for a cell that is lost with no archive, and may have been the only one to have staff's orders.
+func (o *oracle) forgetStops() {
+	o.facts.Lock()
+	defer o.facts.Unlock()
+	o.suspended, o.mayBeSuspended = false, true
+}
+
 func (o *oracle) isPrivate() bool {
 	o.facts.Lock()
 	defer o.facts.Unlock()
@@ -124,7 +136,7 @@ func (o *oracle) checkListing(s *segment) {
 func (w *world) checkCopies() {
 	for _, h := range w.gateways {
 		g := h.process.Load()
-		if g == nil {
+		if g == nil || !g.has(moderated) {
 			continue
 		}
 		onCell := time.Since(g.lastRead(atMoney)) > witness.Lease
@@ -154,7 +166,8 @@ func (w *world) checkMerged(ledger *pb.InspectResponse) {
 	}
 	for _, record := range ledger.Workers {
 		key, banned := proof.Key(record.Key), record.Standing == pb.Worker_STANDING_BANNED
-		accused := !w.bannedAt[ban{key, atCell}].IsZero() || !w.bannedAt[ban{key, atMoney}].IsZero()
+		accused := !w.bannedAt[ban{key, atMoney}].IsZero() ||
+			slices.ContainsFunc(w.cells, func(g *cellGroup) bool { return !w.bannedAt[ban{key, g.end}].IsZero() && !w.isGone(g) })
 		if accused && !banned && !w.pardoned[key] {
 			w.broken("P7", "the money group never bans %.4x", record.Key)
 		}

@@ -3,8 +3,10 @@ package sim
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -12,6 +14,8 @@ import (
 	standbyv1 "github.com/tombola-live/tombola/api/tombola/standby/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/cell"
+	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/ledger/standby"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/raft"
@@ -21,14 +25,30 @@ import (
 // This file runs the cell's real server and exchanger on a stand-in for its Raft group.
 
 type cellGroup struct {
-	mu     sync.Mutex
-	log    log
-	leader *cellLeader
+	w      *world
+	number uint32
+	// end names it in the network.
+	end       string
+	playlists *playlistGroup
+	// unlisted says that staff have taken it out of the network file.
+	unlisted atomic.Bool
+
+	mu sync.Mutex
+	// mirrorLog is empty in cell 0.
+	log, mirrorLog log
+	leader         *cellLeader
+}
+
+func (w *world) newCell(number uint32) *cellGroup {
+	g := &cellGroup{w: w, number: number, end: fmt.Sprint("cell-", number)}
+	g.playlists = &playlistGroup{w: w, end: g.end, machine: playlist.NewMachine(), unknown: number != 0}
+	return g
 }
 
 // A cellLeader is one node for one term. Once deposed, it goes on believing that it leads, but can neither commit nor read.
 type cellLeader struct {
 	*world
+	group  *cellGroup
 	term   uint64
 	server *cell.Server
 	// state is the machine as Raft has it.
@@ -36,8 +56,10 @@ type cellLeader struct {
 	depose context.CancelFunc
 	// turn keeps its commits and reads in order.
 	turn chan struct{}
-	// channels is its replica of the money group's, which may be far behind.
+	// In cell 0, channels is its replica of the money group's, which may be far behind. Any other has a mirror, with its controls.
 	channels map[string]*pb.Channel
+	mirror   *money.Machine
+	controls controls
 }
 
 // noPlaylists shares the cell's log. The simulation's playlists have a group of their own.
@@ -46,18 +68,18 @@ type noPlaylists struct{ raft.Machine }
 func (noPlaylists) Freeze() func(io.Writer) error { return func(io.Writer) error { return nil } }
 func (noPlaylists) Restore([]byte) error          { return nil }
 
-// electCell has a new node catch up and lead. With a change, it is the first of a restored ledger.
-func (w *world) electCell(change func(*log)) {
-	channels := map[string]*pb.Channel{}
+// elect has a new node catch up and lead. With a change, it is the first of a restored ledger.
+func (g *cellGroup) elect(change func(*log)) {
+	w, channels := g.w, map[string]*pb.Channel{}
 	for _, c := range w.inspect().GetChannels() {
 		channels[c.Name] = c
 	}
-	g := w.cell
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	machine := cell.New()
-	l := &cellLeader{world: w, term: 1, state: machine.Share([]raft.Machine{noPlaylists{}})[0], turn: make(chan struct{}, 1), channels: channels}
-	if change != nil {
+	l := &cellLeader{world: w, group: g, term: 1, state: machine.Share([]raft.Machine{noPlaylists{}})[0], turn: make(chan struct{}, 1), channels: channels}
+	l.mirror = l.controls.follow(g.number)
+	if g.mirrorLog.catchUp(l.mirror); change != nil {
 		change(&g.log)
 	}
 	if g.log.catchUp(l.state); change != nil && machine.RestoreCommand() != nil {
@@ -75,22 +97,35 @@ func (w *world) electCell(change func(*log)) {
 		if l.term = old.term + 1; change == nil && !bytes.Equal(snapshotOf(old.state), snapshotOf(l.state)) {
 			w.broken("P5", "a cell's node that caught up differs from the last leader")
 		}
+		if !bytes.Equal(old.mirror.Snapshot(), l.mirror.Snapshot()) {
+			w.broken("P5", "a mirror that caught up differs from the last leader's")
+		}
 		if w.oneIn(2) {
 			g.log.compact(l.state)
+			g.mirrorLog.compact(l.mirror)
 		}
 	}
 	skew := w.plan.skew(w.dice)
 	l.server = cell.NewServer(cell.Config{
-		Node: l, Machine: machine, Active: func() bool { return true }, Control: w.playlists.control,
+		Node: l, Machine: machine, Active: func() bool { return true }, Control: g.playlists.control,
 		Date: func() int64 { return time.Now().Add(skew).UnixMilli() },
 		Report: func(ctx context.Context, r *pb.ReportCellRequest) (*pb.ReportCellResponse, error) {
-			return callMoney(ctx, w, atCell, r, (*moneyLeader).reportCell)
+			r.CatalogLifeUnixMs = l.catalogLife()
+			return callMoney(ctx, w, g.end, r, func(m *moneyLeader, ctx context.Context, r *pb.ReportCellRequest) (*pb.ReportCellResponse, error) {
+				if err := m.checkCaller(g.number, r.CatalogLifeUnixMs); err != nil {
+					return nil, err
+				}
+				return m.takeReport(ctx, r), nil
+			})
 		},
 	})
 	exchanger := standby.Exchanger{
 		State: &machine.Standby, Leading: l.server.Leading, Propose: l.server.ProposeStandby,
 		Call: func(ctx context.Context, r *pb.ExchangeStandbyRequest) (*pb.ExchangeStandbyResponse, error) {
-			return callMoney(ctx, w, atCell, r, (*moneyLeader).exchangeStandby)
+			r.CatalogLifeUnixMs = l.catalogLife()
+			return callMoney(ctx, w, g.end, r, func(m *moneyLeader, _ context.Context, r *pb.ExchangeStandbyRequest) (*pb.ExchangeStandbyResponse, error) {
+				return m.exchangeStandby(g.number, r)
+			})
 		},
 	}
 	var ctx context.Context
@@ -98,6 +133,12 @@ func (w *world) electCell(change func(*log)) {
 	g.leader = l
 	w.tasks.Go(func() { l.server.Run(ctx) })
 	w.tasks.Go(func() { exchanger.Run(ctx) })
+	if l.isOwn() {
+		w.tasks.Go(func() { pace.Repeat(ctx, 2*poll, func() { l.mirrorOnce(ctx) }) })
+	}
+	if len(w.cells) > 1 {
+		w.tasks.Go(func() { pace.Repeat(ctx, 2*poll, func() { l.enforceCatalog() }) })
+	}
 }
 
 func (g *cellGroup) current() *cellLeader {
@@ -108,7 +149,7 @@ func (g *cellGroup) current() *cellLeader {
 
 // Status implements cell.Node.
 func (l *cellLeader) Status(raft.GroupID) raft.Status {
-	return raft.Status{Term: l.term, Leading: l.net.passes(atCell, atCell)}
+	return raft.Status{Term: l.term, Leading: l.net.passes(l.group.end, l.group.end)}
 }
 
 // Propose implements cell.Node. An entry may commit though its proposer is told that it failed.
@@ -116,7 +157,7 @@ func (l *cellLeader) Propose(_ raft.GroupID, entry []byte, done func(any, error)
 	l.inTurn(func(err error) {
 		var result any
 		if err == nil {
-			result = l.cell.log.commit(l.state, entry)
+			result = l.group.log.commit(l.state, entry)
 		}
 		if l.oneIn(l.net.mishapOneIn) {
 			err = errUnavailable
@@ -133,9 +174,9 @@ func (l *cellLeader) inTurn(f func(error)) {
 	l.turn <- struct{}{}
 	run := func() {
 		defer func() { <-l.turn }()
-		l.cell.mu.Lock()
-		defer l.cell.mu.Unlock()
-		if l.cell.leader != l || !l.net.passes(atCell, atCell) {
+		l.group.mu.Lock()
+		defer l.group.mu.Unlock()
+		if l.group.leader != l || !l.net.passes(l.group.end, l.group.end) {
 			f(errUnavailable)
 		} else {
 			f(nil)
@@ -152,11 +193,11 @@ func (l *cellLeader) inTurn(f func(error)) {
 }
 
 // callCell calls a handler of whichever node leads when the request arrives, after its read index.
-func callCell[Request proto.Message, Reply any](ctx context.Context, w *world, from string, r Request,
+func callCell[Request proto.Message, Reply any](ctx context.Context, g *cellGroup, from string, r Request,
 	serve func(*cellLeader, context.Context, Request) (Reply, error),
 ) (Reply, error) {
-	return call(ctx, w, from, atCell, r, func(ctx context.Context, r Request) (none Reply, _ error) {
-		l := w.cell.current()
+	return call(ctx, g.w, from, g.end, r, func(ctx context.Context, r Request) (none Reply, _ error) {
+		l := g.current()
 		if err := l.server.ReadIndex(ctx); err != nil {
 			return none, err
 		}
@@ -165,7 +206,21 @@ func callCell[Request proto.Message, Reply any](ctx context.Context, w *world, f
 }
 
 func (l *cellLeader) raiseFloor(ctx context.Context, r *pb.RaiseFloorRequest) (proto.Message, error) {
+	if r.LifeUnixMs != 0 && l.awaitMirror(ctx, r.LifeUnixMs, 0) != nil {
+		return nil, errUnavailable
+	}
 	return nil, l.server.RaiseFloor(ctx, r)
+}
+
+// archive follows a commit whose caller must not be told of it before the cell's archives have it.
+func (l *cellLeader) archive() error {
+	l.group.mu.Lock()
+	defer l.group.mu.Unlock()
+	if l.group.leader != l || l.group.unlisted.Load() {
+		return errUnavailable
+	}
+	l.group.log.archived = len(l.group.log.entries)
+	return nil
 }
 
 func (l *cellLeader) fileVerdict(ctx context.Context, verdict *pb.ConvictRequest) (proto.Message, error) {
@@ -175,22 +230,21 @@ func (l *cellLeader) fileVerdict(ctx context.Context, verdict *pb.ConvictRequest
 			return nil, err
 		}
 	}
-	l.noteBan(proof.Key(conviction.Worker), atCell)
+	if l.isOwn() && l.archive() != nil { // Cell 0 is also tried with archives that are slow.
+		return nil, errUnavailable
+	}
+	l.noteBan(proof.Key(conviction.Worker), l.group.end)
 	return nil, nil
 }
 
 func (l *cellLeader) stopChannel(ctx context.Context, r *pb.UpdateChannelRequest) (proto.Message, error) {
-	if l.server.Machine.Life() == 0 {
+	known := l.knownChannel(r.Name)
+	if l.server.Machine.Life() == 0 || known == nil {
 		return nil, errUnavailable
 	}
-	known := l.channels[r.Name]
 	order, err := l.server.Stop(ctx, &pb.CellOrder{Request: r, Admin: admin.Key, EndsBefore: known.Ends, Suspended: known.Suspended})
-	l.cell.mu.Lock()
-	defer l.cell.mu.Unlock()
-	if err == nil && l.cell.leader != l {
-		return nil, errUnavailable
-	} else if err == nil {
-		l.cell.log.archived = len(l.cell.log.entries)
+	if err == nil {
+		err = l.archive()
 	}
 	return order, err
 }
@@ -200,5 +254,9 @@ func (l *cellLeader) useStandby(ctx context.Context, gateway string, r *pb.UseSt
 		r.LifeUnixMs = 0
 	}
 	cmd := &standbyv1.Command{Gateway: gateway, Change: &standbyv1.Command_Use{Use: r}}
-	return replyAs[*pb.UseStandbyResponse](l.server.ProposeStandby(ctx, standby.Encode(cmd)))
+	answer, err := replyAs[*pb.UseStandbyResponse](l.server.ProposeStandby(ctx, standby.Encode(cmd)))
+	if l.isOwn() && len(answer.GetSales()) > 0 {
+		err = l.archive()
+	}
+	return answer, err
 }

@@ -25,30 +25,44 @@ const (
 // A plan is what a seed fixes before its run.
 type plan struct {
 	// plain has no fault but one outage of the money group, and a gateway's death in it. No segment of a rich account may then be lost.
-	plain       bool
+	plain bool
+	// cells has their numbers, and gateways is for each.
+	cells       []uint32
 	gateways    int
 	bookJobs    uint32
 	deposits    map[string]uint64
 	mishapOneIn int
 	wrongClocks bool
 	cheatsFrom  []time.Duration
-	// length is that of the faults. At most one restore, or loss of the cell, comes in it.
-	length   time.Duration
-	disaster func(*world)
+	// length is that of the faults. At most one restore, and one loss of a cell, come in it.
+	length    time.Duration
+	disasters []func(*world)
 }
 
 func newPlan(d *dice) *plan {
 	p := &plan{
-		plain: d.oneIn(8), gateways: 2 + d.below(2), bookJobs: pick[uint32](d, 8, 30, 1000),
+		cells: []uint32{0}, plain: d.oneIn(8), gateways: 2 + d.below(2), bookJobs: pick[uint32](d, 8, 30, 1000),
 		deposits: map[string]uint64{"rich": 1e8, "poor": uint64(30_000 + d.below(200_000))},
 		length:   promisedOutage,
 	}
 	if !p.plain {
 		p.mishapOneIn, p.wrongClocks, p.length = pick(d, 0, 30, 300), d.oneIn(3), pick(d, time.Minute, 2*time.Minute, 7*time.Minute)
-		p.disaster = pick(d, nil, nil, nil, (*world).restore, (*world).restore, (*world).loseCell)
+		if disaster := pick(d, nil, nil, nil, (*world).restore, (*world).restore, (*world).loseCell); disaster != nil {
+			p.disasters = append(p.disasters, disaster)
+		}
 	}
 	for range 3 {
 		p.cheatsFrom = append(p.cheatsFrom, d.upTo(calmStart+p.length))
+	}
+	return p
+}
+
+// newPlanOfCells has two cells, of which one may be on the ledger's nodes.
+func newPlanOfCells(d *dice) *plan {
+	p := newPlan(d)
+	if p.cells, p.gateways = pick(d, []uint32{1, 2}, []uint32{1, 2}, []uint32{0, 1}), 2; !p.plain {
+		restore, lose := (*world).restore, (*world).loseOwnCell
+		p.disasters = pick(d, nil, []func(*world){restore}, []func(*world){lose}, []func(*world){lose}, []func(*world){restore, lose}, []func(*world){lose, restore})
 	}
 	return p
 }
@@ -66,9 +80,12 @@ func someTime(d *dice) time.Duration {
 	return d.upTo(pick(d, time.Second, 2*witness.Lease, 2*witness.Lease, time.Minute, 2*deadlines.MoneyOutage))
 }
 
-func (w *world) gatewayNames() (names []string) {
+// gatewayNames returns those that are set up for these cells, or else for any.
+func (w *world) gatewayNames(of ...*cellGroup) (names []string) {
 	for _, h := range w.gateways {
-		names = append(names, h.name)
+		if len(of) == 0 || slices.Contains(of, w.cell(h.cell)) {
+			names = append(names, h.name)
+		}
 	}
 	return names
 }
@@ -88,11 +105,11 @@ func (w *world) stopMoney(d time.Duration) {
 	w.after(d, func() { w.electMoney(w.plan.skew(w.dice), nil) })
 }
 
-func (w *world) stopCell(d time.Duration) {
-	w.tell("the cell has no quorum for %v", d)
-	w.net.down(atCell, d)
-	w.electCell(nil)
-	w.playlists.elect(false)
+func (w *world) stopCell(g *cellGroup, d time.Duration) {
+	w.tell("%s has no quorum for %v", g.end, d)
+	w.net.down(g.end, d)
+	g.elect(nil)
+	g.playlists.elect(false)
 }
 
 func (w *world) killGateway(d *dice, planned bool) {
@@ -110,7 +127,7 @@ func (w *world) playPlain(d *dice) {
 	if d.oneIn(2) {
 		w.stopMoney(promisedOutage)
 	} else {
-		w.cutOffMoney(promisedOutage, append(w.gatewayNames(), atCell, pick(d, atReferee, atStaff))...)
+		w.cutOffMoney(promisedOutage, slices.Concat(w.gatewayNames(), w.cellEnds(), []string{pick(d, atReferee, atStaff)})...)
 	}
 	w.after(d.upTo(promisedOutage), func() { w.killGateway(w.dice, false) })
 	pace.Sleep(w.ctx, d.upTo(promisedOutage-time.Minute))
@@ -126,19 +143,27 @@ func (w *world) playFaults(d *dice) {
 	end := time.Now().Add(w.plan.length)
 	disasterAt := time.Now().Add(d.upTo(w.plan.length))
 	if d.oneIn(2) { // So that most of the other faults meet a long outage.
-		w.cutOffMoney(d.upTo(2*w.plan.length), append(w.gatewayNames(), atCell)...)
+		length, g := d.upTo(2*w.plan.length), w.anyCell(d)
+		w.cutOffMoney(length, append(w.gatewayNames(g), g.end)...)
 	}
-	for disaster := w.plan.disaster; time.Now().Before(end); pace.Sleep(w.ctx, d.upTo(w.plan.length/8)) {
-		if disaster != nil && time.Now().After(disasterAt) {
-			disaster(w)
-			disaster = nil
+	if len(w.cells) > 1 {
+		w.tasks.Go(func() {
+			for pace.Sleep(w.ctx, w.upTo(time.Minute)) && !w.isHealed() {
+				w.askToMove()
+			}
+		})
+	}
+	for disasters := w.plan.disasters; time.Now().Before(end); pace.Sleep(w.ctx, d.upTo(w.plan.length/8)) {
+		if len(disasters) > 0 && time.Now().After(disasterAt) {
+			disasters[0](w)
+			disasters = disasters[1:]
 		}
 		w.fault(d)
 	}
 }
 
 func (w *world) fault(d *dice) {
-	ends := append(w.gatewayNames(), atMoney, atCell, atStaff, atReferee)
+	ends := slices.Concat(w.gatewayNames(), []string{atMoney}, w.cellEnds(), []string{atStaff, atReferee})
 	length := someTime(d)
 	switch d.below(12) {
 	case 0:
@@ -146,13 +171,13 @@ func (w *world) fault(d *dice) {
 	case 1:
 		w.stopMoney(0)
 	case 2:
-		w.stopCell(length / 8)
+		w.stopCell(w.anyCell(d), length/8)
 	case 3:
-		w.stopCell(0)
+		w.stopCell(w.anyCell(d), 0)
 	case 4, 5:
 		w.cutOffMoney(length, slices.DeleteFunc(ends, func(end string) bool { return end == atMoney || d.oneIn(3) })...)
 	case 6, 7:
-		group := pick(d, atMoney, atCell)
+		group := pick(d, append([]string{atMoney}, w.cellEnds()...)...)
 		link := []string{group, pick(d, slices.DeleteFunc(ends, func(end string) bool { return end == group })...)}
 		if d.oneIn(2) {
 			slices.Reverse(link)
@@ -172,16 +197,18 @@ func (w *world) fault(d *dice) {
 	}
 }
 
-// restore brings back the money group from its archives, which may lack their last entries, and with it the cell on the same nodes.
-// Gateways live through it.
+// restore brings back the money group from its archives, which may lack their last entries, and with it cell 0 on the same nodes.
+// Without that cell, it may have only an old backup. Gateways and other cells live through it.
 func (w *world) restore() {
-	whole, downtime := w.oneIn(2), 2*witness.Lease
-	w.tell("the ledger is restored, whole: %t", whole)
-	w.net.down(atMoney, downtime)
-	w.net.down(atCell, downtime)
-	w.playlists.hearRestore(nil)
+	whole, downtime, home := w.oneIn(2), 2*witness.Lease, w.cell(0)
+	fromBackup := !whole && home == nil && w.oneIn(2)
+	w.tell("the ledger is restored, whole: %t, from an old backup: %t", whole, fromBackup)
+	if w.net.down(atMoney, downtime); home != nil {
+		w.net.down(home.end, downtime)
+		home.playlists.hearRestore(nil)
+	}
 	pace.Sleep(w.ctx, downtime-time.Millisecond)
-	w.noteRestore(whole)
+	w.noteRestore(whole, fromBackup)
 	lose := func(l *log) {
 		if !whole {
 			l.loseEnd(w.dice)
@@ -189,27 +216,34 @@ func (w *world) restore() {
 	}
 	replay := &moneyv1.Replay{Whole: whole, NewestLife: w.money.current().machine.Stats().Life}
 	w.electMoney(0, func(l *log) {
+		if fromBackup {
+			l.archived = w.money.founded
+		}
 		lose(l)
 		l.entries = append(l.entries, restoreEntry(replay))
 		l.archived = len(l.entries)
 	})
-	w.electCell(lose)
-	w.playlists.elect(true)
+	if home != nil {
+		home.elect(lose)
+		home.playlists.elect(true)
+	}
 	w.tasks.Go(func() {
 		for !w.money.current().machine.Dates().Settled && w.ctx.Err() == nil {
 			time.Sleep(poll)
 		}
-		dates := w.money.current().machine.Dates()
-		w.playlists.hearRestore(&playlist.Restored{Epoch: dates.Restored, Founded: dates.Founded})
+		if dates := w.money.current().machine.Dates(); home != nil {
+			home.playlists.hearRestore(&playlist.Restored{Epoch: dates.Restored, Founded: dates.Founded})
+		}
 		pace.Sleep(w.ctx, w.upTo(20*time.Second))
 		w.tell("staff release the ledger: %v", w.commitAs(admin, releaseCommand()))
 	})
 }
 
-// loseCell takes its quorum away for good. Nothing empties a lost cell yet, so the money group must go on, and leave its standby money alone.
+// loseCell takes the only cell's quorum away for good. Nothing can empty it, so the money group must go on, and leave its standby money alone.
 func (w *world) loseCell() {
 	w.noteCellLost()
-	w.stopCell(forGood)
+	w.stopCell(w.cells[0], forGood)
+	w.net.lose(w.cells[0].end)
 }
 
 func restoreEntry(replay *moneyv1.Replay) []byte {

@@ -21,22 +21,27 @@ import (
 // A gatewayHost starts its gateway again whenever that ends.
 type gatewayHost struct {
 	name string
-	// process is nil until it has joined the ledger.
+	// cell is its setting.
+	cell uint32
+	// running is set once the ledger has answered its start, and process is nil until it has joined.
+	running atomic.Bool
 	process atomic.Pointer[gateway]
 }
 
 // A gateway is one process, with its real registry and payer. It is also their client of the ledger.
 type gateway struct {
 	*world
-	name     string
-	run      proof.Key
-	clock    uint64
-	life     int64
-	ctx      context.Context
-	kill     context.CancelFunc
-	registry *registry.Registry
-	payer    *payments.Payer
-	stopping atomic.Bool
+	name         string
+	run          proof.Key
+	clock        uint64
+	cell         *cellGroup
+	life         int64
+	restoreEpoch uint64
+	ctx          context.Context
+	kill         context.CancelFunc
+	registry     *registry.Registry
+	payer        *payments.Payer
+	stopping     atomic.Bool
 	// missedCell is when a read of the cell last timed out, or nil.
 	missedCell atomic.Pointer[time.Time]
 
@@ -57,13 +62,22 @@ func (w *world) host(h *gatewayHost) {
 		g.serve(h)
 		g.kill()
 		h.process.Store(nil)
+		h.running.Store(false)
 		pace.Sleep(w.ctx, w.upTo(5*time.Second))
 	}
 }
 
 // serve returns once the process is killed, or hears of a restore.
 func (g *gateway) serve(h *gatewayHost) {
-	start := &pb.StartRunRequest{Run: g.run[:], LinkAddress: g.name + ":1", Url: "http://" + g.name}
+	resolved := &pb.ResolveCellResponse{}
+	if h.cell != 0 {
+		var err error
+		if resolved, err = callMoney(g.ctx, g.world, g.name, &pb.ResolveCellRequest{Cell: h.cell}, (*moneyLeader).resolveCell); err != nil {
+			return
+		}
+	}
+	g.cell = g.world.cell(resolved.Cell)
+	start := &pb.StartRunRequest{Run: g.run[:], Cell: resolved.Cell, LinkAddress: g.name + ":1", Url: "http://" + g.name}
 	life, err := callMoney(g.ctx, g.world, g.name, start, func(l *moneyLeader, _ context.Context, r *pb.StartRunRequest) (int64, error) {
 		_, err := l.commit(g.caller(), &moneyv1.Command{Change: &moneyv1.Command_StartRun{StartRun: r}})
 		return l.machine.Stats().Life, err
@@ -71,13 +85,16 @@ func (g *gateway) serve(h *gatewayHost) {
 	if err != nil {
 		return
 	}
+	h.running.Store(true)
 	g.life, g.registry = life, registry.New(g, 1<<20)
+	g.registry.SetCell(resolved.Cell, func() int64 { return 0 })
 	g.registry.Join(life, start.LinkAddress)
 	g.registry.UseCell(registry.CellFollower{Cell: g, Run: g.run, Unfiled: func(int) []*pb.ConvictRequest { return nil }, Apply: g.applyCell})
 	first, err := g.registry.Sync(g.ctx)
 	if err != nil {
 		return
 	}
+	g.restoreEpoch = uint64(first.RestoredUnixMs)
 	g.payer = payments.New(g, g.run, first.Rules, g.dice, func(string, bool) {})
 	g.payer.UseCell(g, life)
 	apply := func(u registry.Update) { g.payer.Advance(ticket.Round(u.Round), u.Accounts) }
@@ -88,6 +105,16 @@ func (g *gateway) serve(h *gatewayHost) {
 	if err := g.registry.Follow(g.ctx, apply); err != nil {
 		g.tell("%s ends: %v", g.name, err)
 	}
+}
+
+func (l *moneyLeader) resolveCell(_ context.Context, r *pb.ResolveCellRequest) (*pb.ResolveCellResponse, error) {
+	return l.machine.ResolveCell(r)
+}
+
+// has reports whether its copy has a channel in its own cell.
+func (g *gateway) has(c channel) bool {
+	_, elsewhere := g.registry.Elsewhere(c.name)
+	return !elsewhere
 }
 
 func (g *gateway) applyCell(u registry.CellUpdate) {
@@ -143,11 +170,11 @@ func (g *gateway) Sync(ctx context.Context, r *pb.SyncRequest) (*pb.SyncResponse
 
 // ReadCell implements registry.Cell.
 func (g *gateway) ReadCell(ctx context.Context, r *pb.ReadCellRequest) (*pb.ReadCellResponse, error) {
-	news, err := callCell(ctx, g.world, g.name, r, func(l *cellLeader, ctx context.Context, r *pb.ReadCellRequest) (*pb.ReadCellResponse, error) {
+	news, err := callCell(ctx, g.cell, g.name, r, func(l *cellLeader, ctx context.Context, r *pb.ReadCellRequest) (*pb.ReadCellResponse, error) {
 		return l.server.Read(ctx, r)
 	})
 	if news.GetLeased() {
-		g.noteRead(atCell)
+		g.noteRead(g.cell.end)
 	} else if err != nil {
 		g.missedCell.Store(new(time.Now()))
 	}
@@ -176,7 +203,7 @@ func (g *gateway) Report(ctx context.Context, r *pb.ReportRequest) (*pb.ReportRe
 	return callMoney(ctx, g.world, g.name, r, func(l *moneyLeader, _ context.Context, r *pb.ReportRequest) (*pb.ReportResponse, error) {
 		reply, err := replyAs[*pb.ReportResponse](l.commit(g.caller(), &moneyv1.Command{Change: &moneyv1.Command_Report{Report: r}}))
 		if err == nil {
-			reply.StandbyHandedOver = l.machine.StandbyHandedOver(0)
+			reply.StandbyHandedOver = l.machine.StandbyHandedOver(g.cell.number)
 		}
 		return reply, err
 	})
@@ -184,7 +211,7 @@ func (g *gateway) Report(ctx context.Context, r *pb.ReportRequest) (*pb.ReportRe
 
 // UseStandby implements payments.Cell.
 func (g *gateway) UseStandby(ctx context.Context, r *pb.UseStandbyRequest) (*pb.UseStandbyResponse, error) {
-	return callCell(ctx, g.world, g.name, r, func(l *cellLeader, ctx context.Context, r *pb.UseStandbyRequest) (*pb.UseStandbyResponse, error) {
+	return callCell(ctx, g.cell, g.name, r, func(l *cellLeader, ctx context.Context, r *pb.UseStandbyRequest) (*pb.UseStandbyResponse, error) {
 		return l.useStandby(ctx, g.name, r)
 	})
 }

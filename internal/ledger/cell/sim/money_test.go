@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -14,7 +14,6 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/cell"
 	"github.com/tombola-live/tombola/internal/ledger/money"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/ledger/witness"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/proof"
@@ -31,6 +30,10 @@ type moneyGroup struct {
 	mu     sync.Mutex
 	log    log
 	leader *moneyLeader
+	// leading is the leader too, for those who must not take the lock.
+	leading atomic.Pointer[moneyLeader]
+	// founded counts the entries of its first backup.
+	founded int
 }
 
 // A moneyLeader is one node for one term.
@@ -40,11 +43,10 @@ type moneyLeader struct {
 	machine *money.Machine
 	depose  context.CancelFunc
 	// skew is the error of its wall clock.
-	skew   time.Duration
-	copies witness.Tally
-	// controls wait for the playlist group, and ending is the channel whose next one is fresh. The group's lock guards both.
-	controls map[string]playlist.ChannelControl
-	ending   string
+	skew time.Duration
+	// copies is by cell, and controls are cell 0's.
+	copies   map[uint32]*witness.Tally
+	controls controls
 }
 
 // electMoney has a new node catch up and lead. With changes, it is the first of a restored ledger.
@@ -52,14 +54,8 @@ func (w *world) electMoney(skew time.Duration, change func(*log)) *moneyLeader {
 	g := w.money
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	l := &moneyLeader{world: w, term: 1, machine: money.New(), skew: skew, controls: map[string]playlist.ChannelControl{}}
-	l.machine.Hook(money.Hooks{
-		Ending: func(channel string) { l.ending = channel },
-		Order: func(channel string, ends uint32, suspended bool) {
-			l.controls[channel] = playlist.ChannelControl{Ends: uint64(ends), Suspended: suspended, Fresh: l.controls[channel].Fresh || l.ending == channel}
-			l.ending = ""
-		},
-	})
+	l := &moneyLeader{world: w, term: 1, skew: skew, copies: map[uint32]*witness.Tally{}}
+	l.machine = l.controls.follow(0)
 	if change != nil {
 		change(&g.log)
 	}
@@ -75,14 +71,19 @@ func (w *world) electMoney(skew time.Duration, change func(*log)) *moneyLeader {
 	}
 	var ctx context.Context
 	ctx, l.depose = context.WithCancel(w.ctx)
-	l.copies.Lead(time.Now(), l.term)
+	for _, g := range w.cells {
+		l.copies[g.number] = new(witness.Tally)
+		l.copies[g.number].Lead(time.Now(), l.term)
+		w.tasks.Go(func() { l.briefCell(ctx, g) })
+	}
 	g.leader = l
+	g.leading.Store(l)
 	w.tasks.Go(func() {
 		for pace.Sleep(ctx, roundTime) {
 			l.draw()
 		}
 	})
-	w.tasks.Go(func() { l.briefCell(ctx) })
+	w.tasks.Go(func() { l.moveChannels(ctx) })
 	return l
 }
 
@@ -140,18 +141,58 @@ func (l *moneyLeader) draw() {
 	}
 }
 
-// pushControls reports whether the playlist group has them all.
+// pushControls reports whether cell 0's playlist group has them all.
 func (l *moneyLeader) pushControls() bool {
 	l.money.mu.Lock()
 	defer l.money.mu.Unlock()
-	if l.money.leader == l && l.net.passes(atMoney, atCell) {
-		maps.DeleteFunc(l.controls, l.playlists.control)
+	if g := l.cell(0); g != nil && l.money.leader == l && l.net.passes(atMoney, g.end) {
+		return l.controls.push(g.playlists)
 	}
-	return len(l.controls) == 0
+	return l.controls.push(nil)
+}
+
+func (l *moneyLeader) awaitControls(ctx context.Context, cells ...uint32) error {
+	r := &pb.AwaitControlsRequest{LifeUnixMs: l.machine.Stats().Life, Version: l.machine.SyncVersion()}
+	for _, number := range l.machine.WithUnawareCells(cells) {
+		var err error
+		if number == 0 {
+			err = await(ctx, l.pushControls)
+		} else {
+			_, err = callCell(ctx, l.cell(number), atMoney, r, (*cellLeader).awaitControls)
+		}
+		if err != nil {
+			return errUnavailable
+		}
+	}
+	return nil
+}
+
+// awaitLeases returns once no gateway of these cells has a lease on a copy without the last commit.
+func (l *moneyLeader) awaitLeases(ctx context.Context, cells ...uint32) error {
+	version := l.machine.SyncVersion()
+	for _, number := range l.machine.WithUnawareCells(cells) {
+		recent := l.machine.RecentLinkAddresses(number)
+		noneBehind := func() bool { return len(l.copies[number].Leased(time.Now(), version, recent)) == 0 }
+		headStart, stop := context.WithTimeout(ctx, cell.FloorDelay)
+		_ = await(headStart, noneBehind) // Those that are still behind are waited for below.
+		stop()
+		if _, err := callCell(ctx, l.cell(number), atMoney, l.floorAt(version), (*cellLeader).raiseFloor); err != nil || await(ctx, noneBehind) != nil {
+			return errUnavailable
+		}
+	}
+	return nil
+}
+
+// checkCaller refuses a cell that is lost, or has a catalog of another life.
+func (l *moneyLeader) checkCaller(cell uint32, catalogLife int64) error {
+	if err := l.machine.CheckCell(cell); err != nil || cell == 0 || catalogLife == l.machine.Stats().Life {
+		return err
+	}
+	return money.Refuse(money.Outlived, "the cell has not read the catalog since the restore")
 }
 
 func (l *moneyLeader) sync(r *pb.SyncRequest) (*pb.SyncResponse, error) {
-	l.copies.Note(time.Now(), witness.Read{Address: r.LinkAddress, Version: r.Version})
+	l.copies[r.Cell].Note(time.Now(), witness.Read{Address: r.LinkAddress, Version: r.Version})
 	reply, err := l.machine.Sync(r)
 	for _, worker := range reply.GetWorkers() {
 		if c := l.machine.HeldConviction(proof.Key(worker.Key)); c != nil && r.Version > 0 {
@@ -176,19 +217,19 @@ func (l *moneyLeader) convict(_ context.Context, verdict *pb.ConvictRequest) (pr
 	return reply, err
 }
 
-func (l *moneyLeader) reportCell(ctx context.Context, r *pb.ReportCellRequest) (*pb.ReportCellResponse, error) {
+func (l *moneyLeader) takeReport(ctx context.Context, r *pb.ReportCellRequest) *pb.ReportCellResponse {
 	isFinal := func(_ proto.Message, err error) bool {
 		refusal, refused := errors.AsType[*money.Refusal](err)
 		return err == nil || refused && refusal.Reason != money.Unfounded && refusal.Reason != money.Early
 	}
 	reply := new(pb.ReportCellResponse)
-	for _, verdict := range r.Verdicts {
+	for _, verdict := range r.GetVerdicts() {
 		if !isFinal(l.convict(ctx, verdict)) {
 			break
 		}
 		reply.Verdicts++
 	}
-	for _, o := range r.Orders {
+	for _, o := range r.GetOrders() {
 		merge := &moneyv1.Command{CellEnds: &moneyv1.CellEnds{Before: o.EndsBefore, After: o.Ends}, Change: &moneyv1.Command_UpdateChannel{UpdateChannel: o.Request}}
 		if !isFinal(l.archive(l.commit(admin, merge))) {
 			break
@@ -197,11 +238,14 @@ func (l *moneyLeader) reportCell(ctx context.Context, r *pb.ReportCellRequest) (
 	}
 	l.pushControls()
 	reply.LifeUnixMs, reply.Version = l.machine.Stats().Life, l.machine.SyncVersion()
-	return reply, nil
+	return reply
 }
 
-func (l *moneyLeader) exchangeStandby(_ context.Context, r *pb.ExchangeStandbyRequest) (*pb.ExchangeStandbyResponse, error) {
-	plan, err := l.machine.PlanStandby(0, r, nil)
+func (l *moneyLeader) exchangeStandby(cell uint32, r *pb.ExchangeStandbyRequest) (*pb.ExchangeStandbyResponse, error) {
+	if err := l.checkCaller(cell, r.CatalogLifeUnixMs); err != nil {
+		return nil, err
+	}
+	plan, err := l.machine.PlanStandby(cell, r, nil)
 	answer := plan.Answer
 	if err == nil && plan.Exchange != nil {
 		plan.Exchange.Entropy = l.entropy()
@@ -221,8 +265,8 @@ func (l *moneyLeader) floorAt(version uint64) *pb.RaiseFloorRequest {
 	return &pb.RaiseFloorRequest{LifeUnixMs: l.machine.Stats().Life, Version: version, ConvictionsVersion: l.machine.SyncVersion()}
 }
 
-// briefCell tells the cell of the money group's life and its convictions, whenever they have changed.
-func (l *moneyLeader) briefCell(ctx context.Context) {
+// briefCell tells a cell of the money group's life and its convictions, whenever they have changed.
+func (l *moneyLeader) briefCell(ctx context.Context, g *cellGroup) {
 	var told *pb.RaiseFloorRequest
 	for pace.Sleep(ctx, 5*poll) {
 		held := l.machine.Held()
@@ -230,11 +274,11 @@ func (l *moneyLeader) briefCell(ctx context.Context) {
 		if news.Convictions = held; told != nil {
 			told.ConvictionsVersion = news.ConvictionsVersion
 		}
-		if !l.machine.Dates().Settled || proto.Equal(told, news) {
+		if !l.machine.Dates().Settled || !l.isActive(g.number) || proto.Equal(told, news) {
 			continue
 		}
 		ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
-		if _, err := callCell(ctx, l.world, atMoney, news, (*cellLeader).raiseFloor); err == nil {
+		if _, err := callCell(ctx, g, atMoney, news, (*cellLeader).raiseFloor); err == nil {
 			told = news
 		}
 		cancel()
@@ -245,36 +289,20 @@ func (l *moneyLeader) briefCell(ctx context.Context) {
 func (l *moneyLeader) updateChannel(ctx context.Context, r *pb.UpdateChannelRequest) (proto.Message, error) {
 	ctx, cancel := context.WithTimeout(ctx, 13*time.Second)
 	defer cancel()
-	if r.Suspended != nil && !*r.Suspended {
-		if _, err := callCell(ctx, l.world, atMoney, &pb.RaiseFloorRequest{AwaitsOrders: true}, (*cellLeader).raiseFloor); err != nil {
+	for _, number := range l.machine.CellsOfChannel(r.Name) {
+		if r.Suspended == nil || *r.Suspended {
+			break
+		}
+		if _, err := callCell(ctx, l.cell(number), atMoney, &pb.RaiseFloorRequest{AwaitsOrders: true}, (*cellLeader).raiseFloor); err != nil {
 			return nil, errUnavailable
 		}
 	}
-	reply, err := l.archive(l.commit(admin, &moneyv1.Command{Change: &moneyv1.Command_UpdateChannel{UpdateChannel: r}}))
-	if err != nil {
-		return nil, err
+	changed, err := replyAs[*pb.Channel](l.archive(l.commit(admin, &moneyv1.Command{Change: &moneyv1.Command_UpdateChannel{UpdateChannel: r}})))
+	if err == nil {
+		err = l.awaitControls(ctx, money.CellsOf(changed)...)
 	}
-	version, recent := l.machine.SyncVersion(), l.machine.RecentLinkAddresses(0)
-	waitsForLeases := r.Suspended != nil || r.Settings != nil
-	await := func(ctx context.Context, done func() bool) bool {
-		for !done() {
-			if !pace.Sleep(ctx, poll) {
-				return false
-			}
-		}
-		return true
+	if err == nil && (r.Suspended != nil || r.Settings != nil) {
+		err = l.awaitLeases(ctx, money.CellsOf(changed)...)
 	}
-	if !await(ctx, l.pushControls) {
-		return nil, errUnavailable
-	}
-	if waitsForLeases {
-		noneBehind := func() bool { return len(l.copies.Leased(time.Now(), version, recent)) == 0 }
-		headStart, stop := context.WithTimeout(ctx, cell.FloorDelay)
-		defer stop()
-		await(headStart, noneBehind)
-		if _, err := callCell(ctx, l.world, atMoney, l.floorAt(version), (*cellLeader).raiseFloor); err != nil || !await(ctx, noneBehind) {
-			return nil, errUnavailable
-		}
-	}
-	return reply, nil
+	return changed, err
 }

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"slices"
+	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
 
@@ -19,13 +20,14 @@ type moneyFacts struct {
 	// closed has the runs that stopped with all of their voids and charges delivered.
 	closed map[proof.Key]bool
 	// lostLife is the life whose last entries a restore has lost, or 0.
-	lostLife int64
+	lostLife atomic.Int64
 }
 
 type bookFacts struct {
 	ticket.Book
 	account string
 	life    int64
+	cell    *cellGroup
 	tickets []*ticketFacts
 	payment *pb.Payment
 }
@@ -46,7 +48,7 @@ func (w *world) seeTask(g *gateway, s *segment, hired worker, pay *work.Pay) {
 	}
 	b := w.books[pay.Book.ID]
 	if b == nil {
-		b = &bookFacts{Book: pay.Book, account: s.channel.account, life: g.life}
+		b = &bookFacts{Book: pay.Book, account: s.channel.account, life: g.life, cell: g.cell}
 		w.books[b.ID] = b
 	}
 	overlaps := func(t *ticketFacts) bool { return t.Covers(pay.Ticket.Offset) || pay.Ticket.Covers(t.Offset) }
@@ -84,13 +86,16 @@ func (o *oracle) noteClosed(run proof.Key) {
 	o.closed[run] = true
 }
 
-func (w *world) noteRestore(whole bool) {
+func (w *world) noteRestore(whole, fromBackup bool) {
 	life := w.money.current().machine.Stats().Life
 	w.facts.Lock()
 	defer w.facts.Unlock()
 	if w.counts.restores = int(w.restores.Add(1)); !whole {
-		w.lostLife = life
+		w.lostLife.Store(life)
 		clear(w.bannedAt) // The cell answers a referee before its archives have the verdict.
+	}
+	if fromBackup { // Staff must enter their changes again.
+		w.private, w.suspended, w.mayBeSuspended = false, false, true
 	}
 }
 
@@ -110,9 +115,9 @@ func (w *world) checkBalances() {
 		}
 	}
 	for id, b := range w.books {
-		if record := known[id]; b.life != w.lostLife && record == nil {
+		if record := known[id]; b.life != w.lostLife.Load() && record == nil && (w.cellLost || !w.isGone(b.cell)) {
 			unreported[b.account] += uint64(b.Prize)
-		} else if b.life != w.lostLife {
+		} else if b.life != w.lostLife.Load() && record != nil {
 			w.checkBook(b, record)
 		}
 	}
@@ -150,7 +155,7 @@ func (w *world) checkPay(ledger *pb.InspectResponse) {
 	}
 	for id, b := range w.books {
 		switch record := known[id]; {
-		case b.life == w.lostLife || record == nil && w.cellLost:
+		case b.life == w.lostLife.Load() || record == nil && w.isGone(b.cell):
 		case record == nil:
 			w.broken("P6", "book %.8s never reaches the money group", id)
 		default:
@@ -163,7 +168,7 @@ func (w *world) checkPay(ledger *pb.InspectResponse) {
 func (w *world) checkWinner(b *bookFacts, record *pb.Book, winner *ticketFacts, life int64) {
 	paid := record.State == pb.Book_STATE_PAID
 	// A restore draws many rounds at once, which ends the waits for the voids and charges of the life before. The fund bears those prizes.
-	toldAll := w.closed[b.Gateway] && !w.cellLost && b.life == life
+	toldAll := w.closed[b.Gateway] && !w.mayLackEnd(b.cell) && b.life == life
 	if record.HandedOver > 0 {
 		if w.counts.standbyBooks++; paid {
 			w.counts.standbyWins++
@@ -173,7 +178,7 @@ func (w *world) checkWinner(b *bookFacts, record *pb.Book, winner *ticketFacts, 
 	case paid && (winner == nil || !bytes.Equal(record.Payment.Worker, winner.Worker[:]) || record.Payment.Amount != uint64(b.Prize)):
 		w.broken("P4", "{%v} does not pay its winning ticket", record)
 	case winner == nil:
-	case !paid && winner.honest && winner.registered && !w.cellLost:
+	case !paid && winner.honest && winner.registered && !w.mayLackEnd(b.cell):
 		w.broken("P8", "an earned ticket wins, and is not paid: {%v}", record)
 	case paid && winner.void && (toldAll || record.Charge == pb.Book_CHARGE_CHARGED):
 		w.broken("P10", "a void ticket is paid: {%v}", record)

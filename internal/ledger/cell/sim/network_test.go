@@ -14,10 +14,9 @@ import (
 	"github.com/tombola-live/tombola/internal/process/pace"
 )
 
-// The ends of links, besides the gateways. The playlist group is on the cell's nodes.
+// The ends of links, besides the gateways and the cells. A playlist group is on its cell's nodes.
 const (
 	atMoney   = "money"
-	atCell    = "cell"
 	atStaff   = "staff"
 	atReferee = "referee"
 )
@@ -34,6 +33,8 @@ type network struct {
 	shutUntil map[[2]string]time.Time
 	// Of all messages, one in mishapOneIn is lost, one is slow, and one is also delivered again much later.
 	mishapOneIn int
+	// lost is the end that is down for good, if any.
+	lost string
 }
 
 func (n *network) shut(from, to string, d time.Duration) {
@@ -63,12 +64,19 @@ func (n *network) passes(from, to string) bool { return !time.Now().Before(n.ope
 // openSince is opensAt for both ways.
 func (n *network) openSince(a, b string) time.Time { return latest(n.opensAt(a, b), n.opensAt(b, a)) }
 
-// heal ends every cut and outage, but those of an end that is lost for good.
-func (n *network) heal(lost string) {
+func (n *network) lose(end string) {
+	n.down(end, forGood)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.lost = end
+}
+
+// heal ends every cut and outage, but those of an end that is lost.
+func (n *network) heal() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for link, until := range n.shutUntil {
-		if link != [2]string{lost, lost} && until.After(time.Now()) {
+		if link != [2]string{n.lost, n.lost} && until.After(time.Now()) {
 			n.shutUntil[link] = time.Now()
 		}
 	}

@@ -25,18 +25,22 @@ type oracle struct {
 	moneyFacts
 	// cellLost says that what only the cell had is gone.
 	cellLost bool
-	counts   counts
+	// loss is nil unless a cell on nodes of its own is lost.
+	loss   *loss
+	counts counts
 }
 
 // counts show that the runs reach what they are meant to test.
 type counts struct {
 	listed, tasksOnCellLease, standbyBooks, standbyWins, bansInCell, confirmed, restores int
+	moves, rescued, importedBooks                                                        int
 }
 
 func (c *counts) add(o counts) {
 	*c = counts{
 		c.listed + o.listed, c.tasksOnCellLease + o.tasksOnCellLease, c.standbyBooks + o.standbyBooks, c.standbyWins + o.standbyWins,
 		c.bansInCell + o.bansInCell, c.confirmed + o.confirmed, c.restores + o.restores,
+		c.moves + o.moves, c.rescued + o.rescued, c.importedBooks + o.importedBooks,
 	}
 }
 
@@ -63,6 +67,33 @@ func (o *oracle) noteCellLost() {
 	o.facts.Lock()
 	defer o.facts.Unlock()
 	o.cellLost = true
+}
+
+func (o *oracle) noteLoss(lost *loss) {
+	o.facts.Lock()
+	defer o.facts.Unlock()
+	o.loss = lost
+}
+
+// isGone reports whether all that only a cell had is lost with it. It needs the lock, as does mayLackEnd.
+func (o *oracle) isGone(g *cellGroup) bool {
+	return o.cellLost || o.loss != nil && o.loss.group == g && o.loss.noArchive
+}
+
+// mayLackEnd reports whether a cell's last tickets and voids may be lost with it.
+func (o *oracle) mayLackEnd(g *cellGroup) bool {
+	return o.isGone(g) || o.loss != nil && o.loss.group == g && !o.loss.whole
+}
+
+// isOfLostMove reports whether a gateway that has not heard of a restore has a channel by a move which that has lost.
+func (w *world) isOfLostMove(g *gateway, c channel) bool {
+	return g.life == w.lostLife.Load() && w.money.leading.Load().machine.TermsOf(c.name).Channel.Cell != g.cell.number
+}
+
+func (o *oracle) count(add func(*counts)) {
+	o.facts.Lock()
+	defer o.facts.Unlock()
+	add(&o.counts)
 }
 
 func (w *world) inspect() *pb.InspectResponse {

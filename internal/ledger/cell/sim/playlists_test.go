@@ -3,10 +3,12 @@ package sim
 import (
 	"bytes"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
 	playlistv1 "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/version"
@@ -17,7 +19,8 @@ const window = 20 * time.Second
 
 // A playlistGroup is the real machine under one leader after another. It has a quorum whenever the cell has.
 type playlistGroup struct {
-	w *world
+	w   *world
+	end string
 
 	mu      sync.Mutex
 	machine *playlist.Machine
@@ -50,6 +53,12 @@ func (g *playlistGroup) elect(fromBackup bool) {
 	must(g.machine.Restore(snapshot))
 }
 
+func (g *playlistGroup) lastBackup() []byte {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.backup
+}
+
 // hearRestore takes the money group's dates, or nil while it has yet to date a restore.
 func (g *playlistGroup) hearRestore(restored *playlist.Restored) {
 	g.mu.Lock()
@@ -59,7 +68,7 @@ func (g *playlistGroup) hearRestore(restored *playlist.Restored) {
 	}
 }
 
-func (g *playlistGroup) serves() bool { return !g.unknown && g.w.net.passes(atCell, atCell) }
+func (g *playlistGroup) serves() bool { return !g.unknown && g.w.net.passes(g.end, g.end) }
 
 // commit needs the lock. Every gateway's clock counts from the simulation's start.
 func (g *playlistGroup) commit(commands ...*playlistv1.Command) playlist.Outcome {
@@ -95,15 +104,63 @@ func (g *playlistGroup) control(channel string, control playlist.ChannelControl)
 	return g.machine.HasControl(channel, control)
 }
 
-// run commits a gateway's command, and shows the oracle each one that is applied.
-func (g *playlistGroup) run(ctx context.Context, from string, cmd *playlistv1.Command) (playlist.Result, error) {
+// resetControls is playlink.Server.ResetControls.
+func (g *playlistGroup) resetControls(controlOf func(string) playlist.ChannelControl) (done bool) {
 	g.mu.Lock()
-	restored := g.restored
+	if g.serves() && g.machine.RestoreEpoch() < g.restored.Epoch {
+		g.commit()
+	}
+	stale := g.machine.StaleControls()
 	g.mu.Unlock()
-	return call(ctx, g.w, from, atCell, cmd, func(_ context.Context, cmd *playlistv1.Command) (playlist.Result, error) {
+	for _, channel := range stale {
+		reset := &playlistv1.Command{Channel: channel, Op: &playlistv1.Command_ResetControl{ResetControl: controlOf(channel).Proto()}}
+		if g.commitIfOwed(reset, func() bool { return true }) != nil {
+			return false
+		}
+	}
+	return true
+}
+
+func (g *playlistGroup) commitIfOwed(cmd *playlistv1.Command, owed func() bool) error {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if !g.serves() {
+		return errUnavailable
+	}
+	if owed() {
+		g.commit(cmd)
+	}
+	return nil
+}
+
+func (g *playlistGroup) hasReleased(channel string) (epoch uint32, released bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.machine.HasReleased(channel)
+}
+
+func (g *playlistGroup) release(channel string, epoch uint32) (handover []byte, _ error) {
+	cmd := &playlistv1.Command{Channel: channel, Op: &playlistv1.Command_Release{Release: &playlistv1.Release{Epoch: epoch}}}
+	err := g.commitIfOwed(cmd, func() bool { return g.machine.MayRelease(channel, epoch) })
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if last, released := g.machine.HasReleased(channel); err == nil && (!released || last != epoch) {
+		err = money.Refuse(money.Unmet, "it has been on air too lately")
+	}
+	return g.machine.Handover(channel), err
+}
+
+func (g *playlistGroup) adopt(channel string, adopt *playlistv1.Adopt) error {
+	cmd := &playlistv1.Command{Channel: channel, Op: &playlistv1.Command_Adopt{Adopt: adopt}}
+	return g.commitIfOwed(cmd, func() bool { return g.machine.MayAdopt(channel, adopt.Epoch) })
+}
+
+// run commits a gateway's command, and shows the oracle each one that is applied.
+func (g *playlistGroup) run(ctx context.Context, from *gateway, cmd *playlistv1.Command) (playlist.Result, error) {
+	return call(ctx, g.w, from.name, g.end, cmd, func(_ context.Context, cmd *playlistv1.Command) (playlist.Result, error) {
 		g.mu.Lock()
 		defer g.mu.Unlock()
-		if !g.serves() || g.restored != restored { // A link does not outlast a restore.
+		if !g.serves() || g.restored.Epoch != from.restoreEpoch { // A link does not outlast a restore.
 			return playlist.Result{}, errUnavailable
 		}
 		result := g.commit(cmd).Results[0]
@@ -120,12 +177,22 @@ func (g *playlistGroup) show() {
 		return
 	}
 	g.commit()
-	for _, c := range channels {
-		if encoded, _ := g.machine.Since(c.name, playview.Cursor{}); encoded != nil {
+	for _, c := range g.w.channels {
+		if encoded, _ := g.machine.Since(c.name, playview.Cursor{}); encoded != nil && g.isRead(c) {
 			change, err := playview.DecodeChange(encoded)
 			must(err)
 			view, _ := change.Merge(nil)
 			g.w.seePlaylist(c.name, view)
 		}
 	}
+}
+
+// isRead reports whether some gateway would answer a viewer from this group.
+func (g *playlistGroup) isRead(c channel) bool {
+	_, released := g.machine.HasReleased(c.name)
+	return len(g.w.cells) == 1 || !released && slices.ContainsFunc(g.w.gateways, func(h *gatewayHost) bool {
+		reader := h.process.Load()
+		return reader != nil && reader.cell.playlists == g && reader.restoreEpoch == g.restored.Epoch && reader.has(c) && reader.registry.Fresh() &&
+			g.w.net.passes(reader.name, g.end) && !g.w.isOfLostMove(reader, c)
+	})
 }

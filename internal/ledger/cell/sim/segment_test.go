@@ -11,6 +11,7 @@ import (
 	playlistv1 "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/gateway/payments"
+	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/protocol/work"
@@ -53,6 +54,10 @@ func (w *world) broadcast(c channel) {
 		if w.oneIn(40) {
 			home++
 		}
+		if c == roaming && w.oneIn(8) { // For long enough to move, at times.
+			pace.Sleep(w.ctx, w.upTo(3*time.Minute))
+			fenced.Store(onAir.Number)
+		}
 		if onAir.Number == fenced.Load() {
 			onAir = w.start(c, home)
 			if fenced.Store(0); onAir.Number == 0 {
@@ -77,28 +82,38 @@ func (w *world) broadcast(c channel) {
 	}
 }
 
+// gatewayFor returns nil if that host is down. One of another cell passes the request on to the next.
+func (w *world) gatewayFor(c channel, at int) *gateway {
+	for i := range w.gateways {
+		if g := w.gateways[(at+i)%len(w.gateways)].process.Load(); g == nil || g.has(c) {
+			return g
+		}
+	}
+	return nil
+}
+
 // start returns no broadcast if the gateway refuses.
 func (w *world) start(c channel, at int) playview.Broadcast {
-	g := w.gateways[at%len(w.gateways)].process.Load()
+	g := w.gatewayFor(c, at)
 	if g == nil || !g.admits(c) {
 		return playview.Broadcast{}
 	}
 	ctx, cancel := context.WithTimeout(g.ctx, segmentTime)
 	defer cancel()
 	start := &playlistv1.Start{
-		Nonce: w.entropy()[:16], Ladder: playview.LadderProto(ladder), LeastNumber: w.money.current().machine.RestoreEpoch(),
+		Nonce: w.entropy()[:16], Ladder: playview.LadderProto(ladder), LeastNumber: g.restoreEpoch,
 		Sender: &playlistv1.Sender{Ends: g.registry.Ends(c.name)},
 	}
 	cmd := g.command(c, time.Now())
 	cmd.Op = &playlistv1.Command_Start{Start: start}
-	result, _ := w.playlists.run(ctx, g.name, cmd)
+	result, _ := g.cell.playlists.run(ctx, g, cmd)
 	return result.Broadcast
 }
 
 // send tries one gateway after another.
 func (w *world) send(s *segment, at int) (err error) {
 	for err = errNotAdmitted; time.Since(s.ingested) < sendFor; at++ {
-		if g := w.gateways[at%len(w.gateways)].process.Load(); g != nil {
+		if g := w.gatewayFor(s.channel, at); g != nil {
 			if err = g.process(s); err == nil || errors.As(err, new(playview.Refusal)) {
 				return err
 			}
@@ -122,7 +137,7 @@ func (g *gateway) command(c channel, about time.Time) *playlistv1.Command {
 func (g *gateway) commit(ctx context.Context, s *segment, op func(*playlistv1.Command)) (*playview.Entry, error) {
 	cmd := g.command(s.channel, s.ingested)
 	op(cmd)
-	result, err := g.playlists.run(ctx, g.name, cmd)
+	result, err := g.cell.playlists.run(ctx, g, cmd)
 	if err == nil && result.Refusal != 0 {
 		err = result.Refusal
 	}
@@ -170,7 +185,10 @@ func (g *gateway) process(s *segment) error {
 func (g *gateway) transcode(ctx context.Context, s *segment) (job proof.Hash, wrong, refereed bool, earned *work.Pay, _ error) {
 	job = proof.Hash(g.entropy())
 	for earned == nil {
-		free := slices.DeleteFunc(slices.Clone(workers), g.isBanned)
+		free := slices.DeleteFunc(slices.Clone(g.workers), g.isBanned)
+		if len(free) == 0 {
+			return job, false, false, nil, errors.New("the cell has no worker")
+		}
 		hired := pick(g.dice, free...)
 		if i := slices.IndexFunc(free, g.cheats); i >= 0 && s.twice {
 			hired = free[i]
@@ -188,7 +206,7 @@ func (g *gateway) transcode(ctx context.Context, s *segment) (job proof.Hash, wr
 		}
 		if refereed = wrong && g.oneIn(2); refereed {
 			wrong = false
-			g.fileVerdict(hired, s)
+			g.fileVerdict(g.cell, hired, s)
 			_, _ = g.commit(ctx, s, func(c *playlistv1.Command) {
 				c.Op = &playlistv1.Command_Dispute{Dispute: &playlistv1.Dispute{Segment: s.record}}
 			})
@@ -198,7 +216,8 @@ func (g *gateway) transcode(ctx context.Context, s *segment) (job proof.Hash, wr
 }
 
 func (g *gateway) isBanned(w worker) bool {
-	return g.registry.Worker(w.key()).GetStanding() != pb.Worker_STANDING_ACTIVE || g.registry.BannedInCell(w.key())
+	record := g.registry.Worker(w.key())
+	return record.GetStanding() != pb.Worker_STANDING_ACTIVE || g.registry.BannedInCell(w.key()) || !money.Serves(record, g.cell.number)
 }
 
 // await reports whether a task was answered. If not, it voids the ticket.

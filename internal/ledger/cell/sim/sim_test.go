@@ -16,7 +16,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/process/pace"
 )
 
@@ -36,28 +35,39 @@ func TestMain(m *testing.M) {
 }
 
 // play runs one seed: calm, faults, recovery, and then every draw.
-func play(seed uint64) *oracle {
+func play(seed uint64, planOf func(*dice) *plan) *oracle {
 	ctx, end := context.WithCancel(context.Background())
 	faults := newDice(seed, 0)
-	w := &world{ctx: ctx, began: time.Now(), dice: newDice(seed, 1), plan: newPlan(faults), money: new(moneyGroup), cell: new(cellGroup), oracle: newOracle()}
+	w := &world{ctx: ctx, began: time.Now(), dice: newDice(seed, 1), plan: planOf(faults), money: new(moneyGroup), oracle: newOracle()}
 	defer w.tasks.Wait()
 	defer end()
 	w.net = &network{shutUntil: map[[2]string]time.Time{}, mishapOneIn: w.plan.mishapOneIn}
-	w.playlists = &playlistGroup{w: w, machine: playlist.NewMachine()}
-	for i := range w.plan.gateways {
-		w.gateways = append(w.gateways, &gatewayHost{name: fmt.Sprint("gateway-", i+1)})
+	for _, number := range w.plan.cells {
+		w.cells = append(w.cells, w.newCell(number))
+		for range w.plan.gateways {
+			w.gateways = append(w.gateways, &gatewayHost{name: fmt.Sprint("gateway-", len(w.gateways)+1), cell: number})
+		}
 	}
 	w.tell("%+v", *w.plan)
 	w.found()
-	w.electCell(nil)
-	w.playlists.elect(false)
+	for _, g := range w.cells {
+		g.playlists.elect(false)
+		g.elect(nil)
+	}
 	for _, h := range w.gateways {
 		w.tasks.Go(func() { w.host(h) })
 	}
-	for _, c := range channels {
+	for _, c := range w.channels {
 		w.tasks.Go(func() { w.broadcast(c) })
 	}
-	w.tasks.Go(func() { pace.Repeat(ctx, segmentTime, func() { w.playlists.show(); w.checkCopies() }) })
+	w.tasks.Go(func() {
+		pace.Repeat(ctx, segmentTime, func() {
+			for _, g := range w.cells {
+				g.playlists.show()
+			}
+			w.checkCopies()
+		})
+	})
 	w.tasks.Go(func() { pace.Repeat(ctx, 15*time.Second, w.checkBalances) })
 
 	if time.Sleep(calmStart); w.plan.plain {
@@ -73,11 +83,8 @@ func play(seed uint64) *oracle {
 func (w *world) heal() {
 	w.tell("all faults end")
 	w.healed.Store(true)
-	if w.cellLost {
-		w.net.heal(atCell)
-	} else {
-		w.net.heal("")
-	}
+	w.net.heal()
+	w.emptying.Wait()
 	time.Sleep(recovery)
 	w.checkOnAir(steady)
 	w.checkOnAir(moderated)
@@ -102,12 +109,25 @@ func (w *world) settle() {
 }
 
 func TestPromisesHoldThroughFaults(t *testing.T) {
+	if total, all := playSeeds(t, newPlan); all {
+		require.Greater(t, 10*total.tasksOnCellLease, total.listed, "too little happens in outages")
+		require.NotZero(t, min(total.standbyWins, total.bansInCell, total.confirmed, total.restores))
+	}
+}
+
+func TestPromisesHoldWithSeveralCells(t *testing.T) {
+	if total, all := playSeeds(t, newPlanOfCells); all {
+		require.NotZero(t, min(total.tasksOnCellLease, total.standbyWins, total.bansInCell, total.confirmed, total.restores, total.rescued, total.moves))
+	}
+}
+
+// playSeeds reports whether it played enough of them to reach all that they are meant to.
+func playSeeds(t *testing.T, planOf func(*dice) *plan) (total counts, enough bool) {
 	count := *seeds
 	if testing.Short() {
 		count = min(count, 8)
 	}
 	var mu sync.Mutex
-	var total counts
 	var found atomic.Bool
 	t.Run("seed", func(t *testing.T) {
 		for seed := *firstSeed; seed < *firstSeed+count; seed++ {
@@ -117,7 +137,7 @@ func TestPromisesHoldThroughFaults(t *testing.T) {
 					t.SkipNow()
 				}
 				var o *oracle
-				synctest.Test(t, func(*testing.T) { o = play(seed) })
+				synctest.Test(t, func(*testing.T) { o = play(seed, planOf) })
 				if violation := o.violation.Load(); violation != nil {
 					found.CompareAndSwap(false, strings.HasPrefix(*violation, "broken: "+*until+":"))
 					t.Fatalf("%s\n%s", *violation, &o.story)
@@ -129,8 +149,5 @@ func TestPromisesHoldThroughFaults(t *testing.T) {
 		}
 	})
 	t.Logf("%+v", total)
-	if count >= 32 {
-		require.Greater(t, 10*total.tasksOnCellLease, total.listed, "too little happens in outages")
-		require.NotZero(t, min(total.standbyWins, total.bansInCell, total.confirmed, total.restores))
-	}
+	return total, count >= 32
 }

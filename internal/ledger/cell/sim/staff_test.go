@@ -23,19 +23,27 @@ const roundTime = 2 * time.Second
 type channel struct{ name, account string }
 
 // The account "poor" runs out of standby money, or of all its money, in most runs. Staff act on "moderated".
+// With several cells, "poor" spends in two of them, and "roaming" is often off air.
 var (
 	steady    = channel{"steady", "rich"}
 	moderated = channel{"moderated", "rich"}
-	channels  = []channel{steady, moderated, {"cheap", "poor"}}
+	roaming   = channel{"roaming", "rich"}
+	cheap     = channel{"cheap", "poor"}
+	alsoCheap = channel{"also-cheap", "poor"}
 )
+
+func (w *world) channelNames() (names []string) {
+	for _, c := range w.channels {
+		names = append(names, c.name)
+	}
+	return names
+}
 
 type worker struct {
 	name string
 	// cheat is its index in plan.cheatsFrom, from 1. It is 0 for an honest one.
 	cheat int
 }
-
-var workers = []worker{{"honest-1", 0}, {"honest-2", 0}, {"honest-3", 0}, {"cheat-1", 1}, {"cheat-2", 2}, {"cheat-3", 3}}
 
 func (w worker) key() proof.Key { return proof.Key(keyOf(w.name)) }
 
@@ -57,20 +65,37 @@ func (w *world) found() {
 		funding := &pb.FundAccountRequest{RequestId: name, Account: name, Deposit: w.plan.deposits[name]}
 		do(admin, &moneyv1.Command{Change: &moneyv1.Command_FundAccount{FundAccount: funding}})
 	}
-	for _, c := range channels {
+	for _, g := range w.cells {
+		if g.number != 0 {
+			do(nil, &moneyv1.Command{Change: &moneyv1.Command_AddCell{AddCell: &pb.Cell{Number: g.number, History: uint64(g.number)}}})
+		}
+	}
+	if w.channels = []channel{steady, moderated, cheap}; len(w.cells) > 1 {
+		w.channels = append(w.channels, alsoCheap, roaming)
+	}
+	for i, c := range w.channels {
 		record := &pb.Channel{Name: c.name, Account: c.account, StreamKeyHash: keyOf(c.name), Certificate: canon.Marshal(&proof.Channel{Name: c.name})}
+		record.Cell = w.cells[i%len(w.cells)].number
 		do(admin, &moneyv1.Command{Change: &moneyv1.Command_CreateChannel{CreateChannel: record}})
 	}
-	do(admin, &moneyv1.Command{Change: &moneyv1.Command_CreateOperator{CreateOperator: &pb.CreateOperatorRequest{Name: "north", Key: keyOf("north")}}})
-	do(admin, &moneyv1.Command{Change: &moneyv1.Command_FundOperator{FundOperator: &pb.FundOperatorRequest{RequestId: "north", Operator: "north", Amount: 1e8}}})
-	for _, who := range workers {
-		join := &pb.JoinWorkerRequest{RequestId: who.name, Operator: "north", Worker: keyOf(who.name), Consent: []byte("checked")}
-		do(&moneyv1.Caller{Key: keyOf("north")}, &moneyv1.Command{Change: &moneyv1.Command_JoinWorker{JoinWorker: &moneyv1.Join{Request: join}}})
+	for _, g := range w.cells {
+		operator := "of-" + g.end
+		do(admin, &moneyv1.Command{Change: &moneyv1.Command_CreateOperator{CreateOperator: &pb.CreateOperatorRequest{Name: operator, Key: keyOf(operator)}}})
+		do(admin, &moneyv1.Command{Change: &moneyv1.Command_FundOperator{FundOperator: &pb.FundOperatorRequest{RequestId: operator, Operator: operator, Amount: 1e8}}})
+		cells := &pb.SetOperatorCellsRequest{RequestId: "cells", Operator: operator, Cells: []uint32{g.number}}
+		do(admin, &moneyv1.Command{Change: &moneyv1.Command_SetOperatorCells{SetOperatorCells: cells}})
+		for i, cheat := range []int{0, 0, 0, 1, 2, 3} {
+			who := worker{fmt.Sprintf("worker-%d-%s", i+1, operator), cheat}
+			join := &pb.JoinWorkerRequest{RequestId: who.name, Operator: operator, Worker: keyOf(who.name), Consent: []byte("checked")}
+			do(&moneyv1.Caller{Key: keyOf(operator)}, &moneyv1.Command{Change: &moneyv1.Command_JoinWorker{JoinWorker: &moneyv1.Join{Request: join}}})
+			w.workers = append(w.workers, who)
+		}
 	}
+	w.money.founded = len(w.money.log.entries)
 }
 
 // fileVerdict is a referee that tells both groups and no gateway. It may die as soon as one group has answered.
-func (w *world) fileVerdict(cheat worker, s *segment) {
+func (w *world) fileVerdict(g *cellGroup, cheat worker, s *segment) {
 	receipt := &proof.Receipt{Worker: cheat.key(), Job: proof.Job{Channel: s.channel.name, Source: proof.Hash(s.record.Digest)}}
 	verdict := &pb.ConvictRequest{Receipt: canon.Marshal(receipt)}
 	ctx, die := context.WithTimeout(w.ctx, time.Minute)
@@ -81,7 +106,7 @@ func (w *world) fileVerdict(cheat worker, s *segment) {
 	}
 	w.tell("a referee finds %s wrong", cheat.name)
 	w.tasks.Go(func() { done(callMoney(ctx, w, atReferee, verdict, (*moneyLeader).convict)) })
-	w.tasks.Go(func() { done(callCell(ctx, w, atReferee, verdict, (*cellLeader).fileVerdict)) })
+	w.tasks.Go(func() { done(callCell(ctx, g, atReferee, verdict, (*cellLeader).fileVerdict)) })
 }
 
 // moderate makes one change to a channel after another. Each is repeated until it is confirmed.
@@ -108,7 +133,7 @@ func (w *world) change(r *pb.UpdateChannelRequest) {
 			if !client.OnlyStops(r) {
 				return nil, errUnavailable
 			}
-			return callCell(ctx, w, atStaff, r, (*cellLeader).stopChannel)
+			return w.stopInAnyCell(ctx, r)
 		}
 		reply, err := client.MoneyOrCell(ctx, time.Second, viaMoney, viaCell)
 		if cancel(); err == nil {
@@ -118,6 +143,25 @@ func (w *world) change(r *pb.UpdateChannelRequest) {
 		}
 		pace.Sleep(w.ctx, time.Second)
 	}
+}
+
+func (w *world) stopInAnyCell(ctx context.Context, r *pb.UpdateChannelRequest) (proto.Message, error) {
+	orders := make(chan proto.Message, len(w.cells))
+	for _, g := range w.cells {
+		w.tasks.Go(func() {
+			order, err := callCell(ctx, g, atStaff, r, (*cellLeader).stopChannel)
+			if err != nil {
+				order = nil
+			}
+			orders <- order
+		})
+	}
+	for range w.cells {
+		if order := <-orders; order != nil {
+			return order, nil
+		}
+	}
+	return nil, errUnavailable
 }
 
 // commitAs commits a command once the money group answers staff.

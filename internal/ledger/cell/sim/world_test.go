@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -22,12 +23,38 @@ type world struct {
 	*dice
 	plan *plan
 
-	net       *network
-	money     *moneyGroup
-	cell      *cellGroup
-	playlists *playlistGroup
-	gateways  []*gatewayHost
+	net      *network
+	money    *moneyGroup
+	cells    []*cellGroup
+	gateways []*gatewayHost
+	channels []channel
+	workers  []worker
+	// emptying counts staff's work on a lost cell.
+	emptying sync.WaitGroup
 	*oracle
+}
+
+// cell returns nil for cell 0 of a network that does not use it.
+func (w *world) cell(number uint32) *cellGroup {
+	if at := slices.IndexFunc(w.cells, func(g *cellGroup) bool { return g.number == number }); at >= 0 {
+		return w.cells[at]
+	}
+	return nil
+}
+
+// anyCell draws nothing if there is only one.
+func (w *world) anyCell(d *dice) *cellGroup {
+	if len(w.cells) == 1 {
+		return w.cells[0]
+	}
+	return pick(d, w.cells...)
+}
+
+func (w *world) cellEnds() (ends []string) {
+	for _, g := range w.cells {
+		ends = append(ends, g.end)
+	}
+	return ends
 }
 
 // dice is a source of chance that is safe for concurrent use.
