@@ -1,8 +1,10 @@
 package e2e
 
 import (
+	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -102,6 +104,7 @@ func TestALostCellIsEmptiedWithAllThatItHeld(t *testing.T) {
 	for _, node := range nodes {
 		require.NoError(t, node.Start())
 	}
+	eventually(t, "those nodes to hear of the fence", func() bool { return strings.Contains(fmt.Sprint(nodes[0].Ready(bounded(t))), "declared lost") })
 	require.NoError(t, cluster.Start(bounded(t), gateways[1]))
 	_, again := n.backOnAir(late, gateways[1])
 	require.Greater(t, again.Position, next.Position)
@@ -109,6 +112,10 @@ func TestALostCellIsEmptiedWithAllThatItHeld(t *testing.T) {
 		s := n.status()
 		return !slices.ContainsFunc(s.Cells, status.Cell.Troubled) && !slices.ContainsFunc(s.Gateways, func(g status.Gateway) bool { return g.Cell != 1 || g.Problem != "" })
 	})
+	n.Ledgers[0].Kill()
+	n.tombola("channel", "suspend", "late").ok()
+	_, err := (&broadcaster{n: n, account: late, channel: late.Name}).via(gateways...).Start(bounded(t))
+	require.ErrorContains(t, err, "suspended", "the heir takes the order, and not the lost cell")
 }
 
 // The backup lacks all that staff did after it, so the cells are ahead of the restored money group in every count and version.

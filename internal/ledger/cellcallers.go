@@ -20,7 +20,7 @@ var cellCallers = map[string][]proof.Role{
 	api.LedgerServiceListMembersProcedure:    admin,
 	api.LedgerServiceAddMemberProcedure:      admin,
 	api.LedgerServiceRemoveMemberProcedure:   admin,
-	api.LedgerServiceGetVersionsProcedure:    admin,
+	api.LedgerServiceGetVersionsProcedure:    {proof.RoleAdmin, proof.RoleLedger},
 	api.LedgerServiceListRevokedProcedure:    cellNode,
 	api.LedgerServiceWithdrawOutputProcedure: {proof.RoleReferee},
 	api.LedgerServicePostCueProcedure:        moneyNode,

@@ -40,6 +40,9 @@ func (n *cellNews) of(cell uint32) *pb.ReadCatalogRequest {
 
 func (s *service) ReadCatalog(ctx context.Context, r *pb.ReadCatalogRequest) (*pb.Catalog, error) {
 	cell := peerOf(ctx).Cell()
+	if fence := s.machine.Fence(cell); fence != nil {
+		return &pb.Catalog{ActiveVersion: s.machine.ActiveVersion(), Cell: fence.Cell}, nil
+	}
 	if r.LifeUnixMs == 0 && s.machine.CheckCell(cell) != nil {
 		if err := s.addCell(ctx, &pb.Cell{Number: cell, History: r.History}); err != nil {
 			return nil, err

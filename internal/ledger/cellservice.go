@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -34,7 +35,7 @@ func (s *service) newCellServer(machine *cell.Machine) *cell.Server {
 
 // cellReadIndex is readIndex for the cell.
 func (s *service) cellReadIndex(ctx context.Context) error {
-	err := s.cell.ReadIndex(ctx)
+	err := cmp.Or(s.cell.ReadIndex(ctx), s.checkNotLost())
 	if peer := peerOf(ctx); err == nil && s.cell.Machine.IsRevoked(peer.Role, peer.Name) {
 		return money.ErrRevoked(holderOf(peer))
 	}

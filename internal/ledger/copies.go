@@ -69,12 +69,12 @@ func (s *service) noteRead(name string, r *pb.SyncRequest) {
 // That is enough for all that a gateway does only under a lease: admitting, dispatching, and serving recordings.
 func (s *service) awaitLeases(ctx context.Context, cells []uint32) error {
 	version := s.machine.SyncVersion()
-	return inEach(cells, func(number uint32) error { return s.awaitCopies(ctx, number, version, false) })
+	return inEach(s.machine.WithUnawareCells(cells), func(number uint32) error { return s.awaitCopies(ctx, number, version, false) })
 }
 
 // awaitTakedown is awaitLeases for what a gateway also does in an outage: serving listed segments, and taking keys.
 func (s *service) awaitTakedown(ctx context.Context, cells []uint32, version uint64) error {
-	return inEach(cells, func(number uint32) error { return s.awaitCopies(ctx, number, version, true) })
+	return inEach(s.machine.WithUnawareCells(cells), func(number uint32) error { return s.awaitCopies(ctx, number, version, true) })
 }
 
 // awaitCopies waits for the leases that a cell's gateways have from both groups, and for a takedown until none of them is unaware.

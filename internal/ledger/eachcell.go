@@ -65,7 +65,7 @@ func (s *service) forEachCell(ctx context.Context, loop func(ctx context.Context
 // awaitControls returns once the playlist groups of these cells enforce all that this node has applied of a channel, or with none of every channel.
 func (s *service) awaitControls(ctx context.Context, cells []uint32, channel string) error {
 	r := &pb.AwaitControlsRequest{LifeUnixMs: s.machine.Stats().Life, Version: s.machine.SyncVersion(), Channel: channel}
-	return inEach(cells, func(cell uint32) error {
+	return inEach(s.machine.WithUnawareCells(cells), func(cell uint32) error {
 		if cell == 0 {
 			return s.controls.await(ctx, channel)
 		}

@@ -236,7 +236,7 @@ func (s *service) groupsServe() error {
 
 // serving says why this node cannot serve, if it cannot.
 func (s *service) serving() error {
-	if err := s.groupsServe(); err != nil {
+	if err := cmp.Or(s.checkNotLost(), s.groupsServe()); err != nil {
 		return err
 	}
 	if s.machine.Stats().RoundMs == 0 && s.isOwnCell() {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/client"
+	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/version"
 )
@@ -57,7 +59,7 @@ func (s *service) runMirror(ctx context.Context) {
 func (s *service) mirrorOnce(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, mirrorTimeout)
 	defer cancel()
-	if err := s.readIndex(ctx); err != nil {
+	if err := cmp.Or(s.readIndex(ctx), s.checkNotLost()); err != nil {
 		return err
 	}
 	request := s.machine.MirrorRequest(s.network.Cell())
@@ -91,6 +93,14 @@ func (s *service) mirrorOnce(ctx context.Context) error {
 func (s *service) commitCatalog(ctx context.Context, news *pb.Catalog) error {
 	_, err := s.propose(ctx, &moneyv1.Command{Change: &moneyv1.Command_Mirror{Mirror: news}})
 	return err
+}
+
+// checkNotLost has nodes that outlive their cell's fence take no order and give no lease, which nobody would hear of.
+func (s *service) checkNotLost() error {
+	if cell := s.network.Cell(); s.machine.Fence(cell) != nil {
+		return money.Refuse(money.Denied, "cell %d was declared lost, and is never used again; wipe this node", cell)
+	}
+	return nil
 }
 
 // errNoCatalog says why a new cell does not serve yet.

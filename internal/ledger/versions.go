@@ -20,7 +20,7 @@ import (
 )
 
 func (s *service) GetVersions(ctx context.Context, _ *pb.GetVersionsRequest) (*pb.Versions, error) {
-	return current(ctx, s, func() (*pb.Versions, error) { return s.versions(), nil })
+	return current(ctx, s, func() (*pb.Versions, error) { return s.withCellNodes(ctx, s.versions()), nil })
 }
 
 func (s *service) RaiseVersion(ctx context.Context, r *pb.RaiseVersionRequest) (*pb.Versions, error) {
@@ -43,7 +43,7 @@ func (s *service) RaiseVersion(ctx context.Context, r *pb.RaiseVersionRequest) (
 	if _, err := change[proto.Message](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_RaiseVersion{RaiseVersion: r}}); err != nil {
 		return nil, err
 	}
-	return s.versions(), nil
+	return s.withCellNodes(ctx, s.versions()), nil
 }
 
 // refuseOldBuild refuses a caller that does not know the active version. Only the leader says so, since `status` learns from it what each node runs.

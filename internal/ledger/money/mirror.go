@@ -94,8 +94,9 @@ func (m *Machine) MirrorLacks(news *pb.Catalog) bool {
 }
 
 func (s *state) mirror(news *pb.Catalog) error {
-	if news.Rules == nil { // The cell's first entry fixes its history, before the money group hears of that.
-		if s.membership.cells[news.Cell.GetNumber()] == nil {
+	// The cell's first entry fixes its history, before the money group hears of that. Its last says that it is lost.
+	if news.Rules == nil {
+		if s.membership.cells[news.Cell.GetNumber()] == nil || news.Cell.State > pb.Cell_STATE_ACTIVE {
 			s.mirrorCell(news.Cell)
 		}
 		return nil
