@@ -179,7 +179,7 @@ func (s *service) handler() http.Handler {
 	methods.Handle(api.NewDocketServiceHandler(s.disputes, options))
 	reads := &turns{queues: map[proof.Key]*turnQueue{}}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		r.URL.Path = strings.TrimPrefix(r.URL.Path, client.NewFieldsPrefix)
+		r.URL.Path = client.TrimKnownPrefix(r.URL.Path)
 		peer, limit, timeout := transport.PeerOf(r.Context()), int64(maxRequestBytes), requestTimeout
 		if peer.Role == proof.RoleNone {
 			limit = maxStrangerRequestBytes + roomForSlatePicture(r.URL.Path)

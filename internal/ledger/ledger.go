@@ -107,6 +107,7 @@ func run(ctx context.Context, cfg Config) error {
 	s.evidenceRecordsDue = make(chan chan struct{})
 	s.edits.paidUntil = map[string]time.Time{}
 	s.roster = roster.New()
+	s.roster.IsElsewhere = s.isElsewhere
 	s.leader, s.revocations.List = client.New(network, id), s.listRevoked
 	s.moneyGroup = s.leader.InCell(0).CellNodes()
 	defer s.leader.Close()

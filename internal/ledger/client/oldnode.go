@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"path"
+	"strconv"
+	"strings"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -11,9 +13,19 @@ import (
 	"github.com/tombola-live/tombola/internal/version"
 )
 
-// NewFieldsPrefix goes before the path of a request that has a field which the last release lacks.
+// newFieldsPrefix goes before the path of a request that has a field which the last release lacks.
 // A node of that release would drop the field, do the rest and report success. It finds no such path, and does nothing.
-var NewFieldsPrefix = fmt.Sprint("/v", version.Newest)
+var newFieldsPrefix = fmt.Sprint("/v", version.Newest)
+
+// TrimKnownPrefix takes off the prefix of this release's clients, or of an earlier one's.
+func TrimKnownPrefix(path string) string {
+	for known := version.V8; known <= version.Newest; known++ {
+		if rest, found := strings.CutPrefix(path, "/v"+strconv.Itoa(known)+"/"); found {
+			return "/" + rest
+		}
+	}
+	return path
+}
 
 type prefixKey struct{}
 
@@ -28,7 +40,7 @@ func avoidOldNodes(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 		lacks := "the call " + path.Base(request.Spec().Procedure)
 		if field := version.InactiveField(request.Any().(proto.Message), version.Oldest); field != nil {
-			ctx, lacks = context.WithValue(ctx, prefixKey{}, NewFieldsPrefix), string(field.Name())
+			ctx, lacks = context.WithValue(ctx, prefixKey{}, newFieldsPrefix), string(field.Name())
 		}
 		response, err := next(ctx, request)
 		if connect.CodeOf(err) == connect.CodeUnimplemented {
