@@ -2259,9 +2259,11 @@ type Lineage struct {
 	// While withdrawals are held: the newest redo has run to its end.
 	Redone bool `protobuf:"varint,11,opt,name=redone,proto3" json:"redone,omitempty"`
 	// While withdrawals are held: the newest release that has been redone.
-	Release       *v1.Change `protobuf:"bytes,12,opt,name=release,proto3" json:"release,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Release *v1.Change `protobuf:"bytes,12,opt,name=release,proto3" json:"release,omitempty"`
+	// The rounds that have run their length since the last restore. No wall clock is in it.
+	RoundsSinceRestore uint64 `protobuf:"varint,13,opt,name=rounds_since_restore,json=roundsSinceRestore,proto3" json:"rounds_since_restore,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Lineage) Reset() {
@@ -2376,6 +2378,13 @@ func (x *Lineage) GetRelease() *v1.Change {
 		return x.Release
 	}
 	return nil
+}
+
+func (x *Lineage) GetRoundsSinceRestore() uint64 {
+	if x != nil {
+		return x.RoundsSinceRestore
+	}
+	return 0
 }
 
 // A Convict is a worker whose bond is held, or whose conviction was overturned.
@@ -3662,7 +3671,7 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\apayouts\x18\xca\x02 \x03(\v2\x12.tombola.v1.PayoutB\x04\x88\xb5\x18\bR\apayouts\x12L\n" +
 	"\x0eslate_pictures\x18\x8e\x02 \x03(\v2\x1e.tombola.money.v1.SlatePictureB\x04\x88\xb5\x18\bR\rslatePictures\x12E\n" +
 	"\rcell_standbys\x18\x90\x03 \x03(\v2\x19.tombola.money.v1.StandbyB\x04\x88\xb5\x18\bR\fcellStandbys\x120\n" +
-	"\x10mirrored_version\x18\x91\x03 \x01(\x04B\x04\x88\xb5\x18\bR\x0fmirroredVersion\"\xac\x06\n" +
+	"\x10mirrored_version\x18\x91\x03 \x01(\x04B\x04\x88\xb5\x18\bR\x0fmirroredVersion\"\xe4\x06\n" +
 	"\aLineage\x12*\n" +
 	"\apresent\x18\x01 \x01(\v2\x10.tombola.v1.LifeR\apresent\x12*\n" +
 	"\aearlier\x18\x02 \x03(\v2\x10.tombola.v1.LifeR\aearlier\x12\x1a\n" +
@@ -3677,7 +3686,8 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\flast_changes\x18\n" +
 	" \x03(\v2*.tombola.money.v1.Lineage.LastChangesEntryR\vlastChanges\x12\x16\n" +
 	"\x06redone\x18\v \x01(\bR\x06redone\x12,\n" +
-	"\arelease\x18\f \x01(\v2\x12.tombola.v1.ChangeR\arelease\x1aA\n" +
+	"\arelease\x18\f \x01(\v2\x12.tombola.v1.ChangeR\arelease\x126\n" +
+	"\x14rounds_since_restore\x18\r \x01(\x04B\x04\x88\xb5\x18\bR\x12roundsSinceRestore\x1aA\n" +
 	"\x05Stamp\x12 \n" +
 	"\flife_unix_ms\x18\x01 \x01(\x03R\n" +
 	"lifeUnixMs\x12\x16\n" +
