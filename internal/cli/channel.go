@@ -26,6 +26,7 @@ type channelCommands struct {
 	Move        channelMove        `cmd:"" help:"Move channels to another cell, each once it is off air."`
 	Metadata    channelMetadata    `cmd:"" help:"Add timed metadata to the next segment."`
 	AdBreak     channelAdBreak     `cmd:"" help:"Start an ad break with the next segment."`
+	Restream    restreamCommands   `cmd:"" help:"Send a channel to other services too."`
 	End         channelEnd         `cmd:"" help:"End the broadcast that is on air."`
 	Suspend     channelSuspend     `cmd:"" help:"End the broadcast, and refuse new ones. Needs the admin key."`
 	Resume      channelResume      `cmd:"" help:"Lift a suspension. Needs the admin key."`
@@ -82,7 +83,7 @@ func (r channelResult) Print(w io.Writer) {
 	if !strings.HasPrefix(r.Push, "https:") {
 		securePush, plainPush = "", r.Push
 	}
-	lines(w, "Stream key", r.StreamKey, "RTMPS", r.RTMPS, "Encrypted SRT", r.EncryptedSRT, "HTTPS upload", securePush,
+	lines(w, "Stream key", r.StreamKey, "RTMPS", r.RTMPS, "Encrypted SRT", r.EncryptedSRT, "HTTPS upload", securePush, "WHIP", r.WHIP, "Backup WHIP", r.BackupWHIP,
 		"Backup RTMPS", r.BackupRTMPS, "Backup encrypted SRT", r.BackupEncryptedSRT,
 		"Playlist", r.Playlist, "Low-latency playlist", r.LowLatencyURL, "Watch", r.Watch, "Thumbnail", r.Thumbnail, "Gateways", strings.Join(r.Gateways, ","))
 	if r.RTMP+r.SRT+plainPush != "" {

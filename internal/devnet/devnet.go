@@ -214,6 +214,7 @@ func spec(o Options) cluster.Spec {
 		if o.FirstPort != 0 && n.Index >= first[n.Role] {
 			n.Port, next = next, next+n.Role.Ports()
 		}
+		n.WHIP = n.Role == cluster.Ingest
 	}
 	return cluster.Spec{
 		Ledgers: 3, Cells: o.Cells, Gateways: cells * gateways, Ingests: 2, Recorders: cells * recorders, Referees: cells * referees, Workers: cells * workers,

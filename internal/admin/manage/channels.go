@@ -9,6 +9,7 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ingest/srt"
+	"github.com/tombola-live/tombola/internal/ingest/whip"
 	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/protocol/origins"
@@ -31,6 +32,7 @@ type Channel struct {
 	Push          string   `json:"push_url,omitempty" doc:"It uses HTTPS if a gateway has that."`
 	RTMP          string   `json:"rtmp_url,omitempty" doc:"It reveals the stream key to the networks on the way. Prefer rtmps_url."`
 	SRT           string   `json:"srt_url,omitempty" doc:"It reveals the stream key to the networks on the way. Prefer srt_encrypted_url."`
+	WHIP          string   `json:"whip_url,omitempty" doc:"For WebRTC. Send the stream key as the bearer token."`
 	BackupURLs
 	Playlist  string   `json:"playlist_url,omitempty"`
 	Watch     string   `json:"watch_url,omitempty"`
@@ -206,6 +208,9 @@ func (c Client) changed(ctx context.Context, record *pb.Channel, key string) Cha
 	r.BackupURLs = backupURLs(at, ingests, record, key)
 	if r.Push = at.uploads + "/live/" + key + "/"; at.rtmp != "" {
 		r.RTMP = "rtmp://" + at.rtmp + "/live/" + key
+	}
+	if at.whip != "" {
+		r.WHIP = at.whip + whip.Path
 	}
 	if at.rtmps != "" {
 		r.RTMPS = "rtmps://" + at.rtmps + "/live/" + key

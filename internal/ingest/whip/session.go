@@ -95,8 +95,8 @@ func (s *session) feed(b *ingest.Broadcast, first []arrival) error {
 		if s.ctx.Err() != nil && len(s.peer.arrivals) == 0 {
 			return cmp.Or(ingest.Malformed(r.flush()), context.Cause(s.ctx))
 		}
-		if added || r.video.size > 0 {
-			if err := b.Advance(r.video.size > 0); err != nil {
+		if added || r.video.keyframeBegun() {
+			if err := b.Advance(r.video.keyframeBegun()); err != nil {
 				return ingest.Malformed(err)
 			}
 		}

@@ -16,6 +16,8 @@ const (
 	resendEvery, videoPatience = 50 * time.Millisecond, 600 * time.Millisecond
 	// keyframeAgain is askAgain, while no frame is shown.
 	keyframeAgain = time.Duration(askAgain/ms) * time.Millisecond
+
+	sliceUnit, idrUnit, spsUnit = 1, 5, 7
 )
 
 // A videoTrack makes frames of H.264 from packets in order. A decoder cannot tell that whole frames are missing, and would show
@@ -31,6 +33,7 @@ type videoTrack struct {
 	stamp        uint32
 	data         []byte
 	size         int
+	has          [32]bool // by type of unit
 	depacketizer codecs.H264Packet
 	// decodable says that no packet has been lost since the last keyframe began.
 	decodable, everShown bool
@@ -54,6 +57,11 @@ func (v *videoTrack) add(p *rtp.Packet, afterLoss bool) error {
 		return fmt.Errorf("a frame of H.264 has more than %d MiB", mpegts.MaxFrameBytes>>20)
 	}
 	units, err := v.depacketizer.Unmarshal(p.Payload)
+	for unit := range h26x.Units(units) {
+		if len(unit) > 0 {
+			v.has[unit[0]&0x1f] = true
+		}
+	}
 	if v.data = append(v.data, units...); err != nil {
 		v.discard()
 	} else if p.Marker {
@@ -62,23 +70,20 @@ func (v *videoTrack) add(p *rtp.Packet, afterLoss bool) error {
 	return nil
 }
 
+// keyframeBegun lets a segment end without waiting for all of it. No other frame may: a keyframe that was asked for can be a frame late.
+func (v *videoTrack) keyframeBegun() bool { return v.has[spsUnit] }
+
 func (v *videoTrack) discard() {
-	v.data, v.size, v.depacketizer, v.decodable = v.data[:0], 0, codecs.H264Packet{}, false
+	v.data, v.size, v.has, v.depacketizer, v.decodable = v.data[:0], 0, [32]bool{}, codecs.H264Packet{}, false
 }
 
 func (v *videoTrack) finish() error {
-	const sliceUnit, idrUnit, spsUnit = 1, 5, 7
-	var has [32]bool
-	for unit := range h26x.Units(v.data) {
-		if len(unit) > 0 {
-			has[unit[0]&0x1f] = true
-		}
-	}
+	has := v.has
 	if !has[sliceUnit] && !has[idrUnit] && has[spsUnit] {
 		return nil // Some senders give the parameter sets a marker, or a time, of their own.
 	}
 	data := v.data
-	if v.data, v.size = v.data[:0], 0; len(data) == 0 {
+	if v.data, v.size, v.has = v.data[:0], 0, [32]bool{}; len(data) == 0 {
 		return nil
 	}
 	// Parameter sets come before the slices, so they show that a keyframe is whole.

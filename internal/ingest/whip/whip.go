@@ -56,7 +56,7 @@ type sessionHandle struct {
 }
 
 // Serve takes offers on the listener and media on the port, until ctx ends. It returns once the segments in hand are decided.
-// The pages, which may be nil, answer every other path.
+// The listener is a connlimit's. The pages, which may be nil, answer under /camera/.
 func Serve(ctx context.Context, s *ingest.Server, listener net.Listener, port *Port, pages http.Handler) error {
 	serving, stop := ingest.UntilStopped(ctx)
 	defer stop()
@@ -69,7 +69,8 @@ func Serve(ctx context.Context, s *ingest.Server, listener net.Listener, port *P
 	own.stopped = true
 	own.mu.Unlock()
 	own.running.Wait()
-	return web.Close()
+	_ = web.Close() // A hand-over has closed its listener already.
+	return nil
 }
 
 func (s *server) routes(pages http.Handler) http.Handler {
