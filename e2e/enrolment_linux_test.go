@@ -147,3 +147,15 @@ func (n *network) awaitHealthy(gateways, ingests int) {
 		return s.State == status.Healthy && len(s.Gateways) == gateways && len(s.Ingests) == ingests
 	})
 }
+
+func TestTheLastGatewayListsNothingThoughTheOtherHasLeft(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, cluster.Spec{Ledgers: 1, Workers: 2, Customize: func(node *cluster.Node) { node.Env = []string{"TOMBOLA_LEAVE_ON_STOP=true"} }})
+	c := n.createChannel("news")
+	require.NoError(t, n.Gateways[1].Stop(bounded(t)))
+	require.Regexp(t, "(?s)is down.*gateway-1 is alone: gateway-2 has left", n.tombola("status").stdout)
+	require.NotEqual(t, http.StatusOK, n.pushClip(c.StreamKey))
+	n.tombola("gateway", "remove", n.Gateways[1].Name).ok()
+	after := n.createChannel("after")
+	eventually(t, "it to list alone", func() bool { return n.pushClip(after.StreamKey) == http.StatusOK })
+}

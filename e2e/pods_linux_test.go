@@ -93,11 +93,11 @@ func render(t *testing.T, release string, flags ...string) map[string]manifest {
 	objects := map[string]manifest{}
 	for decoder := yaml.NewDecoder(strings.NewReader(text)); ; {
 		var m manifest
-		if err := decoder.Decode(&m); errors.Is(err, io.EOF) {
+		err := decoder.Decode(&m)
+		if errors.Is(err, io.EOF) {
 			return objects
-		} else {
-			require.NoError(t, err)
 		}
+		require.NoError(t, err)
 		objects[m.Kind+"/"+m.Metadata.Name] = m
 	}
 }

@@ -52,8 +52,8 @@ func (n Node) runWithoutOps(ctx context.Context, role string, node func(*config.
 		return usageError{err}
 	}
 	slog.Info("starting", "role", role, "ops", file.Ops)
-	if err := enrol(ctx, role, file); ctx.Err() != nil {
-		return nil // It was stopped while it waited for the ledger.
+	if err := enrol(ctx, role, file); err != nil && ctx.Err() != nil {
+		return nil //nolint:nilerr // It was stopped while it waited for the ledger.
 	} else if err != nil {
 		return err
 	}

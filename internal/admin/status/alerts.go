@@ -142,10 +142,26 @@ func (s *Summary) diagnoseGateways() {
 		s.alert(Down, "gateways", "No gateway is serving.", "Nobody can broadcast or watch.", action)
 	case len(lost) > 0 && serving == 1:
 		s.alert(AtRisk, "gateways", "Only one gateway is left: "+are(lost, "is", "are")+" not serving.",
-			"Once the ledger calls the others absent, which takes half a minute, it lists segments with no second copy. If it fails too, every channel stops.", action)
+			"It lists nothing alone, since each segment needs a second copy, until the others are back or removed with `tombola gateway remove`.", action)
 	case len(lost) > 0:
 		s.alert(AtRisk, "gateways", "Of the gateways, "+are(lost, "is", "are")+" not serving.",
 			fmt.Sprintf("Encoders and viewers must use the other %d.", serving), action)
+	}
+	s.diagnoseLastGateways()
+}
+
+// diagnoseLastGateways finds each that is alone in its cell because the others have left. Its own row shows no problem.
+func (s *Summary) diagnoseLastGateways() {
+	state := Degraded
+	if len(s.Gateways) == 1 {
+		state = Down
+	}
+	for _, g := range s.Gateways {
+		inCell := func(other Gateway) (string, bool) { return other.Name, other.Cell == g.Cell }
+		if left := namesOf(s.leftGateways, inCell); len(left) > 0 && len(namesOf(s.Gateways, inCell)) == 1 {
+			s.alert(state, "gateways", g.Name+" is alone: "+are(left, "has", "have")+" left.",
+				"It lists nothing, since each segment needs a second copy.", "Start another gateway. To do with one copy, run `tombola gateway remove` for each that has left.")
+		}
 	}
 }
 

@@ -156,7 +156,7 @@ func (r *Reader) askGateways(ctx context.Context) map[string]*vitals.Report {
 		mu      sync.Mutex
 		reports = map[string]*vitals.Report{}
 	)
-	for _, g := range r.state.Gateways {
+	for _, g := range slices.DeleteFunc(slices.Clone(r.state.Gateways), (*tombolav1.Gateway).GetLeft) {
 		asking.Go(func() {
 			// Another gateway may have taken over a retired one's address.
 			if report, err := r.gateways.Ask(ctx, g.LinkAddress); err == nil && slices.Equal(report.Incarnation[:], g.Run) {

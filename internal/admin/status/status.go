@@ -43,6 +43,8 @@ type Summary struct {
 	Versions    Versions       `json:"versions"`
 
 	restore restoreState
+	// leftGateways are not among Gateways, and have only their names and cells.
+	leftGateways []Gateway
 	// playlistsUnread says that no node served all playlist groups, while the cell stood in for the money group.
 	playlistsUnread bool
 	// recordedChannels counts those that have been on air lately.

@@ -36,6 +36,10 @@ func Summarize(state *tombolav1.InspectResponse, playlists []playlist.Summary) *
 	s := &Summary{Round: state.Round, Totals: Totals{Funded: state.Funded, Burnt: state.Burnt, Fund: fundOf(state.Fund)}, Gateways: []Gateway{}, Cells: []Cell{}, restore: restoreStateOf(state)}
 	s.roundMs = uint64(state.Rules.GetRoundMs())
 	for _, g := range state.Gateways {
+		if g.Left {
+			s.leftGateways = append(s.leftGateways, Gateway{Name: g.Name, Cell: g.Cell})
+			continue
+		}
 		s.Gateways = append(s.Gateways, Gateway{
 			Name: g.Name, URL: g.Url, Cell: g.Cell, Record: g, Absent: g.Absent, Problem: either(g.Absent, "absent", ""),
 			silentMs: (state.Round - state.GatewaysHeard[g.Name]) * s.roundMs,

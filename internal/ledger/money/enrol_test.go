@@ -133,7 +133,7 @@ func TestAWorkerEnrolsLeavesAndReturnsOnOneBond(t *testing.T) {
 		require.Equal(t, pb.Worker_STANDING_RETIRED, w.worker("pod").Standing)
 	}
 	w.refused(money.Denied, as("pod"), enrolment("farm", "worker", ""))
-	w.advance(uint64(w.rules.UnlockRounds) + 1)
+	w.advance(w.rules.UnlockRounds + 1)
 	require.Equal(t, before, balance())
 }
 
@@ -152,7 +152,7 @@ func TestAGatewayThatHasLeftIsNotExpectedAndItsTicketsStand(t *testing.T) {
 	require.Equal(t, []string{"g1"}, w.m.GatewayNames())
 	require.Equal(t, []string{"g1"}, w.m.PresentGateways())
 	require.Equal(t, []string{"g1:1"}, w.m.RecentLinkAddresses(0))
-	require.Len(t, w.inspect().Gateways, 1)
+	require.True(t, w.inspect().Gateways[0].Left)
 	w.advance(1)
 	w.must(nil, claim(book, "w0", 0, book.Prize))
 	require.EqualValues(t, 100, w.worker("w0").Won)

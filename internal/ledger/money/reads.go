@@ -195,7 +195,7 @@ func (m *Machine) Inspect(r *pb.InspectRequest) (*pb.InspectResponse, error) {
 			Rules: m.rules, Round: m.round, Funded: m.funds.funded, Burnt: m.funds.burnt, RoundUnixMs: m.roundUnixMs,
 			RestoredUnixMs: m.lineage.Present.RestoredUnixMs, WithdrawalsHeld: m.lineage.WithdrawalsHeld,
 			Paused: m.paused(), BackupUnixMs: m.recovery.BackupUnixMs,
-			Gateways: m.membership.gatewaysNamed(m.membership.expectedGateways()),
+			Gateways: m.membership.gatewaysNamed(slices.DeleteFunc(keys(m.membership.gateways), m.membership.removed)),
 			Ingests:  m.membership.listedIngests(),
 			Revoked:  m.membership.allRevoked(),
 			Callers:  m.membership.callers,

@@ -51,7 +51,7 @@ func TestOnlyListedProxiesSayWhoTheClientIs(t *testing.T) {
 	} {
 		r := httptest.NewRequest(http.MethodGet, "/", nil)
 		r.RemoteAddr, r.Header[forwardedFor] = c.from, c.headers
-		list.Forwarded(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		list.Forwarded(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 			require.Equal(t, c.want, r.RemoteAddr, name)
 			require.Empty(t, r.Header.Values(forwardedFor), name)
 		})).ServeHTTP(nil, r)

@@ -36,6 +36,7 @@ If its books or disputes are not with the ledger, it stays listed as down, since
 the leader waits for the leases of *present* gateways' recent incarnations. A twin with the same name can outlive the one that leaves, so those of a gateway that has left count too.
 
 **One gateway alone** lists nothing, though the others have left. Only `gateway remove` gives up the second copy. An autoscaler should not be able to.
+At first the ledger hid those that had left from `status`, which then showed a lone gateway as up while it listed nothing. Now `status` gets them, and says that the network is down.
 
 **It is not the default for every node.** A process cannot tell a restart from a scaling down. On a fixed machine staff want to hear that a gateway is down,
 and an ingest process that drained for an hour would keep its port shut for that hour. So `leave_on_stop` follows `enrol.token`, and `drain_time` is 0 until it is set.
