@@ -80,7 +80,7 @@ func (m *Machine) Dates() Dates {
 		founded = min(founded, cmp.Or(Name(life), founded))
 	}
 	return Dates{
-		Founded: uint64(founded), Restored: restoreEpochOf(l.Present), Newest: uint64(max(Name(l.Present), m.recovery.NewestLife)),
+		Founded: uint64(founded), Restored: restoreEpochOf(l.Present), Newest: uint64(m.newestDate()),
 		Settled: m.rules != nil && !l.Resuming, PlaylistsLeap: m.recovery.PlaylistsLeap,
 	}
 }

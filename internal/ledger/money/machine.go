@@ -146,7 +146,7 @@ func (s *state) apply(cmd *moneyv1.Command) (proto.Message, error) {
 	case *moneyv1.Command_Found:
 		return s.found(c.Found)
 	case *moneyv1.Command_Draw:
-		return nil, s.advance(c.Draw, cmd.UnarchivedFrom)
+		return nil, s.advanceInTime(c.Draw, cmd.UnarchivedFrom)
 	case *moneyv1.Command_CreateAccount:
 		return s.catalog.createAccount(c.CreateAccount)
 	case *moneyv1.Command_FundAccount:

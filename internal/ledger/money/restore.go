@@ -66,6 +66,9 @@ func (s *state) restore(replay *moneyv1.Replay) {
 	if s.since(version7) {
 		r.NewestLife = max(r.NewestLife, s.roundUnixMs)
 	}
+	if s.since(version.V8) {
+		r.NewestLife, l.RoundsSinceRestore = s.newestDate(), 0
+	}
 	if !r.Paused {
 		s.drawSealedRounds() // Stale archives look whole.
 	}

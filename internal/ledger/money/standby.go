@@ -108,7 +108,7 @@ func (s *funds) fenceStandby() {
 // publicRound returns the newest round whose seed workers may know.
 func (s *funds) publicRound() uint64 {
 	round := s.round
-	if s.roundUnixMs-Name(s.lineage.Present) < deadlines.MoneyOutage.Milliseconds() {
+	if s.leasesMayPredateRestore() {
 		for _, standby := range s.standbys {
 			if standby.SecretFrom > 0 {
 				round = min(round, standby.SecretFrom-1)

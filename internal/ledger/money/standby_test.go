@@ -192,7 +192,14 @@ func TestARestoreHidesNewSeedsAndGrantsNothingUntilTheCellHasReset(t *testing.T)
 		if !cellAnswers {
 			w.unixMs += deadlines.MoneyOutage.Milliseconds()
 			w.advance(1)
-			require.Len(t, w.poll("w0", before).Draws, 7)
+			require.Len(t, w.poll("w0", before).Draws, 1, "a clock that jumps ends no lease")
+			outage := uint64(deadlines.MoneyOutage / (2 * time.Second))
+			w.advance(outage - 6)
+			require.Len(t, w.poll("w0", before).Draws, 1)
+			w.advance(1)
+			draws := w.poll("w0", w.round()).Draws
+			require.Len(t, draws, 1)
+			require.Equal(t, w.round(), draws[0].Round)
 			require.EqualValues(t, smallDeposit/2, w.setAside())
 			continue
 		}
