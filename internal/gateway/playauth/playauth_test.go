@@ -32,9 +32,11 @@ type ledger struct {
 	private, cutOff                bool
 	deleted, noPlaylist, ownOutage bool
 	// testimony is that of one of the two other gateways, if it answers.
-	testimony *vitals.Testimony
-	access    playview.Access
-	revoked   []*v1.Holder
+	testimony     *vitals.Testimony
+	access        playview.Access
+	revoked       []*v1.Holder
+	origins       string
+	revokedTokens []*v1.RevokedToken
 }
 
 func (l *ledger) Sync(context.Context, *v1.SyncRequest) (*v1.SyncResponse, error) {
@@ -56,7 +58,7 @@ func (l *ledger) Sync(context.Context, *v1.SyncRequest) (*v1.SyncResponse, error
 func (l *ledger) channel() *v1.Channel {
 	return &v1.Channel{
 		Name: "news", Account: "acme", CreationId: l.creation, Certificate: canon.Marshal(&proof.Channel{Name: "news"}),
-		Settings: &v1.ChannelSettings{Private: new(l.private)}, Deleted: l.deleted,
+		Settings: &v1.ChannelSettings{Private: new(l.private), AllowedOrigins: new(l.origins)}, Deleted: l.deleted, RevokedTokens: l.revokedTokens,
 	}
 }
 
@@ -219,5 +221,55 @@ func TestATokenExpiresByTheNetworksDateThoughTheGatewaysClockIsSlow(t *testing.T
 		gate.Date = func() time.Time { return time.Now().Add(2 * time.Hour) }
 		_, err := gate.Authorise(t.Context(), viewers.Subject{Channel: "news"}, l.token(t, "site"))
 		require.ErrorContains(t, err, playtoken.ErrExpired.Error())
+	})
+}
+
+func TestAGatewayThatHasMissedARevokedTokenOrNewOriginsLetsNobodyIn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := &ledger{keys: []string{"site"}}
+		gate, news := l.gate(t), viewers.Subject{Channel: "news"}
+		time.Sleep(time.Second)
+		token := l.token(t, "site")
+		mark := playtoken.MarkOfToken(token)
+		l.restrict(func() {
+			l.cutOff, l.origins = true, "https://example.com"
+			l.revokedTokens = []*v1.RevokedToken{{Mark: mark[:], UntilUnixMs: time.Now().Add(time.Minute).UnixMilli()}}
+		})
+		_, err := gate.Authorise(t.Context(), news, token)
+		require.Equal(t, errBehind, err)
+		time.Sleep(registry.MaxAge) // The change is confirmed only then.
+		_, err = gate.AllowedOrigins(t.Context(), "news")
+		require.Equal(t, errBehind, err)
+
+		l.change(func() { l.cutOff = false })
+		allowed, err := gate.AllowedOrigins(t.Context(), "news")
+		require.NoError(t, err)
+		require.EqualValues(t, "https://example.com", allowed)
+		for _, spelling := range []string{token, token + "\n"} {
+			_, err = gate.Authorise(t.Context(), news, spelling)
+			require.ErrorContains(t, err, "is revoked")
+		}
+		time.Sleep(time.Minute)
+		_, err = gate.Authorise(t.Context(), news, token)
+		require.NoError(t, err)
+	})
+}
+
+func TestOnlyTheLedgerCanMakeATokenForReview(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := &ledger{keys: []string{"site", "built-in"}}
+		gate := l.gate(t)
+		time.Sleep(time.Second)
+		ask := func(key, admin string) error {
+			grant := playtoken.Grant{PlaybackID: money.PlaybackID(l.channel()), Admin: admin, ByOwner: admin == "", ForReview: true}
+			token, err := playtoken.Sign(key, "secret of "+key, grant, time.Now().Add(time.Hour))
+			require.NoError(t, err)
+			_, err = gate.Authorise(t.Context(), viewers.Subject{Channel: "news"}, token)
+			return err
+		}
+		require.NoError(t, ask("built-in", "admin"))
+		for _, err := range []error{ask("site", "admin"), ask("site", ""), ask("built-in", "")} {
+			require.ErrorContains(t, err, errNotReviewer.Error())
+		}
 	})
 }
