@@ -58,7 +58,7 @@ function tiles({ viewers, playback: p, allowed_origins: origins, ...channel }) {
     tile("Stalled", p ? `${decimal(p.stalled_percent)}%` : unknown, sample, p?.stalled_percent > 5 ? "gold" : ""),
     tile("Playback", channel.playback_policy === "signed" ? "Private" : "Public", revoked),
     tile("Allowed sites", origins.length > 0 ? whole(origins.length) : "Any", origins.join(", ")),
-    tile("Stream key", channel.stream_key_imported ? "Imported" : "Issued here", ""),
+    tile("Stream key", channel.stream_key_imported ? "Imported" : "Issued", ""),
   ];
 }
 
