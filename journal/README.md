@@ -290,6 +290,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [An image with no base, a chart with no ledger, and one command for each machine](decisions/staff/image-and-chart.md)
 - [Lost and leaked keys](decisions/staff/lost-and-leaked-keys.md)
 - [Moderators sign in to the console with API tokens, and review with a claim that only the ledger can make](decisions/staff/moderation.md)
+- [A payout is kept in the money group, and every gateway reports it](decisions/staff/payouts.md)
 - [The record of slow segments](decisions/staff/slow-segments.md)
 - [Whom the console blames](decisions/staff/status-blame.md) *(replaced in part)*
 - [A stolen owner's key](decisions/staff/stolen-owner-keys.md)
@@ -339,6 +340,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Measuring the delay from a camera to a screen](decisions/viewers/glass-to-glass.md)
 - [Low-latency playlists](decisions/viewers/low-latency-playlists.md)
 - [The gateway adds metadata after the workers, and seals it](decisions/viewers/metadata-and-ad-breaks.md)
+- [Allowed origins go by `Vary`, and a revoked token is in its channel's record](decisions/viewers/origins-and-revoked-tokens.md)
 - [One part target for a broadcast](decisions/viewers/part-target.md)
 - [One loop fetches the player's video](decisions/viewers/player-feed.md)
 - [How our player plays parts](decisions/viewers/player-parts.md)
