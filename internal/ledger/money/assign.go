@@ -3,6 +3,7 @@ package money
 import (
 	"cmp"
 	"encoding/binary"
+	"math"
 	"slices"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
@@ -37,9 +38,18 @@ func Assigned(salt uint64, gateways []string, k int) []string {
 func Reach(k, gateways, workers int) int {
 	const manyGateways, enoughWorkers = 8, 32
 	if gateways < manyGateways {
-		return k
+		return min(coveringReach(k, gateways, workers), 4*k)
 	}
 	return min(max(k, enoughWorkers*gateways/max(workers, 1)), 4*k)
+}
+
+// coveringReach raises k until it is unlikely that any gateway draws no worker at all. The default covers three gateways, and there a lower rule is meant.
+func coveringReach(k, gateways, workers int) int {
+	const fewGateways, chance = 3, 0.001
+	for gateways > fewGateways && k < gateways && float64(gateways)*math.Pow(1-float64(k)/float64(gateways), float64(workers)) > chance {
+		k++
+	}
+	return k
 }
 
 func (s *funds) reach(cell uint32) int {

@@ -40,3 +40,23 @@ func TestKeysThatNoLongerWorkTakeNoGatewayFromASmallFleet(t *testing.T) {
 	require.NoError(t, w.m.Restore(snapshot))
 	require.Len(t, w.poll("w0", 0).Gateways, 3)
 }
+
+func TestScalingGatewaysUpLeavesNoneWithoutAWorker(t *testing.T) {
+	names := []string{"a", "b", "c", "d", "e", "f", "g"}
+	for gateways := 4; gateways <= len(names); gateways++ {
+		for workers := 2; workers <= 16; workers += 2 {
+			bare := 0
+			for fleet := range 500 {
+				served := map[string]bool{}
+				for worker := range workers {
+					for _, name := range money.Assigned(uint64(fleet*workers+worker), names[:gateways], money.Reach(3, gateways, workers)) {
+						served[name] = true
+					}
+				}
+				bare += min(gateways-len(served), 1)
+			}
+			require.LessOrEqual(t, bare, 3, "of 500 networks with %d gateways and %d workers", gateways, workers)
+		}
+	}
+	require.Equal(t, 3, money.Reach(3, 6, 13), "a fleet that is large enough keeps to the rule")
+}

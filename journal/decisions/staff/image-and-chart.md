@@ -25,6 +25,9 @@ The cost is that the image is for one architecture, and gets security fixes only
 `TestTheChartsPodsScaleFromThreeToSixAndBackOnAir` runs the rendered commands, variables and configs in the unpacked image, read-only and not as root. Three more gateways and three ingest processes were ready 1.6 s after the first began, with only a token.
 Its first version ended on four gateways in three zones, and `status` rightly called that at risk: one zone had half of them.
 
+It also failed one run in five, on a real fault. Each worker drew three gateways by chance, and only eight or more gateways made it draw more. So with four workers, going to six gateways left one with none, for good, about one time in three.
+From four gateways on, a worker now draws enough to make that chance under 0.1%. Using the rule for eight gateways from four on would have done too, but it multiplies the links of fleets that had no such problem.
+
 The API server and controllers of Kubernetes 1.34 took an install and an upgrade under the `restricted` policy, and made the pods. No kubelet ran them.
 
 ## The deploy guide
