@@ -3,11 +3,11 @@ package manage
 import (
 	"context"
 	"slices"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/recording/keptsources"
 	"github.com/tombola-live/tombola/internal/recording/library"
 )
 
@@ -47,32 +47,47 @@ func (c Client) MoveChannels(ctx context.Context, account string, from, to uint3
 	return names, requests.Wait()
 }
 
-// recorderAddresses returns library.Client.Addresses. Only the recorders of a channel's cell have its newest segments, but any can read the store.
-func (c Client) recorderAddresses() func(ctx context.Context, channel string) ([]string, error) {
-	var byCell sync.Map
-	byCell.Store(uint32(0), c.Recorded.Addresses)
-	in := func(ctx context.Context, cell uint32, channel string) ([]string, error) {
-		if _, known := byCell.Load(cell); !known {
-			byCell.LoadOrStore(cell, library.NewClient(c.Network.Key, c.ID, c.InCell(cell).Recorders()).Addresses)
-		}
-		addresses, _ := byCell.Load(cell)
-		return addresses.(func(context.Context, string) ([]string, error))(ctx, channel)
+func (c Client) recordersIn(cell uint32) *library.Client {
+	known, found := c.recorders.Load(cell)
+	if !found {
+		fresh := library.NewClient(c.Network.Key, c.ID, c.InCell(cell).Recorders())
+		fresh.Transport = c.Recorded.Transport
+		known, _ = c.recorders.LoadOrStore(cell, fresh)
 	}
-	return func(ctx context.Context, channel string) (addresses []string, err error) {
-		cells := c.Network.CellNumbers()
-		if len(cells) > 1 {
-			// Cell 0 goes last, since it may have no recorders left. A name that is no channel's is an account's.
-			cells = append(cells[1:], 0)
-			if listed, err := c.ListChannels(ctx, &pb.ListChannelsRequest{Name: channel}); err == nil {
-				own := listed.Channels[0].Cell
-				cells = append([]uint32{own}, slices.DeleteFunc(cells, func(cell uint32) bool { return cell == own })...)
-			}
-		}
-		for _, cell := range cells {
-			if addresses, err = in(ctx, cell, channel); err == nil {
-				break
-			}
-		}
-		return addresses, err
+	return known.(*library.Client)
+}
+
+// cellsToAsk returns all, with a channel's own first. Only its recorders have the newest segments, but any can read the store.
+func (c Client) cellsToAsk(ctx context.Context, channel string) []uint32 {
+	cells := c.Network.CellNumbers()
+	if len(cells) == 1 {
+		return cells
 	}
+	cells = append(cells[1:], 0) // Cell 0 may have no recorders left.
+	listed, err := c.ListChannels(ctx, &pb.ListChannelsRequest{Name: channel})
+	if err != nil {
+		return cells // The name is an account's.
+	}
+	own := listed.Channels[0].Cell
+	return append([]uint32{own}, slices.DeleteFunc(cells, func(cell uint32) bool { return cell == own })...)
+}
+
+// recorderAddresses is library.Client.Addresses, for the first of those cells that has a recorder.
+func (c Client) recorderAddresses(ctx context.Context, channel string) (addresses []string, err error) {
+	for _, cell := range c.cellsToAsk(ctx, channel) {
+		if addresses, err = c.recordersIn(cell).Addresses(ctx, channel); err == nil {
+			break
+		}
+	}
+	return addresses, err
+}
+
+// flushSources has the recorders of the first of those cells that has any store a recording's kept sources.
+func (c Client) flushSources(ctx context.Context, name library.Recording) (backlog keptsources.Backlog, err error) {
+	for _, cell := range c.cellsToAsk(ctx, name.Channel.Name) {
+		if backlog, err = (&keptsources.Client{Library: c.recordersIn(cell)}).Flush(ctx, name); err == nil {
+			break
+		}
+	}
+	return backlog, err
 }

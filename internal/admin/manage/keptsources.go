@@ -9,7 +9,6 @@ import (
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/recording"
-	"github.com/tombola-live/tombola/internal/recording/keptsources"
 	"github.com/tombola-live/tombola/internal/recording/library"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -54,7 +53,7 @@ func (c Client) KeptSources(ctx context.Context, account, id string) (KeptSource
 	if err != nil {
 		return result, err
 	}
-	backlog, err := (&keptsources.Client{Library: c.Recorded}).Flush(ctx, name)
+	backlog, err := c.flushSources(ctx, name)
 	if result.Waiting, result.Silent = backlog.Waiting, backlog.Silent; err != nil || !backlog.Supported {
 		return result, err
 	}

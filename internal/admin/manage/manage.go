@@ -3,6 +3,7 @@ package manage
 
 import (
 	"fmt"
+	"sync"
 
 	"connectrpc.com/connect"
 
@@ -22,13 +23,16 @@ type Client struct {
 	Recorded *library.Client
 
 	liveness *liveness
+	// recorders has a *library.Client for each cell's number. They share Recorded's transport.
+	recorders *sync.Map
 }
 
 // New returns a client that must be closed.
 func New(network *identity.Network, id *identity.Identity) Client {
 	ledger := client.New(network, id)
 	c := Client{Client: ledger, Network: network, ID: id, Recorded: library.NewClient(network.Key, id, ledger.Recorders()), liveness: new(liveness)}
-	c.Recorded.Addresses = c.recorderAddresses()
+	c.recorders = new(sync.Map)
+	c.Recorded.Addresses = c.recorderAddresses
 	return c
 }
 
