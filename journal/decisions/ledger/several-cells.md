@@ -22,6 +22,20 @@ Each gateway, referee, recorder, worker and channel is in one cell.
 
 A mirror has a random history number, which the money group notes. A cell that is created again under an old number has another, and is refused: it would use positions twice.
 
+## What was seen
+
+`tombola dev --cells 2` ran with ffmpeg on eight shared cores. Each cell had one recorded channel of four renditions, one of them 720p by RTMP.
+A script read one rendition of each channel ten times a second, at a gateway of each cell, and fetched every new segment. Nodes were killed with SIGKILL.
+
+| | Cell 1's channel | Cell 2's channel |
+|---|---|---|
+| All three ledger nodes dead for 120 s | 60 segments, no gap, at most 2.41 s apart | 60 segments, no gap, at most 2.19 s apart |
+| The 30 s after their restart | 15, no gap | 15, no gap |
+| Cell 1's three nodes dead for 40 s | None. Then 18 gaps, whose sources were kept | 20 segments, no gap, at most 2.11 s apart |
+
+Each channel had one recording. The account had paid 90,048, the operators had won as much, and deposit, escrow and payments added up to what was funded.
+An earlier run read each channel only in its own cell, and had the same counts.
+
 ## What went wrong first
 
 - **A recorder ended other cells' live recordings.** All cells share one store, and each recorder sweeps it for recordings that were left open. It chose the owner among its own cell's recorders, and compared the other cell's clock with its own.
