@@ -27,7 +27,6 @@ import (
 
 // A service answers the API. It checks and makes signatures; the machine decides all else.
 type service struct {
-	unbuilt
 	// dir is the node's folder.
 	dir      string
 	location zones.Location
