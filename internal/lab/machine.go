@@ -38,7 +38,10 @@ func (h *Host) readMachine() (*record.Machine, error) {
 	if err := errors.Join(statErr, devicesErr, snmpErr); err != nil {
 		return nil, err
 	}
-	e := &record.Machine{Host: uint16(h.Index), At: h.clock.Now(), SentBytes: devices.Total().TxBytes, ResentPackets: uint64(*snmp.RetransSegs)}
+	e := &record.Machine{Host: uint16(h.Index), At: h.clock.Now(), ResentPackets: uint64(*snmp.RetransSegs)}
+	for _, device := range devices {
+		e.SentBytes = max(e.SentBytes, device.TxBytes) // A sum would count a tunnel's bytes twice.
+	}
 	for _, core := range h.cores {
 		c := stat.CPU[int64(core)]
 		e.User += scenario.Seconds(c.User + c.Nice)

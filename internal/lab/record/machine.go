@@ -11,7 +11,7 @@ type Machine struct {
 	User, Kernel, Stolen, Disk, Idle Time
 	// CoreWait and DiskWait are how long some thread of the machine has waited for a core, and for a disk.
 	CoreWait, DiskWait Time
-	// SentBytes is over all interfaces, and ResentPackets counts TCP's.
+	// SentBytes is that of the busiest interface, and ResentPackets counts TCP's.
 	SentBytes, ResentPackets uint64
 }
 
