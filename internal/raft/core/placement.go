@@ -38,14 +38,15 @@ func (g *group) candidates() []Member {
 	members, load := g.ranked(), g.lead.load
 	own := g.ownPlace(members)
 	limit := g.core.leastSpreadRate()
-	busy := load.rate >= limit
-	if members[own].Name == g.core.name {
+	busy, ifBusy := load.rate >= limit, slices.Concat(members[own:], members[:own])
+	// A node that stands in for the group's own holds on to it as that would. Otherwise it would hand it straight back, and get it again.
+	if members[own].Name == g.core.name || g.firstReady(ifBusy) == 0 {
 		busy = load.rate >= limit/2 || g.lead.passedTo && !load.measured
 	}
 	if !busy {
 		return members
 	}
-	return slices.Concat(members[own:], members[:own])
+	return ifBusy
 }
 
 // ownPlace returns which of the ranked members leads the group when it is busy.

@@ -35,7 +35,7 @@ func (g *group) tickLeader() {
 	switch {
 	case l.transferee == 0:
 		if now >= l.notUntil || g.core.retiring {
-			l.transferee, l.began = g.chooseTransferee(), now
+			l.transferee, l.began = g.firstReady(g.candidates()), now
 		}
 		if l.transferee != 0 && (!g.core.willing() || g.core.disk.lagging) {
 			g.core.greet() // Or the next leader would try to hand the group back.
@@ -51,14 +51,14 @@ func (g *group) tickLeader() {
 	}
 }
 
-// chooseTransferee returns the first candidate that is ready to lead, or 0 if that is this node.
+// firstReady returns the first candidate that is ready to lead, or 0 if that is this node.
 // A leader that must go takes any follower in the end.
-func (g *group) chooseTransferee() (transferee uint64) {
+func (g *group) firstReady(candidates []Member) (transferee uint64) {
 	c := g.core
 	leaving := !c.willing() || !c.wanted.has(c.id)
 	mayStay := !leaving && !c.disk.lagging && c.unreached < unreachedTicks
 	var best uint64
-	for _, m := range c.passedOverLast(g.candidates()) {
+	for _, m := range c.passedOverLast(candidates) {
 		id := idOf(m.Name)
 		if id == c.id {
 			if mayStay {

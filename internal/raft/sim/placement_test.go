@@ -121,6 +121,27 @@ func TestScriptOnlyABusyGroupHasItsOwnLeader(t *testing.T) {
 	})
 }
 
+func TestScriptABusyGroupWhoseOwnNodeIsDownStaysWithTheNext(t *testing.T) {
+	script(t, 5, func(w *world, hosts []*host) {
+		write := func(bytesPerSecond int, d time.Duration) {
+			for range d / (50 * time.Millisecond) {
+				if i := slices.IndexFunc(hosts, func(h *host) bool { return h.up() && h.status[1].Leading }); i >= 0 {
+					w.propose(hosts[i], 1, make([]byte, bytesPerSecond/20), ignore)
+				}
+				w.runFor(50 * time.Millisecond)
+			}
+		}
+		hosts[1].crash()
+		first := hosts[0].status[1].Term
+		write(3<<20, 8*time.Second)
+		write(3<<19, 8*time.Second)
+		moves := hosts[0].status[1].Term - first
+		require(hosts[2].status[1].Leading && moves == 1, "the group moved %d times", moves)
+		w.runFor(6 * time.Second)
+		require(hosts[0].leadsAll(), "the quiet group did not go back")
+	})
+}
+
 // A playlist group's new leader begins by writing down every gateway's clock, and gateways send it their open commands again.
 func TestScriptWhatANewLeaderWritesFirstDoesNotMoveItsGroup(t *testing.T) {
 	script(t, 3, func(w *world, hosts []*host) {

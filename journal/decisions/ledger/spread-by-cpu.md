@@ -52,3 +52,10 @@ It costs a busy group 500 ms more before it reaches its own node. To skip the wh
 A node that lost 2.3 of its 4 cores kept its own group, whose mean commit rose from 14 to 45 ms. No segment was lost to that.
 The simple rule, that a full leader hands its group to an idler node, is not safe: leading is what makes a node full, so the group would go round all the nodes, and each move makes every gateway send its commands again.
 It needs a measure of a machine's speed that does not depend on leading, or a growing ban like that for a full link. Neither is built.
+
+## A busy group whose own node is passed over
+
+On 155 machines, one group changed its leader 19 times in 90 s, mostly twice in a row every 2.5 s. Its own node had probably been passed over. So the first node, which found the group busy, handed it to the next in order.
+That one had measured nothing yet, took the group for quiet, and handed it straight back. Only the group's own node gave a new group the benefit of the doubt.
+
+Whichever node stands in for it now does too. `TestScriptABusyGroupWhoseOwnNodeIsDownStaysWithTheNext` saw 8 moves in 16 s before, and one after.
