@@ -73,18 +73,18 @@ type inquiry struct {
 func (q *inquiry) awaitsLivePeer() bool { return slices.ContainsFunc(q.awaited, (*link).answering) }
 
 func (q *inquiry) needsAnotherPeer() bool {
-	if len(q.unasked) == 0 {
-		return false
+	if len(q.unasked) == 0 || len(q.awaited) == 0 {
+		return len(q.unasked) > 0
 	}
-	if !q.awaitsLivePeer() || q.shouldHedge() {
-		return true
-	}
+	return (!q.awaitsLivePeer() || q.shouldHedge() || q.hasWaitedLong()) && q.awaited[len(q.awaited)-1].suspect()
+}
+
+func (q *inquiry) hasWaitedLong() bool {
 	// If the next one is slow too, the trouble is this gateway's link, and a second request would add to it.
 	return time.Since(q.lastAskedAt) > q.patience && q.unasked[0].prompt() && !q.unasked[0].ownLink.full()
 }
 
-// shouldHedge gives up sooner on a peer that may have frozen, if the next is as good. A peer that is hedged is not quick
-// for a while, so when all are slow each is hedged at most once in that time.
+// shouldHedge gives up sooner on a peer that may have frozen, if the next is as good.
 func (q *inquiry) shouldHedge() bool {
 	first, next := q.awaited[0], q.unasked[0]
 	asGood := next.quick() && next.hasBandwidth() && next.placement <= first.placement && next.distance() <= first.distance()+zones.SameRegion

@@ -1,6 +1,9 @@
 package segmentstore
 
 import (
+	"fmt"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -60,5 +63,35 @@ func TestAFullLinkSendsNoCopyTwice(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		resume()
 		require.ElementsMatch(t, earlier.holders[:], f.holdersOf(earlier), "no repair")
+	})
+}
+
+func TestWhenMostGatewaysAreBusyTheRestGetAtMostTwiceTheirShare(t *testing.T) {
+	const others, channels = 8, 400
+	simnet.Test(t, func(t *testing.T) {
+		for spared, slow := range map[int]int{0: 7, 3: 4, 4: 0, 7: 0} {
+			f := newFleet(t, 1+others)
+			g0, taken := f.nodes["g0"], map[string]int{}
+			links := g0.ranked("any")
+			for _, l := range links[:spared] {
+				f.nodes[l.name].AskToBeSpared()
+			}
+			for _, l := range links[spared:][:slow] {
+				l.noteSlow()
+			}
+			time.Sleep(linkPoll)
+			for i := range channels {
+				taken[f.hold("g0", fmt.Sprint("channel-", i), 100).holders[1]]++
+			}
+			require.Less(t, slices.Max(slices.Collect(maps.Values(taken))), 2*channels/others*5/4, "%d spared, %d slow: %v", spared, slow, taken)
+			if 2*spared > others {
+				require.Len(t, g0.Near(), others, "all may still be playlist relays")
+				continue
+			}
+			require.Len(t, g0.Near(), others-spared)
+			for _, l := range links[:spared] {
+				require.Zero(t, taken[l.name])
+			}
+		}
 	})
 }

@@ -1,6 +1,8 @@
 package segmentstore
 
 import (
+	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -65,5 +67,37 @@ func TestWhenEveryPeerIsSlowFewCopiesAreHedged(t *testing.T) {
 			extra += len(f.holdersOf(h)) - 2
 		}
 		require.LessOrEqual(t, extra, 2)
+	})
+}
+
+func TestAmongManyBusyPeersFewCopiesAreSentTwice(t *testing.T) {
+	simnet.Test(t, func(t *testing.T) {
+		const copies = 200
+		f := newFleet(t, 17)
+		var holding sync.WaitGroup
+		all := make([]held, copies)
+		for i := range all {
+			channel := fmt.Sprint("channel-", i)
+			for _, l := range f.nodes["g0"].ranked(channel)[:2] {
+				if !f.nodes[l.name].paused.Load() {
+					time.AfterFunc(300*time.Millisecond, f.pause(l.name))
+				}
+			}
+			holding.Go(func() { all[i] = f.hold("g0", channel, 100) })
+			time.Sleep(50 * time.Millisecond)
+		}
+		holding.Wait()
+		time.Sleep(time.Second)
+		extra := 0
+		for _, h := range all {
+			extra += len(f.holdersOf(h)) - 2
+		}
+		require.Less(t, extra, copies/4)
+
+		time.Sleep(slowMemory)
+		f.pause(f.favourite("g0", "news").name)
+		start := time.Now()
+		f.hold("g0", "news", 100)
+		require.LessOrEqual(t, time.Since(start), hedgeAfter+2*linkPoll, "one frozen peer is hedged as before")
 	})
 }

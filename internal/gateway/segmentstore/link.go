@@ -65,9 +65,11 @@ type pending struct {
 // A link carries this gateway's requests to one incarnation of one peer.
 type link struct {
 	greeting
-	conn    *transport.Conn
-	awake   func() time.Duration
-	ownLink *ownLink
+	peer       Peer
+	conn       *transport.Conn
+	awake      func() time.Duration
+	ownLink    *ownLink
+	suspicions *suspicions
 	// placement says how safe a copy of this gateway's is there.
 	placement zones.Placement
 	node      rendezvous.Node
@@ -79,8 +81,8 @@ type link struct {
 	owes                      time.Duration
 	roundTrip, leastRoundTrip time.Duration
 	told                      fill
-	// slowAt is when it was last found slow.
-	slowAt time.Time
+	// slowAt is when it was last found slow, and suspectedAt when that last took one of the gateway's suspicions.
+	slowAt, suspectedAt time.Time
 	// sparedUntil is until when the peer has asked to be spared media.
 	sparedUntil time.Time
 }
@@ -108,9 +110,9 @@ func (l *link) silence() time.Duration {
 	return min(l.awake()-l.owes, time.Since(l.conn.Heard())) - l.roundTrip
 }
 
-// answering, like tend, bears more while this gateway's own link is full, since that silences every peer for a while. Sending a copy again would only add to it.
+// answering, like tend, bears more while this gateway is patient.
 func (l *link) answering() bool {
-	if l.ownLink.full() {
+	if l.patient() {
 		return l.silence() < lostAfter
 	}
 	return l.silence() < silenceTimeout
@@ -162,7 +164,7 @@ func (l *link) tend() (alive bool) {
 	} else if silence == 0 && time.Since(l.conn.Heard()) > pingAfter {
 		l.send(request{kind: kindPing}, nil)
 	}
-	return silence < lostAfter || l.ownLink.full() && !l.closed.Load()
+	return silence < lostAfter || l.patient() && !l.closed.Load()
 }
 
 // read hands out answers until the link fails, then fails those still owed.

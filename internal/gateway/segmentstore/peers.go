@@ -53,6 +53,7 @@ func (s *Store) SetPeers(gateways []Peer) {
 		}
 	}
 	s.peers.Store(&peers)
+	s.suspicions.setPeers(len(peers))
 }
 
 func (s *Store) others() []*peer {
@@ -124,7 +125,8 @@ func (s *Store) dial(ctx context.Context, p *peer) (*link, error) {
 		return nil, err
 	}
 	defer context.AfterFunc(ctx, conn.Close)()
-	l, start := &link{conn: conn, awake: s.cfg.Awake, ownLink: &s.ownLink, node: rendezvous.NodeOf(p.Name), leastRoundTrip: silenceTimeout}, time.Now()
+	l, start := &link{peer: p.Peer, conn: conn, awake: s.cfg.Awake, ownLink: &s.ownLink, suspicions: s.suspicions}, time.Now()
+	l.node, l.leastRoundTrip = rendezvous.NodeOf(p.Name), silenceTimeout
 	frame, err := conn.Next()
 	if err == nil {
 		err = frame.Decode(&l.greeting)

@@ -16,12 +16,11 @@ func (s *Store) ranked(channel string) []*link {
 	return links
 }
 
-// Near returns the other gateways of this site to which there is a link, less those that have asked to be spared.
+// Near returns the other gateways of this site to which there is a link, less those that have asked to be spared if they are few.
 func (s *Store) Near() (near []Peer) {
-	for _, p := range s.others() {
-		if l := p.link.Load(); l != nil && !l.closed.Load() && l.distance() <= zones.SameRegion && l.hasBandwidth() {
-			near = append(near, p.Peer)
-		}
+	links := slices.DeleteFunc(s.links(), func(l *link) bool { return l.distance() > zones.SameRegion })
+	for _, l := range links[:passOverFew(links, (*link).hasBandwidth)] {
+		near = append(near, l.peer)
 	}
 	return near
 }
@@ -48,18 +47,46 @@ func (s *Store) takers(seg *segment, partner incarnation) []*link {
 		nearest[i] = time.Hour
 	}
 	for _, l := range links {
-		placement := s.cfg.Location.PlacementAt(l.location)
-		nearest[placement] = min(nearest[placement], l.distance())
+		nearest[l.placement] = min(nearest[l.placement], l.distance())
 	}
 	preferring(links, 1, func(l *link) bool { return l.name == reader && l.fill().underHalf() })
-	preferring(links, len(links), (*link).quick)
-	preferring(links, len(links), (*link).hasBandwidth)
-	preferring(links, len(links), func(l *link) bool {
-		return l.distance() <= nearest[s.cfg.Location.PlacementAt(l.location)]+zones.SameRegion
-	})
+	isNear := func(l *link) bool { return l.distance() <= nearest[l.placement]+zones.SameRegion }
+	preferring(links, len(links), (*link).prompt)
+	preferring(links, len(links), isNear)
+	sortAwayFrom(s.cfg.Location, links)
+	for rest := links; len(rest) > 0; {
+		alike := 1
+		for alike < len(rest) && rest[alike].placement == rest[0].placement && isNear(rest[alike]) == isNear(rest[0]) {
+			alike++
+		}
+		passOverFew(rest[:alike], (*link).hasBandwidth, (*link).quick)
+		rest = rest[alike:]
+	}
 	preferring(links, 1, func(l *link) bool { return l.incarnation == partner })
 	sortAwayFrom(s.cfg.Location, links)
 	return preferring(zonesInTurn(preferring(links, len(links), seg.fitsAt)), searchDepth, seg.fitsAt)
+}
+
+// passOverFew moves the links that fail each test to the back, unless that would leave fewer than half, and returns how many are left.
+// So no gateway gets over twice its share. Otherwise, when most are busy, all that they send would fill the rest, one after another.
+// See journal/decisions/gateways/passing-over-few.md.
+func passOverFew(links []*link, tests ...func(*link) bool) (left int) {
+	left = len(links)
+	for _, test := range tests {
+		var passed, failed []*link
+		for _, l := range links[:left] {
+			if test(l) {
+				passed = append(passed, l)
+			} else {
+				failed = append(failed, l)
+			}
+		}
+		if 2*len(passed) >= len(links) {
+			left = copy(links, passed)
+			copy(links[left:], failed)
+		}
+	}
+	return left
 }
 
 // sortAwayFrom puts first the links that are best for the copy of something at a location. It keeps the order of equals.
@@ -81,7 +108,7 @@ func zonesInTurn(links []*link) []*link {
 // repairTakers keeps to the channel's order within each kind of zone, since no playlist will name the taker.
 func (s *Store) repairTakers(seg *segment) []*link {
 	links := slices.DeleteFunc(s.ranked(seg.channel), func(l *link) bool { return !seg.fitsAt(l) })
-	preferring(links, len(links), (*link).hasBandwidth)
+	passOverFew(links, (*link).hasBandwidth)
 	sortAwayFrom(s.cfg.Location, links)
 	return links[:min(len(links), searchDepth)]
 }

@@ -85,8 +85,9 @@ type Store struct {
 	fetches     singleflight.Group
 	bulk        *semaphore.Weighted
 	// served has the *transport.Conn of each gateway that has dialled this one.
-	served  sync.Map
-	ownLink ownLink
+	served     sync.Map
+	ownLink    ownLink
+	suspicions *suspicions
 
 	// life ends with Run, which then waits for tasks.
 	life  context.Context
@@ -102,6 +103,7 @@ func New(cfg Config) *Store {
 	s := &Store{
 		cfg: cfg, incarnation: incarnation(rand.Uint64() | 1), tls: cfg.Identity.ClientTLS(cfg.Network, proof.RoleGateway, protocol.Names()...),
 		cache: cache{limit: cfg.LimitBytes, recorded: cfg.Recorded, shelves: map[string]*shelf{}}, bulk: semaphore.NewWeighted(bulkBytes),
+		suspicions: newSuspicions(),
 	}
 	s.life, s.end = context.WithCancel(context.Background())
 	return s
