@@ -9,6 +9,8 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
+	"sync/atomic"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/identity"
@@ -115,19 +117,36 @@ func answer[T any](role proof.Role, refusal string, read func() T) http.HandlerF
 var ErrRefused = errors.New("the gateway answered")
 
 // A Client asks gateways for reports, and keeps its connections between calls.
-type Client struct{ transport *http.Transport }
+type Client struct {
+	transport *http.Transport
+	// open ends with Close.
+	open  context.Context
+	close context.CancelFunc
+}
+
+const (
+	// A connection is kept for idleFor, which is a little less than a link port does.
+	idleFor = 55 * time.Second
+	// A request that its caller gives up goes on for lingerFor. To end it would close its connection, and so make a handshake of each request to a busy gateway.
+	lingerFor = 3 * time.Second
+)
 
 // NewClient returns a client that calls as id.
 func NewClient(network proof.Key, id *identity.Identity) *Client {
-	return &Client{&http.Transport{
+	c := &Client{transport: &http.Transport{
 		DialContext:         tcp.With(net.Dialer{}),
 		TLSClientConfig:     id.ClientTLS(network, proof.RoleGateway, "http/1.1"),
-		TLSHandshakeTimeout: 5 * time.Second, IdleConnTimeout: 30 * time.Second, MaxConnsPerHost: 1,
+		TLSHandshakeTimeout: 5 * time.Second, IdleConnTimeout: idleFor, MaxConnsPerHost: 1,
 	}}
+	c.open, c.close = context.WithCancel(context.Background())
+	return c
 }
 
 // Close drops the connections.
-func (c *Client) Close() { c.transport.CloseIdleConnections() }
+func (c *Client) Close() {
+	c.close()
+	c.transport.CloseIdleConnections()
+}
 
 // Ask returns the report of the gateway with this link address.
 func (c *Client) Ask(ctx context.Context, address string) (*Report, error) {
@@ -139,6 +158,41 @@ func get[T any](ctx context.Context, c *Client, address, path string) (*T, error
 }
 
 func call[T any](ctx context.Context, c *Client, method, address, path string, content io.Reader) (*T, error) {
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	lingering, stop := context.WithCancel(context.WithoutCancel(ctx))
+	var connected atomic.Bool
+	lingering = httptrace.WithClientTrace(lingering, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }})
+	var report *T
+	ended := make(chan error, 1)
+	go func() {
+		defer stop()
+		var err error
+		report, err = exchange[T](lingering, c, method, address, path, content)
+		ended <- err
+	}()
+	select {
+	case err := <-ended:
+		return report, err
+	case <-ctx.Done():
+	}
+	if !connected.Load() {
+		stop()
+		return nil, context.Cause(ctx)
+	}
+	go func() {
+		defer stop()
+		select {
+		case <-ended:
+		case <-c.open.Done():
+		case <-time.After(lingerFor):
+		}
+	}()
+	return nil, context.Cause(ctx)
+}
+
+func exchange[T any](ctx context.Context, c *Client, method, address, path string, content io.Reader) (*T, error) {
 	request, err := http.NewRequestWithContext(ctx, method, "https://"+address+path, content)
 	if err != nil {
 		return nil, err

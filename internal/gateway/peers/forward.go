@@ -24,12 +24,14 @@ type Forwarder struct {
 }
 
 // NewForwarder returns one that keeps a connection to each gateway that it has lately used.
-func NewForwarder(w *Watch) *Forwarder {
+func NewForwarder(w *Watch) *Forwarder { return newForwarder(w, pingAfter, forwardSilence) }
+
+func newForwarder(w *Watch, pingAfter, silence time.Duration) *Forwarder {
 	t := &http.Transport{
-		DialContext:     tcp.With(net.Dialer{Timeout: forwardSilence}),
-		TLSClientConfig: w.Identity.ClientTLS(w.Network, proof.RoleGateway, "h2"), TLSHandshakeTimeout: forwardSilence,
+		DialContext:     tcp.With(net.Dialer{Timeout: silence}),
+		TLSClientConfig: w.Identity.ClientTLS(w.Network, proof.RoleGateway, "h2"), TLSHandshakeTimeout: silence,
 		IdleConnTimeout: 30 * time.Second, DisableCompression: true, Protocols: new(http.Protocols),
-		HTTP2: &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: forwardSilence - pingAfter},
+		HTTP2: &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: silence - pingAfter},
 	}
 	t.Protocols.SetHTTP2(true)
 	return &Forwarder{w, t}

@@ -12,11 +12,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
+	"github.com/tombola-live/tombola/internal/gateway/health"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
+	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -32,17 +33,37 @@ const (
 	asksPerSecond = 500
 	// A search ends after searchLimit, and gives each gateway answerLimit.
 	searchLimit, answerLimit = 6 * time.Second, 2 * time.Second
+	// A search has a connection to every gateway, and waits for none of them. So those are pinged seldom, and replaced late.
+	searchPingAfter, searchSilence = 3 * time.Second, 6 * time.Second
 	// However slow they are, all have been asked after askedWithin. A viewer may leave after 2 s.
 	askedWithin = 500 * time.Millisecond
+	// While the ledger is in touch its answer is probably near, so all but the first few are asked only after widenAfter.
+	widenAfter, widenPoll = 500 * time.Millisecond, 25 * time.Millisecond
+	// A gateway that is slow itself may be why its reads are late, and questions would make it slower. Each then counts as slowCost.
+	slowCost = 10
 )
 
-// A Search asks the other gateways for views of playlists.
+// A Search asks the other gateways for views of playlists. See journal/decisions/gateways/all-to-all.md for what bounds it.
 type Search struct {
 	restoreEpoch uint64
 	names        func() []string
 	forward      func(name string, r *http.Request) (*http.Response, error)
-	budget       *rate.Limiter
-	searches     singleflight.Group
+	// inTouch reports whether the leader of a channel's group is heard, and slow whether this gateway has lately been slow.
+	inTouch func(channel string) bool
+	slow    func() bool
+	budget  *rate.Limiter
+
+	mu sync.Mutex
+	// running is by question.
+	running map[string]*sharedSearch
+}
+
+// A sharedSearch goes on while it has waiters. found is set before done is closed.
+type sharedSearch struct {
+	waiters int
+	stop    context.CancelFunc
+	done    chan struct{}
+	found   *sighting
 }
 
 type sighting struct {
@@ -58,38 +79,79 @@ func NewSearch(w *Watch) *Search {
 		}
 		return names
 	}
-	return &Search{restoreEpoch: w.Playlists.RestoreEpoch(), names: names, forward: NewForwarder(w).Forward, budget: rate.NewLimiter(asksPerSecond, asksPerSecond)}
+	inTouch := func(channel string) bool {
+		inTouch, _ := w.Playlists.Reach(w.Playlists.Group(channel))
+		return inTouch
+	}
+	return &Search{
+		restoreEpoch: w.Playlists.RestoreEpoch(), names: names, forward: newForwarder(w, searchPingAfter, searchSilence).Forward, inTouch: inTouch,
+		slow: func() bool { return w.slow.read().State() != health.Up }, budget: rate.NewLimiter(asksPerSecond, asksPerSecond), running: map[string]*sharedSearch{},
+	}
 }
 
 // Seen returns a view of any age that reaches a point, and when it was current. It is nil if no gateway that answers has one.
 func (s *Search) Seen(ctx context.Context, channel string, reach playview.Cursor) (*playview.View, playview.Time) {
 	question := fmt.Sprintf("%s?channel=%s&position=%d&parts=%d", seenPath, url.QueryEscape(channel), reach.Position, reach.Parts)
+	search := s.join(channel, question)
+	defer s.leave(question, search)
 	select {
-	case result := <-s.searches.DoChan(question, func() (any, error) { return s.askAll(question), nil }):
-		found := result.Val.(*sighting)
-		return found.view, found.currentAt
+	case <-search.done:
+		return search.found.view, search.found.currentAt
 	case <-ctx.Done():
 		return nil, 0
 	}
 }
 
+func (s *Search) join(channel, question string) *sharedSearch {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	search := s.running[question]
+	if search == nil {
+		ctx, stop := context.WithTimeout(context.Background(), searchLimit)
+		search = &sharedSearch{stop: stop, done: make(chan struct{})}
+		s.running[question] = search
+		go func() {
+			search.found = s.askAll(ctx, channel, question)
+			close(search.done)
+		}()
+	}
+	search.waiters++
+	return search
+}
+
+func (s *Search) leave(question string, search *sharedSearch) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if search.waiters--; search.waiters == 0 {
+		search.stop()
+		delete(s.running, question)
+	}
+}
+
 // askAll asks a few gateways at a time, until one has an answer. Any may be the only one that a viewer has read from.
-func (s *Search) askAll(question string) *sighting {
-	ctx, cancel := context.WithTimeout(context.Background(), searchLimit)
+func (s *Search) askAll(ctx context.Context, channel, question string) *sighting {
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var found atomic.Pointer[sighting]
 	found.Store(new(sighting))
 	var asks sync.WaitGroup
-	names := s.names()
+	names, widenAt := s.names(), time.Now().Add(widenAfter)
 	answered := make(chan struct{}, len(names))
 	for asked, i := range rand.Perm(len(names)) {
+		cost := 1
 		if asked >= askedPeers {
+			for s.inTouch(channel) && time.Now().Before(widenAt) && ctx.Err() == nil {
+				pace.Sleep(ctx, widenPoll)
+			}
 			select {
 			case <-answered:
 			case <-time.After(askedWithin / time.Duration(len(names))):
 			}
+			if s.slow() {
+				cost = slowCost
+			}
 		}
-		if s.budget.Wait(ctx) != nil {
+		if s.budget.WaitN(ctx, cost) != nil {
 			break
 		}
 		asks.Go(func() {

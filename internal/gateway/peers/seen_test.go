@@ -1,6 +1,8 @@
 package peers
 
 import (
+	"context"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
@@ -14,9 +16,72 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 )
 
+// searchOf is that of a healthy gateway which has lost the ledger.
+func searchOf(gateways int) *Search {
+	return &Search{
+		names: func() []string { return make([]string, gateways) }, inTouch: func(string) bool { return false }, slow: func() bool { return false },
+		budget: rate.NewLimiter(asksPerSecond, asksPerSecond), running: map[string]*sharedSearch{},
+	}
+}
+
+func TestReadsThatAreOnlyLateAskFewOfManyGateways(t *testing.T) {
+	// Ten viewers a second ask for what nobody has seen, and the ledger answers each after so long.
+	const viewers, gateways = 30, 149
+	for name, c := range map[string]struct {
+		inTouch, slow bool
+		answerAfter   time.Duration
+		least, most   int
+	}{
+		"a late ledger":                 {inTouch: true, answerAfter: 400 * time.Millisecond, least: viewers * askedPeers, most: viewers * askedPeers},
+		"a starved ledger":              {inTouch: true, answerAfter: 1500 * time.Millisecond, least: 1500, most: 2800},
+		"a lost ledger":                 {answerAfter: 400 * time.Millisecond, least: 1500, most: 2200},
+		"a gateway that is slow itself": {inTouch: true, slow: true, answerAfter: 1500 * time.Millisecond, least: viewers, most: 400},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s := searchOf(gateways)
+			s.inTouch, s.slow = func(string) bool { return c.inTouch }, func() bool { return c.slow }
+			var asked atomic.Int64
+			s.forward = func(string, *http.Request) (*http.Response, error) {
+				asked.Add(1)
+				time.Sleep(5 * time.Millisecond)
+				return &http.Response{StatusCode: http.StatusNoContent, Body: http.NoBody}, nil
+			}
+			for i := range viewers {
+				ctx, cancel := context.WithTimeout(t.Context(), c.answerAfter)
+				defer cancel()
+				go s.Seen(ctx, fmt.Sprint("channel-", i), playview.Cursor{})
+				time.Sleep(100 * time.Millisecond)
+			}
+			time.Sleep(searchLimit)
+			require.True(t, c.least <= int(asked.Load()) && int(asked.Load()) <= c.most, "%s: %d questions", name, asked.Load())
+			require.Empty(t, s.running)
+		})
+	}
+}
+
+func TestASearchGoesOnWhileAnyViewerWaitsForIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := searchOf(1)
+		s.forward = func(_ string, r *http.Request) (*http.Response, error) {
+			time.Sleep(time.Second)
+			answer := httptest.NewRecorder()
+			answer.Header().Set(currentHeader, "1")
+			_, _ = answer.Write(new(playview.View).Since(playview.Cursor{}))
+			return answer.Result(), r.Context().Err()
+		}
+		impatient, cancel := context.WithTimeout(t.Context(), time.Second/2)
+		defer cancel()
+		go s.Seen(impatient, "c", playview.Cursor{})
+		synctest.Wait()
+		view, _ := s.Seen(t.Context(), "c", playview.Cursor{})
+		require.NotNil(t, view)
+	})
+}
+
 func TestASearchTakesNoViewOfAnotherLedger(t *testing.T) {
 	for epoch, taken := range map[string]bool{"7": true, "0": false, "": true} {
-		s := &Search{restoreEpoch: 7, names: func() []string { return []string{"other"} }, budget: rate.NewLimiter(rate.Inf, 1)}
+		s := searchOf(1)
+		s.restoreEpoch = 7
 		s.forward = func(string, *http.Request) (*http.Response, error) {
 			answer := httptest.NewRecorder()
 			answer.Header().Set(epochHeader, epoch)
@@ -32,7 +97,7 @@ func TestASearchTakesNoViewOfAnotherLedger(t *testing.T) {
 func TestASearchOfManySlowGatewaysEndsBeforeItsViewerLeaves(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const gateways = 35
-		s := &Search{names: func() []string { return make([]string, gateways) }, budget: rate.NewLimiter(asksPerSecond, asksPerSecond)}
+		s := searchOf(gateways)
 		var asked atomic.Int32
 		s.forward = func(string, *http.Request) (*http.Response, error) {
 			time.Sleep(400 * time.Millisecond)

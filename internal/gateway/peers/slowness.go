@@ -141,7 +141,7 @@ func (s *slowWatch) note(name string, asked time.Time, r *vitals.Readiness) (cou
 	cause, _ := own.Cause()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if r == nil && (s.onsetAt.After(asked) || cause == health.FullLink && own.State() != health.Up) {
+	if r == nil && (s.onsetAt.After(asked) || cause != health.Freeze && own.State() != health.Up) {
 		return false
 	}
 	answer := peerDelay{health.PeerDelay{Silent: true}, asked}

@@ -51,6 +51,15 @@ func TestAGatewayWhoseFullLinkLosesAnswersStaysAvoided(t *testing.T) {
 	})
 }
 
+func TestAGatewayThatIsTooStarvedToReadAnswersInTimeStaysAvoided(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startedSlowWatch(health.Delays{health.Backlog: 800 * time.Millisecond})
+		require.Equal(t, health.DownHere, s.measure().State())
+		require.False(t, s.note("peer", time.Now(), nil))
+		require.Equal(t, health.DownHere, s.measure().State())
+	})
+}
+
 func TestChannelsMoveToAGatewayThatIsNotAvoidedAndHasRoom(t *testing.T) {
 	s, now := newSurvey(), time.Now()
 	avoided := withRoom(100)

@@ -21,9 +21,7 @@ const (
 )
 
 // askWitnesses runs until ctx ends. A witness that is silent holds up no question to another.
-func (w *Watch) askWitnesses(ctx context.Context) {
-	client := vitals.NewClient(w.Network, w.Identity)
-	defer client.Close()
+func (w *Watch) askWitnesses(ctx context.Context, client *vitals.Client) {
 	var asking sync.Map
 	pace.Repeat(ctx, witnessEvery, func() {
 		if w.Registry.KnowsRevocations() {

@@ -16,7 +16,8 @@ import (
 )
 
 // relayPatience is how long a relay may be silent while it owes an answer, or lack a leader that this gateway has.
-const relayPatience = 250 * time.Millisecond
+// The gateway's own grace comes on top, up to mostRelayGrace.
+const relayPatience, mostRelayGrace = 250 * time.Millisecond, 750 * time.Millisecond
 
 // A relayLink is a gateway's continuing attempt to reach one relay.
 type relayLink struct {

@@ -81,8 +81,10 @@ func (h *Relays) Run(ctx context.Context) error {
 			chosen, links = time.Now(), h.choose(ctx, &running, links)
 			h.sweep()
 		}
+		// A gateway whose own messages are late hears every relay late, and must not take all of its reads to the leader for that.
+		stretch := 1 + min(h.client.Grace(), mostRelayGrace).Seconds()/relayPatience.Seconds()
 		for _, l := range links {
-			l.tick(now-last, inTouch)
+			l.tick(time.Duration(float64(now-last)/stretch), inTouch)
 		}
 		h.guests.tick(inTouch)
 		last = now

@@ -183,6 +183,21 @@ func TestARelayInTroubleDelaysItsReadersOnlyBriefly(t *testing.T) {
 	}
 }
 
+func TestAGatewayThatLagsBearsWithItsRelays(t *testing.T) {
+	simnet.Test(t, func(t *testing.T) {
+		guest, relays := guestAndRelays(newCluster(t, 1, 1).gatewaysWithRelays(relaysPerGroup + 1))
+		guest.start("c", 1)
+		guest.lag.Store(int64(300 * time.Millisecond))
+		time.Sleep(time.Second)
+		for _, relay := range relays {
+			relay.port.frozen.Store(true)
+			time.AfterFunc(800*time.Millisecond, func() { relay.port.frozen.Store(false) })
+		}
+		require.Empty(t, guest.playlist(nil))
+		require.Empty(t, guest.group("c").watches, "it has gone to the leader")
+	})
+}
+
 func TestReadersGoBackToARelayThatWakes(t *testing.T) {
 	for _, pause := range []time.Duration{time.Second, 2 * linkTimeout} {
 		simnet.Run(t, pause.String(), func(t *testing.T) {
