@@ -47,6 +47,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 ### Gateways
 
 - [A segment's request, states and result](decisions/gateways/a-segments-life.md)
+- [What a late gateway asks of all the others](decisions/gateways/all-to-all.md)
 - [A gateway that is much slower than most is avoided](decisions/gateways/avoiding-slow-gateways.md)
 - [After a lost gateway or a blackout: order the backlog](decisions/gateways/backlogs.md)
 - [Buying each rendition once](decisions/gateways/buying-once.md)
@@ -60,6 +61,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Hedging the second copy](decisions/gateways/hedged-copies.md)
 - [A gateway's memory goes into huge pages](decisions/gateways/huge-pages.md)
 - [One view of health, and one table](decisions/gateways/one-view-of-health.md)
+- [A gateway passes over, and suspects, only a few of its peers](decisions/gateways/passing-over-few.md)
 - [When a publisher leaves a gateway](decisions/gateways/publisher-failover.md) *(replaced in part)*
 - [Keeping the second copy of a segment's bytes](decisions/gateways/second-copy.md)
 - [Sending encoders away, and declaring gaps early](decisions/gateways/sending-encoders-away.md) *(replaced in part)*

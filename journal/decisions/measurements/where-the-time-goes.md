@@ -7,10 +7,10 @@ It has no phases that machines finish together. So the tables give each stage of
 
 | Part of the wait | Least, ms | How it was counted |
 |---|---|---|
-| The worker's last chunk | 27 | The top rendition needs 400 ms for 2 s, and a fifteenth of it is left at the last byte |
+| The worker's last chunk | 27 | The top rendition needs 400 ms for 2 s, and its last chunk is about a fifteenth of that. Measured on an idle machine |
 | Lease, copy, commit and reader | 5 | Measured on an idle machine, where a round trip takes 0.1 ms |
 | **On one machine** | **32** | |
-| The CPU for 3,000 segments a second | 6.5 cores of gateways | A bare relay of the same messages, in [gateway-cpu.md](../gateways/gateway-cpu.md) |
+| The CPU for 3,000 segments a second | 6.5 cores of gateways | A bare relay of the same messages, in [gateway-wakings.md](../gateways/gateway-wakings.md) |
 
 ## One machine of 32 cores
 
@@ -58,5 +58,54 @@ A gateway's profile is flat. System calls have 20%, preemptions 6%, signatures 6
 
 1. Before [slow gateways were avoided](../gateways/avoiding-slow-gateways.md), `kestrel-peak` left [39 to 191 segments incomplete](kestrel-peak.md), nearly all at a few machines whose hosts took CPU away. Is it whole now?
 2. Its p99.9 was 2 to 4 s, against targets of 450 ms when calm and 1,000 through its failures. In which stage, and on which machines, is that spent now?
+3. The first full run collapsed. Was that the machines, or the build? 48 gateways on 2 cores each, with `6ed46092` beside it, are the smallest network that showed the same.
+4. Do the fixes for what those runs showed keep the full size from collapsing?
 
-`kestrel-peak-tenth` comes first, on 20 machines.
+Each gateway has a virtual machine of 4 cores, which also plays its share of workers, senders and viewers. Traffic crosses a tunnel that runs on those cores, with a round trip of 2 ms at best. Speeds differ between machines by up to two times.
+The builds had two lines of tracing added, which log each segment's stages by the gateway's own clock. Every column is one run of 120 s.
+
+**The limit here is about 55 ms:** the worker's 27, six round trips of 2, and 16 for a copy of 1.4 MB at the 700 Mbit/s that a machine's tunnel has to spare.
+
+| Stage, ms: typical; slowest 1% | Limit | A tenth, on 20 machines (`fa1653bf`) | All, on 155 (`9e8407c7`) |
+|---|---|---|---|
+| The lease is confirmed | 2 | 6; 111 | 91; 5,788 |
+| Workers, there and back | 29 | 37; 805 | 357; 5,242 |
+| The second copy | 18 | 27; 267 | 160; 3,327 |
+| The commit | 4 | 13; 87 | 120; 6,806 |
+| The reader sees it | 2 | 9; 129 | 28; 7,019 |
+| **The wait** | **55** | **107; 1,070** | **5,880; incomplete** |
+| p99.9: calm; through the failures | | 1,460; 2,510 | |
+| Incomplete | 0 | 0 of 36,000 | **160,717 of 360,000**, with 83,779 gaps |
+| Audit | | Clean | P2 168 times, P9 12 and P10 33 |
+
+| Machines: median; 90%; worst | A tenth | All |
+|---|---|---|
+| Their gateways' p50, ms | 102; 150; 214 | 5,680; ∞; ∞ |
+| Their gateways' p99, ms | 791; 1,490; 1,920 | ∞ |
+| Computing, % of the cores' time | 19; 25; 27 | 26; 30; 36 |
+| In the kernel, mostly sending | 34; 39; 43 | 44; 46; 47 |
+| Stolen | 8; 21; 40 | 12; 27; 50 |
+| Idle on a disk | 0; 3; 5 | 0; 0; 2 |
+| Idle | 32; 43; 49 | 18; 24; 46 |
+| Some thread waits for a core, % of the time | 46; 55; 57 | 63; 68; 74 |
+
+**Why the last were last, in the tenth.** Of 1,844 segments over 450 ms, about 1,200 came in the 14 s after the largest operator froze, with 26% of the workers. 230 followed the cheats' turn, which fills the referees' machines.
+Across those, 557 were at one gateway whose host took 1.6 of its 4 cores. It had been avoided, came back empty, and was given all the channels of the next gateway that was avoided.
+
+**Why the full size collapsed.** It was calm until about 4,000 channels were on air. Then delays made more work, in five ways that grow with the network:
+[questions to all other gateways](../gateways/all-to-all.md), [copies that crowd onto a few](../gateways/passing-over-few.md), second requests, reads that went straight to the ledger, and [a group that kept changing its leader](../ledger/spread-by-cpu.md#a-busy-group-whose-own-node-is-passed-over).
+Witnesses, requests to be spared and hedged copies are new since the earlier runs at this size. The hosts also took three times as much CPU as then.
+
+### 48 gateways on 2 cores each
+
+One run each, of 50 s, in this order, on the same machines. Those are full at about 16 channels each, and a gateway sends no channel away for CPU while it has under 25 of this size.
+
+| Channels a gateway | Build | Incomplete | p50, ms | Gateways' cores | Stolen cores |
+|---|---|---|---|---|---|
+| 20 | `9e8407c7` | 15,880 of 24,000 | ∞ | | |
+| 14 | `9e8407c7` | 144 of 16,800, with 125 at one gateway | 122 | | |
+| 17 | With copies spread and readiness mended, but not the search | 4,590 of 20,400 | 1,721 | 24 | 20 |
+| 17 | `9e8407c7` | 3,840 | 937 | 23 | 19 |
+| 17 | `6ed46092` | 289 | 281 | 18 | 16 |
+
+All three at 17 took 18 cores as the last channels came, and the first two then crept up. The release had the quietest hosts, which decides much on a full machine, so this does not show that it is the better build.
