@@ -184,7 +184,7 @@ func call[T any](ctx context.Context, c *Client, method, address, path string, c
 	go func() {
 		defer stop()
 		select {
-		case <-ended:
+		case <-lingering.Done():
 		case <-c.open.Done():
 		case <-time.After(lingerFor):
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"runtime"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -25,6 +26,7 @@ func searchOf(gateways int) *Search {
 }
 
 func TestReadsThatAreOnlyLateAskFewOfManyGateways(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // On several threads, two simulated timers that fire at once can crash the race detector.
 	// Ten viewers a second ask for what nobody has seen, and the ledger answers each after so long.
 	const viewers, gateways = 30, 149
 	for name, c := range map[string]struct {
@@ -54,6 +56,8 @@ func TestReadsThatAreOnlyLateAskFewOfManyGateways(t *testing.T) {
 			}
 			time.Sleep(searchLimit)
 			require.True(t, c.least <= int(asked.Load()) && int(asked.Load()) <= c.most, "%s: %d questions", name, asked.Load())
+			s.mu.Lock()
+			defer s.mu.Unlock()
 			require.Empty(t, s.running)
 		})
 	}
