@@ -70,6 +70,7 @@ func (c *cutter) newSegmenter() *segmenter.Segmenter {
 			server.Report(channel, cause)
 		}
 	}
+	s.GroupsAudio = func() bool { return !server.Pipeline.LowLatency(channel) }
 	s.OnDroppedCue = c.noteDroppedCue
 	s.OnDamage = func() { report(ErrDamage) }
 	s.OnLate = func(audio bool) { report(lateTrack(audio)) }

@@ -97,14 +97,15 @@ func requireWhole(t *testing.T, sample samples.Sample, parts []string, segments 
 		require.NoError(t, err)
 		require.Equal(t, [2]bool{len(want) > 0, len(audio) > 0}, [2]bool{s.Source.Frames > 0, len(info.Audio.Units) > 0}, "the tracks of segment %d", i)
 		const silenceBytes = 11
+		sounds := info.Audio.Sounds()
 		if sample.Name == "late-video.flv" && i == len(segments)-1 { // Its sound ends 0.1 s early.
 			for range 5 {
-				if last := len(info.Audio.Units) - 1; info.Audio.Units[last].Bytes() == silenceBytes {
-					info.Audio.Units = info.Audio.Units[:last]
+				if last := len(sounds) - 1; len(sounds[last].Data) == silenceBytes {
+					sounds = sounds[:last]
 				}
 			}
 		}
-		audioFrames += len(slices.DeleteFunc(info.Audio.Units, func(u mpegts.AccessUnit) bool { return muted && u.Bytes() == silenceBytes }))
+		audioFrames += len(slices.DeleteFunc(sounds, func(f mpegts.Frame) bool { return muted && len(f.Data) == silenceBytes }))
 		if s.Source.Frames == 0 {
 			continue
 		}

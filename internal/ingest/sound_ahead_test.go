@@ -39,7 +39,7 @@ func uploadsPlay(t *testing.T, lead mpegts.Time) {
 			for _, f := range info.Video.Frames() {
 				frames = append(frames, frame{f, info.Video.Codec, f.DTS.Sub(0)})
 			}
-			for _, f := range info.Audio.Frames() {
+			for _, f := range info.Audio.Sounds() {
 				frames = append(frames, frame{f, mpegts.AAC, f.PTS.Sub(lead)})
 			}
 			slices.SortStableFunc(frames, func(a, b frame) int { return cmp.Compare(a.sent, b.sent) })

@@ -133,17 +133,9 @@ func (t *timeline) frames(s *source) iter.Seq[frame] {
 
 // sounds takes apart the units that have several frames.
 func (t *timeline) sounds(s *source) (all []frame) {
-	for _, unit := range s.Audio.Frames() {
-		samples := 0
-		for data := unit.Data; ; {
-			header := aac.ReadHeader(data)
-			if header.Size == 0 || header.Size > len(data) {
-				break
-			}
-			at := t.at(unit.PTS) + mpegts.Ticks(samples)*mpegts.Second/mpegts.Ticks(header.Format.SampleRate())
-			all = append(all, frame{pts: at, dts: at, data: data[:header.Size]})
-			data, samples = data[header.Size:], samples+header.Blocks*aac.BlockSamples
-		}
+	for _, sound := range s.Audio.Sounds() {
+		at := t.at(sound.PTS)
+		all = append(all, frame{pts: at, dts: at, data: sound.Data})
 	}
 	return all
 }

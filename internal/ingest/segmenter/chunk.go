@@ -34,6 +34,7 @@ type openSegment struct {
 	header             *proof.Header
 	writer             *mpegts.Writer
 	hasVideo, hasAudio bool
+	groupsAudio        bool
 	frameRate          uint32
 	// videoSent and audioSent index the tracks' frames.
 	videoSent, audioSent, bytes int
@@ -173,6 +174,7 @@ func (s *Segmenter) openSegment(preRoll uint32, hasVideo, hasAudio bool, nominal
 	header.Discontinuity = s.discontinuous(now)
 	s.open = &openSegment{header: header, writer: mpegts.NewWriter(now.codec, audio, "", 0), hasVideo: hasVideo, hasAudio: hasAudio, first: -forever, floor: -forever, reached: s.start}
 	s.open.frameRate = header.FrameRate
+	s.open.groupsAudio = header.FrameRate >= leastGroupedRate && s.GroupsAudio != nil && s.GroupsAudio()
 }
 
 func (s *Segmenter) discontinuous(now tracks) bool {
@@ -182,7 +184,13 @@ func (s *Segmenter) discontinuous(now tracks) bool {
 // send emits what has not been sent of a plan and of so many audio frames, if there is any or the chunk is the last.
 func (s *Segmenter) send(p plan, audioFrames int, c Chunk) error {
 	o := s.open
-	video, audio := s.video.source(p, o.videoSent, s.offset), s.audio.source(o.audioSent, audioFrames, s.offset)
+	video := s.video.source(p, o.videoSent, s.offset)
+	var audio []mpegts.Frame
+	if o.groupsAudio {
+		audio, audioFrames = s.audio.groups(min(o.audioSent, audioFrames), audioFrames, c.Last, s.offset)
+	} else {
+		audio = s.audio.source(o.audioSent, audioFrames, s.offset)
+	}
 	if c.Last && audioFrames > 0 {
 		video = append(video, s.stopper(p, audioFrames, s.start+ticks(c.Ms)*ms)...)
 	}

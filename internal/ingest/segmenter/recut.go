@@ -107,7 +107,7 @@ func picturesOf(track *mpegts.Track, near ticks) (frames []videoFrame) {
 }
 
 func soundsOf(track *mpegts.Track, near ticks) (frames []audioFrame) {
-	for _, f := range track.Frames() {
+	for _, f := range track.Sounds() {
 		near = near.Near(f.PTS)
 		frames = append(frames, audioFrame{pts: near, data: f.Data})
 	}

@@ -44,6 +44,9 @@ type Segmenter struct {
 	OnDroppedCue func(error)
 	// TracksOnAir, if set, says which tracks the channel's viewers are playing. It is asked only if the stream seems to lack one.
 	TracksOnAir func() (video, audio bool)
+	// GroupsAudio, if set, is asked at the start of each segment whether its audio may be sent several frames at a time.
+	// That saves bytes, but a rendition's video then waits for up to a third of a second before it is written, so it does not suit parts.
+	GroupsAudio func() bool
 	// Room, if set, returns an empty buffer for a chunk that is not its segment's first. The chunk is written there if it fits.
 	Room func() []byte
 
