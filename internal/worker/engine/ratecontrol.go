@@ -18,6 +18,9 @@ const (
 	movingParams = `qcomp=0.4:qpmin=11:zones=0,0,b=%.3f/1,3,b=%.2f:`
 	// stillParams let the keyframe take the whole buffer, and the next frame refine it in one go. The rest may spend what those left.
 	stillParams = `qcomp=0.25:qpmin=4:qpstep=20:zones=0,0,b=99999/1,1,b=100/2,9999,b=2.5:`
+	// floorFilter adds to the quantiser of every frame but the first. Rate control makes up for that wherever the bitrate is the limit,
+	// so all that it does is raise qpmin for those frames. See journal/decisions/transcoding/fewer-bytes.md.
+	floorFilter = `addroi=0:0:iw:ih:qoffset=%d/51,sidedata=mode=delete:type=REGIONS_OF_INTEREST:enable='not(n)'`
 
 	// A share is taken as at least leastShare. A camera is fixed from fixedShare on, a picture may be text from textShare, and is still from stillShare. All are percentages.
 	leastShare, fixedShare, textShare, stillShare = 7, 12, 25, 30
@@ -45,6 +48,22 @@ func rateFlags(kbps, share, frameRate int) string {
 	}
 	return fmt.Sprintf(bitrateFlags, ofSegment(rest)/2, ofSegment(buffer), 900*ofSegment(buffer)) +
 		fmt.Sprintf(movingParams, favour*keyframeFactor(share, frameRate)*1000/float64(rest), float64(100+4*share)/100)
+}
+
+// floorFilters keep x264 from spending bits on flaws that nobody can see, in a picture of which much stays as its keyframe had it.
+// One that moves all over would lose 0.1 dB by them, and text has the preset's own search. A small picture shows its flaws sooner.
+func floorFilters(share int, picture size) []string {
+	const steadyShare = 9
+	offset := 3
+	switch side := min(picture.width, picture.height); {
+	case share < steadyShare || share >= textShare:
+		return nil
+	case side > 360:
+		offset = 8
+	case side > 240:
+		offset = 7
+	}
+	return []string{fmt.Sprintf(floorFilter, offset)}
 }
 
 // keyframeFactor is how many times finer the keyframe must be than x264's first guess, which allows it

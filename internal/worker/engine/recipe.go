@@ -51,7 +51,7 @@ const (
 	leastLevel   = `level=3.1:`
 
 	allFlags = commonFlags + sourceFlags + h264Flags + hevcFlags + rawInFlags + keepFilter + prepareFlags + decimateFilter + scaleFilter + colorFilter + outputFlags + rawOutFlags +
-		x264Flags + searchParams + handHeldParams + fixedParams + largeSearch + mediumSearch + smallSearch + fixedSearch + leastLevel + bitrateFlags + movingParams + stillParams
+		x264Flags + searchParams + handHeldParams + fixedParams + largeSearch + mediumSearch + smallSearch + fixedSearch + leastLevel + bitrateFlags + movingParams + stillParams + floorFilter
 )
 
 // A layout says how the renditions of a source are shared among processes. Its loads are in pixels a second.
@@ -159,6 +159,7 @@ func (r *recipe) route(profile proof.Profile) route {
 		to.own = append(to.own, scale(s))
 	}
 	to.own = append(to.own, fmt.Sprintf(colorFilter, color.Primaries, color.Transfer, color.Matrix))
+	to.own = append(to.own, floorFilters(r.keyframeShare, sizes[len(sizes)-1])...)
 	return to
 }
 
