@@ -322,6 +322,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A cheaper recipe](decisions/transcoding/cheaper-recipe.md)
 - [An engine is a build](decisions/transcoding/engine-builds.md)
 - [How ffmpeg is run](decisions/transcoding/engines.md) *(replaced in part)*
+- [Fewer bytes](decisions/transcoding/fewer-bytes.md)
 - [Dropping frames under a cap](decisions/transcoding/frame-rate-caps.md)
 - [Where a ladder's CPU goes](decisions/transcoding/ladder-cpu.md) *(replaced in part)*
 - [One higher qpmin for all renditions harms the picture](decisions/transcoding/raising-qpmin.md)

@@ -1,6 +1,6 @@
 # One higher qpmin for all renditions harms the picture
 
-Not built. The recipe is unchanged.
+Not built. Replaced by [fewer-bytes](fewer-bytes.md).
 
 **The problem.** A screencast spends half of its bitrate at 54 to 57 dB. The aim is a third of those bytes, at 53 dB or more, with no other picture worse.
 
