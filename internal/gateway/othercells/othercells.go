@@ -44,6 +44,7 @@ var passed = promauto.NewCounter(prometheus.CounterOpts{
 type Registry interface {
 	// FindElsewhere returns a channel's cell, if that is not this gateway's. It may first read the ledger.
 	FindElsewhere(ctx context.Context, channel string) (cell uint32, elsewhere bool)
+	IsStreamKey(channel, key string) bool
 	FindImportedKey(ctx context.Context, hash proof.Hash) (channel string, known bool)
 	GatewaysOf(cell uint32) []*v1.Gateway
 }
@@ -86,11 +87,13 @@ func (p *Proxy) channelOf(r *http.Request) (channel string, isSender bool) {
 }
 
 func (p *Proxy) channelOfKey(ctx context.Context, key string) string {
-	if !ingest.MayHideChannel(key) {
-		return ingest.ChannelOf(key)
+	// The search for a key that was never imported waits for a read of the ledger.
+	named := ingest.ChannelOf(key)
+	if p.registry.IsStreamKey(named, key) || !ingest.MayHideChannel(key) {
+		return named
 	}
 	channel, _ := p.registry.FindImportedKey(ctx, ingest.ImportedKeyHash(key)) // Authorize refuses what nobody can tell.
-	return cmp.Or(channel, ingest.ChannelOf(key))
+	return cmp.Or(channel, named)
 }
 
 // Handler gives own every request that is not about a channel of another cell.

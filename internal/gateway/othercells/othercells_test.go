@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -27,6 +28,8 @@ type site struct {
 	gateways []*v1.Gateway
 	links    map[string]*httptest.Server
 	url      string
+	// searches counts those for imported keys.
+	searches atomic.Int32
 }
 
 // A view is one gateway's registry.
@@ -172,4 +175,24 @@ func TestOnlyAGatewayMayNameAClientsAddress(t *testing.T) {
 	require.Equal(t, "192.0.2.1:1", address)
 }
 
-func (view) FindImportedKey(context.Context, proof.Hash) (string, bool) { return "", true }
+const chosenKey = "near.a-secret-that-its-owner-chose"
+
+func (view) IsStreamKey(channel, key string) bool { return channel == "near" && key == chosenKey }
+
+func (v view) FindImportedKey(context.Context, proof.Hash) (string, bool) {
+	v.searches.Add(1)
+	return "", true
+}
+
+func TestAChannelsOwnKeyCausesNoSearchOfTheLedger(t *testing.T) {
+	s := newSite(t, false, nil)
+	send := func(key string) {
+		response, err := http.Post(s.url+"/live/"+key+"/0.ts", "video/mp2t", nil)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+	}
+	send(chosenKey)
+	require.Zero(t, s.searches.Load())
+	send(chosenKey + "-not")
+	require.EqualValues(t, 1, s.searches.Load())
+}

@@ -2,17 +2,15 @@ package pipeline
 
 import (
 	"context"
-	"crypto/subtle"
 
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ingest/srt"
-	"github.com/tombola-live/tombola/proof"
 )
 
 // opens reports whether a request has a channel's stream key, or what stands for that.
 func (p *Pipeline) opens(r *ingest.Request, channel string) bool {
-	c, hash := p.Registry.Channel(channel), proof.Sum([]byte(r.StreamKey))
-	return c != nil && (subtle.ConstantTimeCompare(c.StreamKeyHash[:], hash[:]) == 1 || ingest.OpensImported(r.StreamKey, c.ImportedKeyHash) ||
+	c := p.Registry.Channel(channel)
+	return c != nil && (p.Registry.IsStreamKey(channel, r.StreamKey) || ingest.OpensImported(r.StreamKey, c.ImportedKeyHash) ||
 		r.Protocol == ingest.ProtocolSRT && srt.Opens(r.StreamKey, c.SRTPassphrase))
 }
 

@@ -2,6 +2,7 @@ package registry
 
 import (
 	"context"
+	"crypto/subtle"
 
 	"github.com/tombola-live/tombola/proof"
 )
@@ -48,6 +49,12 @@ func (s *shelf) channelOfKey(hash proof.Hash) string {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	return s.imported.channels[hash]
+}
+
+// IsStreamKey reports whether a key is the one that the copy has for a channel, apart from any that was imported.
+func (d *Registry) IsStreamKey(channel, key string) bool {
+	c, hash := d.Channel(channel), proof.Sum([]byte(key))
+	return c != nil && subtle.ConstantTimeCompare(c.StreamKeyHash[:], hash[:]) == 1
 }
 
 // FindImportedKey returns the channel whose imported key has this hash, or "". It reports false if the ledger is too far out of reach to tell.
