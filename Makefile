@@ -48,6 +48,7 @@ test-system: needs
 	@$(MAKE) libraries
 	@$(MAKE) -j --keep-going timed untimed
 	@command -v minio >/dev/null || echo "minio is not on PATH, so the store of recordings was tested only as a folder."
+	@command -v mediamtx >/dev/null || echo "mediamtx is not on PATH, so restreams were tested only on a simulated clock."
 
 needs:
 	tools/install-test-needs

@@ -63,6 +63,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [One view of health, and one table](decisions/gateways/one-view-of-health.md)
 - [A gateway passes over, and suspects, only a few of its peers](decisions/gateways/passing-over-few.md)
 - [When a publisher leaves a gateway](decisions/gateways/publisher-failover.md) *(replaced in part)*
+- [A gateway sends each restream from the playlist, under a lease](decisions/gateways/restreams.md)
 - [Keeping the second copy of a segment's bytes](decisions/gateways/second-copy.md)
 - [Sending encoders away, and declaring gaps early](decisions/gateways/sending-encoders-away.md) *(replaced in part)*
 - [An outage that every gateway has](decisions/gateways/shared-outage.md) *(replaced in part)*
@@ -107,6 +108,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [What an encoder can still lose](decisions/ingest/what-an-encoder-can-still-lose.md)
 - [What the manual and the audit still excuse about the 6 s, and why](decisions/ingest/what-the-deadline-still-excuses.md)
 - [A standby begins a second before the channel's video ends](decisions/ingest/where-a-standby-begins.md)
+- [WHIP: pion for the transport, and our own receiver](decisions/ingest/whip.md)
 
 ### Lab
 

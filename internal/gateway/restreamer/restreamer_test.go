@@ -112,7 +112,9 @@ func TestTheNextGatewayGoesOnWhereTheLastStoppedAndCatchesUp(t *testing.T) {
 				requireEveryFrame(t, w, sessions)
 				require.True(t, sessions[0].closed && !sessions[0].finished)
 				require.Less(t, sessions[0].pictures[len(sessions[0].pictures)-1], 4*framesPerSegment, "the first sent nothing without its lease")
-				require.WithinDuration(t, w.listedAt[len(w.listedAt)-1], sessions[1].came[len(sessions[1].came)-framesPerSegment], time.Second)
+				next, last := sessions[1], len(sessions[1].came)-1
+				caughtUp := duration(next.stamps[last]) - next.came[last].Sub(next.came[0])
+				require.True(t, caughtUp > mostAhead/2 && caughtUp <= mostAhead+2*writeEvery, caughtUp)
 				require.Equal(t, "live, idle", w.told("a"))
 			}, "a")
 		})

@@ -19,6 +19,8 @@ import (
 const (
 	// A segment that begins more than allowedLag after its listing is sent faster, at up to twice real time.
 	allowedLag = 500 * time.Millisecond
+	// Services buffer little, so that stops once a connection is mostAhead of real time, unless segments would be lost.
+	mostAhead = 2 * time.Second
 	// Frames that are due within writeEvery leave together, which halves the wake-ups.
 	writeEvery = 50 * time.Millisecond
 	// writeLimit is how long a service may take nothing.
@@ -200,7 +202,7 @@ func (s *sender) disconnect() {
 func (s *sender) play(ctx context.Context, src *source, l *listing) error {
 	length := time.Duration(src.DurationMs) * time.Millisecond
 	began, end := time.Now(), s.timeline.place(src)
-	takes := min(max(length-(began.Sub(l.at)-allowedLag), length/2), length)
+	takes := min(s.leastTime(length, began.Sub(l.at), duration(end)), length)
 	s.blocked = 0
 	for f := range s.timeline.frames(src) {
 		left := float64(duration(end-f.dts)) / float64(max(length, 1))
@@ -219,7 +221,20 @@ func (s *sender) play(ctx context.Context, src *source, l *listing) error {
 		s.blocked += time.Since(wrote)
 		sentBytes.Add(float64(len(f.data)))
 	}
-	return s.flush()
+	if err := s.flush(); err != nil {
+		return err
+	}
+	pace.Sleep(ctx, time.Until(began.Add(takes))) // Its last frames may have left early.
+	return nil
+}
+
+// leastTime returns how quickly to send a segment that is so far behind its listing, and that ends so far into the connection's stream.
+func (s *sender) leastTime(length, behind, end time.Duration) time.Duration {
+	takes := max(length-(behind-allowedLag), length/2)
+	if behind > maxBehind/2 {
+		return takes
+	}
+	return max(takes, end-mostAhead-time.Since(s.opened))
 }
 
 func (s *sender) flush() error {

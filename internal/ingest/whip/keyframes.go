@@ -7,9 +7,10 @@ import "github.com/tombola-live/tombola/internal/media/mpegts"
 const (
 	// keyframeEvery is the segmenter's length of a segment.
 	keyframeEvery = 2 * mpegts.Second
-	// A keyframe that comes within nearEnough of its time counts for it. Browsers ignore a request within askAgain of the last.
-	nearEnough, askAgain = 500 * ms, 310 * ms
-	firstLead            = 60 * ms
+	// A keyframe counts if it is no earlier or later than these. One that a change of scene brings sooner would spoil the rhythm that the segmenter follows.
+	earliest, latest = 100 * ms, 500 * ms
+	// Browsers ignore a request within askAgain of the last.
+	askAgain, firstLead = 310 * ms, 60 * ms
 )
 
 // A keyframeGrid says when to ask, so that keyframes come every two seconds of the sender's clock.
@@ -29,11 +30,11 @@ func (g *keyframeGrid) shouldAsk(at ticks, key bool) bool {
 	switch {
 	case !g.begun:
 		g.begun, g.due, g.lead = true, at+keyframeEvery, firstLead
-	case key && at > g.due-nearEnough, at > g.due+nearEnough:
+	case key && (at >= g.due-earliest || g.asked > 0), at > g.due+latest:
 		if key && g.asked == 1 {
-			g.lead += (min(at-g.askedAt, nearEnough) - g.lead) / weight
+			g.lead += (min(at-g.askedAt, latest) - g.lead) / weight
 		}
-		g.due, g.asked = g.due+(at-g.due+nearEnough)/keyframeEvery*keyframeEvery+keyframeEvery, 0
+		g.due, g.asked = g.due+max(at-g.due+latest, 0)/keyframeEvery*keyframeEvery+keyframeEvery, 0
 	case g.asked == 0 && at+g.lead >= g.due, g.asked == 1 && at-g.askedAt >= max(askAgain, 2*g.lead):
 		g.asked, g.askedAt = g.asked+1, at
 		return true

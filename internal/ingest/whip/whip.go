@@ -218,7 +218,7 @@ func (s *server) serveSession(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "this process has no such session", http.StatusNotFound)
 	case r.Method == http.MethodDelete:
 		one.end(ingest.ErrFinished)
-		fmt.Fprintln(w, "ended") // ffmpeg takes an empty answer for a failure.
+		w.WriteHeader(http.StatusOK)
 	case one.ctx.Err() == nil, errors.Is(context.Cause(one.ctx), ingest.ErrFinished):
 		w.WriteHeader(http.StatusNoContent)
 	default:

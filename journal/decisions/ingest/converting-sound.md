@@ -1,6 +1,6 @@
 # Sound that is not AAC is converted once, where the encoder is held
 
-**The problem.** Opus, MP3 and AC-3 were refused. Every browser sends Opus, so WHIP could not work without this, and broadcast encoders often send MP2 or AC-3.
+**The problem.** Opus, MP3 and AC-3 were refused. Every browser sends Opus, so [WHIP](whip.md) could not work without this, and broadcast encoders often send MP2 or AC-3.
 
 ## Where
 
