@@ -61,7 +61,7 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} lacks the memory to hold all of its segments through an outage. Raise ingest.memory_mb, or add an ingest process."}
       - alert: TombolaGroupWithoutLeader
-        expr: max by (cell, group) (tombola_replica_leading) == 0 or absent(tombola_replica_leading{cell=""})
+        expr: max by (cell, group) (tombola_replica_leading) == 0 or absent(tombola_replica_leading and on (cell) vector(1)) # Only the money group's nodes have no cell.
         for: 15s
         labels: {severity: page}
         annotations: {summary: "Ledger group {{ $labels.group }} has no leader{{ with $labels.cell }} in cell {{ . }}{{ end }}."}

@@ -35,9 +35,9 @@ func (n *network) accountIn(cell uint32, name string) *cluster.Account {
 	return account
 }
 
-// createIn makes a channel of one rung, and returns its stream key. more has further members of the request.
-func (api backend) createIn(cell uint32, name, more string) string {
-	request := fmt.Sprintf(`POST /v1/channels {"name": %q, "account": "demo", "cell": %d, "ladder": ["240p:240:400"] %s}`, name, cell, more)
+// createInCell2 makes a channel of one rung, and returns its stream key. more has further members of the request.
+func (api backend) createInCell2(name, more string) string {
+	request := fmt.Sprintf(`POST /v1/channels {"name": %q, "account": "demo", "cell": 2, "ladder": ["240p:240:400"] %s}`, name, more)
 	return api.call(http.StatusCreated, request)["stream_key"].(string)
 }
 
@@ -64,7 +64,7 @@ func TestCellsOnTheirOwnNodesOutlastEveryMoneyNode(t *testing.T) {
 	spec.Ingests, spec.Recorders = 1, 2
 	n := startCells(t, spec)
 	east, west := n.gatewaysIn(1), n.gatewaysIn(2)
-	n.sendClip("flv", n.Ingests[0].RTMPURL(n.serveAPI().createIn(2, "recorded", `, "recording": {"mode": "automatic"}`)))
+	n.sendClip("flv", n.Ingests[0].RTMPURL(n.serveAPI().createInCell2("recorded", `, "recording": {"mode": "automatic"}`)))
 	recording := n.awaitNewestRecording("recorded", func(r manage.Recording) bool { return r.Segments > 0 })
 	news, rogue := n.broadcasterOf(n.accountIn(1, "news"), east...), n.broadcasterOf(n.accountIn(2, "rogue"), west[0])
 	cheated, idle := n.broadcasterOf(n.accountIn(1, "cheated"), east[1]), n.accountIn(2, "idle")
@@ -108,10 +108,10 @@ func TestAnyGatewayServesAnyChannelAndACellsLossStopsNoOther(t *testing.T) {
 	t.Parallel()
 	n := startCells(t, cluster.Spec{Ingests: 1})
 	east, west, api := n.gatewaysIn(1), n.gatewaysIn(2), n.serveAPI()
-	n.sendClip("flv", east[0].RTMPURL(api.createIn(2, "rtmp", "")))
-	n.sendClip("mpegts", n.Ingests[0].SRTURL(api.createIn(2, "srt", `, "playback_policy": "signed"`)))
+	n.sendClip("flv", east[0].RTMPURL(api.createInCell2("rtmp", "")))
+	n.sendClip("mpegts", n.Ingests[0].SRTURL(api.createInCell2("srt", `, "playback_policy": "signed"`)))
 	background(t, exec.Command("ffmpeg", "-v", "error", "-nostdin", "-re", "-i", clipFile(t, 150), "-c", "copy",
-		"-f", "hls", "-hls_time", "2", "-method", "PUT", east[1].URL()+"/live/"+api.createIn(2, "upload", "")+"/index.m3u8"))
+		"-f", "hls", "-hls_time", "2", "-method", "PUT", east[1].URL()+"/live/"+api.createInCell2("upload", "")+"/index.m3u8"))
 	pushed, lost := n.broadcasterOf(n.accountIn(2, "pushed"), east[0]), n.broadcasterOf(n.accountIn(1, "lost"), west[0])
 	stop := pushed.stream()
 	token := api.call(http.StatusCreated, `POST /v1/playback-tokens {"channel": "srt", "seconds": 600}`)["token"]

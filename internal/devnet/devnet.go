@@ -118,7 +118,7 @@ func serve(ctx context.Context, c *cluster.Cluster, o Options, manifest string) 
 			return err
 		}
 	}
-	consoleAddress, apiAddress := ownAddresses(c, o)
+	consoleAddress, apiAddress := ownAddresses(o)
 	server, access, err := openAPI(c, apiAddress)
 	if err != nil {
 		return err
@@ -138,7 +138,7 @@ func serve(ctx context.Context, c *cluster.Cluster, o Options, manifest string) 
 }
 
 // ownAddresses returns where the console and the API listen. Without --port, any free port will do.
-func ownAddresses(c *cluster.Cluster, o Options) (console, api string) {
+func ownAddresses(o Options) (console, api string) {
 	const host = "127.0.0.1:"
 	if o.FirstPort == 0 {
 		return host + "0", host + "0"

@@ -107,7 +107,9 @@ func Run(ctx context.Context, config Config) error {
 	context.AfterFunc(life, func() { cancel(context.Cause(life)) })
 	err = g.serve(serving, bound, otherCells.Handler(routes))
 	stop()
-	err = errors.Join(err, core.Wait())
+	if err = errors.Join(err, core.Wait()); client.Restored(err) && config.Cell != 0 {
+		g.leaveLostCell()
+	}
 	if g.endLease(); err == nil && config.Leaves {
 		g.leaveNetwork()
 	}

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/api/tombola/v1/tombolav1connect"
 	"github.com/tombola-live/tombola/internal/lab/record"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/recording"
@@ -49,10 +50,20 @@ func (h *Host) readRecordings(ctx context.Context) error {
 func (h *Host) awaitRecorders(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, storingTimeout)
 	defer cancel()
-	ledger, busy := h.Cluster.Admin.Recorders(), func(r *tombolav1.Recorder) bool { return r.Absent || r.BehindMs > 0 }
+	var cells []tombolav1connect.RecorderServiceClient
+	for _, cell := range append(h.Cluster.CellNumbers(), 0) {
+		if resolved, _ := h.Cluster.Admin.LostCells.ResolveCell(ctx, &tombolav1.ResolveCellRequest{Cell: cell}); cell == resolved.GetCell() {
+			cells = append(cells, h.Cluster.Admin.InCell(cell).Recorders())
+		}
+	}
+	busy := func(r *tombolav1.Recorder) bool { return r.Absent || r.BehindMs > 0 }
 	for idle := 0; idle < 8 && pace.Sleep(ctx, 250*time.Millisecond); idle++ {
-		list, _ := ledger.ListRecorders(ctx, &tombolav1.ListRecordersRequest{})
-		if len(list.GetRecorders()) < len(h.Cluster.Recorders) || slices.ContainsFunc(list.Recorders, busy) {
+		var recorders []*tombolav1.Recorder
+		for _, cell := range cells {
+			list, _ := cell.ListRecorders(ctx, &tombolav1.ListRecordersRequest{})
+			recorders = append(recorders, list.GetRecorders()...)
+		}
+		if len(recorders) < len(h.Cluster.Recorders) || slices.ContainsFunc(recorders, busy) {
 			idle = 0
 		}
 	}

@@ -73,19 +73,19 @@ type Remains struct {
 // Empty fences a cell, imports its archives, and moves its workers and channels to its heir. The ledger must be called as an admin.
 func Empty(ctx context.Context, ledger *client.Client, r Request) (*Outcome, error) {
 	out := &Outcome{Cell: r.Cell, Warnings: []string{}}
-	remains := Remains{cell.New(), func(string) []byte { return nil }, func(context.Context, uint32) error { return nil }}
-	// The fence cannot be undone, so a mistake in the folders must show first.
-	if len(r.Archives) > 0 {
+	return out, out.Empty(ctx, ledger.LostCells, r, func() (Remains, error) {
+		if len(r.Archives) == 0 {
+			return Remains{cell.New(), func(string) []byte { return nil }, func(context.Context, uint32) error { return nil }}, nil
+		}
 		lost, err := restore.ReadLostCell(vfs.Default, r.Network, r.Cell, r.Archives)
 		if err != nil {
-			return nil, err
+			return Remains{}, err
 		}
-		out.ArchiveTime, out.Disputes, out.Warnings = lost.Time, len(lost.Disputes), append(out.Warnings, lost.Warnings...)
-		remains = Remains{lost.Machine, lost.Handover, func(ctx context.Context, cell uint32) error {
+		out.ArchiveTime, out.Disputes, out.Warnings = lost.Time, len(lost.Disputes), append([]string{}, lost.Warnings...)
+		return Remains{lost.Machine, lost.Handover, func(ctx context.Context, cell uint32) error {
 			return fileDisputes(ctx, ledger.InCell(cell), lost.Disputes)
-		}}
-	}
-	return out, out.Empty(ctx, ledger.LostCells, r, func() Remains { return remains })
+		}}, nil
+	})
 }
 
 // A Ledger is the money group.
@@ -96,14 +96,27 @@ type Ledger interface {
 	RescueChannels(context.Context, *pb.RescueChannelsRequest) (*pb.RescueChannelsResponse, error)
 }
 
-// Empty makes the calls. It asks for the remains once no gateway serves the cell.
-func (out *Outcome) Empty(ctx context.Context, ledger Ledger, r Request, read func() Remains) error {
-	fenced, err := fence(ctx, ledger, r)
+// Empty makes the calls. It reads the remains twice, since nodes that still live may add to them until no gateway serves the cell.
+func (out *Outcome) Empty(ctx context.Context, ledger Ledger, r Request, read func() (Remains, error)) error {
+	remains, err := read() // The fence cannot be undone, so a mistake in the folders must show first.
+	if err != nil {
+		return err
+	}
+	if _, err := call(ctx, ledger.FenceCell, &pb.FenceCellRequest{Cell: r.Cell, Heir: r.Heir}); err != nil {
+		return err
+	}
+	// Its gateways can close their books once the money group knows those.
+	if _, err := importCell(ctx, ledger, r.Cell, remains.Machine); err != nil {
+		return err
+	}
+	fenced, err := awaitGateways(ctx, ledger, r)
 	if err != nil {
 		return err
 	}
 	out.Heir = fenced.Cell.Heir
-	remains := read()
+	if remains, err = read(); err != nil {
+		return err
+	}
 	// Its workers move only once its bans and disputes are in.
 	if out.Imported, err = importCell(ctx, ledger, r.Cell, remains.Machine); err != nil {
 		return err
@@ -135,8 +148,8 @@ func call[Request, Reply any](ctx context.Context, method func(context.Context, 
 	return method(ctx, r)
 }
 
-// fence returns once each of the cell's gateways has left it, is declared dead, or can hold no lease any more.
-func fence(ctx context.Context, ledger Ledger, r Request) (*pb.FenceCellResponse, error) {
+// awaitGateways returns once each of the cell's gateways has left it, is declared dead, or can hold no lease any more.
+func awaitGateways(ctx context.Context, ledger Ledger, r Request) (*pb.FenceCellResponse, error) {
 	var since time.Time
 	for announced := r.Waiting == nil; ; {
 		fenced, err := call(ctx, ledger.FenceCell, &pb.FenceCellRequest{Cell: r.Cell, Heir: r.Heir})

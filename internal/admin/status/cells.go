@@ -148,11 +148,11 @@ func (s *Summary) diagnoseCells() {
 }
 
 func (s *Summary) diagnoseCellsFleet(c Cell) {
-	switch {
-	case c.Serving == 0:
+	switch c.Serving {
+	case 0:
 		s.alert(Degraded, "gateways", fmt.Sprintf("No gateway of cell %d is serving.", c.Number), fmt.Sprintf("Nobody can broadcast or watch its %d channels.", c.Channels),
 			fmt.Sprintf("Start gateways with `gateway.cell` set to %d, or move its channels.", c.Number))
-	case c.Serving == 1:
+	case 1:
 		s.alert(AtRisk, "gateways", fmt.Sprintf("Cell %d has only one gateway that serves.", c.Number), "If it fails, the cell's channels stop.", "Run three gateways in each cell.")
 	}
 	if c.Workers == 0 && !s.FundsUnread {

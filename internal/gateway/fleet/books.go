@@ -76,6 +76,11 @@ func (f *Fleet) CloseBooks(ctx context.Context) error {
 	return f.Close(ctx, f.beginReport)
 }
 
+// CloseBooksWithoutCell is for a gateway whose cell was declared lost, once Run has returned.
+func (f *Fleet) CloseBooksWithoutCell(ctx context.Context) error {
+	return f.CloseWithoutCell(ctx, f.beginReport)
+}
+
 func (f *Fleet) beginReport() *v1.ReportRequest {
 	request := &v1.ReportRequest{Unsettled: 1} // If the scheduler has stopped, any ticket may be unanswered.
 	f.ask(func() { request = f.scheduler.Report() })

@@ -59,6 +59,8 @@ type cellAccount struct {
 	calledAt, talliedAt time.Time
 	// queued holds the calls that the money group is not known to have, oldest first.
 	queued []queuedCall
+	// lost says that it will never answer again.
+	lost bool
 }
 
 type cellCall struct {
@@ -135,12 +137,16 @@ func (p *Payer) workersRound() ticket.Round {
 // buysFromCell is true during an outage, and until the calls that it held up have found the money group again.
 func (p *Payer) buysFromCell() bool {
 	heldUp := func(e *errand) bool { return !e.began.IsZero() && e.began.Before(p.outage.endedAt) }
-	return p.outage.lasts || heldUp(&p.buying) || heldUp(&p.registration)
+	return !p.cell.lost && (p.outage.lasts || heldUp(&p.buying) || heldUp(&p.registration))
 }
 
 // registersWithCell also stays true until the money group knows every book, since it ignores the tickets and voids of any other.
 func (p *Payer) registersWithCell() bool {
-	return p.buysFromCell() || slices.ContainsFunc(p.cell.queued, func(q queuedCall) bool { return q.sold })
+	return p.buysFromCell() || !p.cell.lost && p.onlyCellHasBooks()
+}
+
+func (p *Payer) onlyCellHasBooks() bool {
+	return slices.ContainsFunc(p.cell.queued, func(q queuedCall) bool { return q.sold })
 }
 
 // unlessCell has an errand for the money group do nothing while the cell does its work.

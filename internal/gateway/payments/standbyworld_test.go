@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -30,6 +31,8 @@ type cellWorld struct {
 	cell    standby.State
 	rules   *v1.Rules
 	loops   sync.WaitGroup
+	// cellLost keeps gateways from the cell.
+	cellLost atomic.Bool
 
 	mu     sync.Mutex
 	random *rand.Rand
@@ -213,7 +216,7 @@ func (g *cellGateway) Report(ctx context.Context, r *v1.ReportRequest) (*v1.Repo
 }
 
 func (g *cellGateway) UseStandby(ctx context.Context, r *v1.UseStandbyRequest) (*v1.UseStandbyResponse, error) {
-	return retried(ctx, g.w, func() bool { return false }, func() (*v1.UseStandbyResponse, error) {
+	return retried(ctx, g.w, g.w.cellLost.Load, func() (*v1.UseStandbyResponse, error) {
 		reply, err := g.w.cell.Apply(standby.Encode(&standbyv1.Command{Gateway: g.caller.Gateway, Change: &standbyv1.Command_Use{Use: r}}))
 		return reply.(*v1.UseStandbyResponse), err
 	})

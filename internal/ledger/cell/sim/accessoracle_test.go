@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -149,6 +150,20 @@ func (w *world) checkCopies() {
 			w.broken("a stop holds", "%s has a lease from the cell, and does not know of the suspension", g.name)
 		}
 		w.facts.Unlock()
+	}
+}
+
+// awaitVerdicts lets a cell pass on one that it has only just been given, since cheats go on after the faults.
+func (w *world) awaitVerdicts() {
+	const passedOnIn = 5 * time.Second
+	for {
+		w.facts.Lock()
+		newest := slices.MaxFunc(append(slices.Collect(maps.Values(w.bannedAt)), w.began), time.Time.Compare)
+		w.facts.Unlock()
+		if time.Since(newest) >= passedOnIn {
+			return
+		}
+		time.Sleep(time.Until(newest.Add(passedOnIn)))
 	}
 }
 

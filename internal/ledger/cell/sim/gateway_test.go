@@ -104,6 +104,10 @@ func (g *gateway) serve(h *gatewayHost) {
 	g.tasks.Go(func() { pace.Repeat(g.ctx, roundTime, func() { _ = g.payer.Report(g.ctx, g.beginReport) }) })
 	if err := g.registry.Follow(g.ctx, apply); err != nil {
 		g.tell("%s ends: %v", g.name, err)
+		if g.money.leading.Load().machine.Fence(g.cell.number) != nil {
+			g.kill()
+			_ = g.payer.CloseWithoutCell(g.world.ctx, g.beginReport) // It ends in any case.
+		}
 	}
 }
 

@@ -78,7 +78,7 @@ func (w *world) otherThan(g *cellGroup) *cellGroup {
 }
 
 // remains has the playlists of an old backup. Staff and referees call the cell no more, though its nodes may live.
-func (l *loss) remains() lostcell.Remains {
+func (l *loss) remains() (lostcell.Remains, error) {
 	g, machine, playlists := l.group, cell.New(), playlist.NewMachine()
 	if !g.unlisted.Swap(true) && l.noArchive {
 		g.w.forgetStops()
@@ -93,7 +93,7 @@ func (l *loss) remains() lostcell.Remains {
 		archive.catchUp(machine.Share([]raft.Machine{noPlaylists{}})[0])
 		must(playlists.Restore(g.playlists.lastBackup()))
 	}
-	return lostcell.Remains{Machine: machine, Handover: playlists.Handover, FileDisputes: func(context.Context, uint32) error { return nil }}
+	return lostcell.Remains{Machine: machine, Handover: playlists.Handover, FileDisputes: func(context.Context, uint32) error { return nil }}, nil
 }
 
 // staffClient implements lostcell.Ledger.

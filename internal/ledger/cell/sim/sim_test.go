@@ -88,6 +88,7 @@ func (w *world) heal() {
 	time.Sleep(recovery)
 	w.checkOnAir(steady)
 	w.checkOnAir(moderated)
+	w.awaitVerdicts()
 	w.checkMerged(w.inspect())
 }
 
