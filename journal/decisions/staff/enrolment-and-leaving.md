@@ -47,3 +47,16 @@ A gateway's `drain_time` comes *before* the drain that it always had, and it wor
 billing, slates and withdrawals short, which is right for seconds and wrong for minutes.
 
 A draining ingest process does not ask Enhanced RTMP encoders to reconnect. It cannot tell whether their URL names a balancer or itself, and in the second case the request would drop them.
+
+## Under load
+
+On one busy machine, 48 ffmpeg encoders sent 1 Mbit/s each by RTMP, to the builtin engine with the default window. Gateways and ingest processes went from three to six, and then three of each were stopped at once.
+Those gateways carried about half of the channels. A viewer of each channel fetched one of its oldest listed segments every second.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| A new gateway, from its start with only a token to its first listed segment; slowest of three | 1.30 s | 1.39 s | 1.32 s |
+| Gaps, of 1,752 segments; failed fetches; encoders dropped | 0; 0; 0 | 0; 0; 0 | 0; 0; 0 |
+| p99.9 of the wait in the last minute, at the gateways that stayed | 25 ms | 25 ms | 54 ms |
+
+Each gateway had left 5 s after SIGTERM, of which 3 s were its `drain_time`. `status` ended healthy each time.
