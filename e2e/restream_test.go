@@ -87,7 +87,7 @@ func receiveRTMP(t *testing.T) (address string, received func() [][]string) {
 func readH264(conn net.Conn) (stream []byte) {
 	server := &gortmplib.ServerConn{RW: conn}
 	reader := gortmplib.Reader{Conn: server}
-	if server.Initialize() != nil || server.Accept() != nil || reader.Initialize() != nil {
+	if server.Initialize() != nil || server.AcceptConn() != nil || reader.Initialize() != nil {
 		return nil
 	}
 	for _, track := range reader.Tracks() {
@@ -107,16 +107,16 @@ func readH264(conn net.Conn) (stream []byte) {
 	return stream
 }
 
-func (n *network) restreams(channel string) []vitals.Restream {
+func (n *network) restreams() []vitals.Restream {
 	var listed manage.Restreams
-	n.tombola("channel", "restream", "list", channel, "--json").into(&listed)
+	n.tombola("channel", "restream", "list", "news", "--json").into(&listed)
 	return listed.Restreams
 }
 
-func (n *network) awaitRestreams(channel string, states ...restream.State) (all []vitals.Restream) {
+func (n *network) awaitRestreams(states ...restream.State) (all []vitals.Restream) {
 	n.t.Helper()
 	eventually(n.t, fmt.Sprint("restreams that are ", states), func() bool {
-		all = n.restreams(channel)
+		all = n.restreams()
 		return slices.EqualFunc(all, states, func(r vitals.Restream, s restream.State) bool { return r.State == s })
 	})
 	return all
@@ -145,16 +145,16 @@ func TestRestreamsGetEveryFrameThroughAReconnectAndAGatewaysDeath(t *testing.T) 
 
 	first, second := numberedFilm(t, "testsrc2", 8), numberedFilm(t, "testsrc", 24)
 	encoder := sendFile(t, first, n.Ingests[0].RTMPURL(c.StreamKey))
-	n.awaitRestreams("news", restream.Live, restream.Live, restream.Live)
+	n.awaitRestreams(restream.Live, restream.Live, restream.Live)
 	<-encoder.Done()
 	encoder = sendFile(t, second, n.Ingests[0].RTMPURL(c.StreamKey))
 	awaitSegments(t, c, 7)
-	sender := n.awaitRestreams("news", restream.Live, restream.Live, restream.Live)[2].Gateway
+	sender := n.awaitRestreams(restream.Live, restream.Live, restream.Live)[2].Gateway
 	n.Gateways[slices.IndexFunc(n.Gateways, func(g *cluster.Node) bool { return g.Name == sender })].Kill()
 	<-encoder.Done()
-	require.NotContains(t, []string{"", sender}, n.awaitRestreams("news", restream.Live, restream.Live, restream.Live)[2].Gateway)
+	require.NotContains(t, []string{"", sender}, n.awaitRestreams(restream.Live, restream.Live, restream.Live)[2].Gateway)
 	n.tombola("channel", "end", "news").ok()
-	n.awaitRestreams("news", restream.Idle, restream.Idle, restream.Idle)
+	n.awaitRestreams(restream.Idle, restream.Idle, restream.Idle)
 
 	sent, got := slices.Concat(frameHashes(t, first), frameHashes(t, second)), received()
 	require.GreaterOrEqual(t, len(got), 2)
@@ -198,7 +198,7 @@ func TestARestreamsKeyStaysSecretAndItsFailureIsNamed(t *testing.T) {
 	add(201, "rtmps://"+service.rtmp+"/live/")
 	add(422, "https://"+service.rtmp+"/")
 	var causes []restream.Cause
-	for _, r := range n.awaitRestreams("news", restream.Live, restream.Failed, restream.Failed, restream.Failed) {
+	for _, r := range n.awaitRestreams(restream.Live, restream.Failed, restream.Failed, restream.Failed) {
 		causes = append(causes, r.Cause)
 	}
 	require.Equal(t, []restream.Cause{"", restream.AddressNotAllowed, restream.Refused, restream.TLSFailed}, causes)
@@ -213,7 +213,7 @@ func TestARestreamsKeyStaysSecretAndItsFailureIsNamed(t *testing.T) {
 	rival.call(404, fmt.Sprint("DELETE /v1/channels/news/restreams/", good["id"]))
 
 	api.call(200, "POST /v1/channels/news/suspend")
-	n.awaitRestreams("news", restream.Idle, restream.Idle, restream.Idle, restream.Idle)
+	n.awaitRestreams(restream.Idle, restream.Idle, restream.Idle, restream.Idle)
 	for i := range restream.MaxPerChannel - 4 {
 		add(201, fmt.Sprintf("rtmp://127.0.0.2/live/%d", i))
 	}
@@ -222,7 +222,7 @@ func TestARestreamsKeyStaysSecretAndItsFailureIsNamed(t *testing.T) {
 	api.call(404, fmt.Sprint("DELETE /v1/channels/news/restreams/", good["id"]))
 	api.call(204, "DELETE /v1/channels/news")
 	n.createChannel("news")
-	require.Empty(t, n.restreams("news"))
+	require.Empty(t, n.restreams())
 
 	require.NoError(t, filepath.WalkDir(string(n.Folder), func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.Type().IsRegular() {

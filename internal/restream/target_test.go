@@ -11,7 +11,7 @@ import (
 func TestURLsAsServicesGiveThem(t *testing.T) {
 	for url, want := range map[string]Target{
 		"rtmp://a.example/live2/abcd-efgh":                  {Scheme: "rtmp", Host: "a.example", Port: "1935", App: "live2", StreamKey: "abcd-efgh"},
-		" RTMPS://A.example/rtmp//FB-1?s_bl=1&a=b/c\r\n":    {Scheme: "rtmps", Host: "a.example", Port: "443", App: "rtmp", StreamKey: "FB-1?s_bl=1&a=b/c"},
+		"RTMPS://A.example/rtmp//FB-1?s_bl=1&a=b/c":         {Scheme: "rtmps", Host: "a.example", Port: "443", App: "rtmp", StreamKey: "FB-1?s_bl=1&a=b/c"},
 		"rtmp://[::1]:99/app/instance/k#1":                  {Scheme: "rtmp", Host: "::1", Port: "99", App: "app/instance", StreamKey: "k#1"},
 		"rtmp://a.example/show?user=u&pass=p":               {Scheme: "rtmp", Host: "a.example", Port: "1935", App: "show?user=u&pass=p"},
 		"srt://a.example:9000?streamid=#!::r=a+b,m=publish": {Scheme: "srt", Host: "a.example", Port: "9000", StreamID: "#!::r=a+b,m=publish"},
@@ -19,7 +19,7 @@ func TestURLsAsServicesGiveThem(t *testing.T) {
 			Scheme: "srt", Host: "a.example", Port: "9000", StreamID: "#x", Passphrase: "0123456789", Latency: 500 * time.Millisecond,
 		},
 	} {
-		got, err := Parse(url)
+		got, err := Parse(" " + url + "\r\n")
 		require.NoError(t, err, url)
 		require.Equal(t, want, got)
 	}

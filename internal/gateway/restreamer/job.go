@@ -99,10 +99,12 @@ func (j *job) takeAnswer(ctx context.Context, answer *pb.RestreamLease, asked ti
 func (j *job) stop(cause error) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	if j.phase == asking {
+	switch j.phase {
+	case asking:
 		j.phase = abandoned
-	} else if j.phase == sending {
+	case sending:
 		j.cancel(cause)
+	default:
 	}
 }
 

@@ -79,10 +79,12 @@ func newPeer(ctx context.Context, settings webrtc.SettingEngine, o offer, end fu
 		p.readPackets(ctx, track)
 	})
 	p.OnConnectionStateChange(func(state webrtc.PeerConnectionState) {
-		if state == webrtc.PeerConnectionStateFailed {
+		switch state {
+		case webrtc.PeerConnectionStateFailed:
 			end(errLost)
-		} else if state == webrtc.PeerConnectionStateClosed {
+		case webrtc.PeerConnectionStateClosed:
 			end(ingest.ErrFinished) // Only a sender that closes by choice says so.
+		default:
 		}
 	})
 	return p, nil

@@ -165,7 +165,7 @@ func (s *server) admit(ctx context.Context, r *http.Request, request *ingest.Req
 		err = ingest.Parse(func() (err error) { o, err = readOffer(text); return err })
 	}
 	if err != nil {
-		request.Channel, _ = s.Pipeline.Authorize(ctx, *request) // If the key is good, the channel's health has the cause.
+		_ = s.Authorize(ctx, request) // If the key is good, the channel's health has the cause.
 		return o, ingest.Malformed(err)
 	}
 	return o, s.Admit(ctx, request)

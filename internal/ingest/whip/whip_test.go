@@ -62,7 +62,12 @@ func serve(t *testing.T, memory int) endpoint {
 	return e
 }
 
-func (e endpoint) call(method, path, key, kind, body string) (*http.Response, string) {
+type reply struct {
+	StatusCode int
+	Header     http.Header
+}
+
+func (e endpoint) call(method, path, key, kind, body string) (reply, string) {
 	request, err := http.NewRequestWithContext(e.t.Context(), method, e.url+path, strings.NewReader(body))
 	require.NoError(e.t, err)
 	request.Header = http.Header{"Authorization": {"Bearer " + key}, "Content-Type": {kind}}
@@ -71,7 +76,7 @@ func (e endpoint) call(method, path, key, kind, body string) (*http.Response, st
 	defer response.Body.Close()
 	text, err := io.ReadAll(response.Body)
 	require.NoError(e.t, err)
-	return response, string(text)
+	return reply{response.StatusCode, response.Header}, string(text)
 }
 
 func (e endpoint) awaitNoSessions() {
