@@ -1,12 +1,13 @@
 package ledger
 
 import (
+	"path"
+	"slices"
+
 	api "github.com/tombola-live/tombola/api/tombola/v1/tombolav1connect"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/proof"
-	"path"
-	"slices"
 )
 
 var (

@@ -60,6 +60,7 @@ func (s *service) ReadCatalog(ctx context.Context, r *pb.ReadCatalogRequest) (*p
 	hold, cancel := context.WithTimeout(ctx, catalogHold)
 	defer cancel()
 	for s.machine.SyncVersion() == r.Version && pace.Sleep(hold, catalogPoll) {
+		continue
 	}
 	return s.machine.Catalog(cell, r)
 }

@@ -1,7 +1,7 @@
 package recorder_test
 
 import (
-	"sync/atomic"
+	"context"
 	"testing"
 	"time"
 
@@ -13,15 +13,20 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-// addCell returns a world with the same store, one recorder, and a clock of that age. It has channels only while hasChannels is set.
-func (w *world) addCell(age time.Duration, hasChannels *atomic.Bool) *world {
+func (w *world) isElsewhere(context.Context, recording.Channel) (bool, error) {
+	return w.elsewhere.Load(), nil
+}
+
+// addCell returns a world with the same store, one recorder, and a clock of that age. It has no channel yet.
+func (w *world) addCell(age time.Duration) *world {
 	other := &world{
 		t: w.t, network: w.network, store: w.store, born: time.Now().Add(-age),
 		channels: map[string]*channel{}, runs: map[string]*run{}, ready: map[string]int{}, gaps: map[string][]int{},
 	}
+	other.elsewhere.Store(true)
 	other.startLedger()
 	for _, node := range other.rosters {
-		node.IsElsewhere = func(string) bool { return !hasChannels.Load() }
+		node.IsElsewhere = func(string) bool { return other.elsewhere.Load() }
 	}
 	other.addRecorder("far-recorder")
 	w.t.Cleanup(other.nodes[0].kill)
@@ -30,7 +35,7 @@ func (w *world) addCell(age time.Duration, hasChannels *atomic.Bool) *world {
 
 func TestARecorderLeavesAnotherCellsRecordingOpen(t *testing.T) {
 	inWorld(t, 1, func(t *testing.T, w *world) {
-		w.addCell(5*time.Hour, new(atomic.Bool))
+		w.addCell(5 * time.Hour)
 		w.broadcast("a", 3*time.Minute)
 		time.Sleep(2 * time.Minute)
 		require.Len(t, w.recordings("a"), 1)
@@ -40,8 +45,8 @@ func TestARecorderLeavesAnotherCellsRecordingOpen(t *testing.T) {
 
 func TestARecorderKeepsTheMarkOfAnotherCellsFirstPack(t *testing.T) {
 	inWorld(t, 0, func(t *testing.T, w *world) {
-		var hasChannels atomic.Bool
-		store := w.addCell(time.Hour, &hasChannels).nodes[0].Store
+		other := w.addCell(time.Hour)
+		store := other.nodes[0].Store
 		marks := func() []recording.Ref {
 			time.Sleep(5 * time.Minute)
 			refs, err := store.Live(t.Context())
@@ -51,7 +56,7 @@ func TestARecorderKeepsTheMarkOfAnotherCellsFirstPack(t *testing.T) {
 		require.Empty(t, marks())
 		require.NoError(t, store.MarkLive(t.Context(), refOf("a", 1)))
 		require.Len(t, marks(), 1)
-		hasChannels.Store(true)
+		other.elsewhere.Store(false)
 		require.Empty(t, marks())
 	})
 }
@@ -60,8 +65,7 @@ func TestARecordingThatALostCellLeftOpenEndsWithOneGap(t *testing.T) {
 	for name, age := range map[string]time.Duration{"with an earlier clock": time.Minute, "with a later clock": 5 * time.Hour} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, 1, func(t *testing.T, w *world) {
-				var hasChannels atomic.Bool
-				next := w.addCell(age, &hasChannels)
+				next := w.addCell(age)
 				w.broadcast("a", 30*time.Second)
 				w.nodes[0].kill()
 				const leap = 500
@@ -69,7 +73,7 @@ func TestARecordingThatALostCellLeftOpenEndsWithOneGap(t *testing.T) {
 					c := next.channel("a")
 					c.playlist, c.log = make([]playview.Entry, leap), playlist.RecordingOrder{On: true, First: true}.AddTo(nil, leap, next.clock())
 				})
-				hasChannels.Store(true)
+				next.elsewhere.Store(false)
 				next.broadcast("a", 20*time.Second)
 				time.Sleep(2 * time.Minute)
 

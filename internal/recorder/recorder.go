@@ -56,6 +56,8 @@ type Parts struct {
 	Gateways Gateways
 	Events   Events
 	Ledger   library.Ledger
+	// IsElsewhere asks the ledger whether a channel is another cell's.
+	IsElsewhere func(context.Context, recording.Channel) (bool, error)
 	// Peer returns a client of another recorder.
 	Peer func(*v1.Recorder) Peer
 	// Spool is the folder for overdue segments, and Index that for the indexes of live recordings.

@@ -105,7 +105,7 @@ func open(ctx context.Context, config Config) (*process, error) {
 	p.Recorder, err = New(Parts{
 		Network: network.Key, Identity: id, Store: store, Gateways: p.gateways, Events: ledgerEvents{p.ledger.Library()},
 		Spool: filepath.Join(config.Dir, "spool"), Index: filepath.Join(config.Dir, "index"),
-		Ledger: p.ledger.Library(), Peer: peersOver(library.NewTransport(network.Key, id)), MemoryBytes: int64(config.MemoryMB) << 20,
+		Ledger: p.ledger.Library(), IsElsewhere: p.isElsewhere, Peer: peersOver(library.NewTransport(network.Key, id)), MemoryBytes: int64(config.MemoryMB) << 20,
 	})
 	if err == nil {
 		err = p.Library.CacheTextsIn(filepath.Join(config.Dir, "playlist-cache"))
@@ -142,6 +142,14 @@ func (p *process) follow(ctx context.Context) error {
 		},
 	}
 	return follower.Run(ctx)
+}
+
+// isElsewhere is false of a channel that the ledger no longer has.
+func (p *process) isElsewhere(ctx context.Context, c recording.Channel) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, callLimit)
+	defer cancel()
+	known, err := p.ledger.Library().GetRetention(ctx, &v1.GetRetentionRequest{Account: c.Account, Channel: c.Name, CreationId: c.CreationID})
+	return known.GetState() == v1.GetRetentionResponse_STATE_CURRENT && known.Cell != p.config.Cell, err
 }
 
 // trust classifies a peer on the link port.

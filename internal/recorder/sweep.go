@@ -42,7 +42,7 @@ func (r *Recorder) adopt(ctx context.Context, ref recording.Ref) error {
 	tip, err := r.Store.Tip(ctx, ref)
 	switch {
 	case errors.Is(err, recording.ErrNotFound) && c == nil:
-		if _, isHere, err := r.awaitView(ctx, ref.Channel); !isHere {
+		if elsewhere, err := r.IsElsewhere(ctx, ref.Channel); elsewhere || err != nil {
 			return err // Another cell's recorder may be about to store its first pack.
 		}
 		return r.Store.UnmarkLive(ctx, ref)
@@ -89,7 +89,7 @@ func (r *Recorder) endOvertaken(ctx context.Context, c *channel, tip recording.T
 		}
 		break
 	}
-	v, isHere, err := r.awaitView(ctx, c.Channel)
+	v, isHere, err := r.awaitView(ctx, c)
 	if !isHere {
 		return err
 	}
@@ -103,10 +103,9 @@ func (r *Recorder) endOvertaken(ctx context.Context, c *channel, tip recording.T
 }
 
 // awaitView returns a channel's, once a feed has given one. isHere says that the feed gives this recorder a part in it.
-func (r *Recorder) awaitView(ctx context.Context, name recording.Channel) (v view, isHere bool, _ error) {
+func (r *Recorder) awaitView(ctx context.Context, c *channel) (v view, isHere bool, _ error) {
 	for v.clock == 0 && pace.Sleep(ctx, tickInterval) {
 		r.mu.Lock()
-		c := r.channel(name)
 		v, isHere = c.view, c.owned || c.backedUp
 		r.mu.Unlock()
 	}

@@ -9,6 +9,7 @@ import (
 	"sort"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -53,6 +54,8 @@ type world struct {
 	rosters      [3]*roster.Roster
 	leader       int
 	gatewaysDown bool
+	// elsewhere says that every channel is another cell's.
+	elsewhere atomic.Bool
 	// noRecordingLog is as before version 7.
 	noRecordingLog bool
 	beforeVersion8 bool
@@ -359,7 +362,7 @@ func (n *node) start() {
 	r := &run{w: n.w, alive: ctx, stop: func() { cancel(); tasks.Wait() }}
 	var err error
 	r.Recorder, err = recorder.New(recorder.Parts{
-		Network: n.w.network.Key(), Identity: n.id, Store: n.w.store.reachedBy(r.reachStore), Gateways: r, Events: r, Peer: r.peer,
+		Network: n.w.network.Key(), Identity: n.id, Store: n.w.store.reachedBy(r.reachStore), Gateways: r, Events: r, Peer: r.peer, IsElsewhere: n.w.isElsewhere,
 		Spool: filepath.Join(n.disk, "spool"), Index: filepath.Join(n.disk, "index"), MemoryBytes: memoryBytes,
 	})
 	require.NoError(n.w.t, err)

@@ -99,7 +99,7 @@ func (m *Machine) Retention(r *pb.GetRetentionRequest) *pb.GetRetentionResponse 
 			retention.Days = c.Settings.GetRecording().GetRetentionDays()
 		}
 		terms := senderTermsOf(c, m.catalog.accounts[c.Account].Account).Hash()
-		retention.SenderTerms = terms[:]
+		retention.SenderTerms, retention.Cell = terms[:], c.Cell
 	case (m.catalog.hasHadCreation(c, r.CreationId) || slices.Contains(c.AdoptedCreations, r.CreationId) || m.catalog.wasDeletedSinceRestore(c)) && !m.lineage.WithdrawalsHeld:
 		retention.State = pb.GetRetentionResponse_STATE_DELETED
 	}
