@@ -45,16 +45,14 @@ func (n *network) jobsAt(c channel, position int) (names []string) {
 	return names
 }
 
-// pushUntil pushes segments until workers make just these rungs of one, and returns its position.
-func (b *broadcaster) pushUntil(rungs ...string) (position proof.Position) {
+// pushUntil pushes segments until workers make just these rungs of one.
+func (b *broadcaster) pushUntil(rungs ...string) {
 	b.n.t.Helper()
 	c := channel{PlaylistURL: b.n.Gateways[0].PlaylistURL(b.channel)}
 	eventually(b.n.t, fmt.Sprint("a segment of ", rungs), func() bool {
 		s := b.push(b.next())
-		position = s.Position
-		return s.outcome == push.Listed && slices.Equal(b.n.jobsAt(c, int(position)), rungs)
+		return s.outcome == push.Listed && slices.Equal(b.n.jobsAt(c, int(s.Position)), rungs)
 	})
-	return position
 }
 
 func TestAnAccountMakesOnDemandTheDefaultOfItsNewChannels(t *testing.T) {
