@@ -140,7 +140,7 @@ type GetRetentionResponse struct {
 	NowUnixMs int64 `protobuf:"varint,3,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"`
 	// Since version 8, for a current channel. A hash that changes at each end, suspension and new key, and when recording is turned off.
 	SenderTerms []byte `protobuf:"bytes,4,opt,name=sender_terms,json=senderTerms,proto3" json:"sender_terms,omitempty"`
-	// The channel's. Only recorders of that cell look after its recordings.
+	// A current channel's. Only recorders of that cell begin its recordings.
 	Cell          uint32 `protobuf:"varint,5,opt,name=cell,proto3" json:"cell,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -38,8 +38,6 @@ type Command struct {
 	UnarchivedFrom uint64 `protobuf:"varint,51,opt,name=unarchived_from,json=unarchivedFrom,proto3" json:"unarchived_from,omitempty"`
 	// With update_channel, if that is the request of a cell's order.
 	CellEnds *CellEnds `protobuf:"bytes,170,opt,name=cell_ends,json=cellEnds,proto3" json:"cell_ends,omitempty"`
-	// With create_channel: the request named no cell, so the ledger chooses.
-	AnyCell bool `protobuf:"varint,405,opt,name=any_cell,json=anyCell,proto3" json:"any_cell,omitempty"`
 	// Types that are valid to be assigned to Change:
 	//
 	//	*Command_Found
@@ -170,13 +168,6 @@ func (x *Command) GetCellEnds() *CellEnds {
 		return x.CellEnds
 	}
 	return nil
-}
-
-func (x *Command) GetAnyCell() bool {
-	if x != nil {
-		return x.AnyCell
-	}
-	return false
 }
 
 func (x *Command) GetChange() isCommand_Change {
@@ -3488,7 +3479,7 @@ var File_tombola_money_v1_money_proto protoreflect.FileDescriptor
 
 const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctombola/money/v1/money.proto\x12\x10tombola.money.v1\x1a\x1etombola/money/v1/history.proto\x1a tombola/options/v1/options.proto\x1a\x1atombola/v1/enrolment.proto\x1a\x15tombola/v1/cell.proto\x1a\x15tombola/v1/fund.proto\x1a\x17tombola/v1/ingest.proto\x1a\x17tombola/v1/ledger.proto\x1a\x19tombola/v1/lostcell.proto\x1a\x18tombola/v1/library.proto\x1a\x19tombola/v1/playback.proto\x1a\x18tombola/v1/records.proto\x1a\x18tombola/v1/standby.proto\"\xe7\x1e\n" +
+	"\x1ctombola/money/v1/money.proto\x12\x10tombola.money.v1\x1a\x1etombola/money/v1/history.proto\x1a tombola/options/v1/options.proto\x1a\x1atombola/v1/enrolment.proto\x1a\x15tombola/v1/cell.proto\x1a\x15tombola/v1/fund.proto\x1a\x17tombola/v1/ingest.proto\x1a\x17tombola/v1/ledger.proto\x1a\x19tombola/v1/lostcell.proto\x1a\x18tombola/v1/library.proto\x1a\x19tombola/v1/playback.proto\x1a\x18tombola/v1/records.proto\x1a\x18tombola/v1/standby.proto\"\xc5\x1e\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x120\n" +
 	"\x06caller\x18\x02 \x01(\v2\x18.tombola.money.v1.CallerR\x06caller\x12\x17\n" +
@@ -3497,8 +3488,7 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"leadership\x182 \x01(\x06R\n" +
 	"leadership\x12'\n" +
 	"\x0funarchived_from\x183 \x01(\x04R\x0eunarchivedFrom\x12>\n" +
-	"\tcell_ends\x18\xaa\x01 \x01(\v2\x1a.tombola.money.v1.CellEndsB\x04\x88\xb5\x18\bR\bcellEnds\x12 \n" +
-	"\bany_cell\x18\x95\x03 \x01(\bB\x04\x88\xb5\x18\bR\aanyCell\x12)\n" +
+	"\tcell_ends\x18\xaa\x01 \x01(\v2\x1a.tombola.money.v1.CellEndsB\x04\x88\xb5\x18\bR\bcellEnds\x12)\n" +
 	"\x05found\x18\x03 \x01(\v2\x11.tombola.v1.RulesH\x00R\x05found\x12&\n" +
 	"\x04draw\x18\x04 \x01(\v2\x10.tombola.v1.DrawH\x00R\x04draw\x12I\n" +
 	"\x0ecreate_account\x18\x05 \x01(\v2 .tombola.v1.CreateAccountRequestH\x00R\rcreateAccount\x12C\n" +
