@@ -11,6 +11,7 @@ import (
 	"time"
 
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/ledger/client"
 )
 
 type holder struct {
@@ -51,19 +52,21 @@ func holders(ctx context.Context, ledger caller) (map[holder]bool, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
-	known := map[holder]bool{}
-	nodes := make([]*tombolav1.GetNodeResponse, len(members.Members))
+	cells := ledger.Network.CellNumbers()[1:]
+	seen := make([][]holder, len(cells)+1)
 	var asking sync.WaitGroup
-	for i, m := range members.Members {
-		known[holder{"ledger", m.Name}] = false
-		// A node that is down has nothing to add.
-		asking.Go(func() { nodes[i], _ = ledger.Node(m.Address).GetNode(ctx, &tombolav1.GetNodeRequest{}) })
+	asking.Go(func() { seen[len(cells)] = seenBy(ctx, ledger.Client, "ledger", members) })
+	for i, cell := range cells {
+		asking.Go(func() {
+			nodes := ledger.InCell(cell).CellNodes()
+			members, _ := nodes.ListMembers(ctx, &tombolav1.ListMembersRequest{}) // A cell that is down has nothing to add.
+			seen[i] = seenBy(ctx, nodes, "cell", members)
+		})
 	}
 	asking.Wait()
-	for _, node := range nodes {
-		for _, h := range node.GetSeen() {
-			known[holder{h.Role, h.Name}] = false
-		}
+	known := map[holder]bool{}
+	for _, h := range slices.Concat(seen...) {
+		known[h] = false
 	}
 	for _, h := range state.Callers {
 		known[holder{h.Role, h.Name}] = false
@@ -78,6 +81,24 @@ func holders(ctx context.Context, ledger caller) (map[holder]bool, error) {
 		known[holder{h.Role, h.Name}] = true
 	}
 	return known, nil
+}
+
+// seenBy returns some members, and all who have called them.
+func seenBy(ctx context.Context, nodes *client.Client, role string, members *tombolav1.Members) (seen []holder) {
+	answers := make([]*tombolav1.GetNodeResponse, len(members.GetMembers()))
+	var asking sync.WaitGroup
+	for i, m := range members.GetMembers() {
+		seen = append(seen, holder{role, m.Name})
+		// A node that is down has nothing to add.
+		asking.Go(func() { answers[i], _ = nodes.Node(m.Address).GetNode(ctx, &tombolav1.GetNodeRequest{}) })
+	}
+	asking.Wait()
+	for _, answer := range answers {
+		for _, h := range answer.GetSeen() {
+			seen = append(seen, holder{h.Role, h.Name})
+		}
+	}
+	return seen
 }
 
 type networkKeys struct{ Access }

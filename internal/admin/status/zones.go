@@ -78,17 +78,40 @@ func (s *Summary) findZones() {
 	slices.SortFunc(s.Zones, func(a, b Zone) int { return cmp.Compare(a.String(), b.String()) })
 }
 
-// diagnoseZones warns of a layout that the loss of one zone would stop.
-func (s *Summary) diagnoseZones() {
-	if len(s.Zones) > 0 && !s.Zones[0].Known() {
+// diagnoseUnplaced reports whether only some nodes name a zone.
+func (s *Summary) diagnoseUnplaced() bool {
+	unplaced := len(s.Zones) > 0 && !s.Zones[0].Known()
+	if unplaced {
 		z := s.Zones[0]
 		s.alert(AtRisk, "", "Some nodes name a zone, but "+are(slices.Concat(z.Ledgers, z.Gateways, z.Ingests, z.Recorders), "names", "name")+" none.",
 			"Both copies of some video may be in one zone, and the layout cannot be checked.", "Set `zone` in each node's settings, and restart it.")
+	}
+	return unplaced
+}
+
+// diagnoseZones warns of a layout that the loss of one zone would stop.
+func (s *Summary) diagnoseZones() {
+	if s.diagnoseUnplaced() {
 		return
 	}
 	for _, role := range zonedRoles {
 		s.diagnoseLayout(role)
 	}
+	for _, c := range s.Cells {
+		s.diagnoseCellsLayout(c)
+	}
+}
+
+// diagnoseCellsLayout judges a cell's nodes and gateways as if they were a network.
+func (s *Summary) diagnoseCellsLayout(c Cell) {
+	own := &Summary{Ledgers: c.Nodes, Gateways: slices.DeleteFunc(slices.Clone(s.Gateways), func(g Gateway) bool { return g.Cell != c.Number })}
+	nodes, gateways := zonedRoles[0], zonedRoles[1]
+	nodes.plural, nodes.effect, gateways.plural = fmt.Sprint("nodes of cell ", c.Number), "its channels stop", fmt.Sprint("gateways of cell ", c.Number)
+	if own.findZones(); !own.diagnoseUnplaced() {
+		own.diagnoseLayout(nodes)
+		own.diagnoseLayout(gateways)
+	}
+	s.Alerts = append(s.Alerts, own.Alerts...)
 }
 
 // diagnoseLayout says nothing while a node of the role is away, since its zone is not known and another alert names it.

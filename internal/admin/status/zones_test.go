@@ -56,6 +56,29 @@ func TestAlertsNameALayoutThatOneZonesLossWouldStop(t *testing.T) {
 	}
 }
 
+func TestEachCellMustOutlastAZoneByItself(t *testing.T) {
+	for _, c := range []struct{ nodes, gateways, want string }{
+		{"abc", "abc", ""},
+		{"aab", "abc", "The zone a has 2 of the 3 nodes of cell 1."},
+		{"abc", "ccb", "The zone c has 2 of the 3 gateways of cell 1."},
+		{"ab.", "abc", "Some nodes name a zone, but ledger-3 names none."},
+	} {
+		s, cell := laidOut("abc", "abcabc", "", ""), laidOut(c.nodes, c.gateways, "", "")
+		for _, g := range cell.Gateways {
+			g.Cell = 1
+			s.Gateways = append(s.Gateways, g)
+		}
+		s.Cells = []Cell{{Number: 0}, {Number: 1, Nodes: cell.Ledgers}}
+		s.findZones()
+		s.diagnoseZones()
+		var got string
+		for _, a := range s.Alerts {
+			got += a.What
+		}
+		assert.Equal(t, c.want, got, "%+v", c)
+	}
+}
+
 func TestTheTextShowsZonesOnlyIfThereAreAny(t *testing.T) {
 	var with, without strings.Builder
 	laidOut("aab", "abb", "", "b").writeZones(&with, 10)

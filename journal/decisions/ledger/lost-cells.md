@@ -12,9 +12,10 @@ It can be lost without the money group, and the money group without it. Either w
 | Step | Does | Why it comes here |
 |---|---|---|
 | Read the archives | Replays them on staff's machine | A wrong folder must show before the fence, which cannot be undone |
-| Fence | The money group refuses the cell for good, and tells each of its gateways to start afresh in the heir | |
+| Fence | The money group refuses the cell for good, and tells each of its gateways to start afresh in the heir. A node of it that comes back hears the same, and passes it on | |
+| Import | Verdicts, orders and the standby queue, by the calls that the cell's leader would have made | Each counts once, however often it comes. A gateway that leaves can then close its standby books at the money group |
 | Wait | Until each gateway has started elsewhere, is declared dead, or can hold no lease | Gateways are the only writers, and the only readers for viewers |
-| Import | Verdicts, orders and the standby queue, by the calls that the cell's leader would have made. Open disputes go to the heir | Each already counts once, however often it comes |
+| Read and import again | Open disputes now go to the heir | Nodes that still live may have taken more |
 | Empty | Frees the standby money, and moves the workers | Only now are its books in escrow, and its bans known |
 | Rescue | The heir adopts each channel from the archive's handover, and [leaps](positions-after-a-restore.md) | |
 
@@ -40,3 +41,13 @@ It can be lost without the money group, and the money group without it. Either w
 A playlist group takes a channel's control only if its count of ends or its version is higher. After a restore that lacks entries, the cell's are ahead: the next `channel end` would be swallowed, and a turn to private ignored.
 So the leap marks each control as stale. The channel starts nothing until the cell has replaced that from its new copy of the catalog. A channel that is rescued from an archive gets the same.
 Zeroing the controls at the leap would have been shorter, but leaves a private channel public until the next control comes.
+
+A cell that has not heard of the restore may hold a channel by a move that the restore has lost. So for 330 s, a takedown of any channel waits for every such cell.
+
+## What the tests found
+
+| Test | Bug | Cure |
+|---|---|---|
+| The simulated lab, `cell-lost`, by chance | The cell died while a gateway's voids were on their way to it. The gateway dropped them as it left for the heir, and five replaced tickets stood | The import came only after the gateways had left. It now also comes first, and a gateway closes its books before it leaves |
+| [The simulation](simulating-cells.md), 2 of 600 seeds | The money leader's clock jumped ahead after a restore. That ended the 330 s, and told workers the seeds of a cut-off cell's books | The time since a restore is counted in rounds |
+| The same, 3 of 600 | A wrong clock had dated a restore in the future. A lost cell's channels then leapt from that date, as if no time had passed, and reused positions | The same count is added to that date |
