@@ -101,6 +101,7 @@ func (a *audienceService) ListBroadcasts(ctx context.Context, r *pb.ListBroadcas
 	if a.node.machine.ActiveVersion() < version.V8 {
 		return nil, money.Refuse(money.Unmet, "the history of broadcasts needs version %d; upgrade every node, and run `tombola upgrade finalize` first", version.V8)
 	}
+	a.remember(a.totals.Peaks(time.Now())) // So no peak is below a count that the caller has seen.
 	return a.history.List(listed.Channels[0], r.Before, int(r.Limit), a.date())
 }
 

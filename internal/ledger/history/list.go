@@ -32,13 +32,11 @@ func (s *Store) List(channel *pb.Channel, before uint64, limit int, now time.Tim
 	_ = s.flush(func(r *pb.BroadcastRecord) bool { return r.Channel == channel.Name }) // Run logs a failure, and older broadcasts can still be read.
 	page, prefix := new(pb.ListBroadcastsResponse), prefixOf(channel.Name)
 	err := s.scan(func(c *bbolt.Cursor) {
-		key, value := c.Seek(keyOf(channel.Name, cmp.Or(before, math.MaxUint64)))
-		if key == nil {
-			key, value = c.Last()
-		} else {
-			key, value = c.Prev()
+		newest := c.Prev
+		if later, _ := c.Seek(keyOf(channel.Name, cmp.Or(before, math.MaxUint64))); later == nil {
+			newest = c.Last
 		}
-		for ; bytes.HasPrefix(key, prefix); key, value = c.Prev() {
+		for key, value := newest(); bytes.HasPrefix(key, prefix); key, value = c.Prev() {
 			r, n := decode(value), len(page.Broadcasts)-1
 			switch number := cmp.Or(r.Start.GetContinues(), r.Number); {
 			case r.Start == nil || !isOf(channel, r) || before != 0 && number >= before:

@@ -138,7 +138,7 @@ func (s *Store) transact(writes bool, do func(*bbolt.Bucket) (changed bool, _ er
 func (s *Store) discard(cause error) {
 	slog.Error("the history of broadcasts is damaged here, and will be copied from the other nodes", "file", s.path, "error", cause)
 	if s.db != nil {
-		go s.db.Close() //nolint:errcheck // A panic may have left it locked.
+		go s.db.Close() // A panic may have left it locked.
 	}
 	s.db = nil
 	_ = os.Rename(s.path, s.path+".damaged") // If that fails, so will the next open.
