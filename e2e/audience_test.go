@@ -67,7 +67,7 @@ func TestViewersAreCountedBehindTheCacheAndAtGateways(t *testing.T) {
 	for _, c := range []channel{
 		n.createChannel("crowded"), n.createChannel("direct"), n.createChannel("abandoned"), n.createChannel("club", "--low-latency", "--playback-policy", "signed"),
 	} {
-		playFilm(t, 0, 110, "-f", "flv", c.RTMPURL)
+		playFilm(t, 0, 240, "-f", "flv", c.RTMPURL)
 	}
 	n.createChannel("idle")
 	for _, name := range []string{"crowded", "direct", "abandoned"} {
@@ -81,6 +81,7 @@ func TestViewersAreCountedBehindTheCacheAndAtGateways(t *testing.T) {
 	}
 	token := root.call(201, `POST /v1/playback-tokens {"channel": "club", "seconds": 600}`)["token"].(string)
 	ours := page{t, openBrowser(t, cdn.url+"/watch/club?token="+token, chromedp.IgnoreCertErrors)}
+	ours.eval("performance.setResourceTimingBufferSize(10_000)")
 	for range 50 {
 		watch(cdn.url, "crowded")
 	}
@@ -95,7 +96,7 @@ func TestViewersAreCountedBehindTheCacheAndAtGateways(t *testing.T) {
 		return playback != nil && playback["start_ms"].(float64) > 0
 	})
 	require.NotContains(t, root.call(200, "GET /v1/channels/crowded"), "playback")
-	require.Empty(t, ours.eval("document.cookie + Object.keys(localStorage).filter((key) => /id|viewer|audience/.test(key))"))
+	ours.matches(`performance.getEntriesByType("resource").findLast(({ name }) => name.includes("/audience/"))?.name`, `\.player\?start_ms=\d+&stall_ms=\d+$`)
 
 	var names []any
 	for after := ""; ; {
@@ -112,9 +113,10 @@ func TestViewersAreCountedBehindTheCacheAndAtGateways(t *testing.T) {
 	root.call(422, "GET /v1/channels?sort=viewers&after=direct")
 
 	// One client makes up as many viewers as it can, and claims other addresses.
-	next := n.viewer("abandoned").await(n.Gateways[0], "240p", 1)
+	listed := n.viewer("abandoned").await(n.Gateways[0], "240p", 6)
+	newest := int(listed[len(listed)-1].position) / 5 * 5
 	for i := range 1000 {
-		require.Equal(t, "200 ", cdn.getWith(fmt.Sprintf("/audience/abandoned/%d.14.player", next[len(next)-1].position/5*5), "X-Forwarded-For", fmt.Sprint("192.0.2.", i%250)))
+		require.Equal(t, "200 ", cdn.getWith(fmt.Sprintf("/audience/abandoned/%d.14.player", newest-i%2*5), "X-Forwarded-For", fmt.Sprint("192.0.2.", i%250)))
 	}
 	root.awaitViewers("abandoned", 100, 100)
 

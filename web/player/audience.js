@@ -4,10 +4,14 @@
 /** Gateways count every fifth segment. */
 const countEvery = 5;
 const topLevel = 14;
+const timeoutMs = 10_000;
 /** In these the viewer is not waiting for video that should be coming. @type {State[]} */
 const notWaiting = ["paused", "pausedBeforeNext", "ready", "ended", "offAir", "suspended", "notAuthorised"];
 /** @type {State[]} */
 const playing = ["playing", "soundOnly", "noPicture"];
+
+/** It keeps gateways and caches from counting this player's downloads, which it may repeat, beside its reports. */
+export const countedAlready = { Accept: "video/mp2t, */*;tombola=counted" };
 
 export class AudienceReports {
   /** The base URL of the one that last served the live channel. */
@@ -36,8 +40,9 @@ export class AudienceReports {
    * @param {string} folder
    */
   noteSegment(position, folder) {
-    if (position % countEvery !== 0 || position === this.#reported) return;
-    this.#reported = position;
+    const counted = position - (position % countEvery); // A player that has skipped that one still counts.
+    if (counted === this.#reported) return;
+    this.#reported = counted;
     const query = new URLSearchParams();
     if (this.#startMs !== undefined) {
       query.set("start_ms", String(Math.ceil(this.#startMs)));
@@ -46,7 +51,7 @@ export class AudienceReports {
     }
     // It is n or more for one report in 2^n. A cache answers the levels that the gateway does not need.
     const level = Math.min(Math.clz32(Math.random() * 2 ** 32), topLevel);
-    const address = `${this.gateway}${folder}${position}.${level}.player?${query}`;
-    fetch(address, { priority: "low", signal: AbortSignal.timeout(2000) }).catch(() => {}); // The next takes its place.
+    const address = `${this.gateway}${folder}${counted}.${level}.player?${query}`;
+    fetch(address, { cache: "no-store", signal: AbortSignal.timeout(timeoutMs) }).catch(() => {}); // The next takes its place.
   }
 }

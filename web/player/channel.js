@@ -2,6 +2,7 @@
 /** @import { Attempt, Gateways } from "./gateways.js" */
 /** @import { Entry, Playlist } from "./playlist.js" */
 /** @import { PartVerdict, Wanted } from "./proof.js" */
+import { countedAlready } from "./audience.js";
 import { download, HeldTooLong, HttpError, Silence } from "./gateways.js";
 import { parseIndex, parsePlaylist } from "./playlist.js";
 import { check, claimOf, verifyPart, verifySegment } from "./proof.js";
@@ -60,7 +61,7 @@ export function downloadSegment(at, path, onProgress, options) {
     began ||= performance.now();
     onProgress({ loaded, total, ms: performance.now() - began });
   };
-  return download(at, path, { ...options, onProgress: report });
+  return download(at, path, { ...options, headers: countedAlready, onProgress: report });
 }
 
 /** @param {unknown} error */

@@ -160,6 +160,7 @@ export class Gateways {
  *   unless it is overdue
  * @param {number} [options.expectedMs] how long it is usually held at most. A gateway that is then silent to a probe
  *   too may be frozen, so the next one is asked.
+ * @param {Record<string, string>} [options.headers]
  * @param {(loaded: number, total: number) => void} [options.onProgress] called first when the headers arrive
  */
 export async function download(attempt, path, options = {}) {
@@ -192,7 +193,7 @@ export async function download(attempt, path, options = {}) {
   }
   try {
     // The browser's cache would give a bad copy again, and make a retry wait for the request that hangs.
-    const response = await fetch(attempt.base + path, { signal, cache: "no-store" });
+    const response = await fetch(attempt.base + path, { signal, headers: options.headers, cache: "no-store" });
     if (!response.ok || !response.body) throw new HttpError(response.status, await response.text());
     attempt.advised(response.headers.get("Tombola-Avoid") ?? "");
     const reader = response.body.getReader();

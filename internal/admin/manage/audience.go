@@ -14,7 +14,7 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 )
 
-// Playback is what our own player has reported of a channel in the last 25 s. Each reports every 10 s.
+// Playback is what our own player has reported of a channel in the last 35 s. Each reports every 10 s.
 type Playback struct {
 	Reports        uint32  `json:"reports" doc:"How many reports this rests on. Of a large audience, they are a sample."`
 	StartMs        uint64  `json:"start_ms" doc:"The mean wait for the first frame."`

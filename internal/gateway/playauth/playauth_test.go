@@ -245,10 +245,10 @@ func TestAGatewayThatHasMissedARevokedTokenOrNewOriginsLetsNobodyIn(t *testing.T
 		allowed, err := gate.AllowedOrigins(t.Context(), "news")
 		require.NoError(t, err)
 		require.EqualValues(t, "https://example.com", allowed)
-		for _, spelling := range []string{token, token + "\n"} {
-			_, err = gate.Authorise(t.Context(), news, spelling)
-			require.ErrorContains(t, err, "is revoked")
-		}
+		_, err = gate.Authorise(t.Context(), news, token)
+		require.ErrorContains(t, err, "is revoked")
+		_, err = gate.Authorise(t.Context(), news, token+"\n")
+		require.ErrorContains(t, err, "not authorised", "another spelling of it")
 		time.Sleep(time.Minute)
 		_, err = gate.Authorise(t.Context(), news, token)
 		require.NoError(t, err)

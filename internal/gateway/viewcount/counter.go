@@ -1,6 +1,6 @@
 // Package viewcount counts the viewers of live channels: every player fetches each segment once, so it counts the fetches of every fifth.
 //
-// A cache hides those fetches, so it reports them, and so does our player. A gateway takes only a sample of a large audience,
+// A cache hides those fetches, so it reports them. Our player reports for itself, through any cache. A gateway takes only a sample of a large audience,
 // and lets the cache answer the rest. See journal/decisions/viewers/counting-viewers.md.
 package viewcount
 
@@ -19,18 +19,8 @@ import (
 const (
 	// countEvery is also in deploy/nginx.conf and web/player/audience.js.
 	countEvery = 5
-	// A segment's count stands for keptFor, so two or three stand at once. The newest is incomplete, and one may be a gap.
-	keptFor = 25 * time.Second
-)
-
-// A witness is who says that a viewer has fetched a segment. A viewer with our player has both.
-type witness int
-
-const (
-	// server is this gateway, or a cache.
-	server witness = iota
-	player
-	witnesses
+	// A segment's count stands for keptFor, so three or four stand at once. A channel's needs two that are complete, and no gaps.
+	keptFor = 35 * time.Second
 )
 
 // A fetch is one viewer's, of a segment that is counted.
@@ -38,17 +28,17 @@ type fetch struct {
 	channel   string
 	broadcast uint64
 	position  proof.Position
-	witness   witness
+	byPlayer  bool
 	from      netip.Addr
 	level     uint8
-	// Only a player knows these. The first is 0 until it has shown a frame.
+	// Only our player knows these. The first is 0 until it has shown a frame.
 	startMs, stallMs uint64
 }
 
 type tally struct {
 	broadcast uint64
 	began     time.Time
-	samples   [witnesses]sample
+	sample    sample
 	quality   pb.PlaybackQuality
 }
 
@@ -58,19 +48,18 @@ type Counter struct {
 	channels map[string]map[proof.Position]*tally
 }
 
-// count reports whether later fetches of this segment, witness and level can still count.
+// count reports whether later fetches of this segment and level can still count.
 func (c *Counter) count(f fetch, now time.Time) (wanted bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	t := c.tallyOf(f, now)
-	s := &t.samples[f.witness]
-	if s.add(report{addressOf(f.from), f.level}) && f.witness == player {
+	if t.sample.add(report{addressOf(f.from), f.level, f.byPlayer}) && f.byPlayer {
 		q := &t.quality
 		q.Reports++
 		q.Starts, q.StartMs = q.Starts+uint32(min(f.startMs, 1)), q.StartMs+f.startMs
 		q.Stalled, q.StallMs = q.Stalled+uint32(min(f.stallMs, 1)), q.StallMs+f.stallMs
 	}
-	return f.level >= s.level
+	return f.level >= t.sample.level
 }
 
 func (c *Counter) tallyOf(f fetch, now time.Time) *tally {
@@ -87,9 +76,8 @@ func (c *Counter) tallyOf(f fetch, now time.Time) *tally {
 	}
 	t := &tally{broadcast: f.broadcast, began: now}
 	if before := tallies[f.position-countEvery]; before != nil {
-		for w := range witnesses {
-			t.samples[w].level = levelFor(before.samples[w].estimate())
-		}
+		expected, _ := before.sample.estimate()
+		t.sample.level = levelFor(expected)
 	}
 	tallies[f.position] = t
 	return t
@@ -104,9 +92,10 @@ func (c *Counter) Segments(now time.Time) (all []*pb.SegmentAudience) {
 			delete(c.channels, channel)
 		}
 		for position, t := range tallies {
+			viewers, players := t.sample.estimate()
 			all = append(all, &pb.SegmentAudience{
 				Channel: channel, Broadcast: t.broadcast, Position: uint64(position),
-				Downloads: t.samples[server].estimate(), Players: t.samples[player].estimate(), Quality: proto.CloneOf(&t.quality),
+				Downloads: viewers - players, Players: players, Quality: proto.CloneOf(&t.quality),
 			})
 		}
 	}

@@ -115,6 +115,7 @@ func TestAGatewayCountsItsOwnViewersAndTakesReports(t *testing.T) {
 	}
 	ask("HEAD", "/hls/news/720p/95-ab.ts", nil)
 	ask("GET", "/hls/news/720p/95-ab.ts", http.Header{cacheHeader: {"1"}})
+	ask("GET", "/hls/news/720p/95-ab.ts", http.Header{"Accept": {playerAccepts}})
 	for _, file := range []string{"96.0.cache", "95.15.cache", "95.0.other", "95"} {
 		require.Equal(t, http.StatusNotFound, ask("GET", "/audience/news/"+file, nil).Code, file)
 	}

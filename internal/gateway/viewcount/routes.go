@@ -18,6 +18,8 @@ import (
 const (
 	// cacheHeader is in every request of a cache that reports its viewers' fetches. Its own are then not counted.
 	cacheHeader = "Tombola-Counts-Viewers"
+	// playerAccepts is the Accept of our player, which reports for itself. No other header could say so without a preflight.
+	playerAccepts = "video/mp2t, */*;tombola=counted"
 	// A player may be mostBehind segments behind the playlist, and ask for parts that are mostAhead past it.
 	mostBehind, mostAhead = 30, 2
 	// readLimit is well under the second after which a cache takes this gateway for frozen.
@@ -32,8 +34,6 @@ var (
 	unwantedReport = viewers.NewKind("audience", "text/plain", "public, max-age=60")
 )
 
-var witnessNames = map[string]witness{"cache": server, "player": player}
-
 // Live is the route for /hls/.
 type Live interface {
 	viewers.Route
@@ -41,7 +41,7 @@ type Live interface {
 	TryCurrent(ctx context.Context, channel string) (*playview.View, error)
 }
 
-// Reports is the route for /audience/CHANNEL/POSITION.LEVEL.WITNESS.
+// Reports is the route for /audience/CHANNEL/POSITION.LEVEL.cache, and for the same with .player.
 type Reports struct {
 	Live
 	Counter *Counter
@@ -50,11 +50,10 @@ type Reports struct {
 // Serve implements viewers.Route.
 func (route Reports) Serve(r *viewers.Request) error {
 	number, rest, _ := strings.Cut(r.File, ".")
-	levelText, witnessName, _ := strings.Cut(rest, ".")
+	levelText, reporter, _ := strings.Cut(rest, ".")
 	position, counted := countedPosition(number)
 	level, err := strconv.ParseUint(levelText, 10, 8)
-	who, known := witnessNames[witnessName]
-	if !counted || err != nil || level > topLevel || !known {
+	if !counted || err != nil || level > topLevel || reporter != "cache" && reporter != "player" {
 		return viewers.ErrNoFile
 	}
 	query := r.URL.Query()
@@ -62,7 +61,7 @@ func (route Reports) Serve(r *viewers.Request) error {
 		n, _ := strconv.ParseUint(query.Get(name), 10, 64) // What is no number counts as none.
 		return min(n, most)
 	}
-	f := fetch{position: position, witness: who, level: uint8(level), startMs: ms("start_ms", longestStartMs), stallMs: ms("stall_ms", longestStallMs)}
+	f := fetch{position: position, byPlayer: reporter == "player", level: uint8(level), startMs: ms("start_ms", longestStartMs), stallMs: ms("stall_ms", longestStallMs)}
 	if route.count(r, f) {
 		return r.Send(viewers.Answer{Kind: wantedReport, Public: true})
 	}
@@ -95,10 +94,14 @@ type counting struct {
 
 func (c counting) Serve(r *viewers.Request) error {
 	err := c.Route.Serve(r)
-	if position, counted := countedFile(r.File); counted && err == nil && r.Method == http.MethodGet && r.Header[cacheHeader] == nil {
-		c.reports.count(r, fetch{position: position, witness: server, level: uint8(bits.TrailingZeros32(rand.Uint32() | 1<<topLevel))})
+	if position, counted := countedFile(r.File); counted && err == nil && r.Method == http.MethodGet && !isReported(r.Header) {
+		c.reports.count(r, fetch{position: position, level: uint8(bits.TrailingZeros32(rand.Uint32() | 1<<topLevel))})
 	}
 	return err
+}
+
+func isReported(header http.Header) bool {
+	return header[cacheHeader] != nil || header.Get("Accept") == playerAccepts
 }
 
 // countedFile takes RENDITION/POSITION-HASH.ts, or RENDITION/POSITION.0.ts from a player that fetches segments in parts.

@@ -24,8 +24,9 @@ type sample struct {
 }
 
 type report struct {
-	from  address
-	level uint8
+	from     address
+	level    uint8
+	byPlayer bool
 }
 
 // An address is one of IPv4, or the /48 of one of IPv6, since a client may have all of that.
@@ -44,9 +45,12 @@ func levelFor(expected uint32) uint8 {
 	return uint8(min(bits.Len32(expected/(2*fewestTaken)), topLevel))
 }
 
+// roomPerAddress has slack above level 0, since chance then gives some addresses more than their share.
+func (s *sample) roomPerAddress() int { return perAddress>>s.level + 2*int(min(s.level, 1)) }
+
 // add reports whether it took the report. Its sender chooses its level, but gains no weight by that.
 func (s *sample) add(r report) bool {
-	if r.level < s.level || s.byAddress[r.from] >= max(perAddress>>s.level, 1) || len(s.taken) == mostTaken {
+	if r.level < s.level || s.byAddress[r.from] >= s.roomPerAddress() || len(s.taken) == mostTaken {
 		return false
 	}
 	if s.byAddress == nil {
@@ -68,4 +72,11 @@ func (s *sample) raise() {
 	}
 }
 
-func (s *sample) estimate() uint32 { return uint32(len(s.taken)) << s.level }
+func (s *sample) estimate() (all, byPlayers uint32) {
+	for _, r := range s.taken {
+		if r.byPlayer {
+			byPlayers++
+		}
+	}
+	return uint32(len(s.taken)) << s.level, byPlayers << s.level
+}

@@ -81,30 +81,40 @@ func (t *Totals) current(now time.Time) sum {
 	return t.sum
 }
 
-// add sums each segment's counts over the gateways. A channel's audience is that of its most watched segment, by the witness
-// that saw more: our player's viewers are among the downloads too, unless a cache hides those.
+// add sums each segment's counts over the gateways.
 func add(reports map[string]report, now time.Time) sum {
 	type segment struct {
 		channel  string
 		position uint64
 	}
-	type counts struct{ downloads, players uint32 }
-	s, segments := sum{now, map[string]*pb.Audience{}, map[broadcast]uint32{}}, map[segment]counts{}
+	s, segments := sum{now, map[string]*pb.Audience{}, map[broadcast]uint32{}}, map[segment]uint32{}
+	numbers := map[segment]uint64{}
 	for _, r := range reports {
 		for _, counted := range r.segments {
-			key, of := segment{counted.Channel, counted.Position}, broadcast{counted.Channel, counted.Broadcast}
-			all := counts{segments[key].downloads + counted.Downloads, segments[key].players + counted.Players}
-			segments[key], s.broadcasts[of] = all, max(s.broadcasts[of], all.downloads, all.players)
-			a := s.channels[counted.Channel]
-			if a == nil {
-				a = &pb.Audience{Quality: new(pb.PlaybackQuality)}
-				s.channels[counted.Channel] = a
+			key := segment{counted.Channel, counted.Position}
+			segments[key] += counted.Downloads + counted.Players
+			numbers[key] = max(numbers[key], counted.Broadcast)
+			if s.channels[counted.Channel] == nil {
+				s.channels[counted.Channel] = &pb.Audience{Quality: new(pb.PlaybackQuality)}
 			}
-			a.Viewers = max(a.Viewers, all.downloads, all.players)
-			addQuality(a.Quality, counted.Quality)
+			addQuality(s.channels[counted.Channel].Quality, counted.Quality)
 		}
 	}
+	channels, broadcasts := map[string]highestTwo{}, map[broadcast]highestTwo{}
+	for key, viewers := range segments {
+		of := broadcast{key.channel, numbers[key]}
+		channels[key.channel], broadcasts[of] = channels[key.channel].with(viewers), broadcasts[of].with(viewers)
+		s.channels[key.channel].Viewers, s.broadcasts[of] = channels[key.channel].second, broadcasts[of].second
+	}
 	return s
+}
+
+// An audience is that of its second most watched segment. The newest is incomplete, and any may be a gap.
+// The most watched may be one at which many joined, since hls.js fetches its first segment twice.
+type highestTwo struct{ first, second uint32 }
+
+func (h highestTwo) with(viewers uint32) highestTwo {
+	return highestTwo{max(h.first, viewers), max(h.second, min(h.first, viewers))}
 }
 
 func addQuality(to, q *pb.PlaybackQuality) {

@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"log/slog"
 	"os"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,11 +16,12 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/process/crash"
 )
 
 var (
 	recordsBucket = []byte("broadcasts")
-	errDamaged    = errors.New("the file is damaged")
+	damage        = []error{crash.ErrParser, bolterrors.ErrInvalid, bolterrors.ErrChecksum, bolterrors.ErrVersionMismatch}
 )
 
 // A Store is one node's history. It is safe for concurrent use.
@@ -96,18 +97,19 @@ func (s *Store) scan(read func(*bbolt.Cursor)) error {
 	return s.transact(false, func(bucket *bbolt.Bucket) (bool, error) { read(bucket.Cursor()); return false, nil })
 }
 
-// transact commits only a change, since each commit syncs the disk. Its caller holds the file.
-func (s *Store) transact(writes bool, do func(*bbolt.Bucket) (changed bool, _ error)) (err error) {
+// transact replaces a file that turns out to be damaged. Its caller holds the file.
+func (s *Store) transact(writes bool, do func(*bbolt.Bucket) (changed bool, _ error)) error {
 	// The library panics at a damaged page, and its map of the file faults at a bad sector. Neither may stop the ledger.
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer func() {
-		if cause := recover(); cause != nil {
-			err = fmt.Errorf("%w: %v", errDamaged, cause)
-		}
-		if errors.Is(err, errDamaged) || errors.Is(err, bolterrors.ErrInvalid) || errors.Is(err, bolterrors.ErrChecksum) || errors.Is(err, bolterrors.ErrVersionMismatch) {
-			s.discard(err)
-		}
-	}()
+	err := crash.Contain(func() error { return s.commitIfChanged(writes, do) })
+	if slices.ContainsFunc(damage, func(sign error) bool { return errors.Is(err, sign) }) {
+		s.discard(err)
+	}
+	return err
+}
+
+// commitIfChanged spares the disk the syncs of a commit that would add nothing.
+func (s *Store) commitIfChanged(writes bool, do func(*bbolt.Bucket) (changed bool, _ error)) (err error) {
 	if s.db == nil {
 		if _, err := os.Stat(s.path); !writes && errors.Is(err, os.ErrNotExist) {
 			return nil

@@ -21,7 +21,7 @@ func markOf(kind, text string) Mark {
 	return Mark(sum[:len(Mark{})])
 }
 
-// MarkOfToken covers what is signed. A signature has other spellings, since base64 ignores line breaks.
+// MarkOfToken covers what is signed, so no other spelling of a signature could escape it.
 func MarkOfToken(token string) Mark {
 	return markOf("token", token[:max(strings.LastIndexByte(token, '.'), 0)])
 }

@@ -24,6 +24,6 @@ Two tokens that the ledger made in the same second were the same bytes, so each 
 
 A revocation could be in the account's record, beside the signing keys. But a change there is ordered to the playlist of each of the account's channels, so one viewer would cost 6,000 commits. In the channel's record it costs one.
 
-Its mark is a hash of the token's header and claims. A hash of the whole token would have had a hole: Go's base64 skips line breaks even when it is strict, so `%0A` in a signature gives another spelling of a valid token.
+Its mark is a hash of the token's header and claims. I expected `%0A` in a signature to give another spelling of a valid token, since Go's base64 skips line breaks. The JWT library refuses one at the end, but the mark does not rely on that.
 
 Both changes raise the channel's access version, and wait for gateways, as a turn to private does. A gateway that is behind that version answers 503.
