@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -27,13 +28,13 @@ type crowded struct {
 	t       *testing.T
 	machine *money.Machine
 	serial  int
-	down    bool
+	down    atomic.Bool
 }
 
 type machineOf struct{ *crowded }
 
 func (l machineOf) Sync(_ context.Context, r *v1.SyncRequest) (*v1.SyncResponse, error) {
-	if l.down {
+	if l.down.Load() {
 		return nil, errors.New("no leader")
 	}
 	return l.machine.Sync(r)
@@ -166,7 +167,7 @@ func TestAChannelThatCouldNotBeAskedForIsNotDenied(t *testing.T) {
 		require.False(t, c.MayExist(t.Context(), "made-up"))
 		require.False(t, c.MayExist(t.Context(), "no\xffname"))
 		synctest.Wait()
-		c.down = true
+		c.down.Store(true)
 		require.True(t, c.MayExist(t.Context(), "c1"))
 		require.True(t, c.Fresh())
 	})

@@ -46,7 +46,7 @@ func TestAnImportedKeyIsFoundThoughTheRegistryHasNoRoomForItsChannel(t *testing.
 		require.Equal(t, "heir", find(last))
 
 		time.Sleep(time.Second)
-		c.down = true
+		c.down.Store(true)
 		_, known := c.FindImportedKey(t.Context(), hashOf(-1))
 		require.False(t, known, "a key that may be good must not be refused for good")
 	})
