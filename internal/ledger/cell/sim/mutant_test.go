@@ -9,9 +9,10 @@ import (
 	"github.com/tombola-live/tombola/internal/testutil/tier"
 )
 
+type plantedFault struct{ name, breaks, file, old, new string }
+
 func TestPlantedFaultsAreCaught(t *testing.T) {
-	tier.System(t)
-	for _, c := range []struct{ name, breaks, file, old, new string }{
+	catchAll(t, "TestPromisesHoldThroughFaults", []plantedFault{
 		{"a restore reuses positions", "P1", "ledger/playlist/restored.go", "to := max(r.floor(), ch.next()+r.usedSince(max(m.date, m.restored.Epoch, r.Founded)))", "to := ch.next()"},
 		{"a segment's age is not counted", "P2", "ledger/playlist/channel.go", "deadlineAt(now, 0, int64(seg.AgeMs))", "deadlineAt(now, 0, 0)"},
 		{"another gateway's failed check is ignored", "P3", "ledger/playlist/lease.go", "s.disputer != 0 && s.disputer != gateway", "false"},
@@ -25,10 +26,26 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 		{"the cell's tickets are not handed over", "P8", "ledger/money/standby.go", "Stubs: s.ownStubs(entry.Run, t.Stubs), ", ""},
 		{"the cell gives leases below its floor", "P12", "ledger/cell/floor.go", " && version >= m.state.Floor", ""},
 		{"the cell does not wait for its leases", "P12", "ledger/cell/leases.go", "return held.version < version", "return held.version < 0*version"},
-	} {
+	})
+}
+
+func TestPlantedFaultsAreCaughtWithSeveralCells(t *testing.T) {
+	catchAll(t, "TestPromisesHoldWithSeveralCells", []plantedFault{
+		{"a lost cell's channels do not leap", "P1", "ledger/playlist/rescue.go", "m.leapPast(ch, lost)", ""},
+		{"a move loses the playlist", "P1", "ledger/playlist/handover.go", "*ch = *handed", ""},
+		{"staff do not wait for a lost cell's gateways", "P12", "admin/lostcell/lostcell.go", "len(silent) == 0 ||", "true ||"},
+		{"a lost cell's verdicts and orders are left out", "P7", "admin/lostcell/import.go", "queued := m.Standby.Request()", "queued := m.Standby.Request(); report = nil"},
+		{"a lost cell's books and tickets are left out", "P8", "admin/lostcell/import.go", "queued := m.Standby.Request()", "queued := m.Standby.Request(); queued.Entries = nil"},
+		{"a restore tells workers the seeds of a cut-off cell's books", "P4", "ledger/money/standby.go", "round = min(round, standby.SecretFrom-1)", ""},
+	})
+}
+
+func catchAll(t *testing.T, test string, faults []plantedFault) {
+	tier.System(t)
+	for _, c := range faults {
 		t.Run(c.name, func(t *testing.T) {
 			edit := mutant.Edit{File: "internal/" + c.file, Old: c.old, New: c.new}
-			out := mutant.Test(t, "./internal/ledger/cell/sim", "TestPromisesHoldThroughFaults", []mutant.Edit{edit}, "-seeds", "10000", "-until", c.breaks)
+			out := mutant.Test(t, "./internal/ledger/cell/sim", test, []mutant.Edit{edit}, "-seeds", "10000", "-until", c.breaks)
 			assert.Contains(t, out, "broken: "+c.breaks+":")
 		})
 	}

@@ -1,0 +1,45 @@
+package money_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/deadlines"
+)
+
+func TestATakedownWaitsForACellThatHasNotHeardOfARestore(t *testing.T) {
+	w := newCellsWorld(t)
+	reset := func(cell uint32, entry uint64) {
+		entries := []*pb.StandbyEntry{{Number: entry, ResetLifeUnixMs: w.m.Stats().Life}}
+		w.must(nil, &moneyv1.StandbyExchange{Cell: cell, Entropy: key("entropy"), Request: &pb.ExchangeStandbyRequest{Entries: entries}})
+	}
+	reset(1, 1)
+	reset(2, 1)
+	require.Equal(t, []uint32{0}, w.m.WithUnawareCells([]uint32{0}))
+
+	w.must(nil, &moneyv1.Restore{Replay: &moneyv1.Replay{Whole: true}})
+	w.advance(1)
+	require.Equal(t, []uint32{0, 1, 2}, w.m.WithUnawareCells([]uint32{0}))
+	reset(1, 2)
+	w.advance(uint64(deadlines.MoneyOutage/(2*time.Second)) - 1)
+	require.Equal(t, []uint32{0, 2}, w.m.WithUnawareCells([]uint32{0}))
+	w.advance(1)
+	require.Equal(t, []uint32{0}, w.m.WithUnawareCells([]uint32{0}))
+}
+
+func TestDatesGoOnAfterARestoreThatAWrongClockPutInTheFuture(t *testing.T) {
+	w := newCellsWorld(t)
+	w.must(nil, &moneyv1.Restore{Replay: &moneyv1.Replay{Whole: true, NewestLife: w.unixMs + time.Hour.Milliseconds()}})
+	w.advance(1)
+	restored := w.m.Dates().Restored
+	w.advance(100)
+	require.Equal(t, restored+200_000, w.m.Dates().Newest)
+
+	w.must(nil, &moneyv1.Restore{Replay: &moneyv1.Replay{Whole: true}})
+	w.advance(1)
+	require.Greater(t, w.m.Dates().Restored, restored+200_000)
+}
