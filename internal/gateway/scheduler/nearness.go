@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -26,7 +27,7 @@ const (
 func (s *Scheduler) findNearLimit() {
 	nearest := map[string]time.Duration{}
 	for _, w := range s.workers {
-		w.distance = min(w.roundTrip, w.distance+distanceCreep)
+		w.distance = min(w.roundTrip, cmp.Or(w.distance, maxRoundTrip)+distanceCreep) // It is 0 until it has been timed.
 		if least, seen := nearest[w.Operator]; w.usable() && (!seen || w.distance < least) {
 			nearest[w.Operator] = w.distance
 		}

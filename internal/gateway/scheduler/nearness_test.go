@@ -73,3 +73,16 @@ func TestOneOperatorGainsNothingByMovingNextDoor(t *testing.T) {
 	first, _ := loadAtDistances(t, w, 8, 12)
 	require.Less(t, shareOfFirst(first, 8), 0.45)
 }
+
+func TestANewWorkerIsFarAtOnceAndANearOneNotForOneSlowAnswer(t *testing.T) {
+	w := warm(t, 4)
+	late, newcomer := w.fleet[0], w.join(Member{Operator: "new"}, false)
+	w.run(TickEvery)
+	w.everyWorker(func(f *fakeWorker) { f.roundTrip = time.Millisecond })
+	newcomer.roundTrip = 140 * time.Millisecond
+	w.findNearLimit()
+	late.roundTrip = 140 * time.Millisecond
+	w.findNearLimit()
+	require.Greater(t, newcomer.distance, w.nearLimit)
+	require.LessOrEqual(t, late.distance, w.nearLimit)
+}
