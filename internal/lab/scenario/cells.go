@@ -78,7 +78,7 @@ func (p *Plan) placeWorkers(operators int) (inAll int) {
 
 func (s *Scenario) checkCells(need func(ok bool, format string, args ...any)) {
 	n := s.Network
-	need(n.Cells >= 0 && n.CellNodes > 0, "network needs cells of 0 or more, and cell_nodes above 0")
+	need(n.Cells == 0 || n.Cells > 0 && n.CellNodes > 0, "network needs cells of 0 or more, and cell_nodes above 0")
 	need(n.Gateways >= 2*n.Cells && n.Referees >= n.Cells && (n.Recorders == 0 || n.Recorders >= n.Cells),
 		"each of network.cells needs two of the gateways, a referee, and a recorder if there is any")
 	for name, g := range s.Workers {

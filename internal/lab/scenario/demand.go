@@ -24,7 +24,7 @@ func (s *Scenario) checkDemand(need func(ok bool, format string, args ...any)) {
 		sum += share
 	}
 	need(p.Channels >= 0 && p.MeanViewers >= 0, "viewers.platform cannot have a count below 0")
-	need(len(p.RungShares) == len(s.Service.Ms) && slices.Min(p.RungShares) >= 0 && math.Abs(sum-1) < 1e-6, "viewers.platform.rung_shares needs a share for each rung, and they must add up to 1")
+	need(p.Channels == 0 || len(p.RungShares) == len(s.Service.Ms) && slices.Min(p.RungShares) >= 0 && math.Abs(sum-1) < 1e-6, "viewers.platform.rung_shares needs a share for each rung, and they must add up to 1")
 	need(s.Settings.OnDemand || !s.Observer.WakeAtS.set, "observer.wake_at_s needs settings.on_demand")
 }
 
