@@ -31,13 +31,13 @@ func ask[Question, Answer any](ctx context.Context, c *Client, channel string, c
 		return none, err
 	}
 	answer, err := askThrough(ctx, r.sender, channel, call, q)
-	if c.noteOutcome(channel, r, err) && errors.As(err, new(*ingest.Referral)) {
+	if err != nil && c.noteOutcome(channel, r, err) && errors.As(err, new(*ingest.Referral)) {
 		if r, err = c.route(channel); err == nil {
 			answer, err = askThrough(ctx, r.sender, channel, call, q)
 		}
 	}
 	if err == nil {
-		c.keep(channel, r)
+		c.keep(channel, r) // Only a kept route is narrowed to the cell. A wide one would follow a move unnoticed, and the reports would not.
 		c.noteOutcome(channel, r, nil)
 	}
 	return answer, withoutAddress(err)
