@@ -25,7 +25,7 @@ func (g Gate) AllowedOrigins(ctx context.Context, channel string) (origins.List,
 
 // IsOwnOrigin reports whether an origin is a gateway's or the network's cache's. Our player's page may move from one to another.
 func (g Gate) IsOwnOrigin(origin string) bool {
-	for _, gateway := range g.Registry.Gateways() {
+	for _, gateway := range g.Registry.AllGateways() {
 		for _, base := range []string{gateway.GetUrl(), gateway.GetHttpsUrl(), gateway.GetCdnUrl()} {
 			if base != "" && origins.Of(base) == origin {
 				return true

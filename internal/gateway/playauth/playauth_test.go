@@ -37,6 +37,7 @@ type ledger struct {
 	revoked       []*v1.Holder
 	origins       string
 	revokedTokens []*v1.RevokedToken
+	gateways      []*v1.Gateway
 }
 
 func (l *ledger) Sync(context.Context, *v1.SyncRequest) (*v1.SyncResponse, error) {
@@ -51,7 +52,7 @@ func (l *ledger) Sync(context.Context, *v1.SyncRequest) (*v1.SyncResponse, error
 	}
 	return &v1.SyncResponse{
 		Version: l.version, Accounts: []*v1.Account{account}, Channels: []*v1.Channel{l.channel()}, Revoked: l.revoked,
-		Witnesses: &v1.Witnesses{Addresses: []string{"a", "b", "c"}},
+		Witnesses: &v1.Witnesses{Addresses: []string{"a", "b", "c"}}, Gateways: l.gateways,
 	}, nil
 }
 
@@ -271,5 +272,15 @@ func TestOnlyTheLedgerCanMakeATokenForReview(t *testing.T) {
 		for _, err := range []error{ask("site", "admin"), ask("site", ""), ask("built-in", "")} {
 			require.ErrorContains(t, err, errNotReviewer.Error())
 		}
+	})
+}
+
+func TestTheWatchPageOfEveryCellIsTheNetworksOwn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := (&ledger{version: 1, gateways: []*v1.Gateway{{Name: "a", Url: "http://a.test"}, {Name: "b", Url: "http://b.test", Cell: 2}}}).gate(t)
+		time.Sleep(time.Second)
+		require.True(t, gate.IsOwnOrigin("http://a.test"))
+		require.True(t, gate.IsOwnOrigin("http://b.test"))
+		require.False(t, gate.IsOwnOrigin("http://c.test"))
 	})
 }
