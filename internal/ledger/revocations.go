@@ -102,14 +102,14 @@ var keyChecks = map[string]keyCheck{
 	api.DocketServiceFileDisputeProcedure:        byLeadersList,
 	api.DocketServiceOfferEvidenceProcedure:      byLeadersList,
 	api.DocketServiceGetDisputeProcedure:         byLeadersList,
+	api.AudienceServiceReportAudienceProcedure:   byLeadersList,
+	api.AudienceServiceMergeBroadcastsProcedure:  byLeadersList,
+	api.AudienceServiceCopyBroadcastsProcedure:   byLeadersList,
 
-	api.LedgerServiceGetNodeProcedure:           byLeadersListIfAny,
-	api.RecorderServiceListRecordersProcedure:   byLeadersListIfAny,
-	api.RecorderServiceFollowProcedure:          byLeadersListIfAny,
-	api.DocketServiceListDisputesProcedure:      byLeadersListIfAny,
-	api.AudienceServiceReportAudienceProcedure:  byLeadersListIfAny,
-	api.AudienceServiceMergeBroadcastsProcedure: byLeadersListIfAny,
-	api.AudienceServiceCopyBroadcastsProcedure:  byLeadersListIfAny,
+	api.LedgerServiceGetNodeProcedure:         byLeadersListIfAny,
+	api.RecorderServiceListRecordersProcedure: byLeadersListIfAny,
+	api.RecorderServiceFollowProcedure:        byLeadersListIfAny,
+	api.DocketServiceListDisputesProcedure:    byLeadersListIfAny,
 }
 
 // checkKey refuses a caller whose revocation had returned before the call, though this node may not have applied it.

@@ -19,6 +19,7 @@ Nobody knows all of a record. The playlist group knows the start, the end and th
 
 Every replica of a playlist group watches its own machine, and sends what it sees to every such node. It does so again when it replays its log.
 A record's parts each have a rule that ignores order and repeats: the later state, the union of gaps, the higher peak. So there is no cursor to keep, and no leader to agree on.
+A node still takes and gives records only once a leader has told it which keys are revoked. At first it went by its own list in an outage, which let a revoked key read and write the history. Senders now hold their records until the outage ends.
 A node copies its peers' records when it starts. The price is that the history is not in backups, and that a node which is cut off for hours can lack some.
 
 ## The file
