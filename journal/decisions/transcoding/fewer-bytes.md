@@ -54,6 +54,9 @@ The offsets were chosen on this one screencast, and no second was to hand. The t
 
 Every build of ffmpeg is a new engine by this change. `TestTheLastReleasesFleetMovesToThisRecipeOnAir` moves the last release's workers and referees with every job checked, and has no gap and no conviction.
 
+`real-video-capacity-large` on this recipe, with seeds 10891, 2021 and 7295, kept 1.01, 1.14 and 1.16 of what plain keeps in real time, and 1.10, 1.07 and 1.11 of what it fits at full speed.
+[The last recipe](../overload/evicting-on-proof.md) had 1.03, 1.12 and 1.25, and 1.10, 1.24 and 1.13. The two were not run in turn, so a cost of a few percent cannot be ruled out.
+
 ## Eight frames of audio in a packet
 
 A rendition copies its source's audio packets, so the segmenter groups them, and no recipe or check changes. Workers of the last release follow.
