@@ -241,8 +241,10 @@ type Channel struct {
 	RescuedUnixMs uint64 `protobuf:"varint,420,opt,name=rescued_unix_ms,json=rescuedUnixMs" json:"rescued_unix_ms,omitempty"`
 	// Its control is from before the money group's restore. No broadcast starts until that has been replaced.
 	ControlIsStale bool `protobuf:"varint,421,opt,name=control_is_stale,json=controlIsStale" json:"control_is_stale,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Only in a lost cell's handover: its starts and ends that the webhook has not had.
+	Undelivered   []*Notice `protobuf:"bytes,422,rep,name=undelivered" json:"undelivered,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Channel) Reset() {
@@ -539,6 +541,13 @@ func (x *Channel) GetControlIsStale() bool {
 		return x.ControlIsStale
 	}
 	return false
+}
+
+func (x *Channel) GetUndelivered() []*Notice {
+	if x != nil {
+		return x.Undelivered
+	}
+	return nil
 }
 
 // A ListedRange is consecutive positions that one gateway listed.
@@ -1453,7 +1462,7 @@ const file_tombola_playlist_v1_snapshot_proto_rawDesc = "" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x12\n" +
 	"\x04turn\x18\x02 \x01(\rR\x04turn\x12\x14\n" +
 	"\x05times\x18\x03 \x01(\rR\x05times\x12\x14\n" +
-	"\x05until\x18\x04 \x01(\x04R\x05until\"\x85\r\n" +
+	"\x05until\x18\x04 \x01(\x04R\x05until\"\xcb\r\n" +
 	"\aChannel\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06nonces\x18\x02 \x03(\fR\x06nonces\x12\x1a\n" +
@@ -1497,7 +1506,8 @@ const file_tombola_playlist_v1_snapshot_proto_rawDesc = "" +
 	"move_epoch\x18\x90\x03 \x01(\rB\x04\x88\xb5\x18\bR\tmoveEpoch\x12!\n" +
 	"\breleased\x18\x91\x03 \x01(\bB\x04\x88\xb5\x18\bR\breleased\x12-\n" +
 	"\x0frescued_unix_ms\x18\xa4\x03 \x01(\x04B\x04\x88\xb5\x18\bR\rrescuedUnixMs\x12/\n" +
-	"\x10control_is_stale\x18\xa5\x03 \x01(\bB\x04\x88\xb5\x18\bR\x0econtrolIsStale\"Y\n" +
+	"\x10control_is_stale\x18\xa5\x03 \x01(\bB\x04\x88\xb5\x18\bR\x0econtrolIsStale\x12D\n" +
+	"\vundelivered\x18\xa6\x03 \x03(\v2\x1b.tombola.playlist.v1.NoticeB\x04\x88\xb5\x18\bR\vundelivered\"Y\n" +
 	"\vListedRange\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x16\n" +
@@ -1606,12 +1616,12 @@ var file_tombola_playlist_v1_snapshot_proto_goTypes = []any{
 	(*UploadLog)(nil),         // 18: tombola.playlist.v1.UploadLog
 	(*Switch)(nil),            // 19: tombola.playlist.v1.Switch
 	(*Withdrawal)(nil),        // 20: tombola.playlist.v1.Withdrawal
-	(*Entry)(nil),             // 21: tombola.playlist.v1.Entry
-	(*UploadPart)(nil),        // 22: tombola.playlist.v1.UploadPart
-	(*CommittedParts)(nil),    // 23: tombola.playlist.v1.CommittedParts
-	(*ReconnectSettings)(nil), // 24: tombola.playlist.v1.ReconnectSettings
-	(*EndedBreak)(nil),        // 25: tombola.playlist.v1.EndedBreak
-	(*Notice)(nil),            // 26: tombola.playlist.v1.Notice
+	(*Notice)(nil),            // 21: tombola.playlist.v1.Notice
+	(*Entry)(nil),             // 22: tombola.playlist.v1.Entry
+	(*UploadPart)(nil),        // 23: tombola.playlist.v1.UploadPart
+	(*CommittedParts)(nil),    // 24: tombola.playlist.v1.CommittedParts
+	(*ReconnectSettings)(nil), // 25: tombola.playlist.v1.ReconnectSettings
+	(*EndedBreak)(nil),        // 26: tombola.playlist.v1.EndedBreak
 	(*Cue)(nil),               // 27: tombola.playlist.v1.Cue
 }
 var file_tombola_playlist_v1_snapshot_proto_depIdxs = []int32{
@@ -1634,22 +1644,23 @@ var file_tombola_playlist_v1_snapshot_proto_depIdxs = []int32{
 	3,  // 16: tombola.playlist.v1.Channel.listed_ranges:type_name -> tombola.playlist.v1.ListedRange
 	9,  // 17: tombola.playlist.v1.Channel.reconnect:type_name -> tombola.playlist.v1.ReconnectState
 	10, // 18: tombola.playlist.v1.Channel.cues:type_name -> tombola.playlist.v1.CueQueue
-	20, // 19: tombola.playlist.v1.WrongOutput.withdrawal:type_name -> tombola.playlist.v1.Withdrawal
-	5,  // 20: tombola.playlist.v1.UnseenUsage.listings:type_name -> tombola.playlist.v1.UnseenUsage
-	21, // 21: tombola.playlist.v1.Slot.entry:type_name -> tombola.playlist.v1.Entry
-	17, // 22: tombola.playlist.v1.Slot.ingested:type_name -> tombola.playlist.v1.Reading
-	22, // 23: tombola.playlist.v1.Slot.binding:type_name -> tombola.playlist.v1.UploadPart
-	23, // 24: tombola.playlist.v1.Slot.committed:type_name -> tombola.playlist.v1.CommittedParts
-	24, // 25: tombola.playlist.v1.ReconnectState.settings:type_name -> tombola.playlist.v1.ReconnectSettings
-	13, // 26: tombola.playlist.v1.CueQueue.posts:type_name -> tombola.playlist.v1.CueQueue.Posted
-	25, // 27: tombola.playlist.v1.CueQueue.open_break:type_name -> tombola.playlist.v1.EndedBreak
-	26, // 28: tombola.playlist.v1.Outbox.Letter.notice:type_name -> tombola.playlist.v1.Notice
-	27, // 29: tombola.playlist.v1.CueQueue.Posted.cue:type_name -> tombola.playlist.v1.Cue
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	21, // 19: tombola.playlist.v1.Channel.undelivered:type_name -> tombola.playlist.v1.Notice
+	20, // 20: tombola.playlist.v1.WrongOutput.withdrawal:type_name -> tombola.playlist.v1.Withdrawal
+	5,  // 21: tombola.playlist.v1.UnseenUsage.listings:type_name -> tombola.playlist.v1.UnseenUsage
+	22, // 22: tombola.playlist.v1.Slot.entry:type_name -> tombola.playlist.v1.Entry
+	17, // 23: tombola.playlist.v1.Slot.ingested:type_name -> tombola.playlist.v1.Reading
+	23, // 24: tombola.playlist.v1.Slot.binding:type_name -> tombola.playlist.v1.UploadPart
+	24, // 25: tombola.playlist.v1.Slot.committed:type_name -> tombola.playlist.v1.CommittedParts
+	25, // 26: tombola.playlist.v1.ReconnectState.settings:type_name -> tombola.playlist.v1.ReconnectSettings
+	13, // 27: tombola.playlist.v1.CueQueue.posts:type_name -> tombola.playlist.v1.CueQueue.Posted
+	26, // 28: tombola.playlist.v1.CueQueue.open_break:type_name -> tombola.playlist.v1.EndedBreak
+	21, // 29: tombola.playlist.v1.Outbox.Letter.notice:type_name -> tombola.playlist.v1.Notice
+	27, // 30: tombola.playlist.v1.CueQueue.Posted.cue:type_name -> tombola.playlist.v1.Cue
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_tombola_playlist_v1_snapshot_proto_init() }
