@@ -850,6 +850,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A broadcast could list video and make no event](bugs/staff/short-broadcast-without-events.md)
 - [The network's state improved a minute into a gateway's outage](bugs/staff/state-improves-in-an-outage.md)
 - [Without the ledger, `worker status` said that it had earned 0](bugs/staff/status-says-earned-0.md)
+- [A node that was stopped as it started never left](bugs/staff/stopped-at-start-never-leaves.md)
 - [A mistyped upload URL showed the stream key in health and logs](bugs/staff/stream-key-in-health.md)
 - [An upgrade did not carry a channel's caps over to its account](bugs/staff/upgrade-drops-caps.md)
 - [A gateway that wakes gives video to a key that was revoked meanwhile](bugs/staff/waking-gateway-gives-video-to-a-revoked-key.md)

@@ -6,10 +6,12 @@ import (
 
 	"github.com/tombola-live/tombola/internal/admin/ops"
 	"github.com/tombola-live/tombola/internal/cli/config"
+	"github.com/tombola-live/tombola/internal/enrolment"
 	"github.com/tombola-live/tombola/internal/gateway"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger"
 	"github.com/tombola-live/tombola/internal/ledger/client"
+	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/worker"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -52,7 +54,9 @@ func (n Node) runWithoutOps(ctx context.Context, role string, node func(*config.
 		return usageError{err}
 	}
 	slog.Info("starting", "role", role, "ops", file.Ops)
-	if err := enrol(ctx, role, file); err != nil && ctx.Err() != nil {
+	joining, joined := enrolment.Joining(ctx, role == money.WorkerRole && file.Leaves()) // Enrolling posts its bond.
+	defer joined()
+	if err := enrol(joining, role, file); err != nil && ctx.Err() != nil {
 		return nil //nolint:nilerr // It was stopped while it waited for the ledger.
 	} else if err != nil {
 		return err

@@ -16,6 +16,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/admin/vitals"
 	"github.com/tombola-live/tombola/internal/deadlines"
+	"github.com/tombola-live/tombola/internal/enrolment"
 	"github.com/tombola-live/tombola/internal/gateway/admission"
 	"github.com/tombola-live/tombola/internal/gateway/fleet"
 	"github.com/tombola-live/tombola/internal/gateway/peers"
@@ -55,7 +56,9 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	if err := g.join(ctx); errors.Is(ctx.Err(), context.Canceled) {
+	joining, joined := enrolment.Joining(ctx, config.Leaves)
+	defer joined()
+	if err := g.join(joining); errors.Is(joining.Err(), context.Canceled) {
 		return nil
 	} else if err != nil {
 		return err

@@ -72,7 +72,10 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer bound.Close()
-	if err := n.join(ctx, !n.sockets.HasPredecessor()); ctx.Err() != nil {
+	first := !n.sockets.HasPredecessor()
+	joining, joined := enrolment.Joining(ctx, config.Leaves && first)
+	defer joined()
+	if err := n.join(joining, first); joining.Err() != nil {
 		return nil // It was stopped while it waited for the ledger.
 	} else if err != nil {
 		return err

@@ -50,7 +50,7 @@ func (s *service) Enrol(ctx context.Context, r *pb.EnrolRequest) (*pb.EnrolRespo
 		return nil, err
 	}
 	if role != proof.RoleNone && s.isConnected(role, r.Name) {
-		return nil, money.Refuse(money.Taken, "a %s named %q is running; stop that one, or enrol under another name", r.Role, r.Name)
+		return nil, money.Refuse(money.Taken, "the %s named %q is running; stop that one, or enrol under another name", r.Role, r.Name)
 	}
 	reply, err := change[*pb.EnrolResponse](ctx, s, cmd)
 	if err != nil {
