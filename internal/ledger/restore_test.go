@@ -142,7 +142,7 @@ func TestANodeWhoseArchiveFailsGoesOnAndLosesNothing(t *testing.T) {
 	n.start(n.members[1:]...)
 	n.until(func() bool { return describe().Archive.Failure != "" })
 	must(n.admin.FundAccount(n.ctx, &pb.FundAccountRequest{Account: "acme", Deposit: 1}))
-	n.until(func() bool { return n.leader() != first }) // The other two archives confirm a change, maybe before this write counts as stalled.
+	n.until(func() bool { return describe().DiskHung && n.leader() != first }) // The other two archives confirm a change, maybe before this write counts as stalled.
 
 	require.NoError(t, os.Rename(folder+".unplugged", folder))
 	n.until(func() bool { return describe().Archive.Failure == "" && !describe().DiskHung && n.leader() == first })
