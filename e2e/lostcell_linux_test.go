@@ -42,7 +42,10 @@ func (n *network) backOnAir(account *cluster.Account, gateways ...*cluster.Node)
 // The cell is lost at the worst moment: while it alone has books, a ban and a suspension.
 func TestALostCellIsEmptiedWithAllThatItHeld(t *testing.T) {
 	t.Parallel()
-	n := startTwoCells(t, cluster.Spec{Ingests: 1, Recorders: 2})
+	hooks, spec := startHooks(t)
+	spec.Ingests, spec.Recorders = 1, 2
+	delete(spec.Settings[cluster.Gateway], "auth_webhook")
+	n := startTwoCells(t, spec)
 	require.NoError(t, cluster.Start(bounded(t), slices.Concat(n.Ingests, n.Recorders)...))
 	nodes, gateways := n.CellNodes(2), n.gatewaysIn(2)
 	recorded := n.createChannel("recorded", "--cell", "2", "--recording", "automatic", "--ladder", "240p:240:400")
@@ -53,6 +56,10 @@ func TestALostCellIsEmptiedWithAllThatItHeld(t *testing.T) {
 	rogue.requireListed()
 	before := n.awaitNewestRecording("recorded", func(r manage.Recording) bool { return r.Segments > 0 })
 	used := n.firstUsage("news").Seconds
+	hooks.await("broadcast.started/recorded/1")
+	eventually(t, "a broadcast in the history", func() bool {
+		return strings.Contains(n.tombola("channel", "broadcasts", "rogue", "--json").ok(), "started_at")
+	})
 	n.tombola("cell", "empty", "2", nodes[0].DataDir()).fails(1, "cell 2 has a quorum")
 	n.awaitStandby(1, "other")
 	n.awaitStandby(2, "demo", "late")
@@ -92,6 +99,10 @@ func TestALostCellIsEmptiedWithAllThatItHeld(t *testing.T) {
 	require.Equal(t, "suspended", n.channelState("rogue"))
 	rogue.requireRefused("suspended")
 	require.GreaterOrEqual(t, n.firstUsage("news").Seconds, used)
+	require.Equal(t, "lost", hooks.await("broadcast.ended/recorded/1")["reason"])
+	eventually(t, "the end of a channel that stays off air", func() bool {
+		return strings.Contains(n.tombola("channel", "broadcasts", "rogue").ok(), "lost")
+	})
 	n.tombola("channel", "delete", "news").ok()
 	n.awaitNewestRecording("recorded", func(r manage.Recording) bool { return r.ID != before.ID && r.Segments > 0 })
 	require.Nil(t, encoder.State(), "the encoder stays connected")

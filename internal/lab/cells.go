@@ -40,6 +40,7 @@ func (h *Host) loseCell(ctx context.Context, f scenario.Fault) error {
 	if _, err := lostcell.Empty(ctx, h.Cluster.Admin, request); err != nil {
 		return fmt.Errorf("empty cell %d: %w", cell, err)
 	}
+	h.record.Write(&record.Fault{Node: fmt.Sprint("cell-", cell), Do: string(scenario.LoseCell), Began: began, Ended: h.clock.Now()})
 	slog.Info("the cell is empty", "cell", cell, "took", h.clock.Now()-began-f.For)
 	return nil
 }

@@ -13,6 +13,7 @@ import (
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/api/tombola/v1/tombolav1connect"
 	"github.com/tombola-live/tombola/internal/lab/record"
+	"github.com/tombola-live/tombola/internal/lab/scenario"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/recording"
 	"github.com/tombola-live/tombola/proof"
@@ -52,7 +53,8 @@ func (h *Host) awaitRecorders(ctx context.Context) {
 	defer cancel()
 	var cells []tombolav1connect.RecorderServiceClient
 	for _, cell := range append(h.Cluster.CellNumbers(), 0) {
-		if resolved, _ := h.Cluster.Admin.LostCells.ResolveCell(ctx, &tombolav1.ResolveCellRequest{Cell: cell}); cell == resolved.GetCell() {
+		loses := func(f scenario.Fault) bool { return f.Do == scenario.LoseCell && h.Plan.CellOf(f.Nodes[0]) == cell }
+		if !slices.ContainsFunc(h.Plan.Faults, loses) {
 			cells = append(cells, h.Cluster.Admin.InCell(cell).Recorders())
 		}
 	}

@@ -67,6 +67,15 @@ func (a *audienceService) remember(records []*pb.BroadcastRecord) {
 	}
 }
 
+// endLost tells every node's history that these channels' broadcasts were lost with their cell.
+func (a *audienceService) endLost(channels []*pb.Channel) {
+	for _, c := range channels {
+		if end, _ := a.history.LostEnd(c.Name); end != nil { // If the file cannot be read, the broadcast is ended once it has had no news for long.
+			a.sender.Add(end)
+		}
+	}
+}
+
 func (a *audienceService) ReportAudience(ctx context.Context, r *pb.ReportAudienceRequest) (*pb.ReportAudienceResponse, error) {
 	a.totals.Take(peerOf(ctx).Name, r.Segments, time.Now())
 	return &pb.ReportAudienceResponse{}, nil

@@ -78,6 +78,7 @@ func (s *service) RescueChannels(ctx context.Context, r *pb.RescueChannelsReques
 			heirs = append(heirs, c.Move.GetTo())
 		}
 	}
+	s.audience.endLost(channels)
 	dates := s.machine.Dates()
 	today := max(uint64(s.playlists.Date()), dates.Newest+1)
 	adopt := func(c *pb.Channel) error {

@@ -81,7 +81,7 @@ func describeChannel(c *pb.Channel, activity *pb.Activity, gateways addresses) C
 		Name: c.Name, Account: c.Account, State: stateOf(c, activity), Broadcast: activity.GetBroadcast(), PublisherOnly: len(c.Delegation) == 0,
 	}
 	r.describeSettings(c.Settings)
-	if r.Cell = c.Cell; c.Move != nil {
+	if r.Cell = c.Cell; c.Move != nil && c.Move.GetTo() != c.Cell { // A move that was called off leads back.
 		r.MovingToCell = c.Move.To
 	}
 	r.PlaybackPolicy, r.PlaybackID = policyOf(c.Settings), money.PlaybackID(c)

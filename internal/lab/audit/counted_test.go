@@ -125,6 +125,11 @@ func forgiven(t *testing.T) map[allowance]func(w *world) {
 		lostRefused:      func(w *world) { w.lose(t, 8*sec).Outcome = record.NoFunds; w.fault("kill", "gateway-2", 3*sec, 20*sec) },
 		chargeLost:       func(w *world) { w.refund(); w.fault("kill", "gateway-1", 550*ms, 3*sec) },
 		demandUnknown:    func(w *world) { w.onDemand(); w.makeMiddle(t); w.stopLedger(-6*sec, -3*sec) },
+		lostWithCell: func(w *world) {
+			w.run.Recorders = []string{"recorder-1"}
+			add(w, &record.Recorded{Recording: 1, Lost: true, Hashes: make([]proof.Hash, len(w.run.Ladder))})
+			w.fault("lose-cell", "cell-0", sec, 2*sec)
+		},
 		lostOtherFault: func(w *world) {
 			w.lose(t, 8*sec)
 			w.fault("kill", "gateway-2", 3*sec, 20*sec)

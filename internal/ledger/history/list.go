@@ -32,11 +32,7 @@ func (s *Store) List(channel *pb.Channel, before uint64, limit int, now time.Tim
 	_ = s.flush(func(r *pb.BroadcastRecord) bool { return r.Channel == channel.Name }) // Run logs a failure, and older broadcasts can still be read.
 	page, prefix := new(pb.ListBroadcastsResponse), prefixOf(channel.Name)
 	err := s.scan(func(c *bbolt.Cursor) {
-		newest := c.Prev
-		if later, _ := c.Seek(keyOf(channel.Name, cmp.Or(before, math.MaxUint64))); later == nil {
-			newest = c.Last
-		}
-		for key, value := newest(); bytes.HasPrefix(key, prefix); key, value = c.Prev() {
+		for key, value := seekBefore(c, channel.Name, cmp.Or(before, math.MaxUint64)); bytes.HasPrefix(key, prefix); key, value = c.Prev() {
 			r, n := decode(value), len(page.Broadcasts)-1
 			switch number := cmp.Or(r.Start.GetContinues(), r.Number); {
 			case r.Start == nil || !isOf(channel, r) || before != 0 && number >= before:
@@ -50,7 +46,7 @@ func (s *Store) List(channel *pb.Channel, before uint64, limit int, now time.Tim
 				return
 			default:
 				if superseded := n >= 0 || before != 0; r.State.GetEndReason() == "" && (superseded || now.Sub(time.UnixMilli(r.ChangedUnixMs)) > abandonedAfter) {
-					r.State = &pb.BroadcastRecord_State{HeardUnixMs: max(r.State.GetHeardUnixMs(), r.Start.UnixMs), EndReason: "lost"}
+					r.State = lostState(r)
 				}
 				r.Number = number
 				page.Broadcasts, page.Reconnects = append(page.Broadcasts, r), append(page.Reconnects, 0)
@@ -58,6 +54,14 @@ func (s *Store) List(channel *pb.Channel, before uint64, limit int, now time.Tim
 		}
 	})
 	return page, err
+}
+
+// seekBefore may find another channel's.
+func seekBefore(c *bbolt.Cursor, channel string, number uint64) (key, value []byte) {
+	if later, _ := c.Seek(keyOf(channel, number)); later == nil {
+		return c.Last()
+	}
+	return c.Prev()
 }
 
 // withEarlierPart keeps the end and the format of the last part.

@@ -41,12 +41,15 @@ func (m *Machine) MayAdopt(name string, epoch uint32) bool {
 
 // Handover encodes what another group needs to go on with a channel. It has no entry, and no time of this group's clock.
 func (m *Machine) Handover(name string) []byte {
-	ch := m.channels[name]
-	if ch == nil {
-		return nil
+	if ch := m.channels[name]; ch != nil {
+		return pbconv.Append(nil, ch.lasting())
 	}
+	return nil
+}
+
+func (ch *channel) lasting() *pb.Channel {
 	lasting := &channel{
-		name: name, nonces: ch.nonces, broadcast: ch.broadcast, ladder: ch.ladder, phase: max(ch.phase, silent), lifetime: ch.lifetime,
+		name: ch.name, nonces: ch.nonces, broadcast: ch.broadcast, ladder: ch.ladder, phase: max(ch.phase, silent), lifetime: ch.lifetime,
 		announced: ch.announced, resumes: ch.resumes, announcesGaps: ch.announcesGaps, usage: ch.usage, startedUnixMs: ch.startedUnixMs,
 		control: ch.control, beganUnderControl: ch.beganUnderControl, sessions: ch.sessions, partsEnd: ch.partsEnd, rescuedUnixMs: ch.rescuedUnixMs,
 		wrongOutputs: ch.wrongOutputs,
@@ -58,7 +61,7 @@ func (m *Machine) Handover(name string) []byte {
 		Revision: ch.shown.Revision, First: ch.next(), Discontinuities: ch.shown.Discontinuities,
 		Ladder: ch.shown.Ladder, Ended: ch.shown.Ended, Broadcast: ch.shown.Broadcast, Access: ch.shown.Access,
 	}
-	return pbconv.Append(nil, lasting.proto())
+	return lasting.proto()
 }
 
 func (m *Machine) release(name string, cmd *pb.Release) playview.Refusal {
@@ -76,7 +79,7 @@ func (m *Machine) adopt(name string, cmd *pb.Adopt, out *Outcome) playview.Refus
 	if !m.MayAdopt(name, cmd.Epoch) {
 		return playview.ErrFenced
 	}
-	handed, err := decodeHandover(cmd.Handover)
+	handed, undelivered, err := decodeHandover(cmd.Handover)
 	if err != nil {
 		return playview.ErrInvalid
 	}
@@ -86,6 +89,7 @@ func (m *Machine) adopt(name string, cmd *pb.Adopt, out *Outcome) playview.Refus
 	}
 	switch {
 	case cmd.Lost != nil:
+		m.postUndelivered(name, undelivered)
 		m.rescue(ch, handed, restoredOf(cmd.Lost))
 	case handed != nil && cmd.Epoch != ch.placement.epoch: // With the epoch of its own Release, the move was called off.
 		m.goOnFrom(ch, handed)
@@ -97,15 +101,16 @@ func (m *Machine) adopt(name string, cmd *pb.Adopt, out *Outcome) playview.Refus
 }
 
 // decodeHandover returns nil for an empty one.
-func decodeHandover(encoded []byte) (*channel, error) {
+func decodeHandover(encoded []byte) (_ *channel, undelivered []*pb.Notice, _ error) {
 	if len(encoded) == 0 {
-		return nil, nil
+		return nil, nil, nil
 	}
 	var stored pb.Channel
 	if err := proto.Unmarshal(encoded, &stored); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return channelOf(&stored)
+	ch, err := channelOf(&stored)
+	return ch, stored.Undelivered, err
 }
 
 // goOnFrom replaces a channel with one that was handed over. It keeps what recorders have yet to do, and the newer of each order.

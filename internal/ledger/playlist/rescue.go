@@ -2,6 +2,8 @@ package playlist
 
 import (
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/ledger/playlist/outbox"
+	"github.com/tombola-live/tombola/internal/protocol/pbconv"
 )
 
 // A lost cell releases nothing. Its channels' handovers come from its archive, which lacks their newest positions and broadcasts.
@@ -11,6 +13,24 @@ import (
 type Adoption struct {
 	Channel string
 	*pb.Adopt
+}
+
+// LostHandover is a Handover with the starts and ends that this group will now never deliver.
+func (m *Machine) LostHandover(name string) []byte {
+	ch := m.channels[name]
+	if ch == nil {
+		return nil
+	}
+	lasting := ch.lasting()
+	lasting.Undelivered = pbconv.Slice(m.outbox.BroadcastNotices(name), outbox.Notice.Proto)
+	return pbconv.Append(nil, lasting)
+}
+
+func (m *Machine) postUndelivered(name string, notices []*pb.Notice) {
+	for _, stored := range notices {
+		n := outbox.NoticeOf(stored)
+		m.post(outbox.Notice{Subject: name, Broadcast: n.Broadcast, Turn: n.Turn, Times: n.Times, Backup: n.Backup})
+	}
 }
 
 // rescue takes a handover that may be nil.
@@ -30,7 +50,7 @@ func (m *Machine) keepNewer(ch, handed *channel) {
 
 // AdoptOffline is for a restore, which leaps past the handover's positions in any case. It may be given one again, and in any order.
 func (m *Machine) AdoptOffline(a Adoption) error {
-	handed, err := decodeHandover(a.Handover)
+	handed, _, err := decodeHandover(a.Handover)
 	if err != nil || handed == nil {
 		return err
 	}
