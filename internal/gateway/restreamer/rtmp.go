@@ -8,14 +8,11 @@ import (
 	"errors"
 	"io"
 	"net"
-	"net/url"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/bluenviron/gortmplib"
 	"github.com/bluenviron/gortmplib/pkg/codecs"
-	"github.com/bluenviron/gortmplib/pkg/message"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 
 	"github.com/tombola-live/tombola/internal/media/aac"
@@ -81,12 +78,10 @@ func dialRTMP(ctx context.Context, address string, target restream.Target, t tra
 		}
 	}
 	socket.in, socket.out = io.LimitReader(socket.Conn, maxHandshakeBytes), bufio.NewWriterSize(socket.Conn, writeBufferBytes)
-	app, query, _ := strings.Cut(target.App, "?")
-	client := &gortmplib.Client{
-		URL:     &url.URL{Scheme: target.Scheme, Host: net.JoinHostPort(target.Host, target.Port), Path: "/" + app, RawQuery: query, Fragment: target.StreamKey},
-		Publish: true, DialTLSContext: func(context.Context, string, string) (net.Conn, error) { return socket, nil },
-	}
-	if crash.Contain(func() error { return client.Initialize(ctx) }) != nil {
+	var client *publisher
+	keep := context.AfterFunc(ctx, func() { _ = socket.Close() })
+	err = crash.Contain(func() error { client = publish(socket, target); return nil })
+	if !keep() || err != nil || client == nil {
 		_ = socket.Close()
 		return nil, restream.Refused
 	}
@@ -99,7 +94,7 @@ func dialRTMP(ctx context.Context, address string, target restream.Target, t tra
 	return c, nil
 }
 
-func (c *rtmpConnection) describe(client *gortmplib.Client, t tracks) {
+func (c *rtmpConnection) describe(client *publisher, t tracks) {
 	c.writer.Conn = client
 	if t.video != 0 {
 		c.video = new(gortmplib.Track)
@@ -186,8 +181,8 @@ func (c *rtmpConnection) finish() {
 	defer c.abort()
 	err := errors.Join(
 		c.socket.SetWriteDeadline(time.Now().Add(writeLimit)),
-		c.writer.Conn.Write(&message.CommandAMF0{ChunkStreamID: 3, Name: "FCUnpublish", CommandID: 6, Arguments: []any{nil, c.streamKey}}),
-		c.writer.Conn.Write(&message.CommandAMF0{ChunkStreamID: 3, Name: "deleteStream", CommandID: 7, Arguments: []any{nil, float64(publishedStream >> 24)}}),
+		c.writer.Conn.Write(command("FCUnpublish", 6, nil, c.streamKey)),
+		c.writer.Conn.Write(command("deleteStream", 7, nil, float64(publishedStream>>24))),
 		c.flush(),
 	)
 	// A close with an answer still to come would reset the connection, and lose what the service has yet to read.

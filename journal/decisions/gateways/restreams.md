@@ -35,6 +35,10 @@ After a move, the stream is behind by the outage and the repeated segment. **I f
 
 Other services were not tried, but any has a buffer of some size. A stream that is 6 s behind does catch up, since its segments would otherwise be gone. By SRT, MediaMTX never records a stream's very last picture, which is not counted here.
 
+## The RTMP handshake is our own
+
+I first used gortmplib's client. A tester found that it never reached `ffmpeg -listen 1`, in about 40 tries. The client gives up at any message that it cannot parse, and ffmpeg's `onFCPublish` has no transaction id. Ours passes over such messages. The library still writes the media, so a service must give it stream 1. After the handshake, a service's pings go unanswered.
+
 ## Secrets and the guard
 
 The ledger's service encrypts a URL before it is proposed, under a key from the network's secret, as it derives SRT's passphrases. The nonce follows from the URL, so a retry is the same command, and the same URL twice is one restream. A service's own error text is never passed on, since MediaMTX, for one, repeats the path in it. **The API logged every request's body,** on the grounds that no call took a secret. This one now hides its own.

@@ -43,6 +43,15 @@ The machine had a load of 50 to 70 on 32 cores. Every run verified, and had no g
 | Sender | Packets lost | Pictures listed | Sound is late by | Camera to player | Segments with no keyframe at their start |
 |---|---|---|---|---|---|
 | ffmpeg 9.0.2 | 1% | 18,000 of 18,000 | −14 ms | | 0 of 299 |
+| ffmpeg 9.0.2 | 0 | none dropped | 7 ms | | 0 of 299 |
 | Chromium | 1% | 17,814, none dropped | 13 ms | 1.42 s | 129 of 298 |
+| Chromium | 1% | 17,793 | 19 ms | 1.39 s | 141 of 297 |
+| Chromium | 0 | 17,742 | 31 ms | **2.83 s** | 122 of 297 |
+
+The last run misses the target of 1.6 s. The load was 74 then, and the cause was not found. Short runs gave 1.31 to 1.35 s.
+
+After Chromium's first run, the window for an early keyframe went from 500 ms to 100 ms. That gained nothing. A segment with no keyframe at its start repeats 14 frames on average. The likely cause is the keyframes that the test's flash brings about.
+
+400 sessions that never connected took 43 MB, and were gone within 7 s. Another 100 got 429. Each of 2,000 malformed offers got 400, in a median of 29 ms.
 
 OBS, Firefox, Safari and a link that is short of bandwidth were not tried.
