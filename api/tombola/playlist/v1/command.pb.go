@@ -2213,8 +2213,10 @@ type ChannelControl struct {
 	Fresh     bool                   `protobuf:"varint,3,opt,name=fresh" json:"fresh,omitempty"`
 	Access    *Access                `protobuf:"bytes,30,opt,name=access" json:"access,omitempty"`
 	// Since version 7. Only a command has the first, and only a snapshot the second.
-	Recording     *RecordingOrder `protobuf:"bytes,31,opt,name=recording" json:"recording,omitempty"`
-	RecordingLog  *RecordingLog   `protobuf:"bytes,32,opt,name=recording_log,json=recordingLog" json:"recording_log,omitempty"`
+	Recording    *RecordingOrder `protobuf:"bytes,31,opt,name=recording" json:"recording,omitempty"`
+	RecordingLog *RecordingLog   `protobuf:"bytes,32,opt,name=recording_log,json=recordingLog" json:"recording_log,omitempty"`
+	// Only in a reset: the catalog has no channel of this name.
+	Unknown       bool `protobuf:"varint,33,opt,name=unknown" json:"unknown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2289,6 +2291,13 @@ func (x *ChannelControl) GetRecordingLog() *RecordingLog {
 		return x.RecordingLog
 	}
 	return nil
+}
+
+func (x *ChannelControl) GetUnknown() bool {
+	if x != nil {
+		return x.Unknown
+	}
+	return false
 }
 
 // Forget passes on the money group's word that it has dropped a deleted channel, whose channel control had fewer ends than this.
@@ -3012,14 +3021,15 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\"@\n" +
 	"\x04Leap\x12\x1c\n" +
 	"\tbroadcast\x18\x01 \x01(\x04R\tbroadcast\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\"\x98\x02\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"\xb8\x02\n" +
 	"\x0eChannelControl\x12\x12\n" +
 	"\x04ends\x18\x01 \x01(\x04R\x04ends\x12\x1c\n" +
 	"\tsuspended\x18\x02 \x01(\bR\tsuspended\x12\x14\n" +
 	"\x05fresh\x18\x03 \x01(\bR\x05fresh\x123\n" +
 	"\x06access\x18\x1e \x01(\v2\x1b.tombola.playlist.v1.AccessR\x06access\x12A\n" +
 	"\trecording\x18\x1f \x01(\v2#.tombola.playlist.v1.RecordingOrderR\trecording\x12F\n" +
-	"\rrecording_log\x18  \x01(\v2!.tombola.playlist.v1.RecordingLogR\frecordingLog\"\x1c\n" +
+	"\rrecording_log\x18  \x01(\v2!.tombola.playlist.v1.RecordingLogR\frecordingLog\x12\x1e\n" +
+	"\aunknown\x18! \x01(\bB\x04\x88\xb5\x18\bR\aunknown\"\x1c\n" +
 	"\x06Forget\x12\x12\n" +
 	"\x04ends\x18\x01 \x01(\x04R\x04ends\"\x99\x01\n" +
 	"\aCollect\x12=\n" +
