@@ -172,7 +172,10 @@ func TestEventWebhookHearsOfBroadcastsGapsFundsAndConvictions(t *testing.T) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, e := range h.events {
-		require.NotEqual(t, "demo", e["account"], "a well-funded account is no news: %v", e)
+		if e["account"] == "demo" { // The events of its channel name it.
+			require.NotRegexp(t, "^funds", e["type"], "a well-funded account is no news: %v", e)
+			require.Equal(t, "news", e["channel"], e)
+		}
 	}
 }
 
