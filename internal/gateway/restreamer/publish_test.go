@@ -1,6 +1,7 @@
 package restreamer
 
 import (
+	"errors"
 	"net"
 	"os/exec"
 	"strings"
@@ -31,7 +32,7 @@ func TestFFmpegsListenerGetsEveryPicture(t *testing.T) {
 	var c connection
 	require.Eventually(t, func() bool {
 		c, err = dialRTMP(t.Context(), address, restream.Target{Scheme: "rtmp", Host: host, Port: port, App: "live", StreamKey: "key"}, tracks{video: mpegts.H264})
-		return err != restream.Unreachable
+		return !errors.Is(err, restream.Unreachable)
 	}, time.Minute, 20*time.Millisecond)
 	require.NoError(t, err)
 	for n := range mpegts.Ticks(framesPerSegment) {

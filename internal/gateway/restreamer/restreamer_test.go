@@ -166,3 +166,17 @@ func TestRestreamsAreAddedAndRemovedOnAir(t *testing.T) {
 		require.Equal(t, "live, idle", w.told("a"))
 	})
 }
+
+func TestWhatAServiceMissedOfAnEndedBroadcastIsNotSentWithTheNext(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world, g *gateway) {
+		s := w.service("a")
+		s.refusal = restream.Unreachable
+		w.broadcast(g, 5)
+		w.end()
+		s.with(func() { s.refusal = nil })
+		w.zero = w.frame
+		w.broadcast(g, 3)
+		w.end()
+		require.Equal(t, numbers(w.zero, w.frame), s.seen()[0].pictures)
+	}, "a")
+}

@@ -86,6 +86,7 @@ func (r *Restreamer) send(ctx context.Context, j *job) {
 		if s.deliver(ctx, &l); ctx.Err() != nil {
 			break
 		}
+		j.setNext(new(uint64(l.Position + 1))) // Sent or not, it is not for the next holder.
 	}
 	if s.conn != nil && ctx.Err() == nil {
 		s.conn.finish()
@@ -108,10 +109,7 @@ func (s *sender) deliver(ctx context.Context, l *listing) {
 		}
 		s.job.setNext(new(uint64(l.Position)))
 		cause, failed := errors.AsType[restream.Cause](s.try(ctx, l))
-		if ctx.Err() != nil {
-			return
-		} else if !failed {
-			s.job.setNext(new(uint64(l.Position + 1)))
+		if ctx.Err() != nil || !failed {
 			return
 		}
 		s.fail(ctx, cause)

@@ -22,6 +22,7 @@ import (
 var encodings = map[string]string{
 	"Opus": "-c:a libopus", "Opus in mono, 60 ms": "-c:a libopus -ac 1 -frame_duration 60",
 	"MP3": "-c:a libmp3lame -ar 44100", "MP3 at 22 kHz": "-c:a libmp3lame -ar 22050 -ac 1", "MP2": "-c:a mp2",
+	"MP3 at 11 kHz": "-c:a libmp3lame -ar 11025", "MP3 at 8 kHz": "-c:a libmp3lame -ar 8000",
 	"AC-3 in 5.1": "-c:a ac3 -ac 6", "AC-3 as DVB has it": "-c:a ac3 -ar 44100 -mpegts_flags system_b",
 }
 

@@ -63,8 +63,18 @@ func readAC3(data []byte) header {
 
 func readMPEGAudio(data []byte) header {
 	var h mpeg1audio.FrameHeader
-	if h.Unmarshal(data) != nil {
+	// The library does not know MPEG-2.5, which is MPEG-2 at half the sample rate with this bit clear.
+	const notHalved = 0x10
+	if len(data) < headerBytes {
 		return header{}
+	}
+	start := [headerBytes]byte(data)
+	halved := start[1]&notHalved == 0
+	if start[1] |= notHalved; h.Unmarshal(start[:]) != nil || halved && !h.MPEG2 {
+		return header{}
+	}
+	if halved {
+		h.SampleRate /= 2
 	}
 	f := format{"A_MPEG/L3", h.SampleRate, 2}
 	if h.Layer == 2 {
