@@ -52,6 +52,12 @@ func TestStreamersKeepTheirKeysByEveryWayInAndNoLogHasOne(t *testing.T) {
 		n.viewer(name).await(n.Gateways[0], "240p", 1)
 	}
 
+	// This key begins with the name of a channel that the ingest process has found in the other cell.
+	dotted := "rtmp1." + keyOf("dotted")
+	root.call(201, importing("dotted", dotted, 2))
+	defer background(t, exec.Command("ffmpeg", "-v", "error", "-nostdin", "-re", "-i", recording, "-c", "copy", "-f", "flv", n.Ingests[0].RTMPURL(dotted))).Kill()
+	root.awaitState("dotted", "live")
+
 	create := exec.CommandContext(bounded(t), binary, "channel", "create", "signed", "--stream-key", "-", "--dir", string(n.Folder))
 	create.Stdin = strings.NewReader("\ufeff" + keyOf("signed") + "\r\n")
 	require.Contains(t, runProgram(t, create).ok(), keyOf("signed"))

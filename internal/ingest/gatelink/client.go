@@ -77,7 +77,11 @@ func (c *Client) Authorize(ctx context.Context, r ingest.Request) (string, error
 	if r.Channel != "" {
 		return r.Channel, nil
 	}
-	answer, err := ask(ctx, c, cmp.Or(ingest.ChannelOf(r.StreamKey), c.ownRoute), callAuthorize, r)
+	route := cmp.Or(ingest.ChannelOf(r.StreamKey), c.ownRoute)
+	if ingest.MayHideChannel(r.StreamKey) { // What is before its dot may be the name of a channel in another cell.
+		route = c.ownRoute
+	}
+	answer, err := ask(ctx, c, route, callAuthorize, r)
 	if answer.Suspension != "" {
 		err = ingest.Reword(ingest.ErrUnauthorized, answer.Suspension)
 	}
