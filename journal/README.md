@@ -75,6 +75,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Streaming: the policies that were compared](decisions/gateways/streaming-tradeoffs.md)
 - [Transcoding while the segment arrives](decisions/gateways/streaming.md)
 - [Takeovers that do not double the work](decisions/gateways/takeovers.md) *(replaced in part)*
+- [A gateway's CPU: one regression, and seven trials that lost](decisions/gateways/what-stands-in-the-way.md)
 - [Second copies go to another zone](decisions/gateways/zones.md)
 
 ### Ingest
