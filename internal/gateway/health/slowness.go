@@ -111,12 +111,11 @@ func (s *Slowness) Compare(peers []PeerDelay, others int) {
 	takesOld := s.state == DownHere || s.cause == FullLink
 	var counted, steady, slower int
 	for _, p := range peers {
-		delay := faded(p.Delay, p.Age)
-		if p.Silent || delay > s.delay {
+		if p.Silent || faded(p.Delay, p.Age) > s.delay {
 			slower++
 		}
 		if takesOld || p.Age <= s.sinceOnset {
-			if counted++; !p.Silent && quickerBy*delay < s.delay {
+			if counted++; s.IsSteady(p) {
 				steady++
 			}
 		}
@@ -132,6 +131,11 @@ func (s *Slowness) Compare(peers []PeerDelay, others int) {
 	default:
 		s.state = DownEverywhere
 	}
+}
+
+// IsSteady reports whether another gateway is much quicker than this one.
+func (s *Slowness) IsSteady(p PeerDelay) bool {
+	return !p.Silent && quickerBy*faded(p.Delay, p.Age) < s.delay
 }
 
 // State is DownHere while the gateway should be avoided, and DownEverywhere while it is slow but should not be.

@@ -2,7 +2,7 @@ package peers
 
 import (
 	"context"
-	"math"
+	"math/rand/v2"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -48,7 +48,7 @@ func (w *Watch) ReferIfAvoided(ctx context.Context, h *proof.Header, whole bool)
 	if verdict != health.Refuse {
 		return nil
 	}
-	if url := w.survey.move(time.Now(), h, w.losesVideo()); url != "" {
+	if url := w.survey.move(time.Now(), h, &w.slow.read().Slowness); url != "" {
 		return &ingest.Referral{Err: ingest.ErrMoved, URL: url}
 	}
 	return nil
@@ -59,25 +59,36 @@ func (w *Watch) AdviseIfAvoided(h *proof.Header) string {
 	if w.Decide(health.Keep, h.Channel).Verdict != health.Refuse || w.survey.cameBack(h) {
 		return ""
 	}
-	return w.survey.move(time.Now(), h, w.losesVideo())
-}
-
-// losesVideo reports whether channels that stay would be worse than late.
-func (w *Watch) losesVideo() bool {
-	cause, _ := w.slow.read().Cause()
-	return cause == health.FullLink
+	return w.survey.move(time.Now(), h, &w.slow.read().Slowness)
 }
 
 // move returns the gateway that a channel should go to, or "". One that is on air needs only some headroom, however many went before it.
-func (s *survey) move(now time.Time, h *proof.Header, urgent bool) (url string) {
+//
+// It is any that is steady beside this one. The emptiest would be one that has lately been avoided itself, and all that are avoided now would fill it at once.
+func (s *survey) move(now time.Time, h *proof.Header, own *health.Slowness) (url string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	suits := func(a answer) bool { return !a.avoided && (urgent || a.used < mostUsed) }
-	if url = s.emptiest(1, math.MaxInt, suits); url != "" {
-		s.moves[h.Channel] = &move{position: h.Position, at: now}
-		moves.Inc()
+	cause, _ := own.Cause()
+	losesVideo := cause == health.FullLink // Channels that stay would be worse than late.
+	var near, far []string
+	for other, a := range s.answers {
+		switch {
+		case a.avoided, a.headroom <= 0, !own.IsSteady(health.PeerDelay{Delay: a.delay, Age: now.Sub(a.at)}), !losesVideo && a.used >= mostUsed:
+		case s.far[other]:
+			far = append(far, other)
+		default:
+			near = append(near, other)
+		}
 	}
-	return url
+	if len(near) == 0 {
+		near = far
+	}
+	if len(near) == 0 {
+		return ""
+	}
+	s.moves[h.Channel] = &move{position: h.Position, at: now}
+	moves.Inc()
+	return near[rand.N(len(near))]
 }
 
 // cameBack reports whether a channel's sender has lately brought a refused segment back.

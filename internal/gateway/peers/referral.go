@@ -45,6 +45,7 @@ type answer struct {
 	headroom, channels int
 	used               float64
 	avoided            bool
+	delay              time.Duration
 	ration             ration.Report
 	evicted            []string
 	at                 time.Time
@@ -113,7 +114,7 @@ func (s *survey) note(now time.Time, url string, r *vitals.Readiness) {
 	case r == nil || !r.Money || !r.Copy || !r.Workers:
 		delete(s.answers, url)
 	default:
-		s.answers[url] = answer{r.Headroom, r.Channels, r.Used, r.Avoided, r.Ration, r.Evicted, now}
+		s.answers[url] = answer{r.Headroom, r.Channels, r.Used, r.Avoided, time.Duration(r.WaitMs) * time.Millisecond, r.Ration, r.Evicted, now}
 	}
 }
 

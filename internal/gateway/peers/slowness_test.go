@@ -17,6 +17,14 @@ func withRoom(headroom int) *vitals.Readiness {
 	return &vitals.Readiness{Money: true, Copy: true, Workers: true, Headroom: headroom}
 }
 
+func slowBy(symptom health.Symptom) *health.Slowness {
+	var s health.Slowness
+	var delays health.Delays
+	delays[symptom] = 300 * time.Millisecond
+	s.Observe(0, delays)
+	return &s
+}
+
 // startedSlowWatch has one other gateway. Nothing measures for it, so each sleep of its test is a freeze.
 func startedSlowWatch(delays health.Delays) *slowWatch {
 	s := newSlowWatch(func(time.Time) health.Delays { return delays }, func() int { return 1 })
@@ -66,23 +74,42 @@ func TestChannelsMoveToAGatewayThatIsNotAvoidedAndHasRoom(t *testing.T) {
 	avoided.Avoided = true
 	s.note(now, "full", withRoom(0))
 	s.note(now, "avoided", avoided)
-	require.Empty(t, s.move(now, &proof.Header{Channel: "a"}, false))
+	require.Empty(t, s.move(now, &proof.Header{Channel: "a"}, slowBy(health.Freeze)))
 	url, _ := s.pick(now, "of a gateway that stops", 0)
 	require.Equal(t, "avoided", url)
 
 	s.note(now, "steady", withRoom(1))
 	for _, channel := range []string{"a", "b", "c"} {
-		require.Equal(t, "steady", s.move(now, &proof.Header{Channel: channel}, false), "channels that are on air need only some room")
+		require.Equal(t, "steady", s.move(now, &proof.Header{Channel: channel}, slowBy(health.Freeze)), "channels that are on air need only some room")
 	}
 	url, _ = s.pick(now, "new", 0)
 	require.Equal(t, "steady", url)
+}
+
+func TestChannelsSpreadOverSteadyGatewaysAndPassEmptyOnesThatAreSlow(t *testing.T) {
+	s, now, got := newSurvey(), time.Now(), map[string]int{}
+	for name, r := range map[string]struct{ channels, delayMs int }{"slow": {0, 250}, "back": {0, 0}, "a": {400, 0}, "b": {400, 50}, "far": {0, 0}} {
+		answer := withRoom(10)
+		answer.Channels, answer.WaitMs = r.channels, int64(r.delayMs)
+		s.note(now, name, answer)
+	}
+	s.noteDistance("far", true)
+	for range 300 {
+		got[s.move(now, &proof.Header{}, slowBy(health.FullLink))]++
+	}
+	require.Len(t, got, 3, got)
+	for _, name := range []string{"back", "a", "b"} {
+		require.Greater(t, got[name], 30, got) // Over eight standard deviations from a third.
+		s.note(now, name, nil)
+	}
+	require.Equal(t, "far", s.move(now, &proof.Header{}, slowBy(health.FullLink)))
 }
 
 func TestASenderThatBringsARefusedSegmentBackIsLeftAloneForAWhile(t *testing.T) {
 	s, now := newSurvey(), time.Now()
 	s.note(now, "steady", withRoom(1))
 	for _, channel := range []string{"stays", "moves"} {
-		require.NotEmpty(t, s.move(now, &proof.Header{Channel: channel, Position: 1}, false))
+		require.NotEmpty(t, s.move(now, &proof.Header{Channel: channel, Position: 1}, slowBy(health.Freeze)))
 	}
 	require.True(t, s.cameBack(&proof.Header{Channel: "stays", Position: 1}))
 	require.True(t, s.cameBack(&proof.Header{Channel: "stays", Position: 2}), "its next segment")
@@ -95,8 +122,8 @@ func TestOnlyChannelsThatWouldLoseVideoMoveToAGatewayThatIsNearlyFull(t *testing
 	s, now, busy := newSurvey(), time.Now(), withRoom(10)
 	busy.Used = mostUsed
 	s.note(now, "busy", busy)
-	require.Empty(t, s.move(now, &proof.Header{Channel: "a"}, false))
-	require.Equal(t, "busy", s.move(now, &proof.Header{Channel: "a"}, true))
+	require.Empty(t, s.move(now, &proof.Header{Channel: "a"}, slowBy(health.Freeze)))
+	require.Equal(t, "busy", s.move(now, &proof.Header{Channel: "a"}, slowBy(health.FullLink)))
 }
 
 func TestAGatewayThatRunsOnTimeMeasuresEvenlyAndFindsNoFreeze(t *testing.T) {
