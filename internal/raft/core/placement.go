@@ -36,12 +36,17 @@ func (l *load) tick() {
 // candidates returns the members in the order in which they should lead the group, as its leader sees it.
 func (g *group) candidates() []Member {
 	members, load := g.ranked(), g.lead.load
+	if g.lead.passedTo && !load.measured {
+		// The last leader knew more of the load. To hand the group straight on would bring it back.
+		self := max(slices.IndexFunc(members, func(m Member) bool { return m.Name == g.core.name }), 0)
+		return slices.Concat(members[self:self+1], members[:self], members[self+1:])
+	}
 	own := g.ownPlace(members)
 	limit := g.core.leastSpreadRate()
 	busy, ifBusy := load.rate >= limit, slices.Concat(members[own:], members[:own])
-	// A node that stands in for the group's own holds on to it as that would. Otherwise it would hand it straight back, and get it again.
+	// A node that stands in for the group's own holds on to it as that would.
 	if members[own].Name == g.core.name || g.firstReady(ifBusy) == 0 {
-		busy = load.rate >= limit/2 || g.lead.passedTo && !load.measured
+		busy = load.rate >= limit/2
 	}
 	if !busy {
 		return members

@@ -121,24 +121,44 @@ func TestScriptOnlyABusyGroupHasItsOwnLeader(t *testing.T) {
 	})
 }
 
+// write has the second group's leader, whichever that is, write so much.
+func (w *world) write(hosts []*host, bytesPerSecond int, d time.Duration) {
+	for range d / (50 * time.Millisecond) {
+		if i := slices.IndexFunc(hosts, func(h *host) bool { return h.up() && h.status[1].Leading }); i >= 0 {
+			w.propose(hosts[i], 1, make([]byte, bytesPerSecond/20), ignore)
+		}
+		w.runFor(50 * time.Millisecond)
+	}
+}
+
 func TestScriptABusyGroupWhoseOwnNodeIsDownStaysWithTheNext(t *testing.T) {
 	script(t, 5, func(w *world, hosts []*host) {
-		write := func(bytesPerSecond int, d time.Duration) {
-			for range d / (50 * time.Millisecond) {
-				if i := slices.IndexFunc(hosts, func(h *host) bool { return h.up() && h.status[1].Leading }); i >= 0 {
-					w.propose(hosts[i], 1, make([]byte, bytesPerSecond/20), ignore)
-				}
-				w.runFor(50 * time.Millisecond)
-			}
-		}
 		hosts[1].crash()
 		first := hosts[0].status[1].Term
-		write(3<<20, 8*time.Second)
-		write(3<<19, 8*time.Second)
+		w.write(hosts, 3<<20, 8*time.Second)
+		w.write(hosts, 3<<19, 8*time.Second)
 		moves := hosts[0].status[1].Term - first
 		require(hosts[2].status[1].Leading && moves == 1, "the group moved %d times", moves)
 		w.runFor(6 * time.Second)
 		require(hosts[0].leadsAll(), "the quiet group did not go back")
+	})
+}
+
+func TestScriptABusyGroupSettlesThoughOnlyTheFirstNodeFindsItsOwnTooSlow(t *testing.T) {
+	script(t, 5, func(w *world, hosts []*host) {
+		w.network.withhold = func(from, to *host, data []byte) bool {
+			slow := from == hosts[1] && to == hosts[0]
+			if slow {
+				w.after(300*time.Millisecond, func() { w.deliver(from, to, data) })
+			}
+			return slow
+		}
+		w.runFor(3 * time.Second)
+		first := hosts[2].status[1].Term
+		w.write(hosts, 3<<20, 16*time.Second)
+		moves := hosts[2].status[1].Term - first
+		require(hosts[1].status[1].Leading && moves <= 2, "the group moved %d times", moves)
+		w.network.withhold = nil
 	})
 }
 
