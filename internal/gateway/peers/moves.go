@@ -23,6 +23,8 @@ const (
 	leftAloneFor = 20 * time.Second
 	// A gateway that is fuller than mostUsed gets no channel that is only late. All of its own would be late then.
 	mostUsed = 0.8
+	// One that has over mostShares times the mean of channels gets none at all.
+	mostShares = 2
 )
 
 var moves = promauto.NewCounter(prometheus.CounterOpts{
@@ -65,15 +67,21 @@ func (w *Watch) AdviseIfAvoided(h *proof.Header) string {
 // move returns the gateway that a channel should go to, or "". One that is on air needs only some headroom, however many went before it.
 //
 // It is any that is steady beside this one. The emptiest would be one that has lately been avoided itself, and all that are avoided now would fill it at once.
+// Where many are slow, the few that are steady must not collect all of their channels either. See journal/decisions/gateways/passing-over-few.md.
 func (s *survey) move(now time.Time, h *proof.Header, own *health.Slowness) (url string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	cause, _ := own.Cause()
 	losesVideo := cause == health.FullLink // Channels that stay would be worse than late.
 	var near, far []string
+	channels := 0
+	for _, a := range s.answers {
+		channels += a.channels
+	}
 	for other, a := range s.answers {
 		switch {
 		case a.avoided, a.headroom <= 0, !own.IsSteady(health.PeerDelay{Delay: a.delay, Age: now.Sub(a.at)}), !losesVideo && a.used >= mostUsed:
+		case a.channels*len(s.answers) > mostShares*channels:
 		case s.far[other]:
 			far = append(far, other)
 		default:

@@ -88,7 +88,7 @@ func TestChannelsMoveToAGatewayThatIsNotAvoidedAndHasRoom(t *testing.T) {
 
 func TestChannelsSpreadOverSteadyGatewaysAndPassEmptyOnesThatAreSlow(t *testing.T) {
 	s, now, got := newSurvey(), time.Now(), map[string]int{}
-	for name, r := range map[string]struct{ channels, delayMs int }{"slow": {0, 250}, "back": {0, 0}, "a": {400, 0}, "b": {400, 50}, "far": {0, 0}} {
+	for name, r := range map[string]struct{ channels, delayMs int }{"slow": {0, 250}, "back": {0, 0}, "a": {400, 0}, "b": {400, 50}, "far": {400, 0}} {
 		answer := withRoom(10)
 		answer.Channels, answer.WaitMs = r.channels, int64(r.delayMs)
 		s.note(now, name, answer)
@@ -103,6 +103,22 @@ func TestChannelsSpreadOverSteadyGatewaysAndPassEmptyOnesThatAreSlow(t *testing.
 		s.note(now, name, nil)
 	}
 	require.Equal(t, "far", s.move(now, &proof.Header{}, slowBy(health.FullLink)))
+}
+
+func TestTheFewSteadyGatewaysAmongManySlowOnesTakeAtMostTwiceTheirShare(t *testing.T) {
+	s, now := newSurvey(), time.Now()
+	note := func(name string, headroom, channels int) {
+		answer := withRoom(headroom)
+		answer.Channels = channels
+		s.note(now, name, answer)
+	}
+	for _, name := range []string{"a", "b", "c", "d"} {
+		note(name, 0, 30)
+	}
+	note("quick", 10, 80)
+	require.Equal(t, "quick", s.move(now, &proof.Header{}, slowBy(health.FullLink)))
+	note("quick", 10, 81)
+	require.Empty(t, s.move(now, &proof.Header{}, slowBy(health.FullLink)))
 }
 
 func TestASenderThatBringsARefusedSegmentBackIsLeftAloneForAWhile(t *testing.T) {

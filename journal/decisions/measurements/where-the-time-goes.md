@@ -61,6 +61,7 @@ A gateway's profile is flat. System calls have 20%, preemptions 6%, signatures 6
 3. The first full run collapsed. Was that the machines, or the build? 48 gateways on 2 cores each, with `6ed46092` beside it, are the smallest network that showed the same.
 4. Do the fixes for what those runs showed keep the full size from collapsing?
 5. With 40 channels each, these machines are full. Are all 6,000 channels whole on 200 of them?
+6. There, moved channels piled up on a few quick gateways. Does a limit on their share stop that, on 45 gateways?
 
 Each gateway has a virtual machine of 4 cores, which also plays its share of workers, senders and viewers. Traffic crosses a tunnel that runs on those cores, with a round trip of 2 ms at best. Speeds differ between machines by up to two times.
 The builds had two lines of tracing added, which log each segment's stages by the gateway's own clock. Every column is one run of 120 s.
