@@ -26,6 +26,20 @@ And the budget for hedges was one for each peer in 10 s. With 149 peers that is 
 With 48 gateways on full machines, in one pair of runs, the two together halved the second requests, from 18,669 to 8,545, and cut repairs from 2,294 to 849.
 They did not prevent that collapse, which had [another cause](all-to-all.md), and the median copy was slower in it: 196 ms against 90.
 
+## Moved channels
+
+A gateway that [is avoided](avoiding-slow-gateways.md) sent each channel to the emptiest of those that it had heard. Where many machines are slow, that is another slow one, which has just come back. With 100 gateways, a quarter of the incomplete segments had just been moved.
+
+It now sends each to any gateway that is steady beside it. In the next run, with 200 gateways, gaps were 36 and none was refused, but that run also had more room. And it showed the same fault as the copies: a few gateways were steady and had headroom, and eight of them collected 64 to 107 channels, against a mean of 30.
+So a gateway that has over twice the mean of those heard gets none. In a fleet of unlike machines, a large one then takes only the channels that admission sends away.
+
+**That limit has shown no gain yet.** One pair of runs with 1,620 channels on 45 gateways was whole with it and without, and no gateway reached twice the mean of 36.
+
+| | Most channels at a gateway | p50, p99, p99.9, ms | Late of 56,700 | Cores stolen from a machine: 90%; worst |
+|---|---|---|---|---|
+| With the limit, on the machines' first run | 67 | 115, 636, 1,207 | 1,498 | 1.0; 2.4 |
+| Without | 51 | 101, 605, 1,948 | 1,066 | 0.8; 1.8 |
+
 ## Options
 
 Only the chosen ones were built.

@@ -59,3 +59,6 @@ On 155 machines, one group changed its leader 19 times in 90 s, mostly twice in 
 That one had measured nothing yet, took the group for quiet, and handed it straight back. Only the group's own node gave a new group the benefit of the doubt.
 
 Whichever node stands in for it now does too. `TestScriptABusyGroupWhoseOwnNodeIsDownStaysWithTheNext` saw 8 moves in 16 s before, and one after.
+
+That was half of it. On 205 machines a group still bounced five times, probably because the two nodes differed on whether a third was ready. Any node that is handed a group now keeps it until it has measured its load, which takes 2.5 s.
+`TestScriptABusyGroupSettlesThoughOnlyTheFirstNodeFindsItsOwnTooSlow` saw 12 moves before, and two at most after.

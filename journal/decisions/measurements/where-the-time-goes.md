@@ -64,7 +64,7 @@ A gateway's profile is flat. System calls have 20%, preemptions 6%, signatures 6
 6. There, moved channels piled up on a few quick gateways. Does a limit on their share stop that, on 45 gateways?
 
 Each gateway has a virtual machine of 4 cores, which also plays its share of workers, senders and viewers. Traffic crosses a tunnel that runs on those cores, with a round trip of 2 ms at best. Speeds differ between machines by up to two times.
-The builds had two lines of tracing added, which log each segment's stages by the gateway's own clock. Every column is one run of 120 s.
+The builds had two lines of tracing added, which log each segment's stages by the gateway's own clock. Every column is one run of 120 s. Late means over 450 ms.
 
 **The limit here is about 55 ms:** the worker's 27, six round trips of 2, and 16 for a copy of 1.4 MB at the 700 Mbit/s that a machine's tunnel has to spare.
 
@@ -111,3 +111,66 @@ One run each, of 50 s, in this order, on the same machines. Those are full at ab
 | 17 | `6ed46092` | 289 | 281 | 18 | 16 |
 
 All three at 17 took 18 cores as the last channels came, and the first two then crept up. The release had the quietest hosts, which decides much on a full machine, so this does not show that it is the better build.
+
+## After the fixes
+
+155 machines could not be had again at first, so the first column has two thirds of the load on 105. The second has all of it on 205, which is 30 channels a gateway in place of 40. It also moves channels to any steady gateway, and not to the emptiest.
+
+| Stage, ms: typical; slowest 1% | Limit | 4,000 channels on 100 gateways (`708c21a5`) | 6,000 on 200 |
+|---|---|---|---|
+| The lease is confirmed | 2 | 24; 2,033 | 17; 485 |
+| Workers, there and back | 29 | 93; 1,894 | 51; 1,074 |
+| The second copy | 18 | 90; 782 | 50; 534 |
+| The commit | 4 | 37; 333 | 27; 636 |
+| The reader sees it | 2 | 53; 1,262 | 26; 489 |
+| **The wait** | **55** | **386; 4,800** | **227; 2,100** |
+| p99.9: calm; through the failures | | ∞; ∞ | 4,370; ∞ |
+| Incomplete; of them gaps | 0 | 1,488 of 240,000; 648 | **380 of 360,000; 36** |
+| Players' stalls | 0 | 239 | 260 |
+| Audit | | P9 14 times: fetches that timed out. Not traced | Clean |
+
+| Machines: median; 90%; worst | 100 gateways | 200 |
+|---|---|---|
+| Their gateways' p50, ms | 383; 489; 1,500 | 221; 272; 337 |
+| Their gateways' p99, ms | 4,100; ∞; ∞ | 1,960; 2,750; ∞ |
+| Computing, % of the cores' time | 25; 28; 29 | 21; 23; 28 |
+| In the kernel, mostly sending | 44; 46; 48 | 40; 44; 47 |
+| Stolen | 9; 33; 63 | 7; 29; 52 |
+| Idle on a disk | 0; 0; 2 | 0; 0; 2 |
+| Idle | 21; 27; 41 | 30; 36; 48 |
+| Some thread waits for a core, % of the time | 59; 64; 66 | 50; 56; 62 |
+| Sent, Mbit/s | 1,630; 2,000; 2,200 | 1,160; 1,580; 2,240 |
+
+The build without the fixes then ran on the same 105 machines, for 50 s. It did not collapse as 150 gateways had. **So no run shows the fixes' whole gain at 150 gateways.**
+
+| The first 50 s on 100 gateways, one run each | Before (`c6a3e2a3`) | After |
+|---|---|---|
+| Incomplete of 100,000; of them gaps | 1,999; 890 | 893; 353 |
+| p50, ms | 630 | 450 |
+| Gateways' cores | 82 | 73, over all 120 s |
+| Reads that passed the relays by, for each second since the start | 279 | 17 |
+| Changes that the leaders sent, likewise | 70,600 | 5,900 |
+| Requests that went to a second peer, likewise | 287 | 160 |
+| Channels moved, likewise | 27 | 63 |
+
+**Why the last were last, on 200 gateways.**
+
+| Who | How many | Why |
+|---|---|---|
+| Eight gateways that had collected 64 to 107 channels, where the mean is 30 | 321 of the 380 incomplete | More work. Moved channels went to the few steady gateways with room, and stayed. These had no slack when the cheats turned or the operator froze. [Since limited](../gateways/passing-over-few.md#moved-channels) |
+| Segments that waited for a referee | 23 of the 36 gaps, and 23% of the slowest 1% | Waiting for others. A late result is checked again, over the link that made it late |
+| All, from 80 to 112 s | 50,762 of 80,345 late | Faults. After the money group's leader was paused, all five groups gathered on one node, and went together to five others in turn. The median commit took 264 ms at worst, against 20. The operator froze in the same time |
+| All, in the 14 s after the cheats turned | 10,361 late | Disputes, and a ledger node whose host took 2 of its 4 cores |
+
+## What stands in the way
+
+The aim of twice the limit is missed: four times at the median on 200 gateways, and 14 times on one machine.
+
+| Obstacle | The measurement that shows it | What would help |
+|---|---|---|
+| **Machines mostly send.** A channel of 6 Mbit/s makes its machine send about 39, since workers and viewers are there too. Here that crosses a tunnel with one thread | 40 to 44% of the cores' time is the kernel's. On 100 gateways a quarter of bare UDP round trips took over 60 ms. With 20 channels a gateway, in the warm-up, the median copy took 38 ms, and with 40 it took 90 | Real interfaces, or more machines. The second copy could also leave as the workers' chunks arrive, which would take most of its 50 ms off the wait. Not built |
+| **A tenth of the machines lose 29% of their cores or more** | On 100 gateways, the tenth with the most stolen kept 14 channels each and still had a p50 of 1,300 ms, against 300 for the best tenth with 55. Their workers and senders cannot be moved | A gateway that comes back from being avoided should take channels slowly |
+| **When most ledger nodes are passed over, the one that is left gets every group** | The five moves above. Each node was passed over or replaced within 1 to 14 s of taking them | The rule that gateways now have: pass over only a few. Busy groups would then stay spread. Not built |
+| **Avoiding flaps** where many are about as slow | 1,525 times in one run, half of them for under 41 ms | A least time, which would let the cap be passed briefly. Not built |
+| **On one machine, CPU** | The first table: 83% busy and 3% stolen, with 11 of the 27 busy cores the lab's own workers and audience | Less CPU in gateways |
+| **A starved network breaks P2 and P10** | In five of the six runs on one machine, and in the collapse. Gaps came up to 2.5 s late, and a segment was bought at a second gateway after 550 ms of silence | Not traced: those records were not kept, or have only a sample |
