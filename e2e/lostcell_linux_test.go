@@ -146,6 +146,8 @@ func TestCellsOutliveARestoreOfTheMoneyGroup(t *testing.T) {
 	n.tombola("channel", "set", "news", "--playback-policy", "signed").ok()
 	_, last := n.backOnAir(news, first...)
 	used := n.firstUsage("news").Seconds
+	n.backOnAir(n.accountIn(2, "forgotten"), n.Gateways...)
+	require.Positive(t, n.firstUsage("forgotten").Seconds)
 
 	n.Ledgers[0].Kill()
 	time.Sleep(6 * time.Second) // The money group's leases lapse.
@@ -171,6 +173,10 @@ func TestCellsOutliveARestoreOfTheMoneyGroup(t *testing.T) {
 	require.ErrorContains(t, err, "suspended")
 	n.tombola("channel", "resume", "rogue").ok()
 	n.backOnAir(rogue, n.Gateways...)
+	n.createChannel("forgotten", "--cell", "2")
+	var namesakes usage
+	n.tombola("channel", "usage", "forgotten", "--json").into(&namesakes)
+	require.Zero(t, namesakes.Seconds, "another account's channel had the name")
 }
 
 func (n *network) cellOf(channel string) uint32 {

@@ -51,3 +51,5 @@ A cell that has not heard of the restore may hold a channel by a move that the r
 | The simulated lab, `cell-lost`, by chance | The cell died while a gateway's voids were on their way to it. The gateway dropped them as it left for the heir, and five replaced tickets stood | The import came only after the gateways had left. It now also comes first, and a gateway closes its books before it leaves |
 | [The simulation](simulating-cells.md), 2 of 600 seeds | The money leader's clock jumped ahead after a restore. That ended the 330 s, and told workers the seeds of a cut-off cell's books | The time since a restore is counted in rounds |
 | The same, 3 of 600 | A wrong clock had dated a restore in the future. A lost cell's channels then leapt from that date, as if no time had passed, and reused positions | The same count is added to that date |
+| A run by hand, with a webhook | No broadcast of the lost cell got `broadcast.ended`, and the history showed each as on air. The ends had been made, in the outbox of the replayed archive | They go with the handover. The money group ends them in the history |
+| A run by hand | A restore lost a channel, and another account took its name. The cell billed it the old usage | A reset that finds no such channel drops the usage. One that is created again before its cell has heard of the restore still inherits it |
