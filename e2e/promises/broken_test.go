@@ -194,6 +194,13 @@ var brokenBuilds = []brokenBuild{{
 		{File: "internal/ledger/money/fund.go", Old: "a.Owed += b.Prize", New: "a.Owed += 2 * b.Prize"},
 	},
 }, {
+	"P3 the lowest rung stands in for all; P10 the one above it never rests", "on-demand",
+	[]string{"P3, on demand, a rung with no output lists the nearest lower one that has", "P10, on demand, a rung that nobody watches is not bought"},
+	[]mutant.Edit{
+		{File: "internal/gateway/pipeline/demand.go", Old: "wanted || i == len(all)-1", New: "wanted || i >= len(all)-2"},
+		{File: "internal/gateway/pipeline/demand.go", Old: "if slices.Contains(made, lower) {", New: "if slices.Contains(made, lower) && (lower == job || lower == made[len(made)-1]) {"},
+	},
+}, {
 	"P12 a gateway trusts its own copy of who may watch", "private",
 	[]string{"P12, what was listed in private is not served without a token", "P12, no expired, forged, revoked or foreign token opens it"},
 	[]mutant.Edit{
@@ -243,7 +250,7 @@ func TestTheAuditPassesTheTrueBuild(t *testing.T) {
 	for scenario, promises := range map[string]string{
 		"cheats": "P3 P4 P6 P7 P8", "slow": "P2", "gateway-dies": "P1 P8 P9 P10", "blackout": "P5", "strangers": "", "double-loss": "P8", "slow-top": "P8", "garbage": "",
 		"referees-cut": "P7", "gateway-cut": "", "leader-cut": "", "peers-cut": "", "one-way": "P8", "narrow": "P8", "checkers-die": "",
-		"parts": "P1 P9", "parts-checked": "",
+		"parts": "P1 P9", "parts-checked": "", "on-demand": "P3 P10",
 		"paid-gaps": "", "fund-drain": "", "store-down": "P11", "private": "P12", "on-air": "P13", "verdict-passed-on": "P7",
 	} {
 		t.Run(scenario, func(t *testing.T) {
@@ -260,10 +267,13 @@ func TestTheAuditPassesTheTrueBuild(t *testing.T) {
 }
 
 // triedElsewhere reports whether a rule needs a listing, which the slow scenario lacks, real video, which e2e/lab plays,
-// a sender that fails, parts, or arrears, which come by chance in scenarios/arrears.yaml.
+// a sender that fails, parts, rungs on demand, or arrears, which come by chance in scenarios/arrears.yaml.
 func triedElsewhere(scenario, rule string) bool {
 	if strings.HasPrefix(rule, "arrears") {
 		return true
+	}
+	if ofDemand := strings.HasPrefix(rule, "on demand"); ofDemand || scenario == "on-demand" {
+		return ofDemand != (scenario == "on-demand")
 	}
 	if strings.Contains(rule, " part") {
 		return scenario != "parts"
