@@ -19,6 +19,7 @@ import (
 	"github.com/tombola-live/tombola/internal/enrolment"
 	"github.com/tombola-live/tombola/internal/gateway/admission"
 	"github.com/tombola-live/tombola/internal/gateway/fleet"
+	"github.com/tombola-live/tombola/internal/gateway/othercells"
 	"github.com/tombola-live/tombola/internal/gateway/peers"
 	"github.com/tombola-live/tombola/internal/gateway/status"
 	"github.com/tombola-live/tombola/internal/ingest/httppush"
@@ -108,7 +109,7 @@ func Run(ctx context.Context, config Config) error {
 	serving, cancel := g.afterDrainTime(ctx, bound)
 	defer cancel(nil)
 	context.AfterFunc(life, func() { cancel(context.Cause(life)) })
-	err = g.serve(serving, bound, otherCells.Handler(routes))
+	err = g.serve(serving, bound, otherCells, routes)
 	stop()
 	if err = errors.Join(err, core.Wait()); client.Restored(err) && config.Cell != 0 {
 		g.leaveLostCell()
@@ -129,8 +130,8 @@ func (g *gateway) endLease() {
 }
 
 // serve runs the public ports, and then drains.
-func (g *gateway) serve(ctx context.Context, bound listeners, routes http.Handler) error {
-	stopHTTP := g.serveHTTP(bound, routes)
+func (g *gateway) serve(ctx context.Context, bound listeners, otherCells *othercells.Proxy, routes http.Handler) error {
+	stopHTTP := g.serveHTTP(bound, otherCells.Handler(routes))
 	defer stopHTTP()
 	encoders, ctx := errgroup.WithContext(ctx)
 	encoders.Go(func() error { return bound.encoders.Serve(ctx, g.encoders) })
@@ -149,6 +150,7 @@ func (g *gateway) serve(ctx context.Context, bound listeners, routes http.Handle
 		patience = 0 // Nothing that it holds can be listed or handed on.
 	}
 	g.Peers.Drain()
+	otherCells.Drain()
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), patience)
 	undrained, err := g.uploads.Drain(ctx), encoders.Wait()
 	cancel()
@@ -166,6 +168,7 @@ func (g *gateway) serve(ctx context.Context, bound listeners, routes http.Handle
 	}
 	undrained = errors.Join(undrained, last.Wait())
 	g.uploads.AwaitAnswers(ctx)
+	otherCells.AwaitUploads(ctx)
 	if err := errors.Join(undrained, ctx.Err()); err != nil {
 		slog.Warn("the gateway stopped before it had drained", "error", err)
 	}

@@ -12,6 +12,7 @@ import (
 	"net/http/httputil"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -57,6 +58,9 @@ type Proxy struct {
 	// Senders have connections of their own, so that no segment waits behind viewers.
 	forViewers, forSenders http.RoundTripper
 	choices                choices
+	isStopping             atomic.Bool
+	// openUploads counts those that other gateways have passed to this one.
+	openUploads atomic.Int64
 }
 
 // New returns a proxy that calls as id.
@@ -105,7 +109,13 @@ func (p *Proxy) Handler(own http.Handler) http.Handler {
 func (p *Proxy) WithPassed(next, own http.Handler) http.Handler {
 	passedOn := http.StripPrefix(prefix, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		hops, _ := strconv.Atoi(r.Header.Get(headerHops)) // A gateway has set it.
-		r.RemoteAddr = r.Header.Get(headerClient)
+		if r.RemoteAddr = r.Header.Get(headerClient); strings.HasPrefix(r.URL.Path, "/live/") {
+			p.openUploads.Add(1)
+			defer p.openUploads.Add(-1)
+			answer := uploadAnswer{w, &p.isStopping}
+			defer answer.noteStopping() // For an answer that is left to the server.
+			w = answer
+		}
 		p.serve(own, w, r, hops)
 	}))
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

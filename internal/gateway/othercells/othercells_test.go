@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -27,6 +28,7 @@ type site struct {
 	root     *identity.Identity
 	gateways []*v1.Gateway
 	links    map[string]*httptest.Server
+	proxies  map[string]*othercells.Proxy
 	url      string
 	// searches counts those for imported keys.
 	searches atomic.Int32
@@ -50,9 +52,10 @@ func (s *site) proxy(name string, farIsElsewhere bool) (*othercells.Proxy, *iden
 }
 
 func newSite(t *testing.T, hasMissedAMove bool, serve func(name string, w http.ResponseWriter, r *http.Request)) *site {
-	s := &site{t: t, root: identity.New(), links: map[string]*httptest.Server{}}
+	s := &site{t: t, root: identity.New(), links: map[string]*httptest.Server{}, proxies: map[string]*othercells.Proxy{}}
 	for _, name := range []string{"a", "b"} {
 		proxy, id := s.proxy(name, hasMissedAMove)
+		s.proxies[name] = proxy
 		link := httptest.NewUnstartedServer(proxy.WithPassed(http.NotFoundHandler(), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { serve(name, w, r) })))
 		link.EnableHTTP2, link.TLS = true, id.ServerTLS(s.root.Key(), "h2")
 		link.StartTLS()
@@ -195,4 +198,64 @@ func TestAChannelsOwnKeyCausesNoSearchOfTheLedger(t *testing.T) {
 	require.Zero(t, s.searches.Load())
 	send(chosenKey + "-not")
 	require.EqualValues(t, 1, s.searches.Load())
+}
+
+func TestUploadsLeaveAGatewayThatBeginsToStopDuringAFile(t *testing.T) {
+	var s *site
+	s = newSite(t, false, func(name string, w http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, "/1.ts") {
+			s.proxies[name].Drain()
+		}
+		echo(name, w, r)
+	})
+	takerOf := func(file string) string {
+		status, answer := s.call(http.MethodPut, "/live/far.secret/"+file, strings.NewReader("video"))
+		require.Equal(t, http.StatusOK, status)
+		return answer[:1]
+	}
+	first := takerOf("0.ts")
+	require.Equal(t, first, takerOf("1.ts"))
+	require.NotEqual(t, first, takerOf("2.ts"))
+	require.NotEqual(t, first, takerOf("3.ts"))
+}
+
+func TestAStoppingGatewayWaitsForAnUploadThatWasPassedToIt(t *testing.T) {
+	var s *site
+	var isAnswered atomic.Bool
+	wasAnswered := make(chan bool, 1)
+	s = newSite(t, false, func(name string, _ http.ResponseWriter, _ *http.Request) {
+		go func() { s.proxies[name].AwaitUploads(t.Context()); wasAnswered <- isAnswered.Load() }()
+		time.Sleep(50 * time.Millisecond)
+		isAnswered.Store(true)
+	})
+	s.call(http.MethodPut, "/live/far.secret/0.ts", strings.NewReader("video"))
+	require.True(t, <-wasAnswered)
+}
+
+func TestAPublisherLearnsTheClockOfTheGatewayThatTakesOver(t *testing.T) {
+	var unfit atomic.Value
+	s := newSite(t, false, func(name string, w http.ResponseWriter, r *http.Request) {
+		_, _ = io.Copy(io.Discard, r.Body)
+		own := push.Reading{Run: name}.String()
+		if w.Header().Set(push.HeaderClock, own); r.Header.Get(push.HeaderClock) != own || unfit.Load() == name {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+	})
+	clock := push.Reading{Run: "none"}.String()
+	statusOfThirdTry := func() (status int) {
+		for range 3 {
+			request, err := http.NewRequest(http.MethodPost, s.url+push.PathSegment, strings.NewReader("video"))
+			require.NoError(t, err)
+			request.Header = http.Header{"Authorization": {"Bearer far.secret"}, push.HeaderClock: {clock}}
+			response, err := http.DefaultClient.Do(request)
+			require.NoError(t, err)
+			require.NoError(t, response.Body.Close())
+			status, clock = response.StatusCode, response.Header.Get(push.HeaderClock)
+		}
+		return status
+	}
+	for _, name := range []string{"none", "a", "b", "a"} {
+		unfit.Store(name)
+		require.Equal(t, http.StatusOK, statusOfThirdTry(), "with %s unfit", name)
+	}
 }

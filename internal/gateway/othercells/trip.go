@@ -121,7 +121,7 @@ func (t *trip) RoundTrip(r *http.Request) (answer *http.Response, err error) {
 		if err != nil && !body.failed.Load() {
 			choices.shun(g)
 		}
-		isUnfit := err != nil || answer.StatusCode == http.StatusServiceUnavailable || answer.StatusCode == http.StatusBadGateway
+		isUnfit := err != nil || cannotServe(r, answer)
 		if next := successor(gateways, i, answer, isUnfit); next != nil && t.isSender {
 			choices.choose(t.channel, next)
 		}
@@ -135,6 +135,16 @@ func (t *trip) RoundTrip(r *http.Request) (answer *http.Response, err error) {
 	return answer, err
 }
 
+// cannotServe does not go by the answer to a segment that is dated by another gateway's clock. Every gateway refuses that,
+// and the publisher dates it again by the answer, so the next try must reach the same one.
+func cannotServe(r *http.Request, answer *http.Response) bool {
+	sent, isDated := push.ParseReading(r.Header.Get(push.HeaderClock))
+	if own, hasClock := push.ParseReading(answer.Header.Get(push.HeaderClock)); isDated && hasClock && sent.Run != own.Run {
+		return false
+	}
+	return answer.StatusCode == http.StatusServiceUnavailable || answer.StatusCode == http.StatusBadGateway
+}
+
 // successor returns the gateway that should get a sender's next request in place of gateways[i], or nil.
 func successor(gateways []*v1.Gateway, i int, answer *http.Response, isUnfit bool) *v1.Gateway {
 	if answer != nil {
@@ -143,6 +153,8 @@ func successor(gateways []*v1.Gateway, i int, answer *http.Response, isUnfit boo
 			answer.Header.Del(push.HeaderElsewhere)
 			return gateways[at]
 		}
+		isUnfit = isUnfit || answer.Header.Get(headerStopping) != ""
+		answer.Header.Del(headerStopping)
 	}
 	if isUnfit {
 		return gateways[(i+1)%len(gateways)]
