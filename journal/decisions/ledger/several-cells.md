@@ -43,6 +43,11 @@ An earlier run read each channel only in its own cell, and had the same counts.
 - **A recording's head has its group's clock.** After a move, the new cell's recorder went on with the old recording. A recorded channel now moves only once its recording has ended. One that a lost cell left open is ended by position, with one gap.
 - **A verdict can come after a move.** The old cell took the withdrawal, and its recorders no longer had the channel. Withdrawals are now part of the handover, and the old cell refers later ones to the new.
 - **The proxy crashed a gateway** when an upload was refused before its body had been read. It needed full duplex.
+- **A publisher behind the proxy could stay off air for good.** The proxy took every 503 for an unfit gateway, and went on to the next. But a gateway refuses a segment that is dated by another's clock, so each retry met a new clock.
+  Three publishers had 34 gaps in one rolling restart of their cell's gateways, and one never came back. That refusal now moves nobody, and they have none in two.
+- **A gateway that stopped cut the uploads that were passed to it.** Nine ffmpeg uploaders had 17 gaps in one rolling restart. Following the heir in `Location` cannot help, since ffmpeg begins each file before the last is answered.
+  A mark on every answer of a stopping gateway left 3. Waiting also until no passed upload is open left none in two rolling restarts.
+- **An ingest process sent an encoder's reports to the old cell** if the channel moved as the encoder connected, in 9 of 20 tries. Its end was then never confirmed. The channel's first route had every cell's gateways, and followed the move unnoticed.
 - We expected to make the mirror a type of its own. It would have repeated the catalog's reads and hooks, so it is the same type, and the list of methods keeps calls about money away from it.
 
 The first prototype had one cell, fixed at the network's founding, with the network's key. It took 290 lines, and showed that the mirror was enough. It planned to restore both clusters together; a cell now outlives a restore instead.
