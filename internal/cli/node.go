@@ -57,7 +57,7 @@ func (n Node) runWithoutOps(ctx context.Context, role string, node func(*config.
 	joining, joined := enrolment.Joining(ctx, role == money.WorkerRole && file.Leaves()) // Enrolling posts its bond.
 	defer joined()
 	if err := enrol(joining, role, file); err != nil && ctx.Err() != nil {
-		return nil //nolint:nilerr // It was stopped while it waited for the ledger.
+		return nil // It was stopped while it waited for the ledger.
 	} else if err != nil {
 		return err
 	}
