@@ -129,11 +129,19 @@ func (d *Registry) readCell(ctx context.Context, r *v1.ReadCellRequest, timeout 
 	next.takeBans(news, &update)
 	d.takeOrders(&next, news.GetOrders(), &update)
 	if news.GetLeased() {
+		if !d.Fresh() {
+			next.revivedAt = time.Now()
+		}
 		next.cellReadAt, next.cellLeaseUntil = asked, asked.Add(min(MaxAge, deadlines.MoneyOutage-asked.Sub(moneyReadAt)))
 		update.FreshUntil, update.Riding = next.freshUntil(), next.moneyIsSilent() && !next.paused
 	}
 	d.view.Store(&next)
 	apply(update)
+}
+
+// Settled is Fresh, but for the moments after an outage of the whole ledger. The cell may then have answered before the money group is next asked.
+func (d *Registry) Settled() bool {
+	return d.Fresh() && time.Since(d.view.Load().revivedAt) > readTimeout+syncEvery
 }
 
 // takeDisputes returns nil if another read has moved the cursor since this one was sent.

@@ -130,6 +130,22 @@ func (r *riding) requireFreshFor(d time.Duration) {
 	}
 }
 
+func TestACellThatIsFirstBackFromAnOutageIsNotYetTakenForStandby(t *testing.T) {
+	ride(t, func(r *riding) {
+		r.moneySilent.Store(true)
+		time.Sleep(10 * time.Second)
+		require.True(r.t, r.Settled())
+		r.cellSilent.Store(true)
+		time.Sleep(10 * time.Second)
+		r.cellSilent.Store(false)
+		time.Sleep(time.Second)
+		require.True(r.t, r.Fresh())
+		require.False(r.t, r.Settled())
+		time.Sleep(3 * time.Second)
+		require.True(r.t, r.Settled())
+	})
+}
+
 func TestTheCellKeepsACopyFreshUpToItsLimit(t *testing.T) {
 	ride(t, func(r *riding) {
 		r.moneySilent.Store(true)

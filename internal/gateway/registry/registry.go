@@ -125,9 +125,11 @@ type view struct {
 
 	// The rest is from the cell. cellReadAt is when its last lease was asked for.
 	cellReadAt, cellLeaseUntil time.Time
-	cellBans                   map[proof.Key]*v1.Conviction
-	cellOrders                 map[string]*v1.CellOrder
-	newestOrder                uint32
+	// revivedAt is when the cell last renewed a lease that had lapsed.
+	revivedAt   time.Time
+	cellBans    map[proof.Key]*v1.Conviction
+	cellOrders  map[string]*v1.CellOrder
+	newestOrder uint32
 }
 
 // freshUntil returns the end of the later of the two leases.
@@ -212,6 +214,7 @@ func (d *Registry) sync(ctx context.Context, apply func(Update), applyCell func(
 		engines:     merged(old.engines, changes.GetEngines(), (*v1.Engine).GetId),
 		revoked:     merged(old.revoked, changes.GetRevoked(), func(h *v1.Holder) [2]string { return [2]string{h.GetRole(), h.GetName()} }),
 		convictions: merged(old.convictions, changes.GetConvictions(), func(c *v1.Conviction) proof.Key { return proof.Key(c.GetWorker()) }),
+		revivedAt:   old.revivedAt,
 		cellReadAt:  old.cellReadAt, cellLeaseUntil: old.cellLeaseUntil, cellBans: old.cellBans, cellOrders: old.cellOrders, newestOrder: old.newestOrder,
 	}
 	d.retireOrders(next, &update)

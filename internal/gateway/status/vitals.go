@@ -29,7 +29,7 @@ func Handler(ctx context.Context, incarnation proof.Key, location zones.Location
 		observe()
 		report := meter.Read()
 		report.Incarnation, report.Location, report.Avoided = incarnation, location, watch.Avoided()
-		report.MoneySilentMs, report.Leased = time.Since(watch.Registry.ReadAt()).Milliseconds(), watch.Registry.Fresh()
+		report.MoneySilentMs, report.Leased = time.Since(watch.Registry.ReadAt()).Milliseconds(), watch.Registry.Settled()
 		if watch.Draining() {
 			report.Problem = "stopping"
 		} else if err := watch.Health(); err != nil {
