@@ -36,6 +36,17 @@ A script read one rendition of each channel ten times a second, at a gateway of 
 Each channel had one recording. The account had paid 90,048, the operators had won as much, and deposit, escrow and payments added up to what was funded.
 An earlier run read each channel only in its own cell, and had the same counts.
 
+`half-kestrel` ran in turn as it is, and with its channels in one cell on five more nodes, on an idle machine of 32 cores. No segment was incomplete, and every audit was clean.
+
+| | Wait p50, ms | p99 | p99.9 | Cores of ledger and cell nodes | With the gateways' |
+|---|---|---|---|---|---|
+| Cell 0 | 39.6; 37.9; 37.2 | 199; 86; 78 | 330; 149; 158 | 2.44; 2.45; 2.39 | 9.87; 9.50; 9.28 |
+| On its own nodes | 37.9; 37.7; 37.2 | 84; 80; 85 | 166; 163; 207 | 3.01; 2.96; 2.78 | 10.09; 9.89; 9.44 |
+
+The host held back the most CPU in cell 0's first run. Leaving that out, p99.9 is somewhat worse with the cell, on few runs. The nodes take a fifth more CPU, which is 3% of theirs and the gateways' together.
+
+`regions-cells` ran once, on eight overloaded cores. The median waits in east, west and Asia were 75, 64 and 53 ms, with no gap and a clean audit. [With one cell for all](../scheduling/nearness.md#figures) they are 140 to 270 ms at best.
+
 ## What went wrong first
 
 - **A recorder ended other cells' live recordings.** All cells share one store, and each recorder sweeps it for recordings that were left open. It chose the owner among its own cell's recorders, and compared the other cell's clock with its own.
