@@ -55,8 +55,8 @@ The host held back the most CPU in cell 0's first run. Leaving that out, p99.9 i
 - **A verdict can come after a move.** The old cell took the withdrawal, and its recorders no longer had the channel. Withdrawals are now part of the handover, and the old cell refers later ones to the new.
 - **The proxy crashed a gateway** when an upload was refused before its body had been read. It needed full duplex.
 - **A publisher behind the proxy could stay off air for good.** The proxy took every 503 for an unfit gateway, and went on to the next. But a gateway refuses a segment that is dated by another's clock, so each retry met a new clock.
-  Three publishers had 34 gaps in one rolling restart of their cell's gateways, and one never came back. That refusal now moves nobody, and they have none in two.
-- **A gateway that stopped cut the uploads that were passed to it.** Nine ffmpeg uploaders had 17 gaps in one rolling restart. Following the heir in `Location` cannot help, since ffmpeg begins each file before the last is answered.
+  Three publishers had 34 gaps in one rolling restart of their cell's gateways, and one was still off air when the run ended. That refusal now moves nobody, and they have none in two.
+- **A gateway that stopped cut the uploads that were passed to it.** Nine ffmpeg uploaders had 16 gaps in one rolling restart. Following the heir in `Location` cannot help, since ffmpeg begins each file before the last is answered.
   A mark on every answer of a stopping gateway left 3. Waiting also until no passed upload is open left none in two rolling restarts.
 - **An ingest process sent an encoder's reports to the old cell** if the channel moved as the encoder connected, in 9 of 20 tries. Its end was then never confirmed. The channel's first route had every cell's gateways, and followed the move unnoticed.
 - We expected to make the mirror a type of its own. It would have repeated the catalog's reads and hooks, so it is the same type, and the list of methods keeps calls about money away from it.
