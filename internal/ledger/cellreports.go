@@ -104,10 +104,7 @@ func (s *service) raiseFloor(ctx context.Context, cell uint32, floor uint64) err
 	if r == nil {
 		return nil
 	}
-	if _, err := s.cellService(cell).RaiseFloor(ctx, r); err != nil {
-		return errCellUnconfirmed(cell)
-	}
-	return nil
+	return confirmInCell(ctx, cell, s.cellService(cell).RaiseFloor, r)
 }
 
 // awaitCellOrders holds up a request that resumes a channel. A suspension that the cell has yet to report would otherwise undo it.

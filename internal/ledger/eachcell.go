@@ -26,6 +26,8 @@ const (
 	describeLimit, silentCellPatience = 10 * time.Second, 500 * time.Millisecond
 	// describeBatch keeps the names of one call within a request's limit.
 	describeBatch = 20_000
+	// answerMargin is for an answer's way back to its caller.
+	answerMargin = time.Second
 )
 
 func (s *service) cellService(cell uint32) api.CellServiceClient { return s.leader.InCell(cell).Cell }
@@ -69,13 +71,27 @@ func (s *service) awaitControls(ctx context.Context, cells []uint32, channel str
 		if cell == 0 {
 			return s.controls.await(ctx, channel)
 		}
-		ctx, cancel := context.WithTimeout(ctx, confirmLimit)
-		defer cancel()
-		if _, err := s.cellService(cell).AwaitControls(ctx, r); err != nil {
-			return errCellUnconfirmed(cell)
-		}
-		return nil
+		return confirmInCell(ctx, cell, s.cellService(cell).AwaitControls, r)
 	})
+}
+
+// confirmInCell makes a call by which a cell confirms a change. It gives a cell on nodes of its own up while the caller can still be told so.
+// That may have spent most of its time on the same silent cell already.
+func confirmInCell[Request, Reply any](ctx context.Context, cell uint32, call func(context.Context, Request) (Reply, error), r Request) error {
+	if cell != 0 {
+		limit := confirmLimit
+		if deadline, ok := ctx.Deadline(); ok {
+			left := time.Until(deadline)
+			limit = min(limit, left-min(answerMargin, left/4))
+		}
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, limit)
+		defer cancel()
+	}
+	if _, err := call(ctx, r); err != nil {
+		return errCellUnconfirmed(cell)
+	}
+	return nil
 }
 
 func errCellUnconfirmed(cell uint32) error {
