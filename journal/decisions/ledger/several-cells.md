@@ -59,6 +59,8 @@ The host held back the most CPU in cell 0's first run. Leaving that out, p99.9 i
 - **A gateway that stopped cut the uploads that were passed to it.** Nine ffmpeg uploaders had 16 gaps in one rolling restart. Following the heir in `Location` cannot help, since ffmpeg begins each file before the last is answered.
   A mark on every answer of a stopping gateway left 3. Waiting also until no passed upload is open left none in two rolling restarts.
 - **An ingest process sent an encoder's reports to the old cell** if the channel moved as the encoder connected, in 9 of 20 tries. Its end was then never confirmed. The channel's first route had every cell's gateways, and followed the move unnoticed.
+- **A takedown blamed the ledger for a dead cell.** The API first read the channel, which waited 10 s for a cell that had only just died. The 13 s for its confirmation then outlasted the call's 15 s.
+  That wait now ends before the caller's deadline.
 - We expected to make the mirror a type of its own. It would have repeated the catalog's reads and hooks, so it is the same type, and the list of methods keeps calls about money away from it.
 
 The first prototype had one cell, fixed at the network's founding, with the network's key. It took 290 lines, and showed that the mirror was enough. It planned to restore both clusters together; a cell now outlives a restore instead.
@@ -67,5 +69,7 @@ The first prototype had one cell, fixed at the network's founding, with the netw
 
 - No gateway or worker can start while the money group is away, since only that keeps their records.
 - A channel that is always on air cannot move. End it first.
+- The proxy keeps no copy of an upload, as a cell's own gateways do, so it cannot send one again. A client that read its answers got 503 in 2 of 16 races with a move, and on 3 of 6 channels when one of three gateways froze.
+  Each retry was listed, and so was every file that got 200. ffmpeg does not retry.
 - `channel show` names ingest processes without regard to the channel's cell.
 - Every cell's recorders sweep the whole store for expired recordings.
