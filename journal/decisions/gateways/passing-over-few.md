@@ -40,6 +40,17 @@ So a gateway that has over twice the mean of those heard gets none. In a fleet o
 | With the limit, on the machines' first run | 67 | 115, 636, 1,207 | 1,498 | 1.0; 2.4 |
 | Without | 51 | 101, 605, 1,948 | 1,066 | 0.8; 1.8 |
 
+## With one or two sick gateways
+
+Nothing changed beyond the noise. `c6a3e2a3` and `bb1e4d1a` ran side by side on a crowded machine, with seeds 2, 3 and 4. No run had an incomplete segment, a stall or a broken promise.
+
+| p99, ms | Before | After | Target |
+|---|---|---|---|
+| `stutter-narrow` | 383; 296; 100 | 497; 123; 109 | 600 |
+| `stutter-two-gateways` | 799; 426; 241 | 692; 403; 246 | 250 |
+
+Two earlier runs of the new build, with the machine fuller still, gave 919 and 590 for the first, with one stall, and 361 and 687 for the second.
+
 ## Options
 
 Only the chosen ones were built.
