@@ -53,3 +53,19 @@ A cell that has not heard of the restore may hold a channel by a move that the r
 | The same, 3 of 600 | A wrong clock had dated a restore in the future. A lost cell's channels then leapt from that date, as if no time had passed, and reused positions | The same count is added to that date |
 | A run by hand, with a webhook | No broadcast of the lost cell got `broadcast.ended`, and the history showed each as on air. The ends had been made, in the outbox of the replayed archive | They go with the handover. The money group ends them in the history |
 | A run by hand | A restore lost a channel, and another account took its name. The cell billed it the old usage | A reset that finds no such channel drops the usage. One that is created again before its cell has heard of the restore still inherits it |
+
+The recordings of a channel that a restore has lost can still end in its cell. Their `recording.ready` and `recording.gap` then carry the account of whichever channel has taken the name. That is open.
+
+## Measured
+
+All runs shared their machine with much other work. At most 0.3% of its time was stolen.
+
+| Scenario | Seed | Cores | Outcome | Audit |
+|---|---|---|---|---|
+| `money-outage-own-cell` | 21, 23 | 3 | Every target met. p99 as it ends: 120 and 90 ms. A suspension: 3.7 s | Clean |
+| `cell-cut-off-own-cells`, with 10 channels in the second cell | 22 | 3 | Every target met. p99 as it ends: 253 ms. A suspension: 3.8 s | Clean |
+| Those two at full load, at once | 11, 12 | The same 3, with under 3% idle | 59% and 38% of segments incomplete | P2 broken in both, and P9 in the first |
+| `cell-lost`, without the wait for its draws | 32, 33 | 32 | The others' p99.9, in calm and meanwhile: 85 and 120 ms; 82 and 85 ms. So one run missed a tenth. Emptying 100 channels took 0.4 s, and none had a gap from 15 s later | Clean |
+| `cell-lost`, at a fifth of its load | 31 | 3, with 2% idle | p99.9 was 486 ms in calm and 416 ms meanwhile, and one player stalled | Clean |
+
+Emptying 6,001 idle channels took 12.4 s, on five cores that were full.

@@ -52,6 +52,20 @@ In both, a gateway started, and was cut off from the money group before its firs
 
 That is the cure, from version 8. It failed 36 tests of `money`, whose gateways never reported, so that their wins waited. Their harness now sends a first report, as a real gateway does, and no assertion changed.
 
+## Several cells
+
+A second test has two cells, of which one may be on the ledger's nodes. It adds moves, a restore that a cell lives through, and a cell that is lost, dead or only cut off, and then emptied by the real command's code from a whole archive, a short one or none.
+A run takes about 0.5 s of CPU. [What it found](lost-cells.md#what-the-tests-found) was in 5 of the first 600 seeds. Of 5,500 later seeds, two found bugs that are still open:
+
+| Seed | What happened |
+|---|---|
+| 5420 | After a restore, and the emptying of a cell that held two suspensions, staff ended a broadcast in the heir without the money group. That was confirmed, and a segment was listed 2 s later. The cause is not known |
+| 5135 | A cell heard of a restore late, and the money group then told workers the seeds that it had hidden. A gateway that was still cut off from the money group issued a ticket on one, 2 s after the cut ended. Probably the cell's reset does not wait for the leases that it gave before |
+
+To repeat one: `go test ./internal/ledger/cell/sim -run HoldWithSeveral -first 5420 -seeds 1`, a few times.
+
+Six planted faults are each caught within a minute. A seventh, a takedown that overlooks a cell which has not heard of a restore, was not caught in 4.5 minutes of CPU, so a test of `money` covers that rule.
+
 ## A lead
 
 With no outage, 7 of 12 simulated lab runs broke P8 in a scenario of 60 s: `calm` with half of its channels at low latency, `check_percent: 30`, five kinds of cheat, and workers and the referee cut off by turns.
@@ -61,16 +75,17 @@ Each void ticket was a `collude` worker's, for a low-latency 240p job, some from
 
 These failures were the simulation's, and each narrowed what it claims.
 
-- **The old cell's request crossed a restore,** first as a late copy, and then from a deposed leader that lingered. The restored money group took its entry numbers, and ignored the restored cell's, so earned tickets went unpaid. I blamed late copies alone, and the second way showed once in 2,500 seeds. A restore needs the old nodes stopped, so both now end with it. But nothing in a request names the cell's own history. Add that before a cell can be restored or emptied while its old nodes may live.
+- **The old cell's request crossed a restore,** first as a late copy, and then from a deposed leader that lingered. The restored money group took its entry numbers, and ignored the restored cell's, so earned tickets went unpaid. I blamed late copies alone, and the second way showed once in 2,500 seeds. A restore needs the old nodes stopped, so both now end with it. But nothing in a request names the cell's own history. So a cell on nodes of its own [is never restored](lost-cells.md#the-choices).
 - **A wrong clock dated a restore,** and positions went back. The ledger's nodes outvote a wrong date, so the simulation now leaves that one date right.
 - **A starting gateway's one read of the cell was lost.** It cannot wait for the cell, or that group's loss would stop every start. A read that times out now counts as a cut link, from which the ban's 10 s begin again.
 - **I asked that every listed job be charged across a restore.** In one seed of 2,500 a stopped gateway's charge lay in the cell's queue, the restore drew 300 rounds at once, and the fund refunded the prize before the handover. A living gateway loses its charges at a restore too, and P10 protects the account, which gains. So the check now covers the last life, and adds that no void ticket is charged in any.
+- **I asked that the money group have every ban at one instant,** a minute after the faults. In one seed of 2,500 a cheat had been caught a quarter of a second before. The check now waits until the newest verdict is 5 s old.
 - **A refused order was made again with no delay,** and the simulated clock stood still. A real gateway is paced by the round trip.
 
 ## What it does not try
 
-Monotonic clocks that drift, since a bubble has one. Witnesses, revoked keys, disputes' evidence and late results. Several cells.
-A lost cell stays lost, since nothing empties one yet: the run checks only that the money group goes on, and that standby money still covers the books that it never hears of.
+Monotonic clocks that drift, since a bubble has one. Witnesses, revoked keys, disputes' evidence and late results. More than two cells.
+The only cell of a network cannot be emptied: if that is lost, the run checks only that the money group goes on, and that standby money still covers the books that it never hears of.
 After a restore that is not whole, the books of the lost life are not checked.
 
 ## The lab missed most findings
