@@ -1,7 +1,7 @@
 # A gateway's CPU: one regression, and seven trials that lost
 
 **The problem.** `kestrel` is bound by CPU on 32 cores. Its gateways took 12.7 to 13 cores where `6ed46092` took 11.6, against a target of 8, and a bare relay's 6.5.
-Cells, counts of viewers, demand and imported keys had joined a gateway's paths without a profile. **The target is missed, and so is the release's own figure.**
+Cells, counts of viewers, demand and imported keys had joined a gateway's paths without a profile. **The target is missed.** At half that load the gateways are now within 4% of the release, and no lower. `kestrel` itself was not run again.
 
 ## The regression
 
@@ -19,6 +19,15 @@ The proxy now first compares the key with that of the channel it names. Calls ar
 | `d7a4420c` | 38.5, 38.9, 37.4 | 82, 81, 73 | 204, 219, 224 | 7.53, 7.51, 6.99 | 2.60, 2.56, 2.38 |
 
 The 2 to 3% that is left has no one cause. A viewer's request, the scheduler's tick and the writes to workers each have up to a point more of the profile.
+
+The same for 40 s, on a later commit and with no profiler. No segment was incomplete, and the audits were clean. The target for the wait is 35, 80 and 150 ms.
+
+| | Held back, s | p50, ms | p99 | p99.9 | Cores: gateways | Ledger |
+|---|---|---|---|---|---|---|
+| `6ed46092` | 49, 22, 8 | 41.0, 37.8, 37.7 | 224, 87, 90 | 342, 196, 226 | 7.45, 6.89, 6.50 | 2.33, 2.27, 2.17 |
+| `87a79faa` | 31, 11, 18 | 38.0, 37.9, 37.6 | 79, 77, 80 | 277, 211, 218 | 7.22, 6.90, 6.77 | 2.46, 2.35, 2.30 |
+
+The ledger took 4 to 9% more in all six pairs. Its new periodic calls are a likely cause, but they were not timed.
 
 ## Where it goes
 
