@@ -15,14 +15,28 @@ In `regions`, two thirds of first attempts went to a worker in another region. E
 | **40 ms above the second nearest operator** | Built |
 
 A far worker's score has 0.75 added, for first attempts only. Checks and hedges take no notice, so a worker wins no checks by being near, and the ledger still draws its gateways.
-The first build judged by the last ping, and on a busy machine one slow answer sent work abroad. A distance now grows by 10 ms a second at most.
+The first build judged by the last ping, so one slow answer could send work abroad. A distance now grows by 10 ms a second at most.
+The second let it grow from 0, so a far worker passed for near in its first seconds. It now begins at the first answer.
 
 Gateways use the round trips of their store links, and an ingest process those of its check-ins, so neither sends anything new.
 
 ## Figures
 
-`regions` with one playlist group for all, in turn, on eight cores that other work overloaded more with each run. This is the first build, which judged by the last ping.
-*Far bytes* are those to and from workers in other regions, for each byte ingested. They include checks, which I put at 0.17.
+`27dd5b93` and `48629a50` in turn, with seeds 31 to 33, each scenario on eight cores of its own. The builds differ by more than nearness. The host stole 0.1 to 5.7% of the time, and no audit found a breach.
+*Far bytes* are those to and from workers in other regions, for each byte ingested. They include checks, which I estimate at 0.17, and did not count apart.
+
+| | Median wait, ms: east | West | Asia | Far bytes |
+|---|---|---|---|---|
+| `regions`, before | 173, 174, 189 | 261, 245, 246 | 290, 278, 383 | 1.04, 1.05, 1.31 |
+| `regions`, after | 110, 113, 111 | 181, 209, 199 | 256, 253, 251 | 0.25, 0.48, 0.20 |
+| `regions-cells`, with a cell in each | 40, 40, 61 | 40, 43, 40 | 66, 39, 38 | 0.004 |
+| The target | 130 | 130 | 220 | 0.1, without checks |
+
+So nearness alone meets the target only beside the leaders, and cells meet it everywhere. I did not find why seed 32 sent twice as much abroad.
+
+`zone-lost` had no gap in any of those six runs. `region-lost` had none before, and **one gap in the third run after**, in a channel of the lost region. Its record was not kept, and it is not traced.
+
+Earlier, the first build ran `regions` in turn with its parent alone, on eight cores that other work overloaded more with each run:
 
 | Seed | Build | Median wait in east, west and Asia, ms | Far bytes |
 |---|---|---|---|
