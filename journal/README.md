@@ -877,6 +877,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [The lab's report counts a late void as pay](bugs/tests-and-docs/report-misses-a-late-void.md)
 - [The search for an order tries draws too soon](bugs/tests-and-docs/search-tries-draws-too-soon.md)
 - [A second guard hid a planted fault](bugs/tests-and-docs/second-guard-hides-a-planted-fault.md)
+- [A takedown's wait was outlasted by elections](bugs/tests-and-docs/takedown-outlasted-by-elections.md)
 - [Five tests failed by chance](bugs/tests-and-docs/tests-that-failed-by-chance.md)
 - [Three things that were seen once, and need no fix](bugs/tests-and-docs/three-leads-that-were-no-bugs.md)
 
