@@ -36,7 +36,9 @@ func (c *channel) checkBan(s *slot, r *attempt) {
 	told := min(banned, c.toldBy(r.Worker, func(referee string, from, to record.Time) bool {
 		// A gateway that dies forgets the verdict, and must read it on the ledger.
 		direct := c.reaches(referee, gateway, from-recovery, to) && !c.faulted(gateway, to, r.At, deaths...)
-		return direct || c.canFile(referee, from, to) && !c.ledgerShaky(from, to)
+		cutFromCell := func(node string, from, to record.Time) bool { return c.cutFromCell(node, c.Cell, from, to) }
+		return direct || c.canFile(referee, c.cutFromMoney, from, to) && !c.moneyShaky(from, to) ||
+			c.canFile(referee, cutFromCell, from, to) && !c.listingShaky(c.Cell, from, to)
 	}))
 	if !c.before(told+banWithin, r.At) || c.readOnWaking(s, r, told+banWithin) {
 		c.excuse(taskRefereeAway)
@@ -102,9 +104,9 @@ func (a *audit) respites(from record.Time) []record.Time {
 	return times
 }
 
-// canFile reports whether a referee's verdict had a path to the ledger: its own, or through one gateway or two.
-func (a *audit) canFile(referee string, from, to record.Time) bool {
-	files := func(node string) bool { return !a.faulted(node, from, to) && !a.cutFromLedger(node, from, to) }
+// canFile reports whether a referee's verdict had a path to the money group or a cell: its own, or through one gateway or two.
+func (a *audit) canFile(referee string, cut func(node string, from, to record.Time) bool, from, to record.Time) bool {
+	files := func(node string) bool { return !a.faulted(node, from, to) && !cut(node, from, to) }
 	throughGateway := func(next func(string) bool) func(string) bool {
 		return func(node string) bool {
 			return slices.ContainsFunc(a.run.Gateways, func(gateway string) bool { return a.reaches(node, gateway, from-recovery, to) && next(gateway) })
@@ -146,13 +148,13 @@ func (a *audit) checkCaught(worker uint32, ban *record.Ban) {
 		free = a.ledger.views[n-1].sent
 	}
 	noLedger := func(from record.Time) bool {
-		return a.ledgerShaky(from, from+banWithin) && a.ledgerTime(from, free) <= banWithin
+		return a.moneyShaky(from, from+banWithin) && a.ledgerTime(from, free) <= banWithin
 	}
 	// While the ledger is down the verdict is only in memory, so one of its holders must outlast that.
 	filed := a.toldBy(worker, func(referee string, from, to record.Time) bool {
-		lost := a.ledgerShaky(from, to) && a.faulted(referee, from, from+banWithin, deaths...) &&
+		lost := a.moneyShaky(from, to) && a.faulted(referee, from, from+banWithin, deaths...) &&
 			a.countFaulted(a.run.Gateways, from-recovery, from+banWithin, deaths...) == len(a.run.Gateways)
-		return a.canFile(referee, from, to) && !lost
+		return a.canFile(referee, a.cutFromMoney, from, to) && !lost
 	})
 	switch {
 	case !a.breaks(cheatBanned, a.before(caught+banWithin, free)):

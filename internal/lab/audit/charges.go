@@ -91,15 +91,20 @@ func (c *channel) mayBeSurplus(s *slot, r *attempt) bool {
 // mayLoseCharge reports whether a gateway failed while it held a charge, which it would have registered between two times.
 // One that lives keeps its charges through a fault of the ledger, so that alone explains nothing.
 func (a *audit) mayLoseCharge(gateway string, from, to record.Time) bool {
-	for limit := to + a.bookLife(); to < limit && a.outOfTouch(gateway, to-chargeWithin, to); {
+	cell := a.run.CellOf[gateway]
+	// The cell takes charges while the money group is away.
+	held := func(from, to record.Time) bool {
+		return a.outOfTouch(gateway, from, to) && (a.faulted(gateway, from, to) || a.cutFromPeers(gateway, cell, from, to) || a.listingShaky(cell, from, to))
+	}
+	for limit := to + a.bookLife(); to < limit && held(to-chargeWithin, to); {
 		to += chargeWithin
 	}
 	if a.faulted(gateway, from, to, deaths...) {
 		return true
 	}
 	// A gateway that was away for long finds its listing gone from the playlist, or its prize refunded.
-	long := from + recovery
-	return long < to && (a.faulted(gateway, long, to) || a.cutFromLedger(gateway, long, to))
+	gone, refunded := from+recovery, from+max(recovery, a.bookLife()-recovery)
+	return gone < to && (a.faulted(gateway, gone, to) || a.cutFromCell(gateway, cell, gone, to)) || refunded < to && a.cutFromMoney(gateway, refunded, to)
 }
 
 // senderWasted reports whether the sender of a slot's only segment may have kept it from being listed.

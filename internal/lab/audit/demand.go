@@ -78,7 +78,7 @@ func (c *channel) checkWanted(s *slot) {
 			continue
 		}
 		// A leader is new for 4 s, and a request may lie unread in a gateway that has a fault.
-		if leased < -c.run.Warmup+recovery || c.ledgerShaky(leased-recovery, r.At) || c.countFaulted(c.run.Gateways, leased-demandLasts, r.At, "pause") > 0 {
+		if leased < -c.run.Warmup+recovery || c.cellShaky(c.Cell, leased-recovery, r.At) || c.countFaulted(c.run.Gateways, leased-demandLasts, r.At, "pause") > 0 {
 			c.excuse(demandUnknown)
 			continue
 		}

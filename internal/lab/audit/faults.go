@@ -11,6 +11,9 @@ import (
 // recovery is how long after a fault a node may take to serve again, or a group to elect a leader.
 const recovery = 4 * time.Second
 
+// withoutMoney is how long a cell works without the money group.
+const withoutMoney = 330 * time.Second
+
 // deaths are the faults in which a process loses its memory.
 var deaths = []string{"kill", "stop", "wipe", "old-disk", "wrong-clock", record.Crash}
 
@@ -86,9 +89,19 @@ func (a *audit) ledgersOf(node string) []string {
 	return slices.Concat(a.run.Ledgers, a.run.CellNodes[a.run.CellOf[node]])
 }
 
-// cutFromLedger reports whether a node was cut from a node of the money group or of its cell, which may have led, between two times.
-func (a *audit) cutFromLedger(node string, from, to record.Time) bool {
-	return a.faulted(node, from, to, "cut-off") || a.parted(node, from, to, a.ledgersOf(node)...) || a.countFaulted(a.run.Ledgers, from, to, "hide-money") > 0
+// gatewaysOf returns those that serve a cell.
+func (a *audit) gatewaysOf(cell uint32) []string {
+	return slices.DeleteFunc(slices.Clone(a.run.Gateways), func(gateway string) bool { return a.run.CellOf[gateway] != cell })
+}
+
+// cutFromCell reports whether a node was cut from one of a cell's nodes, which may have led, between two times.
+func (a *audit) cutFromCell(node string, cell uint32, from, to record.Time) bool {
+	return a.faulted(node, from, to, "cut-off") || a.parted(node, from, to, a.run.NodesOfCell(cell)...)
+}
+
+// cutFromMoney is the same for the money group, which is on the nodes of cell 0.
+func (a *audit) cutFromMoney(node string, from, to record.Time) bool {
+	return a.cutFromCell(node, 0, from, to) || a.countFaulted(a.run.Ledgers, from, to, "hide-money") > 0
 }
 
 // changed reports whether one of some nodes failed or returned between two times.
@@ -104,12 +117,18 @@ func (a *audit) shaky(nodes []string, from, to record.Time) bool {
 	return a.changed(nodes, from-recovery, to) || a.split(nodes, from, to) || 2*a.countFaulted(nodes, from, to) >= len(nodes)
 }
 
-// ledgerShaky is about the money group's nodes.
-func (a *audit) ledgerShaky(from, to record.Time) bool { return a.shaky(a.run.Ledgers, from, to) }
+func (a *audit) moneyShaky(from, to record.Time) bool { return a.shaky(a.run.Ledgers, from, to) }
 
-// ledgerShaky is about the money group's nodes and the channel's cell. Another cell's trouble excuses nothing.
-func (c *channel) ledgerShaky(from, to record.Time) bool {
-	return c.audit.ledgerShaky(from, to) || c.Cell > 0 && c.shaky(c.run.CellNodes[c.Cell], from, to)
+func (a *audit) cellShaky(cell uint32, from, to record.Time) bool {
+	return a.shaky(a.run.NodesOfCell(cell), from, to)
+}
+
+// listingShaky reports whether trouble in the ledger may have held up a cell's gateways between two times. A cell on nodes of its
+// own goes on without the money group, so that counts only as it goes or returns, or once it has been away for too long.
+func (a *audit) listingShaky(cell uint32, from, to record.Time) bool {
+	overdue := to + recovery - withoutMoney
+	return a.cellShaky(cell, from, to) || a.changed(a.run.Ledgers, from-recovery, to) || a.split(a.run.Ledgers, from, to) ||
+		a.moneyShaky(from, to) && a.moneyShaky(overdue, overdue)
 }
 
 func (a *audit) countFaulted(nodes []string, from, to record.Time, kinds ...string) (n int) {

@@ -107,7 +107,7 @@ func (c *channel) whyFailed(s *slot, f failure, later *read) allowance {
 		return fetchRetried
 	case c.holdersDied(s, seen, f.Received):
 		return fetchHoldersDied
-	case passing && c.cutFromPeers(asked, f.Sent-recovery, f.Received):
+	case passing && c.cutFromPeers(asked, c.Cell, f.Sent-recovery, f.Received):
 		return fetchCut
 	case passing && c.holdersAway(s, seen, f):
 		return fetchHoldersAway
@@ -115,9 +115,9 @@ func (c *channel) whyFailed(s *slot, f failure, later *read) allowance {
 	return none
 }
 
-// cutFromPeers reports whether a cut lay between a gateway and viewers, the ledger or another gateway.
-func (a *audit) cutFromPeers(gateway string, from, to record.Time) bool {
-	return a.parted(gateway, from, to, slices.Concat(a.run.Gateways, a.ledgersOf(gateway), []string{record.Audience})...)
+// cutFromPeers reports whether a cut lay between a gateway and viewers, the ledger or another gateway of a cell.
+func (a *audit) cutFromPeers(gateway string, cell uint32, from, to record.Time) bool {
+	return a.parted(gateway, from, to, slices.Concat(a.gatewaysOf(cell), a.ledgersOf(gateway), []string{record.Audience})...)
 }
 
 // listerFaulted reports whether a gateway that may have listed an entry had a fault between its making and a time.
@@ -131,12 +131,12 @@ func (c *channel) listerFaulted(s *slot, seen *sighting, by record.Time, kinds .
 
 // holdersDied reports whether two gateways that may have been the holders died by a time, the second before it could make a new copy.
 func (c *channel) holdersDied(s *slot, seen *sighting, by record.Time) bool {
-	for _, x := range c.run.Gateways {
+	for _, x := range c.gatewaysOf(c.Cell) {
 		for _, first := range c.spans(x, deaths...) {
 			if c.before(first.began, s.madeAt()) {
 				continue
 			}
-			for _, y := range c.run.Gateways {
+			for _, y := range c.gatewaysOf(c.Cell) {
 				if x != y && slices.ContainsFunc(c.spans(y, deaths...), func(second span) bool {
 					return second.began >= first.began && !c.before(by, second.began) &&
 						c.listerFaulted(s, seen, second.began, deaths...) && !c.couldCopy(y, first.began, second.began)
@@ -154,9 +154,9 @@ func (c *channel) holdersAway(s *slot, seen *sighting, f failure) bool {
 	if !c.listerFaulted(s, seen, f.Received) {
 		return false
 	}
-	for _, y := range c.run.Gateways {
+	for _, y := range c.gatewaysOf(c.Cell) {
 		for _, second := range c.spans(y) {
-			if c.during([]span{second}, f.Sent-recovery, f.Received) && slices.ContainsFunc(c.run.Gateways, func(x string) bool {
+			if c.during([]span{second}, f.Sent-recovery, f.Received) && slices.ContainsFunc(c.gatewaysOf(c.Cell), func(x string) bool {
 				return x != y && slices.ContainsFunc(c.spans(x), func(first span) bool {
 					return !c.before(first.began, s.madeAt()) && !c.before(f.Received, first.began) && !c.couldCopy(y, first.began, second.began)
 				})
@@ -171,7 +171,7 @@ func (c *channel) holdersAway(s *slot, seen *sighting, f failure) bool {
 // couldCopy reports whether a gateway had long enough, between two times, to copy what it held to a healthy one.
 func (a *audit) couldCopy(holder string, from, to record.Time) bool {
 	return slices.ContainsFunc(a.respites(from), func(t record.Time) bool {
-		return a.before(t+recopy, to) && slices.ContainsFunc(a.run.Gateways, func(taker string) bool {
+		return a.before(t+recopy, to) && slices.ContainsFunc(a.gatewaysOf(a.run.CellOf[holder]), func(taker string) bool {
 			return taker != holder && a.reaches(holder, taker, t-recovery, t+recopy)
 		})
 	})

@@ -113,7 +113,7 @@ func (c *channel) nominalEnd(s *slot) record.Time {
 func (c *channel) mayBeUnreported(s *slot, due record.Time, r read) bool {
 	from := due - gapAfter - milliseconds(proof.MaxDurationMs) - recovery
 	sent := slices.ContainsFunc(s.segments, func(e *record.Segment) bool { return c.before(e.Sent+transit, r.Sent) })
-	return !sent || slices.ContainsFunc(c.run.Gateways, func(gateway string) bool { return c.faulted(gateway, from, r.Received) }) ||
+	return !sent || slices.ContainsFunc(c.gatewaysOf(c.Cell), func(gateway string) bool { return c.faulted(gateway, from, r.Received) }) ||
 		slices.ContainsFunc(slices.Concat(c.run.Cuts, c.run.Narrow), func(cut record.Cut) bool {
 			return c.during([]span{{cut.Began, cut.Ended}}, from, r.Received)
 		})

@@ -166,7 +166,7 @@ func (s *slot) refutesListed(r *attempt) bool {
 // mayBeHeldUp reports whether a fault may have kept a referee's finding from the ledger until due.
 func (c *channel) mayBeHeldUp(r *attempt, due record.Time) bool {
 	gateway, found := c.run.Gateways[r.Gateway], r.reply.At
-	return c.mayBeLost(r) || c.faulted(gateway, found, due) || c.cutFromLedger(gateway, found, due) || c.ledgerShaky(found, due)
+	return c.mayBeLost(r) || c.faulted(gateway, found, due) || c.cutFromCell(gateway, c.Cell, found, due) || c.listingShaky(c.Cell, found, due)
 }
 
 func stillServes(e *record.Recorded, rendition uint8, output proof.Hash) bool {

@@ -199,9 +199,11 @@ func (b *book) gateways() []string {
 	return b.run.Gateways
 }
 
-// outOfTouch reports whether a gateway may have been unable to report to the ledger, at some time between two.
+// outOfTouch reports whether a gateway may have been unable to report to the money group, at some time between two.
 func (a *audit) outOfTouch(gateway string, from, until record.Time) bool {
-	return a.ledgerShaky(from, until) || a.faulted(gateway, from, until) || a.cutFromLedger(gateway, from, until)
+	moneyAway := func(from record.Time) bool { return a.moneyShaky(from, until) || a.cutFromMoney(gateway, from, until) }
+	// After an outage it reports through its cell, until the money group knows the books that the cell sold.
+	return a.faulted(gateway, from, until) || moneyAway(from) || a.cutFromCell(gateway, a.run.CellOf[gateway], from, until) && moneyAway(from-a.bookLife())
 }
 
 // checkWait judges the last round in which a drawn book was seen waiting for voids. A gateway that is in touch settles a task within its life.

@@ -101,11 +101,11 @@ func (c *channel) wantedAt(s *slot, r *attempt) record.Time {
 // own or of what a listing needs. A slow answer is no cause, and nor is a silence or a lack of CPU.
 func (c *channel) mayHaveFailed(s *slot, r *attempt, by record.Time) bool {
 	gateway, from := c.run.Gateways[r.Gateway], s.firstBegan()-recovery
-	if c.faulted(gateway, from, by) || c.cutFromPeers(gateway, from, by) || c.ledgerShaky(r.At, by) {
+	if c.faulted(gateway, from, by) || c.cutFromPeers(gateway, c.Cell, from, by) || c.listingShaky(c.Cell, r.At, by) {
 		return true
 	}
 	// The gateway that was to keep its second copy may be the one in trouble.
-	return c.countFaulted(c.run.Gateways, from, by) > 0 && slices.ContainsFunc(s.failed, func(try *record.PushAttempt) bool { return try.Gateway == r.Gateway })
+	return c.countFaulted(c.gatewaysOf(c.Cell), from, by) > 0 && slices.ContainsFunc(s.failed, func(try *record.PushAttempt) bool { return try.Gateway == r.Gateway })
 }
 
 // mayOweCheck reports whether r can be the check of first that a gateway owes once another has had the whole segment.

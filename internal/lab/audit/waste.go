@@ -45,7 +45,7 @@ func (c *channel) hopeless(s *slot, r *attempt) (since record.Time, grace time.D
 			since, cause = seen.read.Received, fmt.Sprint("it was decided by ", at(seen.read.Received))
 		}
 	}
-	for peers, names := range map[string][]string{"the ledger": c.run.NodesOfCell(c.Cell), "every other gateway": c.run.Gateways} {
+	for peers, names := range map[string][]string{"the ledger": c.run.NodesOfCell(c.Cell), "every other gateway": c.gatewaysOf(c.Cell)} {
 		// A cut that heals before the segment is due costs nothing.
 		if began := c.isolatedSince(gateway, names, r.At, s.lastDue()+gapAfter); began+notice < since+grace {
 			since, grace, cause = began, notice, fmt.Sprintf("it had been cut from %s since %s", peers, at(began))
@@ -95,8 +95,8 @@ func (c *channel) checkDeaths() {
 
 func (c *channel) whyLost(s *slot, e *record.Segment, dead string) allowance {
 	from, to := e.Due-recovery, e.Due+gapAfter
-	others := slices.DeleteFunc(slices.Clone(c.run.Gateways), func(gateway string) bool { return gateway == dead })
-	cut := slices.ContainsFunc(others, func(gateway string) bool { return c.cutFromPeers(gateway, from, to) })
+	others := slices.DeleteFunc(c.gatewaysOf(c.Cell), func(gateway string) bool { return gateway == dead })
+	cut := slices.ContainsFunc(others, func(gateway string) bool { return c.cutFromPeers(gateway, c.Cell, from, to) })
 	// It was in flight from its first frame, which an encoder that connects directly has sent by then.
 	began := e.Due - milliseconds(e.Source.DurationMs)
 	switch {
@@ -107,8 +107,8 @@ func (c *channel) whyLost(s *slot, e *record.Segment, dead string) allowance {
 		return lostInFlight
 	case wasRefused(e):
 		return lostRefused
-	// A listing needs two gateways.
-	case len(others) < 2, cut, c.countFaulted(others, from, to) > 0, c.ledgerShaky(e.Due, to), c.takerSluggish(s, e.Due, to), c.workersFailed(s, to):
+	// A listing needs two gateways. One that has restarted waits for the money group, and so does a worker.
+	case len(others) < 2, cut, c.countFaulted(others, from, to) > 0, c.moneyShaky(e.Due, to), c.cellShaky(c.Cell, e.Due, to), c.takerSluggish(s, e.Due, to), c.workersFailed(s, to):
 		return lostOtherFault
 	}
 	return none
