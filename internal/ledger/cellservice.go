@@ -24,7 +24,7 @@ const maxVerdictsPerRead = 32
 
 func (s *service) newCellServer(machine *cell.Machine) *cell.Server {
 	return cell.NewServer(cell.Config{
-		Node: s.node, Machine: machine, Date: s.playlists.Date, Control: s.playlists.Control,
+		Node: s.node, Machine: machine, Date: s.playlists.Date, Control: s.playlists.Control, Enforced: s.playlists.Enforced,
 		Report: func(ctx context.Context, r *pb.ReportCellRequest) (*pb.ReportCellResponse, error) {
 			r.CatalogLifeUnixMs = s.catalogLife()
 			return s.moneyGroup.Reports.ReportCell(ctx, r)

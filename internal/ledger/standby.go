@@ -56,14 +56,10 @@ func (s *service) giveCellArchivesTime(ctx context.Context) {
 
 // exchangeStandby runs on every node, and acts while that leads the cell.
 func (s *service) exchangeStandby(ctx context.Context) {
-	standby.Exchanger{
-		State: &s.cell.Machine.Standby, Propose: s.cell.ProposeStandby,
-		Call: func(ctx context.Context, r *pb.ExchangeStandbyRequest) (*pb.ExchangeStandbyResponse, error) {
-			r.CatalogLifeUnixMs = s.catalogLife()
-			return s.moneyGroup.StandbyFunds.ExchangeStandby(ctx, r)
-		},
-		Leading: func() bool { return s.cell.Leading() && s.cell.Active() },
-	}.Run(ctx)
+	s.cell.ExchangeStandby(ctx, func(ctx context.Context, r *pb.ExchangeStandbyRequest) (*pb.ExchangeStandbyResponse, error) {
+		r.CatalogLifeUnixMs = s.catalogLife()
+		return s.moneyGroup.StandbyFunds.ExchangeStandby(ctx, r)
+	})
 }
 
 // ExchangeStandby is the money group's.

@@ -77,7 +77,8 @@ func ride(t *testing.T, test func(*riding)) {
 		r.create("news", "acme")
 		r.cell = cell.NewServer(cell.Config{
 			Node: loneNode{machine}, Machine: machine, Active: func() bool { return true }, Date: func() int64 { return 0 }, Report: r.report,
-			Control: func(string, playlist.ChannelControl) bool { return true },
+			Control:  func(string, playlist.ChannelControl) bool { return true },
+			Enforced: func(string) (playlist.ChannelControl, bool) { return playlist.ChannelControl{}, false },
 		})
 		r.raiseFloor()
 		r.Registry = registry.New(r, 1<<20)

@@ -11,7 +11,8 @@ import (
 // Leases is what the cell's leader knows of those that gateways hold. It reads no clock, and its zero value is ready.
 type Leases struct {
 	term uint64
-	// inherited is when an earlier leader gave its last, at the latest. It is zero if none had any out.
+	life int64
+	// inherited is when the last was given by an earlier leader, or in an earlier life of the money group, at the latest. It is zero if none was out.
 	inherited time.Time
 	// given is by the gateway's run key.
 	given map[string]lease
@@ -24,12 +25,13 @@ type lease struct {
 	order   uint32
 }
 
-// Lead notes that this node leads in that term. It must come before the other methods. leasing is the machine's.
-func (l *Leases) Lead(now time.Time, term uint64, leasing bool) {
-	if l.given != nil && term <= l.term {
+// Lead notes that this node leads in that term. It must come before the other methods. life and leasing are the machine's.
+// A restore takes versions back, so those of an earlier life's leases say nothing.
+func (l *Leases) Lead(now time.Time, term uint64, life int64, leasing bool) {
+	if l.given != nil && term <= l.term && life == l.life {
 		return
 	}
-	if *l = (Leases{term: term, given: map[string]lease{}}); leasing {
+	if *l = (Leases{term: term, life: life, given: map[string]lease{}}); leasing {
 		l.inherited = now
 	}
 }
@@ -62,5 +64,10 @@ func (l *Leases) any(now time.Time, isBehind func(lease) bool) bool {
 			return true
 		}
 	}
+	return l.AnyInherited(now)
+}
+
+// AnyInherited reports whether a gateway may have a lease from an earlier leader, or from before the last restore.
+func (l *Leases) AnyInherited(now time.Time) bool {
 	return !l.inherited.IsZero() && !witness.HasLapsed(l.inherited, now)
 }

@@ -154,9 +154,9 @@ func TestASnapshotKeepsBothStatesAndNoPartOfOneLoads(t *testing.T) {
 func TestANewLeaderWaitsOnlyIfLeasesMayBeOut(t *testing.T) {
 	var leases cell.Leases
 	now := time.Now()
-	leases.Lead(now, 1, false)
+	leases.Lead(now, 1, life, false)
 	require.False(t, leases.AnyBelow(now, 10))
-	leases.Lead(now, 2, true)
+	leases.Lead(now, 2, life, true)
 	require.True(t, leases.AnyBelow(now.Add(5*time.Second), 10))
 	require.False(t, leases.AnyBelow(now.Add(6*time.Second), 10))
 }

@@ -37,6 +37,8 @@ type Config struct {
 	Report func(context.Context, *pb.ReportCellRequest) (*pb.ReportCellResponse, error)
 	// Control is playlink.Server.Control.
 	Control func(channel string, control playlist.ChannelControl) (applied bool)
+	// Enforced is playlink.Server.Enforced.
+	Enforced func(channel string) (control playlist.ChannelControl, isStale bool)
 }
 
 // A Server is a cell on one node. Its calls fail with a *raft.NotLeaderError unless the node leads Group.
@@ -107,7 +109,7 @@ func (s *Server) withLeases(ctx context.Context, f func() error) error {
 	if !status.Leading {
 		return &raft.NotLeaderError{Leader: status.Leader}
 	}
-	s.leases.Lead(time.Now(), status.Term, s.Machine.Leasing())
+	s.leases.Lead(time.Now(), status.Term, s.Machine.Life(), s.Machine.Leasing())
 	return f()
 }
 

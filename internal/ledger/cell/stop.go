@@ -60,6 +60,9 @@ func (s *Server) Stop(ctx context.Context, asked *pb.CellOrder) (*pb.CellOrder, 
 	if silent == nil {
 		return nil, money.Refuse(money.Unmet, "the money group answers, so it takes the order")
 	}
+	if err := s.catchUp(ctx, asked); err != nil {
+		return nil, err
+	}
 	reply, err := s.propose(ctx, &cellv1.Command{Change: &cellv1.Command_Order{Order: asked}})
 	if err != nil {
 		return nil, err
@@ -72,6 +75,21 @@ func (s *Server) Stop(ctx context.Context, asked *pb.CellOrder) (*pb.CellOrder, 
 		}
 	}
 	return order, nil
+}
+
+// catchUp brings an order's count of ends up to that of the channel's playlist group, which would ignore a lower one.
+// If the channel has come from another cell, that cell's orders may have taken its count past any leap from the caller's.
+func (s *Server) catchUp(ctx context.Context, o *pb.CellOrder) error {
+	enforced, isStale := s.Enforced(o.Request.Name)
+	for ; isStale; enforced, isStale = s.Enforced(o.Request.Name) {
+		if !pace.Sleep(ctx, poll) {
+			return ctx.Err()
+		}
+	}
+	if enforced.Ends > uint64(o.EndsBefore) {
+		o.EndsBefore, o.Suspended = uint32(enforced.Ends), o.Suspended || enforced.Suspended
+	}
+	return nil
 }
 
 // mayLack reports whether a gateway may have a lease from either group, and not have the order. Each later lease of the cell's comes with it.

@@ -122,6 +122,14 @@ func (s *Server) Control(channel string, control playlist.ChannelControl) (appli
 	return applied
 }
 
+// Enforced is that of this node's replica of a channel's group.
+func (s *Server) Enforced(channel string) (control playlist.ChannelControl, isStale bool) {
+	g := s.groups[groupOf(channel, len(s.groups))]
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.machine.Enforced(channel)
+}
+
 // Forget reports whether this node's copy of a channel's group has dropped it. If not, and the node leads that group, it proposes that.
 func (s *Server) Forget(channel string, below uint64) (gone bool) {
 	g := s.groups[groupOf(channel, len(s.groups))]

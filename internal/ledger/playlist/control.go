@@ -34,6 +34,14 @@ func (m *Machine) HasControl(channel string, control ChannelControl) bool {
 	return !m.withStaleControl[channel] && !control.follows(has) && control.Access.Version <= has.Access.Version && !m.isNewOrder(has.recordingLog, control.Recording)
 }
 
+// Enforced returns whether a channel is suspended, and the Ends that a control must pass to end its broadcast. Both may yet change if isStale.
+func (m *Machine) Enforced(channel string) (control ChannelControl, isStale bool) {
+	if ch := m.channels[channel]; ch != nil {
+		control = ChannelControl{Ends: max(ch.control.Ends, ch.arbiter.ends), Suspended: ch.control.Suspended}
+	}
+	return control, m.withStaleControl[channel]
+}
+
 func (m *Machine) applyControl(ch *channel, control ChannelControl) Result {
 	if m.version >= version7 {
 		// A deletion and the next creation can come as one channel control. The end frees a position, so it goes first.

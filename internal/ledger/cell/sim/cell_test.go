@@ -107,7 +107,7 @@ func (g *cellGroup) elect(change func(*log)) {
 	}
 	skew := w.plan.skew(w.dice)
 	l.server = cell.NewServer(cell.Config{
-		Node: l, Machine: machine, Active: func() bool { return true }, Control: g.playlists.control,
+		Node: l, Machine: machine, Active: func() bool { return true }, Control: g.playlists.control, Enforced: g.playlists.enforced,
 		Date: func() int64 { return time.Now().Add(skew).UnixMilli() },
 		Report: func(ctx context.Context, r *pb.ReportCellRequest) (*pb.ReportCellResponse, error) {
 			r.CatalogLifeUnixMs = l.catalogLife()
@@ -119,20 +119,17 @@ func (g *cellGroup) elect(change func(*log)) {
 			})
 		},
 	})
-	exchanger := standby.Exchanger{
-		State: &machine.Standby, Leading: l.server.Leading, Propose: l.server.ProposeStandby,
-		Call: func(ctx context.Context, r *pb.ExchangeStandbyRequest) (*pb.ExchangeStandbyResponse, error) {
-			r.CatalogLifeUnixMs = l.catalogLife()
-			return callMoney(ctx, w, g.end, r, func(m *moneyLeader, _ context.Context, r *pb.ExchangeStandbyRequest) (*pb.ExchangeStandbyResponse, error) {
-				return m.exchangeStandby(g.number, r)
-			})
-		},
+	exchange := func(ctx context.Context, r *pb.ExchangeStandbyRequest) (*pb.ExchangeStandbyResponse, error) {
+		r.CatalogLifeUnixMs = l.catalogLife()
+		return callMoney(ctx, w, g.end, r, func(m *moneyLeader, _ context.Context, r *pb.ExchangeStandbyRequest) (*pb.ExchangeStandbyResponse, error) {
+			return m.exchangeStandby(g.number, r)
+		})
 	}
 	var ctx context.Context
 	ctx, l.depose = context.WithCancel(w.ctx)
 	g.leader = l
 	w.tasks.Go(func() { l.server.Run(ctx) })
-	w.tasks.Go(func() { exchanger.Run(ctx) })
+	w.tasks.Go(func() { l.server.ExchangeStandby(ctx, exchange) })
 	if l.isOwn() {
 		w.tasks.Go(func() { pace.Repeat(ctx, 2*poll, func() { l.mirrorOnce(ctx) }) })
 	}

@@ -104,6 +104,13 @@ func (g *playlistGroup) control(channel string, control playlist.ChannelControl)
 	return g.machine.HasControl(channel, control)
 }
 
+// enforced is playlink.Server.Enforced.
+func (g *playlistGroup) enforced(channel string) (control playlist.ChannelControl, isStale bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.machine.Enforced(channel)
+}
+
 // resetControls is playlink.Server.ResetControls.
 func (g *playlistGroup) resetControls(controlOf func(string) playlist.ChannelControl) (done bool) {
 	g.mu.Lock()
