@@ -1023,6 +1023,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A viewer who had rewound was stranded in the recording](bugs/viewers/player-strands-a-rewound-viewer.md)
 - [The player misled viewers who were behind live](bugs/viewers/player-strands-viewers-behind-live.md)
 - [On a phone, a tap pressed a control that had faded](bugs/viewers/player-tap-presses-a-faded-control.md)
+- [Posts passed over a backlog](bugs/viewers/posts-skip-reported-positions.md)
 - [A channel that had just been made private was served without a token](bugs/viewers/private-channel-is-served-without-a-token.md)
 - [A segment that had left the playlist died with one gateway](bugs/viewers/removed-segment-lost-with-gateway.md)
 - [A viewer whose token had been renewed still got a 403](bugs/viewers/renewed-token-still-gets-a-403.md)

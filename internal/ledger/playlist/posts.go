@@ -106,7 +106,7 @@ func (m *Machine) postCue(ch *channel, cmd *pb.Post) Result {
 // withCues runs a Lease or an Open, and adds the position's cues to its answer.
 func (ch *channel) withCues(now playview.Time, position proof.Position, run func() Result) Result {
 	s := ch.slot(position)
-	first := s == nil || !s.opened() && !s.leased()
+	first := s == nil || !s.opened() && s.holder == 0
 	r := run()
 	if r.Refusal != 0 || r.Entry != nil {
 		return r

@@ -59,6 +59,15 @@ func TestAPostIsCarriedOnceWhateverBecomesOfItsSegment(t *testing.T) {
 	require.Empty(t, s.take(0, 1))
 }
 
+func TestAPositionThatWasOnlyReportedCarriesThePosts(t *testing.T) {
+	s := newStreamer(t, ReconnectSettings{})
+	p := s.view().Next()
+	require.Zero(t, s.apply(as("note", s.openOf("news", s.view().Broadcast, p, fmt.Sprint(p), 1, 0))).Results[0].Refusal)
+	require.Zero(t, s.post(1, item("a")))
+	s.restart(t)
+	require.Equal(t, []proof.Cue{item("a")}, s.take(0, 1))
+}
+
 func TestPostsHaveLimits(t *testing.T) {
 	s := newStreamer(t, ReconnectSettings{Window: time.Minute})
 	for id := range uint64(20) {
