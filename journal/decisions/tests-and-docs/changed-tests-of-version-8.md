@@ -1,0 +1,73 @@
+# The tests that changed for version 8, read again
+
+A change can pass by weakening the test that would have caught it. So a second reader, who wrote none of the changes, compared each test, scenario and audit rule of `6ed46092` with what it has become.
+
+Tests were matched function by function, with names blanked out, so that renames and moves showed nothing. That left about 1,750 lines of difference, which were all read, and 25 tests with no match, whose heirs were looked for by hand.
+The method does not see a changed type, or a line added to a fake, unless that skips, waits or returns.
+
+## Strictness that was lost, and is back
+
+| Change | What it let through | Now |
+|---|---|---|
+| The audit took the gateways of all cells for a channel's own | A pause in cell 2 excused a second purchase, a late gap, a lost copy or a lost segment in cell 1 | Only the channel's own cell counts |
+| It took any outage of the money group for one of the ledger | For the whole outage, a cell on its own nodes was excused second purchases, unwanted rungs, lost charges and late bans. That is when it promises to go on | The outage counts for 4 s after each end, and after 330 s. A verdict needs a path to the money group or to the cell, and not to both |
+| It took a cut from the cell, and one from the money group, for the same | Each excused what only the other had to carry | A void or a conviction needs the money group. A charge needs the cell |
+| `demand_unknown` had no bound in `on-demand` | A wider excuse would have passed unseen | At most 64. Five runs had 6 to 9. The lab starts 3 s after its setup and a leader is new for 4 s, so chance can give about 60 |
+| `TestASenderThatBringsARefusedSegmentBackIsNotRefusedAgain` became a test of one helper | With the call of that helper removed, every test of `peers` passed | It is back, on `ReferIfAvoided` |
+
+The audit's 14 new cases are in `cells_test.go`, and 13 fail under the old rules. With one cell the new rules are the old ones, but for `hide-money`.
+`cell-lost` and `cells-without-money` passed three times with their own seed, and once with each of two others. Neither used an allowance that was narrowed, but for `void_not_filed` after a gateway's death.
+The long scenarios with cells, and `cell-cut-off`, were not run under the new rules.
+
+The audit still excuses more than it might in two places. On cell 0, `mute-group` and `hide-money` count as faults of the playlist groups too, as `mute-group` did before. And any outage of the money group excuses a segment that is lost near a gateway's death, since a restarted node waits for it.
+
+## Tests that passed, and now ask for less
+
+Each follows a decision that the changelog or the limits state.
+
+| Test | Why | Verdict |
+|---|---|---|
+| The last of three gateways served in an outage, and must now answer 503 | [Takedowns need most gateways](../viewers/takedowns-by-majority.md) | A trade of availability for a promise. The new test is exact |
+| Three tests of `lifeline`, and one of which gateways are awaited, are gone | The same. They went with their mechanisms | `witness` has a simulation and planted faults in their place |
+| With wrapped numbers and reset timestamps, order and gaps are no longer asserted. Four tests are gone, and one has lost its wrap | [Laps are no longer guessed](../ingest/uploads-without-laps.md) | A real loss for that one kind of uploader. Its simulation now checks only that no file is refused or listed twice. All other kinds keep every rule |
+| Two senders that nothing tells apart were both refused | The same | Each number is still listed once, but from either |
+| A released backup's next position, gaps and state are not compared after a restore | Every load now leaps | Sound. The backup's own playlists are compared, and the leap must pass them |
+| A refuted part counts as withdrawn if an earlier one is | The playlist group withdraws the later with the earlier | Sound |
+| A lost cell's recording may leap once, and lack its last 3 s | New fault | Counted as `lost_with_cell`, and only if it is marked as lost |
+
+## Marked tests that became limits
+
+These failed in the release, on purpose. Their bugs are not cured: [the limits](../../../docs/reference/limits.md) state them, and a passing test holds each to a bound.
+
+| Was expected to fail | Now asserts |
+|---|---|
+| Three, of a segment in a frozen gateway | It is a gap once the gateway wakes or the next comes, and is never inserted |
+| Five, of checks and late results | What is withdrawn, checked or paid in each case |
+| Four, of failovers between slow senders | How much is lost or repeated at most |
+| Two, of an uploader that wraps and resets | Each file that comes is listed once |
+| Two, of a node that missed a revocation | It gives no video, and a ledger node refuses seven other calls |
+| Three, of [restores](../ledger/limits-of-restores.md): a retried upload, a replayed connection, the last usage | Once more and no oftener, and at most 5 s |
+| One, of gateways that fall silent with the ledger | Nothing: it went with the last of three, above |
+
+The other marks that came off kept their assertions.
+
+## As strict as before, or stricter
+
+| Change | Why |
+|---|---|
+| Two tests of refused codecs use Nellymoser, FLAC and Speex in place of MP3 and Opus | Those are now converted. Where nothing converts, they are still refused by name |
+| Sound is counted in AAC frames, and not in PES packets | A packet now holds several. The totals must still match |
+| The cache's fake gateway does not count `/audience/` | Those requests report viewers. The limits on requests for video are unchanged |
+| `triedElsewhere` knows the rules on demand | They must be tried in `on-demand`. No older scenario is let off an older rule |
+| Two more tests of `peers` went with the mean wait, and its tables moved to `health` | Each case has an heir, the absent gateway and the single lost group too |
+| Fakes and wiring gained cells, witnesses, takedowns and dates. A money test's gateway reports once at its start, so later reports count from 2 | No assertion changed |
+| Test networks let a worker serve every gateway | Three workers left one of four gateways without any, in one run of 16 |
+| The fake uploader of short files repeats its tables | A real one does. The old kind is still played, as `omitsTables` |
+| Restores assert `Whole` where they asserted no pause | Every restore is now paused |
+| A webhook's events may name the funded account | Events of channels now do. It still may get no `funds` event |
+| A channel that lived through an outage shows `gaps`, and not `no video` | The network was at fault |
+| The lab's player must leave a paused gateway at an exact time | It was a lower bound |
+| `parts-checked` runs 24 s with 64 viewers, and not 8 s with 24 | Its broken build was sometimes not seen. The test was wrong, and the new one is harder |
+| `base`, `double-loss`, `fund-drain`, `one-way`, `cheats` and three of `kestrel` gain bounds | The release skipped these cases without counting them. No older bound moved. `homes-lost` changed only a comment |
+| The audit has rules for rungs on demand, suspensions and standby money, and fails an interrupted or stalled run | They apply only to what is new |
+| Planted faults name other lines | The code moved. Each must still break the same rules |
