@@ -49,7 +49,8 @@ These failed in the release, on purpose. Their bugs are not cured: [the limits](
 | Three, of [restores](../ledger/limits-of-restores.md): a retried upload, a replayed connection, the last usage | Once more and no oftener, and at most 5 s |
 | One, of gateways that fall silent with the ledger | Nothing: it went with the last of three, above |
 
-The other marks that came off kept their assertions.
+Three more were cured only in part, and their tests say so. A long backlog keeps its 6 s only if the workers have room. A revoked gateway's proofs fail only once its certificate has expired. A lost channel's recordings return only when staff adopt them.
+The other marks that came off still assert that their bugs are gone.
 
 ## As strict as before, or stricter
 
