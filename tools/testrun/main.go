@@ -75,7 +75,7 @@ func testAll(ctx context.Context, patterns []string) error {
 	return summarize(results, time.Since(began))
 }
 
-// summarize prints the output of the jobs that failed, and then the totals.
+// summarize prints the output of the jobs that failed. Their first failures and the totals come last, since a log may keep only its end.
 func summarize(results []result, took time.Duration) error {
 	var failed []string
 	var passed, skipped int
@@ -85,6 +85,11 @@ func summarize(results []result, took time.Duration) error {
 		if r.err != nil {
 			failed = append(failed, r.job.String())
 			fmt.Printf("\n======== %s: %v\n%s", r.job, r.err, r.output)
+		}
+	}
+	for _, r := range results {
+		if r.err != nil {
+			fmt.Printf("\n======== in short, %s:\n%s", r.job, r.firstFailure())
 		}
 	}
 	fmt.Printf("\ntook %.0f s; each job's output is in %s\n%d passed, %d failed, %d skipped\n", took.Seconds(), *logs, passed, len(failed), skipped)

@@ -33,6 +33,11 @@ type result struct {
 // count returns how many tests and subtests ended with PASS or SKIP.
 func (r result) count(outcome string) int { return strings.Count(r.output, "--- "+outcome+": ") }
 
+var failureLines = regexp.MustCompile(`(?m)^.*(Error Trace:|^panic: |^fatal error: |DATA RACE).*\n(.*\n){0,12}`)
+
+// firstFailure returns the first lines of the first failed assertion, panic or race.
+func (r result) firstFailure() string { return failureLines.FindString(r.output) }
+
 func (r result) ranNothing() bool {
 	if r.job.test == wholePackage {
 		return false
