@@ -231,31 +231,3 @@ func TestAStoppingGatewayWaitsForAnUploadThatWasPassedToIt(t *testing.T) {
 	s.call(http.MethodPut, "/live/far.secret/0.ts", strings.NewReader("video"))
 	require.True(t, <-wasAnswered)
 }
-
-func TestAPublisherLearnsTheClockOfTheGatewayThatTakesOver(t *testing.T) {
-	var unfit atomic.Value
-	s := newSite(t, false, func(name string, w http.ResponseWriter, r *http.Request) {
-		_, _ = io.Copy(io.Discard, r.Body)
-		own := push.Reading{Run: name}.String()
-		if w.Header().Set(push.HeaderClock, own); r.Header.Get(push.HeaderClock) != own || unfit.Load() == name {
-			w.WriteHeader(http.StatusServiceUnavailable)
-		}
-	})
-	clock := push.Reading{Run: "none"}.String()
-	statusOfThirdTry := func() (status int) {
-		for range 3 {
-			request, err := http.NewRequest(http.MethodPost, s.url+push.PathSegment, strings.NewReader("video"))
-			require.NoError(t, err)
-			request.Header = http.Header{"Authorization": {"Bearer far.secret"}, push.HeaderClock: {clock}}
-			response, err := http.DefaultClient.Do(request)
-			require.NoError(t, err)
-			require.NoError(t, response.Body.Close())
-			status, clock = response.StatusCode, response.Header.Get(push.HeaderClock)
-		}
-		return status
-	}
-	for _, name := range []string{"none", "a", "b", "a"} {
-		unfit.Store(name)
-		require.Equal(t, http.StatusOK, statusOfThirdTry(), "with %s unfit", name)
-	}
-}

@@ -121,7 +121,7 @@ func (t *trip) RoundTrip(r *http.Request) (answer *http.Response, err error) {
 		if err != nil && !body.failed.Load() {
 			choices.shun(g)
 		}
-		isUnfit := err != nil || cannotServe(r, answer)
+		isUnfit := err != nil || cannotServe(answer)
 		if next := successor(gateways, i, answer, isUnfit); next != nil && t.isSender {
 			choices.choose(t.channel, next)
 		}
@@ -137,9 +137,8 @@ func (t *trip) RoundTrip(r *http.Request) (answer *http.Response, err error) {
 
 // cannotServe does not go by the answer to a segment that is dated by another gateway's clock. Every gateway refuses that,
 // and the publisher dates it again by the answer, so the next try must reach the same one.
-func cannotServe(r *http.Request, answer *http.Response) bool {
-	sent, isDated := push.ParseReading(r.Header.Get(push.HeaderClock))
-	if own, hasClock := push.ParseReading(answer.Header.Get(push.HeaderClock)); isDated && hasClock && sent.Run != own.Run {
+func cannotServe(answer *http.Response) bool {
+	if answer.Header.Get(push.HeaderMisdated) != "" {
 		return false
 	}
 	return answer.StatusCode == http.StatusServiceUnavailable || answer.StatusCode == http.StatusBadGateway

@@ -3,6 +3,7 @@ package httppush
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -24,6 +25,9 @@ func (s *server) pushSegment(w http.ResponseWriter, r *http.Request) {
 	result, err := s.takeSegment(w, r, progress)
 	progress.stop()
 	s.showClock(w)
+	if errors.Is(err, errOtherClock) {
+		w.Header().Set(push.HeaderMisdated, "1")
+	}
 	if err != nil {
 		s.refuse(w, err)
 		return

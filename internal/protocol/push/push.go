@@ -21,6 +21,8 @@ const (
 const (
 	// HeaderClock is a Reading: the present in a reply, or in a request that begins with a Header.
 	HeaderClock = "Tombola-Clock"
+	// HeaderMisdated comes with a refusal whose only cause is a Reading of another process's clock.
+	HeaderMisdated = "Tombola-Misdated"
 	// HeaderOverdue is an optional position. All before it are over 6 s old, and some may have reached no gateway.
 	HeaderOverdue = "Tombola-Overdue"
 	// HeaderProgress may be Opened or Answered, in a 102 Processing.
