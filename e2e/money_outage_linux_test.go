@@ -99,7 +99,7 @@ func (b *broadcaster) workersReceipt() (receipt proof.Receipt) {
 	eventually(b.n.t, "a worker's receipt", func() bool {
 		s := b.requireListed()
 		receipt = b.n.viewer(b.channel).confirm(s)[s.Position].Receipts[0]
-		return !slices.ContainsFunc(b.n.Referees, func(referee *cluster.Node) bool { return referee.Key == receipt.Worker })
+		return !b.n.byReferee(receipt)
 	})
 	return receipt
 }

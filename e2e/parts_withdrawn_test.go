@@ -43,14 +43,16 @@ func TestAllThatWasFoundWrongIsWithdrawnThoughItsGatewayIsDead(t *testing.T) {
 	})
 	b, v := n.lowLatencyBroadcaster("news", first), n.viewer("news")
 	var wholes, thirdParts []proof.Receipt
-	for range 4 {
+	eventually(t, "four outputs of workers", func() bool {
 		a, answer := b.showTwoParts()
 		a.finish()
 		n.requireListed(<-answer)
 		v.requireWholeInParts(survivor, a.Position)
-		whole, part := v.receipts(survivor, a.Position, 2)
-		wholes, thirdParts = append(wholes, whole), append(thirdParts, part)
-	}
+		if whole, part := v.receipts(survivor, a.Position, 2); !n.byReferee(whole) && !n.byReferee(part) {
+			wholes, thirdParts = append(wholes, whole), append(thirdParts, part)
+		}
+		return len(wholes) == 4
+	})
 	first.Kill()
 	n.Gateways = n.Gateways[1:]
 
@@ -72,6 +74,11 @@ func TestAllThatWasFoundWrongIsWithdrawnThoughItsGatewayIsDead(t *testing.T) {
 	v.awaitGone(wholes[1], "012345 whole")
 	v.awaitGone(wholes[2], "--2345 whole")
 	v.requireWholeInParts(survivor, wholes[3].Job.Position)
+}
+
+// byReferee reports whether a check has made the listed output, as it does by chance. A verdict on that convicts nobody.
+func (n *network) byReferee(receipt proof.Receipt) bool {
+	return slices.ContainsFunc(n.Referees, func(referee *cluster.Node) bool { return referee.Key == receipt.Worker })
 }
 
 func (n *network) verdictBy(referee *identity.Identity, claim proof.Receipt) *work.Verdict {

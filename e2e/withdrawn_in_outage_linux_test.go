@@ -22,10 +22,10 @@ import (
 	"github.com/tombola-live/tombola/proof/canon"
 )
 
-// listedOutputs lists some segments of "news", has every gateway serve one output of each, and returns the receipts of those.
+// listedOutputs lists segments of "news" until every gateway has served so many workers' outputs, and returns the receipts of those.
 func (n *network) listedOutputs(count int) (receipts []*proof.Receipt) {
 	b, v := n.broadcaster("news", n.Gateways[0]), n.viewer("news")
-	for range count {
+	eventually(n.t, "workers' outputs", func() bool {
 		listed := b.push(b.next())
 		n.requireListed(listed)
 		served, err := v.get(n.Gateways[0], fmt.Sprintf("%d.proof", listed.Position))
@@ -33,11 +33,14 @@ func (n *network) listedOutputs(count int) (receipts []*proof.Receipt) {
 		chain, err := proof.Parse(served)
 		require.NoError(n.t, err)
 		origin, _ := chain.Origin(partsRendition)
-		receipts = append(receipts, origin.Receipt)
 		for _, g := range n.Gateways {
 			require.Equal(n.t, http.StatusOK, statusOfOutput(n.t, g, origin.Receipt))
 		}
-	}
+		if !n.byReferee(*origin.Receipt) {
+			receipts = append(receipts, origin.Receipt)
+		}
+		return len(receipts) == count
+	})
 	return receipts
 }
 
