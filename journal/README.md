@@ -470,6 +470,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [After one dip, a publisher flooded its own uplink for good](bugs/ingest/publisher-floods-own-uplink.md)
 - [A publisher did not say why it could not start](bugs/ingest/publisher-hides-why-start-failed.md)
 - [Over HTTPS, a publisher never replaced a silent connection](bugs/ingest/publisher-https-dead-connection.md)
+- [A publisher behind another cell's gateway met a new clock at each try](bugs/ingest/publisher-meets-a-new-clock-each-time.md)
 - [The stream key alone took a publisher's channel off air](bugs/ingest/publisher-only-taken-by-stream-key.md)
 - [A publisher let a segment die on a slow path](bugs/ingest/publisher-slow-path.md)
 - [The publisher succeeded on an empty input](bugs/ingest/publisher-succeeds-on-empty-input.md)
@@ -866,6 +867,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 
 - [A broken build passed the audit by chance](bugs/tests-and-docs/a-broken-build-passed-by-chance.md)
 - [A test's gateway drew no worker](bugs/tests-and-docs/a-gateway-drew-no-worker.md)
+- [A test's verdict was against the referee](bugs/tests-and-docs/a-verdict-against-the-referee.md)
 - [The audit did not know arrears](bugs/tests-and-docs/audit-does-not-know-arrears.md)
 - [The documents disagreed in thirteen places](bugs/tests-and-docs/documents-disagreed.md)
 - [Tests that had been eased after they failed](bugs/tests-and-docs/eased-tests.md)
