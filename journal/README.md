@@ -708,6 +708,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [An emptied archive confirmed what it could not restore](bugs/restores/emptied-archive-confirms.md)
 - [An empty node brought the ledger from before a restore back to life](bugs/restores/empty-node-revives-old-history.md)
 - [What staff were told to enter again undid later decisions](bugs/restores/entering-again-undoes-later-decisions.md)
+- [A channel's events, usage and history passed to the next channel of its name](bugs/restores/events-and-usage-of-a-namesake.md)
 - [Events through a restore](bugs/restores/events-through-restore.md)
 - [A lost ledger's fast clock makes a redo take a restore for undone (open)](bugs/restores/fast-clock-undoes-restore.md) *(replaced)*
 - [An upgrade was finalized past a referee that was down](bugs/restores/finalize-passes-absent-nodes.md)

@@ -89,7 +89,7 @@ func open(ctx context.Context, config Config) (*gateway, error) {
 		Events: webhook.NewEvents(webhook.Endpoint{URL: config.EventWebhook, Signer: signer}, id.Certificate.Name),
 		Link:   new(admission.LinkMeter), Channels: new(status.Channels), Awake: g.cores.Awake,
 	}
-	g.Events.Labels = g.labelsOf
+	g.Events.Labels = []webhook.Labels{g.labelsInRegistry, g.labelsInLedger}
 	g.Playlists.Awake, g.Playlists.Lag = g.cores.Awake, g.cores.Lag
 	if config.EventWebhook != "" {
 		g.Playlists.Announce = playlist.AnnounceAll

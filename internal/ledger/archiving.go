@@ -97,8 +97,8 @@ func (s *service) recentUsage() func() (int64, []*moneyv1.Batch_Usage) {
 		if hasLoaded = hasLoaded || s.groupsHaveLoaded() && s.machine.Dates().Settled; !hasLoaded {
 			return 0, nil
 		}
-		s.playlists.RecentUsage(func(channel string, u playlist.Usage) {
-			totals = append(totals, &moneyv1.Batch_Usage{Channel: channel, Hour: u.Hour, Ms: u.Ms, Price: u.Price})
+		s.playlists.RecentUsage(func(channel, account string, u playlist.Usage) {
+			totals = append(totals, &moneyv1.Batch_Usage{Channel: channel, Account: account, Hour: u.Hour, Ms: u.Ms, Price: u.Price})
 		})
 		return s.machine.Stats().Life, totals
 	}

@@ -34,7 +34,7 @@ func (s *service) DescribeChannels(_ context.Context, r *pb.DescribeChannelsRequ
 		}
 		a := &pb.Activity{
 			Broadcast: summary.Broadcast, OnAir: summary.OnAir, NextPosition: uint64(summary.Next), Gaps: summary.Gaps,
-			StartedUnixMs: summary.StartedUnixMs, Reconnecting: summary.Reconnecting,
+			StartedUnixMs: summary.StartedUnixMs, Reconnecting: summary.Reconnecting, Account: usage.Account,
 		}
 		if u := usage.Latest(); u.Ms > 0 {
 			a.Latest = &pb.Activity_Usage{Hour: u.Hour, Ms: u.Ms, Price: u.Price}

@@ -141,7 +141,8 @@ func (s *service) addActivities(ctx context.Context, list *pb.ListChannelsRespon
 			return fmt.Errorf("cell %d has the usage of some of these channels, and does not answer", cell)
 		}
 		for i, at := range places[cell] {
-			if list.Activities[at].CellIsSilent = err != nil; err == nil {
+			// A restore may have lost the channel that the cell knows by this name, and another account may have taken that.
+			if list.Activities[at].CellIsSilent = err != nil; err == nil && (activities[i].Account == "" || activities[i].Account == list.Channels[at].Account) {
 				proto.Merge(list.Activities[at], activities[i])
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/ledger/playlist/outbox"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 )
 
 func (s *service) GetRetention(ctx context.Context, r *pb.GetRetentionRequest) (*pb.GetRetentionResponse, error) {
@@ -26,6 +27,7 @@ func (s *service) AnnounceRecording(ctx context.Context, r *pb.AnnounceRecording
 	if r.Lost > 0 {
 		report = outbox.Report{Turn: outbox.RecordingGapped, Times: r.FirstLost, Lost: r.Lost}
 	}
+	report.Creation = playview.Creation{Account: r.Account, ID: r.CreationId}
 	return &pb.AnnounceRecordingResponse{}, s.playlists.Report(ctx, r.Id, report)
 }
 

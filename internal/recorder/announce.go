@@ -49,7 +49,7 @@ func (r *Recorder) announceGaps(ctx context.Context, head *recording.Head) error
 			run++
 		}
 		slog.Warn("a recording has lost segments", "recording", head.Manifest.ID, "first", lost[0], "segments", run)
-		if err := r.Events.Gap(ctx, head.Manifest.ID, uint32(lost[0]), uint32(run)); err != nil {
+		if err := r.Events.Gap(ctx, head.Ref.Channel, head.Manifest.ID, uint32(lost[0]), uint32(run)); err != nil {
 			return err
 		}
 		lost = lost[run:]
@@ -62,7 +62,7 @@ func (r *Recorder) announceEnd(ctx context.Context, head *recording.Head) error 
 		if err := r.announceGaps(ctx, head); err != nil {
 			return err
 		}
-		if err := r.Events.Ready(ctx, head.Manifest.ID); err != nil {
+		if err := r.Events.Ready(ctx, head.Ref.Channel, head.Manifest.ID); err != nil {
 			return err
 		}
 	}

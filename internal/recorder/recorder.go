@@ -39,9 +39,9 @@ type Gateways interface {
 
 // Events is told what becomes of recordings. A call that fails is made again, and so may one that did not.
 type Events interface {
-	Ready(ctx context.Context, id string) error
+	Ready(ctx context.Context, of recording.Channel, id string) error
 	// Gap is for consecutive lost entries. A recording's entries count from 0.
-	Gap(ctx context.Context, id string, first, count uint32) error
+	Gap(ctx context.Context, of recording.Channel, id string, first, count uint32) error
 	// Withdrawn says that no recording or clip of the channel has a wrong output any more.
 	Withdrawn(ctx context.Context, channel string, done playview.WrongOutput) error
 	// TakenDown has the ledger keep deletions and withdrawals that the store has.

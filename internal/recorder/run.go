@@ -169,10 +169,12 @@ type ledgerEvents struct {
 	tombolav1connect.LibraryServiceClient
 }
 
-func (l ledgerEvents) Ready(ctx context.Context, id string) error { return l.Gap(ctx, id, 0, 0) }
+func (l ledgerEvents) Ready(ctx context.Context, of recording.Channel, id string) error {
+	return l.Gap(ctx, of, id, 0, 0)
+}
 
-func (l ledgerEvents) Gap(ctx context.Context, id string, first, count uint32) error {
-	_, err := l.AnnounceRecording(ctx, &v1.AnnounceRecordingRequest{Id: id, FirstLost: first, Lost: count})
+func (l ledgerEvents) Gap(ctx context.Context, of recording.Channel, id string, first, count uint32) error {
+	_, err := l.AnnounceRecording(ctx, &v1.AnnounceRecordingRequest{Id: id, Account: of.Account, CreationId: of.CreationID, FirstLost: first, Lost: count})
 	return err
 }
 

@@ -507,11 +507,19 @@ func (l link) GetSegment(ctx context.Context, r *recordingv1.GetSegmentRequest) 
 	return over(ctx, l, l.to.GetSegment, r)
 }
 
-func (r *run) Ready(_ context.Context, id string) error {
+func (r *run) checkChannel(of recording.Channel, id string) {
+	if name, _, _ := recording.ParseID(id); of.Name != name || of.Account == "" {
+		r.w.t.Errorf("an event of recording %s names %v", id, of)
+	}
+}
+
+func (r *run) Ready(_ context.Context, of recording.Channel, id string) error {
+	r.checkChannel(of, id)
 	return r.announce(func() { r.w.ready[id]++ })
 }
 
-func (r *run) Gap(_ context.Context, id string, first, count uint32) error {
+func (r *run) Gap(_ context.Context, of recording.Channel, id string, first, count uint32) error {
+	r.checkChannel(of, id)
 	return r.announce(func() {
 		for i := range count {
 			r.w.gaps[id] = append(r.w.gaps[id], int(first+i))

@@ -1002,7 +1002,9 @@ type Activity struct {
 	// Its sender is away, and its reconnect window keeps the playlist open.
 	Reconnecting bool `protobuf:"varint,70,opt,name=reconnecting,proto3" json:"reconnecting,omitempty"`
 	// Its cell has not answered, so nothing is known of its broadcast.
-	CellIsSilent  bool `protobuf:"varint,400,opt,name=cell_is_silent,json=cellIsSilent,proto3" json:"cell_is_silent,omitempty"`
+	CellIsSilent bool `protobuf:"varint,400,opt,name=cell_is_silent,json=cellIsSilent,proto3" json:"cell_is_silent,omitempty"`
+	// Only in a cell's answer: whose broadcast and usage these are, if it knows. Another account may have the name by now.
+	Account       string `protobuf:"bytes,430,opt,name=account,proto3" json:"account,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1114,6 +1116,13 @@ func (x *Activity) GetCellIsSilent() bool {
 	return false
 }
 
+func (x *Activity) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
 type GetChannelLabelsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Channel       string                 `protobuf:"bytes,1,opt,name=channel,proto3" json:"channel,omitempty"`
@@ -1163,6 +1172,7 @@ type ChannelLabels struct {
 	Account string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
 	// As in ChannelSettings.
 	Meta          string `protobuf:"bytes,2,opt,name=meta,proto3" json:"meta,omitempty"`
+	CreationId    uint64 `protobuf:"fixed64,3,opt,name=creation_id,json=creationId,proto3" json:"creation_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1209,6 +1219,13 @@ func (x *ChannelLabels) GetMeta() string {
 		return x.Meta
 	}
 	return ""
+}
+
+func (x *ChannelLabels) GetCreationId() uint64 {
+	if x != nil {
+		return x.CreationId
+	}
+	return 0
 }
 
 type GetSlatePictureRequest struct {
@@ -7817,7 +7834,7 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"activities\x18\x04 \x03(\v2\x14.tombola.v1.ActivityR\n" +
 	"activities\x12,\n" +
-	"\aingests\x18n \x03(\v2\x12.tombola.v1.IngestR\aingests\"\xf4\x03\n" +
+	"\aingests\x18n \x03(\v2\x12.tombola.v1.IngestR\aingests\"\x8f\x04\n" +
 	"\bActivity\x12\x1c\n" +
 	"\tbroadcast\x18\x01 \x01(\x04R\tbroadcast\x12\x15\n" +
 	"\x06on_air\x18\x02 \x01(\bR\x05onAir\x12#\n" +
@@ -7829,16 +7846,19 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x0fstarted_unix_ms\x18\b \x01(\x04R\rstartedUnixMs\x121\n" +
 	"\baudience\x18\xca\x02 \x01(\v2\x14.tombola.v1.AudienceR\baudience\x12\"\n" +
 	"\freconnecting\x18F \x01(\bR\freconnecting\x12%\n" +
-	"\x0ecell_is_silent\x18\x90\x03 \x01(\bR\fcellIsSilent\x1aA\n" +
+	"\x0ecell_is_silent\x18\x90\x03 \x01(\bR\fcellIsSilent\x12\x19\n" +
+	"\aaccount\x18\xae\x03 \x01(\tR\aaccount\x1aA\n" +
 	"\x05Usage\x12\x12\n" +
 	"\x04hour\x18\x01 \x01(\rR\x04hour\x12\x0e\n" +
 	"\x02ms\x18\x02 \x01(\x04R\x02ms\x12\x14\n" +
 	"\x05price\x18\x03 \x01(\x04R\x05price\"3\n" +
 	"\x17GetChannelLabelsRequest\x12\x18\n" +
-	"\achannel\x18\x01 \x01(\tR\achannel\"=\n" +
+	"\achannel\x18\x01 \x01(\tR\achannel\"^\n" +
 	"\rChannelLabels\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x12\n" +
-	"\x04meta\x18\x02 \x01(\tR\x04meta\"F\n" +
+	"\x04meta\x18\x02 \x01(\tR\x04meta\x12\x1f\n" +
+	"\vcreation_id\x18\x03 \x01(\x06R\n" +
+	"creationId\"F\n" +
 	"\x16GetSlatePictureRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\"5\n" +

@@ -215,8 +215,11 @@ type AnnounceRecordingRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// With lost entries the event is recording.gap, and otherwise recording.ready.
-	FirstLost     uint32 `protobuf:"varint,2,opt,name=first_lost,json=firstLost,proto3" json:"first_lost,omitempty"`
-	Lost          uint32 `protobuf:"varint,3,opt,name=lost,proto3" json:"lost,omitempty"`
+	FirstLost uint32 `protobuf:"varint,2,opt,name=first_lost,json=firstLost,proto3" json:"first_lost,omitempty"`
+	Lost      uint32 `protobuf:"varint,3,opt,name=lost,proto3" json:"lost,omitempty"`
+	// These are of the channel that made the recording.
+	Account       string `protobuf:"bytes,4,opt,name=account,proto3" json:"account,omitempty"`
+	CreationId    uint64 `protobuf:"fixed64,5,opt,name=creation_id,json=creationId,proto3" json:"creation_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -268,6 +271,20 @@ func (x *AnnounceRecordingRequest) GetFirstLost() uint32 {
 func (x *AnnounceRecordingRequest) GetLost() uint32 {
 	if x != nil {
 		return x.Lost
+	}
+	return 0
+}
+
+func (x *AnnounceRecordingRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *AnnounceRecordingRequest) GetCreationId() uint64 {
+	if x != nil {
+		return x.CreationId
 	}
 	return 0
 }
@@ -576,12 +593,15 @@ const file_tombola_v1_library_proto_rawDesc = "" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTATE_CURRENT\x10\x01\x12\x11\n" +
-	"\rSTATE_DELETED\x10\x02\"]\n" +
+	"\rSTATE_DELETED\x10\x02\"\x98\x01\n" +
 	"\x18AnnounceRecordingRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1d\n" +
 	"\n" +
 	"first_lost\x18\x02 \x01(\rR\tfirstLost\x12\x12\n" +
-	"\x04lost\x18\x03 \x01(\rR\x04lost\"\x1b\n" +
+	"\x04lost\x18\x03 \x01(\rR\x04lost\x12\x18\n" +
+	"\aaccount\x18\x04 \x01(\tR\aaccount\x12\x1f\n" +
+	"\vcreation_id\x18\x05 \x01(\x06R\n" +
+	"creationId\"\x1b\n" +
 	"\x19AnnounceRecordingResponse\"\x8b\x01\n" +
 	"\x18ConfirmWithdrawalRequest\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x1a\n" +

@@ -248,7 +248,7 @@ func (p *Pipeline) Start(ctx context.Context, s ingest.Start) (_ playview.Broadc
 	}
 	p.Fleet.BuyAhead(c.Account, c.Ladder)
 	broadcast, err := p.Playlists.Start(ctx, s.Channel, playlink.Start{
-		Nonce: s.Nonce, Session: s.Session, Ladder: c.Renditions, Connected: s.Came.At, UploadEpoch: s.UploadEpoch,
+		Creation: c.Creation(), Nonce: s.Nonce, Session: s.Session, Ladder: c.Renditions, Connected: s.Came.At, UploadEpoch: s.UploadEpoch,
 		Sender: playlist.Sender{
 			UnreadMs: uint32(min(s.Unread, deadlines.Gap).Milliseconds()), Follows: s.Follows,
 			Yields: s.Flaw != nil, Gone: s.Gone, Ends: ends, Connection: s.Connection, Switch: s.Switch,

@@ -8,6 +8,7 @@ import (
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/restream"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -21,8 +22,9 @@ var (
 // A job is this gateway's part in one restream: it asks for the lease, then holds it while a sender runs, and then releases it.
 type job struct {
 	jobName
-	url    string
-	holder uint64
+	creation playview.Creation
+	url      string
+	holder   uint64
 
 	mu    sync.Mutex
 	phase phase

@@ -40,6 +40,7 @@ type Store interface {
 type Registry interface {
 	// Restreams returns none for a channel that is suspended.
 	Restreams(channel string) []*v1.Restream
+	Creation(channel string) playview.Creation
 	Want(channel string) (done func())
 	Fresh() bool
 }
@@ -53,7 +54,7 @@ type Config struct {
 	Guard     Guard
 	Draining  func() bool
 	// Announce is told when a restream has gone live, has failed or has become idle. It must not block.
-	Announce func(channel, id string, state restream.State, cause restream.Cause)
+	Announce func(channel string, creation playview.Creation, id string, state restream.State, cause restream.Cause)
 }
 
 // A Restreamer is safe for concurrent use.
@@ -81,7 +82,7 @@ func (r *Restreamer) Listed(channel string, position proof.Position) {
 		r.mu.Lock()
 		name := jobName{channel, record.Id}
 		if r.jobs[name] == nil {
-			r.jobs[name] = &job{jobName: name, url: record.Url, holder: rand.Uint64() | 1, first: position}
+			r.jobs[name] = &job{jobName: name, creation: r.Registry.Creation(channel), url: record.Url, holder: rand.Uint64() | 1, first: position}
 			select {
 			case r.askNow <- struct{}{}:
 			default:

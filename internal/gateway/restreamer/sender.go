@@ -252,7 +252,7 @@ func (s *sender) flush() error {
 func (s *sender) report(now status) {
 	if s.job.setStatus(now) {
 		slog.Info("a restream has changed its state", "channel", s.job.channel, "restream", s.job.id, "state", now.state, "cause", string(now.cause))
-		s.Announce(s.job.channel, s.job.id, now.state, now.cause)
+		s.Announce(s.job.channel, s.job.creation, s.job.id, now.state, now.cause)
 	}
 }
 

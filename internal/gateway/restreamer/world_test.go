@@ -130,12 +130,19 @@ type gateway struct {
 	cutOff, draining bool
 }
 
+var creation = playview.Creation{Account: "acme", ID: 7}
+
+func (*gateway) Creation(string) playview.Creation { return creation }
+
 func (w *world) startGateway() *gateway {
 	g := &gateway{world: w}
 	r := New(Config{
 		Playlists: g, Store: g, Registry: g,
 		Draining: func() bool { w.mu.Lock(); defer w.mu.Unlock(); return g.draining },
-		Announce: func(_, id string, state restream.State, cause restream.Cause) {
+		Announce: func(_ string, of playview.Creation, id string, state restream.State, cause restream.Cause) {
+			if of != creation {
+				w.t.Errorf("an event of %v", of)
+			}
 			w.with(func() { w.events = append(w.events, strings.TrimSpace(id+" "+string(state)+" "+string(cause))) })
 		},
 	})

@@ -60,8 +60,8 @@ type Event struct {
 
 // Events posts the playlist groups' notices, and tells the groups what only gateways see. Its reporting methods never block.
 type Events struct {
-	// Labels, if set before Relay runs, adds to the events about channels.
-	Labels Labels
+	// Labels, if set before Relay runs, adds to the events about channels. They are asked in turn.
+	Labels []Labels
 
 	endpoint Endpoint
 	gateway  string

@@ -27,6 +27,9 @@ type group struct {
 	born     time.Time
 	nonces   byte
 	gateways uint64
+	// creation is that of its broadcasts, and labels are its gateways'.
+	creation playview.Creation
+	labels   []webhook.Labels
 	// restored is set from a restore until the gateways have started afresh.
 	restored, down atomic.Bool
 }
@@ -47,6 +50,7 @@ func (g *group) apply(cmd *pb.Command) playlist.Result {
 func (g *group) broadcast(channel, segments string) {
 	g.nonces++
 	start := &pb.Start{Nonce: bytes.Repeat([]byte{g.nonces}, 16), Ladder: playview.LadderProto(proof.DefaultLadder()), Announce: uint32(playlist.AnnounceAll)}
+	start.Creation = g.creation.Proto()
 	b := g.apply(&pb.Command{Channel: channel, Op: &pb.Command_Start{Start: start}}).Broadcast
 	for _, letter := range segments {
 		decide := &pb.Decide{
@@ -90,6 +94,7 @@ func (link) Clock(string) playview.Time { return 0 }
 func (g *group) gateway(url string) (events *webhook.Events, kill func()) {
 	g.gateways++
 	events, l := webhook.NewEvents(endpoint(g.t, url), "one"), link{g, g.gateways}
+	events.Labels = g.labels
 	ctx, cancel := context.WithCancel(g.t.Context())
 	var running sync.WaitGroup
 	running.Go(func() { events.Run(ctx, l) })

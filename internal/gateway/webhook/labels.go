@@ -5,19 +5,26 @@ import (
 	"encoding/json"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 )
 
-// Labels returns a channel's, or nil if nobody can say.
+// Labels returns those of the channel that has a name now, or nil if it cannot say.
 type Labels func(ctx context.Context, channel string) *v1.ChannelLabels
 
-// label adds the account and the meta that an event's channel has now.
-func (e *Events) label(ctx context.Context, event Event) Event {
-	if event.Channel == "" || e.Labels == nil {
+// label adds the account of the channel to which an event happened, and its meta, unless another channel has taken its name.
+// A notice from before version 8 has only the name.
+func (e *Events) label(ctx context.Context, event Event, of playview.Creation) Event {
+	if event.Channel == "" {
 		return event
 	}
-	if labels := e.Labels(ctx, event.Channel); labels != nil {
-		event.Account, event.Meta = labels.Account, map[string]string{}
-		_ = json.Unmarshal([]byte(labels.Meta), &event.Meta) // The ledger has checked it, so this fails only if there is none.
+	event.Account = of.Account
+	for _, source := range e.Labels {
+		labels := source(ctx, event.Channel)
+		if labels != nil && (!of.IsKnown() || of == playview.Creation{Account: labels.Account, ID: labels.CreationId}) {
+			event.Account, event.Meta = labels.Account, map[string]string{}
+			_ = json.Unmarshal([]byte(labels.Meta), &event.Meta) // The ledger has checked it, so this fails only if there is none.
+			break
+		}
 	}
 	return event
 }

@@ -79,7 +79,7 @@ func (e *Events) deliver(ctx context.Context, group Group, notices []outbox.Noti
 	var posting sync.WaitGroup
 	for i, n := range notices {
 		event := e.describe(n, group.Clock(n.Subject))
-		posting.Go(func() { replies[i] = e.endpoint.post(ctx, event.ID, []Event{e.label(ctx, event)}) })
+		posting.Go(func() { replies[i] = e.endpoint.post(ctx, event.ID, []Event{e.label(ctx, event, n.Creation)}) })
 	}
 	posting.Wait()
 	var worst answer

@@ -12,8 +12,6 @@ func (s *Server) ControlFrom(catalog *money.Machine) func(channel string) playli
 		if terms := catalog.TermsOf(channel); terms.Channel != nil {
 			control.Ends, control.Suspended = uint64(terms.Ends), terms.Suspended
 			control.Access, control.Recording = playview.AccessOf(terms.Channel, terms.AccessVersion), playlist.RecordingOrderOf(terms.Channel.Settings.GetRecording())
-		} else {
-			control.Unknown = true
 		}
 		for _, o := range s.Machine.Orders() {
 			if o.Request.Name == channel && uint64(o.Ends) > control.Ends {

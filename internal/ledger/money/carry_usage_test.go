@@ -40,7 +40,7 @@ func (s *saga) sampleUsage(m *money.Machine) (life int64, totals []*moneyv1.Batc
 func (s *saga) playlists() *playlist.Machine {
 	m := playlist.NewMachine()
 	for channel, ms := range *s.usage.Load() {
-		m.RaiseUsage(channel, playlist.Usage{Hour: usageHour, Ms: ms, Price: 3 * ms})
+		m.RaiseUsage(channel, "", playlist.Usage{Hour: usageHour, Ms: ms, Price: 3 * ms})
 	}
 	return m
 }

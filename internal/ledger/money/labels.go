@@ -15,5 +15,5 @@ func (m *Machine) Labels(name string) (*pb.ChannelLabels, error) {
 	if c == nil {
 		return nil, errNoChannel(name)
 	}
-	return &pb.ChannelLabels{Account: c.Account, Meta: c.Settings.GetMeta()}, nil
+	return &pb.ChannelLabels{Account: c.Account, CreationId: c.CreationId, Meta: c.Settings.GetMeta()}, nil
 }

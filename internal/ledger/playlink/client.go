@@ -179,10 +179,11 @@ func (c *Client) Clock(channel string) playview.Time {
 
 // A Start asks for a broadcast. Its fields are those of a pb.Start.
 type Start struct {
-	Nonce   [16]byte
-	Session uint64
-	Ladder  []proof.Profile
-	Sender  playlist.Sender
+	Creation playview.Creation
+	Nonce    [16]byte
+	Session  uint64
+	Ladder   []proof.Profile
+	Sender   playlist.Sender
 	// Connected is when the sender did. Zero is now.
 	Connected time.Time
 	// UploadEpoch is that of the channel's uploads, if one begins it.
@@ -195,7 +196,7 @@ func (c *Client) Start(ctx context.Context, channel string, s Start) (playview.B
 	cmd := c.command(channel, cmp.Or(s.Connected, time.Now()))
 	cmd.Op = &pb.Command_Start{Start: &pb.Start{
 		Nonce: s.Nonce[:], Session: s.Session, Ladder: playview.LadderProto(s.Ladder), Announce: uint32(c.Announce), LeastNumber: c.LeastBroadcast,
-		Sender: s.Sender.Proto(), UploadEpoch: s.UploadEpoch,
+		Sender: s.Sender.Proto(), UploadEpoch: s.UploadEpoch, Creation: s.Creation.Proto(),
 	}}
 	result, err := c.call(ctx, cmd)
 	return result.Broadcast, err

@@ -40,10 +40,10 @@ func (s *Server) Inspect() []playlist.Summary {
 }
 
 // Describe returns one channel's summary and usage, as far as this node has applied its group's log.
-func (s *Server) Describe(channel string) (playlist.Summary, playlist.History, error) {
+func (s *Server) Describe(channel string) (playlist.Summary, playlist.AccountUsage, error) {
 	g := s.groups[groupOf(channel, len(s.groups))]
 	if !s.node.Status(g.id).Serving {
-		return playlist.Summary{}, playlist.History{}, fmt.Errorf("playlist group %d is not being served here", g.id)
+		return playlist.Summary{}, playlist.AccountUsage{}, fmt.Errorf("playlist group %d is not being served here", g.id)
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()

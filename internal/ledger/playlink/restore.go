@@ -61,14 +61,14 @@ func (g *hosted) owedLeap() playlist.Restored {
 func (g *hosted) mayBeShown() bool { return g.server.restore.Load() != nil && g.owedLeap().Epoch == 0 }
 
 // RecentUsage gives each channel's newest hours, as far as this node has applied the logs.
-func (s *Server) RecentUsage(each func(channel string, total playlist.Usage)) {
+func (s *Server) RecentUsage(each func(channel, account string, total playlist.Usage)) {
 	for _, g := range s.groups {
 		g.mu.Lock()
 		histories := g.machine.Histories()
 		g.mu.Unlock()
 		for channel, history := range histories {
 			for _, total := range history.Recent() {
-				each(channel, total)
+				each(channel, history.Account, total)
 			}
 		}
 	}

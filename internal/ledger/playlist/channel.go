@@ -30,7 +30,8 @@ type nonce [16]byte
 // Freeze relies on nonces and ladder never being changed in place.
 type channel struct {
 	name      string
-	nonces    []nonce // of the last broadcasts, newest last
+	creation  playview.Creation // of the newest broadcast
+	nonces    []nonce           // of the last broadcasts, newest last
 	broadcast playview.Broadcast
 	ladder    []proof.Profile
 	phase     phase

@@ -84,7 +84,9 @@ func (m *Machine) chronicleStart(ch *channel) {
 	if hasJustBegun := ch.next() == ch.broadcast.Next && ch.heard == m.now; hasJustBegun {
 		start.UnixMs = b.heardUnixMs
 	}
-	if ch.control.Access.Version > 0 {
+	if ch.creation.IsKnown() {
+		start.CreationId = ch.creation.ID
+	} else if ch.control.Access.Version > 0 {
 		start.CreationId = ch.control.Access.CreationID
 	}
 	m.chronicle.tell(&v1.BroadcastRecord{

@@ -130,7 +130,7 @@ func Valid(cmd *pb.Command) bool {
 	case *pb.Command_Dispute, *pb.Command_Abort:
 		return validDigest(SegmentOf(cmd).GetDigest())
 	case *pb.Command_Start:
-		return len(op.Start.Nonce) == len(nonce{}) && validLadder(op.Start.Ladder)
+		return len(op.Start.Nonce) == len(nonce{}) && validLadder(op.Start.Ladder) && short(op.Start.Creation.GetAccount())
 	case *pb.Command_Report:
 		return validReport(outbox.ReportOf(op.Report))
 	case *pb.Command_UploadClaim:

@@ -17,8 +17,6 @@ type ChannelControl struct {
 	// So has Recording, which only a command has. A channel keeps the log, and never changes one in place.
 	Recording    RecordingOrder
 	recordingLog *pb.RecordingLog
-	// Unknown, which only a command has, says that the catalog lacks the name.
-	Unknown bool
 }
 
 func (b ChannelControl) follows(other ChannelControl) bool {

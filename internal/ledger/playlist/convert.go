@@ -21,11 +21,11 @@ func readingOf(m *pb.Reading) Reading { return Reading{m.GetClock(), m.GetMs()} 
 
 // Proto returns the channel control's message.
 func (b ChannelControl) Proto() *pb.ChannelControl {
-	return &pb.ChannelControl{Ends: b.Ends, Suspended: b.Suspended, Fresh: b.Fresh, Access: b.Access.Proto(), Recording: b.Recording.proto(), RecordingLog: b.recordingLog, Unknown: b.Unknown}
+	return &pb.ChannelControl{Ends: b.Ends, Suspended: b.Suspended, Fresh: b.Fresh, Access: b.Access.Proto(), Recording: b.Recording.proto(), RecordingLog: b.recordingLog}
 }
 
 func controlOf(m *pb.ChannelControl) ChannelControl {
-	return ChannelControl{m.GetEnds(), m.GetSuspended(), m.GetFresh(), playview.AccessFromProto(m.GetAccess()), recordingOrderOf(m.GetRecording()), m.GetRecordingLog(), m.GetUnknown()}
+	return ChannelControl{m.GetEnds(), m.GetSuspended(), m.GetFresh(), playview.AccessFromProto(m.GetAccess()), recordingOrderOf(m.GetRecording()), m.GetRecordingLog()}
 }
 
 // Proto returns the sender's message.

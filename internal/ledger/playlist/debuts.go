@@ -43,7 +43,7 @@ func (m *Machine) putOff(ch *channel, b playview.Broadcast, backup bool, was ann
 // announceGap lets the gaps that one batch shows in a row share a letter, so that an outage does not fill the queue.
 func (m *Machine) announceGap(ch *channel, position proof.Position, batchHasGap bool) {
 	if ch.announcesGaps && (!batchHasGap || m.version < version7 || !m.outbox.LengthenRun(m.now, ch.name, position)) {
-		m.post(outbox.Notice{Subject: ch.name, Turn: outbox.Gapped, Position: position})
+		m.postAbout(ch, outbox.Notice{Turn: outbox.Gapped, Position: position})
 	}
 }
 
@@ -59,8 +59,8 @@ func (m *Machine) announceShown(ch *channel, e *playview.Entry) {
 	// Each that was replaced brings its successor with it.
 	for turn := outbox.Started; len(ch.debuts) > 0; turn = outbox.Resumed {
 		d := ch.debuts[0]
-		m.post(outbox.Notice{Subject: ch.name, Broadcast: d.broadcast, Turn: turn, Backup: d.backup})
-		m.post(outbox.Notice{Subject: ch.name, Broadcast: d.broadcast, Turn: d.end})
+		m.postAbout(ch, outbox.Notice{Broadcast: d.broadcast, Turn: turn, Backup: d.backup})
+		m.postAbout(ch, outbox.Notice{Broadcast: d.broadcast, Turn: d.end})
 		if ch.debuts = ch.debuts[1:]; d.end != outbox.Replaced {
 			return
 		}

@@ -49,7 +49,7 @@ func (m *Machine) Handover(name string) []byte {
 
 func (ch *channel) lasting() *pb.Channel {
 	lasting := &channel{
-		name: ch.name, nonces: ch.nonces, broadcast: ch.broadcast, ladder: ch.ladder, phase: max(ch.phase, silent), lifetime: ch.lifetime,
+		name: ch.name, creation: ch.creation, nonces: ch.nonces, broadcast: ch.broadcast, ladder: ch.ladder, phase: max(ch.phase, silent), lifetime: ch.lifetime,
 		announced: ch.announced, resumes: ch.resumes, announcesGaps: ch.announcesGaps, usage: ch.usage, startedUnixMs: ch.startedUnixMs,
 		control: ch.control, beganUnderControl: ch.beganUnderControl, sessions: ch.sessions, partsEnd: ch.partsEnd, rescuedUnixMs: ch.rescuedUnixMs,
 		wrongOutputs: ch.wrongOutputs,

@@ -61,7 +61,7 @@ func (m *Machine) announceLeap(ch *channel, from, to proof.Position) {
 	lost := uint64(to - from)
 	told := min(lost, MaxLeap-min(m.outbox.WaitingGaps(ch.name), MaxLeap))
 	if m.outbox.CountDropped(lost - told); told > 0 {
-		m.post(outbox.Notice{Subject: ch.name, Turn: outbox.Gapped, Position: to - proof.Position(told), Times: uint32(told - 1)})
+		m.postAbout(ch, outbox.Notice{Turn: outbox.Gapped, Position: to - proof.Position(told), Times: uint32(told - 1)})
 	}
 }
 

@@ -257,7 +257,7 @@ func (m *Machine) runOn(ch *channel, cmd *pb.Command, hour uint32, out *Outcome)
 		if m.version < version7 {
 			asked.Sender.Connection = 0
 		}
-		return m.start(ch, asked)
+		return m.startAs(ch, playview.CreationFromProto(op.Start.Creation), asked, out)
 	case *pb.Command_End:
 		return m.end(ch, op.End)
 	case *pb.Command_Post:

@@ -43,7 +43,7 @@ func (m *Machine) announce(ch *channel, broadcast uint64, turn outbox.Turn) {
 		broadcast = ch.publicNumber()
 	}
 	backup := ch.arbiter.newest.Backup && (turn == outbox.Started || turn == outbox.Resumed)
-	m.post(outbox.Notice{Subject: ch.name, Broadcast: broadcast, Turn: turn, Times: ch.resumes, Backup: backup})
+	m.postAbout(ch, outbox.Notice{Broadcast: broadcast, Turn: turn, Times: ch.resumes, Backup: backup})
 }
 
 func (ch *channel) sending(now playview.Time) bool {
@@ -181,14 +181,19 @@ func (m *Machine) noteSilence(ch *channel) {
 
 func (m *Machine) post(n outbox.Notice) { m.outbox.Post(m.now, m.date, n) }
 
+func (m *Machine) postAbout(ch *channel, n outbox.Notice) {
+	n.Subject, n.Creation = ch.name, ch.creation
+	m.post(n)
+}
+
 func validReport(r *outbox.Report) bool {
-	return r.Valid() && short(r.Operator) && short(r.Restream) && short(r.Cause)
+	return r.Valid() && short(r.Operator) && short(r.Restream) && short(r.Cause) && short(r.Creation.Account)
 }
 
 // report posts what a gateway has seen, unless one has said so already.
 func (m *Machine) report(subject string, r *outbox.Report) {
 	if m.outbox.IsNews(m.now, subject, r) {
-		m.post(outbox.Notice{Subject: subject, Turn: r.Turn, Times: r.Times, Operator: r.Operator, Lost: r.Lost, Restream: r.Restream, Cause: r.Cause, WithdrawalID: r.WithdrawalID, Amount: r.Amount})
+		m.post(outbox.Notice{Subject: subject, Creation: r.Creation, Turn: r.Turn, Times: r.Times, Operator: r.Operator, Lost: r.Lost, Restream: r.Restream, Cause: r.Cause, WithdrawalID: r.WithdrawalID, Amount: r.Amount})
 	}
 }
 

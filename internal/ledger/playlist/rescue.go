@@ -29,7 +29,7 @@ func (m *Machine) LostHandover(name string) []byte {
 func (m *Machine) postUndelivered(name string, notices []*pb.Notice) {
 	for _, stored := range notices {
 		n := outbox.NoticeOf(stored)
-		m.post(outbox.Notice{Subject: name, Broadcast: n.Broadcast, Turn: n.Turn, Times: n.Times, Backup: n.Backup})
+		m.post(outbox.Notice{Subject: name, Creation: n.Creation, Broadcast: n.Broadcast, Turn: n.Turn, Times: n.Times, Backup: n.Backup})
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/ledger/playlist/outbox"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
+	"github.com/tombola-live/tombola/internal/version"
 )
 
 // A restore takes a group back to an hourly backup. These methods add what the archive has from after that.
@@ -17,11 +18,14 @@ func (m *Machine) CatchUp(t outbox.DeliveredEvent) {
 	m.catchUp(t, &Outcome{})
 }
 
-// RaiseUsage brings a channel's total for an hour up to the one that it had later.
-func (m *Machine) RaiseUsage(name string, total Usage) {
+// RaiseUsage brings a channel's total for an hour up to the one that it had later. account is empty if it is not known.
+func (m *Machine) RaiseUsage(name, account string, total Usage) {
 	ch, refusal := m.channel(name, true)
 	if refusal != 0 {
 		return
+	}
+	if account != "" && account != ch.creation.Account && m.version >= version.V8 {
+		ch.passTo(playview.Creation{Account: account})
 	}
 	if had := ch.usage.total(total.Hour); total.Ms > had.Ms {
 		ch.usage.add(Usage{total.Hour, total.Ms - had.Ms, total.Price - min(had.Price, total.Price)})
@@ -29,11 +33,11 @@ func (m *Machine) RaiseUsage(name string, total Usage) {
 }
 
 // Histories returns the usage of every channel that has any.
-func (m *Machine) Histories() map[string]History {
-	all := map[string]History{}
+func (m *Machine) Histories() map[string]AccountUsage {
+	all := map[string]AccountUsage{}
 	for name, ch := range m.channels {
 		if ch.usage.newest.Hour != 0 {
-			all[name] = ch.usage
+			all[name] = ch.accountUsage()
 		}
 	}
 	return all

@@ -11,7 +11,7 @@ import (
 func TestARestoreRaisesUsageToItsHighestTotal(t *testing.T) {
 	m := NewMachine()
 	for _, total := range []Usage{{7, 2000, 500}, {8, 4000, 900}, {7, 6000, 1500}, {8, 2000, 400}, {7, 6000, 1500}} {
-		m.RaiseUsage("news", total)
+		m.RaiseUsage("news", "", total)
 	}
 	var snapshot bytes.Buffer
 	require.NoError(t, m.Freeze()(&snapshot))

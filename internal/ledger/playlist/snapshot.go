@@ -126,7 +126,7 @@ func (ch *channel) proto() *pb.Channel {
 		Uploads: ch.uploadLog.proto(), Unseen: ch.unseen.proto(), ListedRanges: pbconv.Slice(ch.listers, listedRange.proto), StartedUnixMs: ch.startedUnixMs,
 		WrongOutputs: pbconv.Slice(ch.wrongOutputs, savedWrongOutput), PartsEnd: uint64(ch.partsEnd), RightParts: pbconv.Slice(ch.rightParts, playview.Withdrawal.Proto),
 		Reconnect: ch.reconnect.proto(), Cues: ch.cues.proto(), MoveEpoch: ch.placement.epoch, Released: ch.placement.released,
-		RescuedUnixMs: ch.rescuedUnixMs, ControlIsStale: ch.controlIsStale,
+		RescuedUnixMs: ch.rescuedUnixMs, ControlIsStale: ch.controlIsStale, Creation: ch.creation.Proto(),
 	}
 }
 
@@ -143,7 +143,7 @@ func channelOf(m *pb.Channel) (*channel, error) {
 		uploadLog: uploadLogOf(m.Uploads), unseen: unseenUsageOf(m.Unseen), listers: pbconv.Slice(m.ListedRanges, listedRangeOf), startedUnixMs: m.StartedUnixMs,
 		wrongOutputs: pbconv.Slice(m.WrongOutputs, savedWrongOutputOf), partsEnd: proof.Position(m.PartsEnd), rightParts: pbconv.Slice(m.RightParts, playview.WithdrawalOf),
 		reconnect: reconnectStateOf(m.Reconnect), cues: cueQueueOf(m.Cues), placement: placement{m.MoveEpoch, m.Released},
-		rescuedUnixMs: m.RescuedUnixMs,
+		rescuedUnixMs: m.RescuedUnixMs, creation: playview.CreationFromProto(m.Creation),
 	}
 	shown, err := playview.DecodeChange(m.Shown)
 	if err != nil {

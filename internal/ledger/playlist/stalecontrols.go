@@ -29,9 +29,6 @@ func (m *Machine) resetControl(name string, control ChannelControl, out *Outcome
 	if ch.arbiter.ends = min(ch.arbiter.ends, control.Ends); ch.control.Ends >= control.Ends {
 		ch.control.Ends, ch.control.Suspended = control.Ends, control.Suspended
 	}
-	if control.Unknown { // A restore has lost the channel, and any account may take its name.
-		ch.usage = History{}
-	}
 	ch.setAccess(control.Access)
 	m.applyControl(ch, control)
 	m.settle(ch, out)

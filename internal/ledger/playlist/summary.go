@@ -55,19 +55,19 @@ func (m *Machine) Summaries() []Summary {
 }
 
 // Describe returns one channel's summary and usage. The summary is empty if the group knows of no broadcast, as it may not after a restore.
-func (m *Machine) Describe(channel string) (Summary, History) {
+func (m *Machine) Describe(channel string) (Summary, AccountUsage) {
 	ch := m.channels[channel]
 	if ch == nil {
-		return Summary{Channel: channel}, History{}
+		return Summary{Channel: channel}, AccountUsage{}
 	} else if !ch.hasBroadcast() {
-		return Summary{Channel: channel}, ch.usage
+		return Summary{Channel: channel}, ch.accountUsage()
 	}
 	s := ch.summary(m.now)
 	s.Broadcast, s.Reconnecting = ch.publicNumber(), ch.reconnect.paused && !s.OnAir
 	if s.OnAir || s.Reconnecting {
 		s.StartedUnixMs = ch.startedUnixMs
 	}
-	return s, ch.usage
+	return s, ch.accountUsage()
 }
 
 func (ch *channel) summary(now playview.Time) Summary {

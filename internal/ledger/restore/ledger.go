@@ -95,7 +95,7 @@ func replay(network proof.Key, set *archive.Set, end *archive.End) (*ledger, err
 			return
 		}
 		for _, u := range b.Usage {
-			l.playlists.MachineOf(u.Channel).RaiseUsage(u.Channel, playlist.Usage{Hour: u.Hour, Ms: u.Ms, Price: u.Price})
+			l.raiseUsage(u)
 		}
 		settled.add(b)
 		ofCell.add(b.CellEntries, l.cell.Mark().GetCount())
@@ -112,6 +112,13 @@ func replay(network proof.Key, set *archive.Set, end *archive.End) (*ledger, err
 	err = cmp.Or(err, l.repost(settled))
 	l.catchUp(delivered)
 	return l, err
+}
+
+// raiseUsage leaves out a sample of an account that has since lost the name.
+func (l *ledger) raiseUsage(u *moneyv1.Batch_Usage) {
+	if c := l.money.ChannelRecord(u.Channel); c == nil || u.Account == "" || u.Account == c.Account {
+		l.playlists.MachineOf(u.Channel).RaiseUsage(u.Channel, u.Account, playlist.Usage{Hour: u.Hour, Ms: u.Ms, Price: u.Price})
+	}
 }
 
 // adopt brings in the channels that came from other cells since the backup, with their usage until then.
@@ -169,7 +176,7 @@ func (l *ledger) preparePlaylists() {
 		l.noteSessions(c.Name)
 		l.noteEndedUploaders(c.Name)
 		for _, total := range l.branchUsage.of(c) {
-			group.RaiseUsage(c.Name, total)
+			group.RaiseUsage(c.Name, c.Account, total)
 		}
 	})
 }

@@ -45,7 +45,8 @@ func (l *Library) fillClip(ctx context.Context, plan clipPlan) (Summary, error) 
 	if clip.Deleted {
 		return Summary{}, l.whyGone(ctx, plan)
 	}
-	_, err = l.ledger.AnnounceRecording(ctx, &pb.AnnounceRecordingRequest{Id: plan.ID})
+	of := plan.Source.Channel
+	_, err = l.ledger.AnnounceRecording(ctx, &pb.AnnounceRecordingRequest{Id: plan.ID, Account: of.Account, CreationId: of.CreationID})
 	return summarize(clip.Head), err
 }
 

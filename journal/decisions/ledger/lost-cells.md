@@ -52,9 +52,7 @@ A cell that has not heard of the restore may hold a channel by a move that the r
 | [The simulation](simulating-cells.md), 2 of 600 seeds | The money leader's clock jumped ahead after a restore. That ended the 330 s, and told workers the seeds of a cut-off cell's books | The time since a restore is counted in rounds |
 | The same, 3 of 600 | A wrong clock had dated a restore in the future. A lost cell's channels then leapt from that date, as if no time had passed, and reused positions | The same count is added to that date |
 | A run by hand, with a webhook | No broadcast of the lost cell got `broadcast.ended`, and the history showed each as on air. The ends had been made, in the outbox of the replayed archive | They go with the handover. The money group ends them in the history |
-| A run by hand | A restore lost a channel, and another account took its name. The cell billed it the old usage | A reset that finds no such channel drops the usage. One that is created again before its cell has heard of the restore still inherits it |
-
-The recordings of a channel that a restore has lost can still end in its cell. Their `recording.ready` and `recording.gap` then carry the account of whichever channel has taken the name. That is open.
+| A run by hand | A restore lost a channel, and another account took its name. The cell billed it the old usage | At first a reset that found no such channel dropped the usage, which was not enough. [Usage and events now name their channel](../../bugs/restores/events-and-usage-of-a-namesake.md) |
 
 ## Measured
 

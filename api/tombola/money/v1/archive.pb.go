@@ -590,8 +590,10 @@ type Batch_Usage struct {
 	Ms      uint64                 `protobuf:"varint,3,opt,name=ms,proto3" json:"ms,omitempty"`
 	Price   uint64                 `protobuf:"varint,4,opt,name=price,proto3" json:"price,omitempty"`
 	// What the node has counted since its last sample. Its first sample after a start has none.
-	AddedMs       uint64 `protobuf:"varint,5,opt,name=added_ms,json=addedMs,proto3" json:"added_ms,omitempty"`
-	AddedPrice    uint64 `protobuf:"varint,6,opt,name=added_price,json=addedPrice,proto3" json:"added_price,omitempty"`
+	AddedMs    uint64 `protobuf:"varint,5,opt,name=added_ms,json=addedMs,proto3" json:"added_ms,omitempty"`
+	AddedPrice uint64 `protobuf:"varint,6,opt,name=added_price,json=addedPrice,proto3" json:"added_price,omitempty"`
+	// It is empty before version 8.
+	Account       string `protobuf:"bytes,7,opt,name=account,proto3" json:"account,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -666,6 +668,13 @@ func (x *Batch_Usage) GetAddedPrice() uint64 {
 		return x.AddedPrice
 	}
 	return 0
+}
+
+func (x *Batch_Usage) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
 }
 
 // A Session is one that a connection has shown. A recording of that connection shows the same.
@@ -962,7 +971,7 @@ var File_tombola_money_v1_archive_proto protoreflect.FileDescriptor
 
 const file_tombola_money_v1_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x1etombola/money/v1/archive.proto\x12\x10tombola.money.v1\x1a\x1etombola/money/v1/history.proto\x1a\x17tombola/v1/docket.proto\"\x87\v\n" +
+	"\x1etombola/money/v1/archive.proto\x12\x10tombola.money.v1\x1a\x1etombola/money/v1/history.proto\x1a\x17tombola/v1/docket.proto\"\xa1\v\n" +
 	"\x05Batch\x120\n" +
 	"\afollows\x18\x01 \x01(\v2\x16.tombola.money.v1.MarkR\afollows\x127\n" +
 	"\aentries\x18\x02 \x03(\v2\x1d.tombola.money.v1.Batch.EntryR\aentries\x12*\n" +
@@ -991,7 +1000,7 @@ const file_tombola_money_v1_archive_proto_rawDesc = "" +
 	"\tbroadcast\x18\x02 \x01(\x04R\tbroadcast\x12\x18\n" +
 	"\aresumes\x18\x03 \x01(\rR\aresumes\x12\x15\n" +
 	"\x06on_air\x18\x04 \x01(\bR\x05onAir\x12\x1c\n" +
-	"\tconvicted\x18\x05 \x01(\bR\tconvicted\x1a\x97\x01\n" +
+	"\tconvicted\x18\x05 \x01(\bR\tconvicted\x1a\xb1\x01\n" +
 	"\x05Usage\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x12\n" +
 	"\x04hour\x18\x02 \x01(\rR\x04hour\x12\x0e\n" +
@@ -999,7 +1008,8 @@ const file_tombola_money_v1_archive_proto_rawDesc = "" +
 	"\x05price\x18\x04 \x01(\x04R\x05price\x12\x19\n" +
 	"\badded_ms\x18\x05 \x01(\x04R\aaddedMs\x12\x1f\n" +
 	"\vadded_price\x18\x06 \x01(\x04R\n" +
-	"addedPrice\x1aS\n" +
+	"addedPrice\x12\x18\n" +
+	"\aaccount\x18\a \x01(\tR\aaccount\x1aS\n" +
 	"\aSession\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x1e\n" +

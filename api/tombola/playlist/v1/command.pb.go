@@ -1735,7 +1735,9 @@ type Start struct {
 	LeastNumber uint64  `protobuf:"varint,5,opt,name=least_number,json=leastNumber" json:"least_number,omitempty"`
 	Sender      *Sender `protobuf:"bytes,6,opt,name=sender" json:"sender,omitempty"`
 	// If an upload begins it, the epoch of the uploads' owner.
-	UploadEpoch   uint64 `protobuf:"varint,7,opt,name=upload_epoch,json=uploadEpoch" json:"upload_epoch,omitempty"`
+	UploadEpoch uint64 `protobuf:"varint,7,opt,name=upload_epoch,json=uploadEpoch" json:"upload_epoch,omitempty"`
+	// The channel whose record admitted the sender.
+	Creation      *Creation `protobuf:"bytes,430,opt,name=creation" json:"creation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1817,6 +1819,13 @@ func (x *Start) GetUploadEpoch() uint64 {
 		return x.UploadEpoch
 	}
 	return 0
+}
+
+func (x *Start) GetCreation() *Creation {
+	if x != nil {
+		return x.Creation
+	}
+	return nil
 }
 
 // Handshake binds a session, as in a Start, to the first connection that shows it. Any other is a recording.
@@ -2213,10 +2222,8 @@ type ChannelControl struct {
 	Fresh     bool                   `protobuf:"varint,3,opt,name=fresh" json:"fresh,omitempty"`
 	Access    *Access                `protobuf:"bytes,30,opt,name=access" json:"access,omitempty"`
 	// Since version 7. Only a command has the first, and only a snapshot the second.
-	Recording    *RecordingOrder `protobuf:"bytes,31,opt,name=recording" json:"recording,omitempty"`
-	RecordingLog *RecordingLog   `protobuf:"bytes,32,opt,name=recording_log,json=recordingLog" json:"recording_log,omitempty"`
-	// Only in a reset: the catalog has no channel of this name.
-	Unknown       bool `protobuf:"varint,33,opt,name=unknown" json:"unknown,omitempty"`
+	Recording     *RecordingOrder `protobuf:"bytes,31,opt,name=recording" json:"recording,omitempty"`
+	RecordingLog  *RecordingLog   `protobuf:"bytes,32,opt,name=recording_log,json=recordingLog" json:"recording_log,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2291,13 +2298,6 @@ func (x *ChannelControl) GetRecordingLog() *RecordingLog {
 		return x.RecordingLog
 	}
 	return nil
-}
-
-func (x *ChannelControl) GetUnknown() bool {
-	if x != nil {
-		return x.Unknown
-	}
-	return false
 }
 
 // Forget passes on the money group's word that it has dropped a deleted channel, whose channel control had fewer ends than this.
@@ -2436,10 +2436,11 @@ type Report struct {
 	Operator string                 `protobuf:"bytes,3,opt,name=operator" json:"operator,omitempty"`
 	Lost     uint32                 `protobuf:"varint,40,opt,name=lost" json:"lost,omitempty"`
 	// As in a Notice.
-	Restream      string `protobuf:"bytes,160,opt,name=restream" json:"restream,omitempty"`
-	Cause         string `protobuf:"bytes,161,opt,name=cause" json:"cause,omitempty"`
-	WithdrawalId  string `protobuf:"bytes,330,opt,name=withdrawal_id,json=withdrawalId" json:"withdrawal_id,omitempty"`
-	Amount        uint64 `protobuf:"varint,331,opt,name=amount" json:"amount,omitempty"`
+	Restream      string    `protobuf:"bytes,160,opt,name=restream" json:"restream,omitempty"`
+	Cause         string    `protobuf:"bytes,161,opt,name=cause" json:"cause,omitempty"`
+	WithdrawalId  string    `protobuf:"bytes,330,opt,name=withdrawal_id,json=withdrawalId" json:"withdrawal_id,omitempty"`
+	Amount        uint64    `protobuf:"varint,331,opt,name=amount" json:"amount,omitempty"`
+	Creation      *Creation `protobuf:"bytes,430,opt,name=creation" json:"creation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2528,6 +2529,13 @@ func (x *Report) GetAmount() uint64 {
 		return x.Amount
 	}
 	return 0
+}
+
+func (x *Report) GetCreation() *Creation {
+	if x != nil {
+		return x.Creation
+	}
+	return nil
 }
 
 // DeliveredEvent says, after a restore, what the webhook's service has last heard of the channel. Only an admin sends it.
@@ -2983,7 +2991,7 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\"?\n" +
 	"\x05Abort\x126\n" +
-	"\asegment\x18\x01 \x01(\v2\x1c.tombola.playlist.v1.SegmentR\asegment\"\x81\x02\n" +
+	"\asegment\x18\x01 \x01(\v2\x1c.tombola.playlist.v1.SegmentR\asegment\"\xc3\x02\n" +
 	"\x05Start\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x121\n" +
 	"\x06ladder\x18\x02 \x03(\v2\x19.tombola.playlist.v1.RungR\x06ladder\x12\x18\n" +
@@ -2991,7 +2999,8 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\bannounce\x18\x04 \x01(\rR\bannounce\x12!\n" +
 	"\fleast_number\x18\x05 \x01(\x04R\vleastNumber\x123\n" +
 	"\x06sender\x18\x06 \x01(\v2\x1b.tombola.playlist.v1.SenderR\x06sender\x12!\n" +
-	"\fupload_epoch\x18\a \x01(\x04R\vuploadEpoch\"E\n" +
+	"\fupload_epoch\x18\a \x01(\x04R\vuploadEpoch\x12@\n" +
+	"\bcreation\x18\xae\x03 \x01(\v2\x1d.tombola.playlist.v1.CreationB\x04\x88\xb5\x18\bR\bcreation\"E\n" +
 	"\tHandshake\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x1e\n" +
 	"\n" +
@@ -3021,15 +3030,14 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\"@\n" +
 	"\x04Leap\x12\x1c\n" +
 	"\tbroadcast\x18\x01 \x01(\x04R\tbroadcast\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\"\xb8\x02\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"\x9e\x02\n" +
 	"\x0eChannelControl\x12\x12\n" +
 	"\x04ends\x18\x01 \x01(\x04R\x04ends\x12\x1c\n" +
 	"\tsuspended\x18\x02 \x01(\bR\tsuspended\x12\x14\n" +
 	"\x05fresh\x18\x03 \x01(\bR\x05fresh\x123\n" +
 	"\x06access\x18\x1e \x01(\v2\x1b.tombola.playlist.v1.AccessR\x06access\x12A\n" +
 	"\trecording\x18\x1f \x01(\v2#.tombola.playlist.v1.RecordingOrderR\trecording\x12F\n" +
-	"\rrecording_log\x18  \x01(\v2!.tombola.playlist.v1.RecordingLogR\frecordingLog\x12\x1e\n" +
-	"\aunknown\x18! \x01(\bB\x04\x88\xb5\x18\bR\aunknown\"\x1c\n" +
+	"\rrecording_log\x18  \x01(\v2!.tombola.playlist.v1.RecordingLogR\frecordingLogJ\x04\b!\x10\"\"\x1c\n" +
 	"\x06Forget\x12\x12\n" +
 	"\x04ends\x18\x01 \x01(\x04R\x04ends\"\x99\x01\n" +
 	"\aCollect\x12=\n" +
@@ -3039,7 +3047,7 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\x05taken\x18\x02 \x01(\bR\x05taken\x12\x17\n" +
 	"\await_ms\x18\x03 \x01(\rR\x06waitMs\"\n" +
 	"\n" +
-	"\bAnnounce\"\xed\x01\n" +
+	"\bAnnounce\"\xaf\x02\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04turn\x18\x01 \x01(\rR\x04turn\x12\x14\n" +
 	"\x05times\x18\x02 \x01(\rR\x05times\x12\x1a\n" +
@@ -3048,7 +3056,8 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\brestream\x18\xa0\x01 \x01(\tB\x04\x88\xb5\x18\bR\brestream\x12\x1b\n" +
 	"\x05cause\x18\xa1\x01 \x01(\tB\x04\x88\xb5\x18\bR\x05cause\x12*\n" +
 	"\rwithdrawal_id\x18\xca\x02 \x01(\tB\x04\x88\xb5\x18\bR\fwithdrawalId\x12\x1d\n" +
-	"\x06amount\x18\xcb\x02 \x01(\x04B\x04\x88\xb5\x18\bR\x06amount\"X\n" +
+	"\x06amount\x18\xcb\x02 \x01(\x04B\x04\x88\xb5\x18\bR\x06amount\x12@\n" +
+	"\bcreation\x18\xae\x03 \x01(\v2\x1d.tombola.playlist.v1.CreationB\x04\x88\xb5\x18\bR\bcreation\"X\n" +
 	"\x0eDeliveredEvent\x12\x1c\n" +
 	"\tbroadcast\x18\x01 \x01(\x04R\tbroadcast\x12\x12\n" +
 	"\x04turn\x18\x02 \x01(\rR\x04turn\x12\x14\n" +
@@ -3134,13 +3143,14 @@ var file_tombola_playlist_v1_command_proto_goTypes = []any{
 	(*Cue)(nil),               // 40: tombola.playlist.v1.Cue
 	(*PartInput)(nil),         // 41: tombola.playlist.v1.PartInput
 	(*Rung)(nil),              // 42: tombola.playlist.v1.Rung
-	(*Access)(nil),            // 43: tombola.playlist.v1.Access
-	(*RecordingOrder)(nil),    // 44: tombola.playlist.v1.RecordingOrder
-	(*RecordingLog)(nil),      // 45: tombola.playlist.v1.RecordingLog
-	(*Entry)(nil),             // 46: tombola.playlist.v1.Entry
-	(*Notice)(nil),            // 47: tombola.playlist.v1.Notice
-	(*Uploads)(nil),           // 48: tombola.playlist.v1.Uploads
-	(*CommittedParts)(nil),    // 49: tombola.playlist.v1.CommittedParts
+	(*Creation)(nil),          // 43: tombola.playlist.v1.Creation
+	(*Access)(nil),            // 44: tombola.playlist.v1.Access
+	(*RecordingOrder)(nil),    // 45: tombola.playlist.v1.RecordingOrder
+	(*RecordingLog)(nil),      // 46: tombola.playlist.v1.RecordingLog
+	(*Entry)(nil),             // 47: tombola.playlist.v1.Entry
+	(*Notice)(nil),            // 48: tombola.playlist.v1.Notice
+	(*Uploads)(nil),           // 49: tombola.playlist.v1.Uploads
+	(*CommittedParts)(nil),    // 50: tombola.playlist.v1.CommittedParts
 }
 var file_tombola_playlist_v1_command_proto_depIdxs = []int32{
 	34, // 0: tombola.playlist.v1.Batch.readings:type_name -> tombola.playlist.v1.Reading
@@ -3193,22 +3203,24 @@ var file_tombola_playlist_v1_command_proto_depIdxs = []int32{
 	5,  // 47: tombola.playlist.v1.Abort.segment:type_name -> tombola.playlist.v1.Segment
 	42, // 48: tombola.playlist.v1.Start.ladder:type_name -> tombola.playlist.v1.Rung
 	20, // 49: tombola.playlist.v1.Start.sender:type_name -> tombola.playlist.v1.Sender
-	21, // 50: tombola.playlist.v1.Sender.switch:type_name -> tombola.playlist.v1.Switch
-	43, // 51: tombola.playlist.v1.ChannelControl.access:type_name -> tombola.playlist.v1.Access
-	44, // 52: tombola.playlist.v1.ChannelControl.recording:type_name -> tombola.playlist.v1.RecordingOrder
-	45, // 53: tombola.playlist.v1.ChannelControl.recording_log:type_name -> tombola.playlist.v1.RecordingLog
-	33, // 54: tombola.playlist.v1.Collect.answers:type_name -> tombola.playlist.v1.Collect.Answer
-	46, // 55: tombola.playlist.v1.Result.entry:type_name -> tombola.playlist.v1.Entry
-	47, // 56: tombola.playlist.v1.Result.notices:type_name -> tombola.playlist.v1.Notice
-	48, // 57: tombola.playlist.v1.Result.uploads:type_name -> tombola.playlist.v1.Uploads
-	49, // 58: tombola.playlist.v1.Result.committed:type_name -> tombola.playlist.v1.CommittedParts
-	40, // 59: tombola.playlist.v1.Result.cues:type_name -> tombola.playlist.v1.Cue
-	32, // 60: tombola.playlist.v1.Result.demand:type_name -> tombola.playlist.v1.Demand
-	61, // [61:61] is the sub-list for method output_type
-	61, // [61:61] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	43, // 50: tombola.playlist.v1.Start.creation:type_name -> tombola.playlist.v1.Creation
+	21, // 51: tombola.playlist.v1.Sender.switch:type_name -> tombola.playlist.v1.Switch
+	44, // 52: tombola.playlist.v1.ChannelControl.access:type_name -> tombola.playlist.v1.Access
+	45, // 53: tombola.playlist.v1.ChannelControl.recording:type_name -> tombola.playlist.v1.RecordingOrder
+	46, // 54: tombola.playlist.v1.ChannelControl.recording_log:type_name -> tombola.playlist.v1.RecordingLog
+	33, // 55: tombola.playlist.v1.Collect.answers:type_name -> tombola.playlist.v1.Collect.Answer
+	43, // 56: tombola.playlist.v1.Report.creation:type_name -> tombola.playlist.v1.Creation
+	47, // 57: tombola.playlist.v1.Result.entry:type_name -> tombola.playlist.v1.Entry
+	48, // 58: tombola.playlist.v1.Result.notices:type_name -> tombola.playlist.v1.Notice
+	49, // 59: tombola.playlist.v1.Result.uploads:type_name -> tombola.playlist.v1.Uploads
+	50, // 60: tombola.playlist.v1.Result.committed:type_name -> tombola.playlist.v1.CommittedParts
+	40, // 61: tombola.playlist.v1.Result.cues:type_name -> tombola.playlist.v1.Cue
+	32, // 62: tombola.playlist.v1.Result.demand:type_name -> tombola.playlist.v1.Demand
+	63, // [63:63] is the sub-list for method output_type
+	63, // [63:63] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_tombola_playlist_v1_command_proto_init() }

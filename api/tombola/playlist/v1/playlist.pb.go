@@ -951,10 +951,12 @@ type Notice struct {
 	Lost      uint32                 `protobuf:"varint,40,opt,name=lost" json:"lost,omitempty"`
 	Backup    bool                   `protobuf:"varint,11,opt,name=backup" json:"backup,omitempty"`
 	// The id of the restream that has changed its state, and why it has failed.
-	Restream      string `protobuf:"bytes,160,opt,name=restream" json:"restream,omitempty"`
-	Cause         string `protobuf:"bytes,161,opt,name=cause" json:"cause,omitempty"`
-	WithdrawalId  string `protobuf:"bytes,330,opt,name=withdrawal_id,json=withdrawalId" json:"withdrawal_id,omitempty"`
-	Amount        uint64 `protobuf:"varint,331,opt,name=amount" json:"amount,omitempty"`
+	Restream     string `protobuf:"bytes,160,opt,name=restream" json:"restream,omitempty"`
+	Cause        string `protobuf:"bytes,161,opt,name=cause" json:"cause,omitempty"`
+	WithdrawalId string `protobuf:"bytes,330,opt,name=withdrawal_id,json=withdrawalId" json:"withdrawal_id,omitempty"`
+	Amount       uint64 `protobuf:"varint,331,opt,name=amount" json:"amount,omitempty"`
+	// The channel that it happened to.
+	Creation      *Creation `protobuf:"bytes,430,opt,name=creation" json:"creation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1101,6 +1103,67 @@ func (x *Notice) GetAmount() uint64 {
 	return 0
 }
 
+func (x *Notice) GetCreation() *Creation {
+	if x != nil {
+		return x.Creation
+	}
+	return nil
+}
+
+// A Creation tells a channel from all others that have had its name.
+type Creation struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Account string                 `protobuf:"bytes,1,opt,name=account" json:"account,omitempty"`
+	// The creation_id of its record.
+	Id            uint64 `protobuf:"fixed64,2,opt,name=id" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Creation) Reset() {
+	*x = Creation{}
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Creation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Creation) ProtoMessage() {}
+
+func (x *Creation) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Creation.ProtoReflect.Descriptor instead.
+func (*Creation) Descriptor() ([]byte, []int) {
+	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Creation) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *Creation) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
 // A Reading is a moment on one gateway's monotonic clock.
 type Reading struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1113,7 +1176,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[11]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1125,7 +1188,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[11]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1138,7 +1201,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{11}
+	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Reading) GetClock() uint64 {
@@ -1168,7 +1231,7 @@ type RecordingLog_Step struct {
 
 func (x *RecordingLog_Step) Reset() {
 	*x = RecordingLog_Step{}
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[12]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1180,7 +1243,7 @@ func (x *RecordingLog_Step) String() string {
 func (*RecordingLog_Step) ProtoMessage() {}
 
 func (x *RecordingLog_Step) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[12]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1325,7 +1388,7 @@ const file_tombola_playlist_v1_playlist_proto_rawDesc = "" +
 	"\x02on\x18\x03 \x01(\bR\x02on\x12\x1e\n" +
 	"\n" +
 	"renditions\x18\x04 \x01(\tR\n" +
-	"renditions\"\xb6\x03\n" +
+	"renditions\"\xf8\x03\n" +
 	"\x06Notice\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x1c\n" +
@@ -1343,7 +1406,11 @@ const file_tombola_playlist_v1_playlist_proto_rawDesc = "" +
 	"\brestream\x18\xa0\x01 \x01(\tB\x04\x88\xb5\x18\bR\brestream\x12\x1b\n" +
 	"\x05cause\x18\xa1\x01 \x01(\tB\x04\x88\xb5\x18\bR\x05cause\x12*\n" +
 	"\rwithdrawal_id\x18\xca\x02 \x01(\tB\x04\x88\xb5\x18\bR\fwithdrawalId\x12\x1d\n" +
-	"\x06amount\x18\xcb\x02 \x01(\x04B\x04\x88\xb5\x18\bR\x06amount\"/\n" +
+	"\x06amount\x18\xcb\x02 \x01(\x04B\x04\x88\xb5\x18\bR\x06amount\x12@\n" +
+	"\bcreation\x18\xae\x03 \x01(\v2\x1d.tombola.playlist.v1.CreationB\x04\x88\xb5\x18\bR\bcreation\"4\n" +
+	"\bCreation\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\"/\n" +
 	"\aReading\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x06R\x05clock\x12\x0e\n" +
 	"\x02ms\x18\x02 \x01(\x12R\x02msBKZBgithub.com/tombola-live/tombola/api/tombola/playlist/v1;playlistv1\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
@@ -1360,7 +1427,7 @@ func file_tombola_playlist_v1_playlist_proto_rawDescGZIP() []byte {
 	return file_tombola_playlist_v1_playlist_proto_rawDescData
 }
 
-var file_tombola_playlist_v1_playlist_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_tombola_playlist_v1_playlist_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_tombola_playlist_v1_playlist_proto_goTypes = []any{
 	(*Rung)(nil),              // 0: tombola.playlist.v1.Rung
 	(*Rendition)(nil),         // 1: tombola.playlist.v1.Rendition
@@ -1373,10 +1440,11 @@ var file_tombola_playlist_v1_playlist_proto_goTypes = []any{
 	(*RecordingOrder)(nil),    // 8: tombola.playlist.v1.RecordingOrder
 	(*RecordingLog)(nil),      // 9: tombola.playlist.v1.RecordingLog
 	(*Notice)(nil),            // 10: tombola.playlist.v1.Notice
-	(*Reading)(nil),           // 11: tombola.playlist.v1.Reading
-	(*RecordingLog_Step)(nil), // 12: tombola.playlist.v1.RecordingLog.Step
-	(*Part)(nil),              // 13: tombola.playlist.v1.Part
-	(*Withdrawal)(nil),        // 14: tombola.playlist.v1.Withdrawal
+	(*Creation)(nil),          // 11: tombola.playlist.v1.Creation
+	(*Reading)(nil),           // 12: tombola.playlist.v1.Reading
+	(*RecordingLog_Step)(nil), // 13: tombola.playlist.v1.RecordingLog.Step
+	(*Part)(nil),              // 14: tombola.playlist.v1.Part
+	(*Withdrawal)(nil),        // 15: tombola.playlist.v1.Withdrawal
 }
 var file_tombola_playlist_v1_playlist_proto_depIdxs = []int32{
 	1,  // 0: tombola.playlist.v1.Listing.renditions:type_name -> tombola.playlist.v1.Rendition
@@ -1385,16 +1453,17 @@ var file_tombola_playlist_v1_playlist_proto_depIdxs = []int32{
 	2,  // 3: tombola.playlist.v1.Entry.listing:type_name -> tombola.playlist.v1.Listing
 	0,  // 4: tombola.playlist.v1.Change.ladder:type_name -> tombola.playlist.v1.Rung
 	5,  // 5: tombola.playlist.v1.Change.entries:type_name -> tombola.playlist.v1.Entry
-	13, // 6: tombola.playlist.v1.Change.parts:type_name -> tombola.playlist.v1.Part
-	14, // 7: tombola.playlist.v1.Change.withdrawals:type_name -> tombola.playlist.v1.Withdrawal
+	14, // 6: tombola.playlist.v1.Change.parts:type_name -> tombola.playlist.v1.Part
+	15, // 7: tombola.playlist.v1.Change.withdrawals:type_name -> tombola.playlist.v1.Withdrawal
 	6,  // 8: tombola.playlist.v1.Change.access:type_name -> tombola.playlist.v1.Access
 	9,  // 9: tombola.playlist.v1.Change.recording_log:type_name -> tombola.playlist.v1.RecordingLog
-	12, // 10: tombola.playlist.v1.RecordingLog.steps:type_name -> tombola.playlist.v1.RecordingLog.Step
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	13, // 10: tombola.playlist.v1.RecordingLog.steps:type_name -> tombola.playlist.v1.RecordingLog.Step
+	11, // 11: tombola.playlist.v1.Notice.creation:type_name -> tombola.playlist.v1.Creation
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_tombola_playlist_v1_playlist_proto_init() }
@@ -1409,7 +1478,7 @@ func file_tombola_playlist_v1_playlist_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_playlist_v1_playlist_proto_rawDesc), len(file_tombola_playlist_v1_playlist_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -242,7 +242,9 @@ type Channel struct {
 	// Its control is from before the money group's restore. No broadcast starts until that has been replaced.
 	ControlIsStale bool `protobuf:"varint,421,opt,name=control_is_stale,json=controlIsStale" json:"control_is_stale,omitempty"`
 	// Only in a lost cell's handover: its starts and ends that the webhook has not had.
-	Undelivered   []*Notice `protobuf:"bytes,422,rep,name=undelivered" json:"undelivered,omitempty"`
+	Undelivered []*Notice `protobuf:"bytes,422,rep,name=undelivered" json:"undelivered,omitempty"`
+	// That of its newest broadcast. All of its usage is that account's.
+	Creation      *Creation `protobuf:"bytes,430,opt,name=creation" json:"creation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -546,6 +548,13 @@ func (x *Channel) GetControlIsStale() bool {
 func (x *Channel) GetUndelivered() []*Notice {
 	if x != nil {
 		return x.Undelivered
+	}
+	return nil
+}
+
+func (x *Channel) GetCreation() *Creation {
+	if x != nil {
+		return x.Creation
 	}
 	return nil
 }
@@ -1462,7 +1471,7 @@ const file_tombola_playlist_v1_snapshot_proto_rawDesc = "" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x12\n" +
 	"\x04turn\x18\x02 \x01(\rR\x04turn\x12\x14\n" +
 	"\x05times\x18\x03 \x01(\rR\x05times\x12\x14\n" +
-	"\x05until\x18\x04 \x01(\x04R\x05until\"\xcb\r\n" +
+	"\x05until\x18\x04 \x01(\x04R\x05until\"\x8d\x0e\n" +
 	"\aChannel\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06nonces\x18\x02 \x03(\fR\x06nonces\x12\x1a\n" +
@@ -1507,7 +1516,8 @@ const file_tombola_playlist_v1_snapshot_proto_rawDesc = "" +
 	"\breleased\x18\x91\x03 \x01(\bB\x04\x88\xb5\x18\bR\breleased\x12-\n" +
 	"\x0frescued_unix_ms\x18\xa4\x03 \x01(\x04B\x04\x88\xb5\x18\bR\rrescuedUnixMs\x12/\n" +
 	"\x10control_is_stale\x18\xa5\x03 \x01(\bB\x04\x88\xb5\x18\bR\x0econtrolIsStale\x12D\n" +
-	"\vundelivered\x18\xa6\x03 \x03(\v2\x1b.tombola.playlist.v1.NoticeB\x04\x88\xb5\x18\bR\vundelivered\"Y\n" +
+	"\vundelivered\x18\xa6\x03 \x03(\v2\x1b.tombola.playlist.v1.NoticeB\x04\x88\xb5\x18\bR\vundelivered\x12@\n" +
+	"\bcreation\x18\xae\x03 \x01(\v2\x1d.tombola.playlist.v1.CreationB\x04\x88\xb5\x18\bR\bcreation\"Y\n" +
 	"\vListedRange\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x16\n" +
@@ -1617,12 +1627,13 @@ var file_tombola_playlist_v1_snapshot_proto_goTypes = []any{
 	(*Switch)(nil),            // 19: tombola.playlist.v1.Switch
 	(*Withdrawal)(nil),        // 20: tombola.playlist.v1.Withdrawal
 	(*Notice)(nil),            // 21: tombola.playlist.v1.Notice
-	(*Entry)(nil),             // 22: tombola.playlist.v1.Entry
-	(*UploadPart)(nil),        // 23: tombola.playlist.v1.UploadPart
-	(*CommittedParts)(nil),    // 24: tombola.playlist.v1.CommittedParts
-	(*ReconnectSettings)(nil), // 25: tombola.playlist.v1.ReconnectSettings
-	(*EndedBreak)(nil),        // 26: tombola.playlist.v1.EndedBreak
-	(*Cue)(nil),               // 27: tombola.playlist.v1.Cue
+	(*Creation)(nil),          // 22: tombola.playlist.v1.Creation
+	(*Entry)(nil),             // 23: tombola.playlist.v1.Entry
+	(*UploadPart)(nil),        // 24: tombola.playlist.v1.UploadPart
+	(*CommittedParts)(nil),    // 25: tombola.playlist.v1.CommittedParts
+	(*ReconnectSettings)(nil), // 26: tombola.playlist.v1.ReconnectSettings
+	(*EndedBreak)(nil),        // 27: tombola.playlist.v1.EndedBreak
+	(*Cue)(nil),               // 28: tombola.playlist.v1.Cue
 }
 var file_tombola_playlist_v1_snapshot_proto_depIdxs = []int32{
 	1,  // 0: tombola.playlist.v1.Snapshot.outbox:type_name -> tombola.playlist.v1.Outbox
@@ -1645,22 +1656,23 @@ var file_tombola_playlist_v1_snapshot_proto_depIdxs = []int32{
 	9,  // 17: tombola.playlist.v1.Channel.reconnect:type_name -> tombola.playlist.v1.ReconnectState
 	10, // 18: tombola.playlist.v1.Channel.cues:type_name -> tombola.playlist.v1.CueQueue
 	21, // 19: tombola.playlist.v1.Channel.undelivered:type_name -> tombola.playlist.v1.Notice
-	20, // 20: tombola.playlist.v1.WrongOutput.withdrawal:type_name -> tombola.playlist.v1.Withdrawal
-	5,  // 21: tombola.playlist.v1.UnseenUsage.listings:type_name -> tombola.playlist.v1.UnseenUsage
-	22, // 22: tombola.playlist.v1.Slot.entry:type_name -> tombola.playlist.v1.Entry
-	17, // 23: tombola.playlist.v1.Slot.ingested:type_name -> tombola.playlist.v1.Reading
-	23, // 24: tombola.playlist.v1.Slot.binding:type_name -> tombola.playlist.v1.UploadPart
-	24, // 25: tombola.playlist.v1.Slot.committed:type_name -> tombola.playlist.v1.CommittedParts
-	25, // 26: tombola.playlist.v1.ReconnectState.settings:type_name -> tombola.playlist.v1.ReconnectSettings
-	13, // 27: tombola.playlist.v1.CueQueue.posts:type_name -> tombola.playlist.v1.CueQueue.Posted
-	26, // 28: tombola.playlist.v1.CueQueue.open_break:type_name -> tombola.playlist.v1.EndedBreak
-	21, // 29: tombola.playlist.v1.Outbox.Letter.notice:type_name -> tombola.playlist.v1.Notice
-	27, // 30: tombola.playlist.v1.CueQueue.Posted.cue:type_name -> tombola.playlist.v1.Cue
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	22, // 20: tombola.playlist.v1.Channel.creation:type_name -> tombola.playlist.v1.Creation
+	20, // 21: tombola.playlist.v1.WrongOutput.withdrawal:type_name -> tombola.playlist.v1.Withdrawal
+	5,  // 22: tombola.playlist.v1.UnseenUsage.listings:type_name -> tombola.playlist.v1.UnseenUsage
+	23, // 23: tombola.playlist.v1.Slot.entry:type_name -> tombola.playlist.v1.Entry
+	17, // 24: tombola.playlist.v1.Slot.ingested:type_name -> tombola.playlist.v1.Reading
+	24, // 25: tombola.playlist.v1.Slot.binding:type_name -> tombola.playlist.v1.UploadPart
+	25, // 26: tombola.playlist.v1.Slot.committed:type_name -> tombola.playlist.v1.CommittedParts
+	26, // 27: tombola.playlist.v1.ReconnectState.settings:type_name -> tombola.playlist.v1.ReconnectSettings
+	13, // 28: tombola.playlist.v1.CueQueue.posts:type_name -> tombola.playlist.v1.CueQueue.Posted
+	27, // 29: tombola.playlist.v1.CueQueue.open_break:type_name -> tombola.playlist.v1.EndedBreak
+	21, // 30: tombola.playlist.v1.Outbox.Letter.notice:type_name -> tombola.playlist.v1.Notice
+	28, // 31: tombola.playlist.v1.CueQueue.Posted.cue:type_name -> tombola.playlist.v1.Cue
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_tombola_playlist_v1_snapshot_proto_init() }

@@ -41,7 +41,9 @@ type Notice struct {
 	// Number counts the group's notices from 0.
 	Number uint64
 	// Subject is the name of the channel or the account, or the worker's key.
-	Subject   string
+	Subject string
+	// Creation is that of the channel to which it happened.
+	Creation  playview.Creation
 	Broadcast uint64
 	Turn      Turn
 	// Times is how often the broadcast has come back, or the worker's conviction was overturned.
@@ -74,6 +76,7 @@ func (n *Notice) Events() uint64 {
 
 // A Report is a gateway's word of what the money group did, or a recorder's of a recording. Its fields are a Notice's.
 type Report struct {
+	Creation playview.Creation
 	Turn     Turn
 	Times    uint32
 	Operator string

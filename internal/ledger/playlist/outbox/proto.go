@@ -18,7 +18,7 @@ func (n Notice) Proto() *pb.Notice {
 	return &pb.Notice{
 		Number: n.Number, Subject: n.Subject, Broadcast: n.Broadcast, Turn: uint32(n.Turn), Times: n.Times, At: uint64(n.At),
 		UnixMs: n.Date, Position: uint64(n.Position), Operator: n.Operator, Refusals: uint32(n.Refusals), Lost: n.Lost, Backup: n.Backup,
-		Restream: n.Restream, Cause: n.Cause,
+		Restream: n.Restream, Cause: n.Cause, Creation: n.Creation.Proto(),
 		WithdrawalId: n.WithdrawalID, Amount: n.Amount,
 	}
 }
@@ -28,19 +28,19 @@ func NoticeOf(m *pb.Notice) Notice {
 	return Notice{
 		Number: m.GetNumber(), Subject: m.GetSubject(), Broadcast: m.GetBroadcast(), Turn: Turn(m.GetTurn()), Times: m.GetTimes(), At: playview.Time(m.GetAt()),
 		Date: m.GetUnixMs(), Position: proof.Position(m.GetPosition()), Operator: m.GetOperator(), Refusals: uint8(m.GetRefusals()), Lost: m.GetLost(), Backup: m.GetBackup(),
-		Restream: m.GetRestream(), Cause: m.GetCause(),
+		Restream: m.GetRestream(), Cause: m.GetCause(), Creation: playview.CreationFromProto(m.GetCreation()),
 		WithdrawalID: m.GetWithdrawalId(), Amount: m.GetAmount(),
 	}
 }
 
 // Proto returns the report's message.
 func (r Report) Proto() *pb.Report {
-	return &pb.Report{Turn: uint32(r.Turn), Times: r.Times, Operator: r.Operator, Lost: r.Lost, Restream: r.Restream, Cause: r.Cause, WithdrawalId: r.WithdrawalID, Amount: r.Amount}
+	return &pb.Report{Creation: r.Creation.Proto(), Turn: uint32(r.Turn), Times: r.Times, Operator: r.Operator, Lost: r.Lost, Restream: r.Restream, Cause: r.Cause, WithdrawalId: r.WithdrawalID, Amount: r.Amount}
 }
 
 // ReportOf decodes a report.
 func ReportOf(m *pb.Report) *Report {
-	return &Report{Turn: Turn(m.Turn), Times: m.Times, Operator: m.Operator, Lost: m.Lost, Restream: m.Restream, Cause: m.Cause, WithdrawalID: m.WithdrawalId, Amount: m.Amount}
+	return &Report{Creation: playview.CreationFromProto(m.Creation), Turn: Turn(m.Turn), Times: m.Times, Operator: m.Operator, Lost: m.Lost, Restream: m.Restream, Cause: m.Cause, WithdrawalID: m.WithdrawalId, Amount: m.Amount}
 }
 
 // Proto returns the Collect that ends the round.
