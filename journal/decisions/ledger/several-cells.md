@@ -71,5 +71,7 @@ The first prototype had one cell, fixed at the network's founding, with the netw
 - A channel that is always on air cannot move. End it first.
 - The proxy keeps no copy of an upload, as a cell's own gateways do, so it cannot send one again. A client that read its answers got 503 in 2 of 16 races with a move, and on 3 of 6 channels when one of three gateways froze.
   Each retry was listed, and so was every file that got 200. ffmpeg does not retry.
+  I weighed a copy in the proxy, and did not build it. The proxy does not authorise, so a stranger could fill a channel's memory with copies. A second try would be dated anew, and so start the file's 6 s again.
+  And to follow a move, the proxy would have to copy every upload of its own cell too. The cure belongs in package `upload`, whose `forward` already has the copy, its budget and its age, but reaches only its own cell.
 - `channel show` names ingest processes without regard to the channel's cell.
 - Every cell's recorders sweep the whole store for expired recordings.
