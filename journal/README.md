@@ -518,6 +518,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 ### Ledger
 
 - [`ledger add` stopped the ledger until the newcomer had its snapshot](bugs/ledger/add-stops-ledger.md) *(replaced in part)*
+- [A channel that moved into a new cell cost other channels a segment](bugs/ledger/adoption-moves-a-new-groups-clock.md)
 - [A busy ledger stayed behind after an outage](bugs/ledger/busy-ledger-stays-behind.md)
 - [Some failed writes ended a ledger node with a stack trace](bugs/ledger/failed-write-stack-trace.md)
 - [A follower whose disk had hung said that it served](bugs/ledger/follower-with-hung-disk.md)

@@ -126,7 +126,6 @@ func (m *Machine) goOnFrom(ch, handed *channel) {
 		}
 	}
 
-	m.now = max(m.now, playview.Time(0).Add(playview.Silence)) // A new group's clock may not reach back to the sender's silence.
 	log := ch.control.recordingLog
 	if own.control.recordingLog.GetChangedUnixMs() > log.GetChangedUnixMs() {
 		log = own.control.recordingLog

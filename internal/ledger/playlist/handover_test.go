@@ -113,3 +113,17 @@ func TestAWrongOutputThatNoRecorderHasConfirmedMovesWithItsChannel(t *testing.T)
 	require.True(t, to.machine.HasWrongOutput(moved, wrong))
 	require.True(t, to.machine.OwesWithdrawal(moved, playview.Withdrawal{Position: 4, ResultID: playview.ResultID{8}}, 0), "a later verdict")
 }
+
+func TestAnAdoptionInANewGroupLeavesOtherChannelsTheirTime(t *testing.T) {
+	for _, lost := range []*pb.Restored{nil, {Epoch: 1}} {
+		from, to := steady(1), newLeader()
+		to.apply(newStart("other", "nonce"))
+		open, adopt := to.openOf("other", 1, 0, "source", 1, 400), from.handOver(t, 1)
+		to.apply(open)
+		adopt.GetAdopt().Lost = lost
+		require.Zero(t, to.refusalOf(adopt))
+		decided := to.apply(decideOf(open, listingBy("gateway-1"), to.machine.Now()+30_000)).Results[0]
+		require.Zero(t, decided.Refusal)
+		require.False(t, decided.Entry.Gap(), "from a lost cell: %v", lost != nil)
+	}
+}

@@ -36,7 +36,9 @@ func (m *Machine) postUndelivered(name string, notices []*pb.Notice) {
 // rescue takes a handover that may be nil.
 func (m *Machine) rescue(ch, handed *channel, lost Restored) {
 	m.keepNewer(ch, handed)
+	now := m.now
 	m.leapPast(ch, lost)
+	m.now = now // That puts a new group's clock forward, which only a restore may do. Here other channels are on air.
 	ch.rescuedUnixMs = max(ch.rescuedUnixMs, lost.Epoch)
 	m.markStale(ch)
 }
