@@ -60,7 +60,7 @@ func TestALinkToAMomentShowsNothingElseWithoutSayingSo(t *testing.T) {
 	impatient.shows("#liveness", "^Live, ")
 	n.Recorders[0].Resume()
 	p.playsBetween(1, 2)
-	require.Regexp(t, "^Live, ", impatient.eval(`document.getElementById("liveness").textContent`))
+	impatient.shows("#liveness", "^Live, ") // It may stall for a moment. Had it been taken back to the moment, it would stay behind for good.
 
 	p.open(c.WatchURL + "#t=9000")
 	p.shows("#liveness", "^Live, ")
