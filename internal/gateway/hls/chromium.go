@@ -136,15 +136,19 @@ func (p *page) isEnoughToStart() bool {
 	return p.view.Ended || len(p.view.Entries) >= playview.MinEntries
 }
 
-// endsInBurst reports whether two entries were lately listed together, as they are behind one that was late.
+// endsInBurst reports whether three entries were lately listed together, as they are behind one that was over 3 s late.
+// Two are no reason to fail a viewer who starts: a reload that waits then still brings at most three.
 // An entry's Until is a fixed time after it was decided, and it is listed once all before it are.
 func endsInBurst(entries []playview.Entry) bool {
 	const together = targetSeconds * time.Second / 2
 	var listed, burstEnds playview.Time
-	for i, entry := range entries {
+	inARow := 0
+	for _, entry := range entries {
 		previous := listed
-		listed = max(previous, entry.Until)
-		if i > 0 && listed < previous.Add(together) {
+		if listed = max(previous, entry.Until); listed >= previous.Add(together) {
+			inARow = 0
+		}
+		if inARow++; inARow >= 3 {
 			burstEnds = listed.Add(burstLasts)
 		}
 	}

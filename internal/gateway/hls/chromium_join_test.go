@@ -41,3 +41,16 @@ func TestChromiumWaitsForAnEncoderThatDroppedAsItStarted(t *testing.T) {
 		}
 	})
 }
+
+func TestChromiumWaitsThoughASegmentWasLatelyLate(t *testing.T) {
+	for _, late := range []time.Duration{1100 * time.Millisecond, 2 * time.Second, 3 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			o := newOrigin()
+			entries := o.entries(0, 4)
+			entries[0].Until = entries[0].Until.Add(late)
+			o.show(playview.View{Entries: entries[:3]})
+			time.AfterFunc(2*time.Second, func() { o.show(playview.View{Entries: entries}) })
+			require.Contains(t, o.get("720p.chromium.m3u8").Body.String(), segmentPath(3, "720p"), "a reload brought nothing new, after one that was %v late", late)
+		})
+	}
+}

@@ -40,7 +40,7 @@ func TestNoCacheAnswersChromiumsReloadWithThePlaylistThatItHas(t *testing.T) {
 	}
 	o := newOrigin()
 	entries := o.entries(0, 4)
-	entries[2].Until = entries[3].Until // After a burst it does not wait.
+	entries[1].Until = entries[3].Until // After a burst it does not wait.
 	o.show(playview.View{Entries: entries})
 	require.NotRegexp(t, `age=[1-9]`, o.get("720p.chromium.m3u8").Header().Get("Cache-Control"), "a cache may repeat it")
 }

@@ -64,7 +64,7 @@ The added discontinuities are not counted once they leave, which the standard fo
 
 That had a cost which I missed. After a segment that was 4 s late, three came together, the wait added a fourth, and Chromium failed, in one run of three. So no request waits for 3 s after such a burst.
 My first way to spot a burst timed segments by when viewers read them. A gateway that had only just begun to read a channel saw one that was not there, and Chromium failed to join in 11 of 24 tries.
-It now goes by when the ledger decided each entry, which needs no state in the gateway. The same trial then failed in 0 of 18.
+It now goes by when the ledger decided each entry, which needs no state in the gateway. The same trial then failed in 0 of 18. [A burst takes three segments](../../bugs/viewers/stock-players-at-a-gap.md), and not two.
 The other cost is at the start: the first playlist takes up to 2 s, and the first change of quality 2 s more. A cache keeps the answer for 1 s, so behind one a resume in that second can still fail.
 
 **A wrong guess.** Chromium seemed to die at one reconnect in four. The test's page had let the browser pause a muted video, and read another player's picture in its place.
