@@ -15,8 +15,7 @@ import (
 
 // watchWith starts only one of the players.
 func (s stockPlayers) watchWith(name string, c channel) {
-	s.eval(fmt.Sprintf(`Object.keys(starts).map((other) => other === %q || delete starts[other])`, name))
-	s.watch(c)
+	s.eval(fmt.Sprintf("watch(%q, %q)", c.PlaylistURL, name))
 }
 
 // errorWithin returns a player's first fatal error, or nothing after so long.

@@ -148,21 +148,28 @@ func TestPlayersCrossAWrapOfTheTimestamps(t *testing.T) {
 	own.playsOn("after the wrap")
 }
 
+// Shaka and Chromium get one rendition, since each now and then trips over its own change of quality. See journal/bugs/viewers/stock-players-at-a-gap.md.
 func TestStockPlayersCrossAGap(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, usualWindowSpec)
-	c, players := n.createChannel("newsroom"), openStockPlayers(t)
-	playFilm(t, 0, 70, "-f", "flv", c.RTMPURL)
-	awaitSegments(t, c, 3)
-	players.watch(c)
+	ladder, single, players := n.createChannel("ladder"), n.createChannel("single", "--ladder", "240p:240:400"), openStockPlayers(t)
+	playFilm(t, 0, 70, "-f", "flv", ladder.RTMPURL, "-c", "copy", "-f", "flv", single.RTMPURL)
+	for name, c := range map[string]channel{"hls.js": ladder, "video.js": ladder, "shaka": single, "chromium": single} {
+		awaitSegments(t, c, 3)
+		players.watchWith(name, c)
+	}
 	players.reach(1)
 	makers := slices.Concat(n.Workers, n.Referees) // A referee would make some renditions, and leave no gap in those.
 	for _, w := range makers {
 		w.Pause()
 	}
-	lost := awaitPlaylist(t, c.PlaylistURL, "240p", "a gap", func(m *m3u8.Media) bool { return m.Segments[len(m.Segments)-1].Gap })
+	afterGap := 0
+	for _, c := range []channel{ladder, single} {
+		lost := awaitPlaylist(t, c.PlaylistURL, "240p", "a gap", func(m *m3u8.Media) bool { return m.Segments[len(m.Segments)-1].Gap })
+		afterGap = max(afterGap, 2*(lost.MediaSequence+len(lost.Segments)))
+	}
 	for _, w := range makers {
 		w.Resume()
 	}
-	players.reach(2*(lost.MediaSequence+len(lost.Segments)) + 6)
+	players.reach(afterGap + 6)
 }
