@@ -62,24 +62,13 @@ func (n *network) leasedCopy() (r *pb.ReadCellRequest) {
 	return r
 }
 
-// replaceStreamKey calls again for as long as it is told to. Each new leader of the cell waits out its predecessor's leases, and a busy machine has many.
-func (n *network) replaceStreamKey(channel string) {
-	n.until(func() bool {
-		_, err := n.owner.UpdateChannel(n.ctx, &pb.UpdateChannelRequest{Name: channel, StreamKeyHash: bytesOf(proof.Sum(nil))})
-		if err != nil {
-			require.ErrorContains(n, err, "the change is made, but the cell has not confirmed it")
-		}
-		return err == nil
-	})
-}
-
 func TestTheCellLeasesNoCopyFromBeforeATakedownOrARestore(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t)
 	must(n.owner.CreateChannel(n.ctx, &pb.CreateChannelRequest{Name: "news", Account: "acme", StreamKeyHash: make([]byte, 32)}))
 	before := n.leasedCopy()
 	backup := must(n.admin.Backup(n.ctx, &pb.BackupRequest{})).Backup
-	n.replaceStreamKey("news")
+	must(n.owner.UpdateChannel(n.ctx, &pb.UpdateChannelRequest{Name: "news", StreamKeyHash: bytesOf(proof.Sum(nil))}))
 	require.False(t, must(n.gateway.Cell.ReadCell(n.ctx, before)).Leased)
 	after := n.leasedCopy()
 

@@ -11,7 +11,6 @@ import (
 
 // Too many calls on one HTTP/2 connection once deadlocked it.
 func TestAThousandCallsAtOnceAllLand(t *testing.T) {
-	t.Parallel()
 	n := newNetwork(t)
 	before := n.account()
 	var calls errgroup.Group

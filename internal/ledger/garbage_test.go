@@ -20,7 +20,6 @@ import (
 
 // A panic ends a ledger node, and here the test, so no caller's request may reach one.
 func TestNoRequestReachesAPanic(t *testing.T) {
-	t.Parallel()
 	n := newNetwork(t)
 	blobs := [][]byte{
 		nil, {1}, make([]byte, 16), make([]byte, 32), make([]byte, 33), make([]byte, 64), canon.Marshal(n.winner(100)),

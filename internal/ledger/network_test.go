@@ -36,6 +36,7 @@ type party struct {
 
 // A network is three real ledger nodes in this process, with account "acme", operator "op",
 // its worker, a gateway with an incarnation, and a referee.
+// A test that floods one with calls is not parallel, since it would cause elections in the networks of the others.
 type network struct {
 	testing.TB
 	ctx     context.Context
@@ -170,6 +171,7 @@ func (n *network) party(role proof.Role) party {
 		id = identity.Issue(n.secret.Signer, role, role.String())
 	}
 	p := party{id, client.New(n.public, id)}
+	p.LedgerServiceClient = callsAgain{p.LedgerServiceClient}
 	n.Cleanup(p.Close)
 	return p
 }

@@ -153,7 +153,6 @@ func TestANodeWhoseArchiveFailsGoesOnAndLosesNothing(t *testing.T) {
 }
 
 func TestAnOwnerCannotFillTheArchive(t *testing.T) {
-	t.Parallel()
 	n := newNetwork(t)
 	must(n.owner.CreateChannel(n.ctx, &pb.CreateChannelRequest{Name: "news", Account: "acme", StreamKeyHash: make([]byte, 32)}))
 	set := func(by party, kbps uint32) error {

@@ -13,7 +13,6 @@ import (
 
 // A report of many channels takes several calls to the ledger.
 func TestAReportOfUsageHasEveryChannelOfItsPage(t *testing.T) {
-	t.Parallel()
 	const channels = 2100
 	n := newNetwork(t)
 	name := func(i int) string { return fmt.Sprintf("c%04d", i) }
