@@ -874,6 +874,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [The documents disagreed in thirteen places](bugs/tests-and-docs/documents-disagreed.md)
 - [Tests that had been eased after they failed](bugs/tests-and-docs/eased-tests.md)
 - [The lab closed a far worker's link ahead of its last results](bugs/tests-and-docs/far-link-closed-early.md)
+- [A broadcast's format was refined after a test had noted it](bugs/tests-and-docs/format-refined-after-the-end.md)
 - [The audit took the pay for a handed-in result for a ticket with no result](bugs/tests-and-docs/handed-in-result-not-recorded.md)
 - [The test of a publisher that hangs up failed once](bugs/tests-and-docs/hang-up-test-failed-once.md)
 - [The probe of a player's motion saw a stop that never happened](bugs/tests-and-docs/motion-probe-sees-a-false-stop.md)
@@ -1040,6 +1041,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Senders could not connect while viewers dialled faster than a gateway accepted](bugs/viewers/senders-cannot-connect-in-a-flood.md)
 - [Silent video with one picture in a segment did not play](bugs/viewers/silent-slides-never-play.md)
 - [52 stalls a viewer-hour, against a target of 3](bugs/viewers/stalls-on-a-busy-host.md)
+- [Chromium's own player died if it joined just after a late segment](bugs/viewers/stock-players-at-a-gap.md)
 - [Stock players that still stop](bugs/viewers/stock-players-that-still-stop.md)
 - [A crowd over HTTPS shut every newcomer out](bugs/viewers/tls-crowd.md)
 - [A playback token's claims were misread](bugs/viewers/token-claims-are-misread.md)
