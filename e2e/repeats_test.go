@@ -74,7 +74,7 @@ func TestAnOldStartThatIsRepeatedBeginsNoSecondBroadcast(t *testing.T) {
 			require.NoError(t, err)
 			defer response.Body.Close()
 			status = response.StatusCode
-			return status != http.StatusTooManyRequests
+			return status != http.StatusTooManyRequests && status != http.StatusServiceUnavailable // Both ask for the same start again.
 		})
 		return status
 	}

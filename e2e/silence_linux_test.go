@@ -3,6 +3,7 @@ package e2e
 import (
 	"crypto/tls"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -82,7 +83,8 @@ func TestTheFundRepaysUnaskedWhatUnheardWorkersMadeOfASegmentThatMoved(t *testin
 	b := n.broadcaster("moves", n.Gateways...)
 	held, answer := engine.hold(b.channel), make(chan *segment)
 	go func() { answer <- b.push(b.cut(bookFiller())) }()
-	<-held.reached
+	// A book is sure to win only if its whole ladder is made.
+	require.Eventually(t, func() bool { return held.renditions.Load() >= int64(len(proof.DefaultLadder())) }, testTimeout, time.Millisecond)
 	workers.hold.Lock()
 	held.open()
 	outcome := (<-answer).outcome
