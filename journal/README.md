@@ -869,6 +869,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 
 - [A broken build passed the audit by chance](bugs/tests-and-docs/a-broken-build-passed-by-chance.md)
 - [A test's gateway drew no worker](bugs/tests-and-docs/a-gateway-drew-no-worker.md)
+- [A test's sure win was a draw](bugs/tests-and-docs/a-sure-win-was-a-draw.md)
 - [A test's verdict was against the referee](bugs/tests-and-docs/a-verdict-against-the-referee.md)
 - [The audit did not know arrears](bugs/tests-and-docs/audit-does-not-know-arrears.md)
 - [The documents disagreed in thirteen places](bugs/tests-and-docs/documents-disagreed.md)
