@@ -2,10 +2,13 @@ package e2e
 
 import (
 	"bytes"
+	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -18,6 +21,8 @@ import (
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
+
+var sparedPosition = regexp.MustCompile(`nobody is convicted.* position=(\d+)`)
 
 // A worker whose every output differs stands for an honest one whose memory held something else where the picture has a hole.
 func TestOnlyADifferenceOnASoundSourceConvicts(t *testing.T) {
@@ -50,18 +55,28 @@ func TestOnlyADifferenceOnASoundSourceConvicts(t *testing.T) {
 			if video[5].Data = data; info.Video.Codec == mpegts.H264 {
 				video[5].Data = slices.Concat(data, data[bytes.LastIndex(data, start):])
 			}
-			send(video)
+			holed := send(video)
 			require.Positive(t, wrong.Load())
 			n.requireNobodyConvicted()
 
+			// A busy worker may get no job of a segment, or deliver none.
 			sound := send(info.Video.Frames())
+			for range 10 {
+				if time.Sleep(2 * time.Second); len(n.inspect().Convictions) > 0 {
+					break
+				}
+				send(info.Video.Frames())
+			}
 			eventually(t, "a conviction", func() bool { return len(n.inspect().Convictions) > 0 })
+			for _, spared := range sparedPosition.FindAllStringSubmatch(n.Referees[0].LogTail(1000), -1) {
+				require.Equal(t, fmt.Sprint(holed), spared[1], "a difference on a sound source has convicted nobody")
+			}
 			convictions := n.inspect().Convictions
 			require.Len(t, convictions, 1)
 			require.Equal(t, odd.Key[:], convictions[0].Worker)
 			var receipt proof.Receipt
 			require.NoError(t, canon.Unmarshal(convictions[0].Receipt, &receipt))
-			require.Equal(t, sound, receipt.Job.Position)
+			require.GreaterOrEqual(t, receipt.Job.Position, sound)
 		})
 	}
 }
