@@ -654,6 +654,8 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Recorders exited if the whole network restarted without the store](bugs/recording/exit-after-a-cold-start.md)
 - [An export kept a withdrawn segment, and never replaced a damaged one](bugs/recording/export-keeps-withdrawn-and-damaged-files.md)
 - [A folder that could not be listed was taken for an empty one](bugs/recording/failed-listing-taken-for-empty.md)
+- [One fast clock erased recordings](bugs/recording/fast-leader-erases-recordings.md)
+- [A signer's fast clock lost its kept sources](bugs/recording/fast-signer-loses-kept-sources.md)
 - [A network's first recorder recorded nothing until the ledger was upgraded](bugs/recording/first-recorder-and-an-old-ledger.md)
 - [A segment that was listed just after recording was turned on could be left out](bugs/recording/first-segment-left-out.md)
 - [Full archives of the ledger stopped all recording](bugs/recording/full-archives.md)

@@ -14,7 +14,10 @@ import (
 func (s *service) GetRetention(ctx context.Context, r *pb.GetRetentionRequest) (*pb.GetRetentionResponse, error) {
 	return current(ctx, s, func() (*pb.GetRetentionResponse, error) {
 		retention := s.machine.Retention(r)
-		retention.NowUnixMs = s.playlists.Date()
+		var checked bool
+		if retention.NowUnixMs, checked = s.playlists.CheckedDate(); !checked {
+			retention.Days = 0
+		}
 		return retention, nil
 	})
 }

@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
@@ -27,4 +28,22 @@ func TestEachCallAboutRecordingIsOnlyForItsRoles(t *testing.T) {
 		onlyFor("ConfirmWithdrawal", code(p.Library().ConfirmWithdrawal(n.ctx, &pb.ConfirmWithdrawalRequest{})), proof.RoleRecorder)
 		onlyFor("AnnounceRecording", code(p.Library().AnnounceRecording(n.ctx, &pb.AnnounceRecordingRequest{})), proof.RoleRecorder)
 	}
+}
+
+func TestNoRecordingExpiresByTheLeadersClockAlone(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	created := must(n.owner.CreateChannel(n.ctx, &pb.CreateChannelRequest{
+		Name: "news", Account: "acme", StreamKeyHash: make([]byte, 32),
+		Settings: &pb.ChannelSettings{Recording: &pb.RecordingSettings{RetentionDays: new(uint32(30))}},
+	}))
+	library := n.party(proof.RoleRecorder).Library()
+	days := func() uint32 {
+		return must(library.GetRetention(n.ctx, &pb.GetRetentionRequest{Account: "acme", Channel: "news", CreationId: created.CreationId})).Days
+	}
+	require.Zero(t, days())
+	n.until(func() bool {
+		must(n.gateway.Sync(n.ctx, &pb.SyncRequest{UnixMs: time.Now().UnixMilli()}))
+		return days() == 30
+	})
 }

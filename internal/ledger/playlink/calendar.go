@@ -106,5 +106,11 @@ func (c *calendar) median(dates []int64) int64 {
 // Date returns the date that this node and its gateways agree on, in Unix ms.
 func (s *Server) Date() int64 { return s.calendar.agreed() }
 
+// CheckedDate is Date, and reports whether any gateway has had a say in it. If none has, it is one machine's word, and must erase nothing.
+func (s *Server) CheckedDate() (unixMs int64, checked bool) {
+	dates := s.calendar.dates()
+	return s.calendar.median(dates), len(dates) > 1
+}
+
 // Date returns the date that this gateway and the ledger's nodes agree on.
 func (c *Client) Date() time.Time { return time.UnixMilli(c.calendar.agreed()) }

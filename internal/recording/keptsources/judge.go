@@ -3,7 +3,6 @@ package keptsources
 import (
 	"context"
 	"errors"
-	"math"
 
 	"github.com/tombola-live/tombola/internal/recording"
 	"github.com/tombola-live/tombola/proof"
@@ -12,7 +11,7 @@ import (
 // This file decides which recording a source belongs to, if any. It belongs to the one that has its broadcast or its gap, unless:
 //
 //   - it was listed after all;
-//   - a later broadcast was on air by its time;
+//   - a later broadcast was on air by its position and its time;
 //   - it may be from after an end or a new key;
 //   - that recording is deleted.
 //
@@ -72,8 +71,8 @@ type search struct {
 	// next is the recording after the one that is being looked at, and end follows the last position of all so far.
 	next *recorded
 	end  proof.Position
-	// replacedAt is the time of the first segment of a later broadcast than the source's.
-	replacedAt uint64
+	// replacedBy is the first segment of a later broadcast than the source's, or nil.
+	replacedBy *proof.Source
 
 	// byGap is a recording that has no listing of the source's broadcast, but may have its gap. It gets the source if no earlier one has that broadcast.
 	byGap *recorded
@@ -83,7 +82,7 @@ type search struct {
 
 // place returns a source's verdict, and the recording that it is about.
 func (j *judge) place(src *proof.Source, known standing) (verdict, *recording.Head, error) {
-	s := search{src: src, standing: known, replacedAt: math.MaxUint64}
+	s := search{src: src, standing: known}
 	for _, ref := range j.refs {
 		r, err := j.recording(ref)
 		if err != nil {
@@ -122,7 +121,7 @@ func (s *search) look(r *recorded) (hasBroadcast, isOlder bool) {
 	}
 	last, successor := r.around(s.src.Broadcast)
 	if successor != none {
-		s.replacedAt = r.source(successor).Time
+		s.replacedBy = r.source(successor)
 	}
 	isOlder = last != none && r.source(last).Broadcast < s.src.Broadcast
 	switch at := r.at(s.src.Position); {
@@ -139,7 +138,7 @@ func (s *search) look(r *recorded) (hasBroadcast, isOlder bool) {
 
 // mayGoOnInLater reports whether the source's broadcast may turn out to have gone on in a later recording, which has only gaps so far.
 func (s *search) mayGoOnInLater() bool {
-	return s.byGap != nil && !s.byGap.Closed() && s.replacedAt == math.MaxUint64
+	return s.byGap != nil && !s.byGap.Closed() && s.replacedBy == nil
 }
 
 // verdictIn is the verdict if the source belongs to this recording.
@@ -151,8 +150,8 @@ func (s *search) verdictIn(r *recorded) verdict {
 		return discard
 	case last >= at:
 		return keep // The broadcast was listed after it, so no order came before it.
-	case s.src.Time >= s.replacedAt:
-		return discard
+	case s.replacedBy != nil && s.src.Position >= s.replacedBy.Position && s.src.Time >= s.replacedBy.Time:
+		return discard // The times are of two signers' clocks, so they decide only where the positions cannot.
 	case !r.Closed() && successor == none && (pastEnd || s.terms != confirmed):
 		return wait
 	case s.terms != confirmed:

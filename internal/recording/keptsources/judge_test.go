@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -55,6 +56,8 @@ func TestWhereASourceBelongs(t *testing.T) {
 		{"its encoder left in an outage", "11.", segment{1, 5, 10}, confirmed, keepAtEnd, 1},
 		{"the same, and another recording has its position", "11.2222", segment{1, 3, 3}, confirmed, keep, 1},
 		{"a long outage began another broadcast", "1122", segment{1, 9, 3}, confirmed, keep, 1},
+		{"its signer's clock is ahead of the next broadcast's", "1gg2", segment{1, 2, 600}, confirmed, keep, 1},
+		{"the same, in the next recording", "1g.g2", segment{1, 2, 600}, confirmed, keep, 1},
 		{"its broadcast goes on in the next recording", "11.g1", segment{1, 2, 4}, confirmed, keep, 2},
 
 		{"a later broadcast was on air", "1122", segment{1, 3, 5}, confirmed, discard, 0},
@@ -90,4 +93,19 @@ func TestWhereASourceBelongs(t *testing.T) {
 			}
 		})
 	}
+}
+
+// See journal/bugs/recording/fast-signer-loses-kept-sources.md.
+func TestASourceIsKeptThoughItsClockIsAheadAndALaterBroadcastHasItsPosition(t *testing.T) {
+	if knownbug.Fails(t, "it is taken for a replaced sender's") {
+		return
+	}
+	w := newWorld(t)
+	w.record("11.2222")
+	j, err := newJudge(t.Context(), w.store, news)
+	require.NoError(t, err)
+	source := segment{1, 3, 3 + 600}
+	got, _, err := j.place(&source.prove(news.Name, source.data()).Source, standing{confirmed, uint64(time.Now().UnixMilli())})
+	require.NoError(t, err)
+	require.Equal(t, keep, got, "it is taken for a replaced sender's")
 }
