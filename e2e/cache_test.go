@@ -12,6 +12,7 @@ import (
 	"os/user"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -305,14 +306,19 @@ func TestBrowsersPlayBehindTheCacheAndLearnOfNoGateway(t *testing.T) {
 	start := p.playsOn("behind the cache")
 	require.Zero(t, f.playsOn("behind the cache").Refused)
 
-	killed := 0
-	for _, g := range n.Gateways {
-		if _, metrics := httpGet(t, g.OpsURL()+"/metrics"); regexp.MustCompile(`served_total{kind="segment"} [1-9]`).Match(metrics) {
-			g.Kill()
-			killed++
+	// The cache rightly leaves a gateway that stalls, as one may while two browsers start.
+	var origins []*cluster.Node
+	for tries := 0; len(origins) != 1; tries++ {
+		require.Less(t, tries, 3, "a channel is read from one gateway")
+		served := func(g *cluster.Node) int { return n.metricOf(g, `tombola_hls_served_total{kind="segment"}`) }
+		before := map[*cluster.Node]int{}
+		for _, g := range n.Gateways {
+			before[g] = served(g)
 		}
+		p.playsOn("while its origin is sought")
+		origins = slices.DeleteFunc(slices.Clone(n.Gateways), func(g *cluster.Node) bool { return served(g) == before[g] })
 	}
-	require.Equal(t, 1, killed, "a channel is read from one gateway")
+	origins[0].Kill()
 	end := p.playsOn("after the origin died")
 	require.Equal(t, []any{address, start.Source, 0}, []any{end.Gateway, end.Source, end.Refused})
 	require.Equal(t, address, f.playsOn("after the origin died").Gateway)
