@@ -103,6 +103,13 @@ func TestALinkKeepsItsMomentAndItsTokenAndLeadsBackToLive(t *testing.T) {
 		p.shows("#liveness", "^Live, ")
 		require.Equal(t, "true", p.eval(`document.getElementById("kind").hidden`))
 	})
+	t.Run("back to live before the channel is known to be on air", func(t *testing.T) {
+		p := p.in(t)
+		p.open(watch + id + token + "&t=1")
+		p.matches(thePlayer+".status?.seekable?.recording", `\.`)
+		p.eval(thePlayer + ".goLive()")
+		p.shows("#liveness", "^Live, ")
+	})
 	t.Run("a moment on the channel's link", func(t *testing.T) {
 		p := p.in(t)
 		p.open(watch + "club" + token + "&t=3")

@@ -104,6 +104,8 @@ export class Player {
   #wantedStart;
   /** @type {number | undefined} when that place turned out not to exist, while the viewer is still being told so */
   #momentMissedAt;
+  /** The viewer asked for live video before the channel was known to be on air. */
+  #wantsLive = false;
 
   /**
    * Starts to play.
@@ -165,6 +167,7 @@ export class Player {
 
   /** Goes to one of the times of Status.seekable, or as near to it as there is video. @param {number} time */
   seek(time) {
+    this.#wantsLive = false;
     const range = this.#seekable();
     if (!range) return this.#seekEarly(time);
     if (time >= range.end && !this.#feed.over) return this.goLive();
@@ -191,7 +194,8 @@ export class Player {
   goLive() {
     if (this.#broadcastGoesOn) this.#source.goLive();
     this.#wantedStart = undefined;
-    const { live, recording } = this.#source;
+    const { live, recording, onAir } = this.#source;
+    this.#wantsLive = !live && onAir === undefined;
     if (this.#live && this.#live.backlog <= this.#pace.delay) {
       this.#skipToNewest(this.#lag(this.#live));
     } else if (this.#live) {
@@ -474,6 +478,7 @@ export class Player {
   #returnToChannel() {
     const [feed, source] = [this.#feed, this.#source];
     if (feed instanceof Feed) return source.noteOnAir(!feed.over && feed.cause !== "offAir");
+    if (this.#wantsLive && !this.#paused && this.#broadcastGoesOn) return this.goLive();
     if (this.#queue.length > 0 || !this.#lacksVideo) return;
     // A viewer who catches up with a growing recording has been watching its channel, if their token opens that.
     if (feed.atEnd && !feed.over && source.onAir !== undefined) source.goLive();
