@@ -993,6 +993,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 
 - [A segment's 412 could be cached for a day](bugs/viewers/412-is-kept-for-a-day.md)
 - [A new channel's token opened a deleted channel's private video](bugs/viewers/a-namesakes-token.md)
+- ["Back to live" led only to the recording's end, if it was pressed at once](bugs/viewers/back-to-live-too-soon.md)
 - [A cached 503 lost its headers](bugs/viewers/cache-503-without-cors.md)
 - [One client's odd URL was served to every viewer](bugs/viewers/cache-key-poisoning.md)
 - [Chromium's own player died when it changed to the source](bugs/viewers/chromium-dies-at-the-source.md)
