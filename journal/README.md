@@ -950,6 +950,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A waiting upload cut the one before it short](bugs/uploads/next-file-cuts-streamed-one-short.md)
 - [After an outage that was longer than the ledger had run, last files got no gaps](bugs/uploads/outage-longer-than-the-ledgers-life.md)
 - [A file that had been passed over was listed out of order](bugs/uploads/passed-file-comes-round-again.md)
+- [An upload that is passed to another cell loses its age](bugs/uploads/passed-upload-loses-its-age.md)
 - [A punctual upload was told that it had not come in its turn](bugs/uploads/punctual-file-is-blamed.md)
 - [Uploads that were refused for funds became gaps long afterwards](bugs/uploads/refused-files-become-late-gaps.md)
 - [A refused uploader closed the first one's playlist](bugs/uploads/refused-uploader-ends-broadcast.md)
@@ -963,6 +964,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A channel's only uploader was refused as its own rival](bugs/uploads/sole-uploader-is-its-own-rival.md)
 - [A woken gateway listed old uploads after new ones](bugs/uploads/stale-uploads.md)
 - [A lap's first file overtook the last of the lap before](bugs/uploads/streamed-wrap-overtakes.md)
+- [An upload that becomes a gap before it is cut is not kept](bugs/uploads/uncut-upload-is-not-kept.md)
 - [An upload that waited behind a late one was listed after its 6 s](bugs/uploads/upload-behind-a-late-one.md)
 - [A drain cut an upload short, and its retry got 200](bugs/uploads/upload-drain-false-200.md)
 - [An uploaded `EXT-X-ENDLIST` got 200 and ended nothing](bugs/uploads/upload-endlist-ignored.md)

@@ -1,0 +1,45 @@
+package ingest_test
+
+import (
+	"net/http"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
+)
+
+// keptOfALostUpload sends the second file into a fault of its gateway, which makes it a gap, and counts the sources that are kept.
+func keptOfALostUpload(t *testing.T, kind faultKind) (kept int) {
+	synctest.Test(t, func(t *testing.T) {
+		n, k := newSimNetwork(t, 1), &keeper{began: time.Now()}
+		defer n.close()
+		for index := range simGateways {
+			n.gateway(index).intake.Keeper = k
+		}
+		n.expectStatus(http.StatusOK, 0, 0)
+		var faults sync.WaitGroup
+		faults.Go(func() { n.inflict(kind, 0, 12*time.Second) })
+		time.Sleep(3 * time.Second)
+		n.expectStatus(http.StatusServiceUnavailable, 0, 1)
+		faults.Wait()
+		time.Sleep(time.Minute)
+		require.Equal(t, "Lg", n.listings())
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		kept = len(k.kept)
+	})
+	return kept
+}
+
+func TestAnUploadThatBecomesAGapBeforeItIsCutIsKept(t *testing.T) {
+	const symptom = "the gateway had the whole file, and did not keep it"
+	if knownbug.Fails(t, symptom) {
+		return
+	}
+	require.Equal(t, 1, keptOfALostUpload(t, outage), "in an outage of the ledger")
+	require.Equal(t, 1, keptOfALostUpload(t, cutFromPeers), symptom)
+}
