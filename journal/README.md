@@ -175,6 +175,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [The baseline for streaming: whole segments](decisions/measurements/baseline-whole-segments.md)
 - [The baseline](decisions/measurements/baseline.md) *(replaced)*
 - [Do cheats do better than on `f416694f`?](decisions/measurements/cheats-before-and-after.md)
+- [Wrong clocks and unsynced writes, from outside](decisions/measurements/clocks-and-unsynced-writes.md)
 - [What the fixes since `21d8135` cost](decisions/measurements/cost-of-the-fixes.md)
 - [What the fund, the archive and the new formats cost](decisions/measurements/cost-of-the-new-mechanisms.md)
 - [What the fixes since `f416694f` cost](decisions/measurements/cost-of-version-7.md)
