@@ -657,6 +657,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A folder that could not be listed was taken for an empty one](bugs/recording/failed-listing-taken-for-empty.md)
 - [One fast clock erased recordings](bugs/recording/fast-leader-erases-recordings.md)
 - [A signer's fast clock lost its kept sources](bugs/recording/fast-signer-loses-kept-sources.md)
+- [What a cut-off gateway held is not kept if its encoder has moved](bugs/recording/fenced-source-is-not-kept.md)
 - [A network's first recorder recorded nothing until the ledger was upgraded](bugs/recording/first-recorder-and-an-old-ledger.md)
 - [A segment that was listed just after recording was turned on could be left out](bugs/recording/first-segment-left-out.md)
 - [Full archives of the ledger stopped all recording](bugs/recording/full-archives.md)

@@ -15,6 +15,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/publisher"
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
 // A keeper's terms are the second at which they are asked for. It is unavailable until a time.
@@ -86,6 +87,27 @@ func TestEveryFrameOfAGapIsKeptOnceThoughTheKeeperIsLongAway(t *testing.T) {
 		}
 		require.Equal(t, map[int]uint32{0: 60, 1: 60, 2: 60, 3: 60, 4: 60, 5: 60, 6: 60, 7: 60, 8: 60, 9: 60}, frames)
 	})
+}
+
+// The gateway is cut off, and sends its encoder away. When it is back, the playlist group has that encoder's next broadcast.
+func TestASegmentThatWaitedThroughACutIsKeptThoughItsEncoderHasMoved(t *testing.T) {
+	const symptom = "the segment was sent before the next broadcast began, and was not kept"
+	if knownbug.Fails(t, symptom) {
+		return
+	}
+	keptAfterACut := func(answer error) (kept int) {
+		synctest.Test(t, func(t *testing.T) {
+			k := new(keeper)
+			playKeeping(t, &pipeline{header: func(ingest.Segment) error {
+				time.Sleep(9 * time.Second)
+				return answer
+			}}, k, 1)
+			kept = len(k.kept)
+		})
+		return kept
+	}
+	require.Equal(t, 1, keptAfterACut(ingest.ErrUnavailable), "if the cut goes on")
+	require.Equal(t, 1, keptAfterACut(playview.ErrFenced), symptom)
 }
 
 func TestASourceHasTheTermsOfItsBeginning(t *testing.T) {
