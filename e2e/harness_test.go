@@ -95,7 +95,20 @@ func startNetwork(t *testing.T, spec cluster.Spec) *network {
 	require.NoError(t, c.AddOperators(ctx, operators...))
 	require.NoError(t, cluster.Start(ctx, c.Gateways...))
 	require.NoError(t, cluster.Start(ctx, slices.Concat(c.Referees, c.Workers)...))
-	return &network{c, t}
+	n := &network{c, t}
+	if spec.Cells == 0 && int(spec.Rules.GatewaysPerWorker) >= len(c.Gateways) {
+		n.awaitLinks()
+	}
+	return n
+}
+
+// awaitLinks waits until every gateway has every worker and referee. Those are ready as soon as they have reached one.
+func (n *network) awaitLinks() {
+	for _, g := range n.Gateways {
+		eventually(n.t, "every worker and referee to reach "+g.Name, func() bool {
+			return n.metric(g, "workers") == len(n.Workers) && n.metric(g, "referees") == len(n.Referees)
+		})
+	}
 }
 
 // quickRules draw books within seconds. Probation would double the work that a small machine must keep up with.
