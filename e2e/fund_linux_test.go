@@ -17,10 +17,14 @@ import (
 
 // startWithSureWins starts a network whose books hold one segment each, so that every bookFiller that is worked on wins a prize.
 func startWithSureWins(t *testing.T) (*network, *heldEngine) {
+	return startWithSureWinsAndReferees(t, -1)
+}
+
+func startWithSureWinsAndReferees(t *testing.T, referees int) (*network, *heldEngine) {
 	rules := quickRules()
 	rules.BookJobs = 1
 	settings := map[cluster.Role]cluster.Settings{cluster.Worker: {"slots": 256}}
-	return withHeldEngine(startNetwork(t, cluster.Spec{Gateways: 3, Referees: -1, Rules: rules, Settings: settings}))
+	return withHeldEngine(startNetwork(t, cluster.Spec{Gateways: 3, Referees: referees, Rules: rules, Settings: settings}))
 }
 
 // bookFiller returns two seconds of 720p30, which is the source that a channel's first book is bought for.
@@ -61,6 +65,7 @@ func (n *network) accountNamed(name string) *tombolav1.Account {
 }
 
 // loseToAnOutage has a segment made while the ledger is paused, which lasts until the segment is a gap.
+// It needs a referee. Books this small pay for only one check, and a segment that waits for another is a gap of its workers' making.
 func (n *network) loseToAnOutage(engine *heldEngine, b *broadcaster) {
 	held, answer := engine.hold(b.channel), make(chan *segment)
 	go func() { answer <- b.push(b.cut(bookFiller())) }()
@@ -77,7 +82,7 @@ func (n *network) loseToAnOutage(engine *heldEngine, b *broadcaster) {
 
 func TestAGapInAnOutageIsOwedByAnEmptyFundAndRepaidOnceItIsFilled(t *testing.T) {
 	t.Parallel()
-	n, engine := startWithSureWins(t)
+	n, engine := startWithSureWinsAndReferees(t, 1)
 	n.loseToAnOutage(engine, n.broadcaster("unlucky", n.Gateways[0]))
 	require.Empty(t, n.prizesOf("unlucky")[tombolav1.Book_CHARGE_CHARGED])
 	account := n.accountNamed("unlucky")
@@ -99,7 +104,7 @@ func TestAGapInAnOutageIsOwedByAnEmptyFundAndRepaidOnceItIsFilled(t *testing.T) 
 
 func TestARefundBeyondTheLimitsWaitsForStaff(t *testing.T) {
 	t.Parallel()
-	n, engine := startWithSureWins(t)
+	n, engine := startWithSureWinsAndReferees(t, 1)
 	staff := n.serveAPI()
 	staff.call(200, `POST /v1/fund/add {"id": "invoice-1", "amount": 9000}`)
 	staff.call(200, `PATCH /v1/fund/limits {"allowance": 100}`)
