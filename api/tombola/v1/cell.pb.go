@@ -123,9 +123,11 @@ type ReadCellResponse struct {
 	// The gateway may act on its copy, with these bans and orders, for as long as after a Sync.
 	Leased bool `protobuf:"varint,1,opt,name=leased,proto3" json:"leased,omitempty"`
 	// One for each worker, with its id and receipt.
-	Bans          []*Conviction `protobuf:"bytes,2,rep,name=bans,proto3" json:"bans,omitempty"`
-	Orders        []*CellOrder  `protobuf:"bytes,3,rep,name=orders,proto3" json:"orders,omitempty"`
-	Disputes      *DisputeNews  `protobuf:"bytes,4,opt,name=disputes,proto3" json:"disputes,omitempty"`
+	Bans     []*Conviction `protobuf:"bytes,2,rep,name=bans,proto3" json:"bans,omitempty"`
+	Orders   []*CellOrder  `protobuf:"bytes,3,rep,name=orders,proto3" json:"orders,omitempty"`
+	Disputes *DisputeNews  `protobuf:"bytes,4,opt,name=disputes,proto3" json:"disputes,omitempty"`
+	// A copy below this version may lack bans that the cell has dropped. It is 0 if the copy is of another life.
+	Floor         uint64 `protobuf:"varint,5,opt,name=floor,proto3" json:"floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -186,6 +188,13 @@ func (x *ReadCellResponse) GetDisputes() *DisputeNews {
 		return x.Disputes
 	}
 	return nil
+}
+
+func (x *ReadCellResponse) GetFloor() uint64 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
 }
 
 type FileVerdictResponse struct {
@@ -1556,12 +1565,13 @@ const file_tombola_v1_cell_proto_rawDesc = "" +
 	"wantsLease\x125\n" +
 	"\bdisputes\x18\x05 \x01(\v2\x19.tombola.v1.DisputeCursorR\bdisputes\x126\n" +
 	"\bverdicts\x18\x06 \x03(\v2\x1a.tombola.v1.ConvictRequestR\bverdicts\x12!\n" +
-	"\fnewest_order\x18\a \x01(\rR\vnewestOrder\"\xba\x01\n" +
+	"\fnewest_order\x18\a \x01(\rR\vnewestOrder\"\xd0\x01\n" +
 	"\x10ReadCellResponse\x12\x16\n" +
 	"\x06leased\x18\x01 \x01(\bR\x06leased\x12*\n" +
 	"\x04bans\x18\x02 \x03(\v2\x16.tombola.v1.ConvictionR\x04bans\x12-\n" +
 	"\x06orders\x18\x03 \x03(\v2\x15.tombola.v1.CellOrderR\x06orders\x123\n" +
-	"\bdisputes\x18\x04 \x01(\v2\x17.tombola.v1.DisputeNewsR\bdisputes\"\x15\n" +
+	"\bdisputes\x18\x04 \x01(\v2\x17.tombola.v1.DisputeNewsR\bdisputes\x12\x14\n" +
+	"\x05floor\x18\x05 \x01(\x04R\x05floor\"\x15\n" +
 	"\x13FileVerdictResponse\"5\n" +
 	"\x12InspectCellRequest\x12\x1f\n" +
 	"\vwith_ledger\x18\x01 \x01(\bR\n" +
