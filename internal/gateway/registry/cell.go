@@ -112,15 +112,15 @@ func (d *Registry) renew(ctx context.Context) {
 	d.readCell(ctx, r, readTimeout, d.cell.Apply)
 }
 
-// readCell fills in the rest of the request.
-func (d *Registry) readCell(ctx context.Context, r *v1.ReadCellRequest, timeout time.Duration, apply func(CellUpdate)) {
+// readCell fills in the rest of the request. It returns the cell's floor, or 0 if that does not answer.
+func (d *Registry) readCell(ctx context.Context, r *v1.ReadCellRequest, timeout time.Duration, apply func(CellUpdate)) (floor uint64) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	asked, moneyReadAt := time.Now(), d.ReadAt()
 	r.LifeUnixMs, r.Run = d.life, d.cell.Run[:]
 	news, err := d.cell.Cell.ReadCell(ctx, r)
 	if err != nil {
-		return // The money group's reads say that the ledger is out, or has refused this gateway.
+		return 0 // The money group's reads say that the ledger is out, or has refused this gateway.
 	}
 	d.applying.Lock()
 	defer d.applying.Unlock()
@@ -137,6 +137,7 @@ func (d *Registry) readCell(ctx context.Context, r *v1.ReadCellRequest, timeout 
 	}
 	d.view.Store(&next)
 	apply(update)
+	return news.GetFloor()
 }
 
 // Settled is Fresh, but for the moments after an outage of the whole ledger. The cell may then have answered before the money group is next asked.
@@ -156,8 +157,8 @@ func (d *Registry) takeDisputes(sent *v1.DisputeCursor, news *v1.DisputeNews) *v
 func (v *view) takeBans(news *v1.ReadCellResponse, u *CellUpdate) {
 	old := v.cellBans
 	v.cellBans = map[proof.Key]*v1.Conviction{}
-	// The cell drops bans as its floor rises. A copy that has fallen below that keeps them while its last lease runs.
-	if !news.GetLeased() && time.Now().Before(v.cellLeaseUntil) {
+	// The cell drops bans as its floor rises. A copy that has fallen below that keeps them, since its last lease from either group may still run.
+	if v.version < news.GetFloor() || !news.GetLeased() && time.Now().Before(v.cellLeaseUntil) {
 		maps.Copy(v.cellBans, old)
 	}
 	for _, ban := range news.GetBans() {

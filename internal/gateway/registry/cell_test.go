@@ -183,6 +183,41 @@ func TestAFloorReturnsOnlyOnceACopyBelowItHasLapsed(t *testing.T) {
 	})
 }
 
+func TestABanThatTheCellDropsHoldsWhileTheMoneyGroupsLastLeaseRuns(t *testing.T) {
+	ride(t, func(r *riding) {
+		cheat, life, next := proof.Key{1}, r.machine.Stats().Life, r.machine.SyncVersion()+1
+		conviction := &v1.Conviction{Id: []byte{1}, Worker: cheat[:]}
+		require.NoError(r.t, r.cell.RaiseFloor(r.t.Context(), &v1.RaiseFloorRequest{LifeUnixMs: life, Convictions: []*v1.Conviction{conviction}, ConvictionsVersion: next}))
+		time.Sleep(2 * cell.CalmReadEvery)
+		r.moneySilent.Store(true)
+		require.NoError(r.t, r.cell.RaiseFloor(r.t.Context(), &v1.RaiseFloorRequest{LifeUnixMs: life, Version: next}))
+		require.True(r.t, r.Fresh())
+		for ; r.Fresh(); time.Sleep(50 * time.Millisecond) {
+			require.True(r.t, r.BannedInCell(cheat))
+		}
+
+		r.update(&v1.UpdateChannelRequest{Name: "news", End: true})
+		r.moneySilent.Store(false)
+		time.Sleep(2 * cell.CalmReadEvery)
+		require.False(r.t, r.BannedInCell(cheat), "the copy now has the money group's word")
+	})
+}
+
+func TestALapsedCopyGetsNoLeaseFromAnAnswerThatTheFloorHasPassed(t *testing.T) {
+	ride(t, func(r *riding) {
+		r.moneySilent.Store(true)
+		require.NoError(r.t, r.cell.RaiseFloor(r.t.Context(), &v1.RaiseFloorRequest{LifeUnixMs: r.machine.Stats().Life, Version: r.machine.SyncVersion() + 1}))
+		time.Sleep(2 * registry.MaxAge)
+		r.moneySilent.Store(false)
+		time.Sleep(time.Second)
+		require.False(r.t, r.Fresh())
+
+		r.update(&v1.UpdateChannelRequest{Name: "news", End: true})
+		time.Sleep(time.Second)
+		require.True(r.t, r.Fresh())
+	})
+}
+
 func TestAFloorDoesNotWaitForAGatewayThatHasTheMoneyGroupAgain(t *testing.T) {
 	ride(t, func(r *riding) {
 		r.moneySilent.Store(true)

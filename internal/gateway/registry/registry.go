@@ -188,8 +188,11 @@ func (d *Registry) sync(ctx context.Context, apply func(Update), applyCell func(
 	if err != nil {
 		return Update{}, err
 	}
+	readAt := asked
 	if d.cell.Cell != nil && !d.Fresh() { // The money group may be just back, and lack the cell's bans.
-		d.readCell(ctx, &v1.ReadCellRequest{Version: changes.GetVersion()}, returnPatience, applyCell)
+		if floor := d.readCell(ctx, &v1.ReadCellRequest{Version: changes.GetVersion()}, returnPatience, applyCell); floor > changes.GetVersion() {
+			readAt = asked.Add(-MaxAge) // The cell may have dropped them since this answer, so only the next gives a lease.
+		}
 	}
 	d.applying.Lock()
 	defer d.applying.Unlock()
@@ -204,7 +207,7 @@ func (d *Registry) sync(ctx context.Context, apply func(Update), applyCell func(
 	next := &view{
 		version:     changes.GetVersion(),
 		changedAt:   changedAt,
-		readAt:      asked,
+		readAt:      readAt,
 		answeredAt:  time.Now(),
 		paused:      changes.GetPaused(),
 		hasCells:    old.hasCells || len(changes.GetCells()) > 0,

@@ -76,10 +76,11 @@ func (m *Machine) restore() {
 func (m *Machine) News(life int64, version uint64) *pb.ReadCellResponse {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
+	floor := m.state.Floor
 	if life != m.life() {
-		version = 0
+		version, floor = 0, 0
 	}
-	news, banned := &pb.ReadCellResponse{Leased: life != 0 && life == m.life() && version >= m.state.Floor}, map[string]bool{}
+	news, banned := &pb.ReadCellResponse{Floor: floor, Leased: life != 0 && life == m.life() && version >= m.state.Floor}, map[string]bool{}
 	for _, b := range m.state.Bans {
 		if worker := string(b.Conviction.Worker); !has(version, b.MoneyVersion) && !banned[worker] {
 			news.Bans, banned[worker] = append(news.Bans, b.Conviction), true
