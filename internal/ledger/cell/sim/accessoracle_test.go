@@ -153,14 +153,16 @@ func (w *world) checkCopies() {
 	}
 }
 
-// awaitVerdicts lets a cell pass on one that it has only just been given, since cheats go on after the faults.
+// awaitVerdicts lets a cell pass on one that it has only just been given, but only in a run that has lost a cell.
+// Its cheats come to the heir late, so they may be caught at the very end.
 func (w *world) awaitVerdicts() {
 	const passedOnIn = 5 * time.Second
 	for {
 		w.facts.Lock()
 		newest := slices.MaxFunc(append(slices.Collect(maps.Values(w.bannedAt)), w.began), time.Time.Compare)
+		hasLoss := w.loss != nil
 		w.facts.Unlock()
-		if time.Since(newest) >= passedOnIn {
+		if !hasLoss || time.Since(newest) >= passedOnIn {
 			return
 		}
 		time.Sleep(time.Until(newest.Add(passedOnIn)))

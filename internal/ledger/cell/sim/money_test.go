@@ -93,11 +93,18 @@ func (g *moneyGroup) current() *moneyLeader {
 	return g.leader
 }
 
-// callMoney calls a handler of whichever node leads when the request arrives.
+// callMoney calls a handler of whichever node leads when the request arrives. A restore stops the old nodes, so none answers after it.
 func callMoney[Request proto.Message, Reply any](ctx context.Context, w *world, from string, r Request,
 	serve func(*moneyLeader, context.Context, Request) (Reply, error),
 ) (Reply, error) {
-	return call(ctx, w, from, atMoney, r, func(ctx context.Context, r Request) (Reply, error) { return serve(w.money.current(), ctx, r) })
+	return call(ctx, w, from, atMoney, r, func(ctx context.Context, r Request) (none Reply, _ error) {
+		restores := w.restores.Load()
+		reply, err := serve(w.money.current(), ctx, r)
+		if w.restores.Load() != restores {
+			return none, errUnavailable
+		}
+		return reply, err
+	})
 }
 
 // commit fails unless this node leads a quorum.
@@ -195,7 +202,7 @@ func (l *moneyLeader) sync(r *pb.SyncRequest) (*pb.SyncResponse, error) {
 	l.copies[r.Cell].Note(time.Now(), witness.Read{Address: r.LinkAddress, Version: r.Version})
 	reply, err := l.machine.Sync(r)
 	for _, worker := range reply.GetWorkers() {
-		if c := l.machine.HeldConviction(proof.Key(worker.Key)); c != nil && r.Version > 0 {
+		if c := l.machine.HeldConviction(proof.Key(worker.Key)); c != nil && r.Version > 0 && worker.HeldUntil > 0 {
 			reply.Convictions = append(reply.Convictions, c)
 		}
 	}
