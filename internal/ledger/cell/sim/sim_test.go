@@ -22,6 +22,7 @@ import (
 var (
 	firstSeed = flag.Uint64("first", 0, "the first seed")
 	seeds     = flag.Uint64("seeds", 32, "how many networks to simulate")
+	tries     = flag.Uint64("tries", 1, "how often to play each seed, since goroutines that wake at one instant run in any order")
 	until     = flag.String("until", "", "a promise, such as P7: skip the seeds that are left once one has broken it")
 )
 
@@ -131,7 +132,8 @@ func playSeeds(t *testing.T, planOf func(*dice) *plan) (total counts, enough boo
 	var mu sync.Mutex
 	var found atomic.Bool
 	t.Run("seed", func(t *testing.T) {
-		for seed := *firstSeed; seed < *firstSeed+count; seed++ {
+		for run := range count * *tries {
+			seed := *firstSeed + run%count
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
 				if found.Load() {
