@@ -42,12 +42,12 @@ func startWithHeldEngine(t *testing.T) (*network, *heldEngine) {
 	return withHeldEngine(startNetwork(t, cluster.Spec{Gateways: 3, Referees: -1, Settings: map[cluster.Role]cluster.Settings{cluster.Worker: {"slots": 256}}}))
 }
 
-// withHeldEngine gives a network's workers a heldEngine.
+// withHeldEngine gives a network's workers a heldEngine, and its referees too, since a spot check would make a rendition past the hold.
 func withHeldEngine(n *network) (*network, *heldEngine) {
 	engine, err := engine.New(n.Network)
 	require.NoError(n.t, err)
 	g := &heldEngine{Engine: engine}
-	for _, w := range n.Workers {
+	for _, w := range slices.Concat(n.Workers, n.Referees) {
 		n.impersonate(w, func(cfg *worker.Config) { cfg.Engine = g })
 	}
 	return n, g
