@@ -75,6 +75,19 @@ func TestNewChannelsGoToTheCellsThatHaveWorkersInTurn(t *testing.T) {
 	require.Equal(t, map[uint32]int{0: 3, 1: 3, 2: 3}, counts)
 }
 
+func TestNoMoveGoesOnUntilARestoreHasItsDate(t *testing.T) {
+	w := newCellsWorld(t)
+	w.createIn(1, "c")
+	w.edit(&pb.UpdateChannelRequest{Name: "c", Cell: new(uint32(2))})
+	lostLife := w.m.Stats().Life
+	w.m.Apply(money.RestoreCommand(w.m.Snapshot()))
+	require.Equal(t, lostLife, w.m.Stats().Life, "a cell that has not heard of the restore would confirm it")
+	require.Empty(t, w.m.MovingChannels())
+	w.advance(1)
+	require.NotEqual(t, lostLife, w.m.Stats().Life)
+	require.Len(t, w.m.MovingChannels(), 1)
+}
+
 func TestATakedownWaitsForAChannelsOldCellUntilItsMoveIsConfirmed(t *testing.T) {
 	w := newCellsWorld(t)
 	w.createIn(1, "c")

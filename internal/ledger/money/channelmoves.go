@@ -106,10 +106,14 @@ func (a *account) channelsIn(cell uint32) int {
 	return count
 }
 
-// MovingChannels returns those whose moves have not ended.
+// MovingChannels returns those whose moves have not ended. It returns none until a restore has its date, by which
+// both cells are made to leap first. Otherwise one that had leapt could adopt the positions of one that had not.
 func (m *Machine) MovingChannels() []*pb.Channel {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
+	if m.lineage.Resuming {
+		return nil
+	}
 	return slices.SortedFunc(maps.Values(m.catalog.moving), byName)
 }
 
