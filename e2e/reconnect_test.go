@@ -40,11 +40,11 @@ func TestViewersStayThroughAReconnectWindow(t *testing.T) {
 			spec.Ledgers, spec.Gateways, spec.Workers, spec.Recorders = 1, 2, 2, 1
 			n := startRecordingNetwork(t, spec)
 			c := n.createChannel("news", "--ladder", "240p:240:400", "--reconnect-window-s", "300", "--recording", "automatic")
-			players := openStockPlayers(t)
+			players, own := openStockPlayers(t), openPlayer(t, c.WatchURL)
 			encoder := playFilm(t, 0, seconds, "-f", "flv", c.RTMPURL)
 			awaitSegments(t, c, 3)
 			players.watch(c)
-			own, before := openPlayer(t, c.WatchURL), n.describeChannel("news")
+			before := n.describeChannel("news")
 			awaitSegments(t, c, 7)
 			encoder.Kill()
 

@@ -77,13 +77,12 @@ func TestPlayersShowTheSlateAndThenTheStreamer(t *testing.T) {
 			c := n.createChannel("news", slices.Concat(withSlate, []string{"--recording", "automatic", "--audio-rendition", fmt.Sprint("--low-latency=", way == "killed")})...)
 			api := n.serveAPI()
 			require.Equal(t, "own", api.call(200, "PUT /v1/channels/news/slate-picture "+slateImage(t))["slate_picture"])
-			players := openStockPlayers(t)
+			players, own := openStockPlayers(t), openPlayer(t, c.WatchURL)
+			own.eval(`window.turns = [], document.querySelector("tombola-player").on("slate", ({showing}) => turns.push(showing))`)
 			encoder := playFilm(t, 0, seconds, "-f", "flv", c.RTMPURL)
 			awaitSegments(t, c, 3)
 			players.watch(c)
-			own := openPlayer(t, c.WatchURL)
 			own.playsOn("at first")
-			own.eval(`window.turns = [], document.querySelector("tombola-player").on("slate", ({showing}) => turns.push(showing))`)
 			awaitSegments(t, c, 7)
 			encoder.Kill()
 
@@ -95,7 +94,7 @@ func TestPlayersShowTheSlateAndThenTheStreamer(t *testing.T) {
 
 			playFilm(t, 30, 30, "-f", "flv", c.RTMPURL)
 			awaitKinds(t, c, "sv")
-			players.matches(`Object.values(reports).every(({shown, error}) => !error && shown.includes(36))`, "true")
+			players.matches(`JSON.stringify(Object.entries(reports).filter(([, {shown, error}]) => error || !shown.includes(36)))`, `^\[\]$`)
 			own.matches("turns.join()", "^true,false$")
 
 			recording := n.awaitNewestRecording("news", func(r manage.Recording) bool { return r.Seconds > 30+slateLasts.Seconds() })

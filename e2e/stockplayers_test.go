@@ -50,6 +50,7 @@ func openStockPlayers(t *testing.T) stockPlayers {
 	return stockPlayers{page{t, openBrowser(t, server.URL+"/stock.html", chromedp.IgnoreCertErrors)}}
 }
 
+// watch starts the players. Open any other browser first: Chromium's own player fails if it is short of CPU as it starts.
 func (s stockPlayers) watch(c channel) { s.eval(fmt.Sprintf("watch(%q)", c.PlaylistURL)) }
 
 // reach waits until all players have shown a second of the film or a later one.
@@ -132,12 +133,12 @@ func TestPlayersCrossAWrapOfTheTimestamps(t *testing.T) {
 	spec.Engine = engine.FFmpeg
 	n := startNetwork(t, spec)
 	c, players := n.createChannel("newsroom", "--ladder", "240p:240:400,72p:72:100"), openStockPlayers(t)
+	own := openPlayer(t, c.WatchURL)
 	const wrapsAt, muxerDelay = (1 << 33) / 90_000.0, 1.4
 	playFilm(t, 0, 60, "-output_ts_offset", fmt.Sprint(wrapsAt-muxerDelay-*wrapAfter), "-f", "mpegts", c.SRTURL)
 	awaitSegments(t, c, 3)
 	players.watch(c)
 	players.matches(`window.shakaPlayer?.configure("abr.enabled", false)`, "true") // It is to adapt only after the wrap.
-	own := openPlayer(t, c.WatchURL)
 	players.reach(17)
 	const otherQuality = "shakaPlayer.getVariantTracks().find(({active}) => !active)"
 	players.matches(otherQuality, "object")
