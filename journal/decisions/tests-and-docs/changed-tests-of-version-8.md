@@ -89,3 +89,7 @@ The other marks that came off still assert that their bugs are gone.
 | A test of damaged sources sends sound segments until the wrong worker is convicted | A busy worker may deliver no job of the first | The test was wrong. The referee may now spare only the damaged one. It would not see one dispute that never reached the referee |
 | The cache's test looks for one origin in any of three stretches of play, and not in the whole run | The cache rightly leaves a gateway that stalls | The test was wrong. A cache that spread a channel over gateways would fail each stretch |
 | Tests that open a browser get four cores | Chromium's CPU was not counted | No test changed |
+| A held engine holds referees too, and two tests of the fund gain a referee | A spot check passed the hold, or a tiny book could not pay for a second check | The tests were wrong. No assertion changed |
+| A test starts once its workers have reached every gateway | A worker is ready at its first link | No assertion changed. A worker that a test restarts is still not awaited |
+| The simulation of cells drops an answer that crosses a restore, and sends convictions as the real handler does | Its models gave false findings | Sound. Its wait for late verdicts is now narrower, which is stricter |
+| Each fault that is planted there plays one seed up to 1,000 times, and not 10,000 seeds | The search could take thousands of runs | The same assertion. It no longer shows that new seeds would find the fault |
