@@ -150,8 +150,11 @@ func TestRestreamsGetEveryFrameThroughAReconnectAndAGatewaysDeath(t *testing.T) 
 	encoder = sendFile(t, second, n.Ingests[0].RTMPURL(c.StreamKey))
 	awaitSegments(t, c, 7)
 	sender := n.awaitRestreams(restream.Live, restream.Live, restream.Live)[2].Gateway
-	n.Gateways[slices.IndexFunc(n.Gateways, func(g *cluster.Node) bool { return g.Name == sender })].Kill()
+	killed := slices.IndexFunc(n.Gateways, func(g *cluster.Node) bool { return g.Name == sender })
+	n.Gateways[killed].Kill()
+	c.PlaylistURL = n.Gateways[(killed+1)%3].PlaylistURL(c.Name)
 	<-encoder.Done()
+	awaitSegments(t, c, (8+24)/2) // An end would refuse the last while it is on its way.
 	require.NotContains(t, []string{"", sender}, n.awaitRestreams(restream.Live, restream.Live, restream.Live)[2].Gateway)
 	n.tombola("channel", "end", "news").ok()
 	n.awaitRestreams(restream.Idle, restream.Idle, restream.Idle)
