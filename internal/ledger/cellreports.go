@@ -114,8 +114,10 @@ func (s *service) awaitCellOrders(ctx context.Context, r *pb.UpdateChannelReques
 	}
 	ctx, cancel := context.WithTimeout(ctx, briefTimeout)
 	defer cancel()
+	ask := s.floorAt(0)
+	ask.AwaitsOrders = true
 	return inEach(s.machine.CellsOfChannel(r.Name), func(cell uint32) error {
-		if _, err := s.cellService(cell).RaiseFloor(ctx, &pb.RaiseFloorRequest{AwaitsOrders: true}); err != nil {
+		if _, err := s.cellService(cell).RaiseFloor(ctx, ask); err != nil {
 			return errors.New("the channel's cell has not said whether it holds a suspension")
 		}
 		return nil

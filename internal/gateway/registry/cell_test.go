@@ -376,7 +376,7 @@ func TestAResumptionCanWaitForTheOrderThatItLifts(t *testing.T) {
 		r.moneySilent.Store(true)
 		r.stop(&v1.UpdateChannelRequest{Suspended: new(true)})
 		r.moneySilent.Store(false)
-		require.NoError(r.t, r.cell.RaiseFloor(r.t.Context(), &v1.RaiseFloorRequest{AwaitsOrders: true}))
+		require.NoError(r.t, r.cell.RaiseFloor(r.t.Context(), &v1.RaiseFloorRequest{LifeUnixMs: r.machine.Stats().Life, AwaitsOrders: true}))
 		r.update(&v1.UpdateChannelRequest{Name: "news", Suspended: new(false)})
 		time.Sleep(time.Minute)
 		require.False(r.t, r.Suspended("news"))

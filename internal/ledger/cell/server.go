@@ -154,6 +154,9 @@ func essentials(c *pb.Conviction) *pb.Conviction {
 
 // RaiseFloor returns once no gateway has a lease on a copy below the request's version. It must follow ReadIndex.
 func (s *Server) RaiseFloor(ctx context.Context, r *pb.RaiseFloorRequest) error {
+	if r.AwaitsOrders && r.LifeUnixMs == 0 {
+		return money.Refuse(money.Invalid, "a wait for the cell's orders needs the money group's life, since the cell reports them again after a restore")
+	}
 	floor := &cellv1.Floor{LifeUnixMs: r.LifeUnixMs, Version: r.Version, Revoked: r.Revoked}
 	if r.LifeUnixMs != s.Machine.Life() { // The money group may have confirmed changes before it knew of the cell.
 		floor.Version = max(floor.Version, r.ConvictionsVersion)

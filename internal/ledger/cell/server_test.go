@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	cellv1 "github.com/tombola-live/tombola/api/tombola/cell/v1"
 	playlistv1 "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/cell"
@@ -137,6 +138,18 @@ func TestAnOrderPassesTheControlThatReplacesAStaleOne(t *testing.T) {
 			c.commit(&playlistv1.Command{Op: &playlistv1.Command_ResetControl{ResetControl: playlist.ChannelControl{Ends: otherCellsEnds}.Proto()}})
 		})
 		require.Greater(t, c.end().Ends, uint32(otherCellsEnds))
+	})
+}
+
+func TestAResumptionWaitsForTheOrdersThatTheCellReportsAgainAfterARestore(t *testing.T) {
+	withLoneCell(t, func(t *testing.T, c *loneCell) {
+		taken := &cellv1.Settle{LifeUnixMs: life, Version: 2, Orders: []uint32{c.end().Ends}}
+		c.Machine.Apply(cell.Encode(&cellv1.Command{Change: &cellv1.Command_Settle{Settle: taken}}))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		require.NoError(t, c.RaiseFloor(ctx, &pb.RaiseFloorRequest{LifeUnixMs: life, AwaitsOrders: true}))
+		require.ErrorContains(t, c.RaiseFloor(ctx, &pb.RaiseFloorRequest{AwaitsOrders: true}), "needs the money group's life")
+		require.ErrorIs(t, c.RaiseFloor(ctx, &pb.RaiseFloorRequest{LifeUnixMs: life + 1, AwaitsOrders: true}), context.DeadlineExceeded)
 	})
 }
 

@@ -300,7 +300,9 @@ func (l *moneyLeader) updateChannel(ctx context.Context, r *pb.UpdateChannelRequ
 		if r.Suspended == nil || *r.Suspended {
 			break
 		}
-		if _, err := callCell(ctx, l.cell(number), atMoney, &pb.RaiseFloorRequest{AwaitsOrders: true}, (*cellLeader).raiseFloor); err != nil {
+		ask := l.floorAt(0)
+		ask.AwaitsOrders = true
+		if _, err := callCell(ctx, l.cell(number), atMoney, ask, (*cellLeader).raiseFloor); err != nil {
 			return nil, errUnavailable
 		}
 	}
