@@ -48,12 +48,15 @@ func startMediaMTX(t *testing.T) mediaMTX {
 	return m
 }
 
-// recorded returns the hashes of the pictures of each recording of a path.
+// recorded returns the hashes of the pictures of each recording of a path. One that began just before its stream's end has none.
 func (m mediaMTX) recorded(path string) (recordings [][]string) {
 	files, err := filepath.Glob(filepath.Join(m.dir, "live", path, "*.ts"))
 	require.NoError(m.t, err)
 	for _, file := range files {
-		recordings = append(recordings, frameHashes(m.t, file))
+		listed := runProgram(m.t, exec.Command("ffprobe", "-v", "error", "-select_streams", "v", "-show_entries", "frame=key_frame", "-of", "csv", file))
+		if strings.Contains(listed.stdout, "frame,1") {
+			recordings = append(recordings, frameHashes(m.t, file))
+		}
 	}
 	return recordings
 }
@@ -148,7 +151,7 @@ func TestRestreamsGetEveryFrameThroughAReconnectAndAGatewaysDeath(t *testing.T) 
 	n.awaitRestreams(restream.Live, restream.Live, restream.Live)
 	<-encoder.Done()
 	encoder = sendFile(t, second, n.Ingests[0].RTMPURL(c.StreamKey))
-	awaitSegments(t, c, 7)
+	awaitSegments(t, c, 9) // Restreams are some seconds behind, and must have passed the reconnect.
 	sender := n.awaitRestreams(restream.Live, restream.Live, restream.Live)[2].Gateway
 	killed := slices.IndexFunc(n.Gateways, func(g *cluster.Node) bool { return g.Name == sender })
 	n.Gateways[killed].Kill()
@@ -166,11 +169,16 @@ func TestRestreamsGetEveryFrameThroughAReconnectAndAGatewaysDeath(t *testing.T) 
 	for i, hash := range sent {
 		require.True(t, slices.Contains(all, hash), "picture %d is missing", i)
 	}
-	// MediaMTX's recorder keeps the last frames back, and starts afresh if a slow machine puts a stream 5 s off its clock. So it is asked only for both ends.
+	// MediaMTX's recorder keeps the last frames back. It also leaves out up to 5 s once a stream is 5 s off its clock, as one that catches up can be.
+	// So it is asked only for the start, and for the end or for what came 7 s before that.
 	for _, path := range []string{"by-rtmp", "by-srt"} {
 		recorded := service.recorded(path)
 		require.Equal(t, sent[:9*30], recorded[0][:9*30], path)
-		require.Subset(t, recorded[len(recorded)-1], sent[len(sent)-40:len(sent)-5], path)
+		later := slices.Concat(recorded[1:]...)
+		hasRun := func(fromEnd int) bool {
+			return !slices.ContainsFunc(sent[len(sent)-fromEnd:][:35], func(hash string) bool { return !slices.Contains(later, hash) })
+		}
+		require.True(t, hasRun(40) || hasRun(40+7*30), "%s lacks the end", path)
 	}
 	require.Equal(t, "news", hooks.await("restream.live/news/")["channel"])
 	require.NotEmpty(t, hooks.await("restream.idle/news/")["restream"])

@@ -876,6 +876,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A test's sure win was a draw](bugs/tests-and-docs/a-sure-win-was-a-draw.md)
 - [A test's verdict was against the referee](bugs/tests-and-docs/a-verdict-against-the-referee.md)
 - [The audit did not know arrears](bugs/tests-and-docs/audit-does-not-know-arrears.md)
+- [Tests of browsers and restreams that failed by chance](bugs/tests-and-docs/browser-tests-on-too-few-cores.md)
 - [Chance that was built into tests of workers and money](bugs/tests-and-docs/chance-built-into-tests.md)
 - [The documents disagreed in thirteen places](bugs/tests-and-docs/documents-disagreed.md)
 - [Tests that had been eased after they failed](bugs/tests-and-docs/eased-tests.md)
