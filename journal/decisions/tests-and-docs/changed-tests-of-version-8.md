@@ -93,3 +93,6 @@ The other marks that came off still assert that their bugs are gone.
 | A test starts once its workers have reached every gateway | A worker is ready at its first link | No assertion changed. A worker that a test restarts is still not awaited |
 | The simulation of cells drops an answer that crosses a restore, and sends convictions as the real handler does | Its models gave false findings | Sound. Its wait for late verdicts is now narrower, which is stricter |
 | Each fault that is planted there plays one seed up to 1,000 times, and not 10,000 seeds | The search could take thousands of runs | The same assertion. It no longer shows that new seeds would find the fault |
+| Three tests open our player before the broadcast, and the stock players' page credits the seconds for which it was frozen | A second browser starved Chromium's start, and a frozen page sees nothing | The tests were wrong. A skip can hide only within such a freeze |
+| The test of restreams kills its gateway two segments later, and waits for the last | The kill could come before the reconnect that it asserts had passed | The test was wrong. Its own receiver must still have every picture |
+| In that test, MediaMTX may show what came 7 s before the end, and not the end | Its recorder drops video when it starts afresh | **Less strict for SRT**, which only MediaMTX receives: a loss of the last 7 s would pass. Both stretches follow the failover |
