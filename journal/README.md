@@ -181,6 +181,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [What the fixes since `f416694f` cost](decisions/measurements/cost-of-version-7.md)
 - [What the reshaping and the fixes of version 8 cost](decisions/measurements/cost-of-version-8.md)
 - [Failures at peak](decisions/measurements/failover-at-peak.md) *(replaced in part)*
+- [The runs behind the manual's figures for version 8](decisions/measurements/figures-of-version-8.md)
 - [What each way in costs, in delay and CPU](decisions/measurements/ingest-delay-and-cost.md)
 - [All of Kestrel at real sizes](decisions/measurements/kestrel-peak.md)
 - [Scenarios that had never been run](decisions/measurements/lab-first-runs.md)
