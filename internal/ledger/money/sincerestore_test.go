@@ -31,6 +31,20 @@ func TestATakedownWaitsForACellThatHasNotHeardOfARestore(t *testing.T) {
 	require.Equal(t, []uint32{0}, w.m.WithUnawareCells([]uint32{0}))
 }
 
+func TestATakedownAfterARestoreWaitsForACellThatIsNewOrLost(t *testing.T) {
+	w := newCellsWorld(t)
+	entries := []*pb.StandbyEntry{{Number: 1, ResetLifeUnixMs: w.m.Stats().Life}}
+	w.must(nil, &moneyv1.StandbyExchange{Cell: 1, Entropy: key("entropy"), Request: &pb.ExchangeStandbyRequest{Entries: entries}})
+	require.Equal(t, []uint32{0}, w.m.WithUnawareCells([]uint32{0}))
+
+	w.must(nil, &moneyv1.Restore{Replay: &moneyv1.Replay{Whole: true}})
+	w.advance(1)
+	w.must(admin, &pb.FenceCellRequest{Cell: 1, Heir: new(uint32(0))})
+	require.Equal(t, []uint32{0, 1, 2}, w.m.WithUnawareCells([]uint32{0}), "a cell that may not know of the restore is left out")
+	w.must(admin, &pb.EmptyCellRequest{Cell: 1, DeadGateways: []string{"g1"}})
+	require.Equal(t, []uint32{0, 2}, w.m.WithUnawareCells([]uint32{0}))
+}
+
 func TestDatesGoOnAfterARestoreThatAWrongClockPutInTheFuture(t *testing.T) {
 	w := newCellsWorld(t)
 	w.must(nil, &moneyv1.Restore{Replay: &moneyv1.Replay{Whole: true, NewestLife: w.unixMs + time.Hour.Milliseconds()}})

@@ -10,10 +10,16 @@ func (m *Machine) WithUnawareCells(cells []uint32) []uint32 {
 	if !m.leasesMayPredateRestore() {
 		return cells
 	}
-	for _, cell := range m.membership.activeCells()[1:] {
-		if standby := m.funds.standbys[cell]; standby.GetSecretFrom() > 0 && !slices.Contains(cells, cell) {
+	for _, cell := range keys(m.membership.cells) {
+		if m.mayBeUnaware(cell) && !slices.Contains(cells, cell) {
 			cells = append(slices.Clip(cells), cell)
 		}
 	}
 	return cells
+}
+
+// mayBeUnaware is also true of a cell whose first exchange the backup lacks, and of a lost one until its gateways have left.
+func (s *state) mayBeUnaware(cell uint32) bool {
+	standby, life := s.funds.standbys[cell], s.lineage.Present
+	return !s.membership.isEmptied(cell) && (standby.GetSecretFrom() > 0 || life.GetRestoredUnixMs() > 0 && standby.GetLifeUnixMs() != Name(life))
 }
