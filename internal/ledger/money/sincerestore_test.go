@@ -9,6 +9,8 @@ import (
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/deadlines"
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
+	"github.com/tombola-live/tombola/proof"
 )
 
 func TestATakedownWaitsForACellThatHasNotHeardOfARestore(t *testing.T) {
@@ -43,6 +45,30 @@ func TestATakedownAfterARestoreWaitsForACellThatIsNewOrLost(t *testing.T) {
 	require.Equal(t, []uint32{0, 1, 2}, w.m.WithUnawareCells([]uint32{0}), "a cell that may not know of the restore is left out")
 	w.must(admin, &pb.EmptyCellRequest{Cell: 1, DeadGateways: []string{"g1"}})
 	require.Equal(t, []uint32{0, 2}, w.m.WithUnawareCells([]uint32{0}))
+}
+
+// drawnEarlyAndShown restores the ledger, and counts the seeds that this draws and workers can read.
+func (w *world) drawnEarlyAndShown() int {
+	w.advance(1)
+	round, order := w.m.Stats().Round, w.order("acme", 1000, 1000)
+	order.Draw = round + 100
+	w.registerTickets(stub(w.buy("g0", order), "w0", 0, 1000))
+	w.must(nil, &moneyv1.Restore{Replay: &moneyv1.Replay{Whole: true}})
+	w.advance(1)
+	require.Greater(w, w.m.Stats().Round, round+1)
+	reply, err := w.m.Poll(proof.Key{}, false, &pb.PollRequest{DrawsFrom: round + 1})
+	require.NoError(w, err)
+	return len(reply.Draws)
+}
+
+func TestARestoreHidesItsSeedsForACellThatTheBackupHasNotHeardFrom(t *testing.T) {
+	if knownbug.Fails(t, "workers can read them") {
+		return
+	}
+	heard := newCellsWorld(t)
+	heard.must(nil, &moneyv1.StandbyExchange{Cell: 1, Entropy: key("entropy"), Request: &pb.ExchangeStandbyRequest{}})
+	require.Zero(t, heard.drawnEarlyAndShown())
+	require.Zero(t, newCellsWorld(t).drawnEarlyAndShown(), "workers can read them")
 }
 
 func TestDatesGoOnAfterARestoreThatAWrongClockPutInTheFuture(t *testing.T) {
