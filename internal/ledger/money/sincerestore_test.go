@@ -10,7 +10,6 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/testutil/knownbug"
-	"github.com/tombola-live/tombola/proof"
 )
 
 func TestATakedownWaitsForACellThatHasNotHeardOfARestore(t *testing.T) {
@@ -56,9 +55,7 @@ func (w *world) drawnEarlyAndShown() int {
 	w.must(nil, &moneyv1.Restore{Replay: &moneyv1.Replay{Whole: true}})
 	w.advance(1)
 	require.Greater(w, w.m.Stats().Round, round+1)
-	reply, err := w.m.Poll(proof.Key{}, false, &pb.PollRequest{DrawsFrom: round + 1})
-	require.NoError(w, err)
-	return len(reply.Draws)
+	return len(w.poll("w0", round+1).Draws)
 }
 
 func TestARestoreHidesItsSeedsForACellThatTheBackupHasNotHeardFrom(t *testing.T) {
