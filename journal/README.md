@@ -187,6 +187,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Scenarios that had never been run](decisions/measurements/lab-first-runs.md)
 - [The outside check of this release](decisions/measurements/last-outside-check.md)
 - [Every late gap in six runs under faults, traced](decisions/measurements/late-gaps-traced.md)
+- [The outside check of version 8](decisions/measurements/outside-check-of-version-8.md)
 - [Streaming on real machines](decisions/measurements/real-machines.md)
 - [Ten times the load](decisions/measurements/scale.md)
 - [The shocks, beside the last release](decisions/measurements/shocks-measured.md)
