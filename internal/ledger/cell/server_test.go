@@ -18,6 +18,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/ledger/witness"
 	"github.com/tombola-live/tombola/internal/raft"
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -119,6 +120,18 @@ func TestAnEndHoldsForAChannelThatAnotherCellHasEndedBefore(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestTheMoneyGroupsEndHoldsThoughTheCellHasAnOrderToReport(t *testing.T) {
+	if knownbug.Fails(t, "the end is confirmed, and the broadcast goes on") {
+		return
+	}
+	withLoneCell(t, func(t *testing.T, c *loneCell) {
+		started := c.start(uint64(c.end().Ends))
+		require.Zero(t, started.Refusal)
+		confirmed := c.control("news", playlist.ChannelControl{Ends: 1, Fresh: true})
+		require.False(t, confirmed && c.open(started.Broadcast) == 0, "the end is confirmed, and the broadcast goes on")
+	})
 }
 
 func TestAnEndLiftsNoSuspensionThatOnlyThePlaylistGroupKnowsOf(t *testing.T) {

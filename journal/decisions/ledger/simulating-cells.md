@@ -55,16 +55,51 @@ That is the cure, from version 8. It failed 36 tests of `money`, whose gateways 
 ## Several cells
 
 A second test has two cells, of which one may be on the ledger's nodes. It adds moves, a restore that a cell lives through, and a cell that is lost, dead or only cut off, and then emptied by the real command's code from a whole archive, a short one or none.
-A run takes about 0.5 s of CPU. [What it found](lost-cells.md#what-the-tests-found) was in 5 of the first 600 seeds. Of 5,500 later seeds, two found bugs that are still open:
+A run takes about 0.5 s of CPU. [What it found](lost-cells.md#what-the-tests-found) was in 5 of the first 600 seeds. Later seeds found eight more bugs, each once in thousands of runs. Each cure has a test that fails every time without it.
 
-| Seed | What happened |
-|---|---|
-| 5420 | After a restore, and the emptying of a cell that held two suspensions, staff ended a broadcast in the heir without the money group. That was confirmed, and a segment was listed 2 s later. The cause is not known |
-| 5135 | A cell heard of a restore late, and the money group then told workers the seeds that it had hidden. A gateway that was still cut off from the money group issued a ticket on one, 2 s after the cut ended. Probably the cell's reset does not wait for the leases that it gave before |
+| Seed | What happened | Cause | Cure |
+|---|---|---|---|
+| 5420 | Staff ended a broadcast in a lost cell's heir, without the money group. That was confirmed, and a segment was listed 2 s later | An order leaps 1,024 past the count of ends in its leader's copy of the catalog, which may be old. The lost cell's order had already taken the channel that far, so the playlist group took the new one for one that it had. The restore in the seed played no part | The order starts from the playlist group's count, if that is higher |
+| 5135 | A gateway that was cut off from a restored money group issued a ticket whose seed was public | The money group shows the hidden seeds once the cell has reset its standby money. The cell did that at its first exchange, while its last leases ran | The reset waits until the cell has the new life, and those leases have lapsed |
+| 20068 | A gateway hired a cheat whom its cell had banned 112 s before, as the money group came back | Its reads of the money group were slow, and the floor rose meanwhile. The cell dropped the ban, while the gateway had the money group's lease on a copy without it | The cell's answer names its floor. A copy below that keeps its bans, and a lapsed one gets no lease from an answer below it |
+| 32883 | A channel's positions went from 4,749 back to 26 | A restored money group went on with a move before its first round, under its old life. One cell released the channel before its leap, and the other adopted it after its own | No move goes on until the restore has its date |
+| 36280 | A resumption was confirmed, and the channel stayed suspended | It waited for the orders of a cell that had not heard of a restore, and so had none to report. The restore had lost one, which came again afterwards | That wait names the life |
+| 43768 | A suspension was confirmed, while a gateway that had the channel by a lost move did not know of it | After a restore, a takedown waits for cells that have not heard of it. It left out one that is fenced, and one whose first exchange the backup lacks. The story fits both | It waits for each, until it has reset or is emptied |
+| 46009 | As 5135, after a restore from a very old backup | Seeds are hidden for each cell that has a standby record. By elimination, the backup had none for the cut-off cell | [Open](../../../docs/known-issues.md#wrong-answers). A restore could make that record for each cell that it knows. That changes what a restore's entry does, and was not tried. It would not help a backup from before the cell was added |
+| 52589 | With one cell, the money group confirmed an end, and a segment was listed 1 s later | The cell could not report an earlier order, whose leap hid the money group's next count | Open too. An end could wait for the cell's orders, as a resumption does, but would then need the cell's group. That was not tried |
 
-To repeat one: `go test ./internal/ledger/cell/sim -run HoldWithSeveral -first 5420 -seeds 1`, a few times.
+Seed 32883 failed 2 of 200 runs before its cure, and none after. Seeds 20068 and 36280 did not fail again in 150 and 300 runs of the old code, and the last three were not repeated. So those five causes are read from one story each.
+The cure of 5135 showed another: the cell compared the versions of leases from before a restore with those after it, so a takedown did not wait for them.
 
-Six planted faults are each caught within a minute. A seventh, a takedown that overlooks a cell which has not heard of a restore, was not caught in 4.5 minutes of CPU, so a test of `money` covers that rule.
+For 5420 the cell's leader reads its own replica of the playlist group, since a follower has no read index. If that and its copy of the catalog both lack another cell's order, the fault remains. The simulation's playlist group has no replicas, so it cannot show that.
+
+It catches six planted faults. A seventh, a takedown that overlooks a cell which has not heard of a restore, was not caught in 4.5 minutes of CPU, so a test of `money` covers that rule.
+
+## The count of seeds
+
+Each row has new seeds, which were played once by each test that it counts. Two rows were cut short, and are rounded down.
+
+| With the cures of | One cell | Several cells | Bugs | The simulation's own errors |
+|---|---|---|---|---|
+| 5420 and 5135 | 0 | 3,000 | | 1 |
+| The same | 5,000 | 4,100 | 20068 | 2 |
+| Also 20068 | 8,000 | 8,000 | 32883, 36280 | |
+| Also 32883 and 36280 | 7,000 | 6,000 | 43768, 46009 | |
+| Also 43768 (`66ac921c`) | 2,600 | 2,600 | 52589 | |
+
+With one cell, P1 to P8 and P12 held in all 22,600 runs, and one confirmed end did not.
+With several, no one build has had 10,000 clean seeds. The last had 2,600, and the break of P4 in seed 46009 is open.
+
+## Chance in CI
+
+| Risk | Measured | Now |
+|---|---|---|
+| One of the 64 seeds breaks a promise | None in 60 rounds of all 64, after the first two cures. Of all new runs, about 1 in 5,000 failed, which would be 1 round of CI's 80 runs in 60 | All but two of their causes are cured. A seed does not fix the order of goroutines, so those or an unknown one can still show |
+| The runs reach too little | In 60 rounds the rarest counts were never under 4 restores and 6 moves, where 1 is asked | Unchanged |
+| The search for a planted fault fails, or passes the limit of 20 minutes | The rarest were caught by 1 of 912 seeds and 3 of 912, so a search could take thousands of runs | Each fault has a seed that catches it in 5% to 100% of its runs, and plays that up to 1,000 times. All 19 take 2 minutes |
+| Go's race detector crashes when two threads fire timers of one simulated clock | Not seen here, but in [other packages](../../bugs/tests-and-docs/tests-that-failed-by-chance.md) | It runs on one thread, outside the timed tests, in 4 minutes |
+
+Runs that repeat exactly would need a patched runtime, since Go draws the order of timers, of `select` and of maps by itself. That was not tried.
 
 ## A lead
 
@@ -79,7 +114,9 @@ These failures were the simulation's, and each narrowed what it claims.
 - **A wrong clock dated a restore,** and positions went back. The ledger's nodes outvote a wrong date, so the simulation now leaves that one date right.
 - **A starting gateway's one read of the cell was lost.** It cannot wait for the cell, or that group's loss would stop every start. A read that times out now counts as a cut link, from which the ban's 10 s begin again.
 - **I asked that every listed job be charged across a restore.** In one seed of 2,500 a stopped gateway's charge lay in the cell's queue, the restore drew 300 rounds at once, and the fund refunded the prize before the handover. A living gateway loses its charges at a restore too, and P10 protects the account, which gains. So the check now covers the last life, and adds that no void ticket is charged in any.
-- **I asked that the money group have every ban at one instant,** a minute after the faults. In one seed of 2,500 a cheat had been caught a quarter of a second before. The check now waits until the newest verdict is 5 s old.
+- **I asked that the money group have every ban at one instant,** a minute after the faults. In one seed of 2,500 a cheat had been caught a quarter of a second before. The check now waits until the newest verdict is 5 s old, but only in a run that loses a cell. None of 3,000 later runs would have waited.
+- **A handler of the old money group outlived a restore,** and confirmed a turn to private that the restore had lost. No answer now crosses one.
+- **The model's `Sync` sent a conviction beside a record of its worker from just before it,** in seeds 22031 and 23387. The real handler checks the record first. With a pause between the model's two reads, 13 of 60 runs failed, and none with that check.
 - **A refused order was made again with no delay,** and the simulated clock stood still. A real gateway is paced by the round trip.
 
 ## What it does not try
