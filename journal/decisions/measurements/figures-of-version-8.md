@@ -22,11 +22,28 @@ Small scenarios ran side by side, each in a network namespace and on cores of it
 
 The stutters gain far more than the runs differ. `gateway-frozen` gains nothing. 1080p60 is behind in each pair, by 2 to 7 ms at the median, on few segments.
 
+## The reference load, in turn with the last release
+
+| For 60 s | `6ed46092` | `e00b439e` |
+|---|---|---|
+| `half-kestrel`, p99 | 83; 80; 81 | 80; 82; 79 |
+| Its p99.9 | 161; 184; 144 | 141; 168; 142 |
+| `kestrel`, p99 | 1,120; 1,270; 303 | 760; 1,670; 2,340 |
+| Its p99.9 | ∞; 1,820; 576 | 1,160; ∞; 3,790 |
+| Its stalls | 964; 233; 0 | 19; 4,753; 3,948 |
+| Its gateways' cores; a gateway's peak MB | 11.6 to 12.6; 1,211 to 1,512 | 12.4 to 12.8; 1,641 to 2,023 |
+| Seconds stolen from it | 40; 71; 2 | 6; 14; 17 |
+
+At half load the two are alike. At full load the new build is behind in two pairs of three, though less was stolen from it in all. So it is probably worse on a full machine.
+The first version, `19020d4`, waits 416 and 415 ms at the median of `half-kestrel`, where today's waits 37 to 38. Its gateways take about half the CPU. It ran twice, for 20 s, on another machine.
+
 ## What got worse
 
 **A ledger on one core no longer carries 100 gateways.** Every run of `many-gateways` and `many-gateways-squeezed` was incomplete from its first window, even on quiet hosts. Version 7 had [530 incomplete of 45,000](three-versions.md), with 0.96 of that core in use.
 The likely cause is the calls that each gateway now makes. In one run, `ListRecorders`, `ReadCell`, `MergeBroadcasts`, `ReportAudience` and `UseStandby` were 76,000 calls beside 29,000 of `Sync`. None of the five is among the release's nine most frequent.
 That is not proved: the release ran once in turn, lost a third of its CPU to the host, and collapsed too.
+By a reading of the code, each gateway's client for kept sources lists recorders for ever. In a network with none, each listing is four tries of six calls. That was found too late to change.
+With two cores the ledger used 1.77, and no segment was incomplete. Version 7 used 1.37.
 
 **A starved machine loses more.** In the one quiet pair, `starved` refused 23,971 segments where the release refused 18,455. `squeezed` made 61 and 185 gaps where it made 0 and 9.
 `gateway-lost` and `operator-withholds` were about equal there. In the second pair the host took 8 to 16% of the new build's CPU and about 1% of the release's, so it compares nothing.
@@ -34,7 +51,11 @@ That is not proved: the release ran once in turn, lost a third of its CPU to the
 ## What fell short
 
 - One run could last 15 minutes. `cell-cut-off` takes 26, and was not run. `cell-lost` waited 600 s for its draws, in place of 660.
-- `money-outage` did not start at first, since its lab builds a program and had no network to fetch modules from.
+- `money-outage` did not start at first, since its lab builds a program and had no network to fetch modules from. It then ran without the wait for draws, so unpaid wins were not audited.
+- `kestrel` ran for 60 s, in place of 120, and only once on 24 cores.
+- **`cheats-nearest` has no sound pair.** The two builds ran side by side with 1,200 channels for 365 s, while the host took 4% of the CPU, and both refused segments. The release caught 38 of 60 cheats, which published 286 wrong renditions. The new build caught 45, with 283, but made 46 gaps and broke P10 30 times.
+- **A walk through the list of live channels found 1,208 of 6,000.** It came at about the moment when the load ended, which is the likely cause. It was not repeated, so a fault in paging is not ruled out.
+- On starved cores, an earlier run of the pages of a channel's 1,000 broadcasts had medians of 10 to 112 ms, and 709 at worst.
 - Most shocks, the cheats and `stutter-soak` ran once. In the soak, gateways' memory levelled off. The ledger's rose from 151 to 301 MB, and then by 3 MB in the last two minutes.
 - Not run again: capacity with real video, rungs on demand, recorders, low latency and the sweeps. [The earlier page](three-versions.md) has the last three.
 
@@ -175,4 +196,34 @@ squeezed@8 s421 58s steal0 use4.5 n=15600,2951,61,2878 w=708/inf/inf st=1551
 squeezed@8 s431 57s steal0 use4.4 n=15600,1815,185,1628 w=607/inf/inf st=2021
 squeezed@8 s422 64s steal59 use3.9 n=15600,7066,88,6955 w=7860/inf/inf st=1844 after=801 BROKEN:P2x1
 squeezed@8 s432 63s steal58 use3.8 n=15600,8750,690,8021 st=1387 after=665 BROKEN:P2x2
+
+== In turn: 6ed46092 (old/) and e00b439e. kestrel ran for 60 s, with no wait for draws. mb is a gateway's peak.
+old/kestrel@32 s431 125s steal40 use19.5 n=180000,446,0,446 w=167/1120/inf st=964 cores=12.6,2.59,7.4,4.02 mb=1512 excused.P9=100
+old/kestrel@32 s432 126s steal71 use18.7 n=180000,0,0,0 w=183/1270/1820 st=233 cores=12,2.62,7.78,3.99 mb=1413 excused.P9=2
+old/kestrel@32 s433 122s steal2 use18.5 n=180000,0,0,0 w=71.3/303/576 st=0 cores=11.6,2.63,7.81,3.96 mb=1211
+kestrel@32 s431 128s steal6 use18.8 n=180000,0,0,0 w=117/760/1160 st=19 cores=12.4,2.82,7.6,4.1 mb=2023
+kestrel@32 s432 127s steal14 use19.2 n=180000,333,0,333 w=161/1670/inf st=4753 cores=12.7,2.82,7.48,4.27 mb=1641 excused.P9=90
+kestrel@32 s433 126s steal17 use19.5 n=180000,0,0,0 w=164/2340/3790 st=3948 cores=12.8,2.82,7.45,4.31 mb=1933 excused.P9=83
+old/half-kestrel@32 s431 100s steal3 use11.1 n=90000,0,0,0 w=37.5/83.3/161 st=0 cores=6.68,2.2,4.08,2.3 mb=1134
+old/half-kestrel@32 s432 100s steal6 use11.5 n=90000,0,0,0 w=37.6/80.4/184 st=0 cores=6.95,2.3,4.33,2.4 mb=1124
+old/half-kestrel@32 s433 100s steal1 use10.3 n=90000,0,0,0 w=37.5/80.7/144 st=0 cores=5.96,2.08,3.95,2.21 mb=1120
+half-kestrel@32 s431 103s steal37 use11.9 n=90000,0,0,0 w=38.1/79.5/141 st=0 cores=7.33,2.49,4.47,2.55 mb=1169
+half-kestrel@32 s432 101s steal2 use11.0 n=90000,0,0,0 w=37.2/81.9/168 st=0 cores=6.64,2.22,3.95,2.28 mb=1145
+half-kestrel@32 s433 101s steal4 use11.3 n=90000,0,0,0 w=37.2/78.5/142 st=0 cores=6.72,2.26,4.03,2.32 mb=1153
+
+== On e00b439e, with 6ed46092 (old/) and 19020d4 (first/). The first five ran side by side, and money-outage's three shared their cores.
+old/cheats-nearest@12 s441 405s steal178 use7.9 n=218987,4379,0,4379 w=232/inf/inf st=490 cheats=60,38,0,22,26.7,- signers_net_gain=-359562 withholders_pay_share=0.0149 excused.P9=92
+cheats-nearest@12 s441 406s steal177 use8.1 n=218987,10255,46,10196 w=250/inf/inf st=1418 cheats=60,45,0,16.5,548,531 signers_net_gain=-719324 withholders_pay_share=0.0134 excused.P9=186 BROKEN:P10x30
+ P10, a rendition is bought once: gateway-3 bought channel-406/480p position 65 from worker-160 at 2m14.612s, though 1 earlier attempts gave right results, the first from worker-167 at 2m15.231s. In ms from its last byte at 2m14.15s: -1699 gateway-1 began to buy; -42 gateway-1 was left after 249 ms of silence; +461 gateway-3 began to buy; +1065 gateway-3 had been sent 12 results; +1080 gateway-1 had been sent 4 results
+money-outage@8 s441 434s steal177 n=18817,14,14,0 w=37.6/545/2500 st=5 cheats=2,2,0,8,131143,0 as_it_ends=89.1 suspensions.max_ms=4230
+money-outage@8 s442 436s steal178 n=18828,15,15,0 w=36.6/517/2510 st=2 cheats=2,2,0,6,163423,0 as_it_ends=60.8 suspensions.max_ms=4160
+money-outage@8 s443 435s steal177 n=18820,15,2,13 w=38.2/314/916 st=0 cheats=2,2,0,18,123740,0 as_it_ends=108 suspensions.max_ms=4210
+ Their incomplete segments are the suspended channel's.
+kestrel@32 s441 89s steal100 use17.3 n=90000,0,0,0 w=271/1650/2300 st=40, for 30 s with no faults or cheats and 500 viewers, while the API was timed
+ least, median and most ms: 128,273,812 for 100 channels, and 152,223,673 for 1,000
+kestrel@24 s441 129s steal0 use16.1 n=180000,31861,0,31861 w=276/inf/inf st=7755 cores=10.3,2.24,5.79,3.92 mb=1653 excused.P9=985
+many-gateways@32 s441 87s steal27 use17.5 n=26235,0,0,0 w=72.2/1160/1950 st=19 cores=17.2,1.77,3.43,1.84, for 35 s with two cores for the ledger
+ calls: ListRecorders 40743, Sync 28501, Lodge 12210, ListDisputes 10298, MergeBroadcasts 10275, ReportAudience 10085, Poll 9808, ReadCell 3921, Report 3220
+first/half-kestrel@32 s431 53s steal1 use7.5 n=30000,0,0,0 w=416/528/899 cores=3.67,2.92,4.33,1.25 mb=305
+first/half-kestrel@32 s432 53s steal1 use7.5 n=30000,0,0,0 w=415/531/901 cores=3.65,2.93,4.29,1.24 mb=302
 ```
