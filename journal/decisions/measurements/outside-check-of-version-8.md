@@ -77,6 +77,22 @@ Broken cases, of those judged by 158 rules:
 | 1 | A worker that signed no wrong output was convicted | It is the cheat that sends wrong parts, whose receipts the taps do not record |
 | 1 | Usage was a third of a second over | Probably a part that was committed just as the ledger was cut off, which no viewer saw. This is not proven |
 
+## Again, after the last change
+
+The first six runs were made again on `7bc8899e`, with seeds 8801 to 8806. They ran side by side, beside other work, and the checker stalled for up to 1.4 s.
+The rules for order, the conservation of money, bans, fetching and privacy held, and the run with stutters broke no rule. Most breaks were sorted by rule into the causes above. These were not:
+
+| Cases | Seed | What broke | What is known |
+|---|---|---|---|
+| 13 | 8803 | A living gateway's ticket with no result was not void | **Not traced,** and new. All were given as their two gateways' zone was cut off |
+| 3 | 8803 | A result was sent before its listing, and not paid | Its worker's zone had been cut off for 0.4 s, and was then killed |
+| 1 | 8803 | A channel's usage differed from its tickets, by 1 to 2% | **Not traced** |
+| 2 | 8802 | A return within a reconnect window made an event, or a second recording | Not traced. Like the three above whose cell was out |
+| 2 | 8803 | A slate was listed while the encoder was connected | Not traced. A zone was cut off |
+| 13 | 8803, 8805, 8806 | A source got its gap late or not at all, or an upload was refused as too late | Not traced one by one. The same rules broke above |
+| 33 | 8802, 8805, 8806 | A source was not kept | The same |
+| 16 | 8805 | A task reached its worker after its position was shown | Its gateway was cut off |
+
 ## What earlier runs found
 
 About twenty runs on earlier commits, from `c17b58e9` on, found five bugs.
