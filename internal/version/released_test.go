@@ -22,7 +22,7 @@ import (
 
 // releasedSchema returns the .proto files of the last release, as `buf build --exclude-source-info` wrote them.
 func releasedSchema(t *testing.T) *protoregistry.Files {
-	file, err := os.Open("testdata/released-6ed46092.binpb.gz")
+	file, err := os.Open("testdata/released-1dcd928f.binpb.gz")
 	require.NoError(t, err)
 	defer file.Close()
 	unzipped, err := gzip.NewReader(file)

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-const lastRelease = "6ed46092"
+const lastRelease = "1dcd928f"
 
 // BuildLastRelease returns its checkout, with the programs in bin/. It skips the test in a clone that lacks that commit.
 func BuildLastRelease(t *testing.T) string {
