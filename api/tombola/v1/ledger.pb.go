@@ -3383,7 +3383,11 @@ type SyncRequest struct {
 	// A gateway's own. The rules and the witnesses in the response are that cell's.
 	Cell uint32 `protobuf:"varint,400,opt,name=cell,proto3" json:"cell,omitempty"`
 	// The date on which the gateway and its cell's nodes agree, or 0. Gateways outvote a ledger node's wrong clock.
-	UnixMs        int64 `protobuf:"varint,401,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	UnixMs int64 `protobuf:"varint,401,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	// If it is not 0, a response ends with the record that takes it past about so many bytes, and has a next_page.
+	PageBytes uint32 `protobuf:"varint,901,opt,name=page_bytes,json=pageBytes,proto3" json:"page_bytes,omitempty"`
+	// The next_page of the last response. Version and channels must be as they were for that.
+	Page          *SyncPage `protobuf:"bytes,902,opt,name=page,proto3" json:"page,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3502,6 +3506,84 @@ func (x *SyncRequest) GetUnixMs() int64 {
 	return 0
 }
 
+func (x *SyncRequest) GetPageBytes() uint32 {
+	if x != nil {
+		return x.PageBytes
+	}
+	return 0
+}
+
+func (x *SyncRequest) GetPage() *SyncPage {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
+// A SyncPage says where a response that was cut short goes on. Only the ledger reads it.
+type SyncPage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The ledger's version at the first page.
+	FirstVersion uint64 `protobuf:"varint,1,opt,name=first_version,json=firstVersion,proto3" json:"first_version,omitempty"`
+	// The changes up to this version have been sent.
+	AfterVersion uint64 `protobuf:"varint,2,opt,name=after_version,json=afterVersion,proto3" json:"after_version,omitempty"`
+	// So have the channels of this many of the request's names.
+	NamesSent     uint32 `protobuf:"varint,3,opt,name=names_sent,json=namesSent,proto3" json:"names_sent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SyncPage) Reset() {
+	*x = SyncPage{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SyncPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SyncPage) ProtoMessage() {}
+
+func (x *SyncPage) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SyncPage.ProtoReflect.Descriptor instead.
+func (*SyncPage) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{52}
+}
+
+func (x *SyncPage) GetFirstVersion() uint64 {
+	if x != nil {
+		return x.FirstVersion
+	}
+	return 0
+}
+
+func (x *SyncPage) GetAfterVersion() uint64 {
+	if x != nil {
+		return x.AfterVersion
+	}
+	return 0
+}
+
+func (x *SyncPage) GetNamesSent() uint32 {
+	if x != nil {
+		return x.NamesSent
+	}
+	return 0
+}
+
 // Only deleted channels are ever removed. Records that changed since the request's version are sent whole.
 type SyncResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -3531,15 +3613,18 @@ type SyncResponse struct {
 	// For a gateway that has synced before: the convictions for which the bonds of these workers are held.
 	Convictions []*Conviction `protobuf:"bytes,31,rep,name=convictions,proto3" json:"convictions,omitempty"`
 	// Since version 8, if they have changed.
-	Witnesses     *Witnesses `protobuf:"bytes,50,opt,name=witnesses,proto3" json:"witnesses,omitempty"`
-	Cells         []*Cell    `protobuf:"bytes,400,rep,name=cells,proto3" json:"cells,omitempty"`
+	Witnesses *Witnesses `protobuf:"bytes,50,opt,name=witnesses,proto3" json:"witnesses,omitempty"`
+	Cells     []*Cell    `protobuf:"bytes,400,rep,name=cells,proto3" json:"cells,omitempty"`
+	// If set, more records follow, and the caller has not reached version until a response has none.
+	// A later page's record replaces an earlier one's, and a page with channels_left_out voids the channels before it.
+	NextPage      *SyncPage `protobuf:"bytes,901,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SyncResponse) Reset() {
 	*x = SyncResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[52]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3551,7 +3636,7 @@ func (x *SyncResponse) String() string {
 func (*SyncResponse) ProtoMessage() {}
 
 func (x *SyncResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[52]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3564,7 +3649,7 @@ func (x *SyncResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncResponse.ProtoReflect.Descriptor instead.
 func (*SyncResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{52}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *SyncResponse) GetVersion() uint64 {
@@ -3693,6 +3778,13 @@ func (x *SyncResponse) GetCells() []*Cell {
 	return nil
 }
 
+func (x *SyncResponse) GetNextPage() *SyncPage {
+	if x != nil {
+		return x.NextPage
+	}
+	return nil
+}
+
 type BuyBooksRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Run   []byte                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
@@ -3704,7 +3796,7 @@ type BuyBooksRequest struct {
 
 func (x *BuyBooksRequest) Reset() {
 	*x = BuyBooksRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[53]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3716,7 +3808,7 @@ func (x *BuyBooksRequest) String() string {
 func (*BuyBooksRequest) ProtoMessage() {}
 
 func (x *BuyBooksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[53]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3729,7 +3821,7 @@ func (x *BuyBooksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyBooksRequest.ProtoReflect.Descriptor instead.
 func (*BuyBooksRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{53}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *BuyBooksRequest) GetRun() []byte {
@@ -3756,7 +3848,7 @@ type BuyBooksResponse struct {
 
 func (x *BuyBooksResponse) Reset() {
 	*x = BuyBooksResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[54]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3768,7 +3860,7 @@ func (x *BuyBooksResponse) String() string {
 func (*BuyBooksResponse) ProtoMessage() {}
 
 func (x *BuyBooksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[54]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3781,7 +3873,7 @@ func (x *BuyBooksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyBooksResponse.ProtoReflect.Descriptor instead.
 func (*BuyBooksResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{54}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *BuyBooksResponse) GetSales() []*BuyBooksResponse_Sale {
@@ -3804,7 +3896,7 @@ type Stub struct {
 
 func (x *Stub) Reset() {
 	*x = Stub{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[55]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3816,7 +3908,7 @@ func (x *Stub) String() string {
 func (*Stub) ProtoMessage() {}
 
 func (x *Stub) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[55]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3829,7 +3921,7 @@ func (x *Stub) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stub.ProtoReflect.Descriptor instead.
 func (*Stub) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{55}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Stub) GetBook() []byte {
@@ -3877,7 +3969,7 @@ type LodgeRequest struct {
 
 func (x *LodgeRequest) Reset() {
 	*x = LodgeRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[56]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3889,7 +3981,7 @@ func (x *LodgeRequest) String() string {
 func (*LodgeRequest) ProtoMessage() {}
 
 func (x *LodgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[56]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3902,7 +3994,7 @@ func (x *LodgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LodgeRequest.ProtoReflect.Descriptor instead.
 func (*LodgeRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{56}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *LodgeRequest) GetRun() []byte {
@@ -3957,7 +4049,7 @@ type EarnedDebt struct {
 
 func (x *EarnedDebt) Reset() {
 	*x = EarnedDebt{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[57]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3969,7 +4061,7 @@ func (x *EarnedDebt) String() string {
 func (*EarnedDebt) ProtoMessage() {}
 
 func (x *EarnedDebt) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[57]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3982,7 +4074,7 @@ func (x *EarnedDebt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarnedDebt.ProtoReflect.Descriptor instead.
 func (*EarnedDebt) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{57}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *EarnedDebt) GetRun() []byte {
@@ -4028,7 +4120,7 @@ type LodgeResponse struct {
 
 func (x *LodgeResponse) Reset() {
 	*x = LodgeResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[58]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4040,7 +4132,7 @@ func (x *LodgeResponse) String() string {
 func (*LodgeResponse) ProtoMessage() {}
 
 func (x *LodgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[58]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4053,7 +4145,7 @@ func (x *LodgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LodgeResponse.ProtoReflect.Descriptor instead.
 func (*LodgeResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{58}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{59}
 }
 
 type ReportRequest struct {
@@ -4076,7 +4168,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[59]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4088,7 +4180,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[59]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4101,7 +4193,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{59}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ReportRequest) GetRun() []byte {
@@ -4167,7 +4259,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[60]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4179,7 +4271,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[60]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4192,7 +4284,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{60}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ReportResponse) GetTooLate() [][]byte {
@@ -4228,7 +4320,7 @@ type InspectRequest struct {
 
 func (x *InspectRequest) Reset() {
 	*x = InspectRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[61]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4240,7 +4332,7 @@ func (x *InspectRequest) String() string {
 func (*InspectRequest) ProtoMessage() {}
 
 func (x *InspectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[61]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4253,7 +4345,7 @@ func (x *InspectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
 func (*InspectRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{61}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *InspectRequest) GetBooks() bool {
@@ -4332,7 +4424,7 @@ type InspectResponse struct {
 
 func (x *InspectResponse) Reset() {
 	*x = InspectResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[62]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4344,7 +4436,7 @@ func (x *InspectResponse) String() string {
 func (*InspectResponse) ProtoMessage() {}
 
 func (x *InspectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[62]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4357,7 +4449,7 @@ func (x *InspectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectResponse.ProtoReflect.Descriptor instead.
 func (*InspectResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{62}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *InspectResponse) GetRules() *Rules {
@@ -4561,7 +4653,7 @@ type ApproveEngineRequest struct {
 
 func (x *ApproveEngineRequest) Reset() {
 	*x = ApproveEngineRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[63]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4573,7 +4665,7 @@ func (x *ApproveEngineRequest) String() string {
 func (*ApproveEngineRequest) ProtoMessage() {}
 
 func (x *ApproveEngineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[63]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4586,7 +4678,7 @@ func (x *ApproveEngineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApproveEngineRequest.ProtoReflect.Descriptor instead.
 func (*ApproveEngineRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{63}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ApproveEngineRequest) GetRequestId() string {
@@ -4620,7 +4712,7 @@ type RetireEngineRequest struct {
 
 func (x *RetireEngineRequest) Reset() {
 	*x = RetireEngineRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[64]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4632,7 +4724,7 @@ func (x *RetireEngineRequest) String() string {
 func (*RetireEngineRequest) ProtoMessage() {}
 
 func (x *RetireEngineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[64]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4645,7 +4737,7 @@ func (x *RetireEngineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireEngineRequest.ProtoReflect.Descriptor instead.
 func (*RetireEngineRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{64}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *RetireEngineRequest) GetRequestId() string {
@@ -4675,7 +4767,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[65]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4687,7 +4779,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[65]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4700,7 +4792,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{65}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Member) GetName() string {
@@ -4726,7 +4818,7 @@ type Members struct {
 
 func (x *Members) Reset() {
 	*x = Members{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[66]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4738,7 +4830,7 @@ func (x *Members) String() string {
 func (*Members) ProtoMessage() {}
 
 func (x *Members) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[66]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4751,7 +4843,7 @@ func (x *Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Members.ProtoReflect.Descriptor instead.
 func (*Members) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{66}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Members) GetMembers() []*Member {
@@ -4769,7 +4861,7 @@ type ListMembersRequest struct {
 
 func (x *ListMembersRequest) Reset() {
 	*x = ListMembersRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[67]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4781,7 +4873,7 @@ func (x *ListMembersRequest) String() string {
 func (*ListMembersRequest) ProtoMessage() {}
 
 func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[67]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4794,7 +4886,7 @@ func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersRequest.ProtoReflect.Descriptor instead.
 func (*ListMembersRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{67}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{68}
 }
 
 type RemoveMemberRequest struct {
@@ -4806,7 +4898,7 @@ type RemoveMemberRequest struct {
 
 func (x *RemoveMemberRequest) Reset() {
 	*x = RemoveMemberRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[68]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4818,7 +4910,7 @@ func (x *RemoveMemberRequest) String() string {
 func (*RemoveMemberRequest) ProtoMessage() {}
 
 func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[68]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4831,7 +4923,7 @@ func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMemberRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{68}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *RemoveMemberRequest) GetName() string {
@@ -4849,7 +4941,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[69]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4861,7 +4953,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[69]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4874,7 +4966,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{69}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{70}
 }
 
 type BackupResponse struct {
@@ -4886,7 +4978,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[70]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4898,7 +4990,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[70]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4911,7 +5003,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{70}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *BackupResponse) GetBackup() []byte {
@@ -4966,7 +5058,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[71]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4978,7 +5070,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[71]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4991,7 +5083,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{71}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Change) GetRestoredUnixMs() int64 {
@@ -5425,7 +5517,7 @@ type Life struct {
 
 func (x *Life) Reset() {
 	*x = Life{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[72]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5437,7 +5529,7 @@ func (x *Life) String() string {
 func (*Life) ProtoMessage() {}
 
 func (x *Life) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[72]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5450,7 +5542,7 @@ func (x *Life) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Life.ProtoReflect.Descriptor instead.
 func (*Life) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{72}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Life) GetRestoredUnixMs() int64 {
@@ -5495,7 +5587,7 @@ type RedoRequest struct {
 
 func (x *RedoRequest) Reset() {
 	*x = RedoRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[73]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5507,7 +5599,7 @@ func (x *RedoRequest) String() string {
 func (*RedoRequest) ProtoMessage() {}
 
 func (x *RedoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[73]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5520,7 +5612,7 @@ func (x *RedoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedoRequest.ProtoReflect.Descriptor instead.
 func (*RedoRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{73}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *RedoRequest) GetChange() *Change {
@@ -5563,7 +5655,7 @@ type RedoResponse struct {
 
 func (x *RedoResponse) Reset() {
 	*x = RedoResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[74]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5575,7 +5667,7 @@ func (x *RedoResponse) String() string {
 func (*RedoResponse) ProtoMessage() {}
 
 func (x *RedoResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[74]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5588,7 +5680,7 @@ func (x *RedoResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedoResponse.ProtoReflect.Descriptor instead.
 func (*RedoResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{74}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *RedoResponse) GetRefusals() []*RedoResponse_Refusal {
@@ -5645,7 +5737,7 @@ type LastChange struct {
 
 func (x *LastChange) Reset() {
 	*x = LastChange{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[75]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5657,7 +5749,7 @@ func (x *LastChange) String() string {
 func (*LastChange) ProtoMessage() {}
 
 func (x *LastChange) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[75]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5670,7 +5762,7 @@ func (x *LastChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastChange.ProtoReflect.Descriptor instead.
 func (*LastChange) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{75}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *LastChange) GetSerial() uint64 {
@@ -5697,7 +5789,7 @@ type ReleaseWithdrawalsRequest struct {
 
 func (x *ReleaseWithdrawalsRequest) Reset() {
 	*x = ReleaseWithdrawalsRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[76]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5709,7 +5801,7 @@ func (x *ReleaseWithdrawalsRequest) String() string {
 func (*ReleaseWithdrawalsRequest) ProtoMessage() {}
 
 func (x *ReleaseWithdrawalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[76]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5722,7 +5814,7 @@ func (x *ReleaseWithdrawalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseWithdrawalsRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseWithdrawalsRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{76}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *ReleaseWithdrawalsRequest) GetOnlyIfRedone() bool {
@@ -5740,7 +5832,7 @@ type ReleaseWithdrawalsResponse struct {
 
 func (x *ReleaseWithdrawalsResponse) Reset() {
 	*x = ReleaseWithdrawalsResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[77]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5752,7 +5844,7 @@ func (x *ReleaseWithdrawalsResponse) String() string {
 func (*ReleaseWithdrawalsResponse) ProtoMessage() {}
 
 func (x *ReleaseWithdrawalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[77]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5765,7 +5857,7 @@ func (x *ReleaseWithdrawalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseWithdrawalsResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseWithdrawalsResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{77}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{78}
 }
 
 type ResumeRequest struct {
@@ -5776,7 +5868,7 @@ type ResumeRequest struct {
 
 func (x *ResumeRequest) Reset() {
 	*x = ResumeRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[78]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5788,7 +5880,7 @@ func (x *ResumeRequest) String() string {
 func (*ResumeRequest) ProtoMessage() {}
 
 func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[78]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5801,7 +5893,7 @@ func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeRequest.ProtoReflect.Descriptor instead.
 func (*ResumeRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{78}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{79}
 }
 
 type ResumeResponse struct {
@@ -5815,7 +5907,7 @@ type ResumeResponse struct {
 
 func (x *ResumeResponse) Reset() {
 	*x = ResumeResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[79]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5827,7 +5919,7 @@ func (x *ResumeResponse) String() string {
 func (*ResumeResponse) ProtoMessage() {}
 
 func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[79]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5840,7 +5932,7 @@ func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeResponse.ProtoReflect.Descriptor instead.
 func (*ResumeResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{79}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *ResumeResponse) GetWithdrawalsHeld() bool {
@@ -5868,7 +5960,7 @@ type AwaitArchiveRequest struct {
 
 func (x *AwaitArchiveRequest) Reset() {
 	*x = AwaitArchiveRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[80]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5880,7 +5972,7 @@ func (x *AwaitArchiveRequest) String() string {
 func (*AwaitArchiveRequest) ProtoMessage() {}
 
 func (x *AwaitArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[80]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5893,7 +5985,7 @@ func (x *AwaitArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitArchiveRequest.ProtoReflect.Descriptor instead.
 func (*AwaitArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{80}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *AwaitArchiveRequest) GetCount() uint64 {
@@ -5918,7 +6010,7 @@ type AwaitArchiveResponse struct {
 
 func (x *AwaitArchiveResponse) Reset() {
 	*x = AwaitArchiveResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[81]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5930,7 +6022,7 @@ func (x *AwaitArchiveResponse) String() string {
 func (*AwaitArchiveResponse) ProtoMessage() {}
 
 func (x *AwaitArchiveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[81]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5943,7 +6035,7 @@ func (x *AwaitArchiveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitArchiveResponse.ProtoReflect.Descriptor instead.
 func (*AwaitArchiveResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{81}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{82}
 }
 
 type ListRevokedRequest struct {
@@ -5954,7 +6046,7 @@ type ListRevokedRequest struct {
 
 func (x *ListRevokedRequest) Reset() {
 	*x = ListRevokedRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[82]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5966,7 +6058,7 @@ func (x *ListRevokedRequest) String() string {
 func (*ListRevokedRequest) ProtoMessage() {}
 
 func (x *ListRevokedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[82]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5979,7 +6071,7 @@ func (x *ListRevokedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevokedRequest.ProtoReflect.Descriptor instead.
 func (*ListRevokedRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{82}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{83}
 }
 
 type ListRevokedResponse struct {
@@ -5991,7 +6083,7 @@ type ListRevokedResponse struct {
 
 func (x *ListRevokedResponse) Reset() {
 	*x = ListRevokedResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[83]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6003,7 +6095,7 @@ func (x *ListRevokedResponse) String() string {
 func (*ListRevokedResponse) ProtoMessage() {}
 
 func (x *ListRevokedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[83]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6016,7 +6108,7 @@ func (x *ListRevokedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevokedResponse.ProtoReflect.Descriptor instead.
 func (*ListRevokedResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{83}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *ListRevokedResponse) GetRevoked() []*Holder {
@@ -6034,7 +6126,7 @@ type GetNodeRequest struct {
 
 func (x *GetNodeRequest) Reset() {
 	*x = GetNodeRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[84]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6046,7 +6138,7 @@ func (x *GetNodeRequest) String() string {
 func (*GetNodeRequest) ProtoMessage() {}
 
 func (x *GetNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[84]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6059,7 +6151,7 @@ func (x *GetNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{84}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{85}
 }
 
 type GetNodeResponse struct {
@@ -6091,7 +6183,7 @@ type GetNodeResponse struct {
 
 func (x *GetNodeResponse) Reset() {
 	*x = GetNodeResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[85]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6103,7 +6195,7 @@ func (x *GetNodeResponse) String() string {
 func (*GetNodeResponse) ProtoMessage() {}
 
 func (x *GetNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[85]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6116,7 +6208,7 @@ func (x *GetNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeResponse.ProtoReflect.Descriptor instead.
 func (*GetNodeResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{85}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *GetNodeResponse) GetName() string {
@@ -6218,7 +6310,7 @@ type GetVersionsRequest struct {
 
 func (x *GetVersionsRequest) Reset() {
 	*x = GetVersionsRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[86]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6230,7 +6322,7 @@ func (x *GetVersionsRequest) String() string {
 func (*GetVersionsRequest) ProtoMessage() {}
 
 func (x *GetVersionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[86]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6243,7 +6335,7 @@ func (x *GetVersionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVersionsRequest.ProtoReflect.Descriptor instead.
 func (*GetVersionsRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{86}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{87}
 }
 
 type RaiseVersionRequest struct {
@@ -6255,7 +6347,7 @@ type RaiseVersionRequest struct {
 
 func (x *RaiseVersionRequest) Reset() {
 	*x = RaiseVersionRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[87]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6267,7 +6359,7 @@ func (x *RaiseVersionRequest) String() string {
 func (*RaiseVersionRequest) ProtoMessage() {}
 
 func (x *RaiseVersionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[87]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6280,7 +6372,7 @@ func (x *RaiseVersionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseVersionRequest.ProtoReflect.Descriptor instead.
 func (*RaiseVersionRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{87}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *RaiseVersionRequest) GetVersion() uint32 {
@@ -6302,7 +6394,7 @@ type Versions struct {
 
 func (x *Versions) Reset() {
 	*x = Versions{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[88]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6314,7 +6406,7 @@ func (x *Versions) String() string {
 func (*Versions) ProtoMessage() {}
 
 func (x *Versions) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[88]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6327,7 +6419,7 @@ func (x *Versions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Versions.ProtoReflect.Descriptor instead.
 func (*Versions) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{88}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *Versions) GetActive() uint32 {
@@ -6357,7 +6449,7 @@ type Activity_Usage struct {
 
 func (x *Activity_Usage) Reset() {
 	*x = Activity_Usage{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[89]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6369,7 +6461,7 @@ func (x *Activity_Usage) String() string {
 func (*Activity_Usage) ProtoMessage() {}
 
 func (x *Activity_Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[89]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6416,7 +6508,7 @@ type ListWithdrawalsResponse_Withdrawal struct {
 
 func (x *ListWithdrawalsResponse_Withdrawal) Reset() {
 	*x = ListWithdrawalsResponse_Withdrawal{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[90]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6428,7 +6520,7 @@ func (x *ListWithdrawalsResponse_Withdrawal) String() string {
 func (*ListWithdrawalsResponse_Withdrawal) ProtoMessage() {}
 
 func (x *ListWithdrawalsResponse_Withdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[90]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6483,7 +6575,7 @@ type BuyBooksRequest_Order struct {
 
 func (x *BuyBooksRequest_Order) Reset() {
 	*x = BuyBooksRequest_Order{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[91]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6495,7 +6587,7 @@ func (x *BuyBooksRequest_Order) String() string {
 func (*BuyBooksRequest_Order) ProtoMessage() {}
 
 func (x *BuyBooksRequest_Order) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[91]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6508,7 +6600,7 @@ func (x *BuyBooksRequest_Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyBooksRequest_Order.ProtoReflect.Descriptor instead.
 func (*BuyBooksRequest_Order) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{53, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{54, 0}
 }
 
 func (x *BuyBooksRequest_Order) GetId() []byte {
@@ -6601,7 +6693,7 @@ type BuyBooksResponse_Sale struct {
 
 func (x *BuyBooksResponse_Sale) Reset() {
 	*x = BuyBooksResponse_Sale{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[92]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6613,7 +6705,7 @@ func (x *BuyBooksResponse_Sale) String() string {
 func (*BuyBooksResponse_Sale) ProtoMessage() {}
 
 func (x *BuyBooksResponse_Sale) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[92]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6626,7 +6718,7 @@ func (x *BuyBooksResponse_Sale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyBooksResponse_Sale.ProtoReflect.Descriptor instead.
 func (*BuyBooksResponse_Sale) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{54, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{55, 0}
 }
 
 func (x *BuyBooksResponse_Sale) GetBook() []byte {
@@ -6682,7 +6774,7 @@ type BuyBooksResponse_Balance struct {
 
 func (x *BuyBooksResponse_Balance) Reset() {
 	*x = BuyBooksResponse_Balance{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[93]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6694,7 +6786,7 @@ func (x *BuyBooksResponse_Balance) String() string {
 func (*BuyBooksResponse_Balance) ProtoMessage() {}
 
 func (x *BuyBooksResponse_Balance) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[93]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6707,7 +6799,7 @@ func (x *BuyBooksResponse_Balance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyBooksResponse_Balance.ProtoReflect.Descriptor instead.
 func (*BuyBooksResponse_Balance) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{54, 1}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{55, 1}
 }
 
 func (x *BuyBooksResponse_Balance) GetDeposit() uint64 {
@@ -6735,7 +6827,7 @@ type ReportRequest_Voids struct {
 
 func (x *ReportRequest_Voids) Reset() {
 	*x = ReportRequest_Voids{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[94]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6747,7 +6839,7 @@ func (x *ReportRequest_Voids) String() string {
 func (*ReportRequest_Voids) ProtoMessage() {}
 
 func (x *ReportRequest_Voids) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[94]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6760,7 +6852,7 @@ func (x *ReportRequest_Voids) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest_Voids.ProtoReflect.Descriptor instead.
 func (*ReportRequest_Voids) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{59, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{60, 0}
 }
 
 func (x *ReportRequest_Voids) GetBook() []byte {
@@ -6788,7 +6880,7 @@ type ReportRequest_Passed struct {
 
 func (x *ReportRequest_Passed) Reset() {
 	*x = ReportRequest_Passed{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[95]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6800,7 +6892,7 @@ func (x *ReportRequest_Passed) String() string {
 func (*ReportRequest_Passed) ProtoMessage() {}
 
 func (x *ReportRequest_Passed) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[95]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6813,7 +6905,7 @@ func (x *ReportRequest_Passed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest_Passed.ProtoReflect.Descriptor instead.
 func (*ReportRequest_Passed) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{59, 1}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{60, 1}
 }
 
 func (x *ReportRequest_Passed) GetWorker() []byte {
@@ -6841,7 +6933,7 @@ type ReportRequest_WorkerTally struct {
 
 func (x *ReportRequest_WorkerTally) Reset() {
 	*x = ReportRequest_WorkerTally{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[96]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6853,7 +6945,7 @@ func (x *ReportRequest_WorkerTally) String() string {
 func (*ReportRequest_WorkerTally) ProtoMessage() {}
 
 func (x *ReportRequest_WorkerTally) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[96]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6866,7 +6958,7 @@ func (x *ReportRequest_WorkerTally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest_WorkerTally.ProtoReflect.Descriptor instead.
 func (*ReportRequest_WorkerTally) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{59, 2}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{60, 2}
 }
 
 func (x *ReportRequest_WorkerTally) GetWorker() []byte {
@@ -6895,7 +6987,7 @@ type Change_Payout struct {
 
 func (x *Change_Payout) Reset() {
 	*x = Change_Payout{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[100]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6907,7 +6999,7 @@ func (x *Change_Payout) String() string {
 func (*Change_Payout) ProtoMessage() {}
 
 func (x *Change_Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[100]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6920,7 +7012,7 @@ func (x *Change_Payout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Payout.ProtoReflect.Descriptor instead.
 func (*Change_Payout) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{71, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{72, 0}
 }
 
 func (x *Change_Payout) GetAccount() string {
@@ -6964,7 +7056,7 @@ type Change_Edit struct {
 
 func (x *Change_Edit) Reset() {
 	*x = Change_Edit{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[101]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6976,7 +7068,7 @@ func (x *Change_Edit) String() string {
 func (*Change_Edit) ProtoMessage() {}
 
 func (x *Change_Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[101]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6989,7 +7081,7 @@ func (x *Change_Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Edit.ProtoReflect.Descriptor instead.
 func (*Change_Edit) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{71, 1}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{72, 1}
 }
 
 func (x *Change_Edit) GetRecord() isChange_Edit_Record {
@@ -7080,7 +7172,7 @@ type Change_Prize struct {
 
 func (x *Change_Prize) Reset() {
 	*x = Change_Prize{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[102]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7092,7 +7184,7 @@ func (x *Change_Prize) String() string {
 func (*Change_Prize) ProtoMessage() {}
 
 func (x *Change_Prize) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[102]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7105,7 +7197,7 @@ func (x *Change_Prize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Prize.ProtoReflect.Descriptor instead.
 func (*Change_Prize) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{71, 2}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{72, 2}
 }
 
 func (x *Change_Prize) GetBook() []byte {
@@ -7177,7 +7269,7 @@ type Change_HeldPrize struct {
 
 func (x *Change_HeldPrize) Reset() {
 	*x = Change_HeldPrize{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[103]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7189,7 +7281,7 @@ func (x *Change_HeldPrize) String() string {
 func (*Change_HeldPrize) ProtoMessage() {}
 
 func (x *Change_HeldPrize) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[103]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7202,7 +7294,7 @@ func (x *Change_HeldPrize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_HeldPrize.ProtoReflect.Descriptor instead.
 func (*Change_HeldPrize) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{71, 3}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{72, 3}
 }
 
 func (x *Change_HeldPrize) GetBook() *Book {
@@ -7237,7 +7329,7 @@ type Change_Convict struct {
 
 func (x *Change_Convict) Reset() {
 	*x = Change_Convict{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[104]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7249,7 +7341,7 @@ func (x *Change_Convict) String() string {
 func (*Change_Convict) ProtoMessage() {}
 
 func (x *Change_Convict) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[104]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7262,7 +7354,7 @@ func (x *Change_Convict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Convict.ProtoReflect.Descriptor instead.
 func (*Change_Convict) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{71, 4}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{72, 4}
 }
 
 func (x *Change_Convict) GetConviction() *Conviction {
@@ -7292,7 +7384,7 @@ type Change_Work struct {
 
 func (x *Change_Work) Reset() {
 	*x = Change_Work{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[105]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7304,7 +7396,7 @@ func (x *Change_Work) String() string {
 func (*Change_Work) ProtoMessage() {}
 
 func (x *Change_Work) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[105]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7317,7 +7409,7 @@ func (x *Change_Work) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Work.ProtoReflect.Descriptor instead.
 func (*Change_Work) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{71, 5}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{72, 5}
 }
 
 func (x *Change_Work) GetOperator() string {
@@ -7352,7 +7444,7 @@ type Change_Lives struct {
 
 func (x *Change_Lives) Reset() {
 	*x = Change_Lives{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[106]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7364,7 +7456,7 @@ func (x *Change_Lives) String() string {
 func (*Change_Lives) ProtoMessage() {}
 
 func (x *Change_Lives) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[106]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7377,7 +7469,7 @@ func (x *Change_Lives) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Lives.ProtoReflect.Descriptor instead.
 func (*Change_Lives) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{71, 6}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{72, 6}
 }
 
 func (x *Change_Lives) GetLives() []*Life {
@@ -7405,7 +7497,7 @@ type Life_Gap struct {
 
 func (x *Life_Gap) Reset() {
 	*x = Life_Gap{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[108]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[109]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7417,7 +7509,7 @@ func (x *Life_Gap) String() string {
 func (*Life_Gap) ProtoMessage() {}
 
 func (x *Life_Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[108]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[109]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7430,7 +7522,7 @@ func (x *Life_Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Life_Gap.ProtoReflect.Descriptor instead.
 func (*Life_Gap) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{72, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{73, 0}
 }
 
 func (x *Life_Gap) GetFirst() uint64 {
@@ -7458,7 +7550,7 @@ type RedoResponse_Refusal struct {
 
 func (x *RedoResponse_Refusal) Reset() {
 	*x = RedoResponse_Refusal{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[109]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[110]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7470,7 +7562,7 @@ func (x *RedoResponse_Refusal) String() string {
 func (*RedoResponse_Refusal) ProtoMessage() {}
 
 func (x *RedoResponse_Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[109]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[110]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7483,7 +7575,7 @@ func (x *RedoResponse_Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedoResponse_Refusal.ProtoReflect.Descriptor instead.
 func (*RedoResponse_Refusal) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{74, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{75, 0}
 }
 
 func (x *RedoResponse_Refusal) GetIndex() uint32 {
@@ -7515,7 +7607,7 @@ type GetNodeResponse_Group struct {
 
 func (x *GetNodeResponse_Group) Reset() {
 	*x = GetNodeResponse_Group{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[112]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[113]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7527,7 +7619,7 @@ func (x *GetNodeResponse_Group) String() string {
 func (*GetNodeResponse_Group) ProtoMessage() {}
 
 func (x *GetNodeResponse_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[112]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[113]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7540,7 +7632,7 @@ func (x *GetNodeResponse_Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeResponse_Group.ProtoReflect.Descriptor instead.
 func (*GetNodeResponse_Group) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{85, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{86, 0}
 }
 
 func (x *GetNodeResponse_Group) GetId() uint32 {
@@ -7592,7 +7684,7 @@ type GetNodeResponse_Archive struct {
 
 func (x *GetNodeResponse_Archive) Reset() {
 	*x = GetNodeResponse_Archive{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[113]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[114]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7604,7 +7696,7 @@ func (x *GetNodeResponse_Archive) String() string {
 func (*GetNodeResponse_Archive) ProtoMessage() {}
 
 func (x *GetNodeResponse_Archive) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[113]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[114]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7617,7 +7709,7 @@ func (x *GetNodeResponse_Archive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeResponse_Archive.ProtoReflect.Descriptor instead.
 func (*GetNodeResponse_Archive) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{85, 1}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{86, 1}
 }
 
 func (x *GetNodeResponse_Archive) GetSharesDisk() bool {
@@ -7659,7 +7751,7 @@ type Versions_Node struct {
 
 func (x *Versions_Node) Reset() {
 	*x = Versions_Node{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[114]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[115]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7671,7 +7763,7 @@ func (x *Versions_Node) String() string {
 func (*Versions_Node) ProtoMessage() {}
 
 func (x *Versions_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[114]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[115]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7684,7 +7776,7 @@ func (x *Versions_Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Versions_Node.ProtoReflect.Descriptor instead.
 func (*Versions_Node) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{88, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{89, 0}
 }
 
 func (x *Versions_Node) GetRole() string {
@@ -8009,7 +8101,7 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x0fRenewRunRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\fR\x03run\"4\n" +
 	"\x10RenewRunResponse\x12 \n" +
-	"\vcertificate\x18\x01 \x01(\fR\vcertificate\"\xc4\x03\n" +
+	"\vcertificate\x18\x01 \x01(\fR\vcertificate\"\x8f\x04\n" +
 	"\vSyncRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
@@ -8025,8 +8117,16 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\vleaving_run\x184 \x01(\fR\n" +
 	"leavingRun\x12\x13\n" +
 	"\x04cell\x18\x90\x03 \x01(\rR\x04cell\x12\x18\n" +
-	"\aunix_ms\x18\x91\x03 \x01(\x03R\x06unixMsB\x12\n" +
-	"\x10_vouched_version\"\x89\x06\n" +
+	"\aunix_ms\x18\x91\x03 \x01(\x03R\x06unixMs\x12\x1e\n" +
+	"\n" +
+	"page_bytes\x18\x85\a \x01(\rR\tpageBytes\x12)\n" +
+	"\x04page\x18\x86\a \x01(\v2\x14.tombola.v1.SyncPageR\x04pageB\x12\n" +
+	"\x10_vouched_version\"s\n" +
+	"\bSyncPage\x12#\n" +
+	"\rfirst_version\x18\x01 \x01(\x04R\ffirstVersion\x12#\n" +
+	"\rafter_version\x18\x02 \x01(\x04R\fafterVersion\x12\x1d\n" +
+	"\n" +
+	"names_sent\x18\x03 \x01(\rR\tnamesSent\"\xbd\x06\n" +
 	"\fSyncResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x05rules\x18\x02 \x01(\v2\x11.tombola.v1.RulesR\x05rules\x12\x14\n" +
@@ -8047,7 +8147,8 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\bdisputes\x18\x1e \x01(\v2\x17.tombola.v1.DisputeNewsR\bdisputes\x128\n" +
 	"\vconvictions\x18\x1f \x03(\v2\x16.tombola.v1.ConvictionR\vconvictions\x123\n" +
 	"\twitnesses\x182 \x01(\v2\x15.tombola.v1.WitnessesR\twitnesses\x12'\n" +
-	"\x05cells\x18\x90\x03 \x03(\v2\x10.tombola.v1.CellR\x05cells\"\x81\x03\n" +
+	"\x05cells\x18\x90\x03 \x03(\v2\x10.tombola.v1.CellR\x05cells\x122\n" +
+	"\tnext_page\x18\x85\a \x01(\v2\x14.tombola.v1.SyncPageR\bnextPage\"\x81\x03\n" +
 	"\x0fBuyBooksRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\fR\x03run\x129\n" +
 	"\x06orders\x18\x02 \x03(\v2!.tombola.v1.BuyBooksRequest.OrderR\x06orders\x1a\xa0\x02\n" +
@@ -8428,7 +8529,7 @@ func file_tombola_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_tombola_v1_ledger_proto_rawDescData
 }
 
-var file_tombola_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 115)
+var file_tombola_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 116)
 var file_tombola_v1_ledger_proto_goTypes = []any{
 	(*CreateAccountRequest)(nil),               // 0: tombola.v1.CreateAccountRequest
 	(*FundAccountRequest)(nil),                 // 1: tombola.v1.FundAccountRequest
@@ -8482,352 +8583,355 @@ var file_tombola_v1_ledger_proto_goTypes = []any{
 	(*RenewRunRequest)(nil),                    // 49: tombola.v1.RenewRunRequest
 	(*RenewRunResponse)(nil),                   // 50: tombola.v1.RenewRunResponse
 	(*SyncRequest)(nil),                        // 51: tombola.v1.SyncRequest
-	(*SyncResponse)(nil),                       // 52: tombola.v1.SyncResponse
-	(*BuyBooksRequest)(nil),                    // 53: tombola.v1.BuyBooksRequest
-	(*BuyBooksResponse)(nil),                   // 54: tombola.v1.BuyBooksResponse
-	(*Stub)(nil),                               // 55: tombola.v1.Stub
-	(*LodgeRequest)(nil),                       // 56: tombola.v1.LodgeRequest
-	(*EarnedDebt)(nil),                         // 57: tombola.v1.EarnedDebt
-	(*LodgeResponse)(nil),                      // 58: tombola.v1.LodgeResponse
-	(*ReportRequest)(nil),                      // 59: tombola.v1.ReportRequest
-	(*ReportResponse)(nil),                     // 60: tombola.v1.ReportResponse
-	(*InspectRequest)(nil),                     // 61: tombola.v1.InspectRequest
-	(*InspectResponse)(nil),                    // 62: tombola.v1.InspectResponse
-	(*ApproveEngineRequest)(nil),               // 63: tombola.v1.ApproveEngineRequest
-	(*RetireEngineRequest)(nil),                // 64: tombola.v1.RetireEngineRequest
-	(*Member)(nil),                             // 65: tombola.v1.Member
-	(*Members)(nil),                            // 66: tombola.v1.Members
-	(*ListMembersRequest)(nil),                 // 67: tombola.v1.ListMembersRequest
-	(*RemoveMemberRequest)(nil),                // 68: tombola.v1.RemoveMemberRequest
-	(*BackupRequest)(nil),                      // 69: tombola.v1.BackupRequest
-	(*BackupResponse)(nil),                     // 70: tombola.v1.BackupResponse
-	(*Change)(nil),                             // 71: tombola.v1.Change
-	(*Life)(nil),                               // 72: tombola.v1.Life
-	(*RedoRequest)(nil),                        // 73: tombola.v1.RedoRequest
-	(*RedoResponse)(nil),                       // 74: tombola.v1.RedoResponse
-	(*LastChange)(nil),                         // 75: tombola.v1.LastChange
-	(*ReleaseWithdrawalsRequest)(nil),          // 76: tombola.v1.ReleaseWithdrawalsRequest
-	(*ReleaseWithdrawalsResponse)(nil),         // 77: tombola.v1.ReleaseWithdrawalsResponse
-	(*ResumeRequest)(nil),                      // 78: tombola.v1.ResumeRequest
-	(*ResumeResponse)(nil),                     // 79: tombola.v1.ResumeResponse
-	(*AwaitArchiveRequest)(nil),                // 80: tombola.v1.AwaitArchiveRequest
-	(*AwaitArchiveResponse)(nil),               // 81: tombola.v1.AwaitArchiveResponse
-	(*ListRevokedRequest)(nil),                 // 82: tombola.v1.ListRevokedRequest
-	(*ListRevokedResponse)(nil),                // 83: tombola.v1.ListRevokedResponse
-	(*GetNodeRequest)(nil),                     // 84: tombola.v1.GetNodeRequest
-	(*GetNodeResponse)(nil),                    // 85: tombola.v1.GetNodeResponse
-	(*GetVersionsRequest)(nil),                 // 86: tombola.v1.GetVersionsRequest
-	(*RaiseVersionRequest)(nil),                // 87: tombola.v1.RaiseVersionRequest
-	(*Versions)(nil),                           // 88: tombola.v1.Versions
-	(*Activity_Usage)(nil),                     // 89: tombola.v1.Activity.Usage
-	(*ListWithdrawalsResponse_Withdrawal)(nil), // 90: tombola.v1.ListWithdrawalsResponse.Withdrawal
-	(*BuyBooksRequest_Order)(nil),              // 91: tombola.v1.BuyBooksRequest.Order
-	(*BuyBooksResponse_Sale)(nil),              // 92: tombola.v1.BuyBooksResponse.Sale
-	(*BuyBooksResponse_Balance)(nil),           // 93: tombola.v1.BuyBooksResponse.Balance
-	(*ReportRequest_Voids)(nil),                // 94: tombola.v1.ReportRequest.Voids
-	(*ReportRequest_Passed)(nil),               // 95: tombola.v1.ReportRequest.Passed
-	(*ReportRequest_WorkerTally)(nil),          // 96: tombola.v1.ReportRequest.WorkerTally
-	nil,                                        // 97: tombola.v1.InspectResponse.StandbyEntry
-	nil,                                        // 98: tombola.v1.InspectResponse.GatewaysHeardEntry
-	nil,                                        // 99: tombola.v1.InspectResponse.AudiencesEntry
-	(*Change_Payout)(nil),                      // 100: tombola.v1.Change.Payout
-	(*Change_Edit)(nil),                        // 101: tombola.v1.Change.Edit
-	(*Change_Prize)(nil),                       // 102: tombola.v1.Change.Prize
-	(*Change_HeldPrize)(nil),                   // 103: tombola.v1.Change.HeldPrize
-	(*Change_Convict)(nil),                     // 104: tombola.v1.Change.Convict
-	(*Change_Work)(nil),                        // 105: tombola.v1.Change.Work
-	(*Change_Lives)(nil),                       // 106: tombola.v1.Change.Lives
-	nil,                                        // 107: tombola.v1.Change.Convict.RefundsEntry
-	(*Life_Gap)(nil),                           // 108: tombola.v1.Life.Gap
-	(*RedoResponse_Refusal)(nil),               // 109: tombola.v1.RedoResponse.Refusal
-	nil,                                        // 110: tombola.v1.RedoResponse.DebtsEntry
-	nil,                                        // 111: tombola.v1.RedoResponse.LastChangesEntry
-	(*GetNodeResponse_Group)(nil),              // 112: tombola.v1.GetNodeResponse.Group
-	(*GetNodeResponse_Archive)(nil),            // 113: tombola.v1.GetNodeResponse.Archive
-	(*Versions_Node)(nil),                      // 114: tombola.v1.Versions.Node
-	(*ChannelSettings)(nil),                    // 115: tombola.v1.ChannelSettings
-	(*Account)(nil),                            // 116: tombola.v1.Account
-	(*Profile)(nil),                            // 117: tombola.v1.Profile
-	(*Moderation)(nil),                         // 118: tombola.v1.Moderation
-	(*RevokedToken)(nil),                       // 119: tombola.v1.RevokedToken
-	(*Restream)(nil),                           // 120: tombola.v1.Restream
-	(*Channel)(nil),                            // 121: tombola.v1.Channel
-	(*Gateway)(nil),                            // 122: tombola.v1.Gateway
-	(*Ingest)(nil),                             // 123: tombola.v1.Ingest
-	(*Audience)(nil),                           // 124: tombola.v1.Audience
-	(*Operator)(nil),                           // 125: tombola.v1.Operator
-	(*Worker)(nil),                             // 126: tombola.v1.Worker
-	(*Engine)(nil),                             // 127: tombola.v1.Engine
-	(*Rules)(nil),                              // 128: tombola.v1.Rules
-	(*Conviction)(nil),                         // 129: tombola.v1.Conviction
-	(*Day)(nil),                                // 130: tombola.v1.Day
-	(*Payout)(nil),                             // 131: tombola.v1.Payout
-	(*Draw)(nil),                               // 132: tombola.v1.Draw
-	(*DisputeCursor)(nil),                      // 133: tombola.v1.DisputeCursor
-	(*Holder)(nil),                             // 134: tombola.v1.Holder
-	(*DisputeNews)(nil),                        // 135: tombola.v1.DisputeNews
-	(*Witnesses)(nil),                          // 136: tombola.v1.Witnesses
-	(*Cell)(nil),                               // 137: tombola.v1.Cell
-	(*Book)(nil),                               // 138: tombola.v1.Book
-	(*Fund)(nil),                               // 139: tombola.v1.Fund
-	(Book_Charge)(0),                           // 140: tombola.v1.Book.Charge
-	(*Slice)(nil),                              // 141: tombola.v1.Slice
-	(*Tally)(nil),                              // 142: tombola.v1.Tally
-	(*GetFundRequest)(nil),                     // 143: tombola.v1.GetFundRequest
-	(*UpdateFundRequest)(nil),                  // 144: tombola.v1.UpdateFundRequest
-	(*ReviewRefundsRequest)(nil),               // 145: tombola.v1.ReviewRefundsRequest
-	(*Evidence)(nil),                           // 146: tombola.v1.Evidence
-	(*JoinIngestRequest)(nil),                  // 147: tombola.v1.JoinIngestRequest
-	(*GetFundResponse)(nil),                    // 148: tombola.v1.GetFundResponse
-	(*Payment)(nil),                            // 149: tombola.v1.Payment
-	(*JoinIngestResponse)(nil),                 // 150: tombola.v1.JoinIngestResponse
+	(*SyncPage)(nil),                           // 52: tombola.v1.SyncPage
+	(*SyncResponse)(nil),                       // 53: tombola.v1.SyncResponse
+	(*BuyBooksRequest)(nil),                    // 54: tombola.v1.BuyBooksRequest
+	(*BuyBooksResponse)(nil),                   // 55: tombola.v1.BuyBooksResponse
+	(*Stub)(nil),                               // 56: tombola.v1.Stub
+	(*LodgeRequest)(nil),                       // 57: tombola.v1.LodgeRequest
+	(*EarnedDebt)(nil),                         // 58: tombola.v1.EarnedDebt
+	(*LodgeResponse)(nil),                      // 59: tombola.v1.LodgeResponse
+	(*ReportRequest)(nil),                      // 60: tombola.v1.ReportRequest
+	(*ReportResponse)(nil),                     // 61: tombola.v1.ReportResponse
+	(*InspectRequest)(nil),                     // 62: tombola.v1.InspectRequest
+	(*InspectResponse)(nil),                    // 63: tombola.v1.InspectResponse
+	(*ApproveEngineRequest)(nil),               // 64: tombola.v1.ApproveEngineRequest
+	(*RetireEngineRequest)(nil),                // 65: tombola.v1.RetireEngineRequest
+	(*Member)(nil),                             // 66: tombola.v1.Member
+	(*Members)(nil),                            // 67: tombola.v1.Members
+	(*ListMembersRequest)(nil),                 // 68: tombola.v1.ListMembersRequest
+	(*RemoveMemberRequest)(nil),                // 69: tombola.v1.RemoveMemberRequest
+	(*BackupRequest)(nil),                      // 70: tombola.v1.BackupRequest
+	(*BackupResponse)(nil),                     // 71: tombola.v1.BackupResponse
+	(*Change)(nil),                             // 72: tombola.v1.Change
+	(*Life)(nil),                               // 73: tombola.v1.Life
+	(*RedoRequest)(nil),                        // 74: tombola.v1.RedoRequest
+	(*RedoResponse)(nil),                       // 75: tombola.v1.RedoResponse
+	(*LastChange)(nil),                         // 76: tombola.v1.LastChange
+	(*ReleaseWithdrawalsRequest)(nil),          // 77: tombola.v1.ReleaseWithdrawalsRequest
+	(*ReleaseWithdrawalsResponse)(nil),         // 78: tombola.v1.ReleaseWithdrawalsResponse
+	(*ResumeRequest)(nil),                      // 79: tombola.v1.ResumeRequest
+	(*ResumeResponse)(nil),                     // 80: tombola.v1.ResumeResponse
+	(*AwaitArchiveRequest)(nil),                // 81: tombola.v1.AwaitArchiveRequest
+	(*AwaitArchiveResponse)(nil),               // 82: tombola.v1.AwaitArchiveResponse
+	(*ListRevokedRequest)(nil),                 // 83: tombola.v1.ListRevokedRequest
+	(*ListRevokedResponse)(nil),                // 84: tombola.v1.ListRevokedResponse
+	(*GetNodeRequest)(nil),                     // 85: tombola.v1.GetNodeRequest
+	(*GetNodeResponse)(nil),                    // 86: tombola.v1.GetNodeResponse
+	(*GetVersionsRequest)(nil),                 // 87: tombola.v1.GetVersionsRequest
+	(*RaiseVersionRequest)(nil),                // 88: tombola.v1.RaiseVersionRequest
+	(*Versions)(nil),                           // 89: tombola.v1.Versions
+	(*Activity_Usage)(nil),                     // 90: tombola.v1.Activity.Usage
+	(*ListWithdrawalsResponse_Withdrawal)(nil), // 91: tombola.v1.ListWithdrawalsResponse.Withdrawal
+	(*BuyBooksRequest_Order)(nil),              // 92: tombola.v1.BuyBooksRequest.Order
+	(*BuyBooksResponse_Sale)(nil),              // 93: tombola.v1.BuyBooksResponse.Sale
+	(*BuyBooksResponse_Balance)(nil),           // 94: tombola.v1.BuyBooksResponse.Balance
+	(*ReportRequest_Voids)(nil),                // 95: tombola.v1.ReportRequest.Voids
+	(*ReportRequest_Passed)(nil),               // 96: tombola.v1.ReportRequest.Passed
+	(*ReportRequest_WorkerTally)(nil),          // 97: tombola.v1.ReportRequest.WorkerTally
+	nil,                                        // 98: tombola.v1.InspectResponse.StandbyEntry
+	nil,                                        // 99: tombola.v1.InspectResponse.GatewaysHeardEntry
+	nil,                                        // 100: tombola.v1.InspectResponse.AudiencesEntry
+	(*Change_Payout)(nil),                      // 101: tombola.v1.Change.Payout
+	(*Change_Edit)(nil),                        // 102: tombola.v1.Change.Edit
+	(*Change_Prize)(nil),                       // 103: tombola.v1.Change.Prize
+	(*Change_HeldPrize)(nil),                   // 104: tombola.v1.Change.HeldPrize
+	(*Change_Convict)(nil),                     // 105: tombola.v1.Change.Convict
+	(*Change_Work)(nil),                        // 106: tombola.v1.Change.Work
+	(*Change_Lives)(nil),                       // 107: tombola.v1.Change.Lives
+	nil,                                        // 108: tombola.v1.Change.Convict.RefundsEntry
+	(*Life_Gap)(nil),                           // 109: tombola.v1.Life.Gap
+	(*RedoResponse_Refusal)(nil),               // 110: tombola.v1.RedoResponse.Refusal
+	nil,                                        // 111: tombola.v1.RedoResponse.DebtsEntry
+	nil,                                        // 112: tombola.v1.RedoResponse.LastChangesEntry
+	(*GetNodeResponse_Group)(nil),              // 113: tombola.v1.GetNodeResponse.Group
+	(*GetNodeResponse_Archive)(nil),            // 114: tombola.v1.GetNodeResponse.Archive
+	(*Versions_Node)(nil),                      // 115: tombola.v1.Versions.Node
+	(*ChannelSettings)(nil),                    // 116: tombola.v1.ChannelSettings
+	(*Account)(nil),                            // 117: tombola.v1.Account
+	(*Profile)(nil),                            // 118: tombola.v1.Profile
+	(*Moderation)(nil),                         // 119: tombola.v1.Moderation
+	(*RevokedToken)(nil),                       // 120: tombola.v1.RevokedToken
+	(*Restream)(nil),                           // 121: tombola.v1.Restream
+	(*Channel)(nil),                            // 122: tombola.v1.Channel
+	(*Gateway)(nil),                            // 123: tombola.v1.Gateway
+	(*Ingest)(nil),                             // 124: tombola.v1.Ingest
+	(*Audience)(nil),                           // 125: tombola.v1.Audience
+	(*Operator)(nil),                           // 126: tombola.v1.Operator
+	(*Worker)(nil),                             // 127: tombola.v1.Worker
+	(*Engine)(nil),                             // 128: tombola.v1.Engine
+	(*Rules)(nil),                              // 129: tombola.v1.Rules
+	(*Conviction)(nil),                         // 130: tombola.v1.Conviction
+	(*Day)(nil),                                // 131: tombola.v1.Day
+	(*Payout)(nil),                             // 132: tombola.v1.Payout
+	(*Draw)(nil),                               // 133: tombola.v1.Draw
+	(*DisputeCursor)(nil),                      // 134: tombola.v1.DisputeCursor
+	(*Holder)(nil),                             // 135: tombola.v1.Holder
+	(*DisputeNews)(nil),                        // 136: tombola.v1.DisputeNews
+	(*Witnesses)(nil),                          // 137: tombola.v1.Witnesses
+	(*Cell)(nil),                               // 138: tombola.v1.Cell
+	(*Book)(nil),                               // 139: tombola.v1.Book
+	(*Fund)(nil),                               // 140: tombola.v1.Fund
+	(Book_Charge)(0),                           // 141: tombola.v1.Book.Charge
+	(*Slice)(nil),                              // 142: tombola.v1.Slice
+	(*Tally)(nil),                              // 143: tombola.v1.Tally
+	(*GetFundRequest)(nil),                     // 144: tombola.v1.GetFundRequest
+	(*UpdateFundRequest)(nil),                  // 145: tombola.v1.UpdateFundRequest
+	(*ReviewRefundsRequest)(nil),               // 146: tombola.v1.ReviewRefundsRequest
+	(*Evidence)(nil),                           // 147: tombola.v1.Evidence
+	(*JoinIngestRequest)(nil),                  // 148: tombola.v1.JoinIngestRequest
+	(*GetFundResponse)(nil),                    // 149: tombola.v1.GetFundResponse
+	(*Payment)(nil),                            // 150: tombola.v1.Payment
+	(*JoinIngestResponse)(nil),                 // 151: tombola.v1.JoinIngestResponse
 }
 var file_tombola_v1_ledger_proto_depIdxs = []int32{
-	115, // 0: tombola.v1.UpdateAccountRequest.limits:type_name -> tombola.v1.ChannelSettings
-	116, // 1: tombola.v1.ListAccountsResponse.accounts:type_name -> tombola.v1.Account
-	117, // 2: tombola.v1.CreateChannelRequest.ladder:type_name -> tombola.v1.Profile
-	115, // 3: tombola.v1.CreateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
-	117, // 4: tombola.v1.UpdateChannelRequest.ladder:type_name -> tombola.v1.Profile
-	115, // 5: tombola.v1.UpdateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
-	118, // 6: tombola.v1.UpdateChannelRequest.moderation:type_name -> tombola.v1.Moderation
-	119, // 7: tombola.v1.UpdateChannelRequest.revoke_token:type_name -> tombola.v1.RevokedToken
-	120, // 8: tombola.v1.UpdateChannelRequest.add_restream:type_name -> tombola.v1.Restream
-	121, // 9: tombola.v1.ListChannelsResponse.channels:type_name -> tombola.v1.Channel
-	122, // 10: tombola.v1.ListChannelsResponse.gateways:type_name -> tombola.v1.Gateway
+	116, // 0: tombola.v1.UpdateAccountRequest.limits:type_name -> tombola.v1.ChannelSettings
+	117, // 1: tombola.v1.ListAccountsResponse.accounts:type_name -> tombola.v1.Account
+	118, // 2: tombola.v1.CreateChannelRequest.ladder:type_name -> tombola.v1.Profile
+	116, // 3: tombola.v1.CreateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
+	118, // 4: tombola.v1.UpdateChannelRequest.ladder:type_name -> tombola.v1.Profile
+	116, // 5: tombola.v1.UpdateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
+	119, // 6: tombola.v1.UpdateChannelRequest.moderation:type_name -> tombola.v1.Moderation
+	120, // 7: tombola.v1.UpdateChannelRequest.revoke_token:type_name -> tombola.v1.RevokedToken
+	121, // 8: tombola.v1.UpdateChannelRequest.add_restream:type_name -> tombola.v1.Restream
+	122, // 9: tombola.v1.ListChannelsResponse.channels:type_name -> tombola.v1.Channel
+	123, // 10: tombola.v1.ListChannelsResponse.gateways:type_name -> tombola.v1.Gateway
 	12,  // 11: tombola.v1.ListChannelsResponse.activities:type_name -> tombola.v1.Activity
-	123, // 12: tombola.v1.ListChannelsResponse.ingests:type_name -> tombola.v1.Ingest
-	89,  // 13: tombola.v1.Activity.usage:type_name -> tombola.v1.Activity.Usage
-	89,  // 14: tombola.v1.Activity.latest:type_name -> tombola.v1.Activity.Usage
-	124, // 15: tombola.v1.Activity.audience:type_name -> tombola.v1.Audience
-	125, // 16: tombola.v1.GetOperatorResponse.operator:type_name -> tombola.v1.Operator
-	126, // 17: tombola.v1.GetOperatorResponse.workers:type_name -> tombola.v1.Worker
-	127, // 18: tombola.v1.GetOperatorResponse.engines:type_name -> tombola.v1.Engine
-	128, // 19: tombola.v1.GetOperatorResponse.rules:type_name -> tombola.v1.Rules
-	129, // 20: tombola.v1.GetOperatorResponse.convictions:type_name -> tombola.v1.Conviction
-	130, // 21: tombola.v1.GetOperatorResponse.days:type_name -> tombola.v1.Day
+	124, // 12: tombola.v1.ListChannelsResponse.ingests:type_name -> tombola.v1.Ingest
+	90,  // 13: tombola.v1.Activity.usage:type_name -> tombola.v1.Activity.Usage
+	90,  // 14: tombola.v1.Activity.latest:type_name -> tombola.v1.Activity.Usage
+	125, // 15: tombola.v1.Activity.audience:type_name -> tombola.v1.Audience
+	126, // 16: tombola.v1.GetOperatorResponse.operator:type_name -> tombola.v1.Operator
+	127, // 17: tombola.v1.GetOperatorResponse.workers:type_name -> tombola.v1.Worker
+	128, // 18: tombola.v1.GetOperatorResponse.engines:type_name -> tombola.v1.Engine
+	129, // 19: tombola.v1.GetOperatorResponse.rules:type_name -> tombola.v1.Rules
+	130, // 20: tombola.v1.GetOperatorResponse.convictions:type_name -> tombola.v1.Conviction
+	131, // 21: tombola.v1.GetOperatorResponse.days:type_name -> tombola.v1.Day
 	27,  // 22: tombola.v1.GetOperatorResponse.unlocking:type_name -> tombola.v1.Unlocking
 	28,  // 23: tombola.v1.GetOperatorResponse.rates:type_name -> tombola.v1.RateCount
-	131, // 24: tombola.v1.GetOperatorResponse.payouts:type_name -> tombola.v1.Payout
-	125, // 25: tombola.v1.ListOperatorsResponse.operators:type_name -> tombola.v1.Operator
-	131, // 26: tombola.v1.ListPayoutsResponse.payouts:type_name -> tombola.v1.Payout
-	90,  // 27: tombola.v1.ListWithdrawalsResponse.withdrawals:type_name -> tombola.v1.ListWithdrawalsResponse.Withdrawal
-	128, // 28: tombola.v1.PollResponse.rules:type_name -> tombola.v1.Rules
-	132, // 29: tombola.v1.PollResponse.draws:type_name -> tombola.v1.Draw
-	126, // 30: tombola.v1.PollResponse.worker:type_name -> tombola.v1.Worker
-	122, // 31: tombola.v1.PollResponse.gateways:type_name -> tombola.v1.Gateway
-	127, // 32: tombola.v1.PollResponse.engines:type_name -> tombola.v1.Engine
-	133, // 33: tombola.v1.SyncRequest.disputes:type_name -> tombola.v1.DisputeCursor
-	128, // 34: tombola.v1.SyncResponse.rules:type_name -> tombola.v1.Rules
-	132, // 35: tombola.v1.SyncResponse.draws:type_name -> tombola.v1.Draw
-	116, // 36: tombola.v1.SyncResponse.accounts:type_name -> tombola.v1.Account
-	121, // 37: tombola.v1.SyncResponse.channels:type_name -> tombola.v1.Channel
-	126, // 38: tombola.v1.SyncResponse.workers:type_name -> tombola.v1.Worker
-	122, // 39: tombola.v1.SyncResponse.gateways:type_name -> tombola.v1.Gateway
-	127, // 40: tombola.v1.SyncResponse.engines:type_name -> tombola.v1.Engine
-	134, // 41: tombola.v1.SyncResponse.revoked:type_name -> tombola.v1.Holder
-	135, // 42: tombola.v1.SyncResponse.disputes:type_name -> tombola.v1.DisputeNews
-	129, // 43: tombola.v1.SyncResponse.convictions:type_name -> tombola.v1.Conviction
-	136, // 44: tombola.v1.SyncResponse.witnesses:type_name -> tombola.v1.Witnesses
-	137, // 45: tombola.v1.SyncResponse.cells:type_name -> tombola.v1.Cell
-	91,  // 46: tombola.v1.BuyBooksRequest.orders:type_name -> tombola.v1.BuyBooksRequest.Order
-	92,  // 47: tombola.v1.BuyBooksResponse.sales:type_name -> tombola.v1.BuyBooksResponse.Sale
-	55,  // 48: tombola.v1.LodgeRequest.stubs:type_name -> tombola.v1.Stub
-	55,  // 49: tombola.v1.LodgeRequest.charges:type_name -> tombola.v1.Stub
-	55,  // 50: tombola.v1.LodgeRequest.flagged:type_name -> tombola.v1.Stub
-	57,  // 51: tombola.v1.LodgeRequest.debts:type_name -> tombola.v1.EarnedDebt
-	91,  // 52: tombola.v1.EarnedDebt.order:type_name -> tombola.v1.BuyBooksRequest.Order
-	94,  // 53: tombola.v1.ReportRequest.voids:type_name -> tombola.v1.ReportRequest.Voids
-	95,  // 54: tombola.v1.ReportRequest.passed:type_name -> tombola.v1.ReportRequest.Passed
-	96,  // 55: tombola.v1.ReportRequest.tallies:type_name -> tombola.v1.ReportRequest.WorkerTally
-	128, // 56: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
-	116, // 57: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
-	125, // 58: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
-	126, // 59: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
-	122, // 60: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
-	129, // 61: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
-	121, // 62: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
-	138, // 63: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
-	132, // 64: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
-	97,  // 65: tombola.v1.InspectResponse.standby:type_name -> tombola.v1.InspectResponse.StandbyEntry
-	127, // 66: tombola.v1.InspectResponse.engines:type_name -> tombola.v1.Engine
-	139, // 67: tombola.v1.InspectResponse.fund:type_name -> tombola.v1.Fund
-	134, // 68: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
-	98,  // 69: tombola.v1.InspectResponse.gateways_heard:type_name -> tombola.v1.InspectResponse.GatewaysHeardEntry
-	123, // 70: tombola.v1.InspectResponse.ingests:type_name -> tombola.v1.Ingest
-	134, // 71: tombola.v1.InspectResponse.callers:type_name -> tombola.v1.Holder
-	53,  // 72: tombola.v1.InspectResponse.arrears:type_name -> tombola.v1.BuyBooksRequest
-	99,  // 73: tombola.v1.InspectResponse.audiences:type_name -> tombola.v1.InspectResponse.AudiencesEntry
-	137, // 74: tombola.v1.InspectResponse.cells:type_name -> tombola.v1.Cell
-	65,  // 75: tombola.v1.Members.members:type_name -> tombola.v1.Member
-	0,   // 76: tombola.v1.Change.create_account:type_name -> tombola.v1.CreateAccountRequest
-	19,  // 77: tombola.v1.Change.create_operator:type_name -> tombola.v1.CreateOperatorRequest
-	1,   // 78: tombola.v1.Change.fund_account:type_name -> tombola.v1.FundAccountRequest
-	20,  // 79: tombola.v1.Change.fund_operator:type_name -> tombola.v1.FundOperatorRequest
-	4,   // 80: tombola.v1.Change.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
-	29,  // 81: tombola.v1.Change.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
-	100, // 82: tombola.v1.Change.payout:type_name -> tombola.v1.Change.Payout
-	134, // 83: tombola.v1.Change.revoke:type_name -> tombola.v1.Holder
-	44,  // 84: tombola.v1.Change.overturn:type_name -> tombola.v1.OverturnRequest
-	5,   // 85: tombola.v1.Change.update_account:type_name -> tombola.v1.UpdateAccountRequest
-	9,   // 86: tombola.v1.Change.update_channel:type_name -> tombola.v1.UpdateChannelRequest
-	101, // 87: tombola.v1.Change.edit:type_name -> tombola.v1.Change.Edit
-	102, // 88: tombola.v1.Change.prize:type_name -> tombola.v1.Change.Prize
-	103, // 89: tombola.v1.Change.held_prize:type_name -> tombola.v1.Change.HeldPrize
-	126, // 90: tombola.v1.Change.join_worker:type_name -> tombola.v1.Worker
-	104, // 91: tombola.v1.Change.convict:type_name -> tombola.v1.Change.Convict
-	129, // 92: tombola.v1.Change.more_evidence:type_name -> tombola.v1.Conviction
-	106, // 93: tombola.v1.Change.follows:type_name -> tombola.v1.Change.Lives
-	94,  // 94: tombola.v1.Change.void_tickets:type_name -> tombola.v1.ReportRequest.Voids
-	105, // 95: tombola.v1.Change.work:type_name -> tombola.v1.Change.Work
-	108, // 96: tombola.v1.Life.gaps:type_name -> tombola.v1.Life.Gap
-	71,  // 97: tombola.v1.RedoRequest.change:type_name -> tombola.v1.Change
-	71,  // 98: tombola.v1.RedoRequest.changes:type_name -> tombola.v1.Change
-	109, // 99: tombola.v1.RedoResponse.refusals:type_name -> tombola.v1.RedoResponse.Refusal
-	72,  // 100: tombola.v1.RedoResponse.lives:type_name -> tombola.v1.Life
-	110, // 101: tombola.v1.RedoResponse.debts:type_name -> tombola.v1.RedoResponse.DebtsEntry
-	111, // 102: tombola.v1.RedoResponse.last_changes:type_name -> tombola.v1.RedoResponse.LastChangesEntry
-	71,  // 103: tombola.v1.RedoResponse.release:type_name -> tombola.v1.Change
-	134, // 104: tombola.v1.ListRevokedResponse.revoked:type_name -> tombola.v1.Holder
-	112, // 105: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
-	134, // 106: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
-	113, // 107: tombola.v1.GetNodeResponse.archive:type_name -> tombola.v1.GetNodeResponse.Archive
-	114, // 108: tombola.v1.Versions.nodes:type_name -> tombola.v1.Versions.Node
-	55,  // 109: tombola.v1.BuyBooksRequest.Order.pledges:type_name -> tombola.v1.Stub
-	140, // 110: tombola.v1.BuyBooksRequest.Order.charge:type_name -> tombola.v1.Book.Charge
-	93,  // 111: tombola.v1.BuyBooksResponse.Sale.balance:type_name -> tombola.v1.BuyBooksResponse.Balance
-	141, // 112: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
-	142, // 113: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
-	124, // 114: tombola.v1.InspectResponse.AudiencesEntry.value:type_name -> tombola.v1.Audience
-	116, // 115: tombola.v1.Change.Edit.account:type_name -> tombola.v1.Account
-	121, // 116: tombola.v1.Change.Edit.channel:type_name -> tombola.v1.Channel
-	127, // 117: tombola.v1.Change.Edit.engine:type_name -> tombola.v1.Engine
-	138, // 118: tombola.v1.Change.HeldPrize.book:type_name -> tombola.v1.Book
-	55,  // 119: tombola.v1.Change.HeldPrize.winner:type_name -> tombola.v1.Stub
-	129, // 120: tombola.v1.Change.Convict.conviction:type_name -> tombola.v1.Conviction
-	107, // 121: tombola.v1.Change.Convict.refunds:type_name -> tombola.v1.Change.Convict.RefundsEntry
-	142, // 122: tombola.v1.Change.Work.tally:type_name -> tombola.v1.Tally
-	72,  // 123: tombola.v1.Change.Lives.lives:type_name -> tombola.v1.Life
-	75,  // 124: tombola.v1.RedoResponse.LastChangesEntry.value:type_name -> tombola.v1.LastChange
-	65,  // 125: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
-	0,   // 126: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
-	1,   // 127: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
-	2,   // 128: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
-	3,   // 129: tombola.v1.LedgerService.GetAccount:input_type -> tombola.v1.GetAccountRequest
-	4,   // 130: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
-	5,   // 131: tombola.v1.LedgerService.UpdateAccount:input_type -> tombola.v1.UpdateAccountRequest
-	6,   // 132: tombola.v1.LedgerService.ListAccounts:input_type -> tombola.v1.ListAccountsRequest
-	143, // 133: tombola.v1.LedgerService.GetFund:input_type -> tombola.v1.GetFundRequest
-	144, // 134: tombola.v1.LedgerService.UpdateFund:input_type -> tombola.v1.UpdateFundRequest
-	145, // 135: tombola.v1.LedgerService.ReviewRefunds:input_type -> tombola.v1.ReviewRefundsRequest
-	8,   // 136: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
-	9,   // 137: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
-	10,  // 138: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
-	17,  // 139: tombola.v1.LedgerService.PostCue:input_type -> tombola.v1.PostCueRequest
-	15,  // 140: tombola.v1.LedgerService.GetSlatePicture:input_type -> tombola.v1.GetSlatePictureRequest
-	13,  // 141: tombola.v1.LedgerService.GetChannelLabels:input_type -> tombola.v1.GetChannelLabelsRequest
-	19,  // 142: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
-	20,  // 143: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
-	21,  // 144: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
-	23,  // 145: tombola.v1.LedgerService.ListOperators:input_type -> tombola.v1.ListOperatorsRequest
-	25,  // 146: tombola.v1.LedgerService.ListPayouts:input_type -> tombola.v1.ListPayoutsRequest
-	29,  // 147: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
-	36,  // 148: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
-	37,  // 149: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
-	31,  // 150: tombola.v1.LedgerService.SetOperatorKey:input_type -> tombola.v1.SetOperatorKeyRequest
-	30,  // 151: tombola.v1.LedgerService.SetOperatorCells:input_type -> tombola.v1.SetOperatorCellsRequest
-	32,  // 152: tombola.v1.LedgerService.ListWithdrawals:input_type -> tombola.v1.ListWithdrawalsRequest
-	34,  // 153: tombola.v1.LedgerService.CancelWithdrawal:input_type -> tombola.v1.CancelWithdrawalRequest
-	38,  // 154: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
-	40,  // 155: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
-	41,  // 156: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
-	42,  // 157: tombola.v1.LedgerService.WithdrawOutput:input_type -> tombola.v1.WithdrawOutputRequest
-	44,  // 158: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
-	146, // 159: tombola.v1.LedgerService.KeepEvidence:input_type -> tombola.v1.Evidence
-	46,  // 160: tombola.v1.LedgerService.GetEvidence:input_type -> tombola.v1.GetEvidenceRequest
-	47,  // 161: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
-	49,  // 162: tombola.v1.LedgerService.RenewRun:input_type -> tombola.v1.RenewRunRequest
-	51,  // 163: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
-	53,  // 164: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
-	56,  // 165: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
-	59,  // 166: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
-	61,  // 167: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
-	63,  // 168: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
-	64,  // 169: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
-	134, // 170: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
-	82,  // 171: tombola.v1.LedgerService.ListRevoked:input_type -> tombola.v1.ListRevokedRequest
-	84,  // 172: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
-	67,  // 173: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
-	65,  // 174: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
-	68,  // 175: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
-	86,  // 176: tombola.v1.LedgerService.GetVersions:input_type -> tombola.v1.GetVersionsRequest
-	87,  // 177: tombola.v1.LedgerService.RaiseVersion:input_type -> tombola.v1.RaiseVersionRequest
-	69,  // 178: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
-	80,  // 179: tombola.v1.LedgerService.AwaitArchive:input_type -> tombola.v1.AwaitArchiveRequest
-	78,  // 180: tombola.v1.LedgerService.Resume:input_type -> tombola.v1.ResumeRequest
-	76,  // 181: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
-	147, // 182: tombola.v1.LedgerService.JoinIngest:input_type -> tombola.v1.JoinIngestRequest
-	116, // 183: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
-	116, // 184: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
-	116, // 185: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
-	116, // 186: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
-	116, // 187: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
-	116, // 188: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
-	7,   // 189: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
-	148, // 190: tombola.v1.LedgerService.GetFund:output_type -> tombola.v1.GetFundResponse
-	139, // 191: tombola.v1.LedgerService.UpdateFund:output_type -> tombola.v1.Fund
-	116, // 192: tombola.v1.LedgerService.ReviewRefunds:output_type -> tombola.v1.Account
-	121, // 193: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
-	121, // 194: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
-	11,  // 195: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
-	18,  // 196: tombola.v1.LedgerService.PostCue:output_type -> tombola.v1.PostCueResponse
-	16,  // 197: tombola.v1.LedgerService.GetSlatePicture:output_type -> tombola.v1.GetSlatePictureResponse
-	14,  // 198: tombola.v1.LedgerService.GetChannelLabels:output_type -> tombola.v1.ChannelLabels
-	125, // 199: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
-	125, // 200: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
-	22,  // 201: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
-	24,  // 202: tombola.v1.LedgerService.ListOperators:output_type -> tombola.v1.ListOperatorsResponse
-	26,  // 203: tombola.v1.LedgerService.ListPayouts:output_type -> tombola.v1.ListPayoutsResponse
-	125, // 204: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
-	126, // 205: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
-	126, // 206: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
-	125, // 207: tombola.v1.LedgerService.SetOperatorKey:output_type -> tombola.v1.Operator
-	125, // 208: tombola.v1.LedgerService.SetOperatorCells:output_type -> tombola.v1.Operator
-	33,  // 209: tombola.v1.LedgerService.ListWithdrawals:output_type -> tombola.v1.ListWithdrawalsResponse
-	35,  // 210: tombola.v1.LedgerService.CancelWithdrawal:output_type -> tombola.v1.CancelWithdrawalResponse
-	39,  // 211: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
-	149, // 212: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
-	129, // 213: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
-	43,  // 214: tombola.v1.LedgerService.WithdrawOutput:output_type -> tombola.v1.WithdrawOutputResponse
-	129, // 215: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
-	45,  // 216: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
-	146, // 217: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
-	48,  // 218: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
-	50,  // 219: tombola.v1.LedgerService.RenewRun:output_type -> tombola.v1.RenewRunResponse
-	52,  // 220: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
-	54,  // 221: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
-	58,  // 222: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
-	60,  // 223: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
-	62,  // 224: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
-	127, // 225: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
-	127, // 226: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
-	134, // 227: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
-	83,  // 228: tombola.v1.LedgerService.ListRevoked:output_type -> tombola.v1.ListRevokedResponse
-	85,  // 229: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
-	66,  // 230: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
-	66,  // 231: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
-	66,  // 232: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
-	88,  // 233: tombola.v1.LedgerService.GetVersions:output_type -> tombola.v1.Versions
-	88,  // 234: tombola.v1.LedgerService.RaiseVersion:output_type -> tombola.v1.Versions
-	70,  // 235: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
-	81,  // 236: tombola.v1.LedgerService.AwaitArchive:output_type -> tombola.v1.AwaitArchiveResponse
-	79,  // 237: tombola.v1.LedgerService.Resume:output_type -> tombola.v1.ResumeResponse
-	77,  // 238: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
-	150, // 239: tombola.v1.LedgerService.JoinIngest:output_type -> tombola.v1.JoinIngestResponse
-	183, // [183:240] is the sub-list for method output_type
-	126, // [126:183] is the sub-list for method input_type
-	126, // [126:126] is the sub-list for extension type_name
-	126, // [126:126] is the sub-list for extension extendee
-	0,   // [0:126] is the sub-list for field type_name
+	132, // 24: tombola.v1.GetOperatorResponse.payouts:type_name -> tombola.v1.Payout
+	126, // 25: tombola.v1.ListOperatorsResponse.operators:type_name -> tombola.v1.Operator
+	132, // 26: tombola.v1.ListPayoutsResponse.payouts:type_name -> tombola.v1.Payout
+	91,  // 27: tombola.v1.ListWithdrawalsResponse.withdrawals:type_name -> tombola.v1.ListWithdrawalsResponse.Withdrawal
+	129, // 28: tombola.v1.PollResponse.rules:type_name -> tombola.v1.Rules
+	133, // 29: tombola.v1.PollResponse.draws:type_name -> tombola.v1.Draw
+	127, // 30: tombola.v1.PollResponse.worker:type_name -> tombola.v1.Worker
+	123, // 31: tombola.v1.PollResponse.gateways:type_name -> tombola.v1.Gateway
+	128, // 32: tombola.v1.PollResponse.engines:type_name -> tombola.v1.Engine
+	134, // 33: tombola.v1.SyncRequest.disputes:type_name -> tombola.v1.DisputeCursor
+	52,  // 34: tombola.v1.SyncRequest.page:type_name -> tombola.v1.SyncPage
+	129, // 35: tombola.v1.SyncResponse.rules:type_name -> tombola.v1.Rules
+	133, // 36: tombola.v1.SyncResponse.draws:type_name -> tombola.v1.Draw
+	117, // 37: tombola.v1.SyncResponse.accounts:type_name -> tombola.v1.Account
+	122, // 38: tombola.v1.SyncResponse.channels:type_name -> tombola.v1.Channel
+	127, // 39: tombola.v1.SyncResponse.workers:type_name -> tombola.v1.Worker
+	123, // 40: tombola.v1.SyncResponse.gateways:type_name -> tombola.v1.Gateway
+	128, // 41: tombola.v1.SyncResponse.engines:type_name -> tombola.v1.Engine
+	135, // 42: tombola.v1.SyncResponse.revoked:type_name -> tombola.v1.Holder
+	136, // 43: tombola.v1.SyncResponse.disputes:type_name -> tombola.v1.DisputeNews
+	130, // 44: tombola.v1.SyncResponse.convictions:type_name -> tombola.v1.Conviction
+	137, // 45: tombola.v1.SyncResponse.witnesses:type_name -> tombola.v1.Witnesses
+	138, // 46: tombola.v1.SyncResponse.cells:type_name -> tombola.v1.Cell
+	52,  // 47: tombola.v1.SyncResponse.next_page:type_name -> tombola.v1.SyncPage
+	92,  // 48: tombola.v1.BuyBooksRequest.orders:type_name -> tombola.v1.BuyBooksRequest.Order
+	93,  // 49: tombola.v1.BuyBooksResponse.sales:type_name -> tombola.v1.BuyBooksResponse.Sale
+	56,  // 50: tombola.v1.LodgeRequest.stubs:type_name -> tombola.v1.Stub
+	56,  // 51: tombola.v1.LodgeRequest.charges:type_name -> tombola.v1.Stub
+	56,  // 52: tombola.v1.LodgeRequest.flagged:type_name -> tombola.v1.Stub
+	58,  // 53: tombola.v1.LodgeRequest.debts:type_name -> tombola.v1.EarnedDebt
+	92,  // 54: tombola.v1.EarnedDebt.order:type_name -> tombola.v1.BuyBooksRequest.Order
+	95,  // 55: tombola.v1.ReportRequest.voids:type_name -> tombola.v1.ReportRequest.Voids
+	96,  // 56: tombola.v1.ReportRequest.passed:type_name -> tombola.v1.ReportRequest.Passed
+	97,  // 57: tombola.v1.ReportRequest.tallies:type_name -> tombola.v1.ReportRequest.WorkerTally
+	129, // 58: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
+	117, // 59: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
+	126, // 60: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
+	127, // 61: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
+	123, // 62: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
+	130, // 63: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
+	122, // 64: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
+	139, // 65: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
+	133, // 66: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
+	98,  // 67: tombola.v1.InspectResponse.standby:type_name -> tombola.v1.InspectResponse.StandbyEntry
+	128, // 68: tombola.v1.InspectResponse.engines:type_name -> tombola.v1.Engine
+	140, // 69: tombola.v1.InspectResponse.fund:type_name -> tombola.v1.Fund
+	135, // 70: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
+	99,  // 71: tombola.v1.InspectResponse.gateways_heard:type_name -> tombola.v1.InspectResponse.GatewaysHeardEntry
+	124, // 72: tombola.v1.InspectResponse.ingests:type_name -> tombola.v1.Ingest
+	135, // 73: tombola.v1.InspectResponse.callers:type_name -> tombola.v1.Holder
+	54,  // 74: tombola.v1.InspectResponse.arrears:type_name -> tombola.v1.BuyBooksRequest
+	100, // 75: tombola.v1.InspectResponse.audiences:type_name -> tombola.v1.InspectResponse.AudiencesEntry
+	138, // 76: tombola.v1.InspectResponse.cells:type_name -> tombola.v1.Cell
+	66,  // 77: tombola.v1.Members.members:type_name -> tombola.v1.Member
+	0,   // 78: tombola.v1.Change.create_account:type_name -> tombola.v1.CreateAccountRequest
+	19,  // 79: tombola.v1.Change.create_operator:type_name -> tombola.v1.CreateOperatorRequest
+	1,   // 80: tombola.v1.Change.fund_account:type_name -> tombola.v1.FundAccountRequest
+	20,  // 81: tombola.v1.Change.fund_operator:type_name -> tombola.v1.FundOperatorRequest
+	4,   // 82: tombola.v1.Change.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
+	29,  // 83: tombola.v1.Change.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
+	101, // 84: tombola.v1.Change.payout:type_name -> tombola.v1.Change.Payout
+	135, // 85: tombola.v1.Change.revoke:type_name -> tombola.v1.Holder
+	44,  // 86: tombola.v1.Change.overturn:type_name -> tombola.v1.OverturnRequest
+	5,   // 87: tombola.v1.Change.update_account:type_name -> tombola.v1.UpdateAccountRequest
+	9,   // 88: tombola.v1.Change.update_channel:type_name -> tombola.v1.UpdateChannelRequest
+	102, // 89: tombola.v1.Change.edit:type_name -> tombola.v1.Change.Edit
+	103, // 90: tombola.v1.Change.prize:type_name -> tombola.v1.Change.Prize
+	104, // 91: tombola.v1.Change.held_prize:type_name -> tombola.v1.Change.HeldPrize
+	127, // 92: tombola.v1.Change.join_worker:type_name -> tombola.v1.Worker
+	105, // 93: tombola.v1.Change.convict:type_name -> tombola.v1.Change.Convict
+	130, // 94: tombola.v1.Change.more_evidence:type_name -> tombola.v1.Conviction
+	107, // 95: tombola.v1.Change.follows:type_name -> tombola.v1.Change.Lives
+	95,  // 96: tombola.v1.Change.void_tickets:type_name -> tombola.v1.ReportRequest.Voids
+	106, // 97: tombola.v1.Change.work:type_name -> tombola.v1.Change.Work
+	109, // 98: tombola.v1.Life.gaps:type_name -> tombola.v1.Life.Gap
+	72,  // 99: tombola.v1.RedoRequest.change:type_name -> tombola.v1.Change
+	72,  // 100: tombola.v1.RedoRequest.changes:type_name -> tombola.v1.Change
+	110, // 101: tombola.v1.RedoResponse.refusals:type_name -> tombola.v1.RedoResponse.Refusal
+	73,  // 102: tombola.v1.RedoResponse.lives:type_name -> tombola.v1.Life
+	111, // 103: tombola.v1.RedoResponse.debts:type_name -> tombola.v1.RedoResponse.DebtsEntry
+	112, // 104: tombola.v1.RedoResponse.last_changes:type_name -> tombola.v1.RedoResponse.LastChangesEntry
+	72,  // 105: tombola.v1.RedoResponse.release:type_name -> tombola.v1.Change
+	135, // 106: tombola.v1.ListRevokedResponse.revoked:type_name -> tombola.v1.Holder
+	113, // 107: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
+	135, // 108: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
+	114, // 109: tombola.v1.GetNodeResponse.archive:type_name -> tombola.v1.GetNodeResponse.Archive
+	115, // 110: tombola.v1.Versions.nodes:type_name -> tombola.v1.Versions.Node
+	56,  // 111: tombola.v1.BuyBooksRequest.Order.pledges:type_name -> tombola.v1.Stub
+	141, // 112: tombola.v1.BuyBooksRequest.Order.charge:type_name -> tombola.v1.Book.Charge
+	94,  // 113: tombola.v1.BuyBooksResponse.Sale.balance:type_name -> tombola.v1.BuyBooksResponse.Balance
+	142, // 114: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
+	143, // 115: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
+	125, // 116: tombola.v1.InspectResponse.AudiencesEntry.value:type_name -> tombola.v1.Audience
+	117, // 117: tombola.v1.Change.Edit.account:type_name -> tombola.v1.Account
+	122, // 118: tombola.v1.Change.Edit.channel:type_name -> tombola.v1.Channel
+	128, // 119: tombola.v1.Change.Edit.engine:type_name -> tombola.v1.Engine
+	139, // 120: tombola.v1.Change.HeldPrize.book:type_name -> tombola.v1.Book
+	56,  // 121: tombola.v1.Change.HeldPrize.winner:type_name -> tombola.v1.Stub
+	130, // 122: tombola.v1.Change.Convict.conviction:type_name -> tombola.v1.Conviction
+	108, // 123: tombola.v1.Change.Convict.refunds:type_name -> tombola.v1.Change.Convict.RefundsEntry
+	143, // 124: tombola.v1.Change.Work.tally:type_name -> tombola.v1.Tally
+	73,  // 125: tombola.v1.Change.Lives.lives:type_name -> tombola.v1.Life
+	76,  // 126: tombola.v1.RedoResponse.LastChangesEntry.value:type_name -> tombola.v1.LastChange
+	66,  // 127: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
+	0,   // 128: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
+	1,   // 129: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
+	2,   // 130: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
+	3,   // 131: tombola.v1.LedgerService.GetAccount:input_type -> tombola.v1.GetAccountRequest
+	4,   // 132: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
+	5,   // 133: tombola.v1.LedgerService.UpdateAccount:input_type -> tombola.v1.UpdateAccountRequest
+	6,   // 134: tombola.v1.LedgerService.ListAccounts:input_type -> tombola.v1.ListAccountsRequest
+	144, // 135: tombola.v1.LedgerService.GetFund:input_type -> tombola.v1.GetFundRequest
+	145, // 136: tombola.v1.LedgerService.UpdateFund:input_type -> tombola.v1.UpdateFundRequest
+	146, // 137: tombola.v1.LedgerService.ReviewRefunds:input_type -> tombola.v1.ReviewRefundsRequest
+	8,   // 138: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
+	9,   // 139: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
+	10,  // 140: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
+	17,  // 141: tombola.v1.LedgerService.PostCue:input_type -> tombola.v1.PostCueRequest
+	15,  // 142: tombola.v1.LedgerService.GetSlatePicture:input_type -> tombola.v1.GetSlatePictureRequest
+	13,  // 143: tombola.v1.LedgerService.GetChannelLabels:input_type -> tombola.v1.GetChannelLabelsRequest
+	19,  // 144: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
+	20,  // 145: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
+	21,  // 146: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
+	23,  // 147: tombola.v1.LedgerService.ListOperators:input_type -> tombola.v1.ListOperatorsRequest
+	25,  // 148: tombola.v1.LedgerService.ListPayouts:input_type -> tombola.v1.ListPayoutsRequest
+	29,  // 149: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
+	36,  // 150: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
+	37,  // 151: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
+	31,  // 152: tombola.v1.LedgerService.SetOperatorKey:input_type -> tombola.v1.SetOperatorKeyRequest
+	30,  // 153: tombola.v1.LedgerService.SetOperatorCells:input_type -> tombola.v1.SetOperatorCellsRequest
+	32,  // 154: tombola.v1.LedgerService.ListWithdrawals:input_type -> tombola.v1.ListWithdrawalsRequest
+	34,  // 155: tombola.v1.LedgerService.CancelWithdrawal:input_type -> tombola.v1.CancelWithdrawalRequest
+	38,  // 156: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
+	40,  // 157: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
+	41,  // 158: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
+	42,  // 159: tombola.v1.LedgerService.WithdrawOutput:input_type -> tombola.v1.WithdrawOutputRequest
+	44,  // 160: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
+	147, // 161: tombola.v1.LedgerService.KeepEvidence:input_type -> tombola.v1.Evidence
+	46,  // 162: tombola.v1.LedgerService.GetEvidence:input_type -> tombola.v1.GetEvidenceRequest
+	47,  // 163: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
+	49,  // 164: tombola.v1.LedgerService.RenewRun:input_type -> tombola.v1.RenewRunRequest
+	51,  // 165: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
+	54,  // 166: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
+	57,  // 167: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
+	60,  // 168: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
+	62,  // 169: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
+	64,  // 170: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
+	65,  // 171: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
+	135, // 172: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
+	83,  // 173: tombola.v1.LedgerService.ListRevoked:input_type -> tombola.v1.ListRevokedRequest
+	85,  // 174: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
+	68,  // 175: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
+	66,  // 176: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
+	69,  // 177: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
+	87,  // 178: tombola.v1.LedgerService.GetVersions:input_type -> tombola.v1.GetVersionsRequest
+	88,  // 179: tombola.v1.LedgerService.RaiseVersion:input_type -> tombola.v1.RaiseVersionRequest
+	70,  // 180: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
+	81,  // 181: tombola.v1.LedgerService.AwaitArchive:input_type -> tombola.v1.AwaitArchiveRequest
+	79,  // 182: tombola.v1.LedgerService.Resume:input_type -> tombola.v1.ResumeRequest
+	77,  // 183: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
+	148, // 184: tombola.v1.LedgerService.JoinIngest:input_type -> tombola.v1.JoinIngestRequest
+	117, // 185: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
+	117, // 186: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
+	117, // 187: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
+	117, // 188: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
+	117, // 189: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
+	117, // 190: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
+	7,   // 191: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
+	149, // 192: tombola.v1.LedgerService.GetFund:output_type -> tombola.v1.GetFundResponse
+	140, // 193: tombola.v1.LedgerService.UpdateFund:output_type -> tombola.v1.Fund
+	117, // 194: tombola.v1.LedgerService.ReviewRefunds:output_type -> tombola.v1.Account
+	122, // 195: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
+	122, // 196: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
+	11,  // 197: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
+	18,  // 198: tombola.v1.LedgerService.PostCue:output_type -> tombola.v1.PostCueResponse
+	16,  // 199: tombola.v1.LedgerService.GetSlatePicture:output_type -> tombola.v1.GetSlatePictureResponse
+	14,  // 200: tombola.v1.LedgerService.GetChannelLabels:output_type -> tombola.v1.ChannelLabels
+	126, // 201: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
+	126, // 202: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
+	22,  // 203: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
+	24,  // 204: tombola.v1.LedgerService.ListOperators:output_type -> tombola.v1.ListOperatorsResponse
+	26,  // 205: tombola.v1.LedgerService.ListPayouts:output_type -> tombola.v1.ListPayoutsResponse
+	126, // 206: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
+	127, // 207: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
+	127, // 208: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
+	126, // 209: tombola.v1.LedgerService.SetOperatorKey:output_type -> tombola.v1.Operator
+	126, // 210: tombola.v1.LedgerService.SetOperatorCells:output_type -> tombola.v1.Operator
+	33,  // 211: tombola.v1.LedgerService.ListWithdrawals:output_type -> tombola.v1.ListWithdrawalsResponse
+	35,  // 212: tombola.v1.LedgerService.CancelWithdrawal:output_type -> tombola.v1.CancelWithdrawalResponse
+	39,  // 213: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
+	150, // 214: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
+	130, // 215: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
+	43,  // 216: tombola.v1.LedgerService.WithdrawOutput:output_type -> tombola.v1.WithdrawOutputResponse
+	130, // 217: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
+	45,  // 218: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
+	147, // 219: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
+	48,  // 220: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
+	50,  // 221: tombola.v1.LedgerService.RenewRun:output_type -> tombola.v1.RenewRunResponse
+	53,  // 222: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
+	55,  // 223: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
+	59,  // 224: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
+	61,  // 225: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
+	63,  // 226: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
+	128, // 227: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
+	128, // 228: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
+	135, // 229: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
+	84,  // 230: tombola.v1.LedgerService.ListRevoked:output_type -> tombola.v1.ListRevokedResponse
+	86,  // 231: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
+	67,  // 232: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
+	67,  // 233: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
+	67,  // 234: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
+	89,  // 235: tombola.v1.LedgerService.GetVersions:output_type -> tombola.v1.Versions
+	89,  // 236: tombola.v1.LedgerService.RaiseVersion:output_type -> tombola.v1.Versions
+	71,  // 237: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
+	82,  // 238: tombola.v1.LedgerService.AwaitArchive:output_type -> tombola.v1.AwaitArchiveResponse
+	80,  // 239: tombola.v1.LedgerService.Resume:output_type -> tombola.v1.ResumeResponse
+	78,  // 240: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
+	151, // 241: tombola.v1.LedgerService.JoinIngest:output_type -> tombola.v1.JoinIngestResponse
+	185, // [185:242] is the sub-list for method output_type
+	128, // [128:185] is the sub-list for method input_type
+	128, // [128:128] is the sub-list for extension type_name
+	128, // [128:128] is the sub-list for extension extendee
+	0,   // [0:128] is the sub-list for field type_name
 }
 
 func init() { file_tombola_v1_ledger_proto_init() }
@@ -8848,7 +8952,7 @@ func file_tombola_v1_ledger_proto_init() {
 		(*PostCueRequest_AdBreakMs)(nil),
 	}
 	file_tombola_v1_ledger_proto_msgTypes[51].OneofWrappers = []any{}
-	file_tombola_v1_ledger_proto_msgTypes[71].OneofWrappers = []any{
+	file_tombola_v1_ledger_proto_msgTypes[72].OneofWrappers = []any{
 		(*Change_CreateAccount)(nil),
 		(*Change_CreateOperator)(nil),
 		(*Change_FundAccount)(nil),
@@ -8874,7 +8978,7 @@ func file_tombola_v1_ledger_proto_init() {
 		(*Change_VoidTickets)(nil),
 		(*Change_Work_)(nil),
 	}
-	file_tombola_v1_ledger_proto_msgTypes[101].OneofWrappers = []any{
+	file_tombola_v1_ledger_proto_msgTypes[102].OneofWrappers = []any{
 		(*Change_Edit_Account)(nil),
 		(*Change_Edit_Channel)(nil),
 		(*Change_Edit_Engine)(nil),
@@ -8885,7 +8989,7 @@ func file_tombola_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_v1_ledger_proto_rawDesc), len(file_tombola_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   115,
+			NumMessages:   116,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
