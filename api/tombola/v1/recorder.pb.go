@@ -7,6 +7,7 @@
 package tombolav1
 
 import (
+	_ "github.com/tombola-live/tombola/api/tombola/options/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -507,7 +508,9 @@ type FollowRequest struct {
 	// Where the recorder's copy of the takedowns ends.
 	Takedowns *TakedownCursor `protobuf:"bytes,6,opt,name=takedowns,proto3" json:"takedowns,omitempty"`
 	// The present recorders in the newest answer that it has taken from this node. It no longer relies on any earlier answer.
-	LastPresent   []string `protobuf:"bytes,7,rep,name=last_present,json=lastPresent,proto3" json:"last_present,omitempty"`
+	LastPresent []string `protobuf:"bytes,7,rep,name=last_present,json=lastPresent,proto3" json:"last_present,omitempty"`
+	// The leaving channels that it owns, and whose recordings it has found in the store to be whole and closed up to next. Every node is told.
+	StoredWhole   []*Progress `protobuf:"bytes,8,rep,name=stored_whole,json=storedWhole,proto3" json:"stored_whole,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -587,6 +590,13 @@ func (x *FollowRequest) GetTakedowns() *TakedownCursor {
 func (x *FollowRequest) GetLastPresent() []string {
 	if x != nil {
 		return x.LastPresent
+	}
+	return nil
+}
+
+func (x *FollowRequest) GetStoredWhole() []*Progress {
+	if x != nil {
+		return x.StoredWhole
 	}
 	return nil
 }
@@ -712,6 +722,7 @@ type Feed struct {
 	EarlierEpochs []uint64 `protobuf:"varint,7,rep,packed,name=earlier_epochs,json=earlierEpochs,proto3" json:"earlier_epochs,omitempty"`
 	// Since version 8.
 	Takedowns     *TakedownFeed `protobuf:"bytes,8,opt,name=takedowns,proto3" json:"takedowns,omitempty"`
+	ActiveVersion uint32        `protobuf:"varint,9,opt,name=active_version,json=activeVersion,proto3" json:"active_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -800,6 +811,13 @@ func (x *Feed) GetTakedowns() *TakedownFeed {
 		return x.Takedowns
 	}
 	return nil
+}
+
+func (x *Feed) GetActiveVersion() uint32 {
+	if x != nil {
+		return x.ActiveVersion
+	}
+	return 0
 }
 
 // A TakedownCursor is a place in the money group's log of takedowns, which is kept in batches that are numbered from 0.
@@ -957,8 +975,10 @@ type ChannelFeed struct {
 	// The renditions to record. None means all.
 	Renditions []string `protobuf:"bytes,8,rep,name=renditions,proto3" json:"renditions,omitempty"`
 	// The furthest stored of all recorders' progress, and the earliest held of the others'.
-	OthersStored  *Cursor `protobuf:"bytes,9,opt,name=others_stored,json=othersStored,proto3" json:"others_stored,omitempty"`
-	OthersHeld    *Cursor `protobuf:"bytes,10,opt,name=others_held,json=othersHeld,proto3" json:"others_held,omitempty"`
+	OthersStored *Cursor `protobuf:"bytes,9,opt,name=others_stored,json=othersStored,proto3" json:"others_stored,omitempty"`
+	OthersHeld   *Cursor `protobuf:"bytes,10,opt,name=others_held,json=othersHeld,proto3" json:"others_held,omitempty"`
+	// The channel is to move to another cell, and waits for its owner's stored_whole.
+	Leaving       bool `protobuf:"varint,14,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1084,6 +1104,13 @@ func (x *ChannelFeed) GetOthersHeld() *Cursor {
 	return nil
 }
 
+func (x *ChannelFeed) GetLeaving() bool {
+	if x != nil {
+		return x.Leaving
+	}
+	return false
+}
+
 type ListRecordersRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1127,7 +1154,9 @@ type ListRecordersResponse struct {
 	// For an admin: how many channels are recorded, and have been on air lately.
 	RecordedChannels uint32 `protobuf:"varint,2,opt,name=recorded_channels,json=recordedChannels,proto3" json:"recorded_channels,omitempty"`
 	// The names of the recorders that are revoked.
-	Revoked       []string `protobuf:"bytes,10,rep,name=revoked,proto3" json:"revoked,omitempty"`
+	Revoked []string `protobuf:"bytes,10,rep,name=revoked,proto3" json:"revoked,omitempty"`
+	// For an admin: the names of all that have ever called this node or its peers, and are not revoked. They may be of other cells.
+	EverSeen      []string `protobuf:"bytes,11,rep,name=ever_seen,json=everSeen,proto3" json:"ever_seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1183,12 +1212,19 @@ func (x *ListRecordersResponse) GetRevoked() []string {
 	return nil
 }
 
+func (x *ListRecordersResponse) GetEverSeen() []string {
+	if x != nil {
+		return x.EverSeen
+	}
+	return nil
+}
+
 var File_tombola_v1_recorder_proto protoreflect.FileDescriptor
 
 const file_tombola_v1_recorder_proto_rawDesc = "" +
 	"\n" +
 	"\x19tombola/v1/recorder.proto\x12\n" +
-	"tombola.v1\x1a\x17tombola/v1/ledger.proto\x1a\x18tombola/v1/records.proto\"\xb4\x05\n" +
+	"tombola.v1\x1a tombola/options/v1/options.proto\x1a\x17tombola/v1/ledger.proto\x1a\x18tombola/v1/records.proto\"\xb4\x05\n" +
 	"\bRecorder\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06absent\x18\x02 \x01(\bR\x06absent\x12\x1b\n" +
@@ -1228,7 +1264,7 @@ const file_tombola_v1_recorder_proto_rawDesc = "" +
 	"\x06stored\x18\x03 \x01(\v2\x12.tombola.v1.CursorR\x06stored\x12&\n" +
 	"\x04held\x18\x04 \x01(\v2\x12.tombola.v1.CursorR\x04held\x126\n" +
 	"\ron_disk_until\x18\x06 \x01(\v2\x12.tombola.v1.CursorR\vonDiskUntil\x12'\n" +
-	"\x0fhas_withdrawals\x18\a \x01(\bR\x0ehasWithdrawals\"\xc0\x02\n" +
+	"\x0fhas_withdrawals\x18\a \x01(\bR\x0ehasWithdrawals\"\xff\x02\n" +
 	"\rFollowRequest\x120\n" +
 	"\brecorder\x18\x01 \x01(\v2\x14.tombola.v1.RecorderR\brecorder\x12!\n" +
 	"\fhas_progress\x18\x02 \x01(\bR\vhasProgress\x120\n" +
@@ -1237,7 +1273,8 @@ const file_tombola_v1_recorder_proto_rawDesc = "" +
 	"wants_feed\x18\x04 \x01(\bR\twantsFeed\x12,\n" +
 	"\x06silent\x18\x05 \x03(\v2\x14.tombola.v1.RecorderR\x06silent\x128\n" +
 	"\ttakedowns\x18\x06 \x01(\v2\x1a.tombola.v1.TakedownCursorR\ttakedowns\x12!\n" +
-	"\flast_present\x18\a \x03(\tR\vlastPresent\"\x8d\x02\n" +
+	"\flast_present\x18\a \x03(\tR\vlastPresent\x12=\n" +
+	"\fstored_whole\x18\b \x03(\v2\x14.tombola.v1.ProgressB\x04\x88\xb5\x18\tR\vstoredWhole\"\x8d\x02\n" +
 	"\x0eFollowResponse\x12\x18\n" +
 	"\aleading\x18\x01 \x01(\bR\aleading\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x04R\x05clock\x12$\n" +
@@ -1246,7 +1283,7 @@ const file_tombola_v1_recorder_proto_rawDesc = "" +
 	"\x04node\x18\x05 \x01(\tR\x04node\x12,\n" +
 	"\amembers\x18\x06 \x03(\v2\x12.tombola.v1.MemberR\amembers\x12\x18\n" +
 	"\apresent\x18\a \x03(\tR\apresent\x12\x1b\n" +
-	"\tmay_lease\x18\b \x01(\bR\bmayLease\"\xeb\x02\n" +
+	"\tmay_lease\x18\b \x01(\bR\bmayLease\"\x98\x03\n" +
 	"\x04Feed\x12#\n" +
 	"\rrestore_epoch\x18\x01 \x01(\x04R\frestoreEpoch\x12/\n" +
 	"\bgateways\x18\x02 \x03(\v2\x13.tombola.v1.GatewayR\bgateways\x12,\n" +
@@ -1255,7 +1292,8 @@ const file_tombola_v1_recorder_proto_rawDesc = "" +
 	"\bchannels\x18\x05 \x03(\v2\x17.tombola.v1.ChannelFeedR\bchannels\x12\x17\n" +
 	"\aunix_ms\x18\x06 \x01(\x03R\x06unixMs\x12%\n" +
 	"\x0eearlier_epochs\x18\a \x03(\x04R\rearlierEpochs\x126\n" +
-	"\ttakedowns\x18\b \x01(\v2\x18.tombola.v1.TakedownFeedR\ttakedowns\"c\n" +
+	"\ttakedowns\x18\b \x01(\v2\x18.tombola.v1.TakedownFeedR\ttakedowns\x12+\n" +
+	"\x0eactive_version\x18\t \x01(\rB\x04\x88\xb5\x18\tR\ractiveVersion\"c\n" +
 	"\x0eTakedownCursor\x12#\n" +
 	"\rrestore_epoch\x18\x01 \x01(\x04R\frestoreEpoch\x12\x14\n" +
 	"\x05batch\x18\x02 \x01(\x04R\x05batch\x12\x16\n" +
@@ -1264,7 +1302,7 @@ const file_tombola_v1_recorder_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\v2\x1a.tombola.v1.TakedownCursorR\x04from\x12\x1c\n" +
 	"\ttakedowns\x18\x02 \x01(\fR\ttakedowns\x12!\n" +
 	"\foldest_batch\x18\x03 \x01(\x04R\voldestBatch\x12!\n" +
-	"\fnewest_batch\x18\x04 \x01(\x04R\vnewestBatch\"\xf2\x04\n" +
+	"\fnewest_batch\x18\x04 \x01(\x04R\vnewestBatch\"\x92\x05\n" +
 	"\vChannelFeed\x125\n" +
 	"\achannel\x18\x01 \x01(\v2\x1b.tombola.v1.RecordedChannelR\achannel\x12I\n" +
 	"\rrecorder_role\x18\x02 \x01(\x0e2$.tombola.v1.ChannelFeed.RecorderRoleR\frecorderRole\x12\x14\n" +
@@ -1282,17 +1320,19 @@ const file_tombola_v1_recorder_proto_rawDesc = "" +
 	"\rothers_stored\x18\t \x01(\v2\x12.tombola.v1.CursorR\fothersStored\x123\n" +
 	"\vothers_held\x18\n" +
 	" \x01(\v2\x12.tombola.v1.CursorR\n" +
-	"othersHeld\"Y\n" +
+	"othersHeld\x12\x1e\n" +
+	"\aleaving\x18\x0e \x01(\bB\x04\x88\xb5\x18\tR\aleaving\"Y\n" +
 	"\fRecorderRole\x12\x16\n" +
 	"\x12RECORDER_ROLE_NONE\x10\x00\x12\x17\n" +
 	"\x13RECORDER_ROLE_OWNER\x10\x01\x12\x18\n" +
 	"\x14RECORDER_ROLE_BACKUP\x10\x02\"\x16\n" +
-	"\x14ListRecordersRequest\"\x92\x01\n" +
+	"\x14ListRecordersRequest\"\xb5\x01\n" +
 	"\x15ListRecordersResponse\x122\n" +
 	"\trecorders\x18\x01 \x03(\v2\x14.tombola.v1.RecorderR\trecorders\x12+\n" +
 	"\x11recorded_channels\x18\x02 \x01(\rR\x10recordedChannels\x12\x18\n" +
 	"\arevoked\x18\n" +
-	" \x03(\tR\arevoked2\xa8\x01\n" +
+	" \x03(\tR\arevoked\x12!\n" +
+	"\tever_seen\x18\v \x03(\tB\x04\x88\xb5\x18\tR\beverSeen2\xa8\x01\n" +
 	"\x0fRecorderService\x12?\n" +
 	"\x06Follow\x12\x19.tombola.v1.FollowRequest\x1a\x1a.tombola.v1.FollowResponse\x12T\n" +
 	"\rListRecorders\x12 .tombola.v1.ListRecordersRequest\x1a!.tombola.v1.ListRecordersResponseB:Z8github.com/tombola-live/tombola/api/tombola/v1;tombolav1b\x06proto3"
@@ -1339,29 +1379,30 @@ var file_tombola_v1_recorder_proto_depIdxs = []int32{
 	4,  // 6: tombola.v1.FollowRequest.progress:type_name -> tombola.v1.Progress
 	1,  // 7: tombola.v1.FollowRequest.silent:type_name -> tombola.v1.Recorder
 	8,  // 8: tombola.v1.FollowRequest.takedowns:type_name -> tombola.v1.TakedownCursor
-	7,  // 9: tombola.v1.FollowResponse.feed:type_name -> tombola.v1.Feed
-	1,  // 10: tombola.v1.FollowResponse.silent:type_name -> tombola.v1.Recorder
-	13, // 11: tombola.v1.FollowResponse.members:type_name -> tombola.v1.Member
-	14, // 12: tombola.v1.Feed.gateways:type_name -> tombola.v1.Gateway
-	15, // 13: tombola.v1.Feed.revoked:type_name -> tombola.v1.Holder
-	1,  // 14: tombola.v1.Feed.recorders:type_name -> tombola.v1.Recorder
-	10, // 15: tombola.v1.Feed.channels:type_name -> tombola.v1.ChannelFeed
-	9,  // 16: tombola.v1.Feed.takedowns:type_name -> tombola.v1.TakedownFeed
-	8,  // 17: tombola.v1.TakedownFeed.from:type_name -> tombola.v1.TakedownCursor
-	3,  // 18: tombola.v1.ChannelFeed.channel:type_name -> tombola.v1.RecordedChannel
-	0,  // 19: tombola.v1.ChannelFeed.recorder_role:type_name -> tombola.v1.ChannelFeed.RecorderRole
-	2,  // 20: tombola.v1.ChannelFeed.others_stored:type_name -> tombola.v1.Cursor
-	2,  // 21: tombola.v1.ChannelFeed.others_held:type_name -> tombola.v1.Cursor
-	1,  // 22: tombola.v1.ListRecordersResponse.recorders:type_name -> tombola.v1.Recorder
-	5,  // 23: tombola.v1.RecorderService.Follow:input_type -> tombola.v1.FollowRequest
-	11, // 24: tombola.v1.RecorderService.ListRecorders:input_type -> tombola.v1.ListRecordersRequest
-	6,  // 25: tombola.v1.RecorderService.Follow:output_type -> tombola.v1.FollowResponse
-	12, // 26: tombola.v1.RecorderService.ListRecorders:output_type -> tombola.v1.ListRecordersResponse
-	25, // [25:27] is the sub-list for method output_type
-	23, // [23:25] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	4,  // 9: tombola.v1.FollowRequest.stored_whole:type_name -> tombola.v1.Progress
+	7,  // 10: tombola.v1.FollowResponse.feed:type_name -> tombola.v1.Feed
+	1,  // 11: tombola.v1.FollowResponse.silent:type_name -> tombola.v1.Recorder
+	13, // 12: tombola.v1.FollowResponse.members:type_name -> tombola.v1.Member
+	14, // 13: tombola.v1.Feed.gateways:type_name -> tombola.v1.Gateway
+	15, // 14: tombola.v1.Feed.revoked:type_name -> tombola.v1.Holder
+	1,  // 15: tombola.v1.Feed.recorders:type_name -> tombola.v1.Recorder
+	10, // 16: tombola.v1.Feed.channels:type_name -> tombola.v1.ChannelFeed
+	9,  // 17: tombola.v1.Feed.takedowns:type_name -> tombola.v1.TakedownFeed
+	8,  // 18: tombola.v1.TakedownFeed.from:type_name -> tombola.v1.TakedownCursor
+	3,  // 19: tombola.v1.ChannelFeed.channel:type_name -> tombola.v1.RecordedChannel
+	0,  // 20: tombola.v1.ChannelFeed.recorder_role:type_name -> tombola.v1.ChannelFeed.RecorderRole
+	2,  // 21: tombola.v1.ChannelFeed.others_stored:type_name -> tombola.v1.Cursor
+	2,  // 22: tombola.v1.ChannelFeed.others_held:type_name -> tombola.v1.Cursor
+	1,  // 23: tombola.v1.ListRecordersResponse.recorders:type_name -> tombola.v1.Recorder
+	5,  // 24: tombola.v1.RecorderService.Follow:input_type -> tombola.v1.FollowRequest
+	11, // 25: tombola.v1.RecorderService.ListRecorders:input_type -> tombola.v1.ListRecordersRequest
+	6,  // 26: tombola.v1.RecorderService.Follow:output_type -> tombola.v1.FollowResponse
+	12, // 27: tombola.v1.RecorderService.ListRecorders:output_type -> tombola.v1.ListRecordersResponse
+	26, // [26:28] is the sub-list for method output_type
+	24, // [24:26] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_tombola_v1_recorder_proto_init() }
