@@ -25,14 +25,6 @@ func IsClip(id string) bool {
 	return Ref{Number: number}.IsClip()
 }
 
-// parentPrefix begins the keys of all of the channel's recordings, or of all its clips.
-func (r Ref) parentPrefix() string {
-	if r.IsClip() {
-		return r.Channel.Prefix() + "clips/"
-	}
-	return r.Channel.Prefix()
-}
-
 // Clips lists a channel's, newest first.
 func (s *Store) Clips(ctx context.Context, channel Channel) iter.Seq2[Ref, error] {
 	return s.refsLike(ctx, Ref{channel, FirstClip})

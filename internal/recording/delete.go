@@ -100,7 +100,7 @@ func (h *Head) tombstone() *Head {
 // writeTombstone makes room if it must: it gives up the reserve, and then the recording's older packs.
 func (s *Store) writeTombstone(ctx context.Context, head *Head) error {
 	last := head.tombstone()
-	if s.EndOf != nil && !head.Closed() && !head.Ref.IsClip() {
+	if s.EndOf != nil && !head.Closed() && head.Ref.InSequence() {
 		end, err := s.EndOf(ctx, head)
 		if err != nil {
 			return err
@@ -153,13 +153,13 @@ func (s *Store) Forget(ctx context.Context, ref Ref) error {
 // ForgetChannel is for one that is deleted. It removes the folders of its recordings and clips that have no pack, such as a late
 // write leaves, and then its own if that is empty.
 func (s *Store) ForgetChannel(ctx context.Context, channel Channel) error {
-	firstClip := Ref{channel, FirstClip}
-	for _, first := range []Ref{firstClip, {channel, 1}} {
+	firstClip, firstLate := Ref{channel, FirstClip}, Ref{channel, FirstLate}
+	for _, first := range []Ref{firstClip, firstLate, {channel, 1}} {
 		for ref, err := range s.refsLike(ctx, first) {
 			if err != nil {
 				return err
 			}
-			if _, err := s.Head(ctx, ref); !errors.Is(err, errNoPack) {
+			if _, err := s.Head(ctx, ref); !errors.Is(err, ErrNoPack) {
 				continue
 			}
 			if err := s.removeAll(ctx, ref, ""); err != nil {
@@ -167,7 +167,7 @@ func (s *Store) ForgetChannel(ctx context.Context, channel Channel) error {
 			}
 		}
 	}
-	return cmp.Or(s.remove(ctx, firstClip.parentPrefix()), s.remove(ctx, channel.Prefix()))
+	return cmp.Or(s.remove(ctx, firstClip.parentPrefix()), s.remove(ctx, firstLate.parentPrefix()), s.remove(ctx, channel.Prefix()))
 }
 
 // removeAll lists again until nothing is left, since a listing may have been cut short, and a late write may have landed.

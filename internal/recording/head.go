@@ -13,8 +13,8 @@ import (
 // A recording's state is in its newest pack, unless that is damaged or an orphan: one that was written after a pack which
 // the store has lost. Then the recording goes on from an earlier pack, and what came after that becomes gaps.
 
-// errNoPack is for a recording that was never begun. ErrNotFound alone is also for a pack that a deletion has just removed.
-var errNoPack = fmt.Errorf("%w: it has no pack", ErrNotFound)
+// ErrNoPack is for a recording that was never begun. ErrNotFound alone is also for a pack that a deletion has just removed.
+var ErrNoPack = fmt.Errorf("%w: it has no pack", ErrNotFound)
 
 type listedPack struct {
 	number uint32
@@ -67,7 +67,7 @@ func (s *Store) Newest(ctx context.Context, channel Channel) (newest Tip, _ erro
 			return Tip{}, err
 		}
 		tip, err := s.Tip(ctx, ref)
-		if tip.Head, err = OrPlaceholder(tip.Head, err); errors.Is(err, errNoPack) {
+		if tip.Head, err = OrPlaceholder(tip.Head, err); errors.Is(err, ErrNoPack) {
 			continue
 		} else if err != nil {
 			return Tip{}, err
@@ -110,7 +110,7 @@ func (s *Store) soundTip(ctx context.Context, ref Ref, withOpenPage bool) (Tip, 
 		sound.Head = tip.BeforeFirstEntry()
 	}
 	if newest == 0 {
-		return Tip{}, errNoPack
+		return Tip{}, ErrNoPack
 	}
 	if damaged && sound.Manifest.Ready { // Only a withdrawal or a deletion can have followed, so none of it may be served.
 		sound.Head = &Head{Ref: ref, Deleted: true, Next: sound.Next, LastListed: sound.LastListed, Written: sound.Written}

@@ -101,6 +101,7 @@ type numbering struct {
 // Each range is far larger than any channel needs. It leaves out other tools' names that look like a key, such as 20270101.
 var (
 	recordingNumbers = numbering{"/", 1, 1 << 28}
+	lateNumbers      = numbering{"/", FirstLate, FirstLate + 1<<28}
 	clipNumbers      = numbering{"/", FirstClip, FirstClip + 1<<28}
 	packNumbers      = numbering{packSuffix, 1, 1 << 28}
 )

@@ -55,18 +55,32 @@ func (r Ref) prefix() string             { return r.parentPrefix() + r.numbering
 func (r Ref) packKey(pack uint32) string { return r.prefix() + packNumbers.name(pack) }
 
 func (r Ref) numbering() numbering {
-	if r.IsClip() {
+	switch {
+	case r.IsClip():
 		return clipNumbers
+	case r.IsLate():
+		return lateNumbers
 	}
 	return recordingNumbers
 }
 
-// Recordings lists a channel's, newest first. Deleted ones are among them until they are forgotten.
+// parentPrefix begins the keys of all of the channel's recordings of this kind.
+func (r Ref) parentPrefix() string {
+	switch {
+	case r.IsClip():
+		return r.Channel.Prefix() + "clips/"
+	case r.IsLate():
+		return r.Channel.Prefix() + "late/"
+	}
+	return r.Channel.Prefix()
+}
+
+// Recordings lists a channel's but for the late ones, newest first. Deleted ones are among them until they are forgotten.
 func (s *Store) Recordings(ctx context.Context, channel Channel) iter.Seq2[Ref, error] {
 	return s.refsLike(ctx, Ref{channel, 1})
 }
 
-// refsLike lists the recordings or the clips of the first one's channel.
+// refsLike lists those of the first one's channel and kind.
 func (s *Store) refsLike(ctx context.Context, first Ref) iter.Seq2[Ref, error] {
 	return func(yield func(Ref, error) bool) {
 		for number, err := range s.numbers(ctx, first.parentPrefix(), first.numbering()) {

@@ -23,6 +23,20 @@ func Order(recorders []*v1.Recorder, channel string) []*v1.Recorder {
 	return present
 }
 
+// Holders names the recorders that keep a channel's overdue segments: its owner, and then its backups.
+// One whose disk fails keeps its part, but does not count as a copy. So another is added, as if that one were absent.
+func Holders(recorders []*v1.Recorder, channel string) (names []string) {
+	withDisks := slices.DeleteFunc(slices.Clone(recorders), func(r *v1.Recorder) bool { return r.DiskFailure != "" })
+	for _, order := range [][]*v1.Recorder{Order(recorders, channel), Order(withDisks, channel)} {
+		for _, r := range order[:min(len(order), 2)] {
+			if !slices.Contains(names, r.Name) {
+				names = append(names, r.Name)
+			}
+		}
+	}
+	return names
+}
+
 // OrderWithAbsent is Order, and then the absent recorders. One may be absent only to the ledger node that was asked.
 func OrderWithAbsent(recorders []*v1.Recorder, channel string) []*v1.Recorder {
 	absent := slices.DeleteFunc(slices.Clone(recorders), func(r *v1.Recorder) bool { return !r.Absent })

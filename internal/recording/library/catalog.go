@@ -109,9 +109,17 @@ func (l *Library) refsToList(ctx context.Context, r ListRequest) (all []recordin
 		if err != nil {
 			return nil, err
 		}
-		all = append(all, slices.DeleteFunc(refs, func(ref recording.Ref) bool { return hasAfter && i == 0 && ref.Number >= after })...)
+		all = append(all, slices.DeleteFunc(refs, func(ref recording.Ref) bool { return hasAfter && i == 0 && !isListedAfter(ref, after) })...)
 	}
 	return all, nil
+}
+
+// isListedAfter goes by the order of refsOf.
+func isListedAfter(ref recording.Ref, number uint32) bool {
+	if ref.IsLate() != (recording.Ref{Number: number}).IsLate() {
+		return ref.IsLate()
+	}
+	return ref.Number < number
 }
 
 // current returns a channel's live recording. Only its owner is sure that no later one is due.
@@ -156,17 +164,19 @@ func (l *Library) newestHead(ctx context.Context, channel recording.Channel) (*r
 	}
 }
 
-// refsOf returns a channel's recordings or its clips, with their tombstones, newest first.
+// refsOf returns a channel's recordings or its clips, with their tombstones, newest first. Late recordings follow the others.
 func (l *Library) refsOf(ctx context.Context, channel recording.Channel, clips bool) (refs []recording.Ref, _ error) {
-	list := l.store.Recordings
+	lists := []listNewestFirst{l.store.Recordings, l.store.LateRecordings}
 	if clips {
-		list = l.store.Clips
+		lists = []listNewestFirst{l.store.Clips}
 	}
-	for ref, err := range list(ctx, channel) {
-		if err != nil {
-			return nil, err
+	for _, list := range lists {
+		for ref, err := range list(ctx, channel) {
+			if err != nil {
+				return nil, err
+			}
+			refs = append(refs, ref)
 		}
-		refs = append(refs, ref)
 	}
 	return refs, nil
 }

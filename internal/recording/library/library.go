@@ -108,7 +108,7 @@ func New(store *recording.Store, reader Recorder, ledger Ledger, network proof.K
 func (l *Library) cachedHead(ctx context.Context, ref recording.Ref, maxAge time.Duration) (*recording.Head, error) {
 	head, ok := l.heads.Get(ref)
 	pending, heard := l.reader.Withdrawals(ref.Channel)
-	if !ok || time.Since(head.read) >= maxAge || isUnfinishedClip(head.Head) || head.withdrawals != heard {
+	if !ok || time.Since(head.read) >= maxAge || isUnfinished(head.Head) || head.withdrawals != heard {
 		head.read, head.withdrawals = time.Now(), heard
 		var err error
 		if head.Head, err = l.readHeadWithdrawing(ctx, ref, pending); err != nil {
@@ -139,7 +139,10 @@ func (l *Library) presentHead(ctx context.Context, r Recording, maxAge time.Dura
 	return head, err
 }
 
-func isVisible(head *recording.Head) bool { return !head.Deleted && !isUnfinishedClip(head) }
+func isVisible(head *recording.Head) bool { return !head.Deleted && !isUnfinished(head) }
+
+// isUnfinished is for a clip or a late recording. Neither is shown until it is ready.
+func isUnfinished(head *recording.Head) bool { return !head.Ref.InSequence() && !head.Closed() }
 
 func isUnfinishedClip(head *recording.Head) bool { return head.Ref.IsClip() && !head.Closed() }
 

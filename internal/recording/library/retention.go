@@ -121,7 +121,7 @@ func (l *Library) applyRetention(ctx context.Context, retention *pb.GetRetention
 	case head.Damaged: // Staff may yet put a good copy of the pack back, or restore an archived one.
 	case head.IsTombstone() && channelDeleted: // Since the last sweep it has stopped the channel's recorders. Nobody can read what they write later.
 		return l.store.Forget(ctx, head.Ref)
-	case head.Deleted && age > day && !newest:
+	case head.Deleted && age > day && !newest && !head.Ref.IsLate(): // Another recorder may yet come back with a late one's segments.
 		return l.store.Forget(ctx, head.Ref)
 	case head.Deleted, isUnfinishedClip(head) && age > time.Hour: // A deletion or a clip may have been interrupted.
 		return l.store.Delete(ctx, head.Ref)

@@ -69,7 +69,8 @@ func (l *Library) lostMP4(ctx context.Context, head *recording.Head) bool {
 // It is safe to repeat, and for several recorders at once.
 func (l *Library) WithdrawFromRecordings(ctx context.Context, channel recording.Channel, withdrawals []recording.Withdrawal) error {
 	_, err := l.withdrawFromNewest(ctx, l.store.Recordings, channel, withdrawals, 0)
-	return err
+	_, lateErr := l.withdrawFromNewest(ctx, l.store.LateRecordings, channel, withdrawals, 0)
+	return cmp.Or(err, lateErr)
 }
 
 // WithdrawFromClips does the same for clips, and takes as long as their number needs. now is the ledger's date, in Unix ms.
@@ -123,7 +124,7 @@ func (l *Library) withdrawFromNewest(
 			failures = errors.Join(failures, err)
 		case head.Written < earliest:
 			return changed, failures
-		case !ref.IsClip() && !head.Deleted && !anyBefore(withdrawals, head.Next):
+		case ref.InSequence() && !head.Deleted && !anyBefore(withdrawals, head.Next):
 			return changed, failures // It ended before them all, as older recordings did.
 		case isUnfinishedClip(head) && now < head.Written+uint64(fillLimit.Milliseconds()):
 			failures = errors.Join(failures, errClipUnfinished)
@@ -135,7 +136,7 @@ func (l *Library) withdrawFromNewest(
 			if err == nil && len(head.Manifest.Withdrawn)+len(found) > 0 {
 				stored = append(stored, head.Withdrawing(found))
 			}
-			if failures = errors.Join(failures, err); !ref.IsClip() && !head.Deleted && !anyBefore(withdrawals, head.First()) {
+			if failures = errors.Join(failures, err); ref.InSequence() && !head.Deleted && !anyBefore(withdrawals, head.First()) {
 				return changed, failures // No older one can have them.
 			}
 		}
