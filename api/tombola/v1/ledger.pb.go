@@ -1004,7 +1004,9 @@ type Activity struct {
 	// Its cell has not answered, so nothing is known of its broadcast.
 	CellIsSilent bool `protobuf:"varint,400,opt,name=cell_is_silent,json=cellIsSilent,proto3" json:"cell_is_silent,omitempty"`
 	// Only in a cell's answer: whose broadcast and usage these are, if it knows. Another account may have the name by now.
-	Account       string `protobuf:"bytes,430,opt,name=account,proto3" json:"account,omitempty"`
+	Account string `protobuf:"bytes,430,opt,name=account,proto3" json:"account,omitempty"`
+	// Only in a cell's answer: the epoch of the move for which it has released the channel, or 0.
+	ReleasedEpoch uint32 `protobuf:"varint,540,opt,name=released_epoch,json=releasedEpoch,proto3" json:"released_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1121,6 +1123,13 @@ func (x *Activity) GetAccount() string {
 		return x.Account
 	}
 	return ""
+}
+
+func (x *Activity) GetReleasedEpoch() uint32 {
+	if x != nil {
+		return x.ReleasedEpoch
+	}
+	return 0
 }
 
 type GetChannelLabelsRequest struct {
@@ -7926,7 +7935,7 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"activities\x18\x04 \x03(\v2\x14.tombola.v1.ActivityR\n" +
 	"activities\x12,\n" +
-	"\aingests\x18n \x03(\v2\x12.tombola.v1.IngestR\aingests\"\x8f\x04\n" +
+	"\aingests\x18n \x03(\v2\x12.tombola.v1.IngestR\aingests\"\xb7\x04\n" +
 	"\bActivity\x12\x1c\n" +
 	"\tbroadcast\x18\x01 \x01(\x04R\tbroadcast\x12\x15\n" +
 	"\x06on_air\x18\x02 \x01(\bR\x05onAir\x12#\n" +
@@ -7939,7 +7948,8 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\baudience\x18\xca\x02 \x01(\v2\x14.tombola.v1.AudienceR\baudience\x12\"\n" +
 	"\freconnecting\x18F \x01(\bR\freconnecting\x12%\n" +
 	"\x0ecell_is_silent\x18\x90\x03 \x01(\bR\fcellIsSilent\x12\x19\n" +
-	"\aaccount\x18\xae\x03 \x01(\tR\aaccount\x1aA\n" +
+	"\aaccount\x18\xae\x03 \x01(\tR\aaccount\x12&\n" +
+	"\x0ereleased_epoch\x18\x9c\x04 \x01(\rR\rreleasedEpoch\x1aA\n" +
 	"\x05Usage\x12\x12\n" +
 	"\x04hour\x18\x01 \x01(\rR\x04hour\x12\x0e\n" +
 	"\x02ms\x18\x02 \x01(\x04R\x02ms\x12\x14\n" +

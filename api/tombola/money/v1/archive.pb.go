@@ -46,8 +46,10 @@ type Batch struct {
 	EndedUploaders []*Batch_EndedUploader `protobuf:"bytes,20,rep,name=ended_uploaders,json=endedUploaders,proto3" json:"ended_uploaders,omitempty"`
 	CellEntries    []*Batch_CellEntry     `protobuf:"bytes,30,rep,name=cell_entries,json=cellEntries,proto3" json:"cell_entries,omitempty"`
 	Adoptions      []*Batch_Adoption      `protobuf:"bytes,40,rep,name=adoptions,proto3" json:"adoptions,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// What the node has added to its history of broadcasts. From version 9.
+	Broadcasts    []*v1.BroadcastRecord `protobuf:"bytes,540,rep,name=broadcasts,proto3" json:"broadcasts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Batch) Reset() {
@@ -174,6 +176,13 @@ func (x *Batch) GetCellEntries() []*Batch_CellEntry {
 func (x *Batch) GetAdoptions() []*Batch_Adoption {
 	if x != nil {
 		return x.Adoptions
+	}
+	return nil
+}
+
+func (x *Batch) GetBroadcasts() []*v1.BroadcastRecord {
+	if x != nil {
+		return x.Broadcasts
 	}
 	return nil
 }
@@ -319,12 +328,14 @@ func (x *BackupPart) GetLast() bool {
 	return false
 }
 
-// An EvidenceRecord is a dispute, or a part of a conviction's evidence. No log has these.
+// An EvidenceRecord is a dispute, a part of a conviction's evidence, or a page of the history of broadcasts. No log has these.
 type EvidenceRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Dispute       *v1.Dispute            `protobuf:"bytes,1,opt,name=dispute,proto3" json:"dispute,omitempty"`
-	FiledUnixMs   int64                  `protobuf:"varint,2,opt,name=filed_unix_ms,json=filedUnixMs,proto3" json:"filed_unix_ms,omitempty"`
-	Evidence      *v1.Evidence           `protobuf:"bytes,3,opt,name=evidence,proto3" json:"evidence,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Dispute     *v1.Dispute            `protobuf:"bytes,1,opt,name=dispute,proto3" json:"dispute,omitempty"`
+	FiledUnixMs int64                  `protobuf:"varint,2,opt,name=filed_unix_ms,json=filedUnixMs,proto3" json:"filed_unix_ms,omitempty"`
+	Evidence    *v1.Evidence           `protobuf:"bytes,3,opt,name=evidence,proto3" json:"evidence,omitempty"`
+	// From version 9.
+	Broadcasts    []*v1.BroadcastRecord `protobuf:"bytes,540,rep,name=broadcasts,proto3" json:"broadcasts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -376,6 +387,13 @@ func (x *EvidenceRecord) GetFiledUnixMs() int64 {
 func (x *EvidenceRecord) GetEvidence() *v1.Evidence {
 	if x != nil {
 		return x.Evidence
+	}
+	return nil
+}
+
+func (x *EvidenceRecord) GetBroadcasts() []*v1.BroadcastRecord {
+	if x != nil {
+		return x.Broadcasts
 	}
 	return nil
 }
@@ -853,7 +871,7 @@ func (x *Batch_CellEntry) GetCommand() []byte {
 	return nil
 }
 
-// An Adoption is a channel that has come from another cell.
+// An Adoption is a channel that has come from another cell, or from version 9 any checkpoint of a channel.
 type Batch_Adoption struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Channel string                 `protobuf:"bytes,1,opt,name=channel,proto3" json:"channel,omitempty"`
@@ -971,7 +989,7 @@ var File_tombola_money_v1_archive_proto protoreflect.FileDescriptor
 
 const file_tombola_money_v1_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x1etombola/money/v1/archive.proto\x12\x10tombola.money.v1\x1a\x1etombola/money/v1/history.proto\x1a\x17tombola/v1/docket.proto\"\xa1\v\n" +
+	"\x1etombola/money/v1/archive.proto\x12\x10tombola.money.v1\x1a\x1etombola/money/v1/history.proto\x1a\x19tombola/v1/audience.proto\x1a\x17tombola/v1/docket.proto\"\xdf\v\n" +
 	"\x05Batch\x120\n" +
 	"\afollows\x18\x01 \x01(\v2\x16.tombola.money.v1.MarkR\afollows\x127\n" +
 	"\aentries\x18\x02 \x03(\v2\x1d.tombola.money.v1.Batch.EntryR\aentries\x12*\n" +
@@ -988,7 +1006,10 @@ const file_tombola_money_v1_archive_proto_rawDesc = "" +
 	" \x03(\v2\x1f.tombola.money.v1.Batch.SessionR\bsessions\x12N\n" +
 	"\x0fended_uploaders\x18\x14 \x03(\v2%.tombola.money.v1.Batch.EndedUploaderR\x0eendedUploaders\x12D\n" +
 	"\fcell_entries\x18\x1e \x03(\v2!.tombola.money.v1.Batch.CellEntryR\vcellEntries\x12>\n" +
-	"\tadoptions\x18( \x03(\v2 .tombola.money.v1.Batch.AdoptionR\tadoptions\x1ay\n" +
+	"\tadoptions\x18( \x03(\v2 .tombola.money.v1.Batch.AdoptionR\tadoptions\x12<\n" +
+	"\n" +
+	"broadcasts\x18\x9c\x04 \x03(\v2\x1b.tombola.v1.BroadcastRecordR\n" +
+	"broadcasts\x1ay\n" +
 	"\x05Entry\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\fR\acommand\x12\x1e\n" +
 	"\n" +
@@ -1040,11 +1061,14 @@ const file_tombola_money_v1_archive_proto_rawDesc = "" +
 	"\x04Head\x120\n" +
 	"\x06moment\x18\x01 \x01(\v2\x18.tombola.money.v1.MomentR\x06moment\x123\n" +
 	"\ahistory\x18\x02 \x01(\v2\x19.tombola.money.v1.HistoryR\ahistory\x12'\n" +
-	"\x0fplaylist_groups\x18\x03 \x01(\rR\x0eplaylistGroups\"\x95\x01\n" +
+	"\x0fplaylist_groups\x18\x03 \x01(\rR\x0eplaylistGroups\"\xd3\x01\n" +
 	"\x0eEvidenceRecord\x12-\n" +
 	"\adispute\x18\x01 \x01(\v2\x13.tombola.v1.DisputeR\adispute\x12\"\n" +
 	"\rfiled_unix_ms\x18\x02 \x01(\x03R\vfiledUnixMs\x120\n" +
-	"\bevidence\x18\x03 \x01(\v2\x14.tombola.v1.EvidenceR\bevidence\"\x89\x01\n" +
+	"\bevidence\x18\x03 \x01(\v2\x14.tombola.v1.EvidenceR\bevidence\x12<\n" +
+	"\n" +
+	"broadcasts\x18\x9c\x04 \x03(\v2\x1b.tombola.v1.BroadcastRecordR\n" +
+	"broadcasts\"\x89\x01\n" +
 	"\bRestored\x12\x18\n" +
 	"\anetwork\x18\x01 \x01(\fR\anetwork\x12K\n" +
 	"\x10evidence_records\x18\x02 \x03(\v2 .tombola.money.v1.EvidenceRecordR\x0fevidenceRecords\x12\x16\n" +
@@ -1078,10 +1102,11 @@ var file_tombola_money_v1_archive_proto_goTypes = []any{
 	(*Batch_Adoption)(nil),      // 11: tombola.money.v1.Batch.Adoption
 	(*BackupPart_Head)(nil),     // 12: tombola.money.v1.BackupPart.Head
 	(*Mark)(nil),                // 13: tombola.money.v1.Mark
-	(*v1.Dispute)(nil),          // 14: tombola.v1.Dispute
-	(*v1.Evidence)(nil),         // 15: tombola.v1.Evidence
-	(*Decision)(nil),            // 16: tombola.money.v1.Decision
-	(*History)(nil),             // 17: tombola.money.v1.History
+	(*v1.BroadcastRecord)(nil),  // 14: tombola.v1.BroadcastRecord
+	(*v1.Dispute)(nil),          // 15: tombola.v1.Dispute
+	(*v1.Evidence)(nil),         // 16: tombola.v1.Evidence
+	(*Decision)(nil),            // 17: tombola.money.v1.Decision
+	(*History)(nil),             // 18: tombola.money.v1.History
 }
 var file_tombola_money_v1_archive_proto_depIdxs = []int32{
 	13, // 0: tombola.money.v1.Batch.follows:type_name -> tombola.money.v1.Mark
@@ -1093,19 +1118,21 @@ var file_tombola_money_v1_archive_proto_depIdxs = []int32{
 	9,  // 6: tombola.money.v1.Batch.ended_uploaders:type_name -> tombola.money.v1.Batch.EndedUploader
 	10, // 7: tombola.money.v1.Batch.cell_entries:type_name -> tombola.money.v1.Batch.CellEntry
 	11, // 8: tombola.money.v1.Batch.adoptions:type_name -> tombola.money.v1.Batch.Adoption
-	13, // 9: tombola.money.v1.Moment.mark:type_name -> tombola.money.v1.Mark
-	12, // 10: tombola.money.v1.BackupPart.head:type_name -> tombola.money.v1.BackupPart.Head
-	14, // 11: tombola.money.v1.EvidenceRecord.dispute:type_name -> tombola.v1.Dispute
-	15, // 12: tombola.money.v1.EvidenceRecord.evidence:type_name -> tombola.v1.Evidence
-	3,  // 13: tombola.money.v1.Restored.evidence_records:type_name -> tombola.money.v1.EvidenceRecord
-	16, // 14: tombola.money.v1.Batch.Entry.decision:type_name -> tombola.money.v1.Decision
-	1,  // 15: tombola.money.v1.BackupPart.Head.moment:type_name -> tombola.money.v1.Moment
-	17, // 16: tombola.money.v1.BackupPart.Head.history:type_name -> tombola.money.v1.History
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	14, // 9: tombola.money.v1.Batch.broadcasts:type_name -> tombola.v1.BroadcastRecord
+	13, // 10: tombola.money.v1.Moment.mark:type_name -> tombola.money.v1.Mark
+	12, // 11: tombola.money.v1.BackupPart.head:type_name -> tombola.money.v1.BackupPart.Head
+	15, // 12: tombola.money.v1.EvidenceRecord.dispute:type_name -> tombola.v1.Dispute
+	16, // 13: tombola.money.v1.EvidenceRecord.evidence:type_name -> tombola.v1.Evidence
+	14, // 14: tombola.money.v1.EvidenceRecord.broadcasts:type_name -> tombola.v1.BroadcastRecord
+	3,  // 15: tombola.money.v1.Restored.evidence_records:type_name -> tombola.money.v1.EvidenceRecord
+	17, // 16: tombola.money.v1.Batch.Entry.decision:type_name -> tombola.money.v1.Decision
+	1,  // 17: tombola.money.v1.BackupPart.Head.moment:type_name -> tombola.money.v1.Moment
+	18, // 18: tombola.money.v1.BackupPart.Head.history:type_name -> tombola.money.v1.History
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_tombola_money_v1_archive_proto_init() }

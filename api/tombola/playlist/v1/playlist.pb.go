@@ -956,7 +956,9 @@ type Notice struct {
 	WithdrawalId string `protobuf:"bytes,330,opt,name=withdrawal_id,json=withdrawalId" json:"withdrawal_id,omitempty"`
 	Amount       uint64 `protobuf:"varint,331,opt,name=amount" json:"amount,omitempty"`
 	// The channel that it happened to.
-	Creation      *Creation `protobuf:"bytes,430,opt,name=creation" json:"creation,omitempty"`
+	Creation *Creation `protobuf:"bytes,430,opt,name=creation" json:"creation,omitempty"`
+	// Unlike its number, this is unique among all groups, and stays the same in a handover. Only those of funds and restreams have one.
+	Id            uint64 `protobuf:"fixed64,540,opt,name=id" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1108,6 +1110,13 @@ func (x *Notice) GetCreation() *Creation {
 		return x.Creation
 	}
 	return nil
+}
+
+func (x *Notice) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
 }
 
 // A Creation tells a channel from all others that have had its name.
@@ -1388,7 +1397,7 @@ const file_tombola_playlist_v1_playlist_proto_rawDesc = "" +
 	"\x02on\x18\x03 \x01(\bR\x02on\x12\x1e\n" +
 	"\n" +
 	"renditions\x18\x04 \x01(\tR\n" +
-	"renditions\"\xf8\x03\n" +
+	"renditions\"\x8f\x04\n" +
 	"\x06Notice\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x1c\n" +
@@ -1407,7 +1416,8 @@ const file_tombola_playlist_v1_playlist_proto_rawDesc = "" +
 	"\x05cause\x18\xa1\x01 \x01(\tB\x04\x88\xb5\x18\bR\x05cause\x12*\n" +
 	"\rwithdrawal_id\x18\xca\x02 \x01(\tB\x04\x88\xb5\x18\bR\fwithdrawalId\x12\x1d\n" +
 	"\x06amount\x18\xcb\x02 \x01(\x04B\x04\x88\xb5\x18\bR\x06amount\x12@\n" +
-	"\bcreation\x18\xae\x03 \x01(\v2\x1d.tombola.playlist.v1.CreationB\x04\x88\xb5\x18\bR\bcreation\"4\n" +
+	"\bcreation\x18\xae\x03 \x01(\v2\x1d.tombola.playlist.v1.CreationB\x04\x88\xb5\x18\bR\bcreation\x12\x15\n" +
+	"\x02id\x18\x9c\x04 \x01(\x06B\x04\x88\xb5\x18\tR\x02id\"4\n" +
 	"\bCreation\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\"/\n" +

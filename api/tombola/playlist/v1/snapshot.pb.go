@@ -241,10 +241,12 @@ type Channel struct {
 	RescuedUnixMs uint64 `protobuf:"varint,420,opt,name=rescued_unix_ms,json=rescuedUnixMs" json:"rescued_unix_ms,omitempty"`
 	// Its control is from before the money group's restore. No broadcast starts until that has been replaced.
 	ControlIsStale bool `protobuf:"varint,421,opt,name=control_is_stale,json=controlIsStale" json:"control_is_stale,omitempty"`
-	// Only in a lost cell's handover: its starts and ends that the webhook has not had.
+	// Its notices that the webhook has not had, in a handover. From version 9 a group also keeps them here once it has released the channel.
 	Undelivered []*Notice `protobuf:"bytes,422,rep,name=undelivered" json:"undelivered,omitempty"`
 	// That of its newest broadcast. All of its usage is that account's.
-	Creation      *Creation `protobuf:"bytes,430,opt,name=creation" json:"creation,omitempty"`
+	Creation *Creation `protobuf:"bytes,430,opt,name=creation" json:"creation,omitempty"`
+	// Counts its checkpoints, in whichever cell. Of two copies with one broadcast, the higher is the newer.
+	Checkpoints   uint64 `protobuf:"varint,540,opt,name=checkpoints" json:"checkpoints,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -557,6 +559,13 @@ func (x *Channel) GetCreation() *Creation {
 		return x.Creation
 	}
 	return nil
+}
+
+func (x *Channel) GetCheckpoints() uint64 {
+	if x != nil {
+		return x.Checkpoints
+	}
+	return 0
 }
 
 // A ListedRange is consecutive positions that one gateway listed.
@@ -1471,7 +1480,7 @@ const file_tombola_playlist_v1_snapshot_proto_rawDesc = "" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x12\n" +
 	"\x04turn\x18\x02 \x01(\rR\x04turn\x12\x14\n" +
 	"\x05times\x18\x03 \x01(\rR\x05times\x12\x14\n" +
-	"\x05until\x18\x04 \x01(\x04R\x05until\"\x8d\x0e\n" +
+	"\x05until\x18\x04 \x01(\x04R\x05until\"\xb6\x0e\n" +
 	"\aChannel\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06nonces\x18\x02 \x03(\fR\x06nonces\x12\x1a\n" +
@@ -1517,7 +1526,8 @@ const file_tombola_playlist_v1_snapshot_proto_rawDesc = "" +
 	"\x0frescued_unix_ms\x18\xa4\x03 \x01(\x04B\x04\x88\xb5\x18\bR\rrescuedUnixMs\x12/\n" +
 	"\x10control_is_stale\x18\xa5\x03 \x01(\bB\x04\x88\xb5\x18\bR\x0econtrolIsStale\x12D\n" +
 	"\vundelivered\x18\xa6\x03 \x03(\v2\x1b.tombola.playlist.v1.NoticeB\x04\x88\xb5\x18\bR\vundelivered\x12@\n" +
-	"\bcreation\x18\xae\x03 \x01(\v2\x1d.tombola.playlist.v1.CreationB\x04\x88\xb5\x18\bR\bcreation\"Y\n" +
+	"\bcreation\x18\xae\x03 \x01(\v2\x1d.tombola.playlist.v1.CreationB\x04\x88\xb5\x18\bR\bcreation\x12'\n" +
+	"\vcheckpoints\x18\x9c\x04 \x01(\x04B\x04\x88\xb5\x18\tR\vcheckpoints\"Y\n" +
 	"\vListedRange\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x16\n" +
