@@ -7,6 +7,7 @@
 package tombolav1
 
 import (
+	_ "github.com/tombola-live/tombola/api/tombola/options/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -72,12 +73,14 @@ func (GetRetentionResponse_State) EnumDescriptor() ([]byte, []int) {
 }
 
 type GetRetentionRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Account       string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
-	Channel       string                 `protobuf:"bytes,2,opt,name=channel,proto3" json:"channel,omitempty"`
-	CreationId    uint64                 `protobuf:"fixed64,3,opt,name=creation_id,json=creationId,proto3" json:"creation_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Account    string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	Channel    string                 `protobuf:"bytes,2,opt,name=channel,proto3" json:"channel,omitempty"`
+	CreationId uint64                 `protobuf:"fixed64,3,opt,name=creation_id,json=creationId,proto3" json:"creation_id,omitempty"`
+	// If it is set, the answer has the channel's orders, with the broadcasts from this number on. It waits for any that the channel's cell holds.
+	OrdersFromBroadcast *uint64 `protobuf:"varint,4,opt,name=orders_from_broadcast,json=ordersFromBroadcast,proto3,oneof" json:"orders_from_broadcast,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *GetRetentionRequest) Reset() {
@@ -131,6 +134,13 @@ func (x *GetRetentionRequest) GetCreationId() uint64 {
 	return 0
 }
 
+func (x *GetRetentionRequest) GetOrdersFromBroadcast() uint64 {
+	if x != nil && x.OrdersFromBroadcast != nil {
+		return *x.OrdersFromBroadcast
+	}
+	return 0
+}
+
 type GetRetentionResponse struct {
 	state protoimpl.MessageState     `protogen:"open.v1"`
 	State GetRetentionResponse_State `protobuf:"varint,1,opt,name=state,proto3,enum=tombola.v1.GetRetentionResponse_State" json:"state,omitempty"`
@@ -141,7 +151,9 @@ type GetRetentionResponse struct {
 	// Since version 8, for a current channel. A hash that changes at each end, suspension and new key, and when recording is turned off.
 	SenderTerms []byte `protobuf:"bytes,4,opt,name=sender_terms,json=senderTerms,proto3" json:"sender_terms,omitempty"`
 	// A current channel's. Only recorders of that cell begin its recordings.
-	Cell          uint32 `protobuf:"varint,5,opt,name=cell,proto3" json:"cell,omitempty"`
+	Cell uint32 `protobuf:"varint,5,opt,name=cell,proto3" json:"cell,omitempty"`
+	// For a current channel, if they were asked for and version 9 is active.
+	Orders        *ChannelOrders `protobuf:"bytes,6,opt,name=orders,proto3" json:"orders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -211,6 +223,86 @@ func (x *GetRetentionResponse) GetCell() uint32 {
 	return 0
 }
 
+func (x *GetRetentionResponse) GetOrders() *ChannelOrders {
+	if x != nil {
+		return x.Orders
+	}
+	return nil
+}
+
+// ChannelOrders say when a channel's senders had the right to be recorded, by the ledger's calendar.
+type ChannelOrders struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last ends, suspensions and new keys, of the channel and of its account.
+	StoppedUnixMs []int64 `protobuf:"varint,1,rep,packed,name=stopped_unix_ms,json=stoppedUnixMs,proto3" json:"stopped_unix_ms,omitempty"`
+	// When its account's owner was replaced.
+	OwnerReplacedUnixMs []int64 `protobuf:"varint,2,rep,packed,name=owner_replaced_unix_ms,json=ownerReplacedUnixMs,proto3" json:"owner_replaced_unix_ms,omitempty"`
+	// The last stretches in which it was recorded.
+	Recorded []*Period `protobuf:"bytes,3,rep,name=recorded,proto3" json:"recorded,omitempty"`
+	// In order. They come from the history of broadcasts, which may lack the newest for a moment.
+	Broadcasts    []*ChannelOrders_Broadcast `protobuf:"bytes,4,rep,name=broadcasts,proto3" json:"broadcasts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChannelOrders) Reset() {
+	*x = ChannelOrders{}
+	mi := &file_tombola_v1_library_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChannelOrders) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChannelOrders) ProtoMessage() {}
+
+func (x *ChannelOrders) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_library_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChannelOrders.ProtoReflect.Descriptor instead.
+func (*ChannelOrders) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_library_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ChannelOrders) GetStoppedUnixMs() []int64 {
+	if x != nil {
+		return x.StoppedUnixMs
+	}
+	return nil
+}
+
+func (x *ChannelOrders) GetOwnerReplacedUnixMs() []int64 {
+	if x != nil {
+		return x.OwnerReplacedUnixMs
+	}
+	return nil
+}
+
+func (x *ChannelOrders) GetRecorded() []*Period {
+	if x != nil {
+		return x.Recorded
+	}
+	return nil
+}
+
+func (x *ChannelOrders) GetBroadcasts() []*ChannelOrders_Broadcast {
+	if x != nil {
+		return x.Broadcasts
+	}
+	return nil
+}
+
 type AnnounceRecordingRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -226,7 +318,7 @@ type AnnounceRecordingRequest struct {
 
 func (x *AnnounceRecordingRequest) Reset() {
 	*x = AnnounceRecordingRequest{}
-	mi := &file_tombola_v1_library_proto_msgTypes[2]
+	mi := &file_tombola_v1_library_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -238,7 +330,7 @@ func (x *AnnounceRecordingRequest) String() string {
 func (*AnnounceRecordingRequest) ProtoMessage() {}
 
 func (x *AnnounceRecordingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_library_proto_msgTypes[2]
+	mi := &file_tombola_v1_library_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -251,7 +343,7 @@ func (x *AnnounceRecordingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceRecordingRequest.ProtoReflect.Descriptor instead.
 func (*AnnounceRecordingRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_library_proto_rawDescGZIP(), []int{2}
+	return file_tombola_v1_library_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *AnnounceRecordingRequest) GetId() string {
@@ -297,7 +389,7 @@ type AnnounceRecordingResponse struct {
 
 func (x *AnnounceRecordingResponse) Reset() {
 	*x = AnnounceRecordingResponse{}
-	mi := &file_tombola_v1_library_proto_msgTypes[3]
+	mi := &file_tombola_v1_library_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -309,7 +401,7 @@ func (x *AnnounceRecordingResponse) String() string {
 func (*AnnounceRecordingResponse) ProtoMessage() {}
 
 func (x *AnnounceRecordingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_library_proto_msgTypes[3]
+	mi := &file_tombola_v1_library_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -322,7 +414,7 @@ func (x *AnnounceRecordingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnnounceRecordingResponse.ProtoReflect.Descriptor instead.
 func (*AnnounceRecordingResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_library_proto_rawDescGZIP(), []int{3}
+	return file_tombola_v1_library_proto_rawDescGZIP(), []int{4}
 }
 
 // All but the channel is as in the feed's Withdrawal.
@@ -338,7 +430,7 @@ type ConfirmWithdrawalRequest struct {
 
 func (x *ConfirmWithdrawalRequest) Reset() {
 	*x = ConfirmWithdrawalRequest{}
-	mi := &file_tombola_v1_library_proto_msgTypes[4]
+	mi := &file_tombola_v1_library_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -350,7 +442,7 @@ func (x *ConfirmWithdrawalRequest) String() string {
 func (*ConfirmWithdrawalRequest) ProtoMessage() {}
 
 func (x *ConfirmWithdrawalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_library_proto_msgTypes[4]
+	mi := &file_tombola_v1_library_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -363,7 +455,7 @@ func (x *ConfirmWithdrawalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmWithdrawalRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmWithdrawalRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_library_proto_rawDescGZIP(), []int{4}
+	return file_tombola_v1_library_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ConfirmWithdrawalRequest) GetChannel() string {
@@ -402,7 +494,7 @@ type ConfirmWithdrawalResponse struct {
 
 func (x *ConfirmWithdrawalResponse) Reset() {
 	*x = ConfirmWithdrawalResponse{}
-	mi := &file_tombola_v1_library_proto_msgTypes[5]
+	mi := &file_tombola_v1_library_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -414,7 +506,7 @@ func (x *ConfirmWithdrawalResponse) String() string {
 func (*ConfirmWithdrawalResponse) ProtoMessage() {}
 
 func (x *ConfirmWithdrawalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_library_proto_msgTypes[5]
+	mi := &file_tombola_v1_library_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -427,7 +519,7 @@ func (x *ConfirmWithdrawalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmWithdrawalResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmWithdrawalResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_library_proto_rawDescGZIP(), []int{5}
+	return file_tombola_v1_library_proto_rawDescGZIP(), []int{6}
 }
 
 // A Takedown is the deletion of a recording or clip, or the withdrawal of one rendition of one of its entries.
@@ -444,7 +536,7 @@ type Takedown struct {
 
 func (x *Takedown) Reset() {
 	*x = Takedown{}
-	mi := &file_tombola_v1_library_proto_msgTypes[6]
+	mi := &file_tombola_v1_library_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -456,7 +548,7 @@ func (x *Takedown) String() string {
 func (*Takedown) ProtoMessage() {}
 
 func (x *Takedown) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_library_proto_msgTypes[6]
+	mi := &file_tombola_v1_library_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -469,7 +561,7 @@ func (x *Takedown) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Takedown.ProtoReflect.Descriptor instead.
 func (*Takedown) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_library_proto_rawDescGZIP(), []int{6}
+	return file_tombola_v1_library_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Takedown) GetRecording() []byte {
@@ -502,7 +594,7 @@ type CommitTakedownsRequest struct {
 
 func (x *CommitTakedownsRequest) Reset() {
 	*x = CommitTakedownsRequest{}
-	mi := &file_tombola_v1_library_proto_msgTypes[7]
+	mi := &file_tombola_v1_library_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -514,7 +606,7 @@ func (x *CommitTakedownsRequest) String() string {
 func (*CommitTakedownsRequest) ProtoMessage() {}
 
 func (x *CommitTakedownsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_library_proto_msgTypes[7]
+	mi := &file_tombola_v1_library_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -527,7 +619,7 @@ func (x *CommitTakedownsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitTakedownsRequest.ProtoReflect.Descriptor instead.
 func (*CommitTakedownsRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_library_proto_rawDescGZIP(), []int{7}
+	return file_tombola_v1_library_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CommitTakedownsRequest) GetTakedowns() []*Takedown {
@@ -545,7 +637,7 @@ type CommitTakedownsResponse struct {
 
 func (x *CommitTakedownsResponse) Reset() {
 	*x = CommitTakedownsResponse{}
-	mi := &file_tombola_v1_library_proto_msgTypes[8]
+	mi := &file_tombola_v1_library_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -557,7 +649,7 @@ func (x *CommitTakedownsResponse) String() string {
 func (*CommitTakedownsResponse) ProtoMessage() {}
 
 func (x *CommitTakedownsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_library_proto_msgTypes[8]
+	mi := &file_tombola_v1_library_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -570,7 +662,59 @@ func (x *CommitTakedownsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitTakedownsResponse.ProtoReflect.Descriptor instead.
 func (*CommitTakedownsResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_library_proto_rawDescGZIP(), []int{8}
+	return file_tombola_v1_library_proto_rawDescGZIP(), []int{9}
+}
+
+type ChannelOrders_Broadcast struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	OnAir         *Period                `protobuf:"bytes,2,opt,name=on_air,json=onAir,proto3" json:"on_air,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChannelOrders_Broadcast) Reset() {
+	*x = ChannelOrders_Broadcast{}
+	mi := &file_tombola_v1_library_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChannelOrders_Broadcast) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChannelOrders_Broadcast) ProtoMessage() {}
+
+func (x *ChannelOrders_Broadcast) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_library_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChannelOrders_Broadcast.ProtoReflect.Descriptor instead.
+func (*ChannelOrders_Broadcast) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_library_proto_rawDescGZIP(), []int{2, 0}
+}
+
+func (x *ChannelOrders_Broadcast) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *ChannelOrders_Broadcast) GetOnAir() *Period {
+	if x != nil {
+		return x.OnAir
+	}
+	return nil
 }
 
 var File_tombola_v1_library_proto protoreflect.FileDescriptor
@@ -578,22 +722,35 @@ var File_tombola_v1_library_proto protoreflect.FileDescriptor
 const file_tombola_v1_library_proto_rawDesc = "" +
 	"\n" +
 	"\x18tombola/v1/library.proto\x12\n" +
-	"tombola.v1\"j\n" +
+	"tombola.v1\x1a tombola/options/v1/options.proto\x1a\x18tombola/v1/records.proto\"\xc3\x01\n" +
 	"\x13GetRetentionRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x18\n" +
 	"\achannel\x18\x02 \x01(\tR\achannel\x12\x1f\n" +
 	"\vcreation_id\x18\x03 \x01(\x06R\n" +
-	"creationId\"\x85\x02\n" +
+	"creationId\x12=\n" +
+	"\x15orders_from_broadcast\x18\x04 \x01(\x04B\x04\x88\xb5\x18\tH\x00R\x13ordersFromBroadcast\x88\x01\x01B\x18\n" +
+	"\x16_orders_from_broadcast\"\xbe\x02\n" +
 	"\x14GetRetentionResponse\x12<\n" +
 	"\x05state\x18\x01 \x01(\x0e2&.tombola.v1.GetRetentionResponse.StateR\x05state\x12\x12\n" +
 	"\x04days\x18\x02 \x01(\rR\x04days\x12\x1e\n" +
 	"\vnow_unix_ms\x18\x03 \x01(\x03R\tnowUnixMs\x12!\n" +
 	"\fsender_terms\x18\x04 \x01(\fR\vsenderTerms\x12\x12\n" +
-	"\x04cell\x18\x05 \x01(\rR\x04cell\"D\n" +
+	"\x04cell\x18\x05 \x01(\rR\x04cell\x127\n" +
+	"\x06orders\x18\x06 \x01(\v2\x19.tombola.v1.ChannelOrdersB\x04\x88\xb5\x18\tR\x06orders\"D\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTATE_CURRENT\x10\x01\x12\x11\n" +
-	"\rSTATE_DELETED\x10\x02\"\x98\x01\n" +
+	"\rSTATE_DELETED\x10\x02\"\xb1\x02\n" +
+	"\rChannelOrders\x12&\n" +
+	"\x0fstopped_unix_ms\x18\x01 \x03(\x03R\rstoppedUnixMs\x123\n" +
+	"\x16owner_replaced_unix_ms\x18\x02 \x03(\x03R\x13ownerReplacedUnixMs\x12.\n" +
+	"\brecorded\x18\x03 \x03(\v2\x12.tombola.v1.PeriodR\brecorded\x12C\n" +
+	"\n" +
+	"broadcasts\x18\x04 \x03(\v2#.tombola.v1.ChannelOrders.BroadcastR\n" +
+	"broadcasts\x1aN\n" +
+	"\tBroadcast\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12)\n" +
+	"\x06on_air\x18\x02 \x01(\v2\x12.tombola.v1.PeriodR\x05onAir\"\x98\x01\n" +
 	"\x18AnnounceRecordingRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1d\n" +
 	"\n" +
@@ -635,35 +792,42 @@ func file_tombola_v1_library_proto_rawDescGZIP() []byte {
 }
 
 var file_tombola_v1_library_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tombola_v1_library_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_tombola_v1_library_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_tombola_v1_library_proto_goTypes = []any{
 	(GetRetentionResponse_State)(0),   // 0: tombola.v1.GetRetentionResponse.State
 	(*GetRetentionRequest)(nil),       // 1: tombola.v1.GetRetentionRequest
 	(*GetRetentionResponse)(nil),      // 2: tombola.v1.GetRetentionResponse
-	(*AnnounceRecordingRequest)(nil),  // 3: tombola.v1.AnnounceRecordingRequest
-	(*AnnounceRecordingResponse)(nil), // 4: tombola.v1.AnnounceRecordingResponse
-	(*ConfirmWithdrawalRequest)(nil),  // 5: tombola.v1.ConfirmWithdrawalRequest
-	(*ConfirmWithdrawalResponse)(nil), // 6: tombola.v1.ConfirmWithdrawalResponse
-	(*Takedown)(nil),                  // 7: tombola.v1.Takedown
-	(*CommitTakedownsRequest)(nil),    // 8: tombola.v1.CommitTakedownsRequest
-	(*CommitTakedownsResponse)(nil),   // 9: tombola.v1.CommitTakedownsResponse
+	(*ChannelOrders)(nil),             // 3: tombola.v1.ChannelOrders
+	(*AnnounceRecordingRequest)(nil),  // 4: tombola.v1.AnnounceRecordingRequest
+	(*AnnounceRecordingResponse)(nil), // 5: tombola.v1.AnnounceRecordingResponse
+	(*ConfirmWithdrawalRequest)(nil),  // 6: tombola.v1.ConfirmWithdrawalRequest
+	(*ConfirmWithdrawalResponse)(nil), // 7: tombola.v1.ConfirmWithdrawalResponse
+	(*Takedown)(nil),                  // 8: tombola.v1.Takedown
+	(*CommitTakedownsRequest)(nil),    // 9: tombola.v1.CommitTakedownsRequest
+	(*CommitTakedownsResponse)(nil),   // 10: tombola.v1.CommitTakedownsResponse
+	(*ChannelOrders_Broadcast)(nil),   // 11: tombola.v1.ChannelOrders.Broadcast
+	(*Period)(nil),                    // 12: tombola.v1.Period
 }
 var file_tombola_v1_library_proto_depIdxs = []int32{
-	0, // 0: tombola.v1.GetRetentionResponse.state:type_name -> tombola.v1.GetRetentionResponse.State
-	7, // 1: tombola.v1.CommitTakedownsRequest.takedowns:type_name -> tombola.v1.Takedown
-	1, // 2: tombola.v1.LibraryService.GetRetention:input_type -> tombola.v1.GetRetentionRequest
-	3, // 3: tombola.v1.LibraryService.AnnounceRecording:input_type -> tombola.v1.AnnounceRecordingRequest
-	5, // 4: tombola.v1.LibraryService.ConfirmWithdrawal:input_type -> tombola.v1.ConfirmWithdrawalRequest
-	8, // 5: tombola.v1.LibraryService.CommitTakedowns:input_type -> tombola.v1.CommitTakedownsRequest
-	2, // 6: tombola.v1.LibraryService.GetRetention:output_type -> tombola.v1.GetRetentionResponse
-	4, // 7: tombola.v1.LibraryService.AnnounceRecording:output_type -> tombola.v1.AnnounceRecordingResponse
-	6, // 8: tombola.v1.LibraryService.ConfirmWithdrawal:output_type -> tombola.v1.ConfirmWithdrawalResponse
-	9, // 9: tombola.v1.LibraryService.CommitTakedowns:output_type -> tombola.v1.CommitTakedownsResponse
-	6, // [6:10] is the sub-list for method output_type
-	2, // [2:6] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	0,  // 0: tombola.v1.GetRetentionResponse.state:type_name -> tombola.v1.GetRetentionResponse.State
+	3,  // 1: tombola.v1.GetRetentionResponse.orders:type_name -> tombola.v1.ChannelOrders
+	12, // 2: tombola.v1.ChannelOrders.recorded:type_name -> tombola.v1.Period
+	11, // 3: tombola.v1.ChannelOrders.broadcasts:type_name -> tombola.v1.ChannelOrders.Broadcast
+	8,  // 4: tombola.v1.CommitTakedownsRequest.takedowns:type_name -> tombola.v1.Takedown
+	12, // 5: tombola.v1.ChannelOrders.Broadcast.on_air:type_name -> tombola.v1.Period
+	1,  // 6: tombola.v1.LibraryService.GetRetention:input_type -> tombola.v1.GetRetentionRequest
+	4,  // 7: tombola.v1.LibraryService.AnnounceRecording:input_type -> tombola.v1.AnnounceRecordingRequest
+	6,  // 8: tombola.v1.LibraryService.ConfirmWithdrawal:input_type -> tombola.v1.ConfirmWithdrawalRequest
+	9,  // 9: tombola.v1.LibraryService.CommitTakedowns:input_type -> tombola.v1.CommitTakedownsRequest
+	2,  // 10: tombola.v1.LibraryService.GetRetention:output_type -> tombola.v1.GetRetentionResponse
+	5,  // 11: tombola.v1.LibraryService.AnnounceRecording:output_type -> tombola.v1.AnnounceRecordingResponse
+	7,  // 12: tombola.v1.LibraryService.ConfirmWithdrawal:output_type -> tombola.v1.ConfirmWithdrawalResponse
+	10, // 13: tombola.v1.LibraryService.CommitTakedowns:output_type -> tombola.v1.CommitTakedownsResponse
+	10, // [10:14] is the sub-list for method output_type
+	6,  // [6:10] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_tombola_v1_library_proto_init() }
@@ -671,13 +835,15 @@ func file_tombola_v1_library_proto_init() {
 	if File_tombola_v1_library_proto != nil {
 		return
 	}
+	file_tombola_v1_records_proto_init()
+	file_tombola_v1_library_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_v1_library_proto_rawDesc), len(file_tombola_v1_library_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -74,7 +74,7 @@ func (x Cell_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Cell_State.Descriptor instead.
 func (Cell_State) EnumDescriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{6, 0}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{7, 0}
 }
 
 type Worker_Standing int32
@@ -127,7 +127,7 @@ func (x Worker_Standing) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Worker_Standing.Descriptor instead.
 func (Worker_Standing) EnumDescriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{13, 0}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{14, 0}
 }
 
 type Book_State int32
@@ -181,7 +181,7 @@ func (x Book_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Book_State.Descriptor instead.
 func (Book_State) EnumDescriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{19, 0}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{20, 0}
 }
 
 // Charge says who bears the prize in the end. It is as secret as the winner until the draw.
@@ -241,7 +241,7 @@ func (x Book_Charge) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Book_Charge.Descriptor instead.
 func (Book_Charge) EnumDescriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{19, 1}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{20, 1}
 }
 
 // Why a ticket was void.
@@ -309,7 +309,7 @@ func (x Tally_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Tally_Cause.Descriptor instead.
 func (Tally_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{23, 0}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{24, 0}
 }
 
 // Rules are fixed when a network is created.
@@ -462,6 +462,8 @@ type Account struct {
 	Nonce []byte `protobuf:"bytes,14,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// It rises at each suspension, which ends the broadcasts of all its channels.
 	Ends uint32 `protobuf:"varint,15,opt,name=ends,proto3" json:"ends,omitempty"`
+	// The dates of its last suspensions, oldest first.
+	StoppedUnixMs []int64 `protobuf:"varint,470,rep,packed,name=stopped_unix_ms,json=stoppedUnixMs,proto3" json:"stopped_unix_ms,omitempty"`
 	// What a channel under a new name starts with, unless the admin creates it. The strictest caps and
 	// priority that the admin has set on any of its channels, or those of the last UpdateAccount.
 	Limits *Limits `protobuf:"bytes,16,opt,name=limits,proto3" json:"limits,omitempty"`
@@ -637,6 +639,13 @@ func (x *Account) GetEnds() uint32 {
 		return x.Ends
 	}
 	return 0
+}
+
+func (x *Account) GetStoppedUnixMs() []int64 {
+	if x != nil {
+		return x.StoppedUnixMs
+	}
+	return nil
 }
 
 func (x *Account) GetLimits() *Limits {
@@ -963,9 +972,15 @@ type Channel struct {
 	// The cell that orders its segments, and whose gateways carry it.
 	Cell uint32 `protobuf:"varint,400,opt,name=cell,proto3" json:"cell,omitempty"`
 	// Unset until it is first asked to move.
-	Move          *ChannelMove `protobuf:"bytes,401,opt,name=move,proto3" json:"move,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Move *ChannelMove `protobuf:"bytes,401,opt,name=move,proto3" json:"move,omitempty"`
+	// The dates of its last new stream keys, oldest first.
+	RekeyedUnixMs []int64 `protobuf:"varint,470,rep,packed,name=rekeyed_unix_ms,json=rekeyedUnixMs,proto3" json:"rekeyed_unix_ms,omitempty"`
+	// The stream_key_hash before the last of those. It opens nothing, but lets its sender hand in sources that it cut before.
+	FormerKeyHash []byte `protobuf:"bytes,472,opt,name=former_key_hash,json=formerKeyHash,proto3" json:"former_key_hash,omitempty"`
+	// The last stretches in which it was recorded, before the two that its settings have. Oldest first.
+	RecordedEarlier []*Period `protobuf:"bytes,471,rep,name=recorded_earlier,json=recordedEarlier,proto3" json:"recorded_earlier,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Channel) Reset() {
@@ -1166,6 +1181,80 @@ func (x *Channel) GetMove() *ChannelMove {
 	return nil
 }
 
+func (x *Channel) GetRekeyedUnixMs() []int64 {
+	if x != nil {
+		return x.RekeyedUnixMs
+	}
+	return nil
+}
+
+func (x *Channel) GetFormerKeyHash() []byte {
+	if x != nil {
+		return x.FormerKeyHash
+	}
+	return nil
+}
+
+func (x *Channel) GetRecordedEarlier() []*Period {
+	if x != nil {
+		return x.RecordedEarlier
+	}
+	return nil
+}
+
+// A Period is a stretch of the ledger's calendar. Its until_unix_ms is 0 while it goes on.
+type Period struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FromUnixMs    int64                  `protobuf:"varint,1,opt,name=from_unix_ms,json=fromUnixMs,proto3" json:"from_unix_ms,omitempty"`
+	UntilUnixMs   int64                  `protobuf:"varint,2,opt,name=until_unix_ms,json=untilUnixMs,proto3" json:"until_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Period) Reset() {
+	*x = Period{}
+	mi := &file_tombola_v1_records_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Period) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Period) ProtoMessage() {}
+
+func (x *Period) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_records_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Period.ProtoReflect.Descriptor instead.
+func (*Period) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Period) GetFromUnixMs() int64 {
+	if x != nil {
+		return x.FromUnixMs
+	}
+	return 0
+}
+
+func (x *Period) GetUntilUnixMs() int64 {
+	if x != nil {
+		return x.UntilUnixMs
+	}
+	return 0
+}
+
 // A ChannelMove is a channel's newest change of cell.
 type ChannelMove struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1183,7 +1272,7 @@ type ChannelMove struct {
 
 func (x *ChannelMove) Reset() {
 	*x = ChannelMove{}
-	mi := &file_tombola_v1_records_proto_msgTypes[5]
+	mi := &file_tombola_v1_records_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1195,7 +1284,7 @@ func (x *ChannelMove) String() string {
 func (*ChannelMove) ProtoMessage() {}
 
 func (x *ChannelMove) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[5]
+	mi := &file_tombola_v1_records_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1208,7 +1297,7 @@ func (x *ChannelMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChannelMove.ProtoReflect.Descriptor instead.
 func (*ChannelMove) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{5}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ChannelMove) GetEpoch() uint32 {
@@ -1254,7 +1343,7 @@ type Cell struct {
 
 func (x *Cell) Reset() {
 	*x = Cell{}
-	mi := &file_tombola_v1_records_proto_msgTypes[6]
+	mi := &file_tombola_v1_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1266,7 +1355,7 @@ func (x *Cell) String() string {
 func (*Cell) ProtoMessage() {}
 
 func (x *Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[6]
+	mi := &file_tombola_v1_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1279,7 +1368,7 @@ func (x *Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cell.ProtoReflect.Descriptor instead.
 func (*Cell) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{6}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Cell) GetNumber() uint32 {
@@ -1327,7 +1416,7 @@ type Restream struct {
 
 func (x *Restream) Reset() {
 	*x = Restream{}
-	mi := &file_tombola_v1_records_proto_msgTypes[7]
+	mi := &file_tombola_v1_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1339,7 +1428,7 @@ func (x *Restream) String() string {
 func (*Restream) ProtoMessage() {}
 
 func (x *Restream) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[7]
+	mi := &file_tombola_v1_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +1441,7 @@ func (x *Restream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restream.ProtoReflect.Descriptor instead.
 func (*Restream) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{7}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Restream) GetId() string {
@@ -1398,7 +1487,7 @@ type Moderation struct {
 
 func (x *Moderation) Reset() {
 	*x = Moderation{}
-	mi := &file_tombola_v1_records_proto_msgTypes[8]
+	mi := &file_tombola_v1_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1410,7 +1499,7 @@ func (x *Moderation) String() string {
 func (*Moderation) ProtoMessage() {}
 
 func (x *Moderation) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[8]
+	mi := &file_tombola_v1_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1423,7 +1512,7 @@ func (x *Moderation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moderation.ProtoReflect.Descriptor instead.
 func (*Moderation) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{8}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Moderation) GetBy() string {
@@ -1466,7 +1555,7 @@ type RevokedToken struct {
 
 func (x *RevokedToken) Reset() {
 	*x = RevokedToken{}
-	mi := &file_tombola_v1_records_proto_msgTypes[9]
+	mi := &file_tombola_v1_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1478,7 +1567,7 @@ func (x *RevokedToken) String() string {
 func (*RevokedToken) ProtoMessage() {}
 
 func (x *RevokedToken) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[9]
+	mi := &file_tombola_v1_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1491,7 +1580,7 @@ func (x *RevokedToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedToken.ProtoReflect.Descriptor instead.
 func (*RevokedToken) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{9}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RevokedToken) GetMark() []byte {
@@ -1524,7 +1613,7 @@ type Limits struct {
 
 func (x *Limits) Reset() {
 	*x = Limits{}
-	mi := &file_tombola_v1_records_proto_msgTypes[10]
+	mi := &file_tombola_v1_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1536,7 +1625,7 @@ func (x *Limits) String() string {
 func (*Limits) ProtoMessage() {}
 
 func (x *Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[10]
+	mi := &file_tombola_v1_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1549,7 +1638,7 @@ func (x *Limits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Limits.ProtoReflect.Descriptor instead.
 func (*Limits) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{10}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Limits) GetMaxPixels() uint32 {
@@ -1627,7 +1716,7 @@ type ChannelSettings struct {
 
 func (x *ChannelSettings) Reset() {
 	*x = ChannelSettings{}
-	mi := &file_tombola_v1_records_proto_msgTypes[11]
+	mi := &file_tombola_v1_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1639,7 +1728,7 @@ func (x *ChannelSettings) String() string {
 func (*ChannelSettings) ProtoMessage() {}
 
 func (x *ChannelSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[11]
+	mi := &file_tombola_v1_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1652,7 +1741,7 @@ func (x *ChannelSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChannelSettings.ProtoReflect.Descriptor instead.
 func (*ChannelSettings) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{11}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ChannelSettings) GetCheckPercent() uint32 {
@@ -1797,7 +1886,7 @@ type Operator struct {
 
 func (x *Operator) Reset() {
 	*x = Operator{}
-	mi := &file_tombola_v1_records_proto_msgTypes[12]
+	mi := &file_tombola_v1_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1809,7 +1898,7 @@ func (x *Operator) String() string {
 func (*Operator) ProtoMessage() {}
 
 func (x *Operator) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[12]
+	mi := &file_tombola_v1_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1822,7 +1911,7 @@ func (x *Operator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operator.ProtoReflect.Descriptor instead.
 func (*Operator) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{12}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Operator) GetName() string {
@@ -1924,7 +2013,7 @@ type Worker struct {
 
 func (x *Worker) Reset() {
 	*x = Worker{}
-	mi := &file_tombola_v1_records_proto_msgTypes[13]
+	mi := &file_tombola_v1_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1936,7 +2025,7 @@ func (x *Worker) String() string {
 func (*Worker) ProtoMessage() {}
 
 func (x *Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[13]
+	mi := &file_tombola_v1_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1949,7 +2038,7 @@ func (x *Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Worker.ProtoReflect.Descriptor instead.
 func (*Worker) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{13}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Worker) GetKey() []byte {
@@ -2072,7 +2161,7 @@ type Gateway struct {
 
 func (x *Gateway) Reset() {
 	*x = Gateway{}
-	mi := &file_tombola_v1_records_proto_msgTypes[14]
+	mi := &file_tombola_v1_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2084,7 +2173,7 @@ func (x *Gateway) String() string {
 func (*Gateway) ProtoMessage() {}
 
 func (x *Gateway) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[14]
+	mi := &file_tombola_v1_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2097,7 +2186,7 @@ func (x *Gateway) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gateway.ProtoReflect.Descriptor instead.
 func (*Gateway) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{14}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Gateway) GetName() string {
@@ -2208,7 +2297,7 @@ type Witnesses struct {
 
 func (x *Witnesses) Reset() {
 	*x = Witnesses{}
-	mi := &file_tombola_v1_records_proto_msgTypes[15]
+	mi := &file_tombola_v1_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2220,7 +2309,7 @@ func (x *Witnesses) String() string {
 func (*Witnesses) ProtoMessage() {}
 
 func (x *Witnesses) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[15]
+	mi := &file_tombola_v1_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2233,7 +2322,7 @@ func (x *Witnesses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witnesses.ProtoReflect.Descriptor instead.
 func (*Witnesses) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{15}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Witnesses) GetVersion() uint64 {
@@ -2279,7 +2368,7 @@ type Engine struct {
 
 func (x *Engine) Reset() {
 	*x = Engine{}
-	mi := &file_tombola_v1_records_proto_msgTypes[16]
+	mi := &file_tombola_v1_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2291,7 +2380,7 @@ func (x *Engine) String() string {
 func (*Engine) ProtoMessage() {}
 
 func (x *Engine) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[16]
+	mi := &file_tombola_v1_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2304,7 +2393,7 @@ func (x *Engine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Engine.ProtoReflect.Descriptor instead.
 func (*Engine) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{16}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Engine) GetId() string {
@@ -2342,7 +2431,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_tombola_v1_records_proto_msgTypes[17]
+	mi := &file_tombola_v1_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2354,7 +2443,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[17]
+	mi := &file_tombola_v1_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2367,7 +2456,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{17}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Holder) GetRole() string {
@@ -2402,7 +2491,7 @@ type Slice struct {
 
 func (x *Slice) Reset() {
 	*x = Slice{}
-	mi := &file_tombola_v1_records_proto_msgTypes[18]
+	mi := &file_tombola_v1_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2414,7 +2503,7 @@ func (x *Slice) String() string {
 func (*Slice) ProtoMessage() {}
 
 func (x *Slice) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[18]
+	mi := &file_tombola_v1_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2427,7 +2516,7 @@ func (x *Slice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slice.ProtoReflect.Descriptor instead.
 func (*Slice) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{18}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Slice) GetOffset() uint64 {
@@ -2480,7 +2569,7 @@ type Book struct {
 
 func (x *Book) Reset() {
 	*x = Book{}
-	mi := &file_tombola_v1_records_proto_msgTypes[19]
+	mi := &file_tombola_v1_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2492,7 +2581,7 @@ func (x *Book) String() string {
 func (*Book) ProtoMessage() {}
 
 func (x *Book) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[19]
+	mi := &file_tombola_v1_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2505,7 +2594,7 @@ func (x *Book) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Book.ProtoReflect.Descriptor instead.
 func (*Book) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{19}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Book) GetId() []byte {
@@ -2650,7 +2739,7 @@ type Payment struct {
 
 func (x *Payment) Reset() {
 	*x = Payment{}
-	mi := &file_tombola_v1_records_proto_msgTypes[20]
+	mi := &file_tombola_v1_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2662,7 +2751,7 @@ func (x *Payment) String() string {
 func (*Payment) ProtoMessage() {}
 
 func (x *Payment) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[20]
+	mi := &file_tombola_v1_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2675,7 +2764,7 @@ func (x *Payment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payment.ProtoReflect.Descriptor instead.
 func (*Payment) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{20}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Payment) GetBook() []byte {
@@ -2725,7 +2814,7 @@ type Draw struct {
 
 func (x *Draw) Reset() {
 	*x = Draw{}
-	mi := &file_tombola_v1_records_proto_msgTypes[21]
+	mi := &file_tombola_v1_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2737,7 +2826,7 @@ func (x *Draw) String() string {
 func (*Draw) ProtoMessage() {}
 
 func (x *Draw) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[21]
+	mi := &file_tombola_v1_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2750,7 +2839,7 @@ func (x *Draw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Draw.ProtoReflect.Descriptor instead.
 func (*Draw) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{21}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Draw) GetRound() uint64 {
@@ -2802,7 +2891,7 @@ type Conviction struct {
 
 func (x *Conviction) Reset() {
 	*x = Conviction{}
-	mi := &file_tombola_v1_records_proto_msgTypes[22]
+	mi := &file_tombola_v1_records_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2814,7 +2903,7 @@ func (x *Conviction) String() string {
 func (*Conviction) ProtoMessage() {}
 
 func (x *Conviction) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[22]
+	mi := &file_tombola_v1_records_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2827,7 +2916,7 @@ func (x *Conviction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conviction.ProtoReflect.Descriptor instead.
 func (*Conviction) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{22}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Conviction) GetWorker() []byte {
@@ -2935,7 +3024,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_tombola_v1_records_proto_msgTypes[23]
+	mi := &file_tombola_v1_records_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2947,7 +3036,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[23]
+	mi := &file_tombola_v1_records_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2960,7 +3049,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{23}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Tally) GetTickets() uint64 {
@@ -3001,7 +3090,7 @@ type Payout struct {
 
 func (x *Payout) Reset() {
 	*x = Payout{}
-	mi := &file_tombola_v1_records_proto_msgTypes[24]
+	mi := &file_tombola_v1_records_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3013,7 +3102,7 @@ func (x *Payout) String() string {
 func (*Payout) ProtoMessage() {}
 
 func (x *Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[24]
+	mi := &file_tombola_v1_records_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3026,7 +3115,7 @@ func (x *Payout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payout.ProtoReflect.Descriptor instead.
 func (*Payout) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{24}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Payout) GetSerial() uint64 {
@@ -3095,7 +3184,7 @@ type Day struct {
 
 func (x *Day) Reset() {
 	*x = Day{}
-	mi := &file_tombola_v1_records_proto_msgTypes[25]
+	mi := &file_tombola_v1_records_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3107,7 +3196,7 @@ func (x *Day) String() string {
 func (*Day) ProtoMessage() {}
 
 func (x *Day) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[25]
+	mi := &file_tombola_v1_records_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3120,7 +3209,7 @@ func (x *Day) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Day.ProtoReflect.Descriptor instead.
 func (*Day) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{25}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Day) GetDay() uint32 {
@@ -3204,7 +3293,7 @@ type Tally_Void struct {
 
 func (x *Tally_Void) Reset() {
 	*x = Tally_Void{}
-	mi := &file_tombola_v1_records_proto_msgTypes[26]
+	mi := &file_tombola_v1_records_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3216,7 +3305,7 @@ func (x *Tally_Void) String() string {
 func (*Tally_Void) ProtoMessage() {}
 
 func (x *Tally_Void) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[26]
+	mi := &file_tombola_v1_records_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3229,7 +3318,7 @@ func (x *Tally_Void) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally_Void.ProtoReflect.Descriptor instead.
 func (*Tally_Void) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{23, 0}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{24, 0}
 }
 
 func (x *Tally_Void) GetCause() Tally_Cause {
@@ -3272,7 +3361,7 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x0ereceipt_rounds\x18\t \x01(\x04R\rreceiptRounds\x12\x1f\n" +
 	"\vhold_rounds\x18\n" +
 	" \x01(\x04R\n" +
-	"holdRounds\"\xe8\b\n" +
+	"holdRounds\"\x97\t\n" +
 	"\aAccount\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\fR\x05owner\x12\x19\n" +
@@ -3289,7 +3378,8 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\tsuspended\x18\f \x01(\bR\tsuspended\x12\x18\n" +
 	"\adeleted\x18\r \x01(\bR\adeleted\x12\x14\n" +
 	"\x05nonce\x18\x0e \x01(\fR\x05nonce\x12\x12\n" +
-	"\x04ends\x18\x0f \x01(\rR\x04ends\x12*\n" +
+	"\x04ends\x18\x0f \x01(\rR\x04ends\x12-\n" +
+	"\x0fstopped_unix_ms\x18\xd6\x03 \x03(\x03B\x04\x88\xb5\x18\tR\rstoppedUnixMs\x12*\n" +
 	"\x06limits\x18\x10 \x01(\v2\x12.tombola.v1.LimitsR\x06limits\x122\n" +
 	"\n" +
 	"own_limits\x18\x82\x01 \x01(\v2\x12.tombola.v1.LimitsR\townLimits\x12\x12\n" +
@@ -3325,7 +3415,7 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x06height\x18\x02 \x01(\rR\x06height\x12\x12\n" +
 	"\x04kbps\x18\x03 \x01(\rR\x04kbps\x12)\n" +
 	"\x0emax_frame_rate\x18\x04 \x01(\rH\x00R\fmaxFrameRate\x88\x01\x01B\x11\n" +
-	"\x0f_max_frame_rate\"\xd8\a\n" +
+	"\x0f_max_frame_rate\"\xfc\b\n" +
 	"\aChannel\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12 \n" +
@@ -3355,7 +3445,14 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x11adopted_creations\x18< \x03(\x06B\x04\x88\xb5\x18\bR\x10adoptedCreations\x129\n" +
 	"\trestreams\x18\xa0\x01 \x03(\v2\x14.tombola.v1.RestreamB\x04\x88\xb5\x18\bR\trestreams\x12\x19\n" +
 	"\x04cell\x18\x90\x03 \x01(\rB\x04\x88\xb5\x18\bR\x04cell\x122\n" +
-	"\x04move\x18\x91\x03 \x01(\v2\x17.tombola.v1.ChannelMoveB\x04\x88\xb5\x18\bR\x04move\"w\n" +
+	"\x04move\x18\x91\x03 \x01(\v2\x17.tombola.v1.ChannelMoveB\x04\x88\xb5\x18\bR\x04move\x12-\n" +
+	"\x0frekeyed_unix_ms\x18\xd6\x03 \x03(\x03B\x04\x88\xb5\x18\tR\rrekeyedUnixMs\x12-\n" +
+	"\x0fformer_key_hash\x18\xd8\x03 \x01(\fB\x04\x88\xb5\x18\tR\rformerKeyHash\x12D\n" +
+	"\x10recorded_earlier\x18\xd7\x03 \x03(\v2\x12.tombola.v1.PeriodB\x04\x88\xb5\x18\tR\x0frecordedEarlier\"N\n" +
+	"\x06Period\x12 \n" +
+	"\ffrom_unix_ms\x18\x01 \x01(\x03R\n" +
+	"fromUnixMs\x12\"\n" +
+	"\runtil_unix_ms\x18\x02 \x01(\x03R\vuntilUnixMs\"w\n" +
 	"\vChannelMove\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x13\n" +
 	"\x02to\x18\x02 \x01(\rH\x00R\x02to\x88\x01\x01\x12\x17\n" +
@@ -3619,7 +3716,7 @@ func file_tombola_v1_records_proto_rawDescGZIP() []byte {
 }
 
 var file_tombola_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_tombola_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_tombola_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_tombola_v1_records_proto_goTypes = []any{
 	(Cell_State)(0),           // 0: tombola.v1.Cell.State
 	(Worker_Standing)(0),      // 1: tombola.v1.Worker.Standing
@@ -3631,60 +3728,62 @@ var file_tombola_v1_records_proto_goTypes = []any{
 	(*FormerOwner)(nil),       // 7: tombola.v1.FormerOwner
 	(*Profile)(nil),           // 8: tombola.v1.Profile
 	(*Channel)(nil),           // 9: tombola.v1.Channel
-	(*ChannelMove)(nil),       // 10: tombola.v1.ChannelMove
-	(*Cell)(nil),              // 11: tombola.v1.Cell
-	(*Restream)(nil),          // 12: tombola.v1.Restream
-	(*Moderation)(nil),        // 13: tombola.v1.Moderation
-	(*RevokedToken)(nil),      // 14: tombola.v1.RevokedToken
-	(*Limits)(nil),            // 15: tombola.v1.Limits
-	(*ChannelSettings)(nil),   // 16: tombola.v1.ChannelSettings
-	(*Operator)(nil),          // 17: tombola.v1.Operator
-	(*Worker)(nil),            // 18: tombola.v1.Worker
-	(*Gateway)(nil),           // 19: tombola.v1.Gateway
-	(*Witnesses)(nil),         // 20: tombola.v1.Witnesses
-	(*Engine)(nil),            // 21: tombola.v1.Engine
-	(*Holder)(nil),            // 22: tombola.v1.Holder
-	(*Slice)(nil),             // 23: tombola.v1.Slice
-	(*Book)(nil),              // 24: tombola.v1.Book
-	(*Payment)(nil),           // 25: tombola.v1.Payment
-	(*Draw)(nil),              // 26: tombola.v1.Draw
-	(*Conviction)(nil),        // 27: tombola.v1.Conviction
-	(*Tally)(nil),             // 28: tombola.v1.Tally
-	(*Payout)(nil),            // 29: tombola.v1.Payout
-	(*Day)(nil),               // 30: tombola.v1.Day
-	(*Tally_Void)(nil),        // 31: tombola.v1.Tally.Void
-	(*SigningKey)(nil),        // 32: tombola.v1.SigningKey
-	(*RecordingSettings)(nil), // 33: tombola.v1.RecordingSettings
+	(*Period)(nil),            // 10: tombola.v1.Period
+	(*ChannelMove)(nil),       // 11: tombola.v1.ChannelMove
+	(*Cell)(nil),              // 12: tombola.v1.Cell
+	(*Restream)(nil),          // 13: tombola.v1.Restream
+	(*Moderation)(nil),        // 14: tombola.v1.Moderation
+	(*RevokedToken)(nil),      // 15: tombola.v1.RevokedToken
+	(*Limits)(nil),            // 16: tombola.v1.Limits
+	(*ChannelSettings)(nil),   // 17: tombola.v1.ChannelSettings
+	(*Operator)(nil),          // 18: tombola.v1.Operator
+	(*Worker)(nil),            // 19: tombola.v1.Worker
+	(*Gateway)(nil),           // 20: tombola.v1.Gateway
+	(*Witnesses)(nil),         // 21: tombola.v1.Witnesses
+	(*Engine)(nil),            // 22: tombola.v1.Engine
+	(*Holder)(nil),            // 23: tombola.v1.Holder
+	(*Slice)(nil),             // 24: tombola.v1.Slice
+	(*Book)(nil),              // 25: tombola.v1.Book
+	(*Payment)(nil),           // 26: tombola.v1.Payment
+	(*Draw)(nil),              // 27: tombola.v1.Draw
+	(*Conviction)(nil),        // 28: tombola.v1.Conviction
+	(*Tally)(nil),             // 29: tombola.v1.Tally
+	(*Payout)(nil),            // 30: tombola.v1.Payout
+	(*Day)(nil),               // 31: tombola.v1.Day
+	(*Tally_Void)(nil),        // 32: tombola.v1.Tally.Void
+	(*SigningKey)(nil),        // 33: tombola.v1.SigningKey
+	(*RecordingSettings)(nil), // 34: tombola.v1.RecordingSettings
 }
 var file_tombola_v1_records_proto_depIdxs = []int32{
-	15, // 0: tombola.v1.Account.limits:type_name -> tombola.v1.Limits
-	15, // 1: tombola.v1.Account.own_limits:type_name -> tombola.v1.Limits
+	16, // 0: tombola.v1.Account.limits:type_name -> tombola.v1.Limits
+	16, // 1: tombola.v1.Account.own_limits:type_name -> tombola.v1.Limits
 	7,  // 2: tombola.v1.Account.former_owners:type_name -> tombola.v1.FormerOwner
-	32, // 3: tombola.v1.Account.signing_keys:type_name -> tombola.v1.SigningKey
+	33, // 3: tombola.v1.Account.signing_keys:type_name -> tombola.v1.SigningKey
 	8,  // 4: tombola.v1.Channel.ladder:type_name -> tombola.v1.Profile
-	16, // 5: tombola.v1.Channel.settings:type_name -> tombola.v1.ChannelSettings
-	15, // 6: tombola.v1.Channel.limits:type_name -> tombola.v1.Limits
-	13, // 7: tombola.v1.Channel.moderations:type_name -> tombola.v1.Moderation
-	14, // 8: tombola.v1.Channel.revoked_tokens:type_name -> tombola.v1.RevokedToken
-	12, // 9: tombola.v1.Channel.restreams:type_name -> tombola.v1.Restream
-	10, // 10: tombola.v1.Channel.move:type_name -> tombola.v1.ChannelMove
-	0,  // 11: tombola.v1.Cell.state:type_name -> tombola.v1.Cell.State
-	33, // 12: tombola.v1.ChannelSettings.recording:type_name -> tombola.v1.RecordingSettings
-	7,  // 13: tombola.v1.Operator.former_keys:type_name -> tombola.v1.FormerOwner
-	1,  // 14: tombola.v1.Worker.standing:type_name -> tombola.v1.Worker.Standing
-	23, // 15: tombola.v1.Book.voids:type_name -> tombola.v1.Slice
-	2,  // 16: tombola.v1.Book.state:type_name -> tombola.v1.Book.State
-	25, // 17: tombola.v1.Book.payment:type_name -> tombola.v1.Payment
-	3,  // 18: tombola.v1.Book.charge:type_name -> tombola.v1.Book.Charge
-	23, // 19: tombola.v1.Book.pledges:type_name -> tombola.v1.Slice
-	31, // 20: tombola.v1.Tally.voids:type_name -> tombola.v1.Tally.Void
-	28, // 21: tombola.v1.Day.tally:type_name -> tombola.v1.Tally
-	4,  // 22: tombola.v1.Tally.Void.cause:type_name -> tombola.v1.Tally.Cause
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	17, // 5: tombola.v1.Channel.settings:type_name -> tombola.v1.ChannelSettings
+	16, // 6: tombola.v1.Channel.limits:type_name -> tombola.v1.Limits
+	14, // 7: tombola.v1.Channel.moderations:type_name -> tombola.v1.Moderation
+	15, // 8: tombola.v1.Channel.revoked_tokens:type_name -> tombola.v1.RevokedToken
+	13, // 9: tombola.v1.Channel.restreams:type_name -> tombola.v1.Restream
+	11, // 10: tombola.v1.Channel.move:type_name -> tombola.v1.ChannelMove
+	10, // 11: tombola.v1.Channel.recorded_earlier:type_name -> tombola.v1.Period
+	0,  // 12: tombola.v1.Cell.state:type_name -> tombola.v1.Cell.State
+	34, // 13: tombola.v1.ChannelSettings.recording:type_name -> tombola.v1.RecordingSettings
+	7,  // 14: tombola.v1.Operator.former_keys:type_name -> tombola.v1.FormerOwner
+	1,  // 15: tombola.v1.Worker.standing:type_name -> tombola.v1.Worker.Standing
+	24, // 16: tombola.v1.Book.voids:type_name -> tombola.v1.Slice
+	2,  // 17: tombola.v1.Book.state:type_name -> tombola.v1.Book.State
+	26, // 18: tombola.v1.Book.payment:type_name -> tombola.v1.Payment
+	3,  // 19: tombola.v1.Book.charge:type_name -> tombola.v1.Book.Charge
+	24, // 20: tombola.v1.Book.pledges:type_name -> tombola.v1.Slice
+	32, // 21: tombola.v1.Tally.voids:type_name -> tombola.v1.Tally.Void
+	29, // 22: tombola.v1.Day.tally:type_name -> tombola.v1.Tally
+	4,  // 23: tombola.v1.Tally.Void.cause:type_name -> tombola.v1.Tally.Cause
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_tombola_v1_records_proto_init() }
@@ -3695,16 +3794,16 @@ func file_tombola_v1_records_proto_init() {
 	file_tombola_v1_playback_proto_init()
 	file_tombola_v1_recording_settings_proto_init()
 	file_tombola_v1_records_proto_msgTypes[3].OneofWrappers = []any{}
-	file_tombola_v1_records_proto_msgTypes[5].OneofWrappers = []any{}
-	file_tombola_v1_records_proto_msgTypes[11].OneofWrappers = []any{}
-	file_tombola_v1_records_proto_msgTypes[13].OneofWrappers = []any{}
+	file_tombola_v1_records_proto_msgTypes[6].OneofWrappers = []any{}
+	file_tombola_v1_records_proto_msgTypes[12].OneofWrappers = []any{}
+	file_tombola_v1_records_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_v1_records_proto_rawDesc), len(file_tombola_v1_records_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

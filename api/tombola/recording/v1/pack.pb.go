@@ -327,7 +327,9 @@ type Head struct {
 	// The CRC-32 of all the other fields, which follow it. The heads of earlier releases have none, and begin with the manifest.
 	Checksum *uint32 `protobuf:"fixed32,20,opt,name=checksum" json:"checksum,omitempty"`
 	// Some of its video was shown in parts. Earlier releases leave it false.
-	InParts       bool `protobuf:"varint,21,opt,name=in_parts,json=inParts" json:"in_parts,omitempty"`
+	InParts bool `protobuf:"varint,21,opt,name=in_parts,json=inParts" json:"in_parts,omitempty"`
+	// The ledger's date at its deletion, or 0 if that is not known. Earlier releases leave it 0.
+	DeletedUnixMs uint64 `protobuf:"varint,30,opt,name=deleted_unix_ms,json=deletedUnixMs" json:"deleted_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -509,6 +511,13 @@ func (x *Head) GetInParts() bool {
 	return false
 }
 
+func (x *Head) GetDeletedUnixMs() uint64 {
+	if x != nil {
+		return x.DeletedUnixMs
+	}
+	return 0
+}
+
 // A ClipOrder lets a repeat of a request find its clip, and finish it.
 type ClipOrder struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -622,7 +631,7 @@ const file_tombola_recording_v1_pack_proto_rawDesc = "" +
 	"\aPageRef\x12:\n" +
 	"\blocation\x18\x01 \x01(\v2\x1e.tombola.recording.v1.LocationR\blocation\x12\x19\n" +
 	"\bstart_ms\x18\x02 \x01(\x04R\astartMs\x12(\n" +
-	"\x0fdiscontinuities\x18\x03 \x01(\rR\x0fdiscontinuities\"\xf0\x05\n" +
+	"\x0fdiscontinuities\x18\x03 \x01(\rR\x0fdiscontinuities\"\x98\x06\n" +
 	"\x04Head\x12\x1a\n" +
 	"\bmanifest\x18\x01 \x01(\fR\bmanifest\x123\n" +
 	"\x05pages\x18\x02 \x03(\v2\x1d.tombola.recording.v1.PageRefR\x05pages\x12\x18\n" +
@@ -648,7 +657,8 @@ const file_tombola_recording_v1_pack_proto_rawDesc = "" +
 	"\x06tracks\x18\x12 \x01(\rR\x06tracks\x125\n" +
 	"\x05order\x18\x13 \x01(\v2\x1f.tombola.recording.v1.ClipOrderR\x05order\x12!\n" +
 	"\bchecksum\x18\x14 \x01(\aB\x05\xaa\x01\x02\b\x01R\bchecksum\x12\x19\n" +
-	"\bin_parts\x18\x15 \x01(\bR\ainParts\"\xa3\x01\n" +
+	"\bin_parts\x18\x15 \x01(\bR\ainParts\x12&\n" +
+	"\x0fdeleted_unix_ms\x18\x1e \x01(\x04R\rdeletedUnixMs\"\xa3\x01\n" +
 	"\tClipOrder\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\tR\treference\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\tR\arequest\x12\x16\n" +
