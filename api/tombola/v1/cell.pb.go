@@ -33,7 +33,7 @@ type ReadCellRequest struct {
 	Disputes *DisputeCursor `protobuf:"bytes,5,opt,name=disputes,proto3" json:"disputes,omitempty"`
 	// Verdicts whose outcome the gateway has not seen. The cell commits them before it answers.
 	Verdicts []*ConvictRequest `protobuf:"bytes,6,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
-	// The highest ends of the orders that the gateway has applied.
+	// The highest number of the orders and closings that the gateway has applied.
 	NewestOrder   uint32 `protobuf:"varint,7,opt,name=newest_order,json=newestOrder,proto3" json:"newest_order,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -127,7 +127,9 @@ type ReadCellResponse struct {
 	Orders   []*CellOrder  `protobuf:"bytes,3,rep,name=orders,proto3" json:"orders,omitempty"`
 	Disputes *DisputeNews  `protobuf:"bytes,4,opt,name=disputes,proto3" json:"disputes,omitempty"`
 	// A copy below this version may lack bans that the cell has dropped. It is 0 if the copy is of another life.
-	Floor         uint64 `protobuf:"varint,5,opt,name=floor,proto3" json:"floor,omitempty"`
+	Floor uint64 `protobuf:"varint,5,opt,name=floor,proto3" json:"floor,omitempty"`
+	// The lease does not cover these channels.
+	Closings      []*Closing `protobuf:"bytes,930,rep,name=closings,proto3" json:"closings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -197,6 +199,76 @@ func (x *ReadCellResponse) GetFloor() uint64 {
 	return 0
 }
 
+func (x *ReadCellResponse) GetClosings() []*Closing {
+	if x != nil {
+		return x.Closings
+	}
+	return nil
+}
+
+// A Closing says that the money group has taken something away from one channel. No lease of the cell's covers that channel on an older copy.
+type Closing struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Channel string                 `protobuf:"bytes,1,opt,name=channel,proto3" json:"channel,omitempty"`
+	// A version of a Sync that has the change.
+	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// The cell numbers its orders and closings together.
+	Number        uint32 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Closing) Reset() {
+	*x = Closing{}
+	mi := &file_tombola_v1_cell_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Closing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Closing) ProtoMessage() {}
+
+func (x *Closing) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_cell_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Closing.ProtoReflect.Descriptor instead.
+func (*Closing) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Closing) GetChannel() string {
+	if x != nil {
+		return x.Channel
+	}
+	return ""
+}
+
+func (x *Closing) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Closing) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
 type FileVerdictResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -205,7 +277,7 @@ type FileVerdictResponse struct {
 
 func (x *FileVerdictResponse) Reset() {
 	*x = FileVerdictResponse{}
-	mi := &file_tombola_v1_cell_proto_msgTypes[2]
+	mi := &file_tombola_v1_cell_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -217,7 +289,7 @@ func (x *FileVerdictResponse) String() string {
 func (*FileVerdictResponse) ProtoMessage() {}
 
 func (x *FileVerdictResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_cell_proto_msgTypes[2]
+	mi := &file_tombola_v1_cell_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -230,7 +302,7 @@ func (x *FileVerdictResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileVerdictResponse.ProtoReflect.Descriptor instead.
 func (*FileVerdictResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{2}
+	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{3}
 }
 
 type InspectCellRequest struct {
@@ -243,7 +315,7 @@ type InspectCellRequest struct {
 
 func (x *InspectCellRequest) Reset() {
 	*x = InspectCellRequest{}
-	mi := &file_tombola_v1_cell_proto_msgTypes[3]
+	mi := &file_tombola_v1_cell_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -255,7 +327,7 @@ func (x *InspectCellRequest) String() string {
 func (*InspectCellRequest) ProtoMessage() {}
 
 func (x *InspectCellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_cell_proto_msgTypes[3]
+	mi := &file_tombola_v1_cell_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -268,7 +340,7 @@ func (x *InspectCellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectCellRequest.ProtoReflect.Descriptor instead.
 func (*InspectCellRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{3}
+	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *InspectCellRequest) GetWithLedger() bool {
@@ -294,7 +366,7 @@ type InspectCellResponse struct {
 
 func (x *InspectCellResponse) Reset() {
 	*x = InspectCellResponse{}
-	mi := &file_tombola_v1_cell_proto_msgTypes[4]
+	mi := &file_tombola_v1_cell_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -306,7 +378,7 @@ func (x *InspectCellResponse) String() string {
 func (*InspectCellResponse) ProtoMessage() {}
 
 func (x *InspectCellResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_cell_proto_msgTypes[4]
+	mi := &file_tombola_v1_cell_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -319,7 +391,7 @@ func (x *InspectCellResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectCellResponse.ProtoReflect.Descriptor instead.
 func (*InspectCellResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{4}
+	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *InspectCellResponse) GetStandby() map[string]uint64 {
@@ -369,14 +441,16 @@ type RaiseFloorRequest struct {
 	Convictions        []*Conviction `protobuf:"bytes,4,rep,name=convictions,proto3" json:"convictions,omitempty"`
 	ConvictionsVersion uint64        `protobuf:"varint,5,opt,name=convictions_version,json=convictionsVersion,proto3" json:"convictions_version,omitempty"`
 	// Answer only once the money group has taken every order that the cell holds.
-	AwaitsOrders  bool `protobuf:"varint,6,opt,name=awaits_orders,json=awaitsOrders,proto3" json:"awaits_orders,omitempty"`
+	AwaitsOrders bool `protobuf:"varint,6,opt,name=awaits_orders,json=awaitsOrders,proto3" json:"awaits_orders,omitempty"`
+	// If set, only these channels need that version, and an older copy keeps its lease for the others. Since version 9.
+	OnlyChannels  []string `protobuf:"bytes,930,rep,name=only_channels,json=onlyChannels,proto3" json:"only_channels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RaiseFloorRequest) Reset() {
 	*x = RaiseFloorRequest{}
-	mi := &file_tombola_v1_cell_proto_msgTypes[5]
+	mi := &file_tombola_v1_cell_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -388,7 +462,7 @@ func (x *RaiseFloorRequest) String() string {
 func (*RaiseFloorRequest) ProtoMessage() {}
 
 func (x *RaiseFloorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_cell_proto_msgTypes[5]
+	mi := &file_tombola_v1_cell_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -401,7 +475,7 @@ func (x *RaiseFloorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseFloorRequest.ProtoReflect.Descriptor instead.
 func (*RaiseFloorRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{5}
+	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RaiseFloorRequest) GetLifeUnixMs() int64 {
@@ -446,6 +520,13 @@ func (x *RaiseFloorRequest) GetAwaitsOrders() bool {
 	return false
 }
 
+func (x *RaiseFloorRequest) GetOnlyChannels() []string {
+	if x != nil {
+		return x.OnlyChannels
+	}
+	return nil
+}
+
 type RaiseFloorResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -454,7 +535,7 @@ type RaiseFloorResponse struct {
 
 func (x *RaiseFloorResponse) Reset() {
 	*x = RaiseFloorResponse{}
-	mi := &file_tombola_v1_cell_proto_msgTypes[6]
+	mi := &file_tombola_v1_cell_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -466,7 +547,7 @@ func (x *RaiseFloorResponse) String() string {
 func (*RaiseFloorResponse) ProtoMessage() {}
 
 func (x *RaiseFloorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_cell_proto_msgTypes[6]
+	mi := &file_tombola_v1_cell_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -479,7 +560,7 @@ func (x *RaiseFloorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseFloorResponse.ProtoReflect.Descriptor instead.
 func (*RaiseFloorResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{6}
+	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{7}
 }
 
 type AwaitCellArchiveRequest struct {
@@ -491,7 +572,7 @@ type AwaitCellArchiveRequest struct {
 
 func (x *AwaitCellArchiveRequest) Reset() {
 	*x = AwaitCellArchiveRequest{}
-	mi := &file_tombola_v1_cell_proto_msgTypes[7]
+	mi := &file_tombola_v1_cell_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -503,7 +584,7 @@ func (x *AwaitCellArchiveRequest) String() string {
 func (*AwaitCellArchiveRequest) ProtoMessage() {}
 
 func (x *AwaitCellArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_cell_proto_msgTypes[7]
+	mi := &file_tombola_v1_cell_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -516,7 +597,7 @@ func (x *AwaitCellArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitCellArchiveRequest.ProtoReflect.Descriptor instead.
 func (*AwaitCellArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{7}
+	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AwaitCellArchiveRequest) GetCount() uint64 {
@@ -532,18 +613,22 @@ type CellOrder struct {
 	Request *UpdateChannelRequest  `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
 	// The key of the admin that gave it.
 	Admin []byte `protobuf:"bytes,2,opt,name=admin,proto3" json:"admin,omitempty"`
-	// The sum of the channel's and its account's ends: as the cell knew it, and from this order on.
+	// Only an order of version 8 has these three. The first two are the sum of the channel's and its account's ends: as the cell
+	// knew it, and from this order on. The third says that the channel may not broadcast, by this order or an earlier one.
 	EndsBefore uint32 `protobuf:"varint,3,opt,name=ends_before,json=endsBefore,proto3" json:"ends_before,omitempty"`
 	Ends       uint32 `protobuf:"varint,4,opt,name=ends,proto3" json:"ends,omitempty"`
-	// The channel may not broadcast, by this order or an earlier one.
-	Suspended     bool `protobuf:"varint,5,opt,name=suspended,proto3" json:"suspended,omitempty"`
+	Suspended  bool   `protobuf:"varint,5,opt,name=suspended,proto3" json:"suspended,omitempty"`
+	// Only a later one has these three. The id is a CountedEnd's order_id, the number is as a Closing's, and the date is its commit's.
+	Id            uint64 `protobuf:"fixed64,930,opt,name=id,proto3" json:"id,omitempty"`
+	Number        uint32 `protobuf:"varint,931,opt,name=number,proto3" json:"number,omitempty"`
+	UnixMs        int64  `protobuf:"varint,932,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CellOrder) Reset() {
 	*x = CellOrder{}
-	mi := &file_tombola_v1_cell_proto_msgTypes[8]
+	mi := &file_tombola_v1_cell_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -555,7 +640,7 @@ func (x *CellOrder) String() string {
 func (*CellOrder) ProtoMessage() {}
 
 func (x *CellOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_cell_proto_msgTypes[8]
+	mi := &file_tombola_v1_cell_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -568,7 +653,7 @@ func (x *CellOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellOrder.ProtoReflect.Descriptor instead.
 func (*CellOrder) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{8}
+	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CellOrder) GetRequest() *UpdateChannelRequest {
@@ -606,6 +691,27 @@ func (x *CellOrder) GetSuspended() bool {
 	return false
 }
 
+func (x *CellOrder) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *CellOrder) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *CellOrder) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
 type ReportCellRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Verdicts []*ConvictRequest      `protobuf:"bytes,1,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
@@ -619,7 +725,7 @@ type ReportCellRequest struct {
 
 func (x *ReportCellRequest) Reset() {
 	*x = ReportCellRequest{}
-	mi := &file_tombola_v1_cell_proto_msgTypes[9]
+	mi := &file_tombola_v1_cell_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -631,7 +737,7 @@ func (x *ReportCellRequest) String() string {
 func (*ReportCellRequest) ProtoMessage() {}
 
 func (x *ReportCellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_cell_proto_msgTypes[9]
+	mi := &file_tombola_v1_cell_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -644,7 +750,7 @@ func (x *ReportCellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportCellRequest.ProtoReflect.Descriptor instead.
 func (*ReportCellRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{9}
+	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReportCellRequest) GetVerdicts() []*ConvictRequest {
@@ -682,7 +788,7 @@ type ReportCellResponse struct {
 
 func (x *ReportCellResponse) Reset() {
 	*x = ReportCellResponse{}
-	mi := &file_tombola_v1_cell_proto_msgTypes[10]
+	mi := &file_tombola_v1_cell_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -694,7 +800,7 @@ func (x *ReportCellResponse) String() string {
 func (*ReportCellResponse) ProtoMessage() {}
 
 func (x *ReportCellResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_cell_proto_msgTypes[10]
+	mi := &file_tombola_v1_cell_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -707,7 +813,7 @@ func (x *ReportCellResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportCellResponse.ProtoReflect.Descriptor instead.
 func (*ReportCellResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{10}
+	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReportCellResponse) GetLifeUnixMs() int64 {
@@ -759,7 +865,7 @@ type ReadCatalogRequest struct {
 
 func (x *ReadCatalogRequest) Reset() {
 	*x = ReadCatalogRequest{}
-	mi := &file_tombola_v1_cell_proto_msgTypes[11]
+	mi := &file_tombola_v1_cell_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +877,7 @@ func (x *ReadCatalogRequest) String() string {
 func (*ReadCatalogRequest) ProtoMessage() {}
 
 func (x *ReadCatalogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_cell_proto_msgTypes[11]
+	mi := &file_tombola_v1_cell_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +890,7 @@ func (x *ReadCatalogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCatalogRequest.ProtoReflect.Descriptor instead.
 func (*ReadCatalogRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{11}
+	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadCatalogRequest) GetHistory() uint64 {
@@ -878,7 +984,7 @@ type Catalog struct {
 
 func (x *Catalog) Reset() {
 	*x = Catalog{}
-	mi := &file_tombola_v1_cell_proto_msgTypes[12]
+	mi := &file_tombola_v1_cell_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -890,7 +996,7 @@ func (x *Catalog) String() string {
 func (*Catalog) ProtoMessage() {}
 
 func (x *Catalog) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_cell_proto_msgTypes[12]
+	mi := &file_tombola_v1_cell_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -903,7 +1009,7 @@ func (x *Catalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Catalog.ProtoReflect.Descriptor instead.
 func (*Catalog) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{12}
+	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Catalog) GetFromVersion() uint64 {
@@ -1017,7 +1123,7 @@ type AwaitControlsRequest struct {
 
 func (x *AwaitControlsRequest) Reset() {
 	*x = AwaitControlsRequest{}
-	mi := &file_tombola_v1_cell_proto_msgTypes[13]
+	mi := &file_tombola_v1_cell_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1029,7 +1135,7 @@ func (x *AwaitControlsRequest) String() string {
 func (*AwaitControlsRequest) ProtoMessage() {}
 
 func (x *AwaitControlsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_cell_proto_msgTypes[13]
+	mi := &file_tombola_v1_cell_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1042,7 +1148,7 @@ func (x *AwaitControlsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitControlsRequest.ProtoReflect.Descriptor instead.
 func (*AwaitControlsRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{13}
+	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AwaitControlsRequest) GetLifeUnixMs() int64 {
@@ -1074,7 +1180,7 @@ type AwaitControlsResponse struct {
 
 func (x *AwaitControlsResponse) Reset() {
 	*x = AwaitControlsResponse{}
-	mi := &file_tombola_v1_cell_proto_msgTypes[14]
+	mi := &file_tombola_v1_cell_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1086,7 +1192,7 @@ func (x *AwaitControlsResponse) String() string {
 func (*AwaitControlsResponse) ProtoMessage() {}
 
 func (x *AwaitControlsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_cell_proto_msgTypes[14]
+	mi := &file_tombola_v1_cell_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1099,7 +1205,7 @@ func (x *AwaitControlsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitControlsResponse.ProtoReflect.Descriptor instead.
 func (*AwaitControlsResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{14}
+	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{15}
 }
 
 type DescribeChannelsRequest struct {
@@ -1113,7 +1219,7 @@ type DescribeChannelsRequest struct {
 
 func (x *DescribeChannelsRequest) Reset() {
 	*x = DescribeChannelsRequest{}
-	mi := &file_tombola_v1_cell_proto_msgTypes[15]
+	mi := &file_tombola_v1_cell_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1125,7 +1231,7 @@ func (x *DescribeChannelsRequest) String() string {
 func (*DescribeChannelsRequest) ProtoMessage() {}
 
 func (x *DescribeChannelsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_cell_proto_msgTypes[15]
+	mi := &file_tombola_v1_cell_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1138,7 +1244,7 @@ func (x *DescribeChannelsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeChannelsRequest.ProtoReflect.Descriptor instead.
 func (*DescribeChannelsRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{15}
+	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DescribeChannelsRequest) GetChannels() []string {
@@ -1165,7 +1271,7 @@ type DescribeChannelsResponse struct {
 
 func (x *DescribeChannelsResponse) Reset() {
 	*x = DescribeChannelsResponse{}
-	mi := &file_tombola_v1_cell_proto_msgTypes[16]
+	mi := &file_tombola_v1_cell_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1283,7 @@ func (x *DescribeChannelsResponse) String() string {
 func (*DescribeChannelsResponse) ProtoMessage() {}
 
 func (x *DescribeChannelsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_cell_proto_msgTypes[16]
+	mi := &file_tombola_v1_cell_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1190,7 +1296,7 @@ func (x *DescribeChannelsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeChannelsResponse.ProtoReflect.Descriptor instead.
 func (*DescribeChannelsResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{16}
+	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DescribeChannelsResponse) GetActivities() []*Activity {
@@ -1211,7 +1317,7 @@ type ReleaseChannelRequest struct {
 
 func (x *ReleaseChannelRequest) Reset() {
 	*x = ReleaseChannelRequest{}
-	mi := &file_tombola_v1_cell_proto_msgTypes[17]
+	mi := &file_tombola_v1_cell_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1223,7 +1329,7 @@ func (x *ReleaseChannelRequest) String() string {
 func (*ReleaseChannelRequest) ProtoMessage() {}
 
 func (x *ReleaseChannelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_cell_proto_msgTypes[17]
+	mi := &file_tombola_v1_cell_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1236,7 +1342,7 @@ func (x *ReleaseChannelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseChannelRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseChannelRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{17}
+	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReleaseChannelRequest) GetChannel() string {
@@ -1263,7 +1369,7 @@ type ReleaseChannelResponse struct {
 
 func (x *ReleaseChannelResponse) Reset() {
 	*x = ReleaseChannelResponse{}
-	mi := &file_tombola_v1_cell_proto_msgTypes[18]
+	mi := &file_tombola_v1_cell_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1275,7 +1381,7 @@ func (x *ReleaseChannelResponse) String() string {
 func (*ReleaseChannelResponse) ProtoMessage() {}
 
 func (x *ReleaseChannelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_cell_proto_msgTypes[18]
+	mi := &file_tombola_v1_cell_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1288,7 +1394,7 @@ func (x *ReleaseChannelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseChannelResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseChannelResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{18}
+	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReleaseChannelResponse) GetHandover() []byte {
@@ -1312,7 +1418,7 @@ type AdoptChannelRequest struct {
 
 func (x *AdoptChannelRequest) Reset() {
 	*x = AdoptChannelRequest{}
-	mi := &file_tombola_v1_cell_proto_msgTypes[19]
+	mi := &file_tombola_v1_cell_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1324,7 +1430,7 @@ func (x *AdoptChannelRequest) String() string {
 func (*AdoptChannelRequest) ProtoMessage() {}
 
 func (x *AdoptChannelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_cell_proto_msgTypes[19]
+	mi := &file_tombola_v1_cell_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1337,7 +1443,7 @@ func (x *AdoptChannelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptChannelRequest.ProtoReflect.Descriptor instead.
 func (*AdoptChannelRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{19}
+	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AdoptChannelRequest) GetChannel() string {
@@ -1383,7 +1489,7 @@ type AdoptChannelResponse struct {
 
 func (x *AdoptChannelResponse) Reset() {
 	*x = AdoptChannelResponse{}
-	mi := &file_tombola_v1_cell_proto_msgTypes[20]
+	mi := &file_tombola_v1_cell_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1395,7 +1501,7 @@ func (x *AdoptChannelResponse) String() string {
 func (*AdoptChannelResponse) ProtoMessage() {}
 
 func (x *AdoptChannelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_cell_proto_msgTypes[20]
+	mi := &file_tombola_v1_cell_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1408,7 +1514,7 @@ func (x *AdoptChannelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptChannelResponse.ProtoReflect.Descriptor instead.
 func (*AdoptChannelResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{20}
+	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{21}
 }
 
 // A Record is as in a SyncResponse. An account has only its name, owner, suspension and counts.
@@ -1429,7 +1535,7 @@ type Catalog_Record struct {
 
 func (x *Catalog_Record) Reset() {
 	*x = Catalog_Record{}
-	mi := &file_tombola_v1_cell_proto_msgTypes[23]
+	mi := &file_tombola_v1_cell_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1441,7 +1547,7 @@ func (x *Catalog_Record) String() string {
 func (*Catalog_Record) ProtoMessage() {}
 
 func (x *Catalog_Record) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_cell_proto_msgTypes[23]
+	mi := &file_tombola_v1_cell_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1454,7 +1560,7 @@ func (x *Catalog_Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Catalog_Record.ProtoReflect.Descriptor instead.
 func (*Catalog_Record) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{12, 0}
+	return file_tombola_v1_cell_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *Catalog_Record) GetVersion() uint64 {
@@ -1565,13 +1671,18 @@ const file_tombola_v1_cell_proto_rawDesc = "" +
 	"wantsLease\x125\n" +
 	"\bdisputes\x18\x05 \x01(\v2\x19.tombola.v1.DisputeCursorR\bdisputes\x126\n" +
 	"\bverdicts\x18\x06 \x03(\v2\x1a.tombola.v1.ConvictRequestR\bverdicts\x12!\n" +
-	"\fnewest_order\x18\a \x01(\rR\vnewestOrder\"\xd0\x01\n" +
+	"\fnewest_order\x18\a \x01(\rR\vnewestOrder\"\x82\x02\n" +
 	"\x10ReadCellResponse\x12\x16\n" +
 	"\x06leased\x18\x01 \x01(\bR\x06leased\x12*\n" +
 	"\x04bans\x18\x02 \x03(\v2\x16.tombola.v1.ConvictionR\x04bans\x12-\n" +
 	"\x06orders\x18\x03 \x03(\v2\x15.tombola.v1.CellOrderR\x06orders\x123\n" +
 	"\bdisputes\x18\x04 \x01(\v2\x17.tombola.v1.DisputeNewsR\bdisputes\x12\x14\n" +
-	"\x05floor\x18\x05 \x01(\x04R\x05floor\"\x15\n" +
+	"\x05floor\x18\x05 \x01(\x04R\x05floor\x120\n" +
+	"\bclosings\x18\xa2\a \x03(\v2\x13.tombola.v1.ClosingR\bclosings\"U\n" +
+	"\aClosing\x12\x18\n" +
+	"\achannel\x18\x01 \x01(\tR\achannel\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
+	"\x06number\x18\x03 \x01(\rR\x06number\"\x15\n" +
 	"\x13FileVerdictResponse\"5\n" +
 	"\x12InspectCellRequest\x12\x1f\n" +
 	"\vwith_ledger\x18\x01 \x01(\bR\n" +
@@ -1584,7 +1695,7 @@ const file_tombola_v1_cell_proto_rawDesc = "" +
 	"\x06ledger\x18\x05 \x01(\v2\x1b.tombola.v1.InspectResponseR\x06ledger\x1a:\n" +
 	"\fStandbyEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x8d\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xb3\x02\n" +
 	"\x11RaiseFloorRequest\x12 \n" +
 	"\flife_unix_ms\x18\x01 \x01(\x03R\n" +
 	"lifeUnixMs\x12\x18\n" +
@@ -1592,17 +1703,21 @@ const file_tombola_v1_cell_proto_rawDesc = "" +
 	"\arevoked\x18\x03 \x03(\v2\x12.tombola.v1.HolderR\arevoked\x128\n" +
 	"\vconvictions\x18\x04 \x03(\v2\x16.tombola.v1.ConvictionR\vconvictions\x12/\n" +
 	"\x13convictions_version\x18\x05 \x01(\x04R\x12convictionsVersion\x12#\n" +
-	"\rawaits_orders\x18\x06 \x01(\bR\fawaitsOrders\"\x14\n" +
+	"\rawaits_orders\x18\x06 \x01(\bR\fawaitsOrders\x12$\n" +
+	"\ronly_channels\x18\xa2\a \x03(\tR\fonlyChannels\"\x14\n" +
 	"\x12RaiseFloorResponse\"/\n" +
 	"\x17AwaitCellArchiveRequest\x12\x14\n" +
-	"\x05count\x18\x01 \x01(\x04R\x05count\"\xb0\x01\n" +
+	"\x05count\x18\x01 \x01(\x04R\x05count\"\xf4\x01\n" +
 	"\tCellOrder\x12:\n" +
 	"\arequest\x18\x01 \x01(\v2 .tombola.v1.UpdateChannelRequestR\arequest\x12\x14\n" +
 	"\x05admin\x18\x02 \x01(\fR\x05admin\x12\x1f\n" +
 	"\vends_before\x18\x03 \x01(\rR\n" +
 	"endsBefore\x12\x12\n" +
 	"\x04ends\x18\x04 \x01(\rR\x04ends\x12\x1c\n" +
-	"\tsuspended\x18\x05 \x01(\bR\tsuspended\"\xab\x01\n" +
+	"\tsuspended\x18\x05 \x01(\bR\tsuspended\x12\x0f\n" +
+	"\x02id\x18\xa2\a \x01(\x06R\x02id\x12\x17\n" +
+	"\x06number\x18\xa3\a \x01(\rR\x06number\x12\x18\n" +
+	"\aunix_ms\x18\xa4\a \x01(\x03R\x06unixMs\"\xab\x01\n" +
 	"\x11ReportCellRequest\x126\n" +
 	"\bverdicts\x18\x01 \x03(\v2\x1a.tombola.v1.ConvictRequestR\bverdicts\x12-\n" +
 	"\x06orders\x18\x02 \x03(\v2\x15.tombola.v1.CellOrderR\x06orders\x12/\n" +
@@ -1712,115 +1827,117 @@ func file_tombola_v1_cell_proto_rawDescGZIP() []byte {
 	return file_tombola_v1_cell_proto_rawDescData
 }
 
-var file_tombola_v1_cell_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_tombola_v1_cell_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_tombola_v1_cell_proto_goTypes = []any{
 	(*ReadCellRequest)(nil),          // 0: tombola.v1.ReadCellRequest
 	(*ReadCellResponse)(nil),         // 1: tombola.v1.ReadCellResponse
-	(*FileVerdictResponse)(nil),      // 2: tombola.v1.FileVerdictResponse
-	(*InspectCellRequest)(nil),       // 3: tombola.v1.InspectCellRequest
-	(*InspectCellResponse)(nil),      // 4: tombola.v1.InspectCellResponse
-	(*RaiseFloorRequest)(nil),        // 5: tombola.v1.RaiseFloorRequest
-	(*RaiseFloorResponse)(nil),       // 6: tombola.v1.RaiseFloorResponse
-	(*AwaitCellArchiveRequest)(nil),  // 7: tombola.v1.AwaitCellArchiveRequest
-	(*CellOrder)(nil),                // 8: tombola.v1.CellOrder
-	(*ReportCellRequest)(nil),        // 9: tombola.v1.ReportCellRequest
-	(*ReportCellResponse)(nil),       // 10: tombola.v1.ReportCellResponse
-	(*ReadCatalogRequest)(nil),       // 11: tombola.v1.ReadCatalogRequest
-	(*Catalog)(nil),                  // 12: tombola.v1.Catalog
-	(*AwaitControlsRequest)(nil),     // 13: tombola.v1.AwaitControlsRequest
-	(*AwaitControlsResponse)(nil),    // 14: tombola.v1.AwaitControlsResponse
-	(*DescribeChannelsRequest)(nil),  // 15: tombola.v1.DescribeChannelsRequest
-	(*DescribeChannelsResponse)(nil), // 16: tombola.v1.DescribeChannelsResponse
-	(*ReleaseChannelRequest)(nil),    // 17: tombola.v1.ReleaseChannelRequest
-	(*ReleaseChannelResponse)(nil),   // 18: tombola.v1.ReleaseChannelResponse
-	(*AdoptChannelRequest)(nil),      // 19: tombola.v1.AdoptChannelRequest
-	(*AdoptChannelResponse)(nil),     // 20: tombola.v1.AdoptChannelResponse
-	nil,                              // 21: tombola.v1.InspectCellResponse.StandbyEntry
-	nil,                              // 22: tombola.v1.ReadCatalogRequest.ForgottenEntry
-	(*Catalog_Record)(nil),           // 23: tombola.v1.Catalog.Record
-	nil,                              // 24: tombola.v1.Catalog.ForgettingEntry
-	(*DisputeCursor)(nil),            // 25: tombola.v1.DisputeCursor
-	(*ConvictRequest)(nil),           // 26: tombola.v1.ConvictRequest
-	(*Conviction)(nil),               // 27: tombola.v1.Conviction
-	(*DisputeNews)(nil),              // 28: tombola.v1.DisputeNews
-	(*InspectResponse)(nil),          // 29: tombola.v1.InspectResponse
-	(*Holder)(nil),                   // 30: tombola.v1.Holder
-	(*UpdateChannelRequest)(nil),     // 31: tombola.v1.UpdateChannelRequest
-	(*TakedownCursor)(nil),           // 32: tombola.v1.TakedownCursor
-	(*TakedownFeed)(nil),             // 33: tombola.v1.TakedownFeed
-	(*Rules)(nil),                    // 34: tombola.v1.Rules
-	(*Life)(nil),                     // 35: tombola.v1.Life
-	(*Cell)(nil),                     // 36: tombola.v1.Cell
-	(*Activity)(nil),                 // 37: tombola.v1.Activity
-	(*Account)(nil),                  // 38: tombola.v1.Account
-	(*Channel)(nil),                  // 39: tombola.v1.Channel
-	(*Gateway)(nil),                  // 40: tombola.v1.Gateway
-	(*Engine)(nil),                   // 41: tombola.v1.Engine
-	(*ListRevokedRequest)(nil),       // 42: tombola.v1.ListRevokedRequest
-	(*ListChannelsResponse)(nil),     // 43: tombola.v1.ListChannelsResponse
-	(*ListRevokedResponse)(nil),      // 44: tombola.v1.ListRevokedResponse
-	(*AwaitArchiveResponse)(nil),     // 45: tombola.v1.AwaitArchiveResponse
+	(*Closing)(nil),                  // 2: tombola.v1.Closing
+	(*FileVerdictResponse)(nil),      // 3: tombola.v1.FileVerdictResponse
+	(*InspectCellRequest)(nil),       // 4: tombola.v1.InspectCellRequest
+	(*InspectCellResponse)(nil),      // 5: tombola.v1.InspectCellResponse
+	(*RaiseFloorRequest)(nil),        // 6: tombola.v1.RaiseFloorRequest
+	(*RaiseFloorResponse)(nil),       // 7: tombola.v1.RaiseFloorResponse
+	(*AwaitCellArchiveRequest)(nil),  // 8: tombola.v1.AwaitCellArchiveRequest
+	(*CellOrder)(nil),                // 9: tombola.v1.CellOrder
+	(*ReportCellRequest)(nil),        // 10: tombola.v1.ReportCellRequest
+	(*ReportCellResponse)(nil),       // 11: tombola.v1.ReportCellResponse
+	(*ReadCatalogRequest)(nil),       // 12: tombola.v1.ReadCatalogRequest
+	(*Catalog)(nil),                  // 13: tombola.v1.Catalog
+	(*AwaitControlsRequest)(nil),     // 14: tombola.v1.AwaitControlsRequest
+	(*AwaitControlsResponse)(nil),    // 15: tombola.v1.AwaitControlsResponse
+	(*DescribeChannelsRequest)(nil),  // 16: tombola.v1.DescribeChannelsRequest
+	(*DescribeChannelsResponse)(nil), // 17: tombola.v1.DescribeChannelsResponse
+	(*ReleaseChannelRequest)(nil),    // 18: tombola.v1.ReleaseChannelRequest
+	(*ReleaseChannelResponse)(nil),   // 19: tombola.v1.ReleaseChannelResponse
+	(*AdoptChannelRequest)(nil),      // 20: tombola.v1.AdoptChannelRequest
+	(*AdoptChannelResponse)(nil),     // 21: tombola.v1.AdoptChannelResponse
+	nil,                              // 22: tombola.v1.InspectCellResponse.StandbyEntry
+	nil,                              // 23: tombola.v1.ReadCatalogRequest.ForgottenEntry
+	(*Catalog_Record)(nil),           // 24: tombola.v1.Catalog.Record
+	nil,                              // 25: tombola.v1.Catalog.ForgettingEntry
+	(*DisputeCursor)(nil),            // 26: tombola.v1.DisputeCursor
+	(*ConvictRequest)(nil),           // 27: tombola.v1.ConvictRequest
+	(*Conviction)(nil),               // 28: tombola.v1.Conviction
+	(*DisputeNews)(nil),              // 29: tombola.v1.DisputeNews
+	(*InspectResponse)(nil),          // 30: tombola.v1.InspectResponse
+	(*Holder)(nil),                   // 31: tombola.v1.Holder
+	(*UpdateChannelRequest)(nil),     // 32: tombola.v1.UpdateChannelRequest
+	(*TakedownCursor)(nil),           // 33: tombola.v1.TakedownCursor
+	(*TakedownFeed)(nil),             // 34: tombola.v1.TakedownFeed
+	(*Rules)(nil),                    // 35: tombola.v1.Rules
+	(*Life)(nil),                     // 36: tombola.v1.Life
+	(*Cell)(nil),                     // 37: tombola.v1.Cell
+	(*Activity)(nil),                 // 38: tombola.v1.Activity
+	(*Account)(nil),                  // 39: tombola.v1.Account
+	(*Channel)(nil),                  // 40: tombola.v1.Channel
+	(*Gateway)(nil),                  // 41: tombola.v1.Gateway
+	(*Engine)(nil),                   // 42: tombola.v1.Engine
+	(*ListRevokedRequest)(nil),       // 43: tombola.v1.ListRevokedRequest
+	(*ListChannelsResponse)(nil),     // 44: tombola.v1.ListChannelsResponse
+	(*ListRevokedResponse)(nil),      // 45: tombola.v1.ListRevokedResponse
+	(*AwaitArchiveResponse)(nil),     // 46: tombola.v1.AwaitArchiveResponse
 }
 var file_tombola_v1_cell_proto_depIdxs = []int32{
-	25, // 0: tombola.v1.ReadCellRequest.disputes:type_name -> tombola.v1.DisputeCursor
-	26, // 1: tombola.v1.ReadCellRequest.verdicts:type_name -> tombola.v1.ConvictRequest
-	27, // 2: tombola.v1.ReadCellResponse.bans:type_name -> tombola.v1.Conviction
-	8,  // 3: tombola.v1.ReadCellResponse.orders:type_name -> tombola.v1.CellOrder
-	28, // 4: tombola.v1.ReadCellResponse.disputes:type_name -> tombola.v1.DisputeNews
-	21, // 5: tombola.v1.InspectCellResponse.standby:type_name -> tombola.v1.InspectCellResponse.StandbyEntry
-	8,  // 6: tombola.v1.InspectCellResponse.orders:type_name -> tombola.v1.CellOrder
-	29, // 7: tombola.v1.InspectCellResponse.ledger:type_name -> tombola.v1.InspectResponse
-	30, // 8: tombola.v1.RaiseFloorRequest.revoked:type_name -> tombola.v1.Holder
-	27, // 9: tombola.v1.RaiseFloorRequest.convictions:type_name -> tombola.v1.Conviction
-	31, // 10: tombola.v1.CellOrder.request:type_name -> tombola.v1.UpdateChannelRequest
-	26, // 11: tombola.v1.ReportCellRequest.verdicts:type_name -> tombola.v1.ConvictRequest
-	8,  // 12: tombola.v1.ReportCellRequest.orders:type_name -> tombola.v1.CellOrder
-	32, // 13: tombola.v1.ReadCatalogRequest.takedowns:type_name -> tombola.v1.TakedownCursor
-	22, // 14: tombola.v1.ReadCatalogRequest.forgotten:type_name -> tombola.v1.ReadCatalogRequest.ForgottenEntry
-	23, // 15: tombola.v1.Catalog.records:type_name -> tombola.v1.Catalog.Record
-	33, // 16: tombola.v1.Catalog.takedowns:type_name -> tombola.v1.TakedownFeed
-	34, // 17: tombola.v1.Catalog.rules:type_name -> tombola.v1.Rules
-	35, // 18: tombola.v1.Catalog.life:type_name -> tombola.v1.Life
-	35, // 19: tombola.v1.Catalog.earlier_lives:type_name -> tombola.v1.Life
-	24, // 20: tombola.v1.Catalog.forgetting:type_name -> tombola.v1.Catalog.ForgettingEntry
-	36, // 21: tombola.v1.Catalog.cell:type_name -> tombola.v1.Cell
-	37, // 22: tombola.v1.DescribeChannelsResponse.activities:type_name -> tombola.v1.Activity
-	38, // 23: tombola.v1.Catalog.Record.account:type_name -> tombola.v1.Account
-	39, // 24: tombola.v1.Catalog.Record.channel:type_name -> tombola.v1.Channel
-	40, // 25: tombola.v1.Catalog.Record.gateway:type_name -> tombola.v1.Gateway
-	41, // 26: tombola.v1.Catalog.Record.engine:type_name -> tombola.v1.Engine
-	30, // 27: tombola.v1.Catalog.Record.revoked:type_name -> tombola.v1.Holder
-	0,  // 28: tombola.v1.CellService.ReadCell:input_type -> tombola.v1.ReadCellRequest
-	26, // 29: tombola.v1.CellService.FileVerdict:input_type -> tombola.v1.ConvictRequest
-	31, // 30: tombola.v1.CellService.StopChannel:input_type -> tombola.v1.UpdateChannelRequest
-	3,  // 31: tombola.v1.CellService.InspectCell:input_type -> tombola.v1.InspectCellRequest
-	5,  // 32: tombola.v1.CellService.RaiseFloor:input_type -> tombola.v1.RaiseFloorRequest
-	42, // 33: tombola.v1.CellService.ListRevokedInCell:input_type -> tombola.v1.ListRevokedRequest
-	7,  // 34: tombola.v1.CellService.AwaitCellArchive:input_type -> tombola.v1.AwaitCellArchiveRequest
-	13, // 35: tombola.v1.CellService.AwaitControls:input_type -> tombola.v1.AwaitControlsRequest
-	15, // 36: tombola.v1.CellService.DescribeChannels:input_type -> tombola.v1.DescribeChannelsRequest
-	17, // 37: tombola.v1.CellService.ReleaseChannel:input_type -> tombola.v1.ReleaseChannelRequest
-	19, // 38: tombola.v1.CellService.AdoptChannel:input_type -> tombola.v1.AdoptChannelRequest
-	9,  // 39: tombola.v1.ReportService.ReportCell:input_type -> tombola.v1.ReportCellRequest
-	11, // 40: tombola.v1.ReportService.ReadCatalog:input_type -> tombola.v1.ReadCatalogRequest
-	1,  // 41: tombola.v1.CellService.ReadCell:output_type -> tombola.v1.ReadCellResponse
-	2,  // 42: tombola.v1.CellService.FileVerdict:output_type -> tombola.v1.FileVerdictResponse
-	43, // 43: tombola.v1.CellService.StopChannel:output_type -> tombola.v1.ListChannelsResponse
-	4,  // 44: tombola.v1.CellService.InspectCell:output_type -> tombola.v1.InspectCellResponse
-	6,  // 45: tombola.v1.CellService.RaiseFloor:output_type -> tombola.v1.RaiseFloorResponse
-	44, // 46: tombola.v1.CellService.ListRevokedInCell:output_type -> tombola.v1.ListRevokedResponse
-	45, // 47: tombola.v1.CellService.AwaitCellArchive:output_type -> tombola.v1.AwaitArchiveResponse
-	14, // 48: tombola.v1.CellService.AwaitControls:output_type -> tombola.v1.AwaitControlsResponse
-	16, // 49: tombola.v1.CellService.DescribeChannels:output_type -> tombola.v1.DescribeChannelsResponse
-	18, // 50: tombola.v1.CellService.ReleaseChannel:output_type -> tombola.v1.ReleaseChannelResponse
-	20, // 51: tombola.v1.CellService.AdoptChannel:output_type -> tombola.v1.AdoptChannelResponse
-	10, // 52: tombola.v1.ReportService.ReportCell:output_type -> tombola.v1.ReportCellResponse
-	12, // 53: tombola.v1.ReportService.ReadCatalog:output_type -> tombola.v1.Catalog
-	41, // [41:54] is the sub-list for method output_type
-	28, // [28:41] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	26, // 0: tombola.v1.ReadCellRequest.disputes:type_name -> tombola.v1.DisputeCursor
+	27, // 1: tombola.v1.ReadCellRequest.verdicts:type_name -> tombola.v1.ConvictRequest
+	28, // 2: tombola.v1.ReadCellResponse.bans:type_name -> tombola.v1.Conviction
+	9,  // 3: tombola.v1.ReadCellResponse.orders:type_name -> tombola.v1.CellOrder
+	29, // 4: tombola.v1.ReadCellResponse.disputes:type_name -> tombola.v1.DisputeNews
+	2,  // 5: tombola.v1.ReadCellResponse.closings:type_name -> tombola.v1.Closing
+	22, // 6: tombola.v1.InspectCellResponse.standby:type_name -> tombola.v1.InspectCellResponse.StandbyEntry
+	9,  // 7: tombola.v1.InspectCellResponse.orders:type_name -> tombola.v1.CellOrder
+	30, // 8: tombola.v1.InspectCellResponse.ledger:type_name -> tombola.v1.InspectResponse
+	31, // 9: tombola.v1.RaiseFloorRequest.revoked:type_name -> tombola.v1.Holder
+	28, // 10: tombola.v1.RaiseFloorRequest.convictions:type_name -> tombola.v1.Conviction
+	32, // 11: tombola.v1.CellOrder.request:type_name -> tombola.v1.UpdateChannelRequest
+	27, // 12: tombola.v1.ReportCellRequest.verdicts:type_name -> tombola.v1.ConvictRequest
+	9,  // 13: tombola.v1.ReportCellRequest.orders:type_name -> tombola.v1.CellOrder
+	33, // 14: tombola.v1.ReadCatalogRequest.takedowns:type_name -> tombola.v1.TakedownCursor
+	23, // 15: tombola.v1.ReadCatalogRequest.forgotten:type_name -> tombola.v1.ReadCatalogRequest.ForgottenEntry
+	24, // 16: tombola.v1.Catalog.records:type_name -> tombola.v1.Catalog.Record
+	34, // 17: tombola.v1.Catalog.takedowns:type_name -> tombola.v1.TakedownFeed
+	35, // 18: tombola.v1.Catalog.rules:type_name -> tombola.v1.Rules
+	36, // 19: tombola.v1.Catalog.life:type_name -> tombola.v1.Life
+	36, // 20: tombola.v1.Catalog.earlier_lives:type_name -> tombola.v1.Life
+	25, // 21: tombola.v1.Catalog.forgetting:type_name -> tombola.v1.Catalog.ForgettingEntry
+	37, // 22: tombola.v1.Catalog.cell:type_name -> tombola.v1.Cell
+	38, // 23: tombola.v1.DescribeChannelsResponse.activities:type_name -> tombola.v1.Activity
+	39, // 24: tombola.v1.Catalog.Record.account:type_name -> tombola.v1.Account
+	40, // 25: tombola.v1.Catalog.Record.channel:type_name -> tombola.v1.Channel
+	41, // 26: tombola.v1.Catalog.Record.gateway:type_name -> tombola.v1.Gateway
+	42, // 27: tombola.v1.Catalog.Record.engine:type_name -> tombola.v1.Engine
+	31, // 28: tombola.v1.Catalog.Record.revoked:type_name -> tombola.v1.Holder
+	0,  // 29: tombola.v1.CellService.ReadCell:input_type -> tombola.v1.ReadCellRequest
+	27, // 30: tombola.v1.CellService.FileVerdict:input_type -> tombola.v1.ConvictRequest
+	32, // 31: tombola.v1.CellService.StopChannel:input_type -> tombola.v1.UpdateChannelRequest
+	4,  // 32: tombola.v1.CellService.InspectCell:input_type -> tombola.v1.InspectCellRequest
+	6,  // 33: tombola.v1.CellService.RaiseFloor:input_type -> tombola.v1.RaiseFloorRequest
+	43, // 34: tombola.v1.CellService.ListRevokedInCell:input_type -> tombola.v1.ListRevokedRequest
+	8,  // 35: tombola.v1.CellService.AwaitCellArchive:input_type -> tombola.v1.AwaitCellArchiveRequest
+	14, // 36: tombola.v1.CellService.AwaitControls:input_type -> tombola.v1.AwaitControlsRequest
+	16, // 37: tombola.v1.CellService.DescribeChannels:input_type -> tombola.v1.DescribeChannelsRequest
+	18, // 38: tombola.v1.CellService.ReleaseChannel:input_type -> tombola.v1.ReleaseChannelRequest
+	20, // 39: tombola.v1.CellService.AdoptChannel:input_type -> tombola.v1.AdoptChannelRequest
+	10, // 40: tombola.v1.ReportService.ReportCell:input_type -> tombola.v1.ReportCellRequest
+	12, // 41: tombola.v1.ReportService.ReadCatalog:input_type -> tombola.v1.ReadCatalogRequest
+	1,  // 42: tombola.v1.CellService.ReadCell:output_type -> tombola.v1.ReadCellResponse
+	3,  // 43: tombola.v1.CellService.FileVerdict:output_type -> tombola.v1.FileVerdictResponse
+	44, // 44: tombola.v1.CellService.StopChannel:output_type -> tombola.v1.ListChannelsResponse
+	5,  // 45: tombola.v1.CellService.InspectCell:output_type -> tombola.v1.InspectCellResponse
+	7,  // 46: tombola.v1.CellService.RaiseFloor:output_type -> tombola.v1.RaiseFloorResponse
+	45, // 47: tombola.v1.CellService.ListRevokedInCell:output_type -> tombola.v1.ListRevokedResponse
+	46, // 48: tombola.v1.CellService.AwaitCellArchive:output_type -> tombola.v1.AwaitArchiveResponse
+	15, // 49: tombola.v1.CellService.AwaitControls:output_type -> tombola.v1.AwaitControlsResponse
+	17, // 50: tombola.v1.CellService.DescribeChannels:output_type -> tombola.v1.DescribeChannelsResponse
+	19, // 51: tombola.v1.CellService.ReleaseChannel:output_type -> tombola.v1.ReleaseChannelResponse
+	21, // 52: tombola.v1.CellService.AdoptChannel:output_type -> tombola.v1.AdoptChannelResponse
+	11, // 53: tombola.v1.ReportService.ReportCell:output_type -> tombola.v1.ReportCellResponse
+	13, // 54: tombola.v1.ReportService.ReadCatalog:output_type -> tombola.v1.Catalog
+	42, // [42:55] is the sub-list for method output_type
+	29, // [29:42] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_tombola_v1_cell_proto_init() }
@@ -1832,7 +1949,7 @@ func file_tombola_v1_cell_proto_init() {
 	file_tombola_v1_ledger_proto_init()
 	file_tombola_v1_recorder_proto_init()
 	file_tombola_v1_records_proto_init()
-	file_tombola_v1_cell_proto_msgTypes[23].OneofWrappers = []any{
+	file_tombola_v1_cell_proto_msgTypes[24].OneofWrappers = []any{
 		(*Catalog_Record_Account)(nil),
 		(*Catalog_Record_Channel)(nil),
 		(*Catalog_Record_Gateway)(nil),
@@ -1845,7 +1962,7 @@ func file_tombola_v1_cell_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_v1_cell_proto_rawDesc), len(file_tombola_v1_cell_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

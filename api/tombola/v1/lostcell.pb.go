@@ -7,6 +7,7 @@
 package tombolav1
 
 import (
+	_ "github.com/tombola-live/tombola/api/tombola/options/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -245,9 +246,11 @@ type EmptyCellRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Cell  uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
 	// Gateways of the cell that staff know to have stopped, or whose leases have run out.
-	DeadGateways  []string `protobuf:"bytes,2,rep,name=dead_gateways,json=deadGateways,proto3" json:"dead_gateways,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DeadGateways []string `protobuf:"bytes,2,rep,name=dead_gateways,json=deadGateways,proto3" json:"dead_gateways,omitempty"`
+	// Those of them that were only waited for. They list nothing any more, but may still vouch for each other, and serve viewers.
+	SilentGateways []string `protobuf:"bytes,930,rep,name=silent_gateways,json=silentGateways,proto3" json:"silent_gateways,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *EmptyCellRequest) Reset() {
@@ -290,6 +293,13 @@ func (x *EmptyCellRequest) GetCell() uint32 {
 func (x *EmptyCellRequest) GetDeadGateways() []string {
 	if x != nil {
 		return x.DeadGateways
+	}
+	return nil
+}
+
+func (x *EmptyCellRequest) GetSilentGateways() []string {
+	if x != nil {
+		return x.SilentGateways
 	}
 	return nil
 }
@@ -573,7 +583,7 @@ var File_tombola_v1_lostcell_proto protoreflect.FileDescriptor
 const file_tombola_v1_lostcell_proto_rawDesc = "" +
 	"\n" +
 	"\x19tombola/v1/lostcell.proto\x12\n" +
-	"tombola.v1\x1a\x15tombola/v1/cell.proto\x1a\x18tombola/v1/records.proto\x1a\x18tombola/v1/standby.proto\"H\n" +
+	"tombola.v1\x1a tombola/options/v1/options.proto\x1a\x15tombola/v1/cell.proto\x1a\x18tombola/v1/records.proto\x1a\x18tombola/v1/standby.proto\"H\n" +
 	"\x10FenceCellRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x17\n" +
 	"\x04heir\x18\x02 \x01(\rH\x00R\x04heir\x88\x01\x01B\a\n" +
@@ -588,10 +598,11 @@ const file_tombola_v1_lostcell_proto_rawDesc = "" +
 	"\x12ImportCellResponse\x126\n" +
 	"\x06report\x18\x01 \x01(\v2\x1e.tombola.v1.ReportCellResponseR\x06report\x12\x1f\n" +
 	"\vhanded_over\x18\x02 \x01(\x04R\n" +
-	"handedOver\"K\n" +
+	"handedOver\"{\n" +
 	"\x10EmptyCellRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12#\n" +
-	"\rdead_gateways\x18\x02 \x03(\tR\fdeadGateways\"/\n" +
+	"\rdead_gateways\x18\x02 \x03(\tR\fdeadGateways\x12.\n" +
+	"\x0fsilent_gateways\x18\xa2\a \x03(\tB\x04\x88\xb5\x18\tR\x0esilentGateways\"/\n" +
 	"\x11EmptyCellResponse\x12\x1a\n" +
 	"\bchannels\x18\x01 \x03(\tR\bchannels\"\xad\x01\n" +
 	"\x15RescueChannelsRequest\x12\x12\n" +

@@ -127,7 +127,7 @@ func (x Worker_Standing) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Worker_Standing.Descriptor instead.
 func (Worker_Standing) EnumDescriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{14, 0}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{15, 0}
 }
 
 type Book_State int32
@@ -181,7 +181,7 @@ func (x Book_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Book_State.Descriptor instead.
 func (Book_State) EnumDescriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{20, 0}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{21, 0}
 }
 
 // Charge says who bears the prize in the end. It is as secret as the winner until the draw.
@@ -241,7 +241,7 @@ func (x Book_Charge) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Book_Charge.Descriptor instead.
 func (Book_Charge) EnumDescriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{20, 1}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{21, 1}
 }
 
 // Why a ticket was void.
@@ -309,7 +309,7 @@ func (x Tally_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Tally_Cause.Descriptor instead.
 func (Tally_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{24, 0}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{25, 0}
 }
 
 // Rules are fixed when a network is created.
@@ -944,8 +944,10 @@ type Channel struct {
 	Suspended bool `protobuf:"varint,8,opt,name=suspended,proto3" json:"suspended,omitempty"`
 	// The record stays, so that gateways learn of it. Only the same account can have the name again.
 	Deleted bool `protobuf:"varint,9,opt,name=deleted,proto3" json:"deleted,omitempty"`
-	// It rises whenever the broadcast on air must end.
+	// It rises by one for each request that ends the broadcast on air. Only the money group raises it.
 	Ends uint32 `protobuf:"varint,10,opt,name=ends,proto3" json:"ends,omitempty"`
+	// The last of those requests, oldest first.
+	CountedEnds []*CountedEnd `protobuf:"bytes,930,rep,name=counted_ends,json=countedEnds,proto3" json:"counted_ends,omitempty"`
 	// A channel from before there were limits has none here, and its settings and ladder count as the admin's.
 	Limits *Limits `protobuf:"bytes,11,opt,name=limits,proto3" json:"limits,omitempty"`
 	// Never stored. It is set for gateways, and in the reply to a request that sets the stream key.
@@ -1081,6 +1083,13 @@ func (x *Channel) GetEnds() uint32 {
 		return x.Ends
 	}
 	return 0
+}
+
+func (x *Channel) GetCountedEnds() []*CountedEnd {
+	if x != nil {
+		return x.CountedEnds
+	}
+	return nil
 }
 
 func (x *Channel) GetLimits() *Limits {
@@ -1336,9 +1345,11 @@ type Cell struct {
 	// A random number from its founding. Nodes with another have lost its playlists, and are refused.
 	History uint64 `protobuf:"fixed64,3,opt,name=history,proto3" json:"history,omitempty"`
 	// The cell that takes its channels and workers once it is lost.
-	Heir          uint32 `protobuf:"varint,4,opt,name=heir,proto3" json:"heir,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Heir uint32 `protobuf:"varint,4,opt,name=heir,proto3" json:"heir,omitempty"`
+	// As in the EmptyCellRequest that emptied it.
+	SilentGateways []string `protobuf:"bytes,930,rep,name=silent_gateways,json=silentGateways,proto3" json:"silent_gateways,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Cell) Reset() {
@@ -1397,6 +1408,13 @@ func (x *Cell) GetHeir() uint32 {
 		return x.Heir
 	}
 	return 0
+}
+
+func (x *Cell) GetSilentGateways() []string {
+	if x != nil {
+		return x.SilentGateways
+	}
+	return nil
 }
 
 // A Restream is another service to which a channel's source is sent.
@@ -1472,6 +1490,70 @@ func (x *Restream) GetSealedUrl() []byte {
 	return nil
 }
 
+// A CountedEnd is a request that ended, suspended, deleted or rekeyed a channel.
+type CountedEnd struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A hash of its caller's key and its request_id. A cell that takes the same request gives it the same one.
+	OrderId uint64 `protobuf:"fixed64,1,opt,name=order_id,json=orderId,proto3" json:"order_id,omitempty"`
+	// The sum of the channel's and its account's ends, with this one.
+	Ends uint32 `protobuf:"varint,2,opt,name=ends,proto3" json:"ends,omitempty"`
+	// When the first group took it.
+	UnixMs        int64 `protobuf:"varint,3,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CountedEnd) Reset() {
+	*x = CountedEnd{}
+	mi := &file_tombola_v1_records_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CountedEnd) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CountedEnd) ProtoMessage() {}
+
+func (x *CountedEnd) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_records_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CountedEnd.ProtoReflect.Descriptor instead.
+func (*CountedEnd) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *CountedEnd) GetOrderId() uint64 {
+	if x != nil {
+		return x.OrderId
+	}
+	return 0
+}
+
+func (x *CountedEnd) GetEnds() uint32 {
+	if x != nil {
+		return x.Ends
+	}
+	return 0
+}
+
+func (x *CountedEnd) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
 // A Moderation is a suspension or a resumption of a channel.
 type Moderation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1479,15 +1561,17 @@ type Moderation struct {
 	By     string `protobuf:"bytes,1,opt,name=by,proto3" json:"by,omitempty"`
 	Reason string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	// The ledger fills these two in.
-	Suspended     bool  `protobuf:"varint,3,opt,name=suspended,proto3" json:"suspended,omitempty"`
-	UnixMs        int64 `protobuf:"varint,4,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	Suspended bool  `protobuf:"varint,3,opt,name=suspended,proto3" json:"suspended,omitempty"`
+	UnixMs    int64 `protobuf:"varint,4,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	// As in a CountedEnd. The ledger fills it in.
+	OrderId       uint64 `protobuf:"fixed64,930,opt,name=order_id,json=orderId,proto3" json:"order_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Moderation) Reset() {
 	*x = Moderation{}
-	mi := &file_tombola_v1_records_proto_msgTypes[9]
+	mi := &file_tombola_v1_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1499,7 +1583,7 @@ func (x *Moderation) String() string {
 func (*Moderation) ProtoMessage() {}
 
 func (x *Moderation) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[9]
+	mi := &file_tombola_v1_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1512,7 +1596,7 @@ func (x *Moderation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moderation.ProtoReflect.Descriptor instead.
 func (*Moderation) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{9}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Moderation) GetBy() string {
@@ -1543,6 +1627,13 @@ func (x *Moderation) GetUnixMs() int64 {
 	return 0
 }
 
+func (x *Moderation) GetOrderId() uint64 {
+	if x != nil {
+		return x.OrderId
+	}
+	return 0
+}
+
 // A RevokedToken refuses one playback token, or all that have one jti.
 type RevokedToken struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1555,7 +1646,7 @@ type RevokedToken struct {
 
 func (x *RevokedToken) Reset() {
 	*x = RevokedToken{}
-	mi := &file_tombola_v1_records_proto_msgTypes[10]
+	mi := &file_tombola_v1_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1567,7 +1658,7 @@ func (x *RevokedToken) String() string {
 func (*RevokedToken) ProtoMessage() {}
 
 func (x *RevokedToken) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[10]
+	mi := &file_tombola_v1_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1580,7 +1671,7 @@ func (x *RevokedToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedToken.ProtoReflect.Descriptor instead.
 func (*RevokedToken) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{10}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RevokedToken) GetMark() []byte {
@@ -1613,7 +1704,7 @@ type Limits struct {
 
 func (x *Limits) Reset() {
 	*x = Limits{}
-	mi := &file_tombola_v1_records_proto_msgTypes[11]
+	mi := &file_tombola_v1_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1625,7 +1716,7 @@ func (x *Limits) String() string {
 func (*Limits) ProtoMessage() {}
 
 func (x *Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[11]
+	mi := &file_tombola_v1_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1638,7 +1729,7 @@ func (x *Limits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Limits.ProtoReflect.Descriptor instead.
 func (*Limits) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{11}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Limits) GetMaxPixels() uint32 {
@@ -1716,7 +1807,7 @@ type ChannelSettings struct {
 
 func (x *ChannelSettings) Reset() {
 	*x = ChannelSettings{}
-	mi := &file_tombola_v1_records_proto_msgTypes[12]
+	mi := &file_tombola_v1_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1728,7 +1819,7 @@ func (x *ChannelSettings) String() string {
 func (*ChannelSettings) ProtoMessage() {}
 
 func (x *ChannelSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[12]
+	mi := &file_tombola_v1_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1741,7 +1832,7 @@ func (x *ChannelSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChannelSettings.ProtoReflect.Descriptor instead.
 func (*ChannelSettings) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{12}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ChannelSettings) GetCheckPercent() uint32 {
@@ -1886,7 +1977,7 @@ type Operator struct {
 
 func (x *Operator) Reset() {
 	*x = Operator{}
-	mi := &file_tombola_v1_records_proto_msgTypes[13]
+	mi := &file_tombola_v1_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1898,7 +1989,7 @@ func (x *Operator) String() string {
 func (*Operator) ProtoMessage() {}
 
 func (x *Operator) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[13]
+	mi := &file_tombola_v1_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1911,7 +2002,7 @@ func (x *Operator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operator.ProtoReflect.Descriptor instead.
 func (*Operator) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{13}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Operator) GetName() string {
@@ -2013,7 +2104,7 @@ type Worker struct {
 
 func (x *Worker) Reset() {
 	*x = Worker{}
-	mi := &file_tombola_v1_records_proto_msgTypes[14]
+	mi := &file_tombola_v1_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2025,7 +2116,7 @@ func (x *Worker) String() string {
 func (*Worker) ProtoMessage() {}
 
 func (x *Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[14]
+	mi := &file_tombola_v1_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2038,7 +2129,7 @@ func (x *Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Worker.ProtoReflect.Descriptor instead.
 func (*Worker) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{14}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Worker) GetKey() []byte {
@@ -2161,7 +2252,7 @@ type Gateway struct {
 
 func (x *Gateway) Reset() {
 	*x = Gateway{}
-	mi := &file_tombola_v1_records_proto_msgTypes[15]
+	mi := &file_tombola_v1_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2173,7 +2264,7 @@ func (x *Gateway) String() string {
 func (*Gateway) ProtoMessage() {}
 
 func (x *Gateway) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[15]
+	mi := &file_tombola_v1_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2186,7 +2277,7 @@ func (x *Gateway) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gateway.ProtoReflect.Descriptor instead.
 func (*Gateway) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{15}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Gateway) GetName() string {
@@ -2297,7 +2388,7 @@ type Witnesses struct {
 
 func (x *Witnesses) Reset() {
 	*x = Witnesses{}
-	mi := &file_tombola_v1_records_proto_msgTypes[16]
+	mi := &file_tombola_v1_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2309,7 +2400,7 @@ func (x *Witnesses) String() string {
 func (*Witnesses) ProtoMessage() {}
 
 func (x *Witnesses) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[16]
+	mi := &file_tombola_v1_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2322,7 +2413,7 @@ func (x *Witnesses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witnesses.ProtoReflect.Descriptor instead.
 func (*Witnesses) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{16}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Witnesses) GetVersion() uint64 {
@@ -2368,7 +2459,7 @@ type Engine struct {
 
 func (x *Engine) Reset() {
 	*x = Engine{}
-	mi := &file_tombola_v1_records_proto_msgTypes[17]
+	mi := &file_tombola_v1_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2380,7 +2471,7 @@ func (x *Engine) String() string {
 func (*Engine) ProtoMessage() {}
 
 func (x *Engine) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[17]
+	mi := &file_tombola_v1_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2393,7 +2484,7 @@ func (x *Engine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Engine.ProtoReflect.Descriptor instead.
 func (*Engine) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{17}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Engine) GetId() string {
@@ -2431,7 +2522,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_tombola_v1_records_proto_msgTypes[18]
+	mi := &file_tombola_v1_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2443,7 +2534,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[18]
+	mi := &file_tombola_v1_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2456,7 +2547,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{18}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Holder) GetRole() string {
@@ -2491,7 +2582,7 @@ type Slice struct {
 
 func (x *Slice) Reset() {
 	*x = Slice{}
-	mi := &file_tombola_v1_records_proto_msgTypes[19]
+	mi := &file_tombola_v1_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2503,7 +2594,7 @@ func (x *Slice) String() string {
 func (*Slice) ProtoMessage() {}
 
 func (x *Slice) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[19]
+	mi := &file_tombola_v1_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2516,7 +2607,7 @@ func (x *Slice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slice.ProtoReflect.Descriptor instead.
 func (*Slice) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{19}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Slice) GetOffset() uint64 {
@@ -2569,7 +2660,7 @@ type Book struct {
 
 func (x *Book) Reset() {
 	*x = Book{}
-	mi := &file_tombola_v1_records_proto_msgTypes[20]
+	mi := &file_tombola_v1_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2581,7 +2672,7 @@ func (x *Book) String() string {
 func (*Book) ProtoMessage() {}
 
 func (x *Book) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[20]
+	mi := &file_tombola_v1_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2594,7 +2685,7 @@ func (x *Book) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Book.ProtoReflect.Descriptor instead.
 func (*Book) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{20}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Book) GetId() []byte {
@@ -2739,7 +2830,7 @@ type Payment struct {
 
 func (x *Payment) Reset() {
 	*x = Payment{}
-	mi := &file_tombola_v1_records_proto_msgTypes[21]
+	mi := &file_tombola_v1_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2751,7 +2842,7 @@ func (x *Payment) String() string {
 func (*Payment) ProtoMessage() {}
 
 func (x *Payment) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[21]
+	mi := &file_tombola_v1_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2764,7 +2855,7 @@ func (x *Payment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payment.ProtoReflect.Descriptor instead.
 func (*Payment) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{21}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Payment) GetBook() []byte {
@@ -2814,7 +2905,7 @@ type Draw struct {
 
 func (x *Draw) Reset() {
 	*x = Draw{}
-	mi := &file_tombola_v1_records_proto_msgTypes[22]
+	mi := &file_tombola_v1_records_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2826,7 +2917,7 @@ func (x *Draw) String() string {
 func (*Draw) ProtoMessage() {}
 
 func (x *Draw) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[22]
+	mi := &file_tombola_v1_records_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2839,7 +2930,7 @@ func (x *Draw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Draw.ProtoReflect.Descriptor instead.
 func (*Draw) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{22}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Draw) GetRound() uint64 {
@@ -2891,7 +2982,7 @@ type Conviction struct {
 
 func (x *Conviction) Reset() {
 	*x = Conviction{}
-	mi := &file_tombola_v1_records_proto_msgTypes[23]
+	mi := &file_tombola_v1_records_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2903,7 +2994,7 @@ func (x *Conviction) String() string {
 func (*Conviction) ProtoMessage() {}
 
 func (x *Conviction) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[23]
+	mi := &file_tombola_v1_records_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2916,7 +3007,7 @@ func (x *Conviction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conviction.ProtoReflect.Descriptor instead.
 func (*Conviction) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{23}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Conviction) GetWorker() []byte {
@@ -3024,7 +3115,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_tombola_v1_records_proto_msgTypes[24]
+	mi := &file_tombola_v1_records_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3036,7 +3127,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[24]
+	mi := &file_tombola_v1_records_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3049,7 +3140,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{24}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Tally) GetTickets() uint64 {
@@ -3090,7 +3181,7 @@ type Payout struct {
 
 func (x *Payout) Reset() {
 	*x = Payout{}
-	mi := &file_tombola_v1_records_proto_msgTypes[25]
+	mi := &file_tombola_v1_records_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3102,7 +3193,7 @@ func (x *Payout) String() string {
 func (*Payout) ProtoMessage() {}
 
 func (x *Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[25]
+	mi := &file_tombola_v1_records_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3115,7 +3206,7 @@ func (x *Payout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payout.ProtoReflect.Descriptor instead.
 func (*Payout) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{25}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Payout) GetSerial() uint64 {
@@ -3184,7 +3275,7 @@ type Day struct {
 
 func (x *Day) Reset() {
 	*x = Day{}
-	mi := &file_tombola_v1_records_proto_msgTypes[26]
+	mi := &file_tombola_v1_records_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3196,7 +3287,7 @@ func (x *Day) String() string {
 func (*Day) ProtoMessage() {}
 
 func (x *Day) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[26]
+	mi := &file_tombola_v1_records_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3209,7 +3300,7 @@ func (x *Day) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Day.ProtoReflect.Descriptor instead.
 func (*Day) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{26}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Day) GetDay() uint32 {
@@ -3293,7 +3384,7 @@ type Tally_Void struct {
 
 func (x *Tally_Void) Reset() {
 	*x = Tally_Void{}
-	mi := &file_tombola_v1_records_proto_msgTypes[27]
+	mi := &file_tombola_v1_records_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3305,7 +3396,7 @@ func (x *Tally_Void) String() string {
 func (*Tally_Void) ProtoMessage() {}
 
 func (x *Tally_Void) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[27]
+	mi := &file_tombola_v1_records_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3318,7 +3409,7 @@ func (x *Tally_Void) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally_Void.ProtoReflect.Descriptor instead.
 func (*Tally_Void) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{24, 0}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{25, 0}
 }
 
 func (x *Tally_Void) GetCause() Tally_Cause {
@@ -3415,7 +3506,7 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x06height\x18\x02 \x01(\rR\x06height\x12\x12\n" +
 	"\x04kbps\x18\x03 \x01(\rR\x04kbps\x12)\n" +
 	"\x0emax_frame_rate\x18\x04 \x01(\rH\x00R\fmaxFrameRate\x88\x01\x01B\x11\n" +
-	"\x0f_max_frame_rate\"\xfc\b\n" +
+	"\x0f_max_frame_rate\"\xbe\t\n" +
 	"\aChannel\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12 \n" +
@@ -3429,7 +3520,8 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\tsuspended\x18\b \x01(\bR\tsuspended\x12\x18\n" +
 	"\adeleted\x18\t \x01(\bR\adeleted\x12\x12\n" +
 	"\x04ends\x18\n" +
-	" \x01(\rR\x04ends\x12*\n" +
+	" \x01(\rR\x04ends\x12@\n" +
+	"\fcounted_ends\x18\xa2\a \x03(\v2\x16.tombola.v1.CountedEndB\x04\x88\xb5\x18\tR\vcountedEnds\x12*\n" +
 	"\x06limits\x18\v \x01(\v2\x12.tombola.v1.LimitsR\x06limits\x12%\n" +
 	"\x0esrt_passphrase\x18\f \x01(\tR\rsrtPassphrase\x12\x1d\n" +
 	"\n" +
@@ -3459,12 +3551,13 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x04from\x18\x03 \x01(\rH\x01R\x04from\x88\x01\x01\x12\x14\n" +
 	"\x05cells\x18\x04 \x03(\rR\x05cellsB\x05\n" +
 	"\x03_toB\a\n" +
-	"\x05_from\"\xd3\x01\n" +
+	"\x05_from\"\x83\x02\n" +
 	"\x04Cell\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12,\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x16.tombola.v1.Cell.StateR\x05state\x12\x18\n" +
 	"\ahistory\x18\x03 \x01(\x06R\ahistory\x12\x12\n" +
-	"\x04heir\x18\x04 \x01(\rR\x04heir\"W\n" +
+	"\x04heir\x18\x04 \x01(\rR\x04heir\x12.\n" +
+	"\x0fsilent_gateways\x18\xa2\a \x03(\tB\x04\x88\xb5\x18\tR\x0esilentGateways\"W\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fSTATE_ACTIVE\x10\x01\x12\x12\n" +
@@ -3475,13 +3568,19 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x06server\x18\x02 \x01(\tR\x06server\x12\x10\n" +
 	"\x03url\x18\x03 \x01(\tR\x03url\x12\x1d\n" +
 	"\n" +
-	"sealed_url\x18\x04 \x01(\fR\tsealedUrl\"k\n" +
+	"sealed_url\x18\x04 \x01(\fR\tsealedUrl\"T\n" +
+	"\n" +
+	"CountedEnd\x12\x19\n" +
+	"\border_id\x18\x01 \x01(\x06R\aorderId\x12\x12\n" +
+	"\x04ends\x18\x02 \x01(\rR\x04ends\x12\x17\n" +
+	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\"\x8d\x01\n" +
 	"\n" +
 	"Moderation\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x1c\n" +
 	"\tsuspended\x18\x03 \x01(\bR\tsuspended\x12\x17\n" +
-	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\"F\n" +
+	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\x12 \n" +
+	"\border_id\x18\xa2\a \x01(\x06B\x04\x88\xb5\x18\tR\aorderId\"F\n" +
 	"\fRevokedToken\x12\x12\n" +
 	"\x04mark\x18\x01 \x01(\fR\x04mark\x12\"\n" +
 	"\runtil_unix_ms\x18\x02 \x01(\x03R\vuntilUnixMs\"\xa5\x01\n" +
@@ -3716,7 +3815,7 @@ func file_tombola_v1_records_proto_rawDescGZIP() []byte {
 }
 
 var file_tombola_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_tombola_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_tombola_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_tombola_v1_records_proto_goTypes = []any{
 	(Cell_State)(0),           // 0: tombola.v1.Cell.State
 	(Worker_Standing)(0),      // 1: tombola.v1.Worker.Standing
@@ -3732,58 +3831,60 @@ var file_tombola_v1_records_proto_goTypes = []any{
 	(*ChannelMove)(nil),       // 11: tombola.v1.ChannelMove
 	(*Cell)(nil),              // 12: tombola.v1.Cell
 	(*Restream)(nil),          // 13: tombola.v1.Restream
-	(*Moderation)(nil),        // 14: tombola.v1.Moderation
-	(*RevokedToken)(nil),      // 15: tombola.v1.RevokedToken
-	(*Limits)(nil),            // 16: tombola.v1.Limits
-	(*ChannelSettings)(nil),   // 17: tombola.v1.ChannelSettings
-	(*Operator)(nil),          // 18: tombola.v1.Operator
-	(*Worker)(nil),            // 19: tombola.v1.Worker
-	(*Gateway)(nil),           // 20: tombola.v1.Gateway
-	(*Witnesses)(nil),         // 21: tombola.v1.Witnesses
-	(*Engine)(nil),            // 22: tombola.v1.Engine
-	(*Holder)(nil),            // 23: tombola.v1.Holder
-	(*Slice)(nil),             // 24: tombola.v1.Slice
-	(*Book)(nil),              // 25: tombola.v1.Book
-	(*Payment)(nil),           // 26: tombola.v1.Payment
-	(*Draw)(nil),              // 27: tombola.v1.Draw
-	(*Conviction)(nil),        // 28: tombola.v1.Conviction
-	(*Tally)(nil),             // 29: tombola.v1.Tally
-	(*Payout)(nil),            // 30: tombola.v1.Payout
-	(*Day)(nil),               // 31: tombola.v1.Day
-	(*Tally_Void)(nil),        // 32: tombola.v1.Tally.Void
-	(*SigningKey)(nil),        // 33: tombola.v1.SigningKey
-	(*RecordingSettings)(nil), // 34: tombola.v1.RecordingSettings
+	(*CountedEnd)(nil),        // 14: tombola.v1.CountedEnd
+	(*Moderation)(nil),        // 15: tombola.v1.Moderation
+	(*RevokedToken)(nil),      // 16: tombola.v1.RevokedToken
+	(*Limits)(nil),            // 17: tombola.v1.Limits
+	(*ChannelSettings)(nil),   // 18: tombola.v1.ChannelSettings
+	(*Operator)(nil),          // 19: tombola.v1.Operator
+	(*Worker)(nil),            // 20: tombola.v1.Worker
+	(*Gateway)(nil),           // 21: tombola.v1.Gateway
+	(*Witnesses)(nil),         // 22: tombola.v1.Witnesses
+	(*Engine)(nil),            // 23: tombola.v1.Engine
+	(*Holder)(nil),            // 24: tombola.v1.Holder
+	(*Slice)(nil),             // 25: tombola.v1.Slice
+	(*Book)(nil),              // 26: tombola.v1.Book
+	(*Payment)(nil),           // 27: tombola.v1.Payment
+	(*Draw)(nil),              // 28: tombola.v1.Draw
+	(*Conviction)(nil),        // 29: tombola.v1.Conviction
+	(*Tally)(nil),             // 30: tombola.v1.Tally
+	(*Payout)(nil),            // 31: tombola.v1.Payout
+	(*Day)(nil),               // 32: tombola.v1.Day
+	(*Tally_Void)(nil),        // 33: tombola.v1.Tally.Void
+	(*SigningKey)(nil),        // 34: tombola.v1.SigningKey
+	(*RecordingSettings)(nil), // 35: tombola.v1.RecordingSettings
 }
 var file_tombola_v1_records_proto_depIdxs = []int32{
-	16, // 0: tombola.v1.Account.limits:type_name -> tombola.v1.Limits
-	16, // 1: tombola.v1.Account.own_limits:type_name -> tombola.v1.Limits
+	17, // 0: tombola.v1.Account.limits:type_name -> tombola.v1.Limits
+	17, // 1: tombola.v1.Account.own_limits:type_name -> tombola.v1.Limits
 	7,  // 2: tombola.v1.Account.former_owners:type_name -> tombola.v1.FormerOwner
-	33, // 3: tombola.v1.Account.signing_keys:type_name -> tombola.v1.SigningKey
+	34, // 3: tombola.v1.Account.signing_keys:type_name -> tombola.v1.SigningKey
 	8,  // 4: tombola.v1.Channel.ladder:type_name -> tombola.v1.Profile
-	17, // 5: tombola.v1.Channel.settings:type_name -> tombola.v1.ChannelSettings
-	16, // 6: tombola.v1.Channel.limits:type_name -> tombola.v1.Limits
-	14, // 7: tombola.v1.Channel.moderations:type_name -> tombola.v1.Moderation
-	15, // 8: tombola.v1.Channel.revoked_tokens:type_name -> tombola.v1.RevokedToken
-	13, // 9: tombola.v1.Channel.restreams:type_name -> tombola.v1.Restream
-	11, // 10: tombola.v1.Channel.move:type_name -> tombola.v1.ChannelMove
-	10, // 11: tombola.v1.Channel.recorded_earlier:type_name -> tombola.v1.Period
-	0,  // 12: tombola.v1.Cell.state:type_name -> tombola.v1.Cell.State
-	34, // 13: tombola.v1.ChannelSettings.recording:type_name -> tombola.v1.RecordingSettings
-	7,  // 14: tombola.v1.Operator.former_keys:type_name -> tombola.v1.FormerOwner
-	1,  // 15: tombola.v1.Worker.standing:type_name -> tombola.v1.Worker.Standing
-	24, // 16: tombola.v1.Book.voids:type_name -> tombola.v1.Slice
-	2,  // 17: tombola.v1.Book.state:type_name -> tombola.v1.Book.State
-	26, // 18: tombola.v1.Book.payment:type_name -> tombola.v1.Payment
-	3,  // 19: tombola.v1.Book.charge:type_name -> tombola.v1.Book.Charge
-	24, // 20: tombola.v1.Book.pledges:type_name -> tombola.v1.Slice
-	32, // 21: tombola.v1.Tally.voids:type_name -> tombola.v1.Tally.Void
-	29, // 22: tombola.v1.Day.tally:type_name -> tombola.v1.Tally
-	4,  // 23: tombola.v1.Tally.Void.cause:type_name -> tombola.v1.Tally.Cause
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	18, // 5: tombola.v1.Channel.settings:type_name -> tombola.v1.ChannelSettings
+	14, // 6: tombola.v1.Channel.counted_ends:type_name -> tombola.v1.CountedEnd
+	17, // 7: tombola.v1.Channel.limits:type_name -> tombola.v1.Limits
+	15, // 8: tombola.v1.Channel.moderations:type_name -> tombola.v1.Moderation
+	16, // 9: tombola.v1.Channel.revoked_tokens:type_name -> tombola.v1.RevokedToken
+	13, // 10: tombola.v1.Channel.restreams:type_name -> tombola.v1.Restream
+	11, // 11: tombola.v1.Channel.move:type_name -> tombola.v1.ChannelMove
+	10, // 12: tombola.v1.Channel.recorded_earlier:type_name -> tombola.v1.Period
+	0,  // 13: tombola.v1.Cell.state:type_name -> tombola.v1.Cell.State
+	35, // 14: tombola.v1.ChannelSettings.recording:type_name -> tombola.v1.RecordingSettings
+	7,  // 15: tombola.v1.Operator.former_keys:type_name -> tombola.v1.FormerOwner
+	1,  // 16: tombola.v1.Worker.standing:type_name -> tombola.v1.Worker.Standing
+	25, // 17: tombola.v1.Book.voids:type_name -> tombola.v1.Slice
+	2,  // 18: tombola.v1.Book.state:type_name -> tombola.v1.Book.State
+	27, // 19: tombola.v1.Book.payment:type_name -> tombola.v1.Payment
+	3,  // 20: tombola.v1.Book.charge:type_name -> tombola.v1.Book.Charge
+	25, // 21: tombola.v1.Book.pledges:type_name -> tombola.v1.Slice
+	33, // 22: tombola.v1.Tally.voids:type_name -> tombola.v1.Tally.Void
+	30, // 23: tombola.v1.Day.tally:type_name -> tombola.v1.Tally
+	4,  // 24: tombola.v1.Tally.Void.cause:type_name -> tombola.v1.Tally.Cause
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_tombola_v1_records_proto_init() }
@@ -3795,15 +3896,15 @@ func file_tombola_v1_records_proto_init() {
 	file_tombola_v1_recording_settings_proto_init()
 	file_tombola_v1_records_proto_msgTypes[3].OneofWrappers = []any{}
 	file_tombola_v1_records_proto_msgTypes[6].OneofWrappers = []any{}
-	file_tombola_v1_records_proto_msgTypes[12].OneofWrappers = []any{}
-	file_tombola_v1_records_proto_msgTypes[14].OneofWrappers = []any{}
+	file_tombola_v1_records_proto_msgTypes[13].OneofWrappers = []any{}
+	file_tombola_v1_records_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_v1_records_proto_rawDesc), len(file_tombola_v1_records_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

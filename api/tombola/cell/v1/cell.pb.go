@@ -167,7 +167,7 @@ type Command_Ban struct {
 }
 
 type Command_Order struct {
-	// Its ends are yet to be chosen.
+	// Its number is yet to be chosen.
 	Order *v1.CellOrder `protobuf:"bytes,4,opt,name=order,proto3,oneof"`
 }
 
@@ -251,7 +251,7 @@ type Settle struct {
 	Version    uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	// The ids of their convictions.
 	Bans [][]byte `protobuf:"bytes,3,rep,name=bans,proto3" json:"bans,omitempty"`
-	// Their ends.
+	// Their numbers.
 	Orders        []uint32 `protobuf:"varint,4,rep,packed,name=orders,proto3" json:"orders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -322,6 +322,7 @@ type Floor struct {
 	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	Revoked       []*v1.Holder           `protobuf:"bytes,3,rep,name=revoked,proto3" json:"revoked,omitempty"`
 	Bans          []*Ban                 `protobuf:"bytes,4,rep,name=bans,proto3" json:"bans,omitempty"`
+	OnlyChannels  []string               `protobuf:"bytes,930,rep,name=only_channels,json=onlyChannels,proto3" json:"only_channels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -380,6 +381,13 @@ func (x *Floor) GetRevoked() []*v1.Holder {
 func (x *Floor) GetBans() []*Ban {
 	if x != nil {
 		return x.Bans
+	}
+	return nil
+}
+
+func (x *Floor) GetOnlyChannels() []string {
+	if x != nil {
+		return x.OnlyChannels
 	}
 	return nil
 }
@@ -567,8 +575,10 @@ type Snapshot struct {
 	Revoked  []*v1.Holder `protobuf:"bytes,7,rep,name=revoked,proto3" json:"revoked,omitempty"`
 	Bans     []*Ban       `protobuf:"bytes,8,rep,name=bans,proto3" json:"bans,omitempty"`
 	Orders   []*Order     `protobuf:"bytes,9,rep,name=orders,proto3" json:"orders,omitempty"`
-	// Those of the newest order.
-	HighestEnds   uint32 `protobuf:"varint,10,opt,name=highest_ends,json=highestEnds,proto3" json:"highest_ends,omitempty"`
+	// The number of the newest order or closing. An order of version 8 has its ends for a number.
+	HighestEnds uint32 `protobuf:"varint,10,opt,name=highest_ends,json=highestEnds,proto3" json:"highest_ends,omitempty"`
+	// One for each channel, oldest first.
+	Closings      []*v1.Closing `protobuf:"bytes,930,rep,name=closings,proto3" json:"closings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -673,6 +683,13 @@ func (x *Snapshot) GetHighestEnds() uint32 {
 	return 0
 }
 
+func (x *Snapshot) GetClosings() []*v1.Closing {
+	if x != nil {
+		return x.Closings
+	}
+	return nil
+}
+
 var File_tombola_cell_v1_cell_proto protoreflect.FileDescriptor
 
 const file_tombola_cell_v1_cell_proto_rawDesc = "" +
@@ -695,13 +712,14 @@ const file_tombola_cell_v1_cell_proto_rawDesc = "" +
 	"lifeUnixMs\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04bans\x18\x03 \x03(\fR\x04bans\x12\x16\n" +
-	"\x06orders\x18\x04 \x03(\rR\x06orders\"\x9b\x01\n" +
+	"\x06orders\x18\x04 \x03(\rR\x06orders\"\xc1\x01\n" +
 	"\x05Floor\x12 \n" +
 	"\flife_unix_ms\x18\x01 \x01(\x03R\n" +
 	"lifeUnixMs\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12,\n" +
 	"\arevoked\x18\x03 \x03(\v2\x12.tombola.v1.HolderR\arevoked\x12(\n" +
-	"\x04bans\x18\x04 \x03(\v2\x14.tombola.cell.v1.BanR\x04bans\"\x98\x01\n" +
+	"\x04bans\x18\x04 \x03(\v2\x14.tombola.cell.v1.BanR\x04bans\x12$\n" +
+	"\ronly_channels\x18\xa2\a \x03(\tR\fonlyChannels\"\x98\x01\n" +
 	"\x03Ban\x126\n" +
 	"\n" +
 	"conviction\x18\x01 \x01(\v2\x16.tombola.v1.ConvictionR\n" +
@@ -713,7 +731,7 @@ const file_tombola_cell_v1_cell_proto_rawDesc = "" +
 	"\rmoney_version\x18\x02 \x01(\x04R\fmoneyVersion\"0\n" +
 	"\x04Mark\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\fR\x04hash\"\xe8\x02\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash\"\x9a\x03\n" +
 	"\bSnapshot\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12)\n" +
 	"\x04mark\x18\x02 \x01(\v2\x15.tombola.cell.v1.MarkR\x04mark\x12 \n" +
@@ -726,7 +744,8 @@ const file_tombola_cell_v1_cell_proto_rawDesc = "" +
 	"\x04bans\x18\b \x03(\v2\x14.tombola.cell.v1.BanR\x04bans\x12.\n" +
 	"\x06orders\x18\t \x03(\v2\x16.tombola.cell.v1.OrderR\x06orders\x12!\n" +
 	"\fhighest_ends\x18\n" +
-	" \x01(\rR\vhighestEndsB<Z:github.com/tombola-live/tombola/api/tombola/cell/v1;cellv1b\x06proto3"
+	" \x01(\rR\vhighestEnds\x120\n" +
+	"\bclosings\x18\xa2\a \x03(\v2\x13.tombola.v1.ClosingR\bclosingsB<Z:github.com/tombola-live/tombola/api/tombola/cell/v1;cellv1b\x06proto3"
 
 var (
 	file_tombola_cell_v1_cell_proto_rawDescOnce sync.Once
@@ -754,6 +773,7 @@ var file_tombola_cell_v1_cell_proto_goTypes = []any{
 	(*v1.Holder)(nil),         // 9: tombola.v1.Holder
 	(*v1.Conviction)(nil),     // 10: tombola.v1.Conviction
 	(*v1.ConvictRequest)(nil), // 11: tombola.v1.ConvictRequest
+	(*v1.Closing)(nil),        // 12: tombola.v1.Closing
 }
 var file_tombola_cell_v1_cell_proto_depIdxs = []int32{
 	4,  // 0: tombola.cell.v1.Command.ban:type_name -> tombola.cell.v1.Ban
@@ -770,11 +790,12 @@ var file_tombola_cell_v1_cell_proto_depIdxs = []int32{
 	9,  // 11: tombola.cell.v1.Snapshot.revoked:type_name -> tombola.v1.Holder
 	4,  // 12: tombola.cell.v1.Snapshot.bans:type_name -> tombola.cell.v1.Ban
 	5,  // 13: tombola.cell.v1.Snapshot.orders:type_name -> tombola.cell.v1.Order
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	12, // 14: tombola.cell.v1.Snapshot.closings:type_name -> tombola.v1.Closing
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_tombola_cell_v1_cell_proto_init() }

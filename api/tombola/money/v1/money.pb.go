@@ -36,8 +36,10 @@ type Command struct {
 	Leadership uint64 `protobuf:"fixed64,50,opt,name=leadership,proto3" json:"leadership,omitempty"`
 	// Since version 6, with a draw: the count of the first entry that the leader's archive lacks, or 0.
 	UnarchivedFrom uint64 `protobuf:"varint,51,opt,name=unarchived_from,json=unarchivedFrom,proto3" json:"unarchived_from,omitempty"`
-	// With update_channel, if that is the request of a cell's order.
+	// With update_channel, if that is the request of a cell's order of version 8.
 	CellEnds *CellEnds `protobuf:"bytes,170,opt,name=cell_ends,json=cellEnds,proto3" json:"cell_ends,omitempty"`
+	// With update_channel, if that is the request of a later order: when the cell took it.
+	CellOrderUnixMs int64 `protobuf:"varint,930,opt,name=cell_order_unix_ms,json=cellOrderUnixMs,proto3" json:"cell_order_unix_ms,omitempty"`
 	// Types that are valid to be assigned to Change:
 	//
 	//	*Command_Found
@@ -169,6 +171,13 @@ func (x *Command) GetCellEnds() *CellEnds {
 		return x.CellEnds
 	}
 	return nil
+}
+
+func (x *Command) GetCellOrderUnixMs() int64 {
+	if x != nil {
+		return x.CellOrderUnixMs
+	}
+	return 0
 }
 
 func (x *Command) GetChange() isCommand_Change {
@@ -2315,8 +2324,10 @@ type Lineage struct {
 	Release *v1.Change `protobuf:"bytes,12,opt,name=release,proto3" json:"release,omitempty"`
 	// The rounds that have run their length since the last restore. No wall clock is in it.
 	RoundsSinceRestore uint64 `protobuf:"varint,13,opt,name=rounds_since_restore,json=roundsSinceRestore,proto3" json:"rounds_since_restore,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The first round after the last restore's backup. Workers are told no seed from it on while a lease from before the restore may run.
+	SecretFrom    uint64 `protobuf:"varint,930,opt,name=secret_from,json=secretFrom,proto3" json:"secret_from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Lineage) Reset() {
@@ -2436,6 +2447,13 @@ func (x *Lineage) GetRelease() *v1.Change {
 func (x *Lineage) GetRoundsSinceRestore() uint64 {
 	if x != nil {
 		return x.RoundsSinceRestore
+	}
+	return 0
+}
+
+func (x *Lineage) GetSecretFrom() uint64 {
+	if x != nil {
+		return x.SecretFrom
 	}
 	return 0
 }
@@ -3541,7 +3559,7 @@ var File_tombola_money_v1_money_proto protoreflect.FileDescriptor
 
 const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctombola/money/v1/money.proto\x12\x10tombola.money.v1\x1a\x1etombola/money/v1/history.proto\x1a tombola/options/v1/options.proto\x1a\x1atombola/v1/enrolment.proto\x1a\x15tombola/v1/cell.proto\x1a\x15tombola/v1/fund.proto\x1a\x17tombola/v1/ingest.proto\x1a\x17tombola/v1/ledger.proto\x1a\x19tombola/v1/lostcell.proto\x1a\x18tombola/v1/library.proto\x1a\x19tombola/v1/playback.proto\x1a\x18tombola/v1/records.proto\x1a\x18tombola/v1/standby.proto\"\x93\x1f\n" +
+	"\x1ctombola/money/v1/money.proto\x12\x10tombola.money.v1\x1a\x1etombola/money/v1/history.proto\x1a tombola/options/v1/options.proto\x1a\x1atombola/v1/enrolment.proto\x1a\x15tombola/v1/cell.proto\x1a\x15tombola/v1/fund.proto\x1a\x17tombola/v1/ingest.proto\x1a\x17tombola/v1/ledger.proto\x1a\x19tombola/v1/lostcell.proto\x1a\x18tombola/v1/library.proto\x1a\x19tombola/v1/playback.proto\x1a\x18tombola/v1/records.proto\x1a\x18tombola/v1/standby.proto\"\xc7\x1f\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x120\n" +
 	"\x06caller\x18\x02 \x01(\v2\x18.tombola.money.v1.CallerR\x06caller\x12\x17\n" +
@@ -3550,7 +3568,8 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"leadership\x182 \x01(\x06R\n" +
 	"leadership\x12'\n" +
 	"\x0funarchived_from\x183 \x01(\x04R\x0eunarchivedFrom\x12>\n" +
-	"\tcell_ends\x18\xaa\x01 \x01(\v2\x1a.tombola.money.v1.CellEndsB\x04\x88\xb5\x18\bR\bcellEnds\x12)\n" +
+	"\tcell_ends\x18\xaa\x01 \x01(\v2\x1a.tombola.money.v1.CellEndsB\x04\x88\xb5\x18\bR\bcellEnds\x122\n" +
+	"\x12cell_order_unix_ms\x18\xa2\a \x01(\x03B\x04\x88\xb5\x18\tR\x0fcellOrderUnixMs\x12)\n" +
 	"\x05found\x18\x03 \x01(\v2\x11.tombola.v1.RulesH\x00R\x05found\x12&\n" +
 	"\x04draw\x18\x04 \x01(\v2\x10.tombola.v1.DrawH\x00R\x04draw\x12I\n" +
 	"\x0ecreate_account\x18\x05 \x01(\v2 .tombola.v1.CreateAccountRequestH\x00R\rcreateAccount\x12C\n" +
@@ -3726,7 +3745,7 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\apayouts\x18\xca\x02 \x03(\v2\x12.tombola.v1.PayoutB\x04\x88\xb5\x18\bR\apayouts\x12L\n" +
 	"\x0eslate_pictures\x18\x8e\x02 \x03(\v2\x1e.tombola.money.v1.SlatePictureB\x04\x88\xb5\x18\bR\rslatePictures\x12E\n" +
 	"\rcell_standbys\x18\x90\x03 \x03(\v2\x19.tombola.money.v1.StandbyB\x04\x88\xb5\x18\bR\fcellStandbys\x120\n" +
-	"\x10mirrored_version\x18\x91\x03 \x01(\x04B\x04\x88\xb5\x18\bR\x0fmirroredVersion\"\xe4\x06\n" +
+	"\x10mirrored_version\x18\x91\x03 \x01(\x04B\x04\x88\xb5\x18\bR\x0fmirroredVersion\"\x8c\a\n" +
 	"\aLineage\x12*\n" +
 	"\apresent\x18\x01 \x01(\v2\x10.tombola.v1.LifeR\apresent\x12*\n" +
 	"\aearlier\x18\x02 \x03(\v2\x10.tombola.v1.LifeR\aearlier\x12\x1a\n" +
@@ -3742,7 +3761,9 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	" \x03(\v2*.tombola.money.v1.Lineage.LastChangesEntryR\vlastChanges\x12\x16\n" +
 	"\x06redone\x18\v \x01(\bR\x06redone\x12,\n" +
 	"\arelease\x18\f \x01(\v2\x12.tombola.v1.ChangeR\arelease\x126\n" +
-	"\x14rounds_since_restore\x18\r \x01(\x04B\x04\x88\xb5\x18\bR\x12roundsSinceRestore\x1aA\n" +
+	"\x14rounds_since_restore\x18\r \x01(\x04B\x04\x88\xb5\x18\bR\x12roundsSinceRestore\x12&\n" +
+	"\vsecret_from\x18\xa2\a \x01(\x04B\x04\x88\xb5\x18\tR\n" +
+	"secretFrom\x1aA\n" +
 	"\x05Stamp\x12 \n" +
 	"\flife_unix_ms\x18\x01 \x01(\x03R\n" +
 	"lifeUnixMs\x12\x16\n" +

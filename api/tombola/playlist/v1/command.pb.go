@@ -1892,7 +1892,9 @@ type Sender struct {
 	Ends     uint64                 `protobuf:"varint,5,opt,name=ends" json:"ends,omitempty"`
 	Switch   *Switch                `protobuf:"bytes,6,opt,name=switch" json:"switch,omitempty"`
 	// Since version 7.
-	Connection    uint64 `protobuf:"fixed64,7,opt,name=connection" json:"connection,omitempty"`
+	Connection uint64 `protobuf:"fixed64,7,opt,name=connection" json:"connection,omitempty"`
+	// How many of ends are a cell's orders that the catalog has yet to count.
+	UncountedEnds uint64 `protobuf:"varint,930,opt,name=uncounted_ends,json=uncountedEnds" json:"uncounted_ends,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1972,6 +1974,13 @@ func (x *Sender) GetSwitch() *Switch {
 func (x *Sender) GetConnection() uint64 {
 	if x != nil {
 		return x.Connection
+	}
+	return 0
+}
+
+func (x *Sender) GetUncountedEnds() uint64 {
+	if x != nil {
+		return x.UncountedEnds
 	}
 	return 0
 }
@@ -2222,8 +2231,14 @@ type ChannelControl struct {
 	Fresh     bool                   `protobuf:"varint,3,opt,name=fresh" json:"fresh,omitempty"`
 	Access    *Access                `protobuf:"bytes,30,opt,name=access" json:"access,omitempty"`
 	// Since version 7. Only a command has the first, and only a snapshot the second.
-	Recording     *RecordingOrder `protobuf:"bytes,31,opt,name=recording" json:"recording,omitempty"`
-	RecordingLog  *RecordingLog   `protobuf:"bytes,32,opt,name=recording_log,json=recordingLog" json:"recording_log,omitempty"`
+	Recording    *RecordingOrder `protobuf:"bytes,31,opt,name=recording" json:"recording,omitempty"`
+	RecordingLog *RecordingLog   `protobuf:"bytes,32,opt,name=recording_log,json=recordingLog" json:"recording_log,omitempty"`
+	// The catalog's last ends, oldest first.
+	Counted []*CountedEnd `protobuf:"bytes,930,rep,name=counted" json:"counted,omitempty"`
+	// Orders that the cell has taken, and the catalog has yet to count.
+	CellOrders []*CellOrder `protobuf:"bytes,931,rep,name=cell_orders,json=cellOrders" json:"cell_orders,omitempty"`
+	// Only a command has these: the ids of the cell's orders whose outcome its ends and its suspension include.
+	Settled       []uint64 `protobuf:"fixed64,932,rep,packed,name=settled" json:"settled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2300,6 +2315,143 @@ func (x *ChannelControl) GetRecordingLog() *RecordingLog {
 	return nil
 }
 
+func (x *ChannelControl) GetCounted() []*CountedEnd {
+	if x != nil {
+		return x.Counted
+	}
+	return nil
+}
+
+func (x *ChannelControl) GetCellOrders() []*CellOrder {
+	if x != nil {
+		return x.CellOrders
+	}
+	return nil
+}
+
+func (x *ChannelControl) GetSettled() []uint64 {
+	if x != nil {
+		return x.Settled
+	}
+	return nil
+}
+
+// A CountedEnd is the catalog's, without its date.
+type CountedEnd struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	OrderId       uint64                 `protobuf:"fixed64,1,opt,name=order_id,json=orderId" json:"order_id,omitempty"`
+	Ends          uint64                 `protobuf:"varint,2,opt,name=ends" json:"ends,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CountedEnd) Reset() {
+	*x = CountedEnd{}
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CountedEnd) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CountedEnd) ProtoMessage() {}
+
+func (x *CountedEnd) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CountedEnd.ProtoReflect.Descriptor instead.
+func (*CountedEnd) Descriptor() ([]byte, []int) {
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *CountedEnd) GetOrderId() uint64 {
+	if x != nil {
+		return x.OrderId
+	}
+	return 0
+}
+
+func (x *CountedEnd) GetEnds() uint64 {
+	if x != nil {
+		return x.Ends
+	}
+	return 0
+}
+
+// A CellOrder ends the broadcast on air, unless one with its id has done so.
+type CellOrder struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"fixed64,1,opt,name=id" json:"id,omitempty"`
+	// Its place among its cell's orders.
+	Number uint32 `protobuf:"varint,2,opt,name=number" json:"number,omitempty"`
+	// The channel may not broadcast while the group holds it.
+	Suspends      bool `protobuf:"varint,3,opt,name=suspends" json:"suspends,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CellOrder) Reset() {
+	*x = CellOrder{}
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CellOrder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CellOrder) ProtoMessage() {}
+
+func (x *CellOrder) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CellOrder.ProtoReflect.Descriptor instead.
+func (*CellOrder) Descriptor() ([]byte, []int) {
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *CellOrder) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *CellOrder) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *CellOrder) GetSuspends() bool {
+	if x != nil {
+		return x.Suspends
+	}
+	return false
+}
+
 // Forget passes on the money group's word that it has dropped a deleted channel, whose channel control had fewer ends than this.
 // Only a ledger node sends it.
 type Forget struct {
@@ -2311,7 +2463,7 @@ type Forget struct {
 
 func (x *Forget) Reset() {
 	*x = Forget{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[26]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2323,7 +2475,7 @@ func (x *Forget) String() string {
 func (*Forget) ProtoMessage() {}
 
 func (x *Forget) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[26]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2336,7 +2488,7 @@ func (x *Forget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forget.ProtoReflect.Descriptor instead.
 func (*Forget) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{26}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Forget) GetEnds() uint64 {
@@ -2356,7 +2508,7 @@ type Collect struct {
 
 func (x *Collect) Reset() {
 	*x = Collect{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[27]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2368,7 +2520,7 @@ func (x *Collect) String() string {
 func (*Collect) ProtoMessage() {}
 
 func (x *Collect) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[27]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2381,7 +2533,7 @@ func (x *Collect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collect.ProtoReflect.Descriptor instead.
 func (*Collect) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{27}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Collect) GetAnswers() []*Collect_Answer {
@@ -2400,7 +2552,7 @@ type Announce struct {
 
 func (x *Announce) Reset() {
 	*x = Announce{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[28]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2412,7 +2564,7 @@ func (x *Announce) String() string {
 func (*Announce) ProtoMessage() {}
 
 func (x *Announce) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[28]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2425,7 +2577,7 @@ func (x *Announce) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announce.ProtoReflect.Descriptor instead.
 func (*Announce) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{28}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{30}
 }
 
 // Report asks for a notice about the account or the worker that stands in the channel's place.
@@ -2447,7 +2599,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[29]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2459,7 +2611,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[29]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2472,7 +2624,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{29}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Report) GetTurn() uint32 {
@@ -2550,7 +2702,7 @@ type DeliveredEvent struct {
 
 func (x *DeliveredEvent) Reset() {
 	*x = DeliveredEvent{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[30]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2562,7 +2714,7 @@ func (x *DeliveredEvent) String() string {
 func (*DeliveredEvent) ProtoMessage() {}
 
 func (x *DeliveredEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[30]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2575,7 +2727,7 @@ func (x *DeliveredEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliveredEvent.ProtoReflect.Descriptor instead.
 func (*DeliveredEvent) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{30}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DeliveredEvent) GetBroadcast() uint64 {
@@ -2627,7 +2779,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[31]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2639,7 +2791,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[31]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2652,7 +2804,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{31}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Result) GetRefusal() uint32 {
@@ -2770,7 +2922,7 @@ type Demand struct {
 
 func (x *Demand) Reset() {
 	*x = Demand{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[32]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2782,7 +2934,7 @@ func (x *Demand) String() string {
 func (*Demand) ProtoMessage() {}
 
 func (x *Demand) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[32]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2795,7 +2947,7 @@ func (x *Demand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Demand.ProtoReflect.Descriptor instead.
 func (*Demand) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{32}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Demand) GetRenditions() []string {
@@ -2816,7 +2968,7 @@ type Collect_Answer struct {
 
 func (x *Collect_Answer) Reset() {
 	*x = Collect_Answer{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[33]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2828,7 +2980,7 @@ func (x *Collect_Answer) String() string {
 func (*Collect_Answer) ProtoMessage() {}
 
 func (x *Collect_Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[33]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2841,7 +2993,7 @@ func (x *Collect_Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collect_Answer.ProtoReflect.Descriptor instead.
 func (*Collect_Answer) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{27, 0}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{29, 0}
 }
 
 func (x *Collect_Answer) GetNumber() uint64 {
@@ -3005,7 +3157,7 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x1e\n" +
 	"\n" +
 	"connection\x18\x02 \x01(\x06R\n" +
-	"connection\"\xd4\x01\n" +
+	"connection\"\x82\x02\n" +
 	"\x06Sender\x12\x1b\n" +
 	"\tunread_ms\x18\x01 \x01(\rR\bunreadMs\x12\x18\n" +
 	"\afollows\x18\x02 \x01(\x04R\afollows\x12\x16\n" +
@@ -3015,7 +3167,8 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\x06switch\x18\x06 \x01(\v2\x1b.tombola.playlist.v1.SwitchR\x06switch\x12\x1e\n" +
 	"\n" +
 	"connection\x18\a \x01(\x06R\n" +
-	"connection\"n\n" +
+	"connection\x12,\n" +
+	"\x0euncounted_ends\x18\xa2\a \x01(\x04B\x04\x88\xb5\x18\tR\runcountedEnds\"n\n" +
 	"\x06Switch\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\rR\x06reason\x12\x1a\n" +
 	"\breplaces\x18\x02 \x01(\x04R\breplaces\x12\x16\n" +
@@ -3030,14 +3183,26 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\"@\n" +
 	"\x04Leap\x12\x1c\n" +
 	"\tbroadcast\x18\x01 \x01(\x04R\tbroadcast\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\"\x9e\x02\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"\xc9\x03\n" +
 	"\x0eChannelControl\x12\x12\n" +
 	"\x04ends\x18\x01 \x01(\x04R\x04ends\x12\x1c\n" +
 	"\tsuspended\x18\x02 \x01(\bR\tsuspended\x12\x14\n" +
 	"\x05fresh\x18\x03 \x01(\bR\x05fresh\x123\n" +
 	"\x06access\x18\x1e \x01(\v2\x1b.tombola.playlist.v1.AccessR\x06access\x12A\n" +
 	"\trecording\x18\x1f \x01(\v2#.tombola.playlist.v1.RecordingOrderR\trecording\x12F\n" +
-	"\rrecording_log\x18  \x01(\v2!.tombola.playlist.v1.RecordingLogR\frecordingLogJ\x04\b!\x10\"\"\x1c\n" +
+	"\rrecording_log\x18  \x01(\v2!.tombola.playlist.v1.RecordingLogR\frecordingLog\x12@\n" +
+	"\acounted\x18\xa2\a \x03(\v2\x1f.tombola.playlist.v1.CountedEndB\x04\x88\xb5\x18\tR\acounted\x12F\n" +
+	"\vcell_orders\x18\xa3\a \x03(\v2\x1e.tombola.playlist.v1.CellOrderB\x04\x88\xb5\x18\tR\n" +
+	"cellOrders\x12\x1f\n" +
+	"\asettled\x18\xa4\a \x03(\x06B\x04\x88\xb5\x18\tR\asettledJ\x04\b!\x10\"\";\n" +
+	"\n" +
+	"CountedEnd\x12\x19\n" +
+	"\border_id\x18\x01 \x01(\x06R\aorderId\x12\x12\n" +
+	"\x04ends\x18\x02 \x01(\x04R\x04ends\"O\n" +
+	"\tCellOrder\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\rR\x06number\x12\x1a\n" +
+	"\bsuspends\x18\x03 \x01(\bR\bsuspends\"\x1c\n" +
 	"\x06Forget\x12\x12\n" +
 	"\x04ends\x18\x01 \x01(\x04R\x04ends\"\x99\x01\n" +
 	"\aCollect\x12=\n" +
@@ -3098,7 +3263,7 @@ func file_tombola_playlist_v1_command_proto_rawDescGZIP() []byte {
 	return file_tombola_playlist_v1_command_proto_rawDescData
 }
 
-var file_tombola_playlist_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_tombola_playlist_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_tombola_playlist_v1_command_proto_goTypes = []any{
 	(*Batch)(nil),             // 0: tombola.playlist.v1.Batch
 	(*Command)(nil),           // 1: tombola.playlist.v1.Command
@@ -3126,34 +3291,36 @@ var file_tombola_playlist_v1_command_proto_goTypes = []any{
 	(*Skip)(nil),              // 23: tombola.playlist.v1.Skip
 	(*Leap)(nil),              // 24: tombola.playlist.v1.Leap
 	(*ChannelControl)(nil),    // 25: tombola.playlist.v1.ChannelControl
-	(*Forget)(nil),            // 26: tombola.playlist.v1.Forget
-	(*Collect)(nil),           // 27: tombola.playlist.v1.Collect
-	(*Announce)(nil),          // 28: tombola.playlist.v1.Announce
-	(*Report)(nil),            // 29: tombola.playlist.v1.Report
-	(*DeliveredEvent)(nil),    // 30: tombola.playlist.v1.DeliveredEvent
-	(*Result)(nil),            // 31: tombola.playlist.v1.Result
-	(*Demand)(nil),            // 32: tombola.playlist.v1.Demand
-	(*Collect_Answer)(nil),    // 33: tombola.playlist.v1.Collect.Answer
-	(*Reading)(nil),           // 34: tombola.playlist.v1.Reading
-	(*UploadClaim)(nil),       // 35: tombola.playlist.v1.UploadClaim
-	(*Withdrawal)(nil),        // 36: tombola.playlist.v1.Withdrawal
-	(*UploadPart)(nil),        // 37: tombola.playlist.v1.UploadPart
-	(*Listing)(nil),           // 38: tombola.playlist.v1.Listing
-	(*Part)(nil),              // 39: tombola.playlist.v1.Part
-	(*Cue)(nil),               // 40: tombola.playlist.v1.Cue
-	(*PartInput)(nil),         // 41: tombola.playlist.v1.PartInput
-	(*Rung)(nil),              // 42: tombola.playlist.v1.Rung
-	(*Creation)(nil),          // 43: tombola.playlist.v1.Creation
-	(*Access)(nil),            // 44: tombola.playlist.v1.Access
-	(*RecordingOrder)(nil),    // 45: tombola.playlist.v1.RecordingOrder
-	(*RecordingLog)(nil),      // 46: tombola.playlist.v1.RecordingLog
-	(*Entry)(nil),             // 47: tombola.playlist.v1.Entry
-	(*Notice)(nil),            // 48: tombola.playlist.v1.Notice
-	(*Uploads)(nil),           // 49: tombola.playlist.v1.Uploads
-	(*CommittedParts)(nil),    // 50: tombola.playlist.v1.CommittedParts
+	(*CountedEnd)(nil),        // 26: tombola.playlist.v1.CountedEnd
+	(*CellOrder)(nil),         // 27: tombola.playlist.v1.CellOrder
+	(*Forget)(nil),            // 28: tombola.playlist.v1.Forget
+	(*Collect)(nil),           // 29: tombola.playlist.v1.Collect
+	(*Announce)(nil),          // 30: tombola.playlist.v1.Announce
+	(*Report)(nil),            // 31: tombola.playlist.v1.Report
+	(*DeliveredEvent)(nil),    // 32: tombola.playlist.v1.DeliveredEvent
+	(*Result)(nil),            // 33: tombola.playlist.v1.Result
+	(*Demand)(nil),            // 34: tombola.playlist.v1.Demand
+	(*Collect_Answer)(nil),    // 35: tombola.playlist.v1.Collect.Answer
+	(*Reading)(nil),           // 36: tombola.playlist.v1.Reading
+	(*UploadClaim)(nil),       // 37: tombola.playlist.v1.UploadClaim
+	(*Withdrawal)(nil),        // 38: tombola.playlist.v1.Withdrawal
+	(*UploadPart)(nil),        // 39: tombola.playlist.v1.UploadPart
+	(*Listing)(nil),           // 40: tombola.playlist.v1.Listing
+	(*Part)(nil),              // 41: tombola.playlist.v1.Part
+	(*Cue)(nil),               // 42: tombola.playlist.v1.Cue
+	(*PartInput)(nil),         // 43: tombola.playlist.v1.PartInput
+	(*Rung)(nil),              // 44: tombola.playlist.v1.Rung
+	(*Creation)(nil),          // 45: tombola.playlist.v1.Creation
+	(*Access)(nil),            // 46: tombola.playlist.v1.Access
+	(*RecordingOrder)(nil),    // 47: tombola.playlist.v1.RecordingOrder
+	(*RecordingLog)(nil),      // 48: tombola.playlist.v1.RecordingLog
+	(*Entry)(nil),             // 49: tombola.playlist.v1.Entry
+	(*Notice)(nil),            // 50: tombola.playlist.v1.Notice
+	(*Uploads)(nil),           // 51: tombola.playlist.v1.Uploads
+	(*CommittedParts)(nil),    // 52: tombola.playlist.v1.CommittedParts
 }
 var file_tombola_playlist_v1_command_proto_depIdxs = []int32{
-	34, // 0: tombola.playlist.v1.Batch.readings:type_name -> tombola.playlist.v1.Reading
+	36, // 0: tombola.playlist.v1.Batch.readings:type_name -> tombola.playlist.v1.Reading
 	1,  // 1: tombola.playlist.v1.Batch.commands:type_name -> tombola.playlist.v1.Command
 	2,  // 2: tombola.playlist.v1.Batch.restored:type_name -> tombola.playlist.v1.Restored
 	6,  // 3: tombola.playlist.v1.Command.lease:type_name -> tombola.playlist.v1.Lease
@@ -3167,15 +3334,15 @@ var file_tombola_playlist_v1_command_proto_depIdxs = []int32{
 	23, // 11: tombola.playlist.v1.Command.skip:type_name -> tombola.playlist.v1.Skip
 	24, // 12: tombola.playlist.v1.Command.leap:type_name -> tombola.playlist.v1.Leap
 	25, // 13: tombola.playlist.v1.Command.channel_control:type_name -> tombola.playlist.v1.ChannelControl
-	26, // 14: tombola.playlist.v1.Command.forget:type_name -> tombola.playlist.v1.Forget
-	27, // 15: tombola.playlist.v1.Command.collect:type_name -> tombola.playlist.v1.Collect
-	28, // 16: tombola.playlist.v1.Command.announce:type_name -> tombola.playlist.v1.Announce
-	29, // 17: tombola.playlist.v1.Command.report:type_name -> tombola.playlist.v1.Report
-	30, // 18: tombola.playlist.v1.Command.delivered_event:type_name -> tombola.playlist.v1.DeliveredEvent
-	35, // 19: tombola.playlist.v1.Command.upload_claim:type_name -> tombola.playlist.v1.UploadClaim
+	28, // 14: tombola.playlist.v1.Command.forget:type_name -> tombola.playlist.v1.Forget
+	29, // 15: tombola.playlist.v1.Command.collect:type_name -> tombola.playlist.v1.Collect
+	30, // 16: tombola.playlist.v1.Command.announce:type_name -> tombola.playlist.v1.Announce
+	31, // 17: tombola.playlist.v1.Command.report:type_name -> tombola.playlist.v1.Report
+	32, // 18: tombola.playlist.v1.Command.delivered_event:type_name -> tombola.playlist.v1.DeliveredEvent
+	37, // 19: tombola.playlist.v1.Command.upload_claim:type_name -> tombola.playlist.v1.UploadClaim
 	12, // 20: tombola.playlist.v1.Command.add_part:type_name -> tombola.playlist.v1.AddPart
 	13, // 21: tombola.playlist.v1.Command.withdraw:type_name -> tombola.playlist.v1.Withdraw
-	36, // 22: tombola.playlist.v1.Command.confirm_withdrawal:type_name -> tombola.playlist.v1.Withdrawal
+	38, // 22: tombola.playlist.v1.Command.confirm_withdrawal:type_name -> tombola.playlist.v1.Withdrawal
 	19, // 23: tombola.playlist.v1.Command.handshake:type_name -> tombola.playlist.v1.Handshake
 	16, // 24: tombola.playlist.v1.Command.look_up:type_name -> tombola.playlist.v1.LookUp
 	10, // 25: tombola.playlist.v1.Command.add_slate:type_name -> tombola.playlist.v1.AddSlate
@@ -3184,43 +3351,45 @@ var file_tombola_playlist_v1_command_proto_depIdxs = []int32{
 	4,  // 28: tombola.playlist.v1.Command.adopt:type_name -> tombola.playlist.v1.Adopt
 	25, // 29: tombola.playlist.v1.Command.reset_control:type_name -> tombola.playlist.v1.ChannelControl
 	2,  // 30: tombola.playlist.v1.Adopt.lost:type_name -> tombola.playlist.v1.Restored
-	37, // 31: tombola.playlist.v1.Segment.part:type_name -> tombola.playlist.v1.UploadPart
+	39, // 31: tombola.playlist.v1.Segment.part:type_name -> tombola.playlist.v1.UploadPart
 	5,  // 32: tombola.playlist.v1.Lease.segment:type_name -> tombola.playlist.v1.Segment
 	5,  // 33: tombola.playlist.v1.Open.segment:type_name -> tombola.playlist.v1.Segment
 	5,  // 34: tombola.playlist.v1.Decide.segment:type_name -> tombola.playlist.v1.Segment
-	38, // 35: tombola.playlist.v1.Decide.listing:type_name -> tombola.playlist.v1.Listing
-	39, // 36: tombola.playlist.v1.Decide.parts:type_name -> tombola.playlist.v1.Part
+	40, // 35: tombola.playlist.v1.Decide.listing:type_name -> tombola.playlist.v1.Listing
+	41, // 36: tombola.playlist.v1.Decide.parts:type_name -> tombola.playlist.v1.Part
 	9,  // 37: tombola.playlist.v1.Decide.reconnect:type_name -> tombola.playlist.v1.ReconnectSettings
 	5,  // 38: tombola.playlist.v1.AddSlate.segment:type_name -> tombola.playlist.v1.Segment
-	38, // 39: tombola.playlist.v1.AddSlate.listing:type_name -> tombola.playlist.v1.Listing
+	40, // 39: tombola.playlist.v1.AddSlate.listing:type_name -> tombola.playlist.v1.Listing
 	9,  // 40: tombola.playlist.v1.AddSlate.reconnect:type_name -> tombola.playlist.v1.ReconnectSettings
-	40, // 41: tombola.playlist.v1.Post.cue:type_name -> tombola.playlist.v1.Cue
+	42, // 41: tombola.playlist.v1.Post.cue:type_name -> tombola.playlist.v1.Cue
 	5,  // 42: tombola.playlist.v1.AddPart.segment:type_name -> tombola.playlist.v1.Segment
-	39, // 43: tombola.playlist.v1.AddPart.part:type_name -> tombola.playlist.v1.Part
-	41, // 44: tombola.playlist.v1.AddPart.input:type_name -> tombola.playlist.v1.PartInput
+	41, // 43: tombola.playlist.v1.AddPart.part:type_name -> tombola.playlist.v1.Part
+	43, // 44: tombola.playlist.v1.AddPart.input:type_name -> tombola.playlist.v1.PartInput
 	5,  // 45: tombola.playlist.v1.GapReport.segment:type_name -> tombola.playlist.v1.Segment
 	5,  // 46: tombola.playlist.v1.Dispute.segment:type_name -> tombola.playlist.v1.Segment
 	5,  // 47: tombola.playlist.v1.Abort.segment:type_name -> tombola.playlist.v1.Segment
-	42, // 48: tombola.playlist.v1.Start.ladder:type_name -> tombola.playlist.v1.Rung
+	44, // 48: tombola.playlist.v1.Start.ladder:type_name -> tombola.playlist.v1.Rung
 	20, // 49: tombola.playlist.v1.Start.sender:type_name -> tombola.playlist.v1.Sender
-	43, // 50: tombola.playlist.v1.Start.creation:type_name -> tombola.playlist.v1.Creation
+	45, // 50: tombola.playlist.v1.Start.creation:type_name -> tombola.playlist.v1.Creation
 	21, // 51: tombola.playlist.v1.Sender.switch:type_name -> tombola.playlist.v1.Switch
-	44, // 52: tombola.playlist.v1.ChannelControl.access:type_name -> tombola.playlist.v1.Access
-	45, // 53: tombola.playlist.v1.ChannelControl.recording:type_name -> tombola.playlist.v1.RecordingOrder
-	46, // 54: tombola.playlist.v1.ChannelControl.recording_log:type_name -> tombola.playlist.v1.RecordingLog
-	33, // 55: tombola.playlist.v1.Collect.answers:type_name -> tombola.playlist.v1.Collect.Answer
-	43, // 56: tombola.playlist.v1.Report.creation:type_name -> tombola.playlist.v1.Creation
-	47, // 57: tombola.playlist.v1.Result.entry:type_name -> tombola.playlist.v1.Entry
-	48, // 58: tombola.playlist.v1.Result.notices:type_name -> tombola.playlist.v1.Notice
-	49, // 59: tombola.playlist.v1.Result.uploads:type_name -> tombola.playlist.v1.Uploads
-	50, // 60: tombola.playlist.v1.Result.committed:type_name -> tombola.playlist.v1.CommittedParts
-	40, // 61: tombola.playlist.v1.Result.cues:type_name -> tombola.playlist.v1.Cue
-	32, // 62: tombola.playlist.v1.Result.demand:type_name -> tombola.playlist.v1.Demand
-	63, // [63:63] is the sub-list for method output_type
-	63, // [63:63] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	46, // 52: tombola.playlist.v1.ChannelControl.access:type_name -> tombola.playlist.v1.Access
+	47, // 53: tombola.playlist.v1.ChannelControl.recording:type_name -> tombola.playlist.v1.RecordingOrder
+	48, // 54: tombola.playlist.v1.ChannelControl.recording_log:type_name -> tombola.playlist.v1.RecordingLog
+	26, // 55: tombola.playlist.v1.ChannelControl.counted:type_name -> tombola.playlist.v1.CountedEnd
+	27, // 56: tombola.playlist.v1.ChannelControl.cell_orders:type_name -> tombola.playlist.v1.CellOrder
+	35, // 57: tombola.playlist.v1.Collect.answers:type_name -> tombola.playlist.v1.Collect.Answer
+	45, // 58: tombola.playlist.v1.Report.creation:type_name -> tombola.playlist.v1.Creation
+	49, // 59: tombola.playlist.v1.Result.entry:type_name -> tombola.playlist.v1.Entry
+	50, // 60: tombola.playlist.v1.Result.notices:type_name -> tombola.playlist.v1.Notice
+	51, // 61: tombola.playlist.v1.Result.uploads:type_name -> tombola.playlist.v1.Uploads
+	52, // 62: tombola.playlist.v1.Result.committed:type_name -> tombola.playlist.v1.CommittedParts
+	42, // 63: tombola.playlist.v1.Result.cues:type_name -> tombola.playlist.v1.Cue
+	34, // 64: tombola.playlist.v1.Result.demand:type_name -> tombola.playlist.v1.Demand
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_tombola_playlist_v1_command_proto_init() }
@@ -3266,7 +3435,7 @@ func file_tombola_playlist_v1_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_playlist_v1_command_proto_rawDesc), len(file_tombola_playlist_v1_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   34,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
