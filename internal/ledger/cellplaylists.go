@@ -3,8 +3,6 @@ package ledger
 import (
 	"context"
 	"fmt"
-	"math"
-	"time"
 
 	playlistv1 "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
@@ -83,17 +81,10 @@ func (s *service) isElsewhere(name string) bool {
 	return c == nil && s.isOwnCell() || c != nil && !s.hasChannel(c)
 }
 
-// recordingEndsAfter is the minute within which a broadcast may resume in the same recording, and the time to store its end.
-const recordingEndsAfter = 70 * time.Second
-
 // mayStillBeRecording reports whether this cell's recorders may have more to store of a channel.
 func (s *service) mayStillBeRecording(name string) bool {
-	if _, released := s.playlists.HasReleased(name); released || !money.WasEverRecorded(s.machine.RecordedChannel(name).GetSettings()) {
-		return false
-	}
-	feed := s.playlists.Feed(name, math.MaxUint64)
-	silence := time.Duration(feed.Now-feed.Heard) * time.Millisecond
-	return feed.Heard != 0 && (silence < recordingEndsAfter || !s.roster.HasStoredAllOlderThan(silence-recordingEndsAfter/2))
+	_, released := s.playlists.HasReleased(name)
+	return !released && !s.roster.MayLeave(name, s.machine, s.playlists)
 }
 
 // A movedError says that a channel is in another cell.

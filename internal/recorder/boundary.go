@@ -15,10 +15,11 @@ var errEndUnknown = errors.New("this recorder does not know how far the recordin
 
 // planListed takes all that is listed for an open recording, wherever its bytes are. It returns nil at a hole that another recorder may fill.
 func (c *channel) planListed(head *recording.Head) *plan {
-	if c.isOfEarlierCell(head) {
-		return planCutOff(head, &c.view)
-	}
 	p := planAfter(head)
+	if c.isOfEarlierCell(head.Next) {
+		p.next, p.ends = c.arrival(), true // It has all that the cell listed, on whichever disk that is.
+		return p
+	}
 	from, _ := c.find(head.Next)
 	for _, seg := range c.queue[from:] {
 		if c.othersMayFill(p.next, seg.cursor()) {

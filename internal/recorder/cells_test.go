@@ -33,6 +33,18 @@ func (w *world) addCell(age time.Duration) *world {
 	return other
 }
 
+// leap is the position from which an heir lists a lost cell's channel.
+const leap = 500
+
+// inherit gives the world channel "a" of a cell that is lost.
+func (w *world) inherit() {
+	w.with(func() {
+		c := w.channel("a")
+		c.playlist, c.log = make([]playview.Entry, leap), playlist.RecordingOrder{On: true, First: true}.AddTo(nil, leap, w.clock())
+	})
+	w.elsewhere.Store(false)
+}
+
 func TestARecorderLeavesAnotherCellsRecordingOpen(t *testing.T) {
 	inWorld(t, 1, func(t *testing.T, w *world) {
 		w.addCell(5 * time.Hour)
@@ -68,12 +80,7 @@ func TestARecordingThatALostCellLeftOpenEndsWithOneGap(t *testing.T) {
 				next := w.addCell(age)
 				w.broadcast("a", 30*time.Second)
 				w.nodes[0].kill()
-				const leap = 500
-				next.with(func() {
-					c := next.channel("a")
-					c.playlist, c.log = make([]playview.Entry, leap), playlist.RecordingOrder{On: true, First: true}.AddTo(nil, leap, next.clock())
-				})
-				next.elsewhere.Store(false)
+				next.inherit()
 				next.broadcast("a", 20*time.Second)
 				time.Sleep(2 * time.Minute)
 

@@ -32,7 +32,10 @@ type view struct {
 	// stretches say the same exactly, as far back as they reach.
 	stretches []playlist.Stretch
 	// arrived is the position from which this cell has had the channel, or first recorded it. Earlier ones were listed on another clock.
-	arrived proof.Position
+	arrived   proof.Position
+	arrivedAt playview.Time
+	// leaving says that the channel waits to move to another cell.
+	leaving bool
 	// reconnecting says that the channel's reconnect window keeps its playlist open.
 	reconnecting bool
 	// othersHeld is the first segment that another recorder may yet store, or nil.
@@ -56,6 +59,10 @@ type channel struct {
 	// queue has the segments from stored on, in order. It may have holes.
 	queue  []*segment
 	stored recording.Cursor
+	// passed has those before stored that the recorder holds, and that the store has yet to be seen to have. They are in order too.
+	passed     []*segment
+	settling   bool
+	nextSettle time.Time
 	// othersStored is how far other recorders have stored, and othersAdvanced when that last grew.
 	othersStored   recording.Cursor
 	othersAdvanced time.Time
@@ -78,6 +85,8 @@ type channel struct {
 
 	repairing  bool
 	nextRepair time.Time
+	// diskRefusedCopy says that the last repair could not spool a segment.
+	diskRefusedCopy bool
 	// savedTip is the one whose index is on the disk.
 	savedTip recording.Tip
 
@@ -97,7 +106,7 @@ func (c *channel) apply(whole *v1.Feed, feed *v1.ChannelFeed) (added []*segment,
 		c.lastListed = c.epochSeen
 	}
 	c.owned, c.backedUp = feed.RecorderRole == v1.ChannelFeed_RECORDER_ROLE_OWNER, feed.RecorderRole == v1.ChannelFeed_RECORDER_ROLE_BACKUP
-	c.clock, c.othersHeld, c.reconnecting = playview.Time(feed.Clock), nil, change.Reconnecting
+	c.clock, c.othersHeld, c.reconnecting, c.leaving = playview.Time(feed.Clock), nil, change.Reconnecting, feed.Leaving
 	if feed.OthersHeld != nil {
 		c.othersHeld = new(recording.CursorFromProto(feed.OthersHeld))
 	}
@@ -117,6 +126,7 @@ func (c *channel) apply(whole *v1.Feed, feed *v1.ChannelFeed) (added []*segment,
 		c.next.Position = max(c.next.Position, endOf(&change))
 		c.recordedSince, c.turnedOff, c.stretches = playview.Time(feed.RecordedSince), playview.Time(feed.EarlierUntil), fed.stretches
 		c.arrived = playlist.FirstOrdered(change.RecordingLog)
+		c.arrivedAt = playview.Time(playlist.StepAt(change.RecordingLog, c.arrived).GetAt())
 	}
 	return added, nil
 }
@@ -146,7 +156,11 @@ func endOf(change *playlistv1.Change) proof.Position {
 }
 
 func (c *channel) find(cursor recording.Cursor) (index int, found bool) {
-	return slices.BinarySearchFunc(c.queue, cursor, func(seg *segment, cursor recording.Cursor) int { return seg.cursor().Compare(cursor) })
+	return findIn(c.queue, cursor)
+}
+
+func findIn(segments []*segment, cursor recording.Cursor) (index int, found bool) {
+	return slices.BinarySearchFunc(segments, cursor, func(seg *segment, cursor recording.Cursor) int { return seg.cursor().Compare(cursor) })
 }
 
 // insert queues a segment, unless it is stored or queued already.
@@ -165,24 +179,27 @@ func (c *channel) insertCopy(seg *segment) {
 		c.queue[i].release()
 		c.queue[i] = seg
 	} else if !c.insert(seg) {
-		seg.release()
+		c.pass(seg)
 	}
 }
 
-// advance notes that all before a cursor is in the store.
+// advance notes that the channel's recordings have come as far as a cursor.
 func (c *channel) advance(stored recording.Cursor) {
 	if c.stored.Before(stored) {
 		c.stored = stored
 	}
 	n, _ := c.find(c.stored)
-	c.drop(n)
+	for _, seg := range c.queue[:n] {
+		c.pass(seg)
+	}
+	c.queue = slices.Delete(c.queue, 0, n)
 }
 
 // setTip takes a tip that was the newest when it was asked for, or later, unless it is a late answer that another has overtaken.
 // So the tip goes back only if the store has, as one does that is restored from its backup.
 func (c *channel) setTip(tip recording.Tip, asked time.Time) {
-	if tip.Head != nil && tip.Ref.IsClip() {
-		return // Its number is above every recording's, and it may end at segments that are not stored yet.
+	if tip.Head != nil && !tip.Ref.InSequence() {
+		return // Its number is above every other recording's, and it may end at segments that are not stored yet.
 	}
 	if c.tip.After(tip.Numbers()) && !asked.After(c.tipTaken) {
 		return
@@ -201,7 +218,7 @@ func (c *channel) setTip(tip recording.Tip, asked time.Time) {
 	}
 }
 
-// drop lets the first n segments go.
+// drop lets the first n segments go. It is only for those that have no video here.
 func (c *channel) drop(n int) {
 	for _, seg := range c.queue[:n] {
 		seg.release()
@@ -221,6 +238,15 @@ func (c *channel) progress() *v1.Progress {
 		}
 	}
 	return p
+}
+
+func (c *channel) storeIsBehind() bool {
+	return len(c.queue) > 0 && time.Since(c.queue[0].since) > overdueAfter
+}
+
+// isStoredWhole reports whether this recorder has read that the channel's recordings are closed, and knows of nothing more for them.
+func (c *channel) isStoredWhole() bool {
+	return c.owned && len(c.queue) == 0 && c.tipIsCurrent() && !isOpen(c.tip) && c.vanished == nil && !c.othersMayFill(c.stored, c.next)
 }
 
 // tipIsCurrent reports whether no later pack is known of.
@@ -261,6 +287,9 @@ func later(a, b time.Time) time.Time {
 
 // finished reports whether there is nothing more to do for the channel. A backup stays for as long as it may have to end the recording.
 func (c *channel) finished() bool {
+	if len(c.passed) > 0 || c.settling || c.leaving && c.owned {
+		return false
+	}
 	if len(c.queue) > 0 || len(c.withdrawals.pending) > 0 || len(c.withdrawals.fedSince) > 0 || c.repairing || c.reconnecting || c.clock < c.lastListed.Add(2*grace) {
 		return false
 	}

@@ -153,12 +153,14 @@ func (r *Recorder) spool(held context.Context, seg *segment) bool {
 	return false
 }
 
+var errDiskRefused = errors.New("the disk does not take the segment")
+
 func (r *Recorder) writeToSpool(l *listed, blobs map[proof.Hash][]byte) error {
 	if err := writeSpooled(r.Spool, l, blobs); err != nil {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		r.health.disk.note("the recorder's disk", err)
-		return err
+		return fmt.Errorf("%w: %w", errDiskRefused, err)
 	}
 	spooledTotal.Add(float64(l.bytes()))
 	return nil

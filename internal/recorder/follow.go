@@ -129,6 +129,7 @@ func (f *Follower) isSource(node string) bool {
 
 func (f *Follower) call(ctx context.Context, node string, last *exchange) (*v1.FollowResponse, error) {
 	request := &v1.FollowRequest{Recorder: f.Recorder.Describe(), LastPresent: last.present, Takedowns: f.Recorder.Store.Takedowns.End()}
+	request.StoredWhole = f.Recorder.StoredWhole()
 	storeID := f.Store.told()
 	request.Recorder.LinkAddress, request.Recorder.Store, request.Recorder.StoreId = f.LinkAddress, f.Store.Location, storeID
 	f.mu.Lock()
@@ -215,6 +216,7 @@ func (f *Follower) silent() (all []*v1.Recorder) {
 	for _, other := range f.others {
 		all = append(all, &v1.Recorder{
 			Name: other.Name, LinkAddress: other.LinkAddress, StoreIsFolder: other.StoreIsFolder, SilentMs: uint64(time.Since(other.at).Milliseconds()),
+			Region: other.Region, Zone: other.Zone, KeepsSources: other.KeepsSources,
 		})
 	}
 	return roster.Silent(all)

@@ -101,6 +101,12 @@ func (r *Recorder) Describe() *v1.Recorder {
 				state.DiskFailure = r.health.disk.cause
 			}
 		}
+		if c.diskRefusedCopy {
+			state.DiskFailure = r.health.disk.cause
+		}
+		for _, seg := range c.passed {
+			state.SpooledBytes += uint64(seg.bytes())
+		}
 		if len(c.queue) > 0 {
 			state.BehindMs = max(state.BehindMs, uint64(time.Since(c.queue[0].since).Milliseconds()))
 		}

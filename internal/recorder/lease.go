@@ -93,6 +93,9 @@ func (c *channel) isWhole(head *recording.Head) bool {
 	if moreIsStored := head.Next.Before(c.stored) || head.Next.Before(c.othersStored); moreIsStored {
 		return false
 	}
+	if c.isOfEarlierCell(head.Next) {
+		return true // No recorder of this cell has shown more of it, and what their disks bring back only adds to it.
+	}
 	if i, _ := c.find(head.Next); i < len(c.queue) {
 		withNextSegment := planPack(head, c.queue[i:i+1], new(view), 1)
 		return withNextSegment.ends && len(withNextSegment.steps) == 0

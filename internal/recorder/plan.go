@@ -18,6 +18,9 @@ import (
 const (
 	// grace is the minute within which a broadcast may resume, and the time until its first segment is listed.
 	grace = time.Minute + 5*time.Second
+	// lostCellPatience is how long a lost cell's recorders have to start again in its heir, before its recordings end without what they hold.
+	// The channel's next recording waits meanwhile.
+	lostCellPatience = 30 * time.Second
 	// longestRecording ends that of a channel that never goes off air. The next begins with the next segment.
 	longestRecording = 24 * time.Hour
 	// mostGapsInAHole bounds a plan's memory, however far positions jump.
@@ -61,16 +64,18 @@ func (p *plan) empty() bool { return len(p.steps) == 0 && !p.ends }
 func planPack(head *recording.Head, queue []*segment, v *view, maxSegments int) *plan {
 	p := new(plan)
 	switch {
-	case head != nil && !head.Closed() && v.isOfEarlierCell(head):
-		return planCutOff(head, v)
 	case head != nil && !head.Closed():
-		p = planAfter(head)
+		p, queue = planAfter(head), v.ofSameCell(head.Next, queue)
 	case len(queue) == 0, v.othersMayFill(nextOf(head), queue[0].cursor()):
 		return p
 	default:
 		p.begin(head, queue[0], v)
+		queue = v.ofSameCell(queue[0].cursor().Next(), queue)
 	}
 	if len(queue) == 0 && v.graceIsOver(head) {
+		if v.isOfEarlierCell(head.Next) {
+			return planCutOff(head, v)
+		}
 		p.end(v.next, v.recordedSince, v)
 	}
 	for _, seg := range queue {
@@ -87,9 +92,22 @@ func planAfter(head *recording.Head) *plan {
 	return &plan{private: head.Private, next: head.Next, lastListed: head.LastListed, durationMs: head.DurationMs, tracks: head.Tracks}
 }
 
-// isOfEarlierCell reports whether a recording was begun before its channel came to this cell.
-func (v *view) isOfEarlierCell(head *recording.Head) bool {
-	return head.Next.RestoreEpoch == v.next.RestoreEpoch && head.Next.Position <= v.arrived && v.arrived > 0
+// isOfEarlierCell reports whether a recording that has come as far as a cursor was begun before its channel came to this cell.
+func (v *view) isOfEarlierCell(next recording.Cursor) bool {
+	return next.RestoreEpoch == v.next.RestoreEpoch && next.Position <= v.arrived && v.arrived > 0
+}
+
+func (v *view) arrival() recording.Cursor {
+	return recording.Cursor{RestoreEpoch: v.next.RestoreEpoch, Position: v.arrived}
+}
+
+// ofSameCell returns the segments of a queue with which such a recording may go on. None spans two cells, since each has its own clock.
+func (v *view) ofSameCell(next recording.Cursor, queue []*segment) []*segment {
+	if !v.isOfEarlierCell(next) {
+		return queue
+	}
+	n, _ := findIn(queue, v.arrival())
+	return queue[:n]
 }
 
 // planCutOff ends a recording that its channel's earlier cell left open. One lost entry stands for whatever else that cell listed.
@@ -125,8 +143,8 @@ func (v *view) othersMayFill(from, until recording.Cursor) bool {
 
 // graceIsOver reports whether a recording can end, if this recorder has no more segments for it.
 func (v *view) graceIsOver(head *recording.Head) bool {
-	if v.isOfEarlierCell(head) {
-		return true
+	if v.isOfEarlierCell(head.Next) {
+		return v.clock > v.arrivedAt.Add(lostCellPatience) && !v.othersMayFill(head.Next, v.arrival())
 	}
 	last := head.LastListed
 	if head.Next.RestoreEpoch != v.next.RestoreEpoch {

@@ -61,11 +61,11 @@ func (r *Recorder) unstored(tip recording.Tip) *plan {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	c, p := r.channels[tip.Ref.Channel], planAfter(tip.Head)
-	if c == nil || !isOpen(tip) {
+	if c == nil || !isOpen(tip) || tip.Ref.IsLate() {
 		return p
 	}
 	from, _ := c.find(tip.Next)
-	for _, seg := range c.queue[from:] {
+	for _, seg := range c.ofSameCell(tip.Next, c.queue[from:]) {
 		// With no view, nothing is given up as lost.
 		if p.mustWaitAt(seg, new(view)) || !p.take(seg, new(view)) {
 			break

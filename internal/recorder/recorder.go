@@ -4,6 +4,7 @@
 // segment from the gateways, and stores a pack every ten seconds. A segment that is not stored in time is overdue: both
 // recorders then put it on their disks, before the gateways drop it. Whichever has the next segment may store it.
 // One that loses its disk, or takes another's place, copies what it lacks from the others.
+// None deletes a segment until it has seen that the store has it, or that its recording is deleted.
 package recorder
 
 import (
@@ -84,9 +85,10 @@ type Recorder struct {
 	mu       sync.Mutex
 	channels map[recording.Channel]*channel
 	nodes    majority
-	// recorders, date and fed are from the last feed.
-	recorders []*v1.Recorder
-	date      uint64
+	// These are from the last feed.
+	recorders     []*v1.Recorder
+	date          uint64
+	activeVersion uint32
 	// The last feed was asked for at feedAsked, and came at fed.
 	feedAsked, fed time.Time
 	writes         int
@@ -138,6 +140,7 @@ func (r *Recorder) Apply(reply *v1.FollowResponse, asked time.Time) error {
 		return nil
 	}
 	r.recorders, r.date, r.feedAsked, r.fed = feed.Recorders, uint64(feed.UnixMs), asked, time.Now()
+	r.activeVersion = feed.ActiveVersion
 	r.nodes.noteFeed(r.Identity.Certificate.Name, reply, asked)
 	for _, one := range feed.Channels {
 		c := r.channel(recording.ChannelFromProto(one.Channel))
@@ -147,6 +150,9 @@ func (r *Recorder) Apply(reply *v1.FollowResponse, asked time.Time) error {
 		}
 		c.renewLease(&r.nodes, asked)
 		for _, seg := range added {
+			if c.storeIsBehind() {
+				seg.overdue = time.Now() // It will not be stored in time either, so it need not wait in memory, which a whole site can lose at once.
+			}
 			if seg.place == atGateways {
 				r.takeCustody(seg)
 			}
@@ -170,6 +176,18 @@ func (r *Recorder) Progress() []*v1.Progress {
 	all := make([]*v1.Progress, 0, len(r.channels))
 	for _, c := range r.channels {
 		all = append(all, c.progress())
+	}
+	return all
+}
+
+// StoredWhole returns the channels that wait to leave this cell, and now may.
+func (r *Recorder) StoredWhole() (all []*v1.Progress) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, c := range r.channels {
+		if c.leaving && c.isStoredWhole() {
+			all = append(all, &v1.Progress{Channel: c.Proto(), Next: c.next.Proto()})
+		}
 	}
 	return all
 }
@@ -199,6 +217,10 @@ func (r *Recorder) tick() {
 	for _, c := range r.channels {
 		if c.shouldRepair() {
 			r.beginRepair(c)
+		}
+		if r.writes < writesAtOnce && c.shouldSettle() {
+			c.settling, r.writes = true, r.writes+1
+			go r.settle(c)
 		}
 		switch {
 		case c.writing:

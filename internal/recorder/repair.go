@@ -42,10 +42,12 @@ func (r *Recorder) repair(c *channel) {
 		}
 	}
 	r.checkSpool(c)
+	diskRefused := false
 	for _, peer := range r.peersFor(c.Name) {
 		for _, lacking := range r.lacking(c) {
 			if err := r.copySegments(r.life, c, peer, lacking); err != nil {
 				slog.Debug("segments were not copied", "channel", c.Name, "from", peer.Name, "error", err)
+				diskRefused = diskRefused || errors.Is(err, errDiskRefused)
 				break
 			}
 		}
@@ -53,7 +55,7 @@ func (r *Recorder) repair(c *channel) {
 	r.confirmWithdrawals(c)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	c.repairing, c.savedTip = false, tip
+	c.repairing, c.savedTip, c.diskRefusedCopy = false, tip, diskRefused
 }
 
 // beginRepair needs r.mu.

@@ -76,6 +76,8 @@ type segment struct {
 	fetchNow, release func()
 
 	place place
+	// written says that this recorder has stored it.
+	written bool
 	// blobs is set while it is in memory.
 	blobs map[proof.Hash][]byte
 }

@@ -41,6 +41,8 @@ func (r *Recorder) adopt(ctx context.Context, ref recording.Ref) error {
 	}
 	tip, err := r.Store.Tip(ctx, ref)
 	switch {
+	case errors.Is(err, recording.ErrNotFound) && ref.IsLate():
+		return nil // Any recorder may be about to store its first pack. If none does, the next late recording takes the mark.
 	case errors.Is(err, recording.ErrNotFound) && c == nil:
 		if elsewhere, err := r.IsElsewhere(ctx, ref.Channel); elsewhere || err != nil {
 			return err // Another cell's recorder may be about to store its first pack.
@@ -50,6 +52,8 @@ func (r *Recorder) adopt(ctx context.Context, ref recording.Ref) error {
 		return err
 	case tip.Closed():
 		return r.announceEnd(ctx, tip.Head)
+	case ref.IsLate():
+		return r.endIdleLate(ctx, tip)
 	}
 	r.mu.Lock()
 	c = r.channel(ref.Channel)

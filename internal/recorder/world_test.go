@@ -30,6 +30,7 @@ import (
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/recorder"
 	"github.com/tombola-live/tombola/internal/recording"
+	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -56,6 +57,10 @@ type world struct {
 	gatewaysDown bool
 	// elsewhere says that every channel is another cell's.
 	elsewhere atomic.Bool
+	// moving says that every channel is to leave, and deleted that every one is deleted.
+	moving, deleted atomic.Bool
+	// beforeFinalize keeps the version of the release before active.
+	beforeFinalize atomic.Bool
 	// noRecordingLog is as before version 7.
 	noRecordingLog bool
 	beforeVersion8 bool
@@ -175,7 +180,7 @@ func (w *world) restore(back time.Duration) {
 func (w *world) channel(name string) *channel {
 	if w.channels[name] == nil {
 		w.channels[name] = &channel{
-			settings: &v1.RecordingSettings{Automatic: new(true)}, blobs: map[proof.Hash][]byte{},
+			settings: &v1.RecordingSettings{Automatic: new(true), SinceUnixMs: 1}, blobs: map[proof.Hash][]byte{},
 			ladder: ladder, nextLadder: ladder, codecs: withSound, nextCodecs: withSound,
 		}
 		w.logSettings(w.channels[name])
@@ -331,6 +336,38 @@ func (w *world) RecordedChannel(name string) *v1.Channel {
 	return &v1.Channel{Name: name, Account: "kestrel", Settings: &v1.ChannelSettings{Recording: w.channel(name).settings}}
 }
 
+func (w *world) MovingChannels() (moving []*v1.Channel) {
+	if w.moving.Load() {
+		moving = append(moving, w.RecordedChannel("a"))
+		moving[0].Move = &v1.ChannelMove{To: new(uint32(1))}
+	}
+	return moving
+}
+
+func (w *world) RestoreEpoch() uint64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.epoch
+}
+
+func (w *world) ActiveVersion() uint32 {
+	if w.beforeFinalize.Load() {
+		return version.V8
+	}
+	return version.V9
+}
+
+func (w *world) GetRetention(context.Context, *v1.GetRetentionRequest) (*v1.GetRetentionResponse, error) {
+	if w.deleted.Load() {
+		return &v1.GetRetentionResponse{State: v1.GetRetentionResponse_STATE_DELETED}, nil
+	}
+	return &v1.GetRetentionResponse{State: v1.GetRetentionResponse_STATE_CURRENT, NowUnixMs: w.Date()}, nil
+}
+
+func (w *world) AnnounceRecording(context.Context, *v1.AnnounceRecordingRequest) (*v1.AnnounceRecordingResponse, error) {
+	return nil, errors.ErrUnsupported // Only clips are announced this way.
+}
+
 var errDown = errors.New("it is down")
 
 // A node is one recorder's machine.
@@ -362,7 +399,7 @@ func (n *node) start() {
 	r := &run{w: n.w, alive: ctx, stop: func() { cancel(); tasks.Wait() }}
 	var err error
 	r.Recorder, err = recorder.New(recorder.Parts{
-		Network: n.w.network.Key(), Identity: n.id, Store: n.w.store.reachedBy(r.reachStore), Gateways: r, Events: r, Peer: r.peer, IsElsewhere: n.w.isElsewhere,
+		Network: n.w.network.Key(), Identity: n.id, Store: n.w.store.reachedBy(r.reachStore), Gateways: r, Events: r, Peer: r.peer, IsElsewhere: n.w.isElsewhere, Ledger: n.w,
 		Spool: filepath.Join(n.disk, "spool"), Index: filepath.Join(n.disk, "index"), MemoryBytes: memoryBytes,
 	})
 	require.NoError(n.w.t, err)

@@ -83,6 +83,9 @@ func (r *Recorder) planNext(c *channel, tip recording.Tip) (recording.Tip, *plan
 		p.ends = gone.Manifest.Ready
 		return tip, p
 	}
+	if len(c.queue) == 0 && !c.owned && !c.backedUp {
+		return tip, new(plan) // The recording may be another cell's, and so on another clock.
+	}
 	last := c.lastKnown(tip.Head)
 	c.drop(leftFromBackup(last, c.queue))
 	c.drop(mayBeStored(last, c.queue))
@@ -190,6 +193,11 @@ func (r *Recorder) noteStored(c *channel, pack *recording.Pack, p *plan, sent ti
 	storedBytes.Add(float64(p.bytes))
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	for _, s := range p.steps {
+		if s.segment != nil && s.entry.Gap != proof.GapLost {
+			s.segment.written = true
+		}
+	}
 	c.setTip(pack.Tip, sent)
 	switch quick := time.Since(sent) < quickWrite; {
 	case quick:

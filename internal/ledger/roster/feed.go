@@ -1,8 +1,10 @@
 package roster
 
 import (
+	"maps"
 	"math"
 	"slices"
+	"strconv"
 	"time"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
@@ -24,6 +26,9 @@ type Playlists interface {
 type Money interface {
 	RecorderFeed(takedowns *pb.TakedownCursor) (*pb.Feed, error)
 	RecordedChannel(name string) *pb.Channel
+	MovingChannels() []*pb.Channel
+	RestoreEpoch() uint64
+	ActiveVersion() uint32
 }
 
 // Feed answers a recorder whose progress has just been heard.
@@ -33,6 +38,8 @@ func (r *Roster) Feed(recorder string, takedowns *pb.TakedownCursor, money Money
 		return nil, err
 	}
 	active, date := playlists.Active(), playlists.Date()
+	leaving := r.leavingChannels(money, playlists)
+	feed.ActiveVersion = money.ActiveVersion()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	caller := r.members[recorder]
@@ -40,12 +47,12 @@ func (r *Roster) Feed(recorder string, takedowns *pb.TakedownCursor, money Money
 		return nil, errWarmingUp
 	}
 	feed.Recorders, feed.UnixMs = r.recorders(), date
-	r.dropStalePairs(feed.Recorders, len(active))
+	r.dropStaleHolders(feed.Recorders, len(active))
 	channels := r.spooledChannels(recorder, feed.Recorders)
 	for channel := range caller.progress {
 		channels[channel] = true
 	}
-	for _, channel := range r.unwatched.due(money, playlists) {
+	for _, channel := range slices.AppendSeq(slices.Clip(r.unwatched.due(money, playlists)), maps.Keys(leaving)) {
 		if r.recorderRole(recorder, channel.Name, feed.Recorders) != pb.ChannelFeed_RECORDER_ROLE_NONE {
 			channels[channel] = true
 		}
@@ -71,6 +78,7 @@ func (r *Roster) Feed(recorder string, takedowns *pb.TakedownCursor, money Money
 		if isCurrent && one.RecorderRole != pb.ChannelFeed_RECORDER_ROLE_NONE {
 			addListings(one, listed, record.Settings.GetRecording(), date)
 		}
+		one.Leaving = leaving[channel]
 		one.OthersStored, one.OthersHeld = r.othersProgress(caller, channel)
 		feed.Channels = append(feed.Channels, one)
 	}
@@ -126,17 +134,17 @@ func addListings(feed *pb.ChannelFeed, listed playlist.Feed, setting *pb.Recordi
 	feed.Heard, feed.Renditions = uint64(listed.Heard), setting.GetRenditions().GetNames()
 }
 
-// dropStalePairs empties the cache when a recorder has come, gone or moved, or most of its channels are no longer active.
-func (r *Roster) dropStalePairs(recorders []*pb.Recorder, active int) {
+// dropStaleHolders empties the cache when a recorder has come, gone or moved, its disk has failed or recovered, or most of its channels are no longer active.
+func (r *Roster) dropStaleHolders(recorders []*pb.Recorder, active int) {
 	var present []string
 	for _, recorder := range recorders {
 		if !recorder.Absent {
-			present = append(present, recorder.Name, recorder.Region, recorder.Zone)
+			present = append(present, recorder.Name, recorder.Region, recorder.Zone, strconv.FormatBool(recorder.DiskFailure == ""))
 		}
 	}
-	if !slices.Equal(present, r.present) || len(r.pairs) > 4*active {
+	if !slices.Equal(present, r.present) || len(r.holders) > 4*active {
 		r.present = present
-		clear(r.pairs)
+		clear(r.holders)
 	}
 }
 
@@ -144,21 +152,18 @@ func (r *Roster) recorderRole(recorder, channel string, recorders []*pb.Recorder
 	if r.IsElsewhere(channel) {
 		return pb.ChannelFeed_RECORDER_ROLE_NONE
 	}
-	pair, known := r.pairs[channel]
+	holders, known := r.holders[channel]
 	if !known {
-		order := recording.Order(recorders, channel)
-		for i := range min(len(order), len(pair)) {
-			pair[i] = order[i].Name
-		}
-		r.pairs[channel] = pair
+		holders = recording.Holders(recorders, channel)
+		r.holders[channel] = holders
 	}
-	switch recorder {
-	case pair[0]:
+	switch slices.Index(holders, recorder) {
+	case -1:
+		return pb.ChannelFeed_RECORDER_ROLE_NONE
+	case 0:
 		return pb.ChannelFeed_RECORDER_ROLE_OWNER
-	case pair[1]:
-		return pb.ChannelFeed_RECORDER_ROLE_BACKUP
 	}
-	return pb.ChannelFeed_RECORDER_ROLE_NONE
+	return pb.ChannelFeed_RECORDER_ROLE_BACKUP
 }
 
 // othersProgress returns how far any recorder knows the channel to be stored, and the first segment that another may yet store.

@@ -39,13 +39,15 @@ type Roster struct {
 	// IsElsewhere reports whether a channel is another cell's, whose recorders share the store. It is set before the first call.
 	IsElsewhere func(channel string) bool
 
+	started time.Time
+
 	mu      sync.Mutex
 	members map[string]*member
 	// The node has heard calls without a break from listeningSince until lastCall.
 	listeningSince, lastCall time.Time
 	unwatched                unwatched
-	// pairs has each active channel's owner and backup, among the recorders that were present when it was filled.
-	pairs   map[string][2]string
+	// holders has each active channel's owner and then its backups, among the recorders that were present when it was filled.
+	holders map[string][]string
 	present []string
 }
 
@@ -57,6 +59,8 @@ type member struct {
 	roundTrip time.Duration
 	// progress is nil if its last call had none.
 	progress map[recording.Channel]*pb.Progress
+	// storedWhole has how far it has found leaving channels to be stored and closed.
+	storedWhole map[recording.Channel]*pb.Cursor
 	// hearsay says that it was another node that last heard it.
 	hearsay bool
 	// lastSent is the last view of the present recorders that it was sent, and lastTaken the last that it has said it took.
@@ -67,7 +71,8 @@ type member struct {
 func New() *Roster {
 	return &Roster{
 		IsElsewhere: func(string) bool { return false },
-		members:     map[string]*member{}, pairs: map[string][2]string{}, lastCall: time.Now().Add(-assumedBreak), unwatched: unwatched{sinceEver: true},
+		started:     time.Now(),
+		members:     map[string]*member{}, holders: map[string][]string{}, lastCall: time.Now().Add(-assumedBreak), unwatched: unwatched{sinceEver: true},
 	}
 }
 
@@ -78,6 +83,10 @@ func (r *Roster) Hear(name string, call *pb.FollowRequest, store *moneyv1.Record
 	}
 	m := &member{Recorder: call.Recorder, arrived: time.Now(), heard: time.Now(), lastTaken: call.LastPresent}
 	m.Name, m.Absent = name, false
+	m.storedWhole = make(map[recording.Channel]*pb.Cursor, len(call.StoredWhole))
+	for _, p := range call.StoredWhole {
+		m.storedWhole[recording.ChannelFromProto(p.Channel)] = p.Next
+	}
 	if call.HasProgress {
 		m.progress = make(map[recording.Channel]*pb.Progress, len(call.Progress))
 		for _, p := range call.Progress {
@@ -169,19 +178,6 @@ func (r *Roster) Forget(revoked func(name string) bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	maps.DeleteFunc(r.members, func(name string, _ *member) bool { return revoked(name) })
-}
-
-// HasStoredAllOlderThan reports whether no recorder that is waited for may still hold a segment of that age.
-func (r *Roster) HasStoredAllOlderThan(age time.Duration) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for _, m := range r.members {
-		silence := time.Since(m.heard)
-		if silence <= diskPatience && (m.hearsay || silence+time.Duration(m.BehindMs)*time.Millisecond >= age) {
-			return false
-		}
-	}
-	return true
 }
 
 // Recorders returns all that have called, by name.
