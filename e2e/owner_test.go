@@ -95,7 +95,7 @@ func TestANewOwnerStopsAThiefsWithdrawals(t *testing.T) {
 
 func TestAWithdrawalFromBeforeFinalizeCanBeCancelledOnlyAfterIt(t *testing.T) {
 	t.Parallel()
-	f := unpackReleased(t)
+	f := unpackReleased(t, "6ed46092")
 	f.start()
 	f.await("account", "create", "robbed")
 	f.run("account", "fund", "robbed", "--id", "invoice", "--deposit", "70", "--reserve", "30").ok()

@@ -23,11 +23,32 @@ import (
 // Commit 6ed46092 ran a network of one ledger node, two gateways, an ingest process, a referee, five workers and a recorder. It had a
 // low-latency, a private and an uploaded channel, all recorded, with two convictions, withdrawn video, a clip and a deleted recording.
 // Staff made every kind of decision before a restore, on the branch that it lost, and after it. answers.json has what commands printed at the end.
-const releasedNetwork = "../internal/ledger/testdata/released-6ed46092.zip"
+func TestTheFoldersOfVersion7GiveItsAnswersBeforeAndAfterFinalize(t *testing.T) {
+	t.Parallel()
+	f := unpackReleased(t, "6ed46092")
+	f.requireAnswers(func() {
+		f.run("verify", "export").ok()
+		f.verifyRecordings()
+	})
+}
 
+// Commit 1dcd928f ran such a network with a channel that had metadata, an ad break and slates, a private one that was suspended and resumed,
+// and an uploaded one that was ended and given a new key. An outage of the ledger left six kept sources in each recording.
+// It was stopped in a second outage, with nine sources of the channel "waiting" on the recorder's disk.
 func TestTheFoldersOfTheLastReleaseGiveItsAnswersBeforeAndAfterFinalize(t *testing.T) {
 	t.Parallel()
-	f := unpackReleased(t)
+	f := unpackReleased(t, "1dcd928f")
+	f.requireAnswers(func() {
+		f.verifyRecordings()
+		for channel, want := range map[string]int{"news": 6, "vault": 6, "board": 6, "waiting": 9} {
+			eventually(t, "the kept sources of "+channel, func() bool { return f.keptSources(channel) == want })
+		}
+	})
+}
+
+// requireAnswers starts the nodes before and after `finalize`, and compares what commands print with answers.json.
+func (f *releasedFolder) requireAnswers(checkMore func()) {
+	t := f.t
 	var answers map[string]any
 	require.NoError(t, json.Unmarshal(must(os.ReadFile(f.path("answers.json"))), &answers))
 	// That command dials the ledger node at the address in its folder.
@@ -39,8 +60,7 @@ func TestTheFoldersOfTheLastReleaseGiveItsAnswersBeforeAndAfterFinalize(t *testi
 			f.await(append(strings.Fields(command), "--json")...).into(&got)
 			assertIncludes(t, answers[command], got, command)
 		}
-		f.run("verify", "export").ok()
-		f.verifyRecordings()
+		checkMore()
 		if finalizes {
 			f.await("upgrade", "finalize")
 		}
@@ -63,9 +83,9 @@ type releasedNode struct {
 	settings      map[string]any
 }
 
-func unpackReleased(t *testing.T) *releasedFolder {
+func unpackReleased(t *testing.T, commit string) *releasedFolder {
 	f, address := &releasedFolder{t: t, dir: t.TempDir()}, func() string { return must(cluster.FreeAddress()) }
-	packed := must(zip.OpenReader(releasedNetwork))
+	packed := must(zip.OpenReader("../internal/ledger/testdata/released-" + commit + ".zip"))
 	defer packed.Close()
 	require.NoError(t, os.CopyFS(f.dir, packed))
 	for _, key := range slices.Concat(must(filepath.Glob(f.path("*.key"))), must(filepath.Glob(f.path("*/*.key")))) {
@@ -136,6 +156,21 @@ func (f *releasedFolder) verifyRecordings() {
 		f.await(list[0], "export", slices.Concat(all.Recordings, all.Clips)[0].ID, folder)
 		f.run("verify", folder).ok()
 	}
+}
+
+// keptSources counts those in the exports of a channel's recordings, which must verify.
+func (f *releasedFolder) keptSources(channel string) (count int) {
+	var all struct{ Recordings []struct{ ID, State string } }
+	f.await("recording", "list", channel, "--json").into(&all)
+	for _, recording := range all.Recordings {
+		if recording.State == "ready" {
+			folder := f.t.TempDir()
+			f.await("recording", "export", recording.ID, folder)
+			f.run("verify", folder).ok()
+			count += len(must(filepath.Glob(filepath.Join(folder, "sources", "*.ts"))))
+		}
+	}
+	return count
 }
 
 // changing has the fields that follow the clock, the addresses, or which nodes run.

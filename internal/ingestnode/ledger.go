@@ -47,9 +47,6 @@ func (n *node) followLedger(ctx context.Context) error {
 		replace := n.mustList.Swap(false)
 		err := n.join(asking, replace)
 		cancel()
-		if connect.CodeOf(err) == connect.CodeFailedPrecondition { // The network is not finalized at version 8.
-			n.showsDraining.Store(false)
-		}
 		if replace && err != nil {
 			n.mustList.Store(true)
 		}

@@ -9,20 +9,11 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/raft"
-	"github.com/tombola-live/tombola/internal/version"
 )
 
 // awaitArchives returns once most nodes' archives can restore all that this node has applied.
 func (s *service) awaitArchives(ctx context.Context) error {
 	return s.archives.Await(ctx, s.archive.Newest())
-}
-
-// archivingNodes names those whose archives count. A node of version 7 cannot be asked, so until version 8 that is this node alone.
-func (s *service) archivingNodes() []string {
-	if s.machine.ActiveVersion() < version.V8 {
-		return []string{s.name}
-	}
-	return s.memberNames()
 }
 
 func (s *service) awaitArchiveOf(ctx context.Context, name string, entry *moneyv1.Mark) error {

@@ -37,7 +37,7 @@ func (s *service) openArchive(cfg Config) (err error) {
 		FS: vfs.Default, Dir: cfg.archiveDir(), Node: s.name, Key: archive.NewKey(s.secret), Backups: cfg.ArchiveBackups,
 		Members: s.memberNames, Freeze: s.freeze, Usage: s.recentUsage(),
 	})
-	s.archives = archive.NewQuorum(s.archivingNodes, s.awaitArchiveOf)
+	s.archives = archive.NewQuorum(s.memberNames, s.awaitArchiveOf)
 	s.cellArchives = archive.NewQuorum(s.memberNames, s.awaitCellArchiveOf)
 	s.playlists.UploaderEnded, s.playlists.Adopted = s.archiveEndedUploader, s.archiveAdoption
 	if s.archiveSharesDisk = !cfg.ArchiveMayShareDisk && isOneDisk(cfg.Dir, cfg.archiveDir()); s.archiveSharesDisk {

@@ -11,7 +11,6 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/media/cues"
-	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -39,8 +38,6 @@ func (s *service) PostCue(ctx context.Context, r *pb.PostCueRequest) (*pb.PostCu
 	switch {
 	case err != nil:
 		return nil, err
-	case s.machine.ActiveVersion() < version.V8:
-		return nil, money.Refuse(money.Unmet, "metadata and ad breaks need version %d; finalize the network's upgrade first", version.V8)
 	case len(channel.Delegation) == 0:
 		return nil, money.Refuse(money.Unmet, "channel %q takes only what its publisher has signed; have its encoder send ID3 or SCTE-35", r.Channel)
 	case channel.Cell != 0:

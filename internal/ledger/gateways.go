@@ -10,7 +10,6 @@ import (
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
-	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -35,13 +34,9 @@ func (s *service) RenewRun(ctx context.Context, r *pb.RenewRunRequest) (*pb.Rene
 	})
 }
 
-// certifyRun sets no expiry while a gateway of version 7 may run, since that would never renew.
 func (s *service) certifyRun(name string, run []byte) []byte {
-	certificate := &proof.Certificate{Role: proof.RoleRun, Key: proof.Key(run), Name: name}
-	if s.machine.ActiveVersion() >= version.V8 {
-		certificate.Expires = time.UnixMilli(s.playlists.Date()).Add(proof.CertificateLife).Unix()
-	}
-	return s.sign(certificate)
+	expires := time.UnixMilli(s.playlists.Date()).Add(proof.CertificateLife)
+	return s.sign(&proof.Certificate{Role: proof.RoleRun, Key: proof.Key(run), Name: name, Expires: expires.Unix()})
 }
 
 func (s *service) Sync(ctx context.Context, r *pb.SyncRequest) (*pb.SyncResponse, error) {

@@ -14,7 +14,6 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/protocol/playtoken"
-	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -66,9 +65,6 @@ func (s *service) CreatePlaybackToken(ctx context.Context, r *pb.CreatePlaybackT
 	}
 	if r.ForReview && peerOf(ctx).Role != proof.RoleAdmin {
 		return nil, money.Refuse(money.Denied, "only staff may make a token for review")
-	}
-	if r.ForReview && s.machine.ActiveVersion() < version.V8 {
-		return nil, money.Refuse(money.Unmet, "a token for review needs version %d; upgrade every node, and run `tombola upgrade finalize` first", version.V8)
 	}
 	if r.Recording != "" && !strings.HasPrefix(r.Recording, r.Channel+".") {
 		return nil, money.Refuse(money.Invalid, "%.100q is not the ID of a recording of channel %.80q", r.Recording, r.Channel)

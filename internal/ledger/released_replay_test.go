@@ -24,6 +24,7 @@ func TestTheLastReleasesLogsReplayToItsOwnSnapshots(t *testing.T) {
 	requireReplays(t, released(t, "0855db6f"), "backup", "network.backup")
 	requireReplays(t, released(t, "f416694f"), "early.backup", "restored.backup", "backup")
 	requireReplays(t, released(t, "6ed46092"), "early.backup", "backup")
+	requireReplays(t, released(t, "1dcd928f"), "backup")
 }
 
 func requireReplays(t *testing.T, n *network, backups ...string) {

@@ -27,15 +27,13 @@ func TestEveryLoadOnNewMachinesStartsPaused(t *testing.T) {
 }
 
 // That release's own load of this file was not paused.
-func TestABackupThatTheLastReleaseRestoredStartsPaused(t *testing.T) {
+func TestABackupThatVersion7RestoredStartsPaused(t *testing.T) {
 	t.Parallel()
 	n := released(t, "6ed46092")
 	n.restoreReleased("restored.backup")
 	n.start(n.members...)
 	require.True(t, n.isPaused())
 	status, said := n.try("resume")
-	require.Equal(t, 1, status)
-	require.Regexp(t, "upgrade finalize.*ledger release", said)
-	n.release()
+	require.Zero(t, status, said)
 	require.False(t, n.isPaused())
 }

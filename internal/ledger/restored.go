@@ -6,10 +6,8 @@ import (
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/cell"
-	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
-	"github.com/tombola-live/tombola/internal/version"
 )
 
 // lastRestore returns playlink.Server.LastRestore. Until its money group has served, a node may be replaying the log from before a restore.
@@ -36,10 +34,6 @@ func (s *service) cellVouches() bool {
 }
 
 func (s *service) Resume(ctx context.Context, r *pb.ResumeRequest) (*pb.ResumeResponse, error) {
-	if active := s.machine.ActiveVersion(); active < version.V8 {
-		return nil, money.Refuse(money.Unmet, "`ledger resume` needs version %d, and this ledger is at %d; run `tombola upgrade finalize` first, "+
-			"or `tombola ledger release`, which also frees withdrawals", version.V8, active)
-	}
 	return change[*pb.ResumeResponse](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_Resume{Resume: r}})
 }
 

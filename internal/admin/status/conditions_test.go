@@ -159,7 +159,6 @@ func TestNobodyIsToldToStartAGatewayThatRuns(t *testing.T) {
 func TestOneOfTwoRefereesIsMissed(t *testing.T) {
 	a := healthy()
 	a.versions.Nodes = []NodeRelease{{Role: "referee", Name: "r1"}, {Role: "referee", Name: "r2"}, {Role: "gateway", Name: "g0"}}
-	require.Equal(t, Healthy, a.summary().State, "a gateway of the last release names none")
 	for _, r := range a.reports {
 		r.RefereeNames = []string{"r1"}
 	}

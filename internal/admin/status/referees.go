@@ -29,9 +29,6 @@ func (s *Summary) addReferees() {
 		for _, name := range g.Report.RefereeNames {
 			links[name]++
 		}
-		if len(g.Report.RefereeNames) == 0 && g.Referees > 0 {
-			absence = Unknown // A gateway of the last release only counts them.
-		}
 	}
 	s.Referees = []Referee{}
 	for _, node := range s.Versions.Nodes {

@@ -8,7 +8,7 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-const readinessPath, revokedPath = "/readiness/1", "/revoked/1"
+const readinessPath = "/readiness/1"
 
 // Readiness says what a gateway has, at this moment, of all that it needs to list a segment.
 // Gateways ask each other for it, to tell their own trouble from the whole network's.
@@ -22,9 +22,9 @@ type Readiness struct {
 	// Headroom is how many more channels it would admit, and Channels how many it has.
 	Headroom int `json:"headroom"`
 	Channels int `json:"channels"`
-	// Used is the share of its own scarcest resource that those need. Version 7 does not say.
+	// Used is the share of its own scarcest resource that those need.
 	Used float64 `json:"used,omitempty"`
-	// WaitMs is how long its machine has lately held segments up. Version 7 states their mean wait instead.
+	// WaitMs is how long its machine has lately held segments up.
 	WaitMs int64 `json:"wait_ms"`
 	// Avoided says that it is sending its channels and viewers to others for that.
 	Avoided bool `json:"avoided,omitempty"`
@@ -32,45 +32,25 @@ type Readiness struct {
 	Ration ration.Report `json:"ration"`
 	// Evicted names the new channels that it has sent away for lack of workers.
 	Evicted []string `json:"evicted"`
-	// Registry is for gateways of version 7. It is nil if it is stopping.
-	Registry *RegistryState `json:"registry,omitempty"`
-}
-
-// RegistryState says how old a gateway's copy of the ledger is, and how many revocations it knows of.
-type RegistryState struct {
-	AgeMs   int64 `json:"age_ms"`
-	Revoked int   `json:"revoked"`
-	// ChangedAt is the version of its last read that had news of a channel or of a revocation.
-	ChangedAt uint64 `json:"changed_at"`
 }
 
 // Reaches reports whether the gateway is in touch with a playlist group.
 func (r *Readiness) Reaches(group int) bool { return group < len(r.Groups) && r.Groups[group] }
 
 // WithReadiness adds to next the answers to other gateways.
-func WithReadiness(next http.Handler, readiness func() Readiness, revoked func() [][2]string) http.Handler {
+func WithReadiness(next http.Handler, readiness func() Readiness) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", next)
 	mux.Handle("GET "+readinessPath, answer(proof.RoleGateway, "only a gateway may read a gateway's readiness", readiness))
-	mux.Handle("GET "+revokedPath, answer(proof.RoleGateway, "only a gateway may read a gateway's revocations", revoked))
 	return mux
 }
 
 // AsksForNews reports whether a request is one of those that WithReadiness or WithTestimony answers.
 func AsksForNews(r *http.Request) bool {
-	return r.URL.Path == readinessPath || r.URL.Path == revokedPath || r.URL.Path == testimonyPath
+	return r.URL.Path == readinessPath || r.URL.Path == testimonyPath
 }
 
 // AskReadiness returns the readiness of the gateway with this link address. The client must call as a gateway.
 func (c *Client) AskReadiness(ctx context.Context, address string) (*Readiness, error) {
 	return get[Readiness](ctx, c, address, readinessPath)
-}
-
-// AskRevoked returns the role and name of each holder that a gateway refuses. The client must call as a gateway.
-func (c *Client) AskRevoked(ctx context.Context, address string) ([][2]string, error) {
-	revoked, err := get[[][2]string](ctx, c, address, revokedPath)
-	if err != nil {
-		return nil, err
-	}
-	return *revoked, nil
 }

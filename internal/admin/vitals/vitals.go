@@ -4,7 +4,6 @@ package vitals
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -113,9 +112,6 @@ func answer[T any](role proof.Role, refusal string, read func() T) http.HandlerF
 	}
 }
 
-// ErrRefused is an answer other than 200, as from a release that lacks the call.
-var ErrRefused = errors.New("the gateway answered")
-
 // A Client asks gateways for reports, and keeps its connections between calls.
 type Client struct {
 	transport *http.Transport
@@ -203,7 +199,7 @@ func exchange[T any](ctx context.Context, c *Client, method, address, path strin
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("%w %s", ErrRefused, response.Status)
+		return nil, fmt.Errorf("the gateway answered %s", response.Status)
 	}
 	body, err := io.ReadAll(io.LimitReader(response.Body, maxReportBytes))
 	if err != nil {

@@ -112,6 +112,6 @@ func (w *Watch) Readiness() vitals.Readiness {
 	return vitals.Readiness{
 		Money: w.since(&w.moneyHeard) <= moneyLong, Groups: w.Playlists.InTouch(), Copy: w.Store.InTouch(), Workers: w.HearsWorkers(),
 		Headroom: w.Headroom(), Channels: w.Channels(), Used: w.Used(), WaitMs: slowness.Delay().Milliseconds(), Avoided: !slowness.avoidedSince.IsZero(),
-		Ration: w.Ration(), Evicted: w.Evicted(), Registry: w.registryState(),
+		Ration: w.Ration(), Evicted: w.Evicted(),
 	}
 }

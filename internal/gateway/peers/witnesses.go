@@ -2,12 +2,10 @@ package peers
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/admin/vitals"
-	"github.com/tombola-live/tombola/internal/ledger/witness"
 	"github.com/tombola-live/tombola/internal/process/pace"
 )
 
@@ -47,22 +45,7 @@ func (w *Watch) askWitnesses(ctx context.Context, client *vitals.Client) {
 func askWitness(ctx context.Context, client *vitals.Client, address string, q vitals.Question) (*vitals.Testimony, error) {
 	ctx, cancel := context.WithTimeout(ctx, witnessPatience)
 	defer cancel()
-	testimony, err := client.AskTestimony(ctx, address, q)
-	if !errors.Is(err, vitals.ErrRefused) {
-		return testimony, err
-	}
-	// A gateway of version 7 can say only whether any channel has changed.
-	r, err := client.AskReadiness(ctx, address)
-	if err != nil || r.Registry == nil {
-		return nil, err
-	}
-	testimony = &vitals.Testimony{Testimony: witness.Testimony{Age: time.Duration(r.Registry.AgeMs) * time.Millisecond, Incomplete: r.Registry.ChangedAt > q.Version}}
-	if r.Registry.Revoked > q.Revoked {
-		if testimony.Revoked, err = client.AskRevoked(ctx, address); err != nil {
-			return nil, err
-		}
-	}
-	return testimony, nil
+	return client.AskTestimony(ctx, address, q)
 }
 
 // AwaitWitnesses reports whether the ledger, or enough other gateways, have lately said what is taken down. After a pause, it waits for that.
@@ -73,9 +56,4 @@ func (w *Watch) AwaitWitnesses(ctx context.Context) bool {
 		}
 	}
 	return true
-}
-
-// registryState is for gateways of version 7.
-func (w *Watch) registryState() *vitals.RegistryState {
-	return &vitals.RegistryState{AgeMs: time.Since(w.Registry.ReadAt()).Milliseconds(), Revoked: w.Registry.RevokedCount(), ChangedAt: w.Registry.ChangedAt()}
 }

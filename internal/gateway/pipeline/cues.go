@@ -13,8 +13,8 @@ import (
 
 // cuesOf returns those of a whole source, and those that were posted for it. It keeps one start and one end of a break.
 func (t *transcoding) cuesOf(source *validate.Expectation) (all []proof.Cue) {
-	posted, allowed := t.claim.Cues()
-	if !allowed {
+	posted, taken := t.claim.Cues()
+	if !taken {
 		return nil
 	}
 	posted = slices.Clone(posted)

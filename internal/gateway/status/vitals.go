@@ -49,7 +49,7 @@ func Handler(ctx context.Context, incarnation proof.Key, location zones.Location
 		}
 		return report
 	}
-	forPeers := vitals.WithGapReports(vitals.WithReadiness(vitals.Handler(report), watch.Readiness, watch.Registry.Revocations), watch.PassGapReports)
+	forPeers := vitals.WithGapReports(vitals.WithReadiness(vitals.Handler(report), watch.Readiness), watch.PassGapReports)
 	forPeers = vitals.WithVerdicts(forPeers, func(verdict *work.Verdict) { workforce.TakeVerdict(ctx, verdict) })
 	return vitals.WithChannels(forPeers, func(name string) vitals.Channel {
 		observe()

@@ -13,19 +13,19 @@ import (
 	"github.com/tombola-live/tombola/api/tombola/v1/tombolav1connect"
 )
 
-// An oldNode has only UpdateChannel, at its plain path, and says yes to anything.
+// An oldNode has only GetRetention, at its plain path, and says yes to anything.
 type oldNode struct {
-	tombolav1connect.UnimplementedLedgerServiceHandler
-	updates int
+	tombolav1connect.UnimplementedLibraryServiceHandler
+	answers int
 }
 
-func (n *oldNode) UpdateChannel(context.Context, *pb.UpdateChannelRequest) (*pb.Channel, error) {
-	n.updates++
-	return &pb.Channel{}, nil
+func (n *oldNode) GetRetention(context.Context, *pb.GetRetentionRequest) (*pb.GetRetentionResponse, error) {
+	n.answers++
+	return &pb.GetRetentionResponse{}, nil
 }
 
 func (n *oldNode) RoundTrip(r *http.Request) (*http.Response, error) {
-	_, handler := tombolav1connect.NewLedgerServiceHandler(n)
+	_, handler := tombolav1connect.NewLibraryServiceHandler(n)
 	w := httptest.NewRecorder()
 	handler.ServeHTTP(w, r)
 	return w.Result(), nil
@@ -33,17 +33,17 @@ func (n *oldNode) RoundTrip(r *http.Request) (*http.Response, error) {
 
 func TestAnOldNodeDoesNothingOfARequestWithANewField(t *testing.T) {
 	node := new(oldNode)
-	ledger := tombolav1connect.NewLedgerServiceClient(newRouter(node, func() []string { return []string{"a"} }), "https://ledger",
+	ledger := tombolav1connect.NewLibraryServiceClient(newRouter(node, func() []string { return []string{"a"} }), "https://ledger",
 		append(options(), connect.WithInterceptors(connect.UnaryInterceptorFunc(avoidOldNodes)))...)
 
-	_, err := ledger.UpdateChannel(t.Context(), &pb.UpdateChannelRequest{End: true, AdoptCreation: new(uint64(1))})
-	require.ErrorContains(t, err, "lacks adopt_creation; upgrade every node")
-	require.Zero(t, node.updates)
+	_, err := ledger.GetRetention(t.Context(), &pb.GetRetentionRequest{Channel: "news", OrdersFromBroadcast: new(uint64(1))})
+	require.ErrorContains(t, err, "lacks orders_from_broadcast; upgrade every node")
+	require.Zero(t, node.answers)
 
-	_, err = ledger.UpdateChannel(t.Context(), &pb.UpdateChannelRequest{End: true})
+	_, err = ledger.GetRetention(t.Context(), &pb.GetRetentionRequest{Channel: "news"})
 	require.NoError(t, err)
-	require.Equal(t, 1, node.updates)
+	require.Equal(t, 1, node.answers)
 
-	_, err = ledger.Resume(t.Context(), &pb.ResumeRequest{})
-	require.ErrorContains(t, err, "lacks the call Resume")
+	_, err = ledger.CommitTakedowns(t.Context(), &pb.CommitTakedownsRequest{})
+	require.ErrorContains(t, err, "lacks the call CommitTakedowns")
 }

@@ -10,7 +10,6 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/testutil/replaylog"
-	"github.com/tombola-live/tombola/proof"
 )
 
 // Commit 0855db6f played seeds of work, restores and redos, and then the stories of its tests of redo, with redos of each kind of change.
@@ -22,22 +21,7 @@ func TestReleasedRestoresAndRedosReplayToTheReleasedBytes(t *testing.T) {
 
 // requireReplay goes on from each snapshot of a recorded log.
 func requireReplay(t *testing.T, path string) {
-	m, compared := money.New(), 0
-	for kind, data := range replaylog.Records(t, path) {
-		switch kind {
-		case replaylog.Snapshot:
-			m = money.New()
-			require.NoError(t, m.Restore(data))
-		case replaylog.Entry:
-			m.Apply(data)
-		default:
-			sum := proof.Sum(m.Snapshot())
-			require.Equal(t, data, sum[:len(data)], "after entry %d", compared)
-			compared++
-		}
-	}
-	require.Greater(t, compared, 1000)
-	t.Log(compared, "states")
+	replaylog.RequireReplay(t, path, func() replaylog.Machine { return money.New() })
 }
 
 func TestWithdrawalsThatWaitedThroughTheUpgradeUnlockUnderIDsOfTheirOwn(t *testing.T) {

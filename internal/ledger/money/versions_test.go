@@ -1,6 +1,7 @@
 package money_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -18,7 +19,7 @@ func TestEveryNewCommandIsRefusedByNameUntilItsVersionIsActive(t *testing.T) {
 		if field := changes.Get(i); version.Since(field) > version.Oldest {
 			cmd := &moneyv1.Command{Caller: admin}
 			cmd.ProtoReflect().Mutable(field)
-			require.ErrorContains(t, w.m.Permit(cmd), string(field.Name())+" needs version 8")
+			require.ErrorContains(t, w.m.Permit(cmd), fmt.Sprint(field.Name(), " needs version ", version.Newest))
 			refused++
 		}
 	}

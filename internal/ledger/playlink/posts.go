@@ -6,7 +6,6 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
-	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -26,14 +25,8 @@ func (s *Server) Post(ctx context.Context, channel string, post *pb.Post) error 
 	return err
 }
 
-func (cl *Claim) noteCues(posted []proof.Cue) {
-	if len(posted) > 0 || cl.client.activeVersion.Load() >= version.V8 {
-		cl.cues.Store(&posted)
-	}
-}
-
-// Cues returns those that were posted for the position. It reports false while the network's version has no cues, and for a nil claim.
-func (cl *Claim) Cues() (posted []proof.Cue, allowed bool) {
+// Cues returns those that were posted for the position. It reports false until the position is taken, and for a nil claim.
+func (cl *Claim) Cues() (posted []proof.Cue, taken bool) {
 	if cl == nil {
 		return nil, false
 	}

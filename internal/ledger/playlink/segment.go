@@ -46,7 +46,7 @@ type Claim struct {
 	cancel context.CancelFunc
 	lost   chan struct{}
 	shown  atomic.Bool
-	// cues has those that were posted for the position. It is nil until Take, and until version 8.
+	// cues has those that were posted for the position. It is nil until Take.
 	cues   atomic.Pointer[[]proof.Cue]
 	demand atomic.Pointer[playlist.Demand]
 
@@ -143,7 +143,7 @@ func (cl *Claim) Take(ctx context.Context) (Opened, error) {
 	result, asked, err := cl.client.timedCall(ctx, cmd)
 	cl.learn(result.Committed)
 	if err == nil && result.Entry == nil {
-		cl.noteCues(result.Cues)
+		cl.cues.Store(new(result.Cues))
 		cl.demand.Store(result.Demand)
 		cl.mu.Lock()
 		defer cl.mu.Unlock()

@@ -2,6 +2,7 @@
 package replaylog
 
 import (
+	"bytes"
 	"compress/gzip"
 	"encoding/binary"
 	"io"
@@ -10,6 +11,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/proof"
 )
 
 // A Kind says what a record holds.
@@ -45,4 +48,34 @@ func Records(t testing.TB, path string) iter.Seq2[Kind, []byte] {
 			rest = rest[end:]
 		}
 	}
+}
+
+// A Machine is one that a Raft group replicates.
+type Machine interface {
+	Apply(entry []byte) any
+	Freeze() func(io.Writer) error
+	Restore(snapshot []byte) error
+}
+
+// RequireReplay applies a file's logs, and requires each state that it has a hash of. A snapshot starts a log, as Begin does.
+func RequireReplay(t testing.TB, path string, newMachine func() Machine) {
+	m, compared := newMachine(), 0
+	for kind, data := range Records(t, path) {
+		switch kind {
+		case Begin:
+			m = newMachine()
+		case Snapshot:
+			m = newMachine()
+			require.NoError(t, m.Restore(data))
+		case Entry:
+			m.Apply(data)
+		case Hash:
+			var state bytes.Buffer
+			require.NoError(t, m.Freeze()(&state))
+			sum := proof.Sum(state.Bytes())
+			require.Equal(t, data, sum[:len(data)], "state %d", compared)
+			compared++
+		}
+	}
+	require.Greater(t, compared, 500)
 }
