@@ -12,6 +12,21 @@ import (
 )
 
 func (s *service) GetRetention(ctx context.Context, r *pb.GetRetentionRequest) (*pb.GetRetentionResponse, error) {
+	retention, err := s.readRetention(ctx, r)
+	if retention.GetOrders() == nil {
+		return retention, err
+	}
+	if err := s.awaitOrdersOf(ctx, r.Channel); err != nil {
+		return nil, err
+	}
+	if retention, err = s.readRetention(ctx, r); retention.GetOrders() == nil {
+		return retention, err
+	}
+	retention.Orders.Broadcasts, err = s.audience.history.OnAir(s.machine.TermsOf(r.Channel).Channel, r.GetOrdersFromBroadcast())
+	return retention, err
+}
+
+func (s *service) readRetention(ctx context.Context, r *pb.GetRetentionRequest) (*pb.GetRetentionResponse, error) {
 	return current(ctx, s, func() (*pb.GetRetentionResponse, error) {
 		retention := s.machine.Retention(r)
 		var checked bool
@@ -20,6 +35,11 @@ func (s *service) GetRetention(ctx context.Context, r *pb.GetRetentionRequest) (
 		}
 		return retention, nil
 	})
+}
+
+// awaitOrdersOf returns once the catalog has every order that a channel's cell has taken by itself.
+func (s *service) awaitOrdersOf(ctx context.Context, channel string) error {
+	return s.awaitCellOrders(ctx, &pb.UpdateChannelRequest{Name: channel, Suspended: new(false)})
 }
 
 func (s *service) AnnounceRecording(ctx context.Context, r *pb.AnnounceRecordingRequest) (*pb.AnnounceRecordingResponse, error) {

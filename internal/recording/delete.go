@@ -107,6 +107,13 @@ func (s *Store) writeTombstone(ctx context.Context, head *Head) error {
 		}
 		last.Next, last.LastListed = end.Next, end.LastListed
 	}
+	if s.Date != nil {
+		last.DeletedAt = s.Date()
+	}
+	if !head.Closed() && last.DeletedAt != 0 {
+		last.DeletedAt = max(last.DeletedAt, last.Written)
+		last.Written = last.DeletedAt
+	}
 	key, parts := head.Ref.packKey(head.Pack+1), new(newPackBody()).finish(last)
 	err := s.createSmall(ctx, key, parts...)
 	if errors.Is(err, ErrFull) && s.remove(ctx, reserveKey) == nil {

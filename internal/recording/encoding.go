@@ -136,7 +136,7 @@ func encodeHead(h *Head) []byte {
 		StartedUnixMs: h.Started, EndedUnixMs: h.Ended, DurationMs: h.DurationMs, Bytes: h.Bytes,
 		Discontinuities: h.Discontinuities, ListedGaps: h.ListedGaps, LostGaps: h.LostGaps,
 		RestoreEpoch: h.Next.RestoreEpoch, NextPosition: uint64(h.Next.Position), LastListed: uint64(h.LastListed), AnnouncedGaps: h.AnnouncedGaps,
-		WrittenUnixMs: h.Written, Tracks: uint32(h.Tracks), Order: h.Order, InParts: h.InParts,
+		WrittenUnixMs: h.Written, Tracks: uint32(h.Tracks), Order: h.Order, InParts: h.InParts, DeletedUnixMs: h.DeletedAt,
 	}
 	for _, p := range h.Pages {
 		m.Pages = append(m.Pages, &pb.PageRef{Location: p.proto(), StartMs: p.StartMs, Discontinuities: p.Discontinuities})
@@ -164,7 +164,7 @@ func decodeHead(ref Ref, pack uint32, data []byte) (*Head, error) {
 		Ref: ref, Pack: pack, Manifest: *manifest, Deleted: m.Deleted, Private: m.Private, Ladder: playview.LadderOf(m.Ladder),
 		Totals: Totals{m.StartedUnixMs, m.EndedUnixMs, m.DurationMs, m.Bytes, m.Discontinuities, m.ListedGaps, m.LostGaps},
 		Next:   Cursor{m.RestoreEpoch, proof.Position(m.NextPosition)}, LastListed: playview.Time(m.LastListed), AnnouncedGaps: m.AnnouncedGaps,
-		Written: m.WrittenUnixMs, Tracks: Tracks(m.Tracks), Order: m.Order, InParts: m.InParts, lacksChecksum: m.Checksum == nil,
+		Written: m.WrittenUnixMs, DeletedAt: m.DeletedUnixMs, Tracks: Tracks(m.Tracks), Order: m.Order, InParts: m.InParts, lacksChecksum: m.Checksum == nil,
 	}
 	for _, p := range m.Pages {
 		h.Pages = append(h.Pages, PageRef{locationOf(p.Location), p.StartMs, p.Discontinuities})

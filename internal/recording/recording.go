@@ -181,6 +181,8 @@ type Head struct {
 	AnnouncedGaps uint32
 	// Written is the ledger's date when the pack was made, in Unix ms. Started and Ended follow the broadcaster's clock, which may be wrong.
 	Written uint64
+	// DeletedAt is the ledger's date at its deletion, or 0. If it was live then, Written is the same.
+	DeletedAt uint64
 	// Order is nil unless it is a clip that was asked for with a reference.
 	Order *pb.ClipOrder
 

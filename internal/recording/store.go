@@ -28,6 +28,8 @@ type Store struct {
 	Folder string
 	// EndOf, if set, tells Delete where a live recording ends with the segments that are not stored yet.
 	EndOf func(context.Context, *Head) (End, error)
+	// Date, if set, returns the ledger's in Unix ms, or 0 if that is not known. It dates deletions.
+	Date func() uint64
 	// OnDelete, if set, is told of each recording that Delete has marked.
 	OnDelete func(Tip)
 	// Sign, if set, signs a manifest that was changed as it was read.

@@ -100,6 +100,7 @@ func (s *catalog) updateAccount(caller *moneyv1.Caller, r *pb.UpdateAccountReque
 		}
 		if r.GetSuspended() && s.upgraded {
 			a.Ends++
+			s.dateSuspension(a.Account)
 		}
 		if r.Limits != nil {
 			a.Limits = cmp.Or(a.Limits, &pb.Limits{})

@@ -158,6 +158,7 @@ func (s *catalog) updateChannel(caller *moneyv1.Caller, r *pb.UpdateChannelReque
 			askToMove(changed, *r.Cell)
 		}
 		s.dateRecording(c, changed)
+		s.dateOrders(c, changed)
 		if r.AdoptCreation != nil {
 			if err := s.adopt(caller, changed, *r.AdoptCreation); err != nil {
 				return err

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -98,8 +99,12 @@ func (m *Machine) Retention(r *pb.GetRetentionRequest) *pb.GetRetentionResponse 
 		if retention.State = pb.GetRetentionResponse_STATE_CURRENT; !m.lineage.WithdrawalsHeld {
 			retention.Days = c.Settings.GetRecording().GetRetentionDays()
 		}
-		terms := senderTermsOf(c, m.catalog.accounts[c.Account].Account).Hash()
+		account := m.catalog.accounts[c.Account].Account
+		terms := senderTermsOf(c, account).Hash()
 		retention.SenderTerms, retention.Cell = terms[:], c.Cell
+		if r.OrdersFromBroadcast != nil && c.CreationId == r.CreationId && m.format >= version.V9 {
+			retention.Orders = ordersOf(c, account)
+		}
 	case (m.catalog.hasHadCreation(c, r.CreationId) || slices.Contains(c.AdoptedCreations, r.CreationId) || m.catalog.wasDeletedSinceRestore(c)) && !m.lineage.WithdrawalsHeld:
 		retention.State = pb.GetRetentionResponse_STATE_DELETED
 	}

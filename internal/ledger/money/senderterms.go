@@ -8,6 +8,7 @@ import (
 )
 
 // SenderTerms are what lets a sender add to a channel's recordings. While they stay the same, no order has come against it.
+// They serve only while version 8 is active. From version 9 on, the orders have dates.
 type SenderTerms struct {
 	CreationID uint64
 	// Ends counts the channel's and its account's.

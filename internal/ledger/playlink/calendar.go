@@ -1,6 +1,7 @@
 package playlink
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -80,12 +81,14 @@ func (c *calendar) verdict(nodes int) int64 {
 func (c *calendar) agreed() int64 { return c.median(c.dates()) }
 
 // dates has this machine's first.
-func (c *calendar) dates() []int64 {
+func (c *calendar) dates() []int64 { return c.datesHeardWithin(peerMemory) }
+
+func (c *calendar) datesHeardWithin(silence time.Duration) []int64 {
 	now, dates := time.Now(), append(make([]int64, 0, 16), c.own())
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, d := range c.peers {
-		if now.Sub(d.at) < peerMemory {
+		if now.Sub(d.at) < silence {
 			dates = append(dates, d.reads(now))
 		}
 	}
@@ -112,5 +115,16 @@ func (s *Server) CheckedDate() (unixMs int64, checked bool) {
 	return s.calendar.median(dates), len(dates) > 1
 }
 
-// Date returns the date that this gateway and the ledger's nodes agree on.
-func (c *Client) Date() time.Time { return time.UnixMilli(c.calendar.agreed()) }
+// lasting is agreed, but while too few peers are heard to outvote this machine, it counts on from what the others last said.
+func (c *calendar) lasting() int64 {
+	if dates := c.dates(); len(dates) > 2 {
+		return c.median(dates)
+	}
+	return c.median(c.datesHeardWithin(math.MaxInt64))
+}
+
+// Date returns the date that this gateway and the ledger's nodes agree on, however long those have been out.
+func (c *Client) Date() time.Time { return time.UnixMilli(c.calendar.lasting()) }
+
+// ActiveVersion returns the highest that a node has told of.
+func (c *Client) ActiveVersion() uint32 { return c.activeVersion.Load() }

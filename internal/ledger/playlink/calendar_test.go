@@ -72,3 +72,17 @@ func TestAGatewayThatHasHeardOneNodeOfThreeHasNoSayInTheDate(t *testing.T) {
 		require.InDelta(t, time.Now().UnixMilli(), leader.run.Load().server.Date(), 1000)
 	})
 }
+
+func TestAGatewayWithAWrongClockKeepsTheLedgersDateThroughALongOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := &Client{calendar: newCalendar(false)}
+		g.calendar.shift(10 * time.Minute)
+		for _, node := range []string{"a", "b", "c"} {
+			g.calendar.hear(node, time.Now().UnixMilli())
+		}
+		time.Sleep(time.Hour)
+		require.Equal(t, time.Now().UnixMilli(), g.Date().UnixMilli())
+		g.calendar.hear("a", time.Now().UnixMilli())
+		require.Equal(t, time.Now().UnixMilli(), g.Date().UnixMilli(), "with one node back")
+	})
+}

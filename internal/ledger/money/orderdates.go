@@ -1,0 +1,64 @@
+package money
+
+import (
+	"bytes"
+	"slices"
+
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/version"
+)
+
+// This file dates the orders by which a recorder judges a kept source. An outage can keep that from being judged until long after them.
+
+// datedOrders is how many of each kind are remembered.
+const datedOrders = 16
+
+func appendDated[T any](earlier []T, newest T) []T {
+	return append(slices.Clone(earlier[max(len(earlier)+1-datedOrders, 0):]), newest)
+}
+
+// dateOrders notes a new key, and a stretch of recording that the channel's settings no longer have.
+func (s *catalog) dateOrders(old, changed *pb.Channel) {
+	if !s.since(version.V9) {
+		return
+	}
+	if !bytes.Equal(old.StreamKeyHash, changed.StreamKeyHash) {
+		changed.RekeyedUnixMs, changed.FormerKeyHash = appendDated(old.RekeyedUnixMs, s.now), old.StreamKeyHash
+	}
+	was, is := lastEndedRecording(old.Settings), lastEndedRecording(changed.Settings)
+	if was != nil && was.UntilUnixMs != is.GetUntilUnixMs() {
+		changed.RecordedEarlier = appendDated(old.RecordedEarlier, was)
+	}
+}
+
+func (s *catalog) dateSuspension(a *pb.Account) {
+	if s.since(version.V9) {
+		a.StoppedUnixMs = appendDated(a.StoppedUnixMs, s.now)
+	}
+}
+
+// lastEndedRecording returns nil if recording has never been turned off.
+func lastEndedRecording(s *pb.ChannelSettings) *pb.Period {
+	if r := s.GetRecording(); r.GetEarlierUntilUnixMs() != 0 {
+		return &pb.Period{FromUnixMs: r.EarlierSinceUnixMs, UntilUnixMs: r.EarlierUntilUnixMs}
+	}
+	return nil
+}
+
+// ordersOf leaves out the broadcasts, which the catalog does not have.
+func ordersOf(c *pb.Channel, a *pb.Account) *pb.ChannelOrders {
+	orders := &pb.ChannelOrders{StoppedUnixMs: slices.Concat(c.RekeyedUnixMs, a.StoppedUnixMs), Recorded: slices.Clone(c.RecordedEarlier)}
+	for _, end := range c.CountedEnds {
+		orders.StoppedUnixMs = append(orders.StoppedUnixMs, end.UnixMs)
+	}
+	for _, owner := range a.FormerOwners {
+		orders.OwnerReplacedUnixMs = append(orders.OwnerReplacedUnixMs, owner.ReplacedUnixMs)
+	}
+	if ended := lastEndedRecording(c.Settings); ended != nil {
+		orders.Recorded = append(orders.Recorded, ended)
+	}
+	if IsRecorded(c.Settings) {
+		orders.Recorded = append(orders.Recorded, &pb.Period{FromUnixMs: c.Settings.Recording.SinceUnixMs})
+	}
+	return orders
+}

@@ -1,0 +1,49 @@
+package money_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+)
+
+func TestEachStretchOfRecordingAndEachStopIsDated(t *testing.T) {
+	w := newWorld(t, shortRules())
+	creation := w.must(as("acme"), creationWith("first")).(*pb.Channel).CreationId
+	orders := func() *pb.ChannelOrders {
+		return w.m.Retention(&pb.GetRetentionRequest{Account: "acme", Channel: "news", CreationId: creation, OrdersFromBroadcast: new(uint64(0))}).Orders
+	}
+	record := func(on bool) {
+		w.unixMs += 1000
+		w.must(as("acme"), w.settingsUpdate(&pb.ChannelSettings{Recording: &pb.RecordingSettings{Automatic: &on}}))
+	}
+	require.Empty(t, orders().Recorded)
+	for range 4 {
+		record(true)
+		record(true)
+		record(false)
+	}
+	record(true)
+	var last int64
+	require.Len(t, orders().Recorded, 5)
+	for _, stretch := range orders().Recorded[:4] {
+		require.True(t, last < stretch.FromUnixMs && stretch.FromUnixMs < stretch.UntilUnixMs, "%v follows %d", stretch, last)
+		last = stretch.UntilUnixMs
+	}
+	require.Zero(t, orders().Recorded[4].UntilUnixMs)
+	require.Empty(t, orders().StoppedUnixMs)
+
+	w.unixMs += 1000
+	rekeyed := w.must(as("acme"), &pb.UpdateChannelRequest{RequestId: w.id(), Name: "news", StreamKeyHash: key("second")}).(*pb.Channel)
+	require.Equal(t, key("first"), rekeyed.FormerKeyHash)
+	w.must(admin, &pb.UpdateAccountRequest{RequestId: w.id(), Account: "acme", Suspended: new(true)})
+	require.Len(t, orders().StoppedUnixMs, 2)
+	require.Greater(t, orders().StoppedUnixMs[0], last)
+
+	for range 40 {
+		record(false)
+		record(true)
+	}
+	require.Len(t, orders().Recorded, 18, "a channel's record is bounded")
+}
