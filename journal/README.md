@@ -149,6 +149,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A ledger for a hundred gateways](decisions/ledger/many-gateways.md)
 - [Money format 4: ids, names, limits and secrets](decisions/ledger/money-format-4.md)
 - [A change is confirmed once most archives have it](decisions/ledger/most-archives.md)
+- [One hand-over for moves, emptyings and restores](decisions/ledger/one-hand-over.md)
 - [One leader for all groups, and one rule for batches](decisions/ledger/one-leader.md)
 - [Viewers read playlists through four homes of each group](decisions/ledger/playlist-homes.md)
 - [Playlist commands and snapshots as protobuf](decisions/ledger/playlist-protobuf.md)

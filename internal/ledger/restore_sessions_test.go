@@ -41,7 +41,10 @@ func TestARecordedConnectionOrStartIsRefusedAfterARestore(t *testing.T) {
 	n.stopAll()
 	n.restore(n.replay("ledger-?"), ".lost")
 
-	require.Equal(t, []bool{true, true}, []bool{errors.Is(shake(8), playview.ErrReplayed), errors.Is(push(2), playview.ErrReplayed)})
+	require.ErrorIs(t, shake(8), playview.ErrReplayed)
+	require.ErrorIs(t, push(2), playview.ErrFenced, "its nonce is known, as it was before the restore")
+	underAnotherNonce := playlink.Start{Nonce: [16]byte{9}, Session: 2, Ladder: proof.DefaultLadder()}
+	require.ErrorIs(t, n.atNewGateway(func(g *playlink.Client) error { return second(g.Start(n.ctx, "news", underAnotherNonce)) }), playview.ErrReplayed)
 	require.NoError(t, shake(7), "the connection itself may have outlasted the ledger, at an ingest process")
 	require.NoError(t, push(4))
 }

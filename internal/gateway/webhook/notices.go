@@ -1,6 +1,7 @@
 package webhook
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -119,7 +120,7 @@ func (e *Events) describe(n outbox.Notice, groupClock playview.Time) Event {
 	case outbox.Gapped:
 		event.Channel, event.Position, instance = n.Subject, &n.Position, n.Position
 	case outbox.FundsLow, outbox.FundsEmpty:
-		event.Account, instance = n.Subject, n.Number
+		event.Account, instance = n.Subject, cmp.Or(n.ID, n.Number)
 	case outbox.RecordingReady, outbox.RecordingGapped:
 		event.Channel, _, _ = recording.ParseID(n.Subject)
 		if event.Recording = n.Subject; n.Lost > 0 {
@@ -131,7 +132,7 @@ func (e *Events) describe(n outbox.Notice, groupClock playview.Time) Event {
 		event.ID = fmt.Sprintf("%s/%s/%d", event.Type, n.Subject, n.Times) // No restore uses a recording's ID again.
 		return event
 	case outbox.RestreamLive, outbox.RestreamFailed, outbox.RestreamIdle:
-		event.Channel, event.Restream, event.Cause, instance, n.Times = n.Subject, n.Restream, n.Cause, n.Number, 0
+		event.Channel, event.Restream, event.Cause, instance, n.Times = n.Subject, n.Restream, n.Cause, cmp.Or(n.ID, n.Number), 0
 	case outbox.WithdrawalUnlocked:
 		return describePayout(event, n)
 	case outbox.Convicted:

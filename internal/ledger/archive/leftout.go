@@ -125,16 +125,6 @@ func (s *Set) EndedUploaders() map[string][][]byte {
 	return all
 }
 
-// Adoptions returns those of the runs that end within a history, at or after a count. Each may be there more than once.
-func (s *Set) Adoptions(history money.Spans, from uint64) (all []*moneyv1.Batch_Adoption) {
-	for _, r := range s.runs {
-		if r.end.Mark.Count >= from && history.Has(r.end.Mark) {
-			all = append(all, r.adoptions...)
-		}
-	}
-	return all
-}
-
 // Sessions returns each channel's, on any branch, oldest first. A node that restarts archives old ones again, so only the first copy counts.
 func (s *Set) Sessions() map[string][]*moneyv1.Batch_Session {
 	var copies []session

@@ -48,7 +48,6 @@ type run struct {
 	starts         []start
 	sessions       []session
 	endedUploaders []*moneyv1.Batch_EndedUploader
-	adoptions      []*moneyv1.Batch_Adoption
 }
 
 // A Place is that of an entry in a ledger's history. The mark may have no hash.
@@ -173,7 +172,7 @@ func (s *Set) indexBatch(path string, b *moneyv1.Batch) {
 	for _, shown := range b.Sessions {
 		r.sessions = append(r.sessions, session{shown, Place{b.End.Mark, b.End.Life}})
 	}
-	r.endedUploaders, r.adoptions = append(r.endedUploaders, b.EndedUploaders...), append(r.adoptions, b.Adoptions...)
+	r.endedUploaders = append(r.endedUploaders, b.EndedUploaders...)
 }
 
 func (s *Set) readFile(path string) ([]byte, error) {

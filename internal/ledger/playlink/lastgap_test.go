@@ -14,7 +14,7 @@ import (
 )
 
 func TestANodeThatOnlyAppliesOrReplaysAGapKnowsItsAge(t *testing.T) {
-	follower := newHosted(&Server{calendar: newCalendar(true), Started: func(string) {}}, 0)
+	follower := newHosted(&Server{calendar: newCalendar(true), Started: func(string) {}, Adopted: func(playlist.Adoption) {}}, 0)
 	shown := uint64(time.Now().Add(-time.Minute).UnixMilli())
 	start := &pb.Start{Nonce: make([]byte, 16), Ladder: playview.LadderProto(proof.DefaultLadder())}
 	lastGap.Store(0)

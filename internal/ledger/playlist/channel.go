@@ -5,6 +5,7 @@ import (
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/deadlines"
+	"github.com/tombola-live/tombola/internal/ledger/playlist/outbox"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -27,6 +28,7 @@ const (
 
 type nonce [16]byte
 
+// A channel is all that a group knows of one. Its method lasting says which fields do not go with it to another group.
 // Freeze relies on nonces and ladder never being changed in place.
 type channel struct {
 	name      string
@@ -58,7 +60,10 @@ type channel struct {
 	reconnect reconnectState
 	cues      cueQueue
 	placement placement
-	// These two are as in a snapshot.
+	// undelivered has its notices from its Release on. It is never changed in place.
+	undelivered []outbox.Notice
+	// These three are as in a snapshot.
+	checkpoints    uint64
 	rescuedUnixMs  uint64
 	controlIsStale bool
 

@@ -1,130 +1,96 @@
 package playlist
 
 import (
+	"cmp"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
-	"github.com/tombola-live/tombola/internal/ledger/playview"
+	"github.com/tombola-live/tombola/internal/ledger/playlist/outbox"
 	"github.com/tombola-live/tombola/internal/protocol/pbconv"
 )
 
-// A channel moves between cells by a Release in one group and an Adopt in the other. Both name the move's epoch, so a late
-// copy of either does nothing. From the Release until the Adopt no group takes a segment of it, so one group decides each position.
+// This file says what of a channel outlasts its group, and how another group goes on with that. Moves, the emptying of
+// a lost cell and restores all use it. See journal/decisions/ledger/one-hand-over.md.
 
-// A placement is a channel's last Release or Adopt.
-type placement struct {
-	epoch    uint32
-	released bool
+// lasting returns a copy of all but what only this group can use, so a new field is carried unless it is cleared here.
+// waiting has the channel's notices in the outbox.
+func (ch *channel) lasting(waiting []outbox.Notice) *channel {
+	c := *ch
+	if !c.placement.released { // Otherwise it has them, and the group delivers any later one itself.
+		c.undelivered = waiting
+	}
+
+	// Segments, and what is kept about each. Their bytes are in this cell's gateways.
+	c.shown = window{Header: ch.shown.Header}
+	c.shown.First, c.shown.Withdrawals, c.shown.Reconnecting = ch.next(), nil, false
+	c.pending, c.debuts, c.unseen, c.listers, c.rightParts, c.cues = nil, nil, unseenUsage{}, nil, nil, cueQueue{}
+
+	// This cell's gateways, and times of this group's clock.
+	c.heard, c.due, c.place, c.controlIsStale = 0, 0, 0, false
+	a, u, r := &c.arbiter, &c.uploadLog, &c.reconnect
+	a.connected, a.since, a.takenOver = Reading{}, 0, 0
+	u.owner, u.clock, u.handedOver, u.heard, u.records, u.waived = "", 0, false, 0, nil, storedUpload{}
+	r.ReconnectSettings, r.finished, r.paused, r.slates = ReconnectSettings{}, 0, false, slateRun{}
+	return &c
 }
 
-// HasReleased reports whether the group has given a channel up, and not adopted it since. epoch is that of its last move.
-func (m *Machine) HasReleased(name string) (epoch uint32, released bool) {
-	if ch := m.channels[name]; ch != nil {
-		return ch.placement.epoch, ch.placement.released
-	}
-	return 0, false
-}
-
-// MayRelease reports whether a Release would be taken. Nothing of the channel may wait for the clock, which no other group could go on with.
-func (m *Machine) MayRelease(name string, epoch uint32) bool {
-	ch := m.channels[name]
-	return ch == nil || epoch > ch.placement.epoch && !ch.controlIsStale && ch.nextDue(m.version) == never
-}
-
-// MayAdopt reports whether an Adopt would be taken.
-func (m *Machine) MayAdopt(name string, epoch uint32) bool {
-	last, released := m.HasReleased(name)
-	return epoch > last || epoch == last && released
-}
-
-// Handover encodes what another group needs to go on with a channel. It has no entry, and no time of this group's clock.
-func (m *Machine) Handover(name string) []byte {
-	if ch := m.channels[name]; ch != nil {
-		return pbconv.Append(nil, ch.lasting())
-	}
-	return nil
-}
-
-func (ch *channel) lasting() *pb.Channel {
-	lasting := &channel{
-		name: ch.name, creation: ch.creation, nonces: ch.nonces, broadcast: ch.broadcast, ladder: ch.ladder, phase: max(ch.phase, silent), lifetime: ch.lifetime,
-		announced: ch.announced, resumes: ch.resumes, announcesGaps: ch.announcesGaps, usage: ch.usage, startedUnixMs: ch.startedUnixMs,
-		control: ch.control, beganUnderControl: ch.beganUnderControl, sessions: ch.sessions, partsEnd: ch.partsEnd, rescuedUnixMs: ch.rescuedUnixMs,
-		wrongOutputs: ch.wrongOutputs,
-		arbiter:      arbiter{ends: ch.arbiter.ends, newest: ch.arbiter.newest},
-		uploadLog:    uploadLog{epoch: ch.uploadLog.epoch, broadcast: ch.uploadLog.broadcast, ordered: ch.uploadLog.ordered, ended: ch.uploadLog.ended},
-		reconnect:    reconnectState{announcedAs: ch.reconnect.announcedAs},
-	}
-	lasting.shown.Header = playview.Header{
-		Revision: ch.shown.Revision, First: ch.next(), Discontinuities: ch.shown.Discontinuities,
-		Ladder: ch.shown.Ladder, Ended: ch.shown.Ended, Broadcast: ch.shown.Broadcast, Access: ch.shown.Access,
-	}
-	return lasting.proto()
-}
-
-func (m *Machine) release(name string, cmd *pb.Release) playview.Refusal {
-	if !m.MayRelease(name, cmd.Epoch) {
-		return playview.ErrFenced
-	}
-	ch, refusal := m.channel(name, true)
-	if refusal == 0 {
-		ch.placement = placement{cmd.Epoch, true}
-	}
-	return refusal
-}
-
-func (m *Machine) adopt(name string, cmd *pb.Adopt, out *Outcome) playview.Refusal {
-	if !m.MayAdopt(name, cmd.Epoch) {
-		return playview.ErrFenced
-	}
-	handed, undelivered, err := decodeHandover(cmd.Handover)
-	if err != nil {
-		return playview.ErrInvalid
-	}
-	ch, refusal := m.channel(name, true)
-	if refusal != 0 {
-		return refusal
-	}
-	switch {
-	case cmd.Lost != nil:
-		m.postUndelivered(name, undelivered)
-		m.rescue(ch, handed, restoredOf(cmd.Lost))
-	case handed != nil && cmd.Epoch != ch.placement.epoch: // With the epoch of its own Release, the move was called off.
-		m.goOnFrom(ch, handed)
-	}
-	out.Changed, out.Adopted = append(out.Changed, name), append(out.Adopted, Adoption{name, cmd})
-	ch.placement = placement{epoch: cmd.Epoch}
-	m.settle(ch, out)
-	return 0
-}
+func (ch *channel) encode() []byte { return pbconv.Append(nil, ch.proto()) }
 
 // decodeHandover returns nil for an empty one.
-func decodeHandover(encoded []byte) (_ *channel, undelivered []*pb.Notice, _ error) {
+func decodeHandover(encoded []byte) (*channel, error) {
 	if len(encoded) == 0 {
-		return nil, nil, nil
+		return nil, nil
 	}
 	var stored pb.Channel
 	if err := proto.Unmarshal(encoded, &stored); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	ch, err := channelOf(&stored)
-	return ch, stored.Undelivered, err
+	return channelOf(&stored)
 }
 
-// goOnFrom replaces a channel with one that was handed over. It keeps what recorders have yet to do, and the newer of each order.
+// isNewerThan compares two copies of a channel. Broadcast numbers only rise, in whichever cell.
+func (ch *channel) isNewerThan(other *channel) bool {
+	return cmp.Or(cmp.Compare(ch.broadcast.Number, other.broadcast.Number), cmp.Compare(ch.checkpoints, other.checkpoints)) > 0
+}
+
+// takeOver replaces a channel with a newer copy, whose notices then wait in it for requeue.
+func (m *Machine) takeOver(ch, handed *channel) {
+	own := *ch
+	if own.hasBroadcast() {
+		m.outbox.DropBroadcastNotices(ch.name, handed.hasAnnounced) // It has those that still wait.
+	}
+	m.goOnFrom(ch, handed)
+	ch.addLogsOf(&own)
+	ch.checkpoints = max(handed.checkpoints, own.checkpoints)
+	if ch.phase == onAir {
+		ch.heard = m.now // Its playlist stays open, so that players wait for the sender.
+	}
+}
+
+// addLogsOf takes what an older copy has of the lists that only grow. An archive gets those piece by piece, so neither copy need have all.
+func (ch *channel) addLogsOf(older *channel) {
+	if !ch.creation.IsKnown() {
+		ch.creation = older.creation
+	}
+	if !older.creation.IsKnown() || older.creation.Account == ch.creation.Account {
+		ch.usage = ch.usage.joinedWith(older.usage)
+	}
+	ch.sessions = older.sessions.followedBy(ch.sessions)
+	for _, e := range older.uploadLog.ended {
+		ch.uploadLog.ended = ch.uploadLog.ended.with(e)
+	}
+}
+
+// goOnFrom keeps what recorders have yet to do, and the newer of each order.
 func (m *Machine) goOnFrom(ch, handed *channel) {
 	own := *ch
 	*ch = *handed
 	ch.name, ch.due, ch.place, ch.shown.forgotten = own.name, own.due, own.place, own.shown.forgotten
 	ch.rescuedUnixMs, ch.controlIsStale = max(own.rescuedUnixMs, handed.rescuedUnixMs), own.controlIsStale
 	ch.rightParts, ch.shown.Revision = own.rightParts, max(own.shown.Revision, handed.shown.Revision)+1
-	for _, wrong := range own.wrongOutputs {
-		if !slices.Contains(ch.wrongOutputs, wrong) {
-			ch.wrongOutputs = withNewest(ch.wrongOutputs, wrong)
-		}
-	}
+	ch.addWrongOutputsOf(&own)
 
 	log := ch.control.recordingLog
 	if own.control.recordingLog.GetChangedUnixMs() > log.GetChangedUnixMs() {
@@ -137,9 +103,19 @@ func (m *Machine) goOnFrom(ch, handed *channel) {
 	m.applyControl(ch, ChannelControl{Ends: own.control.Ends, Suspended: own.control.Suspended, Access: own.control.Access})
 }
 
-// refusesAsMoved reports whether a command is a sender's, about a channel that the group has released, or has not quite taken up.
-func (m *Machine) refusesAsMoved(cmd *pb.Command) bool {
-	_, released := m.HasReleased(cmd.Channel)
-	return (released || m.withStaleControl[cmd.Channel]) && (SegmentOf(cmd) != nil || cmd.GetStart() != nil || cmd.GetEnd() != nil || cmd.GetLeap() != nil || cmd.GetSkip() != nil ||
-		cmd.GetHandshake() != nil || cmd.GetUploadClaim() != nil || cmd.GetAddSlate() != nil)
+func (ch *channel) addWrongOutputsOf(other *channel) {
+	for _, wrong := range other.wrongOutputs {
+		if !slices.Contains(ch.wrongOutputs, wrong) {
+			ch.wrongOutputs = withNewest(ch.wrongOutputs, wrong)
+		}
+	}
+}
+
+// requeue puts the notices that wait in a channel in the outbox, with the dates and the ids that they had.
+func (m *Machine) requeue(ch *channel) {
+	for _, n := range ch.undelivered {
+		n.Refusals = 0
+		m.outbox.Post(m.now, n.Date, n)
+	}
+	ch.undelivered = nil
 }

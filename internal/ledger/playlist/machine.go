@@ -33,6 +33,8 @@ type Machine struct {
 	// withStaleControl names those whose controls are.
 	withStaleControl map[string]bool
 	chronicle        *chronicle
+	// changed has those of which the batch that is being applied will make checkpoints.
+	changed map[string]*channel
 }
 
 // NewMachine returns a group with no channels, at time zero.
@@ -56,7 +58,7 @@ type Outcome struct {
 	Sessions []Session
 	// EndedUploaders has what a restore must be told of those.
 	EndedUploaders []EndedUploaderNews
-	// Adopted has the channels that came from other cells.
+	// Adopted has the channels that came from other cells, and the checkpoints.
 	Adopted []Adoption
 	// Delivered has the starts and ends that the webhook's service has now taken.
 	Delivered []outbox.DeliveredEvent
@@ -92,13 +94,13 @@ func (m *Machine) Apply(b *pb.Batch) Outcome {
 	leapt := m.takeUp(restoredOf(b.Restored))
 	out := m.tick(b)
 	out.Changed = append(out.Changed, leapt...)
-	if out.Void {
-		return out
+	if !out.Void {
+		out.Results = make([]Result, len(b.Commands))
+		for i, cmd := range b.Commands {
+			out.Results[i] = m.run(cmd, b.Hour, &out)
+		}
 	}
-	out.Results = make([]Result, len(b.Commands))
-	for i, cmd := range b.Commands {
-		out.Results[i] = m.run(cmd, b.Hour, &out)
-	}
+	out.Adopted = append(out.Adopted, m.takeCheckpoints()...)
 	return out
 }
 
@@ -167,6 +169,9 @@ func (m *Machine) run(cmd *pb.Command, hour uint32, out *Outcome) (r Result) {
 		m.forget(cmd.Channel, op.Forget.Ends)
 	case *pb.Command_ConfirmWithdrawal:
 		m.confirmWithdrawal(cmd.Channel, playview.WrongOutputOf(op.ConfirmWithdrawal))
+		if ch := m.channels[cmd.Channel]; ch != nil {
+			m.noteChange(ch)
+		}
 	case *pb.Command_Handshake:
 		r.Refusal = m.handshake(cmd.Channel, op.Handshake, out)
 	case *pb.Command_LookUp:
@@ -182,11 +187,14 @@ func (m *Machine) run(cmd *pb.Command, hour uint32, out *Outcome) (r Result) {
 			return Result{Refusal: refusal}
 		}
 		ch.followAnnouncement()
-		last, ended := ch.broadcast.Number, ch.uploadLog.ended
+		last, ended, phase := ch.broadcast.Number, ch.uploadLog.ended, ch.phase
 		if r = m.runOn(ch, cmd, hour, out); ch.broadcast.Number != last {
 			out.noteStart(cmd)
 		}
 		out.noteEnded(ch, ended)
+		if r.Refusal == 0 && !comesWithEachSegment(cmd) || ch.phase != phase {
+			m.noteChange(ch)
+		}
 		m.settle(ch, out)
 	}
 	return r
@@ -318,8 +326,12 @@ func (m *Machine) settle(ch *channel, out *Outcome) {
 		}
 		m.announceShown(ch, e)
 	}
+	phase := ch.phase
 	if ch.hasBroadcast() && ch.advance(m.now, m.version, shown) {
 		out.Changed = append(out.Changed, ch.name)
+	}
+	if ch.phase != phase {
+		m.noteChange(ch)
 	}
 	m.forgetSeen(ch)
 	m.noteSilence(ch)

@@ -52,7 +52,7 @@ func (l *leader) requireUsage(t *testing.T, account string, ms uint64) {
 func (l *leader) noticesByCreation(t *testing.T) map[playview.Creation][]outbox.Turn {
 	l.restart(t)
 	turns := map[playview.Creation][]outbox.Turn{}
-	for _, n := range append(l.machine.outbox.BroadcastNotices(moved), l.machine.WaitingNotices()...) {
+	for _, n := range append(l.machine.outbox.BroadcastNotices(func(name string) bool { return name == moved })[moved], l.machine.WaitingNotices()...) {
 		turns[n.Creation] = append(turns[n.Creation], n.Turn)
 	}
 	return turns

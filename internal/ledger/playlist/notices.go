@@ -7,6 +7,7 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/ledger/playlist/outbox"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
+	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -44,6 +45,7 @@ func (m *Machine) announce(ch *channel, broadcast uint64, turn outbox.Turn) {
 	}
 	backup := ch.arbiter.newest.Backup && (turn == outbox.Started || turn == outbox.Resumed)
 	m.postAbout(ch, outbox.Notice{Broadcast: broadcast, Turn: turn, Times: ch.resumes, Backup: backup})
+	m.noteChange(ch)
 }
 
 func (ch *channel) sending(now playview.Time) bool {
@@ -179,7 +181,12 @@ func (m *Machine) noteSilence(ch *channel) {
 	}
 }
 
-func (m *Machine) post(n outbox.Notice) { m.outbox.Post(m.now, m.date, n) }
+func (m *Machine) post(n outbox.Notice) {
+	if m.version >= version.V9 && n.Turn.NeedsID() {
+		n.ID = m.epoch + m.outbox.NextNumber() // A leader draws each epoch at random.
+	}
+	m.outbox.Post(m.now, m.date, n)
+}
 
 func (m *Machine) postAbout(ch *channel, n outbox.Notice) {
 	n.Subject, n.Creation = ch.name, ch.creation

@@ -27,9 +27,7 @@ func (m *Machine) RaiseUsage(name, account string, total Usage) {
 	if account != "" && account != ch.creation.Account && m.version >= version.V8 {
 		ch.passTo(playview.Creation{Account: account})
 	}
-	if had := ch.usage.total(total.Hour); total.Ms > had.Ms {
-		ch.usage.add(Usage{total.Hour, total.Ms - had.Ms, total.Price - min(had.Price, total.Price)})
-	}
+	ch.usage.raise(total)
 }
 
 // Histories returns the usage of every channel that has any.

@@ -61,6 +61,7 @@ func (m *Machine) takeUp(r Restored) []string {
 	for _, name := range names {
 		ch := m.channels[name]
 		ch.placement = placement{} // The restored money group says where it is, and may use its moves' epochs again.
+		ch.undelivered = nil       // Its next group has had them.
 		if m.leapPast(ch, r); r.Outlived {
 			m.markStale(ch)
 		}

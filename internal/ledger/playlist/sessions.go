@@ -78,3 +78,16 @@ func (l *sessionLog) add(s session, connection uint64) {
 		l.connections = append(l.connections[max(0, len(l.connections)+1-rememberedSessions):], connection)
 	}
 }
+
+// followedBy returns the sessions of two copies of one channel's log.
+func (l sessionLog) followedBy(newer sessionLog) sessionLog {
+	if len(l.seen) == 0 || len(newer.seen) == rememberedSessions {
+		return newer
+	}
+	l.seen, l.connections = slices.Clip(l.seen), slices.Clip(l.connections)
+	connections := slices.Concat(make([]uint64, max(len(newer.seen)-len(newer.connections), 0)), newer.connections)
+	for i, s := range newer.seen {
+		l.add(s, connections[i])
+	}
+	return l
+}

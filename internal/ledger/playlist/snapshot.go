@@ -127,6 +127,7 @@ func (ch *channel) proto() *pb.Channel {
 		WrongOutputs: pbconv.Slice(ch.wrongOutputs, savedWrongOutput), PartsEnd: uint64(ch.partsEnd), RightParts: pbconv.Slice(ch.rightParts, playview.Withdrawal.Proto),
 		Reconnect: ch.reconnect.proto(), Cues: ch.cues.proto(), MoveEpoch: ch.placement.epoch, Released: ch.placement.released,
 		RescuedUnixMs: ch.rescuedUnixMs, ControlIsStale: ch.controlIsStale, Creation: ch.creation.Proto(),
+		Undelivered: pbconv.Slice(ch.undelivered, outbox.Notice.Proto), Checkpoints: ch.checkpoints,
 	}
 }
 
@@ -144,6 +145,7 @@ func channelOf(m *pb.Channel) (*channel, error) {
 		wrongOutputs: pbconv.Slice(m.WrongOutputs, savedWrongOutputOf), partsEnd: proof.Position(m.PartsEnd), rightParts: pbconv.Slice(m.RightParts, playview.WithdrawalOf),
 		reconnect: reconnectStateOf(m.Reconnect), cues: cueQueueOf(m.Cues), placement: placement{m.MoveEpoch, m.Released},
 		rescuedUnixMs: m.RescuedUnixMs, creation: playview.CreationFromProto(m.Creation),
+		undelivered: pbconv.Slice(m.Undelivered, outbox.NoticeOf), checkpoints: m.Checkpoints,
 	}
 	shown, err := playview.DecodeChange(m.Shown)
 	if err != nil {

@@ -72,3 +72,34 @@ func (h *History) ByHour() (hours []Usage) {
 	}
 	return hours
 }
+
+// joinedWith returns the higher total of each hour, for two copies of one channel's usage.
+func (h History) joinedWith(other History) History {
+	if other.ms() > h.ms() {
+		h, other = other, h
+	}
+	h.closed = slices.Clip(h.closed)
+	have := h.ByHour()
+	for _, u := range other.ByHour() {
+		i, found := slices.BinarySearchFunc(have, u, func(a, b Usage) int { return cmp.Compare(a.Hour, b.Hour) })
+		if isInOldSum := u.Hour == 0 || !found && i == 1 && have[0].Hour == 0; !isInOldSum && (!found || u.Ms > have[i].Ms) {
+			h.raise(u)
+		}
+	}
+	return h
+}
+
+// raise brings an hour's total up to this one.
+func (h *History) raise(total Usage) {
+	if had := h.total(total.Hour); total.Ms > had.Ms {
+		h.add(Usage{total.Hour, total.Ms - had.Ms, total.Price - min(had.Price, total.Price)})
+	}
+}
+
+func (h *History) ms() uint64 {
+	sum := h.old.Ms + h.newest.Ms
+	for _, u := range h.closed {
+		sum += u.Ms
+	}
+	return sum
+}

@@ -20,7 +20,6 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/ledger/playlist/outbox"
 	"github.com/tombola-live/tombola/internal/raft"
-	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -32,8 +31,10 @@ type ledger struct {
 	cell      *cell.Machine
 	// warnings are about the cell's entries.
 	warnings []string
-	// started has the channels that have begun a broadcast since the backup.
+	// started has the channels that have begun a broadcast since the backup. Before version 9, no checkpoint says what became of that.
 	started map[string]bool
+	// checkpointed has those of which the archive has a handover, and says whether one of these is a checkpoint.
+	checkpointed map[string]bool
 	// These two are by channel.
 	sessions       map[string][]*moneyv1.Batch_Session
 	endedUploaders map[string][]playlist.EndedUploader
@@ -67,13 +68,13 @@ func (l *ledger) backup() ([]byte, error) {
 	return raft.BackupOf(l.network, snapshots), err
 }
 
-// replay returns the ledger at an end. Its playlist groups are those of the backup, with the usage and the webhook's progress from after it.
+// replay returns the ledger at an end. Its playlist groups are those of the backup, with the checkpoints, the usage and the webhook's progress from after it.
 func replay(network proof.Key, set *archive.Set, end *archive.End) (*ledger, error) {
 	snapshots, err := end.Base.Snapshots()
 	if err != nil {
 		return nil, err
 	}
-	l := &ledger{network: network, started: map[string]bool{}, sessions: set.Sessions()}
+	l := &ledger{network: network, started: map[string]bool{}, checkpointed: map[string]bool{}, sessions: set.Sessions()}
 	if l.endedUploaders, err = decodeEndedUploaders(set); err != nil {
 		return nil, err
 	}
@@ -87,12 +88,13 @@ func replay(network proof.Key, set *archive.Set, end *archive.End) (*ledger, err
 	}
 	delivered, settled, ofCell := deliveries{}, notices{}, cellEntries{next: map[string][]byte{}}
 	applied := money.Spans(l.money.History().Applied)
-	if err := l.adopt(set.Adoptions(applied, end.Base.Head.Moment.Mark.Count)); err != nil {
-		return nil, err
-	}
+	var unreadable error
 	err = set.Batches(end.Base.Head.Moment.Mark.Count, func(b *moneyv1.Batch) {
 		if !applied.Has(b.End.Mark) {
 			return
+		}
+		for _, a := range b.Adoptions {
+			unreadable = cmp.Or(unreadable, l.adopt(a))
 		}
 		for _, u := range b.Usage {
 			l.raiseUsage(u)
@@ -109,7 +111,10 @@ func replay(network proof.Key, set *archive.Set, end *archive.End) (*ledger, err
 	if err == nil {
 		l.warnings, err = ofCell.replay(l.cell)
 	}
-	err = cmp.Or(err, l.repost(settled))
+	err = cmp.Or(err, unreadable, l.repost(settled))
+	for _, channel := range slices.Sorted(maps.Keys(l.checkpointed)) {
+		l.playlists.MachineOf(channel).ResumeOffline(channel)
+	}
 	l.catchUp(delivered)
 	return l, err
 }
@@ -121,14 +126,13 @@ func (l *ledger) raiseUsage(u *moneyv1.Batch_Usage) {
 	}
 }
 
-// adopt brings in the channels that came from other cells since the backup, with their usage until then.
-func (l *ledger) adopt(adoptions []*moneyv1.Batch_Adoption) error {
-	for _, archived := range adoptions {
-		a := playlist.Adoption{Channel: archived.Channel, Adopt: new(playlistv1.Adopt)}
-		if err := cmp.Or(proto.Unmarshal(archived.Adopt, a.Adopt), l.playlists.MachineOf(a.Channel).AdoptOffline(a)); err != nil {
-			return fmt.Errorf("the move of channel %s: %w", a.Channel, err)
-		}
+// adopt takes a channel that has come from another cell since the backup, or a checkpoint.
+func (l *ledger) adopt(archived *moneyv1.Batch_Adoption) error {
+	a := playlist.Adoption{Channel: archived.Channel, Adopt: new(playlistv1.Adopt)}
+	if err := cmp.Or(proto.Unmarshal(archived.Adopt, a.Adopt), l.playlists.MachineOf(a.Channel).AdoptOffline(a)); err != nil {
+		return fmt.Errorf("the archived state of channel %s: %w", a.Channel, err)
 	}
+	l.checkpointed[a.Channel] = l.checkpointed[a.Channel] || a.Epoch == 0
 	return nil
 }
 
@@ -170,7 +174,7 @@ func (l *ledger) repost(settled notices) error {
 func (l *ledger) preparePlaylists() {
 	l.money.EachAccess(func(c *pb.Channel, _ uint64) {
 		group := l.playlists.MachineOf(c.Name)
-		if group.UpgradeOffline(); l.started[c.Name] && !c.Deleted {
+		if group.UpgradeOffline(); l.started[c.Name] && !l.checkpointed[c.Name] && !c.Deleted {
 			group.ReopenOffline(c.Name, money.Renditions(c))
 		}
 		l.noteSessions(c.Name)
@@ -197,9 +201,6 @@ func decodeEndedUploaders(set *archive.Set) (map[string][]playlist.EndedUploader
 
 // noteEndedUploaders keeps them off the air.
 func (l *ledger) noteEndedUploaders(channel string) {
-	if l.money.ActiveVersion() < version.V8 {
-		return
-	}
 	for _, e := range l.endedUploaders[channel] {
 		l.playlists.MachineOf(channel).NoteEndedOffline(channel, e)
 	}

@@ -77,5 +77,5 @@ func ReadLostCell(fs vfs.FS, network *proof.Signer, number uint32, folders []str
 
 // Handover returns what the cell would have given the channel's next, as far as the archives know.
 func (c *LostCell) Handover(channel string) []byte {
-	return c.ledger.playlists.MachineOf(channel).LostHandover(channel)
+	return c.ledger.playlists.MachineOf(channel).Handover(channel)
 }

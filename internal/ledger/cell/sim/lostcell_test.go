@@ -93,7 +93,7 @@ func (l *loss) remains() (lostcell.Remains, error) {
 		archive.catchUp(machine.Share([]raft.Machine{noPlaylists{}})[0])
 		must(playlists.Restore(g.playlists.lastBackup()))
 	}
-	return lostcell.Remains{Machine: machine, Handover: playlists.LostHandover, FileDisputes: func(context.Context, uint32) error { return nil }}, nil
+	return lostcell.Remains{Machine: machine, Handover: playlists.Handover, FileDisputes: func(context.Context, uint32) error { return nil }}, nil
 }
 
 // staffClient implements lostcell.Ledger.

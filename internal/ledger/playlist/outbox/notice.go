@@ -40,6 +40,8 @@ const (
 type Notice struct {
 	// Number counts the group's notices from 0.
 	Number uint64
+	// ID is unique among all groups, and stays the same in another. Only a notice that NeedsID has one, from version 9.
+	ID uint64
 	// Subject is the name of the channel or the account, or the worker's key.
 	Subject string
 	// Creation is that of the channel to which it happened.
@@ -65,6 +67,9 @@ type Notice struct {
 	WithdrawalID    string
 	Amount          uint64
 }
+
+// NeedsID reports whether nothing else tells such a notice from the last of its kind.
+func (t Turn) NeedsID() bool { return t.Queue() == fundsQueue || t.Queue() == restreamQueue }
 
 // Events is how many a notice that waits stands for.
 func (n *Notice) Events() uint64 {

@@ -19,7 +19,7 @@ func (n Notice) Proto() *pb.Notice {
 		Number: n.Number, Subject: n.Subject, Broadcast: n.Broadcast, Turn: uint32(n.Turn), Times: n.Times, At: uint64(n.At),
 		UnixMs: n.Date, Position: uint64(n.Position), Operator: n.Operator, Refusals: uint32(n.Refusals), Lost: n.Lost, Backup: n.Backup,
 		Restream: n.Restream, Cause: n.Cause, Creation: n.Creation.Proto(),
-		WithdrawalId: n.WithdrawalID, Amount: n.Amount,
+		WithdrawalId: n.WithdrawalID, Amount: n.Amount, Id: n.ID,
 	}
 }
 
@@ -29,7 +29,7 @@ func NoticeOf(m *pb.Notice) Notice {
 		Number: m.GetNumber(), Subject: m.GetSubject(), Broadcast: m.GetBroadcast(), Turn: Turn(m.GetTurn()), Times: m.GetTimes(), At: playview.Time(m.GetAt()),
 		Date: m.GetUnixMs(), Position: proof.Position(m.GetPosition()), Operator: m.GetOperator(), Refusals: uint8(m.GetRefusals()), Lost: m.GetLost(), Backup: m.GetBackup(),
 		Restream: m.GetRestream(), Cause: m.GetCause(), Creation: playview.CreationFromProto(m.GetCreation()),
-		WithdrawalID: m.GetWithdrawalId(), Amount: m.GetAmount(),
+		WithdrawalID: m.GetWithdrawalId(), Amount: m.GetAmount(), ID: m.GetId(),
 	}
 }
 

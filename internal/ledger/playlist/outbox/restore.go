@@ -75,16 +75,6 @@ func (o *Outbox) HasBroadcastNotice(channel string) bool {
 	return slices.ContainsFunc(o.letters[BroadcastQueue], func(l letter) bool { return l.Subject == channel })
 }
 
-// BroadcastNotices returns the starts and ends of a channel that wait.
-func (o *Outbox) BroadcastNotices(channel string) (notices []Notice) {
-	for _, l := range o.letters[BroadcastQueue] {
-		if l.Subject == channel {
-			notices = append(notices, l.Notice)
-		}
-	}
-	return notices
-}
-
 // Waiting returns the notices of gaps and recordings, as they were made.
 func (o *Outbox) Waiting() []Notice {
 	return pbconv.Slice(slices.Concat(o.letters[GapQueue], o.letters[recordingQueue]), func(l letter) Notice {
