@@ -1,6 +1,7 @@
 package restreamer
 
 import (
+	"encoding/binary"
 	"io"
 	"net"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/bluenviron/gortmplib/pkg/bytecounter"
 	"github.com/bluenviron/gortmplib/pkg/handshake"
 	"github.com/bluenviron/gortmplib/pkg/message"
+	"github.com/bluenviron/gortmplib/pkg/rawmessage"
 
 	"github.com/tombola-live/tombola/internal/restream"
 )
@@ -17,8 +19,36 @@ const maxUnreadable = 8
 
 // A publisher asks a service to take a stream. It stands in for the library's client, which gives up at a message that it cannot parse, such as ffmpeg's onFCPublish.
 type publisher struct {
-	*message.ReadWriter
+	*message.Writer
+	reader  *rawmessage.Reader
 	counted *bytecounter.ReadWriter
+}
+
+// Read returns the next command. It stands in for the library's reader, which lets a service's chunk size set aside 10 MB, and parses media too.
+func (p *publisher) Read() (message.Message, error) {
+	for {
+		raw, err := p.reader.Read()
+		if err != nil {
+			return nil, err
+		}
+		const pingRequest = "\x00\x06"
+		switch kind, body := message.Type(raw.Type), raw.Body; {
+		case kind == message.TypeSetChunkSize && len(body) == 4: // No longer chunk is ever read whole.
+			err = p.reader.SetChunkSize(min(binary.BigEndian.Uint32(body), maxHandshakeBytes))
+		case kind == message.TypeUserControl && len(body) == 6 && string(body[:2]) == pingRequest:
+			err = p.Write(&message.UserControlPingResponse{ServerTime: binary.BigEndian.Uint32(body[2:])})
+		case kind == message.TypeCommandAMF0:
+			var values amf0.Data
+			if values, err = amf0.Unmarshal(body); len(values) >= 3 {
+				name, _ := values[0].(string)
+				id, _ := values[1].(float64)
+				return command(name, int(id), values[2:]...), nil
+			}
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
 }
 
 func (p *publisher) BytesReceived() uint64 { return p.counted.Reader.Count() }
@@ -30,7 +60,7 @@ func publish(socket io.ReadWriter, target restream.Target) *publisher {
 	if _, _, err := handshake.DoClient(p.counted, false, false); err != nil {
 		return nil
 	}
-	p.ReadWriter = message.NewReadWriter(p.counted, p.counted, false)
+	p.Writer, p.reader = message.NewWriter(p.counted, p.counted.Writer, false), rawmessage.NewReader(p.counted, p.counted.Reader, nil)
 	connect := amf0.Object{
 		{Key: "app", Value: target.App}, {Key: "type", Value: "nonprivate"}, {Key: "flashVer", Value: "FMLE/3.0 (compatible; Tombola)"},
 		{Key: "tcUrl", Value: target.Scheme + "://" + net.JoinHostPort(target.Host, target.Port) + "/" + target.App},

@@ -89,9 +89,19 @@ func dialRTMP(ctx context.Context, address string, target restream.Target, t tra
 	c.describe(client, t)
 	go func() {
 		defer close(c.hungUp)
-		_, _ = io.Copy(io.Discard, socket.Conn)
+		discard(socket.Conn)
 	}()
 	return c, nil
+}
+
+// discard reads until a service hangs up. One that has more to say than acknowledgements waits, so it cannot fill the gateway's link.
+func discard(socket io.Reader) {
+	for {
+		if _, err := io.CopyN(io.Discard, socket, maxHandshakeBytes); err != nil {
+			return
+		}
+		time.Sleep(time.Second)
+	}
 }
 
 func (c *rtmpConnection) describe(client *publisher, t tracks) {
@@ -167,9 +177,11 @@ func (c *rtmpConnection) units(picture []byte) [][]byte {
 
 func (c *rtmpConnection) flush() error { return c.socket.out.Flush() }
 
-func (c *rtmpConnection) lost() bool {
+func (c *rtmpConnection) lost() bool { return isClosed(c.hungUp) }
+
+func isClosed(signal <-chan struct{}) bool {
 	select {
-	case <-c.hungUp:
+	case <-signal:
 		return true
 	default:
 		return false

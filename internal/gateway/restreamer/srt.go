@@ -1,23 +1,20 @@
 package restreamer
 
 import (
-	"cmp"
 	"context"
+	"errors"
+	"net"
 	"slices"
-	"strings"
-	"sync/atomic"
 	"time"
 
-	gosrt "github.com/datarhei/gosrt"
-
 	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/internal/process/crash"
 	"github.com/tombola-live/tombola/internal/restream"
 )
 
 const (
-	defaultLatency = 200 * time.Millisecond
-	payloadBytes   = 7 * mpegts.PacketBytes
-	// A burst leaves in pieces of burstBytes, a burstPause apart, which fit the library's queue and a receiver's socket.
+	payloadBytes = 7 * mpegts.PacketBytes
+	// A burst leaves in pieces of burstBytes, a burstPause apart, which fit a receiver's socket.
 	burstBytes, burstPause = 64 * payloadBytes, 10 * time.Millisecond
 	tablesEvery            = 500 * mpegts.Millisecond
 	// firstStamp leaves room before the first frame for a receiver's clock.
@@ -25,34 +22,41 @@ const (
 )
 
 type srtConnection struct {
-	conn    gosrt.Conn
-	latency time.Duration
-	writer  *mpegts.Writer
+	link   *srtLink
+	writer *mpegts.Writer
 	// tables has the PAT and the PMT, which are next due at tablesDue.
 	tables    []byte
 	tablesDue mpegts.Ticks
-	hungUp    atomic.Bool
+	flushed   time.Time
+	hungUp    chan struct{}
 }
 
 func dialSRT(ctx context.Context, address string, target restream.Target, t tracks) (connection, error) {
-	config := gosrt.DefaultConfig()
-	config.StreamId, config.Passphrase, config.PayloadSize = target.StreamID, target.Passphrase, payloadBytes
-	config.Latency = cmp.Or(target.Latency, defaultLatency)
-	conn, err := gosrt.DialWithContext(ctx, "srt", address, config)
-	if err != nil && strings.Contains(err.Error(), "rejected") { // The library has no type for that.
-		return nil, restream.Refused
-	} else if err != nil {
+	socket, err := new(net.Dialer).DialContext(ctx, "udp", address)
+	if err != nil {
 		return nil, restream.Unreachable
 	}
+	return openSRT(ctx, socket, target, t)
+}
+
+func openSRT(ctx context.Context, socket net.Conn, target restream.Target, t tracks) (connection, error) {
 	audio := mpegts.AAC
 	if t.audio == 0 {
 		audio = 0
 	}
-	c := &srtConnection{conn: conn, latency: config.Latency, writer: mpegts.NewWriter(t.video, audio, "", 0)}
+	c := &srtConnection{writer: mpegts.NewWriter(t.video, audio, "", 0), hungUp: make(chan struct{})}
 	c.tables = c.writer.Take()
+	err := crash.Contain(func() (err error) { c.link, err = callSRT(ctx, socket, target); return err })
+	if errors.Is(err, crash.ErrParser) {
+		err = restream.Refused
+	}
+	if err != nil {
+		_ = socket.Close()
+		return nil, err
+	}
 	go func() {
-		_, _ = conn.Read(make([]byte, payloadBytes)) // A receiver sends no data.
-		c.hungUp.Store(true)
+		defer close(c.hungUp)
+		_ = crash.Contain(func() error { c.link.listen(); return nil }) // Either way the link has ended.
 	}()
 	return c, nil
 }
@@ -79,36 +83,26 @@ func (c *srtConnection) flush() error {
 	defer c.writer.Use(data[:0])
 	for len(data) > 0 {
 		piece := data[:min(len(data), burstBytes)]
-		if _, err := c.conn.Write(piece); err != nil {
+		if err := c.link.send(piece); err != nil {
 			return err
 		}
 		if data = data[len(piece):]; len(data) > 0 {
 			time.Sleep(burstPause)
 		}
 	}
-	return c.check()
-}
-
-// check stands in for the back pressure that SRT lacks: it gives packets up. It also keeps a service from filling the gateway with its own.
-func (c *srtConnection) check() error {
-	const tolerated = 1000
-	var stats gosrt.Statistics
-	c.conn.Stats(&stats)
-	switch sum := &stats.Accumulated; {
-	case sum.PktRecv > 0:
-		return restream.Disconnected
-	case sum.PktSendDrop > tolerated && sum.PktSendDrop > sum.PktSent/10:
-		return restream.TooSlow
-	}
+	c.flushed = time.Now()
 	return nil
 }
 
-func (c *srtConnection) lost() bool { return c.hungUp.Load() }
+func (c *srtConnection) lost() bool { return isClosed(c.hungUp) }
 
 // finish waits until the receiver has played out its buffer, which a close would empty.
 func (c *srtConnection) finish() {
-	time.Sleep(c.latency + acceptedAfter/2)
-	c.abort()
+	defer c.abort()
+	select {
+	case <-c.hungUp:
+	case <-time.After(time.Until(c.flushed.Add(min(c.link.latency, maxBehind) + acceptedAfter/2))):
+	}
 }
 
-func (c *srtConnection) abort() { _ = c.conn.Close() }
+func (c *srtConnection) abort() { c.link.close() }
