@@ -9,6 +9,7 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
@@ -83,7 +84,7 @@ var (
 const audience = "tombola"
 
 // The library's own checks of claims overflow on a large number.
-var parser = jwt.NewParser(jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Name}), jwt.WithoutClaimsValidation(), jwt.WithStrictDecoding())
+var parser = jwt.NewParser(jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Name}), jwt.WithoutClaimsValidation(), jwt.WithStrictDecoding(), jwt.WithJSONNumber())
 
 // Verify returns what a token opens at that date. secretOf returns nothing for a key that may not sign it.
 func Verify(token string, secretOf func(keyID string) string, date time.Time) (Grant, error) {
@@ -148,11 +149,27 @@ func checkTimes(claims jwt.MapClaims, date time.Time) error {
 
 // seconds reads a date, which some backends write in quotes.
 func seconds(claim any) (value float64, ok bool) {
-	if text, quoted := claim.(string); quoted && json.Unmarshal([]byte(text), &claim) != nil {
+	text, _ := claim.(string)
+	number, _ := claim.(json.Number)
+	if json.Unmarshal([]byte(text+number.String()), &claim) != nil {
 		return 0, false
 	}
 	value, ok = claim.(float64)
 	return value, ok
+}
+
+// idOf reads a jti, where a backend may put its user's id as a number. A whole one keeps every digit, and 42.0 is 42.
+func idOf(claim any) string {
+	number, isNumber := claim.(json.Number)
+	if !isNumber {
+		text, _ := claim.(string)
+		return text
+	}
+	if whole, fraction, _ := strings.Cut(number.String(), "."); !strings.ContainsAny(whole, "eE") && strings.Trim(fraction, "0") == "" {
+		return whole
+	}
+	value, _ := number.Float64() // One that is too large is infinite.
+	return strconv.FormatFloat(value, 'f', -1, 64)
 }
 
 func checkAudience(claims jwt.MapClaims) error {
@@ -167,11 +184,7 @@ func grantOf(header map[string]any, claims jwt.MapClaims) (grant Grant, _ error)
 	grant.ByOwner, _ = claims[ownerClaim].(bool)
 	grant.Admin, _ = claims[adminClaim].(string)
 	grant.ForReview, _ = claims[reviewClaim].(bool)
-	if number, isNumber := claims["jti"].(float64); isNumber { // A backend may put its user's id there.
-		grant.ID = strconv.FormatFloat(number, 'f', -1, 64)
-	} else {
-		grant.ID, _ = claims["jti"].(string)
-	}
+	grant.ID = idOf(claims["jti"])
 	grant.Recording, _ = claims["recording"].(string)
 	// A backend's unset variable must not open the whole channel.
 	if _, narrowed := claims["recording"]; narrowed && grant.Recording == "" {
