@@ -6,13 +6,16 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/transport/connlimit"
 	"github.com/tombola-live/tombola/proof"
 )
 
 const (
-	// channelBytes is the memory of a channel with the largest ladder.
+	// channelBytes is the memory of a channel with the largest ladder, and a record of up to half that size.
 	channelBytes = 2 << 10
 	// These keep the names in one read within what the ledger takes in a call.
 	mostSending, mostAsked = 32 << 10, 16 << 10
@@ -22,10 +25,17 @@ const (
 	existenceLimit = time.Second
 )
 
+// bytesOf returns the memory that a channel is counted for. Its owner can make a record large.
+func bytesOf(record *v1.Channel) int {
+	const revocationBytes = 32 // Beyond those in the record.
+	return max(channelBytes, channelBytes/2+proto.Size(record)+revocationBytes*len(record.GetRevokedTokens()))
+}
+
 // A shelf has every channel of the network for as long as they fit. Past that it drops the idle ones that it has had longest,
 // and asks the ledger for a channel when somebody wants it.
 type shelf struct {
-	most int
+	// room is in bytes, and holds most channels if all are small.
+	room, most int
 	// slots shares out the places of senders, which are never dropped. When they run out, a sender that has gone loses its own.
 	// If none has, the account with the most loses one, and those on air are spared.
 	slots   *connlimit.Limiter
@@ -36,6 +46,7 @@ type shelf struct {
 	idle, sending list.List // of *heldChannel, oldest first
 	wanted        map[string]*want
 	partial       bool
+	bytes         int
 	// dropped waits for the next Update.
 	dropped  []string
 	deleted  tombstones
@@ -61,7 +72,7 @@ func newShelf(bytes int) *shelf {
 	most := bytes / channelBytes
 	senders := min(most/2, mostSending)
 	return &shelf{
-		most: most, senders: senders, slots: connlimit.New("channels", senders), held: map[string]*heldChannel{}, wanted: map[string]*want{},
+		room: bytes, most: most, senders: senders, slots: connlimit.New("channels", senders), held: map[string]*heldChannel{}, wanted: map[string]*want{},
 		imported: importedKeys{map[proof.Hash]string{}, map[proof.Hash]int{}},
 	}
 }
@@ -183,6 +194,7 @@ func (s *shelf) drop(h *heldChannel) {
 	s.unplace(h)
 	s.imported.replace(h.Channel, nil)
 	delete(s.held, h.name)
+	s.bytes -= h.bytes
 	s.dropped = append(s.dropped, h.name)
 }
 
@@ -239,7 +251,7 @@ func (s *shelf) take(channels []*Channel, asked []string, accounts map[string]bo
 			}
 		}
 	}
-	for next := s.idle.Front(); next != nil && len(s.held) > s.most; {
+	for next := s.idle.Front(); next != nil && s.bytes > s.room; {
 		h := next.Value.(*heldChannel)
 		if next = next.Next(); s.wanted[h.name] == nil {
 			s.partial = true
@@ -262,6 +274,9 @@ func (s *shelf) put(c *Channel, u *Update) {
 		u.Ended = append(u.Ended, c.name)
 	case h.StreamKeyHash != c.StreamKeyHash:
 		u.Rotated = append(u.Rotated, c.name)
+	}
+	if s.bytes += c.bytes; h.Channel != nil {
+		s.bytes -= h.bytes
 	}
 	s.imported.replace(h.Channel, c)
 	if h.Channel = c; c.deleted {

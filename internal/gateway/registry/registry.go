@@ -4,6 +4,7 @@ package registry
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -65,6 +66,8 @@ type Channel struct {
 	recreated          bool
 	accessVersion      uint64
 	revoked            revokedTokens
+	// bytes is about how much memory it takes.
+	bytes int
 }
 
 // Adds reports whether the channel has the rendition of that name that needs no worker.
@@ -87,6 +90,7 @@ type Registry struct {
 	ledger                Ledger
 	cell                  CellFollower
 	request               v1.SyncRequest
+	pages                 pages
 	view                  atomic.Pointer[view]
 	channels              *shelf
 	moneyReads, cellReads *reads
@@ -140,7 +144,7 @@ func (v *view) freshUntil() time.Time {
 // New returns an empty registry, whose channels may take that much memory.
 func New(ledger Ledger, bytes int) *Registry {
 	d := &Registry{ledger: ledger, channels: newShelf(bytes), moneyReads: newReads(), cellReads: newReads(), witness: witness.New(time.Now(), "")}
-	d.request.MaxChannels = uint32(d.channels.most)
+	d.request.PageBytes = pageBytes
 	d.disputes.Store(new(v1.DisputeCursor))
 	d.view.Store(new(view))
 	return d
@@ -163,26 +167,23 @@ type Update struct {
 }
 
 // Sync reads the ledger once. It must not run beside Follow.
-func (d *Registry) Sync(ctx context.Context) (Update, error) {
-	return d.sync(ctx, func(Update) {}, func(CellUpdate) {})
+func (d *Registry) Sync(ctx context.Context) (update Update, err error) {
+	for more := true; more; more = errors.Is(err, errMorePages) {
+		update, err = d.sync(ctx, func(Update) {}, func(CellUpdate) {})
+	}
+	return update, err
 }
 
+// sync asks for one page. Until it has the last, it returns errMorePages, and the copy stays as it was.
 func (d *Registry) sync(ctx context.Context, apply func(Update), applyCell func(CellUpdate)) (Update, error) {
 	asked := time.Now()
 	if d.request.Disputes = d.disputes.Load(); d.ownCell != 0 { // It has no playlist link with the money group's nodes.
 		d.request.UnixMs = d.date()
 	}
-	d.request.Channels, d.request.VouchedVersion = d.channels.unanswered(), d.witness.Vouched(asked)
-	d.request.ImportedKeyHashes = d.channels.wantedKeys()
-	changes, err := d.ledger.Sync(ctx, &d.request)
-	leftOut := changes.GetChannelsLeftOut()
-	if err == nil && leftOut {
-		if d.request.Channels = append(d.channels.startOver(), d.channels.unanswered()...); len(d.request.Channels)+len(d.request.ImportedKeyHashes) > 0 {
-			changes, err = d.ledger.Sync(ctx, &d.request)
-		}
-	}
+	d.request.VouchedVersion, d.request.ImportedKeyHashes = d.witness.Vouched(asked), d.channels.wantedKeys()
+	changes, leftOut, err := d.readPage(ctx)
 	if err != nil {
-		return Update{}, fmt.Errorf("read the ledger: %w", err)
+		return Update{}, err
 	}
 	channels, err := parseChannels(changes.GetChannels())
 	if err != nil {
@@ -260,7 +261,7 @@ func parseChannels(records []*v1.Channel) (channels []*Channel, err error) {
 			recreated: record.GetRecreated(), accessVersion: record.GetAccessVersion(), cell: record.GetCell(), Restreams: record.GetRestreams(),
 		}
 		copy(c.StreamKeyHash[:], record.GetStreamKeyHash())
-		c.ImportedKeyHash, c.revoked = record.GetImportedKeyHash(), revokedTokensOf(record)
+		c.ImportedKeyHash, c.revoked, c.bytes = record.GetImportedKeyHash(), revokedTokensOf(record), bytesOf(record)
 		if err = canon.Unmarshal(record.GetCertificate(), &c.Certificate); err == nil && len(record.GetDelegation()) > 0 {
 			c.Delegation = new(proof.Delegation)
 			err = canon.Unmarshal(record.GetDelegation(), c.Delegation)
@@ -294,9 +295,12 @@ func (d *Registry) Follow(ctx context.Context, apply func(Update)) error {
 			pace.Sleep(ctx, refreshEvery)
 		}
 		done := d.moneyReads.begin()
-		attempt, cancel := context.WithTimeout(ctx, readTimeout)
-		update, err := d.sync(attempt, apply, d.cell.Apply)
-		cancel()
+		update, err := Update{}, errMorePages
+		for errors.Is(err, errMorePages) {
+			attempt, cancel := context.WithTimeout(ctx, readTimeout)
+			update, err = d.sync(attempt, apply, d.cell.Apply)
+			cancel()
+		}
 		if len(update.GetChannels()) > 0 || update.GetWitnesses() != nil {
 			d.moneyReads.soon() // The call that made the change may be waiting, and the next read says that this copy has it.
 		}

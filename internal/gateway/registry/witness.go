@@ -40,6 +40,7 @@ func (d *Registry) tellWitness(asked time.Time, read *v1.SyncResponse, leftOut b
 // Leave tells the ledger that this run has stopped serving, so that no takedown waits for it. It must not run beside Follow.
 func (d *Registry) Leave(ctx context.Context, run proof.Key) error {
 	d.request.LeavingRun, d.request.VouchedVersion, d.request.Channels = run[:], d.witness.Vouched(time.Now()), nil
+	d.request.Page = nil
 	_, err := d.ledger.Sync(ctx, &d.request)
 	return err
 }

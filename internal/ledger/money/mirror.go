@@ -14,8 +14,8 @@ import (
 // the network's gateways, engines and revoked keys. It has no balance, book, seed or worker, and so runs no rule of the funds.
 // It calls the same Hooks as the money group, and answers the same reads of the catalog.
 
-// catalogRecords keeps a Catalog, which is one entry of the cell's log, near a megabyte.
-const catalogRecords = 1000
+// A Catalog is one entry of the cell's log, so it ends with the record that reaches either of these.
+const catalogRecords, catalogBytes = 1000, 1 << 20
 
 // Catalog returns what a cell's mirror lacks.
 func (m *Machine) Catalog(cell uint32, r *pb.ReadCatalogRequest) (*pb.Catalog, error) {
@@ -29,12 +29,15 @@ func (m *Machine) Catalog(cell uint32, r *pb.ReadCatalogRequest) (*pb.Catalog, e
 			Forgetting: m.catalog.forgetting, StoreId: m.catalog.recordingStore.GetId(), StoreLocations: m.catalog.recordingStore.GetLocations(),
 			Cell: m.membership.cells[cell],
 		}
+		bytes := 0
 		for change := range m.feed.since(r.Version) {
-			if news.HasMore = len(news.Records) >= catalogRecords; news.HasMore {
+			if news.HasMore = len(news.Records) >= catalogRecords || bytes >= catalogBytes; news.HasMore {
 				news.Version = news.Records[len(news.Records)-1].Version
 				break
 			}
-			news.Records = m.catalog.appendMirrored(news.Records, cell, change)
+			for _, record := range m.catalog.appendMirrored(nil, cell, change) {
+				news.Records, bytes = append(news.Records, record), bytes+proto.Size(record)
+			}
 		}
 		return news, nil
 	})

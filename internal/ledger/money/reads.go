@@ -119,67 +119,6 @@ func (m *Machine) Poll(key proof.Key, referee bool, r *pb.PollRequest) (*pb.Poll
 	})
 }
 
-// Sync returns what changed since a version.
-func (m *Machine) Sync(r *pb.SyncRequest) (*pb.SyncResponse, error) {
-	var channels []*pb.Channel
-	reply, err := readOn(m, r.LifeUnixMs, func() (*pb.SyncResponse, error) {
-		if r.Version > m.feed.version {
-			return nil, Refuse(Unmet, "version %d is ahead of the ledger's %d, so the ledger was restored from a backup; start again from 0", r.Version, m.feed.version)
-		}
-		missed := r.Version > 0 && r.Version < m.catalog.forgottenVersion
-		if missed && r.MaxChannels == 0 {
-			return nil, Refuse(Outlived, "a channel was deleted and forgotten since version %d; start again from 0", r.Version)
-		}
-		if err := m.membership.checkServed(r.Cell); err != nil {
-			return nil, err
-		}
-		reply := &pb.SyncResponse{Version: m.feed.version, Rules: m.rules, Round: m.round, Draws: m.funds.draws(r.DrawsFrom), Paused: m.paused()}
-		if reach := uint32(m.funds.reach(r.Cell)); reach != m.rules.GatewaysPerWorker {
-			reply.Rules = proto.CloneOf(m.rules)
-			reply.Rules.GatewaysPerWorker = reach
-		}
-		reply.RestoredUnixMs, reply.LifeUnixMs = m.lineage.Present.RestoredUnixMs, Name(m.lineage.Present)
-		for change := range m.feed.since(r.Version) {
-			switch record := change.record.(type) {
-			case *pb.Account:
-				reply.Accounts = append(reply.Accounts, record)
-			case *pb.Channel:
-				if r.Version > 0 || r.MaxChannels == 0 || !record.Deleted { // A gateway that starts has none to delete.
-					channels = append(channels, record)
-				}
-			case *pb.Worker:
-				reply.Workers = append(reply.Workers, record)
-			case *pb.Gateway:
-				reply.Gateways = append(reply.Gateways, record)
-			case *pb.Engine:
-				reply.Engines = append(reply.Engines, record)
-			case *pb.Witnesses:
-				if record.Cell == r.Cell {
-					reply.Witnesses = record
-				}
-			case *pb.Cell:
-				reply.Cells = append(reply.Cells, record)
-			case *pb.Holder:
-				reply.Revoked = append(reply.Revoked, record)
-			}
-		}
-		if reply.ChannelsLeftOut = missed || r.MaxChannels > 0 && len(channels) > int(r.MaxChannels); reply.ChannelsLeftOut {
-			channels = nil
-		}
-		channels = append(channels, m.catalog.withImportedKeys(r.ImportedKeyHashes)...)
-		for _, name := range r.Channels {
-			if c := m.catalog.channels[name]; c != nil {
-				channels = append(channels, c)
-			}
-		}
-		return reply, nil
-	})
-	if err == nil {
-		reply.Channels = channels
-	}
-	return reply, err
-}
-
 // Inspect returns the whole ledger, in an order that every node agrees on.
 // Changes do not wait while books and channels, which are most of it, are put in order.
 func (m *Machine) Inspect(r *pb.InspectRequest) (*pb.InspectResponse, error) {
