@@ -31,6 +31,11 @@ type backend struct {
 
 // serveAPI runs `tombola api`, and returns a backend with every scope.
 func (n *network) serveAPI() backend {
+	root, _ := n.startAPI()
+	return root
+}
+
+func (n *network) startAPI() (_ backend, pid int) {
 	var served struct {
 		URL string `json:"api_url"`
 	}
@@ -44,7 +49,7 @@ func (n *network) serveAPI() backend {
 	require.NoError(n.t, json.NewDecoder(output).Decode(&served))
 	var made struct{ Token string }
 	n.tombola("token", "create", "root", "--scopes", "read,channels,moderate,accounts,money,tokens", "--json").into(&made)
-	return backend{n.t, served.URL, made.Token}
+	return backend{n.t, served.URL, made.Token}, cmd.Process.Pid
 }
 
 // call takes "METHOD PATH [BODY]", and requires the status.

@@ -125,8 +125,10 @@ func (g *greed) pushOrdinary() *segment {
 }
 
 // peakMB returns the most that the gateway has had resident.
-func (g *greed) peakMB() int {
-	status := contents(g.t, fmt.Sprintf("/proc/%d/status", g.gateway.Process().PID()))
+func (g *greed) peakMB() int { return peakMB(g.t, g.gateway.Process().PID()) }
+
+func peakMB(t *testing.T, pid int) int {
+	status := contents(t, fmt.Sprintf("/proc/%d/status", pid))
 	kb, _ := strconv.Atoi(string(regexp.MustCompile(`VmHWM:\s*(\d+)`).FindSubmatch(status)[1]))
 	return kb >> 10
 }

@@ -70,6 +70,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Telling a slow gateway from one that is gone](decisions/gateways/slow-or-gone.md)
 - [A gateway that slows down moves its channels](decisions/gateways/slowed-gateway.md) *(replaced)*
 - [Raw socket calls are gone](decisions/gateways/socket-calls.md)
+- [Restreams have an SRT sender of their own](decisions/gateways/srt-sender.md)
 - [A smaller store, which also counts viewers' downloads](decisions/gateways/store-by-channel.md)
 - [Pushing a segment while it arrives](decisions/gateways/streaming-push.md)
 - [Streaming: the policies that were compared](decisions/gateways/streaming-tradeoffs.md)
@@ -524,6 +525,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [`ledger add` stopped the ledger until the newcomer had its snapshot](bugs/ledger/add-stops-ledger.md) *(replaced in part)*
 - [A channel that moved into a new cell cost other channels a segment](bugs/ledger/adoption-moves-a-new-groups-clock.md)
 - [A busy ledger stayed behind after an outage](bugs/ledger/busy-ledger-stays-behind.md)
+- [A page of large channels stopped a cell for good](bugs/ledger/catalog-page-too-large.md)
 - [Some failed writes ended a ledger node with a stack trace](bugs/ledger/failed-write-stack-trace.md)
 - [A follower whose disk had hung said that it served](bugs/ledger/follower-with-hung-disk.md)
 - [A new ledger's last node told staff to move folders away](bugs/ledger/founding-node-calls-others-strangers.md)
@@ -553,6 +555,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Replicas numbered one moment's notices differently](bugs/ledger/replicas-number-notices-differently.md)
 - [Another admin's repeat of `fund approve` paid again after an upgrade](bugs/ledger/review-repeated-across-finalize.md)
 - [A leader whose log was not read stopped the network](bugs/ledger/stalled-log-stops-network.md)
+- [A gateway that missed a large import never caught up](bugs/ledger/sync-has-no-pages.md)
 - [A header with no date makes its gap late](bugs/ledger/undated-header-makes-a-late-gap.md)
 - [An owner grew every node with fields that no build knows](bugs/ledger/unknown-fields-bloat.md)
 - [An owner that read no answers filled the leader's memory](bugs/ledger/unread-lists-fill-ledger.md)
@@ -789,6 +792,15 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A win was paid out twice](bugs/restores/win-paid-twice.md) *(replaced)*
 - [One wrong clock at a restore made a later restore drop changes](bugs/restores/wrong-clock-at-restore.md) *(replaced)*
 
+### Restreams
+
+- [An RTMP service's chunk size took 10 MB for each try](bugs/restreams/rtmp-chunk-size-takes-megabytes.md)
+- [An SRT restream lost its end to the receiver's latency](bugs/restreams/srt-end-is-cut.md)
+- [An SRT restream on a slow link stayed live, and flooded it](bugs/restreams/srt-floods-a-slow-link.md)
+- [An SRT receiver's packet size took gigabytes](bugs/restreams/srt-packet-size-takes-gigabytes.md)
+- [An SRT receiver's data filled a gateway](bugs/restreams/srt-receivers-data-fills-a-gateway.md)
+- [An SRT receiver's reply ended one gateway after another](bugs/restreams/srt-reply-crashes-gateways.md)
+
 ### Scheduling
 
 - [A sender's word on its chunks could have workers blamed](bugs/scheduling/chunk-time-blames-workers.md)
@@ -814,7 +826,9 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Without a quorum, the console said that there were no recorders](bugs/staff/console-lists-no-recorders-in-an-outage.md)
 - [The console named the wrong account as running dry](bugs/staff/console-prices-by-a-guess.md)
 - [A customer that kept changing its channel kept staff from suspending it](bugs/staff/customer-holds-off-suspension.md)
+- [A customer's changes of restreams and defaults were not paced](bugs/staff/customers-calls-are-not-paced.md)
 - [A gateway that is cut off from the ledger goes on answering a revoked key](bugs/staff/cut-off-gateway-misses-a-revocation.md)
+- [A revocation for ever ended the API](bugs/staff/date-past-9999-ends-the-api.md)
 - [On a busy machine, `tombola dev` killed a ledger node as it stopped](bugs/staff/dev-kills-its-ledger.md)
 - [`tombola dev` overwrote a real network's admin key](bugs/staff/dev-overwrites-admin-key.md)
 - [A gateway hung up on encoders, and the console then blamed them](bugs/staff/dropped-encoder-blamed.md)
@@ -1047,6 +1061,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A segment that had left the playlist died with one gateway](bugs/viewers/removed-segment-lost-with-gateway.md)
 - [A viewer whose token had been renewed still got a 403](bugs/viewers/renewed-token-still-gets-a-403.md)
 - [A repaired copy could land where no fetch looked](bugs/viewers/repaired-copy-out-of-reach.md)
+- [A revoked viewer with a 64-bit id went on watching](bugs/viewers/revoked-64-bit-id-still-watches.md)
 - [A revoked admin's playback token played on](bugs/viewers/revoked-admins-token-plays-on.md)
 - [A revoked token got parts that were made after its revocation](bugs/viewers/revoked-token-gets-later-parts.md)
 - [Among many slow gateways, the search for a listing outlasted its viewer](bugs/viewers/search-outlasts-its-viewer.md)

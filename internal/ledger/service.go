@@ -149,7 +149,7 @@ func optimistic[T any](ctx context.Context, s *service, read func() (T, error)) 
 
 // permit makes a command the caller's, and says whether it may go to the log.
 func (s *service) permit(ctx context.Context, cmd *moneyv1.Command) error {
-	tenant := cmd.Caller.GetTenant()
+	tenant := cmd.Caller.GetTenant() || client.IsForTenant(ctx)
 	cmd.Caller = callerOf(ctx)
 	cmd.Caller.Tenant = tenant
 	if peer := peerOf(ctx); peer.Role != proof.RoleNone && peer.Role != proof.RoleGateway {

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"log/slog"
 	"net/http"
@@ -100,12 +101,35 @@ func register[In, Out any](s *Server, c call, do func(context.Context, Token, *I
 		if token, err := s.config.Tokens.find(v.secret); errors.Is(err, fs.ErrNotExist) || token.expired() {
 			return nil, huma.ErrorWithHeaders(huma.Error401Unauthorized("the token was revoked, or expired, while the call waited"), http.Header{"Www-Authenticate": {"Bearer"}})
 		}
+		if v.token.Account != "" {
+			ctx = client.ForTenant(ctx)
+		}
 		out, err := do(ctx, v.token, in)
 		if err != nil {
 			return nil, explain(err)
 		}
+		if answer, ok := any(out).(interface{ content() any }); ok {
+			return out, checkAnswer(c, answer.content())
+		}
 		return out, nil
 	})
+}
+
+// checkAnswer refuses one that JSON cannot hold, before its status is sent.
+func checkAnswer(c call, answer any) error {
+	if err := json.NewEncoder(io.Discard).Encode(answer); err != nil {
+		slog.Error("an API call's answer cannot be written", "call", c.id, "error", err)
+		return huma.Error500InternalServerError("the call was made, but its answer cannot be written as JSON; see the API's log")
+	}
+	return nil
+}
+
+// writeAnswer never fails, because the library would panic, and that ends the process.
+func writeAnswer(w io.Writer, answer any) error {
+	if err := huma.DefaultJSONFormat.Marshal(w, answer); err != nil {
+		slog.Debug("an API call's answer was not written", "error", err)
+	}
+	return nil
 }
 
 // require checks the token before any of the body is read, and logs each change that is tried.

@@ -17,6 +17,9 @@ import (
 // revokedFor is as long as the longest token that the ledger makes.
 const revokedFor = 30 * 24 * time.Hour
 
+// lastTime is the last that RFC 3339 can write in UTC. West of Greenwich, the end of the year 9999 is later.
+var lastTime = time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC)
+
 // A Revocation names one playback token, or all that have one id.
 type Revocation struct {
 	Token Secret    `json:"token,omitempty" maxLength:"2048" doc:"It is refused until it expires."`
@@ -38,6 +41,9 @@ func (c Client) RevokeToken(ctx context.Context, account, name string, r Revocat
 	mark, until, err := r.mark(channel.PlaybackID)
 	if err != nil {
 		return Revoked{}, err
+	}
+	if until.After(lastTime) {
+		until = lastTime
 	}
 	revoked := &pb.RevokedToken{Mark: mark[:], UntilUnixMs: until.UnixMilli()}
 	_, err = c.UpdateChannel(ctx, &pb.UpdateChannelRequest{Name: name, RevokeToken: revoked, AsTenant: c.Tenant})

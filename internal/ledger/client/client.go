@@ -127,6 +127,8 @@ func Refused(err error) bool {
 func options() []connect.ClientOption {
 	return []connect.ClientOption{
 		connect.WithAcceptCompression("gzip", nil, nil), // Keys, seeds and signatures do not shrink.
-		connect.WithInterceptors(connect.UnaryInterceptorFunc(fillRequestID), connect.UnaryInterceptorFunc(fence), connect.UnaryInterceptorFunc(explainOutage)),
+		connect.WithInterceptors(
+			connect.UnaryInterceptorFunc(fillRequestID), connect.UnaryInterceptorFunc(markTenant), connect.UnaryInterceptorFunc(fence), connect.UnaryInterceptorFunc(explainOutage),
+		),
 	}
 }
