@@ -159,6 +159,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Positions after a restore](decisions/ledger/positions-after-a-restore.md)
 - [What the playlist group must know, so that no gateway has to stay alive](decisions/ledger/positions.md)
 - [A full ledger's recovery from an outage](decisions/ledger/recovery-from-overload.md)
+- [The cells' simulation replays a seed exactly, on a runtime whose chances are fixed](decisions/ledger/replaying-the-cells-simulation.md)
 - [Restore by replaying the log](decisions/ledger/restore-by-replay.md)
 - [A restore must not pay twice](decisions/ledger/restores.md) *(replaced)*
 - [A budget for retries](decisions/ledger/retry-budget.md)

@@ -213,9 +213,9 @@ func (p *Payer) nextCellCall() *cellCall {
 	if p.stopping || time.Since(c.talliedAt) >= tallyEvery*roundTime {
 		r.Tallies, c.talliedAt = p.takeTallies(), time.Now()
 	}
-	call.voids = p.takeVoids()
-	for b, voids := range call.voids {
-		r.Voids, call.draw = append(r.Voids, &v1.ReportRequest_Voids{Book: b.ID[:], Slices: voids}), min(call.draw, b.Draw)
+	r.Voids, call.voids = p.takeVoids()
+	for b := range call.voids {
+		call.draw = min(call.draw, b.Draw)
 	}
 	for _, stub := range slices.Concat(r.Tickets.Stubs, r.Tickets.Charges, r.Tickets.Flagged) {
 		if b := p.books[ticket.BookID(stub.Book)]; b != nil {

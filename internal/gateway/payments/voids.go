@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -152,9 +153,7 @@ func (p *Payer) nextReport(begin func() *v1.ReportRequest) (request *v1.ReportRe
 func (p *Payer) fill(request *v1.ReportRequest, open ticket.Round) (more bool) {
 	direct := !p.registersWithCell()
 	if direct {
-		for b, voids := range p.takeVoids() {
-			request.Voids = append(request.Voids, &v1.ReportRequest_Voids{Book: b.ID[:], Slices: voids})
-		}
+		request.Voids, _ = p.takeVoids()
 	}
 	untold := p.firstDrawAtCell()
 	for b := range p.unsaid {
@@ -171,17 +170,19 @@ func (p *Payer) fill(request *v1.ReportRequest, open ticket.Round) (more bool) {
 	return more
 }
 
-// takeVoids returns one report's worth.
-func (p *Payer) takeVoids() map[*book][]*v1.Slice {
+// takeVoids returns one report's worth, from the books that are drawn first. They are as a request has them, and by their books.
+func (p *Payer) takeVoids() (report []*v1.ReportRequest_Voids, taken map[*book][]*v1.Slice) {
 	taken, count := map[*book][]*v1.Slice{}, 0
-	for b, voids := range p.unsaid {
+	byDraw := func(a, b *book) int { return cmp.Or(cmp.Compare(a.Draw, b.Draw), bytes.Compare(a.ID[:], b.ID[:])) }
+	for _, b := range slices.SortedFunc(maps.Keys(p.unsaid), byDraw) {
 		if count >= voidsPerReport {
 			break
 		}
-		taken[b], count = voids, count+len(voids)
+		voids := p.unsaid[b]
+		report, taken[b], count = append(report, &v1.ReportRequest_Voids{Book: b.ID[:], Slices: voids}), voids, count+len(voids)
 		delete(p.unsaid, b)
 	}
-	return taken
+	return report, taken
 }
 
 func (p *Payer) takeTallies() (all []*v1.ReportRequest_WorkerTally) {

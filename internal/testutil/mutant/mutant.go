@@ -17,7 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// An Edit replaces Old, which must occur exactly once, in a File named from the module's root.
+// An Edit replaces Old, which must occur exactly once, in a File named from the module's root, or by its absolute path.
 type Edit struct{ File, Old, New string }
 
 // Build compiles a main package, such as "./cmd/tombola", with the edits, and returns the program's path.
@@ -26,11 +26,17 @@ func Build(t testing.TB, pkg string, edits ...Edit) string {
 	return compile(t, pkg, edits, "build")
 }
 
+// BuildTests compiles a package's tests with the edits, and returns the program's path. Flags go to the compiler.
+func BuildTests(t testing.TB, pkg string, edits []Edit, flags ...string) string {
+	t.Helper()
+	return compile(t, pkg, edits, append([]string{"test", "-c", "-vet=off"}, flags...)...)
+}
+
 // Test runs those of a package's tests that match run, with the edits. It fails t unless they
 // compile and then fail, and returns what they printed. Flags go to the test program.
 func Test(t testing.TB, pkg, run string, edits []Edit, flags ...string) string {
 	t.Helper()
-	cmd := exec.CommandContext(t.Context(), compile(t, pkg, edits, "test", "-c", "-vet=off"), append([]string{"-test.run", run}, flags...)...)
+	cmd := exec.CommandContext(t.Context(), BuildTests(t, pkg, edits), append([]string{"-test.run", run}, flags...)...)
 	cmd.Dir = filepath.Join(root(t), pkg)
 	output, err := cmd.CombinedOutput()
 	_, failed := errors.AsType[*exec.ExitError](err)
@@ -43,7 +49,10 @@ func compile(t testing.TB, pkg string, edits []Edit, verb ...string) string {
 	module, dir := root(t), t.TempDir()
 	replace := map[string]string{}
 	for i, e := range edits {
-		original := filepath.Join(module, e.File)
+		original := e.File
+		if !filepath.IsAbs(original) {
+			original = filepath.Join(module, e.File)
+		}
 		source, err := os.ReadFile(cmp.Or(replace[original], original))
 		require.NoError(t, err)
 		require.Equal(t, 1, strings.Count(string(source), e.Old), "%s must hold %q exactly once; update the fault to match the source", e.File, e.Old)

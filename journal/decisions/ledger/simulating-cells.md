@@ -92,6 +92,8 @@ With several, no one build has had 10,000 clean seeds. The last had 2,600, and t
 
 ## Chance in CI
 
+This is how it stood in version 8. [Seeds now replay exactly](replaying-the-cells-simulation.md).
+
 | Risk | Measured | Now |
 |---|---|---|
 | One of the 64 seeds breaks a promise | None in 60 rounds of all 64, after the first two cures. Of all new runs, about 1 in 5,000 failed, which would be 1 round of CI's 80 runs in 60 | All but two of their causes are cured. A seed does not fix the order of goroutines, so those or an unknown one can still show |

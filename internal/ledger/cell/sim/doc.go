@@ -4,6 +4,6 @@
 // cell, and each gateway's registry and payer. Raft is a log that loses its leader or its quorum, since internal/raft/sim tests the real one.
 // The ledger's handlers and a segment's path through a gateway are short models of those in packages ledger and pipeline.
 //
-// A seed fixes the network's shape and its faults, but not the order in which goroutines wake at one instant.
-// So a failed seed may have to be run a few times. See journal/decisions/ledger/simulating-cells.md.
+// A seed fixes the whole run, down to the order in which goroutines wake at one instant. Any change to the code gives it another run.
+// See simulating-cells.md and replaying-the-cells-simulation.md, in journal/decisions/ledger.
 package sim

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -37,6 +38,8 @@ type plan struct {
 	// length is that of the faults. At most one restore, and one loss of a cell, come in it.
 	length    time.Duration
 	disasters []func(*world)
+	// story takes the place of the faults that come at random, if it is set.
+	story func(*world, *dice)
 }
 
 func newPlan(d *dice) *plan {
@@ -65,6 +68,13 @@ func newPlanOfCells(d *dice) *plan {
 		p.disasters = pick(d, nil, []func(*world){restore}, []func(*world){lose}, []func(*world){lose}, []func(*world){restore, lose}, []func(*world){lose, restore})
 	}
 	return p
+}
+
+// String leaves out the functions, whose addresses differ from one build to the next.
+func (p *plan) String() string {
+	plain := *p
+	plain.disasters, plain.story = nil, nil
+	return fmt.Sprintf("%+v", plain)
 }
 
 // skew returns the error of a new leader's wall clock.
@@ -200,8 +210,12 @@ func (w *world) fault(d *dice) {
 // restore brings back the money group from its archives, which may lack their last entries, and with it cell 0 on the same nodes.
 // Without that cell, it may have only an old backup. Gateways and other cells live through it.
 func (w *world) restore() {
-	whole, downtime, home := w.oneIn(2), 2*witness.Lease, w.cell(0)
-	fromBackup := !whole && home == nil && w.oneIn(2)
+	whole := w.oneIn(2)
+	w.restoreFrom(whole, !whole && w.cell(0) == nil && w.oneIn(2))
+}
+
+func (w *world) restoreFrom(whole, fromBackup bool) {
+	downtime, home := 2*witness.Lease, w.cell(0)
 	w.tell("the ledger is restored, whole: %t, from an old backup: %t", whole, fromBackup)
 	if w.net.down(atMoney, downtime); home != nil {
 		w.net.down(home.end, downtime)

@@ -2,7 +2,11 @@ package sim
 
 import (
 	"bytes"
+	"fmt"
+	"hash/fnv"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/tombola-live/tombola/internal/raft"
 )
@@ -17,8 +21,21 @@ type log struct {
 	archived int
 }
 
+// A process plays one seed, so trace has the commits of that.
+var (
+	trace   = fnv.New128a()
+	tracing sync.Mutex
+)
+
+func noteCommit(entry []byte) {
+	tracing.Lock()
+	defer tracing.Unlock()
+	fmt.Fprintf(trace, "%d %s", time.Now().UnixNano(), entry)
+}
+
 // commit applies an entry to the leader's machine.
 func (l *log) commit(m raft.Machine, entry []byte) any {
+	noteCommit(entry)
 	l.entries = append(l.entries, entry)
 	result := m.Apply(entry)
 	if err, unreadable := result.(error); unreadable {

@@ -28,14 +28,18 @@ type loss struct {
 // loseOwnCell kills its nodes, or cuts them off together with their gateways, which then go on working.
 func (w *world) loseOwnCell() {
 	g := pick(w.dice, slices.DeleteFunc(slices.Clone(w.cells), func(g *cellGroup) bool { return g.number == 0 })...)
-	lost := &loss{group: g, whole: w.oneIn(2), noArchive: w.oneIn(5)}
-	if w.oneIn(2) { // So that it alone has books and bans.
+	w.lose(&loss{group: g, whole: w.oneIn(2), noArchive: w.oneIn(5)}, w.oneIn(2), w.oneIn(2))
+}
+
+func (w *world) lose(lost *loss, afterOutage, livesOn bool) {
+	g := lost.group
+	if afterOutage { // So that it alone has books and bans.
 		away := w.upTo(time.Minute)
 		w.cutOffMoney(away+time.Second, append(w.gatewayNames(g), g.end, atReferee)...)
 		pace.Sleep(w.ctx, away)
 	}
 	w.tell("%s is lost, with its whole archive: %t, with none: %t", g.end, lost.whole, lost.noArchive)
-	if w.noteLoss(lost); w.oneIn(2) {
+	if w.noteLoss(lost); livesOn {
 		w.cutOffMoney(forGood, append(w.gatewayNames(g), g.end)...)
 	} else {
 		w.net.lose(g.end)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"encoding/json"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -14,7 +15,8 @@ import (
 // An oracle sees everything, and holds it against the promises. Its lock is the last that anybody takes.
 type oracle struct {
 	story
-	violation atomic.Pointer[string]
+	// violations has the first of each promise.
+	violations sync.Map
 	// healed says that the faults have ended, and over that the broadcasts have.
 	healed, over atomic.Bool
 	restores     atomic.Int32
@@ -36,13 +38,19 @@ type counts struct {
 	moves, rescued, importedBooks                                                        int
 }
 
-func (c *counts) add(o counts) {
-	*c = counts{
-		c.listed + o.listed, c.tasksOnCellLease + o.tasksOnCellLease, c.standbyBooks + o.standbyBooks, c.standbyWins + o.standbyWins,
-		c.bansInCell + o.bansInCell, c.confirmed + o.confirmed, c.restores + o.restores,
-		c.moves + o.moves, c.rescued + o.rescued, c.importedBooks + o.importedBooks,
+func (c *counts) all() []*int {
+	return []*int{&c.listed, &c.tasksOnCellLease, &c.standbyBooks, &c.standbyWins, &c.bansInCell, &c.confirmed, &c.restores, &c.moves, &c.rescued, &c.importedBooks}
+}
+
+func (c *counts) add(other counts) {
+	for i, n := range other.all() {
+		*c.all()[i] += *n
 	}
 }
+
+func (c counts) MarshalJSON() ([]byte, error) { return json.Marshal(c.all()) }
+
+func (c *counts) UnmarshalJSON(encoded []byte) error { return json.Unmarshal(encoded, new(c.all())) }
 
 func newOracle() *oracle {
 	o := &oracle{story: story{began: time.Now()}}
@@ -52,12 +60,23 @@ func newOracle() *oracle {
 	return o
 }
 
-// broken keeps the first violation.
 func (o *oracle) broken(promise, format string, args ...any) {
 	text := fmt.Sprintf("broken: %s: ", promise) + fmt.Sprintf(format, args...)
-	if o.violation.CompareAndSwap(nil, &text) {
+	if _, known := o.violations.LoadOrStore(promise, text); !known {
 		o.tell("%s", text)
 	}
+}
+
+func (o *oracle) outcome() outcome {
+	tracing.Lock()
+	defer tracing.Unlock()
+	o.facts.Lock()
+	defer o.facts.Unlock()
+	violations := map[string]string{}
+	for promise, text := range o.violations.Range {
+		violations[promise.(string)] = text.(string)
+	}
+	return outcome{Violations: violations, Story: o.String(), Counts: o.counts, Trace: fmt.Sprintf("%x", trace.Sum(nil))}
 }
 
 func (o *oracle) isHealed() bool { return o.healed.Load() }

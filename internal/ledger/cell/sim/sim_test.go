@@ -4,16 +4,12 @@ import (
 	"context"
 	"flag"
 	"fmt"
-	"log/slog"
-	"os"
-	"runtime/debug"
-	"strings"
-	"sync"
-	"sync/atomic"
+	"maps"
+	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/process/pace"
@@ -21,27 +17,23 @@ import (
 
 var (
 	firstSeed = flag.Uint64("first", 0, "the first seed")
-	seeds     = flag.Uint64("seeds", 32, "how many networks to simulate")
-	tries     = flag.Uint64("tries", 1, "how often to play each seed, since goroutines that wake at one instant run in any order")
-	until     = flag.String("until", "", "a promise, such as P7: skip the seeds that are left once one has broken it")
+	seeds     = flag.Uint64("seeds", usualSeeds, "how many networks to simulate for each plan")
 )
+
+// usualSeeds are enough to reach all that the runs are meant to.
+const usualSeeds = 32
 
 // recovery is how long after the last fault everything must be whole again.
 const recovery = time.Minute
 
-func TestMain(m *testing.M) {
-	slog.SetDefault(slog.New(slog.DiscardHandler))
-	debug.SetGCPercent(800)
-	os.Exit(m.Run())
-}
-
 // play runs one seed: calm, faults, recovery, and then every draw.
-func play(seed uint64, planOf func(*dice) *plan) *oracle {
+func play(seed uint64, planOf func(*dice) *plan) outcome {
 	ctx, end := context.WithCancel(context.Background())
 	faults := newDice(seed, 0)
 	w := &world{ctx: ctx, began: time.Now(), dice: newDice(seed, 1), plan: planOf(faults), money: new(moneyGroup), oracle: newOracle()}
 	defer w.tasks.Wait()
 	defer end()
+	w.tasks.Go(w.collectGarbage)
 	w.net = &network{shutUntil: map[[2]string]time.Time{}, mishapOneIn: w.plan.mishapOneIn}
 	for _, number := range w.plan.cells {
 		w.cells = append(w.cells, w.newCell(number))
@@ -49,7 +41,7 @@ func play(seed uint64, planOf func(*dice) *plan) *oracle {
 			w.gateways = append(w.gateways, &gatewayHost{name: fmt.Sprint("gateway-", len(w.gateways)+1), cell: number})
 		}
 	}
-	w.tell("%+v", *w.plan)
+	w.tell("%s", w.plan)
 	w.found()
 	for _, g := range w.cells {
 		g.playlists.elect(false)
@@ -71,14 +63,17 @@ func play(seed uint64, planOf func(*dice) *plan) *oracle {
 	})
 	w.tasks.Go(func() { pace.Repeat(ctx, 15*time.Second, w.checkBalances) })
 
-	if time.Sleep(calmStart); w.plan.plain {
+	switch time.Sleep(calmStart); {
+	case w.plan.story != nil:
+		w.plan.story(w, faults)
+	case w.plan.plain:
 		w.playPlain(faults)
-	} else {
+	default:
 		w.playFaults(faults)
 	}
 	w.heal()
 	w.settle()
-	return w.oracle
+	return w.outcome()
 }
 
 func (w *world) heal() {
@@ -111,46 +106,42 @@ func (w *world) settle() {
 }
 
 func TestPromisesHoldThroughFaults(t *testing.T) {
-	if total, all := playSeeds(t, newPlan); all {
+	if total := newPlayer(t).keepsPromises(t, oneCell, *seeds); *seeds >= usualSeeds {
 		require.Greater(t, 10*total.tasksOnCellLease, total.listed, "too little happens in outages")
 		require.NotZero(t, min(total.standbyWins, total.bansInCell, total.confirmed, total.restores))
 	}
 }
 
 func TestPromisesHoldWithSeveralCells(t *testing.T) {
-	if total, all := playSeeds(t, newPlanOfCells); all {
+	if total := newPlayer(t).keepsPromises(t, twoCells, *seeds); *seeds >= usualSeeds {
 		require.NotZero(t, min(total.tasksOnCellLease, total.standbyWins, total.bansInCell, total.confirmed, total.restores, total.rescued, total.moves))
 	}
 }
 
-// playSeeds reports whether it played enough of them to reach all that they are meant to.
-func playSeeds(t *testing.T, planOf func(*dice) *plan) (total counts, enough bool) {
-	count := *seeds
-	if testing.Short() {
-		count = min(count, 8)
+func TestPromisesHoldThroughEachStory(t *testing.T) {
+	p := newPlayer(t)
+	for _, name := range slices.Sorted(maps.Keys(stories)) {
+		t.Run(name, func(t *testing.T) { p.keepsPromises(t, name, max(*seeds/8, 1)) })
 	}
-	var mu sync.Mutex
-	var found atomic.Bool
-	t.Run("seed", func(t *testing.T) {
-		for run := range count * *tries {
-			seed := *firstSeed + run%count
-			t.Run(fmt.Sprint(seed), func(t *testing.T) {
-				t.Parallel()
-				if found.Load() {
-					t.SkipNow()
-				}
-				var o *oracle
-				synctest.Test(t, func(*testing.T) { o = play(seed, planOf) })
-				if violation := o.violation.Load(); violation != nil {
-					found.CompareAndSwap(false, strings.HasPrefix(*violation, "broken: "+*until+":"))
-					t.Fatalf("%s\n%s", *violation, &o.story)
-				}
-				mu.Lock()
-				defer mu.Unlock()
-				total.add(o.counts)
-			})
+}
+
+func (p player) keepsPromises(t *testing.T, plan string, count uint64) (total counts) {
+	for o := range p.playSeeds(t, plan, count) {
+		if total.add(o.Counts); len(o.Violations) > 0 {
+			t.Errorf("seed %d of the plan %q: %v\n%s", o.Seed, plan, o.Violations, o.Story)
 		}
-	})
+	}
 	t.Logf("%+v", total)
-	return total, count >= 32
+	return total
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	p := newPlayer(t)
+	for _, plan := range []string{oneCell, twoCells} {
+		first := slices.Collect(p.playSeeds(t, plan, max(*seeds/8, 2)))
+		for again := range p.playSeeds(t, plan, uint64(len(first))) {
+			assert.Equal(t, first[again.Seed-*firstSeed], again, "seed %d of the plan %q has run differently", again.Seed, plan)
+		}
+		assert.NotEqual(t, first[0].Trace, first[1].Trace)
+	}
 }
