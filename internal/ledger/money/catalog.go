@@ -12,6 +12,8 @@ type catalog struct {
 	*common
 	accounts map[string]*account
 	channels map[string]*pb.Channel
+	// places has each channel's index in its account's list, or a higher one if earlier channels have left that since.
+	places map[string]int
 	// importedKeys has the channels that have an imported stream key, by its hash.
 	importedKeys map[string]*pb.Channel
 	// channelsIn counts those that are not deleted, by cell. moving has those whose moves have not ended.
@@ -30,6 +32,17 @@ type catalog struct {
 func newCatalog(c *common) *catalog {
 	return &catalog{
 		common: c, accounts: map[string]*account{}, channels: map[string]*pb.Channel{}, importedKeys: map[string]*pb.Channel{}, forgetting: map[string]uint32{},
-		channelsIn: map[uint32]int{}, moving: map[string]*pb.Channel{},
+		places: map[string]int{}, channelsIn: map[uint32]int{}, moving: map[string]*pb.Channel{},
 	}
+}
+
+// placeOf returns a channel's index in its account's list, without a search of all of that.
+func (s *catalog) placeOf(c *pb.Channel) int {
+	list := s.accounts[c.Account].channels
+	i := min(s.places[c.Name], len(list)-1)
+	for list[i] != c {
+		i--
+	}
+	s.places[c.Name] = i
+	return i
 }

@@ -113,6 +113,7 @@ func (s *catalog) addChannel(c *pb.Channel) {
 	s.channels[c.Name] = c
 	s.indexImportedKey(nil, c)
 	a := s.accounts[c.Account]
+	s.places[c.Name] = len(a.channels)
 	if a.channels = append(a.channels, c); c.Deleted {
 		a.deleted = append(a.deleted, c)
 	}
@@ -191,7 +192,7 @@ func (s *catalog) replaceChannel(old, changed *pb.Channel) {
 	}
 	s.noteDeletion(old, changed)
 	s.indexImportedKey(old, changed)
-	s.channels[old.Name], a.channels[slices.Index(a.channels, old)] = changed, changed
+	s.channels[old.Name], a.channels[s.placeOf(old)] = changed, changed
 	if old.Deleted {
 		a.deleted = slices.DeleteFunc(a.deleted, func(c *pb.Channel) bool { return c == old })
 	}
