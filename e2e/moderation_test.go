@@ -107,8 +107,9 @@ func TestAModeratorSuspendsReviewsAndResumesInTheConsole(t *testing.T) {
 	})
 
 	p.do(chromedp.Navigate(base + "#channel=news"))
-	p.shows("#moderate button", "^Resume$")
-	p.submit("#moderate", "appeal upheld")
+	p.shows("#moderate [value=resume]:enabled", "^Resume$")
+	p.eval(`document.querySelector("#moderate input").value = "appeal upheld"`)
+	p.click("#moderate [value=resume]")
 	p.shows("#channel-moderations", "^[^,]*, resumed by alice appeal upheld")
 	n.tombola("channel", "suspend", "news-2", "--reason", "again").ok()
 	require.Regexp(t, `suspend +admin +"again"`, n.tombola("channel", "moderations", "news-2").ok())
@@ -126,4 +127,38 @@ func TestAModeratorSuspendsReviewsAndResumesInTheConsole(t *testing.T) {
 	p.eval(`localStorage.removeItem("tombola-moderator")`)
 	require.Regexp(t, "^403 this console is read-only", p.post("channels/news/suspend"))
 	require.NotEqual(t, "suspended", root.call(200, "GET /v1/channels/news")["state"])
+}
+
+func TestTheConsoleNeverResumesForAModeratorWhoMeansToSuspend(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, cluster.Spec{Ledgers: 1, Gateways: 1, Workers: 1})
+	root := n.serveAPI()
+	n.createChannel("news")
+	n.createChannel("talk")
+	link, _ := n.startLogged("console", "--moderation")
+	p := page{t, openBrowser(t, link)}
+	p.shows("#rows", "talk")
+	p.click("#sign-in summary")
+	p.submit("#sign-in", n.newToken("alice", "read,moderate"))
+	p.shows("#signed-in", "^Moderating as alice")
+	typeReason := func(channel, keys string) {
+		p.eval(fmt.Sprintf("location.hash = %q", "#channel="+channel))
+		p.shows("#channel-moderations", "^(None|Its account is suspended)$")
+		p.do(chromedp.SendKeys(chromedp.CSS("#moderate input"), keys))
+	}
+
+	typeReason("news", "spam")
+	n.tombola("channel", "suspend", "news", "--reason", "first").ok()
+	p.shows("#channel-moderations", "suspended by admin first")
+	p.do(chromedp.SendKeys(chromedp.CSS("#moderate input"), "\r"))
+	p.shows("#moderate output", ".")
+	require.Equal(t, "suspended", root.call(200, "GET /v1/channels/news")["state"], "another moderator was first")
+
+	root.call(200, "POST /v1/accounts/demo/suspend")
+	typeReason("talk", "abuse")
+	require.Equal(t, "Suspend", p.eval(`[...document.querySelectorAll("#moderate button:enabled")].map((b) => b.textContent).join()`))
+	p.click("#moderate button:enabled")
+	p.shows("#channel-moderations", "^[^,]*, suspended by alice abuse$")
+	root.call(200, "POST /v1/accounts/demo/resume")
+	require.Equal(t, "suspended", root.call(200, "GET /v1/channels/talk")["state"])
 }

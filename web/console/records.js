@@ -8,10 +8,10 @@ import { PagedList, remark, rereadMs } from "./paged.js";
 
 const broadcasts = new PagedList("broadcasts");
 const form = /** @type {HTMLFormElement} */ (element("moderate"));
-const button = /** @type {HTMLButtonElement} */ (form.querySelector("button"));
+const suspend = /** @type {HTMLButtonElement} */ (form.querySelector("[value=suspend]"));
+const resume = /** @type {HTMLButtonElement} */ (form.querySelector("[value=resume]"));
 const outcome = /** @type {HTMLOutputElement} */ (form.querySelector("output"));
-/** The action is empty until the channel's record has come. */
-let shown = { channel: "", action: "", readAt: -Infinity };
+let shown = { channel: "", readAt: -Infinity };
 
 /** @type {Record<string, string>} */
 const ends = {
@@ -66,31 +66,35 @@ async function read() {
   const asked = shown;
   asked.readAt = performance.now();
   try {
-    const { channel, moderations } = await get(`channels/${encodeURIComponent(asked.channel)}/settings`);
+    const { channel, moderations, may_resume } = await get(`channels/${encodeURIComponent(asked.channel)}/settings`);
     if (asked !== shown) return;
     patch(element("channel-audience"), tiles(channel));
-    patch(element("channel-moderations"), moderations.length > 0 ? moderations.map(moderationItem) : [remark("None")]);
-    offer(channel.state === "suspended" ? "resume" : "suspend");
+    const items = moderations.map(moderationItem);
+    if (channel.state === "suspended" && !may_resume) items.unshift(remark("Its account is suspended"));
+    patch(element("channel-moderations"), items.length > 0 ? items : [remark("None")]);
+    offer(true, may_resume);
   } catch (error) {
     if (asked !== shown) return;
     patch(element("channel-audience"), []);
     patch(element("channel-moderations"), [remark(/** @type {Error} */ (error).message)]);
-    offer("suspend"); // That works without the money group.
+    offer(true, false); // That works without the money group.
   }
 }
 
-/** @param {string} action */
-function offer(action) {
-  [shown.action, button.disabled] = [action, !action];
-  button.textContent = action === "resume" ? "Resume" : "Suspend";
+/**
+ * Each button keeps its meaning, whatever another moderator does. Enter presses the first, so it never lifts a suspension.
+ * @type {(maySuspend: boolean, mayResume: boolean) => void}
+ */
+function offer(maySuspend, mayResume) {
+  [suspend.disabled, resume.disabled] = [!maySuspend, !mayResume];
 }
 
 /** @type {(channel: string, mayModerate: boolean) => void} */
 export function showRecords(channel, mayModerate) {
   if (channel !== shown.channel) {
-    shown = { channel, action: "", readAt: -Infinity };
+    shown = { channel, readAt: -Infinity };
     form.reset();
-    offer("");
+    offer(false, false);
     outcome.textContent = "";
     patch(element("channel-audience"), []);
     patch(element("channel-moderations"), [remark("Loading")]);
@@ -102,10 +106,10 @@ export function showRecords(channel, mayModerate) {
 
 form.addEventListener("submit", async (event) => {
   event.preventDefault();
-  const { channel, action } = shown;
-  shown = { channel, action: "", readAt: Infinity }; // An earlier read must not offer the action again.
+  const [channel, action] = [shown.channel, event.submitter === resume ? "resume" : "suspend"];
+  shown = { channel, readAt: Infinity }; // An earlier read must not offer an action meanwhile.
   const asked = shown;
-  offer("");
+  offer(false, false);
   let [tone, text] = ["good", action === "suspend" ? "Suspended." : "Resumed."];
   try {
     const reason = new FormData(form).get("reason");

@@ -40,9 +40,11 @@ func (c *Console) serveSettings(w http.ResponseWriter, r *http.Request) {
 		var page struct {
 			Channel manage.Channel `json:"channel"`
 			manage.Moderations
+			MayResume bool `json:"may_resume"`
 		}
 		if page.Channel, err = c.ledger.Channel(ctx, "", r.PathValue("name")); err == nil {
 			page.Moderations, err = c.ledger.Moderations(ctx, r.PathValue("name"))
+			page.MayResume = page.Suspended
 		}
 		return page, err
 	})

@@ -21,6 +21,8 @@ type Moderation struct {
 // Moderations are a channel's last ten, newest first.
 type Moderations struct {
 	Moderations []Moderation `json:"moderations"`
+	// Suspended says that the channel itself is, whatever its account is.
+	Suspended bool `json:"-"`
 }
 
 // Moderate suspends or resumes a channel. The ledger keeps the moderator's name only with a reason, since that needs version 8.
@@ -37,11 +39,12 @@ func (c Client) Moderate(ctx context.Context, channel string, suspended bool, mo
 
 // Moderations needs the admin's key.
 func (c Client) Moderations(ctx context.Context, channel string) (Moderations, error) {
-	result := Moderations{[]Moderation{}}
+	result := Moderations{Moderations: []Moderation{}}
 	listed, err := c.ListChannels(ctx, &pb.ListChannelsRequest{Name: channel})
 	if err != nil {
 		return result, err
 	}
+	result.Suspended = listed.Channels[0].Suspended
 	for _, m := range slices.Backward(listed.Channels[0].Moderations) {
 		action := "resume"
 		if m.Suspended {
