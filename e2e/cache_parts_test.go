@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -87,6 +88,36 @@ func TestEachPartLeavesAGatewayOnceForAllViewersOfTheCache(t *testing.T) {
 
 	require.Regexp(t, `club 240p +parts: \d`, n.tombola("verify", newToken()["low_latency_url"].(string)).ok())
 	require.Regexp(t, `Low latency +[1-9]\d* of \d+ segments in parts`, n.tombola("channel", "health", "club").ok())
+}
+
+func TestTheCacheGivesARevokedTokenNoPartThatItHadAskedForAhead(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, cluster.Spec{Ledgers: 1, Gateways: 3, Workers: 2})
+	api, cdn := n.serveAPI(), startCache(t, cacheAddress(), n.Gateways[0].URL(), n.Gateways[1].URL(), n.Gateways[2].URL())
+	c := n.createChannel("club", "--ladder", "240p:240:400")
+	api.call(200, `PATCH /v1/channels/club {"low_latency": true}`)
+	playFilm(t, 0, 40, "-f", "flv", c.RTMPURL)
+	awaitSegments(t, c, 2)
+	api.call(200, `PATCH /v1/channels/club {"playback_policy": "signed"}`)
+	newToken := func() any {
+		return api.call(201, `POST /v1/playback-tokens {"channel": "club", "seconds": 600}`)["token"]
+	}
+	good, bad := newToken(), newToken()
+	var hint []string
+	eventually(t, "a segment's start", func() bool { // The cache's playlist may be a second old.
+		_, playlist := httpGet(t, fmt.Sprint(n.Gateways[0].URL(), "/t/", good, "/hls/club/240p.ll.m3u8"))
+		hint = preloadHint.FindStringSubmatch(string(playlist))
+		return hint != nil && (hint[3] == "1" || hint[3] == "2")
+	})
+	position, _ := strconv.Atoi(hint[2])
+	answers := map[any]chan string{good: make(chan string, 1), bad: make(chan string, 1)}
+	for _, token := range []any{good, bad} { // The second waits for the first's fetch.
+		go func() { answers[token] <- cdn.get(fmt.Sprintf("/t/%s/hls/club/240p/%d.3.ts", token, position+1)) }()
+		time.Sleep(150 * time.Millisecond)
+	}
+	api.call(200, fmt.Sprintf(`POST /v1/channels/club/revoked-tokens {"token": %q}`, bad))
+	require.Empty(t, answers[good], "the part must come after the revocation")
+	require.Equal(t, []string{"200", "403"}, []string{(<-answers[good])[:3], (<-answers[bad])[:3]})
 }
 
 func TestHealthSaysWhyALowLatencyChannelGetsWholeSegments(t *testing.T) {

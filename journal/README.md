@@ -826,6 +826,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [The console lacked releases and a search by state](bugs/staff/console-lacks-what-the-manual-promises.md)
 - [Without a quorum, the console said that there were no recorders](bugs/staff/console-lists-no-recorders-in-an-outage.md)
 - [The console named the wrong account as running dry](bugs/staff/console-prices-by-a-guess.md)
+- [The console resumed a channel for a moderator who meant to suspend it](bugs/staff/console-resumes-for-a-suspension.md)
 - [A customer that kept changing its channel kept staff from suspending it](bugs/staff/customer-holds-off-suspension.md)
 - [A customer's changes of restreams and defaults were not paced](bugs/staff/customers-calls-are-not-paced.md)
 - [A gateway that is cut off from the ledger goes on answering a revoked key](bugs/staff/cut-off-gateway-misses-a-revocation.md)
@@ -1030,6 +1031,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A deleted channel was still served](bugs/viewers/deleted-channel-is-still-served.md)
 - [Listed segments got 503 while starved gateways restarted](bugs/viewers/fetches-fail-in-a-starved-restart.md)
 - [Fetches timed out at a gateway that had lost half of its CPU](bugs/viewers/fetches-time-out-in-a-squeeze.md)
+- [Any site could frame a channel whose origins a gateway could not learn](bugs/viewers/frame-open-when-origins-are-unknown.md)
 - [Behind the shipped cache, a frozen gateway stalled viewers for 7 s](bugs/viewers/frozen-gateway-behind-the-cache.md)
 - [A gateway that slept through a deletion serves the channel in the next outage](bugs/viewers/gateway-that-slept-through-a-deletion.md) *(replaced)*
 - [Go live falls a segment short](bugs/viewers/go-live-falls-a-segment-short.md)
@@ -1064,7 +1066,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A repaired copy could land where no fetch looked](bugs/viewers/repaired-copy-out-of-reach.md)
 - [A revoked viewer with a 64-bit id went on watching](bugs/viewers/revoked-64-bit-id-still-watches.md)
 - [A revoked admin's playback token played on](bugs/viewers/revoked-admins-token-plays-on.md)
-- [A revoked token got parts that were made after its revocation](bugs/viewers/revoked-token-gets-later-parts.md)
+- [A revoked token got later parts through the cache](bugs/viewers/revoked-token-gets-later-parts.md)
 - [Among many slow gateways, the search for a listing outlasted its viewer](bugs/viewers/search-outlasts-its-viewer.md)
 - [Two kinds of segment stopped stock players](bugs/viewers/segments-that-stop-players.md)
 - [Senders could not connect while viewers dialled faster than a gateway accepted](bugs/viewers/senders-cannot-connect-in-a-flood.md)

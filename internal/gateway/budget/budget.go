@@ -25,7 +25,8 @@ type Budget struct {
 	// Reclaim, if set likewise, is asked to free some of an owner's bytes before that is refused. It reports whether it did.
 	Reclaim func(owner string) bool
 
-	limit int
+	limit     int
+	downloads downloads
 
 	mu     sync.Mutex
 	owners map[string]*account

@@ -1,31 +1,28 @@
-package vod
+package budget
 
 import (
 	"container/list"
 	"sync"
 	"time"
-
-	"github.com/tombola-live/tombola/internal/gateway/budget"
 )
 
 const (
-	// budgetOwner is no channel's name. As one owner, all downloads together leave as much memory free as they take.
-	budgetOwner = "/vod/"
+	// downloadsOwner is no channel's name. As one owner, all downloads together leave as much memory free as they take.
+	downloadsOwner = "/downloads/"
 	// A viewer who takes longer than slowAfter to read a segment cannot play it in real time.
 	slowAfter = 2 * time.Second
 )
 
-// downloads counts the memory of the files that are on their way to viewers.
+// downloads lists the files that are being sent to viewers.
 type downloads struct {
-	memory *budget.Budget
-
 	mu      sync.Mutex
-	sending list.List // of *download, oldest first
+	sending list.List // of *Download, oldest first
 }
 
-type download struct {
+// A Download counts the memory of a file that is on its way to a viewer.
+type Download struct {
 	all   *downloads
-	hold  *budget.Hold
+	hold  *Hold
 	bytes int
 	// The rest is set once it is being sent.
 	place *list.Element
@@ -33,12 +30,13 @@ type download struct {
 	cut   func()
 }
 
-func (all *downloads) begin() *download {
-	return &download{all: all, hold: all.memory.Hold(budgetOwner)}
+// Download returns one that holds nothing yet.
+func (b *Budget) Download() *Download {
+	return &Download{all: &b.downloads, hold: b.Hold(downloadsOwner)}
 }
 
-// admit takes room for the file. If there is none it cuts slow viewers off, so that the next try finds some.
-func (d *download) admit(bytes int) error {
+// Admit takes room for the file. If there is none it cuts slow viewers off, so that the next try finds some.
+func (d *Download) Admit(bytes int) error {
 	d.all.mu.Lock()
 	defer d.all.mu.Unlock()
 	err := d.hold.Resize(bytes)
@@ -50,7 +48,7 @@ func (d *download) admit(bytes int) error {
 
 func (all *downloads) cutSlowest(bytes int) {
 	for bytes > 0 && all.sending.Len() > 0 {
-		oldest := all.sending.Front().Value.(*download)
+		oldest := all.sending.Front().Value.(*Download)
 		if time.Since(oldest.since) < slowAfter {
 			return
 		}
@@ -60,13 +58,15 @@ func (all *downloads) cutSlowest(bytes int) {
 	}
 }
 
-func (d *download) sending(cut func()) {
+// Sending takes a function that ends the download, and must not block.
+func (d *Download) Sending(cut func()) {
 	d.all.mu.Lock()
 	defer d.all.mu.Unlock()
 	d.since, d.cut, d.place = time.Now(), cut, d.all.sending.PushBack(d)
 }
 
-func (d *download) end() {
+// End frees its memory. It can then be used again.
+func (d *Download) End() {
 	d.all.mu.Lock()
 	defer d.all.mu.Unlock()
 	if d.hold.Release(); d.place != nil {

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"strings"
 
+	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/protocol/origins"
 	"github.com/tombola-live/tombola/internal/recording"
 )
@@ -36,17 +37,38 @@ func (g Gate) IsOwnOrigin(origin string) bool {
 }
 
 // LimitFraming lets only a channel's allowed origins frame its pages, which are at /watch/NAME and /embed/NAME.
+// A gateway that cannot learn them lets no other site do so.
 func (g Gate) LimitFraming(pages http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		_, name, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/"), "/")
 		if channel, _, ok := recording.ParseID(name); ok {
 			name = channel
 		}
-		if name != "" && !strings.Contains(name, "/") && g.Registry.MayExist(r.Context(), name) {
-			if allowed := g.Registry.Access(name).AllowedOrigins; allowed != "" {
-				w.Header().Add("Content-Security-Policy", "frame-ancestors 'self' "+string(allowed))
+		if money.CheckName("channel", name) == nil {
+			if allowed, known := g.framers(r.Context(), name); allowed != "" || !known {
+				w.Header().Add("Content-Security-Policy", strings.TrimSpace("frame-ancestors 'self' "+string(allowed)))
 			}
 		}
 		pages.ServeHTTP(w, r)
 	})
+}
+
+// framers returns a channel's allowed origins, if the copy or the playlist can vouch for them.
+func (g Gate) framers(ctx context.Context, channel string) (_ origins.List, known bool) {
+	defer g.Registry.Want(channel)()
+	if !g.Registry.MayExist(ctx, channel) {
+		return "", true
+	}
+	access := g.Registry.Access(channel)
+	if access.Known && access.Current {
+		return access.AllowedOrigins, true
+	}
+	if view, err := g.tryCurrent(ctx, channel); err == nil && view != nil && view.Access.Version <= access.Version {
+		return access.AllowedOrigins, true
+	}
+	g.AwaitWitnesses(ctx)
+	if access = g.Registry.Access(channel); access.Known && access.Current {
+		return access.AllowedOrigins, true
+	}
+	return "", false
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/ledger/money"
 )
 
 // The copy has the channels and gateways of every cell. Only its own cell's floor and witnesses vouch for it,
@@ -46,4 +47,14 @@ func (d *Registry) FindElsewhere(ctx context.Context, channel string) (cell uint
 		d.MayExist(ctx, channel)
 	}
 	return d.Elsewhere(channel)
+}
+
+// MayBeElsewhere reports false only on the ledger's word that no other cell has a channel. It may first read the ledger.
+func (d *Registry) MayBeElsewhere(ctx context.Context, channel string) bool {
+	if deleted, _ := d.channels.lacks(channel); deleted || !d.view.Load().hasCells || money.CheckName("channel", channel) != nil {
+		return false
+	}
+	defer d.Want(channel)()
+	mayExist, c := d.MayExist(ctx, channel), d.Channel(channel)
+	return mayExist && (c == nil || c.cell != d.ownCell)
 }

@@ -17,7 +17,7 @@ import (
 func (d *Registry) tellWitness(asked time.Time, read *v1.SyncResponse, leftOut bool) {
 	changes := witness.Changes{Version: read.GetVersion(), List: read.GetWitnesses(), Incomplete: leftOut}
 	for _, c := range read.GetChannels() {
-		if c.GetDeleted() || c.GetRecreated() || c.GetSettings().GetPrivate() {
+		if c.GetDeleted() || c.GetRecreated() || c.GetSettings().GetPrivate() || c.GetSettings().GetAllowedOrigins() != "" {
 			changes.Closed = append(changes.Closed, c.GetName())
 		}
 	}

@@ -44,6 +44,8 @@ type Request struct {
 	stamp      Stamp
 	// limitsOrigins says that the channel has allowed origins.
 	limitsOrigins bool
+	// onlyAwaits says that the route must send nothing.
+	onlyAwaits bool
 }
 
 // An Answer is what a route sends.
@@ -69,6 +71,9 @@ func (r *Request) ResponseHeader() http.Header { return r.w.Header() }
 
 // AwaitTurn returns when there is bandwidth and CPU for an answer of this size. Send calls it if the route has not.
 func (r *Request) AwaitTurn(bytes int) error {
+	if r.onlyAwaits {
+		return errReady
+	}
 	if r.Method == http.MethodHead {
 		bytes = 0
 	}

@@ -20,6 +20,15 @@ const TokenPrefix = "/t/"
 // checkFile is an empty file in every folder. A cache asks for it to learn whether a token opens the rest.
 const checkFile = "authorise"
 
+// headerAwait names another file of that folder, which may not exist yet. The token is then judged once that file could be sent.
+// A cache that judged it first, and then waited for the file, would serve a viewer who had been shut out meanwhile.
+const headerAwait = "Tombola-Await"
+
+// errReady stops a route where it would send the file that a check waits for.
+var errReady = errors.New("the file is ready")
+
+var errUnplaced = Refuse(http.StatusServiceUnavailable, "this gateway cannot learn which cell has the channel; try again, or try another gateway")
+
 var check = NewKind("token_check", "text/plain", "no-store")
 
 // A Subject says whose video a path names.
@@ -55,6 +64,8 @@ type Router struct {
 	// AllowedOrigins, if set, returns those of a channel, as current as Authorise is. IsOwnOrigin passes the network's own pages.
 	AllowedOrigins func(ctx context.Context, channel string) (origins.List, error)
 	IsOwnOrigin    func(origin string) bool
+	// MayBeElsewhere, if set, reports whether a channel could be another cell's, for all that this gateway can learn.
+	MayBeElsewhere func(ctx context.Context, channel string) bool
 	// Stamp returns one that changes whenever Authorise may have changed its mind about a channel.
 	Stamp func(channel string) Stamp
 	// Date is the one by which Authorise judges a token. It is this machine's if nil.
@@ -100,10 +111,19 @@ func (router *Router) ServeHTTP(w http.ResponseWriter, httpRequest *http.Request
 	if err == nil {
 		return
 	}
+	if router.hidesAbsence(r, err) {
+		err = errUnplaced
+	}
 	if r.Context().Err() != nil || !errors.Is(err, errBusy) && r.AwaitTurn(0) != nil {
 		panic(http.ErrAbortHandler) // The viewer has left, and even an empty answer would cost a write.
 	}
 	r.refuse(err)
+}
+
+// hidesAbsence reports whether a refusal is a 404 that another cell's gateway might not give.
+func (router *Router) hidesAbsence(r *Request, err error) bool {
+	refusal, _ := errors.AsType[*Refusal](err)
+	return refusal != nil && refusal.status == http.StatusNotFound && router.MayBeElsewhere != nil && router.MayBeElsewhere(r.Context(), r.Subject.Channel)
 }
 
 func (router *Router) serve(r *Request) error {
@@ -142,10 +162,24 @@ func (router *Router) serve(r *Request) error {
 		if r.Subject.ForReview {
 			playbackID += "/review"
 		}
+		if err := r.awaitFile(route); err != nil {
+			return err
+		}
 		r.ResponseHeader().Set("Tombola-Playback-Id", playbackID)
 		return r.Send(Answer{Kind: check})
 	}
 	return route.Serve(r)
+}
+
+func (r *Request) awaitFile(route Route) error {
+	awaited := *r
+	if awaited.File, awaited.onlyAwaits = r.Header.Get(headerAwait), true; awaited.File == "" {
+		return nil
+	}
+	if err := route.Serve(&awaited); !errors.Is(err, errReady) {
+		return err
+	}
+	return nil
 }
 
 // plainPath reports whether a path has only the characters that gateways put in one.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 
+	"github.com/tombola-live/tombola/internal/gateway/budget"
 	"github.com/tombola-live/tombola/internal/gateway/viewers"
 	"github.com/tombola-live/tombola/internal/recording/library"
 )
@@ -15,15 +16,15 @@ var mp4 = viewers.NewKind("clip", "video/mp4", "public, max-age=600, immutable")
 type mp4Reader struct {
 	route    *Route
 	viewer   *viewers.Request
-	download *download
+	download *budget.Download
 	// request is the one that brought the piece.
 	request library.FileRequest
 	piece   library.File
 }
 
 func (route *Route) serveMP4(r *viewers.Request, of library.Recording) error {
-	reader := &mp4Reader{route: route, viewer: r, download: route.downloads.begin(), request: library.FileRequest{Recording: of, Name: r.File}}
-	defer reader.download.end()
+	reader := &mp4Reader{route: route, viewer: r, download: route.memory.Download(), request: library.FileRequest{Recording: of, Name: r.File}}
+	defer reader.download.End()
 	if err := reader.fetch(0); err != nil {
 		return err
 	}
@@ -35,15 +36,15 @@ func (route *Route) serveMP4(r *viewers.Request, of library.Recording) error {
 }
 
 func (m *mp4Reader) fetch(offset int64) (err error) {
-	m.download.end()
+	m.download.End()
 	m.request.Offset, m.piece.Body = offset, nil
 	if err := m.viewer.AwaitTurn(usualSegmentBytes); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(m.viewer.Context(), answerLimit)
 	defer cancel()
-	if m.piece, err = m.route.library.File(ctx, m.request, m.download.admit); err == nil {
-		m.download.sending(m.viewer.LimitSending())
+	if m.piece, err = m.route.library.File(ctx, m.request, m.download.Admit); err == nil {
+		m.download.Sending(m.viewer.LimitSending())
 	}
 	return err
 }

@@ -122,9 +122,9 @@ func (route *Route) serveThumbnail(r *viewers.Request, fetch fetchThumbnail) err
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), answerLimit)
 	defer cancel()
-	download := route.downloads.begin()
-	defer download.end()
-	file, err := fetch(ctx, options, download.admit)
+	download := route.memory.Download()
+	defer download.End()
+	file, err := fetch(ctx, options, download.Admit)
 	if err = route.explain(r, err); errors.Is(err, errNoRecorder) {
 		return errNoMaker
 	} else if err != nil {
@@ -134,7 +134,7 @@ func (route *Route) serveThumbnail(r *viewers.Request, fetch fetchThumbnail) err
 	if file.Ready {
 		kind = route.briefIfWithdrawable(finalPicture, r.Subject.Channel, &file)
 	}
-	download.sending(r.LimitSending())
+	download.Sending(r.LimitSending())
 	return r.Send(viewers.Answer{Kind: kind, Public: !file.Private, Body: file.Body, Hash: file.Hash})
 }
 

@@ -64,7 +64,7 @@ type Route struct {
 
 	registry   Registry
 	library    Library
-	downloads  downloads
+	memory     *budget.Budget
 	thumbnails Thumbnails
 	turns      *channelTurns
 	warn       rate.Sometimes
@@ -76,7 +76,7 @@ type Route struct {
 func New(registry Registry, recorders Library, thumbnails Thumbnails, memory *budget.Budget) *Route {
 	return &Route{
 		registry: registry, library: recorders, thumbnails: thumbnails, turns: newChannelTurns(),
-		downloads: downloads{memory: memory}, warn: rate.Sometimes{Interval: 10 * time.Second},
+		memory: memory, warn: rate.Sometimes{Interval: 10 * time.Second},
 	}
 }
 
@@ -162,16 +162,16 @@ func (route *Route) serveFile(ctx context.Context, r *viewers.Request, of librar
 	if err := r.AwaitTurn(expectedBytes); err != nil {
 		return err
 	}
-	download := route.downloads.begin()
-	defer download.end()
-	file, err := route.library.File(ctx, request, download.admit)
+	download := route.memory.Download()
+	defer download.End()
+	file, err := route.library.File(ctx, request, download.Admit)
 	if err != nil {
 		return err
 	}
 	if file.Gzipped {
 		r.ResponseHeader().Set("Content-Encoding", "gzip")
 	}
-	download.sending(r.LimitSending())
+	download.Sending(r.LimitSending())
 	return r.Send(viewers.Answer{Kind: route.briefIfWithdrawable(kindOf(r.File, file.Ready), of.Channel.Name, &file), Public: !file.Private, Body: file.Body, Hash: file.Hash})
 }
 

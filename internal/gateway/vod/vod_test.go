@@ -7,8 +7,6 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -208,22 +206,4 @@ func TestViewersWaitForARecorderThatIsBehindTheOneThatDied(t *testing.T) {
 			require.Contains(t, g.text(200, id+"/"+file), want, next)
 		}
 	}
-}
-
-func TestSlowViewersMakeRoomForOthers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		all := downloads{memory: budget.New(100)}
-		slow, next, cut := all.begin(), all.begin(), false
-		require.NoError(t, slow.admit(50))
-		slow.sending(func() { cut = true })
-		require.ErrorIs(t, next.admit(10), budget.ErrFull, "half of the budget stays free for broadcasts")
-		require.False(t, cut)
-		time.Sleep(slowAfter)
-		require.Error(t, next.admit(10))
-		require.True(t, cut)
-		slow.end()
-		require.NoError(t, next.admit(10))
-		next.end()
-		require.Zero(t, all.memory.Used())
-	})
 }

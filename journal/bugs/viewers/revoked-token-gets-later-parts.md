@@ -1,11 +1,11 @@
-# A revoked token got parts that were made after its revocation
+# A revoked token got later parts through the cache
 
-**Seen.** A tester asked for coming parts, and then deleted the signing key. The requests got video that was filmed up to 4 s later.
+**Seen.** In an outside test, requests for coming parts that waited in the shipped nginx got 200, up to 3.3 s after their token's revocation had returned.
 
-**Cause.** A request was judged again only after a wait of over 6 s, and before its wait for CPU.
+**Cause.** nginx checks the token, and then waits for the cache's lock.
 
-**Fix.** The router notes what the gateway had heard of the channel's access, in its copy and in the playlist. Just before it writes, it judges again if that has changed, or if the token has expired. The playlist that brings a later part also brings the revocation.
+**Fix.** The check of a part names it in `Tombola-Await`. The gateway waits as it would for the part, and only then judges the token. Checking twice in nginx was rejected: a location has one `auth_request`, and the cache's key needs the first check's answer.
 
-**Test.** `TestABlockedRequestIsJudgedAgainIfAccessHasChangedOrItsTokenHasExpired`.
+**Test.** `TestTheCacheGivesARevokedTokenNoPartThatItHadAskedForAhead` and `TestACachesCheckOfAComingPartIsJudgedOnceThatExists`.
 
-**Cost.** Two more lookups for each request. A token that expires during a blocking reload gets 403 for that reload, and not for the next.
+**Cost.** Each viewer of a private low-latency channel holds a request at a gateway until its part exists. Their fetches then meet at the lock, which nginx tries every 500 ms, so by reading they wait about 250 ms longer on average. A blocking reload that was already waiting still gets its one playlist, which opens no video.
