@@ -62,6 +62,13 @@ func TestANetworkGainsACellOnAirAndItsChannelsMoveThere(t *testing.T) {
 	require.Equal(t, []uint32{1, 0}, []uint32{second.Segments, second.LostSegments})
 	n.tombola("recording", "sources", second.ID).ok()
 	require.Greater(t, n.firstUsage("show").Seconds, before.Seconds)
+
+	require.NoError(t, cluster.Start(bounded(t), n.Recorders[0]))
+	require.NoError(t, n.Recorders[1].Stop(bounded(t)))
+	eventually(t, "the old cell's recorder to serve a cell that has none", func() bool {
+		_, text := httpGet(t, home[0].URL()+"/vod/"+first.ID+"/index.m3u8")
+		return bytes.HasPrefix(text, []byte("#EXTM3U"))
+	})
 	stopStaying()
 	staying.requireAllListed()
 }

@@ -57,8 +57,11 @@ func (c recordingExport) exportSources(ctx context.Context, admin caller, name l
 	if recording.IsClip(c.ID) {
 		return nil
 	}
+	if err := verify.ExpectSources(c.Folder); err != nil {
+		return err
+	}
 	sources, err := c.awaitSources(ctx, admin)
-	if result.Waiting, result.Silent = sources.Waiting, sources.Silent; err != nil || sources.Index == "" {
+	if result.Waiting, result.Silent = sources.Waiting, sources.Silent; err != nil {
 		return err
 	}
 	result.KeptSources, err = verify.ExportSources(ctx, admin.Network.Key, c.ID, c.filesOf(name, admin.Recorded.SourceFile), c.Folder)

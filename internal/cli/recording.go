@@ -124,8 +124,9 @@ func (c recordingExport) Run(ctx context.Context, w io.Writer) error {
 			return got.Body, err
 		}
 		result := exportResult{Folder: c.Folder}
-		if result.RecordingReport, err = verify.Export(ctx, admin.Network.Key, c.ID, c.filesOf(name, read), c.Folder); err == nil {
-			err = c.exportSources(ctx, admin, name, &result)
+		result.RecordingReport, err = verify.Export(ctx, admin.Network.Key, c.ID, c.filesOf(name, read), c.Folder)
+		if onlySomeFilesFailed := errors.Is(err, recording.ErrDamaged) && result.ID != ""; err == nil || onlySomeFilesFailed {
+			err = errors.Join(err, c.exportSources(ctx, admin, name, &result))
 		}
 		return c.printOrFail(w, result, err)
 	})

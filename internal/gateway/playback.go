@@ -51,7 +51,7 @@ func (w withoutRefuted) Current(ctx context.Context, channel string) (*playview.
 
 // playback returns the router of all that viewers fetch.
 func (g *gateway) playback() *viewers.Router {
-	recorders := func() *library.Client { return library.NewClient(g.Network.Key, g.id, g.ledger.Recorders()) }
+	recorders := func() *library.Client { return library.NewClient(g.Network.Key, g.id, g.ledger.RecordersOfAnyCell()) }
 	// Thumbnails have connections of their own, so that video never waits behind them.
 	recorded := vod.New(g.Registry, recorders(), recorders(), g.memory)
 	recorded.Hold = vod.HoldPolicy{MaxHeld: g.live.MaxHeld / 2, Healthy: func() bool { return g.Peers.Health() == nil && !g.Peers.Draining() }}

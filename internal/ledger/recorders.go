@@ -97,6 +97,11 @@ func (s *service) ListRecorders(ctx context.Context, _ *pb.ListRecordersRequest)
 		}
 	}
 	if peerOf(ctx).Role == proof.RoleAdmin {
+		for _, peer := range s.noted() {
+			if peer.Role == proof.RoleRecorder && !s.machine.Revoked(peer.Role, peer.Name) {
+				reply.EverSeen = append(reply.EverSeen, peer.Name)
+			}
+		}
 		for _, name := range s.playlists.Active() {
 			if money.IsRecorded(s.machine.RecordedChannel(name).GetSettings()) {
 				reply.RecordedChannels++

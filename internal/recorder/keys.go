@@ -26,6 +26,7 @@ func (p *process) linkHandler() http.Handler {
 	}
 	mux := http.NewServeMux()
 	mux.Handle(keptsources.KeepPath, unlessKnownRevoked(revocations, sources))
+	mux.Handle(keptsources.LackingPath, unlessKnownRevoked(revocations, sources))
 	mux.Handle(keptsources.WaitingPath, afterFeed(sources))
 	mux.Handle("/", afterFeed(p.Handler(roleOf)))
 	return mux

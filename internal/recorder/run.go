@@ -68,6 +68,7 @@ func Run(ctx context.Context, config Config) error {
 	p.Library.Thumbnails = library.Thumbnails{Maker: thumbnail.NewMaker(new(engine.Thumbnailer), max(runtime.GOMAXPROCS(0)/2, 1)), Fetch: p.gateways.FetchFrom}
 	tasks.Go(func() error { p.Library.RunRetention(ctx, p.Owns); return nil })
 	tasks.Go(func() error { p.keeper.Run(ctx); return nil })
+	tasks.Go(func() error { p.copySources(ctx); return nil })
 	tasks.Go(func() error {
 		port := transport.NewLinkServer(p.trust, config.MemoryMB<<20/32)
 		return port.Serve(ctx, link, p.Identity.ServerTLS(p.Network), p.linkHandler())
@@ -142,6 +143,20 @@ func (p *process) follow(ctx context.Context) error {
 		},
 	}
 	return follower.Run(ctx)
+}
+
+// copySources sees to it that each kept source here is on a second recorder too.
+func (p *process) copySources(ctx context.Context) {
+	copier := &keptsources.Copier{
+		Keeper: p.keeper, Transport: library.NewTransport(p.Network, p.Identity), Name: p.Identity.Certificate.Name, Location: p.config.Location,
+		File: filepath.Join(p.config.Dir, "recorders"),
+		Recorders: func() []*v1.Recorder {
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			return p.recorders
+		},
+	}
+	copier.Run(ctx)
 }
 
 // isElsewhere is false of a channel that the ledger no longer has.

@@ -20,7 +20,7 @@ func TestAChannelsBackupIsInAnotherZoneThanItsOwner(t *testing.T) {
 		order := Order(named, channel)
 		owner, backup := order[0], order[1]
 		require.Equal(t, Order(unnamed, channel)[0].Name, owner.Name, "nodes of the last release must choose the same owner")
-		require.NotEqual(t, zoneOf(owner), zoneOf(backup))
+		require.NotEqual(t, LocationOf(owner), LocationOf(backup))
 		require.Equal(t, "e", backup.Region, "east has two zones, and west has one")
 	}
 

@@ -52,3 +52,13 @@ func (t Tracks) Then(segment Tracks, discontinuity bool) (_ Tracks, fits bool) {
 		return known | segment, true
 	}
 }
+
+// MayLackPictures reports whether a recording of video has the rendition that a gateway can list with no worker.
+func (h *Head) MayLackPictures() bool {
+	return h.Tracks&videoTrack != 0 && slices.ContainsFunc(h.Ladder, func(rung proof.Profile) bool { return rung.Name == proof.AudioRendition })
+}
+
+// LacksPicture reports whether an entry of such a recording has only that rendition.
+func (h *Head) LacksPicture(e *Entry) bool {
+	return h.MayLackPictures() && len(e.Listing.Renditions) == 1 && e.Listing.Renditions[0].Name == proof.AudioRendition
+}

@@ -15,9 +15,9 @@ func Order(recorders []*v1.Recorder, channel string) []*v1.Recorder {
 	present := slices.DeleteFunc(slices.Clone(recorders), (*v1.Recorder).GetAbsent)
 	rendezvous.Sort(present, channel, func(r *v1.Recorder) rendezvous.Node { return rendezvous.NodeOf(r.Name) })
 	if len(present) > 2 {
-		owner := zoneOf(present[0])
+		owner := LocationOf(present[0])
 		slices.SortStableFunc(present[1:], func(a, b *v1.Recorder) int {
-			return cmp.Compare(owner.PlacementAt(zoneOf(a)), owner.PlacementAt(zoneOf(b)))
+			return cmp.Compare(owner.PlacementAt(LocationOf(a)), owner.PlacementAt(LocationOf(b)))
 		})
 	}
 	return present
@@ -43,8 +43,8 @@ func OrderWithAbsent(recorders []*v1.Recorder, channel string) []*v1.Recorder {
 	return append(Order(recorders, channel), absent...)
 }
 
-// zoneOf returns where a recorder says that it runs.
-func zoneOf(r *v1.Recorder) zones.Location {
+// LocationOf returns where a recorder says that it runs.
+func LocationOf(r *v1.Recorder) zones.Location {
 	return zones.Location{Region: r.GetRegion(), Zone: r.GetZone()}
 }
 

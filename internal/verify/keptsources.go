@@ -9,9 +9,11 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tombola-live/tombola/internal/recording"
 	"github.com/tombola-live/tombola/internal/recording/library"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
@@ -31,9 +33,9 @@ type SourcesReport struct {
 	Missing int `json:"missing"`
 }
 
-// String gives one line, or none for a nil report.
+// String gives one line, or none if there is nothing to tell.
 func (r *SourcesReport) String() string {
-	if r == nil {
+	if r == nil || r.Sources+r.Dropped+r.Missing == 0 {
 		return ""
 	}
 	return fmt.Sprintf("ok  kept sources  %d segments  %.1f s  %d bytes  dropped for want of room: %d  gaps with no source: %d\n", r.Sources, r.Seconds, r.Bytes, r.Dropped, r.Missing)
@@ -58,20 +60,34 @@ func Sources(ctx context.Context, network proof.Key, id, folder string) (*Source
 	return summarizeSources(index), checkNoOtherVideo(index, folder)
 }
 
-// sourcesBeside checks those in a recording's folder, if it has any.
-func sourcesBeside(ctx context.Context, network proof.Key, id, folder string) (*SourcesReport, error) {
-	folder = filepath.Join(folder, library.SourcesFolder)
-	if _, err := os.Stat(folder); errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+// expectedFile says that an export is not whole without its folder of sources. Those of earlier releases have no such file, and may have no such folder.
+const expectedFile = "sources.txt"
+
+// ExpectSources marks an export, so that it does not verify if its sources are never written, or are left out of a copy.
+func ExpectSources(folder string) error {
+	return writeFile(folder, expectedFile, []byte("The folder `"+library.SourcesFolder+"` is part of this export. It has the sources of segments that were not listed.\n"))
+}
+
+// checkSourcesBeside checks those in the folder of a recording's export.
+func checkSourcesBeside(ctx context.Context, network proof.Key, folder string, report *RecordingReport) (err error) {
+	sources := filepath.Join(folder, library.SourcesFolder)
+	if _, err = os.Stat(sources); !errors.Is(err, fs.ErrNotExist) {
+		report.KeptSources, err = Sources(ctx, network, report.ID, sources)
+		return err
 	}
-	return Sources(ctx, network, id, folder)
+	if _, err = os.Stat(filepath.Join(folder, expectedFile)); err == nil {
+		return fmt.Errorf("the folder of the kept sources, %s, is missing; export the recording again, or verify %s to check the rest",
+			sources, filepath.Join(folder, library.IndexFile))
+	}
+	report.SourcesUnchecked = !recording.IsClip(report.ID)
+	return nil
 }
 
 // ExportSources writes a recording's kept sources into the folder of its export, and checks them on the way. It does not fetch one again that is there.
-// It writes nothing, and returns nil, for a recording that has neither gaps nor sources.
+// It writes their index even if that is empty, and goes on past any source that fails.
 func ExportSources(ctx context.Context, network proof.Key, id string, from Files, folder string) (*SourcesReport, error) {
 	index, err := readSourcesIndex(ctx, network, id, from)
-	if err != nil || len(index.Kept)+len(index.Dropped)+len(index.Missing) == 0 {
+	if err != nil {
 		return nil, err
 	}
 	folder = filepath.Join(folder, library.SourcesFolder)
@@ -98,13 +114,27 @@ func readSourcesIndex(ctx context.Context, network proof.Key, id string, files F
 	return index, err
 }
 
+// eachSource goes on past one that fails, unless the recorders seem to be out of reach altogether.
 func eachSource(ctx context.Context, index *proof.KeptIndex, do func(context.Context, proof.KeptEntry) error) error {
-	group, running := errgroup.WithContext(ctx)
+	var failed failedFiles
+	var unansweredInARow atomic.Int32
+	var group errgroup.Group
 	group.SetLimit(segmentsAtOnce)
-	for i := 0; i < len(index.Kept) && running.Err() == nil; i++ {
-		group.Go(func() error { return do(running, index.Kept[i]) })
+	for i := 0; i < len(index.Kept) && ctx.Err() == nil && unansweredInARow.Load() < segmentsAtOnce; i++ {
+		group.Go(func() error {
+			err := do(ctx, index.Kept[i])
+			if errors.Is(err, library.ErrUnavailable) {
+				unansweredInARow.Add(1)
+			} else {
+				unansweredInARow.Store(0)
+			}
+			if err != nil {
+				failed.add(err)
+			}
+			return nil
+		})
 	}
-	return cmp.Or(group.Wait(), ctx.Err())
+	return cmp.Or(group.Wait(), failed.err(), ctx.Err())
 }
 
 func checkSource(ctx context.Context, network proof.Key, index *proof.KeptIndex, e proof.KeptEntry, files Files) error {

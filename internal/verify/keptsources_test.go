@@ -1,11 +1,13 @@
 package verify_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -36,9 +38,7 @@ type keptExport struct {
 }
 
 func newKeptExport(t *testing.T) *keptExport {
-	x := &keptExport{folder: t.TempDir(), store: recordingtest.NewStore(t)}
-	x.writer = recordingtest.Begin(t, x.store, recordingtest.News, 1).Write("sggggs.")
-	x.recorders = recordingtest.Serve(t, recordingtest.Handler(recordingtest.NewLibrary(x.store, x.store, nil), proof.RoleAdmin))
+	x := exportOf(t, "sggggs.")
 	for i := range 3 {
 		statement, data := keptSource(prooftest.NewSigners(), proof.Position(1001+i))
 		if i == 2 {
@@ -49,13 +49,90 @@ func newKeptExport(t *testing.T) *keptExport {
 		video, its := library.SourceFiles(statement.Entry(len(data)))
 		x.video[i], x.its[i] = x.path(video), x.path(its)
 	}
+	require.NoError(t, x.exportRecording(t))
+	require.NoError(t, x.exportSources(t))
+	return x
+}
+
+// exportOf returns one that has yet to be made, of a recording with these entries.
+func exportOf(t *testing.T, letters string) *keptExport {
+	x := &keptExport{folder: t.TempDir(), store: recordingtest.NewStore(t)}
+	x.writer = recordingtest.Begin(t, x.store, recordingtest.News, 1).Write(letters)
+	x.recorders = recordingtest.Serve(t, recordingtest.Handler(recordingtest.NewLibrary(x.store, x.store, nil), proof.RoleAdmin))
+	return x
+}
+
+func (x *keptExport) exportRecording(t *testing.T) error {
 	_, err := verify.Export(t.Context(), recordingtest.Network, x.writer.Manifest.ID, func(ctx context.Context, name string, _ int64) ([]byte, error) {
 		file, err := x.recorders.File(ctx, library.FileRequest{Recording: x.writer.Name(), Name: name}, library.AnySize)
 		return file.Body, err
 	}, x.folder)
-	require.NoError(t, err)
-	require.NoError(t, x.exportSources(t))
-	return x
+	return err
+}
+
+func (x *keptExport) addSources(t *testing.T, count int) {
+	for i := range count {
+		statement, data := keptSource(prooftest.NewSigners(), proof.Position(1001+i))
+		require.NoError(t, x.store.AddSource(t.Context(), x.writer.Ref, statement, data))
+	}
+}
+
+// flip changes one bit in the first object of the store that has a text.
+func (x *keptExport) flip(t *testing.T, text []byte) {
+	objects, _ := filepath.Glob(filepath.Join(x.store.Folder, recordingtest.News.Prefix(), "*", "*"))
+	for _, object := range objects {
+		if data, _ := os.ReadFile(object); bytes.Contains(data, text) {
+			data[bytes.Index(data, text)] ^= 1
+			require.NoError(t, os.WriteFile(object, data, 0o600))
+			return
+		}
+	}
+	require.Fail(t, "no object has it")
+}
+
+func (x *keptExport) videos(folder string) []string {
+	files, _ := filepath.Glob(filepath.Join(x.folder, folder, "*.ts"))
+	return files
+}
+
+func TestADamagedSourceCostsTheExportNoOther(t *testing.T) {
+	t.Parallel()
+	x := exportOf(t, "sg.")
+	x.addSources(t, 40)
+	x.flip(t, []byte("the source of 1001"))
+	require.ErrorIs(t, x.exportSources(t), recording.ErrDamaged)
+	require.Len(t, x.videos(library.SourcesFolder), 39)
+}
+
+func TestADamagedSegmentCostsTheExportNoOther(t *testing.T) {
+	t.Parallel()
+	x := exportOf(t, strings.Repeat("s", 40)+".")
+	first := x.writer.Ladder[0].Name
+	x.flip(t, recordingtest.Segment(first, 0))
+	require.ErrorContains(t, x.exportRecording(t), first+", segment 0")
+	require.Len(t, x.videos("*"), 40*len(x.writer.Ladder)-1)
+}
+
+func TestARecordingWithNoEntryOrNoGapExportsItsSourcesAndVerifySaysIfTheyAreGone(t *testing.T) {
+	t.Parallel()
+	for _, letters := range []string{".", "ss."} {
+		x := exportOf(t, letters)
+		x.addSources(t, 2)
+		require.NoError(t, x.exportRecording(t))
+		require.NoError(t, x.exportSources(t))
+		report, err := checkRecording(t, x.folder, 0)
+		require.NoError(t, err)
+		require.Equal(t, 2, report.KeptSources.Sources)
+
+		require.NoError(t, os.RemoveAll(x.path("")))
+		_, err = checkRecording(t, x.folder, 0)
+		require.ErrorContains(t, err, "sources, is missing")
+
+		require.NoError(t, os.Remove(filepath.Join(x.folder, "sources.txt")))
+		report, err = checkRecording(t, x.folder, 0)
+		require.NoError(t, err, "an export of an earlier release has neither")
+		require.Contains(t, report.String(), "no `sources` folder")
+	}
 }
 
 func (x *keptExport) path(name string) string {
@@ -63,6 +140,7 @@ func (x *keptExport) path(name string) string {
 }
 
 func (x *keptExport) exportSources(t *testing.T) error {
+	require.NoError(t, verify.ExpectSources(x.folder))
 	_, err := verify.ExportSources(t.Context(), recordingtest.Network, x.writer.Manifest.ID, func(ctx context.Context, name string, _ int64) ([]byte, error) {
 		return x.recorders.SourceFile(ctx, library.FileRequest{Recording: x.writer.Name(), Name: name})
 	}, x.folder)
@@ -87,6 +165,7 @@ func TestVerifyFindsEveryChangeToKeptSources(t *testing.T) {
 		"not the source that was signed": func(x *keptExport) error { return write(x.video[0], []byte("the source of 1002")) },
 		".ts is missing":                 func(x *keptExport) error { return os.Remove(x.video[1]) },
 		"sources.index is missing":       func(x *keptExport) error { return os.Remove(x.path(library.SourcesIndexFile)) },
+		"sources, is missing":            func(x *keptExport) error { return os.RemoveAll(x.path("")) },
 		"did not sign for it":            func(x *keptExport) error { return write(x.path("0-advert.TS"), nil) },
 		"for position 1002, not 1001":    func(x *keptExport) error { return errors.Join(os.Remove(x.its[0]), os.Link(x.its[1], x.its[0])) },
 		"not signed by the broadcaster or its delegate": func(x *keptExport) error {

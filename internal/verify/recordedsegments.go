@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tombola-live/tombola/internal/media/cues"
+	"github.com/tombola-live/tombola/internal/recording"
 	"github.com/tombola-live/tombola/internal/recording/library"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -24,6 +25,7 @@ func (c *recordingCheck) checkRendition(ctx context.Context, rendition string) (
 	}
 	result := RecordedRendition{Name: rendition, Gaps: len(c.entries) - len(media.Segments)}
 	var mu sync.Mutex
+	var damaged failedFiles
 	seals := make([]*proof.Seal, len(media.Segments))
 	group, running := errgroup.WithContext(ctx)
 	group.SetLimit(segmentsAtOnce)
@@ -31,7 +33,10 @@ func (c *recordingCheck) checkRendition(ctx context.Context, rendition string) (
 		number, listed := media.MediaSequence+i, media.Segments[i]
 		group.Go(func() error {
 			bytes, err := c.checkEntry(running, number, listed, rendition, &seals[i])
-			if err != nil {
+			if errors.Is(err, recording.ErrDamaged) {
+				damaged.add(fmt.Errorf("%s, segment %d: %w", rendition, number, err))
+				return nil
+			} else if err != nil {
 				return fmt.Errorf("%s, segment %d: %w", rendition, number, err)
 			}
 			mu.Lock()
@@ -44,7 +49,7 @@ func (c *recordingCheck) checkRendition(ctx context.Context, rendition string) (
 			return nil
 		})
 	}
-	if err := group.Wait(); err != nil {
+	if err := cmp.Or(group.Wait(), damaged.err()); err != nil {
 		return result, err
 	}
 	if err := c.checkBreaks(ctx, media, seals); err != nil {

@@ -3,6 +3,7 @@ package verify
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/url"
 	"os"
@@ -46,8 +47,9 @@ type RecordingReport struct {
 	// Lost counts the gaps at which the live channel may have had video.
 	Lost       int                 `json:"lost_segments"`
 	Renditions []RecordedRendition `json:"renditions"`
-	// KeptSources is set for an export that has those.
-	KeptSources *SourcesReport `json:"kept_sources,omitempty"`
+	// KeptSources is set for an export that has their folder, and SourcesUnchecked for one that has not.
+	KeptSources      *SourcesReport `json:"kept_sources,omitempty"`
+	SourcesUnchecked bool           `json:"kept_sources_unchecked,omitempty"`
 }
 
 // A RecordedRendition counts the segments whose bytes were checked, and the gaps.
@@ -65,6 +67,9 @@ func (r RecordingReport) String() string {
 		fmt.Fprintf(&b, "ok  %s %s  %d segments  %d bytes  gaps: %d\n", r.Channel, each.Name, each.Segments, each.Bytes, each.Gaps)
 	}
 	b.WriteString(r.KeptSources.String())
+	if r.SourcesUnchecked {
+		b.WriteString("The export has no `sources` folder. If any sources were kept, it lacks them.\n")
+	}
 	state := "still live"
 	if r.Ready {
 		state = "complete"
@@ -108,7 +113,7 @@ func Recording(ctx context.Context, opts RecordingOptions) (RecordingReport, err
 	check.files = filesIn(opts.Place)
 	report, err := check.run(ctx)
 	if err == nil {
-		report.KeptSources, err = sourcesBeside(ctx, opts.Network, report.ID, opts.Place)
+		err = checkSourcesBeside(ctx, opts.Network, opts.Place, &report)
 	}
 	return report, err
 }
@@ -149,12 +154,17 @@ func (c *recordingCheck) run(ctx context.Context) (report RecordingReport, err e
 		return report, err
 	}
 	renditions, err := c.chooseRenditions(ctx)
+	var damaged failedFiles
 	for i := 0; err == nil && i < len(renditions); i++ {
 		var passed RecordedRendition
 		if passed, err = c.checkRendition(ctx, renditions[i]); err == nil {
 			report.Renditions = append(report.Renditions, passed)
+		} else if errors.Is(err, recording.ErrDamaged) {
+			damaged.add(err)
+			err = nil
 		}
 	}
+	err = cmp.Or(err, damaged.err())
 	c.describe(&report)
 	if err == nil && !report.Ready && (c.now.IsZero() || c.now.Sub(report.EndedAt) > readyWithin) {
 		err = fmt.Errorf("the recording may have been cut short: it stops at %s, and its recorder has not signed that as its end", report.EndedAt.Format(time.RFC3339))
@@ -210,6 +220,8 @@ func (c *recordingCheck) chooseRenditions(ctx context.Context) (recorded []strin
 		}
 	}
 	switch {
+	case c.only == "" && len(c.entries) == 0:
+		return nil, nil // It has only kept sources, and so no playlist.
 	case c.only == "":
 		return c.checkIndex(ctx, recorded)
 	case len(recorded) > 0 && !slices.Contains(recorded, c.only):

@@ -93,6 +93,7 @@ func TestEveryChangeToARecordingIsFound(t *testing.T) {
 	for _, place := range []string{whole.folder, filepath.Join(whole.folder, "index.m3u8"), whole.serve(id)} {
 		got, err := checkRecording(t, place, time.Hour)
 		require.NoError(t, err)
+		want.SourcesUnchecked = place == whole.folder
 		require.Equal(t, want, got)
 	}
 	_, err = checkRecording(t, whole.serve("news.000000020000000000000000"), 0)

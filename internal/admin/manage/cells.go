@@ -82,12 +82,11 @@ func (c Client) recorderAddresses(ctx context.Context, channel string) (addresse
 	return addresses, err
 }
 
-// flushSources has the recorders of the first of those cells that has any store a recording's kept sources.
-func (c Client) flushSources(ctx context.Context, name library.Recording) (backlog keptsources.Backlog, err error) {
-	for _, cell := range c.cellsToAsk(ctx, name.Channel.Name) {
-		if backlog, err = (&keptsources.Client{Library: c.recordersIn(cell)}).Flush(ctx, name); err == nil {
-			break
-		}
+// flushSources has the recorders of every cell store a recording's kept sources.
+func (c Client) flushSources(ctx context.Context, name library.Recording) keptsources.Backlog {
+	cells := map[uint32]library.RecorderLister{}
+	for _, cell := range c.Network.CellNumbers() {
+		cells[cell] = c.recordersIn(cell).Ledger
 	}
-	return backlog, err
+	return keptsources.Flush(ctx, c.Recorded.Transport, cells, name)
 }

@@ -53,10 +53,8 @@ func (c Client) KeptSources(ctx context.Context, account, id string) (KeptSource
 	if err != nil {
 		return result, err
 	}
-	backlog, err := c.flushSources(ctx, name)
-	if result.Waiting, result.Silent = backlog.Waiting, backlog.Silent; err != nil || !backlog.Supported {
-		return result, err
-	}
+	backlog := c.flushSources(ctx, name)
+	result.Waiting, result.Silent = backlog.Waiting, backlog.Silent
 	signed, err := c.sourceFile(ctx, name, library.SourcesIndexFile)
 	if err != nil {
 		return result, err

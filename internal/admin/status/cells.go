@@ -144,6 +144,9 @@ func (s *Summary) diagnoseCells() {
 		if c.Problem == "" && c.Channels > 0 && c.Channels < len(s.Channels) { // The alerts of the whole network cover a cell that has every channel.
 			s.diagnoseCellsFleet(c)
 		}
+		if gone, _ := s.recordersWith(absent); c.Problem == "" && c.recordedChannels > 0 && c.recorders < len(s.Recorders)-len(gone) { // And one that has every recorder.
+			s.diagnoseCellsRecorders(c)
+		}
 	}
 }
 
@@ -158,9 +161,16 @@ func (s *Summary) diagnoseCellsFleet(c Cell) {
 	if c.Workers == 0 && !s.FundsUnread {
 		s.alert(Degraded, "workers", fmt.Sprintf("Cell %d has no worker.", c.Number), "Its live channels get only gaps.", "Give it an operator with `tombola operator set-cells`.")
 	}
-	if c.recorders == 0 && c.recordedChannels > 0 {
+}
+
+func (s *Summary) diagnoseCellsRecorders(c Cell) {
+	switch c.recorders {
+	case 0:
 		s.alert(Degraded, "recorders", fmt.Sprintf("Channels of cell %d are to be recorded, and it has no recorder.", c.Number), "Their broadcasts are not kept.",
 			fmt.Sprintf("Start two recorders with `recorder.cell` set to %d.", c.Number))
+	case 1:
+		s.alert(AtRisk, "recorders", fmt.Sprintf("Only one recorder of cell %d runs.", c.Number), "If it fails, the cell's recordings get gaps.",
+			fmt.Sprintf("Start a second recorder with `recorder.cell` set to %d.", c.Number))
 	}
 }
 

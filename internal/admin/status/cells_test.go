@@ -70,3 +70,27 @@ func TestANetworkWithOnlyTheLedgersCellListsNone(t *testing.T) {
 	s.addCells([]*cellReader{{network: new(identity.Network)}}, state, true)
 	require.Empty(t, s.Cells)
 }
+
+func TestRecordersAreCountedInEachCell(t *testing.T) {
+	for running, want := range []string{"Channels of cell 2 are to be recorded, and it has no recorder.", "Only one recorder of cell 2 runs.", ""} {
+		for _, hasEveryChannel := range []bool{false, true} {
+			state, readers := twoCells()
+			if hasEveryChannel {
+				state.Channels = state.Channels[1:]
+			}
+			others := &tombolav1.ListRecordersResponse{Recorders: []*tombolav1.Recorder{{Name: "one"}, {Name: "two"}}}
+			own := &tombolav1.ListRecordersResponse{Recorders: []*tombolav1.Recorder{{Name: "three"}, {Name: "four"}}[:running], RecordedChannels: 1}
+			readers[1].recorders, readers[2].recorders = append(readers[1].recorders, others), append(readers[2].recorders, own)
+			s := Summarize(state, playlistsOf(readers, state.Channels))
+			s.addRecorders(others, own)
+			s.addCells(readers, state, true)
+			s.diagnoseRecorders()
+			if s.diagnoseCells(); want == "" {
+				require.Empty(t, s.Alerts)
+				continue
+			}
+			require.Len(t, s.Alerts, 1, want)
+			require.Equal(t, want, s.Alerts[0].What)
+		}
+	}
+}

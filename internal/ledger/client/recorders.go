@@ -45,6 +45,38 @@ func (s recorderSearch) ListRecorders(ctx context.Context, request *pb.ListRecor
 	return best, nil
 }
 
+// RecordersOfAnyCell is Recorders for one who reads the store, which all cells share. If its own cell has none present, it lists another's.
+func (c *Client) RecordersOfAnyCell() tombolav1connect.RecorderServiceClient {
+	return cellSearch{c.Recorders(), c}
+}
+
+type cellSearch struct {
+	tombolav1connect.RecorderServiceClient
+	client *Client
+}
+
+func (s cellSearch) ListRecorders(ctx context.Context, request *pb.ListRecordersRequest) (*pb.ListRecordersResponse, error) {
+	own, err := s.RecorderServiceClient.ListRecorders(ctx, request)
+	if err != nil || slices.ContainsFunc(own.Recorders, isPresent) {
+		return own, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*hedgeDelay)
+	defer cancel()
+	var asking sync.WaitGroup
+	var first sync.Once
+	for _, number := range s.client.network.CellNumbers() {
+		if other := s.client.InCell(number); other.cellNodes != s.client.cellNodes {
+			asking.Go(func() {
+				if theirs, _ := other.Recorders().ListRecorders(ctx, request); slices.ContainsFunc(theirs.GetRecorders(), isPresent) {
+					first.Do(func() { own.Recorders = append(own.Recorders, theirs.Recorders...); cancel() })
+				}
+			})
+		}
+	}
+	asking.Wait()
+	return own, nil
+}
+
 func isPresent(r *pb.Recorder) bool { return !r.Absent }
 
 // RecordersAt returns one that makes one attempt, at the node with this host:port.

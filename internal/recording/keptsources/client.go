@@ -9,7 +9,6 @@ import (
 	"io"
 	"net/http"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -27,8 +26,6 @@ const (
 	recordersAsked          = 4
 	// A gateway reads the list of recorders this often, so that it has one when the ledger goes.
 	listEvery = 2 * time.Second
-	// flushTimeout leaves most of an API call's time for reading the index.
-	flushTimeout = 3 * time.Second
 )
 
 // A Client calls the recorders' keepers. It is safe for concurrent use.
@@ -42,17 +39,12 @@ type Client struct {
 func (c *Client) Run(ctx context.Context) {
 	defer c.Library.Close()
 	read := func() {
-		if keepers, err := c.listKeepers(ctx); err == nil {
+		if keepers, err := c.Library.Recorders(ctx); err == nil {
 			c.keepers.Store(&keepers)
 		}
 	}
 	read()
 	pace.Repeat(ctx, listEvery, read)
-}
-
-func (c *Client) listKeepers(ctx context.Context) ([]*v1.Recorder, error) {
-	all, err := c.Library.Recorders(ctx)
-	return slices.DeleteFunc(slices.Clone(all), func(r *v1.Recorder) bool { return !r.KeepsSources }), err
 }
 
 // HasKeepers reports whether any recorder is known to take sources. It never waits.
@@ -66,24 +58,21 @@ func (c *Client) known() []*v1.Recorder {
 }
 
 // Keep gives a source to the channel's owner and its backup, which are in different zones if they can be, or to others in their place.
-// It succeeds once two have it on their disks, or one has and no other can take it.
+// It succeeds once two have it on their disks, or one has and no other can take it. That one's Copier then makes the second copy.
 func (c *Client) Keep(ctx context.Context, header *Header, data []byte) error {
-	order := recording.OrderWithAbsent(c.known(), header.Channel.Name)
-	order = order[:min(len(order), recordersAsked)]
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	encoded, results, running := canon.Marshal(header), make(chan error, len(order)), 0
+	type result struct {
+		from *v1.Recorder
+		err  error
+	}
+	choice := placer{unasked: recording.OrderWithAbsent(c.known(), header.Channel.Name)}
+	results, running := make(chan result, recordersAsked), 0
 	askNext := func() {
-		if len(order) == 0 {
-			return
+		if recorder := choice.next(); recorder != nil {
+			running++
+			go func() { results <- result{recorder, postSource(ctx, c.Library.Transport, recorder, header, data)} }()
 		}
-		recorder := order[0]
-		order, running = order[1:], running+1
-		go func() {
-			ctx, cancel := context.WithTimeout(ctx, copyTimeout)
-			defer cancel()
-			results <- c.post(ctx, recorder, KeepPath, io.MultiReader(bytes.NewReader(encoded), bytes.NewReader(data)), new(any))
-		}()
 	}
 	for range copies {
 		askNext()
@@ -93,11 +82,12 @@ func (c *Client) Keep(ctx context.Context, header *Header, data []byte) error {
 		select {
 		case <-hedge:
 			askNext()
-		case err := <-results:
-			if running--; err == nil {
+		case r := <-results:
+			choice.note(r.from, r.err == nil)
+			if running--; r.err == nil {
 				made++
 			} else if askNext(); failure == nil || errors.Is(failure, ErrNoRoom) {
-				failure = err // One that did not answer may have room at the next try.
+				failure = r.err // One that did not answer may have room at the next try.
 			}
 		}
 	}
@@ -110,17 +100,60 @@ func (c *Client) Keep(ctx context.Context, header *Header, data []byte) error {
 	return failure
 }
 
-func (c *Client) post(ctx context.Context, to *v1.Recorder, path string, body io.Reader, answer any) error {
+// A placer chooses the recorders that are asked to take one source.
+type placer struct {
+	// unasked has the absent ones last.
+	unasked []*v1.Recorder
+	asked   int
+	// holders has those that have taken it, and then those that still may.
+	holders []*v1.Recorder
+}
+
+// next returns the one in the best place for a second copy, or nil.
+func (p *placer) next() *v1.Recorder {
+	if len(p.unasked) == 0 || p.asked == recordersAsked {
+		return nil
+	}
+	best := p.unasked[0]
+	if len(p.holders) > 0 {
+		first := recording.LocationOf(p.holders[0])
+		for _, r := range p.unasked {
+			if !r.Absent && first.PlacementAt(recording.LocationOf(r)) < first.PlacementAt(recording.LocationOf(best)) {
+				best = r
+			}
+		}
+	}
+	p.unasked, p.asked, p.holders = without(p.unasked, best), p.asked+1, append(p.holders, best)
+	return best
+}
+
+func (p *placer) note(recorder *v1.Recorder, took bool) {
+	if p.holders = without(p.holders, recorder); took {
+		p.holders = slices.Insert(p.holders, 0, recorder)
+	}
+}
+
+func without(recorders []*v1.Recorder, one *v1.Recorder) []*v1.Recorder {
+	return slices.DeleteFunc(recorders, func(r *v1.Recorder) bool { return r == one })
+}
+
+func postSource(ctx context.Context, transport http.RoundTripper, to *v1.Recorder, header *Header, data []byte) error {
+	return post(ctx, transport, to, KeepPath, io.MultiReader(bytes.NewReader(canon.Marshal(header)), bytes.NewReader(data)), new(any))
+}
+
+func post(ctx context.Context, transport http.RoundTripper, to *v1.Recorder, path string, body io.Reader, answer any) error {
+	ctx, cancel := context.WithTimeout(ctx, copyTimeout)
+	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+to.LinkAddress+path, body)
 	if err != nil {
 		return err
 	}
-	response, err := c.Library.Transport.RoundTrip(request)
+	response, err := transport.RoundTrip(request)
 	if err != nil {
 		return fmt.Errorf("%s: %w", to.Name, err)
 	}
 	defer response.Body.Close()
-	text, err := io.ReadAll(io.LimitReader(response.Body, maxQuestionBytes))
+	text, err := io.ReadAll(io.LimitReader(response.Body, maxNamesBytes))
 	switch {
 	case response.StatusCode == http.StatusInsufficientStorage:
 		return ErrNoRoom
@@ -130,37 +163,4 @@ func (c *Client) post(ctx context.Context, to *v1.Recorder, path string, body io
 		return err
 	}
 	return json.Unmarshal(text, answer)
-}
-
-// A Backlog says what the store may still lack of a recording's sources.
-type Backlog struct {
-	// Supported is false if no recorder keeps sources.
-	Supported bool
-	// Waiting is the most that one recorder has on its disk, and Silent names those that did not say.
-	Waiting int
-	Silent  []string
-}
-
-// Flush has every recorder store what it can of a recording's sources now. It needs an admin's key.
-func (c *Client) Flush(ctx context.Context, of library.Recording) (Backlog, error) {
-	keepers, err := c.listKeepers(ctx)
-	if err != nil {
-		return Backlog{}, fmt.Errorf("%w: %w", library.ErrUnavailable, err)
-	}
-	ctx, cancel := context.WithTimeout(ctx, flushTimeout)
-	defer cancel()
-	question, _ := json.Marshal(of) // It has no field that can fail.
-	counts, failures := make([]int, len(keepers)), make([]error, len(keepers))
-	var asking sync.WaitGroup
-	for i, keeper := range keepers {
-		asking.Go(func() { failures[i] = c.post(ctx, keeper, WaitingPath, bytes.NewReader(question), &counts[i]) })
-	}
-	asking.Wait()
-	backlog := Backlog{Supported: len(keepers) > 0}
-	for i, keeper := range keepers {
-		if backlog.Waiting = max(backlog.Waiting, counts[i]); failures[i] != nil {
-			backlog.Silent = append(backlog.Silent, keeper.Name)
-		}
-	}
-	return backlog, nil
 }

@@ -44,6 +44,12 @@ func newSite(t *testing.T, role proof.Role, diskBytes int64) *site {
 	return s
 }
 
+// replace gives a recorder a new process, with an empty disk.
+func (s *site) replace(i int, role proof.Role) {
+	s.keepers[i] = s.openKeeper(s.t.TempDir(), s.keepers[i].DiskBytes)
+	s.handlers[i] = s.keepers[i].Handler(func(*http.Request) proof.Role { return role })
+}
+
 var someSource = segment{1, 1, 2}
 
 func (s *site) keep(data []byte) error {
@@ -83,6 +89,27 @@ func TestASourceGoesToTwoZonesAndPastRecordersThatFail(t *testing.T) {
 	require.Len(t, s.holders(), 1)
 }
 
+func TestASourceGoesToTwoZonesWhicheverRecorderFails(t *testing.T) {
+	for down := range 4 {
+		s := newSite(t, proof.RoleGateway, 1<<20)
+		s.handlers[down] = failing
+		require.NoError(t, s.keep(someSource.data()))
+		require.Subset(t, s.holders(), []string{"zone-0", "zone-1"})
+	}
+}
+
+func TestARecorderThatHasRestartedWithoutTheLedgerIsStillAsked(t *testing.T) {
+	s := newSite(t, proof.RoleGateway, 1<<20)
+	s.client.keepers.Store(nil)
+	for _, r := range s.recorders {
+		r.KeepsSources = false // So the last release says until its first feed.
+	}
+	stopped, stop := context.WithCancel(t.Context())
+	stop()
+	s.client.Run(stopped)
+	require.NoError(t, s.keep(someSource.data()))
+}
+
 func TestOnlyAWantOfRoomEverywhereIsFinal(t *testing.T) {
 	s := newSite(t, proof.RoleGateway, 1)
 	require.ErrorIs(t, s.keep(someSource.data()), ErrNoRoom)
@@ -107,10 +134,40 @@ func TestAFlushStoresWhatItCanAndCountsTheRest(t *testing.T) {
 	s.give(s.keepers[2], someSource, anyTerms)
 	s.give(s.keepers[3], segment{1, 9, 18}, anyTerms)
 	s.handlers[0] = failing
-	backlog, err := s.client.Flush(t.Context(), library.Recording{Channel: news, ID: s.tip.Manifest.ID})
-	require.NoError(t, err)
-	require.Equal(t, Backlog{Supported: true, Waiting: 1, Silent: []string{s.recorders[0].Name}}, backlog)
+	require.Equal(t, Backlog{Waiting: 1, Silent: []string{s.recorders[0].Name}}, s.flush(cell{Recorders: s.recorders}))
 	require.Equal(t, map[segment]uint32{someSource: 1}, s.stored())
+}
+
+// A cell answers with its list, unless that is empty.
+type cell struct {
+	Recorders         []*v1.Recorder
+	EverSeen, Revoked []string
+}
+
+func (c cell) ListRecorders(context.Context, *v1.ListRecordersRequest) (*v1.ListRecordersResponse, error) {
+	if c.Recorders == nil {
+		return nil, io.EOF
+	}
+	return &v1.ListRecordersResponse{Recorders: c.Recorders, EverSeen: c.EverSeen, Revoked: c.Revoked}, nil
+}
+
+func (s *site) flush(cells ...cell) Backlog {
+	byNumber := map[uint32]library.RecorderLister{}
+	for i, c := range cells {
+		byNumber[uint32(i)] = c
+	}
+	return Flush(s.t.Context(), s.client.Library.Transport, byNumber, library.Recording{Channel: news, ID: s.tip.Manifest.ID})
+}
+
+func TestAFlushAsksEveryCellAndNamesEachRecorderThatDidNotAnswer(t *testing.T) {
+	s := newSite(t, proof.RoleAdmin, 1<<20)
+	s.record("1g1")
+	s.give(s.keepers[3], segment{1, 9, 18}, anyTerms)
+	backlog := s.flush(
+		cell{Recorders: s.recorders[:2], EverSeen: []string{"dead", "retired", s.recorders[0].Name, s.recorders[3].Name}},
+		cell{Recorders: s.recorders[2:], Revoked: []string{"retired"}},
+		cell{})
+	require.Equal(t, Backlog{Waiting: 1, Silent: []string{"dead", "the recorders of cell 2"}}, backlog)
 }
 
 func TestAFlushThatRunsOutOfTimeCountsAllThatIsLeft(t *testing.T) {

@@ -96,6 +96,13 @@ func (l *Library) sweepChannel(ctx context.Context, channel recording.Channel) e
 			}
 			age = min(age, ageOf(atLeast))
 		}
+		if !head.IsTombstone() && isExpired(retention, head, age) { // Its owner may have lengthened the retention since the last deletion.
+			now, err := l.retentionOf(ctx, channel)
+			if err != nil {
+				return err
+			}
+			retention.Days = now.Days
+		}
 		if err := cmp.Or(l.repeatTakedowns(ctx, head), l.applyRetention(ctx, retention, head, age, newest)); !errors.Is(err, recording.ErrNotFound) {
 			return err
 		}

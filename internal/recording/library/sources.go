@@ -66,21 +66,21 @@ func (l *Library) sourcesIndex(ctx context.Context, head *recording.Head) (_ []b
 	return canon.Marshal(&index), nil
 }
 
-// gapsWithout returns the positions of a recording's gaps that none of the lists has.
+// gapsWithout returns the positions of a recording's gaps that none of the lists has. An entry that has only its sound counts as one.
 func (l *Library) gapsWithout(ctx context.Context, head *recording.Head, lists ...[]proof.KeptEntry) (gaps []proof.Position, _ error) {
-	if head.ListedGaps+head.LostGaps == 0 {
+	if head.ListedGaps+head.LostGaps == 0 && !head.MayLackPictures() {
 		return nil, nil
 	}
 	known := map[proof.Position]bool{}
 	for _, list := range lists {
 		for _, e := range list {
-			known[e.Position] = true
+			known[e.Position] = known[e.Position] || e.Broadcast != 0 // One that never had a position fills no gap.
 		}
 	}
 	pages, err := readAll(ctx, len(head.Pages), func(ctx context.Context, i int) ([]recording.Entry, error) { return l.wholePage(ctx, head, i) })
 	for _, page := range pages {
 		for _, e := range page {
-			if e.Gap != 0 && !known[e.Position] {
+			if (e.Gap != 0 || head.LacksPicture(&e)) && !known[e.Position] {
 				gaps = append(gaps, e.Position)
 			}
 		}
