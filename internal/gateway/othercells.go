@@ -6,13 +6,23 @@ import (
 	"net/http"
 
 	"github.com/tombola-live/tombola/internal/gateway/othercells"
+	"github.com/tombola-live/tombola/internal/gateway/pipeline"
 	"github.com/tombola-live/tombola/internal/gateway/viewers"
 )
 
+// newProxy also lets uploads reach the other cells. Call it before any port is served.
 func (g *gateway) newProxy() *othercells.Proxy {
-	return othercells.New(g.Network.Key, g.id, g.Registry, func(r *http.Request, channel string, bytes int) error {
+	proxy := othercells.New(g.Network.Key, g.id, g.Registry, func(r *http.Request, channel string, bytes int) error {
 		return cmp.Or(g.OwnLink.AwaitRoom(r.Context(), bytes), g.readers.Turn(r, channel, bytes))
 	})
+	g.uploads.Cells = uploadCells{proxy, &g.Pipeline}
+	return proxy
+}
+
+// uploadCells implements upload.Cells.
+type uploadCells struct {
+	*othercells.Proxy
+	*pipeline.Pipeline
 }
 
 // onlyOwnCell has a router refuse a channel that turns out to be another cell's only after the proxy has let its request by.

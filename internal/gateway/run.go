@@ -150,7 +150,6 @@ func (g *gateway) serve(ctx context.Context, bound listeners, otherCells *otherc
 		patience = 0 // Nothing that it holds can be listed or handed on.
 	}
 	g.Peers.Drain()
-	otherCells.Drain()
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), patience)
 	undrained, err := g.uploads.Drain(ctx), encoders.Wait()
 	cancel()
@@ -168,7 +167,7 @@ func (g *gateway) serve(ctx context.Context, bound listeners, otherCells *otherc
 	}
 	undrained = errors.Join(undrained, last.Wait())
 	g.uploads.AwaitAnswers(ctx)
-	otherCells.AwaitUploads(ctx)
+	g.intake.AwaitKeptSources() // Those of the last files that were refused.
 	if err := errors.Join(undrained, ctx.Err()); err != nil {
 		slog.Warn("the gateway stopped before it had drained", "error", err)
 	}

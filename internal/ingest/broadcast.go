@@ -167,7 +167,9 @@ func (b *Broadcast) emit(c segmenter.Chunk) (err error) {
 	switch cause := context.Cause(b.ctx); {
 	// A segment that has its position may still be ended. The playlist says whether that has gone to the next broadcast.
 	case errors.Is(cause, playview.ErrFenced) && c.Header != nil, errors.Is(cause, ErrUnauthorized):
-		err = cause
+		if err = cause; b.role.isOnAir() {
+			b.role.keepUnsent(b.cutter.date(c))
+		}
 	case b.role.state() == roleRefused:
 		err = b.role.failure
 	case !b.role.isOnAir():

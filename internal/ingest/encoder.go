@@ -24,6 +24,8 @@ type encoder struct {
 	stop context.CancelCauseFunc
 	// trouble is the newest cause that it has not been told of.
 	trouble atomic.Pointer[error]
+	// standing is nil until it has been on air.
+	standing atomic.Pointer[standing]
 	// nonce, if not zero, is that of a start that failed, but may have taken effect. Under a new one, the connection would look like a replay.
 	nonce [16]byte
 }

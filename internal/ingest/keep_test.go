@@ -3,6 +3,7 @@ package ingest_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"sync"
@@ -12,10 +13,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tombola-live/tombola/internal/gateway/budget"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/publisher"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
 // A keeper's terms are the second at which they are asked for. It is unavailable until a time.
@@ -45,7 +46,11 @@ func (k *keeper) KeepSource(_ context.Context, s ingest.KeptSource) error {
 }
 
 // playKeeping sends so many segments in real time, and returns once none waits to be kept.
-func playKeeping(t *testing.T, p *pipeline, k *keeper, segments int) {
+func playKeeping(t *testing.T, p ingest.Pipeline, k *keeper, segments int) {
+	playInto(t, ingest.NewServer(p), k, segments)
+}
+
+func playInto(t *testing.T, server *ingest.Server, k *keeper, segments int) {
 	stream, feed := io.Pipe()
 	defer stream.Close()
 	go func() {
@@ -55,25 +60,81 @@ func playKeeping(t *testing.T, p *pipeline, k *keeper, segments int) {
 			_, _ = feed.Write(piece(i, 2000))
 		}
 	}()
-	server := ingest.NewServer(p)
 	server.Keeper, k.began = k, time.Now()
 	_ = publisher.ServePipe(t.Context(), server, key, stream) // Some refusals end the broadcast.
 	time.Sleep(10 * time.Minute)
 	require.Zero(t, server.Memory.Used())
 }
 
-func TestWhichSourcesAreKept(t *testing.T) {
-	for refusal, kept := range map[error]bool{
-		nil: false, ingest.ErrUnavailable: true, ingest.ErrOverloaded: true, ingest.ErrNoWorkers: true,
-		ingest.ErrNoFunds: false, ingest.ErrMalformed: false, ingest.ErrUnauthorized: false, playview.ErrFenced: false,
+func TestASourceIsOfferedWhateverRefusedIt(t *testing.T) {
+	for _, refusal := range []error{
+		nil, ingest.ErrUnavailable, ingest.ErrOverloaded, ingest.ErrNoWorkers, ingest.ErrNoFunds, ingest.ErrMalformed, ingest.ErrUnauthorized, playview.ErrFenced,
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			k := new(keeper)
 			playKeeping(t, &pipeline{refusal: refusal}, k, 4)
-			require.Equal(t, kept, len(k.kept) > 0, refusal)
-			require.Equal(t, kept, len(k.kept) == 4, refusal)
+			switch {
+			case refusal == nil:
+				require.Empty(t, k.kept)
+			case ingest.Curable(refusal) || errors.Is(refusal, ingest.ErrUnavailable):
+				require.Len(t, k.kept, 4, refusal)
+			default: // It ends the broadcast.
+				require.NotEmpty(t, k.kept, refusal)
+			}
 		})
 	}
+}
+
+// soundOnly lists every segment without its picture.
+type soundOnly struct{ *pipeline }
+
+func (p soundOnly) Submit(ctx context.Context, s ingest.Segment) (ingest.Result, error) {
+	result, err := p.pipeline.Submit(ctx, s)
+	result.Partial, result.NoPicture = true, true
+	return result, err
+}
+
+func TestASegmentThatIsListedWithItsSoundAloneIsKept(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		k := new(keeper)
+		playKeeping(t, soundOnly{new(pipeline)}, k, 3)
+		require.Len(t, k.kept, 3)
+	})
+}
+
+func TestASourceStaysInItsChannelsMemoryIfNoOtherIsFree(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		k, p := new(keeper), &pipeline{gap: "no worker"}
+		server := ingest.NewServerWithin(p, budget.New(32<<20))
+		server.Memory.SetAside(ingest.ChannelOf(key), 8<<20)
+		others := server.Memory.Hold("others")
+		others.Count(24 << 20)
+		time.AfterFunc(time.Minute, others.Release)
+		playInto(t, server, k, 4)
+		require.Len(t, k.kept, 4)
+	})
+}
+
+// startsLate cannot start a broadcast until a time.
+type startsLate struct {
+	*pipeline
+	back time.Time
+}
+
+func (p startsLate) Start(ctx context.Context, s ingest.Start) (playview.Broadcast, error) {
+	if time.Now().Before(p.back) {
+		return playview.Broadcast{}, playview.ErrStale
+	}
+	return p.pipeline.Start(ctx, s)
+}
+
+func TestSegmentsThatCouldNotBeginABroadcastAreKept(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		k := new(keeper)
+		playKeeping(t, startsLate{&pipeline{gap: "no worker"}, time.Now().Add(9 * time.Second)}, k, 8)
+		require.Len(t, k.kept, 8)
+		require.Zero(t, k.kept[0].Source.Broadcast)
+	})
 }
 
 func TestEveryFrameOfAGapIsKeptOnceThoughTheKeeperIsLongAway(t *testing.T) {
@@ -92,9 +153,6 @@ func TestEveryFrameOfAGapIsKeptOnceThoughTheKeeperIsLongAway(t *testing.T) {
 // The gateway is cut off, and sends its encoder away. When it is back, the playlist group has that encoder's next broadcast.
 func TestASegmentThatWaitedThroughACutIsKeptThoughItsEncoderHasMoved(t *testing.T) {
 	const symptom = "the segment was sent before the next broadcast began, and was not kept"
-	if knownbug.Fails(t, symptom) {
-		return
-	}
 	keptAfterACut := func(answer error) (kept int) {
 		synctest.Test(t, func(t *testing.T) {
 			k := new(keeper)

@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
 // keptOfALostUpload sends the second file into a fault of its gateway, which makes it a gap, and counts the sources that are kept.
@@ -37,9 +35,6 @@ func keptOfALostUpload(t *testing.T, kind faultKind) (kept int) {
 
 func TestAnUploadThatBecomesAGapBeforeItIsCutIsKept(t *testing.T) {
 	const symptom = "the gateway had the whole file, and did not keep it"
-	if knownbug.Fails(t, symptom) {
-		return
-	}
 	require.Equal(t, 1, keptOfALostUpload(t, outage), "in an outage of the ledger")
 	require.Equal(t, 1, keptOfALostUpload(t, cutFromPeers), symptom)
 }

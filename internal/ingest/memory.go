@@ -36,6 +36,9 @@ var errShed = Reword(ErrUnavailable, "a segment was held up, and the ingest proc
 
 // ShedOldest is for the Reclaim of a budget. It gives up a channel's oldest segment that is held up, so that an outage costs a gap and not the encoder.
 func (s *Server) ShedOldest(channel string) bool {
+	if s.reclaimBorrowed(channel) {
+		return true
+	}
 	r := s.onAirFor(channel)
 	if r == nil {
 		return false

@@ -53,6 +53,8 @@ type Request struct {
 	Channel string
 	// Admitted says that Pipeline.Admit has just passed this request, and need not judge it again.
 	Admitted bool
+	// Unknown says that it hands in a source, and that no gateway is known to have admitted it.
+	Unknown bool `json:",omitempty"`
 	// Joins says that an uploader goes on with its broadcast at another gateway, so that none starts.
 	Joins bool `json:"-"`
 	// Came is when the sender connected, and Follows the number of its last broadcast, or 0.
@@ -172,7 +174,9 @@ type Result struct {
 	// Concealed says that the source was damaged.
 	Concealed bool
 	// Partial says that some of the ladder's renditions are missing.
-	Partial    bool
+	Partial bool
+	// NoPicture says that all of those with a picture are.
+	NoPicture  bool
 	Renditions []Output
 }
 

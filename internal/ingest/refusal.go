@@ -129,3 +129,9 @@ func Malformed(err error) error {
 	}
 	return fmt.Errorf("%w stream: %w", ErrMalformed, err)
 }
+
+// WriteDeclined answers another node with a refusal, under a status that tells it to try elsewhere.
+func WriteDeclined(w http.ResponseWriter, err error, status int) {
+	w.Header().Set(push.HeaderRefusal, kindOf(err).code)
+	http.Error(w, err.Error(), status)
+}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -161,6 +162,7 @@ func (r *role) goOnAir(start Start) error {
 // joinAir goes on in a broadcast that has started.
 func (r *role) joinAir(started playview.Broadcast) {
 	r.submitter.positions().begin(started)
+	r.encoder.noteAllowed(time.Now())
 	request := &r.encoder.request
 	request.Admitted, request.Session, request.Connection, request.Flaw = false, 0, 0, nil // A restart is judged afresh.
 	r.encoder.log.Info("broadcast started", "position", started.Next)

@@ -50,6 +50,9 @@ func (r *role) takeOver(c datedChunk) error {
 	case !c.Last && (notYet || errors.Is(err, ErrNeedsWhole)):
 		r.gathered = &c
 	case notYet:
+		if !errors.Is(err, ErrNoKeyframe) && !errors.Is(err, ErrHeavyStart) { // Those say that another sender is on air.
+			r.keepUnsent(c)
+		}
 		r.pacer.unread.end(r.encoder.server.present(), c.length())
 		if errors.Is(err, playview.ErrStale) {
 			err = errStaleStart

@@ -11,7 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/internal/testutil/tier"
 	"github.com/tombola-live/tombola/internal/transport/connlimit"
 )
@@ -19,17 +18,13 @@ import (
 // Only the kernel can date a request that lay unread, so this takes a real socket. No delay can make it pass.
 func TestAnUploadThatIsPassedToAnotherCellKeepsItsAge(t *testing.T) {
 	const symptom, unread = "the other cell was not told how long the file had waited", 200 * time.Millisecond
-	if knownbug.Fails(t, symptom) {
-		return
-	}
 	tier.System(t)
-	ages := make(chan string, 1)
+	ages := make(chan string, 1000) // A starved gateway is given up, and the file sent again.
 	s := newSite(t, false, func(_ string, _ http.ResponseWriter, r *http.Request) {
 		_, _ = io.Copy(io.Discard, r.Body)
 		ages <- r.Trailer.Get("Tombola-Age-Ms") // Package upload dates a forwarded file by this.
 	})
-	proxy, _ := s.proxy("paused", true)
-	paused := httptest.NewUnstartedServer(proxy.Handler(http.NotFoundHandler()))
+	paused := httptest.NewUnstartedServer(s.uploads(true))
 	defer paused.Close()
 	connlimit.BoundRequests(paused.Config)
 	paused.Listener = connlimit.New("test", 10).Listener(paused.Listener, nil)
@@ -43,8 +38,9 @@ func TestAnUploadThatIsPassedToAnotherCellKeepsItsAge(t *testing.T) {
 	_, _ = encoder.Read(make([]byte, 1)) // It only waits for the answer.
 
 	var ageMs int64
-	if len(ages) > 0 { // A starved gateway may have been given up.
-		ageMs, _ = strconv.ParseInt(<-ages, 10, 64)
+	for len(ages) > 0 {
+		age, _ := strconv.ParseInt(<-ages, 10, 64)
+		ageMs = max(ageMs, age)
 	}
 	require.Greater(t, ageMs, unread.Milliseconds()/2, symptom)
 }

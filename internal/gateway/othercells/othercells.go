@@ -1,5 +1,7 @@
 // Package othercells makes any gateway's URL work for any channel. A request about a channel of another cell is passed
 // to a gateway of that cell, which alone authorises and answers it. So a takedown never waits for the gateways of other cells.
+//
+// Uploads are not passed on as they come, since their senders do not retry. Package upload holds each, and uses only the links here.
 package othercells
 
 import (
@@ -12,7 +14,6 @@ import (
 	"net/http/httputil"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -58,9 +59,6 @@ type Proxy struct {
 	// Senders have connections of their own, so that no segment waits behind viewers.
 	forViewers, forSenders http.RoundTripper
 	choices                choices
-	isStopping             atomic.Bool
-	// openUploads counts those that other gateways have passed to this one.
-	openUploads atomic.Int64
 }
 
 // New returns a proxy that calls as id.
@@ -77,8 +75,6 @@ func (p *Proxy) channelOf(r *http.Request) (channel string, isSender bool) {
 	route, path, _ := strings.Cut(strings.TrimPrefix(path, "/"), "/")
 	name, _, _ := strings.Cut(path, "/")
 	switch route {
-	case "live":
-		return p.channelOfKey(r.Context(), name), true
 	case "push":
 		return p.channelOfKey(r.Context(), strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")), true
 	case "hls", "vod", "audience":
@@ -109,13 +105,7 @@ func (p *Proxy) Handler(own http.Handler) http.Handler {
 func (p *Proxy) WithPassed(next, own http.Handler) http.Handler {
 	passedOn := http.StripPrefix(prefix, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		hops, _ := strconv.Atoi(r.Header.Get(headerHops)) // A gateway has set it.
-		if r.RemoteAddr = r.Header.Get(headerClient); strings.HasPrefix(r.URL.Path, "/live/") {
-			p.openUploads.Add(1)
-			defer p.openUploads.Add(-1)
-			answer := uploadAnswer{w, &p.isStopping}
-			defer answer.noteStopping() // For an answer that is left to the server.
-			w = answer
-		}
+		r.RemoteAddr = r.Header.Get(headerClient)
 		p.serve(own, w, r, hops)
 	}))
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -145,11 +135,8 @@ func (p *Proxy) serve(own http.Handler, w http.ResponseWriter, r *http.Request, 
 }
 
 func (p *Proxy) pass(w http.ResponseWriter, r *http.Request, t *trip, hops int) {
-	ctx, connection := r.Context(), http.NewResponseController(w)
-	if strings.HasPrefix(r.URL.Path, "/live/") { // ffmpeg closes its connection without reading the answer.
-		ctx = context.WithoutCancel(ctx)
-	}
-	ctx, cancel := context.WithCancel(ctx)
+	connection := http.NewResponseController(w)
+	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
 	if t.isSender {
 		_ = connection.SetReadDeadline(time.Now().Add(passLimit)) // It fails only if the client has left.

@@ -11,12 +11,12 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/gateway/othercells"
+	"github.com/tombola-live/tombola/internal/gateway/peers"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/protocol/push"
 	"github.com/tombola-live/tombola/proof"
@@ -28,7 +28,6 @@ type site struct {
 	root     *identity.Identity
 	gateways []*v1.Gateway
 	links    map[string]*httptest.Server
-	proxies  map[string]*othercells.Proxy
 	url      string
 	// searches counts those for imported keys.
 	searches atomic.Int32
@@ -52,11 +51,11 @@ func (s *site) proxy(name string, farIsElsewhere bool) (*othercells.Proxy, *iden
 }
 
 func newSite(t *testing.T, hasMissedAMove bool, serve func(name string, w http.ResponseWriter, r *http.Request)) *site {
-	s := &site{t: t, root: identity.New(), links: map[string]*httptest.Server{}, proxies: map[string]*othercells.Proxy{}}
+	s := &site{t: t, root: identity.New(), links: map[string]*httptest.Server{}}
 	for _, name := range []string{"a", "b"} {
 		proxy, id := s.proxy(name, hasMissedAMove)
-		s.proxies[name] = proxy
-		link := httptest.NewUnstartedServer(proxy.WithPassed(http.NotFoundHandler(), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { serve(name, w, r) })))
+		own := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { serve(name, w, r) })
+		link := httptest.NewUnstartedServer(proxy.WithPassed(peers.WithForwarded(http.NotFoundHandler(), own), own))
 		link.EnableHTTP2, link.TLS = true, id.ServerTLS(s.root.Key(), "h2")
 		link.StartTLS()
 		t.Cleanup(link.Close)
@@ -93,11 +92,11 @@ func echo(name string, w http.ResponseWriter, r *http.Request) {
 
 func TestOnlyRequestsAboutAnotherCellsChannelArePassedOn(t *testing.T) {
 	s := newSite(t, false, echo)
-	for _, path := range []string{"/hls/far/index.m3u8?_HLS_msn=3", "/t/token/hls/far/0.ts", "/vod/far/index.m3u8", "/live/far.secret/a%2Fb.ts", push.PathClock} {
+	for _, path := range []string{"/hls/far/index.m3u8?_HLS_msn=3", "/t/token/hls/far/0.ts", "/vod/far/index.m3u8", "/vod/far/a%2Fb.ts", push.PathClock} {
 		_, answer := s.call(http.MethodGet, path, nil)
 		require.Equal(t, path+" ", answer[2:])
 	}
-	for _, path := range []string{"/hls/near/index.m3u8", "/t/far/hls/near/0.ts", "/live/near.far/0.ts", "/watch/far", "/"} {
+	for _, path := range []string{"/hls/near/index.m3u8", "/t/far/hls/near/0.ts", "/live/far.secret/0.ts", "/watch/far", "/"} {
 		_, answer := s.call(http.MethodGet, path, nil)
 		require.Equal(t, "front", answer, path)
 	}
@@ -190,7 +189,10 @@ func (v view) FindImportedKey(context.Context, proof.Hash) (string, bool) {
 func TestAChannelsOwnKeyCausesNoSearchOfTheLedger(t *testing.T) {
 	s := newSite(t, false, nil)
 	send := func(key string) {
-		response, err := http.Post(s.url+"/live/"+key+"/0.ts", "video/mp2t", nil)
+		request, err := http.NewRequest(http.MethodPost, s.url+push.PathSegment, nil)
+		require.NoError(t, err)
+		request.Header.Set("Authorization", "Bearer "+key)
+		response, err := http.DefaultClient.Do(request)
 		require.NoError(t, err)
 		require.NoError(t, response.Body.Close())
 	}
@@ -198,36 +200,4 @@ func TestAChannelsOwnKeyCausesNoSearchOfTheLedger(t *testing.T) {
 	require.Zero(t, s.searches.Load())
 	send(chosenKey + "-not")
 	require.EqualValues(t, 1, s.searches.Load())
-}
-
-func TestUploadsLeaveAGatewayThatBeginsToStopDuringAFile(t *testing.T) {
-	var s *site
-	s = newSite(t, false, func(name string, w http.ResponseWriter, r *http.Request) {
-		if strings.HasSuffix(r.URL.Path, "/1.ts") {
-			s.proxies[name].Drain()
-		}
-		echo(name, w, r)
-	})
-	takerOf := func(file string) string {
-		status, answer := s.call(http.MethodPut, "/live/far.secret/"+file, strings.NewReader("video"))
-		require.Equal(t, http.StatusOK, status)
-		return answer[:1]
-	}
-	first := takerOf("0.ts")
-	require.Equal(t, first, takerOf("1.ts"))
-	require.NotEqual(t, first, takerOf("2.ts"))
-	require.NotEqual(t, first, takerOf("3.ts"))
-}
-
-func TestAStoppingGatewayWaitsForAnUploadThatWasPassedToIt(t *testing.T) {
-	var s *site
-	var isAnswered atomic.Bool
-	wasAnswered := make(chan bool, 1)
-	s = newSite(t, false, func(name string, _ http.ResponseWriter, _ *http.Request) {
-		go func() { s.proxies[name].AwaitUploads(t.Context()); wasAnswered <- isAnswered.Load() }()
-		time.Sleep(50 * time.Millisecond)
-		isAnswered.Store(true)
-	})
-	s.call(http.MethodPut, "/live/far.secret/0.ts", strings.NewReader("video"))
-	require.True(t, <-wasAnswered)
 }

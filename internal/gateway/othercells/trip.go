@@ -152,8 +152,6 @@ func successor(gateways []*v1.Gateway, i int, answer *http.Response, isUnfit boo
 			answer.Header.Del(push.HeaderElsewhere)
 			return gateways[at]
 		}
-		isUnfit = isUnfit || answer.Header.Get(headerStopping) != ""
-		answer.Header.Del(headerStopping)
 	}
 	if isUnfit {
 		return gateways[(i+1)%len(gateways)]

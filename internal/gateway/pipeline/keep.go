@@ -19,6 +19,7 @@ import (
 	"github.com/tombola-live/tombola/internal/protocol/push"
 	"github.com/tombola-live/tombola/internal/recording"
 	"github.com/tombola-live/tombola/internal/recording/keptsources"
+	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -31,27 +32,63 @@ const (
 	keptChannels = 1 << 14
 )
 
-// A SourceKeeper is a gateway's ingest.Keeper. It goes by its copy of the ledger however old that is, since the recorders check the terms again.
+// A SourceKeeper is a gateway's ingest.Keeper. It goes by its copy of the ledger however old that is, since the recorders apply the orders.
 type SourceKeeper struct {
 	pipeline  *Pipeline
+	ledger    LedgerView
 	recorders *keptsources.Client
 	speeds    *lru.Cache[string, *rate.Limiter]
 }
 
-// NewSourceKeeper returns one that checks and signs sources as the pipeline does.
-func NewSourceKeeper(p *Pipeline, recorders *keptsources.Client) *SourceKeeper {
-	speeds, _ := lru.New[string, *rate.Limiter](keptChannels) // Only a size of 0 is refused.
-	return &SourceKeeper{p, recorders, speeds}
+// A LedgerView is what a gateway knows of the ledger through any outage.
+type LedgerView interface {
+	Date() time.Time
+	ActiveVersion() uint32
 }
+
+// NewSourceKeeper returns one that checks and signs sources as the pipeline does.
+func NewSourceKeeper(p *Pipeline, ledger LedgerView, recorders *keptsources.Client) *SourceKeeper {
+	speeds, _ := lru.New[string, *rate.Limiter](keptChannels) // Only a size of 0 is refused.
+	return &SourceKeeper{p, ledger, recorders, speeds}
+}
+
+// datesSources is false while the ledger does not date its orders.
+func (k *SourceKeeper) datesSources() bool { return k.ledger.ActiveVersion() >= version.V9 }
 
 // KeepTerms implements ingest.Keeper.
 func (k *SourceKeeper) KeepTerms(name string) string {
-	channel := k.pipeline.Registry.Channel(name)
-	if channel == nil || !channel.Settings.GetRecording().GetAutomatic() || !k.recorders.HasKeepers() {
+	switch channel := k.pipeline.Registry.Channel(name); {
+	case channel == nil:
+		return ingest.UnknownTerms
+	case !money.IsRecorded(channel.Settings):
 		return ""
+	case k.datesSources():
+		return termsOfKey(channel.StreamKeyHash[:])
+	default:
+		terms := k.pipeline.Registry.SenderTerms(channel).Hash()
+		return hex.EncodeToString(terms[:])
 	}
-	terms := k.pipeline.Registry.SenderTerms(channel).Hash()
-	return hex.EncodeToString(terms[:])
+}
+
+// termsOfKey are shown only to senders that have the key, in any of its forms. So they prove that once it has been replaced.
+func termsOfKey(streamKeyHash []byte) string {
+	sum := proof.Sum(append([]byte("tombola/keep-terms/1\x00"), streamKeyHash...))
+	return hex.EncodeToString(sum[:])
+}
+
+// WasSender implements ingest.FormerSenders.
+func (k *SourceKeeper) WasSender(kept *ingest.KeptSource) bool {
+	name := kept.Encoder.Channel
+	channel := k.pipeline.Registry.Channel(name)
+	if channel == nil || !k.datesSources() {
+		return false
+	}
+	return k.pipeline.opens(&kept.Encoder, name)
+}
+
+// dateOf puts a time of this process's on the ledger's calendar.
+func (k *SourceKeeper) dateOf(t time.Time) uint64 {
+	return uint64(max(k.ledger.Date().UnixMilli()-time.Since(t).Milliseconds(), 0))
 }
 
 // KeepSource implements ingest.Keeper. Its caller has checked the stream key.
@@ -88,25 +125,58 @@ func (k *SourceKeeper) speedOf(channel string) *rate.Limiter {
 
 // describe binds a source to its broadcaster, as for a segment that is to be listed.
 func (k *SourceKeeper) describe(kept ingest.KeptSource) (*keptsources.Header, error) {
-	p, name := k.pipeline, kept.Encoder.Channel
-	channel, err := p.channel(name, kept.Delegated)
-	if err != nil {
+	name := kept.Encoder.Channel
+	defer k.pipeline.Registry.Want(name)()
+	channel := k.pipeline.Registry.Channel(name)
+	if err := k.check(channel, kept); err != nil {
 		return nil, err
 	}
+	statement, err := k.statement(channel, kept)
+	header := &keptsources.Header{
+		Channel: recording.Channel{Account: channel.Account, Name: name, CreationID: channel.CreationID}, Statement: statement, Bytes: uint32(len(kept.Data)),
+	}
+	if err != nil || !k.datesSources() {
+		return header, cmp.Or(err, addTerms(header, channel, kept))
+	}
+	header.Dates = keptsources.Dates{Allowed: k.dateOf(kept.Allowed), Earliest: k.dateOf(kept.Came.Add(-kept.Doubt)), Latest: k.dateOf(kept.Came)}
+	header.Upload = kept.Upload
+	return header, nil
+}
+
+func (k *SourceKeeper) check(channel *registry.Channel, kept ingest.KeptSource) error {
+	p, name := k.pipeline, kept.Encoder.Channel
+	switch elsewhere := p.CheckCell(name); {
+	case channel == nil && p.Registry.Knows(name):
+		return fmt.Errorf("%w: there is no channel %q", ingest.ErrUnauthorized, name)
+	case channel == nil:
+		return errOutOfTouch
+	case elsewhere != nil:
+		return elsewhere
+	case kept.Source.Channel != name:
+		return fmt.Errorf("%w: the stream key is not for channel %q", ingest.ErrUnauthorized, kept.Source.Channel)
+	case kept.Delegated && channel.Delegation == nil:
+		return fmt.Errorf("%w: channel %q takes only segments signed by `tombola publish`", ingest.ErrUnauthorized, name)
+	case !money.WasEverRecorded(channel.Settings):
+		return fmt.Errorf("%w: channel %q is not recorded", ingest.ErrUnauthorized, name)
+	case kept.Encoder.Unknown && p.Auth.URL != "":
+		return fmt.Errorf("%w: the auth webhook has not approved the sender", ingest.ErrUnauthorized)
+	case kept.Source.Time == 0:
+		return fmt.Errorf("%w request: it needs a source of version 2", ingest.ErrMalformed)
+	}
+	return nil
+}
+
+// addTerms is for version 8, under which a recorder can only compare a source's terms with the channel's.
+func addTerms(header *keptsources.Header, channel *registry.Channel, kept ingest.KeptSource) error {
 	terms, _ := hex.DecodeString(kept.Terms)
 	switch {
-	case kept.Source.Channel != name:
-		return nil, fmt.Errorf("%w: the stream key is not for channel %q", ingest.ErrUnauthorized, kept.Source.Channel)
-	case !money.WasEverRecorded(channel.Settings):
-		return nil, fmt.Errorf("%w: channel %q is not recorded", ingest.ErrUnauthorized, name)
-	case len(terms) != len(proof.Hash{}) || kept.Source.Time == 0:
-		return nil, fmt.Errorf("%w request: it needs a source of version 2, and the %s of an earlier reply", ingest.ErrMalformed, push.HeaderKeep)
+	case !money.IsRecorded(channel.Settings) || kept.Source.Broadcast == 0:
+		return fmt.Errorf("%w: until the upgrade is finalized, a source is kept only while its broadcast is recorded", ingest.ErrUnauthorized)
+	case len(terms) != len(proof.Hash{}) || proof.Hash(terms) == proof.Hash{}:
+		return fmt.Errorf("%w request: it needs the %s of an earlier reply", ingest.ErrMalformed, push.HeaderKeep)
 	}
-	statement, err := k.statement(channel, kept)
-	return &keptsources.Header{
-		Channel: recording.Channel{Account: channel.Account, Name: name, CreationID: channel.CreationID},
-		Terms:   proof.Hash(terms), Statement: statement, Bytes: uint32(len(kept.Data)),
-	}, err
+	header.Terms = proof.Hash(terms)
+	return nil
 }
 
 func (k *SourceKeeper) statement(channel *registry.Channel, kept ingest.KeptSource) (proof.KeptSource, error) {

@@ -2,6 +2,7 @@ package pipeline
 
 import (
 	"context"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -19,6 +20,7 @@ import (
 	"github.com/tombola-live/tombola/internal/recording/keptsources"
 	"github.com/tombola-live/tombola/internal/recording/library"
 	"github.com/tombola-live/tombola/internal/testutil/prooftest"
+	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/internal/worker/engine/filler"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
@@ -33,14 +35,24 @@ type keepRig struct {
 	owner   []byte
 	status  int
 	taken   int
+	version uint32
+	// sent is the last source's header.
+	sent keptsources.Header
 }
+
+func (*keepRig) Date() time.Time { return time.Now().Add(time.Hour) }
+
+func (r *keepRig) ActiveVersion() uint32 { return r.version }
 
 func (r *keepRig) Sync(context.Context, *v1.SyncRequest) (*v1.SyncResponse, error) {
 	return &v1.SyncResponse{Channels: []*v1.Channel{r.channel}, Accounts: []*v1.Account{{Name: "acme", Owner: r.owner}}}, nil
 }
 
-func (r *keepRig) RoundTrip(*http.Request) (*http.Response, error) {
+func (r *keepRig) RoundTrip(request *http.Request) (*http.Response, error) {
 	r.taken++
+	body, _ := io.ReadAll(request.Body)
+	r.sent = keptsources.Header{}
+	_ = canon.UnmarshalPrefix(body, &r.sent)
 	reply := httptest.NewRecorder()
 	reply.WriteHeader(r.status)
 	_, _ = reply.WriteString("null")
@@ -62,7 +74,7 @@ func withKeepRig(t *testing.T, test func(*keepRig)) {
 		r.SourceKeeper = NewSourceKeeper(&Pipeline{
 			Network: &identity.Network{Key: r.signers.Network.Key(), Engine: "builtin"}, Incarnation: identity.Issue(r.signers.Network, proof.RoleRun, "gateway"),
 			Registry: registry.New(r, 1<<20), Store: new(segmentstore.Store),
-		}, recorders)
+		}, r, recorders)
 		r.change(func(c *v1.Channel) {
 			c.Settings = &v1.ChannelSettings{Recording: &v1.RecordingSettings{Automatic: new(true), SinceUnixMs: 1}}
 		})
@@ -96,9 +108,12 @@ func TestAGatewayPassesOnOnlySourcesThatItCouldHaveListed(t *testing.T) {
 		"another's stream key": {func(_ *keepRig, s *ingest.KeptSource) { s.Source.Channel = "sport" }, ingest.ErrUnauthorized},
 		"no terms":             {func(_ *keepRig, s *ingest.KeptSource) { s.Terms = "" }, ingest.ErrMalformed},
 		"no delegation":        {func(_ *keepRig, s *ingest.KeptSource) { s.Delegated = true }, ingest.ErrUnauthorized},
-		"suspended":            {func(r *keepRig, _ *ingest.KeptSource) { r.change(func(c *v1.Channel) { c.Suspended = true }) }, ingest.ErrUnauthorized},
-		"never recorded":       {func(r *keepRig, _ *ingest.KeptSource) { r.change(func(c *v1.Channel) { c.Settings = nil }) }, ingest.ErrUnauthorized},
-		"a full link":          {func(r *keepRig, _ *ingest.KeptSource) { r.pipeline.Store.OwnLinkFull() }, ingest.ErrUnavailable},
+		"suspended":            {func(r *keepRig, _ *ingest.KeptSource) { r.change(func(c *v1.Channel) { c.Suspended = true }) }, nil}, // It may be from before, which a recorder knows.
+		"not recorded now": {func(r *keepRig, _ *ingest.KeptSource) {
+			r.change(func(c *v1.Channel) { c.Settings.Recording.Automatic = new(false) })
+		}, ingest.ErrUnauthorized},
+		"never recorded": {func(r *keepRig, _ *ingest.KeptSource) { r.change(func(c *v1.Channel) { c.Settings = nil }) }, ingest.ErrUnauthorized},
+		"a full link":    {func(r *keepRig, _ *ingest.KeptSource) { r.pipeline.Store.OwnLinkFull() }, ingest.ErrUnavailable},
 	} {
 		withKeepRig(t, func(r *keepRig) {
 			source := r.source()
@@ -144,5 +159,20 @@ func TestSourcesAreKeptNoFasterThanRealTimeAndAFailedTryCostsNothing(t *testing.
 		time.Sleep(2 * time.Second)
 		r.status = http.StatusInsufficientStorage
 		require.ErrorIs(r.t, r.KeepSource(r.t.Context(), source), ingest.ErrTooLarge)
+	})
+}
+
+func TestASourceIsDatedByTheLedgersCalendarAndItsAges(t *testing.T) {
+	withKeepRig(t, func(r *keepRig) {
+		r.version = version.V9
+		source := r.source()
+		source.Came, source.Doubt, source.Allowed = time.Now().Add(-time.Minute), time.Second, time.Now().Add(-2*time.Minute)
+		r.change(func(c *v1.Channel) { c.Settings.Recording.Automatic = new(false) })
+		require.NoError(r.t, r.KeepSource(r.t.Context(), source), "it may be from before recording was turned off")
+		now := uint64(r.Date().UnixMilli())
+		require.Equal(r.t, keptsources.Dates{Allowed: now - 120_000, Earliest: now - 61_000, Latest: now - 60_000}, r.sent.Dates)
+
+		source.Encoder.Unknown, r.pipeline.Auth.URL = true, "http://auth.test"
+		require.ErrorIs(r.t, r.KeepSource(r.t.Context(), source), ingest.ErrUnauthorized)
 	})
 }

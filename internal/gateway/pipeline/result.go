@@ -90,7 +90,7 @@ func (p *Pipeline) alreadyDecided(t *transcoding, entry *playview.Entry) ingest.
 // result reports the entry that stands, which another gateway may have decided.
 func result(entry *playview.Entry, channel *registry.Channel, renditions []rendition) ingest.Result {
 	r := ingest.Result{Gap: entry.Gap(), Partial: !entry.Gap() && entry.Lacks(channel.Ladder)}
-	if r.Gap {
+	if r.NoPicture = r.Partial && !entry.HasPicture(); r.Gap {
 		r.Cause = ingest.CauseLateInput
 	}
 	r.Renditions = make([]ingest.Output, 0, len(entry.Renditions))

@@ -145,23 +145,33 @@ func (c *Client) Submit(ctx context.Context, s ingest.Segment) (ingest.Result, e
 	return result, withoutAddress(err)
 }
 
-// KeepTerms implements ingest.Keeper, by the answer to the channel's start or its last segment.
+// KeepTerms implements ingest.Keeper, by the last answer about the channel.
 func (c *Client) KeepTerms(channel string) string {
 	r, err := c.route(channel)
 	if err != nil {
-		return ""
+		return ingest.UnknownTerms
 	}
 	return r.sender.KeepTerms()
 }
 
 // KeepSource implements ingest.Keeper.
 func (c *Client) KeepSource(ctx context.Context, s ingest.KeptSource) error {
-	r, err := c.route(s.Source.Channel)
+	channel := s.Source.Channel
+	r, err := c.route(channel)
 	if err != nil {
 		return err
 	}
-	c.keep(s.Source.Channel, r)
-	return r.sender.ForwardKept(ctx, s, authorizationOf(s.Encoder))
+	c.keep(channel, r)
+	if err := r.sender.AwaitKeepTurn(ctx); err != nil {
+		return err
+	}
+	if r, err = c.route(channel); err != nil { // The gateways may have changed meanwhile.
+		return err
+	}
+	if err = r.sender.ForwardKept(ctx, s, authorizationOf(s.Encoder)); errors.Is(err, ingest.ErrOtherCell) {
+		c.noteOutcome(channel, r, err)
+	}
+	return err
 }
 
 // FailsOver implements ingest.Failover.

@@ -36,6 +36,9 @@ func (s *server) pushSegment(w http.ResponseWriter, r *http.Request) {
 	if result.Cause != "" {
 		w.Header().Set(push.HeaderCause, result.Cause)
 	}
+	if result.NoPicture {
+		w.Header().Set(push.HeaderNoPicture, "1")
+	}
 	if result.Elsewhere != "" {
 		w.Header().Set(push.HeaderElsewhere, result.Elsewhere)
 	}
@@ -48,7 +51,7 @@ func (s *server) takeSegment(w http.ResponseWriter, r *http.Request, progress *p
 		return ingest.Result{}, err
 	}
 	result, err := s.submitBody(r, from, progress)
-	defer s.showSettings(w, progress, from.Channel)
+	defer s.showSettings(w, progress, from.Channel, err)
 	switch {
 	case s.delegated():
 		err = s.explain(r.Context(), from, err)
@@ -61,13 +64,11 @@ func (s *server) takeSegment(w http.ResponseWriter, r *http.Request, progress *p
 }
 
 // showSettings ends the signs of life, which share the reply's headers.
-func (s *server) showSettings(w http.ResponseWriter, progress *progress, channel string) {
+func (s *server) showSettings(w http.ResponseWriter, progress *progress, channel string, refusal error) {
 	if progress.stop(); s.Pipeline.LowLatency(channel) {
 		w.Header().Set(push.HeaderLowLatency, "1")
 	}
-	if terms := s.KeepTerms(channel); terms != "" {
-		w.Header().Set(push.HeaderKeep, terms)
-	}
+	s.showKeepTerms(w, channel, refusal)
 }
 
 func (s *server) submitBody(r *http.Request, from sender, progress *progress) (result ingest.Result, err error) {

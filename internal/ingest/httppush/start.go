@@ -59,7 +59,7 @@ func (s *server) startSigned(w http.ResponseWriter, r *http.Request, content *pr
 		return push.Broadcast{}, err
 	}
 	request, channel := from.Request, from.Channel
-	defer s.showSettings(w, content, channel)
+	defer func() { s.showSettings(w, content, channel, err) }()
 	var body push.Start
 	media, err := readJSON(content, &body)
 	if err != nil {

@@ -40,8 +40,8 @@ type request struct {
 	question bool
 	// backlog is the value of push.HeaderBacklog, or 0.
 	backlog int
-	// terms is the value of push.HeaderKeep, or empty.
-	terms string
+	// kept is set for push.PathKeep.
+	kept *ingest.KeptSource
 }
 
 // noteOpened tells a segment's sender, once, that a gateway has its position.
@@ -56,13 +56,14 @@ type reply struct {
 	outcome   push.Outcome
 	cause     string
 	elsewhere string
+	noPicture bool
 	broadcast push.Broadcast
 	answer    []byte
 	backlog   int
 }
 
 func (r reply) result() ingest.Result {
-	return ingest.Result{Gap: r.outcome == push.Gap, Cause: r.cause, Partial: r.outcome == push.Partial}
+	return ingest.Result{Gap: r.outcome == push.Gap, Cause: r.cause, Partial: r.outcome == push.Partial, NoPicture: r.noPicture}
 }
 
 // A sign is what an attempt shows of its gateway.
@@ -177,6 +178,8 @@ func (s *Sender) exchange(ctx context.Context, g *gateway, r *request, report fu
 	if err == nil && (r.segment != nil || r.path == push.PathStart) {
 		s.lowLatency.Store(resp.Header.Get(push.HeaderLowLatency) != "")
 		s.SetKeepTerms(resp.Header.Get(push.HeaderKeep))
+	} else if terms := resp.Header.Get(push.HeaderKeep); terms != "" {
+		s.SetKeepTerms(terms)
 	}
 	return got, err
 }
@@ -201,8 +204,8 @@ func (s *Sender) newRequest(ctx, sending context.Context, g *gateway, r *request
 	if r.backlog > 0 {
 		req.Header.Set(push.HeaderBacklog, strconv.Itoa(r.backlog))
 	}
-	if r.terms != "" {
-		req.Header.Set(push.HeaderKeep, r.terms)
+	if r.kept != nil {
+		describeKept(req.Header, r.kept)
 	}
 	if o != nil {
 		if overdue := s.unanswered.Overdue(&o.name); overdue > 0 {
@@ -222,6 +225,7 @@ func (s *Sender) newRequest(ctx, sending context.Context, g *gateway, r *request
 
 func readReply(g *gateway, r *request, resp *http.Response) (got reply, err error) {
 	got.outcome, got.cause = push.Outcome(resp.Header.Get(push.HeaderOutcome)), resp.Header.Get(push.HeaderCause)
+	got.noPicture = resp.Header.Get(push.HeaderNoPicture) != ""
 	if got.elsewhere = resp.Header.Get(push.HeaderElsewhere); r.backlog > 0 {
 		got.backlog, _ = strconv.Atoi(resp.Header.Get(push.HeaderBacklog)) // An older gateway has no such room.
 	}

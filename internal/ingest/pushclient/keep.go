@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
+	"net/http"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -51,7 +54,7 @@ func (k *keeping) noteAnswer(skipped int, err error) {
 	case err == nil:
 		k.rest = 0
 	case skipped != k.skipped:
-	case isBroken(err):
+	case isBroken(err), errors.Is(err, ingest.ErrOtherCell):
 		k.skipped++
 	case errors.Is(err, ingest.ErrUnavailable), errors.Is(err, ingest.ErrTooFast):
 		k.skipped, k.rest = k.skipped+1, min(max(2*k.rest, keepEvery), longestRest)
@@ -61,15 +64,18 @@ func (k *keeping) noteAnswer(skipped int, err error) {
 
 func newKeeping() *keeping {
 	k := &keeping{turns: rate.NewLimiter(rate.Every(keepEvery), 1)}
-	k.terms.Store(new(string))
+	k.terms.Store(new(ingest.UnknownTerms))
 	return k
 }
 
-// KeepTerms is that of an ingest.Keeper. It goes by the last start or segment that a gateway took.
+// KeepTerms is that of an ingest.Keeper. It goes by the last answer of a gateway that knew the sender.
 func (s *Sender) KeepTerms() string { return *s.keeping.terms.Load() }
 
 // SetKeepTerms takes them from a start that went another way.
 func (s *Sender) SetKeepTerms(terms string) {
+	if terms == push.KeepNothing {
+		terms = ""
+	}
 	if terms != s.KeepTerms() {
 		s.keeping.terms.Store(new(terms))
 	}
@@ -77,29 +83,45 @@ func (s *Sender) SetKeepTerms(terms string) {
 
 // Keep is KeepSource of an ingest.Keeper. It signs the source.
 func (s *Sender) Keep(ctx context.Context, kept ingest.KeptSource) error {
+	if err := s.AwaitKeepTurn(ctx); err != nil {
+		return err
+	}
 	s.Sign(&kept.Source, kept.Data)
-	return s.keep(ctx, kept, s.bearer)
+	return s.keep(ctx, &kept, s.bearer)
 }
 
-// ForwardKept is Keep for a forwarder. authorization is the value of that header.
-func (s *Sender) ForwardKept(ctx context.Context, kept ingest.KeptSource, authorization string) error {
-	return s.keep(ctx, kept, []string{authorization})
-}
-
-// keep tries one gateway. Its failure does not move the channel's live segments.
-func (s *Sender) keep(ctx context.Context, kept ingest.KeptSource, authorization []string) error {
-	skipped, rested := 0, false
-	for !rested || s.uplink.isQueued() {
+// AwaitKeepTurn returns when a source may leave. A forwarder shares its turns with those that replace it, so choose one afterwards.
+func (s *Sender) AwaitKeepTurn(ctx context.Context) error {
+	for rested := false; !rested || s.uplink.isQueued(); _, rested = s.keeping.next() {
 		if err := s.keeping.turns.Wait(ctx); err != nil {
 			return fmt.Errorf("no gateway took it in time, or the uplink had no room for it: %w", err)
 		}
-		skipped, rested = s.keeping.next()
 	}
+	return nil
+}
+
+// ForwardKept is Keep for a forwarder, which has awaited its turn. authorization is the value of that header.
+func (s *Sender) ForwardKept(ctx context.Context, kept ingest.KeptSource, authorization string) error {
+	return s.keep(ctx, &kept, []string{authorization})
+}
+
+// keep tries one gateway. Its failure does not move the channel's live segments.
+func (s *Sender) keep(ctx context.Context, kept *ingest.KeptSource, authorization []string) error {
 	ctx, cancel := context.WithTimeout(ctx, deadlines.Answer)
 	defer cancel()
+	skipped, _ := s.keeping.next()
 	body := push.AppendRecord(nil, &push.Trailer{Source: kept.Source}, kept.Data)
 	g := s.route.gateways[(s.route.first()+skipped)%len(s.route.gateways)]
-	_, err := s.exchange(ctx, g, &request{path: push.PathKeep, body: body, terms: kept.Terms, authorization: authorization}, func(sign) {})
+	_, err := s.exchange(ctx, g, &request{path: push.PathKeep, body: body, kept: kept, authorization: authorization}, func(sign) {})
 	s.keeping.noteAnswer(skipped, err)
 	return err
+}
+
+func describeKept(header http.Header, kept *ingest.KeptSource) {
+	age := func(t time.Time) int64 { return min(max(time.Since(t).Milliseconds(), 0), math.MaxUint32) }
+	header.Set(push.HeaderKeep, kept.Terms)
+	header.Set(push.HeaderKeepAges, fmt.Sprint(age(kept.Came), age(kept.Allowed)))
+	if kept.Upload != 0 {
+		header.Set(push.HeaderKeepUpload, strconv.FormatUint(kept.Upload, 10))
+	}
 }

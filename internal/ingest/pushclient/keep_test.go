@@ -53,23 +53,37 @@ func (f *fleet) keepSources() *keeper {
 	return k
 }
 
-func TestASenderLearnsItsTermsOnlyFromWhatAGatewayTakes(t *testing.T) {
+func TestASenderLearnsFromRefusalsTooWhetherItsChannelIsRecorded(t *testing.T) {
 	withFleet(t, 1, func(f *fleet) {
 		k, s := f.keepSources(), f.sender("show.secret")
+		require.Equal(t, ingest.UnknownTerms, s.KeepTerms())
 		_, err := s.Start(f.t.Context())
 		require.NoError(t, err)
 		require.Equal(t, "first", s.KeepTerms())
 
-		k.setTerms("after an end")
 		f.gateways[0].set(behaviour{refusal: ingest.ErrNoFunds})
-		_, _, err = f.send(s, 1000)
-		require.Error(t, err)
-		require.Equal(t, "first", s.KeepTerms())
+		for _, terms := range []string{"", "second"} {
+			k.setTerms(terms)
+			_, _, err = f.send(s, 1000)
+			require.Error(t, err)
+			require.Equal(t, terms, s.KeepTerms())
+		}
 
 		k.setTerms("")
 		f.gateways[0].set(behaviour{})
 		f.listed(s, 1000)
 		require.Empty(t, s.KeepTerms(), "recording was turned off")
+	})
+}
+
+func TestASourceKeepsItsAgesHoweverLongItWaits(t *testing.T) {
+	withFleet(t, 1, func(f *fleet) {
+		k, s, came := f.keepSources(), f.sender("show.secret"), time.Now()
+		time.Sleep(3 * time.Minute)
+		require.NoError(t, s.Keep(f.t.Context(), ingest.KeptSource{Data: []byte("video"), Terms: "first", Came: came, Allowed: came.Add(-time.Hour), Upload: 7}))
+		require.WithinDuration(t, came, k.kept[0].Came, 50*time.Millisecond)
+		require.WithinDuration(t, came.Add(-time.Hour), k.kept[0].Allowed, 50*time.Millisecond)
+		require.EqualValues(t, 7, k.kept[0].Upload)
 	})
 }
 

@@ -39,6 +39,8 @@ type outcome struct {
 	// placed says that a segment has used up a position, and last is the highest.
 	placed bool
 	last   proof.Position
+	// isCut says that all of the upload has become flights.
+	isCut bool
 	// inDoubt says that a segment failed after its position was opened, or lost that. Only the playlist group knows what became of it.
 	inDoubt bool
 }
@@ -69,7 +71,7 @@ func (a *answer) seal(err error) {
 	if err == nil && a.segments == 0 {
 		err = ingest.ErrUnplayable
 	}
-	a.err, a.inDoubt = cmp.Or(a.err, err), a.inDoubt || ingest.LostPosition(err)
+	a.err, a.inDoubt, a.isCut = cmp.Or(a.err, err), a.inDoubt || ingest.LostPosition(err), err == nil
 	go func() { a.flights.Wait(); close(a.done) }()
 }
 

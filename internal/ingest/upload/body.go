@@ -194,3 +194,10 @@ func (b *body) failure() error {
 	}
 	return b.err
 }
+
+// length returns how many bytes have come.
+func (b *body) length() int {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.size
+}

@@ -56,6 +56,10 @@ type channel struct {
 
 	queue    queue
 	unplaced unplaced
+	tries    recentTries
+	// streamKey is that of the last request, and lastTaken the last file that was listed. Each is nil until there is one.
+	streamKey atomic.Pointer[string]
+	lastTaken atomic.Pointer[takenFile]
 	// program is the one that the last upload had, among several.
 	program atomic.Uint32
 	// leftovers counts the files that have been kept since their senders were sent away.
@@ -159,10 +163,14 @@ func (c *channel) serve(w http.ResponseWriter, r *request) error {
 		return err
 	}
 	defer reply.close()
+	r.wasCut = reply.answer != nil && reply.answer.soFar().isCut && !reply.lacksStart
 	if f.overtakenByRetry {
 		c.backdate(f, reply.serial)
 	}
-	return c.respond(w, f, reply)
+	if err = c.respond(w, f, reply); err == nil {
+		c.noteTaken(r)
+	}
+	return err
 }
 
 // backdate gives an upload the deadline of its first try. The retry may still be on its way to a position.
@@ -348,6 +356,7 @@ func (c *channel) carryOutInTurn(f *file, v verdict, earlier *entry, confirmed b
 	case !confirmed && !routine:
 		return reply{}, errUnconfirmed
 	case turnedAway:
+		f.isOutsider = !outOfPatience || v == ousted
 		o := c.history.refuse(f.described, f.arrival.at, time.Now())
 		if waitedAtOrder {
 			o.raise(orderedOff)

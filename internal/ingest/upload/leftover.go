@@ -19,12 +19,12 @@ const maxLeftovers = 6
 
 var errStaleLeftover = errors.New("the broadcast of a file that was kept is over")
 
-// keepLeftover reads the rest of a request that is refused for this gateway's own trouble. If it reports true, it has taken the body over.
-func (s *Server) keepLeftover(w http.ResponseWriter, refused *request, cause error) bool {
-	sentAway := errors.Is(cause, ingest.ErrSentAway)
-	unable := errors.Is(cause, ingest.ErrUnavailable) || errors.Is(cause, ingest.ErrNoWorkers)
-	goodKey := sentAway || refused.body != nil
-	if !goodKey || !sentAway && !unable || refused.leftover || refused.http.Method == http.MethodDelete || !s.readWholeFile(w, refused) {
+// holdRefused reads the rest of a file that this gateway refuses, if there is more to do with it. If it reports true, it has taken the body over.
+func (s *Server) holdRefused(w http.ResponseWriter, refused *request, cause error) bool {
+	sentAway, isOwnCells := errors.Is(cause, ingest.ErrSentAway), !refused.isElsewhere
+	unable := isOwnCells && (errors.Is(cause, ingest.ErrUnavailable) || errors.Is(cause, ingest.ErrNoWorkers))
+	isLeftover, isKept := sentAway || unable && refused.body != nil, s.mustKeep(refused, cause)
+	if !isLeftover && !isKept || refused.leftover || refused.http.Method == http.MethodDelete || !s.readWholeFile(w, refused, isLeftover) {
 		return false
 	}
 	r := *refused
@@ -35,27 +35,34 @@ func (s *Server) keepLeftover(w http.ResponseWriter, refused *request, cause err
 		defer r.body.release()
 		c := s.holdChannel(r.Channel)
 		defer c.release()
-		if unable {
+		c.streamKey.Store(&r.StreamKey)
+		if unable && isLeftover {
 			c.watchUnplaced(r)
 		}
 		if sentAway {
 			s.keepOffering(c, &r)
 		}
+		if isKept && !r.wasCut {
+			c.keepFile(&r, cause)
+		}
 	}()
 	return true
 }
 
-// readWholeFile reports whether a request is a file, and all of it is in memory. Its refusal waits for that, so it is given little time.
-func (s *Server) readWholeFile(w http.ResponseWriter, r *request) bool {
+// readWholeFile reports whether a request is a file, and all of it is in memory. Its refusal waits for that, so a leftover is given little time.
+func (s *Server) readWholeFile(w http.ResponseWriter, r *request, isLeftover bool) bool {
 	r.Channel = ingest.ChannelOf(r.StreamKey) // Only a good key is sent away.
 	if s.Limits.Acquire(r.Channel) != nil {
 		return false
 	}
 	defer s.Limits.Release(r.Channel)
-	defer s.AfterAwake(deadlines.Gap, func() { _ = http.NewResponseController(w).SetReadDeadline(time.Now()) })()
-
+	held := s.HoldForKeeping(r.Channel)
+	if isLeftover {
+		held = s.Memory.Hold(r.Channel)
+		defer s.AfterAwake(deadlines.Gap, func() { _ = http.NewResponseController(w).SetReadDeadline(time.Now()) })()
+	}
 	if unread := r.body == nil; unread {
-		s.openBody(r)
+		s.openBody(r, held)
 		if matters, err := r.identify(); err != nil || !matters {
 			return false
 		}
@@ -89,7 +96,7 @@ func (s *Server) offer(r *request) error {
 	if name == "" {
 		return errDeclined
 	}
-	return s.forward(r.ctx, noAnswer{}, r, name, heir)
+	return s.forward(r.ctx, noAnswer{}, r, s.toPeer(name), heir)
 }
 
 // wantsLeftover reports whether one belongs to the broadcast on air. It must never begin another, since its sender may have finished or restarted meanwhile.

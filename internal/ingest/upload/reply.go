@@ -35,10 +35,12 @@ type reply struct {
 	close  func()
 	// retry says that an earlier request brought it.
 	retry bool
+	// lacksStart says that an earlier owner cut the start of it.
+	lacksStart bool
 }
 
 func (e *entry) reply(retry bool) reply {
-	r := reply{serial: e.Serial, answer: e.answer, retry: retry, close: func() {}}
+	r := reply{serial: e.Serial, answer: e.answer, retry: retry, lacksStart: e.inherited && e.Placed.Parts > 0, close: func() {}}
 	if e.answer != nil {
 		r.close = e.answer.use()
 	}

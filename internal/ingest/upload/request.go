@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/gateway/budget"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/transport/connlimit"
@@ -41,6 +42,10 @@ type request struct {
 	leftover bool
 	// cutIn is the epoch in which this gateway gave its file a position, or 0.
 	cutIn uint64
+	// hasGoodKey says that its key opened its channel, and isElsewhere that the channel is in another cell.
+	hasGoodKey, isElsewhere bool
+	// wasCut says that all of it has become flights, and isOutsider that its sender has no right to the channel.
+	wasCut, isOutsider bool
 }
 
 func (s *Server) serve(w http.ResponseWriter, hr *http.Request, forwarded bool) {
@@ -63,9 +68,9 @@ func (s *Server) serve(w http.ResponseWriter, hr *http.Request, forwarded bool) 
 	switch {
 	case err == nil:
 	case forwarded && anotherMayServe(err):
-		http.Error(w, err.Error(), statusDeclined)
+		ingest.WriteDeclined(w, err, statusDeclined)
 	default:
-		kept = s.keepLeftover(w, r, err)
+		kept = s.holdRefused(w, r, err)
 		ingest.RefuseOrRedirect(w, r.withSafeReferral(err), hr.URL.RequestURI())
 	}
 }
@@ -96,19 +101,21 @@ func (r *request) mayGoTo(url string) bool {
 
 // admit checks a request's key and limits, and serves it.
 func (s *Server) admit(w http.ResponseWriter, r *request) (err error) {
-	err = s.Authorize(r.ctx, &r.Request)
+	err = s.authorize(r)
 	if err != nil || r.http.Method == http.MethodDelete { // ffmpeg deletes old segments, which were never stored.
 		return err
 	}
 	defer func() {
 		// The broadcast has reported its gaps, and a request that is declined is served elsewhere. A leftover's refusal is no news.
-		if err != nil && !r.leftover && !errors.Is(err, ingest.ErrGap) && (r.role == direct || !anotherMayServe(err)) {
+		if err != nil && !r.leftover && !r.isElsewhere && !errors.Is(err, ingest.ErrGap) && (r.role == direct || !anotherMayServe(err)) {
 			s.Note(r.Channel, err)
 			s.ReportRefused(r.Channel, 0, err)
 		}
 	}()
-	if err := s.gateway.CheckRoom(&proof.Header{Channel: r.Channel}); err != nil {
-		return err
+	if !r.isElsewhere {
+		if err := s.gateway.CheckRoom(&proof.Header{Channel: r.Channel}); err != nil {
+			return err
+		}
 	}
 	if err := s.Limits.Acquire(r.Channel); err != nil {
 		return err
@@ -125,15 +132,15 @@ func (s *Server) admit(w http.ResponseWriter, r *request) (err error) {
 	if _, err := buffers.Check(int(r.http.ContentLength)); err != nil {
 		return err
 	}
-	s.openBody(r)
+	s.openBody(r, s.Memory.Hold(r.Channel))
 	if matters, err := r.identify(); !matters {
 		return err
 	}
-	return s.route(w, r)
+	return s.routeToCell(w, r)
 }
 
-func (s *Server) openBody(r *request) {
-	r.body = newBody(r.http.Body, s.Memory.Hold(r.Channel), func() arrival { return s.dateLastByte(r) })
+func (s *Server) openBody(r *request, held *budget.Hold) {
+	r.body = newBody(r.http.Body, held, func() arrival { return s.dateLastByte(r) })
 }
 
 // identify reads the request's name. It reports false for a playlist that ends nothing, and for an error.

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"net/http"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/protocol/push"
 )
 
 // This file gets a request to the gateway that owns its channel's uploads, or makes this gateway the owner.
@@ -36,7 +38,8 @@ const (
 	maxExcuses = 3
 
 	// statusDeclined tells a gateway that forwarded a request to serve that elsewhere.
-	statusDeclined = http.StatusMisdirectedRequest
+	statusDeclined  = http.StatusMisdirectedRequest
+	maxRefusalBytes = 4 << 10
 
 	headerRole, headerRemote, headerUnsized = "Tombola-Role", "Tombola-Remote", "Tombola-Unsized"
 	headerLeftover                          = "Tombola-Leftover"
@@ -66,7 +69,7 @@ var (
 
 // anotherMayServe reports whether a refusal is this gateway's alone.
 func anotherMayServe(err error) bool {
-	for _, own := range []error{errMoved, ingest.ErrStopping, ingest.ErrSentAway, ingest.ErrOverloaded, ingest.ErrNoWorkers} {
+	for _, own := range []error{errMoved, ingest.ErrStopping, ingest.ErrSentAway, ingest.ErrOverloaded, ingest.ErrNoWorkers, ingest.ErrOtherCell} {
 		if errors.Is(err, own) {
 			return true
 		}
@@ -161,7 +164,7 @@ func (s *Server) passOn(w http.ResponseWriter, r *request, c *channel) error {
 		if r.mayGoTo(url) {
 			w.Header().Set("Location", url+r.http.URL.RequestURI())
 		}
-		if err := s.forward(r.ctx, w, r, name, heir); !errors.Is(err, errDeclined) {
+		if err := s.forward(r.ctx, w, r, s.toPeer(name), heir); !errors.Is(err, errDeclined) {
 			return err
 		}
 		w.Header().Del("Location")
@@ -188,11 +191,24 @@ func (c *channel) forwardToOwner(w http.ResponseWriter, r *request, name string)
 		defer s.mu.Unlock()
 		delete(c.forwards, r)
 	}()
-	return s.forward(ctx, w, r, name, owner)
+	return s.forward(ctx, w, r, s.toPeer(name), owner)
+}
+
+// A declinedError is errDeclined, with the refusal that the gateway gave, if any.
+type declinedError struct{ cause error }
+
+func (*declinedError) Error() string { return errDeclined.Error() }
+func (*declinedError) Unwrap() error { return errDeclined }
+
+// A link takes a request to one gateway's Server.Forwarded.
+type link func(*http.Request) (*http.Response, error)
+
+func (s *Server) toPeer(name string) link {
+	return func(r *http.Request) (*http.Response, error) { return s.peers.Forward(name, r) }
 }
 
 // forward sends a request on as it arrives, and relays the answer. Its error is errDeclined if another gateway should be tried.
-func (s *Server) forward(ctx context.Context, w http.ResponseWriter, r *request, gateway string, as role) error {
+func (s *Server) forward(ctx context.Context, w http.ResponseWriter, r *request, send link, as role) error {
 	content, err := r.body.open()
 	if err != nil {
 		return err
@@ -212,18 +228,24 @@ func (s *Server) forward(ctx context.Context, w http.ResponseWriter, r *request,
 		headerRole: {string(as)}, headerRemote: {r.Remote}, headerUnsized: {strconv.FormatBool(r.unsized)}, headerLeftover: {strconv.FormatBool(r.leftover)},
 		"X-Forwarded-For": {r.host()}, "Accept": r.http.Header.Values("Accept"),
 	}
-	answer, err := s.peers.Forward(gateway, out)
+	answer, err := send(out)
 	if err != nil {
 		if err := r.body.failure(); err != nil {
 			return err
 		}
-		return errDeclined
+		return new(declinedError)
 	}
 	defer answer.Body.Close()
 	if answer.StatusCode == statusDeclined {
-		return errDeclined
+		text, _ := io.ReadAll(io.LimitReader(answer.Body, maxRefusalBytes)) // Part of it will do.
+		return &declinedError{ingest.RefusalFrom(answer.Header.Get(push.HeaderRefusal), strings.TrimSpace(string(text)))}
 	}
-	forwards.Inc()
+	if forwards.Inc(); answer.Header.Get(push.HeaderOutcome) != "" {
+		c := s.holdChannel(r.Channel)
+		defer c.release()
+		c.noteTaken(r)
+		r.wasCut = true
+	}
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(uploadTimeout))
 	maps.Copy(w.Header(), answer.Header)
 	w.WriteHeader(answer.StatusCode)

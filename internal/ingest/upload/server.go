@@ -1,8 +1,8 @@
 // Package upload takes broadcasts that come as files of MPEG-TS under /live/: Livepeer's HTTP push, and ffmpeg's HLS upload.
 //
-// One gateway owns a channel's uploads, and any other forwards them to it (route.go). The owner decides what each file is
+// One gateway owns a channel's uploads, and any other forwards them to it (cells.go, route.go). The owner decides what each file is
 // (rules.go), waits for its turn (queue.go), and cuts it (channel.go). The playlist group binds each position to its file,
-// so that the next owner can answer a retry, or list it in the same position.
+// so that the next owner can answer a retry, or list it in the same position. A file that is not listed is kept (keep.go).
 package upload
 
 import (
@@ -28,6 +28,8 @@ type Server struct {
 	http.Handler
 	// Forwarded takes the requests that other gateways forward. Nobody else may reach it.
 	Forwarded http.Handler
+	// Cells, if set before the server is used, takes the uploads of other cells' channels.
+	Cells Cells
 
 	name    string
 	gateway ingest.Gateway
@@ -48,6 +50,7 @@ type Server struct {
 func New(intake *ingest.Server, gateway ingest.Gateway, name string, peers Peers) *Server {
 	s := &Server{Server: intake, name: name, gateway: gateway, peers: peers, channels: map[string]*channel{}, requests: map[*request]chan struct{}{}}
 	s.serving, s.stop = context.WithCancelCause(context.Background())
+	intake.IsUploadListed = s.isListed
 	s.Handler, s.Forwarded = s.routes(false), s.routes(true)
 	return s
 }

@@ -45,9 +45,11 @@ func (c *channel) standBy(f *file, o *outsider, confirmed bool) (reply, error) {
 		c.history.outsiders = slices.DeleteFunc(c.history.outsiders, func(other *outsider) bool { return other == o && err == nil })
 		return taken, err
 	case errors.Is(err, ingest.ErrEndedByOrder):
+		f.isOutsider = true
 		c.history.refuse(f.described, f.arrival.at, time.Now()).raise(orderedOff)
 		return reply{}, o.refusal()
 	case errors.Is(err, ingest.ErrGap):
+		f.isOutsider = true
 		c.history.refuse(f.described, f.arrival.at, time.Now())
 	}
 	return reply{}, err

@@ -2,7 +2,6 @@ package keptsources
 
 import (
 	"container/list"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -29,37 +28,18 @@ import (
 
 const (
 	sourceSuffix = ".source"
-	// A second file with this suffix has the date at which the ledger confirmed the source's terms.
-	confirmedSuffix = ".confirmed"
 	// Notes may take a sixteenth as much room again.
 	bytesPerNote, leastNotes = 16 * 4096, 1024
 	// droppedFor is how long a drop shows in the network's status.
 	droppedFor = 10 * time.Minute
 )
 
-// A termsCheck is what the ledger has said of a source's terms, at a read that began after the source had come.
-type termsCheck uint8
-
-const (
-	unchecked termsCheck = iota
-	// confirmed says that no order had come since the segment began.
-	confirmed
-	// changed says that one had, maybe only after the segment's end.
-	changed
-)
-
-// A standing is a source's termsCheck, with the ledger's date at its confirmation, in Unix ms.
-type standing struct {
-	terms       termsCheck
-	confirmedAt uint64
-}
-
 // A held source is on the disk.
 type held struct {
 	Header
 	// The disk's lock guards the rest. inShare is nil for a note.
 	inShare *list.Element
-	standing
+	check   termsCheck
 	// calmSince is when the ledger and the store began to show no recording that may yet take it.
 	calmSince time.Time
 }
@@ -135,9 +115,7 @@ func (d *disk) load(path string) error {
 	} else if path != d.path(h) {
 		return errDamaged
 	}
-	if date, _ := os.ReadFile(path + confirmedSuffix); len(date) == 8 {
-		h.standing = standing{confirmed, binary.BigEndian.Uint64(date)}
-	}
+	h.check = loadTermsCheck(path)
 	if info.Size() > h.headerBytes() {
 		d.charge(h, int64(h.Bytes))
 	}
@@ -336,26 +314,6 @@ func (d *disk) read(h *held, network proof.Key) ([]byte, error) {
 		return nil, err
 	}
 	return h.readData(rest, network)
-}
-
-// noteTerms takes the channel's, from a read of the ledger that began after the source had come. Only the first counts.
-func (d *disk) noteTerms(h *held, same bool, date uint64) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	switch {
-	case h.terms != unchecked || d.channels[h.Channel][h.entry()] != h:
-	case same:
-		h.standing = standing{confirmed, date}
-		_ = os.WriteFile(d.path(h)+confirmedSuffix, binary.BigEndian.AppendUint64(nil, date), 0o600) // Without it, a restart asks the ledger again.
-	default:
-		h.terms = changed
-	}
-}
-
-func (d *disk) standingOf(h *held) standing {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return h.standing
 }
 
 // calmFor returns how long a source has waited with no trouble. If there is trouble now, the count begins again.

@@ -1,31 +1,38 @@
 package keptsources
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"slices"
+	"time"
 
 	"github.com/tombola-live/tombola/internal/recording"
 	"github.com/tombola-live/tombola/proof"
 )
 
-// This file decides which recording a source belongs to, if any. It belongs to the one that has its broadcast or its gap, unless:
+// This file decides which recording a source belongs to. That is the one that lists its broadcast before it, or has its gap.
+// Failing that, it is the first that was still open when the source came.
 //
-//   - it was listed after all;
-//   - a later broadcast was on air by its position and its time;
-//   - it may be from after an end or a new key;
-//   - that recording is deleted.
-//
-// It needs no gap. A position that is refused is used again, a long outage begins another broadcast, and an encoder may leave before the ledger is back.
+// A position alone cannot tell. One that is refused is used again, and so is one that an outage kept from the ledger.
+
+const (
+	// forgottenAfter is how long the store keeps a deleted recording's tombstone at least.
+	forgottenAfter = 24 * time.Hour
+	// Two copies of one piece of video have dates within datesDifferBy, even if they are from two tries of an upload.
+	datesDifferBy = 10 * time.Minute
+)
 
 // A verdict is what becomes of a source.
 type verdict uint8
 
 const (
+	// discard is for one that was listed after all, or whose recording is deleted.
 	discard verdict = iota
 	keep
 	// wait is for a live recording to grow.
 	wait
-	// keepAtEnd is for a source past the end of a ready recording, and homeless for one that none has a place for. The next recording may yet take either.
+	// keepAtEnd is for a source past the end of the last recording, and homeless for one that none has a place for. The next recording may yet take either.
 	keepAtEnd
 	homeless
 )
@@ -34,18 +41,26 @@ const (
 type judge struct {
 	ctx   context.Context
 	store *recording.Store
-	// refs has them newest first, and read those that have been needed.
-	refs []recording.Ref
-	read map[recording.Ref]*recorded
+	// now is the ledger's date.
+	now uint64
+	// refs has them newest first, and so has late. read has those that have been needed.
+	refs, late []recording.Ref
+	read       map[recording.Ref]*recorded
 }
 
-func newJudge(ctx context.Context, store *recording.Store, channel recording.Channel) (*judge, error) {
-	j := &judge{ctx: ctx, store: store, read: map[recording.Ref]*recorded{}}
+func newJudge(ctx context.Context, store *recording.Store, channel recording.Channel, now uint64) (*judge, error) {
+	j := &judge{ctx: ctx, store: store, now: now, read: map[recording.Ref]*recorded{}}
 	for ref, err := range store.Recordings(ctx, channel) {
 		if err != nil {
 			return nil, err
 		}
 		j.refs = append(j.refs, ref)
+	}
+	for ref, err := range store.LateRecordings(ctx, channel) {
+		if err != nil {
+			return nil, err
+		}
+		j.late = append(j.late, ref)
 	}
 	return j, nil
 }
@@ -64,116 +79,136 @@ func (j *judge) recording(ref recording.Ref) (*recorded, error) {
 	return j.read[ref], err
 }
 
-// A search goes through a channel's recordings for one source, newest first.
-type search struct {
-	src *proof.Source
-	standing
-	// next is the recording after the one that is being looked at, and end follows the last position of all so far.
-	next *recorded
-	end  proof.Position
-	// replacedBy is the first segment of a later broadcast than the source's, or nil.
-	replacedBy *proof.Source
-
-	// byGap is a recording that has no listing of the source's broadcast, but may have its gap. It gets the source if no earlier one has that broadcast.
-	byGap *recorded
-	// ifByGap is the verdict in that case.
-	ifByGap verdict
+// A placing is a verdict, with the recording that it is about.
+type placing struct {
+	verdict verdict
+	home    *recorded
 }
 
-// place returns a source's verdict, and the recording that it is about.
-func (j *judge) place(src *proof.Source, known standing) (verdict, *recording.Head, error) {
-	s := search{src: src, standing: known}
+// A search goes through a channel's recordings for one source, newest first.
+type search struct {
+	src   *proof.Source
+	dates Dates
+	// home is the best so far, and tie what it has of the source.
+	home *recorded
+	tie  tie
+	// undecided says that a later recording may yet turn out to go on with the source's broadcast.
+	undecided bool
+}
+
+func (j *judge) place(src *proof.Source, dates Dates) (placing, error) {
+	s := search{src: src, dates: dates}
+	var newest *recorded
 	for _, ref := range j.refs {
 		r, err := j.recording(ref)
 		if err != nil {
-			return wait, nil, err
+			return placing{}, err
 		} else if r == nil {
 			continue
 		}
-		hasBroadcast, isOlder := s.look(r)
-		// One that was written after the source had come may have had its broadcast.
-		mayHaveHadIt := r.Deleted && s.byGap != nil && s.confirmedAt < r.Written
-		switch {
-		case r.err != nil:
-			return wait, nil, r.err
-		case (hasBroadcast || mayHaveHadIt) && s.mayGoOnInLater():
-			return wait, s.byGap.Head, nil
-		case hasBroadcast:
-			v := s.verdictIn(r)
-			return v, r.Head, r.err
-		case mayHaveHadIt:
-			return discard, nil, nil
+		tie := r.tieTo(src)
+		if r.err != nil || tie == listsIt {
+			return placing{verdict: discard}, r.err
 		}
-		if s.next, s.end = r, max(s.end, r.Next.Position); isOlder {
+		newest = cmp.Or(newest, r)
+		if s.consider(r, tie); !s.wasOpen(r) && (src.Broadcast == 0 || src.Position >= r.First().Position) {
 			break
 		}
 	}
-	if s.byGap != nil {
-		return s.ifByGap, s.byGap.Head, nil
+	if isErased, err := j.isErasedElsewhere(&s); isErased || err != nil {
+		return placing{verdict: discard}, err
 	}
-	return s.unclaimed(), nil, nil
+	if s.home == nil {
+		return placing{verdict: homeless}, nil
+	}
+	v := s.verdict(s.home == newest)
+	return placing{v, s.home}, s.home.err
 }
 
-// look reports whether a recording has the source's broadcast and begins no later than it, or else whether it has an earlier broadcast.
-func (s *search) look(r *recorded) (hasBroadcast, isOlder bool) {
-	if r.Deleted || r.count() == 0 {
-		return false, false
+// isErasedElsewhere reports whether a source that no recording has the position of may have been deleted with one that the search does not see.
+func (j *judge) isErasedElsewhere(s *search) (bool, error) {
+	if s.tie >= hasItsGap {
+		return false, nil
 	}
-	last, successor := r.around(s.src.Broadcast)
-	if successor != none {
-		s.replacedBy = r.source(successor)
+	if s.home != nil && j.now >= s.dates.Latest+uint64(forgottenAfter.Milliseconds()) {
+		if before := (recording.Ref{Channel: s.home.Ref.Channel, Number: s.home.Ref.Number - 1}); before.Number > 0 && !slices.Contains(j.refs, before) {
+			return true, nil // Not even a tombstone is left of that one.
+		}
 	}
-	isOlder = last != none && r.source(last).Broadcast < s.src.Broadcast
-	switch at := r.at(s.src.Position); {
-	case s.src.Position < r.entry(0).Position:
-	case last != none && !isOlder:
-		return true, false
-	case s.byGap != nil:
-	case at < r.count() && r.entry(at).Position == s.src.Position && last < at && (successor == none || at < successor),
-		last == none && successor == none: // It has nothing but gaps, which may be any broadcast's.
-		s.byGap, s.ifByGap = r, s.verdictIn(r)
-	}
-	return false, isOlder
+	own, err := j.ownRecordingsFor(s.dates)
+	return slices.ContainsFunc(own, func(r *recorded) bool { return s.dates.Latest+uint64(homelessPatience.Milliseconds()) < r.DeletedAt }), err
 }
 
-// mayGoOnInLater reports whether the source's broadcast may turn out to have gone on in a later recording, which has only gaps so far.
-func (s *search) mayGoOnInLater() bool {
-	return s.byGap != nil && !s.byGap.Closed() && s.replacedBy == nil
+// candidatesFor returns every recording that any recorder could choose for a source that came then, in an order on which all agree.
+func (j *judge) candidatesFor(dates Dates) (candidates []*recorded, _ error) {
+	for _, ref := range j.refs {
+		r, err := j.recording(ref)
+		if err != nil {
+			return nil, err
+		} else if r == nil {
+			continue
+		}
+		if candidates = append(candidates, r); r.Closed() && r.Written+uint64(datesDifferBy.Milliseconds()) <= dates.Latest {
+			break
+		}
+	}
+	own, err := j.ownRecordingsFor(dates)
+	return append(candidates, own...), err
 }
 
-// verdictIn is the verdict if the source belongs to this recording.
-func (s *search) verdictIn(r *recorded) verdict {
-	last, successor := r.around(s.src.Broadcast)
-	at := r.at(s.src.Position)
-	switch pastEnd := at == r.count(); {
-	case !pastEnd && isSameSegment(r.source(at), s.src):
+// wasOpen reports whether a recording had yet to close when the source came.
+func (s *search) wasOpen(r *recorded) bool { return !r.Closed() || s.dates.Latest < r.Written }
+
+// consider takes a recording that is earlier than all so far.
+func (s *search) consider(r *recorded, tie tie) {
+	var isBetter bool
+	switch isPlaced := s.src.Broadcast != 0; {
+	case r.Deleted:
+		isBetter = s.isErasedWith(r)
+	case s.tie == precedesIt:
+	case tie == precedesIt && s.tie == hasItsGap && s.home.listsNothing():
+		s.undecided = !s.home.Closed() // Once it is closed, those gaps were nobody else's.
+	case tie == precedesIt:
+		isBetter = s.wasOpen(r) || s.home == nil || s.src.Position < r.Next.Position
+	case tie == hasItsGap:
+		isBetter = true
+	case s.wasOpen(r):
+		isBetter = s.home == nil || !isPlaced || !s.home.Deleted && s.tie <= tie
+	default:
+		isBetter = s.home == nil && !isPlaced && s.dates.Allowed < r.Written
+	}
+	if isBetter {
+		s.home, s.tie = r, tie
+	}
+}
+
+// isErasedWith reports whether the source belongs to a deleted recording, of which only dates and the last position are left.
+func (s *search) isErasedWith(r *recorded) bool {
+	cameBeforeDeletion := s.dates.Latest < r.DeletedAt
+	if wasLive := r.DeletedAt == r.Written; wasLive && cameBeforeDeletion {
+		return true // Even if its gap was listed only later.
+	}
+	hadItsSender := cameBeforeDeletion && s.dates.Allowed < r.Written
+	return s.tie < hasItsGap && (s.wasOpen(r) || hadItsSender || s.src.Broadcast != 0 && s.src.Position < r.Next.Position)
+}
+
+func (s *search) verdict(homeIsNewest bool) verdict {
+	r := s.home
+	switch {
+	case r.Deleted:
 		return discard
-	case last >= at:
-		return keep // The broadcast was listed after it, so no order came before it.
-	case s.replacedBy != nil && s.src.Position >= s.replacedBy.Position && s.src.Time >= s.replacedBy.Time:
-		return discard // The times are of two signers' clocks, so they decide only where the positions cannot.
-	case !r.Closed() && successor == none && (pastEnd || s.terms != confirmed):
+	case s.undecided:
 		return wait
-	case s.terms != confirmed:
-		return discard
-	case !pastEnd || successor != none:
-		return keep
-	case s.next == nil:
+	case s.src.Broadcast == 0 && !s.wasOpen(r):
 		return keepAtEnd
-	case s.confirmedAt >= r.Written && (s.next.Deleted || s.next.Ref.Number != r.Ref.Number+1):
-		return s.unclaimed() // It came after this one's end, so it may be of the one that was deleted.
+	case s.src.Broadcast == 0, s.src.Position < r.Next.Position, !homeIsNewest:
+		return keep
 	}
-	return keep
-}
-
-// unclaimed is the verdict on a source that no recording has a place for. The next one begins at their end.
-func (s *search) unclaimed() verdict {
-	if s.src.Position < s.end {
-		return discard
+	switch _, successor := r.around(s.src.Broadcast); {
+	case successor != none:
+		return keep
+	case r.Closed():
+		return keepAtEnd
 	}
-	return homeless
-}
-
-func isSameSegment(listed, src *proof.Source) bool {
-	return listed != nil && listed.Position == src.Position && (listed.Hash == src.Hash || listed.Broadcast == src.Broadcast && listed.Time == src.Time)
+	return wait // It may yet be listed.
 }

@@ -1,10 +1,11 @@
 package keptsources
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -14,18 +15,21 @@ import (
 	"golang.org/x/time/rate"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/recording"
 	"github.com/tombola-live/tombola/proof"
 )
 
 const (
-	// An order that comes between a source's end and the check of its terms may cost that source, so the check is soon.
+	// An order that comes between an undated source's end and the check of its terms may cost that source, so the check is soon.
 	checkEvery, checkTimeout = 500 * time.Millisecond, 3 * time.Second
 	// A recording gets a pack every 10 s.
 	settleEvery, settleTimeout = 5 * time.Second, 5 * time.Minute
 	// channelsAtOnce bounds the sources that are in memory on their way to the store.
 	channelsAtOnce = 8
+	// sourcesAtOnce are stored for each listing of their channel's recordings.
+	sourcesAtOnce = 32
 	// A source waits for its channel's next recording for endPatience if the last has its broadcast, and otherwise for homelessPatience.
 	endPatience, homelessPatience = 30 * time.Second, 10 * time.Minute
 )
@@ -54,7 +58,9 @@ type Recorder interface {
 
 // Config is what a keeper works with.
 type Config struct {
-	Network  proof.Key
+	Network proof.Key
+	// Identity signs the recordings that have nothing but sources.
+	Identity *identity.Identity
 	Store    *recording.Store
 	Ledger   Ledger
 	Recorder Recorder
@@ -76,70 +82,63 @@ func Open(config Config) (*Keeper, error) {
 	return &Keeper{Config: config, disk: disk, warn: rate.Sometimes{Interval: time.Minute}}, err
 }
 
-// Describe adds the keeper's state to a recorder's. Before version 8 it asks for no sources, since the last release would never erase them from the disk.
+// Describe adds the keeper's state to a recorder's.
 func (k *Keeper) Describe(r *v1.Recorder) {
 	bytes, dropped := k.disk.usage()
-	if r.KeepsSources = k.Store.Takedowns.State().Kept; r.KeepsSources {
-		r.KeptSourceBytes, r.SourcesDroppedLately = uint64(bytes), dropped
-	}
+	r.KeepsSources, r.KeptSourceBytes, r.SourcesDroppedLately = true, uint64(bytes), dropped
 }
 
-// Run moves sources from the disk to the store until ctx ends. Terms have a loop of their own, so that a slow store does not hold them up.
+// Run moves sources from the disk to the store until ctx ends. Terms have a loop of their own, which needs only the money group.
 func (k *Keeper) Run(ctx context.Context) {
 	var loops sync.WaitGroup
 	defer loops.Wait()
 	loops.Go(func() {
-		k.repeat(ctx, checkEvery, func(h *held) bool { return h.terms == unchecked }, func(channel recording.Channel) error {
-			_, err := k.checkTerms(ctx, channel)
-			return err
+		pace.Repeat(ctx, checkEvery, func() {
+			k.forEach(ctx, k.disk.channelsWith((*held).awaitsTermsCheck), func(channel recording.Channel) error {
+				_, err := k.readOrders(ctx, channel, k.disk.sourcesOf(channel))
+				return err
+			})
 		})
 	})
-	k.repeat(ctx, settleEvery, func(*held) bool { return true }, func(channel recording.Channel) error {
-		_, err := k.settle(ctx, channel)
-		return err
-	})
-}
-
-// repeat sees to each channel that has a wanted source, whenever the ledger is there.
-func (k *Keeper) repeat(ctx context.Context, every time.Duration, wanted func(*held) bool, do func(recording.Channel) error) {
-	pace.Repeat(ctx, every, func() {
-		var all errgroup.Group
-		all.SetLimit(channelsAtOnce)
-		for _, channel := range k.disk.channelsWith(wanted) {
-			if k.Recorder.Fed() == nil {
-				all.Go(func() error { return do(channel) })
-			}
-		}
-		if err := all.Wait(); err != nil && ctx.Err() == nil {
-			k.warn.Do(func() { slog.Warn("kept sources wait on the disk", "error", err) })
+	pace.Repeat(ctx, settleEvery, func() {
+		if k.Recorder.Fed() == nil {
+			k.forEach(ctx, k.disk.channelsWith(func(*held) bool { return true }), func(channel recording.Channel) error {
+				_, err := k.settle(ctx, channel)
+				return err
+			})
 		}
 	})
 }
 
-// checkTerms asks the ledger about a channel, and returns those of its sources that came before the question. A deleted channel's are erased.
-func (k *Keeper) checkTerms(ctx context.Context, channel recording.Channel) ([]*held, error) {
-	sources := k.disk.sourcesOf(channel)
-	if len(sources) == 0 {
-		return nil, nil
+func (k *Keeper) forEach(ctx context.Context, channels []recording.Channel, do func(recording.Channel) error) {
+	var all errgroup.Group
+	all.SetLimit(channelsAtOnce)
+	for _, channel := range channels {
+		all.Go(func() error { return do(channel) })
 	}
+	if err := all.Wait(); err != nil && ctx.Err() == nil {
+		k.warn.Do(func() { slog.Warn("kept sources wait on the disk", "error", err) })
+	}
+}
+
+// readOrders asks the ledger about a channel, for some of its sources.
+func (k *Keeper) readOrders(ctx context.Context, channel recording.Channel, sources []*held) (*v1.GetRetentionResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
-	now, err := k.Ledger.GetRetention(ctx, &v1.GetRetentionRequest{Account: channel.Account, Channel: channel.Name, CreationId: channel.CreationID})
-	if err != nil {
-		return sources, err
-	}
-	if now.State == v1.GetRetentionResponse_STATE_DELETED {
-		for _, h := range sources {
-			k.finish(h, discardedSources)
-		}
-		return nil, nil
-	}
-	// A channel that a restore has lost can have had no order since. Staff may yet give its recordings back to their owner.
-	isLost := now.State == v1.GetRetentionResponse_STATE_UNSPECIFIED
+	question := &v1.GetRetentionRequest{Account: channel.Account, Channel: channel.Name, CreationId: channel.CreationID}
 	for _, h := range sources {
-		k.disk.noteTerms(h, isLost || bytes.Equal(now.SenderTerms, h.Terms[:]), uint64(now.NowUnixMs))
+		if number := h.Statement.Source.Broadcast; h.isDated() && (question.OrdersFromBroadcast == nil || number < *question.OrdersFromBroadcast) {
+			question.OrdersFromBroadcast = &number
+		}
 	}
-	return sources, nil
+	now, err := k.Ledger.GetRetention(ctx, question)
+	if err != nil {
+		return nil, err
+	}
+	for _, h := range sources {
+		k.disk.checkTerms(h, now)
+	}
+	return now, nil
 }
 
 func (k *Keeper) finish(h *held, outcome prometheus.Counter) {
@@ -151,9 +150,17 @@ func (k *Keeper) finish(h *held, outcome prometheus.Counter) {
 func (k *Keeper) settle(ctx context.Context, channel recording.Channel) (waiting map[string]int, err error) {
 	limited, cancel := context.WithTimeout(ctx, settleTimeout)
 	defer cancel()
-	sources, err := k.checkTerms(limited, channel)
-	if err == nil && len(sources) > 0 {
-		waiting, err = k.settleAll(limited, channel, sources)
+	sources := k.disk.sourcesOf(channel)
+	if len(sources) == 0 {
+		return nil, nil
+	}
+	slices.SortFunc(sources, byPreference)
+	waiting = map[string]int{}
+	now, err := k.readOrders(limited, channel, sources)
+	for some := range slices.Chunk(sources, sourcesAtOnce) {
+		if err == nil {
+			err = k.settleSome(limited, now, some, waiting)
+		}
 	}
 	if err != nil && ctx.Err() == nil {
 		for _, h := range sources {
@@ -163,73 +170,59 @@ func (k *Keeper) settle(ctx context.Context, channel recording.Channel) (waiting
 	return waiting, err
 }
 
-func (k *Keeper) settleAll(ctx context.Context, channel recording.Channel, sources []*held) (waiting map[string]int, err error) {
-	j, err := newJudge(ctx, k.Store, channel)
+// byPreference puts the sources that have positions first, since another copy of an upload may have none.
+func byPreference(a, b *held) int {
+	x, y := a.entry(), b.entry()
+	return cmp.Or(cmp.Compare(y.Broadcast, x.Broadcast), cmp.Compare(x.Position, y.Position), cmp.Compare(x.Time, y.Time))
+}
+
+// settleSome takes sources of one channel, which had come before the ledger gave that answer.
+func (k *Keeper) settleSome(ctx context.Context, now *v1.GetRetentionResponse, sources []*held, waiting map[string]int) (err error) {
+	j, err := newJudge(ctx, k.Store, sources[0].Channel, uint64(now.NowUnixMs))
 	if err != nil {
-		return nil, err
+		return err
 	}
-	waiting, written := map[string]int{}, map[recording.Ref]bool{}
-	defer func() {
-		for ref := range written {
-			err = errors.Join(err, k.eraseIfDeleted(ctx, ref))
-		}
-	}()
+	filing := &filing{Keeper: k, judge: j, touched: map[recording.Ref][]*held{}}
+	defer func() { err = errors.Join(err, filing.finish(ctx)) }()
 	for _, h := range sources {
-		v, head, err := j.place(&h.Statement.Source, k.disk.standingOf(h))
+		p, err := k.place(j, now, h)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		switch k.afterPatience(h, v) {
+		switch k.afterPatience(h, p.verdict) {
 		case discard:
 			k.finish(h, discardedSources)
 		case keep:
-			written[head.Ref] = true
-			if err := k.moveToStore(ctx, h, head.Ref); err != nil {
-				return nil, err
+			if err := filing.add(ctx, h, p.home); err != nil {
+				return err
 			}
 		case wait, keepAtEnd:
-			waiting[head.Manifest.ID]++
+			waiting[p.home.Manifest.ID]++
 		case homeless:
 		}
 	}
-	return waiting, nil
+	return nil
+}
+
+func (k *Keeper) place(j *judge, now *v1.GetRetentionResponse, h *held) (placing, error) {
+	switch {
+	case now.State == v1.GetRetentionResponse_STATE_DELETED:
+		return placing{verdict: discard}, nil
+	case !h.isDated():
+		return j.placeUndated(&h.Statement.Source, k.disk.checkTerms(h, now))
+	case h.isForbidden(now.Orders):
+		return placing{verdict: discard}, nil
+	}
+	return j.place(&h.Statement.Source, h.Dates)
 }
 
 // afterPatience makes a verdict final once no next recording has come for the source.
 func (k *Keeper) afterPatience(h *held, v verdict) verdict {
 	switch waited := k.disk.calmFor(h, v != wait && !k.Recorder.NextIsDue(h.Channel)); {
-	case v == keepAtEnd && waited >= endPatience:
+	case v == homeless && waited >= homelessPatience && !h.isDated():
+		return discard // The last release could not read a recording of its own.
+	case v == keepAtEnd && waited >= endPatience, v == homeless && waited >= homelessPatience:
 		return keep
-	case v == homeless && waited >= homelessPatience:
-		return discard
 	}
 	return v
-}
-
-func (k *Keeper) moveToStore(ctx context.Context, h *held, ref recording.Ref) error {
-	data, err := k.disk.read(h, k.Network)
-	if errors.Is(err, errDamaged) {
-		if err = k.Store.AddDroppedSource(ctx, ref, h.entry()); err == nil {
-			k.disk.remove(h)
-		}
-		return err
-	}
-	if err == nil {
-		err = k.Store.AddSource(ctx, ref, &h.Statement, data)
-	}
-	if err == nil {
-		k.finish(h, storedSources)
-	}
-	return err
-}
-
-// eraseIfDeleted sees to sources that were written while their recording was being deleted. If the recorder dies first, a sweep does.
-func (k *Keeper) eraseIfDeleted(ctx context.Context, ref recording.Ref) error {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), checkTimeout)
-	defer cancel()
-	head, err := k.Store.Head(ctx, ref)
-	if err != nil || !head.IsTombstone() {
-		return err
-	}
-	return k.Store.Delete(ctx, ref)
 }

@@ -249,13 +249,3 @@ func TestASourceOutlastsTheStoresFailureButNotItsRecordingsDeletion(t *testing.T
 	require.Empty(t, filesIn(dir))
 	require.Len(t, filesIn(filepath.Join(w.store.Folder, news.Prefix(), "*")), 1, "only its tombstone is left")
 }
-
-func TestARecorderAsksForSourcesOnlyUnderVersion8(t *testing.T) {
-	w := newWorld(t)
-	k, state := w.openKeeper(t.TempDir(), 1), new(v1.Recorder)
-	k.Describe(state)
-	require.False(t, state.KeepsSources)
-	require.NoError(t, w.store.Takedowns.Apply(&v1.TakedownFeed{From: new(v1.TakedownCursor)}))
-	k.Describe(state)
-	require.True(t, state.KeepsSources)
-}

@@ -6,6 +6,7 @@ import (
 	"io"
 	"sort"
 
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/recording"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -97,3 +98,49 @@ func (r *recorded) around(broadcast uint64) (last, successor int) {
 	})
 	return r.listedFrom(boundary-1, -1), r.listedFrom(boundary, 1)
 }
+
+func (r *recorded) listsNothing() bool { return r.listedFrom(r.count()-1, -1) == none }
+
+// A tie is what a recording has of a source. A closer one is greater.
+type tie uint8
+
+const (
+	unrelated tie = iota
+	// followsIt says that it begins with the source's broadcast, at or after its position.
+	followsIt
+	// hasItsGap says that it has a gap at that position, which may be another broadcast's.
+	hasItsGap
+	// precedesIt says that it lists the source's broadcast, and begins before the source or with its gap.
+	precedesIt
+	listsIt
+)
+
+func (r *recorded) tieTo(src *proof.Source) tie {
+	if r.Deleted || r.count() == 0 || src.Broadcast == 0 {
+		return unrelated
+	}
+	last, successor := r.around(src.Broadcast)
+	hasBroadcast := last != none && r.source(last).Broadcast == src.Broadcast
+	at := r.at(src.Position)
+	hasPosition := at < r.count() && r.entry(at).Position == src.Position
+	isListed := hasPosition && isSameSegment(r.source(at), src)
+	if isListed && (src.Frames == 0 || hasPicture(r.entry(at))) {
+		return listsIt
+	}
+	hasGap := isListed || hasPosition && r.source(at) == nil && (successor == none || at < successor)
+	switch {
+	case hasBroadcast && (hasGap || src.Position > r.entry(0).Position):
+		return precedesIt
+	case hasGap && last < at:
+		return hasItsGap
+	case hasBroadcast:
+		return followsIt
+	}
+	return unrelated
+}
+
+func isSameSegment(listed, src *proof.Source) bool {
+	return listed != nil && (listed.Hash == src.Hash || listed.Broadcast == src.Broadcast && listed.Time == src.Time)
+}
+
+func hasPicture(e *recording.Entry) bool { return (&playview.Entry{Listing: e.Listing}).HasPicture() }

@@ -25,18 +25,36 @@ var ErrNoRoom = errors.New("the account has used up its share of the recorders' 
 // A Header describes a source. On a link and on a disk, the source's bytes follow it.
 type Header struct {
 	Channel recording.Channel
-	// Terms are the channel's money.SenderTerms, as its sender knew them when the segment began.
-	Terms     proof.Hash
+	// Terms are zero from version 9 on. Before, they are the channel's money.SenderTerms as its sender knew them, and there are no Dates or Upload.
+	Terms proof.Hash
+	Dates Dates
+	// Upload is the same for every source that is cut from one part of an uploaded file. It is 0 for a stream's.
+	Upload uint64
+	// Statement has the broadcast 0 if the source never had a position.
 	Statement proof.KeptSource
 	Bytes     uint32
 }
+
+// Dates are in Unix ms on the ledger's calendar. A gateway works them out from ages, so no signer's clock takes part.
+type Dates struct {
+	// Allowed is when the source's sender was last known to have the right to broadcast.
+	Allowed uint64
+	// Its last byte came between Earliest and Latest.
+	Earliest, Latest uint64
+}
+
+func (h *Header) isDated() bool { return h.Terms == proof.Hash{} }
 
 // Fields implements canon.Value.
 func (h *Header) Fields(c *canon.Codec) {
 	c.String(&h.Channel.Account)
 	c.String(&h.Channel.Name)
 	canon.U64(c, &h.Channel.CreationID)
-	h.Terms.Fields(c)
+	if h.Terms.Fields(c); h.isDated() {
+		for _, number := range []*uint64{&h.Dates.Allowed, &h.Dates.Earliest, &h.Dates.Latest, &h.Upload} {
+			canon.U64(c, number)
+		}
+	}
 	h.Statement.Fields(c)
 	canon.U32(c, &h.Bytes)
 }

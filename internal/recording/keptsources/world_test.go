@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/identity"
@@ -66,11 +67,18 @@ type world struct {
 	out   bool
 	state v1.GetRetentionResponse_State
 	terms proof.Hash
+	// orders are for dated sources. ahead is how far the ledger's calendar has been moved on.
+	orders *v1.ChannelOrders
+	ahead  time.Duration
 }
 
 func newWorld(t *testing.T) *world {
-	return &world{t: t, store: recordingtest.NewStore(t), state: v1.GetRetentionResponse_STATE_CURRENT, terms: anyTerms}
+	w := &world{t: t, store: recordingtest.NewStore(t), state: v1.GetRetentionResponse_STATE_CURRENT, terms: anyTerms}
+	w.store.Date, w.orders = w.date, &v1.ChannelOrders{Recorded: []*v1.Period{{FromUnixMs: 1}}}
+	return w
 }
+
+func (w *world) date() uint64 { return uint64(time.Now().Add(w.ahead).UnixMilli()) }
 
 func (w *world) change(do func()) {
 	w.mu.Lock()
@@ -84,7 +92,7 @@ func (w *world) GetRetention(context.Context, *v1.GetRetentionRequest) (*v1.GetR
 	if w.out {
 		return nil, errOut
 	}
-	return &v1.GetRetentionResponse{State: w.state, SenderTerms: new(w.terms)[:], NowUnixMs: time.Now().UnixMilli()}, nil
+	return &v1.GetRetentionResponse{State: w.state, SenderTerms: new(w.terms)[:], NowUnixMs: int64(w.date()), Orders: proto.CloneOf(w.orders)}, nil
 }
 
 func (w *world) Fed() error { return nil }
@@ -92,7 +100,7 @@ func (w *world) Fed() error { return nil }
 func (w *world) NextIsDue(recording.Channel) bool { return false }
 
 func (w *world) openKeeper(dir string, diskBytes int64) *Keeper {
-	k, err := Open(Config{Network: recordingtest.Network, Store: w.store, Ledger: w, Recorder: w, Dir: dir, DiskBytes: diskBytes, MemoryBytes: 1 << 20})
+	k, err := Open(Config{Network: recordingtest.Network, Identity: signer, Store: w.store, Ledger: w, Recorder: w, Dir: dir, DiskBytes: diskBytes, MemoryBytes: 1 << 20})
 	require.NoError(w.t, err)
 	return k
 }
@@ -116,9 +124,12 @@ func (w *world) add(e recording.Entry, blobs map[proof.Hash][]byte) {
 	w.draft.Add(e, 0, blobs)
 }
 
-func (w *world) list(s segment) {
+func (w *world) list(s segment) { w.listAs(s, playview.Rendition{Name: "240p", Height: 240}) }
+
+func (w *world) listAs(s segment, rendition playview.Rendition) {
 	signed, output := canon.Marshal(s.prove(news.Name, s.data())), []byte("output")
-	listing := playview.Listing{Time: prooftest.Time + 1000*s.second, Proof: proof.Sum(signed), Renditions: []playview.Rendition{{Name: "240p", Hash: proof.Sum(output)}}}
+	rendition.Hash = proof.Sum(output)
+	listing := playview.Listing{Time: prooftest.Time + 1000*s.second, Proof: proof.Sum(signed), Renditions: []playview.Rendition{rendition}}
 	w.add(recording.Entry{Cursor: recording.Cursor{Position: s.position}, DurationMs: 2000, Listing: listing}, map[proof.Hash][]byte{listing.Proof: signed, proof.Sum(output): output})
 }
 
@@ -132,7 +143,7 @@ func (w *world) writePack(ready bool) {
 		w.draft = w.tip.Draft()
 	}
 	if w.draft != nil {
-		w.draft.NoteDate(uint64(time.Now().UnixMilli()))
+		w.draft.NoteDate(w.date())
 		pack := w.draft.Sign(recordingtest.Network, signer, ready)
 		require.NoError(w.t, w.store.Write(w.t.Context(), pack))
 		w.tip, w.draft = pack.Tip, nil
@@ -150,8 +161,9 @@ func (w *world) deleteNewest() {
 // stored returns the number of the recording that has each kept source, and checks their bytes.
 func (w *world) stored() map[segment]uint32 {
 	all := map[segment]uint32{}
-	for ref, err := range w.store.Recordings(w.t.Context(), news) {
-		require.NoError(w.t, err)
+	j, err := newJudge(w.t.Context(), w.store, news, w.date())
+	require.NoError(w.t, err)
+	for _, ref := range append(j.refs, j.late...) {
 		kept, _, err := w.store.Sources(w.t.Context(), ref)
 		require.NoError(w.t, err)
 		for _, e := range kept {
@@ -167,6 +179,26 @@ func (w *world) stored() map[segment]uint32 {
 
 func (w *world) give(k *Keeper, s segment, terms proof.Hash) {
 	require.NoError(w.t, k.disk.add(s.header(news, terms, s.data()), s.data()))
+}
+
+// dated returns the header of a source that has just come.
+func (w *world) dated(s segment) Header {
+	h := s.header(news, proof.Hash{}, s.data())
+	h.Dates = Dates{w.date(), w.date(), w.date()}
+	return h
+}
+
+func (w *world) giveDated(h Header, to ...*Keeper) {
+	for _, k := range to {
+		require.NoError(w.t, k.disk.add(h, segmentOf(h.entry()).data()))
+	}
+}
+
+func (w *world) settle(keepers ...*Keeper) {
+	for _, k := range keepers {
+		_, err := k.settle(w.t.Context(), news)
+		require.NoError(w.t, err)
+	}
 }
 
 func filesIn(dir string) []string {
