@@ -2,11 +2,13 @@ package ledger
 
 import (
 	"context"
+	"iter"
 	"log/slog"
 	"path/filepath"
 	"sync"
 	"time"
 
+	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/audience"
 	"github.com/tombola-live/tombola/internal/ledger/history"
@@ -28,9 +30,43 @@ type audienceService struct {
 
 // newAudienceService must come before the playlist groups replay their logs.
 func newAudienceService(node *service) *audienceService {
-	a := &audienceService{node: node, history: history.NewStore(filepath.Join(node.dir, "broadcasts.v1"))}
-	node.playlists.Chronicle(a.sender.Add)
+	a := &audienceService{node: node, history: history.NewStore(historyFile(node.dir))}
+	a.history.Added = a.archiveNews
+	a.sender.Resume(filepath.Join(node.dir, "broadcasts.unsent.v1"))
+	node.playlists.Chronicle(a.sender.Add, a.keepUnsent)
 	return a
+}
+
+func historyFile(dir string) string { return filepath.Join(dir, "broadcasts.v1") }
+
+// isFinalized is false while the last release may come back, and would find files that it does not know.
+func (a *audienceService) isFinalized() bool { return a.node.machine.ActiveVersion() >= version.V9 }
+
+// keepUnsent only logs a failure, since the history must never stop a ledger node.
+func (a *audienceService) keepUnsent() {
+	if !a.isFinalized() {
+		return
+	}
+	if err := a.sender.Keep(); err != nil {
+		slog.Warn("news of broadcasts cannot be written, and would be lost in a crash", "error", err)
+	}
+}
+
+func (a *audienceService) archiveNews(records []*pb.BroadcastRecord) {
+	if a.isFinalized() {
+		a.node.archive.AppendNews(&moneyv1.Batch{Broadcasts: records})
+	}
+}
+
+// archiveAll waits for a restore's release, since until then the archive may have more than the node was restored from.
+func (a *audienceService) archiveAll(pages iter.Seq2[[]*pb.BroadcastRecord, error]) bool {
+	if !a.isFinalized() || a.node.machine.WithdrawalsHeld() {
+		return false
+	}
+	if err := a.node.archive.KeepBroadcasts(pages); err != nil {
+		slog.Error("could not copy the history of broadcasts to the archive", "error", err)
+	}
+	return true // A disk that is full is not tried again at once.
 }
 
 func (a *audienceService) date() time.Time { return time.UnixMilli(a.node.playlists.Date()) }
@@ -42,9 +78,9 @@ func (a *audienceService) run(ctx context.Context) {
 		return
 	}
 	upkeep := history.Upkeep{
-		Date: a.date, Channel: a.node.machine.ChannelRecord, Nodes: a.node.moneyGroup,
+		Date: a.date, Channel: a.node.machine.ChannelRecord, Nodes: a.node.moneyGroup, Archive: a.archiveAll,
 		Peers: func() ([]string, bool) {
-			if !a.node.node.Status(moneyGroup).Serving || a.node.machine.ActiveVersion() < version.V8 {
+			if !a.node.node.Status(moneyGroup).Serving {
 				return nil, false
 			}
 			return a.node.peers(), true
@@ -53,17 +89,19 @@ func (a *audienceService) run(ctx context.Context) {
 	var loops sync.WaitGroup
 	loops.Go(func() { a.history.Run(ctx, upkeep) })
 	loops.Go(func() { a.history.Copy(ctx, upkeep) })
-	pace.Repeat(ctx, audience.ReportEvery, func() { a.remember(a.totals.Peaks(time.Now())) })
+	pace.Repeat(ctx, audience.ReportEvery, a.notePeaks)
 	loops.Wait()
 	if err := a.history.Close(); err != nil {
 		slog.Warn("the history of broadcasts cannot be written", "error", err)
 	}
 }
 
-// remember drops what comes before the upgrade is final, so that the last release finds no file that it does not know.
-func (a *audienceService) remember(records []*pb.BroadcastRecord) {
-	if a.node.machine.ActiveVersion() >= version.V8 {
-		a.history.Merge(records, a.date())
+// notePeaks tells every node, since one that is away hears no gateway's counts.
+func (a *audienceService) notePeaks() {
+	peaks := a.totals.Peaks(time.Now())
+	a.history.Merge(peaks, a.date())
+	for _, r := range peaks {
+		a.sender.Add(r)
 	}
 }
 
@@ -82,8 +120,7 @@ func (a *audienceService) ReportAudience(ctx context.Context, r *pb.ReportAudien
 }
 
 func (a *audienceService) MergeBroadcasts(_ context.Context, r *pb.BroadcastRecords) (*pb.MergeBroadcastsResponse, error) {
-	a.remember(r.Records)
-	return &pb.MergeBroadcastsResponse{}, nil
+	return &pb.MergeBroadcastsResponse{}, a.history.Save(r.Records, a.date())
 }
 
 func (a *audienceService) CopyBroadcasts(_ context.Context, r *pb.CopyBroadcastsRequest) (*pb.BroadcastRecords, error) {
@@ -107,10 +144,7 @@ func (a *audienceService) ListBroadcasts(ctx context.Context, r *pb.ListBroadcas
 	if err != nil {
 		return nil, err
 	}
-	if a.node.machine.ActiveVersion() < version.V8 {
-		return nil, money.Refuse(money.Unmet, "the history of broadcasts needs version %d; upgrade every node, and run `tombola upgrade finalize` first", version.V8)
-	}
-	a.remember(a.totals.Peaks(time.Now())) // So no peak is below a count that the caller has seen.
+	a.notePeaks() // So no peak is below a count that the caller has seen.
 	return a.history.List(listed.Channels[0], r.Before, int(r.Limit), a.date())
 }
 

@@ -16,6 +16,7 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/archive"
 	"github.com/tombola-live/tombola/internal/ledger/disputes"
+	"github.com/tombola-live/tombola/internal/ledger/history"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -112,6 +113,7 @@ func restoreEvidenceRecords(dir string, restored *moneyv1.Restored) error {
 	evidence := &evidenceFolder{dir: evidenceDir(dir)}
 	store, err := disputes.OpenStore(disputesDir(dir), proof.Key(restored.Network), func(uint64) bool { return true })
 	err = cmp.Or(err, os.MkdirAll(evidence.dir, 0o700))
+	broadcasts := history.NewStore(historyFile(dir))
 	for _, e := range restored.EvidenceRecords {
 		switch {
 		case err != nil:
@@ -119,10 +121,12 @@ func restoreEvidenceRecords(dir string, restored *moneyv1.Restored) error {
 			err = store.Restore(e)
 		case e.Evidence != nil:
 			err = evidence.write(e.Evidence)
+		default:
+			err = broadcasts.Save(e.Broadcasts, time.Now())
 		}
 	}
-	if err != nil {
-		return fmt.Errorf("could not load the backup's disputes and evidence; remove %s before you try again: %w", dir, err)
+	if err = cmp.Or(err, broadcasts.Close()); err != nil {
+		return fmt.Errorf("could not load the backup's disputes, evidence and broadcasts; remove %s before you try again: %w", dir, err)
 	}
 	return nil
 }

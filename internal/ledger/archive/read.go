@@ -84,6 +84,7 @@ const (
 	Renamed
 	OfAnotherNetwork
 	EvidenceRecord
+	Broadcasts
 )
 
 // KindOf takes a draft for Unrelated.
@@ -97,7 +98,9 @@ func (k Key) KindOf(name string) Kind {
 		return OfAnotherNetwork
 	case strings.HasPrefix(name, k.network+"-") && strings.HasSuffix(name, evidenceRecordSuffix):
 		return EvidenceRecord
-	case strings.HasSuffix(name, evidenceRecordSuffix+draftSuffix):
+	case strings.HasPrefix(name, k.network+"-") && strings.HasSuffix(name, broadcastsSuffix):
+		return Broadcasts
+	case strings.HasSuffix(name, evidenceRecordSuffix+draftSuffix), strings.HasSuffix(name, broadcastsSuffix+draftSuffix):
 		return Unrelated
 	case strings.Contains(strings.ToLower(name), k.network+"-"):
 		return Renamed

@@ -26,10 +26,11 @@ var (
 
 // A Store is one node's history. It is safe for concurrent use.
 //
-// News waits in memory for the next Flush, so that no caller waits for the disk, and the log's disk gets few writes.
-// The file is made by the first, and one that is damaged is replaced, since other nodes have what it had.
+// The file is made by the first write, and one that is damaged is replaced, since other nodes have what it had.
 type Store struct {
 	path string
+	// Added, if it is set before the first write, is given the news that a write has added to the file. It must be quick.
+	Added func([]*pb.BroadcastRecord)
 
 	mu      sync.Mutex
 	waiting backlog
@@ -44,7 +45,13 @@ type Store struct {
 // NewStore returns one that must be closed.
 func NewStore(path string) *Store { return &Store{path: path, waiting: backlog{}} }
 
-// Merge takes news. Records with no date get this one.
+// Save returns once the news is on the disk, since its sender then forgets it. Calls that come during a write share the next.
+func (s *Store) Save(records []*pb.BroadcastRecord, now time.Time) error {
+	s.Merge(records, now)
+	return s.Flush()
+}
+
+// Merge takes news, which waits in memory for the next Flush. Records with no date get this one.
 func (s *Store) Merge(records []*pb.BroadcastRecord, now time.Time) {
 	for _, r := range records {
 		if r.ChangedUnixMs == 0 {
@@ -68,6 +75,7 @@ func (s *Store) flush(wanted func(*pb.BroadcastRecord) bool) error {
 	if len(news) == 0 {
 		return nil
 	}
+	var added []*pb.BroadcastRecord
 	err := s.transact(true, func(bucket *bbolt.Bucket) (changed bool, _ error) {
 		for _, r := range news {
 			key := keyOf(r.Channel, r.Number)
@@ -77,11 +85,14 @@ func (s *Store) flush(wanted func(*pb.BroadcastRecord) bool) error {
 				if err = errors.Join(err, bucket.Put(key, value)); err != nil {
 					return false, err
 				}
-				changed = true
+				added = append(added, r)
 			}
 		}
-		return changed, nil
+		return len(added) > 0, nil
 	})
+	if err == nil && len(added) > 0 && s.Added != nil {
+		s.Added(added)
+	}
 	if err != nil {
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -193,4 +204,15 @@ func (s *Store) Page(afterChannel string, afterNumber uint64) (records []*pb.Bro
 		}
 	})
 	return records, err
+}
+
+// Pages yields the whole file. It holds that only while it reads a page.
+func (s *Store) Pages(yield func([]*pb.BroadcastRecord, error) bool) {
+	for last := new(pb.BroadcastRecord); ; {
+		page, err := s.Page(last.Channel, last.Number)
+		if len(page) == 0 && err == nil || !yield(page, err) || err != nil {
+			return
+		}
+		last = page[len(page)-1]
+	}
 }

@@ -2,6 +2,7 @@ package history
 
 import (
 	"context"
+	"iter"
 	"log/slog"
 	"slices"
 	"time"
@@ -23,7 +24,11 @@ const (
 	maxPerChannel = 10_000
 
 	flushEvery, sweepEvery = 5 * time.Second, time.Hour
-	pageTimeout            = 10 * time.Second
+	// archiveEvery is within the hour of entries that an archive has at the least.
+	archiveEvery = 50 * time.Minute
+	pageTimeout  = 10 * time.Second
+	// awayLimit is longer than any election. Senders hold their news for a node that is away, but only until they restart.
+	awayLimit = 30 * time.Second
 )
 
 func isExpired(r *pb.BroadcastRecord, now time.Time) bool {
@@ -39,15 +44,21 @@ type Upkeep struct {
 	// Peers returns the other nodes' addresses, or false while this one cannot know them.
 	Peers func() ([]string, bool)
 	Nodes Nodes
+	// Archive replaces the copy of the whole history that a restore reads. It reports whether it has.
+	Archive func(pages iter.Seq2[[]*pb.BroadcastRecord, error]) bool
 }
 
 // Run keeps the store until ctx ends.
 func (s *Store) Run(ctx context.Context, node Upkeep) {
 	warn, swept := rate.Sometimes{Interval: time.Minute}, time.Now()
+	var archived time.Time
 	pace.Repeat(ctx, flushEvery, func() {
 		err := s.Flush()
 		if err == nil && time.Since(swept) >= sweepEvery {
 			swept, err = time.Now(), s.sweep(node.Channel, node.Date())
+		}
+		if err == nil && time.Since(archived) >= archiveEvery && s.isWhole() && node.Archive(s.Pages) {
+			archived = time.Now()
 		}
 		if err != nil {
 			warn.Do(func() { slog.Warn("the history of broadcasts cannot be written", "file", s.path, "error", err) })
@@ -59,9 +70,8 @@ func (s *Store) Run(ctx context.Context, node Upkeep) {
 func (s *Store) sweep(channelNamed func(string) *pb.Channel, now time.Time) error {
 	var last *pb.BroadcastRecord
 	var kept []uint64 // of last's channel
-	for {
-		page, err := s.Page(last.GetChannel(), last.GetNumber())
-		if err != nil || len(page) == 0 {
+	for page, err := range s.Pages {
+		if err != nil {
 			return err
 		}
 		var dropped [][]byte
@@ -80,6 +90,7 @@ func (s *Store) sweep(channelNamed func(string) *pb.Channel, now time.Time) erro
 			return err
 		}
 	}
+	return nil
 }
 
 func (s *Store) drop(keys [][]byte) error {
@@ -107,12 +118,16 @@ func (s *Store) setWhole(whole bool) {
 	s.whole = whole
 }
 
-// Copy merges each peer's history into the store, once after its start and again if its file is replaced. It returns when ctx ends.
+// Copy merges each peer's history into the store, after its start, after its node was away, and if its file is replaced. It returns when ctx ends.
 // The store answers once it has one peer's: the others may be down for good.
 func (s *Store) Copy(ctx context.Context, node Upkeep) {
 	var copied []string
+	inTouch := time.Now()
 	pace.Repeat(ctx, time.Second, func() {
 		peers, known := node.Peers()
+		if time.Since(inTouch) > awayLimit {
+			s.setWhole(false)
+		}
 		if !s.isWhole() {
 			copied = nil
 			s.setWhole(known && len(peers) == 0)
@@ -122,6 +137,9 @@ func (s *Store) Copy(ctx context.Context, node Upkeep) {
 				copied = append(copied, address)
 				s.setWhole(true)
 			}
+		}
+		if known {
+			inTouch = time.Now()
 		}
 	})
 }
@@ -136,8 +154,7 @@ func (s *Store) copyFrom(ctx context.Context, peer tombolav1connect.AudienceServ
 		}
 		last := page.Records[len(page.Records)-1]
 		request.AfterChannel, request.AfterNumber = last.Channel, last.Number
-		s.Merge(page.Records, date())
-		if err := s.Flush(); err != nil {
+		if err := s.Save(page.Records, date()); err != nil {
 			return err
 		}
 	}

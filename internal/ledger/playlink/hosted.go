@@ -50,7 +50,8 @@ type hosted struct {
 	subscriptions map[string]*subscription
 	watching      map[*transport.Conn]map[string]struct{}
 	// chronicle, if set, is told of the machine's broadcasts.
-	chronicle func(*v1.BroadcastRecord)
+	chronicle     func(*v1.BroadcastRecord)
+	keepChronicle func()
 }
 
 func newHosted(s *Server, index int) *hosted {
@@ -106,7 +107,13 @@ func (g *hosted) Apply(entry []byte) any {
 func (g *hosted) Freeze() func(io.Writer) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.machine.Freeze()
+	write, keep := g.machine.Freeze(), g.keepChronicle
+	return func(w io.Writer) error {
+		if keep != nil {
+			keep()
+		}
+		return write(w)
+	}
 }
 
 // Restore implements raft.Machine.

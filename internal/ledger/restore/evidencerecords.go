@@ -2,6 +2,7 @@ package restore
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -38,10 +39,12 @@ type candidate struct {
 	read   func() (*moneyv1.EvidenceRecord, error)
 }
 
-// addEvidenceRecords packs the backup with the disputes, and with the evidence of the bonds that may still be held.
-func (o *Outcome) addEvidenceRecords(r Request, f *files, m *money.Machine) error {
+// addEvidenceRecords packs the backup with the disputes, the evidence of the bonds that may still be held, and the history of broadcasts.
+func (o *Outcome) addEvidenceRecords(r Request, f *files, set *archive.Set, m *money.Machine) error {
 	records, warnings, err := bestEvidenceRecords(r, f, m)
-	if o.Warnings = append(o.Warnings, warnings...); err == nil && len(records) > 0 {
+	pages, unreadable, failure := readBroadcasts(r, f, set)
+	records, o.Warnings = append(records, pages...), append(append(o.Warnings, warnings...), unreadable...)
+	if err = cmp.Or(err, failure); err == nil && len(records) > 0 {
 		restored := &moneyv1.Restored{Network: new(r.Network.Key())[:], Backup: o.Backup, EvidenceRecords: records}
 		o.Backup, err = proto.MarshalOptions{}.MarshalAppend([]byte(restoredHeader), restored)
 	}
@@ -56,7 +59,9 @@ func bestEvidenceRecords(r Request, f *files, m *money.Machine) (records []*mone
 		}
 	}
 	for _, e := range f.restoredEvidenceRecords {
-		consider(e, func() (*moneyv1.EvidenceRecord, error) { return e, nil })
+		if len(e.Broadcasts) == 0 {
+			consider(e, func() (*moneyv1.EvidenceRecord, error) { return e, nil })
+		}
 	}
 	for _, path := range f.evidenceRecords {
 		read := func() (*moneyv1.EvidenceRecord, error) { return archive.ReadEvidenceRecord(r.FS, key, path) }

@@ -17,6 +17,8 @@ type files struct {
 	archives, renamed, evidenceRecords []string
 	// backups are those that staff took with `ledger backup`.
 	backups []*archive.Backup
+	// broadcasts has the copies of their history.
+	broadcasts []string
 	// restoredEvidenceRecords are in the outcomes of earlier restores.
 	restoredEvidenceRecords []*moneyv1.EvidenceRecord
 	// These are from before there were archives.
@@ -44,7 +46,7 @@ func (f *files) add(r Request, path string) error {
 		return err
 	}
 	f.archives, f.renamed = append(f.archives, found[archive.Own]...), append(f.renamed, found[archive.Renamed]...)
-	f.evidenceRecords = append(f.evidenceRecords, found[archive.EvidenceRecord]...)
+	f.evidenceRecords, f.broadcasts = append(f.evidenceRecords, found[archive.EvidenceRecord]...), append(f.broadcasts, found[archive.Broadcasts]...)
 	switch {
 	case len(found[archive.Own])+len(found[archive.Renamed]) > 0:
 		return nil

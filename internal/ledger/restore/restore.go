@@ -129,7 +129,7 @@ func replayArchives(r Request, set *archive.Set, files *files) (*Outcome, error)
 	if err := out.finish(ledger, found, leftOutOf(set, end, ledger.money, left.Decisions)); err != nil {
 		return nil, err
 	}
-	return out, out.addEvidenceRecords(r, files, ledger.money)
+	return out, out.addEvidenceRecords(r, files, set, ledger.money)
 }
 
 func fileWarnings(set *archive.Set, renamed []string) []string {

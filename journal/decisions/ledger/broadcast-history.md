@@ -20,14 +20,14 @@ Nobody knows all of a record. The playlist group knows the start, the end and th
 Every replica of a playlist group watches its own machine, and sends what it sees to every such node. It does so again when it replays its log.
 A record's parts each have a rule that ignores order and repeats: the later state, the union of gaps, the higher peak. So there is no cursor to keep, and no leader to agree on.
 A node still takes and gives records only once a leader has told it which keys are revoked. At first it went by its own list in an outage, which let a revoked key read and write the history. Senders now hold their records until the outage ends.
-A node copies its peers' records when it starts. The price is that the history is not in backups, and that a node which is cut off for hours can lack some.
+A node copies its peers' records when it starts, and after it has been away. [Its archive has a copy](../../bugs/restores/restore-loses-the-history-of-broadcasts.md).
 
 ## The file
 
 Pebble is here already, but it stops the process when its disk is full, and the history must never stop a ledger node. bbolt returns an error, and runs no goroutines.
 It does panic at a damaged page, so each transaction recovers, sets the file aside and has it copied again.
 
-News waits in memory for up to 5 s. Three replicas tell of each start, so a write for each message would have cost the log's disk three syncs for nothing. A read first writes its own channel's news.
+At first news waited in memory for up to 5 s, to spare the log's disk. [A crash then lost it](../../bugs/ledger/history-acknowledged-from-memory.md), so a node now writes it before it answers. A repeat adds nothing, and so costs no sync.
 
 ## A wrong first idea
 
