@@ -532,6 +532,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A new ledger's last node told staff to move folders away](bugs/ledger/founding-node-calls-others-strangers.md)
 - [After a cut, a gap waited a second for its gateway to reconnect](bugs/ledger/gap-waits-for-a-slow-dial.md)
 - [A leader hands its groups to a follower whose link is full](bugs/ledger/handback-to-full-link.md)
+- [A crash lost broadcasts from the history](bugs/ledger/history-acknowledged-from-memory.md)
 - [One peer with a hung disk kept an empty ledger node from serving](bugs/ledger/hung-peer-keeps-node-waiting.md)
 - [A large command caused elections for ever on a slow link](bugs/ledger/large-command-causes-elections.md)
 - [A large snapshot never reached a node with an empty disk](bugs/ledger/large-snapshot-never-arrives.md)
@@ -549,6 +550,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A gateway that started in an outage served playlists without their gaps](bugs/ledger/new-gateway-reads-ahead-of-notes.md)
 - [A ledger that was grown from one node split on an old disk](bugs/ledger/old-disk-of-grown-ledger.md)
 - [A peer that was paused in mid-copy kept a node from serving](bugs/ledger/paused-peer-holds-up-node.md)
+- [`peak_viewers` fell after a ledger node was paused](bugs/ledger/peak-viewers-falls-after-a-pause.md)
 - [A read just after an outage showed an overdue position undecided](bugs/ledger/read-overtakes-a-waiting-note.md)
 - [After an outage, a read overtook another gateway's note](bugs/ledger/read-overtakes-another-gateways-note.md)
 - [After an outage, reads overtook the notes that a busy ledger was slow to take](bugs/ledger/read-overtakes-notes-at-a-busy-ledger.md)
@@ -766,6 +768,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A restore let a convicted cheat back in](bugs/restores/restore-forgets-bans.md) *(replaced)*
 - [After a whole restore, a recorded SRT connection went on air](bugs/restores/restore-forgets-sessions.md)
 - [A restore lost open disputes and convictions' evidence](bugs/restores/restore-loses-evidence.md)
+- [A restore lost the history of broadcasts](bugs/restores/restore-loses-the-history-of-broadcasts.md)
 - [A restore lost the events that were waiting](bugs/restores/restore-loses-waiting-events.md)
 - [A restore put back engines, caps and settings in silence](bugs/restores/restore-reverts-engines-and-caps.md) *(replaced)*
 - [After a restore, a cheat's payers got no refund](bugs/restores/restore-shrinks-refund.md) *(replaced)*

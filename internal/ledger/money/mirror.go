@@ -187,7 +187,10 @@ func (s *catalog) mirrorAccount(record *pb.Account) (old *pb.Account) {
 func (s *catalog) mirrorChannel(c *pb.Channel) (old *pb.Channel) {
 	if old = s.channels[c.Name]; old != nil {
 		a, isOld := s.accounts[old.Account], func(other *pb.Channel) bool { return other == old }
-		a.channels, a.deleted = slices.DeleteFunc(a.channels, isOld), slices.DeleteFunc(a.deleted, isOld)
+		// The list's last takes its place, since shifting the rest would take time in proportion to the account.
+		place, last := s.placeOf(old), a.channels[len(a.channels)-1]
+		a.channels[place], s.places[last.Name] = last, place
+		a.channels, a.deleted = a.channels[:len(a.channels)-1], slices.DeleteFunc(a.deleted, isOld)
 		s.countChannel(old, -1)
 	}
 	s.addChannel(c)
