@@ -152,6 +152,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A change is confirmed once most archives have it](decisions/ledger/most-archives.md)
 - [One hand-over for moves, emptyings and restores](decisions/ledger/one-hand-over.md)
 - [One leader for all groups, and one rule for batches](decisions/ledger/one-leader.md)
+- [Only the catalog counts a channel's ends, and the playlist group ends a broadcast once for each order](decisions/ledger/one-writer-of-ends.md)
 - [Viewers read playlists through four homes of each group](decisions/ledger/playlist-homes.md)
 - [Playlist commands and snapshots as protobuf](decisions/ledger/playlist-protobuf.md)
 - [Playlists: current reads, and how much to batch](decisions/ledger/playlist-reads.md) *(replaced in part)*
@@ -527,6 +528,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A channel that moved into a new cell cost other channels a segment](bugs/ledger/adoption-moves-a-new-groups-clock.md)
 - [A busy ledger stayed behind after an outage](bugs/ledger/busy-ledger-stays-behind.md)
 - [A page of large channels stopped a cell for good](bugs/ledger/catalog-page-too-large.md)
+- [A confirmed `end` did not hold while a cell had an order to report](bugs/ledger/confirmed-end-does-not-hold.md)
 - [Some failed writes ended a ledger node with a stack trace](bugs/ledger/failed-write-stack-trace.md)
 - [A follower whose disk had hung said that it served](bugs/ledger/follower-with-hung-disk.md)
 - [A new ledger's last node told staff to move folders away](bugs/ledger/founding-node-calls-others-strangers.md)
@@ -534,6 +536,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A leader hands its groups to a follower whose link is full](bugs/ledger/handback-to-full-link.md)
 - [A crash lost broadcasts from the history](bugs/ledger/history-acknowledged-from-memory.md)
 - [One peer with a hung disk kept an empty ledger node from serving](bugs/ledger/hung-peer-keeps-node-waiting.md)
+- [An idle node copied an empty map fifty times a second](bugs/ledger/idle-node-copies-an-empty-map.md)
 - [A large command caused elections for ever on a slow link](bugs/ledger/large-command-causes-elections.md)
 - [A large snapshot never reached a node with an empty disk](bugs/ledger/large-snapshot-never-arrives.md)
 - [A `ledger add` that was given up undid a later `ledger remove`](bugs/ledger/late-change-of-members.md)
@@ -549,6 +552,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [The order of `--member` was ignored](bugs/ledger/member-order-ignored.md)
 - [A gateway that started in an outage served playlists without their gaps](bugs/ledger/new-gateway-reads-ahead-of-notes.md)
 - [A ledger that was grown from one node split on an old disk](bugs/ledger/old-disk-of-grown-ledger.md)
+- [One channel's new key stopped every channel of a gateway that had lost the money group](bugs/ledger/one-channels-change-stops-a-cut-off-gateway.md)
 - [A peer that was paused in mid-copy kept a node from serving](bugs/ledger/paused-peer-holds-up-node.md)
 - [`peak_viewers` fell after a ledger node was paused](bugs/ledger/peak-viewers-falls-after-a-pause.md)
 - [A read just after an outage showed an overdue position undecided](bugs/ledger/read-overtakes-a-waiting-note.md)
@@ -721,6 +725,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A payout whose withdrawal was lost swallowed a later one](bugs/restores/early-payout-swallows-later-withdrawal.md) *(replaced)*
 - [An emptied archive confirmed what it could not restore](bugs/restores/emptied-archive-confirms.md)
 - [An empty node brought the ledger from before a restore back to life](bugs/restores/empty-node-revives-old-history.md)
+- [A repeated `cell empty` suspended a channel that staff had resumed](bugs/restores/emptying-again-suspends-a-resumed-channel.md)
 - [What staff were told to enter again undid later decisions](bugs/restores/entering-again-undoes-later-decisions.md)
 - [A channel's events, usage and history passed to the next channel of its name](bugs/restores/events-and-usage-of-a-namesake.md)
 - [Events through a restore](bugs/restores/events-through-restore.md)
@@ -883,6 +888,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Without the ledger, `worker status` said that it had earned 0](bugs/staff/status-says-earned-0.md)
 - [A node that was stopped as it started never left](bugs/staff/stopped-at-start-never-leaves.md)
 - [A mistyped upload URL showed the stream key in health and logs](bugs/staff/stream-key-in-health.md)
+- [A suspension in an outage was dated by the outage's end](bugs/staff/suspension-in-an-outage-is-dated-late.md)
 - [An upgrade did not carry a channel's caps over to its account](bugs/staff/upgrade-drops-caps.md)
 - [A gateway that wakes gives video to a key that was revoked meanwhile](bugs/staff/waking-gateway-gives-video-to-a-revoked-key.md)
 - [One refused event left an alert firing](bugs/staff/webhook-failing-sticks.md)

@@ -24,7 +24,7 @@ func (s *service) FundAccount(ctx context.Context, r *pb.FundAccountRequest) (*p
 func (s *service) SetRateCap(ctx context.Context, r *pb.SetRateCapRequest) (*pb.Account, error) {
 	a, err := change[*pb.Account](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_SetRateCap{SetRateCap: r}})
 	if err == nil {
-		err = s.awaitLeases(ctx, s.machine.CellsOfAccount(r.Account))
+		err = s.awaitAccountsLeases(ctx, r.Account)
 	}
 	return a, err
 }
@@ -39,10 +39,9 @@ func (s *service) UpdateAccount(ctx context.Context, r *pb.UpdateAccountRequest)
 	}
 	a, err := change[*pb.Account](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_UpdateAccount{UpdateAccount: r}})
 	if err == nil && r.Suspended != nil {
-		cells := s.machine.CellsOfAccount(r.Account)
-		err = cmp.Or(s.awaitControls(ctx, cells, ""), s.awaitLeases(ctx, cells))
+		err = cmp.Or(s.awaitControls(ctx, s.machine.CellsOfAccount(r.Account), ""), s.awaitAccountsLeases(ctx, r.Account))
 	} else if err == nil && len(r.NewOwner) > 0 {
-		err = s.awaitLeases(ctx, s.machine.CellsOfAccount(r.Account))
+		err = s.awaitAccountsLeases(ctx, r.Account)
 	}
 	return a, err
 }
@@ -91,9 +90,9 @@ func (s *service) UpdateChannel(ctx context.Context, r *pb.UpdateChannelRequest)
 		err = s.awaitControls(ctx, money.CellsOf(c), r.Name)
 	}
 	if err == nil && money.ShutsViewersOut(r) {
-		err = s.awaitTakedown(ctx, money.CellsOf(c), s.machine.SyncVersion())
+		err = s.awaitTakedown(ctx, money.CellsOf(c), s.machine.SyncVersion(), r.Name)
 	} else if err == nil && changesWhatIsAllowed(r) {
-		err = s.awaitLeases(ctx, money.CellsOf(c))
+		err = s.awaitLeases(ctx, money.CellsOf(c), r.Name)
 	}
 	if err == nil && bytes.Equal(c.StreamKeyHash, r.StreamKeyHash) {
 		c = s.withPassphrase(c)
@@ -121,7 +120,7 @@ func (s *service) awaitDeletion(ctx context.Context, r *pb.ListChannelsRequest) 
 		return nil
 	}
 	cells := money.CellsOf(withDeleted.Channels[0])
-	return cmp.Or(s.awaitControls(ctx, cells, r.Name), s.awaitTakedown(ctx, cells, cmp.Or(withDeleted.Channels[0].AccessVersion, s.machine.SyncVersion())))
+	return cmp.Or(s.awaitControls(ctx, cells, r.Name), s.awaitTakedown(ctx, cells, cmp.Or(withDeleted.Channels[0].AccessVersion, s.machine.SyncVersion()), r.Name))
 }
 
 func (s *service) ListChannels(ctx context.Context, r *pb.ListChannelsRequest) (*pb.ListChannelsResponse, error) {

@@ -12,6 +12,7 @@ import (
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/deadlines"
+	"github.com/tombola-live/tombola/internal/ledger/cell"
 	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/process/pace"
@@ -78,38 +79,30 @@ func (s *service) takeCellVerdict(ctx context.Context, r *pb.ConvictRequest) err
 	return err
 }
 
-// takeCellOrder acts as the admin who gave the order, whose own call may have come through too.
 func (s *service) takeCellOrder(ctx context.Context, o *pb.CellOrder) error {
 	if o.Request == nil || !client.OnlyStops(o.Request) {
 		return money.Refuse(money.Invalid, "a cell's order can only end or suspend a channel")
 	}
-	_, err := s.propose(ctx, &moneyv1.Command{
-		Caller: &moneyv1.Caller{Key: o.Admin, Admin: true}, CellEnds: &moneyv1.CellEnds{Before: o.EndsBefore, After: o.Ends},
-		Change: &moneyv1.Command_UpdateChannel{UpdateChannel: o.Request},
-	})
+	_, err := s.propose(ctx, money.CellOrderCommand(o, s.machine.ActiveVersion()))
 	return err
 }
 
-// floorAt returns nil while the network has no cell.
 func (s *service) floorAt(floor uint64) *pb.RaiseFloorRequest {
-	if s.machine.ActiveVersion() < version.V8 {
-		return nil
-	}
 	return &pb.RaiseFloorRequest{LifeUnixMs: s.machine.Stats().Life, Version: floor, Revoked: s.machine.AllRevoked(), ConvictionsVersion: s.machine.SyncVersion()}
 }
 
-// raiseFloor returns once a cell has every revocation, and no gateway has its lease on a copy below that version.
-func (s *service) raiseFloor(ctx context.Context, cell uint32, floor uint64) error {
+// raiseFloor returns once a cell has every revocation, and no gateway has its lease on a copy below that version: for these channels, or else for any.
+func (s *service) raiseFloor(ctx context.Context, number uint32, floor uint64, onlyChannels ...string) error {
 	r := s.floorAt(floor)
-	if r == nil {
-		return nil
+	if s.machine.ActiveVersion() >= version.V9 && len(onlyChannels) <= cell.MaxClosings/2 {
+		r.OnlyChannels = onlyChannels
 	}
-	return confirmInCell(ctx, cell, s.cellService(cell).RaiseFloor, r)
+	return confirmInCell(ctx, number, s.cellService(number).RaiseFloor, r)
 }
 
 // awaitCellOrders holds up a request that resumes a channel. A suspension that the cell has yet to report would otherwise undo it.
 func (s *service) awaitCellOrders(ctx context.Context, r *pb.UpdateChannelRequest) error {
-	if r == nil || r.Suspended == nil || *r.Suspended || s.machine.ActiveVersion() < version.V8 {
+	if r == nil || r.Suspended == nil || *r.Suspended {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, briefTimeout)
@@ -134,9 +127,6 @@ func (s *service) briefCell(ctx context.Context, cell uint32) {
 		}
 		held := s.machine.Held() // Before the version, which must have them.
 		news := s.floorAt(0)
-		if news == nil {
-			return
-		}
 		since := s.playlists.Date() - deadlines.MoneyOutage.Milliseconds()
 		news.Convictions = slices.DeleteFunc(held[max(len(held)-briefedConvictions, 0):], func(c *pb.Conviction) bool { return c.UnixMs < since })
 		if told != nil {

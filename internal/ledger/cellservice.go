@@ -12,7 +12,6 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger/cell"
 	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/internal/ledger/money"
-	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -25,12 +24,19 @@ const maxVerdictsPerRead = 32
 func (s *service) newCellServer(machine *cell.Machine) *cell.Server {
 	return cell.NewServer(cell.Config{
 		Node: s.node, Machine: machine, Date: s.playlists.Date, Control: s.playlists.Control, Enforced: s.playlists.Enforced,
+		HeldOrders: s.playlists.CellOrders, Catalog: func() *money.Machine { return s.machine }, CatalogHas: s.catalogHas,
 		Report: func(ctx context.Context, r *pb.ReportCellRequest) (*pb.ReportCellResponse, error) {
 			r.CatalogLifeUnixMs = s.catalogLife()
 			return s.moneyGroup.Reports.ReportCell(ctx, r)
 		},
-		Active: func() bool { return machine.Mark() != nil || s.machine.ActiveVersion() >= version.V8 },
 	})
+}
+
+func (s *service) catalogHas(life int64, version uint64) bool {
+	if s.isOwnCell() {
+		return s.machine.MirrorHas(life, version)
+	}
+	return s.machine.Stats().Life == life && s.machine.SyncVersion() >= version
 }
 
 // cellReadIndex is readIndex for the cell.
@@ -43,7 +49,7 @@ func (s *service) cellReadIndex(ctx context.Context) error {
 }
 
 // errCellIsNew refuses what needs the revoked keys.
-var errCellIsNew = money.Refuse(money.Unmet, "the cell has yet to hear from the money group, which needs version 8")
+var errCellIsNew = money.Refuse(money.Unmet, "the cell has yet to hear from the money group")
 
 func (s *service) ReadCell(ctx context.Context, r *pb.ReadCellRequest) (*pb.ReadCellResponse, error) {
 	for _, verdict := range r.Verdicts[:min(len(r.Verdicts), maxVerdictsPerRead)] {
@@ -97,18 +103,14 @@ func (s *service) StopChannel(ctx context.Context, r *pb.UpdateChannelRequest) (
 	if !s.hasChannel(channel) {
 		return nil, money.Refuse(money.Unknown, "channel %q is not in cell %d", r.Name, s.network.Cell())
 	}
-	account, err := s.machine.Account(caller, channel.Account)
-	if err != nil {
-		return nil, err
-	}
-	order, err := s.cell.Stop(ctx, &pb.CellOrder{Request: r, Admin: caller.Key, EndsBefore: channel.Ends + account.Ends, Suspended: channel.Suspended || account.Suspended})
+	_, err = s.cell.Stop(ctx, caller.Key, r)
 	if err == nil {
 		err = s.cellArchives.Await(ctx, &moneyv1.Mark{Count: s.cell.Machine.Mark().Count})
 	}
 	if err != nil {
 		return nil, err
 	}
-	channel.Suspended, reply.Channels[0] = order.Suspended, channel
+	channel.Suspended, reply.Channels[0] = s.cell.ControlOf(r.Name).IsSuspended(), channel
 	if summary, _, err := s.playlists.Describe(r.Name); err == nil {
 		reply.Activities[0].Broadcast, reply.Activities[0].OnAir = summary.Broadcast, summary.OnAir
 	}

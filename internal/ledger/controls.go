@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -21,10 +22,27 @@ type controlForwarder struct {
 	// control is playlink.Server.Control.
 	control func(channel string, control playlist.ChannelControl) (applied bool)
 
-	mu      sync.Mutex
-	pending map[string]playlist.ChannelControl
-	// next is the channel whose next order is fresh, if any.
-	next string
+	mu sync.Mutex
+	// pending has controls that are replaced, and never changed in place.
+	pending map[string]*playlist.ChannelControl
+	// next is the channel whose next order is fresh, if any, and counted goes with the next order.
+	next    string
+	counted []playlist.CountedEnd
+}
+
+func (b *controlForwarder) setCounted(ends []*pb.CountedEnd) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.counted = playlist.CountedEndsOf(ends)
+}
+
+// edit needs the lock.
+func (b *controlForwarder) edit(channel string) *playlist.ChannelControl {
+	if b.pending == nil {
+		b.pending = map[string]*playlist.ChannelControl{}
+	}
+	b.pending[channel] = new(*cmp.Or(b.pending[channel], new(playlist.ChannelControl)))
+	return b.pending[channel]
 }
 
 func (b *controlForwarder) ending(channel string) {
@@ -40,29 +58,31 @@ func (b *controlForwarder) add(channel string, ends uint32, suspended bool) {
 		delete(b.pending, channel)
 		return
 	}
-	order := b.pending[channel]
-	order.Ends, order.Suspended, order.Fresh = uint64(ends), suspended, order.Fresh || b.next == channel
-	b.pending[channel], b.next = order, ""
+	order := b.edit(channel)
+	order.Ends, order.Suspended, order.Counted, order.Fresh = uint64(ends), suspended, b.counted, order.Fresh || b.next == channel
+	b.next = ""
 }
 
 func (b *controlForwarder) setAccess(c *pb.Channel, version uint64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	order := b.pending[c.Name]
+	order := b.edit(c.Name)
 	order.Access, order.Recording = playview.AccessOf(c, version), playlist.RecordingOrderOf(c.Settings.GetRecording())
-	b.pending[c.Name] = order
 }
 
-func (b *controlForwarder) waiting() map[string]playlist.ChannelControl {
+func (b *controlForwarder) waiting() map[string]*playlist.ChannelControl {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if len(b.pending) == 0 {
+		b.pending = nil // A map keeps the size that it once had, and so would each copy.
+	}
 	return maps.Clone(b.pending)
 }
 
 // push passes orders on, and takes out those that have been applied.
-func (b *controlForwarder) push(orders map[string]playlist.ChannelControl) {
+func (b *controlForwarder) push(orders map[string]*playlist.ChannelControl) {
 	for channel, o := range orders {
-		if b.control(channel, o) {
+		if b.control(channel, *o) {
 			delete(orders, channel)
 			b.mu.Lock()
 			if b.pending[channel] == o {
@@ -82,7 +102,7 @@ func (b *controlForwarder) run(ctx context.Context) {
 // await returns once the playlist group enforces all that this node has applied of a channel, or with none of every channel.
 func (b *controlForwarder) await(ctx context.Context, channel string) error {
 	orders := b.waiting()
-	maps.DeleteFunc(orders, func(name string, _ playlist.ChannelControl) bool { return channel != "" && name != channel })
+	maps.DeleteFunc(orders, func(name string, _ *playlist.ChannelControl) bool { return channel != "" && name != channel })
 	for b.push(orders); len(orders) > 0; b.push(orders) {
 		if !pace.Sleep(ctx, controlPoll) {
 			return fmt.Errorf("the change is made, but its playlist group has not taken it up yet: %w", ctx.Err())

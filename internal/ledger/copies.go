@@ -67,19 +67,20 @@ func (s *service) noteRead(name string, r *pb.SyncRequest) {
 
 // awaitLeases follows a commit. It returns once each gateway of these cells has that, or holds a lapsed copy.
 // That is enough for all that a gateway does only under a lease: admitting, dispatching, and serving recordings.
-func (s *service) awaitLeases(ctx context.Context, cells []uint32) error {
+// If the commit concerns only some channels, a gateway that has lost the money group goes on with the others.
+func (s *service) awaitLeases(ctx context.Context, cells []uint32, onlyChannels ...string) error {
 	version := s.machine.SyncVersion()
-	return inEach(s.machine.WithUnawareCells(cells), func(number uint32) error { return s.awaitCopies(ctx, number, version, false) })
+	return inEach(s.machine.WithUnawareCells(cells), func(number uint32) error { return s.awaitCopies(ctx, number, version, false, onlyChannels) })
 }
 
 // awaitTakedown is awaitLeases for what a gateway also does in an outage: serving listed segments, and taking keys.
-func (s *service) awaitTakedown(ctx context.Context, cells []uint32, version uint64) error {
-	return inEach(s.machine.WithUnawareCells(cells), func(number uint32) error { return s.awaitCopies(ctx, number, version, true) })
+func (s *service) awaitTakedown(ctx context.Context, cells []uint32, version uint64, onlyChannels ...string) error {
+	return inEach(s.machine.WithUnawareCells(cells), func(number uint32) error { return s.awaitCopies(ctx, number, version, true, onlyChannels) })
 }
 
 // awaitCopies waits for the leases that a cell's gateways have from both groups, and for a takedown until none of them is unaware.
 // The cell's floor rises early in the wait for a silent gateway, so that the rest of it needs no ledger node but this one.
-func (s *service) awaitCopies(ctx context.Context, number uint32, version uint64, isTakedown bool) error {
+func (s *service) awaitCopies(ctx context.Context, number uint32, version uint64, isTakedown bool, onlyChannels []string) error {
 	copies, recent := s.copies.lead(number, s.node.Status(moneyGroup).Term), s.machine.RecentLinkAddresses(number)
 	ctx, cancel := context.WithTimeout(ctx, confirmLimit)
 	defer cancel()
@@ -87,7 +88,7 @@ func (s *service) awaitCopies(ctx context.Context, number uint32, version uint64
 	headStart, stop := context.WithTimeout(ctx, cell.FloorDelay)
 	defer stop()
 	_ = awaitGateways(headStart, leased) // Those that are still behind are waited for below.
-	if err := s.raiseFloor(ctx, number, version); err != nil {
+	if err := s.raiseFloor(ctx, number, version, onlyChannels...); err != nil {
 		return err
 	}
 	if !isTakedown {
@@ -111,7 +112,7 @@ func awaitGateways(ctx context.Context, behind func() []string) error {
 func (s *service) updateWitnesses(ctx context.Context, number uint32) {
 	pace.Repeat(ctx, listPoll, func() {
 		status := s.node.Status(moneyGroup)
-		if !status.Leading || !s.machine.StoresWitnesses() {
+		if !status.Leading {
 			return
 		}
 		if next := s.copies.lead(number, status.Term).NextList(time.Now(), s.machine.Witnesses(number)); next != nil {
@@ -121,4 +122,9 @@ func (s *service) updateWitnesses(ctx context.Context, number uint32) {
 			}
 		}
 	})
+}
+
+// awaitAccountsLeases is awaitLeases for a change to an account.
+func (s *service) awaitAccountsLeases(ctx context.Context, account string) error {
+	return s.awaitLeases(ctx, s.machine.CellsOfAccount(account), s.machine.ChannelNames(account, cell.MaxClosings/2)...)
 }

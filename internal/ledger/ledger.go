@@ -22,7 +22,6 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger/disputes"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/ledger/roster"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/raft"
@@ -71,12 +70,12 @@ func run(ctx context.Context, cfg Config) error {
 		return fmt.Errorf("ledger.dir: %w", err)
 	}
 	machine, playlists := money.New(), playlink.NewServer(network)
-	controls := &controlForwarder{control: playlists.Control, pending: map[string]playlist.ChannelControl{}}
+	controls := &controlForwarder{control: playlists.Control}
 	s := &service{dir: cfg.Dir, location: cfg.Location, name: id.Certificate.Name, network: network, secret: secret, machine: machine, playlists: playlists, controls: controls, leadershipBase: rand.Uint64()}
 	if err := s.openArchive(cfg); err != nil {
 		return fmt.Errorf("ledger.archive: %w", err)
 	}
-	machine.Hook(money.Hooks{Cell: network.Cell(), Applied: s.archive.Append, Unlocked: logUnlocked, Order: controls.add, Ending: controls.ending, Access: controls.setAccess})
+	machine.Hook(money.Hooks{Cell: network.Cell(), Applied: s.archive.Append, Unlocked: logUnlocked, Order: controls.add, Counted: controls.setCounted, Ending: controls.ending, Access: controls.setAccess})
 	cellMachine := cell.New()
 	cellMachine.Hooks = cell.Hooks{Applied: s.archive.AppendCell, Jumped: s.archive.CellJumped}
 	playlists.OnDelivered, playlists.ActiveVersion = s.archiveDelivered, machine.ActiveVersion

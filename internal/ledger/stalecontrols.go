@@ -16,7 +16,7 @@ func (s *service) resetControls(ctx context.Context) {
 	pace.Repeat(ctx, resetEvery, func() {
 		dates := s.machine.Dates()
 		if dates.Settled && (!s.isOwnCell() || s.machine.MirrorHas(s.machine.Stats().Life, 0)) {
-			s.playlists.ResetControls(dates.Restored, s.cell.ControlFrom(s.machine))
+			s.playlists.ResetControls(dates.Restored, s.cell.ControlOf)
 		}
 	})
 }

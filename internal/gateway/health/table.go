@@ -115,3 +115,8 @@ func (r *rule) verdict(state State, stranded bool) Verdict {
 	}
 	return r.unknown
 }
+
+// NeedsRecord reports whether an action is refused for a channel whose record is known to be out of date.
+func NeedsRecord(action Action) bool {
+	return action == Admit || action == Buy || action == List || action == TrustRegistry
+}

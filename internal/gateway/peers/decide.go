@@ -17,6 +17,9 @@ import (
 
 // Decide returns the verdict on an action for a channel, as of this moment.
 func (w *Watch) Decide(action health.Action, channel string) health.Decision {
+	if health.NeedsRecord(action) && w.Registry.Closed(channel) {
+		return health.Decision{Verdict: health.Refuse, Cause: health.Lease}
+	}
 	return w.snapshot(w.Playlists.Group(channel)).Decide(action)
 }
 

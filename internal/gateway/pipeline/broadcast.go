@@ -241,6 +241,7 @@ func (p *Pipeline) Start(ctx context.Context, s ingest.Start) (_ playview.Broadc
 		return playview.Broadcast{}, err
 	}
 	// Every order since the sender came holds for it. A restore may have taken the count back.
+	uncounted := p.Registry.UncountedEnds(s.Channel)
 	ends := min(s.Ends, p.Registry.Ends(s.Channel), *cmp.Or(s.ControlEnds, &s.Ends))
 	c, err := p.channel(s.Channel, s.Delegated)
 	if err != nil {
@@ -251,7 +252,7 @@ func (p *Pipeline) Start(ctx context.Context, s ingest.Start) (_ playview.Broadc
 		Creation: c.Creation(), Nonce: s.Nonce, Session: s.Session, Ladder: c.Renditions, Connected: s.Came.At, UploadEpoch: s.UploadEpoch,
 		Sender: playlist.Sender{
 			UnreadMs: uint32(min(s.Unread, deadlines.Gap).Milliseconds()), Follows: s.Follows,
-			Yields: s.Flaw != nil, Gone: s.Gone, Ends: ends, Connection: s.Connection, Switch: s.Switch,
+			Yields: s.Flaw != nil, Gone: s.Gone, Ends: ends, UncountedEnds: uncounted, Connection: s.Connection, Switch: s.Switch,
 		},
 	})
 	if errors.Is(err, playview.ErrYields) {

@@ -32,7 +32,7 @@ type Access struct {
 // Access returns what the copy says now.
 func (d *Registry) Access(channel string) Access {
 	// A read stores its channels, then its view, and then tells the witness. So each of these is at least as new as the last.
-	fresh := d.Fresh()
+	fresh := d.Covers(channel)
 	current, v := fresh || d.witness.KnowsChannel(time.Now(), channel), d.view.Load()
 	c := d.Channel(channel)
 	if c == nil {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"maps"
-	"slices"
 	"time"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
@@ -102,7 +101,7 @@ func (v *view) moneyIsSilent() bool { return time.Since(v.answeredAt) >= silentA
 
 func (d *Registry) renew(ctx context.Context) {
 	v := d.view.Load()
-	r := &v1.ReadCellRequest{Version: v.version, NewestOrder: v.newestOrder}
+	r := &v1.ReadCellRequest{Version: v.version, NewestOrder: v.orders.newest}
 	if d.ownCell != 0 {
 		r.Disputes = d.disputes.Load()
 	}
@@ -127,7 +126,8 @@ func (d *Registry) readCell(ctx context.Context, r *v1.ReadCellRequest, timeout 
 	next := *d.view.Load()
 	update := CellUpdate{Disputes: d.takeDisputes(r.Disputes, news.GetDisputes())}
 	next.takeBans(news, &update)
-	d.takeOrders(&next, news.GetOrders(), &update)
+	d.takeOrders(&next, r, news, &update)
+	next.takeClosings(news.GetClosings())
 	if news.GetLeased() {
 		if !d.Fresh() {
 			next.revivedAt = time.Now()
@@ -179,35 +179,4 @@ func (d *Registry) BannedInCell(worker proof.Key) bool {
 	v := d.view.Load()
 	ban := v.cellBans[worker]
 	return ban != nil && !bytes.Equal(ban.GetId(), v.convictions[worker].GetId())
-}
-
-// takeOrders keeps each channel's newest.
-func (d *Registry) takeOrders(v *view, orders []*v1.CellOrder, u *CellUpdate) {
-	for _, o := range orders {
-		name := o.GetRequest().GetName()
-		v.newestOrder = max(v.newestOrder, o.GetEnds())
-		if o.GetEnds() <= max(v.moneyEnds(d.Channel(name)), v.cellOrders[name].GetEnds()) {
-			continue
-		}
-		v.cellOrders = merged(v.cellOrders, []*v1.CellOrder{o}, func(*v1.CellOrder) string { return name })
-		u.Ended = append(u.Ended, name)
-	}
-}
-
-// retireOrders drops the cell's orders that a read of the money group has. The ends that it brings for those have been carried out.
-func (d *Registry) retireOrders(v *view, u *Update) {
-	if len(v.cellOrders) == 0 {
-		return
-	}
-	u.Ended = slices.DeleteFunc(u.Ended, func(name string) bool {
-		c, o := d.Channel(name), v.cellOrders[name]
-		return c != nil && o != nil && v.moneyEnds(c) <= o.GetEnds() && (o.GetSuspended() || !v.suspends(c))
-	})
-	v.cellOrders = maps.Clone(v.cellOrders)
-	maps.DeleteFunc(v.cellOrders, func(name string, o *v1.CellOrder) bool { return v.moneyEnds(d.Channel(name)) >= o.GetEnds() })
-}
-
-// SuspendedInCell reports whether a channel is, by an order that the money group has yet to take.
-func (d *Registry) SuspendedInCell(name string) bool {
-	return d.view.Load().cellOrders[name].GetSuspended()
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/raft"
+	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -30,6 +31,8 @@ type riding struct {
 	mu    sync.Mutex
 	ended []string
 }
+
+var adminKey = make([]byte, 32)
 
 type loneNode struct{ *cell.Machine }
 
@@ -63,20 +66,27 @@ func (r *riding) report(ctx context.Context, request *v1.ReportCellRequest) (*v1
 		return nil, err
 	}
 	for _, o := range request.Orders {
-		r.apply(&moneyv1.Command{CellEnds: &moneyv1.CellEnds{Before: o.EndsBefore, After: o.Ends}, Change: &moneyv1.Command_UpdateChannel{UpdateChannel: o.Request}})
+		r.apply(money.CellOrderCommand(o, r.machine.ActiveVersion()))
 	}
 	return &v1.ReportCellResponse{
 		LifeUnixMs: r.machine.Stats().Life, Version: r.machine.SyncVersion(), Orders: uint32(len(request.Orders)), Verdicts: uint32(len(request.Verdicts)),
 	}, nil
 }
 
+// ride runs a test before and after the last upgrade is finalized.
 func ride(t *testing.T, test func(*riding)) {
+	rideUnder(t, version.V8, test)
+	rideUnder(t, version.V9, test)
+}
+
+func rideUnder(t *testing.T, active uint32, test func(*riding)) {
 	synctest.Test(t, func(t *testing.T) {
 		r, machine := &riding{crowded: newCrowded(t)}, cell.New()
-		r.apply(&moneyv1.Command{Version: 8, Change: &moneyv1.Command_RaiseVersion{RaiseVersion: &v1.RaiseVersionRequest{Version: 8}}})
+		r.apply(&moneyv1.Command{Version: active, Change: &moneyv1.Command_RaiseVersion{RaiseVersion: &v1.RaiseVersionRequest{Version: active}}})
 		r.create("news", "acme")
 		r.cell = cell.NewServer(cell.Config{
-			Node: loneNode{machine}, Machine: machine, Active: func() bool { return true }, Date: func() int64 { return 0 }, Report: r.report,
+			Node: loneNode{machine}, Machine: machine, Date: func() int64 { return 0 }, Report: r.report,
+			Catalog: func() *money.Machine { return r.machine }, HeldOrders: func() map[string][]playlist.CellOrder { return nil },
 			Control:  func(string, playlist.ChannelControl) bool { return true },
 			Enforced: func(string) (playlist.ChannelControl, bool) { return playlist.ChannelControl{}, false },
 		})
@@ -120,7 +130,7 @@ func (r *riding) raiseFloor() time.Duration {
 
 func (r *riding) stop(request *v1.UpdateChannelRequest) {
 	request.Name, request.RequestId = "news", time.Now().String()
-	_, err := r.cell.Stop(r.t.Context(), &v1.CellOrder{Request: request, Admin: make([]byte, 32)})
+	_, err := r.cell.Stop(r.t.Context(), adminKey, request)
 	require.NoError(r.t, err)
 	time.Sleep(time.Second)
 }
@@ -294,7 +304,7 @@ func TestASuspensionInTheCellHoldsThroughTheMergeUntilStaffResume(t *testing.T) 
 func TestASuspensionReturnsOnceNoGatewayCanBeWithoutIt(t *testing.T) {
 	suspend := func(r *riding) time.Duration {
 		began := time.Now()
-		_, err := r.cell.Stop(r.t.Context(), &v1.CellOrder{Request: &v1.UpdateChannelRequest{Name: "news", RequestId: "id", Suspended: new(true)}})
+		_, err := r.cell.Stop(r.t.Context(), adminKey, &v1.UpdateChannelRequest{Name: "news", RequestId: "id", Suspended: new(true)})
 		require.NoError(r.t, err)
 		require.True(r.t, r.Suspended("news") || !r.Fresh())
 		return time.Since(began)
@@ -316,7 +326,7 @@ func TestASuspensionReturnsOnceNoGatewayCanBeWithoutIt(t *testing.T) {
 
 func TestTheCellTakesNoOrderWhileTheMoneyGroupAnswers(t *testing.T) {
 	ride(t, func(r *riding) {
-		_, err := r.cell.Stop(r.t.Context(), &v1.CellOrder{Request: &v1.UpdateChannelRequest{Name: "news", End: true}})
+		_, err := r.cell.Stop(r.t.Context(), adminKey, &v1.UpdateChannelRequest{Name: "news", End: true})
 		require.ErrorAs(r.t, err, new(*money.Refusal))
 		require.Empty(r.t, r.cell.Machine.Orders())
 	})
@@ -380,5 +390,26 @@ func TestAResumptionCanWaitForTheOrderThatItLifts(t *testing.T) {
 		r.update(&v1.UpdateChannelRequest{Name: "news", Suspended: new(false)})
 		time.Sleep(time.Minute)
 		require.False(r.t, r.Suspended("news"))
+	})
+}
+
+func TestAChangeToOneChannelStopsNoOtherAtAGatewayThatHasLostTheMoneyGroup(t *testing.T) {
+	rideUnder(t, version.V9, func(r *riding) {
+		r.create("sport", "acme")
+		time.Sleep(time.Second)
+		r.moneySilent.Store(true)
+		time.Sleep(time.Minute)
+		r.update(&v1.UpdateChannelRequest{Name: "news", StreamKeyHash: make([]byte, 32)})
+		began, closing := time.Now(), &v1.RaiseFloorRequest{LifeUnixMs: r.machine.Stats().Life, Version: r.machine.SyncVersion(), OnlyChannels: []string{"news"}}
+		require.NoError(r.t, r.cell.RaiseFloor(r.t.Context(), closing))
+		require.Less(r.t, time.Since(began), time.Second)
+		for range 600 {
+			require.False(r.t, r.Covers("news") || r.Access("news").Current || r.Knows("news"))
+			require.True(r.t, r.Covers("sport") && r.Access("sport").Fresh)
+			time.Sleep(100 * time.Millisecond)
+		}
+		r.moneySilent.Store(false)
+		time.Sleep(time.Second)
+		require.True(r.t, r.Covers("news"))
 	})
 }

@@ -106,7 +106,7 @@ func (d *Registry) Knows(name string) bool {
 	defer s.mu.RUnlock()
 	w := s.wanted[name]
 	if s.held[name] != nil || money.CheckName("channel", name) != nil {
-		return d.Fresh()
+		return d.Covers(name)
 	}
 	return time.Since(d.ReadAt()) < MaxAge && (!s.partial || w != nil && w.answered) // The cell is not told of new channels.
 }

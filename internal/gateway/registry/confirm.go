@@ -94,6 +94,3 @@ func (d *Registry) readSince(t time.Time) bool {
 
 // ReadAt returns when the copy was asked of the money group.
 func (d *Registry) ReadAt() time.Time { return d.view.Load().readAt }
-
-// ChangedAt returns the version of the copy's last read with news of a channel or of a revocation.
-func (d *Registry) ChangedAt() uint64 { return d.view.Load().changedAt }

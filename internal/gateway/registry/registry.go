@@ -63,6 +63,7 @@ type Channel struct {
 	name, playbackID   string
 	suspended, deleted bool
 	ends, cell         uint32
+	countedOrders      []uint64
 	recreated          bool
 	accessVersion      uint64
 	revoked            revokedTokens
@@ -122,18 +123,15 @@ type view struct {
 	gateways         map[string]*v1.Gateway
 	engines          map[string]*v1.Engine
 	revoked          map[[2]string]*v1.Holder
-	// changedAt is the version of the last read that had news of a channel or of a revocation.
-	changedAt uint64
 	// convictions has each worker's last, of those that were made since the first read.
 	convictions map[proof.Key]*v1.Conviction
 
 	// The rest is from the cell. cellReadAt is when its last lease was asked for.
 	cellReadAt, cellLeaseUntil time.Time
 	// revivedAt is when the cell last renewed a lease that had lapsed.
-	revivedAt   time.Time
-	cellBans    map[proof.Key]*v1.Conviction
-	cellOrders  map[string]*v1.CellOrder
-	newestOrder uint32
+	revivedAt time.Time
+	cellBans  map[proof.Key]*v1.Conviction
+	orders    cellOrders
 }
 
 // freshUntil returns the end of the later of the two leases.
@@ -200,14 +198,10 @@ func (d *Registry) sync(ctx context.Context, apply func(Update), applyCell func(
 	d.request.Version, changes.Disputes = changes.GetVersion(), d.takeDisputes(d.request.Disputes, changes.GetDisputes())
 	old := d.view.Load()
 	update := Update{SyncResponse: changes}
+	endsBefore := d.endsInCell()
 	d.channels.take(channels, d.request.Channels, old.newlySuspended(changes.GetAccounts()), &update)
-	changedAt := old.changedAt
-	if leftOut || len(channels) > 0 || len(changes.GetRevoked()) > 0 {
-		changedAt = changes.GetVersion()
-	}
 	next := &view{
 		version:     changes.GetVersion(),
-		changedAt:   changedAt,
 		readAt:      readAt,
 		answeredAt:  time.Now(),
 		paused:      changes.GetPaused(),
@@ -219,9 +213,9 @@ func (d *Registry) sync(ctx context.Context, apply func(Update), applyCell func(
 		revoked:     merged(old.revoked, changes.GetRevoked(), func(h *v1.Holder) [2]string { return [2]string{h.GetRole(), h.GetName()} }),
 		convictions: merged(old.convictions, changes.GetConvictions(), func(c *v1.Conviction) proof.Key { return proof.Key(c.GetWorker()) }),
 		revivedAt:   old.revivedAt,
-		cellReadAt:  old.cellReadAt, cellLeaseUntil: old.cellLeaseUntil, cellBans: old.cellBans, cellOrders: old.cellOrders, newestOrder: old.newestOrder,
+		cellReadAt:  old.cellReadAt, cellLeaseUntil: old.cellLeaseUntil, cellBans: old.cellBans, orders: old.orders,
 	}
-	d.retireOrders(next, &update)
+	d.dropRepeatedEnds(next, endsBefore, &update)
 	update.FreshUntil = next.freshUntil()
 	d.view.Store(next)
 	d.tellWitness(asked, changes, leftOut)
@@ -257,7 +251,7 @@ func parseChannels(records []*v1.Channel) (channels []*Channel, err error) {
 			Account: record.GetAccount(), CreationID: record.GetCreationId(), SRTPassphrase: record.GetSrtPassphrase(), Settings: record.GetSettings(),
 			Renditions: money.Renditions(record), Ladder: money.Ladder(record.GetLadder()),
 			AdoptedCreations: record.GetAdoptedCreations(), name: record.GetName(), playbackID: money.PlaybackID(record),
-			suspended: record.GetSuspended(), deleted: record.GetDeleted(), ends: record.GetEnds(),
+			suspended: record.GetSuspended(), deleted: record.GetDeleted(), ends: record.GetEnds(), countedOrders: orderIDs(record),
 			recreated: record.GetRecreated(), accessVersion: record.GetAccessVersion(), cell: record.GetCell(), Restreams: record.GetRestreams(),
 		}
 		copy(c.StreamKeyHash[:], record.GetStreamKeyHash())
@@ -332,7 +326,7 @@ func (d *Registry) Channel(name string) *Channel {
 // Suspended reports whether a channel or its account is.
 func (d *Registry) Suspended(name string) bool {
 	c, v := d.Channel(name), d.view.Load()
-	return c != nil && (v.suspends(c) || v.cellOrders[name].GetSuspended())
+	return c != nil && (v.suspends(c) || d.SuspendedInCell(name))
 }
 
 // suspends leaves out the cell's orders.

@@ -42,7 +42,7 @@ type Registry interface {
 	Restreams(channel string) []*v1.Restream
 	Creation(channel string) playview.Creation
 	Want(channel string) (done func())
-	Fresh() bool
+	Covers(channel string) bool
 }
 
 // Config is the rest of the gateway.

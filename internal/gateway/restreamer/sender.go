@@ -103,7 +103,7 @@ func (r *Restreamer) send(ctx context.Context, j *job) {
 // deliver sends a segment, unless it is too old by the time that the service takes any.
 func (s *sender) deliver(ctx context.Context, l *listing) {
 	for ctx.Err() == nil && s.wants(l) {
-		if !s.job.hasLease() || !s.Registry.Fresh() {
+		if !s.job.hasLease() || !s.Registry.Covers(s.job.channel) {
 			pace.Sleep(ctx, retryEvery)
 			continue
 		}

@@ -204,7 +204,7 @@ func (g *gateway) Restreams(string) []*v1.Restream {
 }
 
 func (*gateway) Want(string) func() { return func() {} }
-func (*gateway) Fresh() bool        { return true }
+func (*gateway) Covers(string) bool { return true }
 
 // A service takes connections, and notes what they bring.
 type service struct {

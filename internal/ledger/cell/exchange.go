@@ -16,7 +16,7 @@ import (
 func (s *Server) ExchangeStandby(ctx context.Context, call func(context.Context, *pb.ExchangeStandbyRequest) (*pb.ExchangeStandbyResponse, error)) {
 	standby.Exchanger{
 		State: &s.Machine.Standby, Propose: s.ProposeStandby,
-		Leading: func() bool { return s.Leading() && s.Active() },
+		Leading: s.Leading,
 		Call: func(ctx context.Context, r *pb.ExchangeStandbyRequest) (*pb.ExchangeStandbyResponse, error) {
 			answer, err := call(ctx, r)
 			if err == nil && answer.LifeUnixMs != r.LifeUnixMs {

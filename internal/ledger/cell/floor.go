@@ -7,10 +7,12 @@ import (
 	cellv1 "github.com/tombola-live/tombola/api/tombola/cell/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/version"
 )
 
 // The cell has no copy of the money group's channels, keys or workers. Each gateway has its own, and the cell says whether that
 // is new enough: the money group confirms no change that takes something away until the cell's floor has reached it.
+// A change to a few channels only closes those, as closings.go has it.
 
 // FloorDelay is the longest that the money group lets gateways read a change before it raises the floor to it. It is two of their reads,
 // so the floor stops only those that have lost the money group, even if that dies next.
@@ -31,9 +33,15 @@ func (m *Machine) raiseFloor(f *cellv1.Floor) error {
 	}
 	if f.LifeUnixMs > s.LifeUnixMs {
 		m.restore()
+		if s.LifeUnixMs != 0 && s.Version >= version.V9 { // A playlist group's backup may have orders that the cell's has lost.
+			s.HighestEnds += maxHeld
+		}
 		s.LifeUnixMs, s.Restored = f.LifeUnixMs, false
 	}
-	s.Floor = max(s.Floor, f.Version)
+	if len(f.OnlyChannels) == 0 {
+		s.Floor = max(s.Floor, f.Version)
+	}
+	m.closeChannels(f)
 	for _, b := range f.Bans {
 		if m.indexOfBan(b.Conviction.GetId()) < 0 {
 			s.Bans = append(s.Bans, b)
@@ -52,7 +60,7 @@ func has(version, moneyVersion uint64) bool { return moneyVersion != 0 && moneyV
 func (m *Machine) hasFloor(f *cellv1.Floor) bool {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	return (f.LifeUnixMs == 0 || f.LifeUnixMs == m.life() && f.Version <= m.state.Floor) &&
+	return (f.LifeUnixMs == 0 || f.LifeUnixMs == m.life() && (f.Version <= m.state.Floor || m.hasClosed(f))) &&
 		!slices.ContainsFunc(f.Revoked, func(h *pb.Holder) bool { return !m.hasRevoked(h) }) &&
 		!slices.ContainsFunc(f.Bans, func(b *cellv1.Ban) bool {
 			return m.indexOfBan(b.Conviction.GetId()) < 0 && !has(m.state.Floor, b.MoneyVersion)
@@ -62,7 +70,7 @@ func (m *Machine) hasFloor(f *cellv1.Floor) bool {
 // restore forgets all that the money group has said, since a restore takes its versions back. The cell then reports again all that it holds.
 func (m *Machine) restore() {
 	s := m.state
-	s.Restored, s.Floor = true, 0
+	s.Restored, s.Floor, s.Closings = true, 0, nil
 	s.Bans = slices.DeleteFunc(s.Bans, func(b *cellv1.Ban) bool { return b.Verdict == nil })
 	for i, b := range s.Bans {
 		s.Bans[i] = &cellv1.Ban{Conviction: b.Conviction, Verdict: b.Verdict}
@@ -72,7 +80,7 @@ func (m *Machine) restore() {
 	}
 }
 
-// News returns the bans and orders that a gateway's copy may lack, and whether the gateway may have a lease on it.
+// News returns the bans, orders and closings that a gateway's copy may lack, and whether the gateway may have a lease on it.
 func (m *Machine) News(life int64, version uint64) *pb.ReadCellResponse {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
@@ -89,6 +97,11 @@ func (m *Machine) News(life int64, version uint64) *pb.ReadCellResponse {
 	for _, o := range m.state.Orders {
 		if !has(version, o.MoneyVersion) {
 			news.Orders = append(news.Orders, o.Order)
+		}
+	}
+	for _, c := range m.state.Closings {
+		if c.Version > version {
+			news.Closings = append(news.Closings, c)
 		}
 	}
 	return news

@@ -47,14 +47,14 @@ func (l *Leases) Note(now time.Time, r *pb.ReadCellRequest, leased bool) {
 	}
 }
 
-// AnyBelow reports whether a gateway may have a lease on a copy that is older than this version.
-func (l *Leases) AnyBelow(now time.Time, version uint64) bool {
-	return version > 0 && l.any(now, func(held lease) bool { return held.version < version })
+// AnyBelow reports whether a gateway may have a lease on a copy that is older than this version, and lack the closing with this number.
+func (l *Leases) AnyBelow(now time.Time, version uint64, closing uint32) bool {
+	return version > 0 && l.any(now, func(held lease) bool { return held.version < version && held.order < closing })
 }
 
-// AnyWithout reports whether a gateway may have a lease, and lack the order with these ends.
-func (l *Leases) AnyWithout(now time.Time, ends uint32) bool {
-	return l.any(now, func(held lease) bool { return held.order < ends })
+// AnyWithout reports whether a gateway may have a lease, and lack the order with this number.
+func (l *Leases) AnyWithout(now time.Time, number uint32) bool {
+	return l.any(now, func(held lease) bool { return held.order < number })
 }
 
 func (l *Leases) any(now time.Time, isBehind func(lease) bool) bool {

@@ -88,7 +88,10 @@ func (m *Machine) apply(cmd *cellv1.Command) (proto.Message, error) {
 	case *cellv1.Command_Ban:
 		return nil, m.ban(c.Ban)
 	case *cellv1.Command_Order:
-		return m.order(c.Order)
+		if c.Order.Id == 0 {
+			return m.leap(c.Order)
+		}
+		return m.order(c.Order, cmd.UnixMs)
 	case *cellv1.Command_Floor:
 		return nil, m.raiseFloor(c.Floor)
 	case *cellv1.Command_Settle:

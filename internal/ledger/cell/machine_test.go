@@ -155,8 +155,8 @@ func TestANewLeaderWaitsOnlyIfLeasesMayBeOut(t *testing.T) {
 	var leases cell.Leases
 	now := time.Now()
 	leases.Lead(now, 1, life, false)
-	require.False(t, leases.AnyBelow(now, 10))
+	require.False(t, leases.AnyBelow(now, 10, 1))
 	leases.Lead(now, 2, life, true)
-	require.True(t, leases.AnyBelow(now.Add(5*time.Second), 10))
-	require.False(t, leases.AnyBelow(now.Add(6*time.Second), 10))
+	require.True(t, leases.AnyBelow(now.Add(5*time.Second), 10, 1))
+	require.False(t, leases.AnyBelow(now.Add(6*time.Second), 10, 1))
 }

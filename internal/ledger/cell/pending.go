@@ -2,7 +2,6 @@ package cell
 
 import (
 	"bytes"
-	"math"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -10,15 +9,13 @@ import (
 	cellv1 "github.com/tombola-live/tombola/api/tombola/cell/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/proof"
 )
 
 // This file has the bans and orders that the cell commits by itself, and keeps until the money group has them.
 
 const (
-	// endsLeap is by how much an order raises a channel's count of ends. The money group may be alive and ending the channel too.
-	// Its counts stay below the order's, so none lifts a suspension or ends a later broadcast before the two are merged.
-	endsLeap = 1024
 	// maxHeld bounds the bans, and the orders. Every lease comes with them.
 	maxHeld = 10_000
 	// reportSize keeps a report well within the time for one call.
@@ -65,26 +62,58 @@ func (m *Machine) indexOfBan(id []byte) int {
 	return slices.IndexFunc(m.state.Bans, func(b *cellv1.Ban) bool { return bytes.Equal(b.Conviction.Id, id) })
 }
 
-// order takes one whose EndsBefore and Suspended are as the leader's copy of the money group has them, and returns it whole.
-func (m *Machine) order(asked *pb.CellOrder) (*pb.CellOrder, error) {
+// order numbers one, and returns it whole. A repeat is reported again, since its playlist group is about to be given it again.
+func (m *Machine) order(asked *pb.CellOrder, unixMs int64) (*pb.CellOrder, error) {
 	s, o := m.state, proto.CloneOf(asked)
-	for _, earlier := range s.Orders {
-		switch e := earlier.Order; {
-		case e.Request.Name != o.Request.Name:
-		case bytes.Equal(e.Admin, o.Admin) && proto.Equal(e.Request, o.Request):
-			return e, nil
-		case e.Ends > o.EndsBefore:
-			o.EndsBefore, o.Suspended = e.Ends, o.Suspended || e.Suspended
+	if i := m.indexOfOrder(o.Id); i >= 0 {
+		s.Orders[i] = &cellv1.Order{Order: s.Orders[i].Order}
+		return s.Orders[i].Order, nil
+	}
+	if len(s.Orders) >= maxHeld {
+		return nil, errTooManyOrders
+	}
+	o.Number, o.UnixMs = m.nextNumber(), unixMs
+	s.Orders = append(s.Orders, &cellv1.Order{Order: o})
+	return o, nil
+}
+
+var errTooManyOrders = money.Refuse(money.Full, "the cell can take no more orders until the money group is back")
+
+func (m *Machine) nextNumber() uint32 {
+	m.state.HighestEnds++
+	return m.state.HighestEnds
+}
+
+// NumberOf returns an order's place among its cell's. One of version 8 has its ends for that.
+func NumberOf(o *pb.CellOrder) uint32 { return max(o.GetNumber(), o.GetEnds()) }
+
+func (m *Machine) indexOfOrder(id uint64) int {
+	return slices.IndexFunc(m.state.Orders, func(o *cellv1.Order) bool { return o.Order.Id == id })
+}
+
+// takenBy returns a life of the money group, and a version of a Sync in it that has the outcome of an order. It returns a life of 0 if it knows none.
+func (m *Machine) takenBy(o playlist.CellOrder) (life int64, version uint64) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	switch i := m.indexOfOrder(o.ID); {
+	case i >= 0 && m.state.Orders[i].MoneyVersion != 0:
+		return m.life(), m.state.Orders[i].MoneyVersion
+	case i < 0 && o.Number <= m.state.HighestEnds: // Only the floor drops one.
+		return m.life(), m.state.Floor
+	}
+	return 0, 0
+}
+
+// unreportedOrders returns those that the money group may lack.
+func (m *Machine) unreportedOrders() (orders []*pb.CellOrder) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	for _, o := range m.state.Orders {
+		if o.MoneyVersion == 0 {
+			orders = append(orders, o.Order)
 		}
 	}
-	// The copy may be behind an order that has been dropped, so each order leaps past all others.
-	from := max(o.EndsBefore, s.HighestEnds)
-	if len(s.Orders) >= maxHeld || from > math.MaxUint32/2 {
-		return nil, money.Refuse(money.Full, "the cell can take no more orders until the money group is back")
-	}
-	o.Ends, o.Suspended = from+endsLeap, o.Suspended || o.Request.GetSuspended()
-	s.Orders, s.HighestEnds = append(s.Orders, &cellv1.Order{Order: o}), o.Ends
-	return o, nil
+	return orders
 }
 
 // Orders returns all that the cell holds, oldest first.
@@ -110,7 +139,7 @@ func (m *Machine) Report() (*pb.ReportCellRequest, func(*pb.ReportCellResponse) 
 	}
 	for _, o := range m.state.Orders {
 		if o.MoneyVersion == 0 && len(all.Orders) < reportSize {
-			report.Orders, all.Orders = append(report.Orders, o.Order), append(all.Orders, o.Order.Ends)
+			report.Orders, all.Orders = append(report.Orders, o.Order), append(all.Orders, NumberOf(o.Order))
 		}
 	}
 	if len(all.Bans)+len(all.Orders) == 0 {
@@ -135,7 +164,7 @@ func (m *Machine) settle(taken *cellv1.Settle) {
 		}
 	}
 	for i, o := range s.Orders {
-		if o.MoneyVersion == 0 && slices.Contains(taken.Orders, o.Order.Ends) {
+		if o.MoneyVersion == 0 && slices.Contains(taken.Orders, NumberOf(o.Order)) {
 			s.Orders[i] = &cellv1.Order{Order: o.Order, MoneyVersion: taken.Version}
 		}
 	}
@@ -151,6 +180,9 @@ func (m *Machine) settledFloor() *cellv1.Floor {
 	}
 	for _, o := range m.state.Orders {
 		floor.Version = max(floor.Version, o.MoneyVersion)
+	}
+	for _, c := range m.state.Closings {
+		floor.Version = max(floor.Version, c.Version)
 	}
 	if floor.Version == 0 {
 		return nil

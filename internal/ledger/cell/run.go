@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	enforceEvery = 100 * time.Millisecond
+	enforceEvery = 250 * time.Millisecond
 	// reportEvery leaves a referee the time to file its verdict with the money group itself.
 	reportEvery = 500 * time.Millisecond
 	// stepTimeout is for one call or commit that nobody waits for.
@@ -38,22 +38,7 @@ func (s *Server) Run(ctx context.Context) {
 	loops.Go(func() { asLeader(reportEvery, s.report) })
 	loops.Go(func() { asLeader(time.Second, s.stopLeasing) })
 	loops.Go(func() { asLeader(deadlines.MoneyOutage, s.dropSettled()) })
-	var enforced uint32
-	pace.Repeat(ctx, enforceEvery, func() { enforced = s.enforceAfter(enforced) })
-}
-
-// enforceAfter passes on the orders with more ends than that. It returns the ends up to which their playlist groups have them all.
-func (s *Server) enforceAfter(enforced uint32) uint32 {
-	all := true
-	for _, o := range s.Machine.Orders() {
-		if o.Ends <= enforced {
-			continue
-		}
-		if all = s.enforce(o) && all; all {
-			enforced = o.Ends
-		}
-	}
-	return enforced
+	pace.Repeat(ctx, enforceEvery, s.enforceAll)
 }
 
 // report gives the money group the verdicts and orders that it may lack.

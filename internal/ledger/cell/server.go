@@ -14,6 +14,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/raft"
+	"github.com/tombola-live/tombola/internal/version"
 )
 
 const poll = 20 * time.Millisecond
@@ -29,16 +30,19 @@ type Node interface {
 type Config struct {
 	Node    Node
 	Machine *Machine
-	// Active reports whether the network is at version 8 or later.
-	Active func() bool
 	// Date returns the Unix ms for a command.
 	Date func() int64
 	// Report calls the money group, and tries again until its context ends.
 	Report func(context.Context, *pb.ReportCellRequest) (*pb.ReportCellResponse, error)
 	// Control is playlink.Server.Control.
 	Control func(channel string, control playlist.ChannelControl) (applied bool)
-	// Enforced is playlink.Server.Enforced.
-	Enforced func(channel string) (control playlist.ChannelControl, isStale bool)
+	// Enforced is playlink.Server.Enforced, and HeldOrders its CellOrders.
+	Enforced   func(channel string) (control playlist.ChannelControl, isStale bool)
+	HeldOrders func() map[string][]playlist.CellOrder
+	// Catalog returns this node's replica of the money group, or its mirror, however far behind that is.
+	Catalog func() *money.Machine
+	// CatalogHas reports whether that has every change up to a version of a Sync, in that life.
+	CatalogHas func(life int64, version uint64) bool
 }
 
 // A Server is a cell on one node. Its calls fail with a *raft.NotLeaderError unless the node leads Group.
@@ -72,9 +76,6 @@ func (s *Server) ReadIndex(ctx context.Context) error {
 }
 
 func (s *Server) propose(ctx context.Context, cmd *cellv1.Command) (proto.Message, error) {
-	if cmd.GetFloor() == nil && !s.Active() { // Only a money group of version 8 sends a floor, and this node may not have heard of that yet.
-		return nil, money.Refuse(money.Unmet, "a cell needs version 8; upgrade every node, and run `tombola upgrade finalize` first")
-	}
 	cmd.UnixMs = s.Date()
 	done := make(chan Result, 1)
 	s.Node.Propose(Group, Encode(cmd), func(result any, err error) {
@@ -133,7 +134,7 @@ func (s *Server) Read(ctx context.Context, r *pb.ReadCellRequest) (news *pb.Read
 // stopLeasing spares the next leader the wait for leases that this one never gave.
 func (s *Server) stopLeasing(ctx context.Context) error {
 	return s.withLeases(ctx, func() (err error) {
-		if s.Machine.Leasing() && !s.leases.AnyBelow(time.Now(), math.MaxUint64) {
+		if s.Machine.Leasing() && !s.leases.AnyBelow(time.Now(), math.MaxUint64, noClosing) {
 			s.mayHaveStopped = true
 			_, err = s.propose(ctx, &cellv1.Command{Change: &cellv1.Command_Leasing{Leasing: false}})
 		}
@@ -152,26 +153,31 @@ func essentials(c *pb.Conviction) *pb.Conviction {
 	return &pb.Conviction{Id: c.Id, Worker: c.Worker, Receipt: c.Receipt}
 }
 
-// RaiseFloor returns once no gateway has a lease on a copy below the request's version. It must follow ReadIndex.
+// RaiseFloor returns once no gateway has a lease on a copy below the request's version, or none that covers its channels. It must follow ReadIndex.
 func (s *Server) RaiseFloor(ctx context.Context, r *pb.RaiseFloorRequest) error {
 	if r.AwaitsOrders && r.LifeUnixMs == 0 {
 		return money.Refuse(money.Invalid, "a wait for the cell's orders needs the money group's life, since the cell reports them again after a restore")
 	}
-	floor := &cellv1.Floor{LifeUnixMs: r.LifeUnixMs, Version: r.Version, Revoked: r.Revoked}
+	floor := &cellv1.Floor{LifeUnixMs: r.LifeUnixMs, Version: r.Version, Revoked: r.Revoked, OnlyChannels: r.OnlyChannels}
 	if r.LifeUnixMs != s.Machine.Life() { // The money group may have confirmed changes before it knew of the cell.
-		floor.Version = max(floor.Version, r.ConvictionsVersion)
+		floor.Version, floor.OnlyChannels = max(floor.Version, r.ConvictionsVersion), nil
 	}
 	for _, c := range r.Convictions {
 		floor.Bans = append(floor.Bans, &cellv1.Ban{Conviction: essentials(c), MoneyVersion: max(r.ConvictionsVersion, 1)})
 	}
 	if !s.Machine.hasFloor(floor) {
-		if _, err := s.propose(ctx, &cellv1.Command{Change: &cellv1.Command_Floor{Floor: floor}}); err != nil {
+		cmd := &cellv1.Command{Version: s.Catalog().ActiveVersion(), Change: &cellv1.Command_Floor{Floor: floor}}
+		if len(floor.OnlyChannels) > 0 {
+			cmd.Version = max(cmd.Version, version.V9)
+		}
+		if _, err := s.propose(ctx, cmd); err != nil {
 			return err
 		}
 	}
+	closing := s.Machine.closingOf(floor)
 	for {
 		var leased bool
-		err := s.withLeases(ctx, func() error { leased = s.leases.AnyBelow(time.Now(), r.Version); return nil })
+		err := s.withLeases(ctx, func() error { leased = s.leases.AnyBelow(time.Now(), r.Version, closing); return nil })
 		if report, _ := s.Machine.Report(); err != nil || !leased && (!r.AwaitsOrders || len(report.GetOrders()) == 0) {
 			return err
 		}

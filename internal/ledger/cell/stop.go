@@ -7,9 +7,9 @@ import (
 	cellv1 "github.com/tombola-live/tombola/api/tombola/cell/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/money"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/ledger/witness"
 	"github.com/tombola-live/tombola/internal/process/pace"
+	"github.com/tombola-live/tombola/internal/version"
 )
 
 // This file takes staff's orders in the money group's place.
@@ -50,9 +50,8 @@ func (s *Server) probe(ctx context.Context) {
 	_, _ = s.callMoney(ctx, new(pb.ReportCellRequest)) // It notes the outcome.
 }
 
-// Stop commits an order, unless the money group answers. It returns once the channel's playlist group enforces it.
-// The order's EndsBefore and Suspended are as the caller last knew them of the channel.
-func (s *Server) Stop(ctx context.Context, asked *pb.CellOrder) (*pb.CellOrder, error) {
+// Stop commits an admin's order, unless the money group answers. It returns once the channel's playlist group enforces it.
+func (s *Server) Stop(ctx context.Context, adminKey []byte, r *pb.UpdateChannelRequest) (*pb.CellOrder, error) {
 	if !s.silence.Load().lasts() {
 		s.probe(ctx)
 	}
@@ -60,10 +59,13 @@ func (s *Server) Stop(ctx context.Context, asked *pb.CellOrder) (*pb.CellOrder, 
 	if silent == nil {
 		return nil, money.Refuse(money.Unmet, "the money group answers, so it takes the order")
 	}
-	if err := s.catchUp(ctx, asked); err != nil {
+	asked, active := &pb.CellOrder{Request: r, Admin: adminKey}, s.Catalog().ActiveVersion()
+	if active >= version.V9 {
+		asked.Id = money.OrderID(adminKey, r)
+	} else if err := s.catchUp(ctx, asked); err != nil {
 		return nil, err
 	}
-	reply, err := s.propose(ctx, &cellv1.Command{Change: &cellv1.Command_Order{Order: asked}})
+	reply, err := s.propose(ctx, &cellv1.Command{Version: active, Change: &cellv1.Command_Order{Order: asked}})
 	if err != nil {
 		return nil, err
 	}
@@ -77,30 +79,10 @@ func (s *Server) Stop(ctx context.Context, asked *pb.CellOrder) (*pb.CellOrder, 
 	return order, nil
 }
 
-// catchUp brings an order's count of ends up to that of the channel's playlist group, which would ignore a lower one.
-// If the channel has come from another cell, that cell's orders may have taken its count past any leap from the caller's.
-func (s *Server) catchUp(ctx context.Context, o *pb.CellOrder) error {
-	enforced, isStale := s.Enforced(o.Request.Name)
-	for ; isStale; enforced, isStale = s.Enforced(o.Request.Name) {
-		if !pace.Sleep(ctx, poll) {
-			return ctx.Err()
-		}
-	}
-	if enforced.Ends > uint64(o.EndsBefore) {
-		o.EndsBefore, o.Suspended = uint32(enforced.Ends), o.Suspended || enforced.Suspended
-	}
-	return nil
-}
-
 // mayLack reports whether a gateway may have a lease from either group, and not have the order. Each later lease of the cell's comes with it.
 func (s *Server) mayLack(ctx context.Context, order *pb.CellOrder, committed, moneyLost time.Time) bool {
 	now, unaware := time.Now(), true
-	_ = s.withLeases(ctx, func() error { unaware = s.leases.AnyWithout(now, order.Ends); return nil }) // A former leader waits the whole lease.
+	_ = s.withLeases(ctx, func() error { unaware = s.leases.AnyWithout(now, NumberOf(order)); return nil }) // A former leader waits the whole lease.
 	// The money group may still answer some gateways, which the cell cannot know.
 	return unaware && !witness.HasLapsed(committed, now) || !witness.HasLapsed(moneyLost, now) || now.Sub(committed) < CalmReadEvery*5/4
-}
-
-// enforce passes an order on if this node leads the channel's playlist group, and reports whether that has it.
-func (s *Server) enforce(o *pb.CellOrder) bool {
-	return s.Control(o.Request.Name, playlist.ChannelControl{Ends: uint64(o.Ends), Suspended: o.Suspended, Fresh: true})
 }

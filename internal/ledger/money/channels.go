@@ -72,7 +72,7 @@ func (s *catalog) createChannel(caller *moneyv1.Caller, c *pb.Channel) (*pb.Chan
 	}
 	if old != nil {
 		c.Suspended, c.Ends = old.Suspended, old.Ends // Deleting a channel is no way out of a suspension.
-		c.Moderations = old.Moderations
+		c.Moderations, c.CountedEnds = old.Moderations, old.CountedEnds
 		c.Recreated = s.since(version7)
 		inheritCell(c, old)
 		s.replaceChannel(old, c)
@@ -150,10 +150,7 @@ func (s *catalog) updateChannel(caller *moneyv1.Caller, r *pb.UpdateChannelReque
 			changed.Suspended = *r.Suspended
 		}
 		if r.End || r.Delete || r.GetSuspended() {
-			changed.Ends++
-			if s.since(version5) && s.hooks.Ending != nil {
-				s.hooks.Ending(c.Name)
-			}
+			s.countEnd(caller, changed, r)
 		}
 		if r.Cell != nil {
 			askToMove(changed, *r.Cell)

@@ -16,7 +16,9 @@ type Hooks struct {
 	Unlocked func(*moneyv1.Unlock)
 	// Order is given how often a channel's broadcast has had to end, and whether it may begin another.
 	Order func(channel string, ends uint32, suspended bool)
-	// Ending comes just before an Order that raises that count now, and not in a released build's log or a snapshot.
+	// Counted comes just before an Order, with the last of those ends.
+	Counted func(ends []*pb.CountedEnd)
+	// Ending comes before an Order that raises that count now, and not in a released build's log or a snapshot.
 	Ending func(channel string)
 	// Access is given each channel that ConcernsPlaylist, and the feed's version at the last change to who may watch it, or 0.
 	Access func(channel *pb.Channel, version uint64)
@@ -31,6 +33,9 @@ func (s *catalog) order(c *pb.Channel) {
 	}
 	a := s.accounts[c.Account]
 	if ends := c.Ends + a.Ends; ends > 0 && s.hooks.Order != nil {
+		if s.hooks.Counted != nil {
+			s.hooks.Counted(c.CountedEnds)
+		}
 		s.hooks.Order(c.Name, ends, c.Suspended || a.Suspended)
 	}
 	if ConcernsPlaylist(c) && s.hooks.Access != nil {

@@ -54,7 +54,7 @@ func New() *Machine { return &Machine{state: newState()} }
 func Encode(cmd *moneyv1.Command) []byte {
 	return encode(&moneyv1.Command{
 		Version: max(cmd.Version, version6), Caller: cmd.Caller, UnixMs: cmd.UnixMs, Change: cmd.Change,
-		Leadership: cmd.Leadership, UnarchivedFrom: cmd.UnarchivedFrom, CellEnds: cmd.CellEnds,
+		Leadership: cmd.Leadership, UnarchivedFrom: cmd.UnarchivedFrom, CellEnds: cmd.CellEnds, CellOrderUnixMs: cmd.CellOrderUnixMs,
 	})
 }
 
@@ -164,10 +164,7 @@ func (s *state) apply(cmd *moneyv1.Command) (proto.Message, error) {
 	case *moneyv1.Command_CreateChannel:
 		return s.catalog.createChannel(cmd.Caller, c.CreateChannel)
 	case *moneyv1.Command_UpdateChannel:
-		if cmd.CellEnds != nil {
-			return s.catalog.mergeCellOrder(cmd.Caller, c.UpdateChannel, cmd.CellEnds), nil
-		}
-		return s.catalog.updateChannel(cmd.Caller, c.UpdateChannel)
+		return s.catalog.changeChannel(cmd)
 	case *moneyv1.Command_CreateSigningKey:
 		return s.catalog.createSigningKey(cmd.Caller, c.CreateSigningKey)
 	case *moneyv1.Command_RevokeSigningKey:

@@ -34,5 +34,8 @@ func (s *catalog) noteModeration(caller *moneyv1.Caller, changed *pb.Channel, r 
 		return
 	}
 	m := &pb.Moderation{By: cmp.Or(r.Moderation.GetBy(), caller.GetHolder().GetName()), Reason: r.Moderation.GetReason(), Suspended: *r.Suspended, UnixMs: s.now}
+	if s.since(version.V9) {
+		m.OrderId = OrderID(caller.GetKey(), r)
+	}
 	changed.Moderations = append(slices.Clip(changed.Moderations[max(len(changed.Moderations)+1-keptModerations, 0):]), m)
 }

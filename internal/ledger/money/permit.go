@@ -63,7 +63,7 @@ func (s *state) permit(cmd *moneyv1.Command) (err error) {
 		err = cmp.Or(err, permitImport(caller, c.CreateChannel), permitPriority(caller, nil, c.CreateChannel.Settings), s.catalog.permitSettings(c.CreateChannel.Settings))
 	case *moneyv1.Command_UpdateChannel:
 		channel := s.catalog.channels[c.UpdateChannel.Name]
-		if channel == nil || channel.Deleted && !c.UpdateChannel.Delete && cmd.CellEnds == nil {
+		if channel == nil || channel.Deleted && !c.UpdateChannel.Delete && !isCellOrder(cmd) {
 			return errNoChannel(c.UpdateChannel.Name)
 		}
 		if c.UpdateChannel.Suspended != nil && !isStaff(caller) {

@@ -72,7 +72,7 @@ func TestAChannelKeepsItsLastModerationsThroughADeletion(t *testing.T) {
 	kept := w.must(admin, w.importing("news", "old")).(*pb.Channel).Moderations
 	require.Len(t, kept, 10)
 	require.Equal(t, "report 3", kept[0].Reason)
-	require.EqualExportedValues(t, &pb.Moderation{By: "alice", Reason: "report 12", Suspended: true}, kept[9])
+	require.EqualExportedValues(t, &pb.Moderation{By: "alice", Reason: "report 12", Suspended: true, OrderId: kept[9].OrderId}, kept[9])
 }
 
 func TestRevokedTokensAreBoundedAndLapse(t *testing.T) {

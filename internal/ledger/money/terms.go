@@ -22,3 +22,15 @@ func (m *Machine) TermsOf(name string) Terms {
 	a := m.catalog.accounts[c.Account]
 	return Terms{c, c.Ends + a.Ends, c.Suspended || a.Suspended, m.catalog.accessVersion(c)}
 }
+
+// ChannelNames returns those of an account's channels, or nil if it has more than the limit.
+func (m *Machine) ChannelNames(account string, limit int) (names []string) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	if a := m.catalog.accounts[account]; a != nil && len(a.channels) <= limit {
+		for _, c := range a.channels {
+			names = append(names, c.Name)
+		}
+	}
+	return names
+}

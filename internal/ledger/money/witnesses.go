@@ -6,7 +6,6 @@ import (
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/witness"
-	"github.com/tombola-live/tombola/internal/version"
 )
 
 // setWitnesses keeps the list in the feed, which brings it to gateways.
@@ -26,21 +25,12 @@ func (s *membership) setWitnesses(proposed *pb.Witnesses) error {
 	return nil
 }
 
-// StoresWitnesses reports whether the active version has the list.
-func (m *Machine) StoresWitnesses() bool { return m.ActiveVersion() >= version.V8 }
-
-// Witnesses returns a cell's list. Before version 8 it has the gateways that are present.
+// Witnesses returns a cell's list.
 func (m *Machine) Witnesses(cell uint32) *pb.Witnesses {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	stored := m.membership.witnesses[cell]
-	list := &pb.Witnesses{Version: stored.GetVersion(), Addresses: stored.GetAddresses(), Former: stored.GetFormer()}
-	if m.format < version.V8 {
-		for _, name := range m.membership.present {
-			list.Addresses = append(list.Addresses, m.membership.gateways[name].LinkAddress)
-		}
-	}
-	return list
+	return &pb.Witnesses{Version: stored.GetVersion(), Addresses: stored.GetAddresses(), Former: stored.GetFormer()}
 }
 
 // RecentLinkAddresses returns those of a cell's incarnations that have lately started or reported.

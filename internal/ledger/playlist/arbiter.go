@@ -26,19 +26,21 @@ type Sender struct {
 	Follows uint64
 	// Yields says that its first segment does not show that it can stay on air. Gone says that its connection has broken since.
 	Yields, Gone bool
-	// Ends is that of the channel's ChannelControl, as its gateway has just read it in the money group.
-	Ends uint64
+	// Ends counts the orders to end the channel that came before it. UncountedEnds of those are the cell's, which the catalog lacks.
+	Ends, UncountedEnds uint64
 	// Connection is that of its session's handshake, or 0.
 	Connection uint64
 	Switch
 }
+
+func (s Sender) catalogEnds() uint64 { return s.Ends - min(s.UncountedEnds, s.Ends) }
 
 // An arbiter decides which sender has a channel. Of the channel it sees only an airState.
 type arbiter struct {
 	// The newest connected at this reading of its gateway's clock, which was since on the group's.
 	connected Reading
 	since     playview.Time
-	// ends is the Sender's of the newest broadcast, which no order up to that is meant for.
+	// ends is the catalog's count as the newest broadcast began. No end up to that is meant for it.
 	ends uint64
 	// newest says how it came to be on air. takenOver is when a newcomer last replaced a sender that was on air, or 0.
 	newest    Switch
@@ -52,7 +54,7 @@ type airState struct {
 	heard     playview.Time
 	// sending says that it counts as on air, and uploaded that it comes by HTTP uploads.
 	sending, ended, uploaded bool
-	// controlEnds is that of the channel's ChannelControl.
+	// controlEnds counts all that the channel's ChannelControl has.
 	controlEnds uint64
 }
 
@@ -64,7 +66,7 @@ func (air airState) isFollowedBy(cmd *start) bool {
 // admit refuses a Start, or makes its sender the newest.
 func (s *arbiter) admit(now playview.Time, cmd *start, air airState) playview.Refusal {
 	if air.isFollowedBy(cmd) {
-		s.ends = cmd.Sender.Ends
+		s.ends = cmd.Sender.catalogEnds()
 		return 0 // It replaces only itself, however long it has lain unread.
 	}
 	if cmd.Sender.Reason.fromStandby() {
@@ -100,7 +102,7 @@ func (s *arbiter) admitStandby(now playview.Time, cmd *start, air airState) play
 }
 
 func (s *arbiter) setNewest(now playview.Time, cmd *start) {
-	s.connected, s.since, s.ends, s.newest = cmd.Ingested, cmd.began(now), cmd.Sender.Ends, cmd.Sender.Switch
+	s.connected, s.since, s.ends, s.newest = cmd.Ingested, cmd.began(now), cmd.Sender.catalogEnds(), cmd.Sender.Switch
 }
 
 // began returns when a Start's sender connected.

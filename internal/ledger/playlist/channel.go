@@ -137,7 +137,7 @@ func (ch *channel) start(now playview.Time, cmd *start) Result {
 
 func (ch *channel) airState(now playview.Time) airState {
 	return airState{
-		broadcast: ch.broadcast.Number, heard: ch.heard, controlEnds: ch.control.Ends,
+		broadcast: ch.broadcast.Number, heard: ch.heard, controlEnds: ch.control.allEnds(),
 		sending: ch.sending(now), ended: ch.phase == ended, uploaded: ch.uploadLog.broadcast == ch.broadcast.Number,
 	}
 }
@@ -159,7 +159,7 @@ func (ch *channel) screen(cmd *start) (r Result, answered bool) {
 		return Result{Refusal: playview.ErrFenced}, true
 	case i >= 0:
 		return Result{Broadcast: ch.broadcast}, true
-	case ch.control.Suspended:
+	case ch.control.IsSuspended():
 		return Result{Refusal: playview.ErrSuspended}, true
 	case ch.sessions.isReplay(session(cmd.Session), cmd.Sender.Connection):
 		return Result{Refusal: playview.ErrReplayed}, true

@@ -21,20 +21,26 @@ func readingOf(m *pb.Reading) Reading { return Reading{m.GetClock(), m.GetMs()} 
 
 // Proto returns the channel control's message.
 func (b ChannelControl) Proto() *pb.ChannelControl {
-	return &pb.ChannelControl{Ends: b.Ends, Suspended: b.Suspended, Fresh: b.Fresh, Access: b.Access.Proto(), Recording: b.Recording.proto(), RecordingLog: b.recordingLog}
+	return &pb.ChannelControl{
+		Ends: b.Ends, Suspended: b.Suspended, Counted: pbconv.Slice(b.Counted, CountedEnd.proto), CellOrders: pbconv.Slice(b.CellOrders, CellOrder.proto),
+		Settled: b.Settled, Fresh: b.Fresh, Access: b.Access.Proto(), Recording: b.Recording.proto(), RecordingLog: b.recordingLog,
+	}
 }
 
 func controlOf(m *pb.ChannelControl) ChannelControl {
-	return ChannelControl{m.GetEnds(), m.GetSuspended(), m.GetFresh(), playview.AccessFromProto(m.GetAccess()), recordingOrderOf(m.GetRecording()), m.GetRecordingLog()}
+	return ChannelControl{
+		m.GetEnds(), m.GetSuspended(), pbconv.Slice(m.GetCounted(), countedEndOf), pbconv.Slice(m.GetCellOrders(), cellOrderOf),
+		m.GetSettled(), m.GetFresh(), playview.AccessFromProto(m.GetAccess()), recordingOrderOf(m.GetRecording()), m.GetRecordingLog(),
+	}
 }
 
 // Proto returns the sender's message.
 func (s Sender) Proto() *pb.Sender {
-	return &pb.Sender{UnreadMs: s.UnreadMs, Follows: s.Follows, Yields: s.Yields, Gone: s.Gone, Ends: s.Ends, Connection: s.Connection, Switch: s.Switch.Proto()}
+	return &pb.Sender{UnreadMs: s.UnreadMs, Follows: s.Follows, Yields: s.Yields, Gone: s.Gone, Ends: s.Ends, UncountedEnds: s.UncountedEnds, Connection: s.Connection, Switch: s.Switch.Proto()}
 }
 
 func senderOf(m *pb.Sender) Sender {
-	return Sender{m.GetUnreadMs(), m.GetFollows(), m.GetYields(), m.GetGone(), m.GetEnds(), m.GetConnection(), SwitchOf(m.GetSwitch())}
+	return Sender{m.GetUnreadMs(), m.GetFollows(), m.GetYields(), m.GetGone(), m.GetEnds(), m.GetUncountedEnds(), m.GetConnection(), SwitchOf(m.GetSwitch())}
 }
 
 // Proto returns the switch's message.

@@ -13,5 +13,6 @@ func (m *Machine) forget(channel string, below uint64) {
 		delete(m.channels, channel)
 		delete(m.withWrongOutputs, channel)
 		delete(m.withStaleControl, channel)
+		delete(m.withCellOrders, channel)
 	}
 }

@@ -27,6 +27,9 @@ func (ch *channel) lasting(waiting []outbox.Notice) *channel {
 	c.shown.First, c.shown.Withdrawals, c.shown.Reconnecting = ch.next(), nil, false
 	c.pending, c.debuts, c.unseen, c.listers, c.rightParts, c.cues = nil, nil, unseenUsage{}, nil, nil, cueQueue{}
 
+	// A move waits until the catalog has these. Those of a lost cell reach it from that cell's archive.
+	c.control.CellOrders, c.control.Settled = nil, nil
+
 	// This cell's gateways, and times of this group's clock.
 	c.heard, c.due, c.place, c.controlIsStale = 0, 0, 0, false
 	a, u, r := &c.arbiter, &c.uploadLog, &c.reconnect
@@ -100,7 +103,8 @@ func (m *Machine) goOnFrom(ch, handed *channel) {
 		last := log.Steps[len(log.Steps)-1]
 		ch.control.recordingLog = RecordingOrder{log.ChangedUnixMs, last.On, true, last.Renditions}.AddTo(nil, ch.next(), m.now)
 	}
-	m.applyControl(ch, ChannelControl{Ends: own.control.Ends, Suspended: own.control.Suspended, Access: own.control.Access})
+	ch.control.CellOrders = own.control.CellOrders
+	m.applyControl(ch, ChannelControl{Ends: own.control.Ends, Suspended: own.control.Suspended, Counted: own.control.Counted, Access: own.control.Access})
 }
 
 func (ch *channel) addWrongOutputsOf(other *channel) {

@@ -17,7 +17,7 @@ var (
 	carriedFields = strings.Fields(`
 		name creation nonces broadcast ladder phase lifetime announced resumes announcesGaps usage startedUnixMs beganUnderControl
 		sessions placement undelivered checkpoints rescuedUnixMs wrongOutputs partsEnd
-		control.Ends control.Suspended control.Fresh control.Recording control.Access control.recordingLog
+		control.Ends control.Suspended control.Counted control.Fresh control.Recording control.Access control.recordingLog
 		shown.Header.Revision shown.Header.First shown.Header.Discontinuities shown.Header.Ladder shown.Header.Ended
 		shown.Header.Broadcast shown.Header.Access shown.Header.Undated shown.Header.Holes
 		arbiter.ends arbiter.newest
@@ -25,7 +25,7 @@ var (
 		reconnect.announcedAs
 	`)
 	localFields = strings.Fields(`
-		heard due place controlIsStale pending debuts unseen listers rightParts cues old oldSenders
+		control.CellOrders control.Settled heard due place controlIsStale pending debuts unseen listers rightParts cues old oldSenders
 		shown.Header.Withdrawals shown.Header.Reconnecting
 		shown.infos shown.removed shown.encoded shown.start shown.frozen shown.nextDate shown.parts shown.reconnectWindow shown.forgotten
 		arbiter.connected arbiter.since arbiter.takenOver

@@ -32,7 +32,9 @@ type Machine struct {
 	withForgotten map[string]*channel
 	// withStaleControl names those whose controls are.
 	withStaleControl map[string]bool
-	chronicle        *chronicle
+	// withCellOrders names those whose controls hold any.
+	withCellOrders map[string]bool
+	chronicle      *chronicle
 	// changed has those of which the batch that is being applied will make checkpoints.
 	changed map[string]*channel
 }

@@ -29,7 +29,7 @@ func (m *Machine) HasReleased(name string) (epoch uint32, released bool) {
 // MayRelease reports whether a Release would be taken. Nothing of the channel may wait for the clock, which no other group could go on with.
 func (m *Machine) MayRelease(name string, epoch uint32) bool {
 	ch := m.channels[name]
-	return ch == nil || epoch > ch.placement.epoch && !ch.controlIsStale && ch.nextDue(m.version) == never
+	return ch == nil || epoch > ch.placement.epoch && !ch.controlIsStale && len(ch.control.CellOrders) == 0 && ch.nextDue(m.version) == never
 }
 
 // MayAdopt reports whether an Adopt would be taken.

@@ -21,7 +21,7 @@ func (m *Machine) startAs(ch *channel, creation playview.Creation, cmd *start, o
 	if ch.creation.IsKnown() {
 		// The word of the last one's deletion may still be on its way. All of its notices must be made before the name passes on.
 		control := ch.control
-		m.order(ch, ChannelControl{Ends: cmd.Sender.Ends})
+		m.order(ch, ChannelControl{Ends: cmd.Sender.catalogEnds()})
 		ch.control = control // No gateway's word may lift a suspension.
 		m.settle(ch, out)
 	}

@@ -191,7 +191,7 @@ func (m *Machine) airStatus(channel string) *pb.AirStatus {
 	}
 	since := func(t playview.Time) uint32 { return uint32(min(m.now-t, math.MaxUint32)) }
 	newest := ch.arbiter.newest
-	s.Broadcast, s.Over, s.Ends = ch.broadcast.Number, !ch.hasBroadcast() || ch.phase == ended || ch.reconnect.slates.count > 0, ch.control.Ends
+	s.Broadcast, s.Over, s.Ends = ch.broadcast.Number, !ch.hasBroadcast() || ch.phase == ended || ch.reconnect.slates.count > 0, ch.control.allEnds()
 	s.Backup, s.Reports, s.Reason = newest.Backup, newest.Reports, uint32(newest.Reason)
 	s.Uploaded = ch.uploadLog.broadcast == ch.broadcast.Number
 	s.Keepalive, s.SinceKeepaliveMs, s.SinceSegmentMs = uint64(ch.heard), since(ch.heard), since(ch.heard)

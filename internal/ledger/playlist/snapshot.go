@@ -102,6 +102,7 @@ func (m *Machine) restore(snapshot []byte) error {
 		if m.channels[ch.name] = ch; stored.ControlIsStale {
 			m.markStale(ch)
 		}
+		m.indexCellOrders(ch)
 	}
 	return nil
 }

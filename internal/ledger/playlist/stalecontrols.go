@@ -27,7 +27,7 @@ func (m *Machine) resetControl(name string, control ChannelControl, out *Outcome
 	ch.controlIsStale = false
 	delete(m.withStaleControl, name)
 	if ch.arbiter.ends = min(ch.arbiter.ends, control.Ends); ch.control.Ends >= control.Ends {
-		ch.control.Ends, ch.control.Suspended = control.Ends, control.Suspended
+		ch.control.Ends, ch.control.Suspended, ch.control.Counted = control.Ends, control.Suspended, control.Counted
 	}
 	ch.setAccess(control.Access)
 	m.applyControl(ch, control)

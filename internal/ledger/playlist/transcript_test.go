@@ -88,7 +88,7 @@ func (l *leader) play(t require.TestingT, words []string) string {
 	case "start":
 		cmd.Op = newStart("c", words[1]).Op
 		cmd.GetStart().UploadEpoch = uint64(option["epoch"])
-		cmd.GetStart().Sender = Sender{uint32(option["unread"]), uint64(option["follows"]), option["yields"] == 1, option["gone"] == 1, uint64(option["ends"]), 0, Switch{}}.Proto()
+		cmd.GetStart().Sender = Sender{uint32(option["unread"]), uint64(option["follows"]), option["yields"] == 1, option["gone"] == 1, uint64(option["ends"]), 0, 0, Switch{}}.Proto()
 	case "claim":
 		claim := UploadClaim{fmt.Sprint("gw", via), fmt.Sprint("gw", option["displaces"]), option["renew"] == 1, nil, nil}
 		cmd.Op = &pb.Command_UploadClaim{UploadClaim: claim.Proto()}

@@ -171,6 +171,7 @@ func (w *world) awaitVerdicts() {
 
 // checkMerged follows the end of all faults. The money group then has all that the cell did, and the cell holds nobody whom staff have pardoned.
 func (w *world) checkMerged(ledger *pb.InspectResponse) {
+	w.checkEndsAgree()
 	w.facts.Lock()
 	defer w.facts.Unlock()
 	if w.cellLost {
@@ -192,6 +193,20 @@ func (w *world) checkMerged(ledger *pb.InspectResponse) {
 			if g := h.process.Load(); g != nil && !banned && g.registry.BannedInCell(key) {
 				w.broken("P8", "%s still shuns %.4x, whom the money group has not banned", g.name, record.Key)
 			}
+		}
+	}
+}
+
+// checkEndsAgree follows the end of all faults. A sender whose gateway counts fewer ends than its playlist group is taken for ended.
+func (w *world) checkEndsAgree() {
+	for _, h := range w.gateways {
+		g := h.process.Load()
+		if g == nil || !g.has(moderated) || !w.net.passes(g.cell.end, g.cell.end) {
+			continue
+		}
+		enforced, _ := g.cell.playlists.enforced(moderated.name)
+		if ends, held := g.registry.Ends(moderated.name), g.cell.playlists.heldOrders(); ends != enforced.Ends || len(held) > 0 {
+			w.broken("the counts of ends agree", "%s counts %d, and its playlist group %d, with the orders %v", g.name, ends, enforced.Ends, held)
 		}
 	}
 }

@@ -107,7 +107,8 @@ func (g *cellGroup) elect(change func(*log)) {
 	}
 	skew := w.plan.skew(w.dice)
 	l.server = cell.NewServer(cell.Config{
-		Node: l, Machine: machine, Active: func() bool { return true }, Control: g.playlists.control, Enforced: g.playlists.enforced,
+		Node: l, Machine: machine, Control: g.playlists.control, Enforced: g.playlists.enforced, HeldOrders: g.playlists.heldOrders,
+		Catalog: l.catalog, CatalogHas: l.catalogHas,
 		Date: func() int64 { return time.Now().Add(skew).UnixMilli() },
 		Report: func(ctx context.Context, r *pb.ReportCellRequest) (*pb.ReportCellResponse, error) {
 			r.CatalogLifeUnixMs = l.catalogLife()
@@ -235,11 +236,10 @@ func (l *cellLeader) fileVerdict(ctx context.Context, verdict *pb.ConvictRequest
 }
 
 func (l *cellLeader) stopChannel(ctx context.Context, r *pb.UpdateChannelRequest) (proto.Message, error) {
-	known := l.knownChannel(r.Name)
-	if l.server.Machine.Life() == 0 || known == nil {
+	if l.server.Machine.Life() == 0 || l.knownChannel(r.Name) == nil {
 		return nil, errUnavailable
 	}
-	order, err := l.server.Stop(ctx, &pb.CellOrder{Request: r, Admin: admin.Key, EndsBefore: known.Ends, Suspended: known.Suspended})
+	order, err := l.server.Stop(ctx, admin.Key, r)
 	if err == nil {
 		err = l.archive()
 	}

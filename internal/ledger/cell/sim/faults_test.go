@@ -34,6 +34,8 @@ type plan struct {
 	deposits    map[string]uint64
 	mishapOneIn int
 	wrongClocks bool
+	// raisesFloor has each takedown act as one that names no channel, such as the revocation of a key.
+	raisesFloor bool
 	cheatsFrom  []time.Duration
 	// length is that of the faults. At most one restore, and one loss of a cell, come in it.
 	length    time.Duration
@@ -46,7 +48,7 @@ func newPlan(d *dice) *plan {
 	p := &plan{
 		cells: []uint32{0}, plain: d.oneIn(8), gateways: 2 + d.below(2), bookJobs: pick[uint32](d, 8, 30, 1000),
 		deposits: map[string]uint64{"rich": 1e8, "poor": uint64(30_000 + d.below(200_000))},
-		length:   promisedOutage,
+		length:   promisedOutage, raisesFloor: d.oneIn(2),
 	}
 	if !p.plain {
 		p.mishapOneIn, p.wrongClocks, p.length = pick(d, 0, 30, 300), d.oneIn(3), pick(d, time.Minute, 2*time.Minute, 7*time.Minute)

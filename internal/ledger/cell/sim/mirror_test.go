@@ -25,7 +25,8 @@ type controls struct {
 	mu      sync.Mutex
 	pending map[string]playlist.ChannelControl
 	// ending is the channel whose next one is fresh.
-	ending string
+	ending  string
+	counted []playlist.CountedEnd
 }
 
 // follow returns a new catalog, whose orders for a cell's channels these are.
@@ -33,12 +34,13 @@ func (c *controls) follow(cell uint32) *money.Machine {
 	catalog := money.New()
 	c.pending = map[string]playlist.ChannelControl{}
 	catalog.Hook(money.Hooks{
-		Cell:   cell,
-		Ending: func(channel string) { c.ending = channel },
+		Cell:    cell,
+		Ending:  func(channel string) { c.ending = channel },
+		Counted: func(ends []*pb.CountedEnd) { c.counted = playlist.CountedEndsOf(ends) },
 		Order: func(channel string, ends uint32, suspended bool) {
 			c.mu.Lock()
 			defer c.mu.Unlock()
-			c.pending[channel] = playlist.ChannelControl{Ends: uint64(ends), Suspended: suspended, Fresh: c.pending[channel].Fresh || c.ending == channel}
+			c.pending[channel] = playlist.ChannelControl{Ends: uint64(ends), Suspended: suspended, Counted: c.counted, Fresh: c.pending[channel].Fresh || c.ending == channel}
 			if c.ending = ""; ends == 0 {
 				delete(c.pending, channel)
 			}
@@ -68,7 +70,14 @@ func (l *cellLeader) catalog() *money.Machine {
 	if l.isOwn() {
 		return l.mirror
 	}
-	return l.money.current().machine
+	return l.money.leading.Load().machine
+}
+
+func (l *cellLeader) catalogHas(life int64, version uint64) bool {
+	if l.isOwn() {
+		return l.mirror.MirrorHas(life, version)
+	}
+	return l.catalog().Stats().Life == life && l.catalog().SyncVersion() >= version
 }
 
 func (l *cellLeader) catalogLife() int64 {
@@ -117,7 +126,7 @@ func (l *cellLeader) enforceCatalog() bool {
 	if l.isOwn() {
 		playlists.hearRestore(&playlist.Restored{Epoch: dates.Restored, Founded: dates.Founded, Outlived: true})
 	}
-	return playlists.resetControls(l.server.ControlFrom(catalog)) && l.controls.push(playlists)
+	return playlists.resetControls(l.server.ControlOf) && l.controls.push(playlists)
 }
 
 func await(ctx context.Context, done func() bool) error {

@@ -175,7 +175,7 @@ func (l *moneyLeader) awaitControls(ctx context.Context, cells ...uint32) error 
 }
 
 // awaitLeases returns once no gateway of these cells has a lease on a copy without the last commit.
-func (l *moneyLeader) awaitLeases(ctx context.Context, cells ...uint32) error {
+func (l *moneyLeader) awaitLeases(ctx context.Context, cells []uint32, onlyChannels ...string) error {
 	version := l.machine.SyncVersion()
 	for _, number := range l.machine.WithUnawareCells(cells) {
 		recent := l.machine.RecentLinkAddresses(number)
@@ -183,7 +183,9 @@ func (l *moneyLeader) awaitLeases(ctx context.Context, cells ...uint32) error {
 		headStart, stop := context.WithTimeout(ctx, cell.FloorDelay)
 		_ = await(headStart, noneBehind) // Those that are still behind are waited for below.
 		stop()
-		if _, err := callCell(ctx, l.cell(number), atMoney, l.floorAt(version), (*cellLeader).raiseFloor); err != nil || await(ctx, noneBehind) != nil {
+		floor := l.floorAt(version)
+		floor.OnlyChannels = onlyChannels
+		if _, err := callCell(ctx, l.cell(number), atMoney, floor, (*cellLeader).raiseFloor); err != nil || await(ctx, noneBehind) != nil {
 			return errUnavailable
 		}
 	}
@@ -237,7 +239,7 @@ func (l *moneyLeader) takeReport(ctx context.Context, r *pb.ReportCellRequest) *
 		reply.Verdicts++
 	}
 	for _, o := range r.GetOrders() {
-		merge := &moneyv1.Command{CellEnds: &moneyv1.CellEnds{Before: o.EndsBefore, After: o.Ends}, Change: &moneyv1.Command_UpdateChannel{UpdateChannel: o.Request}}
+		merge := money.CellOrderCommand(o, l.machine.ActiveVersion())
 		if !isFinal(l.archive(l.commit(admin, merge))) {
 			break
 		}
@@ -311,7 +313,11 @@ func (l *moneyLeader) updateChannel(ctx context.Context, r *pb.UpdateChannelRequ
 		err = l.awaitControls(ctx, money.CellsOf(changed)...)
 	}
 	if err == nil && (r.Suspended != nil || r.Settings != nil) {
-		err = l.awaitLeases(ctx, money.CellsOf(changed)...)
+		onlyChannels := []string{r.Name}
+		if l.plan.raisesFloor {
+			onlyChannels = nil
+		}
+		err = l.awaitLeases(ctx, money.CellsOf(changed), onlyChannels...)
 	}
 	return changed, err
 }

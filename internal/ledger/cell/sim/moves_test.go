@@ -23,7 +23,7 @@ func (l *moneyLeader) moveChannels(ctx context.Context) {
 	for pace.Sleep(ctx, time.Second) {
 		for _, c := range l.machine.MovingChannels() {
 			ctx, cancel := context.WithTimeout(ctx, 13*time.Second)
-			if from := c.Move.From; from != nil && l.isActive(*from) && l.awaitLeases(ctx, *from) == nil {
+			if from := c.Move.From; from != nil && l.isActive(*from) && l.awaitLeases(ctx, []uint32{*from}) == nil {
 				_ = l.commitMove(c, true) // The next pass tries again.
 			} else if from == nil && l.isActive(c.Cell) {
 				l.moveChannel(ctx, c)

@@ -111,6 +111,13 @@ func (g *playlistGroup) enforced(channel string) (control playlist.ChannelContro
 	return g.machine.Enforced(channel)
 }
 
+// heldOrders is playlink.Server.CellOrders.
+func (g *playlistGroup) heldOrders() map[string][]playlist.CellOrder {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.machine.CellOrders()
+}
+
 // resetControls is playlink.Server.ResetControls.
 func (g *playlistGroup) resetControls(controlOf func(string) playlist.ChannelControl) (done bool) {
 	g.mu.Lock()
@@ -199,7 +206,7 @@ func (g *playlistGroup) isRead(c channel) bool {
 	_, released := g.machine.HasReleased(c.name)
 	return len(g.w.cells) == 1 || !released && slices.ContainsFunc(g.w.gateways, func(h *gatewayHost) bool {
 		reader := h.process.Load()
-		return reader != nil && reader.cell.playlists == g && reader.restoreEpoch == g.restored.Epoch && reader.has(c) && reader.registry.Fresh() &&
+		return reader != nil && reader.cell.playlists == g && reader.restoreEpoch == g.restored.Epoch && reader.has(c) && reader.registry.Covers(c.name) &&
 			g.w.net.passes(reader.name, g.end) && !g.w.isOfLostMove(reader, c)
 	})
 }

@@ -102,7 +102,7 @@ func (w *world) start(c channel, at int) playview.Broadcast {
 	defer cancel()
 	start := &playlistv1.Start{
 		Nonce: w.entropy()[:16], Ladder: playview.LadderProto(ladder), LeastNumber: g.restoreEpoch,
-		Sender: &playlistv1.Sender{Ends: g.registry.Ends(c.name)},
+		Sender: &playlistv1.Sender{UncountedEnds: g.registry.UncountedEnds(c.name), Ends: g.registry.Ends(c.name)},
 	}
 	cmd := g.command(c, time.Now())
 	cmd.Op = &playlistv1.Command_Start{Start: start}
@@ -126,7 +126,7 @@ func (w *world) send(s *segment, at int) (err error) {
 }
 
 func (g *gateway) admits(c channel) bool {
-	return !g.stopping.Load() && g.registry.Fresh() && !g.registry.Suspended(c.name)
+	return !g.stopping.Load() && g.registry.Covers(c.name) && !g.registry.Suspended(c.name)
 }
 
 func (g *gateway) command(c channel, about time.Time) *playlistv1.Command {

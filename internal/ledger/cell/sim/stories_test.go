@@ -109,7 +109,7 @@ func (w *world) playLostAnswers(d *dice) {
 
 // playSplit has the gateways learn of bans and of a takedown only from the money group's word to the cell.
 func (w *world) playSplit(d *dice) {
-	const length = 3 * time.Minute
+	const length = 4 * time.Minute
 	w.cutOffMoney(length, w.gatewayNames()...)
 	w.net.cut(atReferee, w.cells[0].end, length)
 	if w.sleep(time.Minute + d.upTo(time.Minute)); d.oneIn(2) { // So that they have no lease as it is confirmed, and ask for one later.
@@ -118,7 +118,9 @@ func (w *world) playSplit(d *dice) {
 		}
 	}
 	w.turnPrivate()
-	w.sleep(time.Minute)
+	if w.sleep(time.Minute); !w.plan.raisesFloor {
+		w.checkOnAir(steady)
+	}
 }
 
 func (w *world) playLostMove(d *dice) {
