@@ -510,7 +510,9 @@ type FollowRequest struct {
 	// The present recorders in the newest answer that it has taken from this node. It no longer relies on any earlier answer.
 	LastPresent []string `protobuf:"bytes,7,rep,name=last_present,json=lastPresent,proto3" json:"last_present,omitempty"`
 	// The leaving channels that it owns, and whose recordings it has found in the store to be whole and closed up to next. Every node is told.
-	StoredWhole   []*Progress `protobuf:"bytes,8,rep,name=stored_whole,json=storedWhole,proto3" json:"stored_whole,omitempty"`
+	StoredWhole []*Progress `protobuf:"bytes,8,rep,name=stored_whole,json=storedWhole,proto3" json:"stored_whole,omitempty"`
+	// The present_id of the answer that last_present is from. A call that arrives late may repeat a list that the node has sent again since.
+	LastPresentId uint64 `protobuf:"varint,9,opt,name=last_present_id,json=lastPresentId,proto3" json:"last_present_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -601,6 +603,13 @@ func (x *FollowRequest) GetStoredWhole() []*Progress {
 	return nil
 }
 
+func (x *FollowRequest) GetLastPresentId() uint64 {
+	if x != nil {
+		return x.LastPresentId
+	}
+	return 0
+}
+
 type FollowResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The node leads the money group.
@@ -616,7 +625,9 @@ type FollowResponse struct {
 	// The recorders that this node counts as present. A node before version 8 leaves this empty.
 	Present []string `protobuf:"bytes,7,rep,name=present,proto3" json:"present,omitempty"`
 	// No other recorder can still rely on an answer of this node in which the caller was absent.
-	MayLease      bool `protobuf:"varint,8,opt,name=may_lease,json=mayLease,proto3" json:"may_lease,omitempty"`
+	MayLease bool `protobuf:"varint,8,opt,name=may_lease,json=mayLease,proto3" json:"may_lease,omitempty"`
+	// It changes whenever the present recorders that this caller is told of do, and is never 0.
+	PresentId     uint64 `protobuf:"varint,9,opt,name=present_id,json=presentId,proto3" json:"present_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -705,6 +716,13 @@ func (x *FollowResponse) GetMayLease() bool {
 		return x.MayLease
 	}
 	return false
+}
+
+func (x *FollowResponse) GetPresentId() uint64 {
+	if x != nil {
+		return x.PresentId
+	}
+	return 0
 }
 
 type Feed struct {
@@ -1264,7 +1282,7 @@ const file_tombola_v1_recorder_proto_rawDesc = "" +
 	"\x06stored\x18\x03 \x01(\v2\x12.tombola.v1.CursorR\x06stored\x12&\n" +
 	"\x04held\x18\x04 \x01(\v2\x12.tombola.v1.CursorR\x04held\x126\n" +
 	"\ron_disk_until\x18\x06 \x01(\v2\x12.tombola.v1.CursorR\vonDiskUntil\x12'\n" +
-	"\x0fhas_withdrawals\x18\a \x01(\bR\x0ehasWithdrawals\"\xff\x02\n" +
+	"\x0fhas_withdrawals\x18\a \x01(\bR\x0ehasWithdrawals\"\xad\x03\n" +
 	"\rFollowRequest\x120\n" +
 	"\brecorder\x18\x01 \x01(\v2\x14.tombola.v1.RecorderR\brecorder\x12!\n" +
 	"\fhas_progress\x18\x02 \x01(\bR\vhasProgress\x120\n" +
@@ -1274,7 +1292,8 @@ const file_tombola_v1_recorder_proto_rawDesc = "" +
 	"\x06silent\x18\x05 \x03(\v2\x14.tombola.v1.RecorderR\x06silent\x128\n" +
 	"\ttakedowns\x18\x06 \x01(\v2\x1a.tombola.v1.TakedownCursorR\ttakedowns\x12!\n" +
 	"\flast_present\x18\a \x03(\tR\vlastPresent\x12=\n" +
-	"\fstored_whole\x18\b \x03(\v2\x14.tombola.v1.ProgressB\x04\x88\xb5\x18\tR\vstoredWhole\"\x8d\x02\n" +
+	"\fstored_whole\x18\b \x03(\v2\x14.tombola.v1.ProgressB\x04\x88\xb5\x18\tR\vstoredWhole\x12,\n" +
+	"\x0flast_present_id\x18\t \x01(\x04B\x04\x88\xb5\x18\tR\rlastPresentId\"\xb2\x02\n" +
 	"\x0eFollowResponse\x12\x18\n" +
 	"\aleading\x18\x01 \x01(\bR\aleading\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x04R\x05clock\x12$\n" +
@@ -1283,7 +1302,9 @@ const file_tombola_v1_recorder_proto_rawDesc = "" +
 	"\x04node\x18\x05 \x01(\tR\x04node\x12,\n" +
 	"\amembers\x18\x06 \x03(\v2\x12.tombola.v1.MemberR\amembers\x12\x18\n" +
 	"\apresent\x18\a \x03(\tR\apresent\x12\x1b\n" +
-	"\tmay_lease\x18\b \x01(\bR\bmayLease\"\x98\x03\n" +
+	"\tmay_lease\x18\b \x01(\bR\bmayLease\x12#\n" +
+	"\n" +
+	"present_id\x18\t \x01(\x04B\x04\x88\xb5\x18\tR\tpresentId\"\x98\x03\n" +
 	"\x04Feed\x12#\n" +
 	"\rrestore_epoch\x18\x01 \x01(\x04R\frestoreEpoch\x12/\n" +
 	"\bgateways\x18\x02 \x03(\v2\x13.tombola.v1.GatewayR\bgateways\x12,\n" +
