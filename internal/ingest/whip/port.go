@@ -7,6 +7,7 @@ import (
 	"maps"
 	"net"
 	"net/netip"
+	"os"
 	"sync"
 	"syscall"
 	"time"
@@ -19,6 +20,8 @@ const (
 	socketBytes = 8 << 20
 	// shareFor lets a predecessor finish the hand-over.
 	shareFor = time.Second
+	// A connected socket that has sent nothing for pinKeptFor has no session any more.
+	pinKeptFor = time.Minute
 )
 
 // A Port is the one UDP port of all sessions. When a successor takes it, each sender gets a socket there that is connected to it,
@@ -29,9 +32,10 @@ type Port struct {
 	public []netip.AddrPort
 }
 
-// Listen binds the port, which senders reach at the public addresses. One that succeeds another process's shares it for a moment.
+// Listen binds the port, which senders reach at the public addresses. It binds beside the connected sockets of any earlier process.
+// One that succeeds another process's shares it for a moment longer.
 func Listen(address string, public []netip.AddrPort, succeeds bool) (*Port, error) {
-	config := net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) error { return share(raw, succeeds) }}
+	config := net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) error { return share(raw, true) }}
 	conn, err := config.ListenPacket(context.Background(), "udp", address)
 	if err != nil {
 		return nil, err
@@ -40,6 +44,8 @@ func Listen(address string, public []netip.AddrPort, succeeds bool) (*Port, erro
 	_ = s.SetReadBuffer(socketBytes) // The kernel may allow less.
 	if succeeds {
 		time.AfterFunc(shareFor, s.stopSharing)
+	} else {
+		s.stopSharing()
 	}
 	mux := ice.NewUDPMuxDefault(ice.UDPMuxParams{UDPConn: anyAddress{s}, Net: new(stdnet.Net), Logger: quiet.NewLogger("")})
 	return &Port{mux, s, public}, nil
@@ -113,6 +119,7 @@ func (s *socket) WriteTo(data []byte, to net.Addr) (int, error) {
 	}
 	s.mu.Unlock()
 	if pinned != nil {
+		_ = pinned.SetReadDeadline(now.Add(pinKeptFor))
 		return pinned.Write(data)
 	}
 	return s.UDPConn.WriteTo(data, to)
@@ -190,10 +197,12 @@ func (s *socket) finishHandOver(taken bool) {
 }
 
 func (s *socket) relay(pinned *net.UDPConn) {
+	defer pinned.Close()
+	_ = pinned.SetReadDeadline(time.Now().Add(pinKeptFor))
 	for {
 		data := make([]byte, packetBytes)
 		n, err := pinned.Read(data)
-		if errors.Is(err, net.ErrClosed) {
+		if errors.Is(err, net.ErrClosed) || errors.Is(err, os.ErrDeadlineExceeded) {
 			return
 		} else if err != nil {
 			continue // The sender's machine has said that its port is closed.

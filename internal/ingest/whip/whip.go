@@ -3,7 +3,6 @@ package whip
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -33,8 +32,8 @@ const (
 const (
 	sdpType       = "application/sdp"
 	maxOfferBytes = 32 << 10
-	// requestLimit is for all of a request, and causeKeptFor how long a sender can still ask why its session ended.
-	requestLimit, causeKeptFor = 10 * time.Second, 10 * time.Second
+	// requestLimit is for all of a request.
+	requestLimit = 10 * time.Second
 )
 
 type server struct {
@@ -43,16 +42,10 @@ type server struct {
 	serving  context.Context
 	settings webrtc.SettingEngine
 	running  sync.WaitGroup
+	sessions *sessionURLs
 
-	mu       sync.Mutex
-	stopped  bool
-	sessions map[string]sessionHandle
-}
-
-// A sessionHandle is as much of a session as its URL reaches.
-type sessionHandle struct {
-	ctx context.Context
-	end func(cause error)
+	mu      sync.Mutex
+	stopped bool
 }
 
 // Serve takes offers on the listener and media on the port, until ctx ends. It returns once the segments in hand are decided.
@@ -60,11 +53,17 @@ type sessionHandle struct {
 func Serve(ctx context.Context, s *ingest.Server, listener net.Listener, port *Port, pages http.Handler) error {
 	serving, stop := ingest.UntilStopped(ctx)
 	defer stop()
-	own := &server{Server: s, serving: serving, settings: settingsFor(port), sessions: map[string]sessionHandle{}}
+	own := &server{Server: s, serving: serving, settings: settingsFor(port), sessions: newSessionURLs()}
 	web := &http.Server{Handler: own.routes(pages), ReadTimeout: requestLimit, WriteTimeout: 2 * requestLimit, MaxHeaderBytes: 16 << 10, ErrorLog: crash.ServerLog()}
 	connlimit.BoundRequests(web)
 	go web.Serve(listener) //nolint:errcheck // It returns when the listener is closed or handed over, and the sessions go on.
-	<-ctx.Done()
+	select {
+	case <-s.HandedOver:
+		web.SetKeepAlivesEnabled(false) // Offers must go where the media goes.
+		defer own.sessions.answerSuccessors()()
+		<-ctx.Done()
+	case <-ctx.Done():
+	}
 	own.mu.Lock()
 	own.stopped = true
 	own.mu.Unlock()
@@ -90,8 +89,7 @@ func (s *server) routes(pages http.Handler) http.Handler {
 		mux.HandleFunc("POST "+path, s.serveOffer)
 		mux.HandleFunc("GET "+path, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNoContent) })
 	}
-	mux.HandleFunc("GET "+sessionsPath+"{id}", s.serveSession)
-	mux.HandleFunc("DELETE "+sessionsPath+"{id}", s.serveSession)
+	s.sessions.route(mux)
 	if pages != nil {
 		mux.Handle("GET /camera/", pages)
 	}
@@ -188,40 +186,19 @@ func (s *session) connect(ctx context.Context, settings webrtc.SettingEngine) (a
 func (s *server) start(one *session, leave func()) (id string, _ error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.stopped {
+	select {
+	case <-s.HandedOver:
 		return "", ingest.ErrStopping
+	default:
+		if s.stopped {
+			return "", ingest.ErrStopping
+		}
 	}
-	id = rand.Text()
-	s.sessions[id] = sessionHandle{one.ctx, one.end}
+	id = s.sessions.add(sessionHandle{one.ctx, one.end})
 	s.running.Go(func() {
 		one.run(s.serving)
 		leave()
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.sessions[id] = sessionHandle{one.ctx, func(error) {}}
-		time.AfterFunc(causeKeptFor, func() {
-			s.mu.Lock()
-			defer s.mu.Unlock()
-			delete(s.sessions, id)
-		})
+		s.sessions.keepCause(id)
 	})
 	return id, nil
-}
-
-// serveSession ends a session, or says why it has ended. Its id is as secret as the stream key.
-func (s *server) serveSession(w http.ResponseWriter, r *http.Request) {
-	s.mu.Lock()
-	one, found := s.sessions[r.PathValue("id")]
-	s.mu.Unlock()
-	switch {
-	case !found:
-		http.Error(w, "this process has no such session", http.StatusNotFound)
-	case r.Method == http.MethodDelete:
-		one.end(ingest.ErrFinished)
-		w.WriteHeader(http.StatusOK)
-	case one.ctx.Err() == nil, errors.Is(context.Cause(one.ctx), ingest.ErrFinished):
-		w.WriteHeader(http.StatusNoContent)
-	default:
-		ingest.WriteRefusal(w, context.Cause(one.ctx), "")
-	}
 }

@@ -45,9 +45,10 @@ func (pipeline) End(context.Context, string, uint64, proof.Position) error {
 }
 
 type endpoint struct {
-	t      *testing.T
-	url    string
-	server *ingest.Server
+	t          *testing.T
+	url        string
+	server     *ingest.Server
+	handedOver chan struct{}
 }
 
 func serve(t *testing.T, memory int) endpoint {
@@ -55,7 +56,8 @@ func serve(t *testing.T, memory int) endpoint {
 	require.NoError(t, err)
 	port, err := Listen("127.0.0.1:0", []netip.AddrPort{netip.MustParseAddrPort("127.0.0.9:8189"), netip.MustParseAddrPort("[::1]:8189")}, false)
 	require.NoError(t, err)
-	e := endpoint{t, "http://" + listener.Addr().String(), ingest.NewServerWithin(pipeline{}, budget.New(memory))}
+	e := endpoint{t, "http://" + listener.Addr().String(), ingest.NewServerWithin(pipeline{}, budget.New(memory)), make(chan struct{})}
+	e.server.HandedOver = e.handedOver
 	var serving sync.WaitGroup
 	serving.Go(func() { _ = Serve(t.Context(), e.server, connlimit.New("whip", 64).Listener(listener, nil), port, nil) })
 	t.Cleanup(func() { serving.Wait(); port.Close() })
@@ -65,6 +67,7 @@ func serve(t *testing.T, memory int) endpoint {
 type reply struct {
 	StatusCode int
 	Header     http.Header
+	Close      bool
 }
 
 func (e endpoint) call(method, path, key, kind, body string) (reply, string) {
@@ -76,7 +79,7 @@ func (e endpoint) call(method, path, key, kind, body string) (reply, string) {
 	defer response.Body.Close()
 	text, err := io.ReadAll(response.Body)
 	require.NoError(e.t, err)
-	return reply{response.StatusCode, response.Header}, string(text)
+	return reply{response.StatusCode, response.Header, response.Close}, string(text)
 }
 
 func (e endpoint) awaitNoSessions() {
