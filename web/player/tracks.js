@@ -2,6 +2,8 @@
 
 const packetBytes = 188;
 const programMapTable = 2;
+/** The stream type of ID3, which a browser can do without in any segment. */
+const timedMetadata = 0x15;
 
 /**
  * Maps each PID of a program map table to its stream type.
@@ -43,8 +45,9 @@ export function tracksOf(segment) {
   for (const { payload, pid, startsUnit, startsPicture } of packetsOf(segment)) {
     if (!startsUnit) continue;
     const table = payload.subarray(1 + payload[0]);
-    if (types.has(pid)) tracks[startsPicture ? "video" : "audio"] = types.get(pid);
-    else if (table[0] === programMapTable) types = streamTypes(table);
+    const type = types.get(pid);
+    if (type === undefined && table[0] === programMapTable) types = streamTypes(table);
+    else if (type !== undefined && type !== timedMetadata) tracks[startsPicture ? "video" : "audio"] = type;
   }
   return tracks;
 }
