@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
+	"github.com/tombola-live/tombola/internal/rendezvous"
 )
 
 // stutter freezes a gateway again and again, too briefly for any sender, player, cache or balancer to give it up.
@@ -50,7 +51,9 @@ func TestAnEncodersChannelLeavesAGatewayThatStuttersAndComesBack(t *testing.T) {
 	c := n.createChannel("news", "--ladder", "240p:240:400")
 	sendTo(t, n.Ingests[0].RTMPURL(c.StreamKey))
 	listed := func(g *cluster.Node) int { return n.metric(g, `segments_total{outcome="listed"}`) }
-	first := awaitGrowth(t, "a gateway to carry the channel", n.Gateways, listed)
+	order := slices.Clone(n.Gateways) // Whichever carries it at first may be standing in, after a stall of the host.
+	rendezvous.Sort(order, c.Name, func(g *cluster.Node) rendezvous.Node { return rendezvous.NodeOf(g.Name) })
+	first := awaitGrowth(t, "its first gateway to carry the channel", order[:1], listed)
 
 	stop := stutter(t, first)
 	awaitGrowth(t, "the channel to move", n.gatewaysBeside(first), listed)

@@ -131,9 +131,11 @@ func TestAnyGatewayServesAnyChannelAndACellsLossStopsNoOther(t *testing.T) {
 	require.NotContains(t, n.describeChannel("rtmp").Gateways, east[0].URL())
 
 	killAll(n.CellNodes(1))
+	killedIn := n.inspect().Round
 	playAll(east[0])
 	require.Equal(t, "unknown", n.channelState("lost"))
 	require.Equal(t, "live", n.channelState("rtmp"))
+	eventually(t, "the ledger to miss the cell, which takes four rounds", func() bool { return n.inspect().Round > killedIn+4 })
 	require.EqualValues(t, 2, n.describeChannel(n.createChannel("placed").Name).Cell)
 	n.tombola("channel", "delete", "upload").ok()
 	status, _ := httpGet(t, east[0].URL()+"/hls/upload/240p.m3u8")

@@ -38,6 +38,7 @@ func TestMain(m *testing.M) {
 	dir, remove := programs.Folder()
 	defer remove()
 	binary = filepath.Join(dir, "tombola")
+	go watchForStalls()
 	m.Run()
 }
 
@@ -129,7 +130,7 @@ func bounded(t *testing.T) context.Context {
 func eventually(t *testing.T, what string, condition func() bool) {
 	t.Helper()
 	for began := time.Now(); !condition(); time.Sleep(100 * time.Millisecond) {
-		require.Less(t, time.Since(began), testTimeout, "still waiting for %s", what)
+		require.False(t, waitIsOver(began), "still waiting for %s", what)
 	}
 }
 

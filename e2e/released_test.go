@@ -40,6 +40,7 @@ func TestTheFoldersOfTheLastReleaseGiveItsAnswersBeforeAndAfterFinalize(t *testi
 	f := unpackReleased(t, "1dcd928f")
 	f.requireAnswers(func() {
 		f.verifyRecordings()
+		f.await("channel", "end", "waiting", "--account", "acme") // Its sender is gone, but would be awaited for 95 s.
 		for channel, want := range map[string]int{"news": 6, "vault": 6, "board": 6, "waiting": 9} {
 			eventually(t, "the kept sources of "+channel, func() bool { return f.keptSources(channel) == want })
 		}

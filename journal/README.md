@@ -468,6 +468,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A new key left the playlist open if its gateway restarted](bugs/ingest/new-key-leaves-the-playlist-open.md)
 - [An encoder with a rotated key threw the new one off](bugs/ingest/old-key-fences-new-encoder.md)
 - [An old start that was repeated began a second broadcast](bugs/ingest/old-nonce-starts-again.md)
+- [An old ingest process answered WHIP offers that could not connect](bugs/ingest/old-process-answers-whip-offers.md)
 - [A gateway forgot positions that it had to report](bugs/ingest/older-note-cancels-a-newer.md)
 - [An outage of 12 s dropped encoders from a lightly loaded ingest process](bugs/ingest/outage-drops-encoders-for-memory.md)
 - [A gateway held its own pause against its senders](bugs/ingest/own-pause-held-against-senders.md)
@@ -521,6 +522,8 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A take-over sent an encoder to a closed port](bugs/ingest/take-over-sends-encoder-to-closed-port.md)
 - [An SRT caller that answered no ACK grew its process without bound](bugs/ingest/unanswered-acks-grow-the-process.md)
 - [A warning to ffmpeg lost the last 21 to 25 s of a film](bugs/ingest/warning-loses-the-end-of-a-film.md)
+- [An ingest process could not restart while its predecessor had had a WHIP session](bugs/ingest/whip-port-blocks-a-restart.md)
+- [After a hand-over, a WHIP session's URL gave 404](bugs/ingest/whip-session-is-lost-to-its-url-at-a-hand-over.md)
 
 ### Ledger
 
@@ -919,6 +922,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [The search for an order tries draws too soon](bugs/tests-and-docs/search-tries-draws-too-soon.md)
 - [A second guard hid a planted fault](bugs/tests-and-docs/second-guard-hides-a-planted-fault.md)
 - [A takedown's wait was outlasted by elections](bugs/tests-and-docs/takedown-outlasted-by-elections.md)
+- [Tests that a stall of the host could fail](bugs/tests-and-docs/tests-that-a-stall-failed.md)
 - [Five tests failed by chance](bugs/tests-and-docs/tests-that-failed-by-chance.md)
 - [Three things that were seen once, and need no fix](bugs/tests-and-docs/three-leads-that-were-no-bugs.md)
 
@@ -1046,6 +1050,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Go live falls a segment short](bugs/viewers/go-live-falls-a-segment-short.md)
 - [The last living gateway refuses public video in an outage](bugs/viewers/last-gateway-refuses-in-an-outage.md) *(replaced)*
 - [A segment's last part was declared too short](bugs/viewers/last-part-declared-short.md)
+- [Each metadata item turned our player's picture black twice](bugs/viewers/metadata-empties-the-player.md)
 - [The shipped nginx ended viewers in an outage if one gateway was down](bugs/viewers/nginx-ends-viewers-in-an-outage.md)
 - [The shipped nginx logged playback tokens](bugs/viewers/nginx-logs-a-token.md)
 - [`PART-TARGET` changed on air, and parts were too short for it](bugs/viewers/part-target-changed-on-air.md)

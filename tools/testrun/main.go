@@ -26,6 +26,7 @@ var (
 	only   = flag.String("run", "", "run only the jobs whose \"package test\" matches this")
 	skip   = flag.String("skip", "", "leave out the tests that match this, as in go test")
 	logs   = flag.String("logs", "runs/tests", "the folder for each job's output")
+	count  = flag.Int("count", 1, "run each job so many times")
 	record = flag.Bool("record", false, "write the measured times to "+costsFile)
 )
 
@@ -63,7 +64,11 @@ func testAll(ctx context.Context, patterns []string) error {
 	jobs := slices.DeleteFunc(plan(suites, costs, *skip), func(j job) bool { return !wanted.MatchString(j.String()) })
 	fmt.Printf("compiled %d packages in %.0f s, for %d jobs\n", len(suites), time.Since(began).Seconds(), len(jobs))
 
-	results, err := runAll(ctx, bin, jobs)
+	watching, stopWatching := context.WithCancel(ctx)
+	stalls := make(chan []stall, 1)
+	go func() { stalls <- watchStalls(watching) }()
+	results, err := runAll(ctx, bin, slices.Repeat(jobs, *count))
+	stopWatching()
 	if err != nil {
 		return err
 	}
@@ -72,11 +77,11 @@ func testAll(ctx context.Context, patterns []string) error {
 			return err
 		}
 	}
-	return summarize(results, time.Since(began))
+	return summarize(results, <-stalls, time.Since(began))
 }
 
 // summarize prints the output of the jobs that failed. Their first failures and the totals come last, since a log may keep only its end.
-func summarize(results []result, took time.Duration) error {
+func summarize(results []result, stalls []stall, took time.Duration) error {
 	var failed []string
 	var passed, skipped int
 	for _, r := range results {
@@ -89,7 +94,7 @@ func summarize(results []result, took time.Duration) error {
 	}
 	for _, r := range results {
 		if r.err != nil {
-			fmt.Printf("\n======== in short, %s:\n%s", r.job, r.firstFailure())
+			fmt.Printf("\n======== in short, %s:\n%s%s", r.job, r.describeStalls(stalls), r.firstFailure())
 		}
 	}
 	fmt.Printf("\ntook %.0f s; each job's output is in %s\n%d passed, %d failed, %d skipped\n", took.Seconds(), *logs, passed, len(failed), skipped)

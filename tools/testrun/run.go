@@ -27,6 +27,7 @@ type result struct {
 	job       job
 	err       error
 	output    string
+	began     time.Time
 	wall, cpu time.Duration
 }
 
@@ -62,7 +63,7 @@ func runAll(ctx context.Context, bin string, jobs []job) ([]result, error) {
 			cores[n] = <-free
 		}
 		running.Go(func() {
-			results[i] = j.runOn(ctx, bin, cores)
+			results[i] = j.runOn(ctx, bin, cores, i)
 			results[i].print()
 			for _, core := range cores {
 				free <- core
@@ -86,9 +87,9 @@ func allowedCores() (chan string, error) {
 	return pool, err
 }
 
-func (j job) runOn(ctx context.Context, bin string, cores []string) result {
+func (j job) runOn(ctx context.Context, bin string, cores []string, number int) result {
 	// A file, unlike a pipe, does not wait for a process that the test has left behind.
-	logFile := filepath.Join(*logs, fileName(j.String())+".log")
+	logFile := filepath.Join(*logs, fmt.Sprint(fileName(j.String()), ".", number, ".log"))
 	log, err := os.Create(logFile)
 	if err != nil {
 		return result{job: j, err: err}
@@ -104,9 +105,14 @@ func (j job) runOn(ctx context.Context, bin string, cores []string) result {
 	defer runtime.UnlockOSThread()
 	cmd.SysProcAttr = &unix.SysProcAttr{Pdeathsig: unix.SIGKILL}
 
-	began := time.Now()
-	r := result{job: j, err: cmd.Run()}
-	r.wall = time.Since(began)
+	r := result{job: j, began: time.Now()}
+	if r.err = cmd.Start(); r.err == nil {
+		running, ended := context.WithCancel(ctx)
+		go freezeNowAndThen(running, cmd.Process.Pid)
+		r.err = cmd.Wait()
+		ended()
+	}
+	r.wall = time.Since(r.began)
 	if state := cmd.ProcessState; state != nil {
 		r.cpu = state.UserTime() + state.SystemTime()
 	}
