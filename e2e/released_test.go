@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -37,10 +38,10 @@ func TestTheFoldersOfVersion7GiveItsAnswersBeforeAndAfterFinalize(t *testing.T) 
 // It was stopped in a second outage, with nine sources of the channel "waiting" on the recorder's disk.
 func TestTheFoldersOfTheLastReleaseGiveItsAnswersBeforeAndAfterFinalize(t *testing.T) {
 	t.Parallel()
-	f := unpackReleased(t, "1dcd928f")
+	f, began := unpackReleased(t, "1dcd928f"), time.Now()
 	f.requireAnswers(func() {
 		f.verifyRecordings()
-		f.await("channel", "end", "waiting", "--account", "acme") // Its sender is gone, but would be awaited for 95 s.
+		time.Sleep(time.Until(began.Add(time.Minute))) // A recording stays open for longer than that, in case its sender returns.
 		for channel, want := range map[string]int{"news": 6, "vault": 6, "board": 6, "waiting": 9} {
 			eventually(t, "the kept sources of "+channel, func() bool { return f.keptSources(channel) == want })
 		}
