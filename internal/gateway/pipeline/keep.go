@@ -3,6 +3,7 @@ package pipeline
 import (
 	"cmp"
 	"context"
+	"crypto/subtle"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -83,7 +84,10 @@ func (k *SourceKeeper) WasSender(kept *ingest.KeptSource) bool {
 	if channel == nil || !k.datesSources() {
 		return false
 	}
-	return k.pipeline.opens(&kept.Encoder, name)
+	// An honest sender has given up after ingest.KeepFor.
+	mayPredateKey := k.ledger.Date().Sub(channel.Rekeyed) < 2*ingest.KeepFor && k.dateOf(kept.Came.Add(-kept.Doubt)) <= uint64(channel.Rekeyed.UnixMilli())
+	return k.pipeline.opens(&kept.Encoder, name) ||
+		mayPredateKey && subtle.ConstantTimeCompare([]byte(kept.Terms), []byte(termsOfKey(channel.FormerKeyHash))) == 1
 }
 
 // dateOf puts a time of this process's on the ledger's calendar.

@@ -176,3 +176,25 @@ func TestASourceIsDatedByTheLedgersCalendarAndItsAges(t *testing.T) {
 		require.ErrorIs(r.t, r.KeepSource(r.t.Context(), source), ingest.ErrUnauthorized)
 	})
 }
+
+func TestAReplacedKeyHandsInOnlyWhatCameBeforeAndNotForLong(t *testing.T) {
+	withKeepRig(t, func(r *keepRig) {
+		r.version = version.V9
+		r.change(func(c *v1.Channel) { c.StreamKeyHash = new(proof.Sum([]byte("news.first")))[:] })
+		source := r.source()
+		source.Came, source.Encoder.StreamKey = time.Now(), "news.first"
+		require.True(r.t, r.WasSender(&source))
+		time.Sleep(time.Second)
+		r.change(func(c *v1.Channel) {
+			c.FormerKeyHash, c.StreamKeyHash, c.RekeyedUnixMs = c.StreamKeyHash, []byte{1}, []int64{r.Date().UnixMilli()}
+		})
+		time.Sleep(time.Second)
+		require.True(r.t, r.WasSender(&source))
+		later, stranger := source, source
+		later.Came, stranger.Terms = time.Now(), ingest.UnknownTerms
+		require.False(r.t, r.WasSender(&later))
+		require.False(r.t, r.WasSender(&stranger))
+		time.Sleep(time.Hour)
+		require.False(r.t, r.WasSender(&source))
+	})
+}

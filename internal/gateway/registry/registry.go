@@ -47,6 +47,9 @@ type Channel struct {
 	Account       string
 	CreationID    uint64
 	StreamKeyHash proof.Hash
+	// FormerKeyHash is that of the stream key which was replaced at Rekeyed, if one has been.
+	FormerKeyHash []byte
+	Rekeyed       time.Time
 	// ImportedKeyHash is empty unless staff imported its stream key.
 	ImportedKeyHash []byte
 	// AdoptedCreations are the lost channels whose recordings it has.
@@ -255,6 +258,9 @@ func parseChannels(records []*v1.Channel) (channels []*Channel, err error) {
 			recreated: record.GetRecreated(), accessVersion: record.GetAccessVersion(), cell: record.GetCell(), Restreams: record.GetRestreams(),
 		}
 		copy(c.StreamKeyHash[:], record.GetStreamKeyHash())
+		if dates := record.GetRekeyedUnixMs(); len(dates) > 0 {
+			c.FormerKeyHash, c.Rekeyed = record.GetFormerKeyHash(), time.UnixMilli(dates[len(dates)-1])
+		}
 		c.ImportedKeyHash, c.revoked, c.bytes = record.GetImportedKeyHash(), revokedTokensOf(record), bytesOf(record)
 		if err = canon.Unmarshal(record.GetCertificate(), &c.Certificate); err == nil && len(record.GetDelegation()) > 0 {
 			c.Delegation = new(proof.Delegation)
