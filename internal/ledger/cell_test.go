@@ -62,6 +62,12 @@ func (n *network) leasedCopy() (r *pb.ReadCellRequest) {
 	return r
 }
 
+// isLeasedFor reports whether the cell gives a copy a lease that covers a channel.
+func (n *network) isLeasedFor(channel string, r *pb.ReadCellRequest) bool {
+	news := must(n.gateway.Cell.ReadCell(n.ctx, r))
+	return news.Leased && !slices.ContainsFunc(news.Closings, func(c *pb.Closing) bool { return c.Channel == channel })
+}
+
 func TestTheCellLeasesNoCopyFromBeforeATakedownOrARestore(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t)
@@ -69,7 +75,10 @@ func TestTheCellLeasesNoCopyFromBeforeATakedownOrARestore(t *testing.T) {
 	before := n.leasedCopy()
 	backup := must(n.admin.Backup(n.ctx, &pb.BackupRequest{})).Backup
 	must(n.owner.UpdateChannel(n.ctx, &pb.UpdateChannelRequest{Name: "news", StreamKeyHash: bytesOf(proof.Sum(nil))}))
-	require.False(t, must(n.gateway.Cell.ReadCell(n.ctx, before)).Leased)
+	require.False(t, n.isLeasedFor("news", before))
+	require.True(t, n.isLeasedFor("sport", before))
+	must(n.admin.RetireEngine(n.ctx, &pb.RetireEngineRequest{Id: n.approve("engine")}))
+	require.False(t, n.isLeasedFor("sport", before))
 	after := n.leasedCopy()
 
 	n.restore(backup, ".lost")

@@ -27,7 +27,7 @@ func TestTheFloorRisesWhileATakedownStillWaitsForAGateway(t *testing.T) {
 	n.until(func() bool {
 		readAt(old.Version) // Its lease from the money group goes on.
 		require.Empty(t, returned, "the call ended while a gateway had a lease on the old copy")
-		return !must(n.gateway.Cell.ReadCell(n.ctx, old)).Leased
+		return !n.isLeasedFor("news", old)
 	})
 	n.until(func() bool { readAt(n.leasedCopy().Version); return len(returned) > 0 })
 	require.NoError(t, <-returned)
