@@ -74,7 +74,7 @@ func register[In, Out any](s *Server, c call, do func(context.Context, Token, *I
 		Security: []map[string][]string{{"token": {c.scope}}}, Middlewares: huma.Middlewares{s.require(c)},
 	}
 	if file, ok := any(new(In)).(interface{ maxFileBytes() int64 }); ok {
-		operation.MaxBodyBytes = file.maxFileBytes()
+		operation.MaxBodyBytes, operation.Middlewares = file.maxFileBytes(), append(operation.Middlewares, s.awaitFileTurn)
 	}
 	huma.Register(s.api, operation, func(ctx context.Context, in *In) (*Out, error) {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)

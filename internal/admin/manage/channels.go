@@ -172,7 +172,7 @@ func (c Client) Channels(ctx context.Context, account, state string, page Page) 
 			}
 			result.Channels = append(result.Channels, channel)
 		}
-		if request.After = listed.Next; listed.Next == "" || state == "" {
+		if request.After = listed.Next; listed.Next == "" || state == "" && len(result.Channels) == int(page.Limit) {
 			result.Next = listed.Next
 			return result, nil
 		}

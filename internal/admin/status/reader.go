@@ -28,6 +28,7 @@ type Reader struct {
 	version  uint64
 	life     int64
 	channels map[string]*tombolav1.Channel
+	page     *tombolav1.SyncPage
 
 	// The last answers, which stand in during an outage.
 	cells    map[uint32]*cellReader
@@ -116,21 +117,26 @@ func (r *Reader) readMoney(ctx context.Context, timeout time.Duration) error {
 	return nil
 }
 
+// syncChannels keeps the pages that it has had, so a read that runs out of time leaves less for the next.
 func (r *Reader) syncChannels(ctx context.Context) error {
-	changes, err := r.ledger.Sync(ctx, &tombolav1.SyncRequest{Version: r.version, LifeUnixMs: r.life})
-	if client.Restored(err) {
-		r.version, r.life = 0, 0
-		clear(r.channels)
-		changes, err = r.ledger.Sync(ctx, &tombolav1.SyncRequest{})
+	const pageBytes = 4 << 20
+	for {
+		changes, err := r.ledger.Sync(ctx, &tombolav1.SyncRequest{Version: r.version, LifeUnixMs: r.life, PageBytes: pageBytes, Page: r.page})
+		if client.Restored(err) && (r.version != 0 || r.page != nil) {
+			r.version, r.life, r.page = 0, 0, nil
+			clear(r.channels)
+			continue
+		} else if err != nil {
+			return err
+		}
+		for _, c := range changes.Channels {
+			r.channels[c.Name] = &tombolav1.Channel{Name: c.Name, Account: c.Account, Settings: c.Settings, Suspended: c.Suspended, Deleted: c.Deleted, Cell: c.Cell}
+		}
+		if r.life, r.page = changes.LifeUnixMs, changes.NextPage; r.page == nil {
+			r.version = changes.Version
+			return nil
+		}
 	}
-	if err != nil {
-		return err
-	}
-	r.version, r.life = changes.Version, changes.LifeUnixMs
-	for _, c := range changes.Channels {
-		r.channels[c.Name] = &tombolav1.Channel{Name: c.Name, Account: c.Account, Settings: c.Settings, Suspended: c.Suspended, Deleted: c.Deleted, Cell: c.Cell}
-	}
-	return nil
 }
 
 // cellsToRead returns a reader for cell 0, and for each that the network file lists and that is not known to be lost.

@@ -5,18 +5,31 @@ import (
 	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 )
 
+// listPageBytes ends a page before its limit, since an owner can make a record large.
+const listPageBytes = 2 << 20
+
+type namedRecord interface {
+	proto.Message
+	GetName() string
+}
+
 // page returns the first records by name after a cursor, and the cursor of the next page if there is one.
-func page[R interface{ GetName() string }](records []R, after string, limit uint32) (_ []R, next string) {
+func page[R namedRecord](records []R, after string, limit uint32) (_ []R, next string) {
 	records = slices.DeleteFunc(records, func(r R) bool { return r.GetName() <= after })
 	slices.SortFunc(records, func(a, b R) int { return cmp.Compare(a.GetName(), b.GetName()) })
-	if limit == 0 || len(records) <= int(limit) {
-		return records, ""
+	for i, bytes := 0, 0; limit > 0 && i < len(records); i++ {
+		if i == int(limit) || bytes >= listPageBytes {
+			return records[:i], records[i-1].GetName()
+		}
+		bytes += proto.Size(records[i])
 	}
-	return records[:limit], records[limit-1].GetName()
+	return records, ""
 }
 
 // Accounts returns a page of those that are not deleted.

@@ -25,4 +25,14 @@ func TestACatalogOfLargeChannelsComesInPagesThatFitAnEntry(t *testing.T) {
 		require.NoError(t, err)
 		require.Less(t, proto.Size(page), 1<<20+64<<10)
 	}
+
+	listed, channels := new(pb.ListChannelsResponse), 0
+	for more := true; more; more = listed.Next != "" {
+		var err error
+		listed, err = w.m.Channels(admin, &pb.ListChannelsRequest{After: listed.Next, Limit: 1000})
+		require.NoError(t, err)
+		require.Less(t, proto.Size(listed), 2<<20+64<<10, "so does a list")
+		channels += len(listed.Channels)
+	}
+	require.GreaterOrEqual(t, channels, 150)
 }

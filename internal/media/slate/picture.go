@@ -11,6 +11,7 @@ import (
 	"github.com/disintegration/imaging"
 
 	"github.com/tombola-live/tombola/internal/media/h26x"
+	"github.com/tombola-live/tombola/internal/process/crash"
 )
 
 // This file turns a user's image into a keyframe. That is done once, by the command or the API, so no gateway decodes an image.
@@ -59,7 +60,11 @@ func decode(file []byte) (image.Image, error) {
 	case long > 4*short:
 		return nil, fmt.Errorf("the image is %dx%d; one side may be at most 4 times the other", config.Width, config.Height)
 	}
-	img, err := imaging.Decode(bytes.NewReader(file), imaging.AutoOrientation(true))
+	var img image.Image
+	err = crash.Contain(func() (err error) {
+		img, err = imaging.Decode(bytes.NewReader(file), imaging.AutoOrientation(true))
+		return err
+	})
 	if err != nil {
 		return nil, fmt.Errorf("the image is damaged: %w", err)
 	}
