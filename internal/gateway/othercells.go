@@ -12,7 +12,7 @@ import (
 
 // newProxy also lets uploads reach the other cells. Call it before any port is served.
 func (g *gateway) newProxy() *othercells.Proxy {
-	proxy := othercells.New(g.Network.Key, g.id, g.Registry, func(r *http.Request, channel string, bytes int) error {
+	proxy := othercells.New(g.Network.Key, g.id, g.Registry, g.memory, func(r *http.Request, channel string, bytes int) error {
 		return cmp.Or(g.OwnLink.AwaitRoom(r.Context(), bytes), g.readers.Turn(r, channel, bytes))
 	})
 	g.uploads.Cells = uploadCells{proxy, &g.Pipeline}
@@ -26,8 +26,10 @@ type uploadCells struct {
 }
 
 // onlyOwnCell has a router refuse a channel that turns out to be another cell's only after the proxy has let its request by.
+// It says 404 for none that may be.
 func (g *gateway) onlyOwnCell(router *viewers.Router) *viewers.Router {
 	authorise := router.Authorise
+	router.MayBeElsewhere = g.Registry.MayBeElsewhere
 	router.Authorise = func(ctx context.Context, subject viewers.Subject, token string) (string, error) {
 		playbackID, err := authorise(ctx, subject, token)
 		if _, elsewhere := g.Registry.Elsewhere(subject.Channel); elsewhere {

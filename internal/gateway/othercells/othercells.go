@@ -20,6 +20,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/gateway/budget"
 	"github.com/tombola-live/tombola/internal/gateway/viewers"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ingest"
@@ -54,6 +55,7 @@ type Registry interface {
 // A Proxy passes requests on. It is safe for concurrent use.
 type Proxy struct {
 	registry Registry
+	memory   *budget.Budget
 	// admit returns when the gateway has CPU and bandwidth for a viewer's answer.
 	admit func(r *http.Request, channel string, bytes int) error
 	// Senders have connections of their own, so that no segment waits behind viewers.
@@ -62,8 +64,8 @@ type Proxy struct {
 }
 
 // New returns a proxy that calls as id.
-func New(network proof.Key, id *identity.Identity, registry Registry, admit func(r *http.Request, channel string, bytes int) error) *Proxy {
-	return &Proxy{registry: registry, admit: admit, forViewers: newTransport(network, id), forSenders: newTransport(network, id)}
+func New(network proof.Key, id *identity.Identity, registry Registry, memory *budget.Budget, admit func(r *http.Request, channel string, bytes int) error) *Proxy {
+	return &Proxy{registry: registry, memory: memory, admit: admit, forViewers: newTransport(network, id), forSenders: newTransport(network, id)}
 }
 
 // channelOf returns the one that a request is about, if any, and whether the request is a sender's.
@@ -73,10 +75,15 @@ func (p *Proxy) channelOf(r *http.Request) (channel string, isSender bool) {
 		_, path, _ = strings.Cut(rest, "/")
 	}
 	route, path, _ := strings.Cut(strings.TrimPrefix(path, "/"), "/")
-	name, _, _ := strings.Cut(path, "/")
+	name, file, _ := strings.Cut(path, "/")
 	switch route {
 	case "push":
 		return p.channelOfKey(r.Context(), strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")), true
+	case "watch", "embed": // A page says who may frame it. The player's own files are the same everywhere.
+		if file != "" {
+			return "", false
+		}
+		fallthrough
 	case "hls", "vod", "audience":
 		if channel, _, ok := recording.ParseID(name); ok {
 			return channel, false
@@ -138,6 +145,8 @@ func (p *Proxy) pass(w http.ResponseWriter, r *http.Request, t *trip, hops int) 
 	connection := http.NewResponseController(w)
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
+	download := p.memory.Download()
+	defer download.End()
 	if t.isSender {
 		_ = connection.SetReadDeadline(time.Now().Add(passLimit)) // It fails only if the client has left.
 	}
@@ -164,15 +173,39 @@ func (p *Proxy) pass(w http.ResponseWriter, r *http.Request, t *trip, hops int) 
 			if closeIfEarly(answer.Header); t.isSender {
 				return nil
 			}
-			return p.admit(r, t.channel, int(min(max(answer.ContentLength, 0), proof.MaxSourceBytes)))
+			if download.Admit(readAhead(answer)) != nil {
+				return errFull
+			}
+			if err := p.admit(r, t.channel, int(min(max(answer.ContentLength, 0), proof.MaxSourceBytes))); err != nil {
+				return err
+			}
+			download.Sending(func() { cancel(); _ = connection.SetWriteDeadline(time.Now()) })
+			return nil
 		},
 		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) {
 			slog.Debug("a request was not passed on", "channel", t.channel, "cell", t.cell, "error", err)
 			closeIfEarly(w.Header())
-			refuse(w, fmt.Errorf("the channel is in cell %d, and no answer came from there", t.cell))
+			if !errors.Is(err, errFull) {
+				err = fmt.Errorf("the channel is in cell %d, and no answer came from there", t.cell)
+			}
+			refuse(w, err)
 		},
 	}
-	proxy.ServeHTTP(patientWriter{w, connection}, r.WithContext(ctx))
+	proxy.ServeHTTP(patientWriter{w, connection, ctx.Done()}, r.WithContext(ctx))
+}
+
+var errFull = errors.New("this gateway has no memory for more viewers of other cells' channels; try again, or try a gateway that `channel show` names")
+
+// readAhead returns the memory that an answer can take. A small one fits what is allowed for its connection.
+func readAhead(answer *http.Response) int {
+	switch size := answer.ContentLength; {
+	case size < 0:
+		return windowBytes + bufferBytes
+	case size <= bufferBytes || answer.Request.Method == http.MethodHead:
+		return 0
+	default:
+		return int(min(size, windowBytes)) + bufferBytes
+	}
 }
 
 // refuse suits both viewers and senders.
@@ -187,11 +220,17 @@ func refuse(w http.ResponseWriter, cause error) {
 type patientWriter struct {
 	http.ResponseWriter
 	connection *http.ResponseController
+	cut        <-chan struct{}
 }
 
 func (w patientWriter) Write(data []byte) (int, error) {
 	_ = w.connection.SetWriteDeadline(time.Now().Add(passLimit)) // It fails only if the client has left.
-	return w.ResponseWriter.Write(data)
+	select {
+	case <-w.cut: // What was read ahead would still come.
+		return 0, context.Canceled
+	default:
+		return w.ResponseWriter.Write(data)
+	}
 }
 
 func (w patientWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }

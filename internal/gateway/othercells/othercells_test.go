@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/gateway/budget"
 	"github.com/tombola-live/tombola/internal/gateway/othercells"
 	"github.com/tombola-live/tombola/internal/gateway/peers"
 	"github.com/tombola-live/tombola/internal/identity"
@@ -29,6 +30,7 @@ type site struct {
 	gateways []*v1.Gateway
 	links    map[string]*httptest.Server
 	url      string
+	memory   *budget.Budget
 	// searches counts those for imported keys.
 	searches atomic.Int32
 }
@@ -47,11 +49,11 @@ func (v view) GatewaysOf(uint32) []*v1.Gateway { return slices.Clone(v.gateways)
 
 func (s *site) proxy(name string, farIsElsewhere bool) (*othercells.Proxy, *identity.Identity) {
 	id := identity.Issue(s.root.Signer, proof.RoleGateway, name)
-	return othercells.New(s.root.Key(), id, view{s, farIsElsewhere}, func(*http.Request, string, int) error { return nil }), id
+	return othercells.New(s.root.Key(), id, view{s, farIsElsewhere}, s.memory, func(*http.Request, string, int) error { return nil }), id
 }
 
 func newSite(t *testing.T, hasMissedAMove bool, serve func(name string, w http.ResponseWriter, r *http.Request)) *site {
-	s := &site{t: t, root: identity.New(), links: map[string]*httptest.Server{}}
+	s := &site{t: t, memory: budget.New(8 << 20), root: identity.New(), links: map[string]*httptest.Server{}}
 	for _, name := range []string{"a", "b"} {
 		proxy, id := s.proxy(name, hasMissedAMove)
 		own := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { serve(name, w, r) })
@@ -92,11 +94,11 @@ func echo(name string, w http.ResponseWriter, r *http.Request) {
 
 func TestOnlyRequestsAboutAnotherCellsChannelArePassedOn(t *testing.T) {
 	s := newSite(t, false, echo)
-	for _, path := range []string{"/hls/far/index.m3u8?_HLS_msn=3", "/t/token/hls/far/0.ts", "/vod/far/index.m3u8", "/vod/far/a%2Fb.ts", push.PathClock} {
+	for _, path := range []string{"/hls/far/index.m3u8?_HLS_msn=3", "/t/token/hls/far/0.ts", "/vod/far/index.m3u8", "/watch/far", "/embed/far", "/vod/far/a%2Fb.ts", push.PathClock} {
 		_, answer := s.call(http.MethodGet, path, nil)
 		require.Equal(t, path+" ", answer[2:])
 	}
-	for _, path := range []string{"/hls/near/index.m3u8", "/t/far/hls/near/0.ts", "/live/far.secret/0.ts", "/watch/far", "/"} {
+	for _, path := range []string{"/hls/near/index.m3u8", "/t/far/hls/near/0.ts", "/live/far.secret/0.ts", "/watch/near", "/embed/far/player.js", "/"} {
 		_, answer := s.call(http.MethodGet, path, nil)
 		require.Equal(t, "front", answer, path)
 	}

@@ -25,7 +25,9 @@ import (
 const (
 	// A gateway is pinged when it has been silent for pingAfter, and given up after silenceLimit in all. It may be an ocean away.
 	pingAfter, silenceLimit = 300 * time.Millisecond, time.Second
-	maxTries                = 3
+	// windowBytes of an answer are read ahead, which carries 20 Mbit/s across 200 ms.
+	windowBytes = 512 << 10
+	maxTries    = 3
 	// A channel's choice is forgotten once it has not been used for choiceLife, or at most twice that.
 	choiceLife = time.Minute
 	// A gateway that could not be reached is tried last for shunFor.
@@ -37,7 +39,7 @@ func newTransport(network proof.Key, id *identity.Identity) *http.Transport {
 		DialContext:     tcp.With(net.Dialer{Timeout: silenceLimit}),
 		TLSClientConfig: id.ClientTLS(network, proof.RoleGateway, "h2"), TLSHandshakeTimeout: silenceLimit,
 		IdleConnTimeout: 30 * time.Second, DisableCompression: true, Protocols: new(http.Protocols),
-		HTTP2: &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: silenceLimit - pingAfter, MaxReceiveBufferPerStream: 1 << 20},
+		HTTP2: &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: silenceLimit - pingAfter, MaxReceiveBufferPerStream: windowBytes},
 	}
 	t.Protocols.SetHTTP2(true)
 	return t

@@ -63,7 +63,7 @@ func (g firstHop) ClaimUploads(context.Context, string, playlist.UploadClaim) (*
 func (s *site) uploads(hasMoved bool) http.Handler {
 	g := firstHop{hasMoved: new(atomic.Bool)}
 	g.hasMoved.Store(hasMoved)
-	g.Proxy = othercells.New(s.root.Key(), identity.Issue(s.root.Signer, proof.RoleGateway, "first"), movingView{view{site: s}, g.hasMoved}, nil)
+	g.Proxy = othercells.New(s.root.Key(), identity.Issue(s.root.Signer, proof.RoleGateway, "first"), movingView{view{site: s}, g.hasMoved}, s.memory, nil)
 	uploads := upload.New(ingest.NewServer(g), g, "first", nil)
 	uploads.Cells = g
 	s.t.Cleanup(func() { _ = uploads.Drain(context.Background()) })
