@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tombola-live/tombola/internal/admin/manage"
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 )
 
@@ -41,7 +42,8 @@ var oddValues = map[string][]string{
 // goodValues takes a call past its other fields' checks. A name with an operation before it is for that one alone.
 var goodValues = map[string]string{
 	"name": `"news"`, "account": `"acme"`, "channel": `"news"`, "seconds": "10", "amount": "1", "scopes": `["read"]`, "data": `"a"`, "reason": `"a"`, "start": "0",
-	"url": `"rtmp://127.0.0.1:1/live/key"`, "revokePlaybackToken id": `"viewer"`, "createClip channel": `"news"`,
+	"url": `"rtmp://127.0.0.1:1/live/key"`, "revokePlaybackToken id": `"viewer"`,
+	"createClip channel": `"film"`, "startAdBreak name": `"film"`, "postMetadata name": `"film"`, "listRecordings name": `"film"`, "listClips name": `"film"`, "listBroadcasts name": `"film"`,
 }
 
 // An apiField is a parameter, or a path into a body, with the values to try there.
@@ -183,8 +185,9 @@ func (b backend) try(method, target, body string) int {
 
 func TestNoValueOfAnyFieldEndsOrFillsTheAPI(t *testing.T) {
 	t.Parallel()
-	n := startNetwork(t, cluster.Spec{Ledgers: 1, Gateways: 1, Workers: 1, Recorders: 1})
-	require.NoError(t, cluster.Start(bounded(t), n.Recorders...))
+	n := startRecordingNetwork(t, cluster.Spec{Ledgers: 1, Gateways: 2, Recorders: 1})
+	playFilm(t, 0, 100, "-f", "flv", n.createChannel("film", "--recording", "automatic", "--ladder", "240p:240:400").RTMPURL)
+	n.awaitNewestRecording("film", func(r manage.Recording) bool { return r.Segments >= 2 })
 	root, pid := n.startAPI()
 	random := rand.New(rand.NewPCG(*apiSeed, 0))
 	root.call(201, `POST /v1/accounts {"name": "acme"}`)

@@ -76,6 +76,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Streaming: the policies that were compared](decisions/gateways/streaming-tradeoffs.md)
 - [Transcoding while the segment arrives](decisions/gateways/streaming.md)
 - [Takeovers that do not double the work](decisions/gateways/takeovers.md) *(replaced in part)*
+- [Where a tenant's data or a peer's bytes set a size](decisions/gateways/what-sets-a-size.md)
 - [A gateway's CPU: one regression, and seven trials that lost](decisions/gateways/what-stands-in-the-way.md)
 - [Second copies go to another zone](decisions/gateways/zones.md)
 
@@ -878,6 +879,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A token that was made during its maker's revocation kept its name](bugs/staff/orphaned-token-holds-its-name.md)
 - [An outage's gaps raised no alert, and a ledger that was all down did not page](bugs/staff/outages-raise-no-alert.md)
 - [An owner could have a suspension and its usage forgotten](bugs/staff/owner-has-a-channel-forgotten.md)
+- [Uploads of slate pictures could fill the API](bugs/staff/pictures-fill-the-api.md)
 - [Edits that a node sent on to the leader used up their owner's allowance](bugs/staff/refused-edits-use-allowance.md)
 - [A channel went off air with `replaced` as its last event](bugs/staff/replaced-is-last-word.md)
 - [A channel's recordings get 404 just after its resumption has returned](bugs/staff/resumed-channel-gets-404.md)
@@ -1029,6 +1031,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 
 ### Viewers
 
+- [A gateway said 404 for a live channel of another cell](bugs/viewers/404-for-another-cells-channel.md)
 - [A segment's 412 could be cached for a day](bugs/viewers/412-is-kept-for-a-day.md)
 - [A new channel's token opened a deleted channel's private video](bugs/viewers/a-namesakes-token.md)
 - ["Back to live" led only to the recording's end, if it was pressed at once](bugs/viewers/back-to-live-too-soon.md)
@@ -1085,6 +1088,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Two kinds of segment stopped stock players](bugs/viewers/segments-that-stop-players.md)
 - [Senders could not connect while viewers dialled faster than a gateway accepted](bugs/viewers/senders-cannot-connect-in-a-flood.md)
 - [Silent video with one picture in a segment did not play](bugs/viewers/silent-slides-never-play.md)
+- [Slow viewers of another cell's channel exhausted a gateway](bugs/viewers/slow-viewers-of-another-cell.md)
 - [52 stalls a viewer-hour, against a target of 3](bugs/viewers/stalls-on-a-busy-host.md)
 - [Chromium's own player died if it joined just after a late segment](bugs/viewers/stock-players-at-a-gap.md)
 - [Stock players that still stop](bugs/viewers/stock-players-that-still-stop.md)

@@ -20,12 +20,12 @@ func TestViewersWhoStopReadingAreCountedAndThenCutOff(t *testing.T) {
 			_, _ = w.Write(piece)
 		}
 	})
-	var stalled []*http.Response
+	var stalled []io.Reader
 	get := func() bool {
-		answer, err := http.Get(s.url + "/hls/far/0.ts") //nolint:bodyclose // The cleanup does.
+		answer, err := http.Get(s.url + "/hls/far/0.ts")
 		require.NoError(t, err)
 		t.Cleanup(func() { _ = answer.Body.Close() })
-		stalled = append(stalled, answer)
+		stalled = append(stalled, answer.Body)
 		return answer.StatusCode == http.StatusOK
 	}
 	for get() {
@@ -37,6 +37,6 @@ func TestViewersWhoStopReadingAreCountedAndThenCutOff(t *testing.T) {
 	for !get() {
 		time.Sleep(100 * time.Millisecond)
 	}
-	_, err := io.Copy(io.Discard, stalled[0].Body)
+	_, err := io.Copy(io.Discard, stalled[0])
 	require.Error(t, err, "the oldest has made room")
 }
