@@ -24,7 +24,7 @@ func (s *service) Follow(ctx context.Context, r *pb.FollowRequest) (*pb.FollowRe
 		return nil, err
 	}
 	reply := &pb.FollowResponse{Node: s.name}
-	reply.Present, reply.MayLease = s.roster.Present(recorder)
+	s.roster.TellPresent(recorder, reply)
 	err := s.mayFeed()
 	if err != nil && !r.WantsFeed {
 		return reply, nil // Its view still counts toward leases. With no clock, it is not asked for the feed.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -106,7 +105,8 @@ func (f *Follower) follow(ctx context.Context, node string) error {
 
 // An exchange is what the last call to a node has left for the next.
 type exchange struct {
-	present []string
+	present   []string
+	presentID uint64
 	// urgent says that a lease or the copy of the takedowns waits for the next call.
 	urgent bool
 }
@@ -128,7 +128,7 @@ func (f *Follower) isSource(node string) bool {
 }
 
 func (f *Follower) call(ctx context.Context, node string, last *exchange) (*v1.FollowResponse, error) {
-	request := &v1.FollowRequest{Recorder: f.Recorder.Describe(), LastPresent: last.present, Takedowns: f.Recorder.Store.Takedowns.End()}
+	request := &v1.FollowRequest{Recorder: f.Recorder.Describe(), LastPresent: last.present, LastPresentId: last.presentID, Takedowns: f.Recorder.Store.Takedowns.End()}
 	request.StoredWhole = f.Recorder.StoredWhole()
 	storeID := f.Store.told()
 	request.Recorder.LinkAddress, request.Recorder.Store, request.Recorder.StoreId = f.LinkAddress, f.Store.Location, storeID
@@ -145,8 +145,8 @@ func (f *Follower) call(ctx context.Context, node string, last *exchange) (*v1.F
 	defer cancel()
 	asked := time.Now()
 	reply, err := f.Call(limited, node, request)
-	if err != nil && starting {
-		if err := f.takeRefusal(ctx, storeID, err); err != nil {
+	if connect.CodeOf(err) == connect.CodeFailedPrecondition && starting {
+		if err := f.Store.refused(ctx, storeID, err); err != nil {
 			return nil, wrongStoreError{err}
 		}
 	}
@@ -154,27 +154,12 @@ func (f *Follower) call(ctx context.Context, node string, last *exchange) (*v1.F
 		return reply, err
 	}
 	changed := f.Recorder.noteView(reply, asked)
-	*last = exchange{reply.Present, changed || len(reply.Present) > 0 && !reply.MayLease || takedowns.HasMore(reply.Feed.GetTakedowns())}
+	*last = exchange{reply.Present, reply.PresentId, changed || len(reply.Present) > 0 && !reply.MayLease || takedowns.HasMore(reply.Feed.GetTakedowns())}
 	if reply.Feed == nil {
 		return reply, nil
 	}
 	return reply, f.takeFeed(ctx, reply, asked)
 }
-
-// takeRefusal fails if no later call can work.
-func (f *Follower) takeRefusal(ctx context.Context, storeID string, refusal error) error {
-	switch {
-	case connect.CodeOf(refusal) == connect.CodeFailedPrecondition:
-		return f.Store.refused(ctx, storeID, refusal)
-	case strings.Contains(refusal.Error(), noStoreInVersion6):
-		// Such a node forgets the store when it restarts, so another recorder may yet name one that is out now.
-		_ = f.Store.settle(ctx, "")
-	}
-	return nil
-}
-
-// noStoreInVersion6 is what a node of that version says in place of a feed that names no store.
-const noStoreInVersion6 = "no recorder is known to have used this store"
 
 // A wrongStoreError ends a recorder that is starting.
 type wrongStoreError struct{ error }

@@ -2,7 +2,6 @@ package recorder_test
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"path/filepath"
 	"slices"
@@ -11,7 +10,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
@@ -22,7 +20,7 @@ import (
 )
 
 // followFor runs a new recorder, with an empty folder for its store, against stand-ins for the nodes of its network file.
-func followFor(t *testing.T, length time.Duration, nodes []string, call func(node string, r *v1.FollowRequest) (*v1.FollowResponse, error)) *recorder.Recorder {
+func followFor(t *testing.T, length time.Duration, nodes []string, call func(node string, r *v1.FollowRequest) (*v1.FollowResponse, error)) {
 	store, err := recording.Open(t.TempDir(), recording.Credentials{})
 	require.NoError(t, err)
 	r, err := recorder.New(recorder.Parts{Identity: identity.Issue(proof.NewSigner(), proof.RoleRecorder, "only"), Store: store, Spool: t.TempDir()})
@@ -37,7 +35,6 @@ func followFor(t *testing.T, length time.Duration, nodes []string, call func(nod
 	ctx, cancel := context.WithTimeout(t.Context(), length)
 	defer cancel()
 	require.NoError(t, follower.Run(ctx))
-	return r
 }
 
 func TestARecorderCallsEachMemberThoughItsNetworkFileIsOld(t *testing.T) {
@@ -57,17 +54,5 @@ func TestARecorderCallsEachMemberThoughItsNetworkFileIsOld(t *testing.T) {
 			return &v1.FollowResponse{Node: nameAt[node], Members: members}, nil
 		})
 		require.Equal(t, []string{"b", "d", "proxy-of-c"}, slices.Sorted(maps.Keys(called)))
-	})
-}
-
-func TestANetworksFirstRecorderIsFedByALedgerOfVersion6(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := followFor(t, 5*time.Second, []string{"a", "b", "c"}, func(_ string, r *v1.FollowRequest) (*v1.FollowResponse, error) {
-			if r.Recorder.Name = "only"; r.Recorder.StoreId == "" {
-				return nil, connect.NewError(connect.CodeUnavailable, errors.New("no recorder is known to have used this store"))
-			}
-			return &v1.FollowResponse{Feed: &v1.Feed{Recorders: []*v1.Recorder{r.Recorder}}}, nil
-		})
-		require.NoError(t, r.Fed())
 	})
 }

@@ -147,19 +147,3 @@ func TestNoTwoRecordersHaveALeaseWhicheverNodesEachReaches(t *testing.T) {
 		})
 	}
 }
-
-func TestALiveRecordingIsAnsweredForBeforeVersion8(t *testing.T) {
-	inWorld(t, 2, func(t *testing.T, w *world) {
-		w.with(func() { w.beforeVersion8 = true })
-		var stop func() time.Duration
-		w.during(time.Minute, func() {
-			time.Sleep(20 * time.Second)
-			stop = w.watch(70 * time.Millisecond)
-			owner, _ := w.owner()
-			owner.kill()
-			time.Sleep(10 * time.Second)
-			owner.start()
-		})
-		require.Less(t, stop(), 4*time.Second)
-	})
-}

@@ -49,23 +49,12 @@ func (m *majority) note(node string, present []string, mayLease bool, asked time
 	return changed
 }
 
-// noteFeed takes an answer that has one. Before version 8 not every node gives a view, so the feed's word is enough.
-func (m *majority) noteFeed(recorder string, reply *v1.FollowResponse, asked time.Time) {
-	if m.recorder, m.voters, m.feeder = recorder, nil, reply.Node; reply.Feed.Takedowns != nil {
-		for _, member := range reply.Members {
-			m.voters = append(m.voters, member.Name)
-		}
-		return
+// noteFeed takes an answer that has one.
+func (m *majority) noteFeed(recorder string, reply *v1.FollowResponse) {
+	m.recorder, m.voters, m.feeder = recorder, nil, reply.Node
+	for _, member := range reply.Members {
+		m.voters = append(m.voters, member.Name)
 	}
-	const feedAlone = ""
-	view := nodeView{asked: asked}
-	for _, r := range reply.Feed.Recorders {
-		if !r.Absent {
-			view.present = append(view.present, r.Name)
-		}
-		view.mayLease = view.mayLease || r.Name == m.recorder && r.PresentMs >= uint64(roster.LeaseTime.Milliseconds())
-	}
-	m.voters, m.feeder, m.views[feedAlone] = []string{feedAlone}, feedAlone, view
 }
 
 // grants returns the time from which a lease on a channel runs, or zero unless most nodes name this recorder as its owner.

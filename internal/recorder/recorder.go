@@ -141,7 +141,7 @@ func (r *Recorder) Apply(reply *v1.FollowResponse, asked time.Time) error {
 	}
 	r.recorders, r.date, r.feedAsked, r.fed = feed.Recorders, uint64(feed.UnixMs), asked, time.Now()
 	r.activeVersion = feed.ActiveVersion
-	r.nodes.noteFeed(r.Identity.Certificate.Name, reply, asked)
+	r.nodes.noteFeed(r.Identity.Certificate.Name, reply)
 	for _, one := range feed.Channels {
 		c := r.channel(recording.ChannelFromProto(one.Channel))
 		added, err := c.apply(feed, one)

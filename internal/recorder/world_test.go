@@ -63,7 +63,6 @@ type world struct {
 	beforeFinalize atomic.Bool
 	// noRecordingLog is as before version 7.
 	noRecordingLog bool
-	beforeVersion8 bool
 	takedowns      takedowns.Log
 	// keptSince, if set, is the listing time from which playlists and gateways keep segments for recorders. Otherwise they have no room to.
 	keptSince     playview.Time
@@ -323,11 +322,7 @@ func (w *world) Date() int64 { return time.Now().UnixMilli() }
 func (w *world) RecorderFeed(copied *v1.TakedownCursor) (*v1.Feed, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	feed := &v1.Feed{RestoreEpoch: w.epoch, EarlierEpochs: w.earlierEpochs}
-	if !w.beforeVersion8 {
-		feed.Takedowns = w.takedowns.Feed(w.epoch, copied)
-	}
-	return feed, nil
+	return &v1.Feed{RestoreEpoch: w.epoch, EarlierEpochs: w.earlierEpochs, Takedowns: w.takedowns.Feed(w.epoch, copied)}, nil
 }
 
 func (w *world) RecordedChannel(name string) *v1.Channel {
@@ -477,7 +472,7 @@ func (r *run) call(_ context.Context, address string, request *v1.FollowRequest)
 	reply.Silent = roster.Silent(node.Recorders())
 	reply.Node, reply.Members = address, []*v1.Member{{Name: "0", Address: "0"}, {Name: "1", Address: "1"}, {Name: "2", Address: "2"}}
 	if err == nil {
-		reply.Present, reply.MayLease = node.Present(name)
+		node.TellPresent(name, reply)
 	}
 	if err == nil && request.WantsFeed {
 		reply.Feed, err = node.Feed(name, request.Takedowns, w, w)

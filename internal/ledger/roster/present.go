@@ -1,8 +1,11 @@
 package roster
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
+
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
 )
 
 // Each node has its own view of which recorders are present, and so of each channel's owner. A recorder may rely on a view for LeaseTime.
@@ -11,16 +14,23 @@ import (
 // LeaseTime ends before a node can take a silent recorder for absent.
 const LeaseTime = AbsentAfter - 2*CallEvery
 
-// Present answers a recorder that has just been heard. mayLease is false while another may still rely on a view without it.
-func (r *Roster) Present(recorder string) (present []string, mayLease bool) {
+// A view names the present recorders. Its id tells it from an earlier one with the same names. A recorder of version 8 repeats none.
+type view struct {
+	present []string
+	id      uint64
+}
+
+// TellPresent answers a recorder that has just been heard. It may not lease while another may still rely on a view without it.
+func (r *Roster) TellPresent(recorder string, reply *pb.FollowResponse) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	caller := r.members[recorder]
 	if caller == nil {
-		return nil, false
+		return
 	}
 	// After a start or a pause, the node does not know what it has said.
 	othersHaveStopped := time.Since(r.listeningSince) >= LeaseTime
+	var present []string
 	for name, m := range r.members {
 		if !m.absent() {
 			present = append(present, name)
@@ -30,11 +40,15 @@ func (r *Roster) Present(recorder string) (present []string, mayLease bool) {
 		}
 	}
 	slices.Sort(present)
-	caller.lastSent = present
-	return present, othersHaveStopped || time.Since(caller.arrived) >= LeaseTime
+	if !slices.Equal(present, caller.lastSent.present) {
+		caller.lastSent = view{present, rand.Uint64() | 1}
+	}
+	reply.Present, reply.PresentId = present, caller.lastSent.id
+	reply.MayLease = othersHaveStopped || time.Since(caller.arrived) >= LeaseTime
 }
 
 func (m *member) mayRelyOnViewWithout(recorder string) bool {
-	knowsOfIt := slices.Contains(m.lastTaken, recorder) && slices.Contains(m.lastSent, recorder)
+	hasTakenIt := m.lastTaken.id == m.lastSent.id || m.lastTaken.id == 0 && slices.Contains(m.lastTaken.present, recorder)
+	knowsOfIt := hasTakenIt && slices.Contains(m.lastSent.present, recorder)
 	return !knowsOfIt && time.Since(m.heard) <= LeaseTime
 }

@@ -64,7 +64,7 @@ type member struct {
 	// hearsay says that it was another node that last heard it.
 	hearsay bool
 	// lastSent is the last view of the present recorders that it was sent, and lastTaken the last that it has said it took.
-	lastSent, lastTaken []string
+	lastSent, lastTaken view
 }
 
 // New returns a roster that knows of no recorder.
@@ -81,7 +81,7 @@ func (r *Roster) Hear(name string, call *pb.FollowRequest, store *moneyv1.Record
 	if call.Recorder == nil {
 		return money.Refuse(money.Invalid, "the call does not describe its recorder")
 	}
-	m := &member{Recorder: call.Recorder, arrived: time.Now(), heard: time.Now(), lastTaken: call.LastPresent}
+	m := &member{Recorder: call.Recorder, arrived: time.Now(), heard: time.Now(), lastTaken: view{call.LastPresent, call.LastPresentId}}
 	m.Name, m.Absent = name, false
 	m.storedWhole = make(map[recording.Channel]*pb.Cursor, len(call.StoredWhole))
 	for _, p := range call.StoredWhole {

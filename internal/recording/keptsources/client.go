@@ -47,9 +47,6 @@ func (c *Client) Run(ctx context.Context) {
 	pace.Repeat(ctx, listEvery, read)
 }
 
-// HasKeepers reports whether any recorder is known to take sources. It never waits.
-func (c *Client) HasKeepers() bool { return len(c.known()) > 0 }
-
 func (c *Client) known() []*v1.Recorder {
 	if keepers := c.keepers.Load(); keepers != nil {
 		return *keepers
