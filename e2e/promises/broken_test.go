@@ -218,6 +218,13 @@ var brokenBuilds = []brokenBuild{{
 		{File: "internal/recorder/plan.go", Old: "p.steps = append(p.steps, s)", New: "if s.entry.Gap != proof.GapLost { p.steps = append(p.steps, s) }"},
 		{File: "internal/recording/draft.go", Old: "locate(r.Hash))", New: "locate(cmp.Or(e.Listing.Renditions[0].Hash, r.Hash)))"},
 	},
+}, {
+	"P11 a recorder drops half of the kept sources, and stores the others with a wrong signature", "workers-out",
+	[]string{"P11, the source of a segment that was not listed is kept", "P11, a kept source is one that was sent and not listed, and is stored once"},
+	[]mutant.Edit{{
+		File: "internal/recording/sources.go", Old: "statement *proof.KeptSource, data []byte) error {",
+		New: "statement *proof.KeptSource, data []byte) error {\nif statement.Source.Position%2 == 0 { return nil }\nstatement.Source.Frames++",
+	}},
 }}
 
 func TestTheAuditCatchesBrokenBuilds(t *testing.T) {
@@ -251,7 +258,7 @@ func TestTheAuditPassesTheTrueBuild(t *testing.T) {
 		"cheats": "P3 P4 P6 P7 P8", "slow": "P2", "gateway-dies": "P1 P8 P9 P10", "blackout": "P5", "strangers": "", "double-loss": "P8", "slow-top": "P8", "garbage": "",
 		"referees-cut": "P7", "gateway-cut": "", "leader-cut": "", "peers-cut": "", "one-way": "P8", "narrow": "P8", "checkers-die": "",
 		"parts": "P1 P9", "parts-checked": "", "on-demand": "P3 P10",
-		"paid-gaps": "", "fund-drain": "", "store-down": "P11", "private": "P12", "on-air": "P13", "verdict-passed-on": "P7",
+		"paid-gaps": "", "fund-drain": "", "store-down": "P11", "workers-out": "P11", "private": "P12", "on-air": "P13", "verdict-passed-on": "P7",
 	} {
 		t.Run(scenario, func(t *testing.T) {
 			t.Parallel()
@@ -267,10 +274,13 @@ func TestTheAuditPassesTheTrueBuild(t *testing.T) {
 }
 
 // triedElsewhere reports whether a rule needs a listing, which the slow scenario lacks, real video, which e2e/lab plays,
-// a sender that fails, parts, rungs on demand, or arrears, which come by chance in scenarios/arrears.yaml.
+// a sender that fails, parts, kept sources, rungs on demand, or arrears, which come by chance in scenarios/arrears.yaml.
 func triedElsewhere(scenario, rule string) bool {
 	if strings.HasPrefix(rule, "arrears") {
 		return true
+	}
+	if strings.Contains(rule, " kept") {
+		return scenario != "workers-out"
 	}
 	if ofDemand := strings.HasPrefix(rule, "on demand"); ofDemand || scenario == "on-demand" {
 		return ofDemand != (scenario == "on-demand")

@@ -41,7 +41,11 @@ func (h *Host) readRecordings(ctx context.Context) error {
 	for _, c := range channels.GetChannels() {
 		index := slices.IndexFunc(h.run.Channels, func(planned record.Channel) bool { return planned.Name == c.Name })
 		reading.Go(func() error {
-			return h.readChannel(ctx, store, recording.Channel{Account: c.Account, Name: c.Name, CreationID: c.CreationId}, uint32(index))
+			channel := recording.Channel{Account: c.Account, Name: c.Name, CreationID: c.CreationId}
+			if err := h.readChannel(ctx, store, channel, uint32(index)); err != nil || !h.keepsSources() {
+				return err
+			}
+			return h.readKeptSources(ctx, store, channel, uint32(index))
 		})
 	}
 	return errors.Join(err, reading.Wait())
@@ -58,7 +62,9 @@ func (h *Host) awaitRecorders(ctx context.Context) {
 			cells = append(cells, h.Cluster.Admin.InCell(cell).Recorders())
 		}
 	}
-	busy := func(r *tombolav1.Recorder) bool { return r.Absent || r.BehindMs > 0 }
+	busy := func(r *tombolav1.Recorder) bool {
+		return r.Absent || r.BehindMs > 0 || h.keepsSources() && r.KeptSourceBytes > 0
+	}
 	for idle := 0; idle < 8 && pace.Sleep(ctx, 250*time.Millisecond); idle++ {
 		var recorders []*tombolav1.Recorder
 		for _, cell := range cells {

@@ -132,6 +132,9 @@ func (b *broadcaster) offer(ctx context.Context, due record.Time, refusal error)
 			b.refused.Store(&e.Source)
 		}
 		resend(t)
+		if b.Plan.Scenario.Channels[b.channel.Group].KeepSources && e.Outcome != record.Listed && t.fault == 0 {
+			b.resends.Go(func() { t.keep(ctx) })
+		}
 	})
 }
 

@@ -27,6 +27,9 @@ type channel struct {
 	offered  []*record.Segment
 	proofs   []*record.Proof
 	recorded []*record.Recorded
+	// offers has the requests to keep a source, and keptSources those that the store has.
+	offers      []*record.Offer
+	keptSources []*record.KeptSource
 	// captures has what an encoder of real video sent.
 	captures []*record.Capture
 	// partReads are in the order in which they were sent, once they have been checked.
@@ -121,6 +124,10 @@ func (a *audit) checkChannels(dir string) error {
 			s.examined = append(s.examined, e)
 		case *record.Recorded:
 			of(e.Channel).recorded = append(of(e.Channel).recorded, e)
+		case *record.Offer:
+			of(e.Channel).offers = append(of(e.Channel).offers, e)
+		case *record.KeptSource:
+			of(e.Channel).keptSources = append(of(e.Channel).keptSources, e)
 		case *record.Playlist:
 			of(e.Channel).noteRequest(e.Request)
 			of(e.Channel).notePlaylist(e)
@@ -205,6 +212,7 @@ func (c *channel) check() error {
 	c.checkOnAir(slots)
 	c.checkSuspension(slots)
 	c.checkRecordings(slots)
+	c.checkKeptSources()
 	return nil
 }
 

@@ -115,6 +115,10 @@ func (a *audit) sortFile(path string) error {
 			ofChannel(e.Channel, len(e.Outputs) == len(a.rungs()), e)
 		case *record.Recorded:
 			ofChannel(e.Channel, len(e.Hashes) == len(a.run.Ladder), e)
+		case *record.Offer:
+			ofChannel(e.Channel, true, e)
+		case *record.KeptSource:
+			ofChannel(e.Channel, true, e)
 		case *record.PushAttempt:
 			ofChannel(e.Channel, true, e)
 		case *record.Playlist:

@@ -69,6 +69,8 @@ const (
 	recordedAsListed
 	recordedInOrder
 	recordingVerifies
+	allKept
+	keptAsSent
 	tokenNeeded
 	tokenJudged
 	suspensionHolds
@@ -134,6 +136,8 @@ var rules = [ruleCount]struct{ promise, text string }{
 	recordedAsListed:  {"P11", "a recording has the bytes, gaps and times that were listed"},
 	recordedInOrder:   {"P11", "recordings have each position once, in order"},
 	recordingVerifies: {"P11", "a recording's manifest and proofs verify"},
+	allKept:           {"P11", "the source of a segment that was not listed is kept"},
+	keptAsSent:        {"P11", "a kept source is one that was sent and not listed, and is stored once"},
 	tokenNeeded:       {"P12", "what was listed in private is not served without a token"},
 	tokenJudged:       {"P12", "no expired, forged, revoked or foreign token opens it"},
 	suspensionHolds:   {"P12", "nothing is listed once a suspension has returned"},

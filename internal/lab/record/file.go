@@ -43,6 +43,7 @@ var kinds = []reflect.Type{
 	reflect.TypeFor[PartReceipt](), reflect.TypeFor[PartList](), reflect.TypeFor[PartFetch](),
 	reflect.TypeFor[HostStall](), reflect.TypeFor[StolenTime](),
 	reflect.TypeFor[Suspension](), reflect.TypeFor[EngineRun](), reflect.TypeFor[Machine](),
+	reflect.TypeFor[Offer](), reflect.TypeFor[KeptSource](),
 }
 
 func kindOf(e Event) byte {

@@ -117,6 +117,7 @@ channels:
     gateways: []             # Numbers of the entry gateways, from 1; by default all.
     send: frames             # Filler leaves frame by frame, or whole.
     external: false          # Another program sends to them. The audit skips them, so give them accounts of their own.
+    keep_sources: false      # Offer the source of each segment of filler that is not listed, and audit those. It needs recorders.
     video: ""                # Such as 720p30: real H.264 and AAC in place of filler. For all groups or none.
     kbps: 4000               # Of that video.
     protocol: rtmp           # Or srt, publisher or upload.

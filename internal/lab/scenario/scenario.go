@@ -106,8 +106,10 @@ type Channels struct {
 	Gateways   []int   `yaml:"gateways"`
 	Send       Sending `yaml:"send"`
 	External   bool    `yaml:"external"`
-	Encoder    `yaml:",inline"`
-	Mishaps    `yaml:",inline"`
+	// KeepSources has the lab's own broadcaster offer those of its gaps. One that sends video is a real one, which always does.
+	KeepSources bool `yaml:"keep_sources"`
+	Encoder     `yaml:",inline"`
+	Mishaps     `yaml:",inline"`
 }
 
 // Operators own the workers.
