@@ -810,6 +810,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [An RTMP service's chunk size took 10 MB for each try](bugs/restreams/rtmp-chunk-size-takes-megabytes.md)
 - [An SRT restream lost its end to the receiver's latency](bugs/restreams/srt-end-is-cut.md)
 - [An SRT restream on a slow link stayed live, and flooded it](bugs/restreams/srt-floods-a-slow-link.md)
+- [The new SRT sender hung up on a path that only reordered](bugs/restreams/srt-hangs-up-on-reordering.md)
 - [An SRT receiver's packet size took gigabytes](bugs/restreams/srt-packet-size-takes-gigabytes.md)
 - [An SRT receiver's data filled a gateway](bugs/restreams/srt-receivers-data-fills-a-gateway.md)
 - [An SRT receiver's reply ended one gateway after another](bugs/restreams/srt-reply-crashes-gateways.md)

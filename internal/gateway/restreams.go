@@ -18,7 +18,7 @@ func (g *gateway) openRestreams() error {
 		return fmt.Errorf("gateway.restream_networks: %w", err)
 	}
 	g.restreams = restreamer.New(restreamer.Config{
-		Gateway: g.id.Certificate.Name, Playlists: g.Playlists, Store: g.Store, Registry: g.Registry, Guard: guard,
+		Gateway: g.id.Certificate.Name, Playlists: g.Playlists, Store: g.Store, Registry: g.Registry, Memory: g.memory, Guard: guard,
 		Draining: func() bool { return g.Peers.Draining() }, Announce: g.Events.RestreamChanged,
 	})
 	g.OnSourceHeld, g.Channels.AskRestreams = g.restreams.Listed, g.describeRestreams

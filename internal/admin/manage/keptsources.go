@@ -38,7 +38,8 @@ type KeptSource struct {
 func describeSources(entries []proof.KeptEntry, withFiles bool) []KeptSource {
 	all := make([]KeptSource, len(entries))
 	for i, e := range entries {
-		all[i] = KeptSource{Broadcast: e.Broadcast, Position: e.Position, Time: time.UnixMilli(int64(e.Time)).UTC(), Seconds: float64(e.DurationMs) / 1000, Bytes: e.Bytes}
+		captured := time.UnixMilli(int64(min(e.Time, uint64(lastTime.UnixMilli())))).UTC() // A publisher can sign any.
+		all[i] = KeptSource{Broadcast: e.Broadcast, Position: e.Position, Time: captured, Seconds: float64(e.DurationMs) / 1000, Bytes: e.Bytes}
 		if withFiles {
 			all[i].File, all[i].Statement = library.SourceFiles(e)
 		}

@@ -21,6 +21,7 @@ import (
 	"github.com/datarhei/gosrt/packet"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tombola-live/tombola/internal/gateway/budget"
 	"github.com/tombola-live/tombola/internal/process/crash"
 	"github.com/tombola-live/tombola/internal/restream"
 )
@@ -217,8 +218,10 @@ func streamFor(t *testing.T, length time.Duration, latencyMs uint32, answer func
 		return answer(to, binary.BigEndian.Uint32(p), binary.BigEndian.Uint32(p[4:])&resentBit != 0)
 	})
 	require.NoError(t, err)
+	memory := budget.New(8 << 20)
+	l.memory = memory.Hold("news")
 	go l.listen()
-	defer l.socket.Close()
+	defer func() { l.close(); require.Zero(t, memory.Used()) }()
 	for end := time.Now().Add(length); err == nil && time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
 		err = l.send(make([]byte, 100*payloadBytes))
 		synctest.Wait()
@@ -231,7 +234,7 @@ func TestAnSRTReceiverThatAcknowledgesNothingIsTooSlowAndHoldsLittle(t *testing.
 	synctest.Test(t, func(t *testing.T) {
 		_, held, err := streamFor(t, time.Minute, 65535, func(uint32, uint32, bool) [][]byte { return nil })
 		require.Equal(t, restream.TooSlow, err)
-		require.Equal(t, mostUnacknowledged, held)
+		require.InDelta(t, 4<<20/packetBytes, held, heldStep, "half of the budget")
 	})
 }
 
@@ -241,7 +244,7 @@ func TestAnSRTReceiverThatReportsEverythingLostIsTooSlowAndIsNotFlooded(t *testi
 			return [][]byte{srtControl(packet.CTRLTYPE_NAK, to, words(rangeBit|(sequence-1<<20)&sequenceMask, sequence))}
 		})
 		require.Equal(t, restream.TooSlow, err)
-		require.LessOrEqual(t, sent, 10_100*3/2+mostResends)
+		require.LessOrEqual(t, sent, 10_100*3/2+firstResends)
 	})
 }
 
@@ -257,6 +260,30 @@ func TestAnSRTLinkThatLosesATenthSendsEachAgainAndStaysLive(t *testing.T) {
 		})
 		require.NoError(t, err)
 		require.Equal(t, 33_000, sent)
+	})
+}
+
+func TestAnSRTLinkThatOnlyReordersStaysLive(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, _, err := streamFor(t, 30*time.Second, 120, func(to, sequence uint32, again bool) [][]byte {
+			if again {
+				return nil
+			}
+			return [][]byte{srtControl(packet.CTRLTYPE_NAK, to, words(sequence)), srtControl(packet.CTRLTYPE_ACK, to, words(sequence+1))}
+		})
+		require.NoError(t, err)
+	})
+}
+
+func TestAnSRTReceiverThatSkipsWhatItLacksIsTooSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, _, err := streamFor(t, 30*time.Second, 120, func(to, sequence uint32, again bool) [][]byte {
+			if again || sequence%2 == 0 {
+				return nil
+			}
+			return [][]byte{srtControl(packet.CTRLTYPE_NAK, to, words(sequence)), srtControl(packet.CTRLTYPE_ACK, to, words((sequence-300)&sequenceMask))}
+		})
+		require.Equal(t, restream.TooSlow, err)
 	})
 }
 

@@ -13,6 +13,7 @@ import (
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/gateway/budget"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/restream"
@@ -52,6 +53,7 @@ type Config struct {
 	Store     Store
 	Registry  Registry
 	Guard     Guard
+	Memory    *budget.Budget
 	Draining  func() bool
 	// Announce is told when a restream has gone live, has failed or has become idle. It must not block.
 	Announce func(channel string, creation playview.Creation, id string, state restream.State, cause restream.Cause)

@@ -183,6 +183,9 @@ func (s *sender) connectFor(ctx context.Context, src *source) (err error) {
 	if err != nil {
 		return err
 	}
+	if srt, ok := conn.(*srtConnection); ok { // What RTMP has yet to deliver is in the kernel.
+		srt.link.memory = s.Memory.Hold("/restreams/" + s.job.channel)
+	}
 	connected.Inc()
 	s.conn, s.tracks, s.timeline, s.opened = conn, src.tracks(), timeline{}, time.Now()
 	return nil

@@ -1,6 +1,7 @@
 package restreamer
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -14,6 +15,7 @@ import (
 	"github.com/datarhei/gosrt/packet"
 	"golang.org/x/time/rate"
 
+	"github.com/tombola-live/tombola/internal/gateway/budget"
 	"github.com/tombola-live/tombola/internal/restream"
 )
 
@@ -27,15 +29,20 @@ const (
 	controlBit, rangeBit, wholeMessage, resentBit = 1 << 31, 1 << 31, 3 << 30, 1 << 26
 	keyShift                                      = 27
 
-	// mostUnacknowledged is 2 s at 20 Mbit/s, in 5.5 MB.
-	mostUnacknowledged = 4096
-	// Two new packets pay for sending one again. A link may save up for mostResends.
-	resendCost, mostResends = 2, 1024
+	// mostUnacknowledged is 9 s at 20 Mbit/s. Beyond the first heldStep, they are charged to the budget, so many at a time.
+	mostUnacknowledged, heldStep = 16384, 256
+	// Two new packets pay for sending one again. A link starts with firstResends, and may save up for mostUnacknowledged.
+	resendCost, firstResends = 2, 1024
+	// A packet that was only overtaken is reported once. So the last keptResends are for those that are reported again.
+	keptResends = 256
+	// One report has at most resendBurst sent again, which fit a receiver's socket. It repeats the rest.
+	resendBurst = 256
 	// readsPerSecond is ten times what a receiver has to say. The kernel drops the rest.
 	readsPerSecond = 2000
 	keepaliveEvery = time.Second
 	silenceLimit   = 5 * time.Second
-	// A link is too slow if a third of the packets of a period of lossPeriod were reported lost, or never acknowledged.
+	// A link is too slow if a third of the packets of a period of lossPeriod were lost: never acknowledged,
+	// or reported missing and then acknowledged only when they were due to be played, which is how a receiver skips one.
 	lossPeriod, lossShare = 10 * time.Second, 3
 )
 
@@ -58,8 +65,11 @@ type srtLink struct {
 	// first is the sequence number of unacknowledged[0], or else of the next packet.
 	unacknowledged  []sentPacket
 	first, messages uint32
-	roundTrip       time.Duration
-	resendCredit    int
+	// memory, if set, has room for extra more than the first heldStep of them.
+	memory                    *budget.Hold
+	extra                     int
+	roundTrip, leastRoundTrip time.Duration
+	resendCredit              int
 	// sent and lost count the packets since periodBegan.
 	periodBegan time.Time
 	sent, lost  int
@@ -69,7 +79,7 @@ type sentPacket struct {
 	data []byte
 	// resent is zero if it has not been.
 	sent, resent time.Time
-	lost         bool
+	reported     bool
 }
 
 // A controlPacket's body is good until the next read.
@@ -83,7 +93,7 @@ type controlPacket struct {
 func newSRTLink(socket net.Conn, latency time.Duration) *srtLink {
 	return &srtLink{
 		socket: socket, id: 1 + rand.Uint32N(1<<30-1), began: time.Now(), periodBegan: time.Now(), latency: latency,
-		reads: rate.NewLimiter(readsPerSecond, readsPerSecond), requests: map[packet.CtrlSubType][]byte{}, resendCredit: resendCost * mostResends,
+		reads: rate.NewLimiter(readsPerSecond, readsPerSecond), requests: map[packet.CtrlSubType][]byte{}, resendCredit: resendCost * firstResends,
 	}
 }
 
@@ -120,7 +130,7 @@ func (l *srtLink) send(data []byte) error {
 			}
 		}
 		l.unacknowledged = append(l.unacknowledged, sentPacket{data: p, sent: now})
-		l.sent, l.resendCredit = l.sent+1, min(l.resendCredit+1, resendCost*mostResends)
+		l.sent, l.resendCredit = l.sent+1, min(l.resendCredit+1, resendCost*mostUnacknowledged)
 		if _, err := l.socket.Write(p); err != nil {
 			return err
 		}
@@ -140,17 +150,24 @@ func setFlags(data []byte, flags uint32) {
 
 // giveUp makes room for a packet, and forgets those that would come too late to be played.
 func (l *srtLink) giveUp(now time.Time) {
-	for len(l.unacknowledged) >= mostUnacknowledged || len(l.unacknowledged) > 0 && now.Sub(l.unacknowledged[0].sent) > l.latency+time.Second {
-		l.noteLost(&l.unacknowledged[0])
+	if extra := min(len(l.unacknowledged), mostUnacknowledged-1) / heldStep * heldStep; extra != l.extra && (l.memory == nil || l.memory.Resize(extra*packetBytes) == nil) {
+		l.extra = extra
+	}
+	for len(l.unacknowledged) >= heldStep+l.extra || len(l.unacknowledged) > 0 && now.Sub(l.unacknowledged[0].sent) > l.latency+time.Second {
+		l.lost++
 		l.forget(1)
 	}
 }
 
-func (l *srtLink) noteLost(p *sentPacket) {
-	if !p.lost {
-		p.lost = true
-		l.lost++
+// acknowledge takes the number of the first packet that the receiver still waits for.
+func (l *srtLink) acknowledge(sequence uint32) {
+	packets, due := min(max(l.indexOf(sequence), 0), len(l.unacknowledged)), time.Now().Add(-l.latency-l.leastRoundTrip*3/4)
+	for _, p := range l.unacknowledged[:packets] {
+		if p.reported && p.sent.Before(due) {
+			l.lost++
+		}
 	}
+	l.forget(packets)
 }
 
 func (l *srtLink) forget(packets int) {
@@ -217,9 +234,10 @@ func (l *srtLink) take(c controlPacket) {
 	defer l.mu.Unlock()
 	switch {
 	case c.kind == packet.CTRLTYPE_ACK && len(c.body) >= 4:
-		l.forget(min(max(l.indexOf(binary.BigEndian.Uint32(c.body)), 0), len(l.unacknowledged)))
+		l.acknowledge(binary.BigEndian.Uint32(c.body))
 		if len(c.body) >= 8 { // A light one has no more, and gets no answer.
 			l.roundTrip = time.Duration(binary.BigEndian.Uint32(c.body[4:])) * time.Microsecond
+			l.leastRoundTrip = min(cmp.Or(l.leastRoundTrip, l.roundTrip), l.roundTrip)
 			l.control(packet.CTRLTYPE_ACKACK, 0, c.info, nil)
 		}
 	case c.kind == packet.CTRLTYPE_NAK:
@@ -233,7 +251,7 @@ func (l *srtLink) take(c controlPacket) {
 
 // resend takes a loss report: numbers and ranges, in order. It looks at no packet twice, whatever they are.
 func (l *srtLink) resend(report []byte) {
-	now := time.Now()
+	now, burst := time.Now(), 0
 	for next := 0; len(report) >= 4; report = report[4:] {
 		from := binary.BigEndian.Uint32(report)
 		if from&rangeBit != 0 && len(report) >= 8 {
@@ -241,10 +259,13 @@ func (l *srtLink) resend(report []byte) {
 		}
 		last := min(l.indexOf(binary.BigEndian.Uint32(report)), len(l.unacknowledged)-1)
 		for next = max(next, l.indexOf(from)); next <= last; next++ {
-			p := &l.unacknowledged[next]
-			if l.noteLost(p); l.resendCredit >= resendCost && now.Sub(p.resent) >= min(l.roundTrip, l.latency/4) {
+			p, needed := &l.unacknowledged[next], resendCost
+			if !p.reported {
+				p.reported, needed = true, resendCost*keptResends
+			}
+			if l.resendCredit >= needed && burst < resendBurst && now.Sub(p.resent) >= min(l.roundTrip, l.latency/4) {
 				setFlags(p.data, resentBit)
-				p.resent, l.resendCredit = now, l.resendCredit-resendCost
+				p.resent, l.resendCredit, burst = now, l.resendCredit-resendCost, burst+1
 				_, _ = l.socket.Write(p.data) // The receiver asks again.
 			}
 		}
@@ -254,4 +275,10 @@ func (l *srtLink) resend(report []byte) {
 func (l *srtLink) close() {
 	l.control(packet.CTRLTYPE_SHUTDOWN, 0, 0, nil)
 	_ = l.socket.Close()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.forget(len(l.unacknowledged)); l.memory != nil {
+		l.memory.Release()
+		l.extra = 0
+	}
 }

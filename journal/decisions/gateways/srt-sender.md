@@ -12,13 +12,15 @@ Nothing that a receiver sends is kept. It can only shorten the list of unacknowl
 
 | Bound | Value |
 |---|---|
-| Unacknowledged packets | 4,096, which is 5.5 MB, and none older than the latency and a second |
-| Packets sent again | One for each two new ones, after a burst of 1,024 |
+| Unacknowledged packets | 256, and up to 16,384 that the budget has room for. None is older than the latency and a second |
+| Packets sent again | One for each two new ones, after a burst of 1,024, and 256 for one report |
 | Packets read | 2,000 a second |
 | Work for a loss report | Each unacknowledged packet once |
 | The wait at the end | The agreed latency, up to 12 s |
 
 **Wrong guesses.** The first plan was to refuse handshakes of version 4, as the report advised. But receivers before SRT 1.3 had worked, and they take six lines. The first try at those announced SRT 1.4.1, at which gosrt's listener hangs up: that handshake must name a version before 1.3.
+
+It also counted every packet that a loss report named as lost. An outside test then had it hang up on a path that only reordered, and on an outage of 4 s that a latency of 8 s covers: [the bug](../../bugs/restreams/srt-hangs-up-on-reordering.md).
 
 **Checked against** gosrt's listener (plain, encrypted through a change of key, and version 4, each with a tenth of its packets lost), MediaMTX, and libsrt in ffmpeg.
 

@@ -8,7 +8,7 @@
 
 | What | Bound |
 |---|---|
-| Anything that an SRT receiver sends | *New:* nothing is kept. [The sender](srt-sender.md) holds 5.5 MB of its own packets, and reads 2,000 a second |
+| Anything that an SRT receiver sends | *New:* nothing is kept. [The sender](srt-sender.md) holds 340 KB of its own packets, and more only within the budget, and reads 2,000 a second |
 | An RTMP service's answers | 64 KB are parsed. *New:* a chunk's buffer is 64 KB too, and the rest is read at 64 KB a second |
 | Addresses of a host | Three are tried |
 | Restreams | 10 for a channel, and only while it is on air. A URL has 1,024 bytes |
