@@ -8,9 +8,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/admin/manage"
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/recording/library"
+	"github.com/tombola-live/tombola/proof/canon"
 )
 
 func TestStaffGiveALostChannelsRecordingsToItsNamesakeAsPrivate(t *testing.T) {
@@ -47,4 +49,36 @@ func TestStaffGiveALostChannelsRecordingsToItsNamesakeAsPrivate(t *testing.T) {
 
 	n.tombola("channel", "delete", "news").ok()
 	eventually(t, "its erasure", func() bool { return countFiles(n.Recordings(), "v1/recordings/*/news/*/clips/*/*.mp4") == 0 })
+}
+
+func TestAVerdictThatComesAfterARestoreReachesALostChannelsRecordings(t *testing.T) {
+	t.Parallel()
+	n := startRecordingNetwork(t, cluster.Spec{Ledgers: 1, Recorders: 1})
+	backup := filepath.Join(t.TempDir(), "backup")
+	n.tombola("ledger", "backup", backup).ok()
+	account := n.addAccount("news", plenty)
+	n.tombola("channel", "set", "news", "--recording", "automatic").ok()
+	news := n.broadcasterOf(account, n.Gateways...)
+	wrong, right := news.requireListed(), news.requireListed()
+	bundles := n.viewer("news").confirm(wrong, right)
+	refuted, kept := bundles[wrong.Position].Receipts[0], bundles[right.Position].Receipts[0]
+	require.NoError(t, news.sender.End(bounded(t), right.Broadcast, right.Position+1))
+	recorded := n.awaitNewestRecording("news", func(r manage.Recording) bool { return r.Segments == 2 })
+
+	n.restoreAlone(backup)
+	n.withdrawAsReferee(refuted, &tombolav1.Evidence{SourceStatement: canon.Marshal(&wrong.Source)})
+	require.NoError(t, n.AddAccounts(bounded(t), &cluster.Account{Name: "news", Deposit: plenty}))
+	n.tombola("channel", "create", "news", "--account", "news").ok()
+	var listed struct{ Orphans []library.Orphan }
+	n.tombola("recording", "orphans", "news", "--json").into(&listed)
+	require.Len(t, listed.Orphans, 1)
+	n.tombola("recording", "adopt", "news", listed.Orphans[0].CreationID).ok()
+
+	var token struct{ Token string }
+	n.tombola("playback", "token", "news", "--json").into(&token)
+	playlist := strings.Replace(beside(recorded.Playlist, refuted.Job.Profile.Name+".m3u8"), "/vod/", "/t/"+token.Token+"/vod/", 1)
+	eventually(t, "the verdict to reach the recording", func() bool {
+		_, text := httpGet(t, playlist)
+		return strings.Contains(string(text), kept.Output.String()[:8]) && !strings.Contains(string(text), refuted.Output.String()[:8])
+	})
 }

@@ -103,7 +103,7 @@ func (s *service) WithdrawOutput(ctx context.Context, r *pb.WithdrawOutputReques
 		return nil, money.Refuse(money.Denied, "referee %q is revoked", referee)
 	}
 	var earlierBroadcast uint64
-	if r.Broadcast < s.machine.RestoreEpoch() && money.WasEverRecorded(s.machine.RecordedChannel(receipt.Job.Channel).GetSettings()) {
+	if r.Broadcast < s.machine.RestoreEpoch() { // The restore may have lost the channel, whose recordings a namesake can adopt.
 		earlierBroadcast = r.Broadcast
 	}
 	wrong := playview.Withdrawal{Position: receipt.Job.Position, ResultID: playview.ResultIDOf(&receipt)}

@@ -190,7 +190,9 @@ func (r *Recorder) storeWithdrawals(c *channel) {
 		stored = c.next // The rest was listed while recording was off.
 	}
 	r.mu.Unlock()
-	err := r.Library.WithdrawFromRecordings(r.life, c.Channel, pending)
+	err := r.inEachCreation(c, pending, func(channel recording.Channel, withdrawals []recording.Withdrawal) error {
+		return r.Library.WithdrawFromRecordings(r.life, channel, withdrawals)
+	})
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -210,10 +212,32 @@ func (r *Recorder) storeWithdrawals(c *channel) {
 	}
 }
 
+// inEachCreation withdraws from a channel, and then from the namesakes that a restore may have lost, whose recordings it can adopt.
+// A result's ID names its job and its bytes, so it matches no other video.
+func (r *Recorder) inEachCreation(c *channel, pending []recording.Withdrawal, withdraw func(recording.Channel, []recording.Withdrawal) error) error {
+	r.mu.Lock()
+	epoch := c.next.RestoreEpoch
+	r.mu.Unlock()
+	failures := withdraw(c.Channel, pending)
+	earlier := slices.DeleteFunc(slices.Clone(pending), func(w recording.Withdrawal) bool { return w.RestoreEpoch >= epoch })
+	if len(earlier) == 0 {
+		return failures
+	}
+	for namesake, err := range r.Library.Namesakes(r.life, c.Channel) {
+		if err == nil && namesake != c.Channel {
+			err = withdraw(namesake, earlier)
+		}
+		failures = errors.Join(failures, err)
+	}
+	return failures
+}
+
 // withdrawFromClips runs by itself, since it can take minutes, which a later withdrawal from a recording must not wait for.
 // If it works, those that are out of the recordings too are done.
 func (r *Recorder) withdrawFromClips(c *channel, pending, outOfRecordings []recording.Withdrawal, date uint64) {
-	err := r.Library.WithdrawFromClips(r.life, c.Channel, pending, date)
+	err := r.inEachCreation(c, pending, func(channel recording.Channel, withdrawals []recording.Withdrawal) error {
+		return r.Library.WithdrawFromClips(r.life, channel, withdrawals, date)
+	})
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	c.withdrawingFromClips = false

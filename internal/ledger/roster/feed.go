@@ -113,9 +113,10 @@ func recordedLately(record *pb.Channel, date int64) bool {
 	return setting.GetAutomatic() || date-setting.GetEarlierUntilUnixMs() < recording.LongestWait.Milliseconds()
 }
 
-// mayHaveRecordedWrongVideo is for a channel whose recording is off. A verdict can come long after that.
+// mayHaveRecordedWrongVideo is for a channel whose recording is off. A verdict can come long after that, or be for recordings that it has adopted.
 func mayHaveRecordedWrongVideo(record *pb.Channel, playlists Playlists) bool {
-	return record.GetSettings().GetRecording().GetEarlierUntilUnixMs() != 0 && playlists.Feed(record.Name, math.MaxUint64).HasWithdrawals
+	hasRecordings := record.GetSettings().GetRecording().GetEarlierUntilUnixMs() != 0 || len(record.GetAdoptedCreations()) > 0
+	return hasRecordings && playlists.Feed(record.Name, math.MaxUint64).HasWithdrawals
 }
 
 // clockLagMs allows for a replica's clock being behind the date, so that the last listing before recording was turned off counts.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
@@ -65,6 +66,11 @@ func (l *Library) headOrTombstone(ctx context.Context, r Recording, maxAge time.
 		}
 	}
 	return doubtful.value, doubtful.err
+}
+
+// Namesakes lists the store's channels that have this one's account and name, itself among them.
+func (l *Library) Namesakes(ctx context.Context, of recording.Channel) iter.Seq2[recording.Channel, error] {
+	return l.store.Namesakes(ctx, of)
 }
 
 // An Orphan is a channel that has recordings in the store, and that the ledger has never heard of.

@@ -31,5 +31,5 @@ A damaged recording can be deleted by any ID that has its number, since its own 
 ## Limits
 
 - The channel must have the same name and account, since proofs and keys carry those.
-- A verdict that comes after the restore does not reach the lost channel's recordings.
+- A verdict that comes after the restore [reaches them](../../bugs/restores/verdict-misses-a-lost-channels-recordings.md) only in the cell that it was filed in, if the namesake is created later.
 - A later restore that leaves the adoption out lists it for staff to enter again.
