@@ -369,6 +369,16 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 
 ## Bugs
 
+### Cells
+
+- [Bars stayed in a channel's old cell, and a lost cell's doubts were dropped](bugs/cells/bars-and-doubts-stay-behind.md)
+- [A dead cell stranded the channels that were to move there](bugs/cells/dead-cell-strands-moving-channels.md)
+- [Emptying a cell of many channels stopped every ledger node](bugs/cells/emptying-a-large-cell-stops-the-ledger.md)
+- [Emptying a cell dropped usage and ended uploaders that its archives had](bugs/cells/emptying-drops-usage-and-ended-uploaders.md)
+- [An ended uploader kept its channel from ever moving](bugs/cells/ended-uploader-holds-up-a-move.md)
+- [A channel's events changed order when it moved](bugs/cells/events-change-order-at-a-move.md)
+- [Two cells gave different events one id](bugs/cells/two-events-with-one-id.md)
+
 ### Checks
 
 - [An accused worker's other renditions were listed unchecked](bugs/checks/accused-siblings-listed.md)
@@ -799,6 +809,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Usage past a hole was lost](bugs/restores/usage-past-a-hole.md) *(replaced in part)*
 - [A restore dropped a verdict on a worker that had joined since the backup](bugs/restores/verdict-dropped-in-restore.md)
 - [A restore dropped a verdict on an engine that was approved since the backup](bugs/restores/verdict-dropped-on-a-new-engine.md)
+- [A verdict after a restore did not reach a lost channel's recordings](bugs/restores/verdict-misses-a-lost-channels-recordings.md)
 - [A ticket that had been voided could win after a restore](bugs/restores/void-ticket-wins-after-restore.md) *(replaced)*
 - [Withdrawals that waited through an upgrade lost their ids](bugs/restores/waiting-withdrawals-lose-ids.md)
 - [After a way back, a redo made nothing and found no problem](bugs/restores/way-back-forgets.md)

@@ -34,6 +34,9 @@ func (s *service) DescribeChannels(_ context.Context, r *pb.DescribeChannelsRequ
 			Broadcast: summary.Broadcast, OnAir: summary.OnAir, NextPosition: uint64(summary.Next), Gaps: summary.Gaps,
 			StartedUnixMs: summary.StartedUnixMs, Reconnecting: summary.Reconnecting, Account: usage.Account,
 		}
+		if epoch, released := s.playlists.HasReleased(name); released {
+			a.ReleasedEpoch = epoch
+		}
 		if u := usage.Latest(); u.Ms > 0 {
 			a.Latest = &pb.Activity_Usage{Hour: u.Hour, Ms: u.Ms, Price: u.Price}
 		}

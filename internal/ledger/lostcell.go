@@ -15,6 +15,7 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
+	"github.com/tombola-live/tombola/internal/version"
 )
 
 // This file answers LostCellService. Package lostcell makes its calls.
@@ -56,6 +57,9 @@ func (s *service) ImportCell(ctx context.Context, r *pb.ImportCellRequest) (repl
 }
 
 func (s *service) EmptyCell(ctx context.Context, r *pb.EmptyCellRequest) (*pb.EmptyCellResponse, error) {
+	if s.machine.ActiveVersion() < version.V9 {
+		r.SilentGateways = nil
+	}
 	return change[*pb.EmptyCellResponse](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_EmptyCell{EmptyCell: r}})
 }
 
@@ -66,6 +70,9 @@ func (s *service) RescueChannels(ctx context.Context, r *pb.RescueChannelsReques
 	}
 	names := slices.Collect(maps.Keys(handovers))
 	if err := s.readIndex(ctx); err != nil {
+		return nil, err
+	}
+	if err := s.restartMoves(ctx, s.machine.BoundForLostCells(names)); err != nil {
 		return nil, err
 	}
 	channels, err := s.machine.Stranded(r.Cell, names)

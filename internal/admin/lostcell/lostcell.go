@@ -6,11 +6,9 @@ package lostcell
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -20,6 +18,7 @@ import (
 	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/ledger/cell"
 	"github.com/tombola-live/tombola/internal/ledger/client"
+	"github.com/tombola-live/tombola/internal/ledger/disputes"
 	"github.com/tombola-live/tombola/internal/ledger/restore"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/proof"
@@ -66,7 +65,9 @@ type Outcome struct {
 type Remains struct {
 	Machine  *cell.Machine
 	Handover func(channel string) []byte
-	// FileDisputes gives the open ones to another cell.
+	// WasLive may be nil.
+	WasLive func(channel string) bool
+	// FileDisputes gives them to another cell.
 	FileDisputes func(ctx context.Context, cell uint32) error
 }
 
@@ -75,14 +76,15 @@ func Empty(ctx context.Context, ledger *client.Client, r Request) (*Outcome, err
 	out := &Outcome{Cell: r.Cell, Warnings: []string{}}
 	return out, out.Empty(ctx, ledger.LostCells, r, func() (Remains, error) {
 		if len(r.Archives) == 0 {
-			return Remains{cell.New(), func(string) []byte { return nil }, func(context.Context, uint32) error { return nil }}, nil
+			return Remains{cell.New(), func(string) []byte { return nil }, nil, func(context.Context, uint32) error { return nil }}, nil
 		}
 		lost, err := restore.ReadLostCell(vfs.Default, r.Network, r.Cell, r.Archives)
 		if err != nil {
 			return Remains{}, err
 		}
-		out.ArchiveTime, out.Disputes, out.Warnings = lost.Time, len(lost.Disputes), append([]string{}, lost.Warnings...)
-		return Remains{lost.Machine, lost.Handover, func(ctx context.Context, cell uint32) error {
+		unheard := slices.DeleteFunc(slices.Clone(lost.Disputes), func(d *pb.Dispute) bool { return d.Ruling > disputes.Open })
+		out.ArchiveTime, out.Disputes, out.Warnings = lost.Time, len(unheard), append([]string{}, lost.Warnings...)
+		return Remains{lost.Machine, lost.Handover, lost.WasLive, func(ctx context.Context, cell uint32) error {
 			return fileDisputes(ctx, ledger.InCell(cell), lost.Disputes)
 		}}, nil
 	})
@@ -124,11 +126,11 @@ func (out *Outcome) Empty(ctx context.Context, ledger Ledger, r Request, read fu
 	if err := remains.FileDisputes(ctx, out.Heir); err != nil {
 		return err
 	}
-	left, err := call(ctx, ledger.EmptyCell, &pb.EmptyCellRequest{Cell: r.Cell, DeadGateways: fenced.Gateways})
+	left, err := call(ctx, ledger.EmptyCell, &pb.EmptyCellRequest{Cell: r.Cell, DeadGateways: fenced.Gateways, SilentGateways: r.silentOf(fenced)})
 	if err != nil {
 		return err
 	}
-	for names := left.Channels; len(names) > 0; {
+	for names := inOrderOfNeed(left.Channels, remains); len(names) > 0; {
 		batch := &pb.RescueChannelsRequest{Cell: r.Cell}
 		for size := 0; len(names) > 0 && len(batch.Channels) < batchChannels && size < batchBytes; names = names[1:] {
 			channel := &pb.RescueChannelsRequest_Channel{Name: names[0], Handover: remains.Handover(names[0])}
@@ -148,6 +150,11 @@ func call[Request, Reply any](ctx context.Context, method func(context.Context, 
 	return method(ctx, r)
 }
 
+// silentOf returns the gateways that have neither left the cell, nor been declared dead.
+func (r Request) silentOf(fenced *pb.FenceCellResponse) []string {
+	return slices.DeleteFunc(slices.Clone(fenced.Gateways), func(name string) bool { return slices.Contains(r.Dead, name) })
+}
+
 // awaitGateways returns once each of the cell's gateways has left it, is declared dead, or can hold no lease any more.
 func awaitGateways(ctx context.Context, ledger Ledger, r Request) (*pb.FenceCellResponse, error) {
 	var since time.Time
@@ -157,7 +164,7 @@ func awaitGateways(ctx context.Context, ledger Ledger, r Request) (*pb.FenceCell
 			return nil, err
 		}
 		since = cmp.Or(since, time.Now())
-		silent := slices.DeleteFunc(slices.Clone(fenced.Gateways), func(name string) bool { return slices.Contains(r.Dead, name) })
+		silent := r.silentOf(fenced)
 		if len(silent) == 0 || time.Since(since) > SilenceLimit {
 			return fenced, nil
 		}
@@ -171,19 +178,23 @@ func awaitGateways(ctx context.Context, ledger Ledger, r Request) (*pb.FenceCell
 	}
 }
 
-// fileDisputes needs one node to take each, since the others copy it from there.
-func fileDisputes(ctx context.Context, heir *client.Client, disputes []*pb.Dispute) error {
-	storeAt := heir.DisputeStores()
-	for _, d := range disputes {
-		nodes := heir.Nodes()
-		failures := make([]error, len(nodes))
-		var filing sync.WaitGroup
-		for i, address := range nodes {
-			filing.Go(func() { _, failures[i] = call(ctx, storeAt(address).FileDispute, d) })
-		}
-		if filing.Wait(); !slices.ContainsFunc(failures, func(err error) bool { return err == nil || client.Refused(err) }) {
-			return errors.Join(append([]error{errors.New("no node of the heir took the lost cell's disputes; check that the network file lists them, and run this again")}, failures...)...)
-		}
+// fileDisputes gives them to the heir, which passes each bar on to its channel's cell.
+func fileDisputes(ctx context.Context, heir *client.Client, all []*pb.Dispute) error {
+	if err := disputes.NewCell(disputes.Nodes{Addresses: heir.Nodes, Client: heir.DisputeStores()}).File(ctx, all); err != nil {
+		return fmt.Errorf("the heir has not taken the lost cell's disputes; check that the network file lists its nodes, and run this again: %w", err)
 	}
 	return nil
+}
+
+// inOrderOfNeed puts first the channels whose senders are waiting.
+func inOrderOfNeed(names []string, remains Remains) []string {
+	var live, idle []string
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		if remains.WasLive != nil && remains.WasLive(name) {
+			live = append(live, name)
+		} else {
+			idle = append(idle, name)
+		}
+	}
+	return append(live, idle...)
 }

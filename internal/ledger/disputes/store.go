@@ -194,7 +194,7 @@ func check(network proof.Key, d *pb.Dispute) error {
 
 // FileDispute implements the DocketService.
 func (s *Store) FileDispute(_ context.Context, d *pb.Dispute) (*pb.FileDisputeResponse, error) {
-	err := s.file(d, time.Now())
+	err := s.file(d, filedAt(d)) // Only one from another cell has an age.
 	if d.Ruling == Open && d.Evidence == nil && !d.EvidenceFollows {
 		// Its gateway has lost the evidence that it may have promised.
 		s.amend(proof.Sum(d.Receipt), func(r *record) { r.promised = false })

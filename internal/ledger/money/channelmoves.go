@@ -39,9 +39,12 @@ func isMoving(c *pb.Channel) bool { return c.Move != nil && (c.Move.To != nil ||
 
 // askToMove changes a record that is not in the catalog yet. A move that is called off is one to the same cell, which may have released the channel.
 func askToMove(c *pb.Channel, to uint32) {
-	if destinationOf(c) == to {
-		return
+	if destinationOf(c) != to {
+		beginMove(c, to)
 	}
+}
+
+func beginMove(c *pb.Channel, to uint32) {
 	move := &pb.ChannelMove{Epoch: c.Move.GetEpoch() + 1, To: &to}
 	move.Cells = slices.Compact(slices.Sorted(slices.Values(append([]uint32{c.Cell, to}, c.Move.GetCells()...))))
 	if c.Move != nil {
@@ -75,6 +78,17 @@ func (s *catalog) moveChannel(step *moneyv1.MoveChannel) error {
 	}
 	s.replaceChannel(c, changed)
 	return nil
+}
+
+// restartMoves leaves alone a channel that is to stay where it is.
+func (s *state) restartMoves(r *moneyv1.RestartMoves) {
+	for _, name := range r.Channels {
+		if c := s.catalog.channels[name]; c != nil && (c.Move != nil && c.Move.To != nil || s.membership.isLost(c.Cell)) {
+			changed := proto.CloneOf(c)
+			beginMove(changed, s.membership.successor(destinationOf(c)))
+			s.catalog.replaceChannel(c, changed)
+		}
+	}
 }
 
 // countChannel keeps the counts by cell in step with the records. sign is 1 for one that comes, and -1 for one that goes.

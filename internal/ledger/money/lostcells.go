@@ -10,6 +10,7 @@ import (
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
+	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -71,7 +72,9 @@ func (s *state) fenceCell(r *pb.FenceCellRequest) (*pb.FenceCellResponse, error)
 		return nil, err
 	}
 	members.replaceCell(&pb.Cell{Number: r.Cell, History: members.cells[r.Cell].GetHistory(), State: pb.Cell_STATE_EMPTYING, Heir: heir})
-	s.catalog.changeChannels(func(c *pb.Channel) bool { return destinationOf(c) == r.Cell }, func(c *pb.Channel) { askToMove(c, heir) })
+	if !s.since(version.V9) { // From then on RestartMoves does that, in entries that hold nothing up.
+		s.catalog.changeChannels(s.catalog.channels, func(c *pb.Channel) bool { return destinationOf(c) == r.Cell }, func(c *pb.Channel) { askToMove(c, heir) })
+	}
 	return members.describeFence(r.Cell), nil
 }
 
@@ -84,8 +87,8 @@ func (s *state) likeliestHeir(lost uint32) uint32 {
 	})
 }
 
-func (s *catalog) changeChannels(chosen func(*pb.Channel) bool, change func(*pb.Channel)) {
-	for _, name := range keys(s.channels) {
+func (s *catalog) changeChannels(among map[string]*pb.Channel, chosen func(*pb.Channel) bool, change func(*pb.Channel)) {
+	for _, name := range keys(among) {
 		if c := s.channels[name]; chosen(c) {
 			changed := proto.CloneOf(c)
 			change(changed)
@@ -156,14 +159,14 @@ func (s *state) emptyCell(r *pb.EmptyCellRequest) (*pb.EmptyCellResponse, error)
 	}
 	if !members.isEmptied(r.Cell) {
 		emptied := proto.CloneOf(members.cells[r.Cell])
-		emptied.State = pb.Cell_STATE_EMPTIED
+		emptied.State, emptied.SilentGateways = pb.Cell_STATE_EMPTIED, r.SilentGateways
 		members.replaceCell(emptied)
 		s.funds.leaveLostCell(r.Cell, members.successor(r.Cell))
-		s.catalog.changeChannels(func(c *pb.Channel) bool { return hasLeft(c, r.Cell) }, func(c *pb.Channel) { c.Move.From = nil })
+		s.catalog.changeChannels(s.catalog.moving, func(c *pb.Channel) bool { return hasLeft(c, r.Cell) }, func(c *pb.Channel) { c.Move.From = nil })
 	}
 	left := new(pb.EmptyCellResponse)
-	for _, name := range keys(s.catalog.channels) {
-		if s.catalog.channels[name].Cell == r.Cell {
+	for name, c := range s.catalog.channels { // Their order is no part of the state, and a sort would hold every group up.
+		if c.Cell == r.Cell {
 			left.Channels = append(left.Channels, name)
 		}
 	}
@@ -225,4 +228,16 @@ func (m *Machine) Stranded(cell uint32, names []string) (channels []*pb.Channel,
 		}
 	}
 	return channels, nil
+}
+
+// BoundForLostCells returns those of some channels that are to stay in a lost cell, or to go to one.
+func (m *Machine) BoundForLostCells(names []string) (channels []*pb.Channel) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	for _, name := range names {
+		if c := m.catalog.channels[name]; c != nil && m.membership.isLost(destinationOf(c)) {
+			channels = append(channels, c)
+		}
+	}
+	return channels
 }

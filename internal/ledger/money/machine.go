@@ -7,6 +7,7 @@ package money
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
 
@@ -30,6 +31,8 @@ const (
 type Machine struct {
 	mu sync.RWMutex
 	state
+	// active is the state's format. Each entry of a playlist group needs it, and must not wait for the lock.
+	active atomic.Uint32
 }
 
 // state is the three subjects, which share one log. Its own methods are those that span them:
@@ -88,6 +91,7 @@ func (m *Machine) Apply(entry []byte) any {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	defer func() { m.active.Store(m.format) }()
 	m.now, m.version = cmd.UnixMs, cmd.Version
 	if m.since(upgradingVersion) && !m.upgraded {
 		m.upgrade()
@@ -228,6 +232,9 @@ func (s *state) apply(cmd *moneyv1.Command) (proto.Message, error) {
 		return nil, s.membership.addCell(c.AddCell)
 	case *moneyv1.Command_MoveChannel:
 		return nil, s.moveChannel(c.MoveChannel)
+	case *moneyv1.Command_RestartMoves:
+		s.restartMoves(c.RestartMoves)
+		return nil, nil
 	case *moneyv1.Command_FenceCell:
 		return s.fenceCell(c.FenceCell)
 	case *moneyv1.Command_EmptyCell:

@@ -247,6 +247,7 @@ func (m *Machine) Restore(snapshot []byte) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.state = s
+	m.active.Store(m.format)
 	return nil
 }
 

@@ -8,11 +8,7 @@ import (
 )
 
 // ActiveVersion returns the one that every node of the network writes.
-func (m *Machine) ActiveVersion() uint32 {
-	m.mu.RLock()
-	defer m.mu.RUnlock()
-	return max(m.format, version.Oldest)
-}
+func (m *Machine) ActiveVersion() uint32 { return max(m.active.Load(), version.Oldest) }
 
 // VersionOf returns the version with which a command goes to the log. Only the founding, a raise and its mirror go above the active one.
 func (m *Machine) VersionOf(cmd *moneyv1.Command) uint32 {

@@ -56,11 +56,14 @@ func (m *Machine) AdoptOffline(a Adoption) error {
 	if err != nil || handed == nil {
 		return err
 	}
-	ch, refusal := m.channel(a.Channel, true)
-	if refusal != 0 {
-		return nil
+	if ch, refusal := m.channel(a.Channel, true); refusal == 0 {
+		m.adoptOffline(ch, handed, a.Epoch != 0)
 	}
-	own, hasMoved := *ch, a.Epoch != 0
+	return nil
+}
+
+func (m *Machine) adoptOffline(ch, handed *channel, hasMoved bool) {
+	own := *ch
 	if handed.isNewerThan(ch) {
 		m.takeOver(ch, handed)
 	} else if hasMoved {
@@ -79,7 +82,6 @@ func (m *Machine) AdoptOffline(a Adoption) error {
 	}
 	m.indexWrongOutputs(ch)
 	m.timerHeap.schedule(ch, m.version)
-	return nil
 }
 
 // ResumeOffline ends the broadcast that a channel's newest handover has on air, after the notices that it has as waiting.

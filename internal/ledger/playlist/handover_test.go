@@ -2,6 +2,7 @@ package playlist
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -126,4 +127,17 @@ func TestAnAdoptionInANewGroupLeavesOtherChannelsTheirTime(t *testing.T) {
 		require.Zero(t, decided.Refusal)
 		require.False(t, decided.Entry.Gap(), "from a lost cell: %v", lost != nil)
 	}
+}
+
+func TestAnEndedUploaderThatKeepsSendingHoldsUpNoMove(t *testing.T) {
+	l := steady(1)
+	ch := l.machine.channels[moved]
+	ch.uploadLog.records = []storedUpload{{UploadRecord{Serial: 1, Broadcast: 1}, l.machine.Now()}}
+	for range uploadRecordLife / (10 * time.Second) {
+		l.apply(l.from(&pb.Command{Channel: moved, Op: &pb.Command_UploadClaim{UploadClaim: &pb.UploadClaim{Gateway: "gateway-1"}}}, 1, 0))
+		require.False(t, l.machine.MayRelease(moved, 1), "a late file could still come")
+		l.wait(10_000)
+	}
+	require.NotEmpty(t, ch.uploadLog.records)
+	require.Zero(t, l.refusalOf(newRelease(1)))
 }

@@ -269,10 +269,11 @@ func (s *story) restore() {
 // It returns what users have seen.
 func (s *story) tell(at int, handOver func(*story)) map[string]any {
 	for i := range storySteps {
-		if i == at {
+		switch i {
+		case at:
 			s.next = nil
 			handOver(s)
-		} else if i == at/2 {
+		case at / 2:
 			s.next = nil
 			s.move()
 		}

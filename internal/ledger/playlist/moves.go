@@ -29,7 +29,16 @@ func (m *Machine) HasReleased(name string) (epoch uint32, released bool) {
 // MayRelease reports whether a Release would be taken. Nothing of the channel may wait for the clock, which no other group could go on with.
 func (m *Machine) MayRelease(name string, epoch uint32) bool {
 	ch := m.channels[name]
-	return ch == nil || epoch > ch.placement.epoch && !ch.controlIsStale && len(ch.control.CellOrders) == 0 && ch.nextDue(m.version) == never
+	return ch == nil || epoch > ch.placement.epoch && !ch.controlIsStale && len(ch.control.CellOrders) == 0 && m.isAtRest(ch)
+}
+
+// isAtRest does not wait for the records of uploads once no file has had a position for their life. Files that are refused keep those for ever.
+func (m *Machine) isAtRest(ch *channel) bool {
+	c := *ch
+	if m.version >= version.V9 && c.heard.Add(uploadRecordLife) <= m.now {
+		c.uploadLog.records = nil
+	}
+	return c.nextDue(m.version) == never
 }
 
 // MayAdopt reports whether an Adopt would be taken.

@@ -1,18 +1,24 @@
 package restore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	playlistv1 "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/archive"
 	"github.com/tombola-live/tombola/internal/ledger/cell"
-	"github.com/tombola-live/tombola/internal/ledger/disputes"
+	"github.com/tombola-live/tombola/internal/ledger/playlist/outbox"
+	"github.com/tombola-live/tombola/internal/protocol/pbconv"
+	"github.com/tombola-live/tombola/internal/recording"
+	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -23,10 +29,12 @@ type LostCell struct {
 	Warnings []string
 	// Machine has the verdicts, orders, books and tickets that the money group may lack.
 	Machine *cell.Machine
-	// Disputes are those that still await a referee.
+	// Disputes has all of the last day. Those with a ruling still bar their bytes, or clear another cell's copy.
 	Disputes []*pb.Dispute
 
 	ledger *ledger
+	// recordingNotices is by channel.
+	recordingNotices map[string][]*playlistv1.Notice
 }
 
 // ReadLostCell searches folders for one cell's archives, and replays them as far as they lead. It changes no file.
@@ -60,14 +68,14 @@ func ReadLostCell(fs vfs.FS, network *proof.Signer, number uint32, folders []str
 		return nil, err
 	}
 	l.preparePlaylists()
-	lost := &LostCell{Time: describe(ends[best]).Time, Machine: l.cell, ledger: l}
+	lost := &LostCell{Time: describe(ends[best]).Time, Machine: l.cell, ledger: l, recordingNotices: l.recordingNotices()}
 	lost.Warnings = slices.Concat(fileWarnings(set, found[archive.Renamed]), l.warnings, doubts(set, ends[best], archive.LeftOut{}))
 	if best > 0 {
 		lost.Warnings = append(lost.Warnings, "the entries have a hole, and those after it were not used; add the other nodes' archives")
 	}
 	records, unreadable, err := bestEvidenceRecords(r, &files{evidenceRecords: found[archive.EvidenceRecord]}, l.money)
 	for _, e := range records {
-		if d := e.Dispute; d != nil && d.Ruling == disputes.Open {
+		if d := e.Dispute; d != nil {
 			lost.Disputes = append(lost.Disputes, d)
 		}
 	}
@@ -77,5 +85,26 @@ func ReadLostCell(fs vfs.FS, network *proof.Signer, number uint32, folders []str
 
 // Handover returns what the cell would have given the channel's next, as far as the archives know.
 func (c *LostCell) Handover(channel string) []byte {
-	return c.ledger.playlists.MachineOf(channel).Handover(channel)
+	handover := c.ledger.playlists.MachineOf(channel).Handover(channel)
+	if len(handover) == 0 {
+		return nil
+	}
+	return pbconv.Append(handover, &playlistv1.Channel{Undelivered: c.recordingNotices[channel]}) // Encoded messages in a row read as one.
+}
+
+// WasLive reports whether a channel's playlist was open when the archives end.
+func (c *LostCell) WasLive(channel string) bool {
+	summary, _ := c.ledger.playlists.MachineOf(channel).Describe(channel)
+	return summary.Live
+}
+
+// recordingNotices gathers those that wait. Each is in the group of its recording's ID, and so in no channel's handover.
+func (l *ledger) recordingNotices() map[string][]*playlistv1.Notice {
+	byChannel := map[string][]*playlistv1.Notice{}
+	for _, n := range slices.SortedFunc(maps.Keys(l.playlists.WaitingNotices()), func(a, b outbox.Notice) int { return cmp.Compare(a.Number, b.Number) }) {
+		if channel, _, ok := recording.ParseID(n.Subject); ok && n.Turn != outbox.Gapped && l.money.ActiveVersion() >= version.V9 {
+			byChannel[channel] = append(byChannel[channel], n.Proto())
+		}
+	}
+	return byChannel
 }

@@ -1,6 +1,6 @@
 # A lost cell is emptied, and a living one outlives a restore
 
-Code: `internal/admin/lostcell`, `money/lostcells.go`, `playlist/rescue.go` and `playlist/stalecontrols.go`.
+Code: `internal/admin/lostcell`, `money/lostcells.go`, `playlist/handover.go`, `playlist/rescue.go` and `playlist/stalecontrols.go`.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # One hand-over for moves, emptyings and restores
 
-Code: `playlist/handover.go` and `playlist/checkpoints.go`.
+Code: `playlist/handover.go`, `playlist/checkpoints.go` and `disputes/carry.go`.
 
 ## The problem
 

@@ -132,6 +132,9 @@ func (c staffClient) EmptyCell(ctx context.Context, r *pb.EmptyCellRequest) (*pb
 func (c staffClient) RescueChannels(ctx context.Context, r *pb.RescueChannelsRequest) (*pb.RescueChannelsResponse, error) {
 	return callMoney(ctx, c.world, atStaff, r, func(l *moneyLeader, ctx context.Context, r *pb.RescueChannelsRequest) (*pb.RescueChannelsResponse, error) {
 		for _, asked := range r.Channels {
+			if len(l.machine.BoundForLostCells([]string{asked.Name})) > 0 && l.restartMove(asked.Name) != nil {
+				return nil, errUnavailable
+			}
 			stranded, err := l.machine.Stranded(r.Cell, []string{asked.Name})
 			if err == nil && len(stranded) > 0 {
 				err = l.rescue(ctx, stranded[0], asked.Handover)

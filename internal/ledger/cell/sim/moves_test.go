@@ -25,6 +25,8 @@ func (l *moneyLeader) moveChannels(ctx context.Context) {
 			ctx, cancel := context.WithTimeout(ctx, 13*time.Second)
 			if from := c.Move.From; from != nil && l.isActive(*from) && l.awaitLeases(ctx, []uint32{*from}) == nil {
 				_ = l.commitMove(c, true) // The next pass tries again.
+			} else if from == nil && l.isActive(c.Cell) && l.machine.CheckLost(c.Move.GetTo()) == nil {
+				_ = l.restartMove(c.Name) // Likewise.
 			} else if from == nil && l.isActive(c.Cell) {
 				l.moveChannel(ctx, c)
 			}
@@ -43,11 +45,26 @@ func (l *moneyLeader) moveChannel(ctx context.Context, c *pb.Channel) {
 	handover, err := callCell(ctx, from, atMoney, &pb.ReleaseChannelRequest{Channel: c.Name, Epoch: c.Move.Epoch}, (*cellLeader).releaseChannel)
 	if err == nil {
 		_, err = callCell(ctx, to, atMoney, &pb.AdoptChannelRequest{Channel: c.Name, Epoch: c.Move.Epoch, Handover: handover}, (*cellLeader).adoptChannel)
+		if err != nil {
+			l.takeBack(ctx, c)
+		}
 	}
 	if err == nil && l.commitMove(c, false) == nil && from != to {
 		l.tell("%s moves from cell %d to cell %d", c.Name, from.number, to.number)
 		l.count(func(c *counts) { c.moves++ })
 	}
+}
+
+// takeBack follows an adoption that got no answer, and that the other cell may have committed.
+func (l *moneyLeader) takeBack(ctx context.Context, c *pb.Channel) {
+	if l.restartMove(c.Name) == nil && l.machine.ChannelRecord(c.Name).GetCell() == c.Cell {
+		_, _ = callCell(ctx, l.cell(c.Cell), atMoney, &pb.AdoptChannelRequest{Channel: c.Name, Epoch: c.Move.Epoch}, (*cellLeader).adoptChannel) // The next move releases it again.
+	}
+}
+
+func (l *moneyLeader) restartMove(channel string) error {
+	_, err := l.commit(nil, &moneyv1.Command{Change: &moneyv1.Command_RestartMoves{RestartMoves: &moneyv1.RestartMoves{Channels: []string{channel}}}})
+	return err
 }
 
 func (l *moneyLeader) commitMove(c *pb.Channel, confirmed bool) error {
