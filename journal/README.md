@@ -567,6 +567,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A gateway that started in an outage served playlists without their gaps](bugs/ledger/new-gateway-reads-ahead-of-notes.md)
 - [A ledger that was grown from one node split on an old disk](bugs/ledger/old-disk-of-grown-ledger.md)
 - [One channel's new key stopped every channel of a gateway that had lost the money group](bugs/ledger/one-channels-change-stops-a-cut-off-gateway.md)
+- [One cut link stopped a cell's takedowns](bugs/ledger/one-cut-link-stops-a-cells-takedowns.md)
 - [A peer that was paused in mid-copy kept a node from serving](bugs/ledger/paused-peer-holds-up-node.md)
 - [`peak_viewers` fell after a ledger node was paused](bugs/ledger/peak-viewers-falls-after-a-pause.md)
 - [A read just after an outage showed an overdue position undecided](bugs/ledger/read-overtakes-a-waiting-note.md)
@@ -731,6 +732,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [An account that was deleted in a restore's pause got its money back, and stayed deleted](bugs/restores/account-deleted-in-pause.md)
 - [A bond was paid out twice](bugs/restores/bond-paid-twice.md) *(replaced)*
 - [A restore gave a publisher's broadcast number to another encoder](bugs/restores/broadcast-numbers-after-restore.md)
+- [After a restore, a cell obeyed a revoked admin](bugs/restores/cell-obeys-a-revoked-admin-after-a-restore.md)
 - [A channel that was entered again lost its recordings](bugs/restores/channel-entered-again-loses-recordings.md)
 - [Past a hole, a convict's operator withdrew the bond](bugs/restores/convict-withdraws-its-bond.md)
 - [A conviction was announced again after a restore](bugs/restores/conviction-announced-again.md)
@@ -802,6 +804,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A second load started unpaused if a new machine led](bugs/restores/second-load-on-new-machines.md) *(replaced)*
 - [A second restore erased a living channel's recordings](bugs/restores/second-restore-erases-recordings.md)
 - [A second restore brought back changes from before the first](bugs/restores/second-restore-replays-old-changes.md) *(replaced)*
+- [After a restore, workers knew the draws of a cut-off cell's tickets](bugs/restores/seeds-known-to-a-cell-that-the-backup-lacks.md)
 - [A woken gateway listed uploads a second time](bugs/restores/stale-uploads-reopen.md)
 - [After a redo, an operator's statement calls its prizes luck](bugs/restores/statement-after-redo.md) *(replaced)*
 - [After a restore was undone, a redo passed over all that followed](bugs/restores/undone-restore-voids-later-changes.md) *(replaced)*
@@ -1047,6 +1050,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A segment's 412 could be cached for a day](bugs/viewers/412-is-kept-for-a-day.md)
 - [A new channel's token opened a deleted channel's private video](bugs/viewers/a-namesakes-token.md)
 - ["Back to live" led only to the recording's end, if it was pressed at once](bugs/viewers/back-to-live-too-soon.md)
+- [Most of a burst of revocations on one channel got 503](bugs/viewers/burst-of-revocations-gets-503.md)
 - [A cached 503 lost its headers](bugs/viewers/cache-503-without-cors.md)
 - [One client's odd URL was served to every viewer](bugs/viewers/cache-key-poisoning.md)
 - [Chromium's own player died when it changed to the source](bugs/viewers/chromium-dies-at-the-source.md)
@@ -1057,6 +1061,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A cut-off gateway said 404 for video that existed](bugs/viewers/cut-off-gateway-says-404.md)
 - [Dates can stay up to a second off](bugs/viewers/dates-are-a-second-off.md)
 - [A deleted channel was still served](bugs/viewers/deleted-channel-is-still-served.md)
+- [The cut-off gateways of an emptied cell served a deleted channel](bugs/viewers/emptied-cells-gateways-serve-a-deleted-channel.md)
 - [Listed segments got 503 while starved gateways restarted](bugs/viewers/fetches-fail-in-a-starved-restart.md)
 - [Fetches timed out at a gateway that had lost half of its CPU](bugs/viewers/fetches-time-out-in-a-squeeze.md)
 - [Any site could frame a channel whose origins a gateway could not learn](bugs/viewers/frame-open-when-origins-are-unknown.md)
@@ -1104,6 +1109,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [52 stalls a viewer-hour, against a target of 3](bugs/viewers/stalls-on-a-busy-host.md)
 - [Chromium's own player died if it joined just after a late segment](bugs/viewers/stock-players-at-a-gap.md)
 - [Stock players that still stop](bugs/viewers/stock-players-that-still-stop.md)
+- [Takedowns waited ten minutes for gateways that had left](bugs/viewers/takedowns-wait-for-gateways-that-have-left.md)
 - [A crowd over HTTPS shut every newcomer out](bugs/viewers/tls-crowd.md)
 - [A playback token's claims were misread](bugs/viewers/token-claims-are-misread.md)
 - [A gateway needed the ledger for a segment that it had not seen listed](bugs/viewers/unseen-segment-needs-the-ledger.md)

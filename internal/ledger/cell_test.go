@@ -77,6 +77,7 @@ func TestTheCellLeasesNoCopyFromBeforeATakedownOrARestore(t *testing.T) {
 	must(n.owner.UpdateChannel(n.ctx, &pb.UpdateChannelRequest{Name: "news", StreamKeyHash: bytesOf(proof.Sum(nil))}))
 	require.False(t, n.isLeasedFor("news", before))
 	require.True(t, n.isLeasedFor("sport", before))
+	n.approve("another")
 	must(n.admin.RetireEngine(n.ctx, &pb.RetireEngineRequest{Id: n.approve("engine")}))
 	require.False(t, n.isLeasedFor("sport", before))
 	after := n.leasedCopy()

@@ -75,7 +75,22 @@ func (s *service) awaitLeases(ctx context.Context, cells []uint32, onlyChannels 
 
 // awaitTakedown is awaitLeases for what a gateway also does in an outage: serving listed segments, and taking keys.
 func (s *service) awaitTakedown(ctx context.Context, cells []uint32, version uint64, onlyChannels ...string) error {
-	return inEach(s.machine.WithUnawareCells(cells), func(number uint32) error { return s.awaitCopies(ctx, number, version, true, onlyChannels) })
+	cells = s.machine.WithUnawareCells(cells)
+	lost := slices.DeleteFunc(s.machine.WitnessedLostCells(onlyChannels...), func(number uint32) bool { return slices.Contains(cells, number) })
+	return inEach(slices.Concat(cells, lost), func(number uint32) error {
+		if slices.Contains(lost, number) {
+			return s.awaitLostWitnesses(ctx, number, version)
+		}
+		return s.awaitCopies(ctx, number, version, true, onlyChannels)
+	})
+}
+
+// awaitLostWitnesses is for a cell that staff have given up. Its gateways may be cut off and running, and never get the change.
+func (s *service) awaitLostWitnesses(ctx context.Context, number uint32, version uint64) error {
+	copies := s.copies.lead(number, s.node.Status(moneyGroup).Term)
+	ctx, cancel := context.WithTimeout(ctx, confirmLimit)
+	defer cancel()
+	return awaitGateways(ctx, func() []string { return copies.Unconfirmed(time.Now(), version, nil, s.machine.Witnesses(number)) })
 }
 
 // awaitCopies waits for the leases that a cell's gateways have from both groups, and for a takedown until none of them is unaware.
@@ -108,20 +123,30 @@ func awaitGateways(ctx context.Context, behind func() []string) error {
 	return nil
 }
 
-// updateWitnesses keeps a cell's list in step with those of its gateways that read the ledger.
-func (s *service) updateWitnesses(ctx context.Context, number uint32) {
+// updateWitnesses keeps each cell's list in step with those of its gateways that read the ledger. A lost cell's runs empty.
+func (s *service) updateWitnesses(ctx context.Context) {
 	pace.Repeat(ctx, listPoll, func() {
-		status := s.node.Status(moneyGroup)
-		if !status.Leading {
-			return
-		}
-		if next := s.copies.lead(number, status.Term).NextList(time.Now(), s.machine.Witnesses(number)); next != nil {
-			next.Cell = number
-			if _, err := s.propose(ctx, &moneyv1.Command{Change: &moneyv1.Command_SetWitnesses{SetWitnesses: next}}); err != nil {
-				slog.Debug("the list of witnesses is unchanged", "error", err)
+		if status := s.node.Status(moneyGroup); status.Leading {
+			for _, number := range slices.Concat(s.machine.Cells(), s.machine.WitnessedLostCells()) {
+				s.updateList(ctx, number, s.copies.lead(number, status.Term))
 			}
 		}
 	})
+}
+
+func (s *service) updateList(ctx context.Context, number uint32, copies *witness.Tally) {
+	list, before := s.machine.Witnesses(number), time.Now()
+	// A new leader may not have applied the start of a process that its predecessor has answered.
+	if quiet := copies.Quiet(before, list); len(quiet) > 0 && len(s.machine.GoneWitnesses(number, quiet)) > 0 && s.readIndex(ctx) == nil {
+		gone := s.machine.GoneWitnesses(number, quiet)
+		copies.NoteGone(before, time.Now(), gone)
+	}
+	if next := copies.NextList(time.Now(), list); next != nil {
+		next.Cell = number
+		if _, err := s.propose(ctx, &moneyv1.Command{Change: &moneyv1.Command_SetWitnesses{SetWitnesses: next}}); err != nil {
+			slog.Debug("the list of witnesses is unchanged", "error", err)
+		}
+	}
 }
 
 // awaitAccountsLeases is awaitLeases for a change to an account.

@@ -155,6 +155,7 @@ func run(ctx context.Context, cfg Config) error {
 	})
 	go s.cell.Run(ctx)
 	go s.resetControls(ctx)
+	go s.probeOtherClusters(ctx)
 	go s.exchangeStandby(ctx)
 	s.trimFeeds()
 	go pace.Repeat(ctx, roster.CallEvery, s.trimFeeds)
@@ -173,7 +174,7 @@ func run(ctx context.Context, cfg Config) error {
 			return nil
 		}
 		go s.forgetChannels(ctx)
-		go s.forEachCell(ctx, s.updateWitnesses)
+		go s.updateWitnesses(ctx)
 		go s.forEachCell(ctx, s.briefCell)
 		go s.forEachCell(ctx, s.moveOutOf)
 		s.found(ctx, cfg.Dir)

@@ -46,8 +46,23 @@ func (s *service) Revoke(ctx context.Context, r *pb.Holder) (*pb.Holder, error) 
 
 func (s *service) ListRevoked(ctx context.Context, _ *pb.ListRevokedRequest) (*pb.ListRevokedResponse, error) {
 	return current(ctx, s, func() (*pb.ListRevokedResponse, error) {
-		return &pb.ListRevokedResponse{Revoked: s.machine.AllRevoked()}, nil
+		return &pb.ListRevokedResponse{Revoked: s.allRevoked()}, nil
 	})
+}
+
+// isRevoked goes by what this node has applied. After a restore a cell's mirror starts empty, while the cell's own list stays whole.
+func (s *service) isRevoked(role proof.Role, name string) bool {
+	return s.machine.Revoked(role, name) || s.isOwnCell() && s.cell.Machine.IsRevoked(role, name)
+}
+
+func (s *service) allRevoked() []*pb.Holder {
+	revoked := s.machine.AllRevoked()
+	if !s.isOwnCell() {
+		return revoked
+	}
+	return append(revoked, slices.DeleteFunc(s.cell.Machine.Revoked(), func(h *pb.Holder) bool {
+		return slices.ContainsFunc(revoked, func(known *pb.Holder) bool { return known.Role == h.Role && known.Name == h.Name })
+	})...)
 }
 
 // A keyCheck says how a method learns that its caller's key is revoked.
@@ -171,7 +186,7 @@ func holderOf(peer identity.Peer) *pb.Holder {
 // trust classifies a peer by what this node has applied, which may be behind. checkKey has the last word.
 func (s *service) trust(peer identity.Peer) transport.Trust {
 	switch {
-	case s.machine.Revoked(peer.Role, peer.Name):
+	case s.isRevoked(peer.Role, peer.Name):
 		return transport.Revoked
 	case peer.Role != proof.RoleNone:
 		return transport.Trusted

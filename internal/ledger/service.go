@@ -93,7 +93,7 @@ func (s *service) readIndex(ctx context.Context) error {
 	s.node.ReadIndex(moneyGroup, func(err error) { done <- err })
 	select {
 	case err := <-done:
-		if peer := peerOf(ctx); err == nil && s.machine.Revoked(peer.Role, peer.Name) {
+		if peer := peerOf(ctx); err == nil && s.isRevoked(peer.Role, peer.Name) {
 			return money.ErrRevoked(holderOf(peer))
 		}
 		return err
@@ -155,7 +155,9 @@ func (s *service) permit(ctx context.Context, cmd *moneyv1.Command) error {
 	if peer := peerOf(ctx); peer.Role != proof.RoleNone && peer.Role != proof.RoleGateway {
 		cmd.Caller.Holder = holderOf(peer)
 	}
-	cmd.Caller.Seen, _ = ctx.Value(seenKey{}).(*uint64)
+	if !money.OnlyRevokesToken(cmd.GetUpdateChannel()) {
+		cmd.Caller.Seen, _ = ctx.Value(seenKey{}).(*uint64)
+	}
 	_, err := optimistic(ctx, s, func() (struct{}, error) { return struct{}{}, s.machine.Permit(cmd) })
 	return err
 }

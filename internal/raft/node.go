@@ -310,6 +310,9 @@ func (n *Node) Strangers() (err error) {
 // SetReach says how many gateways the node is in touch with. One that has far fewer than another hands its groups on.
 func (n *Node) SetReach(gateways int) { n.event(func(c *core.Core) { c.SetReach(gateways) }) }
 
+// SetMissed says how many nodes of other clusters this one needs, and cannot reach. One that misses more than a peer hands its groups on.
+func (n *Node) SetMissed(nodes int) { n.event(func(c *core.Core) { c.SetMissed(nodes) }) }
+
 // SetBusy says what share of the node's CPU is in use. One that is full hands groups to nodes that are not.
 func (n *Node) SetBusy(share float64) { n.event(func(c *core.Core) { c.SetBusy(int(100 * share)) }) }
 

@@ -93,6 +93,11 @@ func (c *Client) CellNode(address string) tombolav1connect.CellServiceClient {
 	return tombolav1connect.NewCellServiceClient(&http.Client{Transport: c.cellNodes.transport}, "https://"+address, options()...)
 }
 
+// ReportNode is CellNode, for the API that the money group has for cells.
+func (c *Client) ReportNode(address string) tombolav1connect.ReportServiceClient {
+	return tombolav1connect.NewReportServiceClient(&http.Client{Transport: c.cellNodes.transport}, "https://"+address, options()...)
+}
+
 // OnlyStops reports whether a request is staff's, and ends or suspends a channel and does nothing else. The cell can take those.
 func OnlyStops(r *pb.UpdateChannelRequest) bool {
 	stop := &pb.UpdateChannelRequest{RequestId: r.RequestId, Name: r.Name, End: r.End}

@@ -109,3 +109,9 @@ func (m *Machine) EditOf(cmd *moneyv1.Command) Edit {
 	}
 	return Edit{}
 }
+
+// OnlyRevokesToken reports whether a request, which may be nil, does that and nothing else. It need name no version, since revocations
+// add up the same in any order. If it had to, each of many at once would make all the others try again.
+func OnlyRevokesToken(r *pb.UpdateChannelRequest) bool {
+	return r.GetRevokeToken() != nil && proto.Equal(r, &pb.UpdateChannelRequest{RequestId: r.RequestId, Name: r.Name, AsTenant: r.AsTenant, RevokeToken: r.RevokeToken})
+}

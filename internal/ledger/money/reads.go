@@ -114,7 +114,7 @@ func (m *Machine) Poll(key proof.Key, referee bool, r *pb.PollRequest) (*pb.Poll
 				reply.Gateways = m.membership.gatewaysNamed(Assigned(w.Salt, m.membership.presentIn(w.Cell), m.funds.reach(w.Cell)))
 			}
 		}
-		reply.Draws = m.funds.draws(r.DrawsFrom)
+		reply.Draws = m.funds.draws(r.DrawsFrom, m.funds.roundForWorkers())
 		return reply, nil
 	})
 }

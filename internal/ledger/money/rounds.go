@@ -127,13 +127,13 @@ func (s *funds) point(b *book) ticket.Amount {
 	return b.statement().Point(ticket.Seed(seedOf(b.Book, s.seeds, s.round)))
 }
 
-// draws returns those from a round on that can still be claimed; none for round 0.
-func (s *funds) draws(from uint64) (draws []*pb.Draw) {
+// draws returns those from a round up to another that can still be claimed; none for round 0.
+func (s *funds) draws(from, upTo uint64) (draws []*pb.Draw) {
 	if from == 0 {
 		return nil
 	}
 	oldest := s.round - min(s.round, s.rules.ClaimRounds)
-	for round := max(from, oldest); round <= s.publicRound() && len(draws) < maxDraws; round++ {
+	for round := max(from, oldest); round <= upTo && len(draws) < maxDraws; round++ {
 		draws = append(draws, &pb.Draw{Round: round, Seed: s.seed(round)})
 	}
 	return draws

@@ -9,7 +9,8 @@ import (
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/deadlines"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
+	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/version"
 )
 
 func TestATakedownWaitsForACellThatHasNotHeardOfARestore(t *testing.T) {
@@ -59,13 +60,15 @@ func (w *world) drawnEarlyAndShown() int {
 }
 
 func TestARestoreHidesItsSeedsForACellThatTheBackupHasNotHeardFrom(t *testing.T) {
-	if knownbug.Fails(t, "workers can read them") {
-		return
-	}
 	heard := newCellsWorld(t)
 	heard.must(nil, &moneyv1.StandbyExchange{Cell: 1, Entropy: key("entropy"), Request: &pb.ExchangeStandbyRequest{}})
 	require.Zero(t, heard.drawnEarlyAndShown())
-	require.Zero(t, newCellsWorld(t).drawnEarlyAndShown(), "workers can read them")
+	for _, w := range []*world{newCellsWorld(t), newWorld(t, money.DefaultRules())} { // The second backup is older than any cell.
+		w.must(admin, &pb.RaiseVersionRequest{Version: version.Newest})
+		require.Zero(t, w.drawnEarlyAndShown(), "workers can read them")
+		w.advance(uint64(deadlines.MoneyOutage / (2 * time.Second)))
+		require.Len(t, w.poll("w0", w.round()).Draws, 1)
+	}
 }
 
 func TestDatesGoOnAfterARestoreThatAWrongClockPutInTheFuture(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
+	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -98,6 +99,9 @@ func (s *funds) noteCutOff() map[uint32]uint64 {
 // fenceStandby comes with a restore, which may draw rounds long before their time. A gateway that has not heard of it
 // may still issue tickets for those, and a worker that knew their seeds would take only winners.
 func (s *funds) fenceStandby() {
+	if l := s.lineage; s.since(version.V9) && (l.SecretFrom == 0 || !s.leasesMayPredateRestore()) {
+		l.SecretFrom = s.round + 1
+	}
 	for cell, standby := range s.standbys {
 		if !s.membership.isEmptied(cell) {
 			standby.SecretFrom = cmp.Or(standby.SecretFrom, s.round+1)
@@ -105,7 +109,15 @@ func (s *funds) fenceStandby() {
 	}
 }
 
-// publicRound returns the newest round whose seed workers may know.
+// roundForWorkers returns the newest round whose seed they may know. It waits for no cell's word, since a backup may be older than a cell.
+func (s *funds) roundForWorkers() uint64 {
+	if s.lineage.SecretFrom > 0 && s.leasesMayPredateRestore() {
+		return min(s.publicRound(), s.lineage.SecretFrom-1)
+	}
+	return s.publicRound()
+}
+
+// publicRound is the same for the cells that the backup knows. It is for gateways and staff, and for a backup of version 8.
 func (s *funds) publicRound() uint64 {
 	round := s.round
 	if s.leasesMayPredateRestore() {

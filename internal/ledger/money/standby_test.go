@@ -207,7 +207,10 @@ func TestARestoreHidesNewSeedsAndGrantsNothingUntilTheCellHasReset(t *testing.T)
 		require.Empty(t, w.exchange(entry).Answer.GetGrants().GetAmounts())
 		require.EqualValues(t, smallDeposit/2-1000, w.setAside(), "what the cell sold before it heard is paid from what was set aside")
 		w.reset()
-		require.Len(t, w.poll("w0", before).Draws, 6)
+		require.Len(t, w.poll("w0", before).Draws, 1, "a cell that the backup lacks may still be at work")
+		synced, err := w.m.Sync(&pb.SyncRequest{DrawsFrom: before})
+		require.NoError(t, err)
+		require.Len(t, synced.Draws, 6)
 		require.EqualValues(t, (2*smallDeposit-1000)/2, w.setAside())
 	}
 }

@@ -23,7 +23,7 @@ func (m *Machine) Sync(r *pb.SyncRequest) (*pb.SyncResponse, error) {
 		if err := m.membership.checkServed(r.Cell); err != nil {
 			return nil, err
 		}
-		p.reply = &pb.SyncResponse{Version: m.feed.version, Rules: m.rules, Round: m.round, Draws: m.funds.draws(r.DrawsFrom), Paused: m.paused()}
+		p.reply = &pb.SyncResponse{Version: m.feed.version, Rules: m.rules, Round: m.round, Draws: m.funds.draws(r.DrawsFrom, m.funds.publicRound()), Paused: m.paused()}
 		if reach := uint32(m.funds.reach(r.Cell)); reach != m.rules.GatewaysPerWorker {
 			p.reply.Rules = proto.CloneOf(m.rules)
 			p.reply.Rules.GatewaysPerWorker = reach

@@ -12,8 +12,11 @@ import (
 const (
 	// dropAfter is how long a silent gateway stays on the list.
 	dropAfter = 30 * time.Second
-	// One that has left stays for restartTime. Otherwise a rolling restart would shrink the list, and leave too much to one gateway.
+	// One that has left stays for restartTime, if fewer than leastListed would be left. Otherwise a rolling restart would leave too much to one gateway.
 	restartTime = 10 * time.Second
+	leastListed = 3
+	// A gateway that runs reads the ledger more often than every quietAfter.
+	quietAfter = time.Second
 )
 
 // A Tally is what the ledger's leader has heard of the gateways' copies in its term. Its zero value is ready, and it is safe for concurrent use.
@@ -64,6 +67,27 @@ func (t *Tally) Note(now time.Time, read Read) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.heard[read.Address] = copyState{read, now}
+}
+
+// Quiet returns the witnesses that this leader has not lately heard, and that have not said that they have left.
+func (t *Tally) Quiet(now time.Time, list *pb.Witnesses) []string {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return slices.DeleteFunc(slices.Concat(list.GetAddresses(), list.GetFormer()), func(address string) bool {
+		c, heard := t.heard[address]
+		return heard && (c.Left || now.Sub(c.at) < quietAfter)
+	})
+}
+
+// NoteGone takes the log's word, read between two times, that no process serves at these addresses. Each may have testified just before.
+func (t *Tally) NoteGone(from, now time.Time, addresses []string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, address := range addresses {
+		if c := t.heard[address]; !c.Left && c.at.Before(from) {
+			t.heard[address] = copyState{Read{Address: address, Vouched: new(uint64), Left: true}, now}
+		}
+	}
 }
 
 // stateOf assumes the worst of a gateway that this leader has not heard.
@@ -127,6 +151,14 @@ func (t *Tally) NextList(now time.Time, list *pb.Witnesses) *pb.Witnesses {
 	wanted := slices.DeleteFunc(slices.Compact(known), func(address string) bool {
 		c := t.stateOf(address)
 		return c.Mute || now.Sub(c.at) > dropAfter || c.Left && now.Sub(c.at) > restartTime
+	})
+	spare := len(wanted) - leastListed
+	wanted = slices.DeleteFunc(wanted, func(address string) bool {
+		goes := spare > 0 && t.stateOf(address).Left
+		if goes {
+			spare--
+		}
+		return goes
 	})
 	if len(list.GetFormer()) == 0 && slices.Equal(wanted, list.GetAddresses()) {
 		return nil

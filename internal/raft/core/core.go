@@ -67,6 +67,8 @@ type Core struct {
 	retiring      bool
 	// reach is how many gateways this node is in touch with, and unreached for how many ticks that has been too few.
 	reach, unreached int
+	// missed is how many nodes of other clusters it cannot reach, and missingMore for how many ticks a peer has been better off.
+	missed, missingMore int
 
 	history History
 	// expected holds the other nodes of the network file, once the driver has told.
@@ -100,13 +102,13 @@ type peer struct {
 	spoke   int
 	blank   bool
 	// heard is the tick of the last hello; fitSince is when they began to say Fit without a break.
-	heard, fitSince   int
-	informed, fit     bool
-	passedOver        bool
-	followed          uint64
-	spreadRate, reach int
-	writeTicks, busy  int
-	trips             roundTrips
+	heard, fitSince           int
+	informed, fit             bool
+	passedOver                bool
+	followed                  uint64
+	spreadRate, reach, missed int
+	writeTicks, busy          int
+	trips                     roundTrips
 }
 
 // A batch is one write, and what may happen only once it is durable.
@@ -163,6 +165,7 @@ func (c *Core) Tick() {
 		c.greet()
 	}
 	c.tickReach()
+	c.tickMissed()
 	c.tickDisk()
 	c.tickCPU()
 	c.tickLearner()
@@ -175,7 +178,7 @@ func (c *Core) Tick() {
 func (c *Core) greet() {
 	c.packetTo("").Hello = &Hello{
 		Informed: c.informed(), Fit: c.Recovered() && c.willing() && !c.disk.lagging, Wanted: c.wanted, Followed: c.followed,
-		SpreadRate: uint64(c.ownSpreadRate()), Reach: uint32(c.reach), WriteTicks: uint32(c.disk.longest), Blank: c.blank(), Committed: c.applied(),
+		SpreadRate: uint64(c.ownSpreadRate()), Reach: uint32(c.reach), Missed: uint8(c.missed), WriteTicks: uint32(c.disk.longest), Blank: c.blank(), Committed: c.applied(),
 		PassedOver: c.congested() || c.froze(), Busy: uint8(c.cpu.busy), Tick: uint64(c.ticks), Echoes: c.echoes(), Learner: c.ownLearner(),
 	}
 }
@@ -305,7 +308,7 @@ func (c *Core) greeted(p *peer, hello *Hello) {
 	}
 	p.heard, p.informed, p.fit, p.followed = c.ticks, hello.Informed, hello.Fit, hello.Followed
 	p.spreadRate, p.reach, p.writeTicks = int(hello.SpreadRate), int(hello.Reach), int(hello.WriteTicks)
-	p.passedOver, p.busy = hello.PassedOver, int(hello.Busy)
+	p.passedOver, p.busy, p.missed = hello.PassedOver, int(hello.Busy), int(hello.Missed)
 	c.timeRoundTrip(p, hello)
 	c.hearOfLearner(p, hello)
 	c.want(hello.Wanted)

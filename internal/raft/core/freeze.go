@@ -50,6 +50,8 @@ func (c *Core) PassedOver() string {
 	switch {
 	case c.disk.lagging:
 		return "its disk is slow"
+	case c.isCutOff():
+		return "it cannot reach nodes of the ledger or of a cell that its peers can"
 	case c.congested():
 		return "its link was full"
 	case c.froze():

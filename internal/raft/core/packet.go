@@ -35,6 +35,9 @@ func (p *Packet) Fields(c *canon.Codec) {
 	canon.List(c, &p.Answers, MaxGroups)
 	canon.Optional(c, &p.Hello)
 	canon.List(c, &p.Messages, maxListed)
+	if p.Hello != nil && c.More() {
+		canon.U8(c, &p.Hello.Missed)
+	}
 }
 
 // A Hello is a node's sign of life to all others.
@@ -47,6 +50,8 @@ type Hello struct {
 	SpreadRate uint64
 	// Reach is how many gateways it is in touch with.
 	Reach uint32
+	// Missed is how many nodes of other clusters it cannot reach. It is sent at the end of its packet.
+	Missed uint8
 	// WriteTicks is the longest of its writes of late.
 	WriteTicks uint32
 	// Blank says that it holds no entry.

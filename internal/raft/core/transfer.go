@@ -56,7 +56,7 @@ func (g *group) tickLeader() {
 func (g *group) firstReady(candidates []Member) (transferee uint64) {
 	c := g.core
 	leaving := !c.willing() || !c.wanted.has(c.id)
-	mayStay := !leaving && !c.disk.lagging && c.unreached < unreachedTicks
+	mayStay := !leaving && !c.disk.lagging && c.unreached < unreachedTicks && !c.isCutOff()
 	var best uint64
 	for _, m := range c.passedOverLast(candidates) {
 		id := idOf(m.Name)
@@ -75,7 +75,7 @@ func (g *group) firstReady(candidates []Member) (transferee uint64) {
 		}
 		settled := c.ticks-p.fitSince >= settleTicks
 		caughtUp := pr.RecentActive && pr.Match+closeEntries >= g.state.Commit
-		if settled && caughtUp && !c.tooFew(p.reach) && !c.outrun(p) && !c.tooSlow(p) {
+		if settled && caughtUp && !c.tooFew(p.reach) && !c.missesMore(p.missed) && !c.outrun(p) && !c.tooSlow(p) {
 			return id
 		}
 		if leaving && pr.Match > best {

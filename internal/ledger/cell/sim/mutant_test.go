@@ -32,7 +32,7 @@ var plantedFaults = []struct{ name, breaks, plan, file, old, new string }{
 	{"staff do not wait for a lost cell's gateways", "P12", lostButAtWork, "admin/lostcell/lostcell.go", "len(silent) == 0 ||", "true ||"},
 	{"a lost cell's verdicts and orders are left out", "P7", lostInOutage, "admin/lostcell/import.go", "queued := m.Standby.Request()", "queued := m.Standby.Request(); report = nil"},
 	{"a lost cell's books and tickets are left out", "P8", lostInOutage, "admin/lostcell/import.go", "queued := m.Standby.Request()", "queued := m.Standby.Request(); queued.Entries = nil"},
-	{"a restore tells workers the seeds of a cut-off cell's books", "P4", lostMove, "ledger/money/standby.go", "round = min(round, standby.SecretFrom-1)", ""},
+	{"a restore tells workers the seeds of a cut-off cell's books", "P4", lostMove, "ledger/money/standby.go", "return min(s.publicRound(), s.lineage.SecretFrom-1)", "return s.round"},
 	{"gateways ignore the channels that the cell has closed", "P12", split, "gateway/registry/ends.go", "d.Fresh() && !d.Closed(name)", "d.Fresh()"},
 	{"a takedown overlooks a cell that has not heard of a restore", "P12", lostMove, "ledger/money/unawarecells.go", "m.mayBeUnaware(cell) && ", "false && "},
 }
