@@ -34,8 +34,6 @@ export async function publish({ url, key, stream, signal, onLive }) {
       return;
     }
     const cause = await fetch(session, { signal });
-    // The network closed it on purpose. That may have been an order, so only a click goes live again.
-    if (cause.status === 404 && wasClosed(peer)) throw new Refusal(410, "The network has ended this broadcast.");
     throw cause.ok ? new Error("The connection was lost.") : new Refusal(cause.status, await cause.text());
   } catch (error) {
     if (!signal.aborted) throw error;
@@ -53,17 +51,12 @@ async function addTrack(peer, track, stream) {
   if (video) await sender.setParameters({ ...sender.getParameters(), degradationPreference: "maintain-resolution" });
 }
 
-/** @param {RTCPeerConnection} peer */
-function wasClosed(peer) {
-  return peer.getSenders()[0].transport?.state === "closed";
-}
-
 /** @type {(peer: RTCPeerConnection, signal: AbortSignal, onLive: () => void) => Promise<void>} */
 function ended(peer, signal, onLive) {
   return new Promise((resolve) => {
     const transport = peer.getSenders()[0].transport;
     const look = () => {
-      if (signal.aborted || peer.connectionState === "failed" || wasClosed(peer)) resolve();
+      if (signal.aborted || peer.connectionState === "failed" || transport?.state === "closed") resolve();
       else if (peer.connectionState === "connected") onLive();
     };
     signal.addEventListener("abort", look);

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
 func TestASessionsURLAnswersAtTheProcessThatHasTakenOver(t *testing.T) {
@@ -69,4 +71,15 @@ func TestThePortCanBeBoundAgainBesideAPredecessorsSenders(t *testing.T) {
 	restarted, err := Listen(address, nil, false)
 	require.NoError(t, err)
 	restarted.Close()
+}
+
+// Two processes that have not handed over are as far apart as two machines.
+func TestASessionsURLAnswersAtAnotherMachineBehindItsBalancer(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "no such session") {
+		return
+	}
+	response, _ := serve(t, 1<<30).call("POST", Path, "good.key", sdpType, goodOffer)
+	response, text := serve(t, 1<<30).call("DELETE", response.Header.Get("Location"), "", "", "")
+	require.Equal(t, http.StatusOK, response.StatusCode, text)
 }
