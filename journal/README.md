@@ -117,6 +117,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 
 - [The audit's allowances](decisions/lab/audit-allowances.md)
 - [The audit](decisions/lab/audit.md)
+- [The audit checks kept sources](decisions/lab/kept-sources-in-the-audit.md)
 - [Giving the lab's workers cores](decisions/lab/lab-cores.md)
 - [A cheaper lab](decisions/lab/lab-cpu.md)
 - [Links, CPU budgets and sweeps in the lab](decisions/lab/lab-links.md)
@@ -245,6 +246,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A clip is a recording of copied segments](decisions/recording/clips.md)
 - [One rule for each question about a recording's contents](decisions/recording/contents.md)
 - [Two recorders spool a segment only once it is overdue](decisions/recording/custody.md)
+- [A recorder deletes only on proof](decisions/recording/deleting-on-proof.md)
 - [Recorders follow a ledger follower](decisions/recording/feed-from-a-follower.md)
 - [A recording's playlists treat gaps otherwise than live ones](decisions/recording/gaps-in-stock-players.md)
 - [A recording's viewers wait out an outage](decisions/recording/hold-through-outages.md)
@@ -261,7 +263,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A recording is a run of packs that are written once](decisions/recording/store-format.md)
 - [The ledger keeps what was deleted or withdrawn](decisions/recording/takedowns-in-the-ledger.md)
 - [A recorder makes each thumbnail with a fresh ffmpeg](decisions/recording/thumbnails.md)
-- [What a recording can still lose, and why](decisions/recording/what-can-still-be-lost.md)
+- [What a recording can still lose, and why](decisions/recording/what-can-still-be-lost.md) *(replaced in part)*
 - [A manifest withdraws a rendition, and no page changes](decisions/recording/withdrawals.md)
 
 ### Scheduling
@@ -671,6 +673,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 ### Recording
 
 - [Recorders took a bare mount point for their store](bugs/recording/bare-mount-point.md)
+- [Both copies of a kept source went to one zone, and a single copy stayed single](bugs/recording/both-copies-in-one-zone.md)
 - [Clips and thumbnails counted gaps that the playlist leaves out](bugs/recording/clip-cut-early.md)
 - [A clip was refused as over 128 MiB, though its MP4 would have had 125](bugs/recording/clip-refused-though-its-mp4-fits.md)
 - [Clips failed during an upgrade in random order](bugs/recording/clips-fail-during-an-upgrade.md)
@@ -680,7 +683,11 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [The end of a deleted recording came back](bugs/recording/deleted-end-comes-back.md)
 - [A deleted channel's private video entered its namesake's recording](bugs/recording/deleted-video-enters-a-namesakes-recording.md)
 - [A deleted recording kept its packs in a folder](bugs/recording/deletion-left-packs.md)
+- [Emptying a cell destroyed the video on its recorders' disks](bugs/recording/emptying-destroyed-spooled-video.md)
+- [Recordings were erased after their retention had been lifted](bugs/recording/erased-after-the-retention-was-lifted.md)
 - [Recorders exited if the whole network restarted without the store](bugs/recording/exit-after-a-cold-start.md)
+- [After a move, the export omitted sources and said that none was waiting](bugs/recording/export-after-a-move-omitted-sources.md)
+- [After an outage, the export did not name a dead recorder](bugs/recording/export-did-not-name-a-dead-recorder.md)
 - [An export kept a withdrawn segment, and never replaced a damaged one](bugs/recording/export-keeps-withdrawn-and-damaged-files.md)
 - [A folder that could not be listed was taken for an empty one](bugs/recording/failed-listing-taken-for-empty.md)
 - [One fast clock erased recordings](bugs/recording/fast-leader-erases-recordings.md)
@@ -689,23 +696,29 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A network's first recorder recorded nothing until the ledger was upgraded](bugs/recording/first-recorder-and-an-old-ledger.md)
 - [A segment that was listed just after recording was turned on could be left out](bugs/recording/first-segment-left-out.md)
 - [Full archives of the ledger stopped all recording](bugs/recording/full-archives.md)
+- [A recorder with a full disk stayed the second holder](bugs/recording/full-disk-counted-as-a-copy.md)
 - [Nothing could be deleted from a full store](bugs/recording/full-store.md)
 - [Gaps at a recording's ends gave a wrong date and a wrong length](bugs/recording/gaps-at-a-recordings-ends.md)
 - [Gateways went on using revoked recorders](bugs/recording/gateways-use-revoked-recorders.md)
 - [A hung folder stopped a live recording's playlist](bugs/recording/hung-folder.md)
 - [A ledger node took its ignorance of a recorder for an empty spool](bugs/recording/ignorance-taken-for-an-empty-spool.md)
 - [A late answer led a recorder into a deleted recording](bugs/recording/late-answer-and-a-deletion.md)
+- [A call that arrived late let a node grant a lease early](bugs/recording/late-call-granted-a-lease-early.md)
 - [A later setting lost video that recorders had yet to fetch](bugs/recording/later-settings-lose-video.md)
 - [A live clip lacked the segment that was just listed](bugs/recording/live-clip-lacks-the-newest-segment.md)
 - [A live clip had video from before a change of policy](bugs/recording/live-clip-of-the-last-recording.md)
 - [A loss got no gap if no recorder ran for over an hour](bugs/recording/loss-with-no-gap.md)
+- [A channel moved before its recorders had stored it](bugs/recording/move-before-the-video-was-stored.md)
 - [Clips were refused, lost their sync, or had pictures out of order](bugs/recording/mp4-had-its-own-idea-of-media.md)
 - [A clip's MP4 passed over the source](bugs/recording/mp4-passes-over-the-source.md)
 - [Recorders never caught up after an outage of the store](bugs/recording/never-catching-up.md)
 - [A small source's recording had no playlist](bugs/recording/no-index-for-substitutes.md)
+- [Recordings could not be played after a move to a cell with no recorder](bugs/recording/no-recorder-in-the-new-cell.md)
 - [A flipped bit in a head of version 6 was believed](bugs/recording/old-heads-have-no-checksum.md)
 - [Recorders with an old network file were not found](bugs/recording/old-network-file.md)
 - [A store that came back older left holes that showed as no gaps](bugs/recording/older-store.md)
+- [One damaged source stopped the export of all](bugs/recording/one-damaged-file-stopped-an-export.md)
+- [`status` was healthy with one recorder in a cell](bugs/recording/one-recorder-in-a-cell-was-healthy.md)
 - [A ready recording of only gaps had no playlist](bugs/recording/only-gaps.md)
 - [A live playlist was refused if its owner died just as the store went down](bugs/recording/owner-takes-its-last-tip.md)
 - [MinIO's leftover of an interrupted write stopped a channel for good](bugs/recording/prefix-taken-for-a-pack.md)
@@ -714,6 +727,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [The choice of renditions turned listed video into gaps](bugs/recording/renditions-filtered-to-nothing.md)
 - [A repeated request made a second clip](bugs/recording/repeated-clip.md)
 - [Repeats of a refused clip were told that it was deleted](bugs/recording/repeats-of-a-refused-clip.md)
+- [A recorder that restarted in an outage took no more sources](bugs/recording/restarted-recorder-kept-no-sources.md)
 - [Recorders took a restore's leap for lost segments](bugs/recording/restores-leap-taken-for-a-loss.md)
 - [A sole recorder on a slow link got no feed](bugs/recording/slow-link-taken-for-a-pause.md)
 - [A segment that the spool had lost was given up while gateways still had it](bugs/recording/spool-loss-during-a-ledger-outage.md)
@@ -723,6 +737,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [One unanswered listing stopped all erasure](bugs/recording/unanswered-listing.md)
 - [`verify` failed a live playlist with withdrawn video](bugs/recording/verify-fails-withdrawn-video.md)
 - [`verify` passed a recording whose stand-ins were cut](bugs/recording/verify-misses-stand-ins.md)
+- [`verify` passed an export with all its sources removed](bugs/recording/verify-passed-without-sources.md)
 - [A bucket with versioning kept deleted video](bugs/recording/versioned-bucket.md) *(replaced in part)*
 - [A viewer waited without end at a gateway that could not reach the recorder](bugs/recording/viewer-held-without-end.md)
 - [Withdrawn video came back in a live recording](bugs/recording/withdrawn-video-comes-back.md) *(replaced in part)*

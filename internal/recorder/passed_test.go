@@ -2,6 +2,7 @@ package recorder_test
 
 import (
 	"context"
+	"maps"
 	"os"
 	"slices"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/recording"
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -250,5 +252,26 @@ func TestADeletedLateRecordingDoesNotComeBackWithAnotherDisk(t *testing.T) {
 		time.Sleep(time.Minute)
 		require.Len(t, w.late(), 1)
 		require.Empty(t, away.spooled())
+	})
+}
+
+func TestASiteThatIsLostWholeInCalmLosesTwoSegmentsAtMost(t *testing.T) {
+	if knownbug.Fails(t, "were only in memory") {
+		return
+	}
+	inWorld(t, 2, func(t *testing.T, w *world) {
+		heir := w.addCell(time.Minute)
+		w.broadcast("a", 20*time.Second)
+		time.Sleep(time.Second)
+		w.stopLedger()
+		for _, n := range w.nodes {
+			n.kill()
+		}
+		heir.inherit()
+		heir.join(w)
+		time.Sleep(2 * time.Minute)
+		lost := w.copiesInStore()
+		maps.DeleteFunc(lost, func(_ proof.Position, copies int) bool { return copies > 0 })
+		require.LessOrEqual(t, len(lost), 2, "the segments since the last pack were only in memory")
 	})
 }

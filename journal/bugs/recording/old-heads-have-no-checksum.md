@@ -20,3 +20,5 @@ The last two are corrected and not refused: where two copies differ, either may 
 
 **Still open.** Its shown dates, size, counts and ladder are believed (`TestNoFlippedBitInAnOldHeadChangesHowItsRecordingIsDescribed`, marked as failing). The totals could be summed again, at up to 169 reads for each row of a list.
 Nothing else has a rung's bitrate, a tombstone's position, or the date of a recording of one pack, so those cannot be checked at all.
+
+**Summing again was then built** ([the patch](old-heads-summed-again.patch)). Of 2,632 flipped bits, those that change the totals fell from 95 to 0. The 93 that change the ladder stayed, so the test would still fail. The patch sums only where a writer reads its tip. To mend what lists show, every read of an old head would have to read all its pages, and a page's sizes are not signed either. It was not kept.

@@ -1,5 +1,7 @@
 # What a recording can still lose, and why
 
+Replaced in part by [A recorder deletes only on proof](deleting-on-proof.md).
+
 A fault should cost only time. P11 promises less in these cases, so each was looked at again.
 
 | Case | What happens | Can it be fixed? |
