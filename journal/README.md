@@ -375,6 +375,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 
 - [Bars stayed in a channel's old cell, and a lost cell's doubts were dropped](bugs/cells/bars-and-doubts-stay-behind.md)
 - [A dead cell stranded the channels that were to move there](bugs/cells/dead-cell-strands-moving-channels.md)
+- [A channel whose account was dry got gaps and `broadcast.resumed` when it moved](bugs/cells/dry-channel-gets-gaps-at-a-move.md)
 - [Emptying a cell of many channels stopped every ledger node](bugs/cells/emptying-a-large-cell-stops-the-ledger.md)
 - [Emptying a cell dropped usage and ended uploaders that its archives had](bugs/cells/emptying-drops-usage-and-ended-uploaders.md)
 - [An ended uploader kept its channel from ever moving](bugs/cells/ended-uploader-holds-up-a-move.md)

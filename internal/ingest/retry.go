@@ -98,8 +98,9 @@ func (e gapReportedError) Unwrap() error { return e.error }
 func AfterGapReport(refusal error) error { return gapReportedError{refusal} }
 
 // MayBeGapReported reports whether a refused segment's position may become a gap by itself, so that no later segment can take it.
+// A gateway of another cell only says where the channel is, and tells no playlist group.
 func MayBeGapReported(err error) bool {
-	return errors.Is(err, ErrUnavailable) || errors.As(err, new(gapReportedError))
+	return errors.Is(err, ErrUnavailable) && !errors.Is(err, ErrOtherCell) || errors.As(err, new(gapReportedError))
 }
 
 // Persist makes a call that is safe to repeat, again and again while the pipeline is unavailable.

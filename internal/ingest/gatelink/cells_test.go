@@ -3,12 +3,16 @@ package gatelink
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ingest/reportlink"
+	"github.com/tombola-live/tombola/internal/media/segment"
+	"github.com/tombola-live/tombola/proof"
 )
 
 // twoCells has the gateway "a" in cell 1, and "b" in cell 2.
@@ -42,4 +46,23 @@ func TestAnEncodersReportsFollowItsChannelToAnotherCell(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestTheFirstSegmentAfterAMoveReachesTheNewCellAtOnceAndKeepsNoPosition(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := twoCells()
+		f.moveChannels("b", "a")
+		_, err := f.Start(t.Context(), ingest.Start{Channel: "news"})
+		require.NoError(t, err)
+		f.moveChannels("a", "b")
+		f.troubles.Store("b", ingest.ErrNoFunds)
+		for range 3 {
+			began, source := time.Now(), proof.Source{Channel: "news", DurationMs: 2000}
+			stream := segment.Whole(make([]byte, 188), segment.Trailer{Source: source, Ingested: began})
+			_, err := f.Submit(t.Context(), ingest.Segment{Header: source.Header(), Stream: stream, Opened: func() {}})
+			require.ErrorIs(t, err, ingest.ErrNoFunds)
+			require.False(t, ingest.MayBeGapReported(err))
+			require.Zero(t, time.Since(began))
+		}
+	})
 }

@@ -137,6 +137,13 @@ func (c *Client) Submit(ctx context.Context, s ingest.Segment) (ingest.Result, e
 	onOpened := s.Opened
 	s.Opened = func() { opened.Store(true); onOpened() }
 	result, err := r.sender.Forward(ctx, s, authorizationOf(s.Encoder))
+	if r.sender.OfOneCell && errors.Is(err, ingest.ErrOtherCell) {
+		c.noteOutcome(channel, r, err)
+		if wide, noRoute := c.route(channel); noRoute == nil {
+			r = wide
+			result, err = r.sender.Forward(ctx, s, authorizationOf(s.Encoder))
+		}
+	}
 	if c.noteOutcome(channel, r, err); opened.Load() && lostForGood(s, err) {
 		ctx, cancel := context.WithTimeout(ctx, abortTimeout)
 		defer cancel()

@@ -133,7 +133,8 @@ func (c *Client) route(channel string) (*route, error) {
 // newRoute puts this machine's gateways first, and other regions' last. Each channel has its own order, so that a failed gateway's channels scatter.
 func (c *Client) newRoute(channel string, last *route) *route {
 	ranked := slices.Clone(c.targets)
-	if cell, known := c.cellOf(channel); known {
+	cell, known := c.cellOf(channel)
+	if known {
 		ranked = c.targetsIn(cell)
 	}
 	rendezvous.Sort(ranked, channel, func(t Target) rendezvous.Node { return rendezvous.NodeOf(t.Name) })
@@ -149,7 +150,9 @@ func (c *Client) newRoute(channel string, last *route) *route {
 		}
 	}
 	all := slices.Concat(near, others, far)
-	return &route{sender: pushclient.NewForwarder(c.http, channel, all, last.sender, noteFailure), first: all[0], used: last.used, returned: last.returned}
+	sender := pushclient.NewForwarder(c.http, channel, all, last.sender, noteFailure)
+	sender.OfOneCell = known
+	return &route{sender: sender, first: all[0], used: last.used, returned: last.returned}
 }
 
 func (c *Client) keep(channel string, r *route) {

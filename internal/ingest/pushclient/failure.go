@@ -22,7 +22,7 @@ func isBroken(err error) bool { return errors.As(err, new(*url.Error)) }
 
 // fail goes on to another gateway, or returns a refusal that stands.
 func (r *race) fail(ctx context.Context, a *attempt, err error) error {
-	if o := r.request.segment; o != nil && errors.Is(err, ingest.ErrUnavailable) && (!isBroken(err) || a.state != sent) {
+	if o := r.request.segment; o != nil && ingest.MayBeGapReported(err) && (!isBroken(err) || a.state != sent) {
 		o.gapReported.Store(true)
 	}
 	r.lanes[a.gateway] = lane{restUntil: time.Now().Add(retryPause), refused: !isBroken(err)}
@@ -36,7 +36,7 @@ func (r *race) fail(ctx context.Context, a *attempt, err error) error {
 		r.silence.wait(r.silence.quiet) // A slow gateway may still list it.
 	case errors.Is(err, ingest.ErrNoFunds) && r.askHomeToPay(ctx, a.gateway):
 		r.failure = err
-	case !errors.Is(err, ingest.ErrUnavailable):
+	case !errors.Is(err, ingest.ErrUnavailable), errors.Is(err, ingest.ErrOtherCell) && r.sender.OfOneCell && r.running() == 0:
 		return err
 	default:
 		r.failOver(ctx, a, err)
@@ -47,7 +47,7 @@ func (r *race) fail(ctx context.Context, a *attempt, err error) error {
 // failOver leaves a gateway that is unavailable.
 func (r *race) failOver(ctx context.Context, a *attempt, err error) {
 	route, broken := r.sender.route, isBroken(err)
-	if r.failure = err; broken {
+	if r.failure = err; broken || errors.Is(err, ingest.ErrOtherCell) {
 		route.forgetHome(a.gateway)
 	}
 	// One that has kept a segment to its last moment was waiting out an outage that all of them have.

@@ -20,3 +20,13 @@ func TestARefusalSaysWhetherAGatewayWasUnavailableBeforeIt(t *testing.T) {
 		}
 	})
 }
+
+func TestAGatewayOfAnotherCellReportsNoGap(t *testing.T) {
+	withFleet(t, 2, func(f *fleet) {
+		f.gateways[0].set(behaviour{refusal: ingest.ErrOtherCell})
+		f.gateways[1].set(behaviour{refusal: ingest.ErrNoFunds})
+		_, _, err := f.send(f.sender("show.secret"), 100)
+		require.ErrorIs(f.t, err, ingest.ErrNoFunds)
+		require.False(f.t, ingest.MayBeGapReported(err))
+	})
+}

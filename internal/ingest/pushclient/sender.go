@@ -51,6 +51,9 @@ type Attempt struct {
 // A Sender pushes one channel's segments. It is safe for concurrent use, so segments may overlap.
 // Its errors are those of an ingest.Pipeline; after ingest.ErrUnavailable the outcome is unknown.
 type Sender struct {
+	// OfOneCell says that all of its gateways are in one cell, so the word that its channel is in another stands. Set it before the first request.
+	OfOneCell bool
+
 	cfg     SenderConfig
 	channel string
 	bearer  []string
