@@ -22,8 +22,10 @@ Each planted fault named a seed that caught it in some of its runs, and was play
 | A mutex changes its rules after a real millisecond | It has no clock |
 | `crypto/rand`, and `math/rand/v2` | `testing/cryptotest`, and a counter |
 | A map whose keys are pointers is ordered by addresses | The payer's `takeVoids` ranged over one. It now takes the books that are drawn first, which is also the better order |
+| So are a context's children, which it cancels in that order | In the order of their making |
 
-I had listed all but the last by reading. `TestASeedReplaysExactly` found that one at its first run, in one seed of eight: two runs first differed at entry 902, in the order of a report's voids.
+I had listed all but the last two by reading. `TestASeedReplaysExactly` found the first at its first run, in one seed of eight: two runs first differed at entry 902, in the order of a report's voids.
+I then took its eight seeds for proof, and was wrong: 9 of 60 differed, by the second. A map of up to eight keys is in the order of insertion, which hid it. Logging each throw of the dice with its caller showed two goroutines that changed places. With the cure, 80 of 80 replay.
 The test compares the story, the counts, and a hash of every entry that the money group or a cell commits, with its time. If new code ranges over a map of pointers, it may fail by chance until that is mended.
 
 ## The options
@@ -33,7 +35,7 @@ The test compares the story, the counts, and a hash of every entry that the mone
 | A model on one goroutine | It would replace the gateway's registry and payer, where three of the first four bugs were |
 | Give each sleep and message an instant of its own | It does nothing for `select`, maps, or goroutines that one channel wakes |
 | Compile for WebAssembly, which has one thread and takes its chance from the host | It needs a runtime for that as a dependency, and has no race detector. Not built |
-| **Compile the tests with an overlay that changes twelve lines of Go's runtime** | Chosen. The planted faults were built that way already |
+| **Compile the tests with an overlay that changes fifteen lines of Go's runtime and library** | Chosen. The planted faults were built that way already |
 
 Each edit must match exactly once, so a Go that has moved a line fails the build and names it. Go refuses an overlay of a toolchain that it has downloaded by itself, so these tests need an installed one.
 
