@@ -41,7 +41,9 @@ func TestEveryByteOfAPartMatters(t *testing.T) {
 
 // Players in other languages depend on these bytes. A change here needs a new version.
 func TestThePartFormatIsFrozen(t *testing.T) {
-	cases := prooftest.PartCases()
+	s := prooftest.NewSigners()
+	s.Expires = 0
+	cases := prooftest.PartCasesBy(s)
 	require.Equal(t, "b3e3ec84c3c2e5fc94e9cfcd935d29f7bf9d637ed9591c0f64b7bb4ccb54826a", proof.Sum(slices.Concat(cases[0].Served, cases[1].Served, cases[2].Served)).String())
 }
 

@@ -69,7 +69,9 @@ func (p *Proof) verifyInput(network Key, seg Segment, input Statement) error {
 	if p.Gateway.Role != RoleRun || !network.Signs(network, &p.Gateway) {
 		return errors.New("the gateway is not certified by this network's key")
 	}
-	if g := &p.Gateway; g.Expires != 0 && seg.LiveAt.Unix() > g.Expires {
+	if g := &p.Gateway; g.Expires == 0 && seg.LiveAt.Unix() > 0 {
+		return errors.New("the gateway's certificate has no expiry, so this is forged live video, unless the network has not been finalized at version 8")
+	} else if g.Expires != 0 && seg.LiveAt.Unix() > g.Expires {
 		return fmt.Errorf("the gateway's certificate expired at %s, so this is old or forged video, unless this device's clock is wrong", g.expiry())
 	}
 	if p.Channel.Name != seg.Channel || p.Source.Channel != seg.Channel {

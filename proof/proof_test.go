@@ -52,6 +52,7 @@ func TestEveryByteOfAProofMatters(t *testing.T) {
 // Players in other languages depend on these bytes. A change here needs a new version.
 func TestFormatIsFrozen(t *testing.T) {
 	s := signers
+	s.Expires = 0
 	for version, want := range map[uint8]string{
 		1: "775909001ddf0a3546aec6a0fbef0673ee25fcb6e72444059bbd5a991fadaa83",
 		2: "5c3343a404218614160c1e19fd072ee25f45b3fc3c0e136419dd6e4c597f0fa6",

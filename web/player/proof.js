@@ -333,6 +333,10 @@ function verifyInput(wanted, { channel, delegation, source, gateway }) {
     "the gateway is not certified by this network's key",
   );
   check(
+    Boolean(gateway.expiry) || !wanted.liveAt,
+    "the gateway's certificate has no expiry, so this is forged live video, unless the network has not been finalized at version 8",
+  );
+  check(
     !gateway.expiry || Math.floor((wanted.liveAt ?? 0) / 1000) <= Date.parse(gateway.expiry) / 1000,
     `the gateway's certificate expired at ${gateway.expiry}, so this is old or forged video, unless this device's clock is wrong`,
   );

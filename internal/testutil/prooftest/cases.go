@@ -56,6 +56,9 @@ func casesOf(version uint8) (cases []Case) {
 	addExpiring("a certificate in its last second", "", Time+999, func(*proof.Certificate) {})
 	addExpiring("an expired certificate", "expired at 2027-01-15T08:00:00Z", Time+1000, func(*proof.Certificate) {})
 	addExpiring("an expired certificate in a recording", "", 0, func(*proof.Certificate) {})
+	neverExpire := func(c *proof.Certificate) { c.Expires = 0; s.Network.Sign(network, c) }
+	addExpiring("a certificate with no expiry", "has no expiry", Time, neverExpire)
+	addExpiring("a certificate with no expiry in a recording", "", 0, neverExpire)
 	addExpiring("an expiry that was put off", "not certified", Time+1000, func(c *proof.Certificate) { c.Expires++ })
 	addExpiring("an expiry that was removed", "not certified", Time+1000, func(c *proof.Certificate) { c.Expires = 0 })
 	add("a rendition with a cap on its frame rate", "", false, func(_ *Case, p *proof.Proof) {

@@ -54,8 +54,11 @@ func (s Signers) signPart(p *proof.PartProof) {
 }
 
 // PartCases breaks each link of a part's chain in turn, and each piece of its served form.
-func PartCases() (cases []PartCase) {
-	s, stranger := NewSigners(), proof.SignerFromSeed([32]byte{9})
+func PartCases() []PartCase { return PartCasesBy(NewSigners()) }
+
+// PartCasesBy is PartCases with other signers.
+func PartCasesBy(signers Signers) (cases []PartCase) {
+	s, stranger := signers, proof.SignerFromSeed([32]byte{9})
 	network, good, forged := s.Network.Key(), bytes.Repeat([]byte("720p"), 47), bytes.Repeat([]byte("else"), 47)
 	whole := s.Prove("news", 7, false, good)
 	// A change has the media in Served. The proof is added to that afterwards.

@@ -13,13 +13,18 @@ type Signers struct {
 	Network, Broadcaster, Gateway, Worker *proof.Signer
 	// Version is that of the sources and proofs that they make.
 	Version uint8
+	// Expires is that of the gateway's certificate.
+	Expires int64
 }
 
 // NewSigners returns the same keys each time.
 func NewSigners() Signers {
 	key := func(n byte) *proof.Signer { return proof.SignerFromSeed([32]byte{n}) }
-	return Signers{key(1), key(2), key(3), key(4), 2}
+	return Signers{key(1), key(2), key(3), key(4), 2, expires}
 }
+
+// expires is in the year 2100, in Unix seconds, since some tests verify by the real clock.
+const expires = 4_102_444_800
 
 // Prove signs the chain for one segment, whose outputs are those of the default ladder's first renditions.
 func (s Signers) Prove(channel string, position proof.Position, delegated bool, outputs ...[]byte) *proof.Proof {
@@ -27,7 +32,7 @@ func (s Signers) Prove(channel string, position proof.Position, delegated bool, 
 	p := &proof.Proof{
 		Channel: proof.Channel{Name: channel, Broadcaster: s.Broadcaster.Key()},
 		Source:  proof.Source{Channel: channel, Broadcast: 1, Position: position, DurationMs: 2000, Frames: 60},
-		Gateway: proof.Certificate{Role: proof.RoleRun, Key: s.Gateway.Key(), Name: "gateway-1"},
+		Gateway: proof.Certificate{Role: proof.RoleRun, Key: s.Gateway.Key(), Name: "gateway-1", Expires: s.Expires},
 	}
 	if s.Version == 2 {
 		p.Source.Time, p.Source.FrameRate = Time, 30_000

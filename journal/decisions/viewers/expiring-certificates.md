@@ -32,7 +32,21 @@ Renewal is a read. Repeating `StartRun` would have needed no new call, but it wo
 ## What is left
 
 - A week is a long time for a thief. A shorter life trades against viewers' clocks, and nobody has measured those.
-- A certificate from before `finalize` has no expiry, since a gateway of version 7 never renews. Its key is only in that process's memory, so a restart ends the risk, unless the theft came first.
 - Recorders' certificates do not expire. A thief with a recorder's key and a gateway's can forge a recording.
 
 The marked test asked that `Verify` refuse a source dated a year on, which a thief would simply not sign. Its replacement lets the thief choose the date, with the first certificate and with a renewed one.
+
+## Version 9
+
+A certificate from before version 8's `finalize` had no expiry, so a thief who held one could forge live video for ever. The ledger now issues no such certificate, and a gateway replaces one within 10 s.
+So verifiers refuse live video whose certificate has none. Recordings are as before. The case "a certificate with no expiry" shows it, for Go and for the player.
+The price: this release's `verify` and player refuse the live video of a network that is still at version 7.
+
+The other three parts were worked through on paper, and not built.
+
+| Part | Idea | Why not |
+|---|---|---|
+| The week | A life of an hour, renewed every few minutes | The life is also the leeway for a viewer's clock. One that is set to the wrong time zone is up to a day out, and would see no live video |
+| The week | A short life, held against a time that the player gets from elsewhere | Its only other source is the CDN, which this thief has. The site that embeds the player could give one, but that is a new interface for every site |
+| Recorders' certificates | An expiry, held against the manifest's date | The thief signs the date. Held against the viewer's clock, every recording would need signing again each week |
+| Delegations | An expiry | A delegation names no key. It lets any certified gateway sign, so the gateway's expiry bounds it already. One of its own would need the owner's key each week |

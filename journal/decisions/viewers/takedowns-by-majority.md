@@ -71,7 +71,7 @@ The estimate had been 250 lines in and 300 out. Lists that change, promises and 
 
 ## What it leaves
 
-- **Before `finalize`** the ledger cannot store the list, so both sides count the gateways that are present. A gateway of version 7 is asked for its readiness instead, and makes no promise.
+- **Before version 8's `finalize`** the ledger could not store the list, so gateways that were cut off together for 30 s served a channel that was taken down. Since version 9 no ledger runs below 8: its first command raises it. That path is deleted, and with it the two others that waited for the same `finalize`: no source was kept, and a backup of the store brought withdrawn video back.
 - **A withdrawal** cannot reach a majority that hears nobody who knows of it. See below.
 - **A restore** brings the list that its archives had. A gateway of the old life that never hears of the restore is covered only if the list has not changed since.
 - **A node still tells a revoked key its own state** if it reaches nobody who knows. It sees the same whether or not the key was revoked, and `status` needs that answer in just such an outage. No majority helps: the answer matters most when there is none.
