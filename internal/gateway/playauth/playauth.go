@@ -66,6 +66,9 @@ func (g Gate) Stamp(channel string) viewers.Stamp {
 
 // Authorise is the router's step.
 func (g Gate) Authorise(ctx context.Context, subject viewers.Subject, token string) (playbackID string, _ error) {
+	if g.Registry.MayBeOfLostCell() && !g.Registry.Access(subject.Channel).Current { // Takedowns wait only for gateways that are vouched for.
+		return "", errBehind
+	}
 	if token == "" {
 		return "", g.withoutToken(ctx, subject.Channel)
 	}

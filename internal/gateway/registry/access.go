@@ -5,6 +5,7 @@ import (
 	"time"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/protocol/origins"
 )
@@ -44,6 +45,11 @@ func (d *Registry) Access(channel string) Access {
 		PlaybackID: c.playbackID, CreationID: c.CreationID, keys: v.accounts[c.Account].GetSigningKeys(),
 		AllowedOrigins: origins.List(c.Settings.GetAllowedOrigins()), revoked: c.revoked,
 	}
+}
+
+// MayBeOfLostCell reports whether staff may have emptied the gateway's cell by now. That cell's playlists would then hear of no takedown.
+func (d *Registry) MayBeOfLostCell() bool {
+	return d.ownCell != 0 && time.Since(d.ReadAt()) >= deadlines.MoneyOutage
 }
 
 // AccessChanges returns a number that changes whenever the copy hears that somebody may no longer watch a channel.
