@@ -2883,8 +2883,10 @@ type WithdrawOutputRequest struct {
 	Broadcast uint64 `protobuf:"varint,2,opt,name=broadcast,proto3" json:"broadcast,omitempty"`
 	// If the receipt is for a whole rendition, the hashes of the parts of the referee's own, in order. Shown parts that match are not withdrawn.
 	RightPartHashes [][]byte `protobuf:"bytes,3,rep,name=right_part_hashes,json=rightPartHashes,proto3" json:"right_part_hashes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The hashes of the same parts as a channel with a metadata track serves them.
+	RightPartHashesWithTrack [][]byte `protobuf:"bytes,4,rep,name=right_part_hashes_with_track,json=rightPartHashesWithTrack,proto3" json:"right_part_hashes_with_track,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *WithdrawOutputRequest) Reset() {
@@ -2934,6 +2936,13 @@ func (x *WithdrawOutputRequest) GetBroadcast() uint64 {
 func (x *WithdrawOutputRequest) GetRightPartHashes() [][]byte {
 	if x != nil {
 		return x.RightPartHashes
+	}
+	return nil
+}
+
+func (x *WithdrawOutputRequest) GetRightPartHashesWithTrack() [][]byte {
+	if x != nil {
+		return x.RightPartHashesWithTrack
 	}
 	return nil
 }
@@ -8077,11 +8086,12 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x0eConvictRequest\x12\x18\n" +
 	"\areceipt\x18\x01 \x01(\fR\areceipt\x12\x18\n" +
 	"\averdict\x18\x02 \x01(\fR\averdict\x12/\n" +
-	"\x13referee_certificate\x18\x03 \x01(\fR\x12refereeCertificate\"{\n" +
+	"\x13referee_certificate\x18\x03 \x01(\fR\x12refereeCertificate\"\xc1\x01\n" +
 	"\x15WithdrawOutputRequest\x12\x18\n" +
 	"\areceipt\x18\x01 \x01(\fR\areceipt\x12\x1c\n" +
 	"\tbroadcast\x18\x02 \x01(\x04R\tbroadcast\x12*\n" +
-	"\x11right_part_hashes\x18\x03 \x03(\fR\x0frightPartHashes\"\x18\n" +
+	"\x11right_part_hashes\x18\x03 \x03(\fR\x0frightPartHashes\x12D\n" +
+	"\x1cright_part_hashes_with_track\x18\x04 \x03(\fB\x04\x88\xb5\x18\tR\x18rightPartHashesWithTrack\"\x18\n" +
 	"\x16WithdrawOutputResponse\"!\n" +
 	"\x0fOverturnRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\"\x16\n" +

@@ -1770,7 +1770,7 @@ func (x *Limits) GetLadderSize() uint64 {
 // Every field is optional, so that an update can name only what it changes. Zero means the default.
 type ChannelSettings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The share of jobs that run again under another operator, from 5, which is the default, to 100.
+	// The share of jobs that run again under another operator, from 5 to 100. The default is 5, and turning low_latency on sets 100.
 	CheckPercent *uint32 `protobuf:"varint,1,opt,name=check_percent,json=checkPercent,proto3,oneof" json:"check_percent,omitempty"`
 	// Also list the source's own bytes, as the rendition "source", from the next broadcast.
 	SourceRendition *bool `protobuf:"varint,2,opt,name=source_rendition,json=sourceRendition,proto3,oneof" json:"source_rendition,omitempty"`
