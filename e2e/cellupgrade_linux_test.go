@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/admin/status"
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/testutil/nextversion"
@@ -114,4 +115,17 @@ func TestANetworkOfTheLastReleaseUpgradesOnAirAndThenMovesToACellOfItsOwn(t *tes
 	stopSteady()
 	steady.requireAllListed()
 	n.requireNobodyConvicted()
+}
+
+// Any ledger node answers a referee's polls, so few of these call the leader once all have been restarted.
+func TestACellsRefereesCountAsConnectedWhicheverLedgerNodeTheyPoll(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, cluster.Spec{Cells: 1, CellNodes: 1, Gateways: 1, Workers: 1, Referees: 6})
+	for _, node := range n.Ledgers {
+		require.NoError(t, node.Restart(bounded(t)))
+	}
+	eventually(t, "every referee to count as connected", func() bool {
+		versions, err := n.Admin.GetVersions(bounded(t), new(tombolav1.GetVersionsRequest))
+		return err == nil && len(n.Referees) == len(slices.DeleteFunc(versions.Nodes, func(node *tombolav1.Versions_Node) bool { return node.Role != "referee" || !node.Connected }))
+	})
 }

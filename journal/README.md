@@ -762,6 +762,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A channel's events, usage and history passed to the next channel of its name](bugs/restores/events-and-usage-of-a-namesake.md)
 - [Events through a restore](bugs/restores/events-through-restore.md)
 - [A lost ledger's fast clock makes a redo take a restore for undone (open)](bugs/restores/fast-clock-undoes-restore.md) *(replaced)*
+- [`finalize` was refused for a cell's referee that was running](bugs/restores/finalize-misses-a-cells-referee.md)
 - [An upgrade was finalized past a referee that was down](bugs/restores/finalize-passes-absent-nodes.md)
 - [A former owner's replaced keys worked again](bugs/restores/former-owners-keys-come-back.md)
 - [A full disk dropped lines of the change log](bugs/restores/full-disk-drops-change-lines.md) *(replaced)*
