@@ -3,6 +3,7 @@ package status
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -249,4 +250,24 @@ func TestStaffSeeWhichWorkersGetNoJobs(t *testing.T) {
 	require.Equal(t, []string{noReferee, aboveEveryCap, ""}, []string{s.Workers[0].IdleCause, s.Workers[1].IdleCause, s.Workers[2].IdleCause})
 	require.Len(t, s.Alerts, 1)
 	require.Equal(t, "No referee runs the engine new, which has one worker of o.", s.Alerts[0].What)
+}
+
+func TestAnEngineNeedsARefereeInEachCellThatRunsIt(t *testing.T) {
+	a := healthy()
+	a.state.Engines = []*tombolav1.Engine{{Id: "old"}, {Id: "new"}}
+	worker, onNew, onOld := proof.Key{1}, proof.Key{8}, proof.Key{9}
+	for i, g := range a.state.Gateways {
+		r := a.reports[g.Name]
+		r.Linked, r.Engines = []proof.Key{onNew}, map[proof.Key]string{worker: "new", onNew: "new", onOld: "old"}
+		if i == 2 {
+			g.Cell, r.Linked = 1, []proof.Key{worker, onOld}
+		}
+	}
+	isNamed := func(alert Alert) bool {
+		return alert.What == "No referee of cell 1 runs the engine new, which has workers there."
+	}
+	require.True(t, slices.ContainsFunc(a.summary().Alerts, isNamed))
+
+	a.reports["g2"].Engines[onOld] = "new"
+	require.False(t, slices.ContainsFunc(a.summary().Alerts, isNamed))
 }

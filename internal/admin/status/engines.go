@@ -2,6 +2,7 @@ package status
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
@@ -77,12 +78,47 @@ func (s *Summary) passedOver(e Engine) bool {
 func (s *Summary) diagnoseEngines() {
 	refereed := slices.ContainsFunc(s.Engines, func(e Engine) bool { return e.Referees > 0 })
 	for _, e := range s.Engines {
-		if e.Retired || e.Workers == 0 || e.Referees > 0 || !refereed {
+		if e.Retired || e.Workers == 0 || !refereed {
 			continue // With no referee at all, another alert says so.
+		}
+		if e.Referees > 0 {
+			s.diagnoseEngineInCells(e.ID)
+			continue
 		}
 		s.alert(AtRisk, "workers", fmt.Sprintf("No referee runs the engine %s, which has %s of %s.", e.ID,
 			either(e.Workers == 1, "one worker", fmt.Sprint(e.Workers, " workers")), list(e.Operators)),
-			either(s.passedOver(e), "They get jobs only when the other workers are full.", "A cheat among them cannot be convicted."),
+			either(s.passedOver(e), "They get jobs only when the other workers are full, and none unless two operators run it.", "A cheat among them cannot be convicted."),
 			"Start a referee on that build, or have them move to one that has a referee; see `tombola engine list`.")
+	}
+}
+
+// diagnoseEngineInCells is for an engine that has a referee somewhere. A referee serves only its own cell.
+func (s *Summary) diagnoseEngineInCells(engine string) {
+	isWorker := map[proof.Key]bool{}
+	for _, w := range s.Workers {
+		isWorker[w.Key] = true
+	}
+	withWorkers, withReferees := map[uint32]bool{}, map[uint32]bool{}
+	for _, g := range s.Gateways {
+		if !g.Answered {
+			continue
+		}
+		for _, key := range g.Report.Linked {
+			switch {
+			case g.Report.Engines[key] != engine:
+			case isWorker[key]:
+				withWorkers[g.Cell] = true
+			default:
+				withReferees[g.Cell] = true
+			}
+		}
+	}
+	for _, cell := range slices.Sorted(maps.Keys(withWorkers)) {
+		hasOtherReferee := slices.ContainsFunc(s.Gateways, func(g Gateway) bool { return g.Cell == cell && g.Referees > 0 })
+		if !withReferees[cell] && hasOtherReferee {
+			s.alert(AtRisk, "workers", fmt.Sprintf("No referee of cell %d runs the engine %s, which has workers there.", cell, engine),
+				"A cheat among them cannot be convicted, and they get no jobs unless two operators run it.",
+				"Start a referee on that build in that cell, or have them move to one that has a referee there.")
+		}
 	}
 }

@@ -23,6 +23,7 @@ type dispatcher interface {
 	enqueue(*Segment)
 	openSegments() []*Segment
 	hasReferee(engine string) bool
+	hasAnyReferee() bool
 	// hasSpareReferee reports whether one could make the job now, and hold up no other.
 	hasSpareReferee(*job) bool
 }
@@ -31,6 +32,8 @@ type dispatcher interface {
 type jobChecks struct {
 	// Once set, these stay set: losing a copy never waives a check.
 	check, spot, disputed bool
+	// spotOwed says that its spot check was drawn while its engine had no referee.
+	spotOwed bool
 	// unheard says that a copy which could still differ is not waited for. A referee must then confirm the output.
 	// With noReferee another operator does, and that copy's link is ended.
 	unheard, noReferee bool
@@ -86,10 +89,7 @@ func (c *checker) checksAllOf(w *Worker) bool { return w.probation > 0 || c.susp
 
 // accept takes an output of an open job that has passed its checks, and reports whether there was one.
 func (c *checker) accept(j *job) bool {
-	// While no referee answers, another operator checks in its place.
-	if j.spot && (!c.dispatcher.hasReferee(j.engine) || j.refereeFailures > 0) {
-		j.spot, j.check = false, true
-	}
+	c.replaceSpotCheck(j)
 	j.unheard = j.stranded > 0 || j.hasUnanswered(func(t *task) bool { return !c.waitsFor(t) })
 	if j.accepted = j.listable(); j.accepted == nil {
 		return false
@@ -106,6 +106,19 @@ func (c *checker) accept(j *job) bool {
 		}
 	}
 	return true
+}
+
+// replaceSpotCheck has another operator check a job while no referee on its engine answers. Colluders could name such an engine
+// for that reason. So once it has an output, a referee on any other engine makes the job, and leaveStranded sets that output aside.
+func (c *checker) replaceSpotCheck(j *job) {
+	if (j.spot || j.spotOwed) && !c.dispatcher.hasReferee(j.engine) {
+		hasOutput := j.has(func(t *task) bool { return t.state == delivered })
+		j.spot = c.dispatcher.hasAnyReferee() && j.verdict == nil && (hasOutput && !j.left || j.left && len(j.tasks) == 0)
+		j.spotOwed, j.check = true, true
+	}
+	if j.spot && j.refereeFailures > 0 {
+		j.spot, j.check = false, true
+	}
 }
 
 // listable returns a task whose output needs no more checking.

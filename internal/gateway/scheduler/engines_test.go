@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/deadlines"
 )
 
 func fleetOn(engines ...string) *world {
@@ -19,15 +21,20 @@ func fleetOn(engines ...string) *world {
 
 func TestFleetMovesToAnotherEngineInAnyOrder(t *testing.T) {
 	for refereeAt := range 5 {
-		w := fleetOn("old", "old", "old", "old")
+		w, tracker := fleetOn("old", "old", "old", "old"), new(countingTracker)
+		tracked := func(channel int, _ ...func(*outcome)) *outcome {
+			return w.stream(channel, func(o *outcome) { o.DisputeTracker = tracker })
+		}
 		w.join(Member{Engine: "old"}, true)
 		var all []*outcome
 		for _, next := range slices.Insert([]int{0, 1, 2, 3}, refereeAt, 4) {
-			all = append(all, w.offer(8, 30*time.Second, w.stream)...)
+			all = append(all, w.offer(8, 30*time.Second, tracked)...)
 			w.fleet[next].reconnect("new")
 		}
-		requireComplete(t, append(all, w.load(4, 10*time.Second)...)...)
-		require.Zero(t, w.Counts.Tasks[purposeDispute], "outputs of two engines were compared")
+		all = append(all, w.offer(4, 10*time.Second, tracked)...)
+		w.run(segmentTime + deadlines.Gap + TickEvery)
+		requireComplete(t, all...)
+		require.Zero(t, tracker.accused+tracker.rejected, "outputs of two engines were compared")
 	}
 }
 
