@@ -60,7 +60,7 @@ func TestDoubtsGiveWayToAccusationsAndBars(t *testing.T) {
 	}
 	require.NoError(t, file("a", Doubted))
 	room := s.evidenceBytes
-	s.fits = func(size uint64) bool { return s.evidenceBytes+size <= room }
+	s.evidenceLimit = room
 	require.NoError(t, file("b", Open))
 	require.ErrorContains(t, file("c", Doubted), "no room")
 

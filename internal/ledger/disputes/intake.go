@@ -47,6 +47,8 @@ type intake struct {
 	arriving []arrival
 	// covered counts each pair's open disputes whose evidence is here.
 	covered map[pair]int
+	// postponed has when each piece was last offered that the disk could not take.
+	postponed map[proof.Hash]time.Time
 }
 
 type arrival struct {
@@ -166,14 +168,27 @@ func (s *Store) answer(pieces []piece) []pb.OfferEvidenceResponse_Answer {
 		}
 	}
 	s.mu.Unlock()
+	for _, p := range pieces {
+		if s.awaitsDisk(p) {
+			s.writing.Lock()
+			s.postpone(p.id)
+			s.writing.Unlock()
+		}
+	}
 	if i := slices.Index(answers, noRoom); i >= 0 {
 		s.amend(pieces[i].id, func(r *record) { r.crowdedOut = true })
 	}
 	return answers
 }
 
+// awaitsDisk is false for a conviction's evidence, which another folder takes or refuses.
+func (s *Store) awaitsDisk(p piece) bool { return p.receipt != nil && !s.fits(p.bytes) }
+
 // ask answers the piece whose turn it is. It needs Store.mu.
 func (s *Store) ask(p piece) pb.OfferEvidenceResponse_Answer {
+	if s.awaitsDisk(p) {
+		return wait
+	}
 	if p.receipt != nil && !s.wouldKeep(p) {
 		return noRoom
 	}

@@ -158,7 +158,7 @@ func TestEvidenceThatItsGatewayHasLostIsNoLongerAwaited(t *testing.T) {
 func TestANodeIsNotSentEvidenceThatItWouldNotKeep(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		hosts := []*host{{dir: t.TempDir()}}
-		hosts[0].start(t).fits = func(uint64) bool { return false }
+		hosts[0].start(t).evidenceLimit = 0
 		gateway, _ := serve(t, hosts)
 		referee, _ := follow(t, hosts)
 		receipt, evidence := signed("wrong")

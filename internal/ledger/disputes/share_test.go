@@ -98,7 +98,7 @@ func TestEvidenceAgainstACheckerIsKeptThoughItHasItsShare(t *testing.T) {
 	}
 	s = (&host{dir: s.dir}).start(t)
 	room := s.evidenceBytes
-	s.fits = func(size uint64) bool { return s.evidenceBytes+size <= room }
+	s.evidenceLimit = room
 	require.ErrorContains(t, file("a", proof.Key{1}), "no room")
 	require.NoError(t, file("b", proof.Key{2}))
 }

@@ -53,6 +53,8 @@ type Store struct {
 	network proof.Key
 	// fits reports whether the disk can spare that many bytes.
 	fits func(bytes uint64) bool
+	// evidenceLimit is maxEvidenceBytes, except in tests.
+	evidenceLimit uint64
 	// retired is set by Run.
 	retired func(engine string) bool
 
@@ -77,6 +79,8 @@ type record struct {
 	evidenceBytes uint64
 	// crowdedOut says that there was no room for its evidence, which is then not copied again.
 	crowdedOut bool
+	// unwritten says that only memory has its claim, since the disk did not take that.
+	unwritten bool
 	// promised says that it was filed ahead of its evidence.
 	promised bool
 	// lapsesAt is set on what a Tracker has filed, once the nodes have answered. From then it is open only while one of them has it.
@@ -118,7 +122,8 @@ func (r record) listed() *pb.Dispute {
 // OpenStore reads a node's folder, or makes it.
 func OpenStore(dir string, network proof.Key, fits func(bytes uint64) bool) (*Store, error) {
 	s := &Store{dir: dir, network: network, fits: fits, records: map[proof.Hash]record{}, peers: map[string]peerState{}, era: rand.Uint64() | 1}
-	s.news.run, s.intake.covered = rand.Uint64()|1, map[pair]int{}
+	s.evidenceLimit, s.news.run = maxEvidenceBytes, rand.Uint64()|1
+	s.intake.covered, s.intake.postponed = map[pair]int{}, map[proof.Hash]time.Time{}
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
@@ -234,29 +239,73 @@ func (s *Store) file(d *pb.Dispute, at time.Time) error {
 	if !known || d.Ruling > r.ruling {
 		r.ruling, r.filedAt, r.promised = d.Ruling, at, d.EvidenceFollows
 		copy(r.rival[:], d.Rival)
-		if err := write(s.path(id, claimSuffix), r.claim()); err != nil {
-			return err
-		}
-		_ = os.Chtimes(s.path(id, claimSuffix), at, at) // Without that, a restart only makes it younger.
+		r.unwritten = true
+		s.show(id, r) // Gateways and unlocks go by the leader's store, whatever its disk does.
+	}
+	err := s.writeClaim(id)
+	switch r = s.records[id]; {
+	case r.ruling > Open && r.evidenceBytes > 0:
+		err, r.evidenceBytes = errors.Join(err, os.RemoveAll(s.path(id, evidenceSuffix))), 0
+		s.show(id, r)
+	case r.ruling > Open || r.evidenceBytes > 0 || len(d.Evidence.GetSource()) == 0:
+	case err != nil:
+		s.postpone(id)
+	default:
+		err = s.writeEvidence(id, d)
+	}
+	return err
+}
+
+// writeClaim gives the disk a claim that it lacks. It needs Store.writing.
+func (s *Store) writeClaim(id proof.Hash) error {
+	r := s.records[id]
+	if !r.unwritten {
+		return nil
+	}
+	if err := write(s.path(id, claimSuffix), r.claim()); err != nil {
+		return err
+	}
+	_ = os.Chtimes(s.path(id, claimSuffix), r.filedAt, r.filedAt) // Without that, a restart only makes it younger.
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	r.unwritten = false
+	s.records[id] = r
+	return nil
+}
+
+// writeEvidence refuses for good only what is beyond its share. A disk that is low or fails may take it later. It needs Store.writing.
+func (s *Store) writeEvidence(id proof.Hash, d *pb.Dispute) error {
+	r, size := s.records[id], uint64(proto.Size(d))
+	if !s.fits(size) {
+		s.postpone(id)
+		return errors.New("this node keeps the dispute, but its disk is too low for the evidence; send that again later")
+	}
+	if !s.makeRoomForEvidence(id, r, size) {
+		r.crowdedOut = true
+		s.show(id, r)
+		return money.Refuse(money.Full, "this node keeps the dispute, but has no room for its evidence")
+	}
+	began := time.Now()
+	err := write(s.path(id, evidenceSuffix), d)
+	if s.wrote(size, time.Since(began)); err != nil {
+		s.postpone(id)
+		return err
+	}
+	r.evidenceBytes = size
+	s.show(id, r)
+	return nil
+}
+
+// postpone notes that somebody has a dispute's evidence, which this node's disk cannot take now.
+// That evidence is not late, so the worker stays accused, and it is not lost, so no referee closes the dispute. It needs Store.writing.
+func (s *Store) postpone(id proof.Hash) {
+	if r := s.records[id]; r.evidenceFollows() {
+		r.promised = false
 		s.show(id, r)
 	}
-	var err error
-	switch size := uint64(proto.Size(d)); {
-	case r.ruling > Open && r.evidenceBytes > 0:
-		err, r.evidenceBytes = os.RemoveAll(s.path(id, evidenceSuffix)), 0
-	case r.ruling > Open || r.evidenceBytes > 0 || len(d.Evidence.GetSource()) == 0:
-		return nil
-	case !s.makeRoomForEvidence(id, r, size):
-		err, r.crowdedOut = money.Refuse(money.Full, "this node keeps the dispute, but has no room for its evidence"), true
-	default:
-		began := time.Now()
-		if err = write(s.path(id, evidenceSuffix), d); err == nil {
-			r.evidenceBytes = size
-		}
-		s.wrote(size, time.Since(began))
-	}
-	s.show(id, r)
-	return err
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.intake.postponed[id] = time.Now()
 }
 
 // makeRoomForEvidence drops the evidence of those that have more than their share.
@@ -273,9 +322,7 @@ func (s *Store) makeRoomForEvidence(id proof.Hash, newcomer record, size uint64)
 	return true
 }
 
-func (s *Store) hasRoom(size uint64) bool {
-	return s.evidenceBytes+size <= maxEvidenceBytes && s.fits(size)
-}
+func (s *Store) hasRoom(size uint64) bool { return s.evidenceBytes+size <= s.evidenceLimit }
 
 // givesRoomTo returns the dispute whose evidence goes first when there is no room for a newcomer's, which may be the newcomer.
 func (s *Store) givesRoomTo(id proof.Hash, newcomer record, size uint64) proof.Hash {
@@ -352,12 +399,12 @@ func (s *Store) GetDispute(_ context.Context, request *pb.GetDisputeRequest) (*p
 	id := proof.Sum(request.Receipt)
 	d, err := read(s.path(id, evidenceSuffix))
 	s.mu.Lock()
-	r := s.records[id]
+	r, postponed := s.records[id], time.Since(s.intake.postponed[id]) < promisedFor
 	s.mu.Unlock()
 	switch {
 	case r.ruling > Open:
 		return r.claim(), nil // Its evidence was not lost.
-	case r.evidenceFollows():
+	case r.evidenceFollows(), postponed && r.wantsEvidence():
 		return nil, errors.New("the evidence for that receipt is still at its gateway")
 	case r.receipt == nil || errors.Is(err, fs.ErrNotExist):
 		return nil, money.Refuse(money.Unknown, "this node has no evidence for that receipt")

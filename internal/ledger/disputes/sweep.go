@@ -3,6 +3,7 @@ package disputes
 import (
 	"context"
 	"log/slog"
+	"maps"
 	"os"
 	"time"
 
@@ -24,6 +25,12 @@ func (s *Store) Run(ctx context.Context, retired func(engine string) bool) {
 func (s *Store) sweep(now time.Time) {
 	s.writing.Lock()
 	defer s.writing.Unlock()
+	for id := range s.records {
+		if err := s.writeClaim(id); err != nil {
+			slog.Warn("only this node's memory has some disputes, since its disk does not take them", "error", err)
+			break
+		}
+	}
 	for id, r := range s.records {
 		switch age := now.Sub(r.filedAt); {
 		case age >= renewAfter && s.canBeHeard(r):
@@ -40,6 +47,7 @@ func (s *Store) sweep(now time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.era += 2
+	maps.DeleteFunc(s.intake.postponed, func(_ proof.Hash, offered time.Time) bool { return now.Sub(offered) > promisedFor })
 	s.compactNews()
 }
 

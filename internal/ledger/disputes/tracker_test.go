@@ -268,7 +268,7 @@ func TestOneWorkersEvidenceDoesNotCrowdOutAnothers(t *testing.T) {
 	busy := identity.New()
 	oldest := file(busy, "0")
 	room := 5 * s.evidenceBytes
-	s.fits = func(size uint64) bool { return s.evidenceBytes+size <= room }
+	s.evidenceLimit = room
 	for i := range 8 {
 		file(busy, fmt.Sprint(i+1))
 	}
