@@ -399,6 +399,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A large dispute never reached a referee](bugs/checks/dispute-starves.md)
 - [An output was listed first, and checked afterwards](bugs/checks/doubted-output-is-listed.md)
 - [Doubts took a referee from live checks, and each gap made another doubt](bugs/checks/doubts-starve-checks.md)
+- [A worker that named an engine with no referee cheated unchecked](bugs/checks/engine-with-no-referee-hides-a-cheat.md)
 - [A dispute was lost with its gateway, or after 30 s](bugs/checks/evidence-lost.md)
 - [A ledger node that was replaced got no evidence](bugs/checks/evidence-not-copied.md)
 - [Bytes that failed at one gateway were listed by another, after a ledger outage](bugs/checks/failed-bytes-at-another-gateway.md)
@@ -408,6 +409,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [ffmpeg ran unconfined beside a key, with only a warning](bugs/checks/ffmpeg-runs-unconfined-behind-a-warning.md)
 - [A referee's finding was lost if the nodes restarted during a ledger outage](bugs/checks/finding-lost-in-restart.md)
 - [A lone cheat's video was listed just after every job was to be checked](bugs/checks/full-checks-miss-the-next-segment.md)
+- [A leader with a full disk told gateways of no dispute](bugs/checks/full-disk-hides-disputes.md)
 - [One cheat filled the docket, and the next went free](bugs/checks/full-docket-frees-second-cheat.md)
 - [Gateways served video that they knew to be wrong](bugs/checks/gateways-serve-withdrawn-video.md)
 - [Wrong video is only half withdrawn if its gateway dies](bugs/checks/half-withdrawn-video.md)
@@ -419,6 +421,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [The longest way of a ban took over 10 s](bugs/checks/longest-way-of-a-ban.md)
 - [A look back died with its gateway](bugs/checks/look-back-dies-with-its-gateway.md)
 - [An output was listed on one worker's word, though a lost copy differed](bugs/checks/lost-copy-leaves-one-workers-word.md)
+- [Low ledger disks made a gateway throw evidence away](bugs/checks/low-disks-lose-evidence.md)
 - [The MP4 of a clip with nothing left got 503 for good](bugs/checks/mp4-of-a-withdrawn-clip-gets-503.md)
 - [Two nodes that lacked disputes vouched for each other](bugs/checks/new-node-serves-without-disputes.md)
 - [An open group of H.264 with zeros convicted nobody](bugs/checks/open-group-convicts-nobody.md)
@@ -432,6 +435,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Replacing ledger nodes over a slow link lost the evidence of convictions](bugs/checks/remove-loses-conviction-evidence.md)
 - [A node could be removed while another was copying its disputes](bugs/checks/remove-while-disputes-copy.md)
 - [A restore lost a verdict, and a recording kept the wrong video](bugs/checks/restore-loses-a-verdict.md)
+- [Right parts stayed withdrawn on a channel with a metadata track](bugs/checks/right-parts-with-a-metadata-track.md)
 - [A right segment was withdrawn with a cheat's parts](bugs/checks/right-segment-is-withdrawn.md)
 - [A ruling that was filed again could miss the one node that lacked it](bugs/checks/ruling-filed-again-to-a-majority.md)
 - [A referee whose engine failed turned good segments into gaps](bugs/checks/sick-referee-makes-gaps.md)
@@ -448,6 +452,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A verdict stays at a gateway that is cut off from the ledger](bugs/checks/verdict-stays-at-a-cut-off-gateway.md)
 - [A verdict on a whole withdrew its right parts](bugs/checks/verdict-withdraws-right-parts.md)
 - [The evidence of a conviction that waited left the archive](bugs/checks/waiting-convictions-evidence-leaves-the-archive.md)
+- [A withdrawal waited for the money group, and for the referee's disk](bugs/checks/withdrawal-waits-for-money-and-disk.md)
 
 ### Ingest
 

@@ -96,7 +96,7 @@ func (s *service) WithdrawOutput(ctx context.Context, r *pb.WithdrawOutputReques
 	if canon.Unmarshal(r.Receipt, &receipt) != nil || !receipt.Worker.Signs(s.network.Key, &receipt) {
 		return nil, money.Refuse(money.Invalid, "the receipt is not signed by the worker that it names")
 	}
-	if !playlist.ValidPartHashes(r.RightPartHashes) {
+	if !playlist.ValidPartHashes(r.RightPartHashes) || !playlist.ValidPartHashes(r.RightPartHashesWithTrack) {
 		return nil, money.Refuse(money.Invalid, "a rendition has at most %d parts, and the hash of each has %d bytes", proof.MaxParts, len(proof.Hash{}))
 	}
 	if referee := peerOf(ctx).Name; s.machine.Revoked(proof.RoleReferee, referee) {
@@ -107,7 +107,11 @@ func (s *service) WithdrawOutput(ctx context.Context, r *pb.WithdrawOutputReques
 		earlierBroadcast = r.Broadcast
 	}
 	wrong := playview.Withdrawal{Position: receipt.Job.Position, ResultID: playview.ResultIDOf(&receipt)}
-	if err := s.playlists.Withdraw(ctx, receipt.Job.Channel, wrong, earlierBroadcast, r.RightPartHashes); err != nil {
+	err := s.playlists.Withdraw(ctx, receipt.Job.Channel, wrong, earlierBroadcast, r.RightPartHashes)
+	if err == nil && len(r.RightPartHashesWithTrack) > 0 { // That commits only if the parts were served in this form.
+		err = s.playlists.Withdraw(ctx, receipt.Job.Channel, wrong, earlierBroadcast, r.RightPartHashesWithTrack)
+	}
+	if err != nil {
 		return nil, err
 	}
 	return &pb.WithdrawOutputResponse{}, s.checkNotMoved(receipt.Job.Channel) // If it has not moved by now, its handover will have the withdrawal.

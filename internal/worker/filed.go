@@ -13,7 +13,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
-	"github.com/tombola-live/tombola/internal/process/durable"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -29,24 +28,33 @@ const (
 )
 
 // fileWithdrawal reports false if the referee has stopped first, or cannot keep the file.
-func (w *worker) fileWithdrawal(cheat proof.Key, filed *pb.FiledVerdict, rightPartHashes [][]byte) (kept bool) {
-	filed.LifeUnixMs = w.life.Load()
-	answered := w.askLedger("withdraw a wrong output", cheat, func(ctx context.Context) error {
-		_, err := w.ledger.WithdrawOutput(ctx, &pb.WithdrawOutputRequest{Receipt: filed.Receipt, Broadcast: filed.Broadcast, RightPartHashes: rightPartHashes})
-		return err
-	})
-	if !answered {
+func (w *worker) fileWithdrawal(claim *proof.Receipt, filed *pb.FiledVerdict, right rightParts) (kept bool) {
+	if !w.sendWithdrawal(claim, filed, right) {
 		return false
 	}
 	data, _ := proto.Marshal(filed) // Bytes always encode.
-	if err := durable.WriteFile(w.fileOfClaim(filed.Receipt, filedSuffix), data, 0o600); err != nil {
-		slog.Warn("could not note that the ledger has a verdict; it is filed again at the next start", "worker", cheat, "error", err)
+	if err := writeVerdict(w.fileOfClaim(filed.Receipt, filedSuffix), data, 0o600); err != nil {
+		slog.Warn("could not note that the ledger has a verdict; it is filed again at the next start", "worker", claim.Worker, "error", err)
 		return false
 	}
 	if err := keepNewestFiled(w.cfg.Dir, maxFiled); err != nil {
 		slog.Warn("could not remove old verdicts", "dir", w.cfg.Dir, "error", err)
 	}
 	return true
+}
+
+// sendWithdrawal touches no disk, since the cheat's other withdrawals in that channel wait for it.
+func (w *worker) sendWithdrawal(claim *proof.Receipt, filed *pb.FiledVerdict, right rightParts) (answered bool) {
+	lock := w.withdrawalLock(claim)
+	lock.Lock()
+	defer lock.Unlock()
+	filed.LifeUnixMs = w.life.Load()
+	return w.askLedger("withdraw a wrong output", claim.Worker, func(ctx context.Context) error {
+		_, err := w.ledger.WithdrawOutput(ctx, &pb.WithdrawOutputRequest{
+			Receipt: filed.Receipt, Broadcast: filed.Broadcast, RightPartHashes: right.plain, RightPartHashesWithTrack: right.withMetadataTrack,
+		})
+		return err
+	})
 }
 
 // refileWithdrawals repeats those that the ledger took in another life. It repeats no conviction, since staff may have overturned that.
@@ -57,7 +65,7 @@ func (w *worker) refileWithdrawals() {
 		data, failure := os.ReadFile(filepath.Join(w.cfg.Dir, file.Name()))
 		failure = errors.Join(failure, proto.Unmarshal(data, filed), canon.Unmarshal(filed.Receipt, claim))
 		if failure == nil && filed.LifeUnixMs != w.life.Load() && w.alive.Err() == nil {
-			w.fileWithdrawal(claim.Worker, filed, nil) // No part outlasts a restore.
+			w.fileWithdrawal(claim, filed, rightParts{}) // No part outlasts a restore.
 		}
 		err = errors.Join(err, failure)
 	}

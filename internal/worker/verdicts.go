@@ -16,6 +16,7 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/process/durable"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/protocol/work"
@@ -115,13 +116,15 @@ func (w *worker) announce(verdict *work.Verdict, evidence *pb.Evidence, awaitFil
 
 // tellLedger has the worker convicted and its output withdrawn. It reports false if the referee has stopped first.
 func (w *worker) tellLedger(verdict *work.Verdict, evidence *pb.Evidence) (answered bool) {
+	// A withdrawal needs only the channel's cell, so it does not wait for the money group.
+	withdrawalAnswered := make(chan bool, 1)
+	go func() { withdrawalAnswered <- w.withdrawOutput(&verdict.Claim, evidence) }()
+
 	conviction := w.convict(verdict)
 	w.mu.Lock()
 	delete(w.unfiled, verdict)
 	w.mu.Unlock()
 
-	withdrawalAnswered := make(chan bool, 1)
-	go func() { withdrawalAnswered <- w.withdrawOutput(&verdict.Claim, evidence) }()
 	var depositErr error
 	// A worker that is banned already has a conviction for another job.
 	if bytes.Equal(conviction.GetVerdict(), canon.Marshal(&verdict.Finding)) {
@@ -142,8 +145,8 @@ func (l *link) sendVerdict(verdict *work.Verdict) {
 type caseFile struct {
 	// mu is held while a verdict is filed, so that an outage has one call for each cheat to retry.
 	mu pace.LongMutex
-	// withdrawing is held likewise while an output is withdrawn.
-	withdrawing pace.LongMutex
+	// withdrawing has a lock that is held likewise for each channel, since one's cell may be down and another's not. worker.mu guards the map.
+	withdrawing map[string]*pace.LongMutex
 	// answers is by money.ConvictionID, which is the same for all renditions of a segment.
 	answers map[string]*pb.Conviction
 	// last is the ID of the conviction in the last answer.
@@ -154,9 +157,19 @@ func (w *worker) caseOf(cheat proof.Key) *caseFile {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.cases[cheat] == nil {
-		w.cases[cheat] = &caseFile{answers: map[string]*pb.Conviction{}}
+		w.cases[cheat] = &caseFile{answers: map[string]*pb.Conviction{}, withdrawing: map[string]*pace.LongMutex{}}
 	}
 	return w.cases[cheat]
+}
+
+func (w *worker) withdrawalLock(claim *proof.Receipt) *pace.LongMutex {
+	c, channel := w.caseOf(claim.Worker), claim.Job.Channel
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if c.withdrawing[channel] == nil {
+		c.withdrawing[channel] = new(pace.LongMutex)
+	}
+	return c.withdrawing[channel]
 }
 
 // convict returns the cheat's conviction, or nil if there is none. It files one verdict for each segment.
@@ -196,22 +209,23 @@ func (w *worker) withdrawOutput(claim *proof.Receipt, evidence *pb.Evidence) (an
 	if source, _, ok := proof.ParseInput(w.network.Key, &claim.Job, evidence.SourceStatement); ok {
 		filed.Broadcast = source.Broadcast
 	}
-	c := w.caseOf(claim.Worker)
-	c.withdrawing.Lock()
-	defer c.withdrawing.Unlock()
-	return w.fileWithdrawal(claim.Worker, filed, w.rightPartHashes(&claim.Job, evidence))
+	return w.fileWithdrawal(claim, filed, w.rightParts(&claim.Job, evidence))
 }
 
-// rightPartHashes cuts the referee's output of a whole rendition as a gateway would. It returns none for a verdict on a part.
-func (w *worker) rightPartHashes(job *proof.Job, evidence *pb.Evidence) (hashes [][]byte) {
+// rightParts has the hashes of a referee's first parts in both forms that a gateway may have served. Only the gateway knew which.
+type rightParts struct{ plain, withMetadataTrack [][]byte }
+
+// rightParts cuts the referee's output of a whole rendition as a gateway would. It returns none for a verdict on a part.
+func (w *worker) rightParts(job *proof.Job, evidence *pb.Evidence) (right rightParts) {
 	source, part, err := engine.ExpectEvidence(w.network, job, evidence.SourceStatement, evidence.Source)
 	if err != nil || part != nil {
-		return nil
+		return right
 	}
-	for _, hash := range source.HashesOfEarlyParts(job.Profile, evidence.RefereeOutput) {
-		hashes = append(hashes, hash[:])
+	for _, media := range source.EarlyParts(job.Profile, evidence.RefereeOutput) {
+		plain, withTrack := proof.Sum(media), proof.Sum(mpegts.WithID3(media, nil, true))
+		right.plain, right.withMetadataTrack = append(right.plain, plain[:]), append(right.withMetadataTrack, withTrack[:])
 	}
-	return hashes
+	return right
 }
 
 // askLedger repeats a call about a verdict until the ledger answers, or the referee has stopped.

@@ -3,12 +3,15 @@ package worker
 import (
 	"os"
 	"path/filepath"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
@@ -86,4 +89,46 @@ func TestOnlyTheNewestFiledVerdictsAreKept(t *testing.T) {
 	left, _ := os.ReadDir(dir)
 	require.Len(t, left, 3)
 	require.NoFileExists(t, filepath.Join(dir, "a"+filedSuffix))
+}
+
+func TestAnOutputIsWithdrawnWhileTheMoneyGroupIsDown(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, proof.RoleReferee, engine.Builtin)
+	w.cfg.DrainTimeout, w.ledger.withdrawn = time.Millisecond, make(chan *pb.WithdrawOutputRequest)
+	w.ledger.answers = slices.Repeat([]error{errDown}, 10_000)
+	g := w.gateway("gateway-1")
+	w.start()
+	cheat := g.welcome().dispute()
+	withdrawal := receive(t, w.ledger.withdrawn)
+	require.Equal(t, canon.Marshal(&cheat), withdrawal.Receipt)
+	require.Empty(t, w.ledger.convicted)
+}
+
+func TestEachOfACheatsOutputsIsWithdrawnThoughTheDiskStalls(t *testing.T) {
+	w := newWorld(t, proof.RoleReferee, engine.Builtin)
+	w.cfg.DrainTimeout, w.ledger.withdrawn = time.Millisecond, make(chan *pb.WithdrawOutputRequest)
+	stalled, disk := make(chan struct{}), writeVerdict
+	resume := sync.OnceFunc(func() { close(stalled) })
+	defer resume()
+	defer func() { writeVerdict = disk }()
+	writeVerdict = func(path string, data []byte, mode os.FileMode) error {
+		<-stalled
+		return disk(path, data, mode)
+	}
+	g := w.gateway("gateway-1")
+	stop, wait := w.start()
+	s := g.welcome()
+	o := s.offer(1)
+	cheat := identity.New()
+	first := proof.Receipt{Job: s.job(o, 0), Output: proof.Hash{1}, Worker: cheat.Key()}
+	second := proof.Receipt{Job: first.Job, Output: proof.Hash{2}, Worker: cheat.Key()}
+	cheat.Sign(w.network.Key, &first)
+	cheat.Sign(w.network.Key, &second)
+	o.Tasks[0].Claims = []proof.Receipt{first, second}
+	s.whole(o)
+	withdrawn := [][]byte{receive(t, w.ledger.withdrawn).Receipt, receive(t, w.ledger.withdrawn).Receipt}
+	require.ElementsMatch(t, [][]byte{canon.Marshal(&first), canon.Marshal(&second)}, withdrawn)
+	resume()
+	stop()
+	require.NoError(t, wait())
 }

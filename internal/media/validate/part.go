@@ -37,14 +37,14 @@ func (p *Part) Media(profile proof.Profile, output []byte) []byte {
 	return PartMedia(output[:end], start)
 }
 
-// HashesOfEarlyParts returns those of a whole rendition's parts, but for the last.
-func (e *Expectation) HashesOfEarlyParts(profile proof.Profile, output []byte) (hashes []proof.Hash) {
+// EarlyParts returns the media of a whole rendition's parts, but for the last.
+func (e *Expectation) EarlyParts(profile proof.Profile, output []byte) (parts [][]byte) {
 	start := 0
 	for index := range e.CountParts([]proof.Profile{profile}) - 1 {
 		end, _ := e.endOfPart(profile, index, output)
-		hashes, start = append(hashes, proof.Sum(PartMedia(output[:end], start))), end
+		parts, start = append(parts, PartMedia(output[:end], start)), end
 	}
-	return hashes
+	return parts
 }
 
 // PartMedia returns the bytes that a part's receipt covers, and that a viewer plays: a copy of the rendition's two tables,
