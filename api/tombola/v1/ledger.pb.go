@@ -2373,7 +2373,9 @@ type CancelWithdrawalRequest struct {
 	Account  string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
 	Operator string                 `protobuf:"bytes,2,opt,name=operator,proto3" json:"operator,omitempty"`
 	// The withdrawal's request_id. Nobody can withdraw under it again.
-	WithdrawalId  string `protobuf:"bytes,3,opt,name=withdrawal_id,json=withdrawalId,proto3" json:"withdrawal_id,omitempty"`
+	WithdrawalId string `protobuf:"bytes,3,opt,name=withdrawal_id,json=withdrawalId,proto3" json:"withdrawal_id,omitempty"`
+	// The caller's own records show that it was never paid. One that may_be_paid needs this. It is never stored.
+	NotPaid       bool `protobuf:"varint,4,opt,name=not_paid,json=notPaid,proto3" json:"not_paid,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2427,6 +2429,13 @@ func (x *CancelWithdrawalRequest) GetWithdrawalId() string {
 		return x.WithdrawalId
 	}
 	return ""
+}
+
+func (x *CancelWithdrawalRequest) GetNotPaid() bool {
+	if x != nil {
+		return x.NotPaid
+	}
+	return false
 }
 
 type CancelWithdrawalResponse struct {
@@ -4174,12 +4183,14 @@ type ReportRequest struct {
 	Sequence uint64                  `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Voids    []*ReportRequest_Voids  `protobuf:"bytes,3,rep,name=voids,proto3" json:"voids,omitempty"`
 	Passed   []*ReportRequest_Passed `protobuf:"bytes,4,rep,name=passed,proto3" json:"passed,omitempty"`
-	// The first round for which a later report may have voids, or 0. The leader puts that round off for up to 20 s, while
-	// the gateway goes on reporting. If it is drawn all the same, the run's books wait for their voids before they are paid out.
+	// The first round for which the money group may yet get voids, or 0. Once it is drawn, the run's books wait for their voids before they are paid out.
 	Unsettled uint64                       `protobuf:"varint,5,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
 	Tallies   []*ReportRequest_WorkerTally `protobuf:"bytes,6,rep,name=tallies,proto3" json:"tallies,omitempty"`
 	// Each EarnedDebt of this run whose report is earlier has been settled. Ignored before version 7.
-	OwesFrom      uint64 `protobuf:"varint,7,opt,name=owes_from,json=owesFrom,proto3" json:"owes_from,omitempty"`
+	OwesFrom uint64 `protobuf:"varint,7,opt,name=owes_from,json=owesFrom,proto3" json:"owes_from,omitempty"`
+	// The first round for which a ticket may yet be made void. Without it, that is unsettled.
+	// The leader puts that round off for up to 20 s, while the gateway goes on reporting. It is never stored.
+	Undecided     uint64 `protobuf:"varint,8,opt,name=undecided,proto3" json:"undecided,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4259,6 +4270,13 @@ func (x *ReportRequest) GetTallies() []*ReportRequest_WorkerTally {
 func (x *ReportRequest) GetOwesFrom() uint64 {
 	if x != nil {
 		return x.OwesFrom
+	}
+	return 0
+}
+
+func (x *ReportRequest) GetUndecided() uint64 {
+	if x != nil {
+		return x.Undecided
 	}
 	return 0
 }
@@ -6517,9 +6535,11 @@ func (x *Activity_Usage) GetPrice() uint64 {
 }
 
 type ListWithdrawalsResponse_Withdrawal struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Amount        uint64                 `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Amount    uint64                 `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
+	// It is from before a restore, so it may have unlocked in the ledger that was lost.
+	MayBePaid     bool `protobuf:"varint,3,opt,name=may_be_paid,json=mayBePaid,proto3" json:"may_be_paid,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6566,6 +6586,13 @@ func (x *ListWithdrawalsResponse_Withdrawal) GetAmount() uint64 {
 		return x.Amount
 	}
 	return 0
+}
+
+func (x *ListWithdrawalsResponse_Withdrawal) GetMayBePaid() bool {
+	if x != nil {
+		return x.MayBePaid
+	}
+	return false
 }
 
 type BuyBooksRequest_Order struct {
@@ -8041,18 +8068,20 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\"N\n" +
 	"\x16ListWithdrawalsRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x1a\n" +
-	"\boperator\x18\x02 \x01(\tR\boperator\"\xb0\x01\n" +
+	"\boperator\x18\x02 \x01(\tR\boperator\"\xd6\x01\n" +
 	"\x17ListWithdrawalsResponse\x12P\n" +
-	"\vwithdrawals\x18\x01 \x03(\v2..tombola.v1.ListWithdrawalsResponse.WithdrawalR\vwithdrawals\x1aC\n" +
+	"\vwithdrawals\x18\x01 \x03(\v2..tombola.v1.ListWithdrawalsResponse.WithdrawalR\vwithdrawals\x1ai\n" +
 	"\n" +
 	"Withdrawal\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x16\n" +
-	"\x06amount\x18\x02 \x01(\x04R\x06amount\"t\n" +
+	"\x06amount\x18\x02 \x01(\x04R\x06amount\x12$\n" +
+	"\vmay_be_paid\x18\x03 \x01(\bB\x04\x88\xb5\x18\tR\tmayBePaid\"\x95\x01\n" +
 	"\x17CancelWithdrawalRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12#\n" +
-	"\rwithdrawal_id\x18\x03 \x01(\tR\fwithdrawalId\"\x1a\n" +
+	"\rwithdrawal_id\x18\x03 \x01(\tR\fwithdrawalId\x12\x1f\n" +
+	"\bnot_paid\x18\x04 \x01(\bB\x04\x88\xb5\x18\tR\anotPaid\"\x1a\n" +
 	"\x18CancelWithdrawalResponse\"\x94\x01\n" +
 	"\x11JoinWorkerRequest\x12\x1d\n" +
 	"\n" +
@@ -8216,7 +8245,7 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x06report\x18\x03 \x01(\x04R\x06report\x12%\n" +
 	"\x0evoiding_report\x18\x04 \x01(\x04R\rvoidingReport\x12\x1b\n" +
 	"\tvoid_book\x18\x05 \x01(\fR\bvoidBook\"\x0f\n" +
-	"\rLodgeResponse\"\xf8\x03\n" +
+	"\rLodgeResponse\"\x9c\x04\n" +
 	"\rReportRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\fR\x03run\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x125\n" +
@@ -8224,7 +8253,8 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x06passed\x18\x04 \x03(\v2 .tombola.v1.ReportRequest.PassedR\x06passed\x12\x1c\n" +
 	"\tunsettled\x18\x05 \x01(\x04R\tunsettled\x12?\n" +
 	"\atallies\x18\x06 \x03(\v2%.tombola.v1.ReportRequest.WorkerTallyR\atallies\x12\x1b\n" +
-	"\towes_from\x18\a \x01(\x04R\bowesFrom\x1aF\n" +
+	"\towes_from\x18\a \x01(\x04R\bowesFrom\x12\"\n" +
+	"\tundecided\x18\b \x01(\x04B\x04\x88\xb5\x18\tR\tundecided\x1aF\n" +
 	"\x05Voids\x12\x12\n" +
 	"\x04book\x18\x01 \x01(\fR\x04book\x12)\n" +
 	"\x06slices\x18\x02 \x03(\v2\x11.tombola.v1.SliceR\x06slices\x1a4\n" +

@@ -2898,7 +2898,9 @@ type Draw struct {
 	Round uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
 	Seed  []byte                 `protobuf:"bytes,2,opt,name=seed,proto3" json:"seed,omitempty"`
 	// Only in the ledger's own log: retired workers with an open dispute, whose bonds this round does not unlock.
-	Accused       [][]byte `protobuf:"bytes,3,rep,name=accused,proto3" json:"accused,omitempty"`
+	Accused [][]byte `protobuf:"bytes,3,rep,name=accused,proto3" json:"accused,omitempty"`
+	// Likewise: cells that cannot say whom they accuse. Their workers' bonds wait for the next round.
+	SilentCells   []uint32 `protobuf:"varint,4,rep,packed,name=silent_cells,json=silentCells,proto3" json:"silent_cells,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2950,6 +2952,13 @@ func (x *Draw) GetSeed() []byte {
 func (x *Draw) GetAccused() [][]byte {
 	if x != nil {
 		return x.Accused
+	}
+	return nil
+}
+
+func (x *Draw) GetSilentCells() []uint32 {
+	if x != nil {
+		return x.SilentCells
 	}
 	return nil
 }
@@ -3170,11 +3179,13 @@ type Payout struct {
 	// It counts the ledger's payouts from 1.
 	Serial uint64 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
 	// One of these two is set.
-	Account       string `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"`
-	Operator      string `protobuf:"bytes,3,opt,name=operator,proto3" json:"operator,omitempty"`
-	WithdrawalId  string `protobuf:"bytes,4,opt,name=withdrawal_id,json=withdrawalId,proto3" json:"withdrawal_id,omitempty"`
-	Amount        uint64 `protobuf:"varint,5,opt,name=amount,proto3" json:"amount,omitempty"`
-	UnixMs        int64  `protobuf:"varint,6,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	Account      string `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"`
+	Operator     string `protobuf:"bytes,3,opt,name=operator,proto3" json:"operator,omitempty"`
+	WithdrawalId string `protobuf:"bytes,4,opt,name=withdrawal_id,json=withdrawalId,proto3" json:"withdrawal_id,omitempty"`
+	Amount       uint64 `protobuf:"varint,5,opt,name=amount,proto3" json:"amount,omitempty"`
+	UnixMs       int64  `protobuf:"varint,6,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	// The round in which it unlocked. One without it gets its event from a playlist group.
+	Round         uint64 `protobuf:"varint,7,opt,name=round,proto3" json:"round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3247,6 +3258,13 @@ func (x *Payout) GetAmount() uint64 {
 func (x *Payout) GetUnixMs() int64 {
 	if x != nil {
 		return x.UnixMs
+	}
+	return 0
+}
+
+func (x *Payout) GetRound() uint64 {
+	if x != nil {
+		return x.Round
 	}
 	return 0
 }
@@ -3741,11 +3759,12 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x06worker\x18\x02 \x01(\fR\x06worker\x12\x16\n" +
 	"\x06amount\x18\x03 \x01(\x04R\x06amount\x12\x14\n" +
 	"\x05round\x18\x04 \x01(\x04R\x05round\x12\x16\n" +
-	"\x06offset\x18\x05 \x01(\x04R\x06offset\"J\n" +
+	"\x06offset\x18\x05 \x01(\x04R\x06offset\"s\n" +
 	"\x04Draw\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x12\n" +
 	"\x04seed\x18\x02 \x01(\fR\x04seed\x12\x18\n" +
-	"\aaccused\x18\x03 \x03(\fR\aaccused\"\xd2\x02\n" +
+	"\aaccused\x18\x03 \x03(\fR\aaccused\x12'\n" +
+	"\fsilent_cells\x18\x04 \x03(\rB\x04\x88\xb5\x18\tR\vsilentCells\"\xd2\x02\n" +
 	"\n" +
 	"Conviction\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\fR\x06worker\x12\x1a\n" +
@@ -3781,14 +3800,15 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\n" +
 	"CAUSE_LATE\x10\x04\x12\x12\n" +
 	"\x0eCAUSE_REJECTED\x10\x05\x12\x12\n" +
-	"\x0eCAUSE_REPRICED\x10\x06\"\xac\x01\n" +
+	"\x0eCAUSE_REPRICED\x10\x06\"\xc8\x01\n" +
 	"\x06Payout\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x1a\n" +
 	"\boperator\x18\x03 \x01(\tR\boperator\x12#\n" +
 	"\rwithdrawal_id\x18\x04 \x01(\tR\fwithdrawalId\x12\x16\n" +
 	"\x06amount\x18\x05 \x01(\x04R\x06amount\x12\x17\n" +
-	"\aunix_ms\x18\x06 \x01(\x03R\x06unixMs\"\x88\x02\n" +
+	"\aunix_ms\x18\x06 \x01(\x03R\x06unixMs\x12\x1a\n" +
+	"\x05round\x18\a \x01(\x04B\x04\x88\xb5\x18\tR\x05round\"\x88\x02\n" +
 	"\x03Day\x12\x10\n" +
 	"\x03day\x18\x01 \x01(\rR\x03day\x12'\n" +
 	"\x05tally\x18\x02 \x01(\v2\x11.tombola.v1.TallyR\x05tally\x12\x12\n" +

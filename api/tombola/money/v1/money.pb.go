@@ -96,6 +96,7 @@ type Command struct {
 	//	*Command_FenceCell
 	//	*Command_EmptyCell
 	//	*Command_RestartMoves
+	//	*Command_AnnouncePayouts
 	Change        isCommand_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -673,6 +674,15 @@ func (x *Command) GetRestartMoves() *RestartMoves {
 	return nil
 }
 
+func (x *Command) GetAnnouncePayouts() *AnnouncePayouts {
+	if x != nil {
+		if x, ok := x.Change.(*Command_AnnouncePayouts); ok {
+			return x.AnnouncePayouts
+		}
+	}
+	return nil
+}
+
 type isCommand_Change interface {
 	isCommand_Change()
 }
@@ -907,6 +917,10 @@ type Command_RestartMoves struct {
 	RestartMoves *RestartMoves `protobuf:"bytes,540,opt,name=restart_moves,json=restartMoves,proto3,oneof"`
 }
 
+type Command_AnnouncePayouts struct {
+	AnnouncePayouts *AnnouncePayouts `protobuf:"bytes,330,opt,name=announce_payouts,json=announcePayouts,proto3,oneof"`
+}
+
 func (*Command_Found) isCommand_Change() {}
 
 func (*Command_Draw) isCommand_Change() {}
@@ -1014,6 +1028,8 @@ func (*Command_FenceCell) isCommand_Change() {}
 func (*Command_EmptyCell) isCommand_Change() {}
 
 func (*Command_RestartMoves) isCommand_Change() {}
+
+func (*Command_AnnouncePayouts) isCommand_Change() {}
 
 // MoveChannel takes the next step of a channel's move, if that still has this epoch.
 type MoveChannel struct {
@@ -1123,6 +1139,51 @@ func (x *RestartMoves) GetChannels() []string {
 	return nil
 }
 
+// AnnouncePayouts says that a gateway has posted some payouts' events, and which of them the webhook took.
+type AnnouncePayouts struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Taken         []*v1.Payout           `protobuf:"bytes,1,rep,name=taken,proto3" json:"taken,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AnnouncePayouts) Reset() {
+	*x = AnnouncePayouts{}
+	mi := &file_tombola_money_v1_money_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AnnouncePayouts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AnnouncePayouts) ProtoMessage() {}
+
+func (x *AnnouncePayouts) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_money_v1_money_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AnnouncePayouts.ProtoReflect.Descriptor instead.
+func (*AnnouncePayouts) Descriptor() ([]byte, []int) {
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *AnnouncePayouts) GetTaken() []*v1.Payout {
+	if x != nil {
+		return x.Taken
+	}
+	return nil
+}
+
 // MoveWorkers puts in their next cells those whose old cells have nothing against them.
 type MoveWorkers struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1133,7 +1194,7 @@ type MoveWorkers struct {
 
 func (x *MoveWorkers) Reset() {
 	*x = MoveWorkers{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[3]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1145,7 +1206,7 @@ func (x *MoveWorkers) String() string {
 func (*MoveWorkers) ProtoMessage() {}
 
 func (x *MoveWorkers) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[3]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1158,7 +1219,7 @@ func (x *MoveWorkers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveWorkers.ProtoReflect.Descriptor instead.
 func (*MoveWorkers) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{3}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *MoveWorkers) GetMoves() []*MoveWorkers_Move {
@@ -1179,7 +1240,7 @@ type CellEnds struct {
 
 func (x *CellEnds) Reset() {
 	*x = CellEnds{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[4]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1191,7 +1252,7 @@ func (x *CellEnds) String() string {
 func (*CellEnds) ProtoMessage() {}
 
 func (x *CellEnds) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[4]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1204,7 +1265,7 @@ func (x *CellEnds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellEnds.ProtoReflect.Descriptor instead.
 func (*CellEnds) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{4}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CellEnds) GetBefore() uint32 {
@@ -1231,7 +1292,7 @@ type Forget struct {
 
 func (x *Forget) Reset() {
 	*x = Forget{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[5]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1243,7 +1304,7 @@ func (x *Forget) String() string {
 func (*Forget) ProtoMessage() {}
 
 func (x *Forget) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[5]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1256,7 +1317,7 @@ func (x *Forget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forget.ProtoReflect.Descriptor instead.
 func (*Forget) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{5}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Forget) GetGone() []*Forgetting {
@@ -1278,7 +1339,7 @@ type Forgetting struct {
 
 func (x *Forgetting) Reset() {
 	*x = Forgetting{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[6]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1290,7 +1351,7 @@ func (x *Forgetting) String() string {
 func (*Forgetting) ProtoMessage() {}
 
 func (x *Forgetting) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[6]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1303,7 +1364,7 @@ func (x *Forgetting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forgetting.ProtoReflect.Descriptor instead.
 func (*Forgetting) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{6}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Forgetting) GetName() string {
@@ -1338,7 +1399,7 @@ type Caller struct {
 
 func (x *Caller) Reset() {
 	*x = Caller{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[7]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1411,7 @@ func (x *Caller) String() string {
 func (*Caller) ProtoMessage() {}
 
 func (x *Caller) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[7]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1424,7 @@ func (x *Caller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Caller.ProtoReflect.Descriptor instead.
 func (*Caller) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{7}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Caller) GetKey() []byte {
@@ -1419,7 +1480,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[8]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1431,7 +1492,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[8]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1444,7 +1505,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{8}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Restore) GetReplay() *Replay {
@@ -1467,7 +1528,7 @@ type RecordingStore struct {
 
 func (x *RecordingStore) Reset() {
 	*x = RecordingStore{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[9]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1479,7 +1540,7 @@ func (x *RecordingStore) String() string {
 func (*RecordingStore) ProtoMessage() {}
 
 func (x *RecordingStore) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[9]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1492,7 +1553,7 @@ func (x *RecordingStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordingStore.ProtoReflect.Descriptor instead.
 func (*RecordingStore) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{9}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RecordingStore) GetId() string {
@@ -1519,7 +1580,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[10]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1531,7 +1592,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[10]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1544,7 +1605,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{10}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Join) GetRequest() *v1.JoinWorkerRequest {
@@ -1575,7 +1636,7 @@ type Enrolment struct {
 
 func (x *Enrolment) Reset() {
 	*x = Enrolment{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[11]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1587,7 +1648,7 @@ func (x *Enrolment) String() string {
 func (*Enrolment) ProtoMessage() {}
 
 func (x *Enrolment) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[11]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1600,7 +1661,7 @@ func (x *Enrolment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrolment.ProtoReflect.Descriptor instead.
 func (*Enrolment) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{11}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Enrolment) GetSecretHash() []byte {
@@ -1645,7 +1706,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[12]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1657,7 +1718,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[12]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1670,7 +1731,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{12}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Claim) GetBook() []byte {
@@ -1713,7 +1774,7 @@ type TicketRegistration struct {
 
 func (x *TicketRegistration) Reset() {
 	*x = TicketRegistration{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[13]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1725,7 +1786,7 @@ func (x *TicketRegistration) String() string {
 func (*TicketRegistration) ProtoMessage() {}
 
 func (x *TicketRegistration) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[13]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1738,7 +1799,7 @@ func (x *TicketRegistration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TicketRegistration.ProtoReflect.Descriptor instead.
 func (*TicketRegistration) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{13}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TicketRegistration) GetRequest() *v1.LodgeRequest {
@@ -1770,7 +1831,7 @@ type StandbyExchange struct {
 
 func (x *StandbyExchange) Reset() {
 	*x = StandbyExchange{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[14]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1782,7 +1843,7 @@ func (x *StandbyExchange) String() string {
 func (*StandbyExchange) ProtoMessage() {}
 
 func (x *StandbyExchange) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[14]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1795,7 +1856,7 @@ func (x *StandbyExchange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandbyExchange.ProtoReflect.Descriptor instead.
 func (*StandbyExchange) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{14}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StandbyExchange) GetRequest() *v1.ExchangeStandbyRequest {
@@ -1851,7 +1912,7 @@ type Standby struct {
 
 func (x *Standby) Reset() {
 	*x = Standby{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[15]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1863,7 +1924,7 @@ func (x *Standby) String() string {
 func (*Standby) ProtoMessage() {}
 
 func (x *Standby) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[15]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1876,7 +1937,7 @@ func (x *Standby) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standby.ProtoReflect.Descriptor instead.
 func (*Standby) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{15}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Standby) GetSetAside() map[string]uint64 {
@@ -1992,8 +2053,11 @@ type Snapshot struct {
 	TakedownBatches     [][]byte `protobuf:"bytes,121,rep,name=takedown_batches,json=takedownBatches,proto3" json:"takedown_batches,omitempty"`
 	OldestTakedownBatch uint64   `protobuf:"varint,122,opt,name=oldest_takedown_batch,json=oldestTakedownBatch,proto3" json:"oldest_takedown_batch,omitempty"`
 	// Oldest first.
-	Payouts       []*v1.Payout    `protobuf:"bytes,330,rep,name=payouts,proto3" json:"payouts,omitempty"`
-	SlatePictures []*SlatePicture `protobuf:"bytes,270,rep,name=slate_pictures,json=slatePictures,proto3" json:"slate_pictures,omitempty"`
+	Payouts []*v1.Payout `protobuf:"bytes,330,rep,name=payouts,proto3" json:"payouts,omitempty"`
+	// Those whose events the webhook has not taken, oldest first, and the round of the last AnnouncePayouts.
+	UnannouncedPayouts []*v1.Payout    `protobuf:"bytes,331,rep,name=unannounced_payouts,json=unannouncedPayouts,proto3" json:"unannounced_payouts,omitempty"`
+	PayoutsPostedRound uint64          `protobuf:"varint,332,opt,name=payouts_posted_round,json=payoutsPostedRound,proto3" json:"payouts_posted_round,omitempty"`
+	SlatePictures      []*SlatePicture `protobuf:"bytes,270,rep,name=slate_pictures,json=slatePictures,proto3" json:"slate_pictures,omitempty"`
 	// Those of the cells after 0, in order.
 	CellStandbys []*Standby `protobuf:"bytes,400,rep,name=cell_standbys,json=cellStandbys,proto3" json:"cell_standbys,omitempty"`
 	// Only in a cell's copy of the catalog: the version that it has reached, which its newest record may be below.
@@ -2004,7 +2068,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[16]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2016,7 +2080,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[16]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2029,7 +2093,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{16}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Snapshot) GetVersion() uint32 {
@@ -2277,6 +2341,20 @@ func (x *Snapshot) GetPayouts() []*v1.Payout {
 	return nil
 }
 
+func (x *Snapshot) GetUnannouncedPayouts() []*v1.Payout {
+	if x != nil {
+		return x.UnannouncedPayouts
+	}
+	return nil
+}
+
+func (x *Snapshot) GetPayoutsPostedRound() uint64 {
+	if x != nil {
+		return x.PayoutsPostedRound
+	}
+	return 0
+}
+
 func (x *Snapshot) GetSlatePictures() []*SlatePicture {
 	if x != nil {
 		return x.SlatePictures
@@ -2332,7 +2410,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[17]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2344,7 +2422,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[17]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2357,7 +2435,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{17}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Lineage) GetPresent() *v1.Life {
@@ -2474,7 +2552,7 @@ type Convict struct {
 
 func (x *Convict) Reset() {
 	*x = Convict{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[18]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2486,7 +2564,7 @@ func (x *Convict) String() string {
 func (*Convict) ProtoMessage() {}
 
 func (x *Convict) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[18]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2499,7 +2577,7 @@ func (x *Convict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Convict.ProtoReflect.Descriptor instead.
 func (*Convict) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{18}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Convict) GetWorker() []byte {
@@ -2551,7 +2629,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[19]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2563,7 +2641,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[19]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2576,7 +2654,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{19}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Record) GetVersion() uint64 {
@@ -2731,7 +2809,7 @@ type OperatorState struct {
 
 func (x *OperatorState) Reset() {
 	*x = OperatorState{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[20]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2743,7 +2821,7 @@ func (x *OperatorState) String() string {
 func (*OperatorState) ProtoMessage() {}
 
 func (x *OperatorState) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[20]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2756,7 +2834,7 @@ func (x *OperatorState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperatorState.ProtoReflect.Descriptor instead.
 func (*OperatorState) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{20}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *OperatorState) GetOperator() *v1.Operator {
@@ -2798,7 +2876,7 @@ type UnpaidOrder struct {
 
 func (x *UnpaidOrder) Reset() {
 	*x = UnpaidOrder{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[21]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2810,7 +2888,7 @@ func (x *UnpaidOrder) String() string {
 func (*UnpaidOrder) ProtoMessage() {}
 
 func (x *UnpaidOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[21]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2823,7 +2901,7 @@ func (x *UnpaidOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnpaidOrder.ProtoReflect.Descriptor instead.
 func (*UnpaidOrder) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{21}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *UnpaidOrder) GetRun() []byte {
@@ -2850,7 +2928,7 @@ type Runs struct {
 
 func (x *Runs) Reset() {
 	*x = Runs{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[22]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2862,7 +2940,7 @@ func (x *Runs) String() string {
 func (*Runs) ProtoMessage() {}
 
 func (x *Runs) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[22]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2875,7 +2953,7 @@ func (x *Runs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Runs.ProtoReflect.Descriptor instead.
 func (*Runs) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{22}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Runs) GetGateway() string {
@@ -2903,7 +2981,7 @@ type DueBooks struct {
 
 func (x *DueBooks) Reset() {
 	*x = DueBooks{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[23]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2915,7 +2993,7 @@ func (x *DueBooks) String() string {
 func (*DueBooks) ProtoMessage() {}
 
 func (x *DueBooks) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[23]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2928,7 +3006,7 @@ func (x *DueBooks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DueBooks.ProtoReflect.Descriptor instead.
 func (*DueBooks) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{23}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DueBooks) GetRound() uint64 {
@@ -2960,14 +3038,16 @@ type Unlock struct {
 	RequestId string `protobuf:"bytes,6,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Entry     uint64 `protobuf:"varint,7,opt,name=entry,proto3" json:"entry,omitempty"`
 	// The part of an account's amount that came from its reserve.
-	Reserve       uint64 `protobuf:"varint,20,opt,name=reserve,proto3" json:"reserve,omitempty"`
+	Reserve uint64 `protobuf:"varint,20,opt,name=reserve,proto3" json:"reserve,omitempty"`
+	// A restore has carried it over from entries that it left out.
+	Carried       bool `protobuf:"varint,21,opt,name=carried,proto3" json:"carried,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Unlock) Reset() {
 	*x = Unlock{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[24]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2979,7 +3059,7 @@ func (x *Unlock) String() string {
 func (*Unlock) ProtoMessage() {}
 
 func (x *Unlock) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[24]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2992,7 +3072,7 @@ func (x *Unlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unlock.ProtoReflect.Descriptor instead.
 func (*Unlock) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{24}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Unlock) GetRound() uint64 {
@@ -3064,6 +3144,13 @@ func (x *Unlock) GetReserve() uint64 {
 	return 0
 }
 
+func (x *Unlock) GetCarried() bool {
+	if x != nil {
+		return x.Carried
+	}
+	return false
+}
+
 type isUnlock_Holder interface {
 	isUnlock_Holder()
 }
@@ -3098,7 +3185,7 @@ type Requests struct {
 
 func (x *Requests) Reset() {
 	*x = Requests{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[25]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3110,7 +3197,7 @@ func (x *Requests) String() string {
 func (*Requests) ProtoMessage() {}
 
 func (x *Requests) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[25]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3123,7 +3210,7 @@ func (x *Requests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Requests.ProtoReflect.Descriptor instead.
 func (*Requests) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{25}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Requests) GetScope() []byte {
@@ -3151,7 +3238,7 @@ type SlatePicture struct {
 
 func (x *SlatePicture) Reset() {
 	*x = SlatePicture{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[26]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3163,7 +3250,7 @@ func (x *SlatePicture) String() string {
 func (*SlatePicture) ProtoMessage() {}
 
 func (x *SlatePicture) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[26]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3176,7 +3263,7 @@ func (x *SlatePicture) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlatePicture.ProtoReflect.Descriptor instead.
 func (*SlatePicture) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{26}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SlatePicture) GetAccount() string {
@@ -3204,7 +3291,7 @@ type MoveWorkers_Move struct {
 
 func (x *MoveWorkers_Move) Reset() {
 	*x = MoveWorkers_Move{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[27]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3216,7 +3303,7 @@ func (x *MoveWorkers_Move) String() string {
 func (*MoveWorkers_Move) ProtoMessage() {}
 
 func (x *MoveWorkers_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[27]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3229,7 +3316,7 @@ func (x *MoveWorkers_Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveWorkers_Move.ProtoReflect.Descriptor instead.
 func (*MoveWorkers_Move) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{3, 0}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{4, 0}
 }
 
 func (x *MoveWorkers_Move) GetWorker() []byte {
@@ -3257,7 +3344,7 @@ type Lineage_Stamp struct {
 
 func (x *Lineage_Stamp) Reset() {
 	*x = Lineage_Stamp{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[29]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3269,7 +3356,7 @@ func (x *Lineage_Stamp) String() string {
 func (*Lineage_Stamp) ProtoMessage() {}
 
 func (x *Lineage_Stamp) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[29]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3282,7 +3369,7 @@ func (x *Lineage_Stamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage_Stamp.ProtoReflect.Descriptor instead.
 func (*Lineage_Stamp) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{17, 0}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{18, 0}
 }
 
 func (x *Lineage_Stamp) GetLifeUnixMs() int64 {
@@ -3314,7 +3401,7 @@ type Convict_Refund struct {
 
 func (x *Convict_Refund) Reset() {
 	*x = Convict_Refund{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[32]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3326,7 +3413,7 @@ func (x *Convict_Refund) String() string {
 func (*Convict_Refund) ProtoMessage() {}
 
 func (x *Convict_Refund) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[32]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3339,7 +3426,7 @@ func (x *Convict_Refund) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Convict_Refund.ProtoReflect.Descriptor instead.
 func (*Convict_Refund) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{18, 0}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{19, 0}
 }
 
 func (x *Convict_Refund) GetAccount() string {
@@ -3397,7 +3484,7 @@ type Runs_Run struct {
 
 func (x *Runs_Run) Reset() {
 	*x = Runs_Run{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[33]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3409,7 +3496,7 @@ func (x *Runs_Run) String() string {
 func (*Runs_Run) ProtoMessage() {}
 
 func (x *Runs_Run) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[33]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3422,7 +3509,7 @@ func (x *Runs_Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Runs_Run.ProtoReflect.Descriptor instead.
 func (*Runs_Run) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{22, 0}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{23, 0}
 }
 
 func (x *Runs_Run) GetStart() *v1.StartRunRequest {
@@ -3513,7 +3600,7 @@ type Runs_BookMark struct {
 
 func (x *Runs_BookMark) Reset() {
 	*x = Runs_BookMark{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[34]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3525,7 +3612,7 @@ func (x *Runs_BookMark) String() string {
 func (*Runs_BookMark) ProtoMessage() {}
 
 func (x *Runs_BookMark) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[34]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3538,7 +3625,7 @@ func (x *Runs_BookMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Runs_BookMark.ProtoReflect.Descriptor instead.
 func (*Runs_BookMark) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{22, 1}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{23, 1}
 }
 
 func (x *Runs_BookMark) GetReport() uint64 {
@@ -3559,7 +3646,7 @@ var File_tombola_money_v1_money_proto protoreflect.FileDescriptor
 
 const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctombola/money/v1/money.proto\x12\x10tombola.money.v1\x1a\x1etombola/money/v1/history.proto\x1a tombola/options/v1/options.proto\x1a\x1atombola/v1/enrolment.proto\x1a\x15tombola/v1/cell.proto\x1a\x15tombola/v1/fund.proto\x1a\x17tombola/v1/ingest.proto\x1a\x17tombola/v1/ledger.proto\x1a\x19tombola/v1/lostcell.proto\x1a\x18tombola/v1/library.proto\x1a\x19tombola/v1/playback.proto\x1a\x18tombola/v1/records.proto\x1a\x18tombola/v1/standby.proto\"\xc7\x1f\n" +
+	"\x1ctombola/money/v1/money.proto\x12\x10tombola.money.v1\x1a\x1etombola/money/v1/history.proto\x1a tombola/options/v1/options.proto\x1a\x1atombola/v1/enrolment.proto\x1a\x15tombola/v1/cell.proto\x1a\x15tombola/v1/fund.proto\x1a\x17tombola/v1/ingest.proto\x1a\x17tombola/v1/ledger.proto\x1a\x19tombola/v1/lostcell.proto\x1a\x18tombola/v1/library.proto\x1a\x19tombola/v1/playback.proto\x1a\x18tombola/v1/records.proto\x1a\x18tombola/v1/standby.proto\"\x9e \n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x120\n" +
 	"\x06caller\x18\x02 \x01(\v2\x18.tombola.money.v1.CallerR\x06caller\x12\x17\n" +
@@ -3630,14 +3717,17 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"fence_cell\x18\xa4\x03 \x01(\v2\x1c.tombola.v1.FenceCellRequestB\x04\x88\xb5\x18\bH\x00R\tfenceCell\x12D\n" +
 	"\n" +
 	"empty_cell\x18\xa5\x03 \x01(\v2\x1c.tombola.v1.EmptyCellRequestB\x04\x88\xb5\x18\bH\x00R\temptyCell\x12L\n" +
-	"\rrestart_moves\x18\x9c\x04 \x01(\v2\x1e.tombola.money.v1.RestartMovesB\x04\x88\xb5\x18\tH\x00R\frestartMovesB\b\n" +
+	"\rrestart_moves\x18\x9c\x04 \x01(\v2\x1e.tombola.money.v1.RestartMovesB\x04\x88\xb5\x18\tH\x00R\frestartMoves\x12U\n" +
+	"\x10announce_payouts\x18\xca\x02 \x01(\v2!.tombola.money.v1.AnnouncePayoutsB\x04\x88\xb5\x18\tH\x00R\x0fannouncePayoutsB\b\n" +
 	"\x06change\"[\n" +
 	"\vMoveChannel\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1c\n" +
 	"\tconfirmed\x18\x03 \x01(\bR\tconfirmed\"*\n" +
 	"\fRestartMoves\x12\x1a\n" +
-	"\bchannels\x18\x01 \x03(\tR\bchannels\"\x81\x01\n" +
+	"\bchannels\x18\x01 \x03(\tR\bchannels\";\n" +
+	"\x0fAnnouncePayouts\x12(\n" +
+	"\x05taken\x18\x01 \x03(\v2\x12.tombola.v1.PayoutR\x05taken\"\x81\x01\n" +
 	"\vMoveWorkers\x128\n" +
 	"\x05moves\x18\x01 \x03(\v2\".tombola.money.v1.MoveWorkers.MoveR\x05moves\x1a8\n" +
 	"\x04Move\x12\x16\n" +
@@ -3702,7 +3792,7 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\x04cell\x18\t \x01(\rR\x04cell\x1a;\n" +
 	"\rSetAsideEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xca\x0e\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xcf\x0f\n" +
 	"\bSnapshot\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12'\n" +
 	"\x05rules\x18\x02 \x01(\v2\x11.tombola.v1.RulesR\x05rules\x12\x14\n" +
@@ -3742,7 +3832,9 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\astandby\x18\xc8\x01 \x01(\v2\x19.tombola.money.v1.StandbyB\x04\x88\xb5\x18\bR\astandby\x12/\n" +
 	"\x10takedown_batches\x18y \x03(\fB\x04\x88\xb5\x18\bR\x0ftakedownBatches\x128\n" +
 	"\x15oldest_takedown_batch\x18z \x01(\x04B\x04\x88\xb5\x18\bR\x13oldestTakedownBatch\x123\n" +
-	"\apayouts\x18\xca\x02 \x03(\v2\x12.tombola.v1.PayoutB\x04\x88\xb5\x18\bR\apayouts\x12L\n" +
+	"\apayouts\x18\xca\x02 \x03(\v2\x12.tombola.v1.PayoutB\x04\x88\xb5\x18\bR\apayouts\x12J\n" +
+	"\x13unannounced_payouts\x18\xcb\x02 \x03(\v2\x12.tombola.v1.PayoutB\x04\x88\xb5\x18\tR\x12unannouncedPayouts\x127\n" +
+	"\x14payouts_posted_round\x18\xcc\x02 \x01(\x04B\x04\x88\xb5\x18\tR\x12payoutsPostedRound\x12L\n" +
 	"\x0eslate_pictures\x18\x8e\x02 \x03(\v2\x1e.tombola.money.v1.SlatePictureB\x04\x88\xb5\x18\bR\rslatePictures\x12E\n" +
 	"\rcell_standbys\x18\x90\x03 \x03(\v2\x19.tombola.money.v1.StandbyB\x04\x88\xb5\x18\bR\fcellStandbys\x120\n" +
 	"\x10mirrored_version\x18\x91\x03 \x01(\x04B\x04\x88\xb5\x18\bR\x0fmirroredVersion\"\x8c\a\n" +
@@ -3825,7 +3917,7 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\x04book\x18\x02 \x01(\fR\x04book\"H\n" +
 	"\bDueBooks\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12&\n" +
-	"\x05books\x18\x02 \x03(\v2\x10.tombola.v1.BookR\x05books\"\xe9\x01\n" +
+	"\x05books\x18\x02 \x03(\v2\x10.tombola.v1.BookR\x05books\"\x89\x02\n" +
 	"\x06Unlock\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x04R\x06amount\x12\x1a\n" +
@@ -3835,7 +3927,8 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x06 \x01(\tR\trequestId\x12\x14\n" +
 	"\x05entry\x18\a \x01(\x04R\x05entry\x12\x1e\n" +
-	"\areserve\x18\x14 \x01(\x04B\x04\x88\xb5\x18\bR\areserveB\b\n" +
+	"\areserve\x18\x14 \x01(\x04B\x04\x88\xb5\x18\bR\areserve\x12\x1e\n" +
+	"\acarried\x18\x15 \x01(\bB\x04\x88\xb5\x18\tR\acarriedB\b\n" +
 	"\x06holder\"4\n" +
 	"\bRequests\x12\x14\n" +
 	"\x05scope\x18\x01 \x01(\fR\x05scope\x12\x12\n" +
@@ -3856,241 +3949,245 @@ func file_tombola_money_v1_money_proto_rawDescGZIP() []byte {
 	return file_tombola_money_v1_money_proto_rawDescData
 }
 
-var file_tombola_money_v1_money_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_tombola_money_v1_money_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_tombola_money_v1_money_proto_goTypes = []any{
 	(*Command)(nil),                        // 0: tombola.money.v1.Command
 	(*MoveChannel)(nil),                    // 1: tombola.money.v1.MoveChannel
 	(*RestartMoves)(nil),                   // 2: tombola.money.v1.RestartMoves
-	(*MoveWorkers)(nil),                    // 3: tombola.money.v1.MoveWorkers
-	(*CellEnds)(nil),                       // 4: tombola.money.v1.CellEnds
-	(*Forget)(nil),                         // 5: tombola.money.v1.Forget
-	(*Forgetting)(nil),                     // 6: tombola.money.v1.Forgetting
-	(*Caller)(nil),                         // 7: tombola.money.v1.Caller
-	(*Restore)(nil),                        // 8: tombola.money.v1.Restore
-	(*RecordingStore)(nil),                 // 9: tombola.money.v1.RecordingStore
-	(*Join)(nil),                           // 10: tombola.money.v1.Join
-	(*Enrolment)(nil),                      // 11: tombola.money.v1.Enrolment
-	(*Claim)(nil),                          // 12: tombola.money.v1.Claim
-	(*TicketRegistration)(nil),             // 13: tombola.money.v1.TicketRegistration
-	(*StandbyExchange)(nil),                // 14: tombola.money.v1.StandbyExchange
-	(*Standby)(nil),                        // 15: tombola.money.v1.Standby
-	(*Snapshot)(nil),                       // 16: tombola.money.v1.Snapshot
-	(*Lineage)(nil),                        // 17: tombola.money.v1.Lineage
-	(*Convict)(nil),                        // 18: tombola.money.v1.Convict
-	(*Record)(nil),                         // 19: tombola.money.v1.Record
-	(*OperatorState)(nil),                  // 20: tombola.money.v1.OperatorState
-	(*UnpaidOrder)(nil),                    // 21: tombola.money.v1.UnpaidOrder
-	(*Runs)(nil),                           // 22: tombola.money.v1.Runs
-	(*DueBooks)(nil),                       // 23: tombola.money.v1.DueBooks
-	(*Unlock)(nil),                         // 24: tombola.money.v1.Unlock
-	(*Requests)(nil),                       // 25: tombola.money.v1.Requests
-	(*SlatePicture)(nil),                   // 26: tombola.money.v1.SlatePicture
-	(*MoveWorkers_Move)(nil),               // 27: tombola.money.v1.MoveWorkers.Move
-	nil,                                    // 28: tombola.money.v1.Standby.SetAsideEntry
-	(*Lineage_Stamp)(nil),                  // 29: tombola.money.v1.Lineage.Stamp
-	nil,                                    // 30: tombola.money.v1.Lineage.StampsEntry
-	nil,                                    // 31: tombola.money.v1.Lineage.LastChangesEntry
-	(*Convict_Refund)(nil),                 // 32: tombola.money.v1.Convict.Refund
-	(*Runs_Run)(nil),                       // 33: tombola.money.v1.Runs.Run
-	(*Runs_BookMark)(nil),                  // 34: tombola.money.v1.Runs.BookMark
-	(*v1.Rules)(nil),                       // 35: tombola.v1.Rules
-	(*v1.Draw)(nil),                        // 36: tombola.v1.Draw
-	(*v1.CreateAccountRequest)(nil),        // 37: tombola.v1.CreateAccountRequest
-	(*v1.FundAccountRequest)(nil),          // 38: tombola.v1.FundAccountRequest
-	(*v1.SetRateCapRequest)(nil),           // 39: tombola.v1.SetRateCapRequest
-	(*v1.WithdrawFundsRequest)(nil),        // 40: tombola.v1.WithdrawFundsRequest
-	(*v1.Channel)(nil),                     // 41: tombola.v1.Channel
-	(*v1.UpdateChannelRequest)(nil),        // 42: tombola.v1.UpdateChannelRequest
-	(*v1.CreateOperatorRequest)(nil),       // 43: tombola.v1.CreateOperatorRequest
-	(*v1.FundOperatorRequest)(nil),         // 44: tombola.v1.FundOperatorRequest
-	(*v1.WithdrawEarningsRequest)(nil),     // 45: tombola.v1.WithdrawEarningsRequest
-	(*v1.RetireWorkerRequest)(nil),         // 46: tombola.v1.RetireWorkerRequest
-	(*v1.Conviction)(nil),                  // 47: tombola.v1.Conviction
-	(*v1.StartRunRequest)(nil),             // 48: tombola.v1.StartRunRequest
-	(*v1.BuyBooksRequest)(nil),             // 49: tombola.v1.BuyBooksRequest
-	(*v1.ReportRequest)(nil),               // 50: tombola.v1.ReportRequest
-	(*v1.Holder)(nil),                      // 51: tombola.v1.Holder
-	(*v1.ApproveEngineRequest)(nil),        // 52: tombola.v1.ApproveEngineRequest
-	(*v1.RetireEngineRequest)(nil),         // 53: tombola.v1.RetireEngineRequest
-	(*v1.OverturnRequest)(nil),             // 54: tombola.v1.OverturnRequest
-	(*v1.UpdateAccountRequest)(nil),        // 55: tombola.v1.UpdateAccountRequest
-	(*v1.RedoRequest)(nil),                 // 56: tombola.v1.RedoRequest
-	(*v1.ReleaseWithdrawalsRequest)(nil),   // 57: tombola.v1.ReleaseWithdrawalsRequest
-	(*v1.BackupRequest)(nil),               // 58: tombola.v1.BackupRequest
-	(*v1.UpdateFundRequest)(nil),           // 59: tombola.v1.UpdateFundRequest
-	(*v1.ReviewRefundsRequest)(nil),        // 60: tombola.v1.ReviewRefundsRequest
-	(*v1.CreateSigningKeyRequest)(nil),     // 61: tombola.v1.CreateSigningKeyRequest
-	(*v1.RevokeSigningKeyRequest)(nil),     // 62: tombola.v1.RevokeSigningKeyRequest
-	(*v1.Ingest)(nil),                      // 63: tombola.v1.Ingest
-	(*v1.RaiseVersionRequest)(nil),         // 64: tombola.v1.RaiseVersionRequest
-	(*v1.CommitTakedownsRequest)(nil),      // 65: tombola.v1.CommitTakedownsRequest
-	(*v1.Witnesses)(nil),                   // 66: tombola.v1.Witnesses
-	(*v1.CreateEnrolmentTokenRequest)(nil), // 67: tombola.v1.CreateEnrolmentTokenRequest
-	(*v1.RevokeEnrolmentTokenRequest)(nil), // 68: tombola.v1.RevokeEnrolmentTokenRequest
-	(*v1.LeaveRequest)(nil),                // 69: tombola.v1.LeaveRequest
-	(*v1.ResumeRequest)(nil),               // 70: tombola.v1.ResumeRequest
-	(*v1.SetOperatorKeyRequest)(nil),       // 71: tombola.v1.SetOperatorKeyRequest
-	(*v1.CancelWithdrawalRequest)(nil),     // 72: tombola.v1.CancelWithdrawalRequest
-	(*v1.Cell)(nil),                        // 73: tombola.v1.Cell
-	(*v1.SetOperatorCellsRequest)(nil),     // 74: tombola.v1.SetOperatorCellsRequest
-	(*v1.Catalog)(nil),                     // 75: tombola.v1.Catalog
-	(*v1.FenceCellRequest)(nil),            // 76: tombola.v1.FenceCellRequest
-	(*v1.EmptyCellRequest)(nil),            // 77: tombola.v1.EmptyCellRequest
-	(*Replay)(nil),                         // 78: tombola.money.v1.Replay
-	(*v1.JoinWorkerRequest)(nil),           // 79: tombola.v1.JoinWorkerRequest
-	(*v1.Slice)(nil),                       // 80: tombola.v1.Slice
-	(*v1.LodgeRequest)(nil),                // 81: tombola.v1.LodgeRequest
-	(*v1.ExchangeStandbyRequest)(nil),      // 82: tombola.v1.ExchangeStandbyRequest
-	(*v1.StandbyAmount)(nil),               // 83: tombola.v1.StandbyAmount
-	(*v1.StandbyGrants)(nil),               // 84: tombola.v1.StandbyGrants
-	(*v1.Stub)(nil),                        // 85: tombola.v1.Stub
-	(*v1.Fund)(nil),                        // 86: tombola.v1.Fund
-	(*History)(nil),                        // 87: tombola.money.v1.History
-	(*Recovery)(nil),                       // 88: tombola.money.v1.Recovery
-	(*v1.EnrolmentToken)(nil),              // 89: tombola.v1.EnrolmentToken
-	(*v1.Payout)(nil),                      // 90: tombola.v1.Payout
-	(*v1.Life)(nil),                        // 91: tombola.v1.Life
-	(*v1.Change)(nil),                      // 92: tombola.v1.Change
-	(v1.Worker_Standing)(0),                // 93: tombola.v1.Worker.Standing
-	(*v1.Account)(nil),                     // 94: tombola.v1.Account
-	(*v1.Worker)(nil),                      // 95: tombola.v1.Worker
-	(*v1.Gateway)(nil),                     // 96: tombola.v1.Gateway
-	(*v1.Engine)(nil),                      // 97: tombola.v1.Engine
-	(*v1.Operator)(nil),                    // 98: tombola.v1.Operator
-	(*v1.Day)(nil),                         // 99: tombola.v1.Day
-	(*v1.BuyBooksRequest_Order)(nil),       // 100: tombola.v1.BuyBooksRequest.Order
-	(*v1.Book)(nil),                        // 101: tombola.v1.Book
-	(*v1.LastChange)(nil),                  // 102: tombola.v1.LastChange
-	(*v1.ReportResponse)(nil),              // 103: tombola.v1.ReportResponse
-	(*v1.EarnedDebt)(nil),                  // 104: tombola.v1.EarnedDebt
+	(*AnnouncePayouts)(nil),                // 3: tombola.money.v1.AnnouncePayouts
+	(*MoveWorkers)(nil),                    // 4: tombola.money.v1.MoveWorkers
+	(*CellEnds)(nil),                       // 5: tombola.money.v1.CellEnds
+	(*Forget)(nil),                         // 6: tombola.money.v1.Forget
+	(*Forgetting)(nil),                     // 7: tombola.money.v1.Forgetting
+	(*Caller)(nil),                         // 8: tombola.money.v1.Caller
+	(*Restore)(nil),                        // 9: tombola.money.v1.Restore
+	(*RecordingStore)(nil),                 // 10: tombola.money.v1.RecordingStore
+	(*Join)(nil),                           // 11: tombola.money.v1.Join
+	(*Enrolment)(nil),                      // 12: tombola.money.v1.Enrolment
+	(*Claim)(nil),                          // 13: tombola.money.v1.Claim
+	(*TicketRegistration)(nil),             // 14: tombola.money.v1.TicketRegistration
+	(*StandbyExchange)(nil),                // 15: tombola.money.v1.StandbyExchange
+	(*Standby)(nil),                        // 16: tombola.money.v1.Standby
+	(*Snapshot)(nil),                       // 17: tombola.money.v1.Snapshot
+	(*Lineage)(nil),                        // 18: tombola.money.v1.Lineage
+	(*Convict)(nil),                        // 19: tombola.money.v1.Convict
+	(*Record)(nil),                         // 20: tombola.money.v1.Record
+	(*OperatorState)(nil),                  // 21: tombola.money.v1.OperatorState
+	(*UnpaidOrder)(nil),                    // 22: tombola.money.v1.UnpaidOrder
+	(*Runs)(nil),                           // 23: tombola.money.v1.Runs
+	(*DueBooks)(nil),                       // 24: tombola.money.v1.DueBooks
+	(*Unlock)(nil),                         // 25: tombola.money.v1.Unlock
+	(*Requests)(nil),                       // 26: tombola.money.v1.Requests
+	(*SlatePicture)(nil),                   // 27: tombola.money.v1.SlatePicture
+	(*MoveWorkers_Move)(nil),               // 28: tombola.money.v1.MoveWorkers.Move
+	nil,                                    // 29: tombola.money.v1.Standby.SetAsideEntry
+	(*Lineage_Stamp)(nil),                  // 30: tombola.money.v1.Lineage.Stamp
+	nil,                                    // 31: tombola.money.v1.Lineage.StampsEntry
+	nil,                                    // 32: tombola.money.v1.Lineage.LastChangesEntry
+	(*Convict_Refund)(nil),                 // 33: tombola.money.v1.Convict.Refund
+	(*Runs_Run)(nil),                       // 34: tombola.money.v1.Runs.Run
+	(*Runs_BookMark)(nil),                  // 35: tombola.money.v1.Runs.BookMark
+	(*v1.Rules)(nil),                       // 36: tombola.v1.Rules
+	(*v1.Draw)(nil),                        // 37: tombola.v1.Draw
+	(*v1.CreateAccountRequest)(nil),        // 38: tombola.v1.CreateAccountRequest
+	(*v1.FundAccountRequest)(nil),          // 39: tombola.v1.FundAccountRequest
+	(*v1.SetRateCapRequest)(nil),           // 40: tombola.v1.SetRateCapRequest
+	(*v1.WithdrawFundsRequest)(nil),        // 41: tombola.v1.WithdrawFundsRequest
+	(*v1.Channel)(nil),                     // 42: tombola.v1.Channel
+	(*v1.UpdateChannelRequest)(nil),        // 43: tombola.v1.UpdateChannelRequest
+	(*v1.CreateOperatorRequest)(nil),       // 44: tombola.v1.CreateOperatorRequest
+	(*v1.FundOperatorRequest)(nil),         // 45: tombola.v1.FundOperatorRequest
+	(*v1.WithdrawEarningsRequest)(nil),     // 46: tombola.v1.WithdrawEarningsRequest
+	(*v1.RetireWorkerRequest)(nil),         // 47: tombola.v1.RetireWorkerRequest
+	(*v1.Conviction)(nil),                  // 48: tombola.v1.Conviction
+	(*v1.StartRunRequest)(nil),             // 49: tombola.v1.StartRunRequest
+	(*v1.BuyBooksRequest)(nil),             // 50: tombola.v1.BuyBooksRequest
+	(*v1.ReportRequest)(nil),               // 51: tombola.v1.ReportRequest
+	(*v1.Holder)(nil),                      // 52: tombola.v1.Holder
+	(*v1.ApproveEngineRequest)(nil),        // 53: tombola.v1.ApproveEngineRequest
+	(*v1.RetireEngineRequest)(nil),         // 54: tombola.v1.RetireEngineRequest
+	(*v1.OverturnRequest)(nil),             // 55: tombola.v1.OverturnRequest
+	(*v1.UpdateAccountRequest)(nil),        // 56: tombola.v1.UpdateAccountRequest
+	(*v1.RedoRequest)(nil),                 // 57: tombola.v1.RedoRequest
+	(*v1.ReleaseWithdrawalsRequest)(nil),   // 58: tombola.v1.ReleaseWithdrawalsRequest
+	(*v1.BackupRequest)(nil),               // 59: tombola.v1.BackupRequest
+	(*v1.UpdateFundRequest)(nil),           // 60: tombola.v1.UpdateFundRequest
+	(*v1.ReviewRefundsRequest)(nil),        // 61: tombola.v1.ReviewRefundsRequest
+	(*v1.CreateSigningKeyRequest)(nil),     // 62: tombola.v1.CreateSigningKeyRequest
+	(*v1.RevokeSigningKeyRequest)(nil),     // 63: tombola.v1.RevokeSigningKeyRequest
+	(*v1.Ingest)(nil),                      // 64: tombola.v1.Ingest
+	(*v1.RaiseVersionRequest)(nil),         // 65: tombola.v1.RaiseVersionRequest
+	(*v1.CommitTakedownsRequest)(nil),      // 66: tombola.v1.CommitTakedownsRequest
+	(*v1.Witnesses)(nil),                   // 67: tombola.v1.Witnesses
+	(*v1.CreateEnrolmentTokenRequest)(nil), // 68: tombola.v1.CreateEnrolmentTokenRequest
+	(*v1.RevokeEnrolmentTokenRequest)(nil), // 69: tombola.v1.RevokeEnrolmentTokenRequest
+	(*v1.LeaveRequest)(nil),                // 70: tombola.v1.LeaveRequest
+	(*v1.ResumeRequest)(nil),               // 71: tombola.v1.ResumeRequest
+	(*v1.SetOperatorKeyRequest)(nil),       // 72: tombola.v1.SetOperatorKeyRequest
+	(*v1.CancelWithdrawalRequest)(nil),     // 73: tombola.v1.CancelWithdrawalRequest
+	(*v1.Cell)(nil),                        // 74: tombola.v1.Cell
+	(*v1.SetOperatorCellsRequest)(nil),     // 75: tombola.v1.SetOperatorCellsRequest
+	(*v1.Catalog)(nil),                     // 76: tombola.v1.Catalog
+	(*v1.FenceCellRequest)(nil),            // 77: tombola.v1.FenceCellRequest
+	(*v1.EmptyCellRequest)(nil),            // 78: tombola.v1.EmptyCellRequest
+	(*v1.Payout)(nil),                      // 79: tombola.v1.Payout
+	(*Replay)(nil),                         // 80: tombola.money.v1.Replay
+	(*v1.JoinWorkerRequest)(nil),           // 81: tombola.v1.JoinWorkerRequest
+	(*v1.Slice)(nil),                       // 82: tombola.v1.Slice
+	(*v1.LodgeRequest)(nil),                // 83: tombola.v1.LodgeRequest
+	(*v1.ExchangeStandbyRequest)(nil),      // 84: tombola.v1.ExchangeStandbyRequest
+	(*v1.StandbyAmount)(nil),               // 85: tombola.v1.StandbyAmount
+	(*v1.StandbyGrants)(nil),               // 86: tombola.v1.StandbyGrants
+	(*v1.Stub)(nil),                        // 87: tombola.v1.Stub
+	(*v1.Fund)(nil),                        // 88: tombola.v1.Fund
+	(*History)(nil),                        // 89: tombola.money.v1.History
+	(*Recovery)(nil),                       // 90: tombola.money.v1.Recovery
+	(*v1.EnrolmentToken)(nil),              // 91: tombola.v1.EnrolmentToken
+	(*v1.Life)(nil),                        // 92: tombola.v1.Life
+	(*v1.Change)(nil),                      // 93: tombola.v1.Change
+	(v1.Worker_Standing)(0),                // 94: tombola.v1.Worker.Standing
+	(*v1.Account)(nil),                     // 95: tombola.v1.Account
+	(*v1.Worker)(nil),                      // 96: tombola.v1.Worker
+	(*v1.Gateway)(nil),                     // 97: tombola.v1.Gateway
+	(*v1.Engine)(nil),                      // 98: tombola.v1.Engine
+	(*v1.Operator)(nil),                    // 99: tombola.v1.Operator
+	(*v1.Day)(nil),                         // 100: tombola.v1.Day
+	(*v1.BuyBooksRequest_Order)(nil),       // 101: tombola.v1.BuyBooksRequest.Order
+	(*v1.Book)(nil),                        // 102: tombola.v1.Book
+	(*v1.LastChange)(nil),                  // 103: tombola.v1.LastChange
+	(*v1.ReportResponse)(nil),              // 104: tombola.v1.ReportResponse
+	(*v1.EarnedDebt)(nil),                  // 105: tombola.v1.EarnedDebt
 }
 var file_tombola_money_v1_money_proto_depIdxs = []int32{
-	7,   // 0: tombola.money.v1.Command.caller:type_name -> tombola.money.v1.Caller
-	4,   // 1: tombola.money.v1.Command.cell_ends:type_name -> tombola.money.v1.CellEnds
-	35,  // 2: tombola.money.v1.Command.found:type_name -> tombola.v1.Rules
-	36,  // 3: tombola.money.v1.Command.draw:type_name -> tombola.v1.Draw
-	37,  // 4: tombola.money.v1.Command.create_account:type_name -> tombola.v1.CreateAccountRequest
-	38,  // 5: tombola.money.v1.Command.fund_account:type_name -> tombola.v1.FundAccountRequest
-	39,  // 6: tombola.money.v1.Command.set_rate_cap:type_name -> tombola.v1.SetRateCapRequest
-	40,  // 7: tombola.money.v1.Command.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
-	41,  // 8: tombola.money.v1.Command.create_channel:type_name -> tombola.v1.Channel
-	42,  // 9: tombola.money.v1.Command.update_channel:type_name -> tombola.v1.UpdateChannelRequest
-	43,  // 10: tombola.money.v1.Command.create_operator:type_name -> tombola.v1.CreateOperatorRequest
-	44,  // 11: tombola.money.v1.Command.fund_operator:type_name -> tombola.v1.FundOperatorRequest
-	45,  // 12: tombola.money.v1.Command.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
-	10,  // 13: tombola.money.v1.Command.join_worker:type_name -> tombola.money.v1.Join
-	46,  // 14: tombola.money.v1.Command.retire_worker:type_name -> tombola.v1.RetireWorkerRequest
-	12,  // 15: tombola.money.v1.Command.redeem:type_name -> tombola.money.v1.Claim
-	47,  // 16: tombola.money.v1.Command.convict:type_name -> tombola.v1.Conviction
-	48,  // 17: tombola.money.v1.Command.start_run:type_name -> tombola.v1.StartRunRequest
-	49,  // 18: tombola.money.v1.Command.buy_books:type_name -> tombola.v1.BuyBooksRequest
-	50,  // 19: tombola.money.v1.Command.report:type_name -> tombola.v1.ReportRequest
-	13,  // 20: tombola.money.v1.Command.lodge:type_name -> tombola.money.v1.TicketRegistration
-	51,  // 21: tombola.money.v1.Command.revoke:type_name -> tombola.v1.Holder
-	52,  // 22: tombola.money.v1.Command.approve_engine:type_name -> tombola.v1.ApproveEngineRequest
-	53,  // 23: tombola.money.v1.Command.retire_engine:type_name -> tombola.v1.RetireEngineRequest
-	54,  // 24: tombola.money.v1.Command.overturn:type_name -> tombola.v1.OverturnRequest
-	55,  // 25: tombola.money.v1.Command.update_account:type_name -> tombola.v1.UpdateAccountRequest
-	8,   // 26: tombola.money.v1.Command.restore:type_name -> tombola.money.v1.Restore
-	56,  // 27: tombola.money.v1.Command.redo:type_name -> tombola.v1.RedoRequest
-	57,  // 28: tombola.money.v1.Command.release_withdrawals:type_name -> tombola.v1.ReleaseWithdrawalsRequest
-	58,  // 29: tombola.money.v1.Command.backup:type_name -> tombola.v1.BackupRequest
-	5,   // 30: tombola.money.v1.Command.forget:type_name -> tombola.money.v1.Forget
-	59,  // 31: tombola.money.v1.Command.update_fund:type_name -> tombola.v1.UpdateFundRequest
-	60,  // 32: tombola.money.v1.Command.review_refunds:type_name -> tombola.v1.ReviewRefundsRequest
-	61,  // 33: tombola.money.v1.Command.create_signing_key:type_name -> tombola.v1.CreateSigningKeyRequest
-	62,  // 34: tombola.money.v1.Command.revoke_signing_key:type_name -> tombola.v1.RevokeSigningKeyRequest
-	63,  // 35: tombola.money.v1.Command.list_ingest:type_name -> tombola.v1.Ingest
-	9,   // 36: tombola.money.v1.Command.note_recording_store:type_name -> tombola.money.v1.RecordingStore
-	14,  // 37: tombola.money.v1.Command.exchange_standby:type_name -> tombola.money.v1.StandbyExchange
-	64,  // 38: tombola.money.v1.Command.raise_version:type_name -> tombola.v1.RaiseVersionRequest
-	65,  // 39: tombola.money.v1.Command.commit_takedowns:type_name -> tombola.v1.CommitTakedownsRequest
-	66,  // 40: tombola.money.v1.Command.set_witnesses:type_name -> tombola.v1.Witnesses
-	67,  // 41: tombola.money.v1.Command.create_enrolment_token:type_name -> tombola.v1.CreateEnrolmentTokenRequest
-	68,  // 42: tombola.money.v1.Command.revoke_enrolment_token:type_name -> tombola.v1.RevokeEnrolmentTokenRequest
-	11,  // 43: tombola.money.v1.Command.enrol:type_name -> tombola.money.v1.Enrolment
-	69,  // 44: tombola.money.v1.Command.leave:type_name -> tombola.v1.LeaveRequest
-	70,  // 45: tombola.money.v1.Command.resume:type_name -> tombola.v1.ResumeRequest
-	71,  // 46: tombola.money.v1.Command.set_operator_key:type_name -> tombola.v1.SetOperatorKeyRequest
-	72,  // 47: tombola.money.v1.Command.cancel_withdrawal:type_name -> tombola.v1.CancelWithdrawalRequest
-	73,  // 48: tombola.money.v1.Command.add_cell:type_name -> tombola.v1.Cell
+	8,   // 0: tombola.money.v1.Command.caller:type_name -> tombola.money.v1.Caller
+	5,   // 1: tombola.money.v1.Command.cell_ends:type_name -> tombola.money.v1.CellEnds
+	36,  // 2: tombola.money.v1.Command.found:type_name -> tombola.v1.Rules
+	37,  // 3: tombola.money.v1.Command.draw:type_name -> tombola.v1.Draw
+	38,  // 4: tombola.money.v1.Command.create_account:type_name -> tombola.v1.CreateAccountRequest
+	39,  // 5: tombola.money.v1.Command.fund_account:type_name -> tombola.v1.FundAccountRequest
+	40,  // 6: tombola.money.v1.Command.set_rate_cap:type_name -> tombola.v1.SetRateCapRequest
+	41,  // 7: tombola.money.v1.Command.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
+	42,  // 8: tombola.money.v1.Command.create_channel:type_name -> tombola.v1.Channel
+	43,  // 9: tombola.money.v1.Command.update_channel:type_name -> tombola.v1.UpdateChannelRequest
+	44,  // 10: tombola.money.v1.Command.create_operator:type_name -> tombola.v1.CreateOperatorRequest
+	45,  // 11: tombola.money.v1.Command.fund_operator:type_name -> tombola.v1.FundOperatorRequest
+	46,  // 12: tombola.money.v1.Command.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
+	11,  // 13: tombola.money.v1.Command.join_worker:type_name -> tombola.money.v1.Join
+	47,  // 14: tombola.money.v1.Command.retire_worker:type_name -> tombola.v1.RetireWorkerRequest
+	13,  // 15: tombola.money.v1.Command.redeem:type_name -> tombola.money.v1.Claim
+	48,  // 16: tombola.money.v1.Command.convict:type_name -> tombola.v1.Conviction
+	49,  // 17: tombola.money.v1.Command.start_run:type_name -> tombola.v1.StartRunRequest
+	50,  // 18: tombola.money.v1.Command.buy_books:type_name -> tombola.v1.BuyBooksRequest
+	51,  // 19: tombola.money.v1.Command.report:type_name -> tombola.v1.ReportRequest
+	14,  // 20: tombola.money.v1.Command.lodge:type_name -> tombola.money.v1.TicketRegistration
+	52,  // 21: tombola.money.v1.Command.revoke:type_name -> tombola.v1.Holder
+	53,  // 22: tombola.money.v1.Command.approve_engine:type_name -> tombola.v1.ApproveEngineRequest
+	54,  // 23: tombola.money.v1.Command.retire_engine:type_name -> tombola.v1.RetireEngineRequest
+	55,  // 24: tombola.money.v1.Command.overturn:type_name -> tombola.v1.OverturnRequest
+	56,  // 25: tombola.money.v1.Command.update_account:type_name -> tombola.v1.UpdateAccountRequest
+	9,   // 26: tombola.money.v1.Command.restore:type_name -> tombola.money.v1.Restore
+	57,  // 27: tombola.money.v1.Command.redo:type_name -> tombola.v1.RedoRequest
+	58,  // 28: tombola.money.v1.Command.release_withdrawals:type_name -> tombola.v1.ReleaseWithdrawalsRequest
+	59,  // 29: tombola.money.v1.Command.backup:type_name -> tombola.v1.BackupRequest
+	6,   // 30: tombola.money.v1.Command.forget:type_name -> tombola.money.v1.Forget
+	60,  // 31: tombola.money.v1.Command.update_fund:type_name -> tombola.v1.UpdateFundRequest
+	61,  // 32: tombola.money.v1.Command.review_refunds:type_name -> tombola.v1.ReviewRefundsRequest
+	62,  // 33: tombola.money.v1.Command.create_signing_key:type_name -> tombola.v1.CreateSigningKeyRequest
+	63,  // 34: tombola.money.v1.Command.revoke_signing_key:type_name -> tombola.v1.RevokeSigningKeyRequest
+	64,  // 35: tombola.money.v1.Command.list_ingest:type_name -> tombola.v1.Ingest
+	10,  // 36: tombola.money.v1.Command.note_recording_store:type_name -> tombola.money.v1.RecordingStore
+	15,  // 37: tombola.money.v1.Command.exchange_standby:type_name -> tombola.money.v1.StandbyExchange
+	65,  // 38: tombola.money.v1.Command.raise_version:type_name -> tombola.v1.RaiseVersionRequest
+	66,  // 39: tombola.money.v1.Command.commit_takedowns:type_name -> tombola.v1.CommitTakedownsRequest
+	67,  // 40: tombola.money.v1.Command.set_witnesses:type_name -> tombola.v1.Witnesses
+	68,  // 41: tombola.money.v1.Command.create_enrolment_token:type_name -> tombola.v1.CreateEnrolmentTokenRequest
+	69,  // 42: tombola.money.v1.Command.revoke_enrolment_token:type_name -> tombola.v1.RevokeEnrolmentTokenRequest
+	12,  // 43: tombola.money.v1.Command.enrol:type_name -> tombola.money.v1.Enrolment
+	70,  // 44: tombola.money.v1.Command.leave:type_name -> tombola.v1.LeaveRequest
+	71,  // 45: tombola.money.v1.Command.resume:type_name -> tombola.v1.ResumeRequest
+	72,  // 46: tombola.money.v1.Command.set_operator_key:type_name -> tombola.v1.SetOperatorKeyRequest
+	73,  // 47: tombola.money.v1.Command.cancel_withdrawal:type_name -> tombola.v1.CancelWithdrawalRequest
+	74,  // 48: tombola.money.v1.Command.add_cell:type_name -> tombola.v1.Cell
 	1,   // 49: tombola.money.v1.Command.move_channel:type_name -> tombola.money.v1.MoveChannel
-	74,  // 50: tombola.money.v1.Command.set_operator_cells:type_name -> tombola.v1.SetOperatorCellsRequest
-	3,   // 51: tombola.money.v1.Command.move_workers:type_name -> tombola.money.v1.MoveWorkers
-	75,  // 52: tombola.money.v1.Command.mirror:type_name -> tombola.v1.Catalog
-	76,  // 53: tombola.money.v1.Command.fence_cell:type_name -> tombola.v1.FenceCellRequest
-	77,  // 54: tombola.money.v1.Command.empty_cell:type_name -> tombola.v1.EmptyCellRequest
+	75,  // 50: tombola.money.v1.Command.set_operator_cells:type_name -> tombola.v1.SetOperatorCellsRequest
+	4,   // 51: tombola.money.v1.Command.move_workers:type_name -> tombola.money.v1.MoveWorkers
+	76,  // 52: tombola.money.v1.Command.mirror:type_name -> tombola.v1.Catalog
+	77,  // 53: tombola.money.v1.Command.fence_cell:type_name -> tombola.v1.FenceCellRequest
+	78,  // 54: tombola.money.v1.Command.empty_cell:type_name -> tombola.v1.EmptyCellRequest
 	2,   // 55: tombola.money.v1.Command.restart_moves:type_name -> tombola.money.v1.RestartMoves
-	27,  // 56: tombola.money.v1.MoveWorkers.moves:type_name -> tombola.money.v1.MoveWorkers.Move
-	6,   // 57: tombola.money.v1.Forget.gone:type_name -> tombola.money.v1.Forgetting
-	51,  // 58: tombola.money.v1.Caller.holder:type_name -> tombola.v1.Holder
-	78,  // 59: tombola.money.v1.Restore.replay:type_name -> tombola.money.v1.Replay
-	79,  // 60: tombola.money.v1.Join.request:type_name -> tombola.v1.JoinWorkerRequest
-	80,  // 61: tombola.money.v1.Claim.slice:type_name -> tombola.v1.Slice
-	81,  // 62: tombola.money.v1.TicketRegistration.request:type_name -> tombola.v1.LodgeRequest
-	82,  // 63: tombola.money.v1.StandbyExchange.request:type_name -> tombola.v1.ExchangeStandbyRequest
-	83,  // 64: tombola.money.v1.StandbyExchange.grants:type_name -> tombola.v1.StandbyAmount
-	28,  // 65: tombola.money.v1.Standby.set_aside:type_name -> tombola.money.v1.Standby.SetAsideEntry
-	84,  // 66: tombola.money.v1.Standby.grants:type_name -> tombola.v1.StandbyGrants
-	35,  // 67: tombola.money.v1.Snapshot.rules:type_name -> tombola.v1.Rules
-	19,  // 68: tombola.money.v1.Snapshot.records:type_name -> tombola.money.v1.Record
-	20,  // 69: tombola.money.v1.Snapshot.operators:type_name -> tombola.money.v1.OperatorState
-	22,  // 70: tombola.money.v1.Snapshot.runs:type_name -> tombola.money.v1.Runs
-	23,  // 71: tombola.money.v1.Snapshot.books:type_name -> tombola.money.v1.DueBooks
-	24,  // 72: tombola.money.v1.Snapshot.unlocks:type_name -> tombola.money.v1.Unlock
-	47,  // 73: tombola.money.v1.Snapshot.convictions:type_name -> tombola.v1.Conviction
-	25,  // 74: tombola.money.v1.Snapshot.requests:type_name -> tombola.money.v1.Requests
-	36,  // 75: tombola.money.v1.Snapshot.sealed:type_name -> tombola.v1.Draw
-	85,  // 76: tombola.money.v1.Snapshot.winners:type_name -> tombola.v1.Stub
-	18,  // 77: tombola.money.v1.Snapshot.convicts:type_name -> tombola.money.v1.Convict
-	25,  // 78: tombola.money.v1.Snapshot.transfers:type_name -> tombola.money.v1.Requests
-	17,  // 79: tombola.money.v1.Snapshot.lineage:type_name -> tombola.money.v1.Lineage
-	6,   // 80: tombola.money.v1.Snapshot.forgetting:type_name -> tombola.money.v1.Forgetting
-	86,  // 81: tombola.money.v1.Snapshot.fund:type_name -> tombola.v1.Fund
-	87,  // 82: tombola.money.v1.Snapshot.history:type_name -> tombola.money.v1.History
-	88,  // 83: tombola.money.v1.Snapshot.recovery:type_name -> tombola.money.v1.Recovery
-	63,  // 84: tombola.money.v1.Snapshot.ingests:type_name -> tombola.v1.Ingest
-	89,  // 85: tombola.money.v1.Snapshot.enrolment_tokens:type_name -> tombola.v1.EnrolmentToken
-	21,  // 86: tombola.money.v1.Snapshot.arrears:type_name -> tombola.money.v1.UnpaidOrder
-	9,   // 87: tombola.money.v1.Snapshot.recording_store:type_name -> tombola.money.v1.RecordingStore
-	51,  // 88: tombola.money.v1.Snapshot.callers:type_name -> tombola.v1.Holder
-	15,  // 89: tombola.money.v1.Snapshot.standby:type_name -> tombola.money.v1.Standby
-	90,  // 90: tombola.money.v1.Snapshot.payouts:type_name -> tombola.v1.Payout
-	26,  // 91: tombola.money.v1.Snapshot.slate_pictures:type_name -> tombola.money.v1.SlatePicture
-	15,  // 92: tombola.money.v1.Snapshot.cell_standbys:type_name -> tombola.money.v1.Standby
-	91,  // 93: tombola.money.v1.Lineage.present:type_name -> tombola.v1.Life
-	91,  // 94: tombola.money.v1.Lineage.earlier:type_name -> tombola.v1.Life
-	30,  // 95: tombola.money.v1.Lineage.stamps:type_name -> tombola.money.v1.Lineage.StampsEntry
-	24,  // 96: tombola.money.v1.Lineage.paid_early:type_name -> tombola.money.v1.Unlock
-	31,  // 97: tombola.money.v1.Lineage.last_changes:type_name -> tombola.money.v1.Lineage.LastChangesEntry
-	92,  // 98: tombola.money.v1.Lineage.release:type_name -> tombola.v1.Change
-	32,  // 99: tombola.money.v1.Convict.refunds:type_name -> tombola.money.v1.Convict.Refund
-	93,  // 100: tombola.money.v1.Convict.standing:type_name -> tombola.v1.Worker.Standing
-	94,  // 101: tombola.money.v1.Record.account:type_name -> tombola.v1.Account
-	41,  // 102: tombola.money.v1.Record.channel:type_name -> tombola.v1.Channel
-	95,  // 103: tombola.money.v1.Record.worker:type_name -> tombola.v1.Worker
-	96,  // 104: tombola.money.v1.Record.gateway:type_name -> tombola.v1.Gateway
-	97,  // 105: tombola.money.v1.Record.engine:type_name -> tombola.v1.Engine
-	51,  // 106: tombola.money.v1.Record.revoked:type_name -> tombola.v1.Holder
-	66,  // 107: tombola.money.v1.Record.witnesses:type_name -> tombola.v1.Witnesses
-	73,  // 108: tombola.money.v1.Record.cell:type_name -> tombola.v1.Cell
-	98,  // 109: tombola.money.v1.OperatorState.operator:type_name -> tombola.v1.Operator
-	99,  // 110: tombola.money.v1.OperatorState.days:type_name -> tombola.v1.Day
-	100, // 111: tombola.money.v1.UnpaidOrder.order:type_name -> tombola.v1.BuyBooksRequest.Order
-	33,  // 112: tombola.money.v1.Runs.runs:type_name -> tombola.money.v1.Runs.Run
-	101, // 113: tombola.money.v1.DueBooks.books:type_name -> tombola.v1.Book
-	29,  // 114: tombola.money.v1.Lineage.StampsEntry.value:type_name -> tombola.money.v1.Lineage.Stamp
-	102, // 115: tombola.money.v1.Lineage.LastChangesEntry.value:type_name -> tombola.v1.LastChange
-	48,  // 116: tombola.money.v1.Runs.Run.start:type_name -> tombola.v1.StartRunRequest
-	103, // 117: tombola.money.v1.Runs.Run.answer:type_name -> tombola.v1.ReportResponse
-	34,  // 118: tombola.money.v1.Runs.Run.untaken_voids:type_name -> tombola.money.v1.Runs.BookMark
-	34,  // 119: tombola.money.v1.Runs.Run.paid_whole:type_name -> tombola.money.v1.Runs.BookMark
-	104, // 120: tombola.money.v1.Runs.Run.debts_awaiting_voids:type_name -> tombola.v1.EarnedDebt
-	121, // [121:121] is the sub-list for method output_type
-	121, // [121:121] is the sub-list for method input_type
-	121, // [121:121] is the sub-list for extension type_name
-	121, // [121:121] is the sub-list for extension extendee
-	0,   // [0:121] is the sub-list for field type_name
+	3,   // 56: tombola.money.v1.Command.announce_payouts:type_name -> tombola.money.v1.AnnouncePayouts
+	79,  // 57: tombola.money.v1.AnnouncePayouts.taken:type_name -> tombola.v1.Payout
+	28,  // 58: tombola.money.v1.MoveWorkers.moves:type_name -> tombola.money.v1.MoveWorkers.Move
+	7,   // 59: tombola.money.v1.Forget.gone:type_name -> tombola.money.v1.Forgetting
+	52,  // 60: tombola.money.v1.Caller.holder:type_name -> tombola.v1.Holder
+	80,  // 61: tombola.money.v1.Restore.replay:type_name -> tombola.money.v1.Replay
+	81,  // 62: tombola.money.v1.Join.request:type_name -> tombola.v1.JoinWorkerRequest
+	82,  // 63: tombola.money.v1.Claim.slice:type_name -> tombola.v1.Slice
+	83,  // 64: tombola.money.v1.TicketRegistration.request:type_name -> tombola.v1.LodgeRequest
+	84,  // 65: tombola.money.v1.StandbyExchange.request:type_name -> tombola.v1.ExchangeStandbyRequest
+	85,  // 66: tombola.money.v1.StandbyExchange.grants:type_name -> tombola.v1.StandbyAmount
+	29,  // 67: tombola.money.v1.Standby.set_aside:type_name -> tombola.money.v1.Standby.SetAsideEntry
+	86,  // 68: tombola.money.v1.Standby.grants:type_name -> tombola.v1.StandbyGrants
+	36,  // 69: tombola.money.v1.Snapshot.rules:type_name -> tombola.v1.Rules
+	20,  // 70: tombola.money.v1.Snapshot.records:type_name -> tombola.money.v1.Record
+	21,  // 71: tombola.money.v1.Snapshot.operators:type_name -> tombola.money.v1.OperatorState
+	23,  // 72: tombola.money.v1.Snapshot.runs:type_name -> tombola.money.v1.Runs
+	24,  // 73: tombola.money.v1.Snapshot.books:type_name -> tombola.money.v1.DueBooks
+	25,  // 74: tombola.money.v1.Snapshot.unlocks:type_name -> tombola.money.v1.Unlock
+	48,  // 75: tombola.money.v1.Snapshot.convictions:type_name -> tombola.v1.Conviction
+	26,  // 76: tombola.money.v1.Snapshot.requests:type_name -> tombola.money.v1.Requests
+	37,  // 77: tombola.money.v1.Snapshot.sealed:type_name -> tombola.v1.Draw
+	87,  // 78: tombola.money.v1.Snapshot.winners:type_name -> tombola.v1.Stub
+	19,  // 79: tombola.money.v1.Snapshot.convicts:type_name -> tombola.money.v1.Convict
+	26,  // 80: tombola.money.v1.Snapshot.transfers:type_name -> tombola.money.v1.Requests
+	18,  // 81: tombola.money.v1.Snapshot.lineage:type_name -> tombola.money.v1.Lineage
+	7,   // 82: tombola.money.v1.Snapshot.forgetting:type_name -> tombola.money.v1.Forgetting
+	88,  // 83: tombola.money.v1.Snapshot.fund:type_name -> tombola.v1.Fund
+	89,  // 84: tombola.money.v1.Snapshot.history:type_name -> tombola.money.v1.History
+	90,  // 85: tombola.money.v1.Snapshot.recovery:type_name -> tombola.money.v1.Recovery
+	64,  // 86: tombola.money.v1.Snapshot.ingests:type_name -> tombola.v1.Ingest
+	91,  // 87: tombola.money.v1.Snapshot.enrolment_tokens:type_name -> tombola.v1.EnrolmentToken
+	22,  // 88: tombola.money.v1.Snapshot.arrears:type_name -> tombola.money.v1.UnpaidOrder
+	10,  // 89: tombola.money.v1.Snapshot.recording_store:type_name -> tombola.money.v1.RecordingStore
+	52,  // 90: tombola.money.v1.Snapshot.callers:type_name -> tombola.v1.Holder
+	16,  // 91: tombola.money.v1.Snapshot.standby:type_name -> tombola.money.v1.Standby
+	79,  // 92: tombola.money.v1.Snapshot.payouts:type_name -> tombola.v1.Payout
+	79,  // 93: tombola.money.v1.Snapshot.unannounced_payouts:type_name -> tombola.v1.Payout
+	27,  // 94: tombola.money.v1.Snapshot.slate_pictures:type_name -> tombola.money.v1.SlatePicture
+	16,  // 95: tombola.money.v1.Snapshot.cell_standbys:type_name -> tombola.money.v1.Standby
+	92,  // 96: tombola.money.v1.Lineage.present:type_name -> tombola.v1.Life
+	92,  // 97: tombola.money.v1.Lineage.earlier:type_name -> tombola.v1.Life
+	31,  // 98: tombola.money.v1.Lineage.stamps:type_name -> tombola.money.v1.Lineage.StampsEntry
+	25,  // 99: tombola.money.v1.Lineage.paid_early:type_name -> tombola.money.v1.Unlock
+	32,  // 100: tombola.money.v1.Lineage.last_changes:type_name -> tombola.money.v1.Lineage.LastChangesEntry
+	93,  // 101: tombola.money.v1.Lineage.release:type_name -> tombola.v1.Change
+	33,  // 102: tombola.money.v1.Convict.refunds:type_name -> tombola.money.v1.Convict.Refund
+	94,  // 103: tombola.money.v1.Convict.standing:type_name -> tombola.v1.Worker.Standing
+	95,  // 104: tombola.money.v1.Record.account:type_name -> tombola.v1.Account
+	42,  // 105: tombola.money.v1.Record.channel:type_name -> tombola.v1.Channel
+	96,  // 106: tombola.money.v1.Record.worker:type_name -> tombola.v1.Worker
+	97,  // 107: tombola.money.v1.Record.gateway:type_name -> tombola.v1.Gateway
+	98,  // 108: tombola.money.v1.Record.engine:type_name -> tombola.v1.Engine
+	52,  // 109: tombola.money.v1.Record.revoked:type_name -> tombola.v1.Holder
+	67,  // 110: tombola.money.v1.Record.witnesses:type_name -> tombola.v1.Witnesses
+	74,  // 111: tombola.money.v1.Record.cell:type_name -> tombola.v1.Cell
+	99,  // 112: tombola.money.v1.OperatorState.operator:type_name -> tombola.v1.Operator
+	100, // 113: tombola.money.v1.OperatorState.days:type_name -> tombola.v1.Day
+	101, // 114: tombola.money.v1.UnpaidOrder.order:type_name -> tombola.v1.BuyBooksRequest.Order
+	34,  // 115: tombola.money.v1.Runs.runs:type_name -> tombola.money.v1.Runs.Run
+	102, // 116: tombola.money.v1.DueBooks.books:type_name -> tombola.v1.Book
+	30,  // 117: tombola.money.v1.Lineage.StampsEntry.value:type_name -> tombola.money.v1.Lineage.Stamp
+	103, // 118: tombola.money.v1.Lineage.LastChangesEntry.value:type_name -> tombola.v1.LastChange
+	49,  // 119: tombola.money.v1.Runs.Run.start:type_name -> tombola.v1.StartRunRequest
+	104, // 120: tombola.money.v1.Runs.Run.answer:type_name -> tombola.v1.ReportResponse
+	35,  // 121: tombola.money.v1.Runs.Run.untaken_voids:type_name -> tombola.money.v1.Runs.BookMark
+	35,  // 122: tombola.money.v1.Runs.Run.paid_whole:type_name -> tombola.money.v1.Runs.BookMark
+	105, // 123: tombola.money.v1.Runs.Run.debts_awaiting_voids:type_name -> tombola.v1.EarnedDebt
+	124, // [124:124] is the sub-list for method output_type
+	124, // [124:124] is the sub-list for method input_type
+	124, // [124:124] is the sub-list for extension type_name
+	124, // [124:124] is the sub-list for extension extendee
+	0,   // [0:124] is the sub-list for field type_name
 }
 
 func init() { file_tombola_money_v1_money_proto_init() }
@@ -4154,9 +4251,10 @@ func file_tombola_money_v1_money_proto_init() {
 		(*Command_FenceCell)(nil),
 		(*Command_EmptyCell)(nil),
 		(*Command_RestartMoves)(nil),
+		(*Command_AnnouncePayouts)(nil),
 	}
-	file_tombola_money_v1_money_proto_msgTypes[7].OneofWrappers = []any{}
-	file_tombola_money_v1_money_proto_msgTypes[19].OneofWrappers = []any{
+	file_tombola_money_v1_money_proto_msgTypes[8].OneofWrappers = []any{}
+	file_tombola_money_v1_money_proto_msgTypes[20].OneofWrappers = []any{
 		(*Record_Account)(nil),
 		(*Record_Channel)(nil),
 		(*Record_Worker)(nil),
@@ -4166,7 +4264,7 @@ func file_tombola_money_v1_money_proto_init() {
 		(*Record_Witnesses)(nil),
 		(*Record_Cell)(nil),
 	}
-	file_tombola_money_v1_money_proto_msgTypes[24].OneofWrappers = []any{
+	file_tombola_money_v1_money_proto_msgTypes[25].OneofWrappers = []any{
 		(*Unlock_Account)(nil),
 		(*Unlock_Operator)(nil),
 		(*Unlock_Worker)(nil),
@@ -4177,7 +4275,7 @@ func file_tombola_money_v1_money_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_money_v1_money_proto_rawDesc), len(file_tombola_money_v1_money_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

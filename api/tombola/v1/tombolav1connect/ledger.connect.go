@@ -231,7 +231,7 @@ type LedgerServiceClient interface {
 	GetOperator(context.Context, *v1.GetOperatorRequest) (*v1.GetOperatorResponse, error)
 	// Admin.
 	ListOperators(context.Context, *v1.ListOperatorsRequest) (*v1.ListOperatorsResponse, error)
-	// A gateway, for its events. Those of the last day, oldest first and at most 1,000.
+	// A gateway, for its events. Those of the last day that unlocked before version 9, oldest first and at most 1,000.
 	ListPayouts(context.Context, *v1.ListPayoutsRequest) (*v1.ListPayoutsResponse, error)
 	// Operator.
 	WithdrawEarnings(context.Context, *v1.WithdrawEarningsRequest) (*v1.Operator, error)
@@ -1288,7 +1288,7 @@ type LedgerServiceHandler interface {
 	GetOperator(context.Context, *v1.GetOperatorRequest) (*v1.GetOperatorResponse, error)
 	// Admin.
 	ListOperators(context.Context, *v1.ListOperatorsRequest) (*v1.ListOperatorsResponse, error)
-	// A gateway, for its events. Those of the last day, oldest first and at most 1,000.
+	// A gateway, for its events. Those of the last day that unlocked before version 9, oldest first and at most 1,000.
 	ListPayouts(context.Context, *v1.ListPayoutsRequest) (*v1.ListPayoutsResponse, error)
 	// Operator.
 	WithdrawEarnings(context.Context, *v1.WithdrawEarningsRequest) (*v1.Operator, error)
