@@ -52,8 +52,15 @@ func (h *Host) openNetwork(ctx context.Context) (err error) {
 
 // closeNetwork ends the nodes before their links, and records what those carried.
 func (h *Host) closeNetwork() (err error) {
-	if h.shaper == nil {
+	if h.network == nil {
 		return nil
+	}
+	var unread error
+	if h.run.FirewallOverflows, unread = h.network.Overflows(); unread != nil {
+		slog.Warn("it is not known whether the lab's firewall dropped connections; use a kernel with CONFIG_NF_CONNTRACK_PROCFS", "error", unread)
+	}
+	if h.shaper == nil {
+		return h.run.Save(h.Dir)
 	}
 	h.Cluster.Close()
 	h.run.Packets, err = h.shaper.Close()

@@ -12,6 +12,9 @@ func (a *audit) whyUnsound() []string {
 	if a.run.Unfinished {
 		reasons = append(reasons, "the run was interrupted, so its recordings and its last payments were not read")
 	}
+	if n := a.run.FirewallOverflows; n > 0 {
+		reasons = append(reasons, fmt.Sprintf("the lab's firewall dropped %d packets or connections that no fault named, since its table was full; raise net.netfilter.nf_conntrack_max", n))
+	}
 	// The rules allow a message its time in transit and no more. Among several hosts, one that stalls is a sick machine, which the network must bear.
 	count, longest := 0, &record.HostStall{}
 	for _, stall := range a.hostStalls {

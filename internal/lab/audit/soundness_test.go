@@ -53,3 +53,9 @@ func TestABanWhoseFindingIsMissingMakesARunUnsound(t *testing.T) {
 	w.drop(finding)
 	assert.Len(t, w.audit(t).Unsound, 1)
 }
+
+func TestAFullFirewallMakesARunUnsound(t *testing.T) {
+	w := newWorld(t)
+	w.run.FirewallOverflows = 1
+	assert.Len(t, w.audit(t).Unsound, 1)
+}

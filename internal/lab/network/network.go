@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"strconv"
 	"strings"
 	"sync"
@@ -79,11 +78,7 @@ func Open(ctx context.Context, nodes []Node) (*Network, error) {
 	if err := errors.Join(command(ctx, "", "ip", "link", "set", "lo", "up"), nft(ctx, strings.Join(rules, "\n"))); err != nil {
 		return nil, err
 	}
-	// The kernel's tracker sees packets that are then dropped. It must not disown a connection over a
-	// reset or a window that only one end knows of, or the connection's packets would pass unmarked.
-	if err := errors.Join(sysctl("netfilter/nf_conntrack_tcp_be_liberal", "1"), sysctl("netfilter/nf_conntrack_tcp_timeout_close", "120")); err != nil {
-		slog.Warn("some packets of a connection that was reset may cross a cut; make /proc/sys writable to stop that", "error", err)
-	}
+	tuneConntrack()
 	return &Network{nodes: nodes, cuts: map[*cut]bool{}}, nil
 }
 

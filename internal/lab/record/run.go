@@ -59,6 +59,8 @@ type Run struct {
 	// Lossy has the round trip of each node whose line loses packets at random.
 	Lossy   map[string]time.Duration `json:"lossy,omitempty"`
 	Packets Packets                  `json:"packets,omitzero"`
+	// FirewallOverflows counts what the lab's firewall dropped because its table of connections was full.
+	FirewallOverflows int `json:"firewall_overflows,omitempty"`
 }
 
 // Packets counts what crossed links that had a bandwidth or a delay, in the whole run.
