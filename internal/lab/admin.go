@@ -120,6 +120,7 @@ func (h *Host) inspectOften(ctx context.Context) {
 }
 
 // settle waits until the books of the load have been drawn, paid and refunded, or the scenario's timeout passes.
+// Whatever that is, the last inspection waits for the books that cells still hold.
 func (h *Host) settle(ctx context.Context) error {
 	first, err := h.inspect(ctx)
 	if err != nil {
@@ -136,6 +137,10 @@ func (h *Host) settle(ctx context.Context) error {
 	// Even with no timeout, the last voids need two rounds to reach the ledger.
 	deadline := max(h.Plan.Duration+scenario.Seconds(h.Plan.SettleS), first.Received+2*round)
 	for h.clock.Sleep(ctx, min(deadline, h.clock.Now()+inspectRounds*round)) {
+		held := h.clock.Now() < first.Received+handoverTimeout && h.cellsHoldBooks(ctx)
+		if held {
+			deadline = max(deadline, h.clock.Now()+round)
+		}
 		e, err := h.inspect(ctx)
 		if err != nil {
 			return err
@@ -151,7 +156,7 @@ func (h *Host) settle(ctx context.Context) error {
 		refunding := slices.ContainsFunc(e.Ledger.Books, func(b *tombolav1.Book) bool {
 			return b.Payment != nil && b.Draw <= lastDraw && (b.Charge == tombolav1.Book_CHARGE_OPEN || b.Charge == tombolav1.Book_CHARGE_FLAGGED)
 		})
-		e.Final = e.Settled && !refunding || e.Sent >= deadline
+		e.Final = !held && (e.Settled && !refunding || e.Sent >= deadline)
 		if h.record.Write(e); e.Final {
 			break
 		}
