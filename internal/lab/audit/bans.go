@@ -138,17 +138,21 @@ func (a *audit) checkBans() {
 	}
 }
 
-// checkCaught counts the 10 s from a referee's finding. A fault of the ledger stops that clock only while it stops the rounds.
+// checkCaught counts the 10 s from a referee's finding. Trouble in the ledger stops that clock only while it stops the rounds.
 func (a *audit) checkCaught(worker uint32, ban *record.Ban) {
 	caught := a.caught(worker)
-	free := caught
+	free, banned := caught, record.Never
 	if ban != nil {
-		free = ban.After
+		free, banned = ban.After, ban.By
 	} else if n := len(a.ledger.views); n > 0 {
 		free = a.ledger.views[n-1].sent
 	}
 	noLedger := func(from record.Time) bool {
-		return a.moneyShaky(from, from+banWithin) && a.ledgerTime(from, free) <= banWithin
+		if a.moneyShaky(from, from+banWithin) {
+			return a.ledgerTime(from, free) <= banWithin
+		}
+		// With no fault, as when the ledger is starved, the rounds must prove it.
+		return a.mostLedgerTime(from, banned) < banWithin
 	}
 	// While the ledger is down the verdict is only in memory, so one of its holders must outlast that.
 	filed := a.toldBy(worker, func(referee string, from, to record.Time) bool {

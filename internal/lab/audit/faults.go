@@ -151,6 +151,17 @@ func (a *audit) ledgerTime(from, to record.Time) time.Duration {
 	return time.Duration(max(0, rounds)) * time.Duration(a.ledger.rules.GetRoundMs()) * time.Millisecond
 }
 
+// mostLedgerTime is the most time for which the money group can have worked from one time until the lab's last reading before another.
+func (a *audit) mostLedgerTime(from, to record.Time) time.Duration {
+	rounds := 1 // Part of one may have passed at each end.
+	for _, draw := range a.seeds {
+		if !a.before(draw.At, from) && draw.At < to {
+			rounds++
+		}
+	}
+	return time.Duration(rounds) * time.Duration(a.ledger.rules.GetRoundMs()) * time.Millisecond
+}
+
 // A moment is one second at one gateway.
 type moment struct {
 	gateway uint16

@@ -207,6 +207,17 @@ func TestACutExplainsOnlyWhatCrossedIt(t *testing.T) {
 			w.stopLedger(sec, 17*sec)
 			return func() { w.fault("kill", "gateway-1", 3*sec, 4*sec) }
 		}},
+		{"a ban is late by a second on a ledger that is slow to answer, but draws its rounds", []rule{cheatBanned}, func(w *world) mend {
+			ban(w, 13*sec)
+			w.changeDraws(func(at record.Time) record.Time { return max(at, 12*sec) })
+			return func() { w.changeDraws(func(at record.Time) record.Time { return at + 12*sec }) }
+		}},
+		{"a cheat gets work while a starved ledger draws no round", []rule{banHolds}, func(w *world) mend {
+			ban(w, 21*sec)
+			w.delayDraws(sec, 17*sec)
+			task := w.feed(t, 10*sec, 15*sec)
+			return func() { task.At = 10 * sec }
+		}},
 		{"a referee dies long after its finding", []rule{cheatBanned}, func(w *world) mend {
 			w.catch()
 			f := w.fault("kill", "referee", 4*sec, 9*sec)
@@ -224,9 +235,23 @@ func TestACutExplainsOnlyWhatCrossedIt(t *testing.T) {
 // stopLedger kills every ledger node, so that no round is drawn for a time.
 func (w *world) stopLedger(from, to record.Time) {
 	w.run.Outages = []record.Cut{{Nodes: w.run.Ledgers, Began: from, Ended: to}}
+	w.delayDraws(from, to)
+}
+
+func (w *world) delayDraws(from, to record.Time) {
+	w.changeDraws(func(at record.Time) record.Time {
+		if at > from {
+			return at + to - from
+		}
+		return at
+	})
+}
+
+// changeDraws moves the times at which the lab saw them.
+func (w *world) changeDraws(change func(record.Time) record.Time) {
 	for _, e := range w.events {
-		if draw, ok := e.(*record.Draw); ok && draw.At > from {
-			draw.At += to - from
+		if draw, ok := e.(*record.Draw); ok {
+			draw.At = change(draw.At)
 		}
 	}
 }
