@@ -945,7 +945,9 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A test's gateway drew no worker](bugs/tests-and-docs/a-gateway-drew-no-worker.md)
 - [A test's sure win was a draw](bugs/tests-and-docs/a-sure-win-was-a-draw.md)
 - [A test's verdict was against the referee](bugs/tests-and-docs/a-verdict-against-the-referee.md)
+- [The audit called a book unbacked that still waited in its cell's queue](bugs/tests-and-docs/audit-calls-a-queued-book-unbacked.md)
 - [The audit did not know arrears](bugs/tests-and-docs/audit-does-not-know-arrears.md)
+- [The audit failed a ban that had held, because the ledger was starved](bugs/tests-and-docs/audit-fails-a-ban-on-a-starved-ledger.md)
 - [Tests of browsers and restreams that failed by chance](bugs/tests-and-docs/browser-tests-on-too-few-cores.md)
 - [Chance that was built into tests of workers and money](bugs/tests-and-docs/chance-built-into-tests.md)
 - [The documents disagreed in thirteen places](bugs/tests-and-docs/documents-disagreed.md)
@@ -954,9 +956,11 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A broadcast's format was refined after a test had noted it](bugs/tests-and-docs/format-refined-after-the-end.md)
 - [The audit took the pay for a handed-in result for a ticket with no result](bugs/tests-and-docs/handed-in-result-not-recorded.md)
 - [The test of a publisher that hangs up failed once](bugs/tests-and-docs/hang-up-test-failed-once.md)
+- [The lab's firewall dropped new connections, and the run was called sound](bugs/tests-and-docs/lab-firewall-fills.md)
 - [The probe of a player's motion saw a stop that never happened](bugs/tests-and-docs/motion-probe-sees-a-false-stop.md)
 - [The audit took a quick ban for an interrupted check](bugs/tests-and-docs/quick-ban-looks-like-an-interrupted-check.md)
 - [A test of bans sometimes had nobody to ban](bugs/tests-and-docs/referees-cut-caught-nobody.md)
+- [The lab's report called listed segments gaps](bugs/tests-and-docs/report-calls-unseen-segments-gaps.md)
 - [The lab's report counts a late void as pay](bugs/tests-and-docs/report-misses-a-late-void.md)
 - [The search for an order tries draws too soon](bugs/tests-and-docs/search-tries-draws-too-soon.md)
 - [A second guard hid a planted fault](bugs/tests-and-docs/second-guard-hides-a-planted-fault.md)

@@ -13,5 +13,5 @@ faults:
   restart: {do: [stop], on: [gateway-1], at_s: 51, for_s: 1}
 targets:
   incomplete: null
-  gaps: {max: 0}
+  lost: {max: 0}
   after: {field: incomplete, max: 0, from_s: 62}

@@ -12,6 +12,6 @@ faults:
   lost: {do: [kill], on: [gateway-1], at_s: 20, for_s: 5}
 targets:
   incomplete: null
-  gaps: {max: 0}
+  lost: {max: 0}
   on-air: {field: refused, max: 0, channels: main}
   after: {field: incomplete, max: 0, from_s: 45}

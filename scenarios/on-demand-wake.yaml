@@ -14,7 +14,7 @@ workers:
 viewers: {count: 30}
 observer: {wake_at_s: 10}
 targets:
-  gaps: {max: 0}
+  lost: {max: 0}
   refused: {max: 0}
   before: {field: incomplete, until_s: 10, max: 0}
   short: {field: incomplete, from_s: 10, min: 1000}

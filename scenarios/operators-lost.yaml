@@ -21,7 +21,7 @@ faults:
   third: {do: [pause], on: [operator-3], at_s: 10, for_s: 20}
   fourth: {do: [pause], on: [operator-4], at_s: 10, for_s: 20}
 targets:
-  gaps: {max: 0}
+  lost: {max: 0}
   refused: {max: 0}
   whole_before: {field: incomplete, max: 0, until_s: 8}
   whole_after: {field: incomplete, max: 0, from_s: 35}

@@ -23,6 +23,6 @@ cpus:
   medium: {on: [workers.medium, all-referee], cores: 4, shared: true}
 targets:
   video.whole_over_fit: {min: 0.9}   # With ffmpeg 5.1. From 7 on, the aim is 1.1.
-  gaps: {max: 0}
+  lost: {max: 0}
   source_copies: {max: 1.35}
   pay_ratio: {max: 1.15}

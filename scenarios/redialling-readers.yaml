@@ -8,6 +8,6 @@ workers:
 viewers: {count: 500}
 observer: {redial_s: 1, scatter: true}
 targets:
-  gaps: {max: 0}
+  lost: {max: 0}
   on-air-whole: {field: whole_channels_share, min: 0.99, channels: main}
   pay_ratio: {max: 1.15}

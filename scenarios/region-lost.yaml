@@ -24,9 +24,9 @@ faults:
   gateway-2: {do: [wipe], on: [gateway-2], at_s: 67.9, for_s: 0.5}
   recorder-1: {do: [wipe], on: [recorder-1], at_s: 67.9, for_s: 0.5}
 targets:
-  east: {field: gaps, max: 0, channels: east}
-  west: {field: gaps, max: 0, channels: west}
-  asia: {field: gaps, max: 0, channels: asia}
+  east: {field: lost, max: 0, channels: east}
+  west: {field: lost, max: 0, channels: west}
+  asia: {field: lost, max: 0, channels: asia}
   excused.P7: {max: 0}
   allowances.fetch_holders_away.cases: {max: 0}
   allowances.fetch_holders_died.cases: {max: 0}

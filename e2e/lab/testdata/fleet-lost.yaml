@@ -10,5 +10,5 @@ faults:
   silent: {do: [pause], on: [workers.leavers], at_s: 10, for_s: 9}
 targets:
   incomplete: null
-  gaps: {max: 0}
+  lost: {max: 0}
   refused: {max: 0}

@@ -6,5 +6,5 @@ channels:
 observer: {redial_s: 1}
 targets:
   incomplete: null
-  gaps: {max: 0}
+  lost: {max: 0}
   on-air-whole: {field: incomplete, max: 0, channels: main}

@@ -9,5 +9,5 @@ links:
   gateways: {on: [all-gateway], up_mbit_s: 50, down_mbit_s: 50, round_trip_ms: 2}
 targets:
   incomplete: null
-  gaps: {max: 7} # Of 28. All four are admitted before anything shows that the links are full.
+  lost: {max: 7} # Of 28. All four are admitted before anything shows that the links are full.
   refused: {max: 21} # Refusing everyone would leave no gap either.

@@ -91,7 +91,7 @@ func TestWhatIsMissingWaitsForEver(t *testing.T) {
 	s.Write(&record.Inspection{Ledger: &tombolav1.InspectResponse{}})
 	r := s.report(t)
 
-	require.Equal(t, Counts{Segments: 100, Incomplete: 3, Gaps: 1, Refused: 1, Late: 3, LateAfterReaction: 3}, r.Counts)
+	require.Equal(t, Counts{Segments: 100, Incomplete: 3, Lost: 1, Gaps: 1, Refused: 1, Late: 3, LateAfterReaction: 3}, r.Counts)
 	text, err := json.Marshal(r.WaitMs)
 	require.NoError(t, err)
 	require.JSONEq(t, `{"p50": 400, "p99": null, "p999": null, "max": null}`, string(text))
@@ -105,6 +105,16 @@ func TestWhatIsMissingWaitsForEver(t *testing.T) {
 	require.NoError(t, r.conclude(verdict))
 	require.Contains(t, r.Targets, Verdict{"allowances.result_lost.cases", 2, "at most 0", false})
 	require.NoError(t, xml.Unmarshal(r.Plot(), new(struct{})))
+}
+
+func TestAListedSegmentThatTheObserverNeverSawIsLostButNoGap(t *testing.T) {
+	s := newScript(t, 0)
+	s.segment(0, record.Listed)
+	s.segment(1, record.Listed)
+	s.Write(&record.Playlist{Request: record.Request{Channel: 1, Received: 2 * time.Second, Status: 200}, Changes: []record.Entry{{Gap: true}}})
+	s.segment(2, record.Gap)
+	s.Write(&record.Inspection{Ledger: &tombolav1.InspectResponse{}})
+	require.Equal(t, Counts{Segments: 3, Incomplete: 3, Lost: 3, Gaps: 2, Unseen: 1, Late: 3, LateAfterReaction: 3}, s.report(t).Counts)
 }
 
 func TestLateSegmentsAreAlsoCountedFromFourSecondsAfterTheFirstFault(t *testing.T) {

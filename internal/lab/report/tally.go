@@ -51,10 +51,13 @@ func (t *tally) gateway(index int) *window {
 // Counts are numbers of segments.
 type Counts struct {
 	Segments int `json:"segments"`
-	// Incomplete segments lacked any rendition. Among them, Gaps were taken and lacked all, and Refused were not taken.
+	// Incomplete segments lacked any rendition. Among them, Lost were taken and the observer saw none, and Refused were not taken.
 	Incomplete int `json:"incomplete"`
-	Gaps       int `json:"gaps"`
+	Lost       int `json:"lost"`
 	Refused    int `json:"refused"`
+	// Of the lost, Unseen were listed, as their senders were told, but the observer never got to read their entries. The rest are Gaps.
+	Gaps   int `json:"gaps"`
+	Unseen int `json:"unseen"`
 	// Late segments waited over 450 ms, or were incomplete. LateAfterReaction counts those due from 4 s after the first fault.
 	Late              int `json:"late"`
 	LateAfterReaction int `json:"late_after_reaction"`
@@ -63,7 +66,9 @@ type Counts struct {
 func (c *Counts) add(other Counts) {
 	c.Segments += other.Segments
 	c.Incomplete += other.Incomplete
+	c.Lost += other.Lost
 	c.Gaps += other.Gaps
+	c.Unseen += other.Unseen
 	c.Refused += other.Refused
 	c.Late += other.Late
 	c.LateAfterReaction += other.LateAfterReaction
@@ -116,12 +121,22 @@ func (f *facts) waitOf(e *record.Segment) (wait time.Duration, listed []int) {
 	return wait, listed
 }
 
+// isUnseen reports whether a segment's sender was told that it was listed, and the observer read nothing of its position.
+func (f *facts) isUnseen(e *record.Segment) bool {
+	s := f.slots[place{e.Channel, e.Source.Position}]
+	return e.Outcome == record.Listed && s.segment == e && s.seen == [renditions]sighting{}
+}
+
 func (f *facts) countOf(e *record.Segment, wait time.Duration, listed []int) Counts {
 	c := Counts{Segments: 1}
-	if refused(e) {
+	switch {
+	case refused(e):
 		c.Refused++
-	} else if len(listed) == 0 {
-		c.Gaps++
+	case len(listed) > 0:
+	case f.isUnseen(e):
+		c.Lost, c.Unseen = 1, 1
+	default:
+		c.Lost, c.Gaps = 1, 1
 	}
 	if wait == record.Never {
 		c.Incomplete++

@@ -113,9 +113,9 @@ func (q Quantiles) String() string {
 
 // Timeline writes a line for each window.
 func (r *Report) Timeline(w io.Writer) {
-	fmt.Fprintln(w, "from s  offered refused    gaps trimmed   p50 ms   p99 ms | cores: gateways ledger workers audience")
+	fmt.Fprintln(w, "from s  offered refused    gaps  unseen trimmed   p50 ms   p99 ms | cores: gateways ledger workers audience")
 	for _, x := range r.Windows {
-		fmt.Fprintf(w, "%6v %8d %7d %7d %7d %8v %8v | %15.2f %6.2f %7.2f %8.2f\n", x.FromS, x.Segments, x.Refused, x.Gaps, x.Incomplete-x.Refused-x.Gaps,
+		fmt.Fprintf(w, "%6v %8d %7d %7d %7d %7d %8v %8v | %15.2f %6.2f %7.2f %8.2f\n", x.FromS, x.Segments, x.Refused, x.Gaps, x.Unseen, x.Incomplete-x.Refused-x.Lost,
 			x.WaitMs.P50, x.WaitMs.P99, x.Cores[scenario.RoleGateway], x.Cores[scenario.RoleLedger]+x.Cores[scenario.RoleCell], x.Cores["worker"], x.Cores["audience"])
 	}
 }
@@ -126,7 +126,7 @@ func (r *Report) Summarize(w io.Writer) {
 		fmt.Fprintf(w, "%-9s "+format+"\n", append([]any{label}, args...)...)
 	}
 	line("scenario", "%s, seed %d", r.Scenario, r.Seed)
-	line("segments", "%d, of which %d incomplete (%d gaps, %d refused); %.0f jobs/s", r.Segments, r.Incomplete, r.Gaps, r.Refused, r.JobsPerS)
+	line("segments", "%d, of which %d incomplete (%d gaps, %d listed but unseen, %d refused); %.0f jobs/s", r.Segments, r.Incomplete, r.Gaps, r.Unseen, r.Refused, r.JobsPerS)
 	line("wait ms", "%v", r.WaitMs)
 	line("late", "%d waited over %v, %d of them from %v after the first fault", r.Late, lateWait, r.LateAfterReaction, reactionTime)
 	r.StagesMs.summarize(line)
