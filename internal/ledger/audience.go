@@ -78,7 +78,7 @@ func (a *audienceService) run(ctx context.Context) {
 		return
 	}
 	upkeep := history.Upkeep{
-		Date: a.date, Channel: a.node.machine.ChannelRecord, Nodes: a.node.moneyGroup, Archive: a.archiveAll,
+		Date: a.date, Channel: a.node.machine.ChannelRecord, Nodes: a.node.moneyGroup,
 		Peers: func() ([]string, bool) {
 			if !a.node.node.Status(moneyGroup).Serving {
 				return nil, false
@@ -89,6 +89,7 @@ func (a *audienceService) run(ctx context.Context) {
 	var loops sync.WaitGroup
 	loops.Go(func() { a.history.Run(ctx, upkeep) })
 	loops.Go(func() { a.history.Copy(ctx, upkeep) })
+	loops.Go(func() { runOnArchiveDisk(ctx, func(ctx context.Context) { a.history.KeepArchived(ctx, a.archiveAll) }) })
 	pace.Repeat(ctx, audience.ReportEvery, a.notePeaks)
 	loops.Wait()
 	if err := a.history.Close(); err != nil {

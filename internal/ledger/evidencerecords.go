@@ -33,12 +33,16 @@ const (
 func evidenceDir(dir string) string { return filepath.Join(dir, "evidence") }
 func disputesDir(dir string) string { return filepath.Join(dir, "disputes") }
 
-// runEvidenceRecords does not let a disk that hangs keep the node from stopping.
 func (s *service) runEvidenceRecords(ctx context.Context) {
+	runOnArchiveDisk(ctx, s.archiveEvidenceRecords)
+}
+
+// runOnArchiveDisk does not let a disk that hangs keep the node from stopping.
+func runOnArchiveDisk(ctx context.Context, loop func(context.Context)) {
 	stopped := make(chan struct{})
 	go func() {
 		defer close(stopped)
-		s.archiveEvidenceRecords(ctx)
+		loop(ctx)
 	}()
 	<-ctx.Done()
 	select {

@@ -44,24 +44,28 @@ type Upkeep struct {
 	// Peers returns the other nodes' addresses, or false while this one cannot know them.
 	Peers func() ([]string, bool)
 	Nodes Nodes
-	// Archive replaces the copy of the whole history that a restore reads. It reports whether it has.
-	Archive func(pages iter.Seq2[[]*pb.BroadcastRecord, error]) bool
 }
 
 // Run keeps the store until ctx ends.
 func (s *Store) Run(ctx context.Context, node Upkeep) {
 	warn, swept := rate.Sometimes{Interval: time.Minute}, time.Now()
-	var archived time.Time
 	pace.Repeat(ctx, flushEvery, func() {
 		err := s.Flush()
 		if err == nil && time.Since(swept) >= sweepEvery {
 			swept, err = time.Now(), s.sweep(node.Channel, node.Date())
 		}
-		if err == nil && time.Since(archived) >= archiveEvery && s.isWhole() && node.Archive(s.Pages) {
-			archived = time.Now()
-		}
 		if err != nil {
 			warn.Do(func() { slog.Warn("the history of broadcasts cannot be written", "file", s.path, "error", err) })
+		}
+	})
+}
+
+// KeepArchived has archive replace the copy that a restore reads, until ctx ends. That reports false to be asked again soon.
+func (s *Store) KeepArchived(ctx context.Context, archive func(pages iter.Seq2[[]*pb.BroadcastRecord, error]) bool) {
+	var archived time.Time
+	pace.Repeat(ctx, flushEvery, func() {
+		if time.Since(archived) >= archiveEvery && s.isWhole() && archive(s.Pages) {
+			archived = time.Now()
 		}
 	})
 }
