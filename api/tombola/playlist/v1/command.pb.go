@@ -1055,7 +1055,9 @@ type Decide struct {
 	PartsSeen uint32  `protobuf:"varint,11,opt,name=parts_seen,json=partsSeen" json:"parts_seen,omitempty"`
 	Parts     []*Part `protobuf:"bytes,12,rep,name=parts" json:"parts,omitempty"`
 	// How much longer the media lasts than its publisher has said. Usage counts that from version 7.
-	UnstatedMs    uint32             `protobuf:"varint,13,opt,name=unstated_ms,json=unstatedMs" json:"unstated_ms,omitempty"`
+	UnstatedMs uint32 `protobuf:"varint,13,opt,name=unstated_ms,json=unstatedMs" json:"unstated_ms,omitempty"`
+	// The ids of the posted items of metadata that the listing has. The position's other items go to a later one.
+	SealedItems   []uint64           `protobuf:"fixed64,980,rep,packed,name=sealed_items,json=sealedItems" json:"sealed_items,omitempty"`
 	Reconnect     *ReconnectSettings `protobuf:"bytes,70,opt,name=reconnect" json:"reconnect,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1173,6 +1175,13 @@ func (x *Decide) GetUnstatedMs() uint32 {
 		return x.UnstatedMs
 	}
 	return 0
+}
+
+func (x *Decide) GetSealedItems() []uint64 {
+	if x != nil {
+		return x.SealedItems
+	}
+	return nil
 }
 
 func (x *Decide) GetReconnect() *ReconnectSettings {
@@ -2771,6 +2780,10 @@ type Result struct {
 	Lister uint64 `protobuf:"fixed64,13,opt,name=lister" json:"lister,omitempty"`
 	// Answers a Lease or an Open, from version 8: the cues that the position's listing must carry.
 	Cues []*Cue `protobuf:"bytes,70,rep,name=cues" json:"cues,omitempty"`
+	// The ids of the items of metadata among them.
+	ItemIds []uint64 `protobuf:"fixed64,980,rep,packed,name=item_ids,json=itemIds" json:"item_ids,omitempty"`
+	// A listing that lacks one of these renditions must leave those items out.
+	ItemRenditions []string `protobuf:"bytes,981,rep,name=item_renditions,json=itemRenditions" json:"item_renditions,omitempty"`
 	// The leader adds this to the answer to a Lease or an Open, unless it is too new to know. It is never logged.
 	Demand        *Demand `protobuf:"bytes,110,opt,name=demand" json:"demand,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2901,6 +2914,20 @@ func (x *Result) GetLister() uint64 {
 func (x *Result) GetCues() []*Cue {
 	if x != nil {
 		return x.Cues
+	}
+	return nil
+}
+
+func (x *Result) GetItemIds() []uint64 {
+	if x != nil {
+		return x.ItemIds
+	}
+	return nil
+}
+
+func (x *Result) GetItemRenditions() []string {
+	if x != nil {
+		return x.ItemRenditions
 	}
 	return nil
 }
@@ -3090,7 +3117,7 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\asegment\x18\x01 \x01(\v2\x1c.tombola.playlist.v1.SegmentR\asegment\"R\n" +
 	"\x04Open\x126\n" +
 	"\asegment\x18\x01 \x01(\v2\x1c.tombola.playlist.v1.SegmentR\asegment\x12\x12\n" +
-	"\x04sole\x18\x02 \x01(\bR\x04sole\"\xdb\x03\n" +
+	"\x04sole\x18\x02 \x01(\bR\x04sole\"\x85\x04\n" +
 	"\x06Decide\x126\n" +
 	"\asegment\x18\x01 \x01(\v2\x1c.tombola.playlist.v1.SegmentR\asegment\x12\x12\n" +
 	"\x04sole\x18\x02 \x01(\bR\x04sole\x126\n" +
@@ -3106,7 +3133,8 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"parts_seen\x18\v \x01(\rR\tpartsSeen\x12/\n" +
 	"\x05parts\x18\f \x03(\v2\x19.tombola.playlist.v1.PartR\x05parts\x12\x1f\n" +
 	"\vunstated_ms\x18\r \x01(\rR\n" +
-	"unstatedMs\x12J\n" +
+	"unstatedMs\x12(\n" +
+	"\fsealed_items\x18\xd4\a \x03(\x06B\x04\x88\xb5\x18\tR\vsealedItems\x12J\n" +
 	"\treconnect\x18F \x01(\v2&.tombola.playlist.v1.ReconnectSettingsB\x04\x88\xb5\x18\bR\treconnect\"D\n" +
 	"\x11ReconnectSettings\x12\x19\n" +
 	"\bwindow_s\x18\x01 \x01(\rR\awindowS\x12\x14\n" +
@@ -3226,7 +3254,7 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\x0eDeliveredEvent\x12\x1c\n" +
 	"\tbroadcast\x18\x01 \x01(\x04R\tbroadcast\x12\x12\n" +
 	"\x04turn\x18\x02 \x01(\rR\x04turn\x12\x14\n" +
-	"\x05times\x18\x03 \x01(\rR\x05times\"\xbf\x04\n" +
+	"\x05times\x18\x03 \x01(\rR\x05times\"\x91\x05\n" +
 	"\x06Result\x12\x18\n" +
 	"\arefusal\x18\x01 \x01(\rR\arefusal\x120\n" +
 	"\x05entry\x18\x02 \x01(\v2\x1a.tombola.playlist.v1.EntryR\x05entry\x12\x1a\n" +
@@ -3244,7 +3272,9 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"visibility\x18\f \x01(\rR\n" +
 	"visibility\x12\x16\n" +
 	"\x06lister\x18\r \x01(\x06R\x06lister\x12,\n" +
-	"\x04cues\x18F \x03(\v2\x18.tombola.playlist.v1.CueR\x04cues\x123\n" +
+	"\x04cues\x18F \x03(\v2\x18.tombola.playlist.v1.CueR\x04cues\x12 \n" +
+	"\bitem_ids\x18\xd4\a \x03(\x06B\x04\x88\xb5\x18\tR\aitemIds\x12.\n" +
+	"\x0fitem_renditions\x18\xd5\a \x03(\tB\x04\x88\xb5\x18\tR\x0eitemRenditions\x123\n" +
 	"\x06demand\x18n \x01(\v2\x1b.tombola.playlist.v1.DemandR\x06demand\"(\n" +
 	"\x06Demand\x12\x1e\n" +
 	"\n" +

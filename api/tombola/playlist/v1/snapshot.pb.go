@@ -1179,13 +1179,15 @@ func (x *ReconnectState) GetSlatesUntil() uint64 {
 }
 
 type CueQueue struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Posts         []*CueQueue_Posted     `protobuf:"bytes,1,rep,name=posts" json:"posts,omitempty"`
-	OpenBreak     *EndedBreak            `protobuf:"bytes,2,opt,name=open_break,json=openBreak" json:"open_break,omitempty"`
-	PlannedMs     uint32                 `protobuf:"varint,3,opt,name=planned_ms,json=plannedMs" json:"planned_ms,omitempty"`
-	ElapsedMs     uint64                 `protobuf:"varint,4,opt,name=elapsed_ms,json=elapsedMs" json:"elapsed_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Posts     []*CueQueue_Posted     `protobuf:"bytes,1,rep,name=posts" json:"posts,omitempty"`
+	OpenBreak *EndedBreak            `protobuf:"bytes,2,opt,name=open_break,json=openBreak" json:"open_break,omitempty"`
+	PlannedMs uint32                 `protobuf:"varint,3,opt,name=planned_ms,json=plannedMs" json:"planned_ms,omitempty"`
+	ElapsedMs uint64                 `protobuf:"varint,4,opt,name=elapsed_ms,json=elapsedMs" json:"elapsed_ms,omitempty"`
+	// How many of the last entries with a picture have each lacked a rung.
+	PartialEntries uint32 `protobuf:"varint,980,opt,name=partial_entries,json=partialEntries" json:"partial_entries,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CueQueue) Reset() {
@@ -1242,6 +1244,13 @@ func (x *CueQueue) GetPlannedMs() uint32 {
 func (x *CueQueue) GetElapsedMs() uint64 {
 	if x != nil {
 		return x.ElapsedMs
+	}
+	return 0
+}
+
+func (x *CueQueue) GetPartialEntries() uint32 {
+	if x != nil {
+		return x.PartialEntries
 	}
 	return 0
 }
@@ -1586,7 +1595,7 @@ const file_tombola_playlist_v1_snapshot_proto_rawDesc = "" +
 	"\x06slates\x18\x05 \x01(\rR\x06slates\x12\x1f\n" +
 	"\vslates_from\x18\x06 \x01(\x04R\n" +
 	"slatesFrom\x12!\n" +
-	"\fslates_until\x18\a \x01(\x04R\vslatesUntil\"\xb4\x02\n" +
+	"\fslates_until\x18\a \x01(\x04R\vslatesUntil\"\xe4\x02\n" +
 	"\bCueQueue\x12:\n" +
 	"\x05posts\x18\x01 \x03(\v2$.tombola.playlist.v1.CueQueue.PostedR\x05posts\x12>\n" +
 	"\n" +
@@ -1594,7 +1603,8 @@ const file_tombola_playlist_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
 	"planned_ms\x18\x03 \x01(\rR\tplannedMs\x12\x1d\n" +
 	"\n" +
-	"elapsed_ms\x18\x04 \x01(\x04R\telapsedMs\x1an\n" +
+	"elapsed_ms\x18\x04 \x01(\x04R\telapsedMs\x12.\n" +
+	"\x0fpartial_entries\x18\xd4\a \x01(\rB\x04\x88\xb5\x18\tR\x0epartialEntries\x1an\n" +
 	"\x06Posted\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12*\n" +
