@@ -124,7 +124,19 @@ func (w *world) heal() {
 	}
 }
 
+// playLeaver stops the only witness of a gateway that is cut off, just before a takedown. Faults at random seldom do that.
+func playLeaver() *world {
+	w := settled(3)
+	w.cut([]string{"g0"}, []string{ledgerSide, "g2"}, time.Minute)
+	w.run(2 * Lease)
+	w.stop(w.gateways["g1"])
+	w.takeDown("news")
+	w.run(2 * Lease)
+	return w
+}
+
 func TestNoConfirmedTakedownIsUndone(t *testing.T) {
+	require.Empty(t, playLeaver().violation)
 	var made, confirmed, vouched int
 	for seed := range *seeds {
 		w := play(seed)

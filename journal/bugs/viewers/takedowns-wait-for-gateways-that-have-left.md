@@ -10,3 +10,5 @@ A gateway that had stopped stayed a witness for 10 s, and only the leader's memo
 A gateway that stops without leaving is still known only to the leader's memory. With the quicker drop, that matters for about a second.
 
 `TestANewLeaderWaitsOnlyALeaseForWitnessesThatTheLogShowsToBeGone` and `TestWitnessesThatLeaveAreDroppedAtOnceWhileThreeRemain` show the two halves.
+
+The quicker drop changed the runs of the witnesses' simulation, and 1,000 seeds no longer caught one planted fault: a ledger that does not wait out a leaver's word. The test now also plays that story by hand.
