@@ -17,6 +17,7 @@ import (
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/testutil/nextversion"
 	"github.com/tombola-live/tombola/internal/testutil/programs"
+	"github.com/tombola-live/tombola/internal/version"
 )
 
 func TestFinalizeWaitsForEveryNodeOfEveryCell(t *testing.T) {
@@ -78,7 +79,7 @@ func TestANetworkOfTheLastReleaseUpgradesOnAirAndThenMovesToACellOfItsOwn(t *tes
 			node.Settings["window"] = "13.5s"
 		}
 	}})
-	require.EqualValues(t, 7, n.status().Versions.Active)
+	require.EqualValues(t, version.Oldest, n.status().Versions.Active)
 	staying, leaving := n.Gateways[:3], n.Gateways[3:]
 	news, steady := n.broadcaster("news", staying...), n.broadcaster("steady", staying...)
 	stopNews, stopSteady := news.stream(), steady.stream()

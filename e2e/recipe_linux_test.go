@@ -3,7 +3,6 @@ package e2e
 import (
 	"fmt"
 	"os/exec"
-	"path/filepath"
 	"syscall"
 	"testing"
 
@@ -11,19 +10,19 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
-	"github.com/tombola-live/tombola/internal/testutil/programs"
+	"github.com/tombola-live/tombola/internal/testutil/mutant"
 	"github.com/tombola-live/tombola/internal/testutil/samples"
 	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/proof"
 )
 
-// It follows the changelog's steps. Every job is checked, so one comparison across recipes would convict.
-func TestTheLastReleasesFleetMovesToThisRecipeOnAir(t *testing.T) {
+// It follows the manual's steps. Every job is checked, so one comparison across recipes would convict.
+func TestAFleetOfAnotherRecipeMovesToThisOneOnAir(t *testing.T) {
 	t.Parallel()
-	released := filepath.Join(programs.BuildLastRelease(t), "bin", "tombola")
+	earlier := mutant.Build(t, "./cmd/tombola", mutant.Edit{File: "internal/worker/engine/recipe.go", Old: "-c:v libx264 -preset veryfast", New: "-c:v libx264 -preset superfast"})
 	n := startNetwork(t, cluster.Spec{Ledgers: 1, Engine: engine.FFmpeg, Workers: 4, Referees: 2, Rules: checkingAll(), Customize: func(node *cluster.Node) {
 		if node.Role == cluster.Worker || node.Role == cluster.Referee {
-			node.Binary = released
+			node.Binary = earlier
 		}
 	}})
 	c := n.createChannel("moving", "--ladder", "240p:180:300")

@@ -5,7 +5,8 @@ const (
 	PathKeep = "/push/v2/keep"
 	// HeaderKeep comes with the answer to a start, a segment or a source, if the channel's sources are kept. If they are not, a refusal has KeepNothing.
 	// A request for PathKeep repeats the value that its sender had when it was last listed.
-	HeaderKeep  = "Tombola-Keep"
+	HeaderKeep = "Tombola-Keep"
+	// KeepNothing is that value.
 	KeepNothing = "nothing"
 	// HeaderKeepAges goes with a request for PathKeep. It has two numbers of milliseconds, with a space between:
 	// since the source's last byte came, and since its sender was last known to have the right to broadcast.
