@@ -33,3 +33,20 @@ I first wanted to compare the log with the archive's newest entry, which needs n
 **The bound.** It serves only until another node reaches it. It then sets its log aside and copies theirs, so nothing that they confirmed is undone. `TestAWholeMachineFromWhenItWasAloneServesOnlyUntilItMeetsTheOthersAndUndoesNothingOfTheirs` asserts it.
 
 **Cost.** If a ledger is shrunk to one node, and that stops within a second, it waits for the removed nodes until staff empty the file. Its log says so.
+
+## The last seconds of usage, tickets and disputes
+
+These are lost only with every ledger node's folder. An archive is written after the answer, so to lose nothing, each answer would have to wait for a second disk.
+
+**The attempt.** I built that for disputes, where it looked cheapest: [a filing waits](limits-of-restores-filing-waits.patch) until the node's archive has it. On a busy machine, the median of 100 filings in a row was:
+
+| Disputes in the store | Now | With the wait |
+|---|---|---|
+| 100 | 4.6 ms | 5.3 ms |
+| 1,200 | 4.1 ms | 7.5 ms |
+
+That would do, but I did not keep it, for two reasons that come from reading. Each filing that waits needs a pass of its own over all exhibits, and each pass also copies the evidence that a ruling would have made needless within the second. And if the archives' disks hang, each filing takes the whole 2 s of patience, while a cheat's disputes queue behind it. A ban within 10 s is a promise, and this is not. It needs passes that waiters share, and a way to skip a disk that is known to hang.
+
+**Usage** is a part of each listing, so it has the same proof as the retried upload. Sampling each second would shrink the loss to 1 s, for about 2.5 times the bytes, and a scan of all channels each second under the playlists' lock. I did not try that, or a wait for tickets.
+
+[Checkpoints](one-hand-over.md) do not help with any of these, since they leave out what comes with each segment.
