@@ -9,11 +9,18 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/ledger/playview"
+	"github.com/tombola-live/tombola/internal/ledger/roster"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/recording"
 )
 
-func (w *world) unfetched() time.Duration { return recording.Unfetched(w.rosters[0].Recorders()) }
+func (w *world) unfetched() time.Duration {
+	var node *roster.Roster
+	if w.with(func() { node = w.rosters[0] }); node == nil {
+		return recording.LongestWait
+	}
+	return recording.Unfetched(node.Recorders())
+}
 
 // keepForRecorders lets segments go as ledger nodes and gateways do that have room.
 func (w *world) keepForRecorders(ctx context.Context) {

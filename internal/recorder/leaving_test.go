@@ -84,7 +84,7 @@ func TestAChannelLeavesItsCellOnlyOnceItsRecordingIsStoredAndClosed(t *testing.T
 func TestWordThatAChannelIsStoredDoesNotCoverItsNextBroadcast(t *testing.T) {
 	inWorld(t, 2, func(_ *testing.T, w *world) {
 		w.broadcast("a", 10*time.Second)
-		time.Sleep(time.Hour) // Recorders have forgotten it.
+		time.Sleep(5 * time.Minute) // Recorders have forgotten it.
 		w.moving.Store(true)
 		w.requireLeavesWhole(3 * time.Second)
 		w.with(func() { w.list("a") })

@@ -83,7 +83,7 @@ func TestWhatALostCellsRecordersBringBackIsStoredOnce(t *testing.T) {
 		late            int
 	}{
 		"in their recording, if they are soon back": {30 * time.Second, 20 * time.Second, 0},
-		"in a late recording, if it has closed":     {30 * time.Second, 3 * time.Hour, 1},
+		"in a late recording, if it has closed":     {30 * time.Second, 10 * time.Minute, 1},
 		"in a late recording, if it never began":    {0, 30 * time.Second, 1},
 	} {
 		for clock, age := range map[string]time.Duration{"an earlier clock": time.Minute, "a later clock": 5 * time.Hour} {
