@@ -222,7 +222,9 @@ func (r *receiver) heartbeat(frame transport.Frame) error {
 	// The first echo goes before any command, so the node can always tell a command's age.
 	r.client.writeBatcher.send(r.conn, kindEcho, &echo{Sent: b.Sent, Received: r.client.reading(time.Now()), UnixMs: r.client.calendar.verdict(len(r.client.network.Nodes()))})
 	for i, g := range r.client.groups {
-		g.observe(r.keepaliveSender, &b.Groups[i])
+		if g.observe(r.keepaliveSender, &b.Groups[i]); g.follows(r.keepaliveSender) {
+			g.slateless.Store(i < len(b.Slateless) && b.Slateless[i] == 1)
+		}
 	}
 	return nil
 }

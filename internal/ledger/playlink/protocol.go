@@ -123,6 +123,8 @@ type heartbeat struct {
 	Grace        time.Duration
 	Groups       []groupStatus
 	RestoreEpoch restoreEpoch
+	// Slateless has a byte for each group, which is 1 if the node leads it and none of its channels has slates. An older node sends none.
+	Slateless []byte
 }
 
 func (b *heartbeat) Fields(c *canon.Codec) {
@@ -134,6 +136,9 @@ func (b *heartbeat) Fields(c *canon.Codec) {
 	c.Require(b.Spacing >= 0 && b.Grace >= 0 && b.Grace <= mostGrace)
 	canon.List(c, &b.Groups, maxGroups)
 	b.RestoreEpoch.Fields(c)
+	if c.More() {
+		c.Bytes(&b.Slateless)
+	}
 }
 
 // A groupStatus is a node's place in one group.

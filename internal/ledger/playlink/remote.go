@@ -32,6 +32,8 @@ type remote struct {
 	// following is nil while there is no leader.
 	following atomic.Pointer[following]
 	demand    demandReports
+	// slateless says that the leader has no slates to order.
+	slateless atomic.Bool
 
 	mu         sync.Mutex
 	leader     *transport.Conn // nil while there is none

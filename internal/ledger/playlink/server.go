@@ -17,6 +17,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger/playlist/outbox"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/process/crash"
+	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/process/pause"
 	"github.com/tombola-live/tombola/internal/raft"
 	"github.com/tombola-live/tombola/internal/transport"
@@ -70,7 +71,9 @@ type Server struct {
 	calendar     *calendar
 	groups       []*hosted
 	writeBatcher *writeBatcher
-	rounds       rounds
+	// slateless is what heartbeats say of that.
+	slateless atomic.Pointer[[]byte]
+	rounds    rounds
 	// restore is what LastRestore last returned.
 	restore atomic.Pointer[Restore]
 
@@ -153,6 +156,7 @@ func (s *Server) Run(ctx context.Context) error {
 	defer running.Wait()
 	defer crash.OnPanic()
 	running.Go(func() { s.writeBatcher.run(ctx) })
+	running.Go(func() { pace.Repeat(ctx, playlist.AskForSlatesEvery, s.findSlateless) })
 	poll := time.NewTicker(pollInterval)
 	defer poll.Stop()
 	var last heartbeat
@@ -190,6 +194,9 @@ func (s *Server) heartbeat() heartbeat {
 		return b
 	}
 	b.RestoreEpoch = restoreEpoch{true, restore.Epoch}
+	if slateless := s.slateless.Load(); slateless != nil {
+		b.Slateless = *slateless
+	}
 	for i, g := range s.groups {
 		if !g.mayBeShown() {
 			continue
@@ -346,7 +353,7 @@ func (s *Server) command(l *gatewayLink, g *hosted, r ref) error {
 	if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(payload, cmd); err != nil {
 		return fmt.Errorf("a playlist command: %w", err)
 	}
-	from := caller{s.writeBatcher, l.conn, r}
+	from := caller{writeBatcher: s.writeBatcher, conn: l.conn, ref: r}
 	switch {
 	case cmd.GetChannelControl() != nil || cmd.GetForget() != nil || cmd.GetRelease() != nil || cmd.GetAdopt() != nil || cmd.GetResetControl() != nil:
 		return errors.New("only a ledger node may control, move or forget a channel")

@@ -14,13 +14,30 @@ import (
 func (c *Client) SlateOrders(ctx context.Context, group int) []*pb.SlateOrder {
 	g := c.groups[group]
 	leader := g.following.Load()
-	if leader == nil {
+	if leader == nil || g.slateless.Load() {
 		return nil
 	}
 	answers := make(chan *pb.AirStatuses, 1)
 	defer c.sendReports(g, leader.conn, &pb.EncoderReports{SlateMaker: c.clock}, answers)()
 	answer, _ := gatherStatuses(ctx, answers, 1)
 	return answer.Slates
+}
+
+// findSlateless notes the groups that gateways need not ask for slate orders.
+func (s *Server) findSlateless() {
+	slateless := make([]byte, len(s.groups))
+	for i, g := range s.groups {
+		if leadingTerm(s.node.Status(g.id)) != 0 && !g.hasSlates() {
+			slateless[i] = 1
+		}
+	}
+	s.slateless.Store(&slateless)
+}
+
+func (g *hosted) hasSlates() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.machine.HasSlates()
 }
 
 // AddSlate lists a slate. With no renditions, it only tells the group of the settings.

@@ -12,7 +12,7 @@ import (
 // This file has a group's leader hand out the slates that are due. Nothing of it is logged.
 
 const (
-	// AskForSlatesEvery is how often each gateway asks each leader.
+	// AskForSlatesEvery is how often each gateway asks each leader whose group HasSlates.
 	AskForSlatesEvery = 500 * time.Millisecond
 	// A process that reports its encoders is taken for dead after processLostAfter. That outlasts its move to another gateway.
 	processLostAfter = 4 * time.Second
@@ -56,6 +56,11 @@ func (r *Roster) SlateOrders(now time.Time, m *Machine, maker uint64) (orders []
 		}
 	}
 	return orders
+}
+
+// HasSlates reports whether any channel would get a slate if its sender left.
+func (m *Machine) HasSlates() bool {
+	return slices.ContainsFunc(m.timerHeap, func(ch *channel) bool { return ch.reconnect.Slate })
 }
 
 func (o *slateOrders) noteAsked(now time.Time, maker uint64) {
