@@ -128,7 +128,7 @@ func (w *world) heal() {
 func playLeaver() *world {
 	w := settled(3)
 	w.cut([]string{"g0"}, []string{ledgerSide, "g2"}, time.Minute)
-	w.run(2 * Lease)
+	w.run(2*Lease + tick/2) // Between two reads, so that none arrives after its last.
 	w.stop(w.gateways["g1"])
 	w.takeDown("news")
 	w.run(2 * Lease)
