@@ -55,7 +55,9 @@ type EncoderReport struct {
 	CutBefore     uint64 `protobuf:"varint,15,opt,name=cut_before,json=cutBefore" json:"cut_before,omitempty"`
 	SinceCutDueMs uint32 `protobuf:"varint,16,opt,name=since_cut_due_ms,json=sinceCutDueMs" json:"since_cut_due_ms,omitempty"`
 	// How much later that would have been, had a process that stops not emptied SRT's latency buffer.
-	CutEarlyMs    uint32 `protobuf:"varint,17,opt,name=cut_early_ms,json=cutEarlyMs" json:"cut_early_ms,omitempty"`
+	CutEarlyMs uint32 `protobuf:"varint,17,opt,name=cut_early_ms,json=cutEarlyMs" json:"cut_early_ms,omitempty"`
+	// It has connected, and has yet to go on air or become a standby. That only stops slates.
+	Newcomer      bool `protobuf:"varint,980,opt,name=newcomer" json:"newcomer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -207,6 +209,13 @@ func (x *EncoderReport) GetCutEarlyMs() uint32 {
 		return x.CutEarlyMs
 	}
 	return 0
+}
+
+func (x *EncoderReport) GetNewcomer() bool {
+	if x != nil {
+		return x.Newcomer
+	}
+	return false
 }
 
 type EncoderReports struct {
@@ -800,7 +809,7 @@ var File_tombola_playlist_v1_encoders_proto protoreflect.FileDescriptor
 
 const file_tombola_playlist_v1_encoders_proto_rawDesc = "" +
 	"\n" +
-	"\"tombola/playlist/v1/encoders.proto\x12\x13tombola.playlist.v1\"\xe6\x03\n" +
+	"\"tombola/playlist/v1/encoders.proto\x12\x13tombola.playlist.v1\"\x83\x04\n" +
 	"\rEncoderReport\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x1a\n" +
@@ -821,7 +830,8 @@ const file_tombola_playlist_v1_encoders_proto_rawDesc = "" +
 	"cut_before\x18\x0f \x01(\x04R\tcutBefore\x12'\n" +
 	"\x10since_cut_due_ms\x18\x10 \x01(\rR\rsinceCutDueMs\x12 \n" +
 	"\fcut_early_ms\x18\x11 \x01(\rR\n" +
-	"cutEarlyMs\"\xb2\x01\n" +
+	"cutEarlyMs\x12\x1b\n" +
+	"\bnewcomer\x18\xd4\a \x01(\bR\bnewcomer\"\xb2\x01\n" +
 	"\x0eEncoderReports\x12<\n" +
 	"\areports\x18\x01 \x03(\v2\".tombola.playlist.v1.EncoderReportR\areports\x12\x1f\n" +
 	"\vslate_maker\x18\x02 \x01(\x06R\n" +
