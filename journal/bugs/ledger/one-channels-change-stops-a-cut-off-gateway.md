@@ -9,3 +9,6 @@ The floor still rises for the revocation of a node's key, a retired engine, an a
 Closings are dropped as the floor passes them, which takes 5 to 11 minutes in calm.
 
 `TestAChangeToOneChannelStopsNoOtherAtAGatewayThatHasLostTheMoneyGroup` shows it. So does a story of the cells' simulation, which also catches a gateway that ignores closings.
+
+An outside check had once seen uploads from during a suspension listed after the resumption, with the money group paused, and put that down to this bug and to an upload that lost its age between cells.
+The same scenario and seed, run once after this change, did not show it: nothing that was sent during its two suspensions was listed. The run is not repeatable, and was not tried on the old code, so that does not prove the cause.
