@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/process/crash"
 )
 
 // This file answers at sessions' URLs. After a hand-over, a session stays in a process that no longer has the port.
@@ -118,7 +119,7 @@ func (u *sessionURLs) answerSuccessors() (stop func()) {
 	}
 	mux := http.NewServeMux()
 	u.route(mux)
-	web := &http.Server{Handler: mux, ReadTimeout: requestLimit, WriteTimeout: requestLimit}
+	web := &http.Server{Handler: mux, ReadTimeout: requestLimit, WriteTimeout: requestLimit, ErrorLog: crash.ServerLog()}
 	go web.Serve(listener) //nolint:errcheck // It returns when it is closed.
 	return func() {
 		u.causes.Wait()
