@@ -38,7 +38,7 @@ func (c OwnerChange) cancelWithdrawals(ctx context.Context, ledger caller, of *t
 	} else if !changed {
 		return cancelledResult{spared: unlocking}, nil
 	}
-	result, err := cancelWithdrawals(ctx, ledger, of, "")
+	result, err := cancelWithdrawals(ctx, ledger, of, "", false)
 	if err != nil { // A wrapped refusal would be printed alone, as if nothing had changed.
 		err = fmt.Errorf("the owner is changed, but withdrawals of %d may still be unlocking; stop them with `cancel-withdrawals`: %s", unlocking, err.Error())
 	}

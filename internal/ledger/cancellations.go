@@ -12,5 +12,10 @@ func (s *service) ListWithdrawals(ctx context.Context, r *pb.ListWithdrawalsRequ
 }
 
 func (s *service) CancelWithdrawal(ctx context.Context, r *pb.CancelWithdrawalRequest) (*pb.CancelWithdrawalResponse, error) {
+	_, err := current(ctx, s, func() (any, error) { return nil, s.machine.CheckUnpaid(callerOf(ctx), r) })
+	if err != nil {
+		return nil, err
+	}
+	r.NotPaid = false // The log does not have it.
 	return change[*pb.CancelWithdrawalResponse](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_CancelWithdrawal{CancelWithdrawal: r}})
 }

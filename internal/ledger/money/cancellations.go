@@ -37,29 +37,58 @@ func (m *Machine) Withdrawals(caller *moneyv1.Caller, r *pb.ListWithdrawalsReque
 		reply := &pb.ListWithdrawalsResponse{}
 		for _, u := range m.funds.unlocks {
 			if isWithdrawalBy(u, r.Account, r.Operator) {
-				reply.Withdrawals = append(reply.Withdrawals, &pb.ListWithdrawalsResponse_Withdrawal{RequestId: u.RequestId, Amount: u.Amount})
+				reply.Withdrawals = append(reply.Withdrawals, &pb.ListWithdrawalsResponse_Withdrawal{RequestId: u.RequestId, Amount: u.Amount, MayBePaid: m.mayBePaid(u)})
 			}
 		}
 		return reply, nil
 	})
 }
 
+// mayBePaid reports whether a withdrawal may have unlocked in entries that a restore lacks.
+// No date can rule that out: the archives may be stale, and a clock wrong.
+func (s *state) mayBePaid(u *moneyv1.Unlock) bool {
+	return u.Carried || s.predatesRestore(u.Round-s.rules.UnlockRounds)
+}
+
+// CheckUnpaid refuses to cancel a withdrawal that may have been paid, unless the caller says that it was not.
+// The leader asks this, and Apply does not, so that it holds before an upgrade is finalized.
+func (m *Machine) CheckUnpaid(caller *moneyv1.Caller, r *pb.CancelWithdrawalRequest) error {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	scope, u, err := m.withdrawalToCancel(caller, r)
+	if u != nil && m.mayBePaid(u) && !r.NotPaid {
+		return Refuse(Unmet, "withdrawal %q of %s is from before the ledger was restored, so it may have been paid; "+
+			"if your own records show that it was not, cancel it with `cancel-withdrawals --id ID --not-paid`", u.RequestId, scope)
+	}
+	return err
+}
+
+// withdrawalToCancel returns neither a withdrawal nor an error if it is cancelled already.
+func (s *state) withdrawalToCancel(caller *moneyv1.Caller, r *pb.CancelWithdrawalRequest) (scope string, _ *moneyv1.Unlock, err error) {
+	if scope, err = s.withdrawer(caller, r.Account, r.Operator); err != nil {
+		return "", nil, err
+	}
+	for _, u := range s.funds.unlocks {
+		if isWithdrawalBy(u, r.Account, r.Operator) && u.RequestId == r.WithdrawalId {
+			return scope, u, nil
+		}
+	}
+	if s.checkNotCancelled(scope, r.WithdrawalId) == nil {
+		err = Refuse(Unknown, "%s has no withdrawal %.130q that is unlocking; one that has unlocked cannot be cancelled", scope, r.WithdrawalId)
+	}
+	return scope, nil, err
+}
+
 // cancelWithdrawal names one withdrawal, so that neither a late copy nor a restore can apply it to another.
 func (s *state) cancelWithdrawal(caller *moneyv1.Caller, r *pb.CancelWithdrawalRequest) (*pb.CancelWithdrawalResponse, error) {
-	scope, err := s.withdrawer(caller, r.Account, r.Operator)
+	scope, u, err := s.withdrawalToCancel(caller, r)
 	if err != nil {
 		return nil, err
 	}
-	i := slices.IndexFunc(s.funds.unlocks, func(u *moneyv1.Unlock) bool {
-		return isWithdrawalBy(u, r.Account, r.Operator) && u.RequestId == r.WithdrawalId
-	})
-	switch {
-	case i >= 0:
-		s.funds.returnWithdrawal(s.funds.unlocks[i])
-		s.funds.unlocks = slices.Delete(s.funds.unlocks, i, i+1)
+	if u != nil {
+		s.funds.returnWithdrawal(u)
+		s.funds.unlocks = slices.DeleteFunc(s.funds.unlocks, func(other *moneyv1.Unlock) bool { return other == u })
 		s.transfers[string(cancelled)+scope] = append(s.transfers[string(cancelled)+scope], markOfID(r.WithdrawalId)...)
-	case s.checkNotCancelled(scope, r.WithdrawalId) == nil:
-		return nil, Refuse(Unknown, "%s has no withdrawal %.130q that is unlocking; one that has unlocked cannot be cancelled", scope, r.WithdrawalId)
 	}
 	return &pb.CancelWithdrawalResponse{}, nil
 }

@@ -8,6 +8,7 @@ import (
 
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/version"
 )
 
 // A carriedWithdrawal is one from an account or from an operator.
@@ -65,6 +66,7 @@ func (s *state) carryWithdrawal(w *carriedWithdrawal) CarryResult {
 			return checkNotFrozen(w.scope, w.amount)
 		}
 		w.lock()
+		s.funds.unlocks[len(s.funds.unlocks)-1].Carried = s.since(version.V9) // It may have waited for its funds until long after the restore.
 		return nil
 	})
 	if err != nil {

@@ -18,6 +18,11 @@ func (s *state) advanceInTime(draw *pb.Draw, unarchivedFrom uint64) error {
 	return err
 }
 
+// predatesRestore reports whether a round came before the last restore, or is the one in which that was made.
+func (s *common) predatesRestore(round uint64) bool {
+	return s.lineage.Resuming || s.lineage.Present.GetRestoredUnixMs() > 0 && round < s.round-s.lineage.RoundsSinceRestore
+}
+
 // msSinceRestore is at most the time that has passed.
 func (s *common) msSinceRestore() int64 {
 	return int64(s.lineage.RoundsSinceRestore) * int64(s.rules.GetRoundMs())

@@ -1,6 +1,7 @@
 package money_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -147,5 +148,44 @@ func TestALeftOutConvictionFindsItsOperatorUnderANewKey(t *testing.T) {
 		s.restore(s.hash())
 		require.Equal(t, pb.Worker_STANDING_BANNED, s.worker("cheat").Standing)
 		require.EqualValues(t, bond, s.worker("cheat").Bond)
+	})
+}
+
+func TestAWithdrawalFromBeforeARestoreIsCancelledOnlyByWhoeverSaysThatItIsUnpaid(t *testing.T) {
+	inSaga(t, func(s *saga) {
+		withdraw := func(id string, amount uint64) {
+			s.must(as("acme"), &pb.WithdrawFundsRequest{RequestId: id, Account: "acme", Deposit: amount})
+		}
+		mayBePaid := func(id string) bool {
+			r := &pb.CancelWithdrawalRequest{Account: "acme", WithdrawalId: id}
+			err := s.m.CheckUnpaid(admin, r)
+			r.NotPaid = true
+			require.NoError(t, s.m.CheckUnpaid(admin, r))
+			listed, _ := s.m.Withdrawals(admin, &pb.ListWithdrawalsRequest{Account: "acme"})
+			i := slices.IndexFunc(listed.Withdrawals, func(u *pb.ListWithdrawalsResponse_Withdrawal) bool { return u.RequestId == id })
+			require.Equal(t, err != nil, listed.Withdrawals[i].MayBePaid)
+			return err != nil
+		}
+		withdraw("in the backup", 1)
+		require.False(t, mayBePaid("in the backup"))
+		funding := &pb.FundAccountRequest{RequestId: "lost", Account: "acme", Deposit: 1e9}
+		s.loseBranch(func() {
+			withdraw("left out", 2)
+			s.must(admin, funding)
+			withdraw("waits for its funds", 1e9)
+			s.advance(s.rules.UnlockRounds)
+		})
+		s.restore(s.hash())
+		require.True(t, mayBePaid("in the backup") && mayBePaid("left out"))
+
+		s.release()
+		s.advance(1)
+		s.must(admin, funding)
+		withdraw("new", 3)
+		for range 2 {
+			require.True(t, mayBePaid("in the backup") && mayBePaid("left out") && mayBePaid("waits for its funds"))
+			require.False(t, mayBePaid("new"))
+			s.advance(1)
+		}
 	})
 }
