@@ -223,6 +223,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Acknowledged cancels](decisions/payments/acknowledged-cancels.md)
 - [The ledger keeps what a dry account owes its workers](decisions/payments/arrears.md)
 - [Paying for a source that does not decode](decisions/payments/damaged-sources.md)
+- [The money group keeps a payout until the webhook has its event](decisions/payments/events-of-payouts.md)
 - [Charge for what was listed, and let a fund repay the rest](decisions/payments/fund.md)
 - [One book for each earned debt, so that any run can pay it](decisions/payments/kept-debts.md)
 - [A draw that comes before its voids](decisions/payments/late-voids.md)
@@ -617,6 +618,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 
 - [The fund paid out more than an account's deposit and reserve](bugs/payments/advance-with-no-pledge.md)
 - [Arrears waited for a gateway that was away](bugs/payments/arrears-wait-for-an-absent-gateway.md)
+- [A retired bond waited a second hour after its cell's hiccup](bugs/payments/bond-waited-a-second-period-after-a-hiccup.md)
 - [Books were paid out without their voids](bugs/payments/books-drawn-without-voids.md)
 - [Renditions were bought again on a host that took CPU away](bugs/payments/bought-again-on-a-busy-host.md)
 - [A gateway that was cut off from its peers bought segments that others then bought again](bugs/payments/bought-twice-after-a-cut.md)
@@ -642,8 +644,10 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A result after its listing: work, or a copy?](bugs/payments/late-result-or-copy.md)
 - [A `fund trust` that had timed out undid a later `fund distrust`](bugs/payments/late-trust-undoes-a-distrust.md)
 - [An operator that lowered its rate had its own worker decline jobs](bugs/payments/lower-rate-declines-jobs.md)
+- [Many withdrawals at once lost their events](bugs/payments/many-withdrawals-lost-their-events.md)
 - [A gateway on an old disk paid a late result twice](bugs/payments/old-debt-file-pays-twice.md)
 - [Work that is paid for can become a gap](bugs/payments/paid-for-and-not-listed.md) *(replaced in part)*
+- [A withdrawal that had been paid was cancelled after a restore, and paid again](bugs/payments/paid-withdrawal-cancelled-after-a-restore.md)
 - [A worker lost a part's receipt, and with it its pay](bugs/payments/part-receipt-lost-beside-a-result.md)
 - [Prizes that awaited their charge raised the limit on refunds](bugs/payments/pending-prizes-raise-the-limit.md)
 - [A publisher could hide video from its usage](bugs/payments/publisher-hides-video-from-usage.md)
@@ -652,6 +656,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Usage priced a refereed job at the default rate](bugs/payments/refereed-job-has-the-default-price.md)
 - [A deposit's refund went to the reserve](bugs/payments/refund-goes-to-the-wrong-balance.md)
 - [An account with uneven frames was refused with 40% of its deposit unspent](bugs/payments/refused-with-third-unspent.md)
+- [A refused withdrawal's event held up its holder's others](bugs/payments/refused-withdrawal-event-held-up-others.md)
 - [An approval that another admin repeated paid twice](bugs/payments/repeated-approval-pays-twice.md)
 - [A report whose answer was lost dropped a worker's pay](bugs/payments/repeated-report-drops-a-debt.md)
 - [The reserve paid for new segments](bugs/payments/reserve-pays-for-segments.md)
@@ -674,6 +679,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A task reaches its worker after its position is shown](bugs/payments/task-arrives-after-its-position-is-shown.md)
 - [An upload was bought twice when its gateway paused](bugs/payments/upload-bought-twice-after-a-pause.md) *(replaced in part)*
 - [A leader with a wrong clock filed usage under the wrong hour](bugs/payments/usage-under-the-wrong-hour.md)
+- [A withdrawal got no event if its id had another's checksum](bugs/payments/withdrawal-with-anothers-checksum-had-no-event.md)
 - [After a ledger outage, workers declined good tickets](bugs/payments/workers-decline-after-outage.md)
 
 ### Recording

@@ -82,6 +82,7 @@ func Run(ctx context.Context, config Config) error {
 		func(ctx context.Context) { g.RenewCertificate(ctx, g.ledger, g.Playlists.Date) },
 		func(ctx context.Context) { g.MakeSlates(ctx, g.ledger) },
 		func(ctx context.Context) { g.Events.Run(ctx, g.Playlists) },
+		func(ctx context.Context) { g.Events.PostPayouts(ctx, g.ledger.Payouts) },
 		func(ctx context.Context) { g.Events.ReportPayouts(ctx, g.ledger, g.Playlists) },
 		g.reportAudience, g.reportFormats,
 		func(ctx context.Context) { g.Peers.Run(ctx, g.dropPinnedSenders) },

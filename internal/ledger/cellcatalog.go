@@ -98,10 +98,10 @@ func (s *service) accusedHere() (workers map[proof.Key]bool, known bool) {
 	return workers, known
 }
 
-// accused returns a test of whether any cell has something against a worker of that cell, or its own cannot say.
-func (s *service) accused() func(worker proof.Key, cell uint32) bool {
+// accusations returns the workers that any cell has something against, and which cells can say.
+func (s *service) accusations() (workers map[proof.Key]bool, known map[uint32]bool) {
 	workers, knownHere := s.accusedHere()
-	known := map[uint32]bool{0: knownHere}
+	known = map[uint32]bool{0: knownHere}
 	for _, cell := range s.machine.Cells()[1:] {
 		read := s.cellNews.of(cell)
 		known[cell] = read.GetKnowsAccused()
@@ -111,6 +111,12 @@ func (s *service) accused() func(worker proof.Key, cell uint32) bool {
 			}
 		}
 	}
+	return workers, known
+}
+
+// accused returns a test of whether any cell has something against a worker of that cell, or its own cannot say.
+func (s *service) accused() func(worker proof.Key, cell uint32) bool {
+	workers, known := s.accusations()
 	return func(worker proof.Key, cell uint32) bool { return !known[cell] || workers[worker] }
 }
 

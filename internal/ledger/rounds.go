@@ -62,7 +62,8 @@ func (s *service) proposeRound(ctx context.Context, draw *pb.Draw) {
 			return
 		}
 	}
-	draw.Accused = s.machine.Retiring(s.accused())
+	accused, known := s.accusations()
+	s.machine.KeepBonds(draw, accused, known)
 	cmd := &moneyv1.Command{UnarchivedFrom: s.archives.Saved() + 1, Change: &moneyv1.Command_Draw{Draw: draw}}
 	if _, err := s.propose(ctx, cmd); err != nil {
 		slog.Debug("round not drawn", "round", draw.Round, "error", err)

@@ -74,19 +74,32 @@ func (e *Events) setRefused(was *bool, is bool) {
 	failing.Set(float64(min(e.refusedGroups, 1)))
 }
 
-// deliver makes one attempt at each notice. Each has a request of its own, so that its Webhook-Id does not depend on the others.
+// deliver makes one attempt at each notice.
 func (e *Events) deliver(ctx context.Context, group Group, notices []outbox.Notice) (answers []outbox.Answer) {
-	replies := make([]answer, len(notices))
-	var posting sync.WaitGroup
-	for i, n := range notices {
-		event := e.describe(n, group.Clock(n.Subject))
-		posting.Go(func() { replies[i] = e.endpoint.post(ctx, event.ID, []Event{e.label(ctx, event, n.Creation)}) })
-	}
-	posting.Wait()
-	var worst answer
+	replies := e.postEach(ctx, len(notices), func(i int) Event {
+		n := notices[i]
+		return e.label(ctx, e.describe(n, group.Clock(n.Subject)), n.Creation)
+	})
 	for i, a := range replies {
 		// The wait holds this event alone, since it may be one channel's that the service does not want.
 		answers = append(answers, outbox.Answer{Number: notices[i].Number, Taken: a.err == nil, WaitMs: uint32(a.wait.Milliseconds())})
+	}
+	return answers
+}
+
+// postEach gives each event a request of its own, so that its Webhook-Id does not depend on the others.
+func (e *Events) postEach(ctx context.Context, count int, describe func(int) Event) []answer {
+	replies := make([]answer, count)
+	var posting sync.WaitGroup
+	for i := range replies {
+		posting.Go(func() {
+			event := describe(i)
+			replies[i] = e.endpoint.post(ctx, event.ID, []Event{event})
+		})
+	}
+	posting.Wait()
+	var worst answer
+	for _, a := range replies {
 		if a.err != nil && a.wait >= worst.wait {
 			worst = a
 		}
@@ -94,7 +107,7 @@ func (e *Events) deliver(ctx context.Context, group Group, notices []outbox.Noti
 	if worst.err != nil && ctx.Err() == nil && e.logLimit.Allow() {
 		slog.Warn("the event webhook did not take events, which are kept", "error", worst.err, "retry_after", worst.wait)
 	}
-	return answers
+	return replies
 }
 
 var kinds = map[outbox.Turn]struct{ name, reason string }{

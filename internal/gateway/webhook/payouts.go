@@ -7,13 +7,53 @@ import (
 	"time"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/api/tombola/v1/tombolav1connect"
 	"github.com/tombola-live/tombola/internal/ledger/playlist/outbox"
 	"github.com/tombola-live/tombola/internal/process/pace"
 )
 
 const payoutsEvery = 5 * time.Second
 
-// Payouts is the money group's list of the withdrawals that have lately unlocked.
+// PostPayouts takes the events of unlocked withdrawals from the money group to the webhook, until ctx ends.
+func (e *Events) PostPayouts(ctx context.Context, money tombolav1connect.PayoutServiceClient) {
+	var refused bool
+	defer func() { e.setRefused(&refused, false) }()
+	request := new(v1.CollectPayoutsRequest)
+	for pause := payoutsEvery; e.endpoint.URL != "" && pace.Sleep(ctx, pause); {
+		got, err := money.CollectPayouts(ctx, request)
+		if pause = payoutsEvery; err != nil {
+			continue // The answers go again.
+		}
+		request = &v1.CollectPayoutsRequest{Answers: e.deliverPayouts(ctx, got.Payouts)}
+		taken := 0
+		for _, a := range request.Answers {
+			if a.Taken {
+				taken++
+			}
+		}
+		e.setRefused(&refused, refused && got.Refused || taken < len(request.Answers))
+		if taken > 0 {
+			pause = 0
+		} else if refused {
+			pause = collectEvery
+		}
+	}
+}
+
+func (e *Events) deliverPayouts(ctx context.Context, payouts []*v1.Payout) (answers []*v1.CollectPayoutsRequest_Answer) {
+	replies := e.postEach(ctx, len(payouts), func(i int) Event {
+		p := payouts[i]
+		return e.describe(outbox.Notice{
+			Turn: outbox.WithdrawalUnlocked, Subject: p.Account + p.Operator, Operator: p.Operator, WithdrawalID: p.WithdrawalId, Amount: p.Amount, Date: uint64(p.UnixMs),
+		}, 0)
+	})
+	for i, a := range replies {
+		answers = append(answers, &v1.CollectPayoutsRequest_Answer{Payout: payouts[i], Taken: a.err == nil, WaitMs: uint32(a.wait.Milliseconds())})
+	}
+	return answers
+}
+
+// Payouts is the money group's list of the withdrawals that have lately unlocked at version 8.
 type Payouts interface {
 	ListPayouts(context.Context, *v1.ListPayoutsRequest) (*v1.ListPayoutsResponse, error)
 }

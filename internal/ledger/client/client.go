@@ -39,6 +39,7 @@ type Client struct {
 	tombolav1connect.LedgerServiceClient
 	tombolav1connect.PlaybackServiceClient
 	Enrolment tombolav1connect.EnrolmentServiceClient
+	Payouts   tombolav1connect.PayoutServiceClient
 	// Cell finds the cell's leader. Reports is for that leader's calls of the money group.
 	Cell    tombolav1connect.CellServiceClient
 	Reports tombolav1connect.ReportServiceClient
@@ -98,6 +99,7 @@ func New(network *identity.Network, id *identity.Identity) *Client {
 	c.LedgerServiceClient = tombolav1connect.NewLedgerServiceClient(leader, "https://ledger", settings...)
 	c.PlaybackServiceClient = tombolav1connect.NewPlaybackServiceClient(leader, "https://ledger", settings...)
 	c.Enrolment = tombolav1connect.NewEnrolmentServiceClient(leader, "https://ledger", settings...)
+	c.Payouts = tombolav1connect.NewPayoutServiceClient(leader, "https://ledger", settings...)
 	c.History = tombolav1connect.NewAudienceServiceClient(leader, "https://ledger", settings...)
 	c.Reports = tombolav1connect.NewReportServiceClient(leader, "https://ledger", options()...)
 	cellLeader := newRouter(calls, shuffled)

@@ -35,6 +35,9 @@ type funds struct {
 	convictions []*pb.Conviction
 	// payouts has the withdrawals that have unlocked, oldest first.
 	payouts []*pb.Payout
+	// unannounced has those whose events the webhook has not taken. payoutsPosted is the round in which a gateway last tried one.
+	unannounced   []*pb.Payout
+	payoutsPosted uint64
 	// held lists the convictions whose bonds are held. All holds are equally long, so the first ends first.
 	held     []*pb.Conviction
 	convicts map[string]*moneyv1.Convict

@@ -183,6 +183,9 @@ func (s *state) apply(cmd *moneyv1.Command) (proto.Message, error) {
 		return s.funds.setOperatorKey(cmd.Caller, c.SetOperatorKey)
 	case *moneyv1.Command_CancelWithdrawal:
 		return s.cancelWithdrawal(cmd.Caller, c.CancelWithdrawal)
+	case *moneyv1.Command_AnnouncePayouts:
+		s.funds.announcePayouts(c.AnnouncePayouts)
+		return nil, nil
 	case *moneyv1.Command_JoinWorker:
 		return s.funds.joinWorker(cmd.Caller, c.JoinWorker)
 	case *moneyv1.Command_RetireWorker:

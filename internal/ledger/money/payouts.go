@@ -1,7 +1,6 @@
 package money
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -11,9 +10,9 @@ import (
 )
 
 const (
-	// maxPayouts is for the whole ledger, within keptDays.
+	// maxPayouts is for the statements of the whole ledger, within keptDays.
 	maxPayouts = 50_000
-	// AnnouncedFor is how long gateways are told of a payout, so that one of them has its event sent.
+	// AnnouncedFor is how long a payout waits for a gateway that has a webhook.
 	AnnouncedFor   = 24 * time.Hour
 	payoutsPerPage = 1000
 )
@@ -31,6 +30,9 @@ func (s *funds) notePayout(id string, u *moneyv1.Unlock) {
 		s.payouts = s.payouts[1:]
 	}
 	s.payouts = append(s.payouts, paid)
+	if s.since(version.V9) {
+		paid.Round, s.unannounced = s.round, append(s.unannounced, paid)
+	}
 }
 
 func (s *funds) payoutsTo(operator string) (paid []*pb.Payout) {
@@ -42,13 +44,15 @@ func (s *funds) payoutsTo(operator string) (paid []*pb.Payout) {
 	return paid
 }
 
-// Payouts returns the next of those that are still announced.
+// Payouts returns the next of those from before version 9 that are still announced.
 func (m *Machine) Payouts(r *pb.ListPayoutsRequest) (*pb.ListPayoutsResponse, error) {
 	return read(m, func() (*pb.ListPayoutsResponse, error) {
-		first, _ := slices.BinarySearchFunc(m.funds.payouts, r.AfterSerial+1, func(p *pb.Payout, serial uint64) int { return cmp.Compare(p.Serial, serial) })
+		first, _ := slices.BinarySearchFunc(m.funds.payouts, r.AfterSerial+1, bySerial)
 		reply := &pb.ListPayoutsResponse{}
 		for _, p := range m.funds.payouts[first:] {
-			if m.roundUnixMs-p.UnixMs < AnnouncedFor.Milliseconds() && len(reply.Payouts) < payoutsPerPage {
+			if p.Round > 0 || len(reply.Payouts) == payoutsPerPage {
+				break
+			} else if m.roundUnixMs-p.UnixMs < AnnouncedFor.Milliseconds() {
 				reply.Payouts = append(reply.Payouts, p)
 			}
 		}

@@ -122,23 +122,17 @@ func TestAWithdrawalKeepsItsIDUntilItIsPaidAndAfterwards(t *testing.T) {
 		require.NoError(t, err)
 		return reply
 	}
-	announced := func(after uint64) []*pb.Payout {
-		reply, err := w.m.Payouts(&pb.ListPayoutsRequest{AfterSerial: after})
-		require.NoError(t, err)
-		return reply.Payouts
-	}
 	require.Equal(t, "march", statement().Unlocking[0].WithdrawalId)
-	require.Empty(t, announced(0))
+	require.Empty(t, w.unannounced())
 
 	w.advance(w.rules.UnlockRounds)
 	w.reopen()
 	require.Empty(t, statement().Unlocking)
-	require.EqualExportedValues(t, []*pb.Payout{{Serial: 1, Operator: "op", WithdrawalId: "march", Amount: 70, UnixMs: w.unixMs}}, statement().Payouts)
-	require.Len(t, announced(0), 2)
-	require.Equal(t, "acme", announced(1)[0].Account)
+	require.EqualExportedValues(t, []*pb.Payout{{Serial: 1, Operator: "op", WithdrawalId: "march", Amount: 70, UnixMs: w.unixMs, Round: w.round()}}, statement().Payouts)
+	require.Len(t, w.unannounced(), 2)
+	require.Equal(t, "acme", w.unannounced()[1].Account)
 
-	w.unixMs += money.AnnouncedFor.Milliseconds()
-	w.advance(1)
-	require.Empty(t, announced(0))
+	w.advance(w.roundsInADay() + 1)
+	require.Empty(t, w.unannounced())
 	require.Len(t, statement().Payouts, 1)
 }

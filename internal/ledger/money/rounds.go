@@ -46,10 +46,11 @@ func (s *state) advance(draw *pb.Draw, unarchivedFrom uint64) error {
 	} else {
 		s.postponeForfeits()
 		s.funds.settleDue()
-		s.funds.unlockDue(draw.Accused, unarchivedFrom)
+		s.funds.unlockDue(draw, unarchivedFrom)
 	}
 	s.membership.markAbsentees(s.funds.noteCutOff())
 	s.funds.countActive()
+	s.funds.dropUnpostedPayouts()
 	return nil
 }
 

@@ -77,7 +77,7 @@ func (m *Machine) freeze() func(io.Writer) error {
 	}
 	live.MirroredVersion = m.mirrored
 	live.EnrolmentTokens = m.membership.enrolmentTokens
-	live.Payouts = m.funds.payouts
+	live.Payouts, live.UnannouncedPayouts, live.PayoutsPostedRound = m.funds.payouts, m.funds.unannounced, m.funds.payoutsPosted
 	live.OldestTakedownBatch = m.catalog.takedowns.Oldest
 	takedownBatches, slatePictures := slices.Clone(m.catalog.takedowns.Batches), m.catalog.allSlatePictures()
 	books, winners := m.funds.dueBooks()
@@ -209,7 +209,7 @@ func (m *Machine) Restore(snapshot []byte) error {
 		}
 	}
 	s.membership.enrolmentTokens = snap.EnrolmentTokens
-	s.funds.payouts = snap.Payouts
+	s.funds.payouts, s.funds.unannounced, s.funds.payoutsPosted = snap.Payouts, snap.UnannouncedPayouts, snap.PayoutsPostedRound
 	s.funds.findDebtors()
 	s.funds.restoreFund(snap.Fund, snap.Arrears)
 	s.funds.countActive()

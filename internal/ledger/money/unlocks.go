@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -41,32 +43,48 @@ func (s *funds) enqueue(u *moneyv1.Unlock) {
 	}
 }
 
-// Retiring returns the accused workers whose bonds are due to be unlocked in the next round.
-func (m *Machine) Retiring(accused func(worker proof.Key, cell uint32) bool) (keys [][]byte) {
+// KeepBonds has the next draw say which of the bonds that are due it must not return. known has the cells that can say whom they accuse.
+// Version 8 cannot tell a silent cell from one that accuses.
+func (m *Machine) KeepBonds(draw *pb.Draw, accused map[proof.Key]bool, known map[uint32]bool) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	for _, u := range m.funds.unlocks {
+		key := u.GetWorker()
 		if u.Round > m.round+1 {
 			break
-		} else if key := u.GetWorker(); key != nil && accused(proof.Key(key), m.funds.workers[proof.Key(key)].Cell) {
-			keys = append(keys, key)
+		} else if key == nil {
+			continue
+		}
+		switch cell := m.funds.workers[proof.Key(key)].Cell; {
+		case accused[proof.Key(key)], !known[cell] && m.format < version.V9:
+			draw.Accused = append(draw.Accused, key)
+		case !known[cell] && !slices.Contains(draw.SilentCells, cell):
+			draw.SilentCells = append(draw.SilentCells, cell)
 		}
 	}
-	return keys
 }
 
-// unlockDue starts the period again for a bond that a referee may yet find forfeit.
+// unlockDue starts the period again for a bond that a referee may yet find forfeit. One whose cell cannot say so waits for the next round.
 // A withdrawal waits until the archive has its request, so that a restore finishes the same one under the same id.
-func (s *funds) unlockDue(accused [][]byte, unarchivedFrom uint64) {
+func (s *funds) unlockDue(draw *pb.Draw, unarchivedFrom uint64) {
+	var waiting []*moneyv1.Unlock
 	for !s.lineage.WithdrawalsHeld && len(s.unlocks) > 0 && s.unlocks[0].Round <= s.round {
-		if u := s.unlocks[0]; unarchivedFrom > 0 && u.Entry >= unarchivedFrom {
-			return
-		} else if slices.ContainsFunc(accused, func(key []byte) bool { return bytes.Equal(key, u.GetWorker()) }) {
+		u := s.unlocks[0]
+		if unarchivedFrom > 0 && u.Entry >= unarchivedFrom {
+			break
+		}
+		switch worker := u.GetWorker(); {
+		case slices.ContainsFunc(draw.Accused, func(key []byte) bool { return bytes.Equal(key, worker) }):
 			s.lock(&moneyv1.Unlock{Holder: u.Holder})
-		} else {
+		case worker != nil && slices.Contains(draw.SilentCells, s.workers[proof.Key(worker)].Cell):
+			waiting = append(waiting, u)
+		default:
 			s.unlock(u)
 		}
 		s.unlocks = s.unlocks[1:]
+	}
+	if len(waiting) > 0 {
+		s.unlocks = append(waiting, s.unlocks...)
 	}
 }
 

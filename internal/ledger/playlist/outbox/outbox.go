@@ -91,10 +91,16 @@ func (l *letter) ready(now playview.Time, gateway uint64) bool {
 	return l.free <= now
 }
 
-// refuse lets other gateways try first, since this one may be alone in not reaching the service.
+// Pauses returns how long the gateway that was refused an event must wait, and how long any other. wait is what the service asked for.
+// The others may try first, since that one may be alone in not reaching the service.
+func Pauses(earlierRefusals uint8, wait time.Duration) (same, other time.Duration) {
+	pause := min(FirstPause<<min(earlierRefusals, 8), lastPause)
+	return max(pause, wait), max(pause/2, wait)
+}
+
 func (l *letter) refuse(now playview.Time, wait time.Duration) {
-	pause := min(FirstPause<<min(l.Refusals, 8), lastPause)
-	l.Refusals, l.again, l.free = min(l.Refusals, 254)+1, now.Add(max(pause, wait)), now.Add(max(pause/2, wait))
+	same, other := Pauses(l.Refusals, wait)
+	l.Refusals, l.again, l.free = min(l.Refusals, 254)+1, now.Add(same), now.Add(other)
 }
 
 // A mention is a report that has been made, and is no news until the given time.
