@@ -168,7 +168,8 @@ func (b *Broadcast) emit(c segmenter.Chunk) (err error) {
 	// A segment that has its position may still be ended. The playlist says whether that has gone to the next broadcast.
 	case errors.Is(cause, playview.ErrFenced) && c.Header != nil, errors.Is(cause, ErrUnauthorized):
 		if err = cause; b.role.isOnAir() {
-			b.role.keepUnsent(b.cutter.date(c))
+			dated := b.cutter.date(c)
+			b.role.keepUnsent(dated, b.role.arrivalOf(dated))
 		}
 	case b.role.state() == roleRefused:
 		err = b.role.failure

@@ -27,7 +27,7 @@ type courier struct {
 // deliver takes a segment from its first frame to its decision. Only its goroutine moves the segment once it is placed.
 func (c *courier) deliver(ctx context.Context, f *Flight) {
 	defer close(f.Done)
-	defer c.exit(f, c.encoder.server.KeepTerms(c.encoder.channel))
+	defer c.exit(f)
 	defer f.giveUp(nil)
 	if f.Result, f.Err = c.offer(ctx, f); f.part == nil { // An upload never moves to another position.
 		f.Err = c.move(ctx, f)

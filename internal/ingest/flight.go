@@ -40,6 +40,8 @@ type Flight struct {
 	reached atomic.Uint32 // a flightStage
 	// gapReported says that a try may have started its position's deadline.
 	gapReported bool
+	// terms are its channel's KeepTerms when it began.
+	terms string
 
 	// The lock of its broadcast's positions guards these. The last three are set with the trailer.
 	header        proof.Header
@@ -63,7 +65,7 @@ func newFlight(e *encoder, number int, first datedChunk) (*Flight, context.Conte
 	ctx, giveUp := context.WithCancelCause(context.WithoutCancel(e.ctx))
 	return &Flight{
 		Done: make(chan struct{}), number: number, nominalMs: first.Header.NominalMs, encoder: e.request,
-		overlaps: first.overlaps, giveUp: giveUp, header: *first.Header,
+		overlaps: first.overlaps, giveUp: giveUp, header: *first.Header, terms: e.keepTerms(),
 	}, ctx
 }
 

@@ -31,6 +31,13 @@ func (e *encoder) noteAllowed(at time.Time) {
 	e.standing.Store(&standing{at, e.server.KeepTerms(e.channel)})
 }
 
+// NoteKeepTerms takes those with which the next file came. Recording may have been switched off while it waited.
+func (b *Broadcast) NoteKeepTerms(terms string) { b.role.encoder.fileTerms.Store(&terms) }
+
+func (e *encoder) keepTerms() string {
+	return cmp.Or(*cmp.Or(e.fileTerms.Load(), new("")), e.server.KeepTerms(e.channel))
+}
+
 // keep hands on a source of the encoder's, and does not wait. It releases memory, which may be nil.
 // terms are those that its channel had when it began.
 func (e *encoder) keep(source KeptSource, terms string, memory *budget.Hold) {
@@ -43,7 +50,7 @@ func (e *encoder) keep(source KeptSource, terms string, memory *budget.Hold) {
 }
 
 // exit takes a flight that is over, with its share of the memory.
-func (c *courier) exit(f *Flight, terms string) {
+func (c *courier) exit(f *Flight) {
 	whole := f.stream.Snapshot()
 	isListed := f.Err == nil && !f.Result.Gap
 	if isListed {
@@ -60,18 +67,22 @@ func (c *courier) exit(f *Flight, terms string) {
 			source.isListed = func(ctx context.Context) bool { return isListed(ctx, f.header.Channel, part, whole.Trailer.Ingested) }
 		}
 	}
-	c.encoder.keep(source, terms, f.memory)
+	c.encoder.keep(source, f.terms, f.memory)
 }
 
 // keepUnsent takes a whole segment that is never submitted. It has the position that it would have had, if it was on air.
-func (r *role) keepUnsent(c datedChunk) {
+func (r *role) keepUnsent(c datedChunk, came time.Time) {
 	if c.Header == nil || !c.Last || r.encoder.request.Capabilities().SendsFiles {
 		return
 	}
 	place := r.submitter.positions().progress()
 	c.Header.Broadcast, c.Header.Position = place.Number, place.Next
-	came := time.Now().Add(-r.pacer.unread.age(r.encoder.server.present(), c.length()))
 	r.encoder.keep(KeptSource{Source: SourceOf(c.Chunk), Data: c.Data, Came: came, Encoder: r.encoder.request}, "", nil)
+}
+
+// arrivalOf returns when the segment that has just been cut had come.
+func (r *role) arrivalOf(c datedChunk) time.Time {
+	return time.Now().Add(-r.pacer.unread.age(r.encoder.server.present(), c.length()))
 }
 
 // SourceOf describes a whole segment, but for its hash and its signature.

@@ -72,6 +72,14 @@ func TestAnOrderKeepsOutAnUploaderThatJustGoesOn(t *testing.T) {
 			u.refused(6, http.StatusConflict)
 			return nil
 		},
+		"though the retries of a long outage are judged newest first": func(u, _ *uploads) []int {
+			u.group.order()
+			time.Sleep(54 * time.Second)
+			u.refused(30, http.StatusConflict)
+			u.refused(8, http.StatusConflict)
+			u.refused(31, http.StatusConflict)
+			return nil
+		},
 		"though it pauses, and its numbers count seconds": func(u, _ *uploads) []int {
 			u.group.order()
 			u.refused(3, http.StatusConflict)
@@ -276,6 +284,19 @@ func TestAnOrderOutlastsAnOutageThoughNumbersCountSeconds(t *testing.T) {
 
 func TestAnOrderOutlastsAnOutageThoughNumbersWrap(t *testing.T) {
 	checkOrderOutlastsOutages(t, knownKinds, inLaps)
+}
+
+func TestAnOrderOutlastsAnOutageOfTheLedgerWhileResetFilesArrive(t *testing.T) {
+	for _, number := range []func(int) int{byTheDate, func(index int) int { return 100 + 2*index }} {
+		afterAnOrder(t, unknownKind, number, func(e *endedUploader) int {
+			e.goOn(2)
+			e.ledgerDown.Store(true)
+			e.goOn(70)
+			e.ledgerDown.Store(false)
+			e.goOn(12)
+			return 0
+		})
+	}
 }
 
 func TestAnOrderOutlastsAnOutageOfAnyLength(t *testing.T) {

@@ -38,6 +38,7 @@ type newcomerState struct {
 // takeOver puts a newcomer on air with a segment. One that has lain unread may be a dead sender's, and one
 // without pictures may never get any. If the playlist group will not have it, the next is tried.
 func (r *role) takeOver(c datedChunk) error {
+	came := r.arrivalOf(c)
 	err := r.startWith(c, r.arrive)
 	switch notYet := r.mayStartLater(err); {
 	case err == nil:
@@ -51,7 +52,7 @@ func (r *role) takeOver(c datedChunk) error {
 		r.gathered = &c
 	case notYet:
 		if !errors.Is(err, ErrNoKeyframe) && !errors.Is(err, ErrHeavyStart) { // Those say that another sender is on air.
-			r.keepUnsent(c)
+			r.keepUnsent(c, came)
 		}
 		r.pacer.unread.end(r.encoder.server.present(), c.length())
 		if errors.Is(err, playview.ErrStale) {

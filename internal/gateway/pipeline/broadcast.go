@@ -28,7 +28,7 @@ const firstWorkerTimeout = 2 * time.Second
 var (
 	errDraining   = fmt.Errorf("%w: it is stopping", ingest.ErrUnavailable)
 	errOutOfTouch = fmt.Errorf("%w: it is out of touch with the ledger", ingest.ErrUnavailable)
-	errPaused     = fmt.Errorf("%w: the ledger was restored from a backup, and nothing is broadcast until the network's staff run `tombola ledger release`", ingest.ErrUnavailable)
+	errPaused     = fmt.Errorf("%w: the ledger was restored from a backup, and nothing is broadcast until the network's staff run `tombola ledger resume`", ingest.ErrUnavailable)
 )
 
 // passing marks a playlist group's outage as one that a caller should ride out. So is a suspension that the registry does not show.

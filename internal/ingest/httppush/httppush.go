@@ -84,6 +84,7 @@ func (s *server) pushRoom(w http.ResponseWriter, r *http.Request) {
 	from, err := s.authorizePush(w, r)
 	if err == nil {
 		err = s.gateway.CheckRoom(&proof.Header{Channel: from.Channel})
+		s.showKeepTerms(w, from.Channel, err) // In an overload, a sender asks nothing else.
 	}
 	if err != nil {
 		s.refuse(w, err)

@@ -79,9 +79,11 @@ func (s *Server) sendToOtherCell(w http.ResponseWriter, r *request) error {
 	for began, refusals := s.Awake(), 0; s.isElsewhere(r.ctx, r.Channel); time.Sleep(askEvery) {
 		err := s.forward(r.ctx, w, r, send, heir)
 		declined, ok := errors.AsType[*declinedError](err)
-		switch {
-		case !ok:
+		if !ok {
 			return err
+		}
+		go r.body.readAhead()
+		switch {
 		case ingest.Curable(declined.cause):
 			if refusals++; refusals == maxRefusals {
 				return declined.cause

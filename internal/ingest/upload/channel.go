@@ -354,9 +354,12 @@ func (c *channel) carryOutInTurn(f *file, v verdict, earlier *entry, confirmed b
 	routine := v.joins() && !turnedAway && c.running() // Anything else needs a history that the playlist group has confirmed.
 	switch {
 	case !confirmed && !routine:
+		if v == ousted {
+			c.history.hearEnded(&f.described, f.arrival.at, time.Now())
+		}
 		return reply{}, errUnconfirmed
 	case turnedAway:
-		f.isOutsider = !outOfPatience || v == ousted
+		f.isOutsider = !outOfPatience && v != ousted || v == ousted && !hasWaited(f.arrival.at)
 		o := c.history.refuse(f.described, f.arrival.at, time.Now())
 		if waitedAtOrder {
 			o.raise(orderedOff)

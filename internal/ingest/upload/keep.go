@@ -1,6 +1,7 @@
 package upload
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -30,14 +31,21 @@ func (c *channel) noteTaken(r *request) {
 
 // mustKeep reports whether a refused request may have video that has no other way to a recording.
 func (s *Server) mustKeep(r *request, cause error) bool {
-	isUnusable := errors.Is(cause, ingest.ErrUnauthorized) || errors.Is(cause, ingest.ErrMalformed) || errors.Is(cause, ingest.ErrTooLarge)
-	return r.hasGoodKey && !r.wasCut && !r.isOutsider && !isUnusable && s.KeepTerms(r.Channel) != ""
+	isUnusable := errors.Is(cause, ingest.ErrMalformed) || errors.Is(cause, ingest.ErrTooLarge)
+	if !r.hasGoodKey || r.wasCut || r.isOutsider || isUnusable {
+		return false
+	}
+	r.terms = cmp.Or(r.terms, s.KeepTerms(r.Channel))
+	return r.terms != ""
 }
+
+// hasWaited reports whether a file may have come before the order, or the other sender, for which it is turned away.
+func hasWaited(came time.Time) bool { return time.Since(came) > deadlines.SegmentLength }
 
 // keepFile takes a request whose body is whole.
 func (c *channel) keepFile(r *request, cause error) {
 	r.unsized = false // It must get no head start.
-	f, terms := c.newFile(r), c.server.KeepTerms(c.name)
+	f, waited := c.newFile(r), hasWaited(r.body.arrived().at)
 	if !c.awaitLastTry(f) {
 		return
 	}
@@ -48,14 +56,28 @@ func (c *channel) keepFile(r *request, cause error) {
 		return
 	}
 	uploads := c.awaitFate(r.ctx, &f.described)
-	place, isKept := placeOf(f, uploads)
-	if !isKept || place.Number == 0 && errors.Is(cause, ingest.ErrNoFunds) { // Storage is not for accounts that cannot broadcast.
+	place, isStranger := placeOf(f, uploads)
+	if isStranger && !waited { // After an outage, the record takes a sender for on air that nobody heard.
 		return
 	}
-	source := ingest.KeptSource{Came: f.arrival.at, Doubt: f.arrival.doubt, Terms: terms, Encoder: r.Request}
+	if place.Number == 0 && errors.Is(cause, ingest.ErrNoFunds) { // Storage is not for accounts that cannot broadcast.
+		return
+	}
+	source := ingest.KeptSource{Came: f.arrival.at, Doubt: f.arrival.doubt, Terms: r.terms, Encoder: r.Request}
+	if r.role != direct { // Its first gateway has dated it as early as it can have come.
+		_, unread := r.readForwardingTrailers()
+		unread = min(unread, time.Since(source.Came))
+		source.Came, source.Doubt = source.Came.Add(unread), source.Doubt+unread
+	}
 	source.Allowed, source.Encoder.Unknown = c.allowedAt(f)
 	source.Encoder.Unknown = source.Encoder.Unknown && place.Number == 0
+	if errors.Is(cause, playview.ErrFenced) {
+		source.Allowed = oustedAllowedAt(f, uploads)
+	}
 	index, isListed, date := uint32(0), c.listedParts(r.ctx, uploads, &f.described), f.arrival.at.Add(-length(&f.described)).UnixMilli()
+	if place.Number == 0 {
+		date += int64(f.described.Number%32) * 20 // Files that were read in one burst have only their dates to tell them apart.
+	}
 	cutter := segmenter.New(func(part segmenter.Chunk) error {
 		h := part.Header
 		h.Channel, h.Broadcast, h.Position, h.Time = c.name, place.Number, place.Next+proof.Position(index), uint64(date)
@@ -95,37 +117,58 @@ func (c *channel) awaitLastTry(f *file) (isLast bool) {
 }
 
 // placeOf returns a file's broadcast and the position of its gap, as far as the record shows those. Both are 0 if it does not.
-// It reports false for a file that came while another sender was on air.
-func placeOf(f *file, uploads *playlist.Uploads) (_ playview.Broadcast, isKept bool) {
+// isStranger says that it came while another sender was on air.
+func placeOf(f *file, uploads *playlist.Uploads) (_ playview.Broadcast, isStranger bool) {
 	if uploads == nil {
-		return playview.Broadcast{}, true
+		return playview.Broadcast{}, false
 	}
 	h, file := historyOf(uploads), &f.described
 	if e := h.find(file); e != nil && e.Next > 0 {
-		return playview.Broadcast{Number: e.Broadcast, Next: e.firstPosition()}, true
+		return playview.Broadcast{Number: e.Broadcast, Next: e.firstPosition()}, false
 	}
 	own := slices.DeleteFunc(slices.Clone(h.entries), func(e *entry) bool { return !sameSeries(&e.File, file) || e.Next == 0 })
-	for _, e := range own {
-		if e.arrived.After(f.arrival.at.Add(-patience)) && mayFollow(file, &e.File, patience) { // It is among the gaps before that one.
+	for i, e := range own {
+		isOver := slices.ContainsFunc(own[i:], func(next *entry) bool { return next.Broadcast > e.Broadcast && next.arrived.Before(f.arrival.at) })
+		if !isOver && e.arrived.After(f.arrival.at.Add(-patience)) && mayFollow(file, &e.File, patience) { // It is among the gaps before that one.
+			if e.First { // Earlier positions may be another broadcast's.
+				return playview.Broadcast{}, false
+			}
 			between := run{{UploadRecord: playlist.UploadRecord{File: *file}, arrived: f.arrival.at}}.missing(&e.File, e.arrived, time.Now())
-			return playview.Broadcast{Number: e.Broadcast, Next: e.firstPosition() - min(e.firstPosition(), proof.Position(between+1))}, true
+			return playview.Broadcast{Number: e.Broadcast, Next: e.firstPosition() - min(e.firstPosition(), proof.Position(between+1))}, false
 		}
 	}
 	if before := run(own); len(own) > 0 && mayFollow(&before.last().File, file, before.elapsed(time.Now())) {
-		return playview.Broadcast{Number: before.last().Broadcast, Next: before.last().Next + proof.Position(before.missing(file, f.arrival.at, time.Now()))}, true
+		return playview.Broadcast{Number: before.last().Broadcast, Next: before.last().Next + proof.Position(before.missing(file, f.arrival.at, time.Now()))}, false
 	}
-	return playview.Broadcast{}, len(own) > 0 || !h.onAir || h.heard.Before(f.arrival.at)
+	return playview.Broadcast{}, len(own) == 0 && h.onAir && !h.heard.Before(f.arrival.at)
 }
 
-// allowedAt returns when a file's sender last had the right to broadcast: when this gateway saw it listed, or else when it began.
-// Its numbers and timestamps show the earliest that it can have begun. isUnknown says that it has not been seen listed since.
-func (c *channel) allowedAt(f *file) (_ time.Time, isUnknown bool) {
+// began returns the earliest that a file's sender can have, by its numbers and timestamps. For a retry it is too late.
+func (f *file) began() time.Time {
 	file := &f.described
 	sending := file.End.Sub(0).Abs()
 	if file.Number < largestCount {
 		sending = max(sending, time.Duration(min(file.Number+1, 1<<20))*length(file))
 	}
-	began := f.arrival.at.Add(-sending)
+	return f.arrival.at.Add(-sending)
+}
+
+// oustedAllowedAt is allowedAt for a sender that has lost the channel. What has been listed since may be its successor's.
+func oustedAllowedAt(f *file, uploads *playlist.Uploads) time.Time {
+	if uploads != nil {
+		for _, e := range slices.Backward(historyOf(uploads).entries) {
+			if sameSeries(&e.File, &f.described) && e.arrived.Before(f.began()) {
+				return e.arrived
+			}
+		}
+	}
+	return f.began()
+}
+
+// allowedAt returns when a file's sender last had the right to broadcast: when this gateway saw it listed, or else when it began.
+// isUnknown says that it has not been seen listed since.
+func (c *channel) allowedAt(f *file) (_ time.Time, isUnknown bool) {
+	file, began := &f.described, f.began()
 	if last := c.lastTaken.Load(); last != nil && sameSeries(&last.name, file) && last.at.After(began) {
 		if allowed := last.at.Add(-ingest.OrderLag); allowed.After(began) {
 			return allowed, false

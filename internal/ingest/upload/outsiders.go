@@ -74,6 +74,9 @@ func (o *outsider) mayHaveMade(f *playlist.UploadFile, arrived, now time.Time) b
 // mayHaveOvertaken reports whether a file may be an earlier one of the outsider's, held up or retried. Long after its last, such timestamps are another encoder's.
 func (o *outsider) mayHaveOvertaken(f *playlist.UploadFile, silence time.Duration) bool {
 	isEarlier := hole(&o.last, f) < 0 && hole(&o.last, f) >= -o.sentSince-tolerance(&o.last)
+	if o.isUnderOrder() && !o.followed && hole(&o.last, f) < 0 && f.Number > o.from.Number && hole(&o.from, f) >= -tolerance(&o.from) {
+		return true // It is one that the order has met, however late its retry comes.
+	}
 	return isEarlier && (!o.followed || silence < playview.Silence)
 }
 
@@ -207,6 +210,14 @@ func (h *history) refuse(f playlist.UploadFile, arrived, now time.Time) *outside
 	o.hear(&f, arrived)
 	h.contested, h.refused = now, &f
 	return o
+}
+
+// hearEnded follows a sender that is under an order through an outage, in which its files cannot be refused. It must not seem to have paused.
+// Low numbers may wrap while their files wait, and one that is judged again would then be taken for a restart.
+func (h *history) hearEnded(f *playlist.UploadFile, arrived, now time.Time) {
+	if o := h.outsiderOf(f, arrived, now); o != nil && o.isUnderOrder() && f.Number > playlist.RememberedUploads {
+		o.hear(f, arrived)
+	}
 }
 
 // obeyOrders takes the playlist group's word on `channel end`.

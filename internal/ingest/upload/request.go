@@ -44,6 +44,8 @@ type request struct {
 	cutIn uint64
 	// hasGoodKey says that its key opened its channel, and isElsewhere that the channel is in another cell.
 	hasGoodKey, isElsewhere bool
+	// terms are its channel's KeepTerms when it came.
+	terms string
 	// wasCut says that all of it has become flights, and isOutsider that its sender has no right to the channel.
 	wasCut, isOutsider bool
 }
@@ -101,7 +103,9 @@ func (r *request) mayGoTo(url string) bool {
 
 // admit checks a request's key and limits, and serves it.
 func (s *Server) admit(w http.ResponseWriter, r *request) (err error) {
-	err = s.authorize(r)
+	if err = s.authorize(r); r.hasGoodKey {
+		r.terms = cmp.Or(r.terms, s.KeepTerms(r.Channel))
+	}
 	if err != nil || r.http.Method == http.MethodDelete { // ffmpeg deletes old segments, which were never stored.
 		return err
 	}

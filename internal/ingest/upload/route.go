@@ -42,7 +42,7 @@ const (
 	maxRefusalBytes = 4 << 10
 
 	headerRole, headerRemote, headerUnsized = "Tombola-Role", "Tombola-Remote", "Tombola-Unsized"
-	headerLeftover                          = "Tombola-Leftover"
+	headerLeftover, headerTerms             = "Tombola-Leftover", "Tombola-Keep-Terms"
 	trailerAge, trailerUnread               = "Tombola-Age-Ms", "Tombola-Unread-Ms"
 )
 
@@ -226,7 +226,7 @@ func (s *Server) forward(ctx context.Context, w http.ResponseWriter, r *request,
 	out.ContentLength, out.Trailer = -1, trailers
 	out.Header = http.Header{
 		headerRole: {string(as)}, headerRemote: {r.Remote}, headerUnsized: {strconv.FormatBool(r.unsized)}, headerLeftover: {strconv.FormatBool(r.leftover)},
-		"X-Forwarded-For": {r.host()}, "Accept": r.http.Header.Values("Accept"),
+		headerTerms: {r.terms}, "X-Forwarded-For": {r.host()}, "Accept": r.http.Header.Values("Accept"),
 	}
 	answer, err := send(out)
 	if err != nil {
@@ -239,6 +239,9 @@ func (s *Server) forward(ctx context.Context, w http.ResponseWriter, r *request,
 	if answer.StatusCode == statusDeclined {
 		text, _ := io.ReadAll(io.LimitReader(answer.Body, maxRefusalBytes)) // Part of it will do.
 		return &declinedError{ingest.RefusalFrom(answer.Header.Get(push.HeaderRefusal), strings.TrimSpace(string(text)))}
+	}
+	if answer.StatusCode == http.StatusUnauthorized && hasWaited(r.Came.At) {
+		return ingest.ErrUnauthorized // Its key was good when it came here, which the other gateway cannot know.
 	}
 	if forwards.Inc(); answer.Header.Get(push.HeaderOutcome) != "" {
 		c := s.holdChannel(r.Channel)
@@ -258,7 +261,7 @@ func (s *Server) forward(ctx context.Context, w http.ResponseWriter, r *request,
 func (r *request) readForwardingHeaders() {
 	header := r.http.Header
 	r.role, r.Remote, r.unsized = owner, header.Get(headerRemote), header.Get(headerUnsized) == "true"
-	r.leftover = header.Get(headerLeftover) == "true"
+	r.leftover, r.terms = header.Get(headerLeftover) == "true", header.Get(headerTerms)
 	if role(header.Get(headerRole)) == heir {
 		r.role = heir
 	}
