@@ -2,6 +2,7 @@ package money_test
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -322,5 +323,18 @@ func TestAnEarlierDeletionDoesNotEraseAChannelWhoseCreationIsLost(t *testing.T) 
 		s.release()
 		require.NotZero(t, s.channel("news").DeletedAfterRestore)
 		require.Zero(t, s.retention(lost).State)
+	})
+}
+
+func TestADeletedChannelsRecordingsAreErasedHoweverOftenItsNameIsUsedAgain(t *testing.T) {
+	inSaga(t, func(s *saga) {
+		s.createChannel("news", "first")
+		first := s.channel("news")
+		for i := range 70 {
+			s.advance(1)
+			s.deleteNews()
+			s.createChannel("news", strconv.Itoa(i))
+			require.Equal(t, pb.GetRetentionResponse_STATE_DELETED, s.retention(first).State, i)
+		}
 	})
 }

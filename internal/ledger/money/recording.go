@@ -125,6 +125,9 @@ func (s *catalog) wasDeletedSinceRestore(c *pb.Channel) bool {
 }
 
 // hasHadCreation reports whether a channel of this name ever had that id. One from before version 6 had 0.
+// Only a restore can lose a creation. So without one, any id may be among those that are no longer remembered.
 func (s *catalog) hasHadCreation(c *pb.Channel, id uint64) bool {
-	return id == 0 || slices.Contains(s.creations(c), id)
+	remembered := s.creations(c)
+	mayBeForgotten := s.format >= version.V9 && len(remembered) >= rememberedCreations && restoreEpochOf(s.lineage.Present) == 0
+	return id == 0 || mayBeForgotten || slices.Contains(remembered, id)
 }
