@@ -689,6 +689,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Clips and thumbnails counted gaps that the playlist leaves out](bugs/recording/clip-cut-early.md)
 - [A clip was refused as over 128 MiB, though its MP4 would have had 125](bugs/recording/clip-refused-though-its-mp4-fits.md)
 - [Clips failed during an upgrade in random order](bugs/recording/clips-fail-during-an-upgrade.md)
+- [Clips with references timed out when a few came at once](bugs/recording/clips-with-references-time-out.md)
 - [One damaged pack stopped a channel's recording, listing and erasure](bugs/recording/damaged-pack.md)
 - [A deleted channel left files for a day](bugs/recording/deleted-channel-left-files.md)
 - [Deleting a clip took segments from the live recording](bugs/recording/deleted-clip-took-live-segments.md)
@@ -723,6 +724,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A channel moved before its recorders had stored it](bugs/recording/move-before-the-video-was-stored.md)
 - [Clips were refused, lost their sync, or had pictures out of order](bugs/recording/mp4-had-its-own-idea-of-media.md)
 - [A clip's MP4 passed over the source](bugs/recording/mp4-passes-over-the-source.md)
+- [A deleted channel's video stayed if its name was used 64 more times](bugs/recording/name-used-64-times-keeps-deleted-video.md)
 - [Recorders never caught up after an outage of the store](bugs/recording/never-catching-up.md)
 - [A small source's recording had no playlist](bugs/recording/no-index-for-substitutes.md)
 - [Recordings could not be played after a move to a cell with no recorder](bugs/recording/no-recorder-in-the-new-cell.md)

@@ -34,8 +34,8 @@ func (l *Library) claimClip(ctx context.Context, r ClipRequest) (clipPlan, error
 		return clipPlan{}, err
 	}
 	now, next := uint64(retention.NowUnixMs), recording.Ref{Channel: r.Channel, Number: recording.FirstClip}
-	for ; ; next.Number++ {
-		newest, earlier, err := l.findClaim(ctx, r, now)
+	for searched := uint32(0); ; next.Number++ {
+		newest, earlier, err := l.findClaim(ctx, r, now, searched)
 		switch {
 		case err != nil:
 			return clipPlan{}, err
@@ -44,6 +44,7 @@ func (l *Library) claimClip(ctx context.Context, r ClipRequest) (clipPlan, error
 		case earlier != nil:
 			return r.planOf(earlier, earlier.Order), nil
 		}
+		searched = max(searched, newest)
 		next.Number = max(next.Number, newest+1)
 		if plan, err := l.writeClaim(ctx, r, next, now); !errors.Is(err, recording.ErrExists) {
 			return plan, err
@@ -52,8 +53,10 @@ func (l *Library) claimClip(ctx context.Context, r ClipRequest) (clipPlan, error
 }
 
 // findClaim returns the number of a channel's newest clip, and the clip that has the request's reference, or nil.
-func (l *Library) findClaim(ctx context.Context, r ClipRequest, now uint64) (newest uint32, _ *recording.Head, _ error) {
+// It passes over those up to the number searched.
+func (l *Library) findClaim(ctx context.Context, r ClipRequest, now uint64, searched uint32) (newest uint32, _ *recording.Head, _ error) {
 	refs, err := l.refsOf(ctx, r.Channel, true)
+	refs = slices.DeleteFunc(refs, func(ref recording.Ref) bool { return ref.Number <= searched })
 	if err != nil || len(refs) == 0 {
 		return 0, nil, err
 	}

@@ -1,15 +1,19 @@
 package library_test
 
 import (
+	"context"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/media/clip"
+	"github.com/tombola-live/tombola/internal/recording"
 	"github.com/tombola-live/tombola/internal/recording/library"
 	"github.com/tombola-live/tombola/internal/testutil/recordingtest"
+	"github.com/tombola-live/tombola/proof"
 )
 
 func TestRepeatsOfARequestMakeOneClip(t *testing.T) {
@@ -69,4 +73,35 @@ func TestEveryRepeatOfARefusedClipIsToldWhy(t *testing.T) {
 		})
 	}
 	asking.Wait()
+}
+
+// rivalledReader has a rival make a clip at each of the first reads of the oldest clip's head.
+type rivalledReader struct {
+	recording.Reader
+	rival func()
+	reads atomic.Int64
+}
+
+func (r *rivalledReader) Head(ctx context.Context, ref recording.Ref) (*recording.Head, error) {
+	if ref.Number == recording.FirstClip && r.reads.Add(1) <= 5 {
+		r.rival()
+	}
+	return r.Reader.Head(ctx, ref)
+}
+
+func TestARequestThatLosesItsNumberReadsOnlyTheNewerClips(t *testing.T) {
+	w := newWorld(t)
+	request := library.ClipRequest{Recording: w.recordVideo("sss.", false), Start: -2}
+	reader := &rivalledReader{Reader: w.store, rival: func() {
+		_, err := w.admin.NewClip(t.Context(), request)
+		assert.NoError(t, err)
+	}}
+	reader.rival()
+	slow := recordingtest.Serve(t, recordingtest.Handler(recordingtest.NewLibrary(w.store, reader, w.ledger), proof.RoleAdmin))
+	named := request
+	named.Reference = "goal"
+	_, err := slow.NewClip(t.Context(), named)
+	require.NoError(t, err)
+	require.EqualValues(t, 1, reader.reads.Load())
+	require.Len(t, w.clips(), 3)
 }

@@ -1,0 +1,9 @@
+# Clips with references timed out when a few came at once
+
+**Found by** an outside test on S3. With 120 to 300 clips in the last hour, 18 to 20 of 20 simultaneous requests got 503.
+
+**Cause.** A request looks for its reference in the heads of the last hour's clips, and then claims the next number. Each time that another request won that number, it read them all again. So 20 requests read them about 200 times.
+
+**Fix.** After a lost claim it reads only the newer ones. Each request still reads the hour's heads once.
+
+**Test.** `TestARequestThatLosesItsNumberReadsOnlyTheNewerClips`.
