@@ -81,7 +81,7 @@ func (s *state) enrol(key []byte, r *moneyv1.Enrolment) (*pb.EnrolResponse, erro
 		o := s.funds.operators[t.Operator]
 		w := s.funds.workerOrNew(o, key, r.Salt)
 		if !repeat {
-			if err := s.funds.activate(o, w, cmp.Or(ticket.Rate(t.Rate), ticket.DefaultRate)); err != nil {
+			if err := s.funds.activate(o, w, cmp.Or(ticket.Rate(t.Rate), ticket.DefaultRate), r.Salt); err != nil {
 				return nil, err
 			}
 		}

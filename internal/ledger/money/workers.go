@@ -3,11 +3,13 @@ package money
 import (
 	"bytes"
 	"cmp"
+	"math/bits"
 	"slices"
 
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
+	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -45,7 +47,7 @@ func (s *funds) joinWorker(caller *moneyv1.Caller, join *moneyv1.Join) (*pb.Work
 	}
 	w := s.workerOrNew(o, r.Worker, join.Salt)
 	return w.Worker, s.once(caller, o.scope(), r, func() error {
-		return s.activate(o, w, cmp.Or(ticket.Rate(r.Rate), ticket.DefaultRate))
+		return s.activate(o, w, cmp.Or(ticket.Rate(r.Rate), ticket.DefaultRate), join.Salt)
 	})
 }
 
@@ -70,7 +72,7 @@ func (s *funds) workerOrNew(o *operator, key []byte, salt uint64) *worker {
 
 // activate sets a worker's rate and tops up its bond. A bond never shrinks with the rate,
 // or a cheat would lower its rate to take the bond out of reach.
-func (s *funds) activate(o *operator, w *worker, rate ticket.Rate) error {
+func (s *funds) activate(o *operator, w *worker, rate ticket.Rate, salt uint64) error {
 	if w.Standing == pb.Worker_STANDING_BANNED {
 		return errBanned(w)
 	}
@@ -83,6 +85,10 @@ func (s *funds) activate(o *operator, w *worker, rate ticket.Rate) error {
 	}
 	if more > o.Balance {
 		return Refuse(Unmet, "a bond at rate %d needs %d more, and operator %q has %d; fund it first", rate, more, o.Name, o.Balance)
+	}
+	if s.since(version.V9) && w.Standing != pb.Worker_STANDING_UNSPECIFIED && outgrowsDraw(w.Bond, w.Bond+more) {
+		w.Salt = salt
+		s.sendWorker(w, s.cellForWorker(o, salt))
 	}
 	switch w.Standing {
 	case pb.Worker_STANDING_UNSPECIFIED:
@@ -99,6 +105,10 @@ func (s *funds) activate(o *operator, w *worker, rate ticket.Rate) error {
 	s.countChange(inLogs5)
 	return nil
 }
+
+// outgrowsDraw reports whether a worker's cell and gateways are drawn again. A draw holds only for bonds up to the next power of two.
+// Otherwise a gang could try many keys at rate 1, and raise those that hit. A new draw at every top-up would be one for each step of the rate.
+func outgrowsDraw(bond, raised uint64) bool { return bits.Len64(raised) > bits.Len64(bond) }
 
 func (s *funds) addWorker(w *worker) {
 	w.paidBy = map[payer]uint64{}

@@ -15,15 +15,34 @@ import (
 
 func TestABondFollowsTheRateUpOnly(t *testing.T) {
 	w := newWorld(t, shortRules())
-	salt := w.worker("w0").Salt
 	require.EqualValues(t, bond, w.worker("w0").Bond)
 	w.must(as("op"), w.join("op", "w0", 200))
+	salt := w.worker("w0").Salt
 	w.must(as("op"), w.join("op", "w0", 1))
 	require.EqualValues(t, 2*bond, w.worker("w0").Bond)
 	require.EqualValues(t, 7*bond, w.operator("op").Balance)
 	require.Equal(t, salt, w.worker("w0").Salt, "joining again does not move a worker")
 	w.refused(money.Unmet, as("op"), w.join("op", "dear", 701))
 	require.Len(t, w.inspect().Workers, 2)
+}
+
+func TestADrawOfGatewaysHoldsOnlyForABondOfItsSize(t *testing.T) {
+	w := newWorld(t, shortRules())
+	saltAt := func(rate uint32) uint64 {
+		return w.must(as("op"), w.join("op", "probe", rate)).(*pb.Worker).Salt
+	}
+	cheap := saltAt(1)
+	require.NotEqual(t, cheap, saltAt(50), "a draw at rate 1 ties up next to nothing")
+
+	draws := map[uint64]bool{}
+	for rate := uint32(51); rate <= 100; rate++ {
+		draws[saltAt(rate)] = true
+	}
+	require.LessOrEqual(t, len(draws), 2, "each step of the rate is a free draw")
+
+	drawn := saltAt(100)
+	w.must(as("op"), &pb.RetireWorkerRequest{Worker: key("probe")})
+	require.Equal(t, drawn, saltAt(100), "its bond never left")
 }
 
 func TestAWorkerKeyCannotBeTakenOver(t *testing.T) {
