@@ -65,7 +65,7 @@ func TestViewersAreCountedBehindTheCacheAndAtGateways(t *testing.T) {
 	root := n.serveAPI()
 	cdn := startCache(t, cacheAddress(), n.Gateways[0].URL(), n.Gateways[1].URL(), n.Gateways[2].URL())
 	for _, c := range []channel{
-		n.createChannel("crowded"), n.createChannel("direct"), n.createChannel("abandoned"), n.createChannel("club", "--low-latency", "--playback-policy", "signed"),
+		n.createChannel("crowded"), n.createChannel("direct"), n.createChannel("abandoned"), n.createChannel("club", "--low-latency", "--check-percent=5", "--playback-policy", "signed"),
 	} {
 		playFilm(t, 0, 240, "-f", "flv", c.RTMPURL)
 	}

@@ -49,7 +49,7 @@ func TestEachPartLeavesAGatewayOnceForAllViewersOfTheCache(t *testing.T) {
 	api, cdn := n.serveAPI(), startCache(t, cacheAddress(), n.Gateways[0].URL(), n.Gateways[1].URL(), n.Gateways[2].URL())
 	c := n.createChannel("club", "--ladder", "240p:240:400")
 	require.NotContains(t, api.call(200, "GET /v1/channels/club"), "low_latency_url")
-	require.Regexp(t, "/hls/club/index.ll.m3u8$", api.call(200, `PATCH /v1/channels/club {"low_latency": true}`)["low_latency_url"])
+	require.Regexp(t, "/hls/club/index.ll.m3u8$", api.call(200, `PATCH /v1/channels/club {"low_latency": true, "check_percent": 5}`)["low_latency_url"])
 	playFilm(t, 0, 70, "-f", "flv", c.RTMPURL)
 	awaitSegments(t, c, 2)
 
@@ -95,7 +95,7 @@ func TestTheCacheGivesARevokedTokenNoPartThatItHadAskedForAhead(t *testing.T) {
 	n := startNetwork(t, cluster.Spec{Ledgers: 1, Gateways: 3, Workers: 2})
 	api, cdn := n.serveAPI(), startCache(t, cacheAddress(), n.Gateways[0].URL(), n.Gateways[1].URL(), n.Gateways[2].URL())
 	c := n.createChannel("club", "--ladder", "240p:240:400")
-	api.call(200, `PATCH /v1/channels/club {"low_latency": true}`)
+	api.call(200, `PATCH /v1/channels/club {"low_latency": true, "check_percent": 5}`)
 	playFilm(t, 0, 40, "-f", "flv", c.RTMPURL)
 	awaitSegments(t, c, 2)
 	api.call(200, `PATCH /v1/channels/club {"playback_policy": "signed"}`)

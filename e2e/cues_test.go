@@ -160,7 +160,7 @@ func TestPostsReachPlayersOnceThoughAGatewayDies(t *testing.T) {
 			t.Parallel()
 			n := startRecordingNetwork(t, cluster.Spec{Gateways: 3, Workers: 2, Ingests: 1, Recorders: 1, Engine: engine.FFmpeg})
 			require.NoError(t, cluster.Start(bounded(t), n.Ingests...))
-			c := n.createChannel("news", "--ladder", "240p:240:400,72p:72:100", "--recording", "automatic", "--metadata-track", fmt.Sprint("--low-latency=", lowLatency))
+			c := n.createChannel("news", "--ladder", "240p:240:400,72p:72:100", "--recording", "automatic", "--metadata-track", "--check-percent=5", fmt.Sprint("--low-latency=", lowLatency))
 			api := n.serveAPI()
 			require.Contains(t, api.call(409, `POST /v1/channels/news/metadata {"data": "early"}`)["detail"], "no encoder on air")
 			playFilm(t, 0, 36, "-f", "flv", n.Ingests[0].RTMPURL(c.StreamKey))

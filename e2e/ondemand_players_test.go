@@ -119,7 +119,7 @@ func TestPlayersWakeARestingChannelThroughTheCache(t *testing.T) {
 				for _, setting := range settings {
 					t.Run(name+setting, func(t *testing.T) {
 						n := &network{whole.Cluster, t}
-						c := n.createChannel(name+setting, setting, "--"+form, "--ladder", ladder)
+						c := n.createChannel(name+setting, setting, "--check-percent=5", "--"+form, "--ladder", ladder)
 						background(t, exec.Command("ffmpeg", "-v", "error", "-nostdin", "-re", "-stream_loop", "-1", "-i", film, "-c", "copy", "-f", "flv", c.RTMPURL))
 						direct := channel{PlaylistURL: n.Gateways[0].PlaylistURL(c.Name)}
 						awaitSegments(t, direct, 4)

@@ -161,7 +161,8 @@ func requireRefutedPartWithdrawn(t *testing.T, resend func(*arrival, *pushclient
 	for try := 0; b == nil || len(n.viewer(b.channel).parts(next, a.Position)) == 0; try++ {
 		require.Less(t, try, 10)
 		name := fmt.Sprint("news", try)
-		account := &cluster.Account{Name: name, Deposit: plenty, Channels: []cluster.Channel{{Name: name, Settings: &v1.ChannelSettings{LowLatency: new(true)}}}}
+		sampled := &v1.ChannelSettings{LowLatency: new(true), CheckPercent: new(uint32(5))}
+		account := &cluster.Account{Name: name, Deposit: plenty, Channels: []cluster.Channel{{Name: name, Settings: sampled}}}
 		require.NoError(t, n.AddAccounts(bounded(t), account))
 		b = n.broadcasterOf(account, first)
 		a = b.arrivingWithMarks()

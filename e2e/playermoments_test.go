@@ -37,7 +37,7 @@ func TestGoLiveAtTheMomentOfAListingGoesAllTheWay(t *testing.T) {
 func TestThePictureNeverStepsBackWhenAStallEnds(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, oneWaySpec)
-	c, gateway := n.createChannel("newsroom", "--low-latency", "--ladder", "240p:240:400"), n.Gateways[0].URL()
+	c, gateway := n.createChannel("newsroom", "--low-latency", "--check-percent=5", "--ladder", "240p:240:400"), n.Gateways[0].URL()
 	encode(t, c.RTMPURL, "s=160x90:r=30", withSound)
 	link, meddler := meddlingProxy(t, gateway, "/hls/")
 	delayParts := meddlingWhere(t, gateway, func(r *http.Request) http.HandlerFunc {

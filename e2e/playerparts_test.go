@@ -65,7 +65,7 @@ func TestPlayerPlaysPartsAndTakesWhatTheyLackFromTheWholeSegment(t *testing.T) {
 	spec := oneWaySpec
 	spec.Engine = engine.FFmpeg
 	n := startNetwork(t, spec)
-	c, gateway := n.createChannel("newsroom", "--low-latency", "--audio-rendition", "--ladder", twoSmallRungs), n.Gateways[0].URL()
+	c, gateway := n.createChannel("newsroom", "--low-latency", "--check-percent=5", "--audio-rendition", "--ladder", twoSmallRungs), n.Gateways[0].URL()
 	playFilm(t, 0, 75, "-f", "flv", c.RTMPURL)
 	link, meddler := meddlingProxy(t, gateway, "/hls/")
 	newestListed(t, gateway, 2)
@@ -100,7 +100,7 @@ func TestPlayerPlaysPartsAndTakesWhatTheyLackFromTheWholeSegment(t *testing.T) {
 func TestPlayerTakesWholeSegmentsOnceItsPartsKeepStalling(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, oneWaySpec)
-	c, gateway := n.createChannel("newsroom", "--low-latency"), n.Gateways[0].URL()
+	c, gateway := n.createChannel("newsroom", "--low-latency", "--check-percent=5"), n.Gateways[0].URL()
 	playFilm(t, 0, 75, "-f", "flv", c.RTMPURL)
 	link, meddler := meddlingProxy(t, gateway, "/hls/")
 	p := openPlayer(t, link+"/watch/newsroom")
@@ -122,7 +122,7 @@ func TestPlayerTakesWholeSegmentsOnceItsPartsKeepStalling(t *testing.T) {
 func TestPlayerOfPartsOutlastsGatewaysAGapAndAnEncoder(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, cluster.Spec{Ledgers: 1, Gateways: 3, Workers: 2, Engine: engine.FFmpeg, Customize: liveSpec.Customize})
-	c := n.createChannel("newsroom", "--low-latency", "--ladder", "240p:240:400")
+	c := n.createChannel("newsroom", "--low-latency", "--check-percent=5", "--ladder", "240p:240:400")
 	encoder := encode(t, c.RTMPURL, "s=160x90:r=30", withSound)
 	served := n.Gateways[slices.IndexFunc(n.Gateways, func(g *cluster.Node) bool { return !strings.HasPrefix(c.PlaylistURL, g.URL()) })]
 	p := openPlayer(t, served.URL()+"/watch/newsroom")
@@ -158,7 +158,7 @@ func TestPlayerRewindsPrivatePartsThroughTheCacheAndGoesBackToThem(t *testing.T)
 	n := startNetworkToRewind(t)
 	origin := n.Gateways[0].URL()
 	cdn := startCache(t, cacheAddress(), origin, origin, origin)
-	c := n.createChannel("club", "--low-latency", "--playback-policy", "signed", "--recording", "automatic")
+	c := n.createChannel("club", "--low-latency", "--check-percent=5", "--playback-policy", "signed", "--recording", "automatic")
 	encode(t, c.RTMPURL, "s=160x90:r=30", withSound)
 	subscriber := n.tokenForClub()
 	awaitSegments(t, subscriber.channel, 6)
@@ -197,7 +197,7 @@ func testPackageWithParts(p platformPage) {
 	n := startNetwork(t, usualWindowSpec)
 	key, gateway := n.Network.Key.String(), n.Gateways[0].URL()
 	for _, name := range []string{"sport", "news"} { // The first is ahead, so it has each position of the second.
-		c := n.createChannel(name, "--low-latency", "--audio-rendition", "--ladder", "240p:240:400")
+		c := n.createChannel(name, "--low-latency", "--check-percent=5", "--audio-rendition", "--ladder", "240p:240:400")
 		encode(t, c.RTMPURL, "s=160x90:r=30", withSound)
 		awaitSegments(t, c, 1)
 	}
@@ -247,7 +247,7 @@ func TestStockPlayersPlayPartsDirectThroughTheCacheAndInPrivate(t *testing.T) {
 	n := startNetwork(t, spec)
 	origin := n.Gateways[0].URL()
 	cdn := startCache(t, cacheAddress(), origin, origin, origin)
-	c := n.createChannel("club", "--low-latency", "--ladder", twoSmallRungs)
+	c := n.createChannel("club", "--low-latency", "--check-percent=5", "--ladder", twoSmallRungs)
 	players := openStockPlayers(t)
 	playFilmAt(t, 25, 0, 90, "-f", "flv", c.RTMPURL) // Its parts differ in length, and Shaka drops those whose duration is 1 ms off.
 	awaitSegments(t, c, 3)

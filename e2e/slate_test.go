@@ -74,7 +74,7 @@ func TestPlayersShowTheSlateAndThenTheStreamer(t *testing.T) {
 			spec := usualWindowSpec
 			spec.Gateways, spec.Recorders, spec.Engine = 2, 1, engine.FFmpeg
 			n := startRecordingNetwork(t, spec)
-			c := n.createChannel("news", slices.Concat(withSlate, []string{"--recording", "automatic", "--audio-rendition", fmt.Sprint("--low-latency=", way == "killed")})...)
+			c := n.createChannel("news", slices.Concat(withSlate, []string{"--recording", "automatic", "--audio-rendition", "--check-percent=5", fmt.Sprint("--low-latency=", way == "killed")})...)
 			api := n.serveAPI()
 			require.Equal(t, "own", api.call(200, "PUT /v1/channels/news/slate-picture "+slateImage(t))["slate_picture"])
 			players, own := openStockPlayers(t), openPlayer(t, c.WatchURL)

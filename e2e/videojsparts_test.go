@@ -15,7 +15,7 @@ func TestVideoJSPlaysPartsWithItsDefaultSettings(t *testing.T) {
 		return
 	}
 	n := startNetwork(t, usualWindowSpec)
-	c := n.createChannel("news", "--low-latency", "--ladder", "240p:240:400")
+	c := n.createChannel("news", "--low-latency", "--check-percent=5", "--ladder", "240p:240:400")
 	players := openStockPlayers(t)
 	playFilm(t, 0, 60, "-f", "flv", c.RTMPURL)
 	awaitSegments(t, c, 3)

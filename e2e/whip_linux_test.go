@@ -205,7 +205,7 @@ func TestWHIPAtLength(t *testing.T) {
 		for _, loss := range []float64{0, 0.01} {
 			t.Run(fmt.Sprintf("%s-loses-%g", name, 100*loss), func(t *testing.T) {
 				n := startWHIPNetwork(t, cluster.Spec{}, loss)
-				c := n.createChannel("studio", "--low-latency")
+				c := n.createChannel("studio", "--low-latency", "--check-percent=5")
 				sent := send(t, n, c)
 				listed, frames, leadIn, withLeadIn := sources(t, c, "240p"), uint32(0), uint32(0), 0
 				for _, s := range listed {

@@ -34,6 +34,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Listing what has failed a check](decisions/checks/failed-checks.md)
 - [Holding a convict's bond](decisions/checks/held-bonds.md)
 - [Holding parts, so that the playlist does not show the sample](decisions/checks/holding-parts.md)
+- [A low-latency channel checks every job by default](decisions/checks/low-latency-checks-every-job.md)
 - [What a cheat gets while no referee is there](decisions/checks/no-referee.md)
 - [Could low latency do without reruns after showing?](decisions/checks/no-reruns.md)
 - [One conviction for each cheat](decisions/checks/one-conviction.md)
@@ -413,6 +414,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A leader with a full disk told gateways of no dispute](bugs/checks/full-disk-hides-disputes.md)
 - [One cheat filled the docket, and the next went free](bugs/checks/full-docket-frees-second-cheat.md)
 - [Gateways served video that they knew to be wrong](bugs/checks/gateways-serve-withdrawn-video.md)
+- [Gateways were denied the disputes of a node that the leader cannot reach](bugs/checks/gateways-were-denied-disputes.md)
 - [Wrong video is only half withdrawn if its gateway dies](bugs/checks/half-withdrawn-video.md)
 - [One account's hard sources cost other accounts renditions](bugs/checks/hard-sources-cost-other-accounts.md)
 - [Disputes without evidence had honest work bought twice for a day](bugs/checks/honest-accused-for-a-day.md)
@@ -426,6 +428,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [The MP4 of a clip with nothing left got 503 for good](bugs/checks/mp4-of-a-withdrawn-clip-gets-503.md)
 - [Two nodes that lacked disputes vouched for each other](bugs/checks/new-node-serves-without-disputes.md)
 - [An open group of H.264 with zeros convicted nobody](bugs/checks/open-group-convicts-nobody.md)
+- [An operator could pick its workers' cell and gateway for nothing](bugs/checks/operator-picks-its-gateway.md)
 - [A restart of the ledger lost a conviction's evidence](bugs/checks/outage-loses-a-convictions-evidence.md)
 - [A gateway that restarted a day later deleted its unfiled disputes](bugs/checks/outbox-dropped-by-wrong-clock.md)
 - [Passing over the accused handed a ring every job](bugs/checks/passing-over-hands-a-ring-every-job.md)

@@ -20,10 +20,10 @@ import (
 
 // Settings holds the flags that `channel create` and `channel set` share. One that was not given is nil.
 type Settings struct {
-	CheckPercent     *uint32       `help:"The share of jobs that run again under another operator, from 5, which is the default, to 100." placeholder:"N"`
+	CheckPercent     *uint32       `help:"The share of jobs that run again under another operator, from 5 to 100. The default is 5, or 100 with low latency." placeholder:"N"`
 	SourceRendition  *bool         `help:"Also list the source itself, from the next broadcast." negatable:""`
 	AudioRendition   *bool         `help:"Also list the sound alone, from the next broadcast." negatable:""`
-	LowLatency       *bool         `help:"Also list each segment in parts, while it is made. Shown video can then be withdrawn." negatable:""`
+	LowLatency       *bool         `help:"Also list each segment in parts, while it is made. Turning it on checks every job, at twice the price, unless you give --check-percent." negatable:""`
 	OnDemand         *bool         `help:"Make a rung only while it is watched or recorded, and the lowest always. The default is the account's." negatable:""`
 	ReconnectWindowS *uint32       `name:"reconnect-window-s" help:"Keep the playlist open for this many seconds after the encoder has left, up to 1800. The default is 0." placeholder:"SECONDS"`
 	Slate            *bool         `help:"Show a still picture during the reconnect window." negatable:""`

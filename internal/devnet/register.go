@@ -23,7 +23,8 @@ const (
 // register fills a new ledger. Once that has succeeded it is never done again,
 // which would undo what the user has changed since.
 func register(ctx context.Context, c *cluster.Cluster) (account *cluster.Account, err error) {
-	demo := &pb.ChannelSettings{LowLatency: new(true), Recording: &pb.RecordingSettings{Automatic: new(true)}}
+	// All of its workers are the user's own, and a laptop should not make each rendition twice.
+	demo := &pb.ChannelSettings{LowLatency: new(true), CheckPercent: new(uint32(5)), Recording: &pb.RecordingSettings{Automatic: new(true)}}
 	account = &cluster.Account{
 		Name: demoAccount, Deposit: 1_000_000_000, Reserve: 100_000_000,
 		Channels: []cluster.Channel{{Name: demoChannel, Settings: demo}, {Name: ownChannel}},

@@ -14,10 +14,10 @@ import (
 // ChannelChange holds what can be set on a channel. Whatever is absent stays as it is.
 type ChannelChange struct {
 	Ladder          []rung  `json:"ladder,omitempty" nullable:"true" minItems:"1" maxItems:"8" doc:"Renditions as NAME:HEIGHT:KBPS[:FPS], highest first, from the next broadcast. HEIGHT is even, from 16 to 2160. KBPS is 1 to 50000, and FPS at most 240."`
-	CheckPercent    *uint32 `json:"check_percent,omitempty" maximum:"100" doc:"The share of jobs that run again under another operator, from 5 to 100. 0 takes the default."`
+	CheckPercent    *uint32 `json:"check_percent,omitempty" maximum:"100" doc:"The share of jobs that run again under another operator, from 5 to 100. 0 takes the default, which is 5, or 100 with low_latency."`
 	SourceRendition *bool   `json:"source_rendition,omitempty" doc:"Also list the source itself, from the next broadcast."`
 	AudioRendition  *bool   `json:"audio_rendition,omitempty" doc:"Also list the sound alone, from the next broadcast."`
-	LowLatency      *bool   `json:"low_latency,omitempty" doc:"Also list each segment in parts while it is made, at low_latency_url. Shown video can then be withdrawn. The default is false."`
+	LowLatency      *bool   `json:"low_latency,omitempty" doc:"Also list each segment in parts while it is made, at low_latency_url. Turning it on sets check_percent to 100, which doubles the price, unless this call names another. Below 100, shown video can be withdrawn. The default is false."`
 	OnDemand        *bool   `json:"on_demand,omitempty" doc:"Make a rung only while it is watched or recorded, and the lowest always. A rung's first viewer gets a lower one for some seconds. The default is the account's."`
 
 	ReconnectWindowS *uint32 `json:"reconnect_window_s,omitempty" maximum:"1800" doc:"Keep the playlist open for this many seconds after the encoder has left, however it left. If it returns, there is one broadcast and one recording. The default is 0."`

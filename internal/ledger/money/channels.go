@@ -62,6 +62,7 @@ func (s *catalog) createChannel(caller *moneyv1.Caller, c *pb.Channel) (*pb.Chan
 		inherit(c)
 	}
 	s.accounts[c.Account].applyDefaults(c)
+	s.checkAllForLowLatency(nil, c.Settings, c.Settings)
 	s.accounts[c.Account].takeSlatePicture(c, c.Settings)
 	if len(c.Ladder) == 0 {
 		c.Ladder = Profiles(proof.DefaultLadder())
@@ -141,6 +142,7 @@ func (s *catalog) updateChannel(caller *moneyv1.Caller, r *pb.UpdateChannelReque
 				return err
 			}
 		}
+		s.checkAllForLowLatency(c.Settings, r.Settings, changed.Settings)
 		changed.Deleted = c.Deleted || r.Delete
 		if r.Delete || len(r.StreamKeyHash) > 0 {
 			changed.ImportedKeyHash = nil

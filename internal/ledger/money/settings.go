@@ -8,6 +8,7 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/protocol/origins"
+	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -24,6 +25,18 @@ func checkSettings(s *pb.ChannelSettings) error {
 		return Refuse(Invalid, "the reconnect window is %d s; it must be from 0 to %d", window, most)
 	}
 	return cmp.Or(checkMeta(s.GetMeta()), checkAllowedOrigins(origins.List(s.GetAllowedOrigins())))
+}
+
+// checkAllForLowLatency has every job checked once a call turns low latency on, unless that call names a rate.
+// A part is shown before its segment is done, so with a sample it could fail a check afterwards.
+// before is nil for a new channel. See journal/decisions/checks/low-latency-checks-every-job.md.
+func (s *catalog) checkAllForLowLatency(before, asked, after *pb.ChannelSettings) {
+	if !s.since(version.V9) || !after.GetLowLatency() || asked.GetCheckPercent() != 0 {
+		return
+	}
+	if asksForDefault := asked != nil && asked.CheckPercent != nil; asksForDefault || !before.GetLowLatency() {
+		after.CheckPercent = new(uint32(100))
+	}
 }
 
 func checkMeta(meta string) error {
