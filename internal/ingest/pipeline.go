@@ -228,6 +228,8 @@ type Gateway interface {
 	CheckOrder(ctx context.Context, channel string, order proof.Statement) error
 	// ReportGap starts the deadline of a segment without taking it, and does not block. The segment becomes a gap on time, unless it is submitted somewhere.
 	ReportGap(ctx context.Context, s *Segment)
+	// ReportOverdue makes gaps of the undecided positions before a segment's Overdue without taking it, and does not block. It needs no media.
+	ReportOverdue(s *Segment)
 	// Grace is how much longer than usual a sender should bear the gateway's silence.
 	Grace() time.Duration
 	// InTouch reports whether a segment that has yet to get its position is only waiting its turn.

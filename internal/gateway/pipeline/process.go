@@ -25,7 +25,7 @@ var errNoWorkers = fmt.Errorf("%w: it has no workers", ingest.ErrUnavailable)
 // run processes a segment, and once more at its end if it could not be followed. arriving ends the wait for that end.
 func (p *Pipeline) run(ctx, arriving context.Context, a *arrival) (ingest.Result, error) {
 	if in := a.request(); !in.Pinned {
-		p.reportOverdue(in)
+		p.ReportOverdue(in)
 	}
 	r, err := p.processOrRepeat(ctx, arriving, a)
 	in := a.request()
@@ -37,9 +37,7 @@ func (p *Pipeline) run(ctx, arriving context.Context, a *arrival) (ingest.Result
 			err = fmt.Errorf("%w: the segment's end did not come: %w", ingest.ErrUnavailable, err)
 		}
 	}
-	if errors.Is(err, ingest.ErrUnavailable) {
-		p.ReportGap(ctx, in)
-	}
+	p.reportRefused(ctx, in, err)
 	if err != nil && in.Pinned && in.Stream.Snapshot().Err != nil && arriving.Err() == nil {
 		_ = p.Playlists.Abort(ctx, &in.Header) // If this fails, the lease runs out.
 	}
@@ -64,7 +62,7 @@ func (p *Pipeline) process(ctx, arriving context.Context, a *arrival) (ingest.Re
 		return ingest.Result{}, err
 	}
 	stopWatch()
-	if p.reportOverdue(in); decided != nil {
+	if p.ReportOverdue(in); decided != nil {
 		return p.alreadyDecided(t, decided), nil
 	}
 	t.restUnwanted()

@@ -90,6 +90,7 @@ func (s *server) submitBody(r *http.Request, from sender, progress *progress) (r
 		defer func() { s.ReportRefused(channel, broadcast, err) }()
 	}
 	if err := s.gateway.CheckRoom(&b.header.Header); err != nil {
+		b.reportOverdue(trailer, proof.Position(overdue))
 		return ingest.Result{}, err
 	}
 	if err := s.Limits.Acquire(channel); err != nil {
@@ -140,6 +141,15 @@ func (b *body) begin() (*push.Trailer, uint32, error) {
 		return record, mediaBytes, nil
 	}
 	return nil, 0, malformed("it begins with a chunk; send its header first")
+}
+
+// reportOverdue passes on the sender's word from a segment whose media is not read. A trailer that came in place of the header has its signature.
+func (b *body) reportOverdue(trailer *push.Trailer, overdue proof.Position) {
+	stream := segment.New(b.header.NominalMs, 0)
+	if trailer != nil {
+		stream = segment.Whole(nil, segment.Trailer{Source: trailer.Source})
+	}
+	b.gateway.ReportOverdue(&ingest.Segment{Header: b.header.Header, Stream: stream, Overdue: overdue, Delegated: b.delegated()})
 }
 
 // submit reads the rest of the body while the pipeline has the segment.

@@ -37,6 +37,9 @@ func (Lenient) CheckOrder(context.Context, string, proof.Statement) error { retu
 // ReportGap does nothing.
 func (Lenient) ReportGap(context.Context, *ingest.Segment) {}
 
+// ReportOverdue does nothing.
+func (Lenient) ReportOverdue(*ingest.Segment) {}
+
 // Grace asks for none.
 func (Lenient) Grace() time.Duration { return 0 }
 

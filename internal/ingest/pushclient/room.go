@@ -7,6 +7,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/protocol/push"
+	"github.com/tombola-live/tombola/proof"
 )
 
 // This file asks whether the gateways have room, where sending media to find out would add to a shortage.
@@ -18,30 +19,46 @@ const askAgainAfter = 1500 * time.Millisecond
 type overload struct {
 	err   error
 	until time.Time
+	// reported is the value of push.HeaderOverdue that a gateway has had.
+	reported proof.Position
 }
 
-// callIfRoom sends a segment. After a refusal for want of room it sends no media until a gateway
-// says that it has some, since what the network is short of may be bandwidth.
+// callIfRoom sends a segment. After a refusal for want of room it sends no media until a gateway says that it has some, since what the network
+// is short of may be bandwidth. But it tries once whenever an earlier position becomes overdue, since only a signed segment can say so.
 func (s *Sender) callIfRoom(ctx context.Context, req *request) (got reply, err error) {
-	if last := s.overload.Load(); last != nil {
-		if time.Now().Before(last.until) {
-			return reply{}, last.err
-		}
-		// Any other failure is left for the segment's own request to find.
-		asking, cancel := context.WithTimeout(ctx, push.Quiet)
-		_, err = s.call(asking, &request{path: push.PathRoom, authorization: req.authorization})
-		if cancel(); errors.Is(err, context.DeadlineExceeded) {
-			err = last.err
+	out := req.segment
+	overdue := s.unanswered.Overdue(&out.name)
+	if last := s.overload.Load(); last != nil && overdue <= last.reported {
+		if err := s.askForRoom(ctx, last, req.authorization); err != nil {
+			if end := out.stream.Snapshot().Trailer; end != nil {
+				s.unanswered.Sent(&out.name, end.Ingested) // A later segment may have left, so that its position is not used again.
+			}
+			return reply{}, err
 		}
 	}
-	if !errors.Is(err, ingest.ErrOverloaded) {
-		s.overload.Store(nil)
-		got, err = s.call(ctx, req)
-	}
-	if errors.Is(err, ingest.ErrOverloaded) {
-		s.overload.Store(&overload{err, time.Now().Add(askAgainAfter)})
+	s.overload.Store(nil)
+	if got, err = s.call(ctx, req); errors.Is(err, ingest.ErrOverloaded) {
+		s.overload.Store(&overload{err, time.Now().Add(askAgainAfter), overdue})
 	}
 	return got, err
+}
+
+// askForRoom returns the refusal that stands, or nil. Any other failure is left for the segment's own request to find.
+func (s *Sender) askForRoom(ctx context.Context, last *overload, authorization []string) error {
+	if time.Now().Before(last.until) {
+		return last.err
+	}
+	ctx, cancel := context.WithTimeout(ctx, push.Quiet)
+	defer cancel()
+	_, err := s.call(ctx, &request{path: push.PathRoom, authorization: authorization})
+	if errors.Is(err, context.DeadlineExceeded) {
+		err = last.err
+	}
+	if !errors.Is(err, ingest.ErrOverloaded) {
+		return nil
+	}
+	s.overload.Store(&overload{err, time.Now().Add(askAgainAfter), last.reported})
+	return err
 }
 
 // ReserveBacklog is that of an ingest.Pipeline. It asks only the gateway that will get the segments.
