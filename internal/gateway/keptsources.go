@@ -11,7 +11,7 @@ import (
 
 // keepSources lets the gateway pass the sources of segments that were not listed on to the recorders. Call it before any port is served, and run its loop.
 func (g *gateway) keepSources() (loop func(context.Context)) {
-	recorders := &keptsources.Client{Library: library.NewClient(g.Network.Key, g.id, g.ledger.Recorders())}
+	recorders := &keptsources.Client{Library: library.NewClient(g.Network.Key, g.id, g.ledger.Recorders()), HearsOfRecorders: g.ledger.HearsOfRecorders}
 	g.intake.Keeper = keeperOfAnyCell{pipeline.NewSourceKeeper(&g.Pipeline, g.Playlists, recorders), g}
 	return recorders.Run
 }

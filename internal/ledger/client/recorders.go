@@ -77,6 +77,13 @@ func (s cellSearch) ListRecorders(ctx context.Context, request *pb.ListRecorders
 	return own, nil
 }
 
+// HearsOfRecorders asks one node, once, whether it knows of any. Successive turns ask each node, since recorders may be cut off from one.
+func (c *Client) HearsOfRecorders(ctx context.Context, turn int) bool {
+	nodes := c.Nodes()
+	listed, _ := c.RecordersAt(nodes[turn%len(nodes)]).ListRecorders(ctx, new(pb.ListRecordersRequest))
+	return len(listed.GetRecorders()) > 0
+}
+
 func isPresent(r *pb.Recorder) bool { return !r.Absent }
 
 // RecordersAt returns one that makes one attempt, at the node with this host:port.

@@ -31,6 +31,8 @@ const (
 // A Client calls the recorders' keepers. It is safe for concurrent use.
 type Client struct {
 	Library *library.Client
+	// HearsOfRecorders, if set, is one call to the ledger. The Library makes dozens to be sure that there is no recorder.
+	HearsOfRecorders func(ctx context.Context, turn int) bool
 	// keepers are those of the last list that Run read.
 	keepers atomic.Pointer[[]*v1.Recorder]
 }
@@ -44,7 +46,18 @@ func (c *Client) Run(ctx context.Context) {
 		}
 	}
 	read()
-	pace.Repeat(ctx, listEvery, read)
+	turn := 0
+	pace.Repeat(ctx, listEvery, func() {
+		if turn++; c.mayHaveRecorders(ctx, turn) {
+			read()
+		}
+	})
+}
+
+func (c *Client) mayHaveRecorders(ctx context.Context, turn int) bool {
+	ctx, cancel := context.WithTimeout(ctx, listEvery)
+	defer cancel()
+	return c.known() != nil || c.HearsOfRecorders == nil || c.HearsOfRecorders(ctx, turn)
 }
 
 func (c *Client) known() []*v1.Recorder {
