@@ -33,7 +33,7 @@ var brokenBuilds = []brokenBuild{{
 	[]string{"P13, an encoder stays connected to a living ingest process", "P13, nodes that restart in turn cost its stream no frame"},
 	[]mutant.Edit{
 		{File: "internal/ingest/gatelink/routes.go", Old: "slices.Concat(near, others, far)", New: "slices.Concat(near, others, far)[:1]"},
-		{File: "internal/ingest/pushclient/failure.go", Old: "case !errors.Is(err, ingest.ErrUnavailable):", New: "case true:"},
+		{File: "internal/ingest/pushclient/failure.go", Old: "case !errors.Is(err, ingest.ErrUnavailable),", New: "case true,"},
 		// So that the encoder has sent all of the segment before it is dropped.
 		{File: "internal/ingest/courier.go", Old: "case f.fatal(f.Err):", New: "case true:"},
 	},

@@ -56,7 +56,7 @@ func (s *Summary) addStandby(cell *tombolav1.InspectCellResponse) {
 		}
 	}
 	for _, order := range cell.Orders {
-		if i := slices.IndexFunc(s.Channels, func(c Channel) bool { return c.Name == order.Request.GetName() }); i >= 0 && order.Suspended {
+		if i := slices.IndexFunc(s.Channels, func(c Channel) bool { return c.Name == order.Request.GetName() }); i >= 0 && (order.Suspended || order.Request.GetSuspended()) {
 			s.Channels[i].Suspended = true
 		}
 	}
