@@ -38,6 +38,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [What a cheat gets while no referee is there](decisions/checks/no-referee.md)
 - [Could low latency do without reruns after showing?](decisions/checks/no-reruns.md)
 - [One conviction for each cheat](decisions/checks/one-conviction.md)
+- [Should a gateway commit each second copy before it starts it?](decisions/checks/second-copies.md)
 - [Signed parts of a segment](decisions/checks/signed-parts.md)
 - [A simulation of cheats against the scheduler](decisions/checks/simulated-cheats.md)
 - [What the structural check leaves to a worker](decisions/checks/structural-check.md)

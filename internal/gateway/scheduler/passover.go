@@ -16,3 +16,21 @@ func (s *Scheduler) suspicion(w *Worker) float64 {
 	}
 	return 0
 }
+
+// Likely cheats get no work at all while they are at most one in stoppedShare of the workers that could take their jobs.
+// Past that none is stopped, or a ring or a damaged source could take the fleet off the air.
+const stoppedShare = 10
+
+// isStopped counts the fleet only for a likely cheat, and those are few unless a referee is long away.
+func (s *Scheduler) isStopped(w *Worker) bool {
+	if s.suspicion(w) == 0 {
+		return false
+	}
+	all, likely, top := 0, 0, s.partOfWorker(w).top
+	for _, o := range s.workers {
+		if o.usable() && o.Rate <= top && o.Engine == w.Engine {
+			all, likely = all+1, likely+min(s.likelyCheats[o.Key], 1)
+		}
+	}
+	return likely*stoppedShare <= all
+}

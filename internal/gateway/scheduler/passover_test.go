@@ -111,3 +111,18 @@ func TestAnAccusedWorkerIsToldThatNoRefereeIsThere(t *testing.T) {
 		require.Equal(t, i == 0, line.held[0].Head.(*work.Market).Unrefereed)
 	}
 }
+
+func TestWithNoRefereeACheatGetsNoWorkThoughTheFleetIsFull(t *testing.T) {
+	w := warm(t, 20)
+	cheat := w.fleet[0]
+	w.Disconnect(w.referees[0])
+	w.PassOver(map[proof.Key]int{cheat.Key: 1, w.fleet[1].Key: 1})
+	complete, _ := count(w.load(300, 3*segmentTime))
+	require.Less(t, complete, 3*300, "the fleet was to be full")
+	require.Zero(t, len(cheat.history)) //nolint:testifylint // Empty would print every task.
+
+	// With one more they are over a tenth of the fleet, as a damaged source would soon make them.
+	w.PassOver(map[proof.Key]int{cheat.Key: 1, w.fleet[1].Key: 1, w.fleet[2].Key: 1})
+	w.load(300, 3*segmentTime)
+	require.NotZero(t, len(cheat.history)) //nolint:testifylint // As above.
+}

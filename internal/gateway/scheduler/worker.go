@@ -211,7 +211,7 @@ func (w *Worker) booked() bool { return w.held+w.load.Capacity/someShare > w.loa
 func (w *Worker) squeezedRoom() work.CPU { return w.room() + w.load.Capacity/squeezeShare }
 
 func (s *Scheduler) available(w *Worker) bool {
-	return w.usable() && w.room() > 0 && !s.now.Before(w.ejectedUntil) && (!w.onTrial() || len(w.attempts) == 0)
+	return w.usable() && w.room() > 0 && !s.now.Before(w.ejectedUntil) && (!w.onTrial() || len(w.attempts) == 0) && !s.isStopped(w)
 }
 
 // fail adds to a worker's score. Failures during an ejection are the rest of one burst, and do not count.

@@ -34,7 +34,22 @@ The sixth rule was taken first, and [let a ring check all its own jobs](../../bu
 
 In the fleet with 300 channels, the checks of the accused use up all spare room, and the cheat gets as much work as ever. I guessed that it only filled brief shortages. But overbooking others first left it 3,034 tasks, and making a segment wait 250 ms for another left it 3,010. Neither was kept.
 
+## A later rule: stop them while they are few
+
+The rules that stop a worker failed only because nothing bounded how many they stop. So two more were tried, with a bound of a tenth of the gateway's workers. [The patch](no-referee-a-tenth.patch) has the first, and the test: 30 workers for 60 s, on two seeds. Each cell has the cheats' late tasks, the incomplete segments, and the wrong renditions that were listed.
+
+| Rule | One cheat, 300 channels | One lie, 300 channels | Three colluders | Six colluders | Four damaged sources, 180 or 300 channels |
+|---|---|---|---|---|---|
+| Likely cheats lose each draw | 1,841; 6.1%; 0 | 1,288; 0.1%; 0 | 12; 0.7%; 40 | 6,708; 36%; 328 | 0% |
+| And those with most rivals are stopped, up to a tenth | 0; 0.1%; 0 | 0; 0.1%; 0 | 0; 0.5%; 40 | 5,298; 14%; **1,881** | 0% |
+| **And all are stopped, but only while they are at most a tenth** | 0; 0.1%; 0 | 0; 0.1%; 0 | 0; 0.5%; 40 | 6,672; 35%; 457 | 0% |
+
+I expected the second rule to win. But six colluders listed over five times as much wrong video under it, and I did not trace why. The last rule stops nobody in that case. On eight seeds it let six colluders list 520 where the first let them list 470, and the first itself went from 328 to 470 with the seeds.
+
+It costs a full fleet up to a tenth of its room while its referees are away.
+Its test is `TestWithNoRefereeACheatGetsNoWorkThoughTheFleetIsFull`.
+
 ## What stays
 
-A cheat still gets work if no other worker has room, if the gateway has under three workers, if three likely cheats are drawn together, or while others explain all its disputes.
+Once likely cheats are over a tenth of a gateway's workers, one still gets work if no other has room, or if three of them are drawn together. One lie names two workers, so that is any gateway with under 20. A cheat also gets work while others explain all its disputes.
 `TestWithNoRefereeACheatThatHasFailedACheckHasNothingListedAndIsBannedWhenOneReturns` has three workers that are all needed, and holds that to its bound.

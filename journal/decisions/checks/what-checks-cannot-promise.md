@@ -14,7 +14,7 @@ One more idea was to resume from the shown parts, so that nobody ever makes them
 
 Two receipts that differ do not say who lied. For every run in which one worker cheats, there is another with the same messages in which its rival does. Only a third run on a trusted machine tells them apart, and a gateway decodes no video.
 So with no referee, a rule that stops the cheat stops its rival too. A sender can then stop any two honest workers with a damaged source, and a cheat each of its checkers, for as long as the referee is away. A cap on that lets the next cheat go on.
-[Such rules were built](no-referee.md), and did that. So both get only work for which others have no room, and all of it is checked. So "caught" means a referee's finding.
+[Such rules were built](no-referee.md), and did that. So both are stopped only while such workers are a tenth of the fleet at most. Past that they get work for which others have no room, and all of it is checked. So "caught" means a referee's finding.
 
 An outside check counted 17 bans as late from the check, and none from the finding. I did not have its records, so I could not confirm that a referee was away in each.
 
@@ -29,7 +29,7 @@ With no referee it must list in both runs or in neither. To list in neither lose
 
 | Attempt | What it gives | Why not |
 |---|---|---|
-| Commit which jobs have a second copy, before that copy gets the trailer. The next gateway then needs a referee only for those | In the lab's model 255 of 4,065 jobs have one, or 6.3%. The 36 gaps of the strict rule would become about 8 segments that lack a rendition | It still loses honest video. It also puts a commit before each hedge's trailer, and so into the slowest waits |
+| Commit which jobs have a second copy, before that copy gets the trailer. The next gateway then needs a referee only for those | In the lab's model 255 of 4,065 jobs have one, or 6.3%. The 36 gaps of the strict rule would become about 8 segments that lack a rendition | It still loses honest video: [it was built and measured](second-copies.md). It also puts a commit before each hedge's trailer, and so into the slowest waits |
 | Commit who has the job, and have the next gateway avoid them | The first cheat is out | Any two other colluders make the same bytes |
 | Have the first gateway tell its workers, who pass it on as they do bans | It covers a gateway that has lost only the ledger and its peers | The gateway can die between the comparison and any message |
 | Compare results only once the ledger has their hashes | No check ever fails unrecorded | The same wrong bytes are listed. It only renames the event |
