@@ -11,7 +11,7 @@ PATIENT := $(addprefix ./internal/,ledger/money raft/storage gateway/admission l
 # These are simulated on one goroutine, where the race detector would only slow them. The first has whole networks, which it would slow too much.
 SIMULATED := ./internal/lab/simulated ./internal/ingest/segmenter ./internal/raft/sim ./internal/gateway/scheduler ./internal/ledger/witness
 # These run many goroutines on a simulated clock. On several threads, two of its timers can fire at once and crash Go's race detector. It finds races on one too.
-ONE_THREAD := $(addprefix ./internal/,ledger/playlink ledger/cell/sim raft gateway/segmentstore gateway/webhook lab/audience recorder ingest/standby)
+ONE_THREAD := $(addprefix ./internal/,ledger/playlink ledger/cell/sim recording/sim raft gateway/segmentstore gateway/webhook lab/audience recorder ingest/standby)
 # This test of ./internal/ingest can crash it in the same way, and would take too long on one thread. So it runs without.
 STORIES := TestOnlyTheUploaderOnAirIsListedAndLosesNothing
 TIMED = $(filter-out $(PATIENT) $(SIMULATED) $(ONE_THREAD),$(patsubst $(shell go list -m)/%,./%,$(shell go list ./...)))

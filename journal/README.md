@@ -90,6 +90,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Imported stream keys](decisions/ingest/imported-keys.md)
 - [A process that holds the encoders](decisions/ingest/ingest-process.md)
 - [Tracks are ordered by their timestamps before they are cut](decisions/ingest/interleaving.md)
+- [One forwarder carries all uploads](decisions/ingest/one-forwarder.md)
 - [One way on air, and one way off](decisions/ingest/one-way-on-and-off-air.md)
 - [Video that pauses while the audio goes on](decisions/ingest/pauses.md) *(replaced in part)*
 - [A picture may not change inside a segment](decisions/ingest/picture-changes.md)
@@ -249,6 +250,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A clip is a recording of copied segments](decisions/recording/clips.md)
 - [One rule for each question about a recording's contents](decisions/recording/contents.md)
 - [Two recorders spool a segment only once it is overdue](decisions/recording/custody.md)
+- [Sources and orders are dated by the ledger](decisions/recording/dated-orders.md)
 - [A recorder deletes only on proof](decisions/recording/deleting-on-proof.md)
 - [Recorders follow a ledger follower](decisions/recording/feed-from-a-follower.md)
 - [A recording's playlists treat gaps otherwise than live ones](decisions/recording/gaps-in-stock-players.md)
@@ -259,10 +261,12 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Segments wait five minutes for recorders that are late](decisions/recording/late-recorders.md)
 - [A recorder's lease comes from most nodes, and its stand-in hands it back](decisions/recording/lease-from-most-nodes.md)
 - [A recording goes on from its newest sound pack](decisions/recording/lost-packs.md)
+- [Intake has one exit](decisions/recording/one-exit.md)
 - [One recorder at a time says where a live recording ends](decisions/recording/one-recorder-shows-the-end.md) *(replaced in part)*
 - [Recorders make a recording's files, and gateways pass them on](decisions/recording/reading.md)
 - [The playlist group keeps the positions at which recording changed](decisions/recording/recording-log.md)
 - [Recorders copy what they lack from each other](decisions/recording/repair-from-peers.md)
+- [A simulation of lost video](decisions/recording/simulating-lost-video.md)
 - [A recording is a run of packs that are written once](decisions/recording/store-format.md)
 - [The ledger keeps what was deleted or withdrawn](decisions/recording/takedowns-in-the-ledger.md)
 - [A recorder makes each thumbnail with a fresh ffmpeg](decisions/recording/thumbnails.md)
@@ -691,6 +695,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 
 - [Recorders took a bare mount point for their store](bugs/recording/bare-mount-point.md)
 - [Both copies of a kept source went to one zone, and a single copy stayed single](bugs/recording/both-copies-in-one-zone.md)
+- [A busy ingest process dropped sources that it held](bugs/recording/busy-ingest-process-drops-sources.md)
 - [Clips and thumbnails counted gaps that the playlist leaves out](bugs/recording/clip-cut-early.md)
 - [A clip was refused as over 128 MiB, though its MP4 would have had 125](bugs/recording/clip-refused-though-its-mp4-fits.md)
 - [Clips failed during an upgrade in random order](bugs/recording/clips-fail-during-an-upgrade.md)
@@ -699,6 +704,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A deleted channel left files for a day](bugs/recording/deleted-channel-left-files.md)
 - [Deleting a clip took segments from the live recording](bugs/recording/deleted-clip-took-live-segments.md)
 - [The end of a deleted recording came back](bugs/recording/deleted-end-comes-back.md)
+- [A deleted recording's sources came back in the next](bugs/recording/deleted-sources-come-back.md)
 - [A deleted channel's private video entered its namesake's recording](bugs/recording/deleted-video-enters-a-namesakes-recording.md)
 - [A deleted recording kept its packs in a folder](bugs/recording/deletion-left-packs.md)
 - [Emptying a cell destroyed the video on its recorders' disks](bugs/recording/emptying-destroyed-spooled-video.md)
@@ -722,6 +728,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A ledger node took its ignorance of a recorder for an empty spool](bugs/recording/ignorance-taken-for-an-empty-spool.md)
 - [A late answer led a recorder into a deleted recording](bugs/recording/late-answer-and-a-deletion.md)
 - [A call that arrived late let a node grant a lease early](bugs/recording/late-call-granted-a-lease-early.md)
+- [An order after an outage discarded its kept sources](bugs/recording/later-order-discards-kept-sources.md)
 - [A later setting lost video that recorders had yet to fetch](bugs/recording/later-settings-lose-video.md)
 - [A live clip lacked the segment that was just listed](bugs/recording/live-clip-lacks-the-newest-segment.md)
 - [A live clip had video from before a change of policy](bugs/recording/live-clip-of-the-last-recording.md)
@@ -735,6 +742,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Recordings could not be played after a move to a cell with no recorder](bugs/recording/no-recorder-in-the-new-cell.md)
 - [A flipped bit in a head of version 6 was believed](bugs/recording/old-heads-have-no-checksum.md)
 - [Recorders with an old network file were not found](bugs/recording/old-network-file.md)
+- [Another cell's refusals lost an outage's sources](bugs/recording/old-route-loses-sources.md)
 - [A store that came back older left holes that showed as no gaps](bugs/recording/older-store.md)
 - [One damaged source stopped the export of all](bugs/recording/one-damaged-file-stopped-an-export.md)
 - [`status` was healthy with one recorder in a cell](bugs/recording/one-recorder-in-a-cell-was-healthy.md)
@@ -749,6 +757,9 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A recorder that restarted in an outage took no more sources](bugs/recording/restarted-recorder-kept-no-sources.md)
 - [Recorders took a restore's leap for lost segments](bugs/recording/restores-leap-taken-for-a-loss.md)
 - [A sole recorder on a slow link got no feed](bugs/recording/slow-link-taken-for-a-pause.md)
+- [A segment that was listed with its sound alone kept no picture](bugs/recording/sound-alone-keeps-no-picture.md)
+- [Video was kept while recording was off](bugs/recording/source-kept-while-recording-is-off.md)
+- [Sources were stored with two recordings](bugs/recording/sources-stored-twice.md)
 - [A segment that the spool had lost was given up while gateways still had it](bugs/recording/spool-loss-during-a-ledger-outage.md)
 - [A segment on a recorder's disk was refused as damaged](bugs/recording/spooled-segment-read-as-damaged.md)
 - [A recording whose tracks changed stopped stock players](bugs/recording/tracks-change.md)
@@ -1021,6 +1032,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [After a restore, the only uploader's closing playlist got 409](bugs/uploads/closing-playlist-refused-after-a-restore.md)
 - [A gateway that was cut off held an upload until it was too late to send elsewhere](bugs/uploads/cut-off-gateway-holds-upload.md)
 - [An uploader that was ended went on, and threw its successor off](bugs/uploads/ended-uploader-goes-on.md)
+- [An ended uploader came back by a late retry](bugs/uploads/ended-uploader-returns-by-a-late-retry.md)
 - [A film that was uploaded faster than real time lost files](bugs/uploads/fast-uploader-runs-out-of-patience.md)
 - [When a fault outlasted a lap of wrapped numbers, files were listed twice or out of order](bugs/uploads/fault-outlasts-a-lap.md) *(replaced)*
 - [With reset timestamps, a file that is lost at a wrap gets no gap](bugs/uploads/file-lost-at-a-wrap-gets-no-gap.md) *(replaced)*
@@ -1046,6 +1058,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A punctual upload was told that it had not come in its turn](bugs/uploads/punctual-file-is-blamed.md)
 - [Uploads that were refused for funds became gaps long afterwards](bugs/uploads/refused-files-become-late-gaps.md)
 - [A refused uploader closed the first one's playlist](bugs/uploads/refused-uploader-ends-broadcast.md)
+- [Uploads that were refused before they were cut were not kept](bugs/uploads/refused-uploads-are-not-kept.md)
 - [When a file's owner failed in mid-file, the rest was neither listed nor a gap](bugs/uploads/rest-of-a-file-vanishes.md)
 - [A film that was replaced early is taken for retries when it is sent again](bugs/uploads/restarted-film-taken-for-retries.md) *(replaced)*
 - [An upload that waited for the one before it was listed after its 6 s](bugs/uploads/retried-upload-is-new.md) *(replaced in part)*

@@ -6,7 +6,6 @@
 
 **Fix.** A source whose position is before that broadcast's first is kept, whatever its time.
 
-**Left.** If no gap was reported for it, the next broadcast takes its position, and the times still decide. Nothing else in the store tells it from what a replaced sender goes on sending while it is cut off.
-To keep both would put two encoders' video of the same seconds in an export. A sound cure dates each source and each listing by the ledger's calendar, which changes both formats.
+**The rest.** If no gap was reported for it, the next broadcast took its position, and the two signers' times still decided. From version 9 [both are dated by the ledger](../../decisions/recording/dated-orders.md), and no signer's clock is read.
 
-**Tests.** Two cases of `TestWhereASourceBelongs`. `TestASourceIsKeptThoughItsClockIsAheadAndALaterBroadcastHasItsPosition` is marked.
+**Tests.** `TestASourceIsKeptThoughItsClockIsAheadAndALaterBroadcastHasItsPosition`, which was marked. The simulation's senders are up to ten minutes out.

@@ -1,6 +1,6 @@
 # An upload that becomes a gap before it is cut is not kept
 
-**Open.** It was found by an outside check of the promises.
+It was found by an outside check of the promises.
 
 **Seen.** A gateway was paused twice for 10 s, and 14 uploads of recorded channels became gaps. It had all of their bytes, and kept 11.
 The other three got 503, and the recording's list of sources named their positions as `missing`.
@@ -10,7 +10,9 @@ The other three got 503, and the recording's list of sources named their positio
 - `channel.place` reports a gap for [a file that has no position in time](gateway-without-peers-makes-late-gaps.md). It holds only the file's description.
 - `history.refuseSkipped` answers a file that a later one has passed. That one's gap report gave it its position.
 
-**What a cure needs.** A kept source is signed with its broadcast, position, duration and frames. So both paths must hold the bytes, cut them outside the broadcast, and learn which position the gap has.
-`place` knows the position and not the bytes. `refuseSkipped` has the bytes, and must find the position among the gaps before the later file. A file of over 2 s can be several segments with one gap.
+**Fix.** A gateway that refuses a recorded channel's file cuts it by itself, and keeps it unless a retry was listed. The position comes from the playlist group's record of uploads, or is left out. See [one exit](../../decisions/recording/one-exit.md).
+That also keeps the files whose owner died during an outage of the ledger, and those that follow a missing file.
 
-**Test.** `TestAnUploadThatBecomesAGapBeforeItIsCutIsKept` is marked, and shows the first path. Its control is an outage of the ledger, in which the file is kept.
+**Left.** A file is only in one gateway's memory while it waits for the ledger, for up to about 30 s. To copy each on arrival would double the traffic of all uploads, when nothing is wrong too.
+
+**Test.** `TestAnUploadThatBecomesAGapBeforeItIsCutIsKept`, which was marked.

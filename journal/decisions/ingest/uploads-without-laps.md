@@ -70,3 +70,18 @@ The last cannot be mended by any rule that infers gaps. A stall of a lap and a l
 **Late gaps after a pause of all gateways, since cured.** A held file's gap came up to 3 s late in about 1 seed of 100. The waking gateway still took itself for the owner, and could not date its files, as happens over HTTP/2. So its cursor looked fresh, and each file waited 3 s for one that another gateway had already placed.
 A file that a paused gateway forwards was already watched for its gap, and one that it serves itself was not. Both now are. `TestGapsAreInTimeWhenAllGatewaysWakeWithUploadsInHand` failed within 0.3 s before, and passes its 200 tries. All simulations of uploads pass 1,200 seeds with the 3 s of grace removed.
 Real ffmpeg through a 22 s pause on Linux had the right gaps.
+
+## A later attempt at the first and third costs
+
+**An ended uploader with no id and reset timestamps.** I ran the 32 faults of `checkOrderOutlastsOutages` against it.
+
+| Its numbers | It came back, before | Heard while its files wait for the ledger | The same, only for numbers over those that the record holds |
+|---|---|---|---|
+| Dates | 23 | 21 | 21 |
+| Laps of five | 24 | 27 | 24 |
+
+The last was built, so an outage of the ledger no longer lifts the order unless the numbers wrap. A waiting file is judged again and again, and with short laps it then met its own number.
+In the other 21 faults no gateway hears it for over 12 s. Its requests are then those of a restart, which the manual allows. To refuse them would lose a restarted camera's video unseen, since an ended sender's files are not kept.
+
+**Wrapped numbers with reset timestamps.** Now that a refused file is kept, a recorded channel could make a gap of a late file and lose nothing. I did not build it.
+With laps of five, number 2 after number 3 is either a late file, or the next one after three were lost. Taken for late, a loss of three files makes gaps of two more that are punctual, for every viewer. A lost file still gets no gap, by the proof above.

@@ -57,3 +57,9 @@ Each marked test became one that asserts the bound, in `internal/ingest/standby/
 | The backup is 2 or 4 s behind | The lag and 1.1 s are repeated | The lag and 1.25 s |
 | Relays with bursts of 6 or 10 s | 2.5 and 8.6 s lost | One burst. The known issue had said two |
 | A primary just after a relay's burst of 6, 8 or 10 s | 0, 0.9 and 3.2 s lost | The burst less 6 s |
+
+## Keeping what a failover loses
+
+Intake now [keeps all that it does not list](../recording/one-exit.md), so I looked at keeping a standby's spare segments that are too old to list. It was not built, or measured.
+It would mend the recording, and not the playlist. A spare has no position, and a recorder cannot tell it from video that the primary had listed, since the two share no timestamps. The standby would have to choose by the time of the primary's last listing, which is out by the encoders' lag.
+The dead uploader's last file never left its machine, so only the backup's copy can ever be had.

@@ -1,6 +1,6 @@
 # The cells' simulation replays a seed exactly, on a runtime whose chances are fixed
 
-Code: `internal/ledger/cell/sim`, in `runtime_test.go`, `player_test.go` and `stories_test.go`. [The simulation](simulating-cells.md) has what it tests.
+Code: `internal/ledger/cell/sim`, in `player_test.go` and `stories_test.go`, and `internal/testutil/replay`. [The simulation](simulating-cells.md) has what it tests.
 
 ## The problem
 

@@ -25,6 +25,8 @@ In the store, each source is an object in its recording's folder, which no pack 
 
 ## Which sources are allowed
 
+This is version 8's rule. [Dated orders](dated-orders.md) and [one exit](one-exit.md) have replaced it.
+
 A gateway in an outage goes by an old copy of the ledger, and its sender may have been ordered off meanwhile.
 
 | Rule | What it gets wrong |
@@ -81,7 +83,6 @@ The 6,000 channels of the reference would need 9 GB/s for two copies, so about t
 
 ## Left
 
-- An upload whose gateway dies during an outage of the ledger is refused, and not kept. No other gateway can give it a position.
 - A source that only one recorder could take is not copied to a second later.
 - A publisher that signs sources without broadcasting them gets storage with no ticket. It is held to real time at each gateway, and the bytes count toward its account's storage.
 - The lab's senders do not offer sources, so its audit has no rule for them.

@@ -1,4 +1,4 @@
-package sim
+package replay
 
 import (
 	"os/exec"
@@ -11,7 +11,7 @@ import (
 	"github.com/tombola-live/tombola/internal/testutil/mutant"
 )
 
-// Go's runtime makes choices by chance, even in a synctest bubble. The simulation is compiled with an overlay that fixes each of them.
+// Go's runtime makes choices by chance, even in a synctest bubble. A simulation is compiled with an overlay that fixes each of them.
 // Nothing on disk changes. If a new Go has moved one of these lines, the build says which.
 
 // bubbleChance depends only on how often the bubble has drawn from it.
@@ -55,6 +55,12 @@ var chanceInTheRuntime = []mutant.Edit{
 	{File: "runtime/proc.go", Old: "const randomizeScheduler = raceenabled", New: "const randomizeScheduler = false"},
 	{File: "runtime/proc.go", Old: "pp.schedtick%61 == 0", New: "false"},
 	{File: "runtime/proc.go", Old: "if !haveSysmon && next {", New: "if gp.bubble == nil {"},
+	// A goroutine that waits for a disk lets others run first, or not, by how long that takes.
+	{File: "runtime/proc.go", Old: "if retake(now) != 0 {", New: "if false {"},
+	// A context cancels its children in the order of their addresses.
+	{File: "context/context.go", Old: "\tchildren map[canceler]struct{}", New: "\tborn []canceler\n\tchildren map[canceler]struct{}"},
+	{File: "context/context.go", Old: "p.children[child] = struct{}{}", New: "p.children[child], p.born = struct{}{}, append(p.born, child)"},
+	{File: "context/context.go", Old: "for child := range c.children {", New: "for _, child := range c.born {\nif _, lives := c.children[child]; !lives { continue }"},
 	// A mutex changes its rules for a waiter that has waited a real millisecond.
 	{File: "runtime/sema.go", Old: "func internal_sync_nanotime() int64 {\n\treturn nanotime()", New: "func internal_sync_nanotime() int64 {\n\treturn 1"},
 }
