@@ -43,10 +43,10 @@ func TestWithNoRefereeACheatInASmallFleetGetsNoWorkTenSecondsAfterItsCheck(t *te
 	d, cheat := w.loseReferee(), w.fleet[0]
 	cheat.answer = lie
 	for len(d.pairs) == 0 {
-		w.offerWithTracker(d, 24, segmentTime)
+		w.offerWithTracker(d, segmentTime)
 	}
-	w.offerWithTracker(d, 24, 10*time.Second)
+	w.offerWithTracker(d, 10*time.Second)
 	cheat.history = nil
-	w.offerWithTracker(d, 24, 10*time.Second)
+	w.offerWithTracker(d, 10*time.Second)
 	require.Zero(t, len(cheat.history), "the cheat still gets work") //nolint:testifylint // Empty would print every task.
 }

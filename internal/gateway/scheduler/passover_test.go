@@ -43,8 +43,8 @@ func (w *world) loseReferee() *unheardTracker {
 	return d
 }
 
-func (w *world) offerWithTracker(d DisputeTracker, channels int, length time.Duration) []*outcome {
-	return w.offer(channels, length, func(channel int, _ ...func(*outcome)) *outcome {
+func (w *world) offerWithTracker(d DisputeTracker, length time.Duration) []*outcome {
+	return w.offer(24, length, func(channel int, _ ...func(*outcome)) *outcome {
 		return w.stream(channel, func(o *outcome) { o.DisputeTracker = d })
 	})
 }
@@ -56,12 +56,12 @@ func TestWithNoRefereeACheatGetsNoWorkTenSecondsAfterItsCheckWhileOthersHaveRoom
 			d, cheat := w.loseReferee(), w.fleet[0]
 			cheat.answer = func(task *fakeTask) { task.wrong = goesOn || len(d.pairs) == 0 }
 			for len(d.pairs) == 0 {
-				w.offerWithTracker(d, 24, segmentTime)
+				w.offerWithTracker(d, segmentTime)
 			}
-			w.offerWithTracker(d, 24, 10*time.Second-segmentTime)
+			w.offerWithTracker(d, 10*time.Second-segmentTime)
 
 			cheat.history = nil
-			later := w.offerWithTracker(d, 24, time.Minute)
+			later := w.offerWithTracker(d, time.Minute)
 			w.run(segmentTime + deadlines.Gap)
 			require.Zero(t, len(cheat.history)) //nolint:testifylint // Empty would print every task.
 			requireComplete(t, later...)
