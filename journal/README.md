@@ -560,6 +560,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A busy ledger stayed behind after an outage](bugs/ledger/busy-ledger-stays-behind.md)
 - [A page of large channels stopped a cell for good](bugs/ledger/catalog-page-too-large.md)
 - [A confirmed `end` did not hold while a cell had an order to report](bugs/ledger/confirmed-end-does-not-hold.md)
+- [An `end` in an outage said that a resumed channel was suspended](bugs/ledger/end-answers-suspended.md)
 - [Some failed writes ended a ledger node with a stack trace](bugs/ledger/failed-write-stack-trace.md)
 - [A follower whose disk had hung said that it served](bugs/ledger/follower-with-hung-disk.md)
 - [A new ledger's last node told staff to move folders away](bugs/ledger/founding-node-calls-others-strangers.md)

@@ -1,6 +1,8 @@
 package cell
 
 import (
+	"slices"
+
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
@@ -8,13 +10,13 @@ import (
 
 // This file gives the playlist groups the cell's orders, and takes each back once the catalog has it.
 
-// ControlOf returns all that a channel's playlist group must enforce: by the catalog, and by the cell's orders.
+// ControlOf returns all that a channel's playlist group must enforce: by the catalog, and by the cell's orders that it lacks.
 func (s *Server) ControlOf(channel string) playlist.ChannelControl {
-	control := s.catalogControl(channel)
-	for _, o := range s.Machine.Orders() {
-		if o.Request.Name != channel {
-			continue
-		}
+	orders := slices.DeleteFunc(s.Machine.Orders(), func(o *pb.CellOrder) bool {
+		return o.Request.Name != channel || o.Id != 0 && s.isInCatalog(playlist.CellOrder{ID: o.Id, Number: o.Number})
+	})
+	control := s.catalogControl(channel) // Second, so that it has all that was left out.
+	for _, o := range orders {
 		if own := controlBy(o); own.Ends > control.Ends {
 			control.Ends, control.Suspended = own.Ends, own.Suspended
 		} else {
@@ -22,6 +24,12 @@ func (s *Server) ControlOf(channel string) playlist.ChannelControl {
 		}
 	}
 	return control
+}
+
+// isInCatalog reports whether this node's catalog has an order's outcome. It may have lifted a suspension since.
+func (s *Server) isInCatalog(o playlist.CellOrder) bool {
+	life, version := s.Machine.takenBy(o)
+	return life != 0 && s.CatalogHas(life, version)
 }
 
 func (s *Server) catalogControl(channel string) (control playlist.ChannelControl) {
@@ -53,7 +61,7 @@ func (s *Server) enforceAll() {
 	for channel, held := range s.HeldOrders() {
 		var settled []uint64
 		for _, o := range held {
-			if life, version := s.Machine.takenBy(o); life != 0 && s.CatalogHas(life, version) {
+			if s.isInCatalog(o) {
 				settled = append(settled, o.ID)
 			}
 		}

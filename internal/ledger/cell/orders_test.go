@@ -201,3 +201,16 @@ func TestALostCellsOrderCountsOnceThoughItsAccountHasForgottenTheRequest(t *test
 		require.False(t, c.catalog.TermsOf("news").Suspended)
 	})
 }
+
+func TestAnEndIsNotAnsweredWithASuspensionThatTheCatalogHasLifted(t *testing.T) {
+	withLoneCell(t, func(t *testing.T, c *loneCell) {
+		c.stop(aSuspension("first", true))
+		require.True(t, c.ControlOf("news").IsSuspended())
+		c.report()
+		require.True(t, c.ControlOf("news").IsSuspended())
+		c.update(aSuspension("second", false))
+		c.passOn()
+		c.end()
+		require.False(t, c.ControlOf("news").IsSuspended())
+	})
+}
