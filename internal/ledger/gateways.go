@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"time"
@@ -113,9 +114,11 @@ func (s *service) Lodge(ctx context.Context, r *pb.LodgeRequest) (*pb.LodgeRespo
 }
 
 func (s *service) Report(ctx context.Context, r *pb.ReportRequest) (*pb.ReportResponse, error) {
+	undecided := cmp.Or(r.Undecided, r.Unsettled)
+	r.Undecided = 0 // The log does not have it.
 	reply, err := change[*pb.ReportResponse](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_Report{Report: r}})
 	if err == nil {
-		s.voids.note(peerOf(ctx).Name, r.GetUnsettled())
+		s.voids.note(peerOf(ctx).Name, undecided)
 		reply.StandbyHandedOver = s.machine.StandbyHandedOver(s.machine.CellOfRun(peerOf(ctx).Name, r.Run))
 	}
 	return reply, err

@@ -7,7 +7,8 @@ import (
 )
 
 // Books can be shorter than a slow task, and a worker that knew the draw would finish only a winner. So each report of a gateway
-// names the first round that it may still have voids for, and the leader puts that round off. If it cannot, the payout waits.
+// names the first round for which it may yet void a ticket, and the leader puts that round off. If it cannot, the payout waits.
+// Later rounds are not put off for the same draw, or one gateway's trouble would slow the whole network for as long as it lasts.
 
 const (
 	// A gateway reports once a round. It is no longer waited for when it has missed two, and then reportGrace has passed.
@@ -39,13 +40,13 @@ func (v *voidWait) note(gateway string, from uint64) {
 	v.reports[gateway] = openRounds{from, time.Now()}
 }
 
-// holds reports whether a gateway that is still reporting may have voids for the round.
+// holds reports whether a gateway that is still reporting has named the round.
 func (v *voidWait) holds(round uint64, length time.Duration) bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	maps.DeleteFunc(v.reports, func(_ string, r openRounds) bool { return r.from == 0 || time.Since(r.heard) > 2*length+reportGrace })
 	for _, r := range v.reports {
-		if r.from <= round {
+		if r.from == round {
 			return true
 		}
 	}

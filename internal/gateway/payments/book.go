@@ -18,6 +18,8 @@ type book struct {
 	ticket.Book
 	account     string
 	fromReserve bool
+	// soldIn is the number of the cell's entry that sold it, or 0.
+	soldIn uint64
 	// lanes holds the parts not yet issued, and left their sum.
 	lanes   []ticket.Slice
 	left    ticket.Amount

@@ -258,7 +258,7 @@ func (p *Payer) wants(a *account, rerun bool, from seller) bool {
 		low = a.need.One
 	}
 	newest := k.books[len(k.books)-1]
-	return k.left() < max(low, newest.Prize/4) || newest.tickets > maxTickets*3/4 || p.ending(newest)
+	return k.left() < max(low, newest.Prize/4) || newest.tickets > maxTickets*3/4 || p.ending(newest) || p.stranded(newest)
 }
 
 // ending reports whether it is time to buy the book that follows one.
@@ -313,11 +313,11 @@ func (p *Payer) take(order *v1.BuyBooksRequest_Order, sale *v1.BuyBooksResponse_
 		k.refusedAt[fromMoney] = time.Now()
 		p.lowFunds(order.GetAccount(), true)
 	}
-	p.addBook(order, sale)
+	p.addBook(order, sale, 0)
 }
 
 // addBook puts a sale's book in its pool, and returns the prize. That is 0 if there is no new book.
-func (p *Payer) addBook(order *v1.BuyBooksRequest_Order, sale *v1.BuyBooksResponse_Sale) ticket.Amount {
+func (p *Payer) addBook(order *v1.BuyBooksRequest_Order, sale *v1.BuyBooksResponse_Sale, cellEntry uint64) ticket.Amount {
 	a := p.accounts[order.GetAccount()]
 	k := a.pool(order.GetRerun())
 	bought, ok := p.bought(sale)
@@ -338,7 +338,11 @@ func (p *Payer) addBook(order *v1.BuyBooksRequest_Order, sale *v1.BuyBooksRespon
 	if order.GetRerun() {
 		lanes = min(max(bought.Prize/(2*a.need.One), 1), maxLanes)
 	}
-	k.books = append(k.books, p.open(bought, lanes, order.GetAccount(), sale))
+	b := p.open(bought, lanes, order.GetAccount(), sale)
+	if b.soldIn = cellEntry; cellEntry == 0 && !a.poor { // A poor account needs what is left of them.
+		p.closeIf(k, p.stranded)
+	}
+	k.books = append(k.books, b)
 	p.closeBooks(a, p.stopping)
 	return bought.Prize
 }

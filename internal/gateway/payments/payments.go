@@ -64,12 +64,9 @@ type Payer struct {
 	standing []lateVoids
 	// The ledger has been told that no more voids will come for draws before settled. ordering is the first draw of the books being bought, or 0.
 	settled, ordering ticket.Round
-	// unregistered holds the tickets that the ledger has not acknowledged, oldest first. registered counts the others.
+	// unregistered holds the tickets that the ledger has not acknowledged, oldest first. charges is the same for charges.
 	unregistered []stub
-	registered   int
-	// charges and charged are the same for charges.
-	charges []charge
-	charged int
+	charges      []charge
 	// stopping ends buying, since nobody would close the books.
 	stopping       bool
 	issued, voided ticket.Amount
@@ -127,7 +124,7 @@ func (p *Payer) Run(ctx context.Context) {
 	go p.repeat(ctx, &p.keeping, p.writeDebts, "could not write to gateway.dir, so only memory has what this gateway owes its workers", time.Second)
 	var errands sync.WaitGroup
 	errands.Go(func() { p.handOverInherited(ctx) })
-	buy, register := unlessCell(p.buysFromCell, p.buy), unlessCell(p.registersWithCell, p.registerTickets)
+	buy, register := unlessCell(p.buysFromCell, p.buy), unlessCell(p.buysFromCell, p.registerTickets)
 	errands.Go(func() { p.repeat(ctx, &p.buying, buy, "the ledger refused to sell books", batchEvery) })
 	errands.Go(func() {
 		p.repeat(ctx, &p.cell.errand, p.callCell, "the cell refused to stand in for the money group", time.Second)

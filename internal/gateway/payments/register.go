@@ -75,50 +75,59 @@ func (p *Payer) Charge(tickets []*work.Pay, kind v1.Book_Charge) {
 	}
 }
 
-// A registration has the oldest tickets and charges that the ledger lacks. It ends at these counts of each.
+// A registration has the oldest tickets and charges that have yet to go to the money group, or to the cell.
 type registration struct {
-	request         *v1.LodgeRequest
-	end, chargesEnd int
+	request *v1.LodgeRequest
+	// tickets also has the void ones, which the request leaves out.
+	tickets map[*ticket.Ticket]bool
+	charges map[*v1.Stub]bool
 }
 
 func (r registration) empty() bool { return money.CountStubs(r.request) == 0 }
 
+func (r registration) takesAny() bool { return len(r.tickets)+len(r.charges) > 0 }
+
 // nextRegistration has charges ride along. Listings wait for the stubs and not for the charges, so the stubs go first.
-func (p *Payer) nextRegistration() registration {
-	batch := p.unregistered[:min(len(p.unregistered), money.MaxStubs)]
+func (p *Payer) nextRegistration(to seller) registration {
 	request := &v1.LodgeRequest{Run: p.incarnation[:]}
-	for _, s := range batch {
-		if !s.void {
+	r := registration{request, map[*ticket.Ticket]bool{}, map[*v1.Stub]bool{}}
+	for _, s := range p.unregistered {
+		if len(r.tickets) == money.MaxStubs {
+			break
+		} else if p.holderOf(p.books[s.Book]) != to {
+			continue
+		}
+		if r.tickets[s.Ticket] = true; !s.void {
 			request.Stubs = append(request.Stubs, &v1.Stub{Book: s.Book[:], Offset: uint64(s.Offset), Size: uint64(s.Size), Worker: s.Worker[:]})
 		}
 		if s.pays != nil {
 			request.Debts = append(request.Debts, s.pays) // Its book may have gone back unclaimed, while this gateway was cut off.
 		}
 	}
-	charges := p.charges[:min(len(p.charges), money.MaxStubs-len(request.Stubs))]
-	for _, c := range charges {
-		if c.kind == v1.Book_CHARGE_CHARGED {
+	for _, c := range p.charges {
+		if len(request.Stubs)+len(r.charges) == money.MaxStubs {
+			break
+		} else if p.holderOf(p.books[ticket.BookID(c.Book)]) != to {
+			continue
+		}
+		if r.charges[c.Stub] = true; c.kind == v1.Book_CHARGE_CHARGED {
 			request.Charges = append(request.Charges, c.Stub)
 		} else {
 			request.Flagged = append(request.Flagged, c.Stub)
 		}
 	}
-	return registration{request, p.registered + len(batch), p.charged + len(charges)}
+	return r
 }
 
 // noteRegistered allows for the same ones having been registered meanwhile: with the cell, or by a gateway that stops.
 func (p *Payer) noteRegistered(r registration) {
-	if r.end > p.registered {
-		p.unregistered, p.registered = slices.Delete(p.unregistered, 0, r.end-p.registered), r.end
-	}
-	if r.chargesEnd > p.charged {
-		p.charges, p.charged = slices.Delete(p.charges, 0, r.chargesEnd-p.charged), r.chargesEnd
-	}
+	p.unregistered = slices.DeleteFunc(p.unregistered, func(s stub) bool { return r.tickets[s.Ticket] })
+	p.charges = slices.DeleteFunc(p.charges, func(c charge) bool { return r.charges[c.Stub] })
 }
 
 // registerTickets gives the money group a stub of each new ticket, so that a win outlives this process and its worker's disk.
 func (p *Payer) registerTickets(ctx context.Context) (err error) {
-	next := p.nextRegistration()
+	next := p.nextRegistration(fromMoney)
 	if !next.empty() {
 		p.unlocked(func() { _, err = p.ledger.Lodge(ctx, next.request) })
 	}
@@ -130,7 +139,7 @@ func (p *Payer) registerTickets(ctx context.Context) (err error) {
 
 // registerAll is for a gateway that stops.
 func (p *Payer) registerAll(ctx context.Context) (err error) {
-	for err == nil && len(p.unregistered)+len(p.charges) > 0 {
+	for err == nil && p.nextRegistration(fromMoney).takesAny() {
 		err = p.registerTickets(ctx)
 	}
 	return err
@@ -140,13 +149,15 @@ func (p *Payer) registerAll(ctx context.Context) (err error) {
 func (p *Payer) AwaitRegistered(ctx context.Context, jobs []proof.Hash) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for first := true; slices.ContainsFunc(p.unregistered, func(s stub) bool { return !s.void && slices.Contains(jobs, s.Job) }); first = false {
-		if first {
+	for first := true; ; first = false {
+		i := slices.IndexFunc(p.unregistered, func(s stub) bool { return !s.void && slices.Contains(jobs, s.Job) })
+		if i < 0 {
+			return nil
+		} else if first {
 			registerWaits.Inc()
 		}
-		if !p.await(ctx, p.errandFor(&p.registration, p.registersWithCell())) {
+		if !p.await(ctx, p.errandFor(&p.registration, p.holderOf(p.books[p.unregistered[i].Book]) == fromCell)) {
 			return fmt.Errorf("%w: it could not register its tickets with the ledger", ingest.ErrUnavailable)
 		}
 	}
-	return nil
 }

@@ -25,6 +25,9 @@ import (
 // workersCatchUp is how long after an outage a worker may still assume that the rounds went on during it.
 const workersCatchUp = 5 * time.Second
 
+// handoverGrace is how long after an outage standby books are still used if the money group lacks them. Most handovers take a second.
+const handoverGrace = 5 * time.Second
+
 const noDraw ticket.Round = math.MaxUint64
 
 var errNoStandby = fmt.Errorf("%w: the ledger's money group is out of reach, and the account has no standby money left", ingest.ErrUnavailable)
@@ -59,6 +62,8 @@ type cellAccount struct {
 	calledAt, talliedAt time.Time
 	// queued holds the calls that the money group is not known to have, oldest first.
 	queued []queuedCall
+	// handedOver is the number of the cell's last entry that the money group has.
+	handedOver uint64
 	// lost says that it will never answer again.
 	lost bool
 }
@@ -140,9 +145,26 @@ func (p *Payer) buysFromCell() bool {
 	return !p.cell.lost && (p.outage.lasts || heldUp(&p.buying) || heldUp(&p.registration))
 }
 
-// registersWithCell also stays true until the money group knows every book, since it ignores the tickets and voids of any other.
-func (p *Payer) registersWithCell() bool {
+// needsCell also stays true until the money group knows every book, since it ignores the tickets and voids of any other.
+func (p *Payer) needsCell() bool {
 	return p.buysFromCell() || !p.cell.lost && p.onlyCellHasBooks()
+}
+
+// holderOf returns who must be told of a book's tickets, charges and voids. The book is nil if it is forgotten.
+func (p *Payer) holderOf(b *book) seller {
+	if p.buysFromCell() || p.onlyCellHas(b) {
+		return fromCell
+	}
+	return fromMoney
+}
+
+func (p *Payer) onlyCellHas(b *book) bool {
+	return b != nil && !p.cell.lost && b.soldIn > p.cell.handedOver
+}
+
+// stranded reports whether a book should give way to one of the money group's, so that no listing depends on the cell any longer.
+func (p *Payer) stranded(b *book) bool {
+	return p.onlyCellHas(b) && !p.outage.lasts && time.Since(p.outage.endedAt) > handoverGrace
 }
 
 func (p *Payer) onlyCellHasBooks() bool {
@@ -174,7 +196,7 @@ func (p *Payer) standbyDraw() ticket.Round {
 
 // callCell makes one call, if there is something to say. One that has no answer goes again as it was, since the cell may have it.
 func (p *Payer) callCell(ctx context.Context) (err error) {
-	if p.cell.unanswered == nil && p.registersWithCell() {
+	if p.cell.unanswered == nil && p.needsCell() {
 		p.cell.unanswered = p.nextCellCall()
 	}
 	call := p.cell.unanswered
@@ -193,7 +215,7 @@ func (p *Payer) callCell(ctx context.Context) (err error) {
 		p.noteQueued(call, answer)
 	}
 	for i, order := range call.request.Orders {
-		p.takeFromCell(order, saleAt(answer.GetSales(), i))
+		p.takeFromCell(order, saleAt(answer.GetSales(), i), answer.GetEntry())
 	}
 	return err
 }
@@ -201,19 +223,19 @@ func (p *Payer) callCell(ctx context.Context) (err error) {
 // nextCellCall returns nil if there is nothing to say. For as long as this gateway may work, it calls once a round all the same, so that it is not marked absent.
 func (p *Payer) nextCellCall() *cellCall {
 	c, roundTime := &p.cell, time.Duration(p.rules.GetRoundMs())*time.Millisecond
-	call := &cellCall{tickets: p.nextRegistration(), draw: noDraw}
+	call := &cellCall{tickets: p.nextRegistration(fromCell), draw: noDraw}
 	r := &v1.UseStandbyRequest{Run: p.incarnation[:], Sequence: c.sequence + 1, LifeUnixMs: c.life, Tickets: call.tickets.request}
 	if p.buysFromCell() {
 		r.Orders = p.addOrders(nil, fromCell)
 	}
 	keepalive := time.Since(c.calledAt) >= roundTime && time.Since(p.outage.heardAt) < deadlines.MoneyOutage
-	if len(r.Orders)+len(p.unsaid) == 0 && call.tickets.empty() && !p.stopping && !keepalive {
+	r.Voids, call.voids = p.takeVoids(fromCell)
+	if len(r.Orders)+len(r.Voids) == 0 && call.tickets.empty() && !p.stopping && !keepalive {
 		return nil
 	}
-	if p.stopping || time.Since(c.talliedAt) >= tallyEvery*roundTime {
+	if p.buysFromCell() && (p.stopping || time.Since(c.talliedAt) >= tallyEvery*roundTime) {
 		r.Tallies, c.talliedAt = p.takeTallies(), time.Now()
 	}
-	r.Voids, call.voids = p.takeVoids()
 	for b := range call.voids {
 		call.draw = min(call.draw, b.Draw)
 	}
@@ -251,16 +273,17 @@ func (p *Payer) noteQueued(call *cellCall, answer *v1.UseStandbyResponse) {
 }
 
 // takeFromCell ends an order. The sale is nil if the cell refused the call.
-func (p *Payer) takeFromCell(order *v1.BuyBooksRequest_Order, sale *v1.BuyBooksResponse_Sale) {
+func (p *Payer) takeFromCell(order *v1.BuyBooksRequest_Order, sale *v1.BuyBooksResponse_Sale, entry uint64) {
 	k := p.accounts[order.GetAccount()].pool(order.GetRerun())
 	if k.ordered[fromCell] = false; sale.GetNoFunds() {
 		k.refusedAt[fromCell] = time.Now()
 	}
-	standbyBought.Add(float64(p.addBook(order, sale)))
+	standbyBought.Add(float64(p.addBook(order, sale, entry)))
 }
 
 // noteHandedOver takes the number of the cell's last entry that the money group has.
 func (p *Payer) noteHandedOver(entry uint64) {
+	p.cell.handedOver = max(p.cell.handedOver, entry)
 	p.cell.queued = slices.DeleteFunc(p.cell.queued, func(q queuedCall) bool { return q.entry <= entry })
 }
 
@@ -275,8 +298,18 @@ func (p *Payer) firstDrawAtCell() ticket.Round {
 
 // flushToCell is for a gateway that stops.
 func (p *Payer) flushToCell(ctx context.Context) (err error) {
-	for more := p.registersWithCell(); more && err == nil; more = p.registersWithCell() && len(p.unregistered)+len(p.charges)+len(p.unsaid)+len(p.tallies) > 0 {
+	for (p.cell.unanswered != nil || p.hasNewsFor(fromCell) || p.buysFromCell() && len(p.tallies) > 0) && p.needsCell() && err == nil {
 		err = p.callCell(ctx)
 	}
 	return err
+}
+
+// hasNewsFor reports whether some tickets, charges or voids have yet to go there.
+func (p *Payer) hasNewsFor(to seller) bool {
+	for b := range p.unsaid {
+		if p.holderOf(b) == to {
+			return true
+		}
+	}
+	return p.nextRegistration(to).takesAny()
 }

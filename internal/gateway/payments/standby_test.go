@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
@@ -247,4 +248,43 @@ func TestTicketsGoToTheCellWhileACallThatTheOutageHeldUpStillWaits(t *testing.T)
 		defer cancel()
 		require.NoError(t, s.AwaitRegistered(ctx, []proof.Hash{{1}, {2}}))
 	})
+}
+
+// strand has the gateway buy standby books in a short outage, which the cell then cannot hand over for that long.
+func (w *cellWorld) strand(g *cellGateway, account string, lasts time.Duration) {
+	time.Sleep(5 * time.Second)
+	w.loseMoneyGroup(false)
+	time.Sleep(2 * time.Second)
+	g.broadcast(account, lasts)
+	time.Sleep(6 * time.Second)
+	w.locked(func() { w.away, w.cellAwayUntil = false, time.Now().Add(lasts) })
+}
+
+func TestACellThatCannotHandOverPutsOffNoRoundAndCostsTheFundNothing(t *testing.T) {
+	const lasts = 30 * time.Minute
+	w := inCellWorld(t, 1, smallBookRules(), map[string]uint64{"acme": 1e7}, func(ctx context.Context, w *cellWorld) {
+		g := w.startGateway(ctx, "g0", "g0")
+		w.strand(g, "acme", lasts)
+		time.Sleep(lasts - time.Minute)
+		report := g.lastReport.Load()
+		require.Less(w, report.Unsettled, w.machine.Stats().Round)
+		assert.Greater(w, report.Undecided, w.machine.Stats().Round)
+		time.Sleep(time.Minute)
+	})
+	require.Empty(t, w.refusals)
+	require.Positive(t, w.checkPay())
+}
+
+func TestListingsGoOnIfTheCellFailsBeforeItHasHandedOver(t *testing.T) {
+	w := inCellWorld(t, 1, money.DefaultRules(), map[string]uint64{"acme": 1e7}, func(ctx context.Context, w *cellWorld) {
+		w.strand(w.startGateway(ctx, "g0", "g0"), "acme", 5*time.Minute)
+		time.Sleep(handoverGrace + 3*time.Second)
+		w.cellLost.Store(true)
+		time.Sleep(4 * time.Minute)
+		w.cellLost.Store(false)
+		time.Sleep(time.Minute)
+	})
+	require.Empty(t, w.refusals)
+	require.Less(t, w.longest, 200*time.Millisecond, "a listing waited for its tickets")
+	require.Positive(t, w.checkPay())
 }

@@ -166,6 +166,8 @@ type cellGateway struct {
 	life   context.Context //nolint:containedctx // It is the process's.
 	kill   context.CancelFunc
 	killed bool
+
+	lastReport atomic.Pointer[v1.ReportRequest]
 }
 
 func (w *cellWorld) startGateway(ctx context.Context, name, run string) *cellGateway {
@@ -208,6 +210,7 @@ func (g *cellGateway) Lodge(ctx context.Context, r *v1.LodgeRequest) (*v1.LodgeR
 }
 
 func (g *cellGateway) Report(ctx context.Context, r *v1.ReportRequest) (*v1.ReportResponse, error) {
+	g.lastReport.Store(r)
 	reply, err := callMoney[*v1.ReportResponse](ctx, g, &moneyv1.Command{Change: &moneyv1.Command_Report{Report: r}})
 	if err == nil {
 		reply.StandbyHandedOver = g.w.machine.StandbyHandedOver(0)

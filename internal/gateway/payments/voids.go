@@ -104,8 +104,12 @@ func (p *Payer) closeBooks(a *account, all bool) {
 }
 
 func (p *Payer) closePool(k *pool, all bool) {
+	p.closeIf(k, func(b *book) bool { return all || b.Draw <= p.latestRound()+p.margin() })
+}
+
+func (p *Payer) closeIf(k *pool, ends func(*book) bool) {
 	k.books = slices.DeleteFunc(k.books, func(b *book) bool {
-		if all || b.Draw <= p.latestRound()+p.margin() {
+		if ends(b) {
 			p.close(b)
 		}
 		return b.lanes == nil
@@ -151,32 +155,33 @@ func (p *Payer) nextReport(begin func() *v1.ReportRequest) (request *v1.ReportRe
 
 // fill adds one report's worth of voids, and reports whether there are more. No open book is drawn before the round given.
 func (p *Payer) fill(request *v1.ReportRequest, open ticket.Round) (more bool) {
-	direct := !p.registersWithCell()
-	if direct {
-		request.Voids, _ = p.takeVoids()
-	}
+	request.Voids, _ = p.takeVoids(fromMoney)
 	untold := p.firstDrawAtCell()
 	for b := range p.unsaid {
-		untold, more = min(untold, b.Draw), direct
+		untold, more = min(untold, b.Draw), more || p.holderOf(b) == fromMoney
 	}
 	if p.reports++; p.reports%tallyEvery == 0 || p.stopping {
 		request.Tallies = p.takeTallies()
 	}
-	if open = min(open, untold); p.stopping && untold == noDraw {
+	if p.stopping && untold == noDraw {
 		open = 0 // The books are closed for good.
 	}
-	request.Run, request.Sequence, request.Unsettled = p.incarnation[:], p.reports, min(request.Unsettled, uint64(open))
+	// A void that is only on its way holds up its book's payout, and no round.
+	request.Undecided = min(request.Unsettled, uint64(open))
+	request.Run, request.Sequence, request.Unsettled = p.incarnation[:], p.reports, min(request.Undecided, uint64(untold))
 	request.OwesFrom = p.owesFrom()
 	return more
 }
 
 // takeVoids returns one report's worth, from the books that are drawn first. They are as a request has them, and by their books.
-func (p *Payer) takeVoids() (report []*v1.ReportRequest_Voids, taken map[*book][]*v1.Slice) {
+func (p *Payer) takeVoids(to seller) (report []*v1.ReportRequest_Voids, taken map[*book][]*v1.Slice) {
 	taken, count := map[*book][]*v1.Slice{}, 0
 	byDraw := func(a, b *book) int { return cmp.Or(cmp.Compare(a.Draw, b.Draw), bytes.Compare(a.ID[:], b.ID[:])) }
 	for _, b := range slices.SortedFunc(maps.Keys(p.unsaid), byDraw) {
 		if count >= voidsPerReport {
 			break
+		} else if p.holderOf(b) != to {
+			continue
 		}
 		voids := p.unsaid[b]
 		report, taken[b], count = append(report, &v1.ReportRequest_Voids{Book: b.ID[:], Slices: voids}), voids, count+len(voids)
@@ -220,7 +225,11 @@ func (p *Payer) Close(ctx context.Context, begin func() *v1.ReportRequest) error
 	for _, a := range p.accounts {
 		p.closeBooks(a, true)
 	}
-	err := p.flushToCell(ctx)
+	var err error
+	if p.buysFromCell() {
+		err = p.flushToCell(ctx)
+	}
 	p.unlocked(func() { err = errors.Join(err, p.Report(ctx, begin)) })
-	return errors.Join(err, p.registerAll(ctx), p.handOver(ctx, p.keptDebts()))
+	// A cell that is silent must not keep the money group from hearing the rest.
+	return errors.Join(err, p.registerAll(ctx), p.handOver(ctx, p.keptDebts()), p.flushToCell(ctx))
 }

@@ -41,7 +41,7 @@ The third was built. It has the first's tickets and the second's counter. The fi
 |---|---|
 | Half of the deposit, and not an estimate of spending | An account that is off air has no spending to go by, and its broadcast must be able to start. Setting aside costs nothing |
 | Nothing below 200 times the rate cap | Such an account could not last the outage anyway, and it can spend its last coin with no exchange |
-| All of a gateway's tickets go by the cell until its last sale is handed over | The money group ignores tickets of a book that it does not know. Two queues, by book, would have been faster to switch back and twice the code |
+| All of a gateway's tickets go by the cell until its last sale is handed over | The money group ignores tickets of a book that it does not know. Two queues, by book, would have been faster to switch back and twice the code. [That was wrong](../../bugs/payments/one-standby-book-sent-all-tickets-to-the-cell.md), and they now go by book |
 | The cell's refusal is "unavailable", and not "no funds" | The account may be rich, and an outage must not disconnect its encoder |
 | Orders to the cell have ids of their own | The same order may be waiting at the money group, which may have sold it |
 | An ordinary book waits for its voids only `book_rounds`, as before | The audit holds it to that. In a longer cut, a void ticket can win and a listed job can go uncharged. The fund bears both, and no account or worker does |
@@ -90,6 +90,6 @@ With its pauses and commits, that handover should take a little over a minute. T
 
 ## Left open
 
-- If the cell's group fails after an outage but before the handover, a gateway that has standby books lists nothing until it is back, even for channels of other playlist groups.
+- If the cell's group fails after an outage but before the handover, segments that have tickets of standby books are not listed. Gateways stop using those books 5 s after the outage.
 - A restore while the cell has a backlog can draw enough rounds at once to end the waits of ordinary books. The fund then bears a listed job or a void ticket.
 - An allowance grows only by the money group's grants. What is void of a standby book does not return to it during the outage.
