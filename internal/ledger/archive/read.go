@@ -165,7 +165,9 @@ func (s *Set) indexBatch(path string, b *moneyv1.Batch) {
 		count := b.Follows.GetCount() + uint64(i) + 1
 		r.entries = r.entries.With(entry.Leadership, count)
 		if entry.Decision != nil {
-			entry.Decision.Command = entry.Command
+			if len(entry.Decision.Command) == 0 {
+				entry.Decision.Command = entry.Command
+			}
 			r.decisions = append(r.decisions, Decided{entry.Decision, Place{&moneyv1.Mark{Count: count, Leadership: entry.Leadership}, b.End.Life}})
 		}
 	}

@@ -24,6 +24,23 @@ func (s *state) decisionToConvict(key []byte) *moneyv1.Decision {
 	}
 }
 
+// decisionOfWorker has a worker's enrolment stand as its operator's join, and its leaving as a retirement. It returns nil for the other commands of enrolment:
+// a restore revokes every token, and any other node that is running lists itself again.
+func (s *state) decisionOfWorker(cmd *moneyv1.Command) *moneyv1.Decision {
+	key, same := cmd.Caller.Key, new(moneyv1.Command)
+	w, err := s.funds.worker(key)
+	switch r, active := cmd.GetEnrol(), err == nil && w.Standing == pb.Worker_STANDING_ACTIVE; {
+	case r.GetRole() == WorkerRole && !active:
+		t := s.membership.tokenWith(r.SecretHash)
+		same.Change = &moneyv1.Command_JoinWorker{JoinWorker: &moneyv1.Join{Request: &pb.JoinWorkerRequest{Operator: t.Operator, Worker: key, Rate: t.Rate}, Salt: r.Salt}}
+	case cmd.GetLeave() != nil && cmd.GetLeave().Role == "" && active:
+		same.Change = &moneyv1.Command_RetireWorker{RetireWorker: &pb.RetireWorkerRequest{Worker: key}}
+	default:
+		return nil
+	}
+	return &moneyv1.Decision{Command: encode(same)}
+}
+
 // WithConvict adds its worker to a conviction that was archived without, from that worker's joins.
 func (m *Machine) WithConvict(d *moneyv1.Decision, joins []*moneyv1.Command) *moneyv1.Decision {
 	if d.Convict != nil || len(joins) == 0 {

@@ -119,3 +119,21 @@ func TestAConvictsBondIsTakenFromAFundingThoughTheArchivesAreOfVersion6(t *testi
 		require.EqualValues(t, bond, s.m.Conviction(c.Id).GetHeld())
 	})
 }
+
+func TestARestoreRetiresAWorkerThatLeftAndListsOneThatEnrolled(t *testing.T) {
+	inSaga(t, func(s *saga) {
+		s.must(admin, &pb.FundOperatorRequest{RequestId: s.id(), Operator: "op", Amount: 2 * bond})
+		s.must(as("op"), tokenFor("pods", 5, "worker"))
+		before := s.lose()
+		s.must(as("w0"), &pb.LeaveRequest{})
+		s.must(as("brief"), enrolment("pods", "worker", ""))
+		s.must(as("brief"), &pb.LeaveRequest{})
+		for range 2 {
+			s.must(as("newcomer"), enrolment("pods", "worker", ""))
+		}
+		lines := s.restore(before).EnterAgain
+		require.Equal(t, pb.Worker_STANDING_RETIRED, s.worker("w0").Standing)
+		require.Len(t, lines, 1)
+		require.EqualExportedValues(t, &pb.JoinWorkerRequest{Operator: "op", Worker: key("newcomer")}, commandIn(t, lines[0]).GetJoinWorker().GetRequest())
+	})
+}

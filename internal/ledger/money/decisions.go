@@ -15,15 +15,15 @@ import (
 // A command names an account, an operator or a channel only by its name, which may be another's after a restore.
 // So the archive keeps with each decision which one it was about. That is its subject.
 
-// decisionOf returns nil unless a permitted command is a Decision. Its command is left empty.
+// decisionOf returns nil unless a permitted command is a Decision. Its command is left empty, unless another stands for it.
 func (s *state) decisionOf(cmd *moneyv1.Command) *moneyv1.Decision {
 	switch {
 	case cmd.GetConvict() != nil:
 		return s.decisionToConvict(cmd.GetConvict().Worker)
 	case cmd.Caller == nil, cmd.Caller.Gateway != "", cmd.GetRedeem() != nil, cmd.GetReleaseWithdrawals() != nil, cmd.GetResume() != nil:
 		return nil
-	case isEnrolment(cmd): // A restore revokes every token, and a node that is running lists itself again.
-		return nil
+	case isEnrolment(cmd):
+		return s.decisionOfWorker(cmd)
 	case cmd.GetApproveEngine() != nil && !cmd.Caller.Admin: // A referee asks at every start.
 		return nil
 	}

@@ -75,7 +75,7 @@ func appendEncoded(to []byte, m proto.Message) []byte {
 type Result struct {
 	Reply proto.Message
 	Err   error
-	// Decision is set if the command was one. Its command is left empty.
+	// Decision is set if the command was one. Its command is left empty, unless another stands for it.
 	Decision *moneyv1.Decision
 }
 
@@ -129,7 +129,7 @@ func (s *state) run(cmd *moneyv1.Command) Result {
 		return Result{Err: err}
 	}
 	logEdits()
-	if decision != nil || cmd.GetDraw() != nil {
+	if decision != nil && !isEnrolment(cmd) || cmd.GetDraw() != nil {
 		s.retryCarried()
 	}
 	return Result{Reply: proto.Clone(reply), Decision: decision}
