@@ -89,6 +89,7 @@ func TestAWorkerLeavesWhenItIsStoppedAndReturnsWithItsToken(t *testing.T) {
 		require.Equal(t, 2, n.status().Totals.Workers)
 		n.awaitHealthy(2, 0)
 	}
+	runProgram(t, enrolling(t, "worker", t.TempDir(), token, "", "TOMBOLA_WORKER_DIR=/dev/null/data")).fails(1, "worker.dir") // It spends neither the token nor a bond.
 	stop(start())
 	start().Kill()
 	stop(start()) // The token is spent, and it still has its bond.

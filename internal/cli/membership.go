@@ -22,6 +22,14 @@ func filesOf(role string, f *config.File) (_ enrolment.Files, enrols bool) {
 	return files, enrols
 }
 
+// prepare enrols any node but a worker, which posts its bond only once it has found that it can work.
+func prepare(ctx context.Context, role string, f *config.File) error {
+	if files, _ := filesOf(role, f); role == money.WorkerRole {
+		return f.Enrol.WriteFiles(files)
+	}
+	return enrol(ctx, role, f)
+}
+
 // enrol gives a node its key, if its config has a token.
 func enrol(ctx context.Context, role string, f *config.File) error {
 	files, enrols := filesOf(role, f)

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 
 	"github.com/tombola-live/tombola/internal/admin/ops"
@@ -54,9 +55,7 @@ func (n Node) runWithoutOps(ctx context.Context, role string, node func(*config.
 		return usageError{err}
 	}
 	slog.Info("starting", "role", role, "ops", file.Ops)
-	joining, joined := enrolment.Joining(ctx, role == money.WorkerRole && file.Leaves()) // Enrolling posts its bond.
-	defer joined()
-	if err := enrol(joining, role, file); err != nil && ctx.Err() != nil {
+	if err := prepare(ctx, role, file); err != nil && ctx.Err() != nil {
 		return nil // It was stopped while it waited for the ledger.
 	} else if err != nil {
 		return err
@@ -110,8 +109,24 @@ func (c gatewayRun) Run(ctx context.Context) error {
 type workerRun struct{ Node }
 
 func (c workerRun) Run(ctx context.Context) error {
+	var enrolled bool // A restore starts the worker afresh, and revokes its token.
 	return c.run(ctx, "worker", func(f *config.File, probe *ops.Probe) error {
-		if err := work(ctx, f.Worker, probe); err != nil || !f.Leaves() {
+		cfg := f.Worker
+		if !enrolled {
+			cfg.Enrol = func() error {
+				joining, joined := enrolment.Joining(ctx, f.Leaves()) // Enrolling posts its bond.
+				defer joined()
+				err := enrol(joining, money.WorkerRole, f)
+				if enrolled = err == nil; !enrolled && ctx.Err() != nil {
+					return context.Canceled
+				}
+				return err
+			}
+		}
+		switch err := work(ctx, cfg, probe); {
+		case !enrolled && errors.Is(err, context.Canceled):
+			return nil // It was stopped while it waited for the ledger.
+		case err != nil || !f.Leaves():
 			return err
 		}
 		return retireSelf(f)

@@ -36,15 +36,7 @@ func (c Config) Enrol(ctx context.Context, role string, files Files) error {
 	if c.Token == "" {
 		return nil
 	}
-	token, err := ParseToken(c.Token)
-	if err != nil {
-		return err
-	}
-	network, err := keepNetwork(files.Network, token)
-	if err != nil {
-		return err
-	}
-	id, err := identity.Keep(files.Key)
+	token, network, id, err := c.open(files)
 	if err != nil || id.Certificate != nil {
 		return err
 	}
@@ -66,6 +58,24 @@ func (c Config) Enrol(ctx context.Context, role string, files Files) error {
 		return fmt.Errorf("the ledger's certificate: %w", err)
 	}
 	return id.Save(files.Key)
+}
+
+// WriteFiles is the part of Enrol that costs nothing. A worker needs no more to test its machine.
+func (c Config) WriteFiles(files Files) (err error) {
+	if c.Token != "" {
+		_, _, _, err = c.open(files)
+	}
+	return err
+}
+
+func (c Config) open(files Files) (token Token, network *identity.Network, id *identity.Identity, err error) {
+	if token, err = ParseToken(c.Token); err == nil {
+		network, err = keepNetwork(files.Network, token)
+	}
+	if err == nil {
+		id, err = identity.Keep(files.Key)
+	}
+	return token, network, id, err
 }
 
 func (c Config) name() (string, error) {

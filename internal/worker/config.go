@@ -37,6 +37,8 @@ type Config struct {
 	// Unconfined lets it run ffmpeg on a kernel that has no sandbox for it.
 	Unconfined bool `yaml:"unconfined"`
 
+	// Enrol, if set, is called once the worker has found that it can work, and before it first needs its bond.
+	Enrol func() error `yaml:"-"`
 	// Ready, if set, is called once, when the first gateway has admitted the worker.
 	Ready func() `yaml:"-"`
 	// Health, if set, is given a check that fails while no gateway has admitted the worker.

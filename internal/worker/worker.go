@@ -123,6 +123,11 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	} else if err != nil {
 		return err
 	}
+	if cfg.Enrol != nil {
+		if err := cfg.Enrol(); err != nil {
+			return err
+		}
+	}
 	ledger := client.New(w.network, w.id).InCell(w.cfg.Cell)
 	defer ledger.Close()
 	if w.ledger = ledger; cfg.WrapLedger != nil {
