@@ -25,9 +25,6 @@ import (
 // workersCatchUp is how long after an outage a worker may still assume that the rounds went on during it.
 const workersCatchUp = 5 * time.Second
 
-// handoverGrace is how long after an outage standby books are still used if the money group lacks them. Most handovers take a second.
-const handoverGrace = 5 * time.Second
-
 const noDraw ticket.Round = math.MaxUint64
 
 var errNoStandby = fmt.Errorf("%w: the ledger's money group is out of reach, and the account has no standby money left", ingest.ErrUnavailable)
@@ -80,6 +77,8 @@ type queuedCall struct {
 	entry uint64
 	draw  ticket.Round
 	sold  bool
+	// ordinary is what it told of books that the money group sold.
+	ordinary bookNews
 }
 
 // UseCell comes before the first Ride. The life is the ledger's when this gateway joined.
@@ -160,11 +159,6 @@ func (p *Payer) holderOf(b *book) seller {
 
 func (p *Payer) onlyCellHas(b *book) bool {
 	return b != nil && !p.cell.lost && b.soldIn > p.cell.handedOver
-}
-
-// stranded reports whether a book should give way to one of the money group's, so that no listing depends on the cell any longer.
-func (p *Payer) stranded(b *book) bool {
-	return p.onlyCellHas(b) && !p.outage.lasts && time.Since(p.outage.endedAt) > handoverGrace
 }
 
 func (p *Payer) onlyCellHasBooks() bool {
@@ -259,8 +253,8 @@ func (p *Payer) takeBack(call *cellCall) {
 }
 
 func (p *Payer) noteQueued(call *cellCall, answer *v1.UseStandbyResponse) {
+	queued := queuedCall{entry: answer.GetEntry(), draw: call.draw, ordinary: p.ordinaryNewsIn(call)}
 	p.noteRegistered(call.tickets)
-	queued := queuedCall{entry: answer.GetEntry(), draw: call.draw}
 	for i, order := range call.request.Orders {
 		if len(saleAt(answer.GetSales(), i).GetBook()) > 0 {
 			queued.draw, queued.sold = min(queued.draw, ticket.Round(order.Draw)), true

@@ -288,3 +288,22 @@ func TestListingsGoOnIfTheCellFailsBeforeItHasHandedOver(t *testing.T) {
 	require.Less(t, w.longest, 200*time.Millisecond, "a listing waited for its tickets")
 	require.Positive(t, w.checkPay())
 }
+
+func TestTheFundBearsNoTicketOfAnOrdinaryBookThatACellNeverHandsOver(t *testing.T) {
+	deposits := map[string]uint64{}
+	for i := range 12 {
+		deposits[fmt.Sprint("account-", i)] = 1e7
+	}
+	w := inCellWorld(t, 1, smallBookRules(), deposits, func(ctx context.Context, w *cellWorld) {
+		g := w.startGateway(ctx, "g0", "g0")
+		for account := range deposits {
+			g.broadcast(account, time.Minute)
+		}
+		time.Sleep(10 * time.Second)
+		w.loseMoneyGroup(false)
+		time.Sleep(30 * time.Second)
+		w.locked(func() { w.away, w.cellAwayUntil = false, time.Now().Add(25*time.Minute) })
+		time.Sleep(25 * time.Minute)
+	})
+	require.Positive(t, w.checkPay())
+}

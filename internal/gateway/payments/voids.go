@@ -155,6 +155,7 @@ func (p *Payer) nextReport(begin func() *v1.ReportRequest) (request *v1.ReportRe
 
 // fill adds one report's worth of voids, and reports whether there are more. No open book is drawn before the round given.
 func (p *Payer) fill(request *v1.ReportRequest, open ticket.Round) (more bool) {
+	p.bypassCell()
 	request.Voids, _ = p.takeVoids(fromMoney)
 	untold := p.firstDrawAtCell()
 	for b := range p.unsaid {
