@@ -656,6 +656,8 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [An operator that lowered its rate had its own worker decline jobs](bugs/payments/lower-rate-declines-jobs.md)
 - [Many withdrawals at once lost their events](bugs/payments/many-withdrawals-lost-their-events.md)
 - [A gateway on an old disk paid a late result twice](bugs/payments/old-debt-file-pays-twice.md)
+- [One cell's trouble made every round take 22 s](bugs/payments/one-cells-trouble-slowed-every-round.md)
+- [One standby book sent all of a gateway's tickets to its cell](bugs/payments/one-standby-book-sent-all-tickets-to-the-cell.md)
 - [Work that is paid for can become a gap](bugs/payments/paid-for-and-not-listed.md) *(replaced in part)*
 - [A withdrawal that had been paid was cancelled after a restore, and paid again](bugs/payments/paid-withdrawal-cancelled-after-a-restore.md)
 - [A worker lost a part's receipt, and with it its pay](bugs/payments/part-receipt-lost-beside-a-result.md)
@@ -690,6 +692,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [An upload was bought twice when its gateway paused](bugs/payments/upload-bought-twice-after-a-pause.md) *(replaced in part)*
 - [A leader with a wrong clock filed usage under the wrong hour](bugs/payments/usage-under-the-wrong-hour.md)
 - [A withdrawal got no event if its id had another's checksum](bugs/payments/withdrawal-with-anothers-checksum-had-no-event.md)
+- [An enrolled worker that could not start kept its bond locked](bugs/payments/worker-that-could-not-start-kept-its-bond-locked.md)
 - [After a ledger outage, workers declined good tickets](bugs/payments/workers-decline-after-outage.md)
 
 ### Recording
@@ -864,6 +867,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Withdrawals that waited through an upgrade lost their ids](bugs/restores/waiting-withdrawals-lose-ids.md)
 - [After a way back, a redo made nothing and found no problem](bugs/restores/way-back-forgets.md)
 - [A win was paid out twice](bugs/restores/win-paid-twice.md) *(replaced)*
+- [A restore listed nothing of workers that enrolled or left](bugs/restores/workers-that-enrolled-or-left-were-in-no-list.md)
 - [One wrong clock at a restore made a later restore drop changes](bugs/restores/wrong-clock-at-restore.md) *(replaced)*
 
 ### Restreams

@@ -56,7 +56,7 @@ func (n Node) runWithoutOps(ctx context.Context, role string, node func(*config.
 	}
 	slog.Info("starting", "role", role, "ops", file.Ops)
 	if err := prepare(ctx, role, file); err != nil && ctx.Err() != nil {
-		return nil // It was stopped while it waited for the ledger.
+		return nil //nolint:nilerr // It was stopped while it waited for the ledger.
 	} else if err != nil {
 		return err
 	}
