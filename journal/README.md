@@ -619,9 +619,11 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [An encoder's segment could be refused for memory after it was mostly paid for](bugs/overload/paid-segment-refused-for-memory.md)
 - [Senders that had gone kept their places in a gateway's registry](bugs/overload/past-senders-keep-the-places.md)
 - [With one peer, a gateway took that peer's full link for its own](bugs/overload/peers-full-link.md)
+- [Gateways polled the ledger for recorders and slates that the network did not have](bugs/overload/polls-for-what-a-network-lacks.md)
 - [Segments that were kept for late results lay outside `memory_mb`](bugs/overload/recalls-outside-memory.md)
 - [A refused channel's positions got no gap until it returned](bugs/overload/refused-channel-strands-positions.md)
 - [A channel's rest outlasted the channels that it made room for](bugs/overload/rest-outlasts-its-sharers.md)
+- [A starved gateway with under 120 channels never shed any](bugs/overload/small-gateways-never-shed.md)
 - [One thrifty channel kept all others new for a minute](bugs/overload/thrifty-channel-keeps-others-on-trial.md)
 
 ### Payments

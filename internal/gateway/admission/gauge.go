@@ -16,6 +16,8 @@ type Reading struct {
 	Busy float64
 	// Delay is how long work waits for it.
 	Delay time.Duration
+	// Lagging says that the gateway itself is harmfully slow to read its messages, and that its channels are most of its work.
+	Lagging bool
 	// Full says that no broadcast should start, whatever the estimate says.
 	Full bool
 }
@@ -26,8 +28,9 @@ type tuning struct {
 	calm, late, harmful time.Duration
 	// patience is how long a harmful delay is taken for a hiccup.
 	patience time.Duration
-	// floor is a demand so small that shedding it cures nothing, since something else must be causing the delay.
-	floor float64
+	// usualFloor is a demand so small that shedding it cures nothing, since something else must be causing the delay.
+	// laggingFloor takes its place while the readings are Lagging.
+	usualFloor, laggingFloor float64
 	// shows is how many readings a new channel takes to show in the delay. It is 0 where the estimate is the most.
 	shows int
 	// In that time demand may grow by boldness times what its use is short of brim.
@@ -43,7 +46,7 @@ var tunings = [Resources]tuning{
 	// A busy machine does more for each waking, so one that is 80% busy carries about half as much again.
 	CPU: {
 		calm: 100 * time.Millisecond, late: 300 * time.Millisecond, harmful: 700 * time.Millisecond, patience: 3 * time.Second,
-		floor: 120 * channelCPU, shows: 9, boldness: 3, brim: 0.93, depth: 0.15,
+		usualFloor: 120 * channelCPU, laggingFloor: 12 * channelCPU, shows: 9, boldness: 3, brim: 0.93, depth: 0.15,
 	},
 	Link:   {calm: 100 * time.Millisecond, late: 300 * time.Millisecond, harmful: 800 * time.Millisecond, patience: time.Second, shows: 19, boldness: 1, brim: 1, depth: 0.25},
 	Memory: {calm: 1, late: 1, harmful: 1},
@@ -75,6 +78,7 @@ type gauge struct {
 	// Reading is the last. The arrays have the last few, oldest first. unease is the delay in multiples of calm.
 	Reading
 	delays                           [standing]time.Duration
+	lagging                          [standing]bool
 	demands, estimates, busy, unease [2 * takesEffect / ObserveEvery]float64
 	// harmfulFor is by the clock, since a starved process takes few readings.
 	harmfulFor time.Duration
@@ -106,7 +110,15 @@ func (g *gauge) proof() float64 {
 	if g.exact() && g.harmfulFor == 0 && g.cutDelay == 0 {
 		return math.Inf(1)
 	}
-	return max(g.limit, g.floor)
+	return g.limit
+}
+
+// floor is the demand below which nothing is cut. Once a cut has gone below the usual one, its limit shows that so little can be too much.
+func (g *gauge) floor() float64 {
+	if !slices.Contains(g.lagging[:], false) || g.limit < g.usualFloor {
+		return g.laggingFloor
+	}
+	return g.usualFloor
 }
 
 func (g *gauge) late() bool { return slices.Min(g.delays[:]) >= g.tuning.late }
@@ -127,6 +139,7 @@ func mean(values []float64) (sum float64) {
 func (g *gauge) observe(now time.Time, span time.Duration, r Reading, demand, one float64) {
 	g.Reading = r
 	push(g.delays[:], r.Delay)
+	push(g.lagging[:], r.Lagging)
 	push(g.demands[:], demand)
 	push(g.estimates[:], r.Estimate)
 	push(g.busy[:], r.Busy)
@@ -141,7 +154,7 @@ func (g *gauge) observe(now time.Time, span time.Duration, r Reading, demand, on
 	}
 
 	usual := quantile(g.delays[:], 0.5)
-	if g.late() && demand > g.floor {
+	if g.late() && demand > g.floor() {
 		g.closeToNewcomers(now, demand)
 		return
 	}
@@ -154,7 +167,7 @@ func (g *gauge) observe(now time.Time, span time.Duration, r Reading, demand, on
 
 // closeToNewcomers puts the pace a little under the demand, so that a channel that ends makes no room for another.
 func (g *gauge) closeToNewcomers(now time.Time, demand float64) {
-	g.pace = max((1-leastCut)*demand, g.floor)
+	g.pace = max((1-leastCut)*demand, g.floor())
 	g.wantedAt = now
 }
 
@@ -183,7 +196,7 @@ func (g *gauge) setPace(usual time.Duration, demand, one float64) {
 		if busy < fullest && quiet > 0.85 {
 			step = max(step, over*one)
 		}
-		g.pace = max(g.Estimate, g.floor, g.demands[shown]+max(step, 0))
+		g.pace = max(g.Estimate, g.floor(), g.demands[shown]+max(step, 0))
 	}
 }
 
@@ -212,10 +225,10 @@ func (g *gauge) target(now time.Time, demand float64) (newcomers, all float64) {
 		g.cutDelay, g.nextCut = delay, now.Add(takesEffect)
 		return newcomers, all
 	}
-	newcomers = max(demand*(1-min(max(g.depth*g.Delay.Seconds()/g.harmful.Seconds(), leastCut), deepestCut)), g.floor)
+	newcomers = max(demand*(1-min(max(g.depth*g.Delay.Seconds()/g.harmful.Seconds(), leastCut), deepestCut)), g.floor())
 	if harmed {
 		all = newcomers
-	} else if g.proven < (1-leastCut)*demand && g.proven > g.floor {
+	} else if g.proven < (1-leastCut)*demand && g.proven > g.floor() {
 		newcomers = max(newcomers, g.proven)
 	}
 	return newcomers, all

@@ -55,7 +55,7 @@ func (c *Controller) isShort(r Resource) bool {
 	}
 	// A link or a machine that is a little too full takes long to be late.
 	strained := g.late() || !g.exact() && g.Delay >= g.calm
-	return strained && demand > g.floor
+	return strained && demand > g.floor()
 }
 
 // addCalmTime brings each channel that is short of nothing nearer to being established.

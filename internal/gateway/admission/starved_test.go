@@ -36,3 +36,19 @@ func TestABacklogThatGetsAllOfTheCPUSendsNobodyAway(t *testing.T) {
 	assert.Greater(t, w.worstDelay, 2*time.Second)
 	assert.Zero(t, w.Status().Steps[admission.Refused])
 }
+
+func TestASmallGatewayThatLagsShedsItsNewestChannelsAndTakesThemBack(t *testing.T) {
+	w := newWorld(admission.CPU, 40)
+	w.lags = true
+	oldest := w.settled(5, 0)
+	w.settled(19, 0)
+
+	w.resize(15)
+	w.run(3 * time.Minute)
+	assert.Less(t, w.worstDelay, deadlines.Gap, "segments became gaps")
+	assert.Zero(t, total(oldest).refused)
+
+	w.resize(40)
+	w.run(30 * time.Second)
+	assert.Equal(t, 24, levels(w.channels)[admission.Whole])
+}

@@ -42,9 +42,9 @@ func Watch(ctx context.Context, c *Controller, workers *fleet.Fleet, cpu *cores.
 		size, spare := store.Room()
 		wait := meanWait(int(c.Unlisted.Load()), &was)
 		own := readCPU(lag, wait, was.Demand[CPU], cpu.Use())
-		// A copy waits for the CPU too. Too few channels are never sent away for that, so their link must still show.
+		// A copy waits for the CPU too. A few channels are seldom sent away for that, so their link must still show.
 		forCPU := own.Delay
-		if was.Demand[CPU] <= tunings[CPU].floor {
+		if was.Demand[CPU] <= tunings[CPU].usualFloor {
 			forCPU /= 2
 		}
 		link.clear = workers.Load().LinkIsClear()
@@ -86,6 +86,7 @@ func readCPU(lag, wait time.Duration, demand float64, use cores.Use) Reading {
 	if demand < slowCore*use.Used {
 		return r // Viewers are using most of it, and give way.
 	}
+	r.Lagging = r.Delay >= tunings[CPU].harmful
 	// The gateway may read promptly while one of its goroutines starves, or a ledger node or a worker beside it.
 	r.Delay = max(r.Delay, time.Duration(float64(wait)*min((use.Busy-crowded)/(saturated-crowded), 1)))
 	if use.Busy > overfull {

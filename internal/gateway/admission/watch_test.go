@@ -20,3 +20,10 @@ func TestSegmentsWaitForTheCPUOnlyOnAMachineThatChannelsFill(t *testing.T) {
 	assert.Less(t, viewers.Delay, tunings[CPU].calm)
 	assert.Greater(t, viewers.Estimate, 2*demand, "viewers give way to new broadcasts")
 }
+
+func TestAGatewayIsLaggingOnlyIfItsOwnChannelsMakeItSlowToRead(t *testing.T) {
+	const demand, slow = 100 * channelCPU, 200 * time.Millisecond
+	assert.True(t, readCPU(slow, 0, demand, cores.Use{Busy: 1, Used: 0.2}).Lagging)
+	assert.False(t, readCPU(time.Millisecond, 5*time.Second, demand, cores.Use{Busy: 1, Used: 0.2}).Lagging, "its segments wait for something else")
+	assert.False(t, readCPU(slow, 0, demand, cores.Use{Busy: 1, Used: 8}).Lagging, "viewers take its CPU")
+}

@@ -32,7 +32,9 @@ type world struct {
 	// hiccup is a delay that has nothing to do with the load.
 	hiccup     time.Duration
 	worstDelay time.Duration
-	channels   []*channel
+	// lags says that the backlog shows in how late the gateway reads its messages.
+	lags     bool
+	channels []*channel
 	// busy has a value for each reading.
 	busy []float64
 	// share is what the controller last said that it can afford.
@@ -182,7 +184,7 @@ func (w *world) observe(load float64) {
 	if w.short == admission.CPU {
 		stated *= 1 - busy
 	}
-	readings[w.short] = admission.Reading{Estimate: stated * unit[w.short], Busy: busy, Delay: delay + w.hiccup}
+	readings[w.short] = admission.Reading{Estimate: stated * unit[w.short], Busy: busy, Delay: delay + w.hiccup, Lagging: w.lags && delay > time.Second}
 	w.share = w.Observe(w.now, readings)
 }
 
