@@ -142,6 +142,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Parts in the one history](decisions/ledger/committed-parts.md)
 - [What a node still has to do after it has said "done"](decisions/ledger/duties-after-done.md)
 - [A new field names its version, and the ledger enforces that](decisions/ledger/fields-name-their-version.md)
+- [The fixtures of version 8, and what went with version 7](decisions/ledger/fixtures-of-version-8.md)
 - [A ledger node that froze stays out of the lead](decisions/ledger/frozen-leaders.md)
 - [A new node copies the ledger as a learner that no entry records](decisions/ledger/learners.md)
 - [Leases: one commit after a segment's last byte](decisions/ledger/leases.md)
