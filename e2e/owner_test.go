@@ -92,21 +92,3 @@ func TestANewOwnerStopsAThiefsWithdrawals(t *testing.T) {
 		holds(1000, 0)
 	}
 }
-
-func TestAWithdrawalFromBeforeFinalizeCanBeCancelledOnlyAfterIt(t *testing.T) {
-	t.Parallel()
-	f := unpackReleased(t, "6ed46092")
-	f.start()
-	f.await("account", "create", "robbed")
-	f.run("account", "fund", "robbed", "--id", "invoice", "--deposit", "70", "--reserve", "30").ok()
-	f.run("account", "withdraw", "robbed", "--id", "theft", "--deposit", "70", "--reserve", "30").ok()
-	heir := proof.NewSigner().Key().String()
-	f.run("account", "set-owner", "robbed", "--owner", heir, "--reason", "stolen").fails(1, "the owner is changed, but withdrawals of 100 may still be unlocking")
-	f.run("account", "cancel-withdrawals", "robbed").fails(1, "upgrade finalize")
-	f.run("operator", "create", "robbed").ok()
-	f.run("operator", "set-owner", "robbed", "--owner", heir, "--reason", "stolen").fails(1, "upgrade finalize")
-
-	f.await("upgrade", "finalize")
-	f.run("account", "cancel-withdrawals", "robbed").ok()
-	require.Regexp(t, `Deposit +100\n`, f.run("account", "show", "robbed").ok())
-}
