@@ -22,6 +22,30 @@ The proof is that an honest late result and a copy are the same message. Two ide
 
 So the proof holds for today's engines, and not for every conceivable one. Neither idea was built. A result is earned by when it arrives, and the manual states that as a limit.
 
+### A third attempt: its operator's other workers cover a leaver
+
+The 20 results in time only bound what copying can gain, and the money goes to the operator. So `siblings-cover-a-leaver.patch` takes them from the operator's other workers at that gateway, once a worker has left. The scheduler's tests of late results and debts pass with it.
+
+| The operator has | The leaver | Afterwards |
+|---|---|---|
+| No other worker there, or none with results to spare | Unpaid | |
+| Another, with 20 in time | Paid | That one has none left |
+
+It was not kept. It moves the loss: the other worker's next late result, which the manual calls earned, now waits for 20 more, and is lost if that one leaves too. Drawing on a second count for each operator would avoid that, but doubles what a copier can take, to one in ten.
+And it does nothing for a small operator, or for a fleet that stops together. `TestAnHonestWorkerThatLeavesIsPaidForAResultThatCameAfterItsListing` is marked.
+
+### Listings that the fund bears
+
+One cause is mended. Charges and voids that waited in a cell came too late if the cell stayed away for ten minutes, and [a gateway now repeats them itself](../../bugs/payments/one-standby-book-sent-all-tickets-to-the-cell.md).
+A gateway that dies still takes its last charges along, which is a tenth of a second's. `TestAnAccountBearsAListingThoughItsGatewayDiesAtOnce` is marked. These were weighed, and not built:
+
+| Idea | Why not |
+|---|---|
+| Charge before the listing | A death then bills an account for video that was never listed, which P10 forbids. Now only the fund can lose |
+| Keep charges in `gateway.dir` | The write also follows the listing, so it only narrows the window |
+| Have the playlist group charge, in the entry that lists | It alone closes the window. Every listing would carry its tickets, and each group would need a queue to the money group |
+| Take a refund back when a late charge comes | The account may have spent or withdrawn it |
+
 ## The manual's other exceptions
 
 | The manual says | Why it stays |
