@@ -107,3 +107,26 @@ func FuzzSegment(f *testing.F) {
 		require.Zero(t, (len(mpegts.WithID3(data, tags, true))-len(data))%mpegts.PacketBytes)
 	})
 }
+
+// The sizes put the end of a tag, and the next one's header, at every place in a packet.
+func TestEveryTagOfAPESPacketIsRead(t *testing.T) {
+	segment := mpegts.Write(0, nil, []mpegts.Frame{{PTS: 9, DTS: 9, Data: []byte{0xff, 0xf1, 0x4c, 0x80, 1, 0x1f, 0xfc, 0}}})
+	for size := range 400 {
+		tags := [][]byte{cues.TextTag("", string(bytes.Repeat([]byte("a"), size))), cues.TextTag("", "second"), cues.TextTag("", "third")}
+		for rest, wantNamed := range map[string]int{"": 0, "\xff\xff\xff": 0, "\x00\x00": 0, "what is no tag at all": 1, string(tags[1][:15]): 1} {
+			var got [][]byte
+			named := 0
+			r := mpegts.Reader{OnFrame: func(mpegts.Codec, mpegts.Frame) error { return nil }, OnCue: func(codec mpegts.Codec, f mpegts.Frame) {
+				if c, err := cues.Read(codec, f); err != nil {
+					named++
+				} else if c.At == 7 {
+					got = append(got, c.Data)
+				}
+			}}
+			_, err := r.Write(mpegts.WithID3(segment, []mpegts.Frame{{PTS: 7, Data: append(slices.Concat(tags...), rest...)}, {PTS: 8, Data: tags[1]}}, true))
+			require.NoError(t, err)
+			require.Equal(t, tags, got, "%d, then %q", size, rest)
+			require.Equal(t, wantNamed, named, "%d, then %q", size, rest)
+		}
+	}
+}

@@ -27,6 +27,8 @@ type cueStream struct {
 	tag Frame
 	// filling says that the tag has begun, and is not whole yet.
 	filling bool
+	// mayFollow says that a tag has ended, and that its PES packet may have another.
+	mayFollow bool
 }
 
 // cueCodec returns 0 unless cues are wanted, and the PID has some.
@@ -60,17 +62,33 @@ func (r *Reader) readCue(codec Codec, p packet) {
 		r.OnCue(ID3, s.tag) // It is cut short, which the caller sees.
 	}
 	payload := p.payload()
-	if p.starts() {
+	if s.mayFollow = s.mayFollow && !lost && !p.starts(); p.starts() {
 		payload = s.begin(payload)
 	}
-	if !s.filling {
-		return
+	for len(payload) > 0 {
+		if s.mayFollow && len(bytes.Trim(payload, "\x00\xff")) > 0 { // Some muxers pad the payload.
+			s.tag.Data, s.filling, s.mayFollow = s.tag.Data[:0], true, false
+		}
+		if !s.filling {
+			return
+		}
+		payload = s.fill(payload, r.OnCue)
 	}
+}
+
+// fill adds to the tag, and returns what is left of the payload after its end.
+func (s *cueStream) fill(payload []byte, onCue func(Codec, Frame)) []byte {
 	s.tag.Data = append(s.tag.Data, payload...)
-	if size := ID3Size(s.tag.Data); len(s.tag.Data) >= max(min(size, maxID3Bytes), id3HeaderBytes) {
-		s.filling = false
-		r.OnCue(ID3, Frame{PTS: s.tag.PTS, Untimed: s.tag.Untimed, Data: s.tag.Data[:min(size, len(s.tag.Data))]})
+	size, has := ID3Size(s.tag.Data), len(s.tag.Data)
+	if has < max(min(size, maxID3Bytes), id3HeaderBytes) {
+		return nil
 	}
+	s.filling, s.mayFollow = false, size > 0 && size <= has
+	onCue(ID3, Frame{PTS: s.tag.PTS, Untimed: s.tag.Untimed, Data: s.tag.Data[:min(size, has)]})
+	if !s.mayFollow {
+		return nil
+	}
+	return payload[len(payload)-(has-size):]
 }
 
 func hasTimestamp(pes []byte) bool { return len(pes) >= 14 && pes[7]&0x80 != 0 && pes[8] >= 5 }
