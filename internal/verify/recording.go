@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/recording"
 	"github.com/tombola-live/tombola/internal/recording/library"
 	"github.com/tombola-live/tombola/proof"
@@ -20,8 +21,9 @@ import (
 
 const (
 	maxManifestBytes, maxPageBytes = 4 << 20, 1 << 20
-	// A recording is ready about a minute after its last segment. One that stays live for longer may be an early copy.
-	readyWithin = 3 * time.Minute
+	// A recording is ready about a minute after its last segment, or when its channel's reconnect window closes.
+	// One that stays live for longer may be an early copy.
+	readyWithin = playview.MaxReconnectWindow + 3*time.Minute
 )
 
 // RecordingOptions say which recording to check.

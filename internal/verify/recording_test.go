@@ -15,6 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/recording"
 	"github.com/tombola-live/tombola/internal/recording/library"
 	"github.com/tombola-live/tombola/internal/testutil/prooftest"
@@ -150,6 +151,8 @@ func TestEveryChangeToARecordingIsFound(t *testing.T) {
 	live, err := checkRecording(t, whole.serve(id), 10*time.Second)
 	require.NoError(t, err)
 	require.False(t, live.Ready)
+	_, err = checkRecording(t, whole.serve(id), playview.MaxReconnectWindow+time.Minute)
+	require.NoError(t, err, "a reconnect window keeps a recording live")
 }
 
 func TestAnExportOfSeveralPagesGoesOnWhereItStoppedAndSparesOtherFiles(t *testing.T) {
