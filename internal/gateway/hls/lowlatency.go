@@ -14,9 +14,11 @@ const (
 	lowLatencySuffix = ".ll"
 	// segmentsWithParts is how many of the last segments are listed with their parts.
 	segmentsWithParts = 3
+	// wholeSegmentsHoldBack is three segments, as in a standard playlist. Shaka requires the attribute once it has read a playlist with parts.
+	wholeSegmentsHoldBack = ",PART-HOLD-BACK=6"
 )
 
-// listsParts reports whether a view's low-latency playlists have any part. If not, they are the standard ones:
+// listsParts reports whether a view's low-latency playlists have any part. If not, they hold players back as the standard ones do:
 // a player that kept one second behind whole segments would stall at each.
 func listsParts(view *playview.View) bool {
 	return len(view.Parts) > 0 && view.Parts[len(view.Parts)-1].Position >= firstWithParts(view)

@@ -57,7 +57,7 @@ func TestALowLatencyPlaylist(t *testing.T) {
 	}
 	view.Parts = o.parts(4, 6)
 	o.show(view)
-	require.Equal(t, plain["720p.m3u8"], o.get("720p.ll.m3u8").Body.String(), "with no recent parts")
+	require.Equal(t, heldBackByWholeSegments(plain["720p.m3u8"]), o.get("720p.ll.m3u8").Body.String(), "with no recent parts")
 
 	trimmed, open := o.parts(7, 3), o.parts(8, 2)
 	trimmed[2].Renditions, open[0].Discontinuity = trimmed[2].Renditions[1:], true
@@ -128,7 +128,12 @@ func TestTheSourceIsLeftOutWhileThereAreParts(t *testing.T) {
 	require.Contains(t, string(renderMultivariant(view, lowLatency)), "source.ll.m3u8")
 	view.Parts = o.parts(1, 1)
 	require.NotContains(t, string(renderMultivariant(view, lowLatency))+string(renderMedia(view, view.Ladder[1], lowLatency)), "source")
-	require.Equal(t, renderMedia(view, view.Ladder[0], standard), renderMedia(view, view.Ladder[0], lowLatency))
+	require.Equal(t, heldBackByWholeSegments(string(renderMedia(view, view.Ladder[0], standard))), string(renderMedia(view, view.Ladder[0], lowLatency)))
+}
+
+// Shaka refuses a playlist with no PART-HOLD-BACK, once it has read one with parts.
+func heldBackByWholeSegments(standard string) string {
+	return strings.Replace(standard, "CAN-BLOCK-RELOAD=YES\n", "CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK=6\n", 1)
 }
 
 func TestAReloadWaitsForItsPart(t *testing.T) {

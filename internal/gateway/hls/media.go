@@ -27,6 +27,8 @@ func renderMedia(view *playview.View, rung proof.Profile, form form) []byte {
 	b = append(b, mediaHead...)
 	if withParts {
 		b = appendPartTarget(b, view, rendition)
+	} else if form == lowLatency {
+		b = append(b, wholeSegmentsHoldBack...)
 	}
 	b = append(b, "\n#EXT-X-MEDIA-SEQUENCE:"...)
 	b = strconv.AppendUint(b, uint64(view.First), 10)

@@ -6,7 +6,7 @@
 
 | Question | Chosen | What lost, and why |
 |---|---|---|
-| A channel with no parts | `.ll` is the standard playlist, byte for byte, until one of the last three segments has a part | A 404: a page would need to know the setting, and would break when a gateway falls back to whole segments. Always declaring `PART-HOLD-BACK`: a player one second behind whole segments stalls at each |
+| A channel with no parts | `.ll` is the standard playlist, but for [a `PART-HOLD-BACK` of 6 s](../../bugs/viewers/shaka-stops-when-parts-end.md), until one of the last three segments has a part | A 404: a page would need to know the setting, and would break when a gateway falls back to whole segments. Always declaring `PART-HOLD-BACK`: a player one second behind whole segments stalls at each |
 | The `source` rendition, which has no parts | Left out of the index while another picture has parts | Offering it: a player that moved up to it would stall |
 | A request for a hinted part | One current read, and then a wait for the commit | Serving from the store, which has the bytes during the hold: it would show the sample, and parts that never commit |
 | A hint that is late | 503 that no cache keeps | The reload's 503, kept for a second: viewers would get it for a part that has since been listed |
