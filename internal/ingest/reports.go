@@ -50,6 +50,8 @@ type reported struct {
 	flow                    standby.Flow
 	// frequent says that a publisher has heard of a standby.
 	frequent bool
+	// newcomer says that it had yet to get a role when it was last due for a report.
+	newcomer bool
 	watch    standby.Watch
 }
 
@@ -84,7 +86,7 @@ func (s *Server) startReports(b *Broadcast) *reported {
 // reportGone ends an encoder's reports. If the last is lost, the lack of more says the same.
 func (s *Server) reportGone(e *reported, wasStandby, moving bool) {
 	last := s.stopReports(e)
-	if last.Moving = moving; last.Broadcast != 0 || wasStandby {
+	if last.Moving = moving; last.Broadcast != 0 || last.Newcomer || wasStandby {
 		_, _ = s.report(context.Background(), standby.Pause, last)
 	}
 }
@@ -182,8 +184,9 @@ func (e *reported) measure(paused bool) {
 }
 
 func (e *reported) due(publisher bool) bool {
-	if e.broadcast.Number() == 0 {
-		return e.broadcast.role.isStandby()
+	// A newcomer is reported so that slates stop when its video begins, and not when its broadcast does.
+	if e.newcomer = e.broadcast.role.state() == roleNewcomer; e.broadcast.Number() == 0 {
+		return e.newcomer || e.broadcast.role.isStandby()
 	}
 	return !publisher || e.frequent || e.flow.Silent > standby.Pause || e.lastBroadcast != e.broadcast.Number() || e.unreported >= standby.PublisherReportEvery
 }
@@ -198,7 +201,7 @@ func (e *reported) report() *pb.EncoderReport {
 	e.sequence, e.lastBroadcast, e.unreported = e.sequence+1, e.broadcast.Number(), 0
 	report := &pb.EncoderReport{
 		Channel: e.request.Channel, Id: e.id, Sequence: e.sequence, Broadcast: e.lastBroadcast, SilentMs: uint32(e.flow.Silent.Milliseconds()),
-		Backup: e.request.Backup, Protocol: e.request.Protocol, Remote: e.request.Remote, Frequent: e.frequent,
+		Backup: e.request.Backup, Protocol: e.request.Protocol, Remote: e.request.Remote, Frequent: e.frequent, Newcomer: e.newcomer && e.lastBroadcast == 0,
 		EndedBefore: uint64(e.broadcast.submitter.ended.before()), BurstMs: uint32(e.flow.Burst.Milliseconds()),
 	}
 	if cut := e.broadcast.submitter.lastCut.Load(); cut != nil && cut.broadcast == report.Broadcast {

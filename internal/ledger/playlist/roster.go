@@ -18,7 +18,7 @@ const (
 	RosterFillsIn = 4 * time.Second
 	// MaxStandbys is for each channel. They cost memory, and nobody pays for them.
 	MaxStandbys = 4
-	// maxEncoders bounds the standbys that are noted for a channel.
+	// maxEncoders bounds the standbys and newcomers that are noted for a channel.
 	maxEncoders = 16
 	// A status has the lengths of lastSegments, which cover a relay's longest burst.
 	lastSegments = 6
@@ -48,6 +48,8 @@ func (h heardReport) connected(now time.Time) bool {
 	return h.Id != 0 && !h.Gone && now.Sub(h.at) < ListedFor
 }
 
+func isStandby(report *pb.EncoderReport) bool { return report.Broadcast == 0 && !report.Newcomer }
+
 // Take notes reports, and answers them from the group's machine.
 func (r *Roster) Take(now time.Time, m *Machine, reports []*pb.EncoderReport) (statuses []*pb.AirStatus) {
 	r.sweep(now)
@@ -60,7 +62,7 @@ func (r *Roster) Take(now time.Time, m *Machine, reports []*pb.EncoderReport) (s
 		}
 	}
 	for _, report := range reports {
-		if report.Broadcast != 0 {
+		if report.Broadcast != 0 || report.Newcomer {
 			continue
 		}
 		status := m.airStatus(report.Channel)
@@ -91,7 +93,7 @@ func (r *Roster) note(report heardReport) {
 	if len(known) >= maxEncoders {
 		known = slices.DeleteFunc(known, func(old heardReport) bool { return old.Broadcast == 0 && !old.connected(report.at) })
 	}
-	if r.channels[report.Channel] = known; len(known) < maxEncoders || report.Broadcast != 0 || !r.surplus(report.at, report.EncoderReport) {
+	if r.channels[report.Channel] = known; len(known) < maxEncoders || report.Broadcast != 0 || !report.Newcomer && !r.surplus(report.at, report.EncoderReport) {
 		r.channels[report.Channel] = append(known, report)
 	}
 }
@@ -117,7 +119,7 @@ func (r *Roster) surplus(now time.Time, report *pb.EncoderReport) bool {
 		if other.Id == report.Id {
 			break
 		}
-		if other.Broadcast == 0 && other.connected(now) {
+		if isStandby(other.EncoderReport) && other.connected(now) {
 			older++
 		}
 	}
@@ -131,7 +133,7 @@ func (r *Roster) incomplete(now time.Time, m *Machine, channel string) bool {
 	}
 	return slices.ContainsFunc(r.channels[channel], func(h heardReport) bool {
 		unheard := now.Sub(h.at)
-		return h.Broadcast == 0 && (!h.Gone && unheard >= ListedFor && unheard < playview.OffAir || h.Moving && unheard < ListedFor)
+		return isStandby(h.EncoderReport) && (!h.Gone && unheard >= ListedFor && unheard < playview.OffAir || h.Moving && unheard < ListedFor)
 	})
 }
 
@@ -175,7 +177,7 @@ func (ch *channel) lacksSegmentBefore(end proof.Position) bool {
 
 func (r *Roster) connected(now time.Time, channel string) (encoders []*pb.EncoderReport) {
 	for _, report := range r.channels[channel] {
-		if report.connected(now) {
+		if report.connected(now) && !report.Newcomer {
 			encoders = append(encoders, report.EncoderReport)
 		}
 	}

@@ -162,3 +162,29 @@ func TestASlateEndsABreakOnTime(t *testing.T) {
 		require.Equal(t, p == start+5, w.view().EntryAt(p).EndedBreak != nil, "%d after its start", p-start)
 	}
 }
+
+func TestNoSlateIsListedOnceAnEncoderHasConnectedAgain(t *testing.T) {
+	w := newSlateWorld(t)
+	w.finish()
+	w.report(true)
+	require.NotZero(t, w.run(10*time.Second))
+	newcomer := func(id uint64, gone bool) {
+		w.sequence++
+		require.Empty(t, w.roster.Take(w.now(), w.machine, []*pb.EncoderReport{{Channel: "news", Id: id, Sequence: w.sequence, Newcomer: true, Gone: gone}}))
+	}
+	for range 5 {
+		for id := range uint64(MaxStandbys) {
+			newcomer(10+id, false)
+		}
+		require.Zero(t, w.run(time.Second))
+	}
+	status := w.roster.Take(w.now(), w.machine, []*pb.EncoderReport{{Channel: "news", Id: 2, Sequence: 1}, {Channel: "news"}})
+	require.Zero(t, status[0].Surplus, "newcomers are no standbys")
+	require.Len(t, status[1].Encoders, 1)
+
+	w.roster.Take(w.now(), w.machine, []*pb.EncoderReport{{Channel: "news", Id: 2, Sequence: 2, Gone: true}})
+	for id := range uint64(MaxStandbys) {
+		newcomer(10+id, true)
+	}
+	require.NotZero(t, w.run(AskForSlatesEvery))
+}
