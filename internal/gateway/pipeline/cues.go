@@ -3,6 +3,7 @@ package pipeline
 import (
 	"slices"
 
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/media/cues"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/media/validate"
@@ -11,13 +12,19 @@ import (
 
 // This file adds a segment's timed metadata and ad breaks to what its workers have made. The last part gets the same bytes as the whole.
 
-// cuesOf returns those of a whole source, and those that were posted for it. It keeps one start and one end of a break.
-func (t *transcoding) cuesOf(source *validate.Expectation) (all []proof.Cue) {
-	posted, taken := t.claim.Cues()
-	if !taken {
-		return nil
-	}
-	posted = slices.Clone(posted)
+// sealedCues are those of a listing. itemIDs names the posted items of metadata among them.
+type sealedCues struct {
+	all     []proof.Cue
+	itemIDs []uint64
+}
+
+// chooseCues returns those of a whole source, and those of its posts that a listing of these renditions may have.
+// It keeps one start and one end of a break. The playlist group gives a later segment the posts that are left out.
+func (t *transcoding) chooseCues(offered playlist.PostedCues, source *validate.Expectation, listing []rendition) sealedCues {
+	var all []proof.Cue
+	posted, itemIDs := offered.For(func(name string) bool {
+		return slices.ContainsFunc(t.channel.Renditions, func(rung proof.Profile) bool { return rung.Name == name }) && madePart(listing).find(name) == nil
+	})
 	for i := range posted {
 		if posted[i].Kind == proof.Metadata {
 			posted[i].Offset = uint32(i) * mpegts.TicksPerMs // Players sort by time.
@@ -30,14 +37,14 @@ func (t *transcoding) cuesOf(source *validate.Expectation) (all []proof.Cue) {
 		}
 	}
 	slices.SortStableFunc(all, func(a, b proof.Cue) int { return int(a.Offset) - int(b.Offset) })
-	return all
+	return sealedCues{all, itemIDs}
 }
 
 // addCues takes the renditions of a source, or of one of its parts. Only the whole and the last part get cues, and all may get their track.
 func (t *transcoding) addCues(source *validate.Expectation, renditions []rendition, ends bool) {
 	var all []proof.Cue
 	if ends {
-		all = t.cuesOf(source)
+		all = t.cues.all
 	}
 	var tags []mpegts.Frame
 	for _, c := range all {

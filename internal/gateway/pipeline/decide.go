@@ -91,7 +91,7 @@ func (p *Pipeline) offer(ctx context.Context, t *transcoding, renditions []rendi
 		return offer
 	}
 	t.times.Registered, offer.Price = time.Now(), price(renditions)
-	offer.Reconnect = p.reconnectSettings(t.channel)
+	offer.Reconnect, offer.SealedItems = p.reconnectSettings(t.channel), t.cues.itemIDs
 	if !t.delegated {
 		offer.UnstatedMs = t.source.Expect.UnstatedMs()
 	}

@@ -32,6 +32,8 @@ type transcoding struct {
 	// work is nil until start, and result is the last that the scheduler has given.
 	work   *fleet.Segment
 	result scheduler.Result
+	// cues are those of the last renditions that were made ready to list.
+	cues sealedCues
 
 	parts partState
 	billing

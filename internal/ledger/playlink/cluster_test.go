@@ -34,6 +34,8 @@ type cluster struct {
 	wallBehind time.Duration
 	// activeVersion, if set, is the one that those nodes write.
 	activeVersion uint32
+	// distance is how long bytes take to a node, and from it.
+	distance time.Duration
 
 	t       testing.TB
 	signer  *proof.Signer
@@ -72,7 +74,11 @@ func (nothing) Freeze() func(io.Writer) error { return func(io.Writer) error { r
 func (nothing) Restore([]byte) error          { return nil }
 
 func newCluster(t testing.TB, nodes, groups int) *cluster {
-	c := &cluster{t: t, signer: proof.NewSigner(), raft: map[*transport.Conn][2]string{}}
+	return newDistantCluster(t, nodes, groups, 0)
+}
+
+func newDistantCluster(t testing.TB, nodes, groups int, distance time.Duration) *cluster {
+	c := &cluster{distance: distance, t: t, signer: proof.NewSigner(), raft: map[*transport.Conn][2]string{}}
 	c.network = &identity.Network{Key: c.signer.Key(), PlaylistGroups: groups}
 	var members []raft.Member
 	for i := range nodes {
@@ -89,7 +95,7 @@ func newCluster(t testing.TB, nodes, groups int) *cluster {
 func (c *cluster) newHost(name string) *host {
 	listener := simnet.Listen(c.t)
 	h := &host{
-		Member:  raft.Member{Name: name, Address: listener.Addr().String()},
+		Member:  raft.Member{Name: name, Address: delayedAddress(c.t, listener.Addr().String(), c.distance)},
 		cluster: c, id: identity.Issue(c.signer, proof.RoleLedger, name), dir: c.t.TempDir(),
 	}
 	blank := &hostRun{node: new(raft.Node), server: new(Server)}

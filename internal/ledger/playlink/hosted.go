@@ -19,12 +19,16 @@ type caller struct {
 	writeBatcher *writeBatcher
 	conn         *transport.Conn
 	ref          ref
+	// own is for a command of the node itself. It is called once, with nil if the result is not known, and must not block.
+	own func(*playlist.Result)
 }
 
 // tell leaves a frame for the write batcher's next round.
 func (c *caller) tell(kind transport.Kind, payload ...[]byte) {
 	if c.conn != nil {
 		c.writeBatcher.hold(c.conn, kind, &c.ref, payload...)
+	} else if c.own != nil && kind == kindRetry {
+		c.own(nil)
 	}
 }
 
@@ -43,6 +47,8 @@ type hosted struct {
 	proposer *proposer
 	// These are the machine's.
 	clock, restoreEpoch atomic.Uint64
+	// tries has a channel for each encoded command of commitIf that is on its way.
+	tries sync.Map
 
 	mu            sync.Mutex
 	machine       *playlist.Machine

@@ -216,6 +216,9 @@ func (p *proposer) propose(r *round, term uint64, commands []*pb.Command, caller
 func (p *proposer) answer(commands []*pb.Command, callers []caller, results []playlist.Result) {
 	now := time.Now()
 	for i, c := range callers {
+		if c.own != nil {
+			c.own(&results[i])
+		}
 		if c.conn == nil {
 			continue
 		}

@@ -46,8 +46,7 @@ type Claim struct {
 	cancel context.CancelFunc
 	lost   chan struct{}
 	shown  atomic.Bool
-	// cues has those that were posted for the position. It is nil until Take.
-	cues   atomic.Pointer[[]proof.Cue]
+	posted atomic.Pointer[playlist.PostedCues]
 	demand atomic.Pointer[playlist.Demand]
 
 	mu sync.Mutex
@@ -143,7 +142,7 @@ func (cl *Claim) Take(ctx context.Context) (Opened, error) {
 	result, asked, err := cl.client.timedCall(ctx, cmd)
 	cl.learn(result.Committed)
 	if err == nil && result.Entry == nil {
-		cl.cues.Store(new(result.Cues))
+		cl.posted.Store(new(result.PostedCues))
 		cl.demand.Store(result.Demand)
 		cl.mu.Lock()
 		defer cl.mu.Unlock()
@@ -292,6 +291,7 @@ type Offer struct {
 	PartsSeen         int
 	Parts             []playview.Part
 	Reconnect         playlist.ReconnectSettings
+	SealedItems       []uint64
 	// Expires, if set, is when the listing gets playview.ErrStale if the leader has not yet proposed it.
 	Expires time.Time
 }
@@ -308,7 +308,7 @@ func (cl *Claim) Decide(ctx context.Context, offer Offer) (playview.Entry, error
 	decide := &pb.Decide{
 		Segment: open.GetOpen().Segment, Sole: open.GetOpen().Sole, Listing: offer.Listing.Proto(), Until: uint64(offer.Until), Price: offer.Price,
 		Checked: offer.Checked, Refereed: offer.Refereed, PartsSeen: uint32(offer.PartsSeen), Parts: playview.PartsProto(offer.Parts),
-		UnstatedMs: offer.UnstatedMs, Reconnect: offer.Reconnect.Proto(),
+		UnstatedMs: offer.UnstatedMs, Reconnect: offer.Reconnect.Proto(), SealedItems: offer.SealedItems,
 	}
 	if !offer.Expires.IsZero() {
 		decide.Expires = cl.client.reading(offer.Expires).Ms

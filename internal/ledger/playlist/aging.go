@@ -173,7 +173,7 @@ func (ch *channel) show(now playview.Time, version uint32, shown func(*playview.
 		s := &ch.pending[n]
 		s.entry.Time, s.entry.Private = ch.shown.date(&s.entry, version), ch.control.Access.Private
 		ch.markReconnected(&s.entry)
-		ch.cues.show(now, &s.entry)
+		ch.showCues(now, &s.entry, version)
 		ch.showLastParts(s, version)
 		ch.shown.add(&s.entry, s.source)
 		ch.recordShown(s, version)

@@ -180,8 +180,8 @@ type Result struct {
 	Reopened bool
 	// Committed has an undecided position's parts. It answers Lease and Open, and comes with ErrOtherParts.
 	Committed playview.CommittedParts
-	// Cues answers Lease and Open. The position's listing must carry them.
-	Cues []proof.Cue
+	// PostedCues answers Lease, Open and AddSlate.
+	PostedCues
 	// Demand answers those too, unless the leader is too new to know it. The leader adds it, and the machine has none.
 	Demand *Demand
 	// Behind is the clock of the gateway that the command must wait for, or 0, and At the position which that holds.

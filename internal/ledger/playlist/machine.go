@@ -306,10 +306,10 @@ func (m *Machine) runOnSegment(ch *channel, hour uint32, cmd *pb.Command, seg *s
 		r = m.decide(ch, hour, seg, op.Decide)
 	case *pb.Command_Lease:
 		holder := ch.behind(seg)
-		r = ch.keepWaiting(now, seg, holder, ch.withCues(now, seg.Position, func() Result { return ch.lease(now, seg, holder != 0) }))
+		r = ch.keepWaiting(now, seg, holder, m.withCues(ch, seg.Position, func() Result { return ch.lease(now, seg, holder != 0) }))
 	case *pb.Command_Open:
 		holder := ch.behind(seg)
-		r = ch.keepWaiting(now, seg, holder, ch.withCues(now, seg.Position, func() Result { return ch.open(now, seg, holder != 0, op.Open.Sole) }))
+		r = ch.keepWaiting(now, seg, holder, m.withCues(ch, seg.Position, func() Result { return ch.open(now, seg, holder != 0, op.Open.Sole) }))
 	}
 	return r
 }

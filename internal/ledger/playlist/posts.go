@@ -14,8 +14,8 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-// This file keeps posted cues until a listed segment has carried them, and pairs the starts and ends of ad breaks.
-// A position gets its cues when it is first taken, so every gateway that works on it seals the same. See journal/decisions/viewers/metadata-and-ad-breaks.md.
+// This file takes posted cues, and pairs the starts and ends of ad breaks. carriers.go gets them into segments.
+// See journal/decisions/viewers/metadata-and-ad-breaks.md.
 
 const (
 	// A channel takes postsPerSecond in any postSpan. That is less than a second, so that a caller at just that rate is not refused for jitter.
@@ -48,6 +48,8 @@ type cueQueue struct {
 	// open is the break that has started and not ended, or nil. elapsedMs adds up its entries.
 	open      *cues.Break
 	elapsedMs uint64
+	// partialEntries is how many of the last entries with a picture have each lacked a rung, up to mostPartialEntries.
+	partialEntries uint32
 }
 
 func validPost(m *pb.Post) bool {
@@ -103,28 +105,6 @@ func (m *Machine) postCue(ch *channel, cmd *pb.Post) Result {
 	return Result{Refusal: refusal}
 }
 
-// withCues runs a Lease or an Open, and adds the position's cues to its answer.
-func (ch *channel) withCues(now playview.Time, position proof.Position, run func() Result) Result {
-	s := ch.slot(position)
-	first := s == nil || !s.opened() && s.holder == 0
-	r := run()
-	if r.Refusal != 0 || r.Entry != nil {
-		return r
-	}
-	for i := range ch.cues.posts {
-		p := &ch.cues.posts[i]
-		if first && p.waits() && p.carrier == 0 && len(r.Cues) < proof.MaxCues-proof.MaxSourceCues && (!p.isPlannedEnd() || ch.breakIsUpAt(now, position, p)) {
-			p.carrier = position + 1
-		}
-		if p.carrier == position+1 && len(r.Cues) < proof.MaxCues-proof.MaxSourceCues {
-			r.Cues = append(r.Cues, p.cue)
-		} else if p.carrier == position+1 {
-			p.carrier = 0
-		}
-	}
-	return r
-}
-
 // breakIsUpAt reports whether a position's start is the nearest to the open break's planned end, or a later one.
 // The time for which a sender was away counts too.
 func (ch *channel) breakIsUpAt(now playview.Time, position proof.Position, end *post) bool {
@@ -157,20 +137,6 @@ func (q *cueQueue) close(known bool) {
 	q.posts, q.elapsedMs = slices.DeleteFunc(q.posts, func(p post) bool { return !p.isPlannedEnd() }), unplannedMs
 }
 
-// show takes each entry as it is shown, with its date. What a gap was to carry goes to a later segment.
-func (q *cueQueue) show(now playview.Time, e *playview.Entry) {
-	q.markBreaks(now, e)
-	for i := range q.posts {
-		switch p := &q.posts[i]; {
-		case p.carrier == e.Position+1 && !e.Gap() && !e.Slate:
-			p.cue, p.carrier = proof.Cue{}, 0
-		case p.carrier <= e.Position+1:
-			p.carrier = 0
-		}
-	}
-	q.posts = slices.DeleteFunc(q.posts, func(p post) bool { return !p.waits() && p.at.Add(postKnownFor) <= now })
-}
-
 // markBreaks ends the open break at an end, or at another's start.
 func (q *cueQueue) markBreaks(now playview.Time, e *playview.Entry) {
 	start, end := cues.Find(e.BreakCues, proof.BreakStart), cues.Find(e.BreakCues, proof.BreakEnd)
@@ -197,16 +163,16 @@ func (q *cueQueue) markBreaks(now playview.Time, e *playview.Entry) {
 }
 
 func (q *cueQueue) proto() *pb.CueQueue {
-	if len(q.posts) == 0 && q.open == nil {
+	if len(q.posts) == 0 && q.open == nil && q.partialEntries == 0 {
 		return nil
 	}
-	return &pb.CueQueue{OpenBreak: playview.BreakProto(q.open), ElapsedMs: q.elapsedMs, Posts: pbconv.Slice(q.posts, func(p post) *pb.CueQueue_Posted {
+	return &pb.CueQueue{OpenBreak: playview.BreakProto(q.open), ElapsedMs: q.elapsedMs, PartialEntries: q.partialEntries, Posts: pbconv.Slice(q.posts, func(p post) *pb.CueQueue_Posted {
 		return &pb.CueQueue_Posted{Id: p.id, At: uint64(p.at), Cue: playview.CueProto(p.cue), Carrier: uint64(p.carrier)}
 	})}
 }
 
 func cueQueueOf(m *pb.CueQueue) cueQueue {
-	return cueQueue{open: playview.BreakOf(m.GetOpenBreak()), elapsedMs: m.GetElapsedMs(), posts: pbconv.Slice(m.GetPosts(), func(p *pb.CueQueue_Posted) post {
+	return cueQueue{open: playview.BreakOf(m.GetOpenBreak()), elapsedMs: m.GetElapsedMs(), partialEntries: m.GetPartialEntries(), posts: pbconv.Slice(m.GetPosts(), func(p *pb.CueQueue_Posted) post {
 		return post{p.Id, playview.Time(p.At), playview.CueOf(p.Cue), proof.Position(p.Carrier)}
 	})}
 }

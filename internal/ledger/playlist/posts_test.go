@@ -22,12 +22,16 @@ func item(text string) proof.Cue { return proof.Cue{Kind: proof.Metadata, Data: 
 
 // take leases the position so many after the next to be shown, and returns its cues as a gateway gets them.
 func (s *streamer) take(ahead proof.Position, gateway uint64) []proof.Cue {
+	return s.posted(ahead, gateway).Cues
+}
+
+func (s *streamer) posted(ahead proof.Position, gateway uint64) PostedCues {
 	p := s.view().Next() + ahead
 	lease := as("lease", s.openOf("news", s.view().Broadcast, p, fmt.Sprint(p), gateway, 0))
 	lease.Displaces = 1
 	r, err := DecodeResult(s.apply(lease).Results[0].Encode())
 	require.NoError(s.t, err)
-	return r.Cues
+	return r.PostedCues
 }
 
 // listWith lists the next position with the marks that it is to carry, and an encoder's. The one after it has begun by then.
@@ -54,7 +58,9 @@ func TestAPostIsCarriedOnceWhateverBecomesOfItsSegment(t *testing.T) {
 
 	s.wait(9000) // Both become gaps.
 	require.Equal(t, []proof.Cue{item("a"), item("b")}, s.take(0, 1))
-	s.send(1)
+	decide := decideOf(s.nextOpen(), listingBy("one"), s.machine.Now()+12_000)
+	decide.GetDecide().SealedItems = s.posted(0, 1).ItemIDs
+	s.apply(decide)
 	require.Zero(t, s.post(1, item("a")))
 	require.Empty(t, s.take(0, 1))
 }

@@ -47,7 +47,7 @@ func (ch *channel) addSlate(now playview.Time, seg *segment, cmd *pb.AddSlate) R
 		return Result{Refusal: playview.ErrExpired}
 	}
 	if end := ch.plannedEndAt(now, seg.Position); end != nil && len(listing.BreakCues) == 0 {
-		return Result{Cues: []proof.Cue{end.cue}}
+		return Result{PostedCues: PostedCues{Cues: []proof.Cue{end.cue}}}
 	} else if end != nil {
 		end.carrier = seg.Position + 1
 	}

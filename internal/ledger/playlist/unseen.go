@@ -46,6 +46,9 @@ func (m *Machine) decide(ch *channel, hour uint32, seg *segment, cmd *pb.Decide)
 		ch.listers.add(m.now, seg.Position, seg.Ingested.Clock)
 		ch.takeReconnectSettings(cmd.Reconnect)
 	}
+	if m.version >= version.V9 {
+		ch.cues.takeBackItems(seg.Position, cmd.SealedItems)
+	}
 	listing := unseenListing{Usage{hour, uint64(r.Entry.DurationMs), cmd.Price}, m.epoch, seg.Position}
 	if m.version < version7 {
 		m.sumUnseen(ch, listing)
