@@ -57,18 +57,27 @@ func decode(file []byte) (image.Image, error) {
 		return nil, fmt.Errorf("the image is damaged: %w", err)
 	case long > maxImageSide || short < minImageSide:
 		return nil, fmt.Errorf("the image is %dx%d; each side must be from %d to %d pixels", config.Width, config.Height, minImageSide, maxImageSide)
-	case long > 4*short:
-		return nil, fmt.Errorf("the image is %dx%d; one side may be at most 4 times the other", config.Width, config.Height)
 	}
 	var img image.Image
 	err = crash.Contain(func() (err error) {
-		img, err = imaging.Decode(bytes.NewReader(file), imaging.AutoOrientation(true))
+		img, err = imaging.Decode(bytes.NewReader(file))
 		return err
 	})
 	if err != nil {
 		return nil, fmt.Errorf("the image is damaged: %w", err)
 	}
-	return img, nil
+	return withBars(upright(img, format, file)), nil
+}
+
+// withBars puts a banner between black bars, so that it has enough rows and columns at any size.
+func withBars(img image.Image) image.Image {
+	const widest = 4
+	size := img.Bounds().Size()
+	barred := image.Pt(max(size.X, size.Y/widest), max(size.Y, size.X/widest))
+	if barred == size {
+		return img
+	}
+	return imaging.PasteCenter(imaging.New(barred.X, barred.Y, color.Black), img)
 }
 
 // toVideoRange converts to BT.709 in limited range, on black. It drops an odd last row or column.

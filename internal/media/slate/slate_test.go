@@ -71,7 +71,7 @@ func TestSlatesRunOnWithNoHoleInEitherTrack(t *testing.T) {
 }
 
 func TestAnImageKeepsItsShapeWithinTheLimits(t *testing.T) {
-	for size, want := range map[image.Point]image.Point{{321, 181}: {320, 180}, {900, 1600}: {720, 1280}, {1440, 1440}: {720, 720}} {
+	for size, want := range map[image.Point]image.Point{{321, 181}: {320, 180}, {900, 1600}: {720, 1280}, {1440, 1440}: {720, 720}, {4096, 16}: {1280, 320}, {20, 400}: {100, 400}} {
 		keyframe, err := slate.Encode(asPNG(t, testCard(size.X, size.Y)), maxBytes)
 		require.NoError(t, err)
 		picture := scan(t, slate.Slate{Picture: keyframe}, 0).Picture
@@ -94,7 +94,7 @@ func TestABadImageIsRefusedByName(t *testing.T) {
 	require.NoError(t, gif.Encode(&asGIF, testCard(32, 32), nil))
 	for want, file := range map[string][]byte{
 		"must be a PNG or a JPEG": asGIF.Bytes(), "a PNG or a JPEG": nil, "is damaged": asPNG(t, testCard(64, 64))[:200],
-		"from 16 to 4096": asPNG(t, testCard(4097, 16)), "4 times the other": asPNG(t, testCard(400, 20)), "the most is 8 MiB": make([]byte, slate.MaxImageBytes+1),
+		"from 16 to 4096": asPNG(t, testCard(4097, 16)), "the most is 8 MiB": make([]byte, slate.MaxImageBytes+1),
 	} {
 		_, err := slate.Encode(file, maxBytes)
 		require.ErrorContains(t, err, want)
