@@ -376,6 +376,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [What stock players need](decisions/viewers/stock-players.md)
 - [A takedown needs most gateways, and so does serving in an outage](decisions/viewers/takedowns-by-majority.md)
 - [Where proofs fall short of the brief, and why that stays](decisions/viewers/what-proofs-cannot-promise.md)
+- [A posted item waits for a segment that has every rung](decisions/viewers/which-segment-carries-a-post.md)
 
 ## Bugs
 
@@ -525,11 +526,14 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [The first segment after funds return is lost in an old gap](bugs/ingest/reused-position-had-become-a-gap.md)
 - [The lab's sender lost a segment at a reused position, and the product's does not](bugs/ingest/reused-position-in-the-labs-sender.md)
 - [A rolling restart lost the frames of an encoder that had just moved](bugs/ingest/rolling-restart-loses-moved-encoder.md)
+- [The second ID3 tag of a PES packet was dropped, and not named](bugs/ingest/second-id3-tag-of-a-packet.md)
 - [A starved gateway listed segments 18 s late](bugs/ingest/segments-dated-by-their-reading.md)
 - [A segment that only a frozen gateway has gets no gap in time](bugs/ingest/segments-that-nobody-can-report.md)
 - [After a stall of 300 ms, a sender cancelled the gateway that had taken over](bugs/ingest/sender-cancels-the-gateway-that-took-over.md)
 - [Who may take a channel](bugs/ingest/senders.md)
 - [A silent encoder came back on air by itself](bugs/ingest/silent-encoder-resumes.md)
+- [A slate of a turned photo lay on its side](bugs/ingest/slate-lies-on-its-side.md)
+- [Each return from a slate put viewers further behind](bugs/ingest/slates-overlap-a-returned-encoder.md)
 - [A standby's segments were listed 8.5 s after ingest](bugs/ingest/spares-listed-late.md)
 - [A channel named `m` could not take encrypted SRT](bugs/ingest/srt-channel-named-m.md)
 - [A draining gateway threw away SRT video that it had acknowledged](bugs/ingest/srt-drain-drops-acknowledged.md)
@@ -772,6 +776,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A recording whose tracks changed stopped stock players](bugs/recording/tracks-change.md)
 - [A live recording got shorter in a split](bugs/recording/two-owners-in-a-split.md) *(replaced)*
 - [One unanswered listing stopped all erasure](bugs/recording/unanswered-listing.md)
+- [`verify` failed an honest recording in a reconnect window](bugs/recording/verify-fails-in-a-reconnect-window.md)
 - [`verify` failed a live playlist with withdrawn video](bugs/recording/verify-fails-withdrawn-video.md)
 - [`verify` passed a recording whose stand-ins were cut](bugs/recording/verify-misses-stand-ins.md)
 - [`verify` passed an export with all its sources removed](bugs/recording/verify-passed-without-sources.md)
@@ -1153,8 +1158,11 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A viewer who had rewound was stranded in the recording](bugs/viewers/player-strands-a-rewound-viewer.md)
 - [The player misled viewers who were behind live](bugs/viewers/player-strands-viewers-behind-live.md)
 - [On a phone, a tap pressed a control that had faded](bugs/viewers/player-tap-presses-a-faded-control.md)
+- [A post was lost when its segment lacked a rendition](bugs/viewers/post-is-lost-in-a-partial-listing.md)
+- [A posted break was dropped beside the encoder's](bugs/viewers/posted-break-is-dropped-beside-the-encoders.md)
 - [Posts passed over a backlog](bugs/viewers/posts-skip-reported-positions.md)
 - [A channel that had just been made private was served without a token](bugs/viewers/private-channel-is-served-without-a-token.md)
+- [A post that got 429 was listed](bugs/viewers/refused-post-is-listed.md)
 - [A segment that had left the playlist died with one gateway](bugs/viewers/removed-segment-lost-with-gateway.md)
 - [A viewer whose token had been renewed still got a 403](bugs/viewers/renewed-token-still-gets-a-403.md)
 - [A repaired copy could land where no fetch looked](bugs/viewers/repaired-copy-out-of-reach.md)
@@ -1164,6 +1172,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Among many slow gateways, the search for a listing outlasted its viewer](bugs/viewers/search-outlasts-its-viewer.md)
 - [Two kinds of segment stopped stock players](bugs/viewers/segments-that-stop-players.md)
 - [Senders could not connect while viewers dialled faster than a gateway accepted](bugs/viewers/senders-cannot-connect-in-a-flood.md)
+- [Shaka stopped when a low-latency playlist had no parts](bugs/viewers/shaka-stops-when-parts-end.md)
 - [Silent video with one picture in a segment did not play](bugs/viewers/silent-slides-never-play.md)
 - [Slow viewers of another cell's channel exhausted a gateway](bugs/viewers/slow-viewers-of-another-cell.md)
 - [52 stalls a viewer-hour, against a target of 3](bugs/viewers/stalls-on-a-busy-host.md)
