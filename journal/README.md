@@ -575,6 +575,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [One peer with a hung disk kept an empty ledger node from serving](bugs/ledger/hung-peer-keeps-node-waiting.md)
 - [An idle node copied an empty map fifty times a second](bugs/ledger/idle-node-copies-an-empty-map.md)
 - [A large command caused elections for ever on a slow link](bugs/ledger/large-command-causes-elections.md)
+- [One account's large channels pushed all others out of every gateway's copy](bugs/ledger/large-records-push-out-other-channels.md)
 - [A large snapshot never reached a node with an empty disk](bugs/ledger/large-snapshot-never-arrives.md)
 - [A `ledger add` that was given up undid a later `ledger remove`](bugs/ledger/late-change-of-members.md)
 - [After a restart with the clocks behind, a gap could be 4 s late](bugs/ledger/late-gap-after-a-restart-with-wrong-clocks.md)

@@ -3,6 +3,7 @@ package registry
 import (
 	"container/list"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -31,7 +32,7 @@ func bytesOf(record *v1.Channel) int {
 	return max(channelBytes, channelBytes/2+proto.Size(record)+revocationBytes*len(record.GetRevokedTokens()))
 }
 
-// A shelf has every channel of the network for as long as they fit. Past that it drops the idle ones that it has had longest,
+// A shelf has every channel of the network for as long as they fit. Past that it drops idle ones, the largest and then the oldest,
 // and asks the ledger for a channel when somebody wants it.
 type shelf struct {
 	// room is in bytes, and holds most channels if all are small.
@@ -251,14 +252,39 @@ func (s *shelf) take(channels []*Channel, asked []string, accounts map[string]bo
 			}
 		}
 	}
-	for next := s.idle.Front(); next != nil && s.bytes > s.room; {
-		h := next.Value.(*heldChannel)
-		if next = next.Next(); s.wanted[h.name] == nil {
+	s.makeRoom()
+	u.Dropped, s.dropped = s.dropped, nil
+}
+
+// makeRoom drops large records first, so that one account's cannot push out the channels of all others.
+func (s *shelf) makeRoom() {
+	dropIfOver := func(h *heldChannel) {
+		if s.bytes > s.room && s.wanted[h.name] == nil {
 			s.partial = true
 			s.drop(h)
 		}
 	}
-	u.Dropped, s.dropped = s.dropped, nil
+	if s.bytes > s.room && s.bytes > len(s.held)*channelBytes {
+		for _, h := range s.largeIdle() {
+			dropIfOver(h)
+		}
+	}
+	for next := s.idle.Front(); next != nil && s.bytes > s.room; {
+		h := next.Value.(*heldChannel)
+		next = next.Next()
+		dropIfOver(h)
+	}
+}
+
+// largeIdle returns the largest first.
+func (s *shelf) largeIdle() (large []*heldChannel) {
+	for place := s.idle.Front(); place != nil; place = place.Next() {
+		if h := place.Value.(*heldChannel); h.bytes > channelBytes {
+			large = append(large, h)
+		}
+	}
+	slices.SortStableFunc(large, func(a, b *heldChannel) int { return b.bytes - a.bytes })
+	return large
 }
 
 func (s *shelf) put(c *Channel, u *Update) {
