@@ -75,7 +75,7 @@ func edits() []mutant.Edit {
 			println(%q)
 		}`, Version, AppliedPlaylist)),
 
-		before("ledger/rounds.go", "draw.Accused = ", fmt.Sprintf(`if active := s.machine.ActiveVersion(); active >= %d {
+		before("ledger/rounds.go", "s.machine.KeepBonds(", fmt.Sprintf(`if active := s.machine.ActiveVersion(); active >= %d {
 			s.node.Propose(moneyGroup, append(money.Encode(&moneyv1.Command{Version: active}), %s...), func(any, error) {})
 		}`, Version, newField)),
 		before("ledger/money/common.go", "rules       *pb.Rules", "appliedNext bool"),
