@@ -26,6 +26,8 @@ type encoder struct {
 	trouble atomic.Pointer[error]
 	// standing is nil until it has been on air.
 	standing atomic.Pointer[standing]
+	// lastListed is nil until a segment has been.
+	lastListed atomic.Pointer[time.Time]
 	// fileTerms are the KeepTerms with which the file that is being cut came.
 	fileTerms atomic.Pointer[string]
 	// nonce, if not zero, is that of a start that failed, but may have taken effect. Under a new one, the connection would look like a replay.

@@ -3,6 +3,7 @@ package ingest
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/deadlines"
@@ -12,7 +13,7 @@ import (
 )
 
 // This file is intake's exit. All video of a recorded channel that was not listed with its picture leaves here, whatever refused it.
-// No refusal is looked at. A recorder decides what may be kept, by the dates of the ledger's orders.
+// Only a want of funds is looked at. A recorder decides what may be kept, by the dates of the ledger's orders.
 
 // OrderLag is how long an order can take to reach the playlist group, which lists its sender meanwhile.
 const OrderLag = deadlines.Answer
@@ -55,8 +56,9 @@ func (c *courier) exit(f *Flight) {
 	isListed := f.Err == nil && !f.Result.Gap
 	if isListed {
 		c.encoder.noteAllowed(time.Now().Add(-OrderLag))
+		c.encoder.lastListed.Store(new(time.Now()))
 	}
-	if whole.Trailer == nil || isListed && (!f.Result.NoPicture || whole.Trailer.Source.Frames == 0) {
+	if whole.Trailer == nil || errors.Is(f.Err, ErrNoFunds) && !c.encoder.hasJustPaid() || isListed && (!f.Result.NoPicture || whole.Trailer.Source.Frames == 0) {
 		f.memory.Release()
 		return
 	}
@@ -68,6 +70,12 @@ func (c *courier) exit(f *Flight) {
 		}
 	}
 	c.encoder.keep(source, f.terms, f.memory)
+}
+
+// hasJustPaid tells funds that have run out in a show from an account that would store video without any.
+func (e *encoder) hasJustPaid() bool {
+	listed := e.lastListed.Load()
+	return listed != nil && time.Since(*listed) < KeepFor
 }
 
 // keepUnsent takes a whole segment that is never submitted. It has the position that it would have had, if it was on air.

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -74,7 +76,7 @@ func TestASourceIsOfferedWhateverRefusedIt(t *testing.T) {
 			k := new(keeper)
 			playKeeping(t, &pipeline{refusal: refusal}, k, 4)
 			switch {
-			case refusal == nil:
+			case refusal == nil, errors.Is(refusal, ingest.ErrNoFunds): // It has never paid for a segment.
 				require.Empty(t, k.kept)
 			case ingest.Curable(refusal) || errors.Is(refusal, ingest.ErrUnavailable):
 				require.Len(t, k.kept, 4, refusal)
@@ -83,6 +85,37 @@ func TestASourceIsOfferedWhateverRefusedIt(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestWhenFundsRunOutSourcesAreKeptForAWhileUnderTheTermsOfTheLastListing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		k := new(keeper)
+		p := &pipeline{header: func(ingest.Segment) error {
+			if time.Since(k.began) > 5*time.Second {
+				return ingest.ErrNoFunds
+			}
+			return nil
+		}}
+		playKeeping(t, p, k, 8)
+		require.Greater(t, len(k.kept), 3)
+		require.Equal(t, k.kept[0].Terms, k.kept[len(k.kept)-1].Terms)
+	})
+}
+
+func TestAStoppingGatewayWaitsForAnUploadThatIsArriving(t *testing.T) {
+	withUploads(t, func(u *uploads) {
+		body, feed := io.Pipe()
+		go u.request(http.MethodPut, "/live/"+key+"/0.ts", body)
+		synctest.Wait()
+		var returned atomic.Bool
+		go func() { u.server.AwaitAnswers(context.Background()); returned.Store(true) }()
+		time.Sleep(time.Second)
+		require.False(u.t, returned.Load())
+		_, _ = feed.Write(piece(0, 2000))
+		require.NoError(u.t, feed.Close())
+		time.Sleep(3 * time.Second)
+		require.True(u.t, returned.Load())
+	})
 }
 
 // soundOnly lists every segment without its picture.

@@ -142,9 +142,22 @@ func (k *SourceKeeper) describe(kept ingest.KeptSource) (*keptsources.Header, er
 	if err != nil || !k.datesSources() {
 		return header, cmp.Or(err, addTerms(header, channel, kept))
 	}
-	header.Dates = keptsources.Dates{Allowed: k.dateOf(kept.Allowed), Earliest: k.dateOf(kept.Came.Add(-kept.Doubt)), Latest: k.dateOf(kept.Came)}
+	header.Dates = keptsources.Dates{Allowed: k.allowedDate(channel, kept), Earliest: k.dateOf(kept.Came.Add(-kept.Doubt)), Latest: k.dateOf(kept.Came)}
 	header.Upload = kept.Upload
 	return header, nil
+}
+
+// allowedDate is no later than when the sender's key was last known to be good. A gateway that is cut off takes one that has been replaced.
+func (k *SourceKeeper) allowedDate(channel *registry.Channel, kept ingest.KeptSource) uint64 {
+	allowed := k.dateOf(kept.Allowed)
+	if wasNeverListed := kept.Encoder.Unknown || kept.Source.Broadcast == 0 && !kept.Delegated; wasNeverListed {
+		allowed = min(allowed, k.dateOf(k.pipeline.Registry.ReadAt()))
+	}
+	hasEarlierKey := kept.Terms != ingest.UnknownTerms && kept.Terms != termsOfKey(channel.StreamKeyHash[:])
+	if rekeyed := channel.Rekeyed.UnixMilli(); hasEarlierKey && rekeyed > 0 {
+		allowed = min(allowed, uint64(rekeyed-1))
+	}
+	return allowed
 }
 
 func (k *SourceKeeper) check(channel *registry.Channel, kept ingest.KeptSource) error {
@@ -162,6 +175,8 @@ func (k *SourceKeeper) check(channel *registry.Channel, kept ingest.KeptSource) 
 		return fmt.Errorf("%w: channel %q takes only segments signed by `tombola publish`", ingest.ErrUnauthorized, name)
 	case !money.WasEverRecorded(channel.Settings):
 		return fmt.Errorf("%w: channel %q is not recorded", ingest.ErrUnauthorized, name)
+	case !k.datesSources() && p.Registry.Suspended(name):
+		return errSuspended
 	case kept.Encoder.Unknown && p.Auth.URL != "":
 		return fmt.Errorf("%w: the auth webhook has not approved the sender", ingest.ErrUnauthorized)
 	case kept.Source.Time == 0:

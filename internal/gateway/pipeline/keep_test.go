@@ -108,7 +108,7 @@ func TestAGatewayPassesOnOnlySourcesThatItCouldHaveListed(t *testing.T) {
 		"another's stream key": {func(_ *keepRig, s *ingest.KeptSource) { s.Source.Channel = "sport" }, ingest.ErrUnauthorized},
 		"no terms":             {func(_ *keepRig, s *ingest.KeptSource) { s.Terms = "" }, ingest.ErrMalformed},
 		"no delegation":        {func(_ *keepRig, s *ingest.KeptSource) { s.Delegated = true }, ingest.ErrUnauthorized},
-		"suspended":            {func(r *keepRig, _ *ingest.KeptSource) { r.change(func(c *v1.Channel) { c.Suspended = true }) }, nil}, // It may be from before, which a recorder knows.
+		"suspended":            {func(r *keepRig, _ *ingest.KeptSource) { r.change(func(c *v1.Channel) { c.Suspended = true }) }, ingest.ErrUnauthorized},
 		"not recorded now": {func(r *keepRig, _ *ingest.KeptSource) {
 			r.change(func(c *v1.Channel) { c.Settings.Recording.Automatic = new(false) })
 		}, ingest.ErrUnauthorized},
@@ -196,5 +196,24 @@ func TestAReplacedKeyHandsInOnlyWhatCameBeforeAndNotForLong(t *testing.T) {
 		require.False(r.t, r.WasSender(&stranger))
 		time.Sleep(time.Hour)
 		require.False(r.t, r.WasSender(&source))
+	})
+}
+
+func TestAKeyGivesNoRightAfterItWasLastKnownToBeGood(t *testing.T) {
+	withKeepRig(t, func(r *keepRig) {
+		r.version = version.V9
+		r.change(func(c *v1.Channel) { c.StreamKeyHash = new(proof.Sum([]byte("news.first")))[:] })
+		read := r.Date().UnixMilli()
+		time.Sleep(time.Minute)
+		source := r.source()
+		source.Came, source.Allowed, source.Encoder.Unknown = time.Now(), time.Now(), true
+		require.NoError(r.t, r.KeepSource(r.t.Context(), source))
+		require.EqualValues(r.t, read, r.sent.Dates.Allowed, "while the gateway is cut off")
+
+		r.change(func(c *v1.Channel) {
+			c.FormerKeyHash, c.StreamKeyHash, c.RekeyedUnixMs = c.StreamKeyHash, []byte{1}, []int64{read + 1000}
+		})
+		require.NoError(r.t, r.KeepSource(r.t.Context(), source))
+		require.Less(r.t, int64(r.sent.Dates.Allowed), read+1000, "once it knows of the new key")
 	})
 }

@@ -32,7 +32,7 @@ func (c *channel) noteTaken(r *request) {
 // mustKeep reports whether a refused request may have video that has no other way to a recording.
 func (s *Server) mustKeep(r *request, cause error) bool {
 	isUnusable := errors.Is(cause, ingest.ErrMalformed) || errors.Is(cause, ingest.ErrTooLarge)
-	if !r.hasGoodKey || r.wasCut || r.isOutsider || isUnusable {
+	if !r.hasGoodKey || r.wasCut || r.isOutsider || isUnusable || errors.Is(cause, ingest.ErrNoFunds) {
 		return false
 	}
 	r.terms = cmp.Or(r.terms, s.KeepTerms(r.Channel))
@@ -58,9 +58,6 @@ func (c *channel) keepFile(r *request, cause error) {
 	uploads := c.awaitFate(r.ctx, &f.described)
 	place, isStranger := placeOf(f, uploads)
 	if isStranger && !waited { // After an outage, the record takes a sender for on air that nobody heard.
-		return
-	}
-	if place.Number == 0 && errors.Is(cause, ingest.ErrNoFunds) { // Storage is not for accounts that cannot broadcast.
 		return
 	}
 	source := ingest.KeptSource{Came: f.arrival.at, Doubt: f.arrival.doubt, Terms: r.terms, Encoder: r.Request}

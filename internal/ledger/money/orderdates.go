@@ -2,6 +2,8 @@ package money
 
 import (
 	"bytes"
+	"cmp"
+	"math"
 	"slices"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
@@ -60,5 +62,38 @@ func ordersOf(c *pb.Channel, a *pb.Account) *pb.ChannelOrders {
 	if IsRecorded(c.Settings) {
 		orders.Recorded = append(orders.Recorded, &pb.Period{FromUnixMs: c.Settings.Recording.SinceUnixMs})
 	}
+	for _, suspension := range suspensionsOf(c, a) { // A stop would not hold for a sender that began during one.
+		orders.Recorded = without(orders.Recorded, suspension)
+	}
 	return orders
+}
+
+// suspensionsOf lacks those of the account that have been lifted, since that has no date.
+func suspensionsOf(c *pb.Channel, a *pb.Account) (all []*pb.Period) {
+	for _, m := range c.Moderations {
+		switch isSuspended := len(all) > 0 && all[len(all)-1].UntilUnixMs == 0; {
+		case m.Suspended && !isSuspended:
+			all = append(all, &pb.Period{FromUnixMs: m.UnixMs})
+		case !m.Suspended && isSuspended:
+			all[len(all)-1].UntilUnixMs = m.UnixMs
+		}
+	}
+	if a.Suspended && len(a.StoppedUnixMs) > 0 {
+		all = append(all, &pb.Period{FromUnixMs: a.StoppedUnixMs[len(a.StoppedUnixMs)-1]})
+	}
+	return all
+}
+
+// without returns what is left of some periods outside another.
+func without(periods []*pb.Period, hole *pb.Period) (left []*pb.Period) {
+	for _, p := range periods {
+		until := cmp.Or(p.UntilUnixMs, math.MaxInt64)
+		if p.FromUnixMs < hole.FromUnixMs {
+			left = append(left, &pb.Period{FromUnixMs: p.FromUnixMs, UntilUnixMs: min(until, hole.FromUnixMs)})
+		}
+		if hole.UntilUnixMs != 0 && hole.UntilUnixMs < until {
+			left = append(left, &pb.Period{FromUnixMs: max(p.FromUnixMs, hole.UntilUnixMs), UntilUnixMs: p.UntilUnixMs})
+		}
+	}
+	return left
 }

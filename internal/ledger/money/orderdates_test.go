@@ -40,10 +40,36 @@ func TestEachStretchOfRecordingAndEachStopIsDated(t *testing.T) {
 	w.must(admin, &pb.UpdateAccountRequest{RequestId: w.id(), Account: "acme", Suspended: new(true)})
 	require.Len(t, orders().StoppedUnixMs, 2)
 	require.Greater(t, orders().StoppedUnixMs[0], last)
+	w.must(admin, &pb.UpdateAccountRequest{RequestId: w.id(), Account: "acme", Suspended: new(false)})
 
 	for range 40 {
 		record(false)
 		record(true)
 	}
 	require.Len(t, orders().Recorded, 18, "a channel's record is bounded")
+}
+
+func TestNoStretchOfRecordingCoversASuspension(t *testing.T) {
+	w := newWorld(t, shortRules())
+	creation := w.must(as("acme"), creationWith("first")).(*pb.Channel).CreationId
+	w.must(as("acme"), w.settingsUpdate(&pb.ChannelSettings{Recording: &pb.RecordingSettings{Automatic: new(true)}}))
+	stretches := func() []*pb.Period {
+		return w.m.Retention(&pb.GetRetentionRequest{Account: "acme", Channel: "news", CreationId: creation, OrdersFromBroadcast: new(uint64(0))}).Orders.Recorded
+	}
+	suspend := func(suspended bool) {
+		w.unixMs += 1000
+		w.must(admin, &pb.UpdateChannelRequest{RequestId: w.id(), Name: "news", Suspended: &suspended})
+	}
+	suspend(true)
+	suspend(true)
+	require.Len(t, stretches(), 1)
+	require.NotZero(t, stretches()[0].UntilUnixMs)
+	suspend(false)
+	require.Len(t, stretches(), 2)
+	require.GreaterOrEqual(t, stretches()[1].FromUnixMs-stretches()[0].UntilUnixMs, int64(2000))
+	require.Zero(t, stretches()[1].UntilUnixMs)
+
+	w.unixMs += 1000
+	w.must(admin, &pb.UpdateAccountRequest{RequestId: w.id(), Account: "acme", Suspended: new(true)})
+	require.NotZero(t, stretches()[1].UntilUnixMs)
 }

@@ -2,6 +2,7 @@ package library
 
 import (
 	"context"
+	"math"
 	"path"
 	"strings"
 
@@ -71,19 +72,37 @@ func (l *Library) gapsWithout(ctx context.Context, head *recording.Head, lists .
 	if head.ListedGaps+head.LostGaps == 0 && !head.MayLackPictures() {
 		return nil, nil
 	}
-	known := map[proof.Position]bool{}
+	known, unplaced := map[proof.Position]bool{}, []uint64(nil)
 	for _, list := range lists {
 		for _, e := range list {
-			known[e.Position] = known[e.Position] || e.Broadcast != 0 // One that never had a position fills no gap.
-		}
-	}
-	pages, err := readAll(ctx, len(head.Pages), func(ctx context.Context, i int) ([]recording.Entry, error) { return l.wholePage(ctx, head, i) })
-	for _, page := range pages {
-		for _, e := range page {
-			if (e.Gap != 0 || head.LacksPicture(&e)) && !known[e.Position] {
-				gaps = append(gaps, e.Position)
+			if e.Broadcast == 0 {
+				unplaced = append(unplaced, e.Time)
+			} else {
+				known[e.Position] = true
 			}
 		}
 	}
+	pages, err := readAll(ctx, len(head.Pages), func(ctx context.Context, i int) ([]recording.Entry, error) { return l.wholePage(ctx, head, i) })
+	// A source that never had a position is of a gap between the listed entries that were made before and after it.
+	var run []proof.Position
+	var since uint64
+	endRun := func(until uint64) {
+		for _, made := range unplaced {
+			if len(run) > 0 && since < made && made < until {
+				run = run[1:]
+			}
+		}
+		gaps, run, since = append(gaps, run...), nil, until
+	}
+	for _, page := range pages {
+		for _, e := range page {
+			if e.Gap == 0 && !head.LacksPicture(&e) {
+				endRun(e.Listing.Time)
+			} else if !known[e.Position] {
+				run = append(run, e.Position)
+			}
+		}
+	}
+	endRun(math.MaxUint64)
 	return gaps, err
 }

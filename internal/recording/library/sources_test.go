@@ -29,3 +29,17 @@ func TestAnEntryWithOnlySoundIsMissingUntilItHasItsOwnSource(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []proof.Position{third}, index.Missing)
 }
+
+func TestASourceWithNoPositionCountsAgainstTheGapsAroundItsDate(t *testing.T) {
+	w := newWorld(t)
+	writer := recordingtest.Begin(t, w.store, news, 1)
+	writer.Write("sgs")
+	first, made := writer.First().Position, writer.OpenPage[len(writer.OpenPage)-1].Listing.Time+1
+	writer.Write("ggs.")
+	require.NoError(t, w.store.AddDroppedSource(t.Context(), writer.Ref, proof.KeptEntry{Time: made}))
+	signed, err := w.admin.SourceFile(t.Context(), library.FileRequest{Recording: writer.Name(), Name: library.SourcesIndexFile})
+	require.NoError(t, err)
+	index, err := proof.ReadKeptIndex(recordingtest.Network, signed)
+	require.NoError(t, err)
+	require.Equal(t, []proof.Position{first + 1, first + 4}, index.Missing)
+}

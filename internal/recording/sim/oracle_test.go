@@ -67,6 +67,8 @@ type oracle struct {
 	deletions []order
 	// all has the times of orders of any kind.
 	all, newKeys []time.Time
+	// unfunded are the times in which the account had no funds.
+	unfunded []period
 	// unkept are the times in which sources may have had to wait at their senders.
 	unkept []period
 	// pauses and deaths are those of gateways.
@@ -267,6 +269,9 @@ func (o *oracle) mayBeLost(f *frame) bool {
 	}
 	if all := f.sender.frames; !f.sender.uploads() && o.hasOrderIn(period{f.came, all[min(f.index+framesPerPiece, len(all)-1)].came}) {
 		return true // Its sender was held up, and its segment ended after the order.
+	}
+	if slices.ContainsFunc(o.unfunded, f.isIn) {
+		return true // Only a broadcast that has just been listed has its sources kept then.
 	}
 	if len(o.newKeys) > 1 && f.within(time.Time{}, o.newKeys[len(o.newKeys)-2]) && slices.ContainsFunc(o.unkept, f.isIn) {
 		return true // Only a channel's last key but one may still hand in sources.

@@ -37,7 +37,11 @@ var faults = []fault{
 		w.tasks.Go(func() { time.Sleep(d / 3); w.withoutRecorders(2*d/3+calm/3, pick(w, w.home().recorders...)) })
 		lasting(w, &w.refusal, ingest.ErrOverloaded, d)
 	}},
-	{"funds run out", func(w *world, d time.Duration) { lasting(w, &w.refusal, ingest.ErrNoFunds, min(d, 30*time.Second)) }},
+	{"funds run out", func(w *world, d time.Duration) {
+		d = min(d, 30*time.Second)
+		w.with(func() { w.oracle.unfunded = append(w.oracle.unfunded, period{time.Now(), time.Now().Add(d)}) })
+		lasting(w, &w.refusal, ingest.ErrNoFunds, d)
+	}},
 	{"streams cannot reach the gateways", func(w *world, d time.Duration) { w.noteUnkept(d); lasting(w, &w.sendersCutOff, true, d) }},
 	{"a gateway is paused", (*world).gatewayPause},
 	{"a gateway is cut off", func(w *world, d time.Duration) {

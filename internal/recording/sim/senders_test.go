@@ -133,8 +133,6 @@ func (s *sender) put(g *gateway, name string, data []byte, frames []*frame) bool
 		s.noteOnAir(frames[0].came)
 	case isNameless && (w.Code == http.StatusConflict || w.Code == http.StatusGone): // It was taken for the sender before it.
 		s.excuse(frames)
-	case w.Code == http.StatusPaymentRequired && read(s.world, &s.onAir).IsZero(): // It had no funds to begin with.
-		s.excuse(frames)
 	case strings.Contains(w.Body.String(), "was replaced"): // After an outage, its predecessor's files can come first.
 		s.excuse(frames)
 	case w.Code == http.StatusServiceUnavailable && wasCutOff && s.number > 0 && s.began.After(cutOff.from): // The gateway may not know its key.

@@ -27,6 +27,13 @@ In doubt the order wins, since video that was meant to be private cannot be take
 - A source that is listed just as a cell returns, before the cell has heard of an order, can have up to 10 s from after that order kept with it. The simulation saw that once in 1,000 seeds, and now gives a returning cell its orders at once.
 - There are two judges until version 8 is dropped.
 
-## A wrong guess
+## Wrong guesses
+
+I took a sender's start for a time at which it had the right to broadcast. An outside test began uploading *after* a new key at a gateway that was cut off, and after a suspension through another cell. All of its files were kept, since no order lay between.
+The simulation's senders never start with a key that has been replaced, or during a suspension. Now a suspension is cut out of the stretches of recording, and a key gives no right after the gateway last knew it to be good.
+A suspension of a whole account has no date once it is lifted, so a sender that began during one can still be kept if that is lifted before a recorder judges it.
+The tests are `TestNoStretchOfRecordingCoversASuspension` and `TestAKeyGivesNoRightAfterItWasLastKnownToBeGood`.
+
+The same test found that the export called gaps `missing` whose sources it had with no position. Each such source now counts against the gaps between the listed entries around its date.
 
 I first ran undated sources through the new judge, with wide dates. The old simulation of the judge failed, so the old judge is frozen in `undatedjudge.go`, for sources from the last release.

@@ -6,7 +6,7 @@ Only a segment that was cut, and refused with an error on a list, was kept. Each
 
 ## What was built
 
-- A stream's segment leaves by `courier.exit`, unless it was listed with its picture. One that is never submitted leaves by `keepUnsent`. No refusal is looked at, since [a recorder judges by dates](dated-orders.md).
+- A stream's segment leaves by `courier.exit`, unless it was listed with its picture. One that is never submitted leaves by `keepUnsent`. No refusal is looked at but a want of funds, since [a recorder judges by dates](dated-orders.md).
 - An upload that is refused uncut is cut by the gateway that holds it. That first asks the playlist group whether a retry was listed.
 - Two gateways may keep the same file. Each part has a number that names it, and a recording takes one.
 
@@ -16,10 +16,10 @@ Only a segment that was cut, and refused with an error on a list, was kept. Each
 | Copy each file to a recorder on arrival | It would save the files of a gateway that dies, for twice the traffic at all times |
 | **Keep it with the position that the record suggests, or with none** | Built |
 
-Two refusals still keep an upload out: that it is malformed, and that its account had no funds to begin with. ffmpeg reads no answer, so that account could otherwise store video for days.
+A malformed upload is not kept. Nor is a segment that is refused for want of funds, unless its broadcast was listed in the last five minutes.
+I first kept those too, if the broadcast had begun. An outside test showed that an account which could not pay for one segment then had all its uploads stored, since ffmpeg reads no answer.
 
 ## Costs
 
 - A refused file stays in memory for at least 6 s more, while its retries may come.
 - A retried file can be both listed and kept, if its first gateway cannot ask the playlist group. That is about 1 frame in 1,800 of the simulation's, which is nearly all faults. I chose twice over never.
-- Channels without funds get their streams' sources kept until the encoder is dropped.
