@@ -12,6 +12,8 @@
 
 **What is left.** A sender tries twice a second, so the gap can be 500 ms late. A refused uploader's files get their positions only when it is admitted, as before.
 
+The finder's script passed twice afterwards, and so did its control. That proves little: it had shown the bug in 4 runs of 6, and did not in the one sound run that was made just before the fix.
+
 **Cost.** One refused request, and one signature check, for each stranded position.
 
 **Tests.** `TestARefusedPublisherReportsEachStrandedPositionOnceAndOnTime`, `TestARefusedEncodersOverduePositionsBecomeGaps`.

@@ -10,6 +10,14 @@
 
 **Rejected.** The finder's experiment used 12 always. That would also shed channels for a busy neighbour's sake. No floor at all would send away the three channels of a laptop at each hiccup.
 
+| The finder's script, on a shared machine | Requests for a playlist answered in the shortage | Of 2,640 segments, refused |
+|---|---|---|
+| Before | 0% | 606 |
+| After, two runs | 38% and 22% | 1,395 and 1,721 |
+| After, with no shortage | 100% | 0 |
+
+The script wants 25%, so one of those runs still fails it. In a third, which the lab's own lateness spoiled, 12% of segments were refused before the shortage began, while other work shared the gateways' core.
+
 **What is left.** This only ends the overload. The cuts take about 12 s, go deeper than they need to, and the kernel's queue of dead callers drains slowly. In the model, a gateway of any size goes back to its known good demand too soon, and is late by 3 s again; that is so with 480 channels as with 24. One order and one cut-off are to replace these rules.
 
 **Cost.** A small gateway on a machine that others starve now refuses channels, where it used to be late with all.
