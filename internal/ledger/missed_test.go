@@ -18,7 +18,7 @@ import (
 
 var missedSeeds = flag.Uint64("missed", 2, "how many seeds of restores that a node misses to play")
 
-// work makes some changes by the dice, and waits until the withdrawals among them are paid out.
+// work makes some changes by the dice, and waits until the withdrawals among them are paid out, and the prizes refunded, since nobody charges those.
 func (n *network) work(dice *rand.Rand) {
 	for range 8 {
 		switch id := fmt.Sprint(dice.Uint64()); dice.IntN(6) {
@@ -38,7 +38,8 @@ func (n *network) work(dice *rand.Rand) {
 	}
 	n.until(func() bool {
 		all := must(n.admin.Inspect(n.ctx, &pb.InspectRequest{}))
-		return all.Accounts[0].Unlocking+all.Operators[0].Unlocking == 0
+		a := all.Accounts[0]
+		return a.Unlocking+all.Operators[0].Unlocking == 0 && a.Paid == a.Owed+a.Repaid
 	})
 }
 

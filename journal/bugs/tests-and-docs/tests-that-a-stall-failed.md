@@ -11,3 +11,7 @@
 No assertion changed. The runner also prints any stall of the whole machine beside a failure. It excuses none, and runs nothing again.
 
 **A wrong guess.** I first blamed the product: a gateway that wakes first might hear that its peers are steady, before their own timers have run. But a request already makes a gateway measure afresh.
+
+## A refund that fell due between two reads
+
+`TestRestoresThatANodeMissesLoseNothing` failed once on starved cores: after a restore, its account was owed 244 more. Nobody charges that test's prizes, so the fund owes each 10 s after its draw. On a quick machine the test is over by then. It now waits for those refunds before it notes what is confirmed, as it did for withdrawals.
