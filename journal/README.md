@@ -324,6 +324,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 ### Tests and docs
 
 - [The tests that changed for version 8, read again](decisions/tests-and-docs/changed-tests-of-version-8.md)
+- [The tests that changed for version 9, read again](decisions/tests-and-docs/changed-tests-of-version-9.md)
 - [Second readings](decisions/tests-and-docs/code-review.md)
 - [Fault tests on real processes](decisions/tests-and-docs/fault-tests.md)
 - [A manual sorted by task, and a journal sorted by area](decisions/tests-and-docs/manual-by-task.md)
