@@ -8,7 +8,7 @@ The whole difference was read, about 5,300 lines, and the heirs of the 12 tests 
 | Change | What it let through | Now |
 |---|---|---|
 | A gateway's test expects a suspended channel's kept source to be passed on, where it expected a refusal | A regression. The recorder knew when a suspension came, but not that it lasted. So whoever had a suspended channel's key could have new video stored | Mended: no stretch of recording covers a suspension, and under version 8 the gateway refuses again. Under version 9, a publisher that lies about its ages can still date video before the suspension. The release refused that |
-| The report's `gaps` leaves out segments that were listed but never seen, and the old figure is `lost` | Two simulated scenarios of rungs on demand kept `gaps` as their target. The other 15 files moved to `lost` with the same bounds | Open. `on-demand.yaml` and `on-demand-shortage.yaml` of `lab/simulated` need `lost: {max: 0}` |
+| The report's `gaps` leaves out segments that were listed but never seen, and the old figure is `lost` | Two simulated scenarios of rungs on demand kept `gaps` as their target. The other 15 files moved to `lost` with the same bounds | Both now bound `lost` |
 | `TestAStoppingGatewayWaitsForAnUploadThatWasPassedToIt` went with the second forwarder | With the wait in `AwaitAnswers` removed, the tests of uploads passed | It is back, as `TestAStoppingGatewayWaitsForAnUploadThatIsArriving`, which fails with that fault |
 | A sender now learns its terms from refusals too, and its test says so | Under version 8, only `encoder.keep` holds an ended sender to its old terms. With that line removed, the tests of kept sources in `ingest` passed | A new test of funds that run out fails with that fault |
 

@@ -12,5 +12,5 @@ observer: {wake_at_s: 6}
 targets:
   incomplete: null
   short: {field: incomplete, from_s: 6, min: 10}
-  gaps: {max: 0}
+  lost: {max: 0}
   refused: {max: 0}

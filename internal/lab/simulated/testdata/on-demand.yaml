@@ -12,6 +12,6 @@ faults:
   ledger: {do: [kill], on: [ledger-1], at_s: 18, for_s: 4}
 targets:
   incomplete: null
-  gaps: {max: 0}
+  lost: {max: 0}
   woken: {field: incomplete, from_s: 28, max: 0}
   resting: {field: jobs_per_segment, until_s: 28, max: 2}
