@@ -133,7 +133,7 @@ func TestNoBroadcastBeginsBetweenARestoreAndItsRelease(t *testing.T) {
 	eventually(t, "a refusal that names the restore", func() bool {
 		require.Equal(t, http.StatusServiceUnavailable, n.pushClip(news.StreamKey))
 		require.NotContains(t, n.Gateways[0].LogTail(10_000), "broadcast admitted")
-		return strings.Contains(n.Gateways[0].LogTail(10_000), "tombola ledger release")
+		return strings.Contains(n.Gateways[0].LogTail(10_000), "tombola ledger resume")
 	})
 	n.tombola("ledger", "release").ok()
 	eventually(t, "a listing", func() bool { return n.pushClip(news.StreamKey) == http.StatusOK })
