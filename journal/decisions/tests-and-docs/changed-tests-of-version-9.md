@@ -51,6 +51,6 @@ The whole difference was read, about 5,300 lines, and the heirs of the 12 tests 
 | The test of missed restores waits for refunds, and a test of posts names the sealed items | No assertion changed |
 | Workers get no new seed after a cell's reset | A backup may be older than a cell |
 | The witnesses' simulation gains a story before its seeds | They had ceased to catch a planted fault |
-| Tests of evidence set its limit, and not the disk's; frozen formats clear an expiry; a console test clicks its own button; payouts are read from a new list; versions are one higher | The assertions and hashes are the same |
+| Tests of evidence set its limit, and not the disk's; frozen formats clear an expiry; a console test clicks its own button; a refusal names `ledger resume`; payouts are read from a new list; versions are one higher | The assertions and hashes are the same |
 
 One more changed after that reading, and had no second reader: `TestNoBroadcastBeginsBetweenARestoreAndItsRelease` looks for `ledger resume` in the refusal, which used to name `ledger release`.
