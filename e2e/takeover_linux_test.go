@@ -29,6 +29,8 @@ func TestGatewayThatWasTakenOverListsNothingUnchecked(t *testing.T) {
 	atFirst, atSecond := make(chan *segment, 1), make(chan *segment, 1)
 	go func() { atFirst <- seg.pushTo(t, b.via(first)) }()
 	<-early.reached
+	// A check can reach its engine before the attempt that it checks. The gateway would then wake with no outputs to list.
+	eventually(t, "the whole ladder to be held", func() bool { return int(early.renditions.Load()) >= len(proof.DefaultLadder()) })
 	first.Pause()
 	checks := n.attempts(second, "check")
 	late := g.holdExcept(b.channel, first.Name) // A check that the first has sent may not have reached its engine yet.

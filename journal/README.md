@@ -990,6 +990,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [The audit failed a ban that had held, because the ledger was starved](bugs/tests-and-docs/audit-fails-a-ban-on-a-starved-ledger.md)
 - [Tests of browsers and restreams that failed by chance](bugs/tests-and-docs/browser-tests-on-too-few-cores.md)
 - [Chance that was built into tests of workers and money](bugs/tests-and-docs/chance-built-into-tests.md)
+- [A test of takeovers froze its gateway too soon](bugs/tests-and-docs/check-reached-the-engine-first.md)
 - [The documents disagreed in thirteen places](bugs/tests-and-docs/documents-disagreed.md)
 - [Tests that had been eased after they failed](bugs/tests-and-docs/eased-tests.md)
 - [The lab closed a far worker's link ahead of its last results](bugs/tests-and-docs/far-link-closed-early.md)
