@@ -53,4 +53,4 @@ The whole difference was read, about 5,300 lines, and the heirs of the 12 tests 
 | The witnesses' simulation gains a story before its seeds | They had ceased to catch a planted fault |
 | Tests of evidence set its limit, and not the disk's; frozen formats clear an expiry; a console test clicks its own button; a refusal names `ledger resume`; payouts are read from a new list; versions are one higher | The assertions and hashes are the same |
 
-One more changed after that reading, and had no second reader: `TestNoBroadcastBeginsBetweenARestoreAndItsRelease` looks for `ledger resume` in the refusal, which used to name `ledger release`.
+Two more changed later, and another reader found both as strict. `TestNoBroadcastBeginsBetweenARestoreAndItsRelease` looks for `ledger resume` in the refusal, which used to name `ledger release`. And [a test of takeovers](../../bugs/tests-and-docs/check-reached-the-engine-first.md) waits for four held renditions, which checks alone could still supply if all four were sampled.
