@@ -157,6 +157,8 @@ type Command struct {
 	// The leader's word that the gateway with this clock is gone, or has let the position go.
 	// Behind any other holder, a Lease or an Open waits.
 	Displaces uint64 `protobuf:"fixed64,5,opt,name=displaces" json:"displaces,omitempty"`
+	// The channel's, in a Lease or an Open. The leader takes it out before it proposes the command.
+	Priority int32 `protobuf:"zigzag32,1100,opt,name=priority" json:"priority,omitempty"`
 	// Types that are valid to be assigned to Op:
 	//
 	//	*Command_Lease
@@ -252,6 +254,13 @@ func (x *Command) GetAgeMs() uint32 {
 func (x *Command) GetDisplaces() uint64 {
 	if x != nil {
 		return x.Displaces
+	}
+	return 0
+}
+
+func (x *Command) GetPriority() int32 {
+	if x != nil {
+		return x.Priority
 	}
 	return 0
 }
@@ -2785,7 +2794,9 @@ type Result struct {
 	// A listing that lacks one of these renditions must leave those items out.
 	ItemRenditions []string `protobuf:"bytes,981,rep,name=item_renditions,json=itemRenditions" json:"item_renditions,omitempty"`
 	// The leader adds this to the answer to a Lease or an Open, unless it is too new to know. It is never logged.
-	Demand        *Demand `protobuf:"bytes,110,opt,name=demand" json:"demand,omitempty"`
+	Demand *Demand `protobuf:"bytes,110,opt,name=demand" json:"demand,omitempty"`
+	// Answers a Lease or an Open: when the channel came on air, in Unix ms, or 0 if it is off air.
+	SinceMs       uint64 `protobuf:"varint,1100,opt,name=since_ms,json=sinceMs" json:"since_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2939,6 +2950,13 @@ func (x *Result) GetDemand() *Demand {
 	return nil
 }
 
+func (x *Result) GetSinceMs() uint64 {
+	if x != nil {
+		return x.SinceMs
+	}
+	return 0
+}
+
 // Demand names the renditions of a channel whose playlists viewers have lately asked for.
 type Demand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3058,13 +3076,14 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\x04hour\x18\x06 \x01(\rR\x04hour\x12\x17\n" +
 	"\aunix_ms\x18\a \x01(\x04R\x06unixMs\x128\n" +
 	"\bcommands\x18\b \x03(\v2\x1c.tombola.playlist.v1.CommandR\bcommands\x129\n" +
-	"\brestored\x18\t \x01(\v2\x1d.tombola.playlist.v1.RestoredR\brestored\"\xf6\r\n" +
+	"\brestored\x18\t \x01(\v2\x1d.tombola.playlist.v1.RestoredR\brestored\"\x99\x0e\n" +
 	"\aCommand\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x06R\x05clock\x12\x19\n" +
 	"\bclock_ms\x18\x03 \x01(\x12R\aclockMs\x12\x15\n" +
 	"\x06age_ms\x18\x04 \x01(\rR\x05ageMs\x12\x1c\n" +
-	"\tdisplaces\x18\x05 \x01(\x06R\tdisplaces\x122\n" +
+	"\tdisplaces\x18\x05 \x01(\x06R\tdisplaces\x12!\n" +
+	"\bpriority\x18\xcc\b \x01(\x11B\x04\x88\xb5\x18\tR\bpriority\x122\n" +
 	"\x05lease\x18\n" +
 	" \x01(\v2\x1a.tombola.playlist.v1.LeaseH\x00R\x05lease\x12/\n" +
 	"\x04open\x18\v \x01(\v2\x19.tombola.playlist.v1.OpenH\x00R\x04open\x125\n" +
@@ -3254,7 +3273,7 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\x0eDeliveredEvent\x12\x1c\n" +
 	"\tbroadcast\x18\x01 \x01(\x04R\tbroadcast\x12\x12\n" +
 	"\x04turn\x18\x02 \x01(\rR\x04turn\x12\x14\n" +
-	"\x05times\x18\x03 \x01(\rR\x05times\"\x91\x05\n" +
+	"\x05times\x18\x03 \x01(\rR\x05times\"\xb3\x05\n" +
 	"\x06Result\x12\x18\n" +
 	"\arefusal\x18\x01 \x01(\rR\arefusal\x120\n" +
 	"\x05entry\x18\x02 \x01(\v2\x1a.tombola.playlist.v1.EntryR\x05entry\x12\x1a\n" +
@@ -3275,7 +3294,8 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\x04cues\x18F \x03(\v2\x18.tombola.playlist.v1.CueR\x04cues\x12 \n" +
 	"\bitem_ids\x18\xd4\a \x03(\x06B\x04\x88\xb5\x18\tR\aitemIds\x12.\n" +
 	"\x0fitem_renditions\x18\xd5\a \x03(\tB\x04\x88\xb5\x18\tR\x0eitemRenditions\x123\n" +
-	"\x06demand\x18n \x01(\v2\x1b.tombola.playlist.v1.DemandR\x06demand\"(\n" +
+	"\x06demand\x18n \x01(\v2\x1b.tombola.playlist.v1.DemandR\x06demand\x12 \n" +
+	"\bsince_ms\x18\xcc\b \x01(\x04B\x04\x88\xb5\x18\tR\asinceMs\"(\n" +
 	"\x06Demand\x12\x1e\n" +
 	"\n" +
 	"renditions\x18\x01 \x03(\tR\n" +

@@ -647,8 +647,10 @@ type Change struct {
 	SoundHoles   uint64 `protobuf:"varint,14,opt,name=sound_holes,json=soundHoles" json:"sound_holes,omitempty"`
 	PictureHoles uint64 `protobuf:"varint,15,opt,name=picture_holes,json=pictureHoles" json:"picture_holes,omitempty"`
 	// The sender is away, and the reconnect window keeps the playlist open.
-	Reconnecting bool    `protobuf:"varint,70,opt,name=reconnecting" json:"reconnecting,omitempty"`
-	Access       *Access `protobuf:"bytes,30,opt,name=access" json:"access,omitempty"`
+	Reconnecting bool `protobuf:"varint,70,opt,name=reconnecting" json:"reconnecting,omitempty"`
+	// When the channel came on air, in Unix ms, or 0 once it has ended. It is never stored.
+	SinceMs uint64  `protobuf:"varint,1100,opt,name=since_ms,json=sinceMs" json:"since_ms,omitempty"`
+	Access  *Access `protobuf:"bytes,30,opt,name=access" json:"access,omitempty"`
 	// Only a recorder's feed has it.
 	RecordingLog  *RecordingLog `protobuf:"bytes,31,opt,name=recording_log,json=recordingLog" json:"recording_log,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -795,6 +797,13 @@ func (x *Change) GetReconnecting() bool {
 		return x.Reconnecting
 	}
 	return false
+}
+
+func (x *Change) GetSinceMs() uint64 {
+	if x != nil {
+		return x.SinceMs
+	}
+	return 0
 }
 
 func (x *Change) GetAccess() *Access {
@@ -1358,7 +1367,7 @@ const file_tombola_playlist_v1_playlist_proto_rawDesc = "" +
 	"creationId\x12\x1b\n" +
 	"\tfirst_own\x18\x04 \x01(\x04R\bfirstOwn\x12\x18\n" +
 	"\adeleted\x18\x05 \x01(\bR\adeleted\x12\x1c\n" +
-	"\trecreated\x18\x06 \x01(\bR\trecreated\"\xc7\x05\n" +
+	"\trecreated\x18\x06 \x01(\bR\trecreated\"\xe9\x05\n" +
 	"\x06Change\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12(\n" +
@@ -1378,7 +1387,8 @@ const file_tombola_playlist_v1_playlist_proto_rawDesc = "" +
 	"\vsound_holes\x18\x0e \x01(\x04R\n" +
 	"soundHoles\x12#\n" +
 	"\rpicture_holes\x18\x0f \x01(\x04R\fpictureHoles\x12(\n" +
-	"\freconnecting\x18F \x01(\bB\x04\x88\xb5\x18\bR\freconnecting\x123\n" +
+	"\freconnecting\x18F \x01(\bB\x04\x88\xb5\x18\bR\freconnecting\x12 \n" +
+	"\bsince_ms\x18\xcc\b \x01(\x04B\x04\x88\xb5\x18\tR\asinceMs\x123\n" +
 	"\x06access\x18\x1e \x01(\v2\x1b.tombola.playlist.v1.AccessR\x06access\x12F\n" +
 	"\rrecording_log\x18\x1f \x01(\v2!.tombola.playlist.v1.RecordingLogR\frecordingLog\"~\n" +
 	"\x0eRecordingOrder\x12&\n" +

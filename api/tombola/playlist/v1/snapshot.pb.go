@@ -246,9 +246,11 @@ type Channel struct {
 	// That of its newest broadcast. All of its usage is that account's.
 	Creation *Creation `protobuf:"bytes,430,opt,name=creation" json:"creation,omitempty"`
 	// Counts its checkpoints, in whichever cell. Of two copies with one broadcast, the higher is the newer.
-	Checkpoints   uint64 `protobuf:"varint,540,opt,name=checkpoints" json:"checkpoints,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Checkpoints uint64 `protobuf:"varint,540,opt,name=checkpoints" json:"checkpoints,omitempty"`
+	// When its sender last came back after it had been off air, in Unix ms.
+	ReturnedUnixMs uint64 `protobuf:"varint,1100,opt,name=returned_unix_ms,json=returnedUnixMs" json:"returned_unix_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Channel) Reset() {
@@ -564,6 +566,13 @@ func (x *Channel) GetCreation() *Creation {
 func (x *Channel) GetCheckpoints() uint64 {
 	if x != nil {
 		return x.Checkpoints
+	}
+	return 0
+}
+
+func (x *Channel) GetReturnedUnixMs() uint64 {
+	if x != nil {
+		return x.ReturnedUnixMs
 	}
 	return 0
 }
@@ -1489,7 +1498,7 @@ const file_tombola_playlist_v1_snapshot_proto_rawDesc = "" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x12\n" +
 	"\x04turn\x18\x02 \x01(\rR\x04turn\x12\x14\n" +
 	"\x05times\x18\x03 \x01(\rR\x05times\x12\x14\n" +
-	"\x05until\x18\x04 \x01(\x04R\x05until\"\xb6\x0e\n" +
+	"\x05until\x18\x04 \x01(\x04R\x05until\"\xe7\x0e\n" +
 	"\aChannel\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06nonces\x18\x02 \x03(\fR\x06nonces\x12\x1a\n" +
@@ -1536,7 +1545,8 @@ const file_tombola_playlist_v1_snapshot_proto_rawDesc = "" +
 	"\x10control_is_stale\x18\xa5\x03 \x01(\bB\x04\x88\xb5\x18\bR\x0econtrolIsStale\x12D\n" +
 	"\vundelivered\x18\xa6\x03 \x03(\v2\x1b.tombola.playlist.v1.NoticeB\x04\x88\xb5\x18\bR\vundelivered\x12@\n" +
 	"\bcreation\x18\xae\x03 \x01(\v2\x1d.tombola.playlist.v1.CreationB\x04\x88\xb5\x18\bR\bcreation\x12'\n" +
-	"\vcheckpoints\x18\x9c\x04 \x01(\x04B\x04\x88\xb5\x18\tR\vcheckpoints\"Y\n" +
+	"\vcheckpoints\x18\x9c\x04 \x01(\x04B\x04\x88\xb5\x18\tR\vcheckpoints\x12/\n" +
+	"\x10returned_unix_ms\x18\xcc\b \x01(\x04B\x04\x88\xb5\x18\tR\x0ereturnedUnixMs\"Y\n" +
 	"\vListedRange\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x16\n" +
