@@ -16,6 +16,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/process/crash"
 	"github.com/tombola-live/tombola/internal/process/pace"
+	"github.com/tombola-live/tombola/internal/protocol/rank"
 	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -153,6 +154,16 @@ func (c *Client) TimeToTakeUp(channel string) time.Duration {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return min(max(2*g.answerTook, leastToTakeUp), timeout)
+}
+
+// CutOff returns the strictest of the leaders' cut-offs. A channel that is past it is to be refused, and no other gateway can take it.
+func (c *Client) CutOff() (strictest rank.CutOff) {
+	for _, g := range c.groups {
+		if cutOff := g.cutOff.Load(); cutOff != nil {
+			strictest = rank.Stricter(strictest, *cutOff)
+		}
+	}
+	return strictest
 }
 
 // InTouch reports, for each group, whether its leader was heard a moment ago. An election or an outage makes it false.

@@ -221,9 +221,11 @@ func (r *receiver) heartbeat(frame transport.Frame) error {
 	r.client.calendar.hear(r.conn.Peer().Name, b.UnixMs)
 	// The first echo goes before any command, so the node can always tell a command's age.
 	r.client.writeBatcher.send(r.conn, kindEcho, &echo{Sent: b.Sent, Received: r.client.reading(time.Now()), UnixMs: r.client.calendar.verdict(len(r.client.network.Nodes()))})
+	cutOff := b.CutOff
 	for i, g := range r.client.groups {
 		if g.observe(r.keepaliveSender, &b.Groups[i]); g.follows(r.keepaliveSender) {
 			g.slateless.Store(i < len(b.Slateless) && b.Slateless[i] == 1)
+			g.cutOff.Store(&cutOff)
 		}
 	}
 	return nil

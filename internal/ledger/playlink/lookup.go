@@ -13,7 +13,7 @@ import (
 // The error is playview.ErrConflict if another source has been.
 func (c *Client) LookUp(ctx context.Context, h *proof.Header, digest proof.Hash) (Opened, error) {
 	result, err := c.call(ctx, &pb.Command{Channel: h.Channel, Op: &pb.Command_LookUp{LookUp: &pb.LookUp{Position: uint64(h.Position), Digest: digest[:]}}})
-	return Opened{result.Entry, result.Reopened}, err
+	return Opened{Entry: result.Entry, Reopened: result.Reopened}, err
 }
 
 // An Outcome is what became of a claim's position.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
+	"github.com/tombola-live/tombola/internal/protocol/rank"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
@@ -125,6 +126,8 @@ type heartbeat struct {
 	RestoreEpoch restoreEpoch
 	// Slateless has a byte for each group, which is 1 if the node leads it and none of its channels has slates. An older node sends none.
 	Slateless []byte
+	// CutOff is that of the node's own shortage. An older node sends none.
+	CutOff rank.CutOff
 }
 
 func (b *heartbeat) Fields(c *canon.Codec) {
@@ -138,6 +141,9 @@ func (b *heartbeat) Fields(c *canon.Codec) {
 	b.RestoreEpoch.Fields(c)
 	if c.More() {
 		c.Bytes(&b.Slateless)
+	}
+	if c.More() {
+		b.CutOff.Fields(c)
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/protocol/rank"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -34,6 +35,8 @@ type remote struct {
 	demand    demandReports
 	// slateless says that the leader has no slates to order.
 	slateless atomic.Bool
+	// cutOff is its last leader's, or nil.
+	cutOff atomic.Pointer[rank.CutOff]
 
 	mu         sync.Mutex
 	leader     *transport.Conn // nil while there is none

@@ -35,6 +35,8 @@ const (
 type Claim struct {
 	// Upload, if set before any call, says which file the segment is a part of so far, or returns nil.
 	Upload func() *playlist.UploadPart
+	// Priority is the channel's. Set it before any call.
+	Priority int32
 
 	client     *Client
 	group      *remote
@@ -123,6 +125,8 @@ type Opened struct {
 	Entry *playview.Entry
 	// Reopened says that the position was opened before, or that another gateway has held it.
 	Reopened bool
+	// SinceMs is for rank.Of. It also comes with playview.ErrLedgerFull.
+	SinceMs uint64
 }
 
 // Take leases the position of a segment that is arriving, which becomes a gap if it is neither opened nor decided 6 s after
@@ -139,6 +143,7 @@ func (cl *Claim) Take(ctx context.Context) (Opened, error) {
 		cmd = cl.lease()
 	}
 	cl.mu.Unlock()
+	cmd.Priority = cl.Priority
 	result, asked, err := cl.client.timedCall(ctx, cmd)
 	cl.learn(result.Committed)
 	if err == nil && result.Entry == nil {
@@ -153,7 +158,7 @@ func (cl *Claim) Take(ctx context.Context) (Opened, error) {
 		}
 		cl.asked = asked
 	}
-	return Opened{result.Entry, result.Reopened}, err
+	return Opened{result.Entry, result.Reopened, result.SinceMs}, err
 }
 
 func (cl *Claim) lease() *pb.Command {

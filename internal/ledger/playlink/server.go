@@ -365,6 +365,7 @@ func (s *Server) command(l *gatewayLink, g *hosted, r ref) error {
 		return fmt.Errorf("channel %q is not in playlist group %d; check the gateway's network file", cmd.Channel, g.id)
 	default:
 		cmd.Displaces = g.lostHolder(cmd) // Only the leader says so.
+		cmd.Priority = 0
 		g.proposer.submit(from, cmd)
 	}
 	return nil

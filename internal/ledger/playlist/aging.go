@@ -138,10 +138,11 @@ func (ch *channel) advance(now playview.Time, version uint32, shown func(*playvi
 	if s.Ended {
 		ch.cues.close(len(s.infos) > 0 && !ch.control.Access.Deleted)
 	}
-	s.Ladder, s.Broadcast, s.Access = ch.ladder, ch.broadcast.Number, ch.control.Access
+	s.Ladder, s.Broadcast, s.Access, s.SinceMs = ch.ladder, ch.broadcast.Number, ch.control.Access, ch.shownSinceMs()
 	s.Undated = min(s.Undated, ch.next()) // An order may have freed that position.
 	sameEntries := !moved && !newParts && s.oldest() == oldest && s.Undated == old.Undated
-	sameHeader := s.Ended == old.Ended && s.Reconnecting == old.Reconnecting && s.Broadcast == old.Broadcast && s.Access == old.Access && slices.Equal(s.Ladder, old.Ladder)
+	sameHeader := s.Ended == old.Ended && s.Reconnecting == old.Reconnecting && s.Broadcast == old.Broadcast && s.Access == old.Access &&
+		s.SinceMs == old.SinceMs && slices.Equal(s.Ladder, old.Ladder)
 	if sameEntries && sameHeader {
 		return false
 	}

@@ -42,12 +42,13 @@ type channel struct {
 	announced announced
 	resumes   uint32 // how often the broadcast has come back after it was announced as lost
 	// announcesGaps is never set by a log before version 5, whose gateways reported them.
-	announcesGaps bool
-	debuts        []debut // oldest first
-	usage         History
-	unseen        unseenUsage
-	listers       listers
-	startedUnixMs uint64 // when it last came on air, or 0 if that was before version 6
+	announcesGaps  bool
+	debuts         []debut // oldest first
+	usage          History
+	unseen         unseenUsage
+	listers        listers
+	startedUnixMs  uint64 // when it last came on air, or 0 if that was before version 6
+	returnedUnixMs uint64 // when it last came back from a time off air, from version 9
 	// beganUnderControl is false for a broadcast from before there were channel controls, which any old order would otherwise end.
 	control           ChannelControl
 	beganUnderControl bool

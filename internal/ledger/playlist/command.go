@@ -178,6 +178,8 @@ type Result struct {
 	Lister uint64
 	// Reopened answers a Lease or an Open of a position that was opened before, or that another gateway has held.
 	Reopened bool
+	// SinceMs answers a Lease or an Open, even a refused one. It is as in Machine.SinceMs.
+	SinceMs uint64
 	// Committed has an undecided position's parts. It answers Lease and Open, and comes with ErrOtherParts.
 	Committed playview.CommittedParts
 	// PostedCues answers Lease, Open and AddSlate.

@@ -15,7 +15,7 @@ import (
 // Every field of a channel is in one of these lists. A struct is listed whole, or field by field.
 var (
 	carriedFields = strings.Fields(`
-		name creation nonces broadcast ladder phase lifetime announced resumes announcesGaps usage startedUnixMs beganUnderControl
+		name creation nonces broadcast ladder phase lifetime announced resumes announcesGaps usage startedUnixMs returnedUnixMs beganUnderControl
 		sessions placement undelivered checkpoints rescuedUnixMs wrongOutputs partsEnd
 		control.Ends control.Suspended control.Counted control.Fresh control.Recording control.Access control.recordingLog
 		shown.Header.Revision shown.Header.First shown.Header.Discontinuities shown.Header.Ladder shown.Header.Ended
@@ -26,7 +26,7 @@ var (
 	`)
 	localFields = strings.Fields(`
 		control.CellOrders control.Settled heard due place controlIsStale pending debuts unseen listers rightParts cues old oldSenders
-		shown.Header.Withdrawals shown.Header.Reconnecting
+		shown.Header.Withdrawals shown.Header.Reconnecting shown.Header.SinceMs
 		shown.infos shown.removed shown.encoded shown.start shown.frozen shown.nextDate shown.parts shown.reconnectWindow shown.forgotten
 		arbiter.connected arbiter.since arbiter.takenOver
 		uploadLog.owner uploadLog.clock uploadLog.handedOver uploadLog.heard uploadLog.records uploadLog.waived

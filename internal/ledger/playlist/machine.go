@@ -189,11 +189,17 @@ func (m *Machine) run(cmd *pb.Command, hour uint32, out *Outcome) (r Result) {
 			return Result{Refusal: refusal}
 		}
 		ch.followAnnouncement()
-		last, ended, phase := ch.broadcast.Number, ch.uploadLog.ended, ch.phase
+		last, ended, phase, heard := ch.broadcast.Number, ch.uploadLog.ended, ch.phase, ch.heardLately(m.now)
 		if r = m.runOn(ch, cmd, hour, out); ch.broadcast.Number != last {
 			out.noteStart(cmd)
 		}
+		if !heard {
+			m.noteReturn(ch)
+		}
 		out.noteEnded(ch, ended)
+		if cmd.GetLease() != nil || cmd.GetOpen() != nil {
+			r.SinceMs = m.SinceMs(ch.name)
+		}
 		if r.Refusal == 0 && !comesWithEachSegment(cmd) || ch.phase != phase {
 			m.noteChange(ch)
 		}

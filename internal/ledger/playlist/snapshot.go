@@ -113,6 +113,8 @@ func (ch *channel) proto() *pb.Channel {
 	for i := range listed {
 		sources = append(sources, listed[i].source[:]...)
 	}
+	shown := ch.shown
+	shown.SinceMs = 0 // It follows from the rest.
 	return &pb.Channel{
 		Name:      ch.name,
 		Nonces:    pbconv.Slice(ch.nonces, func(n nonce) []byte { return n[:] }),
@@ -121,14 +123,14 @@ func (ch *channel) proto() *pb.Channel {
 		Phase: uint32(ch.phase), Heard: uint64(ch.heard), Lifetime: uint64(ch.lifetime),
 		Announced: uint32(ch.announced), Resumes: ch.resumes, AnnouncesGaps: ch.announcesGaps, Debuts: pbconv.Slice(ch.debuts, debut.proto),
 		Usage: ch.usage.proto(), ChannelControl: ch.control.Proto(), BeganUnderControl: ch.beganUnderControl,
-		Shown: ch.shown.change(playview.Cursor{}), Sources: sources, Pending: pbconv.Slice(ch.pending, slot.proto),
+		Shown: shown.change(playview.Cursor{}), Sources: sources, Pending: pbconv.Slice(ch.pending, slot.proto),
 		SenderConnected: ch.arbiter.connected.Proto(), SenderSince: uint64(ch.arbiter.since), SenderEnds: ch.arbiter.ends,
 		SenderSwitch: ch.arbiter.newest.Proto(), TakenOver: uint64(ch.arbiter.takenOver), Connections: ch.sessions.connections,
 		Uploads: ch.uploadLog.proto(), Unseen: ch.unseen.proto(), ListedRanges: pbconv.Slice(ch.listers, listedRange.proto), StartedUnixMs: ch.startedUnixMs,
 		WrongOutputs: pbconv.Slice(ch.wrongOutputs, savedWrongOutput), PartsEnd: uint64(ch.partsEnd), RightParts: pbconv.Slice(ch.rightParts, playview.Withdrawal.Proto),
 		Reconnect: ch.reconnect.proto(), Cues: ch.cues.proto(), MoveEpoch: ch.placement.epoch, Released: ch.placement.released,
 		RescuedUnixMs: ch.rescuedUnixMs, ControlIsStale: ch.controlIsStale, Creation: ch.creation.Proto(),
-		Undelivered: pbconv.Slice(ch.undelivered, outbox.Notice.Proto), Checkpoints: ch.checkpoints,
+		Undelivered: pbconv.Slice(ch.undelivered, outbox.Notice.Proto), Checkpoints: ch.checkpoints, ReturnedUnixMs: ch.returnedUnixMs,
 	}
 }
 
@@ -146,7 +148,7 @@ func channelOf(m *pb.Channel) (*channel, error) {
 		wrongOutputs: pbconv.Slice(m.WrongOutputs, savedWrongOutputOf), partsEnd: proof.Position(m.PartsEnd), rightParts: pbconv.Slice(m.RightParts, playview.WithdrawalOf),
 		reconnect: reconnectStateOf(m.Reconnect), cues: cueQueueOf(m.Cues), placement: placement{m.MoveEpoch, m.Released},
 		rescuedUnixMs: m.RescuedUnixMs, creation: playview.CreationFromProto(m.Creation),
-		undelivered: pbconv.Slice(m.Undelivered, outbox.NoticeOf), checkpoints: m.Checkpoints,
+		undelivered: pbconv.Slice(m.Undelivered, outbox.NoticeOf), checkpoints: m.Checkpoints, returnedUnixMs: m.ReturnedUnixMs,
 	}
 	shown, err := playview.DecodeChange(m.Shown)
 	if err != nil {
@@ -156,7 +158,7 @@ func channelOf(m *pb.Channel) (*channel, error) {
 	if !ch.shown.restore(shown, sources) || !ch.usage.restore(m.Usage) || !ch.inOrder() || ch.phase > ended {
 		return nil, errors.New("its parts do not fit together")
 	}
-	ch.shown.reconnectWindow = ch.reconnect.Window
+	ch.shown.reconnectWindow, ch.shown.SinceMs = ch.reconnect.Window, ch.shownSinceMs()
 	return ch, nil
 }
 

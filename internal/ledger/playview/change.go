@@ -23,6 +23,7 @@ type Header struct {
 	Undated         proof.Position
 	Holes           Holes
 	Reconnecting    bool
+	SinceMs         uint64
 }
 
 // Bounds is all of a Change but its entries and parts.
@@ -48,7 +49,7 @@ func DecodeChange(data []byte) (*Change, error) {
 	}
 	header := Header{
 		Revision: m.Revision, First: proof.Position(m.First), Discontinuities: m.Discontinuities, Ladder: LadderOf(m.Ladder), Ended: m.Ended, Broadcast: m.Broadcast, Access: AccessFromProto(m.Access), Withdrawals: pbconv.Slice(m.Withdrawals, WithdrawalOf),
-		Undated: proof.Position(m.Undated), Holes: Holes{Sound: m.SoundHoles, Picture: m.PictureHoles}, Reconnecting: m.Reconnecting,
+		Undated: proof.Position(m.Undated), Holes: Holes{Sound: m.SoundHoles, Picture: m.PictureHoles}, Reconnecting: m.Reconnecting, SinceMs: m.SinceMs,
 	}
 	from := Cursor{Position: proof.Position(m.From), Parts: uint8(m.FromParts)}
 	change := &Change{Bounds: Bounds{Header: header, Oldest: proof.Position(m.Oldest), From: from}, Added: pbconv.Slice(m.Entries, EntryOf), Parts: pbconv.Slice(m.Parts, PartOf)}
@@ -60,7 +61,7 @@ func DecodeChange(data []byte) (*Change, error) {
 
 // Since encodes the view's Change for a receiver that has all that is behind a cursor.
 func (v *View) Since(have Cursor) []byte {
-	header := Header{Revision: v.Revision, First: v.First, Discontinuities: v.Discontinuities, Ladder: v.Ladder, Ended: v.Ended, Broadcast: v.Broadcast, Access: v.Access, Withdrawals: v.Withdrawals, Undated: v.Undated, Holes: v.Holes, Reconnecting: v.Reconnecting}
+	header := Header{Revision: v.Revision, First: v.First, Discontinuities: v.Discontinuities, Ladder: v.Ladder, Ended: v.Ended, Broadcast: v.Broadcast, Access: v.Access, Withdrawals: v.Withdrawals, Undated: v.Undated, Holes: v.Holes, Reconnecting: v.Reconnecting, SinceMs: v.SinceMs}
 	b := Bounds{Header: header, Oldest: v.oldest(), From: have.Within(v.oldest(), v.End())}
 	change := b.Proto()
 	change.Parts = PartsProto(partsFrom(v.Parts, b.From))
@@ -76,7 +77,7 @@ func (b *Bounds) Proto() *pb.Change {
 		Revision: b.Revision, First: uint64(b.First), Discontinuities: b.Discontinuities, Ladder: LadderProto(b.Ladder),
 		Ended: b.Ended, Broadcast: b.Broadcast, Oldest: uint64(b.Oldest), From: uint64(b.From.Position), FromParts: uint32(b.From.Parts),
 		Access: b.Access.Proto(), Withdrawals: pbconv.Slice(b.Withdrawals, Withdrawal.Proto), Undated: uint64(b.Undated),
-		SoundHoles: b.Holes.Sound, PictureHoles: b.Holes.Picture, Reconnecting: b.Reconnecting,
+		SoundHoles: b.Holes.Sound, PictureHoles: b.Holes.Picture, Reconnecting: b.Reconnecting, SinceMs: b.SinceMs,
 	}
 }
 
@@ -91,7 +92,7 @@ func (ch *Change) next() proof.Position { return ch.From.Position + proof.Positi
 // memory, so old must be the result of the last Merge.
 func (ch *Change) Merge(old *View) (*View, bool) {
 	v := View{Revision: ch.Revision, First: ch.First, Discontinuities: ch.Discontinuities, Holes: ch.Holes, Ladder: ch.Ladder, Ended: ch.Ended, Reconnecting: ch.Reconnecting}
-	v.Broadcast, v.Access, v.Withdrawals, v.Undated = ch.Broadcast, ch.Access, ch.Withdrawals, ch.Undated
+	v.Broadcast, v.Access, v.Withdrawals, v.Undated, v.SinceMs = ch.Broadcast, ch.Access, ch.Withdrawals, ch.Undated, ch.SinceMs
 	kept, parts := ch.Added, ch.Parts
 	switch {
 	case !ch.sound():

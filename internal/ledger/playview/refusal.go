@@ -32,6 +32,7 @@ const (
 	ErrTooManyPosts
 	ErrInBreak
 	ErrMoved
+	ErrLedgerFull // Only a leader says so, and no log has it.
 )
 
 func (r Refusal) Error() string {
@@ -76,6 +77,8 @@ func (r Refusal) Error() string {
 		return "the channel is in an ad break, or is about to be; wait until that has ended"
 	case ErrMoved:
 		return "the channel is moving to another cell; try again"
+	case ErrLedgerFull:
+		return "the ledger cannot keep up with all channels, and refuses the newest; try again later"
 	case ErrOldGap, ErrOldUnsure, ErrOldAlike: // Only old logs have them.
 	}
 	return fmt.Sprintf("playlist refusal %d, from a newer build", uint8(r))

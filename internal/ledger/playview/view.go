@@ -51,6 +51,8 @@ type View struct {
 	Ended bool
 	// Reconnecting says that the sender has left, and that the reconnect window keeps the playlist open. The next sender's first entry clears it.
 	Reconnecting bool
+	// SinceMs is when the channel came on air, for rank.Of, or 0 once it has ended.
+	SinceMs uint64
 	// Revision counts the channel's changes, so that two views can be ordered.
 	Revision uint64
 	Access   Access
