@@ -49,6 +49,17 @@ func (n *network) awaitStandby(cell uint32, accounts ...string) {
 	})
 }
 
+// awaitGatewaysRead returns once every gateway has all that the money group had at the call. A channel that one lacks waits for an outage's end.
+func (n *network) awaitGatewaysRead() {
+	called := time.Now()
+	for _, g := range n.Gateways {
+		eventually(n.t, g.Name+" to read the money group", func() bool {
+			passed := time.Since(called)
+			return time.Duration(n.metric(g, "money_silence_seconds")+1)*time.Second <= passed // The gauge is rounded down.
+		})
+	}
+}
+
 func (n *network) sendClip(format, url string) *cluster.Process {
 	return background(n.t, exec.Command("ffmpeg", "-v", "error", "-nostdin", "-re", "-i", clipFile(n.t, 150), "-c", "copy", "-f", format, url))
 }
@@ -72,6 +83,7 @@ func TestCellsOnTheirOwnNodesOutlastEveryMoneyNode(t *testing.T) {
 	rogue.stream()
 	n.awaitStandby(1, "news", "cheated")
 	n.awaitStandby(2, "demo", "rogue", "idle")
+	n.awaitGatewaysRead()
 
 	killAll(n.Ledgers)
 	time.Sleep(8 * time.Second) // Every lease from the money group lapses.

@@ -63,6 +63,7 @@ func TestALostCellIsEmptiedWithAllThatItHeld(t *testing.T) {
 	n.tombola("cell", "empty", "2", nodes[0].DataDir()).fails(1, "cell 2 has a quorum")
 	n.awaitStandby(1, "other")
 	n.awaitStandby(2, "demo", "late")
+	n.awaitGatewaysRead()
 
 	stopOther := other.stream()
 	n.Ledgers[0].Kill()
