@@ -192,6 +192,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [What the reshaping and the fixes of version 8 cost](decisions/measurements/cost-of-version-8.md)
 - [Failures at peak](decisions/measurements/failover-at-peak.md) *(replaced in part)*
 - [The runs behind the manual's figures for version 8](decisions/measurements/figures-of-version-8.md)
+- [Version 9 at full size](decisions/measurements/full-size-of-version-9.md)
 - [What each way in costs, in delay and CPU](decisions/measurements/ingest-delay-and-cost.md)
 - [All of Kestrel at real sizes](decisions/measurements/kestrel-peak.md)
 - [Scenarios that had never been run](decisions/measurements/lab-first-runs.md)
@@ -1000,6 +1001,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [The test of a publisher that hangs up failed once](bugs/tests-and-docs/hang-up-test-failed-once.md)
 - [The lab's firewall dropped new connections, and the run was called sound](bugs/tests-and-docs/lab-firewall-fills.md)
 - [The probe of a player's motion saw a stop that never happened](bugs/tests-and-docs/motion-probe-sees-a-false-stop.md)
+- [A test's outage began before its gateways knew the channel](bugs/tests-and-docs/outage-began-before-gateways-knew-the-channel.md)
 - [The audit took a quick ban for an interrupted check](bugs/tests-and-docs/quick-ban-looks-like-an-interrupted-check.md)
 - [A test of bans sometimes had nobody to ban](bugs/tests-and-docs/referees-cut-caught-nobody.md)
 - [The lab's report called listed segments gaps](bugs/tests-and-docs/report-calls-unseen-segments-gaps.md)
