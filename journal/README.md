@@ -154,6 +154,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Three bugs of restores and old disks that were said to have no fix](decisions/ledger/limits-of-restores.md)
 - [A lost cell is emptied, and a living one outlives a restore](decisions/ledger/lost-cells.md)
 - [A ledger for a hundred gateways](decisions/ledger/many-gateways.md)
+- [Reads wait for marks, and not for timers](decisions/ledger/marks.md)
 - [Money format 4: ids, names, limits and secrets](decisions/ledger/money-format-4.md)
 - [A change is confirmed once most archives have it](decisions/ledger/most-archives.md)
 - [One hand-over for moves, emptyings and restores](decisions/ledger/one-hand-over.md)

@@ -141,6 +141,8 @@ func (g simGroups) Hears(string) bool { return g.reachesLedger() }
 
 func (g simGroups) AwaitReturn(string) bool { return g.sleep(20*time.Millisecond) && g.run() }
 
+func (simGroups) Owe(string, time.Time) func() { return func() {} }
+
 func (g simGroups) ReportGap(_ context.Context, h *proof.Header, part *playlist.UploadPart, end time.Time) error {
 	cmd, began := g.gapReportCommand(&gapreports.Report{Header: *h, Upload: part, End: end})
 	_, err := g.call(cmd, began, nil)

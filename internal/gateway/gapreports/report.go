@@ -24,6 +24,8 @@ type Report struct {
 	hasMedia bool
 	// overdue is the segment's Overdue.
 	overdue proof.Position
+	// told lets reads pass it, once it is in a table.
+	told func()
 }
 
 // Of returns the gap report of a segment.
@@ -47,7 +49,9 @@ func ExpectedEnd(in *ingest.Segment, now segment.Snapshot) time.Time {
 	return began.Add(time.Duration(min(in.Header.NominalMs, proof.MaxDurationMs)) * time.Millisecond)
 }
 
-func (n *Report) isOverdue() bool { return time.Since(n.End) >= deadlines.Gap }
+func (n *Report) due() time.Time { return n.End.Add(deadlines.Gap) }
+
+func (n *Report) isOverdue() bool { return !time.Now().Before(n.due()) }
 
 // repeats reports whether a gap report adds nothing to an earlier one. The dates of a segment's resends differ a little.
 func (n *Report) repeats(earlier *Report) bool {

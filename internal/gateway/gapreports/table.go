@@ -24,6 +24,7 @@ const (
 // Groups are the playlist groups, as a playlink.Client reaches them.
 type Groups interface {
 	ReportGap(ctx context.Context, h *proof.Header, part *playlist.UploadPart, end time.Time) error
+	Owe(channel string, due time.Time) (told func())
 	Hears(channel string) bool
 	AwaitReturn(channel string) (running bool)
 }
@@ -60,6 +61,7 @@ func (t *Table) Add(n Report) {
 	if slices.ContainsFunc(c.unacknowledged, n.repeats) || slices.ContainsFunc(c.acknowledged, n.repeats) {
 		return
 	}
+	n.told = t.groups.Owe(n.Header.Channel, n.due())
 	if c.add(&n); !c.sending {
 		c.sending = true
 		go t.send(n.Header.Channel, c)
@@ -70,10 +72,16 @@ func (c *channel) add(n *Report) {
 	all := append(slices.Clone(c.unacknowledged), n)
 	slices.SortStableFunc(all, func(a, b *Report) int { return cmp.Compare(a.Header.Position, b.Header.Position) })
 	c.unacknowledged = c.unacknowledged[:0]
-	for _, kept := range all[max(len(all)-maxPerChannel, 0):] {
-		if !slices.ContainsFunc(all, func(later *Report) bool { return later.covers(kept) }) {
-			c.unacknowledged = append(c.unacknowledged, kept)
+	for i, r := range all {
+		cover := slices.IndexFunc(all, func(later *Report) bool { return later.covers(r) })
+		if cover < 0 && i >= len(all)-maxPerChannel {
+			c.unacknowledged = append(c.unacknowledged, r)
+			continue
 		}
+		if cover >= 0 && r != n {
+			r.told, all[cover].told = all[cover].told, r.told // The reads that waited for it now wait for its cover.
+		}
+		r.told()
 	}
 }
 
@@ -83,9 +91,10 @@ func (t *Table) send(name string, c *channel) {
 		if errors.Is(err, playlink.ErrUnavailable) && time.Since(n.End) < tryFor && t.groups.AwaitReturn(name) {
 			continue
 		}
-		if t.Acknowledge(n); err == nil && n.overdue > 0 {
+		if err == nil && n.overdue > 0 {
 			t.Add(Before(&n.Header, n.overdue))
 		}
+		t.Acknowledge(n)
 	}
 }
 
@@ -128,6 +137,7 @@ func (t *Table) Acknowledge(n *Report) {
 	if c == nil || !slices.Contains(c.unacknowledged, n) {
 		return
 	}
+	n.told()
 	is := func(other *Report) bool { return other == n }
 	c.unacknowledged, c.acknowledged = slices.DeleteFunc(c.unacknowledged, is), append(c.acknowledged, n)
 	time.AfterFunc(deadlines.Gap, func() {

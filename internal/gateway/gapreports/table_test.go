@@ -22,6 +22,34 @@ type group struct {
 	back  time.Time
 	mu    sync.Mutex
 	heard []proof.Position
+	owed  map[*time.Time]bool
+}
+
+func (g *group) Owe(_ string, due time.Time) func() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.owed == nil {
+		g.owed = map[*time.Time]bool{}
+	}
+	g.owed[&due] = true
+	return func() {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		delete(g.owed, &due)
+	}
+}
+
+// mark returns the earliest time that is owed, or zero.
+func (g *group) mark() (least time.Time) {
+	synctest.Wait()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for due := range g.owed {
+		if least.IsZero() || due.Before(least) {
+			least = *due
+		}
+	}
+	return least
 }
 
 func (g *group) ReportGap(_ context.Context, h *proof.Header, _ *playlist.UploadPart, _ time.Time) error {
@@ -81,4 +109,35 @@ func TestASegmentThatWaitsForItsPositionIsNotedBeforeItsDeadline(t *testing.T) {
 		require.Empty(t, g.after(4*time.Second))
 		require.Equal(t, []proof.Position{7}, g.after(1500*time.Millisecond))
 	})
+}
+
+func TestReadsWaitFromAChannelsFirstLostPositionUntilItsGroupHasAnswered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, firstDue := &group{back: time.Now().Add(time.Minute)}, time.Now().Add(deadlines.Gap)
+		table := NewTable(g)
+		for p := range proof.Position(20) {
+			table.Add(Of(segmentAt(p, 0)))
+			time.Sleep(deadlines.SegmentLength)
+			require.Equal(t, firstDue, g.mark())
+		}
+		require.Len(t, g.owed, len(table.Unacknowledged(maxPerChannel, func(*Report) bool { return true })))
+		g.after(time.Minute)
+		require.Zero(t, g.mark())
+	})
+}
+
+func TestReadsWaitForAWatchedSegmentUntilItHasItsPositionOrIsReported(t *testing.T) {
+	for _, waits := range []time.Duration{0, time.Second, heldUpAt + lookEvery} {
+		synctest.Test(t, func(t *testing.T) {
+			g, in, due := new(group), segmentAt(7, 0), time.Now().Add(deadlines.Gap)
+			table := NewTable(g)
+			stop := table.Watch(func() *ingest.Segment { return in }, func(_ context.Context, in *ingest.Segment) { table.Add(Of(in)) })
+			defer stop()
+			if time.Sleep(waits); waits < heldUpAt {
+				require.Equal(t, due, g.mark())
+				stop()
+			}
+			require.Zero(t, g.mark())
+		})
+	}
 }

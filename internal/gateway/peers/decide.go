@@ -75,7 +75,7 @@ func (w *Watch) Ready() error {
 		return err
 	}
 	if w.Playlists.HoldsFirstReads() {
-		return errors.New("just started, and waiting a second for any gaps that other gateways have yet to report")
+		return errors.New("just started, and waiting for any gaps that other gateways have yet to report")
 	}
 	if reason := w.Avoided(); reason != "" {
 		return fmt.Errorf("%w: %s", ops.ErrAvoided, reason)

@@ -60,3 +60,5 @@ func TestARefusedEncodersOverduePositionsBecomeGaps(t *testing.T) {
 		}
 	}
 }
+
+func (*reportedGaps) Owe(string, time.Time) func() { return func() {} }

@@ -59,6 +59,8 @@ type Client struct {
 	writeBatcher  *writeBatcher
 	grace         atomic.Int64
 	stopped       atomic.Bool
+	// gatewaysCounted is the last leader's mark.Gateways.
+	gatewaysCounted atomic.Uint32
 	// stop ends Run with an error.
 	stop context.CancelCauseFunc
 	// reports holds a channel for the answer to each report of encoders, by its id.

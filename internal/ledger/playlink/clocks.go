@@ -36,7 +36,7 @@ type timedEcho struct {
 
 func (e *timedEcho) least(now time.Duration) int64 {
 	since := now - e.leastAt
-	return e.leastMs + (since - since/driftDivisor).Milliseconds()
+	return e.leastMs + (since - since.Abs()/driftDivisor).Milliseconds()
 }
 
 // bound returns the most that the gateway's clock can read at now.
@@ -68,6 +68,17 @@ func (c *clocks) observe(now time.Duration, e echo) bool {
 	}
 	c.known[e.Received.Clock] = best
 	return true
+}
+
+// read returns the least and the most that a gateway's clock can read at some time, or zeros if it is not known.
+func (c *clocks) read(clock uint64, at time.Duration) (leastMs, mostMs int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	e, ok := c.known[clock]
+	if !ok {
+		return 0, 0
+	}
+	return e.least(at), e.bound(at)
 }
 
 func (c *clocks) knows(clock uint64) bool {

@@ -14,6 +14,7 @@ import (
 
 // reportGapThroughOutage does for a position of channel c as a gateway's table of gap reports does.
 func (g *gateway) reportGapThroughOutage(p proof.Position, end time.Time) {
+	defer g.Owe("c", end.Add(deadlines.Gap))()
 	for again := true; again; {
 		again = errors.Is(g.ReportGap(g.cluster.t.Context(), new(source("c", 1, p).Header()), nil, end), ErrUnavailable) && g.AwaitReturn("c")
 	}
@@ -24,6 +25,7 @@ func TestAViewersReadWaitsForOtherGatewaysGapReportsOnlyAfterALongOutage(t *test
 		simnet.Run(t, outage.String(), func(t *testing.T) {
 			c, slow := onAirWithEvents(t)
 			quick := c.gateway("quick")
+			quick.view()
 			c.hosts[0].stop()
 			go slow.reportGapThroughOutage(1, time.Now())
 			time.Sleep(outage)
@@ -36,7 +38,7 @@ func TestAViewersReadWaitsForOtherGatewaysGapReportsOnlyAfterALongOutage(t *test
 			view, err := NewRelays(quick.Client, nil).Read(quick.ctx(), "c", nil)
 			require.NoError(t, err)
 			require.Equal(t, next, view.Next())
-			require.Less(t, time.Since(began), time.Duration(next-1)*gapReportsTake+100*time.Millisecond)
+			require.Less(t, time.Since(began), time.Duration(next-1)*time.Second+100*time.Millisecond)
 		})
 	}
 }

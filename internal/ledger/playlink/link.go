@@ -220,7 +220,9 @@ func (r *receiver) heartbeat(frame transport.Frame) error {
 	}
 	r.client.calendar.hear(r.conn.Peer().Name, b.UnixMs)
 	// The first echo goes before any command, so the node can always tell a command's age.
-	r.client.writeBatcher.send(r.conn, kindEcho, &echo{Sent: b.Sent, Received: r.client.reading(time.Now()), UnixMs: r.client.calendar.verdict(len(r.client.network.Nodes()))})
+	r.client.writeBatcher.send(r.conn, kindEcho, &echo{
+		Sent: b.Sent, Received: r.client.reading(time.Now()), UnixMs: r.client.calendar.verdict(len(r.client.network.Nodes())), Mark: r.client.exchangeMarks(&b),
+	})
 	cutOff := b.CutOff
 	for i, g := range r.client.groups {
 		if g.observe(r.keepaliveSender, &b.Groups[i]); g.follows(r.keepaliveSender) {

@@ -128,6 +128,7 @@ type heartbeat struct {
 	Slateless []byte
 	// CutOff is that of the node's own shortage. An older node sends none.
 	CutOff rank.CutOff
+	Mark   mark
 }
 
 func (b *heartbeat) Fields(c *canon.Codec) {
@@ -145,6 +146,7 @@ func (b *heartbeat) Fields(c *canon.Codec) {
 	if c.More() {
 		b.CutOff.Fields(c)
 	}
+	b.Mark.Fields(c)
 }
 
 // A groupStatus is a node's place in one group.
@@ -169,10 +171,12 @@ type echo struct {
 	Received playlist.Reading
 	// UnixMs is the date, as the gateway's calendar has it, or 0 if that cannot tell yet.
 	UnixMs int64
+	Mark   mark
 }
 
 func (e *echo) Fields(c *canon.Codec) {
 	canon.U64(c, &e.Sent)
 	e.Received.Fields(c)
 	canon.U64(c, &e.UnixMs)
+	e.Mark.Fields(c)
 }

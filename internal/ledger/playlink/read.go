@@ -1,7 +1,6 @@
 package playlink
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -9,6 +8,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
+	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -34,9 +34,6 @@ type copies struct {
 	firstID   uint64 // of the requests to this leader
 	wanted    uint64 // an answer after this id is all that some read still waits for; 0 if none
 	readIndex uint64 // the one in flight, or 0
-
-	// readIndexSent is when the first was sent of those since the last answer. The leader may have bounced some.
-	readIndexSent time.Time
 }
 
 // A watch is this gateway's copy of one playlist.
@@ -77,7 +74,23 @@ func reachFor(wait *proof.Position) playview.Cursor {
 func (c *Client) readFor(ctx context.Context, channel string, reach playview.Cursor) (*playview.View, error) {
 	ctx, cancel := context.WithTimeout(ctx, fetchLimit)
 	defer cancel()
-	return c.group(channel).readAfterGapReports(ctx, channel, reach)
+	return c.group(channel).readForViewer(ctx, channel, reach)
+}
+
+// readForViewer is readTo, but shows every gap that is due.
+func (g *remote) readForViewer(ctx context.Context, channel string, reach playview.Cursor) (*playview.View, error) {
+	if err := g.awaitMark(ctx); err != nil {
+		return nil, err
+	}
+	for {
+		// A restarted group may have only wall clocks to say whether a gap is due. It soon hears from that position's gateway, or makes the gap.
+		view, err := g.readTo(ctx, channel, reach)
+		if err != nil || view.Next() >= view.Undated {
+			return view, err
+		} else if !pace.Sleep(ctx, gapReportEvery) {
+			return nil, ctx.Err()
+		}
+	}
 }
 
 // readTo waits until the playlist has all that is behind reach.
@@ -155,9 +168,8 @@ func (g *remote) prove(id uint64) {
 	if id < g.firstID {
 		return
 	}
-	if !g.readIndexSent.IsZero() && id >= g.readIndex {
-		g.gapReportWait.hearAnswer(time.Now(), g.readIndexSent)
-		g.readIndex, g.readIndexSent = 0, time.Time{}
+	if id >= g.readIndex {
+		g.readIndex = 0
 	}
 	if id > g.wanted {
 		g.wanted = 0
@@ -178,7 +190,7 @@ func (g *remote) requestReadIndex() {
 		return
 	}
 	r := g.nextRef()
-	g.readIndex, g.readIndexSent = r.ID, cmp.Or(g.readIndexSent, time.Now())
+	g.readIndex = r.ID
 	g.send(kindReadIndex, &r)
 	readIndexesSent.Inc()
 }
@@ -223,9 +235,6 @@ func (g *remote) rewatch() {
 }
 
 func (g *remote) tickCopies() {
-	if time.Now().Before(g.gapReportWait.until) {
-		g.askForAnswer() // Only answers tell whether the wait must go on.
-	}
 	if len(g.unproven) > 0 && g.ticks-g.unproven[0].began >= lazyTicks {
 		g.wanted = max(g.wanted, g.unproven[0].after)
 	}
@@ -261,4 +270,5 @@ func (g *remote) failReads() {
 		}
 	}
 	g.unproven, g.wanted = nil, 0
+	g.wakeMarkWaiters()
 }

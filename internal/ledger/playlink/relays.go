@@ -154,7 +154,7 @@ func (h *Relays) Read(ctx context.Context, channel string, wait *proof.Position)
 
 func (h *Relays) readTo(ctx context.Context, channel string, reach playview.Cursor) (*playview.View, error) {
 	if len((*h.byGroup.Load())[h.client.Group(channel)]) == 0 || len(channel) > playlist.MaxNameBytes || h.client.Down(channel) {
-		return h.client.group(channel).readAfterGapReports(ctx, channel, reach)
+		return h.client.group(channel).readForViewer(ctx, channel, reach)
 	}
 	for {
 		f := h.join(channel, reach)

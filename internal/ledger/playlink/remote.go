@@ -49,12 +49,12 @@ type remote struct {
 	// answerTook is how long the leader took over the last command.
 	answerTook time.Duration
 	// copiesTerm is that of the last leader to be followed, which outlasts an outage.
-	copiesTerm    uint64
-	gapReportWait gapReportWait
-	ticks         int
-	lastID        uint64
-	calls         map[uint64]*call
+	copiesTerm uint64
+	ticks      int
+	lastID     uint64
+	calls      map[uint64]*call
 	copies
+	marks
 
 	claimsMu sync.Mutex
 	claims   map[place][]*Claim
@@ -77,6 +77,7 @@ func newRemote(index int, writeBatcher *writeBatcher) *remote {
 	return &remote{
 		index: uint16(index), writeBatcher: writeBatcher, calls: map[uint64]*call{}, claims: map[place][]*Claim{},
 		copies: copies{watches: map[string]*watch{}, watchByID: map[uint64]*watch{}},
+		marks:  marks{owed: map[*time.Time]struct{}{}},
 	}
 }
 
@@ -214,7 +215,6 @@ func (g *remote) observe(from *keepaliveSender, s *groupStatus) {
 	if g.silent = 0; g.down {
 		g.askForAnswer()
 	} else {
-		g.gapReportWait.hearLeader(time.Now())
 		g.ready.Store(true)
 	}
 }
@@ -303,7 +303,6 @@ func (g *remote) beginOutage() {
 func (g *remote) endOutage() {
 	close(g.returned)
 	g.down, g.returned = false, nil
-	g.gapReportWait.hearLeader(time.Now())
 	g.ready.Store(true)
 }
 

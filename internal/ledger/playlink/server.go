@@ -68,6 +68,7 @@ type Server struct {
 	born         time.Time
 	node         Node
 	clocks       clocks
+	marks        markTable
 	calendar     *calendar
 	groups       []*hosted
 	writeBatcher *writeBatcher
@@ -92,6 +93,7 @@ func NewServer(network *identity.Network) *Server {
 		born: time.Now(), pauses: pause.NewClock(pollInterval + ownPause), clocks: clocks{known: map[uint64]timedEcho{}}, calendar: newCalendar(true), writeBatcher: newWriteBatcher(),
 		links: map[*transport.Conn]*gatewayLink{}, byClock: map[uint64][]*gatewayLink{}, rounds: rounds{asking: map[*transport.Conn]struct{}{}},
 	}
+	s.marks.gateways = map[uint64]*gatewayMark{}
 	s.ActiveVersion = func() uint32 { return version.Oldest }
 	s.Wall, s.calendar.wall = time.Now, func() time.Time { return s.Wall() }
 	for i := range network.PlaylistGroups {
@@ -188,7 +190,7 @@ func (s *Server) Run(ctx context.Context) error {
 func (s *Server) now() time.Duration { return time.Since(s.born) }
 
 func (s *Server) heartbeat() heartbeat {
-	b := heartbeat{Sent: s.now(), UnixMs: s.calendar.own(), ActiveVersion: s.ActiveVersion(), Groups: make([]groupStatus, len(s.groups))}
+	b := heartbeat{Sent: s.now(), UnixMs: s.calendar.own(), ActiveVersion: s.ActiveVersion(), Mark: mark{present: true}, Groups: make([]groupStatus, len(s.groups))}
 	restore := s.restore.Load()
 	if restore == nil {
 		return b
@@ -224,6 +226,7 @@ func (b *heartbeat) leads() bool {
 
 // broadcast returns the time until the next heartbeat. A node that wins an election does not wait for that.
 func (s *Server) broadcast(b *heartbeat) (interval time.Duration) {
+	least, gateways := s.marks.least(b, s.unused)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	b.Spacing = s.rounds.spacing()
@@ -235,7 +238,7 @@ func (s *Server) broadcast(b *heartbeat) (interval time.Duration) {
 		} else if silence < interval+echoPatience {
 			inTouch++
 		}
-		b.Grace = l.grace()
+		b.Grace, b.Mark = l.grace(), s.markFor(l.clock, least, gateways)
 		s.writeBatcher.hold(conn, kindHeartbeat, b)
 	}
 	s.node.SetReach(inTouch)
@@ -308,6 +311,7 @@ func (s *Server) handle(l *gatewayLink, frame transport.Frame) error {
 		if s.calendar.hear(conn.Peer().Name, e.UnixMs); !s.clocks.observe(s.now(), e) {
 			return fmt.Errorf("more than %d gateways started within %s", playlist.MaxReadings, clockMemory)
 		}
+		s.hearMark(&e)
 	case kindCommand, kindEncoders:
 		var r ref
 		g, err := s.route(frame.Decode(&r), &r)

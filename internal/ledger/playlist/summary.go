@@ -43,6 +43,9 @@ func (s *Summary) Fields(c *canon.Codec) {
 	canon.U64(c, &s.LostMs)
 }
 
+// Empty reports whether the group has no channel.
+func (m *Machine) Empty() bool { return len(m.channels) == 0 }
+
 // Summaries describes every channel, in no order.
 func (m *Machine) Summaries() []Summary {
 	all := make([]Summary, 0, len(m.channels))

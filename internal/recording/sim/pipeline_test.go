@@ -266,6 +266,8 @@ func (g groups) Hears(string) bool { return g.reachesLedger() }
 
 func (g groups) AwaitReturn(string) bool { return pace.Sleep(g.alive, 100*time.Millisecond) && g.run() }
 
+func (groups) Owe(string, time.Time) func() { return func() {} }
+
 func (g groups) ReportGap(_ context.Context, h *proof.Header, part *playlist.UploadPart, end time.Time) error {
 	seg, began := g.about(&gapreports.Report{Header: *h, Upload: part, End: end})
 	_, err := g.call(&pb.Command{Op: &pb.Command_GapReport{GapReport: &pb.GapReport{Segment: seg}}}, began)
