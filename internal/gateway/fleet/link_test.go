@@ -178,7 +178,7 @@ func BenchmarkLinks(b *testing.B) {
 				b.RunParallel(func(pb *testing.PB) {
 					for pb.Next() {
 						request := scheduler.Request{Header: &header, Width: outline.Width, Height: outline.Height, Ladder: proof.DefaultLadder()}
-						seg := r.Start(request, outline, Input{Prefix: segment.Prefix{Data: data[:len(data)/10], Frames: frames / 10, Ms: 200}}, nil)
+						seg := r.Start(request, outline, Input{Prefix: segment.Prefix{Data: data[:len(data)/10], Frames: frames / 10, Ms: 200}}, nil, nil)
 						for n := 2; n < 10; n++ {
 							r.Feed(seg, Input{Prefix: segment.Prefix{Data: data[:len(data)*n/10], Frames: frames * uint32(n) / 10, Ms: 200 * uint32(n)}})
 						}

@@ -98,6 +98,7 @@ func (l *link) receiveProgress(frame transport.Frame) error {
 		return errors.New("the payload is not the sum of its pieces")
 	}
 	l.hear(m.Load, func() { l.fleet.scheduler.Progress(came, l.worker, m.Attempt, m.Ms) })
+	var early EarlyCopy // An attempt's pieces are all of one segment.
 	for _, piece := range m.Pieces {
 		t := l.task(piece.Task, false)
 		if t == nil {
@@ -110,12 +111,17 @@ func (l *link) receiveProgress(frame transport.Frame) error {
 		}
 		if t.overran {
 			unwanted += int(piece.Bytes)
+		} else if early = t.seg.early; early != nil {
+			early.Add(t.profile.Name, t.bytes-int(piece.Bytes), t.last(int(piece.Bytes)), m.Ms)
 		}
 		if t.overran != overran {
 			l.answer(m.Load, func() { l.fleet.scheduler.Overran(l.worker, piece.Task) })
 		}
 	}
 	l.timePayload(total, came)
+	if early != nil {
+		early.SendDue()
+	}
 	for i := range m.Parts {
 		if err := l.receivePart(l.task(m.Parts[i].Task, false), &m.Parts[i]); err != nil {
 			return err
@@ -147,7 +153,13 @@ func (t *task) extend(size int) []byte {
 	}
 	last := &t.pieces[len(t.pieces)-1]
 	*last = (*last)[:len(*last)+size]
-	return (*last)[len(*last)-size:]
+	return t.last(size)
+}
+
+// last returns the bytes of the last call of extend.
+func (t *task) last(size int) []byte {
+	piece := t.pieces[len(t.pieces)-1]
+	return piece[len(piece)-size:]
 }
 
 func (l *link) receiveResult(frame transport.Frame) error {

@@ -39,11 +39,21 @@ func (in *Input) forScheduler() scheduler.Input {
 	return next
 }
 
+// An EarlyCopy is given every task's output as it is read, unchecked. No call may wait, or keep data.
+type EarlyCopy interface {
+	// Add takes a rendition's bytes from an offset on. Its worker says that they end at ms.
+	Add(rendition string, offset int, data []byte, ms uint32)
+	// SendDue follows those of one message.
+	SendDue()
+}
+
 // A Segment is one that workers transcode. It carries calls to the scheduler's goroutine, and results back.
 type Segment struct {
 	scheduled *scheduler.Segment
 	results   chan scheduler.Result
 	disputed  func()
+	// early is nil unless the segment's second copy begins before it is done.
+	early EarlyCopy
 
 	// Links' readers check outputs against these, which they need before the scheduler has heard of them.
 	header  *proof.Header
@@ -75,8 +85,9 @@ func (seg *Segment) maxBytes(profile proof.Profile) int {
 
 // Start begins a segment's jobs on what has come of it. It fills in the request's Owner and DisputeTracker. The outline bounds
 // the outputs until the trailer. disputed is called, on a goroutine of its own, when an output that is not yet listed has failed a check.
-func (f *Fleet) Start(request scheduler.Request, outline *engine.Outline, in Input, disputed func()) *Segment {
-	seg := &Segment{results: make(chan scheduler.Result, 1), disputed: disputed, header: request.Header, outline: outline}
+// early may be nil.
+func (f *Fleet) Start(request scheduler.Request, outline *engine.Outline, in Input, early EarlyCopy, disputed func()) *Segment {
+	seg := &Segment{results: make(chan scheduler.Result, 1), disputed: disputed, early: early, header: request.Header, outline: outline}
 	request.Owner, request.DisputeTracker = seg, segmentDisputes{f, seg}
 	seg.scheduled = scheduler.NewSegment(request)
 	f.pass(seg, &in, (*scheduler.Scheduler).Submit)

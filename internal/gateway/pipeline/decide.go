@@ -104,12 +104,11 @@ func (p *Pipeline) offer(ctx context.Context, t *transcoding, renditions []rendi
 	committed, made := t.claim.Committed(), t.partsOfListing(renditions)
 	p.disputeEarlierParts(t, committed, t.cutEarlierParts(committed, renditions), t.input.Data)
 	lastParts := p.sealLastParts(t, committed.Parts, made)
-	blobs, sourceBytes := p.withSource(t, t.blobs(renditions, made))
-	blobs = append(blobs, segmentstore.Blob{Hash: listing.Proof, Data: sealed})
+	blobs := append(p.withSource(t, t.blobs(renditions, made)), segmentstore.Blob{Hash: listing.Proof, Data: sealed})
+	t.state.small.Store(distinctBytes(renditions) < segmentstore.SmallSegmentBytes)
 	for again := true; again; again = pace.Sleep(ctx, retryEvery) {
-		copied := p.Link.BeginCopy(max(distinctBytes(renditions)-t.parts.bytesHeld(), 0) + sourceBytes)
-		holders, until, err := p.Store.Hold(ctx, t.Header.Channel, t.Header.Position, blobs)
-		if copied(err == nil); err == nil {
+		holders, until, err := p.Store.HoldRest(ctx, t.early, t.Header.Channel, t.Header.Position, blobs)
+		if err == nil {
 			listing.Holders, t.times.Copied = holders, time.Now()
 			offer.Listing, offer.Until = listing, until
 			t.noteOffer(&listing)

@@ -120,6 +120,7 @@ func (p *Pipeline) passChunk(t *transcoding, next segment.Snapshot, read *readin
 	}
 	t.input = next.Prefix
 	p.Fleet.Feed(t.work, t.forFleet())
+	p.copySourceEarly(t)
 	return nil
 }
 

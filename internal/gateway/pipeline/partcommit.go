@@ -136,23 +136,12 @@ func (p *Pipeline) takePart(ctx, wanted context.Context, t *transcoding, e partE
 func (p *Pipeline) holdPart(ctx context.Context, t *transcoding, sealed *sealedPart) (err error) {
 	blobs, _ := sealed.appendBlobs(nil, nil)
 	for !sealed.held() {
-		copied := p.Link.BeginCopy(distinctBytes(sealed.made))
 		sealed.Holders, err = p.Store.HoldPart(ctx, t.Header.Channel, t.Header.Position, blobs)
-		if copied(err == nil); err != nil && !pace.Sleep(ctx, retryEvery) {
+		if err != nil && !pace.Sleep(ctx, retryEvery) {
 			return err
 		}
 	}
 	return nil
-}
-
-// bytesHeld counts the media that has been copied in parts.
-func (s *partState) bytesHeld() (bytes int) {
-	for _, sealed := range s.sealed {
-		if sealed != nil && sealed.held() {
-			bytes += distinctBytes(sealed.made)
-		}
-	}
-	return bytes
 }
 
 // ticketsOf returns the IDs by which tickets name the jobs that made these parts.

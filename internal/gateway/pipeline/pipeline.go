@@ -70,7 +70,9 @@ type channelState struct {
 	unanswered sync.Map
 	// lastBound is the bound on its last segment's renditions.
 	lastBound atomic.Int64
-	demand    demandState
+	// small says that its last segment's renditions were too small for an early copy.
+	small  atomic.Bool
+	demand demandState
 
 	mu    sync.Mutex
 	input inputState

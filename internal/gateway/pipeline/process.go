@@ -73,6 +73,7 @@ func (p *Pipeline) process(ctx, arriving context.Context, a *arrival) (ingest.Re
 	// Start its jobs, pass the source on as it comes (follow.go), and wait for their outputs.
 	finishParts := p.start(ctx, t)
 	defer finishParts()
+	defer t.early.Close()
 	if err := p.follow(arriving, t, a); err != nil {
 		return ingest.Result{}, err
 	}
@@ -120,8 +121,9 @@ func (p *Pipeline) start(ctx context.Context, t *transcoding) (finishParts func(
 		t.phase.set(following)
 	}
 	t.billBy = p.Fleet.ChargeBy()
-	t.work = p.Fleet.Start(request, t.outline, t.forFleet(), func() { p.recordDispute(t.Header) })
+	t.work = p.Fleet.Start(request, t.outline, t.forFleet(), p.beginCopy(t), func() { p.recordDispute(t.Header) })
 	t.funds.Issued()
+	p.copySourceEarly(t)
 	t.times.Leased = time.Now()
 	if parts == nil {
 		return func() {}

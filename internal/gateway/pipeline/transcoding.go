@@ -11,6 +11,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/gateway/registry"
 	"github.com/tombola-live/tombola/internal/gateway/scheduler"
+	"github.com/tombola-live/tombola/internal/gateway/segmentstore"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
@@ -32,6 +33,8 @@ type transcoding struct {
 	// work is nil until start, and result is the last that the scheduler has given.
 	work   *fleet.Segment
 	result scheduler.Result
+	// early is nil unless start has begun its second copy.
+	early *segmentstore.EarlyCopy
 	// cues are those of the last renditions that were made ready to list.
 	cues sealedCues
 

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/process/pace"
-	"github.com/tombola-live/tombola/internal/zones"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -64,7 +63,6 @@ type inquiry struct {
 	// awaited holds the peers that have been asked, and have not answered.
 	unasked, awaited []*link
 	lastAskedAt      time.Time
-	hedgeDelay       time.Duration
 	// failure is the error to return if nobody says yes: the latest that was no refusal, or else errRefused.
 	failure error
 }
@@ -76,19 +74,12 @@ func (q *inquiry) needsAnotherPeer() bool {
 	if len(q.unasked) == 0 || len(q.awaited) == 0 {
 		return len(q.unasked) > 0
 	}
-	return (!q.awaitsLivePeer() || q.shouldHedge() || q.hasWaitedLong()) && q.awaited[len(q.awaited)-1].suspect()
+	return (!q.awaitsLivePeer() || q.hasWaitedLong()) && q.awaited[len(q.awaited)-1].suspect()
 }
 
 func (q *inquiry) hasWaitedLong() bool {
 	// If the next one is slow too, the trouble is this gateway's link, and a second request would add to it.
 	return time.Since(q.lastAskedAt) > q.patience && q.unasked[0].prompt() && !q.unasked[0].ownLink.full()
-}
-
-// shouldHedge gives up sooner on a peer that may have frozen, if the next is as good.
-func (q *inquiry) shouldHedge() bool {
-	first, next := q.awaited[0], q.unasked[0]
-	asGood := next.quick() && next.hasBandwidth() && next.placement <= first.placement && next.distance() <= first.distance()+zones.SameRegion
-	return len(q.awaited) == 1 && first.silence() >= q.hedgeDelay && asGood && !first.ownLink.full()
 }
 
 // askNextPeer sends the request to the first unasked peer that can take it, if there is one.
@@ -101,8 +92,7 @@ func (q *inquiry) askNextPeer(ctx context.Context) {
 			q.failure = errSilent // The answer would come too late, and hold up those behind it.
 			continue
 		}
-		r := q.requestFor(l)
-		if !l.send(r, q.answers) {
+		if !l.send(q.requestFor(l), q.answers) {
 			q.failure = errNoLink
 			continue
 		}
@@ -110,7 +100,7 @@ func (q *inquiry) askNextPeer(ctx context.Context) {
 			slowPeers.Inc()
 			q.awaited[len(q.awaited)-1].noteSlow()
 		}
-		q.awaited, q.lastAskedAt, q.hedgeDelay = append(q.awaited, l), time.Now(), r.hedgeDelay()
+		q.awaited, q.lastAskedAt = append(q.awaited, l), time.Now()
 		return
 	}
 }
@@ -143,24 +133,43 @@ func preferring(links []*link, n int, good func(*link) bool) []*link {
 	return links[:min(n, len(links))]
 }
 
-// copyTo gives seg to one of links, and tells it who has the other copy. It sends no blob to the gateway at which that is held already.
-func copyTo(ctx context.Context, links []*link, seg *segment, partner incarnation, heldAt map[proof.Hash]incarnation) (answer, error) {
+// alreadySent is what peers have of a segment before its copy.
+type alreadySent struct {
+	// blobsAt has the gateway that holds each blob of its parts.
+	blobsAt map[proof.Hash]incarnation
+	early   *headStart
+}
+
+// copyTo gives seg to one of links, and tells it who has the other copy. It sends a gateway nothing that it has already.
+func copyTo(ctx context.Context, links []*link, seg *segment, partner incarnation, sent alreadySent) (answer, error) {
 	return ask(ctx, links, copyPatience, func(l *link) request {
-		head := &copyRequest{
-			id: seg.id, channel: seg.channel, position: seg.position, until: seg.until, lingerUntil: seg.lingerUntil,
-			partner: partner, part: seg.part, blobs: make([]blobHead, len(seg.blobs)),
-		}
-		var payload [][]byte
-		for i, b := range seg.blobs {
-			if heldAt[b.Hash] == l.incarnation {
-				head.blobs[i] = blobHead{hash: b.Hash, held: true, slices: b.Slices}
-				continue
-			}
-			head.blobs[i] = blobHead{hash: b.Hash, slices: b.Slices, dataBytes: uint32(len(b.Data)), suffixBytes: uint32(len(b.Suffix))}
-			payload = append(payload, b.Data, b.Suffix)
-		}
-		return request{kindCopy, head, payload}
+		r := copyRequestFor(l, seg, partner, sent)
+		sent.early.usedAt(l)
+		return r
 	})
+}
+
+func copyRequestFor(l *link, seg *segment, partner incarnation, sent alreadySent) request {
+	head := &restRequest{copyRequest: copyRequest{
+		id: seg.id, channel: seg.channel, position: seg.position, until: seg.until, lingerUntil: seg.lingerUntil,
+		partner: partner, part: seg.part, blobs: make([]blobHead, len(seg.blobs)),
+	}}
+	r := request{kind: kindCopy, head: &head.copyRequest}
+	if sent.early.isAt(l) {
+		r.kind, r.head, head.earlyID, head.starts = kindCopyRest, head, sent.early.to.id, sent.early.starts
+	}
+	for i, b := range seg.blobs {
+		data := b.Data
+		if k := slices.IndexFunc(head.starts, func(s earlyStart) bool { return int(s.blob) == i }); k >= 0 {
+			data = data[head.starts[k].bytes:]
+		} else if sent.blobsAt[b.Hash] == l.incarnation {
+			head.blobs[i] = blobHead{hash: b.Hash, held: true, slices: b.Slices}
+			continue
+		}
+		head.blobs[i] = blobHead{hash: b.Hash, slices: b.Slices, dataBytes: uint32(len(data)), suffixBytes: uint32(len(b.Suffix))}
+		r.payload = append(r.payload, data, b.Suffix)
+	}
+	return r
 }
 
 // fetch gets a blob from another gateway. The error is errRefused only if both named holders are known to lack it.

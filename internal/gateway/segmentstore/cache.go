@@ -163,6 +163,14 @@ func (c *cache) hold(seg *segment) bool {
 	return true
 }
 
+// charge counts bytes that are on no shelf as held, or with a negative number no longer.
+func (c *cache) charge(bytes int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.heldBytes.Add(bytes)
+	c.trim()
+}
+
 // copied ends an attempt to copy seg. partner is zero if it failed.
 func (c *cache) copied(seg *segment, partner incarnation) {
 	c.mu.Lock()

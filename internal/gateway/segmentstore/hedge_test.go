@@ -11,15 +11,15 @@ import (
 	"github.com/tombola-live/tombola/internal/testutil/simnet"
 )
 
-func TestACopyToAFrozenPeerIsHedgedByItsSize(t *testing.T) {
+func TestACopyToAFrozenPeerGoesToTheNext(t *testing.T) {
 	simnet.Test(t, func(t *testing.T) {
-		for bytes, want := range map[int]time.Duration{100: hedgeAfter, 2_000_000: 150 * time.Millisecond, 8_000_000: silenceTimeout} {
+		for _, bytes := range []int{100, 2_000_000, 8_000_000} {
 			f := newFleet(t, 3)
 			frozen := f.favourite("g0", "news").name
 			f.pause(frozen)
 			start := time.Now()
 			require.NotEqual(t, frozen, f.hold("g0", "news", bytes).holders[1])
-			require.WithinRange(t, time.Now(), start.Add(want), start.Add(want+2*linkPoll), "%d bytes", bytes)
+			require.WithinRange(t, time.Now(), start.Add(silenceTimeout), start.Add(silenceTimeout+2*linkPoll), "%d bytes", bytes)
 		}
 	})
 }
@@ -28,7 +28,7 @@ func TestAPeerThatFrozeBrieflyIsPassedOverForAWhile(t *testing.T) {
 	simnet.Test(t, func(t *testing.T) {
 		f := newFleet(t, 3)
 		frozen := f.favourite("g0", "news").name
-		time.AfterFunc(150*time.Millisecond, f.pause(frozen))
+		time.AfterFunc(silenceTimeout+80*time.Millisecond, f.pause(frozen))
 		f.hold("g0", "news", 100)
 		time.Sleep(time.Second)
 		require.NotEqual(t, frozen, f.hold("g0", "news", 100).holders[1])
@@ -44,7 +44,7 @@ func TestAFetchFromAFrozenHolderIsHedged(t *testing.T) {
 		f.pause("g0")
 		start := time.Now()
 		f.requireGets(f.nodes["g0"].ranked("news")[1].name, h)
-		require.LessOrEqual(t, time.Since(start), hedgeAfter+2*linkPoll)
+		require.LessOrEqual(t, time.Since(start), silenceTimeout+2*linkPoll)
 	})
 }
 
@@ -55,7 +55,7 @@ func TestNoCopyIsHedgedIntoItsOwnZone(t *testing.T) {
 	})
 }
 
-func TestWhenEveryPeerIsSlowFewCopiesAreHedged(t *testing.T) {
+func TestWhenEveryPeerIsSlowNoCopyIsSentTwice(t *testing.T) {
 	simnet.Test(t, func(t *testing.T) {
 		f, extra := newFleet(t, 4), 0
 		for range 20 {
@@ -66,7 +66,7 @@ func TestWhenEveryPeerIsSlowFewCopiesAreHedged(t *testing.T) {
 			time.Sleep(100 * time.Millisecond)
 			extra += len(f.holdersOf(h)) - 2
 		}
-		require.LessOrEqual(t, extra, 2)
+		require.Zero(t, extra)
 	})
 }
 
@@ -98,6 +98,6 @@ func TestAmongManyBusyPeersFewCopiesAreSentTwice(t *testing.T) {
 		f.pause(f.favourite("g0", "news").name)
 		start := time.Now()
 		f.hold("g0", "news", 100)
-		require.LessOrEqual(t, time.Since(start), hedgeAfter+2*linkPoll, "one frozen peer is hedged as before")
+		require.LessOrEqual(t, time.Since(start), silenceTimeout+2*linkPoll, "one frozen peer is hedged as before")
 	})
 }

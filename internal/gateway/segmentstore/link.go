@@ -19,11 +19,10 @@ const (
 	// After lostAfter, a peer's copies are made again. Any sooner would take the CPU from the segments that move here from it.
 	// hangUpAfter ends its link, so that a healed network is not left to TCP's back-off.
 	lostAfter, hangUpAfter = 1200 * time.Millisecond, 5 * time.Second
-	// A peer that was hedged, or whose answer took slowAnswer past its round trip, is passed over for slowMemory, if another can take the copy.
+	// A peer that was given up on, or whose answer took slowAnswer past its round trip, is passed over for slowMemory, if another can take the copy.
 	slowAnswer, slowMemory = 400 * time.Millisecond, 10 * time.Second
-	// A request is hedged once its peer has been silent for hedgeAfter, which is longer than between the heartbeats of a copy that is arriving.
-	// A hedge of a large copy costs more, so that also gets the time that its bytes take at hedgeBytesPerSecond, up to silenceTimeout in all.
-	hedgeAfter, hedgeBytesPerSecond = heartbeatInterval + 20*time.Millisecond, 25_000_000
+	// New requests pass over a peer that has been silent for quickSilence, which is longer than between the heartbeats of a copy that is arriving.
+	quickSilence = heartbeatInterval + 20*time.Millisecond
 	// pingAfter is how long a link may be idle.
 	pingAfter  = 750 * time.Millisecond
 	maxPending = 8192
@@ -46,20 +45,30 @@ type request struct {
 	kind    transport.Kind
 	head    canon.Value
 	payload [][]byte
+	// answered, if set, is told whether the answer was yes. It must not use the link.
+	answered func(ok bool)
 }
 
-// hedgeDelay returns how long the request's peer may be silent before another is asked too.
-func (r request) hedgeDelay() time.Duration {
-	bytes := 0
+func (r request) bytes() (total int) {
 	for _, part := range r.payload {
-		bytes += len(part)
+		total += len(part)
 	}
-	return hedgeAfter + time.Duration(bytes)*time.Second/hedgeBytesPerSecond
+	return total
 }
 
 type pending struct {
-	sent    time.Time
-	answers chan<- answer // has room, or is nil
+	sent     time.Time
+	answers  chan<- answer // has room, or is nil
+	answered func(ok bool)
+}
+
+func (p pending) end(a answer) {
+	if p.answered != nil {
+		p.answered(a.err == nil)
+	}
+	if p.answers != nil {
+		p.answers <- a
+	}
 }
 
 // A link carries this gateway's requests to one incarnation of one peer.
@@ -94,7 +103,7 @@ func (l *link) send(r request, answers chan<- answer) bool {
 	if l.closed.Load() || len(l.pending) >= maxPending || l.conn.Send(r.kind, r.head, r.payload...) != nil {
 		return false
 	}
-	if l.pending = append(l.pending, pending{time.Now(), answers}); len(l.pending) == 1 {
+	if l.pending = append(l.pending, pending{time.Now(), answers, r.answered}); len(l.pending) == 1 {
 		l.owes = l.awake()
 	}
 	return true
@@ -135,7 +144,7 @@ func (l *link) quick() bool {
 	l.mu.Lock()
 	wasSlow := time.Since(l.slowAt) < slowMemory
 	l.mu.Unlock()
-	return !wasSlow && l.prompt() && l.silence() < hedgeAfter
+	return !wasSlow && l.prompt() && l.silence() < quickSilence
 }
 
 func (l *link) noteSlow() {
@@ -177,9 +186,7 @@ func (l *link) read() error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, p := range l.pending {
-		if p.answers != nil {
-			p.answers <- answer{from: l.greeting, err: errNoLink}
-		}
+		p.end(answer{from: l.greeting, err: errNoLink})
 	}
 	if len(l.pending) == 0 {
 		l.owes = l.awake()
@@ -216,8 +223,6 @@ func (l *link) readAnswer() error {
 	if took-l.leastRoundTrip > slowAnswer {
 		l.slowAt = time.Now()
 	}
-	if p.answers != nil {
-		p.answers <- a
-	}
+	p.end(a)
 	return nil
 }

@@ -29,7 +29,7 @@ func (s *Slice) Fields(c *canon.Codec) {
 func (s *Store) HoldPart(ctx context.Context, channel string, position proof.Position, blobs []Blob) (holders [2]string, err error) {
 	seg := s.newSegment(channel, position, blobs)
 	seg.part = true
-	return s.holdTwice(ctx, seg)
+	return s.holdTwice(ctx, seg, nil)
 }
 
 // LendPart is LendEntry for a part as it is served: its media, and then its proof.

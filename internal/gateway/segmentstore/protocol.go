@@ -12,6 +12,8 @@ const (
 	protocol transport.Family = "tombola-store"
 	// maxBlobs is a whole ladder, its parts, its source and its proof.
 	maxBlobs = proof.MaxRenditions*(1+proof.MaxParts) + 2
+	// maxStreams is a whole ladder and its source.
+	maxStreams = proof.MaxRenditions + 1
 )
 
 // The backlog points at bytes that are held anyway, so it costs little memory of its own.
@@ -28,6 +30,9 @@ const (
 	kindNo
 	kindHeartbeat // a long copy is still arriving
 	kindLinkFull  // the asker's own link is short of room. An older gateway answers no
+	kindEarly     // earlyBytes. This and the next two are from version 9 on
+	kindDropEarly // earlyBytes, with only its id
+	kindCopyRest  // restRequest
 )
 
 type greeting struct {
@@ -93,4 +98,42 @@ func (m *blobHead) Fields(c *canon.Codec) {
 	canon.List(c, &m.slices, proof.MaxParts)
 	canon.U32(c, &m.dataBytes)
 	canon.U32(c, &m.suffixBytes)
+}
+
+// earlyBytes continue the streams of an EarlyCopy. The payload has so many bytes of each.
+type earlyBytes struct {
+	id    uint64
+	sizes []uint32
+}
+
+func (m *earlyBytes) Fields(c *canon.Codec) {
+	canon.U64(c, &m.id)
+	canon.ListOf(c, &m.sizes, maxStreams, func(size *uint32, c *canon.Codec) { canon.U32(c, size) })
+}
+
+// A restRequest is a copy whose blobs lack their starts, which came early. It ends that early copy.
+type restRequest struct {
+	copyRequest
+	earlyID uint64
+	starts  []earlyStart
+}
+
+func (m *restRequest) Fields(c *canon.Codec) {
+	canon.U64(c, &m.earlyID)
+	canon.List(c, &m.starts, maxStreams)
+	m.copyRequest.Fields(c)
+}
+
+// An earlyStart says that a blob's Data begins with a stream, which has so many bytes.
+type earlyStart struct {
+	blob   uint16
+	stream uint8
+	bytes  uint32
+}
+
+func (m *earlyStart) Fields(c *canon.Codec) {
+	canon.U16(c, &m.blob)
+	canon.U8(c, &m.stream)
+	canon.U32(c, &m.bytes)
+	c.Require(m.stream < maxStreams)
 }

@@ -27,12 +27,13 @@ func (s *Store) sweep() {
 		}
 	}
 	s.checkPlaylists()
+	s.expireEarlyBytes()
 	orphans := s.cache.sweep(s.cfg.Clock, alive)
 	heldBytes.Set(float64(s.cache.heldBytes.Load()))
 	cachedBytes.Set(float64(s.cache.spareBytes.Load()))
 	s.tasks.Go(func() {
 		failed := s.inBulk(orphans, func(seg *segment) bool {
-			taker, err := copyTo(s.life, s.repairTakers(seg), seg, s.incarnation, nil)
+			taker, err := copyTo(s.life, s.repairTakers(seg), seg, s.incarnation, alreadySent{})
 			s.cache.copied(seg, taker.from.incarnation)
 			return err == nil
 		})
@@ -58,7 +59,7 @@ func (s *Store) Drain(ctx context.Context) error {
 	// The others may not have room for all, so what has left the playlists goes last.
 	listed, removed := s.cache.inventory(s.cfg.Clock)
 	failed := s.inBulk(append(listed, removed...), func(seg *segment) bool {
-		_, err := copyTo(ctx, s.heirs(seg), seg, seg.partner, nil)
+		_, err := copyTo(ctx, s.heirs(seg), seg, seg.partner, alreadySent{})
 		return err == nil
 	})
 	if failed > 0 {

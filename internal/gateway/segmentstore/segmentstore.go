@@ -5,6 +5,7 @@
 package segmentstore
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -52,8 +53,8 @@ type Config struct {
 	Clock func(channel string) playview.Time
 	// Awake is a clock that stands still while this process is paused.
 	Awake func() time.Duration
-	// Receiving, if set, is told of each copy that begins to arrive, and end of its end.
-	Receiving func(bytes int) (end func(ok bool))
+	// Sending and Receiving, if set, are told of each new segment's copy that begins to leave, and each that begins to arrive. end is told of its end.
+	Sending, Receiving func(bytes int) (end func(ok bool))
 	// Recorded, if set, says which channels' segments are kept for recorders, and Unfetched up to what age those may need them.
 	Recorded  func(channel string) bool
 	Unfetched func(context.Context) time.Duration
@@ -84,7 +85,7 @@ type Store struct {
 	draining    atomic.Bool
 	fetches     singleflight.Group
 	bulk        *semaphore.Weighted
-	// served has the *transport.Conn of each gateway that has dialled this one.
+	// served has the *transport.Conn of each gateway that has dialled this one, with its *unfinished.
 	served     sync.Map
 	ownLink    ownLink
 	suspicions *suspicions
@@ -100,6 +101,10 @@ type Store struct {
 
 // New makes a store. It talks to other gateways once Run and SetPeers have been called.
 func New(cfg Config) *Store {
+	if cfg.Sending == nil || cfg.Receiving == nil {
+		untimed := func(int) func(bool) { return func(bool) {} }
+		cfg.Sending, cfg.Receiving = untimed, untimed
+	}
 	s := &Store{
 		cfg: cfg, incarnation: incarnation(rand.Uint64() | 1), tls: cfg.Identity.ClientTLS(cfg.Network, proof.RoleGateway, protocol.Names()...),
 		cache: cache{limit: cfg.LimitBytes, recorded: cfg.Recorded, shelves: map[string]*shelf{}}, bulk: semaphore.NewWeighted(bulkBytes),
@@ -113,8 +118,15 @@ func New(cfg Config) *Store {
 // The last of a channel are kept for as long as they may overstay in its playlist.
 // The second holder's name is empty only in a network of one gateway.
 func (s *Store) Hold(ctx context.Context, channel string, position proof.Position, blobs []Blob) (holders [2]string, until playview.Time, err error) {
+	return s.HoldRest(ctx, nil, channel, position, blobs)
+}
+
+// HoldRest is Hold for a segment whose copy may have begun early. It closes that.
+func (s *Store) HoldRest(ctx context.Context, early *EarlyCopy, channel string, position proof.Position, blobs []Blob) (holders [2]string, until playview.Time, err error) {
 	seg := s.newSegment(channel, position, blobs)
-	if holders, err = s.holdTwice(ctx, seg); err != nil {
+	headStart := early.finish(seg)
+	defer headStart.dropUnused()
+	if holders, err = s.holdTwice(ctx, seg, headStart); err != nil {
 		return holders, 0, err
 	}
 	s.cache.absorbParts(seg)
@@ -139,7 +151,7 @@ func (s *Store) newSegment(channel string, position proof.Position, blobs []Blob
 	return seg
 }
 
-func (s *Store) holdTwice(ctx context.Context, seg *segment) (holders [2]string, err error) {
+func (s *Store) holdTwice(ctx context.Context, seg *segment, early *headStart) (holders [2]string, err error) {
 	if len(seg.blobs) > maxBlobs {
 		return holders, fmt.Errorf("a segment has at most %d blobs, not %d", maxBlobs, len(seg.blobs))
 	}
@@ -148,8 +160,10 @@ func (s *Store) holdTwice(ctx context.Context, seg *segment) (holders [2]string,
 	}
 	var second answer
 	if !s.alone() {
-		partsAt, partner := s.cache.copiesOfParts(seg)
-		second, err = awaitingLinks(ctx, func() (answer, error) { return copyTo(ctx, s.takers(seg, partner), seg, s.incarnation, partsAt) })
+		hadHeadStart := early.unused()
+		if second, err = s.copyNew(ctx, seg, early); hadHeadStart && errors.Is(err, errRefused) {
+			second, err = s.copyNew(ctx, seg, nil) // Its taker may only have lost the early bytes.
+		}
 		if err != nil {
 			s.cache.forget(seg)
 			if !seg.part { // Its segment's Hold has its bytes too.
@@ -163,6 +177,25 @@ func (s *Store) holdTwice(ctx context.Context, seg *segment) (holders [2]string,
 	}
 	s.cache.copied(seg, second.from.incarnation)
 	return [2]string{s.cfg.Self, second.from.name}, nil
+}
+
+// copyNew prefers the peer that has some of the segment already.
+func (s *Store) copyNew(ctx context.Context, seg *segment, early *headStart) (answer, error) {
+	partsAt, partner := s.cache.copiesOfParts(seg)
+	sent := alreadySent{partsAt, early}
+	if early.unused() {
+		partner = early.to.incarnation
+	}
+	return awaitingLinks(ctx, func() (answer, error) {
+		takers := s.takers(seg, partner)
+		if len(takers) == 0 {
+			return answer{}, cmp.Or(ctx.Err(), errNoLink)
+		}
+		end := s.cfg.Sending(copyRequestFor(takers[0], seg, s.incarnation, sent).bytes())
+		a, err := copyTo(ctx, takers, seg, s.incarnation, sent)
+		end(err == nil)
+		return a, err
+	})
 }
 
 // LendEntry returns the pieces of one of an entry's blobs, which the caller must not change. They count as in use until done is called.

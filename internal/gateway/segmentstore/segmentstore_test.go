@@ -302,7 +302,7 @@ func TestAFetchGoesAroundALinkThatIsBackedUp(t *testing.T) {
 		slow := f.favourite(reader, channel)
 		f.nodes["g0"].readDelay.Store(int64(10 * time.Millisecond))
 		big := &segment{channel: channel, blobs: randomBlobs(16 << 20)}
-		go copyTo(t.Context(), []*link{slow}, big, 0, nil) //nolint:errcheck // It only fills the link.
+		go copyTo(t.Context(), []*link{slow}, big, 0, alreadySent{}) //nolint:errcheck // It only fills the link.
 		f.eventually("the copy is sent", func() bool { return owed(slow) == 1 })
 		for i, limit := range []time.Duration{fetchPatience + 200*time.Millisecond, 100 * time.Millisecond} {
 			start := time.Now()

@@ -27,21 +27,23 @@ func (s *Store) serve(_ context.Context, conn *transport.Conn) error {
 	if peer.Role != proof.RoleGateway && peer.Role != proof.RoleRecorder {
 		return errors.New("only a gateway or a recorder may use the store")
 	}
+	early := &unfinished{cache: &s.cache}
+	defer early.freeOlder(0)
 	if peer.Role == proof.RoleGateway {
-		s.served.Store(conn, nil)
+		s.served.Store(conn, early)
 		defer s.served.Delete(conn)
 	}
 	err := conn.Send(kindGreeting, &greeting{s.cfg.Self, s.incarnation, s.offered(), s.cfg.Location})
 	for err == nil {
 		var frame transport.Frame
 		if frame, err = conn.Next(); err == nil {
-			err = s.respond(conn, frame)
+			err = s.respond(conn, frame, early)
 		}
 	}
 	return err
 }
 
-func (s *Store) respond(conn *transport.Conn, frame transport.Frame) error {
+func (s *Store) respond(conn *transport.Conn, frame transport.Frame, early *unfinished) error {
 	var gateway string // A recorder may only fetch, and takes no copies.
 	if peer := conn.Peer(); peer.Role == proof.RoleGateway {
 		gateway = peer.Name
@@ -65,15 +67,26 @@ func (s *Store) respond(conn *transport.Conn, frame transport.Frame) error {
 			return s.reply(conn, true, seg.pieces(m.hash)...)
 		}
 		return s.reply(conn, false)
-	case kindCopy:
+	case kindCopy, kindCopyRest, kindEarly:
 		if gateway == "" {
 			return errors.New("only a gateway may leave a copy")
 		}
-		ok, err := s.takeCopy(conn, frame)
+		take := s.takeCopy
+		if frame.Kind == kindEarly {
+			take = s.takeEarly
+		}
+		ok, err := take(conn, frame, early)
 		if err != nil {
 			return err
 		}
 		return s.reply(conn, ok)
+	case kindDropEarly:
+		var m earlyBytes
+		if err := frame.Decode(&m); err != nil {
+			return err
+		}
+		early.free(early.remove(m.id))
+		return s.reply(conn, true)
 	}
 	return s.reply(conn, false) // A request of a later version.
 }
@@ -86,11 +99,21 @@ func (s *Store) reply(conn *transport.Conn, ok bool, payload ...[]byte) error {
 	return conn.Send(kind, new(s.offered()), payload...)
 }
 
-// takeCopy does not hash the blobs: the sender is a gateway, which did, and TLS protects them on the way.
-func (s *Store) takeCopy(conn *transport.Conn, frame transport.Frame) (taken bool, err error) {
-	var m copyRequest
-	if err := frame.Decode(&m); err != nil {
+// takeCopy does not hash the blobs: the sender is a gateway, which did, and compared them with the early bytes. TLS protects them on the way.
+func (s *Store) takeCopy(conn *transport.Conn, frame transport.Frame, early *unfinished) (taken bool, err error) {
+	var m restRequest
+	if frame.Kind == kindCopyRest {
+		err = frame.Decode(&m)
+	} else {
+		err = frame.Decode(&m.copyRequest)
+	}
+	if err != nil {
 		return false, err
+	}
+	var begun *unfinishedCopy
+	if frame.Kind == kindCopyRest {
+		begun = early.remove(m.earlyID)
+		defer early.free(begun)
 	}
 	total := 0
 	for _, b := range m.blobs {
@@ -112,16 +135,12 @@ func (s *Store) takeCopy(conn *transport.Conn, frame transport.Frame) (taken boo
 	if seg.partner == s.incarnation {
 		seg.partner = 0
 	}
-	if s.cfg.Receiving != nil {
-		end := s.cfg.Receiving(total)
-		defer func() { end(err == nil) }()
-	}
-	// A frozen peer would keep the room, and its copy would pass for a sign of a full link.
-	stalled := time.AfterFunc(hangUpAfter, conn.Close)
-	defer stalled.Stop()
-	if whole, err := s.readBlobs(conn, &m, seg, stalled); !whole {
+	end := s.cfg.Receiving(total)
+	whole, err := s.readBlobs(conn, &m.copyRequest, seg)
+	if end(err == nil); !whole || !begun.complete(seg, m.starts) {
 		return false, err
 	}
+	early.free(begun) // Its room passes to the segment.
 	if !seg.sound() {
 		return false, errors.New("a copy has a slice of bytes that it lacks")
 	}
@@ -133,9 +152,10 @@ func (s *Store) takeCopy(conn *transport.Conn, frame transport.Frame) (taken boo
 	return !s.draining.Load(), nil
 }
 
-// readBlobs fills in a copy's blobs, and puts stalled off while bytes come. It reports false, with no error, if one that was not sent is not held either.
-func (s *Store) readBlobs(conn *transport.Conn, m *copyRequest, seg *segment, stalled *time.Timer) (whole bool, _ error) {
-	lastHeartbeat := time.Now()
+// readBlobs fills in a copy's blobs. It reports false, with no error, if one that was not sent is not held either.
+func (s *Store) readBlobs(conn *transport.Conn, m *copyRequest, seg *segment) (whole bool, _ error) {
+	in := beginArrival(conn)
+	defer in.end()
 	for i, b := range m.blobs {
 		if b.held {
 			held, found := s.cache.heldBlob(m.channel, b.hash)
@@ -147,16 +167,37 @@ func (s *Store) readBlobs(conn *transport.Conn, m *copyRequest, seg *segment, st
 		}
 		sent := make([]byte, int(b.dataBytes)+int(b.suffixBytes))
 		seg.blobs[i] = Blob{b.hash, b.slices, sent[:b.dataBytes], sent[b.dataBytes:]}
-		for piece := range slices.Chunk(sent, heartbeatBytes) {
-			if err := conn.ReadPayload(piece); err != nil {
-				return false, err
-			}
-			if time.Since(lastHeartbeat) > heartbeatInterval {
-				lastHeartbeat = time.Now()
-				stalled.Reset(hangUpAfter)
-				_ = conn.Send(kindHeartbeat, nil) // A closed link fails the next read.
-			}
+		if err := in.read(sent); err != nil {
+			return false, err
 		}
 	}
 	return true, nil
+}
+
+// An arrival reads one payload, and tells its sender that it does. It hangs up on one that stalls:
+// a frozen peer would keep the room, and its copy would pass for a sign of a full link.
+type arrival struct {
+	conn          *transport.Conn
+	stalled       *time.Timer
+	lastHeartbeat time.Time
+}
+
+func beginArrival(conn *transport.Conn) arrival {
+	return arrival{conn, time.AfterFunc(hangUpAfter, conn.Close), time.Now()}
+}
+
+func (a *arrival) end() { a.stalled.Stop() }
+
+func (a *arrival) read(into []byte) error {
+	for piece := range slices.Chunk(into, heartbeatBytes) {
+		if err := a.conn.ReadPayload(piece); err != nil {
+			return err
+		}
+		if time.Since(a.lastHeartbeat) > heartbeatInterval {
+			a.lastHeartbeat = time.Now()
+			a.stalled.Reset(hangUpAfter)
+			_ = a.conn.Send(kindHeartbeat, nil) // A closed link fails the next read.
+		}
+	}
+	return nil
 }
