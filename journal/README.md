@@ -54,6 +54,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [After a lost gateway or a blackout: order the backlog](decisions/gateways/backlogs.md)
 - [Buying each rendition once](decisions/gateways/buying-once.md)
 - [Each garbage collection gets more cores](decisions/gateways/cores-for-the-collector.md)
+- [Sending the second copy while its segment is made](decisions/gateways/early-copy.md)
 - [A gateway's cost: fewer messages lost, and memory won](decisions/gateways/fewer-messages.md)
 - [Gateway CPU at full bitrate](decisions/gateways/full-bitrate.md) *(replaced in part)*
 - [A gateway whose own link is full](decisions/gateways/full-link.md)
