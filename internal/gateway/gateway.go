@@ -12,6 +12,7 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/admission"
 	"github.com/tombola-live/tombola/internal/gateway/budget"
 	"github.com/tombola-live/tombola/internal/gateway/cores"
+	"github.com/tombola-live/tombola/internal/gateway/extra"
 	"github.com/tombola-live/tombola/internal/gateway/fleet"
 	"github.com/tombola-live/tombola/internal/gateway/hls"
 	"github.com/tombola-live/tombola/internal/gateway/peers"
@@ -87,7 +88,7 @@ func open(ctx context.Context, config Config) (*gateway, error) {
 		Network: network, Incarnation: identity.New(), Registry: registry.New(g.ledger, sharesOf(config.MemoryMB).channels), Playlists: playlink.NewClient(network.OfCell(config.Cell), id),
 		Auth:   webhook.Endpoint{URL: config.AuthWebhook, Signer: signer},
 		Events: webhook.NewEvents(webhook.Endpoint{URL: config.EventWebhook, Signer: signer}, id.Certificate.Name),
-		Link:   new(admission.LinkMeter), Channels: new(status.Channels), Awake: g.cores.Awake,
+		Link:   new(admission.LinkMeter), Channels: new(status.Channels), Extra: extra.NewBudget(), Awake: g.cores.Awake,
 	}
 	g.Events.Labels = []webhook.Labels{g.labelsInRegistry, g.labelsInLedger}
 	g.Playlists.Awake, g.Playlists.Lag = g.cores.Awake, g.cores.Lag

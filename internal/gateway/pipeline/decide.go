@@ -66,6 +66,9 @@ func (p *Pipeline) list(ctx context.Context, t *transcoding, renditions []rendit
 		case errors.Is(err, playview.ErrTakenOver) && ctx.Err() == nil:
 			<-timely.Done() // The other gateway may have outputs.
 		case !errors.Is(err, playlink.ErrUnavailable) || !pace.Sleep(timely, retryEvery):
+			if err == nil && !entry.Gap() {
+				p.Extra.Listed(time.Since(t.source.Ingested))
+			}
 			return entry, renditions, passing(err)
 		case !offer.Listing.Gap():
 			t.listing += retryEvery

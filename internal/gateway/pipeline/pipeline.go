@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/gateway/admission"
+	"github.com/tombola-live/tombola/internal/gateway/extra"
 	"github.com/tombola-live/tombola/internal/gateway/fleet"
 	"github.com/tombola-live/tombola/internal/gateway/health"
 	"github.com/tombola-live/tombola/internal/gateway/ownlink"
@@ -37,6 +38,7 @@ type Pipeline struct {
 	Admission   *admission.Controller
 	Link        *admission.LinkMeter
 	OwnLink     *ownlink.Monitor
+	Extra       *extra.Budget
 	Channels    *status.Channels
 	Auth        webhook.Endpoint
 	Events      *webhook.Events

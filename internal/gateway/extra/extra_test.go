@@ -1,0 +1,54 @@
+package extra
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// carry lists 200 segments a second with one wait, and returns how many it could repeat if it wanted to repeat each.
+func carry(b *Budget, seconds int, wait time.Duration, repeats bool) (repeated int) {
+	for range 200 * seconds {
+		time.Sleep(5 * time.Millisecond)
+		if b.Listed(wait); repeats && b.Spend(Copy) {
+			repeated++
+		}
+	}
+	return repeated
+}
+
+func drain(b *Budget, kind Kind) (spent int) {
+	for b.Spend(kind) {
+		spent++
+	}
+	return spent
+}
+
+func TestOnlySegmentsThatAreOnTimePayForRepeats(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := NewBudget()
+		require.Equal(t, base, drain(b, Move))
+		require.True(t, b.Spent())
+		require.InDelta(t, 0.05*2000+10, carry(b, 10, 50*time.Millisecond, true), 1)
+		require.InDelta(t, 10, carry(b, 10, time.Second, true), 1)
+	})
+}
+
+func TestALongCalmSavesUpNoFlood(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := NewBudget()
+		carry(b, 120, 50*time.Millisecond, false)
+		require.False(t, b.Spent())
+		require.InDelta(t, base+0.05*2000, drain(b, Move), 2)
+	})
+}
+
+func TestViewersCannotSpendWhatSegmentsNeed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := NewBudget()
+		require.Positive(t, drain(b, Search))
+		require.Equal(t, keptFromSearches, drain(b, Rerun))
+	})
+}
