@@ -26,7 +26,8 @@ import (
 )
 
 // The model plays a scenario's channels and its workers' faults against real schedulers and the lab's simulated cores,
-// on a simulated clock. It has no network, ledger or real CPU, so it shows what a policy alone does to the wait.
+// on a simulated clock. It has no ledger or real CPU, and of the network only the rate at which a worker can be sent sources.
+// So it shows what a policy alone does to the wait.
 
 var (
 	modelScenario = flag.String("scenario", "half-kestrel", "the scenario that the model plays")
@@ -49,7 +50,7 @@ func TestEverySegmentOfTheModelIsWhole(t *testing.T) {
 		m.run()
 		t.Log(m.summary())
 		require.NotEmpty(t, m.results)
-		require.Len(t, m.results, m.measured)
+		require.Zero(t, m.measured-len(m.results), "segments that are not whole")
 	})
 }
 
@@ -69,6 +70,10 @@ type model struct {
 	measured int
 	results  []modelResult
 
+	disputes modelDisputes
+	// refereeSources counts the sources that referees were sent, by the second.
+	refereeSources map[int]int
+
 	mu   sync.Mutex
 	mail []modelMessage
 }
@@ -80,7 +85,7 @@ type modelMessage struct {
 }
 
 type modelResult struct {
-	wait time.Duration
+	due, wait time.Duration
 	// last is the purpose of the attempt that ended last.
 	last, story string
 }
@@ -90,6 +95,7 @@ func newModel(plan *scenario.Plan) *model {
 		Plan: plan, random: rand.New(rand.NewPCG(plan.Seed, 0)), agenda: map[time.Duration][]func(){},
 		zero: time.Now().Add(time.Duration(plan.WarmupS+3) * time.Second),
 	}
+	m.disputes, m.refereeSources = modelDisputes{model: m, open: map[*scheduler.Output]bool{}}, map[int]int{}
 	for i := range plan.Network.Gateways {
 		m.gateways = append(m.gateways, scheduler.New(freePayer{}, rand.NewPCG(plan.Seed, uint64(i+1))))
 		m.gateways[i].Fresh(m.zero.Add(24 * time.Hour))
@@ -125,6 +131,9 @@ func (m *model) run() {
 		for _, g := range m.gateways {
 			g.At(time.Now())
 		}
+		for _, w := range m.workers {
+			w.download()
+		}
 		m.deliverMail()
 		for _, do := range m.agenda[now] {
 			do()
@@ -159,6 +168,8 @@ type modelSegment struct {
 	model   *model
 	channel *scenario.Channel
 	due     time.Time
+	// bytes is the size of its source, of which the scheduler is given one for each frame.
+	bytes, frames int
 }
 
 func (s *modelSegment) OnDone(r scheduler.Result) {
@@ -176,12 +187,13 @@ func (m *model) broadcast(c *scenario.Channel, due time.Duration, segments int) 
 		m.measured++
 	}
 	g, ms := m.gateways[c.Gateway], uint32(c.Period.Milliseconds())
-	frames := uint32(filler.Frames(int(c.Bytes.Draw(m.random)), ms))
+	bytes := int(c.Bytes.Draw(m.random))
+	frames := uint32(filler.Frames(bytes, ms))
 	source := proof.Source{Channel: c.Name, Position: proof.Position(segments), Frames: frames, DurationMs: ms}
-	s := &modelSegment{model: m, channel: c, due: m.zero.Add(due)}
+	s := &modelSegment{model: m, channel: c, due: m.zero.Add(due), bytes: bytes, frames: int(frames)}
 	s.segment = scheduler.NewSegment(scheduler.Request{
 		Header: new(source.Header()), Width: filler.Width, Height: filler.Height, Ladder: ladder, RateCap: ticket.DefaultRateCap,
-		CheckPercent: m.Settings.CheckPercent, Owner: s,
+		CheckPercent: m.Settings.CheckPercent, Owner: s, DisputeTracker: &m.disputes,
 	})
 	stream := segment.New(ms, 0)
 	for frame := uint32(1); frame < frames; frame++ {
@@ -220,7 +232,7 @@ func (m *model) review() {
 }
 
 func (s *modelSegment) result() modelResult {
-	r, latest := modelResult{wait: time.Since(s.due)}, time.Time{}
+	r, latest := modelResult{due: s.due.Sub(s.model.zero), wait: time.Since(s.due)}, time.Time{}
 	for _, a := range s.Attempts {
 		if a.Outcome == "delivered" && a.Ended.After(latest) {
 			r.last, latest = a.Purpose, a.Ended
@@ -251,10 +263,59 @@ func (m *model) summary() string {
 	}
 	lines := []string{fmt.Sprintf("p50 %v, p99 %v, p99.9 %v, p99.99 %v, mean past p99.8 %dms; the slowest 0.1%% waited for %v; tasks %v",
 		wait(2), wait(100), wait(1000), wait(10_000), sum.Milliseconds()/int64(len(slowest(500))), lasts, tasks)}
+	for from := 0; from < int(m.DurationS); from += int(m.WindowS) {
+		lines = append(lines, m.window(from, from+int(m.WindowS)))
+	}
 	for _, r := range m.results[:*modelStories] {
-		lines = append(lines, r.wait.String()+r.story)
+		lines = append(lines, fmt.Sprint(r.wait, " at ", r.due, r.story))
 	}
 	return strings.Join(lines, "\n")
+}
+
+// window tells of the segments that were due in some seconds. The results are in order, the slowest first.
+func (m *model) window(from, until int) string {
+	results := slices.DeleteFunc(slices.Clone(m.results), func(r modelResult) bool { return int(r.due.Seconds()) < from || int(r.due.Seconds()) >= until })
+	sources := 0
+	for second := from; second < until; second++ {
+		sources += m.refereeSources[second]
+	}
+	return fmt.Sprintf("from %d s: %d whole, p99 %v, p99.9 %v; referees were sent %d sources",
+		from, len(results), results[len(results)/100].wait, results[len(results)/1000].wait, sources)
+}
+
+// modelNewsAfter is the mean time in which every gateway hears of a dispute from the ledger.
+const modelNewsAfter = 125 * time.Millisecond
+
+// modelDisputes is the dispute tracker of all gateways.
+type modelDisputes struct {
+	model *model
+	open  map[*scheduler.Output]bool
+}
+
+func (d *modelDisputes) Accuse(out *scheduler.Output, _ proof.Key, _ []proof.Profile) {
+	d.open[out] = true
+	d.tell()
+}
+
+func (d *modelDisputes) Rule(out *scheduler.Output, _ bool) {
+	delete(d.open, out)
+	d.tell()
+}
+
+func (*modelDisputes) Doubt(*scheduler.Output, []proof.Profile) {}
+func (*modelDisputes) SendEvidence(*scheduler.Output)           {}
+func (*modelDisputes) Failed(proof.Hash) bool                   { return false }
+
+func (d *modelDisputes) tell() {
+	accused := map[proof.Key]bool{}
+	for out := range d.open {
+		accused[out.Receipt.Worker] = true
+	}
+	d.model.at(time.Since(d.model.zero)+modelNewsAfter, func() {
+		for _, g := range d.model.gateways {
+			g.Suspect(accused)
+		}
+	})
 }
 
 // A freePayer always has a ticket.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/gateway/scheduler"
@@ -26,15 +27,19 @@ type modelWorker struct {
 	links    []*modelLink
 	paused   bool
 	unread   []modelMessage
+	// bytesPerStep is what it can be sent, or 0 for no limit. Its links that have a backlog share that equally.
+	bytesPerStep int
 }
 
 func (m *model) addWorker(planned scenario.Worker) *modelWorker {
 	w := &modelWorker{Worker: planned, model: m, cpu: newCPU(planned.Cores), capacity: work.CPU(float64(planned.Slots) * planned.Speed * m.coreCapacity())}
+	w.bytesPerStep = int(m.Links[planned.Name].Down / 8 * modelStep.Seconds())
 	w.member = scheduler.Member{Operator: fmt.Sprint(planned.Operator), Cores: planned.Slots, Rate: ticket.DefaultRate}
 	binary.BigEndian.PutUint32(w.member.Key[:], uint32(len(m.workers)))
 	gateways := m.random.Perm(len(m.gateways))
 	if !w.Referee {
-		gateways = gateways[:min(len(gateways), 2)]
+		first := len(m.workers) % len(gateways) // Or by chance some of many gateways would have too few.
+		gateways = append([]int{first}, slices.DeleteFunc(gateways, func(i int) bool { return i == first })...)[:min(len(gateways), 2)]
 	}
 	for _, i := range gateways {
 		w.links = append(w.links, w.connect(m.gateways[i]))
@@ -45,7 +50,7 @@ func (m *model) addWorker(planned scenario.Worker) *modelWorker {
 
 // coreCapacity is what a real worker would measure for a core of speed 1.
 func (m *model) coreCapacity() float64 {
-	h := &proof.Header{FrameRate: 8000, NominalMs: 2000}
+	h := &proof.Header{FrameRate: uint32(filler.Frames(int(m.Channels[0].Bytes.Draw(m.random)), 2000)) * 1000 / 2, NominalMs: 2000}
 	stated, usedMs := work.DecodeCost(h, filler.Width, filler.Height), 0.0
 	for i, profile := range ladder {
 		stated, usedMs = stated+work.EncodeCost(h, filler.Width, filler.Height, profile), usedMs+m.Service.Ms[i]
@@ -99,6 +104,16 @@ type modelLink struct {
 	// heartbeat runs only while there are tasks.
 	heartbeat *time.Timer
 	closed    bool
+	backlog   []modelDownload
+	// bytesPerFrame is that of the last segment that it was assigned.
+	bytesPerFrame int
+}
+
+// A modelDownload is a message that has so many bytes yet to come.
+type modelDownload struct {
+	scheduler.Send
+	bytes int
+	begun bool
 }
 
 type modelTask struct {
@@ -132,11 +147,43 @@ func (l *modelLink) Abort() {
 	})
 }
 
-func (l *modelLink) Queue(send scheduler.Send) { l.post(func() { l.receive(send) }) }
-func (l *modelLink) Heard() time.Time          { return l.heard }
-func (*modelLink) CaughtUp(time.Time) bool     { return true }
-func (*modelLink) Arrived() uint64             { return 0 }
-func (*modelLink) Kbps() uint32                { return 0 }
+func (l *modelLink) Queue(send scheduler.Send) {
+	if l.worker.bytesPerStep == 0 {
+		l.post(func() { l.receive(send) })
+		return
+	}
+	if s, isAssign := send.Owner.(*modelSegment); isAssign {
+		l.bytesPerFrame = s.bytes / s.frames
+	}
+	l.backlog = append(l.backlog, modelDownload{Send: send, bytes: len(send.Payload) * l.bytesPerFrame})
+}
+
+// download passes on what one step brings. As on a real link, a source that is no longer wanted is dropped.
+func (w *modelWorker) download() {
+	if w.bytesPerStep == 0 {
+		return
+	}
+	busy := slices.DeleteFunc(slices.Clone(w.links), func(l *modelLink) bool { return len(l.backlog) == 0 })
+	for _, l := range busy {
+		for share := w.bytesPerStep / len(busy); len(l.backlog) > 0; l.backlog = l.backlog[1:] {
+			next := &l.backlog[0]
+			if next.Kind != work.KindAssign && !next.begun && next.Stale() {
+				continue
+			}
+			if next.begun = true; next.bytes > share {
+				next.bytes -= share
+				break
+			}
+			share -= next.bytes
+			l.post(func() { l.receive(next.Send) })
+		}
+	}
+}
+
+func (l *modelLink) Heard() time.Time      { return l.heard }
+func (*modelLink) CaughtUp(time.Time) bool { return true }
+func (*modelLink) Arrived() uint64         { return 0 }
+func (*modelLink) Kbps() uint32            { return 0 }
 
 func (l *modelLink) post(receive func()) {
 	m := l.worker.model
@@ -167,12 +214,12 @@ func (l *modelLink) receive(send scheduler.Send) {
 	case *work.Assign:
 		l.assign(head, send.Owner.(*modelSegment).channel)
 	case *work.Chunk:
-		if a := l.attempt(head.Attempt); a != nil {
-			a.simulation.Write(segment.Prefix{Ms: head.Ms})
+		for _, r := range l.runs(head.Attempt) {
+			r.Write(segment.Prefix{Ms: head.Ms})
 		}
 	case *work.Trailer:
-		if a := l.attempt(head.Attempt); a != nil {
-			a.simulation.Close(&validate.Expectation{Source: head.Source})
+		for _, r := range l.runs(head.Attempt) {
+			r.Close(&validate.Expectation{Source: head.Source})
 		}
 	case *work.Cancel:
 		l.end(head.ID)
@@ -186,20 +233,39 @@ func (l *modelLink) assign(assign *work.Assign, c *scenario.Channel) {
 	if len(l.tasks) == 0 {
 		l.heartbeat.Reset(work.HeartbeatEvery)
 	}
-	m, a := l.worker.model, &modelAttempt{link: l, tasks: assign.Tasks}
+	m, a := l.worker.model, &modelAttempt{id: assign.Tasks[0].ID}
+	if l.worker.Referee {
+		m.refereeSources[int(time.Since(m.zero).Seconds()+1)-1]++
+	}
+	draw := func(ctx context.Context, profiles ...proof.Profile) (jobs []job) {
+		for _, p := range profiles {
+			jobs = append(jobs, job{ctx, drawBurst(m.random, m.Service, m.Service.Time(m.random, renditionIndex(p), c.Cost, c.Period), l.worker.Speed)})
+		}
+		return jobs
+	}
+	start := func(jobs []job, tasks ...work.Task) {
+		a.runs = append(a.runs, simulate(l.worker.cpu, assign.Header.NominalMs, jobs, &modelRun{l, a, tasks}))
+	}
 	var jobs []job
+	var streamed []work.Task
 	for _, task := range assign.Tasks {
 		ctx, cancel := context.WithCancel(context.Background())
 		l.tasks[task.ID], l.held = &modelTask{task, a, cancel}, l.held+task.Cost
-		jobs = append(jobs, job{ctx, drawBurst(m.random, m.Service, m.Service.Time(m.random, renditionIndex(task.Profile), c.Cost, c.Period), l.worker.Speed)})
+		if len(task.Claims) == 0 {
+			jobs, streamed = append(jobs, draw(ctx, task.Profile)...), append(streamed, task)
+		} else {
+			start(draw(ctx, append([]proof.Profile{task.Profile, task.Profile}, task.Beside...)...), task) // Both of its runs.
+		}
 	}
-	a.simulation = simulate(l.worker.cpu, assign.Header.NominalMs, jobs, a)
+	if len(streamed) > 0 {
+		start(jobs, streamed...)
+	}
 }
 
-func (l *modelLink) attempt(id work.TaskID) *modelAttempt {
+func (l *modelLink) runs(attempt work.TaskID) []*simulation {
 	for next := range work.TaskID(len(ladder)) {
-		if t := l.tasks[id+next]; t != nil && t.attempt.tasks[0].ID == id {
-			return t.attempt
+		if t := l.tasks[attempt+next]; t != nil && t.attempt.id == attempt {
+			return t.attempt.runs
 		}
 	}
 	return nil
@@ -216,24 +282,30 @@ func (l *modelLink) end(id work.TaskID) bool {
 	return t != nil
 }
 
-// A modelAttempt is the transcoder to which a simulation passes the chunks that it has finished.
+// A modelAttempt has a run for each dispute, and one for its other tasks.
 type modelAttempt struct {
-	link       *modelLink
-	tasks      []work.Task
-	simulation *simulation
+	id   work.TaskID
+	runs []*simulation
 }
 
-func (*modelAttempt) Used() time.Duration { return 0 }
-
-func (a *modelAttempt) Write(p segment.Prefix) {
-	a.link.say(func() { a.link.gateway.Progress(time.Now(), a.link.known, a.tasks[0].ID, p.Ms) })
+// A modelRun is the transcoder to which a simulation passes the chunks that it has finished.
+type modelRun struct {
+	link    *modelLink
+	attempt *modelAttempt
+	tasks   []work.Task
 }
 
-func (a *modelAttempt) Close(*validate.Expectation) {
-	a.link.say(func() {
-		for _, task := range a.tasks {
-			if a.link.end(task.ID) {
-				a.link.deliver(task)
+func (*modelRun) Used() time.Duration { return 0 }
+
+func (r *modelRun) Write(p segment.Prefix) {
+	r.link.say(func() { r.link.gateway.Progress(time.Now(), r.link.known, r.attempt.id, p.Ms) })
+}
+
+func (r *modelRun) Close(*validate.Expectation) {
+	r.link.say(func() {
+		for _, task := range r.tasks {
+			if r.link.end(task.ID) {
+				r.link.deliver(task)
 			}
 		}
 	})
