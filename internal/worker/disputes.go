@@ -94,7 +94,13 @@ func (w *worker) adopt(ctx context.Context, e *localEngine, claim *proof.Receipt
 		return err
 	}
 	offer := &Offer{Header: new(source.Source.Header()), Job: claim.Job, Part: part, Task: &work.Task{Profile: claim.Job.Profile, Claims: []proof.Receipt{*claim}, Beside: beside}}
-	switch finding, _, err := w.hear(ctx, e, offer, source, evidence.WorkerOutput); {
+	finding, _, err := w.hear(ctx, e, offer, source, evidence.WorkerOutput)
+	return w.rule(claim, &finding, err)
+}
+
+// rule files the outcome of a hearing, or returns its error if that decided nothing.
+func (w *worker) rule(claim, finding *proof.Receipt, err error) error {
+	switch {
 	case errors.Is(err, engine.ErrBadSource), err == nil && finding.Output == claim.Output:
 		w.disputes.Rule(claim, disputes.Cleared)
 	case err == nil:

@@ -23,7 +23,13 @@ import (
 // settle answers a gateway's dispute. A fault of this machine's decides nothing: the dispute is declined, so that it is tried again.
 func (t *task) settle(source *validate.Expectation) {
 	l, w := t.attempt.link, t.attempt.link.w
-	t.conclude(w.hear(w.alive, l.engine, &t.Offer, source, nil))
+	finding, output, err := w.hear(w.alive, l.engine, &t.Offer, source, nil)
+	if t.ctx.Err() != nil && w.disputes != nil { // Its gateway may be lost, and the ledger has no evidence from which to hear it again.
+		for i := range t.Task.Claims {
+			_ = w.rule(&t.Task.Claims[i], &finding, err)
+		}
+	}
+	t.conclude(finding, output, err)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.settling -= t.cost; t.settling {

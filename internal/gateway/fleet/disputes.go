@@ -42,8 +42,14 @@ type segmentDisputes struct {
 }
 
 func (d segmentDisputes) Accuse(out *scheduler.Output, rival proof.Key, beside []proof.Profile) {
-	d.disputes.Accuse(&out.Receipt, rival, beside, d.evidence(out))
+	accuse := d.disputes.AccuseBeforeReferee
+	if out.Part != nil { // Referees hear of parts only from the ledger.
+		accuse = d.disputes.Accuse
+	}
+	accuse(&out.Receipt, rival, beside, d.evidence(out))
 }
+
+func (d segmentDisputes) SendEvidence(out *scheduler.Output) { d.disputes.SendEvidence(&out.Receipt) }
 
 func (d segmentDisputes) Doubt(out *scheduler.Output, beside []proof.Profile) {
 	d.disputes.Doubt(&out.Receipt, beside, d.evidence(out))

@@ -30,12 +30,13 @@ type attempt struct {
 	// rate is its worker's when it started, which was within the account's cap. A later change does not touch it.
 	rate ticket.Rate
 	// tasks holds those that are running, and profiles the renditions of all.
-	profiles   []proof.Profile
-	tasks      []*task
-	cost       work.CPU
-	sentBytes  int
-	gaveResult bool
-	trace      Trace
+	profiles  []proof.Profile
+	tasks     []*task
+	cost      work.CPU
+	sentBytes int
+	trace     Trace
+	// resultAt is when it gave its first result, or zero.
+	resultAt time.Time
 	progress
 	// inParts says that its worker is asked for parts. partChunks has, for each so far, the index of the chunk that asked.
 	inParts    bool
@@ -85,6 +86,8 @@ type task struct {
 	job   *job
 	cost  work.CPU
 	state taskState
+	// purpose is its attempt's, unless it only shares a dispute's source.
+	purpose purpose
 	// recalled is set once its link has ended without its answer, and recalledAt when a later one asks for that.
 	recalled   *Recalled
 	recalledAt time.Time
@@ -111,7 +114,7 @@ func (a *attempt) hasAll() bool { return a.chunks[len(a.chunks)-1].last }
 func (t *task) onTime() bool { return t.state == running && t.lag == keepingUp }
 
 // ending reports whether its attempt has given another result. Its own is then just behind, and would be paid for even if it were not listed.
-func (t *task) ending() bool { return t.state == running && t.gaveResult }
+func (t *task) ending() bool { return t.state == running && !t.resultAt.IsZero() }
 
 // awaited reports whether a referee's output waits for the task's. On a link that loses packets, one that
 // is behind has probably been sent, and would go unpaid if it came after the listing.
@@ -138,7 +141,7 @@ func (s *Scheduler) start(w *Worker, jobs []*job, why purpose) bool {
 		if len(j.tasks) == 0 {
 			j.engine, j.id = w.Engine, new(work.JobOf(seg.request.Header, seg.request.Digest, j.profile, w.Engine)).ID()
 		}
-		t := &task{attempt: a, id: w.lastTask + 1, job: j, cost: cost(jobs[:i+1], why) - cost(jobs[:i], why)}
+		t := &task{attempt: a, id: w.lastTask + 1, job: j, purpose: purposeAt(jobs, i, why), cost: cost(jobs[:i+1], why) - cost(jobs[:i], why)}
 		if !w.Referee {
 			if t.pay = s.payroll.issue(t, seg.firstPrice(a.rate, j.profile)); t.pay == nil {
 				break
@@ -147,12 +150,12 @@ func (s *Scheduler) start(w *Worker, jobs []*job, why purpose) bool {
 		t.rescue = s.hedging(j)
 		s.spendBudget(t)
 		offered := work.Task{ID: t.id, Profile: j.profile, Cost: t.cost, Pay: t.pay}
-		if why == purposeDispute {
+		if t.purpose == purposeDispute {
 			t.addClaims(&offered, &send)
 		}
 		assign.Tasks = append(assign.Tasks, offered)
 		a.addTask(t)
-		s.Counts.Tasks[why]++
+		s.Counts.Tasks[t.purpose]++
 	}
 	if len(a.tasks) == 0 {
 		return false

@@ -231,6 +231,7 @@ func (s *cheatSim) Accuse(out *Output, _ proof.Key, _ []proof.Profile) {
 	s.tracker[out], s.accusedReceipts[out.Receipt] = s.clock, true
 }
 
+func (*cheatSim) SendEvidence(*Output)                   {}
 func (s *cheatSim) Doubt(out *Output, _ []proof.Profile) { s.tracker[out] = s.clock }
 func (s *cheatSim) Rule(out *Output, _ bool)             { delete(s.tracker, out) }
 func (*cheatSim) Failed(proof.Hash) bool                 { return false }

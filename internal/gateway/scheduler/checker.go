@@ -41,6 +41,8 @@ type jobChecks struct {
 	crossed bool
 	// stranded counts the copies that had the trailer when their link ended, and that a later link may hand in.
 	stranded int
+	// proposedWorkers says that a worker's output of it has been on its way to a playlist.
+	proposedWorkers bool
 
 	// verdict is a referee's output, which is right by definition. accepted is the output that may be listed.
 	verdict, accepted *task
@@ -56,8 +58,8 @@ type taskChecks struct {
 	passed bool
 	// doubted says that its output awaits a referee's ruling, and accused that there is evidence against it.
 	doubted, accused bool
-	// filed says that the dispute tracker was given its doubt.
-	filed bool
+	// filed says that the dispute tracker was given its doubt, and evidenceSent that it was told to send that of its accusation.
+	filed, evidenceSent bool
 	// claims are the tasks that a dispute rules on.
 	claims []*task
 }

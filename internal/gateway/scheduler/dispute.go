@@ -16,7 +16,10 @@ const (
 // A DisputeTracker keeps a segment's disputes where every gateway and referee finds them. No call may wait.
 type DisputeTracker interface {
 	// Accuse takes an output that has failed a check, the maker of one that differs if there is any, and the other renditions of its attempt.
+	// The evidence of a whole output is left to a referee for a moment, and goes to the ledger only if there is no ruling.
 	Accuse(out *Output, rival proof.Key, beside []proof.Profile)
+	// SendEvidence says that no referee has taken an accusation.
+	SendEvidence(out *Output)
 	// Doubt takes one that nothing speaks against, and that no referee has judged here.
 	Doubt(out *Output, beside []proof.Profile)
 	// Rule ends its dispute. Unless it is cleared, it stays one that has failed.
@@ -101,10 +104,16 @@ func (c *checker) acquit(t *task) {
 	t.doubted, t.accused = false, false
 }
 
-// rule applies a referee's output to the claims that it was sent. A ban comes just before, through Update.
+// rule applies a referee's output to the claims that it was sent, and clears any other that agrees with it. A ban comes just before, through Update.
 // A wrong output keeps its ticket: the ledger holds a convict's wins, and pays them only if the conviction is overturned.
 func (c *checker) rule(verdict *task) {
-	for _, claim := range verdict.claims {
+	claims := slices.Clone(verdict.claims)
+	for _, t := range verdict.job.tasks {
+		if t.doubted && t.agrees(verdict) && !slices.Contains(claims, t) {
+			claims = append(claims, t)
+		}
+	}
+	for _, claim := range claims {
 		claim.clearPartIfWithin(verdict)
 		if c.endDispute(claim, claim.agrees(verdict)); !claim.agrees(verdict) {
 			if claim.worker.Banned {
@@ -136,7 +145,7 @@ func (c *checker) dropOutputs(seg *Segment, convict *Worker) (dropped bool) {
 	return dropped
 }
 
-// dropStaleEvidence lets go of a finished segment's disputes that no referee has taken. Mere doubts go first.
+// dropStaleEvidence lets go of a finished segment's disputes that no referee has taken, or that a conviction has made needless. Mere doubts go first.
 // A doubt is filed only then, or once no referee seems able to hear it, since most are heard here and filing costs every ledger node a write.
 func (c *checker) dropStaleEvidence(seg *Segment) {
 	if !seg.isDone() {
@@ -144,6 +153,9 @@ func (c *checker) dropStaleEvidence(seg *Segment) {
 	}
 	for _, j := range seg.allJobs {
 		for _, t := range j.tasks {
+			if t.accused && t.worker.Banned && j.needsOnlyConviction() {
+				c.endDispute(t, false)
+			}
 			stale := min(seg.age(c.now), c.now.Sub(t.recalledAt)) > disputeFor || c.disputes > maxDisputes || !t.accused && c.disputes > maxDisputes/2
 			if stale || t.doubted && (!c.dispatcher.hasReferee(j.engine) || j.mistrials > 0) {
 				t.fileDoubt()

@@ -10,10 +10,11 @@ import (
 )
 
 // A countingTracker counts each kind of call.
-type countingTracker struct{ accused, doubted, cleared, rejected int }
+type countingTracker struct{ accused, sent, doubted, cleared, rejected int }
 
 func (d *countingTracker) Accuse(*Output, proof.Key, []proof.Profile) { d.accused++ }
 func (d *countingTracker) Doubt(*Output, []proof.Profile)             { d.doubted++ }
+func (d *countingTracker) SendEvidence(*Output)                       { d.sent++ }
 func (*countingTracker) Failed(proof.Hash) bool                       { return false }
 
 func (d *countingTracker) Rule(_ *Output, cleared bool) {

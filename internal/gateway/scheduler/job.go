@@ -75,7 +75,7 @@ func (j *job) onTime() bool { return j.has((*task).onTime) }
 // nextTask names the next task that the job needs. It counts on none that lags by more than is borne, or whose output cannot be listed.
 func (s *Scheduler) nextTask(j *job, borne lag) (why purpose, lacking bool) {
 	has := j.countTasks(borne)
-	awaitsRuling := func() bool { return j.has((*task).isAccused) || j.closed() && j.has((*task).isDoubted) }
+	awaitsRuling := func() bool { return j.hasAccused() || j.closed() && j.has((*task).isDoubted) }
 	switch {
 	case j.mistrials > 0 && !j.closed() && !has.referee && j.refereeFailures == 0:
 		return purposeReferee, true // The rendition need not wait for a ruling.
@@ -95,7 +95,7 @@ func (s *Scheduler) nextTask(j *job, borne lag) (why purpose, lacking bool) {
 
 // countedTasks says what a job has among its tasks that are running or delivered.
 type countedTasks struct {
-	// These say that it has one by a worker, one by a referee, and a dispute that is being heard.
+	// These say that it has one by a worker, one by a referee, and one that is, or goes with, a dispute that is being heard.
 	worker, referee, dispute bool
 	// enoughChecks says that a worker's task needs no check, or that two operators have the job.
 	enoughChecks bool
@@ -112,7 +112,7 @@ func (j *job) countTasks(borne lag) (has countedTasks) {
 		case t.state != running && t.state != delivered:
 		case t.worker.Referee:
 			has.referee = true
-			has.dispute = has.dispute || t.purpose == purposeDispute && t.state == running
+			has.dispute = has.dispute || t.attempt.purpose == purposeDispute && t.state == running
 		default:
 			if first == nil {
 				first, has.worker = t, true

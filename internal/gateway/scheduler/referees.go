@@ -27,7 +27,7 @@ func (s *Scheduler) chooseReferee(jobs []*job, why purpose) (*Worker, []*job) {
 	pool := slices.DeleteFunc(slices.Clone(s.referees), func(w *Worker) bool {
 		return s.now.Before(w.disputesAfter) || w == first.failedReferee && s.now.Before(first.retrialAt)
 	})
-	if !first.has((*task).isAccused) {
+	if !first.hasAccused() {
 		return s.best(pool, jobs, why, needed, s.spareRoom)
 	}
 	if w, taken := s.best(pool, jobs, why, needed, (*Worker).room); w != nil {

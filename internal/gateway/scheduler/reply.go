@@ -109,7 +109,7 @@ func (s *Scheduler) takeLate(t *task) {
 
 func (s *Scheduler) takeOnTime(t *task) {
 	a, w, j := t.attempt, t.worker, t.job
-	a.gaveResult, w.carried = true, max(w.carried, w.held, a.cost)
+	a.resultAt, w.carried = cmp.Or(a.resultAt, s.now), max(w.carried, w.held, a.cost)
 	w.delivery.spell.countResult(a)
 	s.stop(t, delivered)
 	for _, o := range j.tasks {

@@ -33,6 +33,9 @@ func (s *Scheduler) Review(seg *Segment, standard Standard) (takenBack bool) {
 	s.payPossibleCopies(seg)
 	if seg.markUnfetchable(); !takenBack {
 		seg.listing = proposed
+		for _, j := range seg.jobs {
+			j.proposedWorkers = j.proposedWorkers || j.accepted != nil && !j.accepted.worker.Referee
+		}
 		seg.markFetchable() // Viewers can have a listing before this gateway hears that it stands.
 	} else {
 		seg.stage = rechecking

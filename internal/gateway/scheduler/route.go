@@ -48,7 +48,9 @@ func (s *Scheduler) fill(seg *Segment) (full bool) {
 			}
 		}
 		lacking, waits := s.lackingTasks(seg)
-		again, full = false, !waits
+		if again, full = s.hearTogether(&lacking), !waits; again {
+			continue
+		}
 		for why, jobs := range lacking {
 			if len(jobs) > 0 {
 				full = false
@@ -58,6 +60,8 @@ func (s *Scheduler) fill(seg *Segment) (full bool) {
 	}
 	if full {
 		seg.waitingSince, seg.noRoomAt = time.Time{}, time.Time{}
+	} else {
+		s.sendUnheardEvidence(seg)
 	}
 	return full
 }
@@ -68,7 +72,7 @@ func (s *Scheduler) lackingTasks(seg *Segment) (lacking [purposes][]*job, waits 
 		why, lacks := s.nextTask(j, keepingUp)
 		switch {
 		case !lacks:
-		case s.hedging(j) && !s.mayHedge(j), why == purposeDispute && j.mayBeProposed():
+		case s.hedging(j) && !s.mayHedge(j), why == purposeDispute && s.disputeWaits(j), why != purposeFirst && s.awaitsResults(seg):
 			waits = true
 			resetReadBy(j)
 		default:
@@ -426,7 +430,7 @@ func cost(jobs []*job, why purpose) (total work.CPU) {
 		if total += work.EncodeCost(seg.request.Header, seg.width, seg.height, j.profile); i == 0 {
 			total += work.DecodeCost(seg.request.Header, seg.width, seg.height)
 		}
-		if why == purposeDispute {
+		if purposeAt(jobs, i, why) == purposeDispute {
 			total += work.DecodeCost(seg.request.Header, seg.width, seg.height)
 			for _, profile := range append(j.beside(), j.profile) {
 				total += work.EncodeCost(seg.request.Header, seg.width, seg.height, profile)

@@ -36,7 +36,7 @@ func (f *filing) owesClaim(address string) bool {
 
 func (f *filing) owesEvidence(address string) bool {
 	_, answered := f.took[address]
-	return !answered && !f.owesClaim(address)
+	return !answered && !f.owesClaim(address) && !f.withReferee
 }
 
 func (d *Tracker) deliverClaims(ctx context.Context, address string) {

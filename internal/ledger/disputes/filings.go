@@ -14,8 +14,12 @@ import (
 	"github.com/tombola-live/tombola/proof/canon"
 )
 
-// refusedFor leaves a gateway the time to bring a dispute to a referee itself.
-const refusedFor = time.Minute
+const (
+	// refusedFor leaves a gateway the time to bring a dispute to a referee itself.
+	refusedFor = time.Minute
+	// hearingTime is how long evidence is left to a referee that has been sent it. Most rule in half a second.
+	hearingTime = 2 * time.Second
+)
 
 // A filing is a dispute or a ruling on its way to a majority of the nodes. The others copy it from those.
 type filing struct {
@@ -27,6 +31,8 @@ type filing struct {
 	written, kept bool
 	// evidenceBytes is 0 if it has no evidence.
 	evidenceBytes uint64
+	// withReferee says that its evidence is not offered to the nodes yet.
+	withReferee bool
 	// claimed has the nodes that have taken the claim, and await the evidence.
 	// took has those that have given their last answer, and whether each kept it.
 	claimed, took map[string]bool
@@ -47,6 +53,31 @@ func (d *Tracker) Accuse(receipt *proof.Receipt, rival proof.Key, beside []proof
 	d.file(disputeOf(receipt, Open, rival, beside, evidence))
 }
 
+// AccuseBeforeReferee is Accuse for a dispute that its gateway takes to a referee. The nodes get the claim at once, and the
+// evidence only if there is no ruling in hearingTime, since five more copies would hold up the one that convicts.
+func (d *Tracker) AccuseBeforeReferee(receipt *proof.Receipt, rival proof.Key, beside []proof.Profile, evidence *pb.Evidence) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if f := d.add(disputeOf(receipt, Open, rival, beside, evidence)); f != nil {
+		f.withReferee = true
+		time.AfterFunc(hearingTime, func() { d.sendEvidence(f.id) })
+	}
+}
+
+// SendEvidence is for such a dispute that no referee has taken. It never waits.
+func (d *Tracker) SendEvidence(receipt *proof.Receipt) {
+	d.sendEvidence(proof.Sum(canon.Marshal(receipt)))
+}
+
+func (d *Tracker) sendEvidence(id proof.Hash) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if f := d.first(func(f *filing) bool { return f.id == id }); f != nil {
+		f.withReferee = false
+		d.stir()
+	}
+}
+
 func disputeOf(receipt *proof.Receipt, ruling pb.Dispute_Ruling, rival proof.Key, beside []proof.Profile, evidence *pb.Evidence) *pb.Dispute {
 	dispute := &pb.Dispute{Receipt: canon.Marshal(receipt), Ruling: ruling, Rival: rival[:], Evidence: evidence}
 	for i := range beside {
@@ -63,16 +94,21 @@ func (d *Tracker) Rule(receipt *proof.Receipt, ruling pb.Dispute_Ruling) {
 func (d *Tracker) file(dispute *pb.Dispute) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.add(dispute)
+}
+
+// add returns the dispute's filing, or nil if it needs none. It needs the lock.
+func (d *Tracker) add(dispute *pb.Dispute) *filing {
 	id, r := proof.Sum(dispute.Receipt), recordOf(dispute, time.Now())
 	before, known := d.own[id]
 	if known && before.ruling >= r.ruling {
-		return
+		return nil
 	}
 	if r.ruling == Doubted { // It changes nothing here, and leaves memory for accusations.
-		if d.evidenceBytes() <= d.config.MaxBytes/2 {
-			d.enqueue(id, r, dispute)
+		if d.evidenceBytes() > d.config.MaxBytes/2 {
+			return nil
 		}
-		return
+		return d.enqueue(id, r, dispute)
 	}
 	if !known && len(d.own) >= maxDisputes {
 		// Another goes in any case, since this gateway may be about to list these bytes.
@@ -86,14 +122,15 @@ func (d *Tracker) file(dispute *pb.Dispute) {
 		slog.Warn("neither the ledger nor the disk takes disputes as fast as they come, so one is filed without its evidence")
 		dispute = r.claim()
 	}
-	d.enqueue(id, r, dispute)
 	signal(d.changed)
+	return d.enqueue(id, r, dispute)
 }
 
 // enqueue puts a filing in the place of any other for that receipt. It needs the lock.
-func (d *Tracker) enqueue(id proof.Hash, r record, dispute *pb.Dispute) {
+func (d *Tracker) enqueue(id proof.Hash, r record, dispute *pb.Dispute) *filing {
 	d.filings = slices.DeleteFunc(d.filings, func(f *filing) bool { return f.id == id })
-	d.insert(newFiling(id, r, dispute))
+	added := newFiling(id, r, dispute)
+	d.insert(added)
 	if len(d.filings) > maxDisputes {
 		waiting := make(map[proof.Hash]record, len(d.filings))
 		for _, f := range d.filings {
@@ -103,6 +140,7 @@ func (d *Tracker) enqueue(id proof.Hash, r record, dispute *pb.Dispute) {
 		d.dropFilings(func(f *filing) bool { return f.id == least })
 	}
 	d.stir()
+	return added
 }
 
 // fileAgain is for a ruling that a node has been seen to lack. It needs the lock.

@@ -180,3 +180,31 @@ func TestANodeThatWritesSlowlyAsksForLess(t *testing.T) {
 		}
 	})
 }
+
+func TestEvidenceThatARefereeHasGoesToTheNodesOnlyIfItDoesNotRule(t *testing.T) {
+	for name, c := range map[string]struct {
+		then func(gateway *Tracker, receipt *proof.Receipt)
+		// The pieces that a node has had just afterwards, and in the end.
+		soon, later int64
+	}{
+		"it rules":     {func(d *Tracker, r *proof.Receipt) { d.Rule(r, Rejected) }, 0, 0},
+		"it is lost":   {(*Tracker).SendEvidence, 1, 1},
+		"it is silent": {func(*Tracker, *proof.Receipt) {}, 0, 1},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			hosts := []*host{{dir: t.TempDir()}}
+			hosts[0].start(t)
+			gateway, _ := serve(t, hosts)
+			other, _ := serve(t, hosts)
+			receipt, evidence := signed("wrong")
+			gateway.AccuseBeforeReferee(receipt, proof.Key{}, nil, evidence)
+			time.Sleep(hearingTime / 2)
+			require.True(t, other.View().Failed("news", receipt.Output), "its bytes are barred meanwhile")
+			c.then(gateway, receipt)
+			synctest.Wait()
+			require.Equal(t, c.soon, hosts[0].pieces.Load(), name)
+			time.Sleep(hearingTime)
+			require.Equal(t, c.later, hosts[0].pieces.Load(), name)
+		})
+	}
+}
