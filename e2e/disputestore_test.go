@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
@@ -62,6 +63,48 @@ func TestAFailedCheckOutlastsItsGatewayAndBindsTheSameBytesInAnotherBroadcast(t 
 	eventually(t, "its evidence", func() bool {
 		files, _ := filepath.Glob(filepath.Join(n.Ledgers[0].DataDir(), "evidence", "*"))
 		return len(files) == 3
+	})
+}
+
+// A hearingEngine holds a referee's runs of disputes back, and no others.
+type hearingEngine struct{ *heldEngine }
+
+func (e hearingEngine) Start(h *proof.Header, renditions []engine.Rendition, progress engine.Progress) engine.Transcoder {
+	if len(worker.OfferOf(renditions[0].Ctx).Task.Claims) == 0 {
+		return e.Engine.Start(h, renditions, progress)
+	}
+	return e.heldEngine.Start(h, renditions, progress)
+}
+
+// The ledger has the claims, and is sent no evidence while the referee has that.
+func TestARefereeEndsTheDisputeOfAGatewayThatIsLostDuringTheHearing(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, cluster.Spec{Gateways: 1, Workers: 2, Rules: checkingAll()})
+	cheat, lost := n.Workers[0], n.Gateways[0]
+	honest, err := engine.New(n.Network)
+	require.NoError(t, err)
+	held := &heldEngine{Engine: honest}
+	hearing := held.hold("news")
+	n.impersonate(n.Referees[0], func(cfg *worker.Config) { cfg.Engine = hearingEngine{held} })
+	n.impersonate(cheat, func(cfg *worker.Config) { cfg.Engine = wrongEngine{honest, new(atomic.Int64)} })
+	b := n.broadcaster("news", lost)
+	eventually(t, "both workers", func() bool { return n.metric(lost, "workers") == 2 })
+	var flight sync.WaitGroup
+	defer flight.Wait()
+	flight.Go(func() { b.push(b.next()) })
+	<-hearing.reached
+	lost.Kill()
+	hearing.open()
+
+	eventually(t, "a conviction", func() bool { return len(n.inspect().Convictions) > 0 })
+	require.Equal(t, cheat.Key[:], n.inspect().Convictions[0].Worker)
+	eventually(t, "a ruling", func() bool {
+		claims, _ := filepath.Glob(filepath.Join(n.Ledgers[0].DataDir(), "disputes", "*.claim.v1"))
+		return slices.ContainsFunc(claims, func(path string) bool {
+			var claim v1.Dispute
+			data, _ := os.ReadFile(path)
+			return proto.Unmarshal(data, &claim) == nil && claim.Ruling == disputes.Rejected
+		})
 	})
 }
 
