@@ -30,7 +30,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Checking](decisions/checks/checking.md)
 - [Playing a damaged source without convicting anyone](decisions/checks/concealment.md) *(replaced in part)*
 - [Outputs that nobody would have judged](decisions/checks/doubts.md)
-- [Evidence at the ledger's pace, and disputes without polling](decisions/checks/evidence-intake.md)
+- [Evidence at the ledger's pace, and disputes without polling](decisions/checks/evidence-intake.md) *(replaced in part)*
 - [Listing what has failed a check](decisions/checks/failed-checks.md)
 - [Holding a convict's bond](decisions/checks/held-bonds.md)
 - [Holding parts, so that the playlist does not show the sample](decisions/checks/holding-parts.md)
@@ -38,6 +38,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [What a cheat gets while no referee is there](decisions/checks/no-referee.md)
 - [Could low latency do without reruns after showing?](decisions/checks/no-reruns.md)
 - [One conviction for each cheat](decisions/checks/one-conviction.md)
+- [One hearing for a spoilt segment](decisions/checks/one-hearing.md)
 - [Should a gateway commit each second copy before it starts it?](decisions/checks/second-copies.md)
 - [Signed parts of a segment](decisions/checks/signed-parts.md)
 - [A simulation of cheats against the scheduler](decisions/checks/simulated-cheats.md)

@@ -1,5 +1,7 @@
 # Evidence at the ledger's pace, and disputes without polling
 
+Replaced in part by [one hearing](one-hearing.md).
+
 ## The problem
 
 With 150 gateways at real sizes, the ledger's ingress rose from 0.13 to 5.7 Gbit/s once sixteen cheats were caught. Trouble makes doubts, and each doubt carried a source and an output to five nodes.
