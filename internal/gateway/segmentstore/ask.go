@@ -196,7 +196,7 @@ func (s *Store) fetch(ctx context.Context, channel string, hash proof.Hash, hold
 }
 
 // fetchOrder returns the peers to ask: the named holders, and then the others in the order in which copies are handed on.
-// Silent peers of either kind go last.
+// A holder that is silent still comes before the others. Its late answer counts, and in a large network to ask them all takes seconds.
 func fetchOrder(named, others []*link) []*link {
 	preferring(named, 1, (*link).quick) // A request waits behind this gateway's copies on its link.
 	preferring(named, 1, (*link).hasBandwidth)
@@ -208,6 +208,5 @@ func fetchOrder(named, others []*link) []*link {
 		}
 	}
 	others = preferring(others, max(answering, searchDepth), (*link).answering)
-	links := slices.Concat(named, others)
-	return preferring(links, len(links), (*link).answering)
+	return slices.Concat(preferring(named, len(named), (*link).answering), others)
 }
