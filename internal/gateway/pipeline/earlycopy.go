@@ -10,11 +10,11 @@ import (
 // beginCopy returns what the fleet should give workers' outputs to, or nil. A low-latency segment's outputs are copied as its parts,
 // and those of a channel with a track for metadata are not what is listed.
 func (p *Pipeline) beginCopy(t *transcoding) fleet.EarlyCopy {
-	if t.inParts || t.state.small.Load() {
+	if t.state.small.Load() {
 		return nil
 	}
-	t.early = p.Store.BeginCopy(t.Header.Channel, t.Header.NominalMs)
-	if t.channel.Settings.GetMetadataTrack() {
+	t.early = p.Store.BeginCopy(t.Header.Channel, t.Header.Position, t.Header.NominalMs)
+	if t.inParts || t.channel.Settings.GetMetadataTrack() {
 		return nil
 	}
 	return t.early

@@ -156,7 +156,8 @@ func copyRequestFor(l *link, seg *segment, partner incarnation, sent alreadySent
 	}}
 	r := request{kind: kindCopy, head: &head.copyRequest}
 	if sent.early.isAt(l) {
-		r.kind, r.head, head.earlyID, head.starts = kindCopyRest, head, sent.early.to.id, sent.early.starts
+		head.earlyID, head.starts = sent.early.to.id, sent.early.starts
+		r = request{kind: kindCopyRest, head: head, answered: sent.early.recycle}
 	}
 	for i, b := range seg.blobs {
 		data := b.Data

@@ -6,7 +6,9 @@ import (
 	"sync"
 	"sync/atomic"
 
+	buffers "github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/version"
+	"github.com/tombola-live/tombola/proof"
 )
 
 // This file sends a segment's bytes to its second holder while they are still being made, so that its listing waits only for the last few.
@@ -24,6 +26,7 @@ const (
 type EarlyCopy struct {
 	store     *Store
 	channel   string
+	position  proof.Position
 	nominalMs uint32
 
 	mu      sync.Mutex
@@ -57,8 +60,8 @@ type earlyTaker struct {
 func (t *earlyTaker) drop() { t.send(request{kind: kindDropEarly, head: &earlyBytes{id: t.id}}, nil) }
 
 // BeginCopy returns an empty copy of a segment that should last so long. Call its Close.
-func (s *Store) BeginCopy(channel string, nominalMs uint32) *EarlyCopy {
-	return &EarlyCopy{store: s, channel: channel, nominalMs: nominalMs}
+func (s *Store) BeginCopy(channel string, position proof.Position, nominalMs uint32) *EarlyCopy {
+	return &EarlyCopy{store: s, channel: channel, position: position, nominalMs: nominalMs}
 }
 
 // Add takes bytes of a blob from an offset on, which end at ms. It keeps a copy of those that are new, whoever made them:
@@ -70,7 +73,8 @@ func (e *EarlyCopy) Add(name string, offset int, data []byte, ms uint32) {
 	if stream == nil || offset > stream.reached.bytes || offset+len(data) <= stream.reached.bytes {
 		return
 	}
-	stream.pieces = append(stream.pieces, bytes.Clone(data[stream.reached.bytes-offset:]))
+	fresh := data[stream.reached.bytes-offset:]
+	stream.pieces = append(stream.pieces, append(buffers.NewBuffer(len(fresh)), fresh...))
 	stream.reached = streamMark{len(stream.pieces), offset + len(data), ms}
 }
 
@@ -122,7 +126,9 @@ func (e *EarlyCopy) chooseTaker() bool {
 	if old := e.to; old != nil && !old.closed.Load() && (old.refused.Load() || old.answering() || !old.suspect()) {
 		return !old.refused.Load() && old.prompt()
 	}
-	takers := e.store.takers(&segment{channel: e.channel, blobs: e.beginnings()}, 0)
+	soFar := &segment{channel: e.channel, position: e.position, blobs: e.beginnings()}
+	_, hasParts := e.store.cache.copiesOfParts(soFar)
+	takers := e.store.takers(soFar, hasParts)
 	if len(takers) == 0 || takers[0].conn.Version() < version.V9 || !takers[0].prompt() {
 		return false
 	}
@@ -143,6 +149,7 @@ func (e *EarlyCopy) beginnings() (blobs []Blob) {
 
 // sendEarly times only a copy's first message, since the rest are too short to show a link's speed.
 func (s *Store) sendEarly(to *earlyTaker, r request, first bool) {
+	earlyBytesSent.Add(float64(r.bytes()))
 	end := func(bool) {}
 	if first {
 		end = s.cfg.Sending(r.bytes())
@@ -185,6 +192,8 @@ func (e *EarlyCopy) Close() {
 type headStart struct {
 	to     *earlyTaker
 	starts []earlyStart
+	// streams are only kept to be recycled.
+	streams []*earlyStream
 }
 
 // finish ends the sending of early bytes, and returns those that seg's blobs begin with. It returns nil if there are none.
@@ -198,7 +207,7 @@ func (e *EarlyCopy) finish(seg *segment) *headStart {
 	if e.to == nil || e.to.refused.Load() {
 		return nil
 	}
-	h, claimed := &headStart{to: e.to}, make([]bool, len(seg.blobs))
+	h, claimed := &headStart{to: e.to, streams: e.streams}, make([]bool, len(seg.blobs))
 streams:
 	for i, s := range e.streams {
 		for k, b := range seg.blobs {
@@ -221,6 +230,18 @@ func (s *earlyStream) begins(data []byte) (ok bool) {
 		}
 	}
 	return ok
+}
+
+// recycle takes the answer to the request that used it. After a yes, the link has written all that came before.
+func (h *headStart) recycle(taken bool) {
+	if !taken {
+		return
+	}
+	for _, s := range h.streams {
+		for _, piece := range s.pieces {
+			buffers.FreeBuffer(piece)
+		}
+	}
 }
 
 // These may be called on nil.

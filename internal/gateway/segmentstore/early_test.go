@@ -2,6 +2,7 @@ package segmentstore
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"sync"
@@ -30,7 +31,7 @@ func (f *fleet) beginMaking(sizes ...int) *making {
 	if sizes == nil {
 		sizes = []int{700_000, 400_000, 200_000, 100_000}
 	}
-	return &making{held{channel: "news", blobs: randomBlobs(sizes...)}, f, f.nodes["g0"].BeginCopy("news", 2000)}
+	return &making{held{channel: "news", blobs: randomBlobs(sizes...)}, f, f.nodes["g0"].BeginCopy("news", 0, 2000)}
 }
 
 // output gives the early copy a worker's chunks from the segment's start, in real time from fromMs on.
@@ -230,7 +231,7 @@ func TestATakerThatFailsIsReplacedBeforeTheLastByte(t *testing.T) {
 
 func TestAnEarlyCopyInItsOwnZoneGivesWayToAnother(t *testing.T) {
 	inZones(t, "east.a.1 east.a.2", func(f *fleet) {
-		blobs, early := randomBlobs(usualBytes), f.nodes["east.a.1"].BeginCopy("news", 2000)
+		blobs, early := randomBlobs(usualBytes), f.nodes["east.a.1"].BeginCopy("news", 0, 2000)
 		early.Add("a", 0, blobs[0].Data[:usualBytes/2], 1000)
 		early.SendDue()
 		f.start("east.b.1", 0)
@@ -241,6 +242,21 @@ func TestAnEarlyCopyInItsOwnZoneGivesWayToAnother(t *testing.T) {
 		require.Equal(t, "east.b.1", holders[1])
 		time.Sleep(time.Millisecond)
 		require.Zero(t, f.nodes["east.a.2"].fill().used)
+	})
+}
+
+func TestALowLatencySegmentsSourceGoesWhereItsPartsAre(t *testing.T) {
+	simnet.Test(t, func(t *testing.T) {
+		f, parts := newFleet(t, 4), inParts().blobs
+		m := f.beginMaking(usualBytes)
+		partsAt := f.holdParts(parts[:testParts])
+		f.nodes["g0"].cache.find("news", parts[0].Hash, f.nodes["g0"].ranked("news")[2].name) // A reader would be the next taker.
+		sends := f.timedSends()
+		m.output(m.blobs, 0, 2000)
+		holders, _, err := f.nodes["g0"].HoldRest(t.Context(), m.early, "news", 0, append(parts, m.blobs...))
+		require.NoError(t, err)
+		require.Equal(t, partsAt, holders[1])
+		require.Equal(t, []int{usualBytes / 2, usualBytes * 63 / 2000}, sends())
 	})
 }
 
@@ -266,4 +282,33 @@ func TestAGatewayOfVersion8IsSentTheWholeCopyOnce(t *testing.T) {
 		m.seal()
 		require.Equal(t, []int{usualBytes}, sends())
 	})
+}
+
+// BenchmarkEarlyCopy is BenchmarkHold's 1.4MB, in the chunks of a usual segment.
+func BenchmarkEarlyCopy(b *testing.B) {
+	f, blobs := newFleet(b, 2), randomBlobs(760_000, 360_000, 180_000, 100_000, 1_800)
+	store, names := f.nodes["g0"], []string{"a", "b", "c", "d"}
+	b.ReportAllocs()
+	for n := uint64(0); b.Loop(); n++ {
+		early, last := store.BeginCopy("news", 0, 2000), 0
+		for _, ms := range chunkEnds {
+			for i, name := range names {
+				data := blobs[i].Data
+				early.Add(name, len(data)*last/2000, data[len(data)*last/2000:len(data)*int(ms)/2000], ms)
+			}
+			early.SendDue()
+			last = int(ms)
+		}
+		for i := range blobs {
+			binary.BigEndian.PutUint64(blobs[i].Hash[:], n)
+		}
+		_, _, err := store.HoldRest(b.Context(), early, "news", 0, blobs)
+		require.NoError(b, err)
+		if n%64 == 0 {
+			f.clock.Add(1 << 30)
+			for _, node := range f.nodes {
+				node.sweep()
+			}
+		}
+	}
 }

@@ -18,8 +18,10 @@ var (
 		Name: "tombola_store_copy_failures_total", Help: "New segments that no second gateway took."})
 	sameZoneCopies = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "tombola_store_same_zone_copies_total", Help: "New segments whose second copy is in this gateway's own zone, because no other took it."})
+	earlyBytesSent = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "tombola_store_early_bytes_total", Help: "Bytes sent to a second gateway while their segment was being made."})
 	earlyBytesWasted = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "tombola_store_early_bytes_wasted_total", Help: "Bytes sent to a second gateway while their segment was being made, and then not used there."})
+		Name: "tombola_store_early_bytes_wasted_total", Help: "Those of tombola_store_early_bytes_total that were then not used."})
 	repairs = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "tombola_store_repairs_total", Help: "Segments copied again after their other holder was lost."})
 	slowPeers = promauto.NewCounter(prometheus.CounterOpts{
