@@ -1138,6 +1138,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Dates can stay up to a second off](bugs/viewers/dates-are-a-second-off.md)
 - [A deleted channel was still served](bugs/viewers/deleted-channel-is-still-served.md)
 - [The cut-off gateways of an emptied cell served a deleted channel](bugs/viewers/emptied-cells-gateways-serve-a-deleted-channel.md)
+- [A fetch asked every other gateway before a holder that had been silent for 200 ms](bugs/viewers/fetch-searches-before-its-last-holder.md)
 - [Listed segments got 503 while starved gateways restarted](bugs/viewers/fetches-fail-in-a-starved-restart.md)
 - [Fetches timed out at a gateway that had lost half of its CPU](bugs/viewers/fetches-time-out-in-a-squeeze.md)
 - [Any site could frame a channel whose origins a gateway could not learn](bugs/viewers/frame-open-when-origins-are-unknown.md)
