@@ -86,7 +86,9 @@ func Run(ctx context.Context, config Config) error {
 		func(ctx context.Context) { g.Events.ReportPayouts(ctx, g.ledger, g.Playlists) },
 		g.reportAudience, g.reportFormats,
 		func(ctx context.Context) { g.Peers.Run(ctx, g.dropPinnedSenders) },
-		func(ctx context.Context) { admission.Watch(ctx, g.Admission, g.Fleet, &g.cores, g.Link, g.Store) },
+		func(ctx context.Context) {
+			admission.Watch(ctx, g.Admission, g.Fleet, &g.cores, g.Link, g.Store, g.Playlists.CutOff)
+		},
 	} {
 		core.Go(func() error { loop(life); return nil })
 	}

@@ -1,8 +1,8 @@
 // Package admission says yes or no to a channel. How much of its ladder a channel then gets is for the scheduler to say.
 //
 // Each channel costs something of four resources. A new broadcast is admitted if it fits each. One that is on air already, here
-// or at another gateway, is not new. When a resource runs short, the newest channels are refused again, then ladders are trimmed,
-// and only then is an established channel sent away.
+// or at another gateway, is not new. When a resource runs short, channels are refused from the end of the order of package rank,
+// and they return in that order. Where a rendition saves much, new channels go first, and ladders are trimmed before any other does.
 package admission
 
 import (
@@ -14,6 +14,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/gateway/scheduler"
 	"github.com/tombola-live/tombola/internal/process/pause"
+	"github.com/tombola-live/tombola/internal/protocol/rank"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 )
 
@@ -27,9 +28,11 @@ const (
 	Link                   // bytes a second, to and from the gateway
 	Memory                 // bytes of listed segments
 	Resources
+	// Ledger has no unit and no gauge, since its leaders say whom to refuse.
+	Ledger = Resources
 )
 
-func (r Resource) String() string { return [...]string{"fleet", "cpu", "link", "memory"}[r] }
+func (r Resource) String() string { return [...]string{"fleet", "cpu", "link", "memory", "ledger"}[r] }
 
 // A Load has an amount of each resource.
 type Load [Resources]float64
@@ -50,22 +53,24 @@ type Refusal struct {
 func (r *Refusal) Error() string {
 	return [...]string{
 		"the workers have too little CPU", "this gateway has too little CPU",
-		"this gateway has too little bandwidth", "this gateway's memory is full",
+		"this gateway has too little bandwidth", "this gateway's memory is full", "the ledger cannot keep up with all channels",
 	}[r.Short]
 }
 
-// A Channel is a channel's name and its priority. The higher priority is kept.
+// A Channel is a channel's name and its place in the order.
 type Channel struct {
 	Name     string
 	Priority int32
+	// SinceMs is when its playlist group says that it came on air, or 0. Only Enter reads it.
+	SinceMs uint64
 	// RateCap is its account's.
 	RateCap ticket.Rate
 }
 
 // A Controller holds one gateway's channels and its capacity. It reads no clock and does no I/O. Any goroutine may call it.
 type Controller struct {
-	// Unlisted is for the caller to keep. It counts the segments that have ended, and are not yet decided.
-	Unlisted atomic.Int64
+	// Ended and Finished are for the caller to keep. They count the segments that have ended, and those of them that are decided or given up.
+	Ended, Finished atomic.Int64
 	// keep is how long listed bytes stay in memory, summed over their holders.
 	keep time.Duration
 
@@ -75,8 +80,14 @@ type Controller struct {
 	// order has the slots that were on air at the last reading, highest priority and oldest first.
 	order []*admissionSlot
 	// demand is what the channels on air cost with their whole ladders, and least with their lowest renditions.
-	// waiting is the cost of the established ones that were sent away, and still ask.
-	demand, least, waiting Load
+	demand, least Load
+	// waiting has the established ones that were sent away, and still ask.
+	waiting waiters
+	// displaced says that a channel has taken the room of later ones since the last reading.
+	displaced bool
+	// ledger is the cut-off of its leaders, and ledgerWantedAt when that last kept a channel out.
+	ledger         rank.CutOff
+	ledgerWantedAt time.Time
 	// The fleet's gauge is of the workers up to the watched rate. expensive is what channels cost the more expensive ones, and is no part of demand.
 	watched          ticket.Rate
 	moreExpensive    []scheduler.Tier
@@ -109,7 +120,7 @@ func (c *Controller) Check(now time.Time, ch Channel) (known bool, refusal *Refu
 	if s == nil || !s.refused && !s.onAir(now) {
 		return false, nil
 	}
-	if s.Channel = ch; s.refused {
+	if s.Priority, s.RateCap = ch.Priority, ch.RateCap; s.refused {
 		refusal = c.enter(now, s)
 	}
 	return true, refusal
@@ -135,13 +146,14 @@ func (c *Controller) Enter(now time.Time, ch Channel, onAir bool) *Refusal {
 
 func (c *Controller) enter(now time.Time, s *admissionSlot) *Refusal {
 	c.count(s, false)
-	short, fits := s.short, now.Sub(s.sentAwayAt) >= dwell
+	// Other gateways see the same workers and stores, and need time to hear of the change.
+	short, fits := s.short, s.short != Fleet && s.short != Memory || now.Sub(s.sentAwayAt) >= dwell
 	if fits {
-		short, fits = c.judge(s)
+		short, fits = c.judge(s, s.refused && s.onAir(now))
 	}
 	if s.due, s.refused, s.short = now, !fits, short; !fits {
 		c.status.Refusals[short]++
-		c.gauges[short].wantedAt = now
+		c.noteWanted(now, short)
 		return &Refusal{short, s.established()}
 	}
 	// After a pause, publishers have sent the same segments to several gateways. So one that moves counts once it has a position here.
@@ -175,7 +187,11 @@ func (c *Controller) limited(s *admissionSlot) bool {
 }
 
 // judge says whether there is room for a channel. Only those of its priority or higher count against it, and one always fits.
-func (c *Controller) judge(s *admissionSlot) (short Resource, fits bool) {
+// One that asks again has nowhere else to go, so that it also takes the gateway's CPU from those that came on air later.
+func (c *Controller) judge(s *admissionSlot, asksAgain bool) (short Resource, fits bool) {
+	if c.ledger.Refuses(s.rank()) {
+		return Ledger, false
+	}
 	whole, least := c.cost(s)
 	outranks := false
 	for r := range Resources {
@@ -186,7 +202,7 @@ func (c *Controller) judge(s *admissionSlot) (short Resource, fits bool) {
 			return r, false
 		}
 		b := c.balanceFor(s, r, whole[r], least[r])
-		if c.discountOutranked(s, r, &b) {
+		if c.discountOutranked(s, r, &b, asksAgain && s.SinceMs > 0 && r == CPU) {
 			outranks = true
 		}
 		if hasCompany := b.demand > b.cost/1000; hasCompany && b.demand+b.cost > b.capacity {
@@ -194,7 +210,7 @@ func (c *Controller) judge(s *admissionSlot) (short Resource, fits bool) {
 		}
 	}
 	if outranks {
-		s.calm = establishedAfter // Or it would be the first to go.
+		s.calm, c.displaced = establishedAfter, true // Or it would be the first to go.
 	}
 	return 0, true
 }
@@ -204,27 +220,27 @@ type balance struct{ demand, cost, capacity float64 }
 
 // balanceFor takes the costs of the channel's whole ladder, and of its lowest rendition.
 func (c *Controller) balanceFor(s *admissionSlot, r Resource, whole, least float64) balance {
-	g := &c.gauges[r]
+	g, ahead := &c.gauges[r], c.waiting.before(s.rank())
 	if s.established() {
 		// It brings the network no new load, and would lose segments. Only a proven shortage keeps it out.
 		capacity := g.proof()
 		if g.exact() && !s.sentAwayAt.IsZero() {
 			capacity = g.Estimate
 		}
-		return balance{demand: c.least[r], cost: least, capacity: capacity}
+		return balance{demand: c.least[r] + ahead.least[r], cost: least, capacity: capacity}
 	}
 	capacity := g.most()
 	// An expensive channel is one step of the pace like any other, and takes no second one when it is weighed.
 	if s.Work == 0 || s.refused {
 		capacity = min(capacity, g.pace+max(whole-c.typical[r], 0))
 	}
-	return balance{demand: c.demand[r] + c.waiting[r], cost: whole, capacity: capacity}
+	return balance{demand: c.demand[r] + ahead.whole[r], cost: whole, capacity: capacity}
 }
 
-// discountOutranked takes channels of lower priority out of the demand until s fits, and reports whether it took any.
-func (c *Controller) discountOutranked(s *admissionSlot, r Resource, b *balance) (some bool) {
+// discountOutranked takes channels of lower priority, or any later ones, out of the demand until s fits. It reports whether it took any.
+func (c *Controller) discountOutranked(s *admissionSlot, r Resource, b *balance, anyLater bool) (some bool) {
 	for _, other := range slices.Backward(c.order) {
-		if b.demand+b.cost <= b.capacity || other.Priority >= s.Priority {
+		if b.demand+b.cost <= b.capacity || other.Priority >= s.Priority && (!anyLater || other.rank().Compare(s.rank()) < 0) {
 			break
 		}
 		some = true
@@ -300,6 +316,22 @@ func (c *Controller) update(name string, change func(*admissionSlot)) {
 		change(s)
 		c.count(s, true)
 	}
+}
+
+// Date takes the time at which a channel came on air, as its playlist group has just given it.
+func (c *Controller) Date(name string, sinceMs uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if s := c.slots[name]; s != nil {
+		s.SinceMs = sinceMs
+	}
+}
+
+// Obey takes the cut-off of the ledger's leaders.
+func (c *Controller) Obey(ledger rank.CutOff) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.ledger = ledger
 }
 
 // End frees a channel's room.

@@ -272,22 +272,17 @@ func TestANewChannelThatIsTooMuchWorkIsRefusedBeforeItsFirstJob(t *testing.T) {
 }
 
 func TestAStarvedGatewayShedsThoughItsDelayComesAndGoes(t *testing.T) {
-	// A cut is as deep as the waits are long, and those that make no gap cost nobody.
-	for waits, kept := range map[[4]time.Duration]int{{400, 150, 30, 500}: 400, {900, 900, 30, 900}: 320, {3200, 1200, 240, 4000}: 200} {
+	for waits, sheds := range map[[4]time.Duration]bool{{400, 150, 30, 500}: false, {900, 900, 30, 900}: true, {3200, 1200, 240, 4000}: true} {
 		w := newWorld(admission.CPU, 600)
 		w.settled(400, 0)
-		starve := func(seconds int) {
-			for range seconds {
-				for _, ms := range waits {
-					w.hiccup = ms * time.Millisecond
-					w.run(admission.ObserveEvery)
-				}
+		for range 4 {
+			for _, ms := range waits {
+				w.hiccup = ms * time.Millisecond
+				w.run(admission.ObserveEvery)
 			}
 		}
-		starve(5)
-		assert.Equal(t, 400, levels(w.channels)[admission.Whole], "a takeover takes this long")
-		starve(5)
-		assert.InDelta(t, kept, levels(w.channels)[admission.Whole], 10, waits)
+		assert.Equal(t, sheds, total(w.channels).refused > 0, waits)
+		assert.Zero(t, total(w.channels[:120]).refused, waits)
 	}
 }
 

@@ -35,7 +35,7 @@ func (c *Controller) LendForBacklog(now time.Time, name string, segments, limit 
 	}
 	cost, _ := c.cost(s)
 	// The fleet's capacity is infinite while it has no workers.
-	if s.refused || cost[Fleet] == 0 || math.IsInf(c.status.Capacity[Fleet], 1) {
+	if s.refused || c.ledger.IsSet() || cost[Fleet] == 0 || math.IsInf(c.status.Capacity[Fleet], 1) {
 		return 0
 	}
 	cost[Memory] = 0 // A backlog takes only what its stall has left unused.
@@ -48,7 +48,7 @@ func (c *Controller) LendForBacklog(now time.Time, name string, segments, limit 
 		unasked = unaskedSegments
 	}
 	for r := range Resources {
-		g, spare := &c.gauges[r], c.status.Capacity[r]-c.demand[r]-c.waiting[r]
+		g, spare := &c.gauges[r], c.status.Capacity[r]-c.demand[r]-c.waiting.all().whole[r]
 		if !s.counted() {
 			spare -= cost[r]
 		}

@@ -17,7 +17,7 @@ func (c *Controller) Cover(rate ticket.Rate, moreExpensive []scheduler.Tier) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if g := &c.gauges[Fleet]; rate != c.watched && len(moreExpensive) != len(c.moreExpensive) { // What was learned is of other workers.
-		g.limit, g.hold, g.cutDelay, g.harmfulFor = math.Inf(1), 0, 0, 0
+		g.limit, g.draining = math.Inf(1), false
 		clear(g.delays[:])
 	}
 	c.watched, c.moreExpensive = rate, moreExpensive

@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -10,13 +9,13 @@ import (
 // A Reading is what the gateway has measured of one resource since the last.
 type Reading struct {
 	// Estimate is what its channels could have. For the fleet and memory that is the most, and is infinite if it is not known.
-	// For CPU and the link it is the least, and more is tried step by step.
+	// For CPU and the link it is the least, or 0 if it is not known, and more is tried step by step.
 	Estimate float64
 	// Busy is the share of the resource that is in use, by anyone, or 0 if that is not known.
 	Busy float64
 	// Delay is how long work waits for it.
 	Delay time.Duration
-	// Lagging says that the gateway itself is harmfully slow to read its messages, and that its channels are most of its work.
+	// Lagging says that the gateway itself is slow to read its messages, and that its channels are most of its work.
 	Lagging bool
 	// Full says that no broadcast should start, whatever the estimate says.
 	Full bool
@@ -24,76 +23,63 @@ type Reading struct {
 
 // A tuning says what a resource's readings mean.
 type tuning struct {
-	// Demand may grow while the delay is under calm. Past late it is cut at the cost of new channels, and past harmful at that of any.
+	// Demand grows freely while the delay is under calm, and not at all past late. It is cut before the delay is harmful.
 	calm, late, harmful time.Duration
-	// patience is how long a harmful delay is taken for a hiccup.
-	patience time.Duration
 	// usualFloor is a demand so small that shedding it cures nothing, since something else must be causing the delay.
 	// laggingFloor takes its place while the readings are Lagging.
 	usualFloor, laggingFloor float64
 	// shows is how many readings a new channel takes to show in the delay. It is 0 where the estimate is the most.
 	shows int
-	// In that time demand may grow by boldness times what its use is short of brim.
-	boldness, brim float64
-	// A cut takes this share of the demand for each multiple of a harmful delay.
-	depth float64
 	// shared says that other gateways see the same room, so that this one takes only ownShare of it for each reading.
 	shared bool
 }
 
 var tunings = [Resources]tuning{
-	Fleet: {calm: 150 * time.Millisecond, late: 350 * time.Millisecond, harmful: 900 * time.Millisecond, patience: 3 * time.Second, depth: 0.1, shared: true},
-	// A busy machine does more for each waking, so one that is 80% busy carries about half as much again.
-	CPU: {
-		calm: 100 * time.Millisecond, late: 300 * time.Millisecond, harmful: 700 * time.Millisecond, patience: 3 * time.Second,
-		usualFloor: 120 * channelCPU, laggingFloor: 12 * channelCPU, shows: 9, boldness: 3, brim: 0.93, depth: 0.15,
-	},
-	Link:   {calm: 100 * time.Millisecond, late: 300 * time.Millisecond, harmful: 800 * time.Millisecond, patience: time.Second, shows: 19, boldness: 1, brim: 1, depth: 0.25},
+	Fleet:  {calm: 150 * time.Millisecond, late: 350 * time.Millisecond, harmful: 900 * time.Millisecond, shared: true},
+	CPU:    {calm: 100 * time.Millisecond, late: 300 * time.Millisecond, harmful: 700 * time.Millisecond, usualFloor: 120 * channelCPU, laggingFloor: 12 * channelCPU, shows: 9},
+	Link:   {calm: 100 * time.Millisecond, late: 300 * time.Millisecond, harmful: 800 * time.Millisecond, shows: 13},
 	Memory: {calm: 1, late: 1, harmful: 1},
 }
 
 const (
-	// ObserveEvery is how often Observe must be called.
-	ObserveEvery = 250 * time.Millisecond
+	// ObserveEvery is how often Observe must be called. A gauge remembers history readings, and nothing older.
+	ObserveEvery, history = 250 * time.Millisecond, 20
 	// A longer time between two readings is a pause, and counts as no more. A backlog is no cause for a cut during backlogLasts.
 	longestGap, backlogLasts = time.Second, 6 * time.Second
-	// A delay stands once it has lasted for standing readings.
+	// A delay stands once standing readings have had it, with no more than one between them that has not.
 	standing = 5
-	// A refusal or a trim takes effect at the channel's next segment, and so shows in the delay only after takesEffect.
-	takesEffect = 2500 * time.Millisecond
-	// A cut takes between these shares of the demand. Past a limit, demand grows by the first in each step.
-	leastCut, deepestCut = 0.05, 0.5
-	// The demand that was too much is not tried again for firstHold, which doubles each time that it is still too much.
-	firstHold, longestHold = 5 * time.Second, 80 * time.Second
+	// A refusal or a trim takes effect at the channel's next segment, and so has shown in the delay only after takesEffect.
+	takesEffect = 3500 * time.Millisecond
+	// A cut leaves drainSlack of what the resource serves unused until its queue has drained, and then calmSlack.
+	drainSlack, calmSlack = 0.2, 0.1
+	// A queue drains if it shrinks by leastDrain seconds a second. One that grows by steepRise is cut at its second reading.
+	// Short of that, readings are too noisy to show a rise of more than noisyRise.
+	leastDrain, noisyRise, steepRise = 0.1, 1, 2
 	// A limit that has kept nobody out for this long is forgotten.
 	forgetLimitAfter = 5 * time.Second
 	ownShare         = 0.4
-	// A resource that is less busy than plenty has room, whatever was found before. Demand may leap to where it would be fullest.
-	plenty, fullest = 0.7, 0.9
+	// Demand may always grow by leastStep while it is calm. A busy machine does more for each waking, so it has room
+	// for boldness times what its use is short of brim.
+	leastStep, boldness, brim = 0.05, 3, 0.95
 )
 
-// A gauge follows one resource. It sets the pace at which demand may grow, and learns a limit from the delay.
+// A gauge follows one resource. It sets the pace at which demand may grow, and cuts the demand while a queue grows.
+// See journal/decisions/overload/one-cut-off.md.
 type gauge struct {
 	tuning
-	// Reading is the last. The arrays have the last few, oldest first. unease is the delay in multiples of calm.
+	// Reading is the last. The arrays have the last few, oldest first, with times and delays in seconds.
 	Reading
-	delays                           [standing]time.Duration
-	lagging                          [standing]bool
-	demands, estimates, busy, unease [2 * takesEffect / ObserveEvery]float64
-	// harmfulFor is by the clock, since a starved process takes few readings.
-	harmfulFor time.Duration
+	times, delays, demands, busy [history]float64
+	lagging                      [2]bool
 
 	// pace is the demand up to which new channels are let in before the next reading.
 	pace float64
-	// limit is infinite unless there has been a cut. proven is the demand that was last carried calmly, and ceiling the one that was cut.
-	limit, proven, ceiling float64
-	// hold is how long after cutAt the limit stays under the ceiling.
-	hold time.Duration
-	// cutDelay is the worst delay before the last cut took effect, until it has been calm.
-	cutDelay time.Duration
+	// limit is infinite unless there has been a cut. served is what the resource then got through.
+	limit, served float64
+	// draining says that the queue has not gone since the cut.
+	draining bool
 	// nextCut is when the last has had time to work, and wantedAt when the resource last kept a channel out or trimmed.
 	cutAt, nextCut, wantedAt time.Time
-	good                     knownGood
 }
 
 func (g *gauge) exact() bool { return g.shows == 0 }
@@ -102,12 +88,12 @@ func (g *gauge) most() float64 {
 	if g.exact() {
 		return min(g.Estimate, g.limit)
 	}
-	return g.proof()
+	return g.limit
 }
 
 // proof returns the demand beyond which a shortage has been seen to do harm.
 func (g *gauge) proof() float64 {
-	if g.exact() && g.harmfulFor == 0 && g.cutDelay == 0 {
+	if g.exact() && !g.draining {
 		return math.Inf(1)
 	}
 	return g.limit
@@ -121,11 +107,130 @@ func (g *gauge) floor() float64 {
 	return g.usualFloor
 }
 
-func (g *gauge) late() bool { return slices.Min(g.delays[:]) >= g.tuning.late }
+// stood returns the delay that so many readings have had, in seconds. A busy process's delay comes and goes.
+func (g *gauge) stood(readings int) float64 {
+	return min(slices.Sorted(slices.Values(last(g.delays[:], readings+1)))[1], g.Delay.Seconds())
+}
 
-func push[T any](last []T, newest T) {
-	copy(last, last[1:])
-	last[len(last)-1] = newest
+// lastSecond returns how many readings cover it. A starved process takes few.
+func (g *gauge) lastSecond() (readings int) {
+	for readings = 3; readings < standing && g.times[history-1]-g.times[history-readings] < 0.95; {
+		readings++
+	}
+	return readings
+}
+
+func (g *gauge) late() bool { return g.stood(g.lastSecond()) >= g.tuning.late.Seconds() }
+
+// rise returns how many seconds the delay has gained a second, from the first half of so many readings to the second.
+func (g *gauge) rise(readings int) float64 {
+	change := func(values []float64) float64 {
+		values = last(values, readings)
+		return mean(last(values, readings/2)) - mean(values[:readings/2])
+	}
+	return change(g.delays[:]) / change(g.times[:])
+}
+
+// observe takes a reading. demand is what the channels were taking, and one what a typical one does.
+func (g *gauge) observe(now time.Time, r Reading, demand, one float64) {
+	g.Reading = r
+	push(g.times[:], float64(now.UnixMilli())/1e3)
+	push(g.delays[:], r.Delay.Seconds())
+	push(g.demands[:], demand)
+	push(g.busy[:], r.Busy)
+	push(g.lagging[:], r.Lagging)
+	if g.late() && demand > g.floor() {
+		// The pace is a little under the demand, so that a channel that ends makes no room for another.
+		g.pace, g.wantedAt = max((1-leastStep)*demand, g.floor()), now
+		return
+	}
+	g.setPace(demand, one)
+	if slices.Max(last(g.delays[:], 2)) < g.tuning.late.Seconds() {
+		g.raise(now, one)
+	}
+}
+
+// setPace keeps what has not yet shown in the readings from taking the resource far past its knee.
+func (g *gauge) setPace(demand, one float64) {
+	switch {
+	case g.shared:
+		g.pace = demand + max(ownShare*(g.Estimate-demand), over*one)
+	case g.exact() || g.Estimate == 0 && g.Busy == 0 && math.IsInf(g.limit, 1):
+		g.pace = math.Inf(1)
+	default:
+		g.pace = max(g.Estimate, g.floor(), g.step(g.shows+1, one))
+	}
+}
+
+// step returns the demand to try after that of so many readings.
+func (g *gauge) step(readings int, one float64) float64 {
+	carried, share := slices.Min(last(g.demands[:], readings)), leastStep
+	if busy := quantile(last(g.busy[:], standing), 0.5); busy > 0 {
+		share = max(share, brim/busy-1, boldness*(brim-busy))
+	} else if math.IsInf(g.limit, 1) {
+		share = 1 // Nothing shows how full a link is until it queues, so it gets a slow start.
+	}
+	// Near a known limit, any queue stops the growth.
+	none, full := g.calm.Seconds(), g.tuning.late.Seconds()
+	if !math.IsInf(g.limit, 1) {
+		none, full = none/2, none
+	}
+	quiet := min(max((full-quantile(last(g.delays[:], standing), 0.5))/(full-none), 0), 1)
+	return carried + quiet*max(share*carried, over*one)
+}
+
+// raise lifts the limit of a resource that has no queue.
+func (g *gauge) raise(now time.Time, one float64) {
+	// A queue that goes before the cut can have worked had another cause.
+	passed := !g.exact() && now.Sub(g.cutAt) < takesEffect/3 && g.Delay < g.calm/2
+	switch {
+	case passed || now.Sub(g.wantedAt) > forgetLimitAfter:
+		g.limit, g.draining = math.Inf(1), false
+	case now.Sub(g.cutAt) < takesEffect*2/3:
+	case g.exact():
+		g.limit, g.draining = max(g.limit, g.step(history, one)), false
+	default:
+		g.limit, g.draining = max(g.limit, (1-calmSlack)*g.served, g.pace), false
+	}
+}
+
+// growth reports whether a queue stands that is not draining, and by how many seconds its delay grows a second.
+func (g *gauge) growth(now time.Time) (rise float64, stands bool) {
+	if now.Before(g.nextCut) {
+		return 0, false
+	}
+	d := last(g.delays[:], 3)
+	if rise = g.rise(2); min(d[2]-d[1], d[1]-d[0]) > steepRise*ObserveEvery.Seconds() && rise > steepRise && !g.exact() {
+		return rise, true
+	}
+	if rise = g.rise(g.lastSecond()); g.draining {
+		rise = g.rise(history / 2)
+	}
+	return min(max(rise, 0), noisyRise), g.late() && rise > -leastDrain
+}
+
+// overload returns the share of the demand that is being served, and the slack that a cut should leave. That is 0 if none is needed.
+func (g *gauge) overload(now time.Time) (served, slack float64) {
+	switch rise, stands := g.growth(now); {
+	case stands && g.stood(g.lastSecond())+rise*segmentTime.Seconds() >= g.harmful.Seconds(), rise > steepRise:
+		return 1 / (1 + rise), drainSlack // The delay will be harmful by the time that a cut works.
+	case stands && !g.draining && !math.IsInf(g.limit, 1):
+		return 1 / (1 + rise), calmSlack // The limit has risen too far.
+	}
+	return 1, 0
+}
+
+// cut makes a limit of what is left of the demand.
+func (g *gauge) cut(now time.Time, served, left float64) {
+	g.served, g.limit, g.draining = served, left, true
+	g.cutAt, g.nextCut, g.wantedAt = now, now.Add(takesEffect), now
+}
+
+func last[T any](values []T, n int) []T { return values[len(values)-n:] }
+
+func push[T any](values []T, newest T) {
+	copy(values, values[1:])
+	values[len(values)-1] = newest
 }
 
 func mean(values []float64) (sum float64) {
@@ -133,115 +238,4 @@ func mean(values []float64) (sum float64) {
 		sum += v
 	}
 	return sum / float64(len(values))
-}
-
-// observe takes a reading that covers a span. demand is what the channels were taking, and one what a typical one does.
-func (g *gauge) observe(now time.Time, span time.Duration, r Reading, demand, one float64) {
-	g.Reading = r
-	push(g.delays[:], r.Delay)
-	push(g.lagging[:], r.Lagging)
-	push(g.demands[:], demand)
-	push(g.estimates[:], r.Estimate)
-	push(g.busy[:], r.Busy)
-	push(g.unease[:], min(r.Delay, g.tuning.late).Seconds()/g.calm.Seconds())
-	if now.Sub(g.cutAt) <= takesEffect && g.cutDelay > 0 {
-		g.cutDelay = max(g.cutDelay, r.Delay)
-	}
-	if r.Delay >= g.harmful {
-		g.harmfulFor = min(g.harmfulFor+span, g.patience+2*ObserveEvery)
-	} else {
-		g.harmfulFor = max(g.harmfulFor-ObserveEvery, 0) // A busy process's delay comes and goes.
-	}
-
-	usual := quantile(g.delays[:], 0.5)
-	if g.late() && demand > g.floor() {
-		g.closeToNewcomers(now, demand)
-		return
-	}
-	g.setPace(usual, demand, one)
-	if isCalm := usual < g.calm && r.Delay < g.calm; isCalm {
-		g.observeCalm(now, one)
-	}
-	g.pace = max(g.pace, g.restoredPace(now))
-}
-
-// closeToNewcomers puts the pace a little under the demand, so that a channel that ends makes no room for another.
-func (g *gauge) closeToNewcomers(now time.Time, demand float64) {
-	g.pace = max((1-leastCut)*demand, g.floor())
-	g.wantedAt = now
-}
-
-// observeCalm takes a calm reading as proof that the recent demand can be carried, and lets the limit rise.
-func (g *gauge) observeCalm(now time.Time, one float64) {
-	recent := g.demands[len(g.demands)/2:]
-	g.proven = slices.Min(recent)
-	g.cutDelay = 0
-	g.raise(now, one)
-	g.noteKnownGood(now)
-	g.restoreKnownGood(now)
-}
-
-// setPace keeps what has not yet shown in the readings from taking the resource far past its knee. usual is the median delay.
-func (g *gauge) setPace(usual time.Duration, demand, one float64) {
-	shown := len(g.demands) - 1 - g.shows
-	switch {
-	case g.shared:
-		g.pace = demand + max(ownShare*(g.Estimate-demand), over*one)
-	case g.exact() || g.Busy == 0:
-		g.pace = math.Inf(1)
-	default:
-		// A few large channels must not wait much longer for the next than many small ones.
-		busy, quiet := cmp.Or(quantile(g.busy[shown:], 0.5), g.Busy), max(1-max(mean(g.unease[shown:]), usual.Seconds()/g.calm.Seconds()), 0)
-		step := g.demands[shown] * max(fullest/busy-1, g.boldness*(g.brim-busy)) * quiet
-		if busy < fullest && quiet > 0.85 {
-			step = max(step, over*one)
-		}
-		g.pace = max(g.Estimate, g.floor(), g.demands[shown]+max(step, 0))
-	}
-}
-
-// raise lifts the limit of a resource that is calm.
-func (g *gauge) raise(now time.Time, one float64) {
-	roomy := g.Busy > 0 && g.Busy*g.ceiling < plenty*g.proven
-	if now.Sub(g.wantedAt) > forgetLimitAfter || g.proven > (1+leastCut)*g.ceiling {
-		g.limit, g.hold = math.Inf(1), 0
-	} else if now.Sub(g.cutAt) >= takesEffect {
-		next := max(g.proven*max(1+leastCut, (fullest-leastCut)/cmp.Or(g.Busy, 1)), g.proven+over*one)
-		if !roomy && now.Sub(g.cutAt) < g.hold {
-			next = min(next, (1-leastCut)*g.ceiling)
-		}
-		g.limit = max(g.limit, next)
-	}
-}
-
-// target returns the demand to cut to for the sake of the delay, if new channels alone bear the cut, and if any may.
-func (g *gauge) target(now time.Time, demand float64) (newcomers, all float64) {
-	delay, draining := slices.Min(g.delays[:]), g.Delay < g.delays[0]*7/8
-	harmed := g.harmfulFor > g.patience && g.Delay >= g.harmful
-	if newcomers, all = math.Inf(1), math.Inf(1); !g.late() && !harmed || draining || now.Before(g.nextCut) {
-		return newcomers, all
-	}
-	if g.cutDelay > 0 && (delay < g.cutDelay*19/20 && !harmed || g.Delay < g.cutDelay*3/4) { // The last cut is working, though slowly.
-		g.cutDelay, g.nextCut = delay, now.Add(takesEffect)
-		return newcomers, all
-	}
-	newcomers = max(demand*(1-min(max(g.depth*g.Delay.Seconds()/g.harmful.Seconds(), leastCut), deepestCut)), g.floor())
-	if harmed {
-		all = newcomers
-	} else if g.proven < (1-leastCut)*demand && g.proven > g.floor() {
-		newcomers = max(newcomers, g.proven)
-	}
-	return newcomers, all
-}
-
-// cut makes a limit of what is left of a demand. A deep cut has a long backlog to clear.
-func (g *gauge) cut(now time.Time, from, to float64) {
-	if g.cutDelay == 0 {
-		g.hold = min(max(2*g.hold, firstHold), longestHold)
-	}
-	if !g.good.restoredAt.IsZero() {
-		g.good = knownGood{}
-	}
-	g.limit, g.ceiling, g.cutAt, g.cutDelay = to, from, now, g.Delay
-	g.nextCut = now.Add(time.Duration((3 - 2*to/from) * float64(takesEffect)))
 }

@@ -13,8 +13,6 @@ import (
 const (
 	// A copy that shares the link takes twice as long as one alone, with no queue. That is allowed, up to longestShare.
 	longestShare = 500 * time.Millisecond
-	// A copy that takes longer leaves its link less room, even if none has ever been quicker.
-	easyCopy = 110 * time.Millisecond
 	// The time of a smaller copy is mostly its round trip, and says nothing of the link's speed.
 	largeCopy = 128 << 10
 	// Channels can surely have this share of the speed of a copy. Their bytes go both ways, but come in bursts.
@@ -29,7 +27,7 @@ const (
 	fewestPackets = 200
 	// usualChannel is what one is taken to cost, in bytes a second, until one has been seen.
 	usualChannel = 3e6
-	// The best copy fades by this share at each reading, which halves it in three minutes. A slow one is forgotten ten times as fast.
+	// The best copy fades by this share at each reading, which halves it in three minutes.
 	fade = 0.001
 )
 
@@ -47,8 +45,8 @@ type LinkMeter struct {
 type way struct {
 	copies []*timed
 	// quickest is the distance to other gateways, in seconds. perByte is the time that the last few took, and speed the most that it has shown.
-	// slowed is how many times as long they took as at that speed, or as easyCopy.
-	quickest, perByte, speed, slowed float64
+	// sureSpeed is the most that it has shown since it last had a queue.
+	quickest, perByte, speed, sureSpeed float64
 }
 
 type timed struct {
@@ -80,8 +78,7 @@ func (l *LinkMeter) begin(w *way, bytes int) (end func(ok bool)) {
 		if ok && bytes >= largeCopy {
 			// A mean of times is not moved much by one copy that lay ready in a buffer.
 			w.perByte = (2*cmp.Or(w.perByte, took/c.bytes) + took/c.bytes) / 3
-			w.speed = max(w.speed, 1/w.perByte)
-			w.slowed = w.perByte * max(w.speed, c.bytes/easyCopy.Seconds())
+			w.speed, w.sureSpeed = max(w.speed, 1/w.perByte), max(w.sureSpeed, 1/w.perByte)
 		}
 	}
 }
@@ -99,21 +96,23 @@ func (l *LinkMeter) read(forCPU time.Duration, peersSilent bool, resent, demand 
 	defer l.mu.Unlock()
 	now := time.Now()
 	peersSilent = peersSilent || now.Sub(l.cutAt) < 2*ObserveEvery
-	out, in, slowed := l.out.delay(now, peersSilent), l.in.delay(now, peersSilent), cmp.Or(l.in.slowed, l.out.slowed)
+	out, in := l.out.delay(now, peersSilent), l.in.delay(now, peersSilent)
 	// A copy that arrives slowly over a clear link is held up at its sender's end. One that leaves slowly delays a segment, wherever that is.
 	if l.clear && in >= tunings[Link].calm {
-		in, slowed = 0, l.out.slowed
+		in = 0
 	}
 	if l.clear && !peersSilent {
 		resent = 0 // Those packets were lost further on, or are another program's.
 	}
-	r.Delay = max(out, in)
-	// A copy that arrives is timed with no round trip, so a distant link does not seem slow. The nearer copies come to their best, the emptier it is.
-	if slowed > 0 {
-		r.Estimate, r.Busy = linkShare*max(l.out.speed, l.in.speed), 1/(1.05+0.95/math.Pow(slowed, 4))
-	}
-	if r.Delay = max(r.Delay-forCPU, 0); demand > max(r.Estimate/2, leastBlamed) {
+	if r.Delay = max(out-forCPU, in-forCPU, 0); demand > max(linkShare*max(l.out.speed, l.in.speed)/2, leastBlamed) {
 		r.Delay = max(r.Delay, time.Duration(resent*resent/(harmfulLoss*harmfulLoss)*float64(tunings[Link].harmful)))
+	}
+	for _, w := range []*way{&l.out, &l.in} {
+		if r.Delay >= tunings[Link].late && w.perByte > 0 {
+			w.sureSpeed = 1 / w.perByte
+		}
+		// A copy that arrives is timed with no round trip, so a distant link does not seem slow.
+		r.Estimate = max(r.Estimate, linkShare*min(w.speed, w.sureSpeed))
 	}
 	return r
 }
@@ -121,7 +120,7 @@ func (l *LinkMeter) read(forCPU time.Duration, peersSilent bool, resent, demand 
 // delay returns how much longer the quicker copies take than they would with no queue, and forgets those that it will not need again.
 func (w *way) delay(now time.Time, peersSilent bool) time.Duration {
 	if w.quickest *= 1 + fade; w.perByte > 0 {
-		w.speed, w.slowed = max(w.speed*(1-fade), 1/w.perByte), max(w.slowed*(1-10*fade), 1)
+		w.speed = max(w.speed*(1-fade), 1/w.perByte)
 	}
 	var waits []time.Duration
 	for i, c := range slices.Backward(w.copies) {

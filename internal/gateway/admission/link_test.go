@@ -27,7 +27,6 @@ func TestDistanceToOtherGatewaysIsNoQueue(t *testing.T) {
 		}
 		far := m.read(0, false, 0, 0)
 		require.Zero(t, far.Delay)
-		require.InDelta(t, 0.5, far.Busy, 0.03)
 		require.InEpsilon(t, 90e6, far.Estimate, 0.01)
 
 		m.copiesIn(1500 * time.Millisecond)
@@ -94,17 +93,17 @@ func TestALinkThatDropsManyPacketsIsFullThoughEveryPeerSeemsSilent(t *testing.T)
 	require.Zero(t, m.read(0, true, 0.15, usualChannel/10).Delay, "such small channels are not the cause")
 }
 
-func TestWhatWasLearnedLongAgoKeepsNobodyOut(t *testing.T) {
+func TestALinkThatQueuesIsNoLongerTakenToBeAsFastAsItWas(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var m LinkMeter
-		m.copiesIn(500 * time.Millisecond)
-		require.Greater(t, m.read(0, false, 0, 0).Busy, fullest)
-		for range time.Hour / ObserveEvery {
-			m.read(0, false, 0, 0)
+		m.copiesIn(10 * time.Millisecond)
+		require.InEpsilon(t, linkShare*100e6, m.read(0, false, 0, 0).Estimate, 0.01)
+		m.copiesIn(1500 * time.Millisecond)
+		require.Less(t, m.read(0, false, 0, 0).Estimate, 2e6)
+		for range 10 {
+			m.copiesIn(10 * time.Millisecond)
 		}
-		idle := m.read(0, false, 0, 0)
-		require.Less(t, idle.Busy, plenty)
-		require.InEpsilon(t, linkShare*2e6, idle.Estimate, 0.01)
+		require.Greater(t, m.read(0, false, 0, 0).Estimate, 80e6)
 	})
 }
 
@@ -119,7 +118,6 @@ func TestAPeersFullUplinkIsNotTakenForOnesOwn(t *testing.T) {
 		}
 		own := m.read(0, false, 0.15, 100e6)
 		require.Zero(t, own.Delay)
-		require.Less(t, own.Busy, plenty)
 
 		m.copiesIn(1500 * time.Millisecond)
 		require.Greater(t, m.read(0, false, 0, 0).Delay, tunings[Link].harmful, "its own segments wait for their copies")

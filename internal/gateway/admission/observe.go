@@ -2,14 +2,20 @@ package admission
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/process/pause"
 )
 
-// An estimate moves a little all the time. The demand is over it if it is this many times as much.
-const over = 1.05
+const (
+	// An estimate moves a little all the time. The demand is over it if it is this many times as much.
+	over = 1.05
+	// Established channels leave for lack of workers once the wait has been harmful for so many readings.
+	fleetPatience = 13
+)
 
 // Observe takes a reading of each resource, and sends channels away if it must.
 // It returns the share of the channels' renditions, by their bytes, that the link and the memory can take.
@@ -26,11 +32,13 @@ func (c *Controller) Observe(now time.Time, readings [Resources]Reading) (share 
 		if stalled && !g.late() {
 			g.nextCut = now.Add(backlogLasts)
 		}
-		g.observe(now, span.Awake, readings[r], c.taken(r), c.typical[r])
+		g.observe(now, readings[r], c.taken(r), c.typical[r])
 		c.relieve(now, r)
 		short[r] = c.isShort(r)
 	}
 	c.relieveExpensive(now)
+	c.obeyLedger(now)
+	c.displaced = false
 	c.addCalmTime(span, short, slowed)
 	share = min(c.affordable(now, Link, c.gauges[Link].proof()), c.affordable(now, Memory, readings[Memory].Estimate))
 	c.report(now, share)
@@ -50,7 +58,7 @@ func (c *Controller) onTrialWhileFull() map[*admissionSlot]bool {
 
 func (c *Controller) isShort(r Resource) bool {
 	g, demand := &c.gauges[r], c.demand[r]
-	if r == Memory && demand > over*g.Estimate {
+	if r == Memory && demand > over*g.Estimate || r == Link && !math.IsInf(g.limit, 1) {
 		return true
 	}
 	// A link or a machine that is a little too full takes long to be late.
@@ -115,24 +123,31 @@ func (c *Controller) excusePause(now time.Time, paused time.Duration) {
 	}
 }
 
-// sortSlots puts the channels on air in order, sums up the established ones that wait to return, and forgets those that have left.
+// sortSlots puts the channels on air in order, and the established ones that wait to return. It forgets those that have left.
 func (c *Controller) sortSlots(now time.Time) {
-	c.order, c.waiting = c.order[:0], Load{}
+	c.order, c.waiting = c.order[:0], c.waiting[:0]
 	for name, s := range c.slots {
+		if s.refused && s.short == Ledger && !s.sentAwayAt.IsZero() && now.Sub(s.sentAwayAt) > playview.OffAir {
+			s.SinceMs = 0 // Its playlist group has forgotten its place.
+		}
 		switch {
 		case s.counted() && s.onAir(now):
 			c.order = append(c.order, s)
 		case s.refused && s.established() && s.onAir(now):
-			whole, _ := c.cost(s)
-			c.waiting.add(whole, 1)
+			whole, least := c.cost(s)
+			c.waiting = append(c.waiting, waiter{s.rank(), whole, least})
 		case now.Sub(s.due) > forgetAfter:
 			delete(c.slots, name)
 		}
 	}
 	slices.SortFunc(c.order, func(a, b *admissionSlot) int {
 		sending := cmp.Compare(min(b.Duration, 1), min(a.Duration, 1)) // One that has sent nothing is only a guess, and loses least.
-		return cmp.Or(cmp.Compare(b.Priority, a.Priority), sending, a.since.Compare(b.since), cmp.Compare(a.Name, b.Name))
+		if a.SinceMs == 0 && b.SinceMs == 0 {
+			sending = cmp.Or(sending, a.since.Compare(b.since))
+		}
+		return cmp.Or(cmp.Compare(b.Priority, a.Priority), sending, a.rank().Compare(b.rank()))
 	})
+	c.waiting.sort()
 }
 
 // findTypical takes the mean of each cost, over the channels on air for which it is known.
@@ -168,33 +183,62 @@ func (c *Controller) recount() {
 
 // relieve lowers the demand for a resource that is short.
 func (c *Controller) relieve(now time.Time, r Resource) {
-	g := &c.gauges[r]
-	// Nothing waits for memory, and the wait for workers that two gateways have both promised may fall on the other.
-	if c.demand[r] > over*g.Estimate && (r == Memory || r == Fleet && !now.Before(g.nextCut)) {
-		c.sendAway(now, r, g.Estimate, false)
-	}
-	if r == Memory {
-		c.sendAway(now, r, over*g.Estimate, true)
-	}
-	before := c.taken(r)
-	newcomers, all := g.target(now, before)
-	switch {
-	case newcomers >= before:
-	case c.sendAway(now, r, newcomers, false) && c.taken(r) < before && (r != Link || all > before || c.taken(r) < (1-g.depth)*before):
-		g.cut(now, before, max(c.taken(r), newcomers))
-	case all < before && r == Fleet:
-		// The scheduler has trimmed all that it can, unless the lowest renditions fit and the wait has another cause.
-		if least := c.least[r]; c.sendAway(now, r, max(g.Estimate, (1-g.depth)*least), true) {
-			g.cut(now, least, c.least[r])
+	switch g := &c.gauges[r]; r {
+	case Memory:
+		if c.demand[r] > over*g.Estimate {
+			c.sendAway(now, r, g.Estimate, false)
 		}
-	case all < before: // A full link stays full of what it has dropped, so ladders are trimmed at once.
-		g.cut(now, before, all)
-		c.sendAway(now, r, all, true)
+		c.sendAway(now, r, over*g.Estimate, true)
+	case Fleet:
+		c.relieveFleet(now)
+	default:
+		if served, slack := g.overload(now); slack > 0 && c.taken(r) > g.floor() {
+			c.cut(now, r, served*c.taken(r), slack)
+		} else if c.displaced || c.least[r] > over*g.limit {
+			c.sendAway(now, r, g.limit, true)
+		}
 	}
-	// A higher priority may have come, or the channels have grown.
-	ranked := len(c.order) > 0 && c.order[0].Priority > c.order[len(c.order)-1].Priority
-	if !g.exact() && (ranked || c.least[r] > over*g.proof()) {
-		c.sendAway(now, r, g.proof(), true)
+}
+
+// cut takes the demand for CPU or the link well under what is being served, so that the queue drains.
+func (c *Controller) cut(now time.Time, r Resource, served, slack float64) {
+	g := &c.gauges[r]
+	left := max((1-slack)*served, g.floor())
+	// Ladders are trimmed to a link's limit. If new channels have filled it, the others keep theirs until the next cut.
+	if before := c.taken(r); r == Link && c.sendAway(now, r, left, false) && c.demand[r] < (1-leastStep/2)*before {
+		left = max(left, c.demand[r])
+	} else if r == Link && slack < drainSlack {
+		return
+	}
+	g.cut(now, served, left)
+	c.sendAway(now, r, left, true)
+}
+
+// relieveFleet cuts by a tenth at a time. Workers' queues are shared, so their growth says little of this gateway's part.
+func (c *Controller) relieveFleet(now time.Time) {
+	g, demand, least := &c.gauges[Fleet], c.demand[Fleet], c.least[Fleet]
+	// The wait for workers that two gateways have both promised may fall on the other.
+	if demand > over*g.Estimate && !now.Before(g.nextCut) {
+		c.sendAway(now, Fleet, g.Estimate, false)
+		demand = c.demand[Fleet]
+	}
+	if _, stands := g.growth(now); !stands {
+		return
+	}
+	share := min(max(calmSlack*g.Delay.Seconds()/g.harmful.Seconds(), leastStep), 0.5)
+	if c.sendAway(now, Fleet, (1-share)*demand, false) {
+		g.cut(now, demand, max(c.demand[Fleet], (1-share)*demand))
+	} else if g.stood(fleetPatience) >= g.harmful.Seconds() && c.sendAway(now, Fleet, max(g.Estimate, (1-calmSlack)*least), true) {
+		g.cut(now, least, c.least[Fleet]) // The scheduler has trimmed all that it can.
+	}
+}
+
+// obeyLedger sends away the channels that are past the ledger's cut-off.
+func (c *Controller) obeyLedger(now time.Time) {
+	for i, s := range slices.Backward(c.order) {
+		if c.ledger.Refuses(s.rank()) {
+			c.refuse(now, Ledger, i)
+		}
 	}
 }
 
@@ -222,8 +266,18 @@ func (c *Controller) refuse(now time.Time, r Resource, i int) {
 	}
 	c.count(s, false)
 	s.refused, s.short, s.sentAwayAt, s.level = true, r, now, Whole
-	c.order, c.gauges[r].wantedAt = slices.Delete(c.order, i, i+1), now
+	c.order = slices.Delete(c.order, i, i+1)
+	c.noteWanted(now, r)
 	c.status.Steps[Refused]++
+}
+
+// noteWanted notes that a channel has gone without a resource.
+func (c *Controller) noteWanted(now time.Time, r Resource) {
+	if r == Ledger {
+		c.ledgerWantedAt = now
+	} else {
+		c.gauges[r].wantedAt = now
+	}
 }
 
 // affordable returns the share of the renditions' bytes that fits a capacity. The store's own bound stops a channel that is alone.

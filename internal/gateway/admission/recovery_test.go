@@ -27,13 +27,3 @@ func TestRefusedChannelsAreBackWithinFiveSecondsOfAShortagesEnd(t *testing.T) {
 		}
 	}
 }
-
-func TestAGatewayGoesBackToWhatItCarriedInOneStep(t *testing.T) {
-	w := newWorld(admission.CPU, 200)
-	w.settled(170, 0)
-	w.resize(40)
-	w.run(time.Minute)
-	w.resize(200)
-	w.run(3 * time.Second)
-	assert.Equal(t, 170, levels(w.channels)[admission.Whole])
-}

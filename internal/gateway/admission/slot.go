@@ -1,8 +1,10 @@
 package admission
 
 import (
+	"slices"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/protocol/rank"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 )
 
@@ -12,7 +14,7 @@ const (
 	establishedAfter, probeFactor, nearlyFull = 8 * time.Second, 8, 0.8
 	// A channel's cost counts until lapseAfter past the time that its next segment is due. It is forgotten at forgetAfter.
 	lapseAfter, forgetAfter = 3 * time.Second, 10 * time.Second
-	// A channel that is sent away stays away for at least dwell.
+	// A channel that is sent away for lack of workers or memory stays away for at least dwell.
 	dwell = 3 * time.Second
 	// longestLead is the most that a channel can have sent ahead of real time, as one long upload does.
 	longestLead = 12 * time.Second
@@ -48,6 +50,8 @@ type admissionSlot struct {
 	expensiveUnder ticket.Rate
 }
 
+func (s *admissionSlot) rank() rank.Rank { return rank.Of(s.Name, s.Priority, s.SinceMs) }
+
 func (s *admissionSlot) established() bool { return s.calm >= establishedAfter }
 
 func (s *admissionSlot) newTo(r Resource, now time.Time) bool {
@@ -57,6 +61,35 @@ func (s *admissionSlot) newTo(r Resource, now time.Time) bool {
 func (s *admissionSlot) onAir(now time.Time) bool { return now.Sub(s.due) < lapseAfter }
 
 func (s *admissionSlot) counted() bool { return s.whole[CPU] > 0 }
+
+// A waiter is a channel that waits to return. Once sorted, it has the costs of all up to it.
+type waiter struct {
+	rank.Rank
+	whole, least Load
+}
+
+type waiters []waiter
+
+func (w waiters) sort() {
+	slices.SortFunc(w, func(a, b waiter) int { return a.Compare(b.Rank) })
+	for i := 1; i < len(w); i++ {
+		w[i].whole.add(w[i-1].whole, 1)
+		w[i].least.add(w[i-1].least, 1)
+	}
+}
+
+// before returns the costs of those that come before a rank. Room goes to them first.
+func (w waiters) before(r rank.Rank) waiter {
+	i, _ := slices.BinarySearchFunc(w, r, waiter.Compare)
+	return w[:i].all()
+}
+
+func (w waiters) all() (sum waiter) {
+	if len(w) > 0 {
+		sum = w[len(w)-1]
+	}
+	return sum
+}
 
 // smooth follows a rate closely enough to see it double, and not so closely that one busy scene counts.
 func smooth(mean, sample float64) float64 {

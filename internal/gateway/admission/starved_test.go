@@ -8,14 +8,9 @@ import (
 
 	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/gateway/admission"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
-// See journal/decisions/overload/starved-gateway.md.
 func TestAGatewayThatLosesMostOfItsCPUMakesNoGaps(t *testing.T) {
-	if knownbug.Fails(t, "segments that were under way became gaps") {
-		return
-	}
 	w := newWorld(admission.CPU, 1000)
 	w.settled(900, 0)
 	w.run(time.Minute)

@@ -38,7 +38,7 @@ type Status struct {
 	Capacity, Demand Load
 	Delay            [Resources]time.Duration
 	// Short says which resources have kept a channel out or trimmed in the last few seconds.
-	Short [Resources]bool
+	Short [Ledger + 1]bool
 	// Share is what Observe returned, and Channels counts those at each level.
 	Share    float64
 	Channels [Levels]int
@@ -47,7 +47,7 @@ type Status struct {
 	// Used is the share of the gateway's own scarcest resource that its channels need. Workers are shared, so they do not count.
 	Used float64
 	// Refusals counts them by their cause, and Steps the times that a channel went down to each level.
-	Refusals [Resources]uint64
+	Refusals [Ledger + 1]uint64
 	Steps    [Levels]uint64
 }
 
@@ -80,8 +80,11 @@ func (c *Controller) report(now time.Time, share float64) {
 		if g.Full {
 			status.Headroom = 0
 		} else if cost := c.typical[r]; cost > 0 {
-			status.Headroom = min(status.Headroom, math.Floor(max(status.Capacity[r]-c.demand[r]-c.waiting[r], 0)/cost))
+			status.Headroom = min(status.Headroom, math.Floor(max(status.Capacity[r]-c.demand[r]-c.waiting.all().whole[r], 0)/cost))
 		}
+	}
+	if status.Short[Ledger] = now.Sub(c.ledgerWantedAt) <= forgetLimitAfter; c.ledger.IsSet() {
+		status.Headroom = 0
 	}
 	for _, s := range c.slots {
 		if s.counted() {
@@ -108,7 +111,9 @@ func (c *Controller) Collect(metrics chan<- prometheus.Metric) {
 		add(gauge, "capacity", "The demand up to which new broadcasts are admitted. It is infinite while none is known.", of, status.Capacity[r])
 		add(gauge, "demand", "What the channels on air need: nominal cores of fleet and cpu, bytes a second of link, bytes of memory.", of, status.Demand[r])
 		add(gauge, "delay_seconds", "How long work waits for a resource.", of, status.Delay[r].Seconds())
-		add(counter, "refusals_total", "Requests that were refused for want of a resource.", of, float64(status.Refusals[r]))
+	}
+	for r, refusals := range status.Refusals {
+		add(counter, "refusals_total", "Requests that were refused for want of a resource.", prometheus.Labels{"resource": Resource(r).String()}, float64(refusals))
 	}
 	add(gauge, "used_ratio", "The share of its own scarcest resource that its channels need. Scale gateways by it.", nil, status.Used)
 	add(gauge, "headroom_channels", "How many more channels like those on air would be admitted. It is infinite while none is known.", nil, status.Headroom)

@@ -13,6 +13,7 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/scheduler"
 	"github.com/tombola-live/tombola/internal/gateway/segmentstore"
 	"github.com/tombola-live/tombola/internal/process/pace"
+	"github.com/tombola-live/tombola/internal/protocol/rank"
 )
 
 const (
@@ -23,8 +24,10 @@ const (
 	// A segment's end waits for the gateway's CPU about this many times.
 	lagWaits = 8
 	// As a machine's use goes from crowded to saturated, the blame for a segment's whole wait passes to its CPU.
-	// One that is overfull counts as late while it still keeps up, since it could not recover from a hiccup.
-	crowded, saturated, overfull = 0.85, 0.95, 0.975
+	crowded, saturated = 0.85, 0.95
+	// A fleet that is less busy than this has room, whatever it trims.
+	plenty         = 0.7
+	fewestFinished = 10
 	// New channels may fill this share of the memory for segments.
 	storeShare = 13.0 / 16
 	// Checks take checkShare of what the channels do, since each decodes again.
@@ -34,13 +37,16 @@ const (
 )
 
 // Watch gives a controller its readings, and the fleet what can be afforded, until ctx ends.
-func Watch(ctx context.Context, c *Controller, workers *fleet.Fleet, cpu *cores.Governor, link *LinkMeter, store *segmentstore.Store) {
-	last, sent := time.Now(), new(packets)
+func Watch(ctx context.Context, c *Controller, workers *fleet.Fleet, cpu *cores.Governor, link *LinkMeter, store *segmentstore.Store, ledger func() rank.CutOff) {
+	last, sent, flow := time.Now(), new(packets), new(flow)
+	var lags [3]time.Duration
 	pace.Repeat(ctx, ObserveEvery, func() {
 		// A process that is given its CPU in slices, as under a quota, is late for this reading though its sockets are read at once.
-		was, lag, load := c.Status(), max(cpu.Lag(time.Now()), time.Since(last)-ObserveEvery), workers.Load().Fleet
+		push(lags[:], max(cpu.Lag(time.Now()), time.Since(last)-ObserveEvery))
+		// One freeze delays a segment once, and not at each of its steps.
+		was, lag, load := c.Status(), quantile(lags[:], 0.5), workers.Load().Fleet
 		size, spare := store.Room()
-		wait := meanWait(int(c.Unlisted.Load()), &was)
+		wait := flow.wait(time.Now(), c.Ended.Load(), c.Finished.Load(), &was)
 		own := readCPU(lag, wait, was.Demand[CPU], cpu.Use())
 		// A copy waits for the CPU too. A few channels are seldom sent away for that, so their link must still show.
 		forCPU := own.Delay
@@ -60,11 +66,12 @@ func Watch(ctx context.Context, c *Controller, workers *fleet.Fleet, cpu *cores.
 			Memory: {Estimate: storeShare * float64(size), Full: float64(spare) < (1-storeShare)*float64(size)},
 		}
 		last = time.Now()
+		c.Obey(ledger())
 		c.Cover(load.Watched, load.MoreExpensive)
 		workers.Afford(c.Observe(last, readings))
 
 		now := c.Status()
-		slog.Debug("admission", "channels", now.Channels, "share", now.Share, "demand", now.Demand, "capacity", now.Capacity, "readings", readings, "lag", lag, "wait", wait, "threads", runtime.GOMAXPROCS(0))
+		slog.Debug("admission", "channels", now.Channels, "share", now.Share, "demand", now.Demand, "capacity", now.Capacity, "readings", readings, "use", cpu.Use(), "lag", lag, "wait", wait, "threads", runtime.GOMAXPROCS(0))
 		for r, short := range now.Short {
 			if resource := Resource(r).String(); short && !was.Short[r] {
 				slog.Warn("the gateway is at its capacity", "resource", resource, "channels", now.Carried())
@@ -80,18 +87,32 @@ func meanWait(waiting int, last *Status) time.Duration {
 	return segmentTime * time.Duration(waiting) / time.Duration(max(last.Carried(), 1))
 }
 
+// A flow has the counts of finished segments over about the last segmentTime.
+type flow struct {
+	times    [segmentTime/ObserveEvery + 1]time.Time
+	finished [segmentTime/ObserveEvery + 1]int64
+}
+
+// wait is how long the segments that have ended will take to finish, at the pace of the last. Unlike meanWait, it does not leap when channels are refused.
+func (f *flow) wait(now time.Time, ended, finished int64, last *Status) time.Duration {
+	push(f.times[:], now)
+	push(f.finished[:], finished)
+	// A few channels finish too few for a rate, and one that has stalled finishes none.
+	if done := finished - f.finished[0]; !f.times[0].IsZero() && done >= fewestFinished {
+		return now.Sub(f.times[0]) * time.Duration(ended-finished) / time.Duration(done)
+	}
+	return meanWait(int(ended-finished), last)
+}
+
 // readCPU takes how long messages lie unread, and how long segments wait in all.
 func readCPU(lag, wait time.Duration, demand float64, use cores.Use) Reading {
 	r := Reading{Estimate: slowCore * (use.Used + use.Free), Busy: use.Busy, Delay: lagWaits * lag}
 	if demand < slowCore*use.Used {
 		return r // Viewers are using most of it, and give way.
 	}
-	r.Lagging = r.Delay >= tunings[CPU].harmful
+	r.Lagging = r.Delay >= tunings[CPU].calm
 	// The gateway may read promptly while one of its goroutines starves, or a ledger node or a worker beside it.
 	r.Delay = max(r.Delay, time.Duration(float64(wait)*min((use.Busy-crowded)/(saturated-crowded), 1)))
-	if use.Busy > overfull {
-		r.Delay = max(r.Delay, tunings[CPU].late)
-	}
 	return r
 }
 

@@ -13,7 +13,7 @@ func TestSegmentsWaitForTheCPUOnlyOnAMachineThatChannelsFill(t *testing.T) {
 	const lag, wait, demand = time.Millisecond, 2 * time.Second, 400 * channelCPU
 	delay := func(wait time.Duration, use cores.Use) time.Duration { return readCPU(lag, wait, demand, use).Delay }
 	assert.Equal(t, wait, delay(wait, cores.Use{Busy: 0.96, Used: 1}), "its neighbours starve")
-	assert.Equal(t, tunings[CPU].late, delay(0, cores.Use{Busy: 1, Used: 1}), "it has no room for a hiccup")
+	assert.Less(t, delay(0, cores.Use{Busy: 1, Used: 1}), tunings[CPU].calm, "it is busy, but keeps up")
 	assert.Less(t, delay(wait, cores.Use{Busy: 0.7, Used: 1, Free: 2}), tunings[CPU].calm, "the wait has another cause")
 
 	viewers := readCPU(lag, wait, demand, cores.Use{Busy: 1, Used: 8})

@@ -149,7 +149,8 @@ func (w *world) send(c *channel) {
 	}
 	if refusal == nil {
 		if c.level == admission.Refused {
-			c.admitted = w.now
+			c.admitted, c.SinceMs = w.now, cmp.Or(c.SinceMs, uint64(w.now.UnixMilli()))
+			w.Date(c.Name, c.SinceMs)
 		}
 		c.newcomer, level, c.listed = w.Segment(w.now, c.Name, ladder), c.trim, min(c.listed+1, 16)
 		w.Size(w.now, c.Name, segmentTime, c.bytes, 2*c.bytes)
@@ -178,7 +179,7 @@ func (w *world) observe(load float64) {
 	w.busy = append(w.busy, min((load+w.backlog)/w.capacity, 1))
 	busy := w.busy[max(len(w.busy)-1-[...]int{0, 3, 8, 0}[w.short], 0)]
 	if w.short == admission.Link {
-		busy = min(max(busy, 0.5), 0.9) // It shows little until it is full.
+		busy = 0 // It shows nothing until it is full.
 	}
 	stated := w.stated
 	if w.short == admission.CPU {

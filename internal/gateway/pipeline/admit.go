@@ -42,11 +42,12 @@ func (p *Pipeline) reserveAdmissionSlot(ctx context.Context, c *registry.Channel
 			return nil, passing(err)
 		}
 	}
-	listed := 0
+	ranked, listed := p.ranked(c), 0
 	if view != nil && !view.Ended {
+		ranked.SinceMs = view.SinceMs
 		listed = len(slices.DeleteFunc(slices.Concat(view.Removed, view.Entries), func(e playview.Entry) bool { return e.Gap() }))
 	}
-	return p.Admission.Enter(time.Now(), p.ranked(c), listed >= onAirAfter), nil
+	return p.Admission.Enter(time.Now(), ranked, listed >= onAirAfter), nil
 }
 
 // check returns the refusal that a channel is sure to get, if any. It is cheap, since there are many just when there is no room.
@@ -76,7 +77,19 @@ func (p *Pipeline) refuseStart(channel string, refusal *admission.Refusal) error
 	if refusal == nil {
 		return nil
 	}
-	return p.Peers.Refer(channel, fmt.Errorf("%w, so no new broadcast can start here; try another gateway, or try later", p.overloaded(refusal)))
+	advice := "here; try another gateway, or try later"
+	if refusal.Short == admission.Ledger {
+		advice = "now; try later"
+	}
+	return p.refer(channel, refusal, fmt.Errorf("%w, so no new broadcast can start %s", p.overloaded(refusal), advice))
+}
+
+// refer names a gateway that has room, or says that none has. All gateways have the same ledger.
+func (p *Pipeline) refer(channel string, refusal *admission.Refusal, err error) error {
+	if refusal.Short == admission.Ledger {
+		return &ingest.Referral{Err: err}
+	}
+	return p.Peers.Refer(channel, err)
 }
 
 // refuseChannel words a refusal, if there is one. An uploader is sent away so that it can move. But one that is dropped
@@ -88,8 +101,8 @@ func (p *Pipeline) refuseChannel(channel string, refusal *admission.Refusal, pin
 	err := p.overloaded(refusal)
 	switch {
 	case !pinned:
-		return p.Peers.Refer(channel, err)
-	case refusal.Established && p.Peers.Elsewhere(channel) == "":
+		return p.refer(channel, refusal, err)
+	case refusal.Established && (refusal.Short == admission.Ledger || p.Peers.Elsewhere(channel) == ""):
 		return fmt.Errorf("%w; the broadcast goes on when there is room", err)
 	}
 	return fmt.Errorf("%w; %w", err, ingest.ErrSentAway)
@@ -126,7 +139,7 @@ func (p *Pipeline) countSize(t *transcoding, src *fleet.Source) {
 	t.state.lastBound.Store(int64(bound))
 	if !t.room.ended {
 		t.room.ended = true
-		p.Admission.Unlisted.Add(1)
+		p.Admission.Ended.Add(1)
 	}
 	p.Admission.Size(time.Now(), t.Header.Channel, milliseconds(src.Source.DurationMs), len(src.Whole.Data), bound)
 }
@@ -173,6 +186,6 @@ func (p *Pipeline) releaseRoom(t *transcoding) {
 		p.Store.Release(reserved)
 	}
 	if t.room.ended {
-		p.Admission.Unlisted.Add(-1)
+		p.Admission.Finished.Add(1)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/gateway/admission"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
@@ -61,9 +62,14 @@ func (p *Pipeline) secure(ctx context.Context, t *transcoding, a *arrival) (*pla
 		return nil, err
 	}
 	t.funds, t.claim = funds, p.Playlists.Claim(ctx, t.Header, t.expectedEnd, p.yields(t, a))
-	t.claim.Upload = t.in.UploadPart
+	t.claim.Upload, t.claim.Priority = t.in.UploadPart, t.Priority
 	opened, err := p.takePosition(ctx, t)
-	if err != nil {
+	if opened.SinceMs > 0 || errors.Is(err, playview.ErrLedgerFull) {
+		p.Admission.Date(t.Header.Channel, opened.SinceMs)
+	}
+	if errors.Is(err, playview.ErrLedgerFull) {
+		return nil, p.refuseChannel(t.Header.Channel, &admission.Refusal{Short: admission.Ledger, Established: opened.SinceMs > 0}, t.in.Pinned)
+	} else if err != nil {
 		return nil, p.explain(ctx, t.Header.Channel, err)
 	}
 	t.reopened = opened.Reopened

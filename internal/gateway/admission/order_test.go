@@ -1,0 +1,105 @@
+package admission_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/gateway/admission"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
+	"github.com/tombola-live/tombola/internal/protocol/rank"
+)
+
+func TestAGatewayThatLosesAThirdOfItsCPUKeepsMostOfWhatFitsOnTime(t *testing.T) {
+	for _, channels := range []int{45, 110, 420} {
+		t.Run(fmt.Sprint(channels), func(t *testing.T) {
+			w := newWorld(admission.CPU, 1.1*float64(channels))
+			w.lags = true
+			w.settled(channels, 0)
+			w.resize(w.capacity * 2 / 3)
+			w.run(5 * time.Second)
+			lacked := total(w.channels).lacking
+			w.run(20 * time.Second)
+			assert.Greater(t, float64(channels-(total(w.channels).lacking-lacked)/10), 0.85*w.capacity)
+			assert.Less(t, w.worstDelay, 2*time.Second)
+		})
+	}
+}
+
+func TestChannelsLeaveByWhenTheyCameOnAirAndNotByWhenTheyCameHere(t *testing.T) {
+	w := newWorld(admission.CPU, 330)
+	newer := w.settled(200, 0)
+	moved := w.add(100, time.Second, 0)
+	for i, c := range moved {
+		c.SinceMs, c.listed = uint64(1+i), 16
+	}
+	w.run(3 * time.Second)
+	w.resize(220)
+	w.run(30 * time.Second)
+	assert.Zero(t, total(moved).refused)
+	assert.Positive(t, total(newer).refused)
+}
+
+func TestAnOlderChannelThatHasLostItsGatewayTakesThePlaceOfTheNewest(t *testing.T) {
+	w := newWorld(admission.CPU, 200)
+	w.settled(300, 0)
+	moved := w.add(20, time.Second, 0)
+	for i, c := range moved {
+		c.SinceMs, c.listed = uint64(1+i), 16
+	}
+	w.run(30 * time.Second)
+	assert.LessOrEqual(t, total(moved).refused, len(moved), "each may only have been sent here again while its own gateway was slow")
+	assert.Equal(t, admission.Whole, worst(moved))
+	assert.Less(t, w.backlog, w.capacity)
+}
+
+func TestChannelsReturnInTheirOrder(t *testing.T) {
+	w := newWorld(admission.CPU, 500)
+	w.settled(400, 0)
+	w.resize(150)
+	w.run(20 * time.Second)
+	w.resize(300)
+	w.run(20 * time.Second)
+	assert.Equal(t, admission.Whole, worst(w.channels[:240]))
+	assert.Equal(t, 60, levels(w.channels[340:])[admission.Refused])
+}
+
+func TestACutIsTakenBackIfTheQueueGoesByItself(t *testing.T) {
+	w := newWorld(admission.CPU, 500)
+	w.settled(400, 0)
+	w.hiccup = time.Second
+	w.run(1250 * time.Millisecond)
+	require.Positive(t, w.Status().Channels[admission.Refused])
+	w.hiccup = 0
+	w.run(10 * time.Second)
+	assert.Less(t, total(w.channels).refused, 30, "only those that asked within half a second")
+}
+
+// On busy machines a copy waits for the CPU at both ends, and shows a small part of the link's speed.
+func TestChannelsComeInAsFastAsTheyArriveThoughCopiesAreSlow(t *testing.T) {
+	w := newWorld(admission.Link, 200)
+	w.stated, w.hiccup = 10, 120*time.Millisecond
+	w.add(40, 33*time.Second, 0)
+	w.run(40 * time.Second)
+	assert.Zero(t, total(w.channels).lacking)
+}
+
+func TestChannelsPastTheLedgersCutOffAreRefusedUntilItLifts(t *testing.T) {
+	w := newWorld(admission.CPU, 100)
+	older, newer, high := w.settled(10, 0), w.settled(10, 0), w.settled(1, 1)
+	w.Obey(rank.From(rank.Rank{SinceMs: newer[0].SinceMs}))
+	w.run(playview.OffAir / 2)
+	assert.Zero(t, total(older).refused+total(high).refused)
+	assert.Equal(t, 10, levels(newer)[admission.Refused])
+	assert.Equal(t, &admission.Refusal{Short: admission.Ledger}, w.Enter(w.now, admission.Channel{Name: "new"}, false))
+	status := w.Status()
+	assert.True(t, status.Short[admission.Ledger])
+	assert.Zero(t, status.Headroom)
+
+	w.Obey(rank.CutOff{})
+	w.run(segmentTime)
+	assert.Equal(t, admission.Whole, worst(w.channels))
+}
