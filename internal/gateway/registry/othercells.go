@@ -20,9 +20,7 @@ func (d *Registry) SetCell(cell uint32, date func() int64) {
 func (d *Registry) Cell() uint32 { return d.ownCell }
 
 // AllGateways returns those of every cell that are not absent, by name.
-func (d *Registry) AllGateways() []*v1.Gateway {
-	return slices.DeleteFunc(inOrder(d.view.Load().gateways), (*v1.Gateway).GetAbsent)
-}
+func (d *Registry) AllGateways() []*v1.Gateway { return slices.Clone(d.view.Load().present) }
 
 // GatewaysOf returns those of one cell.
 func (d *Registry) GatewaysOf(cell uint32) []*v1.Gateway {

@@ -110,8 +110,6 @@ type Registry struct {
 	// date is nil until SetCell.
 	date    func() int64
 	witness *witness.Witness
-	// hasList says that the ledger has sent a list of witnesses.
-	hasList bool
 }
 
 // A view is the ledger as one read found it. It never changes, and shares with the next each map that has no news.
@@ -126,6 +124,8 @@ type view struct {
 	gateways         map[string]*v1.Gateway
 	engines          map[string]*v1.Engine
 	revoked          map[[2]string]*v1.Holder
+	// present has the gateways that are not absent, by name.
+	present []*v1.Gateway
 	// convictions has each worker's last, of those that were made since the first read.
 	convictions map[proof.Key]*v1.Conviction
 
@@ -217,6 +217,9 @@ func (d *Registry) sync(ctx context.Context, apply func(Update), applyCell func(
 		convictions: merged(old.convictions, changes.GetConvictions(), func(c *v1.Conviction) proof.Key { return proof.Key(c.GetWorker()) }),
 		revivedAt:   old.revivedAt,
 		cellReadAt:  old.cellReadAt, cellLeaseUntil: old.cellLeaseUntil, cellBans: old.cellBans, orders: old.orders,
+	}
+	if next.present = old.present; len(changes.GetGateways()) > 0 {
+		next.present = slices.DeleteFunc(inOrder(next.gateways), (*v1.Gateway).GetAbsent)
 	}
 	d.dropRepeatedEnds(next, endsBefore, &update)
 	update.FreshUntil = next.freshUntil()

@@ -27,13 +27,6 @@ func (d *Registry) tellWitness(asked time.Time, read *v1.SyncResponse, leftOut b
 			changes.Closed = append(changes.Closed, receipt.Job.Channel)
 		}
 	}
-	// Before version 8 the ledger keeps no list, and counts the gateways that are present.
-	if d.hasList = d.hasList || changes.List != nil; !d.hasList && len(read.GetGateways()) > 0 {
-		changes.List = new(v1.Witnesses)
-		for _, g := range d.Gateways() {
-			changes.List.Addresses = append(changes.List.Addresses, g.GetLinkAddress())
-		}
-	}
 	d.witness.Read(asked, changes)
 }
 
