@@ -108,8 +108,9 @@ func (o *observer) observe(own *vitals.Readiness, others []*v1.Gateway, replies 
 		o.refusing[r.address] = r.refused
 		trouble = trouble || isTroubled(r.Readiness)
 	}
+	heardAt := o.Store.Heard()
 	for _, peer := range others {
-		heard := o.Store.Heard(peer.GetName())
+		heard := heardAt[peer.GetName()]
 		silent := time.Since(heard) > splitSilence
 		trouble = trouble || silent
 		if o.refusing[peer.GetLinkAddress()] && !hasLedger(own) {

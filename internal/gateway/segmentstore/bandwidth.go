@@ -65,13 +65,10 @@ func (s *Store) OthersHaveBandwidth() bool {
 	return 2*have > len(links)
 }
 
-// Conns returns the connections with other gateways, whichever end dialled.
+// Conns returns a sample of the connections with other gateways: those to its neighbours, and as many that others have dialled and are using.
 func (s *Store) Conns() (conns []*transport.Conn) {
-	for _, l := range s.links() {
+	for _, l := range s.neighbours().all {
 		conns = append(conns, l.conn)
 	}
-	for conn := range s.served.Range {
-		conns = append(conns, conn.(*transport.Conn))
-	}
-	return conns
+	return append(conns, s.neighbours().callers...)
 }

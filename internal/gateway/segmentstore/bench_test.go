@@ -26,7 +26,7 @@ func BenchmarkHold(b *testing.B) {
 				require.NoError(b, err)
 				if n%64 == 0 {
 					for _, node := range f.nodes {
-						node.cache.sweep(at(1<<40), nil)
+						node.cache.sweep(at(1<<40), only())
 					}
 				}
 			}
@@ -46,7 +46,7 @@ func BenchmarkSweep(b *testing.B) {
 	runtime.GC()
 	runtime.ReadMemStats(&after)
 	for b.Loop() {
-		s.sweep(at(0), []incarnation{1})
+		s.sweep(at(0), only(1))
 	}
 	b.ReportMetric(float64(s.heldBytes.Load())/1e6, "counted-MB")
 	b.ReportMetric(float64(after.HeapAlloc-before.HeapAlloc)/1e6, "heap-MB")

@@ -252,7 +252,7 @@ func without(list []*segment, seg *segment) []*segment {
 // sweep drops what the playlists no longer need. While a group's clock stands still, its bytes stay.
 // It returns the segments that may still be listed and whose partner is lost.
 // The caller must call copied for each.
-func (c *cache) sweep(clock func(string) playview.Time, alive []incarnation) (orphans []*segment) {
+func (c *cache) sweep(clock func(string) playview.Time, alive func(partner incarnation) bool) (orphans []*segment) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	var expired []*segment
@@ -266,7 +266,7 @@ func (c *cache) sweep(clock func(string) playview.Time, alive []incarnation) (or
 			case seg.copying, seg.spare && len(seg.viewers) > 0:
 			case sh.expired(seg, now):
 				expired = append(expired, seg)
-			case seg.held && !slices.Contains(alive, seg.partner) && sh.mayBeListed(seg, now):
+			case seg.held && sh.mayBeListed(seg, now) && !alive(seg.partner):
 				seg.copying, orphans = true, append(orphans, seg)
 			}
 		}

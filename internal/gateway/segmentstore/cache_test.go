@@ -35,14 +35,14 @@ func TestBytesGoOnlyAfterTheirGrace(t *testing.T) {
 		now           playview.Time
 		held, fetched bool
 	}{{12_000, true, true}, {14_000, true, true}, {14_001, true, false}, {28_000, true, false}, {28_001, false, false}} {
-		require.Empty(t, c.sweep(at(step.now), []incarnation{5}))
+		require.Empty(t, c.sweep(at(step.now), only(5)))
 		require.Equal(t, []bool{step.held, step.held, step.held, step.fetched},
 			[]bool{has(c, first), has(c, shared), has(c, second), has(c, cached)}, "at %d", step.now)
 		kept := c.find("news", second.Hash, "")
 		require.Equal(t, step.held, kept != nil && kept.held, "no copy depends on spare room")
 	}
-	c.sweep(at(81_000), nil)
-	c.sweep(at(81_000), nil)
+	c.sweep(at(81_000), only())
+	c.sweep(at(81_000), only())
 	require.Zero(t, c.heldBytes.Load()+c.spareBytes.Load())
 	require.Empty(t, c.shelves)
 }
@@ -56,7 +56,7 @@ func TestAChannelsLastSegmentsAreKeptAndRepairedWhileTheyMayOverstay(t *testing.
 		})
 	}
 	keptAt := func(now playview.Time) (kept []int) {
-		c.sweep(at(now), []incarnation{5})
+		c.sweep(at(now), only(5))
 		for i, b := range blobs {
 			if has(c, b) {
 				kept = append(kept, i)
@@ -68,7 +68,7 @@ func TestAChannelsLastSegmentsAreKeptAndRepairedWhileTheyMayOverstay(t *testing.
 		hold(position, 0)
 	}
 	require.Equal(t, []int{1, 2, 3}, keptAt(40_000))
-	orphans := c.sweep(at(40_000), nil)
+	orphans := c.sweep(at(40_000), only())
 	require.Len(t, orphans, 3)
 	for _, seg := range orphans {
 		c.copied(seg, 5)
@@ -87,19 +87,19 @@ func TestASecondHolderThatIsShortOfMemoryKeepsARemovedSegment(t *testing.T) {
 	for i, b := range blobs {
 		c.hold(&segment{id: segmentID{1, uint64(i)}, channel: "news", blobs: []Blob{b}, until: 12_000, lingerUntil: 28_000, custody: custody{partner: 5}})
 	}
-	c.sweep(at(15_000), []incarnation{5})
+	c.sweep(at(15_000), only(5))
 	require.True(t, has(c, blobs[0]), "the removed segment was dropped")
 }
 
 func TestASurvivorLingersInPlaceOfTheFirstHolder(t *testing.T) {
 	c, blobs := newCache(1<<20), randomBlobs(10)
 	c.hold(&segment{channel: "news", blobs: blobs, until: 12_000, lingerUntil: 28_000, custody: custody{partner: 5}})
-	require.Empty(t, c.sweep(at(0), []incarnation{5}))
-	orphans := c.sweep(at(0), nil)
+	require.Empty(t, c.sweep(at(0), only(5)))
+	orphans := c.sweep(at(0), only())
 	require.Len(t, orphans, 1)
-	require.Empty(t, c.sweep(at(0), nil), "it is being copied")
+	require.Empty(t, c.sweep(at(0), only()), "it is being copied")
 	c.copied(orphans[0], 7)
-	c.sweep(at(28_000), nil)
+	c.sweep(at(28_000), only())
 	require.True(t, has(c, blobs[0]))
 }
 
@@ -136,10 +136,10 @@ func TestADownloadThatOutlastsItsSegmentGoesOnAndIsCounted(t *testing.T) {
 	done := c.lend(seg, func() { t.Error("it was cut off") })
 	require.Zero(t, c.spareBytes.Load(), "held bytes count once")
 	for range 2 {
-		c.sweep(at(75_000), nil)
+		c.sweep(at(75_000), only())
 		require.Equal(t, [2]int64{0, seg.cost()}, [2]int64{c.heldBytes.Load(), c.spareBytes.Load()})
 	}
 	done()
-	c.sweep(at(75_000), nil)
+	c.sweep(at(75_000), only())
 	require.Zero(t, c.spareBytes.Load())
 }

@@ -23,8 +23,7 @@ const (
 	slowAnswer, slowMemory = 400 * time.Millisecond, 10 * time.Second
 	// New requests pass over a peer that has been silent for quickSilence, which is longer than between the heartbeats of a copy that is arriving.
 	quickSilence = heartbeatInterval + 20*time.Millisecond
-	// pingAfter is how long a link may be idle.
-	pingAfter  = 750 * time.Millisecond
+
 	maxPending = 8192
 )
 
@@ -82,6 +81,7 @@ type link struct {
 	// placement says how safe a copy of this gateway's is there.
 	placement zones.Placement
 	node      rendezvous.Node
+	opened    time.Time
 	closed    atomic.Bool // written under mu
 
 	mu      sync.Mutex
@@ -119,7 +119,7 @@ func (l *link) silence() time.Duration {
 	return min(l.awake()-l.owes, time.Since(l.conn.Heard())) - l.roundTrip
 }
 
-// answering, like tend, bears more while this gateway is patient.
+// answering, like tendLinks, bears more while this gateway is patient.
 func (l *link) answering() bool {
 	if l.patient() {
 		return l.silence() < lostAfter
@@ -163,17 +163,6 @@ func (l *link) fill() fill {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.told
-}
-
-// tend pings an idle link, and ends a silent one. It reports whether the peer's copies can still be counted on.
-func (l *link) tend() (alive bool) {
-	silence := l.silence()
-	if silence > hangUpAfter {
-		l.conn.Close()
-	} else if silence == 0 && time.Since(l.conn.Heard()) > pingAfter {
-		l.send(request{kind: kindPing}, nil)
-	}
-	return silence < lostAfter || l.patient() && !l.closed.Load()
 }
 
 // read hands out answers until the link fails, then fails those still owed.

@@ -30,6 +30,11 @@ type peer struct {
 	stop context.CancelFunc
 	// link is the newest, and may have closed. It is nil before the first.
 	link atomic.Pointer[link]
+	// unaskedAt is when its link was last found idle, with no answer owed.
+	unaskedAt atomic.Pointer[time.Time]
+	// isPartner says that the last sweep found a segment whose other copy it holds, and namedSilent that a roll call has told
+	// of its present silence. Only sweeps use them.
+	isPartner, namedSilent bool
 }
 
 // SetPeers replaces the list of gateways, which may include this one, and keeps a link to each of the others.
@@ -53,6 +58,7 @@ func (s *Store) SetPeers(gateways []Peer) {
 		}
 	}
 	s.peers.Store(&peers)
+	s.linkChanges.Add(1)
 	s.suspicions.setPeers(len(peers))
 }
 
@@ -80,26 +86,6 @@ func (s *Store) links() []*link {
 // CanHold reports whether Hold has a chance: whether this gateway is alone, or has a link to another.
 func (s *Store) CanHold() bool { return s.alone() || len(s.links()) > 0 }
 
-// InTouch reports whether this gateway is alone, or another answers it just now. CanHold is slower to turn false.
-func (s *Store) InTouch() bool {
-	return len(s.others()) == 0 || slices.ContainsFunc(s.links(), (*link).answering)
-}
-
-// Silent reports whether every other gateway owes an answer, and has sent nothing for that long. A full link is never silent for long.
-func (s *Store) Silent(limit time.Duration) bool {
-	return !s.InTouch() && !slices.ContainsFunc(s.links(), func(l *link) bool { return time.Since(l.conn.Heard()) < limit })
-}
-
-// Heard returns when another gateway last sent anything on its link, or zero. An idle link is pinged every second.
-func (s *Store) Heard(name string) time.Time {
-	for _, p := range s.others() {
-		if l := p.link.Load(); p.Name == name && l != nil {
-			return l.conn.Heard()
-		}
-	}
-	return time.Time{}
-}
-
 func (s *Store) keepLink(ctx context.Context, p *peer) {
 	for wait := firstRedial; ; wait = min(2*wait, slowestRedial) {
 		l, err := s.dial(ctx, p)
@@ -107,7 +93,9 @@ func (s *Store) keepLink(ctx context.Context, p *peer) {
 			stop := context.AfterFunc(ctx, l.conn.Close)
 			l.send(request{kind: kindPing}, nil) // The answer gives the distance.
 			p.link.Store(l)
+			s.linkChanges.Add(1)
 			wait, err = firstRedial, l.read()
+			s.linkChanges.Add(1)
 			stop()
 		}
 		slog.Debug("no store link", "gateway", p.Name, "error", err)
@@ -138,7 +126,7 @@ func (s *Store) dial(ctx context.Context, p *peer) (*link, error) {
 		conn.Close()
 		return nil, err
 	}
-	l.placement = s.cfg.Location.PlacementAt(l.location)
+	l.placement, l.opened = s.cfg.Location.PlacementAt(l.location), time.Now()
 	l.told, l.roundTrip = l.offered, min(time.Since(start), silenceTimeout)
 	return l, nil
 }

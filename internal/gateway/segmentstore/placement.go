@@ -12,8 +12,24 @@ import (
 // ranked returns the links to other gateways in the channel's rendezvous order, on which all gateways agree.
 func (s *Store) ranked(channel string) []*link {
 	links := s.links()
-	rendezvous.Sort(links, channel, func(l *link) rendezvous.Node { return l.node })
+	sortFor(channel, links)
 	return links
+}
+
+func sortFor(channel string, links []*link) {
+	rendezvous.Sort(links, channel, func(l *link) rendezvous.Node { return l.node })
+}
+
+// nearAmong returns a test of whether a link is in the nearest region, among those of links that are as safe a place for a copy.
+func nearAmong(links []*link) func(*link) bool {
+	var nearest [zones.SameZone + 1]time.Duration
+	for i := range nearest {
+		nearest[i] = time.Hour
+	}
+	for _, l := range links {
+		nearest[l.placement] = min(nearest[l.placement], l.distance())
+	}
+	return func(l *link) bool { return l.distance() <= nearest[l.placement]+zones.SameRegion }
 }
 
 // Near returns the other gateways of this site to which there is a link, less those that have asked to be spared if they are few.
@@ -41,16 +57,10 @@ func (s *Store) IsFar(name string) bool {
 // Next comes the partner that has the segment's earlier parts, if any. Its listing waits for the copy, so then come the nearest, and of them the quick.
 // The gateway that reads the channel would fetch the bytes anyway, but viewers who all read at one must not fill it.
 func (s *Store) takers(seg *segment, partner incarnation) []*link {
-	links, reader := s.ranked(seg.channel), s.cache.reader(seg.channel)
-	var nearest [zones.SameZone + 1]time.Duration
-	for i := range nearest {
-		nearest[i] = time.Hour
-	}
-	for _, l := range links {
-		nearest[l.placement] = min(nearest[l.placement], l.distance())
-	}
+	reader := s.cache.reader(seg.channel)
+	links := s.candidates(seg, partner, reader)
 	preferring(links, 1, func(l *link) bool { return l.name == reader && l.fill().underHalf() })
-	isNear := func(l *link) bool { return l.distance() <= nearest[l.placement]+zones.SameRegion }
+	isNear := nearAmong(links)
 	preferring(links, len(links), (*link).prompt)
 	preferring(links, len(links), isNear)
 	sortAwayFrom(s.cfg.Location, links)

@@ -23,10 +23,10 @@ var limits = transport.Limits{Head: 16 << 10, Payload: 2 * (proof.MaxRenditions 
 // The head of a yes or a no is a fill.
 const (
 	kindGreeting transport.Kind = iota + 1
-	kindPing
-	kindCopy  // the payload is the blobs, one after another
-	kindFetch // fetchRequest
-	kindYes   // after kindFetch, the payload is the blob
+	kindPing                    // rollCall, or nothing
+	kindCopy                    // the payload is the blobs, one after another
+	kindFetch                   // fetchRequest
+	kindYes                     // after kindFetch, the payload is the blob
 	kindNo
 	kindHeartbeat // a long copy is still arriving
 	kindLinkFull  // the asker's own link is short of room. An older gateway answers no

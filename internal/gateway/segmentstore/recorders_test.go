@@ -35,7 +35,7 @@ func TestExpiredSegmentsStayForRecordersWhileTheyAreNeededAndThereIsRoom(t *test
 		hold("news", 1, 10_000)
 		hold("news", 2, 20_000)
 		hold("unrecorded", 3, 20_000)
-		s.cache.sweep(at(now), nil)
+		s.cache.sweep(at(now), only())
 		require.Equal(t, []int{0, 1, 2}, kept())
 		require.False(t, has(&s.cache, blobs[2]), "viewers do not get them")
 

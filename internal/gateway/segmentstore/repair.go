@@ -20,15 +20,16 @@ const (
 
 // sweep tends the links, drops what has expired, and copies again each segment whose other holder has died, restarted or gone silent.
 func (s *Store) sweep() {
-	var alive []incarnation
-	for _, p := range s.others() {
-		if l := p.link.Load(); l != nil && l.tend() {
-			alive = append(alive, l.incarnation)
-		}
-	}
+	alive := s.tendLinks()
 	s.checkPlaylists()
 	s.expireEarlyBytes()
-	orphans := s.cache.sweep(s.cfg.Clock, alive)
+	orphans := s.cache.sweep(s.cfg.Clock, func(partner incarnation) bool {
+		p := alive[partner]
+		if p != nil {
+			p.isPartner = true
+		}
+		return p != nil
+	})
 	heldBytes.Set(float64(s.cache.heldBytes.Load()))
 	cachedBytes.Set(float64(s.cache.spareBytes.Load()))
 	s.tasks.Go(func() {

@@ -97,6 +97,12 @@ type Store struct {
 
 	peersMu sync.Mutex // orders writers of peers, and the end of life
 	peers   atomic.Pointer[[]*peer]
+	// linkChanges rises with each change of the peers or their links.
+	linkChanges   atomic.Uint64
+	neighbourhood atomic.Pointer[neighbourhood]
+	// These belong to tendLinks.
+	rollCalledAt time.Time
+	pingTurn     int
 }
 
 // New makes a store. It talks to other gateways once Run and SetPeers have been called.
@@ -108,7 +114,7 @@ func New(cfg Config) *Store {
 	s := &Store{
 		cfg: cfg, incarnation: incarnation(rand.Uint64() | 1), tls: cfg.Identity.ClientTLS(cfg.Network, proof.RoleGateway, protocol.Names()...),
 		cache: cache{limit: cfg.LimitBytes, recorded: cfg.Recorded, shelves: map[string]*shelf{}}, bulk: semaphore.NewWeighted(bulkBytes),
-		suspicions: newSuspicions(),
+		suspicions: newSuspicions(), pingTurn: int(rand.Int32N(1 << 16)),
 	}
 	s.life, s.end = context.WithCancel(context.Background())
 	return s

@@ -50,6 +50,9 @@ func (s *Store) respond(conn *transport.Conn, frame transport.Frame, early *unfi
 	}
 	switch frame.Kind {
 	case kindPing:
+		if err := s.pingNamed(frame); err != nil {
+			return err
+		}
 		return s.reply(conn, true)
 	case kindLinkFull:
 		s.spare(gateway)
