@@ -64,6 +64,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [What is left between a gateway and a bare relay](decisions/gateways/gateway-wakings.md)
 - [Hedging the second copy](decisions/gateways/hedged-copies.md)
 - [A gateway's memory goes into huge pages](decisions/gateways/huge-pages.md)
+- [A gateway leaves its copies with twelve neighbours](decisions/gateways/neighbours.md)
 - [One budget for a gateway's extra work](decisions/gateways/one-budget.md)
 - [One view of health, and one table](decisions/gateways/one-view-of-health.md)
 - [A gateway passes over, and suspects, only a few of its peers](decisions/gateways/passing-over-few.md)
