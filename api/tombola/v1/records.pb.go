@@ -464,6 +464,8 @@ type Account struct {
 	Ends uint32 `protobuf:"varint,15,opt,name=ends,proto3" json:"ends,omitempty"`
 	// The dates of its last suspensions, oldest first.
 	StoppedUnixMs []int64 `protobuf:"varint,470,rep,packed,name=stopped_unix_ms,json=stoppedUnixMs,proto3" json:"stopped_unix_ms,omitempty"`
+	// How long those lasted. One that still holds has no end.
+	Suspensions []*Period `protobuf:"bytes,471,rep,name=suspensions,proto3" json:"suspensions,omitempty"`
 	// What a channel under a new name starts with, unless the admin creates it. The strictest caps and
 	// priority that the admin has set on any of its channels, or those of the last UpdateAccount.
 	Limits *Limits `protobuf:"bytes,16,opt,name=limits,proto3" json:"limits,omitempty"`
@@ -644,6 +646,13 @@ func (x *Account) GetEnds() uint32 {
 func (x *Account) GetStoppedUnixMs() []int64 {
 	if x != nil {
 		return x.StoppedUnixMs
+	}
+	return nil
+}
+
+func (x *Account) GetSuspensions() []*Period {
+	if x != nil {
+		return x.Suspensions
 	}
 	return nil
 }
@@ -3470,7 +3479,7 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x0ereceipt_rounds\x18\t \x01(\x04R\rreceiptRounds\x12\x1f\n" +
 	"\vhold_rounds\x18\n" +
 	" \x01(\x04R\n" +
-	"holdRounds\"\x97\t\n" +
+	"holdRounds\"\xd4\t\n" +
 	"\aAccount\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\fR\x05owner\x12\x19\n" +
@@ -3488,7 +3497,8 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\adeleted\x18\r \x01(\bR\adeleted\x12\x14\n" +
 	"\x05nonce\x18\x0e \x01(\fR\x05nonce\x12\x12\n" +
 	"\x04ends\x18\x0f \x01(\rR\x04ends\x12-\n" +
-	"\x0fstopped_unix_ms\x18\xd6\x03 \x03(\x03B\x04\x88\xb5\x18\tR\rstoppedUnixMs\x12*\n" +
+	"\x0fstopped_unix_ms\x18\xd6\x03 \x03(\x03B\x04\x88\xb5\x18\tR\rstoppedUnixMs\x12;\n" +
+	"\vsuspensions\x18\xd7\x03 \x03(\v2\x12.tombola.v1.PeriodB\x04\x88\xb5\x18\tR\vsuspensions\x12*\n" +
 	"\x06limits\x18\x10 \x01(\v2\x12.tombola.v1.LimitsR\x06limits\x122\n" +
 	"\n" +
 	"own_limits\x18\x82\x01 \x01(\v2\x12.tombola.v1.LimitsR\townLimits\x12\x12\n" +
@@ -3875,36 +3885,37 @@ var file_tombola_v1_records_proto_goTypes = []any{
 	(*RecordingSettings)(nil), // 35: tombola.v1.RecordingSettings
 }
 var file_tombola_v1_records_proto_depIdxs = []int32{
-	17, // 0: tombola.v1.Account.limits:type_name -> tombola.v1.Limits
-	17, // 1: tombola.v1.Account.own_limits:type_name -> tombola.v1.Limits
-	7,  // 2: tombola.v1.Account.former_owners:type_name -> tombola.v1.FormerOwner
-	34, // 3: tombola.v1.Account.signing_keys:type_name -> tombola.v1.SigningKey
-	8,  // 4: tombola.v1.Channel.ladder:type_name -> tombola.v1.Profile
-	18, // 5: tombola.v1.Channel.settings:type_name -> tombola.v1.ChannelSettings
-	14, // 6: tombola.v1.Channel.counted_ends:type_name -> tombola.v1.CountedEnd
-	17, // 7: tombola.v1.Channel.limits:type_name -> tombola.v1.Limits
-	15, // 8: tombola.v1.Channel.moderations:type_name -> tombola.v1.Moderation
-	16, // 9: tombola.v1.Channel.revoked_tokens:type_name -> tombola.v1.RevokedToken
-	13, // 10: tombola.v1.Channel.restreams:type_name -> tombola.v1.Restream
-	11, // 11: tombola.v1.Channel.move:type_name -> tombola.v1.ChannelMove
-	10, // 12: tombola.v1.Channel.recorded_earlier:type_name -> tombola.v1.Period
-	0,  // 13: tombola.v1.Cell.state:type_name -> tombola.v1.Cell.State
-	35, // 14: tombola.v1.ChannelSettings.recording:type_name -> tombola.v1.RecordingSettings
-	7,  // 15: tombola.v1.Operator.former_keys:type_name -> tombola.v1.FormerOwner
-	1,  // 16: tombola.v1.Worker.standing:type_name -> tombola.v1.Worker.Standing
-	25, // 17: tombola.v1.Book.voids:type_name -> tombola.v1.Slice
-	2,  // 18: tombola.v1.Book.state:type_name -> tombola.v1.Book.State
-	27, // 19: tombola.v1.Book.payment:type_name -> tombola.v1.Payment
-	3,  // 20: tombola.v1.Book.charge:type_name -> tombola.v1.Book.Charge
-	25, // 21: tombola.v1.Book.pledges:type_name -> tombola.v1.Slice
-	33, // 22: tombola.v1.Tally.voids:type_name -> tombola.v1.Tally.Void
-	30, // 23: tombola.v1.Day.tally:type_name -> tombola.v1.Tally
-	4,  // 24: tombola.v1.Tally.Void.cause:type_name -> tombola.v1.Tally.Cause
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	10, // 0: tombola.v1.Account.suspensions:type_name -> tombola.v1.Period
+	17, // 1: tombola.v1.Account.limits:type_name -> tombola.v1.Limits
+	17, // 2: tombola.v1.Account.own_limits:type_name -> tombola.v1.Limits
+	7,  // 3: tombola.v1.Account.former_owners:type_name -> tombola.v1.FormerOwner
+	34, // 4: tombola.v1.Account.signing_keys:type_name -> tombola.v1.SigningKey
+	8,  // 5: tombola.v1.Channel.ladder:type_name -> tombola.v1.Profile
+	18, // 6: tombola.v1.Channel.settings:type_name -> tombola.v1.ChannelSettings
+	14, // 7: tombola.v1.Channel.counted_ends:type_name -> tombola.v1.CountedEnd
+	17, // 8: tombola.v1.Channel.limits:type_name -> tombola.v1.Limits
+	15, // 9: tombola.v1.Channel.moderations:type_name -> tombola.v1.Moderation
+	16, // 10: tombola.v1.Channel.revoked_tokens:type_name -> tombola.v1.RevokedToken
+	13, // 11: tombola.v1.Channel.restreams:type_name -> tombola.v1.Restream
+	11, // 12: tombola.v1.Channel.move:type_name -> tombola.v1.ChannelMove
+	10, // 13: tombola.v1.Channel.recorded_earlier:type_name -> tombola.v1.Period
+	0,  // 14: tombola.v1.Cell.state:type_name -> tombola.v1.Cell.State
+	35, // 15: tombola.v1.ChannelSettings.recording:type_name -> tombola.v1.RecordingSettings
+	7,  // 16: tombola.v1.Operator.former_keys:type_name -> tombola.v1.FormerOwner
+	1,  // 17: tombola.v1.Worker.standing:type_name -> tombola.v1.Worker.Standing
+	25, // 18: tombola.v1.Book.voids:type_name -> tombola.v1.Slice
+	2,  // 19: tombola.v1.Book.state:type_name -> tombola.v1.Book.State
+	27, // 20: tombola.v1.Book.payment:type_name -> tombola.v1.Payment
+	3,  // 21: tombola.v1.Book.charge:type_name -> tombola.v1.Book.Charge
+	25, // 22: tombola.v1.Book.pledges:type_name -> tombola.v1.Slice
+	33, // 23: tombola.v1.Tally.voids:type_name -> tombola.v1.Tally.Void
+	30, // 24: tombola.v1.Day.tally:type_name -> tombola.v1.Tally
+	4,  // 25: tombola.v1.Tally.Void.cause:type_name -> tombola.v1.Tally.Cause
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_tombola_v1_records_proto_init() }
