@@ -171,7 +171,13 @@ func (c *cache) charge(bytes int64) {
 	c.trim()
 }
 
-// copied ends an attempt to copy seg. partner is zero if it failed.
+func (c *cache) partnerOf(seg *segment) incarnation {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return seg.partner
+}
+
+// copied ends an attempt to copy seg. partner is zero if it has no new one.
 func (c *cache) copied(seg *segment, partner incarnation) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,18 +33,31 @@ func (s *Store) sweep() {
 	})
 	heldBytes.Set(float64(s.cache.heldBytes.Load()))
 	cachedBytes.Set(float64(s.cache.spareBytes.Load()))
-	s.tasks.Go(func() {
-		failed := s.inBulk(orphans, func(seg *segment) bool {
-			taker, err := copyTo(s.life, s.repairTakers(seg), seg, s.incarnation, alreadySent{})
-			s.cache.copied(seg, taker.from.incarnation)
-			return err == nil
-		})
-		singleCopies.Set(float64(failed))
-		if repaired := len(orphans) - failed; repaired > 0 {
-			repairs.Add(float64(repaired))
-			slog.Info("copied segments again after losing their other holder", "segments", repaired)
+	s.tasks.Go(func() { s.repair(orphans) })
+}
+
+// repair copies segments again, until their other holder is back. It has then only been frozen or cut off, and still has them.
+func (s *Store) repair(orphans []*segment) {
+	lostAt := time.Now()
+	var repaired atomic.Int64
+	failed := s.inBulk(orphans, func(seg *segment) bool {
+		partner := s.cache.partnerOf(seg)
+		isBack := func(l *link) bool { return l.incarnation == partner && l.conn.Heard().After(lostAt) && l.answering() }
+		if slices.ContainsFunc(s.links(), isBack) {
+			s.cache.copied(seg, 0)
+			return true
 		}
+		taker, err := copyTo(s.life, s.repairTakers(seg), seg, s.incarnation, alreadySent{})
+		if s.cache.copied(seg, taker.from.incarnation); err == nil {
+			repaired.Add(1)
+		}
+		return err == nil
 	})
+	singleCopies.Set(float64(failed))
+	if n := repaired.Load(); n > 0 {
+		repairs.Add(float64(n))
+		slog.Info("copied segments again after losing their other holder", "segments", n)
+	}
 }
 
 // Drain refuses further copies and hands this gateway's on, so that its stop leaves as many as there were.
