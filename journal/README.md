@@ -39,6 +39,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Could low latency do without reruns after showing?](decisions/checks/no-reruns.md)
 - [One conviction for each cheat](decisions/checks/one-conviction.md)
 - [One hearing for a spoilt segment](decisions/checks/one-hearing.md)
+- [Extra work goes only to referees that keep up](decisions/checks/referees-that-keep-up.md)
 - [Should a gateway commit each second copy before it starts it?](decisions/checks/second-copies.md)
 - [Signed parts of a segment](decisions/checks/signed-parts.md)
 - [A simulation of cheats against the scheduler](decisions/checks/simulated-cheats.md)
@@ -302,7 +303,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A rescue is limited by room](decisions/scheduling/rescue.md)
 - [Routing by the wait that a worker would add](decisions/scheduling/routing-by-wait.md)
 - [Routing and the tail](decisions/scheduling/routing.md) *(replaced in part)*
-- [What the slowest segments wait for](decisions/scheduling/slowest-segments.md)
+- [What the slowest segments wait for](decisions/scheduling/slowest-segments.md) *(replaced in part)*
 - [What has gone stale does not leave a link](decisions/scheduling/stale-sends.md)
 - [The scheduler's part of the tail](decisions/scheduling/tail.md) *(replaced in part)*
 - [Trimming ladders in the scheduler](decisions/scheduling/trimming.md) *(replaced in part)*

@@ -24,6 +24,7 @@ type dispatcher interface {
 	openSegments() []*Segment
 	hasReferee(engine string) bool
 	hasAnyReferee() bool
+	hasBetterReferee(than *Worker) bool
 	// hasSpareReferee reports whether one could make the job now, and hold up no other.
 	hasSpareReferee(*job) bool
 }

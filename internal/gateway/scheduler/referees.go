@@ -13,22 +13,26 @@ const retrialAfter = 250 * time.Millisecond
 
 // chooseReferee is choose for the work of referees.
 func (s *Scheduler) chooseReferee(jobs []*job, why purpose) (*Worker, []*job) {
-	first, needed := jobs[0], cost(jobs[:1], why)
+	first, needed, pool := jobs[0], cost(jobs[:1], why), s.refereesFor(jobs[0])
 	if why == purposeReferee {
 		if first.refereeFailures >= maxRefereeFailures {
 			return nil, nil
 		}
 		s.want(jobs)
-		if w, taken := s.best(s.referees, jobs, why, needed, (*Worker).room); w != nil || !first.spot && !first.disputed {
+		if w, taken := s.best(pool, jobs, why, needed, (*Worker).room); w != nil || !first.spot && !first.disputed {
 			return w, taken
 		}
-		return s.chooseCongestedReferee(jobs)
+		return chooseCongestedReferee(pool, jobs)
 	}
-	pool := slices.DeleteFunc(slices.Clone(s.referees), func(w *Worker) bool {
+	pool = slices.DeleteFunc(pool, func(w *Worker) bool {
 		return s.now.Before(w.disputesAfter) || w == first.failedReferee && s.now.Before(first.retrialAt)
 	})
 	if !first.hasAccused() {
-		return s.best(pool, jobs, why, needed, s.spareRoom)
+		room := s.spareRoom
+		if first.mayBeShown() { // Viewers may have wrong video until it is heard.
+			room = s.unwantedRoom
+		}
+		return s.best(pool, jobs, why, needed, room)
 	}
 	if w, taken := s.best(pool, jobs, why, needed, (*Worker).room); w != nil {
 		return w, taken
@@ -43,9 +47,9 @@ func (s *Scheduler) chooseReferee(jobs []*job, why purpose) (*Worker, []*job) {
 }
 
 // chooseCongestedReferee is for a job that only a referee can pass. One that lags only on other accounts' sources may be well, and those too hard for it.
-func (s *Scheduler) chooseCongestedReferee(jobs []*job) (*Worker, []*job) {
+func chooseCongestedReferee(pool []*Worker, jobs []*job) (*Worker, []*job) {
 	lagsOnOwn := func(a *attempt) bool { return a.lags() && a.seg.request.Account == jobs[0].seg.request.Account }
-	for _, w := range s.referees {
+	for _, w := range pool {
 		lagsOnOthers := slices.ContainsFunc(w.attempts, (*attempt).lags) && !slices.ContainsFunc(w.attempts, lagsOnOwn)
 		if lagsOnOthers && w.usable() && jobs[0].allows(w) && w.held+cost(jobs[:1], purposeReferee) <= w.load.Credit {
 			return w, jobs[:1]
@@ -71,9 +75,17 @@ func (s *Scheduler) hasSpareReferee(j *job) bool {
 	})
 }
 
-// spareRoom is what a doubt may take of a referee: at most half of a busy one, and never what the next segment will want.
-// That one would become a gap, and its output one more doubt.
+// spareRoom is what may be taken of a referee by work that can wait, or go to a worker.
 func (s *Scheduler) spareRoom(w *Worker) work.CPU {
+	if !s.keepsUp(w) {
+		return 0
+	}
+	return s.unwantedRoom(w)
+}
+
+// unwantedRoom is at most half of a busy referee, and never what the next segment will want.
+// That one would become a gap, and its output one more doubt.
+func (s *Scheduler) unwantedRoom(w *Worker) work.CPU {
 	var kept work.CPU
 	if w.held > 0 {
 		kept = w.load.Capacity / 2

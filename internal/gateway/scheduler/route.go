@@ -95,9 +95,6 @@ func (s *Scheduler) place(jobs []*job, why purpose) bool {
 	if why == purposeFirst {
 		return s.placeFirst(jobs)
 	}
-	if why == purposeCheck && s.checkOnIdleReferee(jobs) {
-		return true
-	}
 	seg.setPricedJobs(len(jobs))
 	for i := range jobs {
 		if started, mustRead := s.tryToStart(jobs[i:], why); started || mustRead {
@@ -345,6 +342,8 @@ func (s *Scheduler) handicap(w *Worker, j *job, why purpose) float64 {
 	switch {
 	case len(s.engines) > 1 && !s.hasReferee(w.Engine):
 		return 2 // Only a referee on its engine can convict it.
+	case s.wasLate(w):
+		return 1
 	case w.onTrial() && (why != purposeCheck || s.hedging(j)):
 		return 2
 	case j.seg.inParts() && !w.MakesParts:

@@ -16,7 +16,8 @@ func (j *job) hasUnanswered(match func(*task) bool) bool {
 // waitsFor reports whether the answer to a cancel is likely to come before a referee's output would.
 func (c *checker) waitsFor(t *task) bool {
 	w := t.worker
-	return (w.state == serving || w.state == silent && w.lossy()) && c.now.Before(c.awaitedUntil(t))
+	awaited := c.now.Before(c.awaitedUntil(t)) || w.Referee && t.seg.age(c.now) < settleAfter && !c.dispatcher.hasBetterReferee(w)
+	return (w.state == serving || w.state == silent && w.lossy()) && awaited
 }
 
 func (c *checker) awaitedUntil(t *task) time.Time {

@@ -97,6 +97,7 @@ type Worker struct {
 	ejectedUntil time.Time
 	workerPay
 	workerChecks
+	refereeHealth
 	// A referee that has refused a dispute for lack of room is offered no other before disputesAfter.
 	disputesAfter time.Time
 	// wanted is the most that a segment has lately wanted of a referee, and counts until wantedUntil.
@@ -240,6 +241,7 @@ func (s *Scheduler) failOperator(w *Worker) {
 }
 
 func (s *Scheduler) succeed(w *Worker) {
+	w.punctualAt = s.now
 	w.failures = max(min(w.failures, ejectAt)-successWorth, 0)
 	if score := s.operators[w.Operator]; score > successWorth {
 		s.operators[w.Operator] = score - successWorth
@@ -324,6 +326,7 @@ func (s *Scheduler) judge(w *Worker) {
 			a.laggedEarly = a.laggedEarly || !a.hasAll() || a.finished < len(a.chunks)-1
 		}
 		if a.lag > keepingUp {
+			w.lateAt = s.now
 			w.congested, lagging = w.congested || lagging != nil && lagging != a.seg.channel, a.seg.channel
 		}
 	}
@@ -339,7 +342,7 @@ func (s *Scheduler) stall(w *Worker) {
 	if s.Counts.Stalls++; !s.ownLinkIsFull() {
 		s.fail(w, 1)
 	}
-	w.stalled = true
+	w.stalled, w.lateAt = true, s.now
 	s.ping(w)
 	// An operator's machines often fail together, so each must answer before it gets another job.
 	for _, sibling := range s.workers {

@@ -1,5 +1,7 @@
 # What the slowest segments wait for
 
+Replaced in part by [referees that keep up](../checks/referees-that-keep-up.md).
+
 Follows [the scheduler's part of the tail](tail.md).
 
 ## The problem

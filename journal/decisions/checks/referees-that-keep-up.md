@@ -1,0 +1,57 @@
+# Extra work goes only to referees that keep up
+
+## The problem
+
+On 155 machines at real sizes, 4,781 segments were incomplete in the 30 s after sixteen workers began to cheat, though all were banned within a few seconds. Referees made 36% of the results near the p99.
+[One hearing for a segment](one-hearing.md) did not explain so long a tail.
+
+So the scheduler's model got workers' links. It then showed the same: calm until the cheats turn, and afterwards a collapse that does not end.
+A referee's credit is its CPU, but at real sizes its link fills first. 3% of segments wait for a referee, and three rules answered a late one with more sources:
+
+| Rule | What it did when all referees were late |
+|---|---|
+| A job that lags is hedged, out of 4% of all jobs | Referees have 0.75% of the jobs, so that bounded nothing. One job ran on five of them |
+| An output whose check runs out of time becomes a doubt | Each lost rendition sent its source once more, and after 30 s to every ledger node |
+| A cancel that has no answer in 1 s calls for a referee | A referee's own cancel waited behind a source. The second referee was cancelled when the first answered, and so on |
+
+The first push came from a fourth rule. Checks that start late went to an idle referee, and an accusation starts them for all that both parties have in hand.
+
+## The change
+
+A gateway remembers for 10 s whether each referee's last attempt lagged. One that did is passed over.
+A repeat, a doubt about video that nobody saw, or a check that a worker could make goes only to a referee that keeps up: one that was on time, or is untried while at most one is late.
+A referee's cancel is waited for unless there is such a one. Late checks stay with workers, and that rule is gone. A job's first run on a referee is never held back.
+
+## Each part by itself
+
+The model, with a third of `kestrel` at 1.5 MB on 50 gateways. Its four referees' links have 200 Mbit/s, and are 45% full when calm. The figures are for the 10,000 segments after six cheats turn. Calm, the p99 is 33 ms and referees get 310 sources.
+
+```sh
+go test ./internal/lab/fleet -run Model -v -scenario kestrel -set "warmup_s=6 duration_s=20 window_s=10 seed=1 \
+  network.gateways=50 channels.main.count=2000 channels.main.bytes=1500000 operators.count=50 \
+  workers.normal.count=235 workers.slow.count=27 workers.turncoats.count=6 workers.turncoats.from_s=10 \
+  faults.freezes.every_s=3 faults.deaths.every_s=15 \
+  links.r.on=[all-referee] links.r.down_mbit_s=200 links.w.on=[all-worker] links.w.down_mbit_s=1000"
+```
+
+| | Incomplete | p99 of the whole ones, ms | Sources to referees |
+|---|---|---|---|
+| Before | 188; 178; 195; 196 | 2,640; 2,380; 2,600; 2,210 | 970; 942; 968; 980 |
+| One hearing, which all below have | 119; 111; 180; 162 | 2,340; 2,630; 2,390; 2,390 | 912; 898; 966; 959 |
+| Only: no late checks on referees | 113 | 2,490 | 941 |
+| Only: doubts wait | 89 | 2,510 | 919 |
+| Only: no repeats while referees are late | 8 | 1,440 | 571 |
+| All but the rule for late checks | 0; 1; 4; 0 | 340; 1,480; 1,530; 483 | 466; 582; 586; 472 |
+| **All** | 0; 2; 0; 1 | 153; 723; 273; 908 | 360; 493; 362; 511 |
+
+The rows with one figure are from [a draft](referees-that-keep-up.trials.patch), which judged all referees together. That would not have hedged onto the one healthy referee of three.
+
+## What it costs
+
+A late check takes about 100 ms longer on a random worker than on an idle referee. With sources of 8 KiB, where links do not matter, the model's p99.9 in the 10 s after the turn rose from 417 and 421 ms to 517 and 549. Its p99, and its calm p99.9, did not.
+To keep the rule for small sources alone would help only the lab's load.
+
+## What is left
+
+Each party to a dispute has about eight segments in hand, which must all be checked. Each of those checks draws a referee for 5% of its four jobs, so 18% of them send a source.
+One coin for the whole attempt would send a quarter as many. But a colluder could then spoil four renditions at the risk of one, so it was not built.
