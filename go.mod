@@ -88,6 +88,7 @@ require (
 	github.com/pion/transport/v5 v5.1.5
 	github.com/pion/webrtc/v4 v4.2.29
 	github.com/pires/go-proxyproto v0.15.0
+	github.com/tidwall/btree v1.8.1
 	go.etcd.io/bbolt v1.5.0
 	gocloud.dev v0.51.0
 	golang.org/x/crypto v0.61.0

@@ -11,6 +11,7 @@ import (
 	"github.com/tombola-live/tombola/internal/admin/manage"
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/ledger/client"
 )
 
 // Location holds the flags that say which network a command is for.
@@ -37,6 +38,8 @@ type Access struct {
 	Output
 	Key     string        `help:"Key file to call with, in place of the folder's." env:"TOMBOLA_KEY" placeholder:"FILE"`
 	Timeout time.Duration `help:"How long to wait for the ledger." default:"15s"`
+	// manyCalls gives Timeout to each call, for a command that makes more of them the more channels there are.
+	manyCalls bool
 }
 
 // A caller is a connection to the ledger under one key.
@@ -65,6 +68,9 @@ func (a Access) call(ctx context.Context, do func(context.Context, caller) error
 	}
 	c := manage.New(network, id)
 	defer c.Close()
+	if a.manyCalls {
+		return do(client.WithCallTimeout(ctx, a.Timeout), c)
+	}
 	ctx, cancel := context.WithTimeout(ctx, a.Timeout)
 	defer cancel()
 	return do(ctx, c)

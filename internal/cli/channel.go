@@ -203,6 +203,7 @@ func (r channelsResult) Print(w io.Writer) {
 }
 
 func (c channelList) Run(ctx context.Context, w io.Writer) error {
+	c.manyCalls = true
 	return c.as(ctx, func(ctx context.Context, ledger caller) error {
 		list := ledger.Channels
 		if c.Sort == "viewers" {

@@ -33,7 +33,7 @@ func (c Convicts) read(ctx context.Context, do func(context.Context, caller, *to
 			if ledger.ID.Certificate == nil {
 				return misuse("this is not an admin's key; give --operator, to see that operator's convictions")
 			}
-			state, err := ledger.Inspect(ctx, &tombolav1.InspectRequest{})
+			state, err := ledger.Inspect(ctx, &tombolav1.InspectRequest{WithoutAccounts: true})
 			if err != nil {
 				return err
 			}

@@ -145,7 +145,7 @@ func (c engineList) Run(ctx context.Context, w io.Writer) error {
 		})
 	}
 	return c.asAdmin(ctx, func(ctx context.Context, ledger caller) error {
-		state, err := ledger.Inspect(ctx, &tombolav1.InspectRequest{})
+		state, err := ledger.Inspect(ctx, &tombolav1.InspectRequest{WithoutAccounts: true})
 		if err == nil {
 			usersOf, err = c.usersOfEngines(context.WithoutCancel(ctx), ledger)
 		}
@@ -172,7 +172,7 @@ func (c engineApprove) Run(ctx context.Context, w io.Writer) error {
 			return misuse("%.80q is not an engine ID of this network, which is %s- and 16 hex digits; run `tombola engine show` on a machine with the build", c.ID, kind)
 		}
 		if c.Description == "" {
-			state, err := ledger.Inspect(ctx, &tombolav1.InspectRequest{})
+			state, err := ledger.Inspect(ctx, &tombolav1.InspectRequest{WithoutAccounts: true})
 			if err != nil {
 				return err
 			}

@@ -36,6 +36,7 @@ func (c channelMove) Run(ctx context.Context, w io.Writer) error {
 	case *c.From == c.To:
 		return misuse("--from and --to name the same cell")
 	}
+	c.manyCalls = true
 	return c.as(ctx, func(ctx context.Context, ledger caller) error {
 		names, err := ledger.MoveChannels(ctx, string(c.Account), *c.From, c.To)
 		return c.printOrFail(w, movingResult{append([]string{}, names...), c.To}, err)

@@ -98,6 +98,7 @@ func (c channelUsage) Run(ctx context.Context, w io.Writer) error {
 	if c.Name == "" {
 		query.Account = string(c.account())
 	}
+	c.manyCalls = true
 	return c.as(ctx, func(ctx context.Context, ledger caller) error {
 		usage, err := ledger.Usage(ctx, query)
 		return c.printOrFail(w, usageResult(usage), err)

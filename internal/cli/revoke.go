@@ -42,7 +42,7 @@ func (r holdersResult) Print(w io.Writer) {
 // holders says, of each role and name that the ledger knows of, whether it is revoked.
 // Keys are issued without the ledger, so it knows only those that have been used.
 func holders(ctx context.Context, ledger caller) (map[holder]bool, error) {
-	state, err := ledger.Inspect(ctx, &tombolav1.InspectRequest{})
+	state, err := ledger.Inspect(ctx, &tombolav1.InspectRequest{WithoutAccounts: true})
 	if err != nil {
 		return nil, err
 	}

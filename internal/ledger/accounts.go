@@ -5,10 +5,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -124,7 +126,16 @@ func (s *service) awaitDeletion(ctx context.Context, r *pb.ListChannelsRequest) 
 }
 
 func (s *service) ListChannels(ctx context.Context, r *pb.ListChannelsRequest) (*pb.ListChannelsResponse, error) {
-	reply, err := current(ctx, s, func() (*pb.ListChannelsResponse, error) { return s.machine.Channels(callerOf(ctx), r) })
+	reply, err := current(ctx, s, func() (*pb.ListChannelsResponse, error) {
+		if !r.OnlyLive || s.machine.ActiveVersion() < version.V9 { // An older cell cannot name them.
+			return s.machine.Channels(callerOf(ctx), r)
+		}
+		live, err := s.liveChannels(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return s.machine.ChannelsAmong(maps.Keys(live), callerOf(ctx), r)
+	})
 	if _, refused := errors.AsType[*money.Refusal](err); refused && r.Name != "" {
 		return nil, cmp.Or(s.awaitDeletion(ctx, r), err)
 	} else if err != nil {

@@ -25,6 +25,12 @@ func (s *service) AwaitControls(ctx context.Context, r *pb.AwaitControlsRequest)
 
 func (s *service) DescribeChannels(_ context.Context, r *pb.DescribeChannelsRequest) (*pb.DescribeChannelsResponse, error) {
 	reply := new(pb.DescribeChannelsResponse)
+	if r.NameLive {
+		var err error
+		if reply.Live, err = s.playlists.Live(); err != nil {
+			return nil, err
+		}
+	}
 	for _, name := range r.Channels {
 		summary, usage, err := s.playlists.Describe(name)
 		if err != nil {

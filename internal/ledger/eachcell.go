@@ -102,14 +102,41 @@ func errCellUnconfirmed(cell uint32) error {
 	return unconfirmedError{"the change is made, but " + name + " has not confirmed it, and its gateways may act on what they knew before", deadlines.MoneyOutage}
 }
 
-// describe asks a cell what its playlist groups know of some channels.
-func (s *service) describe(ctx context.Context, cell uint32, channels []string, usage bool) (activities []*pb.Activity, _ error) {
-	describe, limit := s.DescribeChannels, describeLimit
-	if cell != 0 {
-		if describe = s.cellService(cell).DescribeChannels; s.cellNews.of(cell) == nil && !usage {
-			limit = silentCellPatience
-		}
+// describer returns the call that asks a cell what its playlist groups know, and how long to wait for that.
+func (s *service) describer(cell uint32, usage bool) (func(context.Context, *pb.DescribeChannelsRequest) (*pb.DescribeChannelsResponse, error), time.Duration) {
+	switch {
+	case cell == 0:
+		return s.DescribeChannels, describeLimit
+	case s.cellNews.of(cell) == nil && !usage:
+		return s.cellService(cell).DescribeChannels, silentCellPatience
 	}
+	return s.cellService(cell).DescribeChannels, describeLimit
+}
+
+// liveChannels names those that any cell calls live. A cell on nodes of its own that does not answer names none.
+func (s *service) liveChannels(ctx context.Context) (map[string]bool, error) {
+	var mu sync.Mutex
+	live := map[string]bool{}
+	return live, inEach(s.machine.Cells(), func(cell uint32) error {
+		describe, limit := s.describer(cell, false)
+		ctx, cancel := context.WithTimeout(ctx, limit)
+		defer cancel()
+		described, err := describe(ctx, &pb.DescribeChannelsRequest{NameLive: true})
+		if err != nil && cell == 0 {
+			return err
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		for _, name := range described.GetLive() {
+			live[name] = true
+		}
+		return nil
+	})
+}
+
+// describe asks a cell about some channels.
+func (s *service) describe(ctx context.Context, cell uint32, channels []string, usage bool) (activities []*pb.Activity, _ error) {
+	describe, limit := s.describer(cell, usage)
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	for batch := range slices.Chunk(channels, describeBatch) {

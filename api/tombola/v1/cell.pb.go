@@ -1213,6 +1213,7 @@ type DescribeChannelsRequest struct {
 	Channels []string               `protobuf:"bytes,1,rep,name=channels,proto3" json:"channels,omitempty"`
 	// As in ListChannelsRequest.
 	Usage         bool `protobuf:"varint,2,opt,name=usage,proto3" json:"usage,omitempty"`
+	NameLive      bool `protobuf:"varint,1000,opt,name=name_live,json=nameLive,proto3" json:"name_live,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1261,10 +1262,19 @@ func (x *DescribeChannelsRequest) GetUsage() bool {
 	return false
 }
 
+func (x *DescribeChannelsRequest) GetNameLive() bool {
+	if x != nil {
+		return x.NameLive
+	}
+	return false
+}
+
 type DescribeChannelsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each channel.
-	Activities    []*Activity `protobuf:"bytes,1,rep,name=activities,proto3" json:"activities,omitempty"`
+	Activities []*Activity `protobuf:"bytes,1,rep,name=activities,proto3" json:"activities,omitempty"`
+	// With name_live, all channels that are on air or in their reconnect windows.
+	Live          []string `protobuf:"bytes,1000,rep,name=live,proto3" json:"live,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1302,6 +1312,13 @@ func (*DescribeChannelsResponse) Descriptor() ([]byte, []int) {
 func (x *DescribeChannelsResponse) GetActivities() []*Activity {
 	if x != nil {
 		return x.Activities
+	}
+	return nil
+}
+
+func (x *DescribeChannelsResponse) GetLive() []string {
+	if x != nil {
+		return x.Live
 	}
 	return nil
 }
@@ -1776,14 +1793,16 @@ const file_tombola_v1_cell_proto_rawDesc = "" +
 	"lifeUnixMs\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x18\n" +
 	"\achannel\x18\x03 \x01(\tR\achannel\"\x17\n" +
-	"\x15AwaitControlsResponse\"K\n" +
+	"\x15AwaitControlsResponse\"i\n" +
 	"\x17DescribeChannelsRequest\x12\x1a\n" +
 	"\bchannels\x18\x01 \x03(\tR\bchannels\x12\x14\n" +
-	"\x05usage\x18\x02 \x01(\bR\x05usage\"P\n" +
+	"\x05usage\x18\x02 \x01(\bR\x05usage\x12\x1c\n" +
+	"\tname_live\x18\xe8\a \x01(\bR\bnameLive\"e\n" +
 	"\x18DescribeChannelsResponse\x124\n" +
 	"\n" +
 	"activities\x18\x01 \x03(\v2\x14.tombola.v1.ActivityR\n" +
-	"activities\"G\n" +
+	"activities\x12\x13\n" +
+	"\x04live\x18\xe8\a \x03(\tR\x04live\"G\n" +
 	"\x15ReleaseChannelRequest\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\"4\n" +

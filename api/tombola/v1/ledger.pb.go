@@ -832,7 +832,9 @@ type ListChannelsRequest struct {
 	// Only this channel, which must exist.
 	Name string `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
 	// Fill in each activity's usage, and list deleted channels too.
-	Usage         bool `protobuf:"varint,5,opt,name=usage,proto3" json:"usage,omitempty"`
+	Usage bool `protobuf:"varint,5,opt,name=usage,proto3" json:"usage,omitempty"`
+	// Those that are off air may be left out, and so may those of a cell that does not answer.
+	OnlyLive      bool `protobuf:"varint,1000,opt,name=only_live,json=onlyLive,proto3" json:"only_live,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -898,6 +900,13 @@ func (x *ListChannelsRequest) GetName() string {
 func (x *ListChannelsRequest) GetUsage() bool {
 	if x != nil {
 		return x.Usage
+	}
+	return false
+}
+
+func (x *ListChannelsRequest) GetOnlyLive() bool {
+	if x != nil {
+		return x.OnlyLive
 	}
 	return false
 }
@@ -3414,7 +3423,9 @@ type SyncRequest struct {
 	// If it is not 0, a response ends with the record that takes it past about so many bytes, and has a next_page.
 	PageBytes uint32 `protobuf:"varint,901,opt,name=page_bytes,json=pageBytes,proto3" json:"page_bytes,omitempty"`
 	// The next_page of the last response. Version and channels must be as they were for that.
-	Page          *SyncPage `protobuf:"bytes,902,opt,name=page,proto3" json:"page,omitempty"`
+	Page *SyncPage `protobuf:"bytes,902,opt,name=page,proto3" json:"page,omitempty"`
+	// Accounts may be left out, and all of a channel but its name, account, cell, state, privacy and check_percent.
+	Outlines      bool `protobuf:"varint,1000,opt,name=outlines,proto3" json:"outlines,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3545,6 +3556,13 @@ func (x *SyncRequest) GetPage() *SyncPage {
 		return x.Page
 	}
 	return nil
+}
+
+func (x *SyncRequest) GetOutlines() bool {
+	if x != nil {
+		return x.Outlines
+	}
+	return false
 }
 
 // A SyncPage says where a response that was cut short goes on. Only the ledger reads it.
@@ -4350,8 +4368,10 @@ type InspectRequest struct {
 	Channels      bool                   `protobuf:"varint,2,opt,name=channels,proto3" json:"channels,omitempty"`
 	GatewaysHeard bool                   `protobuf:"varint,70,opt,name=gateways_heard,json=gatewaysHeard,proto3" json:"gateways_heard,omitempty"`
 	Audiences     bool                   `protobuf:"varint,330,opt,name=audiences,proto3" json:"audiences,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The accounts may be left out.
+	WithoutAccounts bool `protobuf:"varint,1000,opt,name=without_accounts,json=withoutAccounts,proto3" json:"without_accounts,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *InspectRequest) Reset() {
@@ -4408,6 +4428,13 @@ func (x *InspectRequest) GetGatewaysHeard() bool {
 func (x *InspectRequest) GetAudiences() bool {
 	if x != nil {
 		return x.Audiences
+	}
+	return false
+}
+
+func (x *InspectRequest) GetWithoutAccounts() bool {
+	if x != nil {
+		return x.WithoutAccounts
 	}
 	return false
 }
@@ -7957,13 +7984,14 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"_suspendedB\x11\n" +
 	"\x0f_adopt_creationB\a\n" +
-	"\x05_cell\"\x85\x01\n" +
+	"\x05_cell\"\xa3\x01\n" +
 	"\x13ListChannelsRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x12\n" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x12\x14\n" +
-	"\x05usage\x18\x05 \x01(\bR\x05usage\"\xf0\x01\n" +
+	"\x05usage\x18\x05 \x01(\bR\x05usage\x12\x1c\n" +
+	"\tonly_live\x18\xe8\a \x01(\bR\bonlyLive\"\xf0\x01\n" +
 	"\x14ListChannelsResponse\x12/\n" +
 	"\bchannels\x18\x01 \x03(\v2\x13.tombola.v1.ChannelR\bchannels\x12/\n" +
 	"\bgateways\x18\x02 \x03(\v2\x13.tombola.v1.GatewayR\bgateways\x12\x12\n" +
@@ -8150,7 +8178,7 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x0fRenewRunRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\fR\x03run\"4\n" +
 	"\x10RenewRunResponse\x12 \n" +
-	"\vcertificate\x18\x01 \x01(\fR\vcertificate\"\x8f\x04\n" +
+	"\vcertificate\x18\x01 \x01(\fR\vcertificate\"\xac\x04\n" +
 	"\vSyncRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
@@ -8169,7 +8197,8 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\aunix_ms\x18\x91\x03 \x01(\x03R\x06unixMs\x12\x1e\n" +
 	"\n" +
 	"page_bytes\x18\x85\a \x01(\rR\tpageBytes\x12)\n" +
-	"\x04page\x18\x86\a \x01(\v2\x14.tombola.v1.SyncPageR\x04pageB\x12\n" +
+	"\x04page\x18\x86\a \x01(\v2\x14.tombola.v1.SyncPageR\x04page\x12\x1b\n" +
+	"\boutlines\x18\xe8\a \x01(\bR\boutlinesB\x12\n" +
 	"\x10_vouched_version\"s\n" +
 	"\bSyncPage\x12#\n" +
 	"\rfirst_version\x18\x01 \x01(\x04R\ffirstVersion\x12#\n" +
@@ -8267,12 +8296,13 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x0eReportResponse\x12\x19\n" +
 	"\btoo_late\x18\x01 \x03(\fR\atooLate\x12\x18\n" +
 	"\arefused\x18\x02 \x03(\fR\arefused\x125\n" +
-	"\x13standby_handed_over\x18\xc8\x01 \x01(\x04B\x04\x88\xb5\x18\bR\x11standbyHandedOver\"\x88\x01\n" +
+	"\x13standby_handed_over\x18\xc8\x01 \x01(\x04B\x04\x88\xb5\x18\bR\x11standbyHandedOver\"\xb4\x01\n" +
 	"\x0eInspectRequest\x12\x14\n" +
 	"\x05books\x18\x01 \x01(\bR\x05books\x12\x1a\n" +
 	"\bchannels\x18\x02 \x01(\bR\bchannels\x12%\n" +
 	"\x0egateways_heard\x18F \x01(\bR\rgatewaysHeard\x12\x1d\n" +
-	"\taudiences\x18\xca\x02 \x01(\bR\taudiences\"\xad\v\n" +
+	"\taudiences\x18\xca\x02 \x01(\bR\taudiences\x12*\n" +
+	"\x10without_accounts\x18\xe8\a \x01(\bR\x0fwithoutAccounts\"\xad\v\n" +
 	"\x0fInspectResponse\x12'\n" +
 	"\x05rules\x18\x01 \x01(\v2\x11.tombola.v1.RulesR\x05rules\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12/\n" +

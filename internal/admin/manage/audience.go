@@ -55,41 +55,33 @@ func parseRank(cursor string) (rank, error) {
 	return rank{uint32(viewers), name}, nil
 }
 
-// ChannelsByViewers is Channels, with the most watched first.
+func (l listedChannel) rank() rank { return rank{viewersOf(l.record, l.activity), l.record.Name} }
+
+// ChannelsByViewers is Channels, with the most watched first. Only live channels have viewers, and the rest follow by name.
 func (c Client) ChannelsByViewers(ctx context.Context, account, state string, page Page) (Channels, error) {
-	type ranked struct {
-		rank
-		record   *pb.Channel
-		activity *pb.Activity
-	}
-	result := Channels{Channels: []Channel{}}
 	after, err := parseRank(page.After)
 	if err != nil {
-		return result, err
+		return Channels{}, err
 	}
-	var all []ranked
-	var listed *pb.ListChannelsResponse
-	for listed == nil || listed.Next != "" {
-		if listed, err = c.ListChannels(ctx, &pb.ListChannelsRequest{Account: account, After: listed.GetNext(), Limit: channelsPerRead}); err != nil {
-			return result, err
-		}
-		for i, record := range listed.Channels {
-			activity := listed.Activities[i]
-			if r := (rank{viewersOf(record, activity), record.Name}); r.compare(after) > 0 && (state == "" || stateOf(record, activity) == state) {
-				all = append(all, ranked{r, record, activity})
-			}
-		}
+	var found []listedChannel
+	rest, watched := &pb.ListChannelsRequest{Account: account, OnlyLive: state == "live"}, map[string]bool{}
+	if after.viewers == 0 {
+		rest.After = after.name
+	} else {
+		found, err = c.firstChannels(ctx, &pb.ListChannelsRequest{Account: account, OnlyLive: true}, 0, func(l listedChannel) bool {
+			watched[l.record.Name] = l.rank().viewers > 0
+			return watched[l.record.Name] && l.isIn(state) && l.rank().compare(after) > 0
+		})
+		slices.SortFunc(found, func(a, b listedChannel) int { return a.rank().compare(b.rank()) })
 	}
-	slices.SortFunc(all, func(a, b ranked) int { return a.compare(b.rank) })
-	if page.Limit > 0 && len(all) > int(page.Limit) {
-		all = all[:page.Limit]
-		result.Next = fmt.Sprintf("%d.%s", all[len(all)-1].viewers, all[len(all)-1].name)
+	if err == nil && (page.Limit == 0 || len(found) < page.needs()) {
+		var unwatched []listedChannel
+		unwatched, err = c.firstChannels(ctx, rest, max(page.needs()-len(found), 0), func(l listedChannel) bool {
+			return l.isIn(state) && l.rank().viewers == 0 && !watched[l.record.Name]
+		})
+		found = append(found, unwatched...)
 	}
-	gateways := c.addresses(ctx, listed.Gateways)
-	for _, r := range all {
-		result.Channels = append(result.Channels, describeChannel(r.record, r.activity, gateways))
-	}
-	return result, nil
+	return c.pageOf(ctx, found, page, func(l listedChannel) string { return fmt.Sprintf("%d.%s", l.rank().viewers, l.record.Name) }), err
 }
 
 // viewersOf is 0 off air, though the last segments' counts stand for a while.

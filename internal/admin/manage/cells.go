@@ -29,20 +29,21 @@ func (c Client) addressesOf(ctx context.Context, listed *pb.ListChannelsResponse
 
 // MoveChannels asks each channel of one cell to move to another, and returns their names. Those that are on their way to a third go on.
 func (c Client) MoveChannels(ctx context.Context, account string, from, to uint32) (names []string, _ error) {
-	state, err := c.ListChannels(ctx, &pb.ListChannelsRequest{Account: account})
+	leaving, err := c.firstChannels(ctx, &pb.ListChannelsRequest{Account: account}, 0, func(l listedChannel) bool {
+		move := l.record.GetMove()
+		return l.record.Cell == from && (move == nil || move.To == nil || *move.To == to)
+	})
 	if err != nil {
 		return nil, err
 	}
-	var requests errgroup.Group
+	requests, ctx := errgroup.WithContext(ctx) // Otherwise each would wait its time for a ledger that is gone.
 	requests.SetLimit(movesAtOnce)
-	for _, channel := range state.Channels {
-		if move := channel.GetMove(); channel.Cell == from && (move == nil || move.To == nil || *move.To == to) {
-			names = append(names, channel.Name)
-			requests.Go(func() error {
-				_, err := c.UpdateChannel(ctx, &pb.UpdateChannelRequest{Name: channel.Name, Cell: &to})
-				return err
-			})
-		}
+	for _, l := range leaving {
+		names = append(names, l.record.Name)
+		requests.Go(func() error {
+			_, err := c.UpdateChannel(ctx, &pb.UpdateChannelRequest{Name: l.record.Name, Cell: &to})
+			return err
+		})
 	}
 	return names, requests.Wait()
 }

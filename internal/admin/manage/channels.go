@@ -136,7 +136,7 @@ func (r *Channel) describeSettings(s *pb.ChannelSettings) {
 	r.Recording, r.Meta = describeRecordingSettings(s.GetRecording()), metaOf(s)
 }
 
-// channelsPerRead is for a list that leaves some out. Most channels are idle.
+// channelsPerRead is the most that one call asks for.
 const channelsPerRead = 10_000
 
 // Channels is one page of them.
@@ -145,38 +145,67 @@ type Channels struct {
 	Next     string    `json:"next,omitempty" doc:"The after of the next page, if there is one."`
 }
 
+// A listedChannel is one row of the ledger's answer, which also has the gateways.
+type listedChannel struct {
+	record   *pb.Channel
+	activity *pb.Activity
+	list     *pb.ListChannelsResponse
+}
+
+func (l listedChannel) isIn(state string) bool {
+	return state == "" || stateOf(l.record, l.activity) == state
+}
+
+// firstChannels reads on from a request until it has so many channels that are wanted, or with 0 all.
+func (c Client) firstChannels(ctx context.Context, request *pb.ListChannelsRequest, count int, wanted func(listedChannel) bool) (found []listedChannel, _ error) {
+	for request.Limit = uint32(min(cmp.Or(count, channelsPerRead), channelsPerRead)); ; request.Limit = min(8*request.Limit, channelsPerRead) {
+		list, err := c.ListChannels(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		for i, record := range list.Channels {
+			if l := (listedChannel{record, list.Activities[i], list}); wanted(l) {
+				if found = append(found, l); len(found) == count {
+					return found, nil
+				}
+			}
+		}
+		if request.After = list.Next; list.Next == "" {
+			return found, nil
+		}
+	}
+}
+
+// needs returns how many rows fill a page and tell whether another follows, or 0 for all.
+func (p Page) needs() int {
+	if p.Limit == 0 {
+		return 0
+	}
+	return int(p.Limit) + 1
+}
+
+// pageOf describes the first of some channels.
+func (c Client) pageOf(ctx context.Context, found []listedChannel, page Page, cursor func(listedChannel) string) Channels {
+	result := Channels{Channels: []Channel{}}
+	if page.Limit > 0 && len(found) > int(page.Limit) {
+		found = found[:page.Limit]
+		result.Next = cursor(found[len(found)-1])
+	}
+	byCell := map[uint32]addresses{}
+	for _, l := range found {
+		if _, known := byCell[l.record.Cell]; !known {
+			byCell[l.record.Cell] = c.addresses(ctx, gatewaysOf(l.record.Cell, l.list.Gateways))
+		}
+		result.Channels = append(result.Channels, describeChannel(l.record, l.activity, byCell[l.record.Cell]))
+	}
+	return result
+}
+
 // Channels lists an account's channels, or with no account all of them. With a state, it lists only those that are in it.
 func (c Client) Channels(ctx context.Context, account, state string, page Page) (Channels, error) {
-	request := &pb.ListChannelsRequest{Account: account, After: page.After, Limit: page.Limit}
-	if state != "" && page.Limit > 0 {
-		request.Limit = max(page.Limit, channelsPerRead)
-	}
-	result := Channels{Channels: []Channel{}}
-	for {
-		listed, err := c.ListChannels(ctx, request)
-		if err != nil {
-			return result, err
-		}
-		byCell := map[uint32]addresses{}
-		for i, record := range listed.Channels {
-			if _, known := byCell[record.Cell]; !known {
-				byCell[record.Cell] = c.addresses(ctx, gatewaysOf(record.Cell, listed.Gateways))
-			}
-			channel := describeChannel(record, listed.Activities[i], byCell[record.Cell])
-			if state != "" && channel.State != state {
-				continue
-			}
-			if page.Limit > 0 && len(result.Channels) == int(page.Limit) {
-				result.Next = result.Channels[page.Limit-1].Name
-				return result, nil
-			}
-			result.Channels = append(result.Channels, channel)
-		}
-		if request.After = listed.Next; listed.Next == "" || state == "" && len(result.Channels) == int(page.Limit) {
-			result.Next = listed.Next
-			return result, nil
-		}
-	}
+	request := &pb.ListChannelsRequest{Account: account, After: page.After, OnlyLive: state == "live"}
+	found, err := c.firstChannels(ctx, request, page.needs(), func(l listedChannel) bool { return l.isIn(state) })
+	return c.pageOf(ctx, found, page, func(l listedChannel) string { return l.record.Name }), err
 }
 
 // Channel describes one channel. If an account is named, another's channel is not found.

@@ -12,20 +12,26 @@ func (s *Summary) assess() {
 	for i := range s.Accounts {
 		accounts[s.Accounts[i].Name] = &s.Accounts[i]
 	}
-	s.addSpending(accounts)
-	for _, a := range accounts {
+	owners := make([]*Account, len(s.Channels))
+	for i := range s.Channels {
+		owners[i] = accounts[s.Channels[i].Account]
+	}
+	s.addSpending(owners)
+	for i := range s.Accounts {
+		a := &s.Accounts[i]
 		a.PricedOut, a.Dry = a.RateCap < lowest, !a.Unfunded && a.funds() < 2*a.needs
 	}
-	for _, c := range s.Channels {
-		if a, t := accounts[c.Account], c.newestOf("no-funds"); a != nil && t != nil {
+	for i, a := range owners {
+		if t := s.Channels[i].newestOf("no-funds"); a != nil && t != nil {
 			// Books that lose come back to a deposit, so one that has run dry is seldom at 0. An old refusal may have been put right.
 			a.refused, a.Dry = true, a.Dry || !a.Unfunded && t.AgeMs < currentMs && float64(a.Deposit) < 60*a.needs
 		}
 	}
-	for i := range s.Channels {
+	unknown := new(Account)
+	for i, a := range owners {
 		c := &s.Channels[i]
 		c.gatewayFailed = s.lostGapsWithAGateway(c)
-		c.setConditions(cmp.Or(accounts[c.Account], &Account{}))
+		c.setConditions(cmp.Or(a, unknown))
 	}
 	slices.SortFunc(s.Channels, func(a, b Channel) int {
 		return cmp.Or(trueFirst(a.Condition != "", b.Condition != ""), trueFirst(a.Live, b.Live), cmp.Compare(b.Gaps, a.Gaps), cmp.Compare(a.Name, b.Name))

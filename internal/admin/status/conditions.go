@@ -71,11 +71,14 @@ func (c *Channel) newestOf(kind string) *vitals.Trouble {
 }
 
 func (c *Channel) setConditions(a *Account) {
+	c.Condition, c.Conditions = "", []string{}
+	if !c.Live && len(c.troubles) == 0 && c.lostIngest == "" && !c.stranded {
+		return // Nearly all channels are like this, in a network of many.
+	}
 	found := c.causes(a)
 	if c.Live {
 		c.addSymptoms(found)
 	}
-	c.Condition, c.Conditions = "", []string{}
 	for _, condition := range allConditions {
 		if found[condition] {
 			c.Condition, c.Conditions = cmp.Or(c.Condition, condition), append(c.Conditions, condition)

@@ -101,11 +101,10 @@ func (r *Reader) readMoney(ctx context.Context, timeout time.Duration) error {
 		return err
 	}
 	r.cells[0].members = members.Members
-	if err := r.syncChannels(ctx); err != nil {
-		return err
-	}
+	synced := make(chan error)
+	go func() { synced <- r.syncChannels(ctx) }()
 	state, err := r.ledger.Inspect(ctx, &tombolav1.InspectRequest{Audiences: true, GatewaysHeard: true})
-	if err != nil {
+	if err := cmp.Or(<-synced, err); err != nil {
 		return err
 	}
 	versions, err := r.ledger.GetVersions(ctx, &tombolav1.GetVersionsRequest{})
@@ -121,7 +120,7 @@ func (r *Reader) readMoney(ctx context.Context, timeout time.Duration) error {
 func (r *Reader) syncChannels(ctx context.Context) error {
 	const pageBytes = 4 << 20
 	for {
-		changes, err := r.ledger.Sync(ctx, &tombolav1.SyncRequest{Version: r.version, LifeUnixMs: r.life, PageBytes: pageBytes, Page: r.page})
+		changes, err := r.ledger.Sync(ctx, &tombolav1.SyncRequest{Version: r.version, LifeUnixMs: r.life, PageBytes: pageBytes, Page: r.page, Outlines: true})
 		if client.Restored(err) && (r.version != 0 || r.page != nil) {
 			r.version, r.life, r.page = 0, 0, nil
 			clear(r.channels)
@@ -130,7 +129,7 @@ func (r *Reader) syncChannels(ctx context.Context) error {
 			return err
 		}
 		for _, c := range changes.Channels {
-			r.channels[c.Name] = &tombolav1.Channel{Name: c.Name, Account: c.Account, Settings: c.Settings, Suspended: c.Suspended, Deleted: c.Deleted, Cell: c.Cell}
+			r.channels[c.Name] = c
 		}
 		if r.life, r.page = changes.LifeUnixMs, changes.NextPage; r.page == nil {
 			r.version = changes.Version

@@ -64,10 +64,13 @@ func (s *Summary) addChannels(state *tombolav1.InspectResponse, playlists []play
 	}
 	suspended := map[string]bool{}
 	for _, a := range state.Accounts {
-		suspended[a.Name] = a.Suspended
+		if a.Suspended {
+			suspended[a.Name] = true
+		}
 	}
 	s.Channels = make([]Channel, 0, len(state.Channels))
-	for _, c := range state.Channels {
+	// Most stay in this order, and their rows are too large to sort quickly.
+	for _, c := range slices.SortedFunc(slices.Values(state.Channels), func(a, b *tombolav1.Channel) int { return cmp.Compare(a.Name, b.Name) }) {
 		if c.Deleted {
 			continue
 		}
@@ -105,13 +108,14 @@ func (s *Summary) addAccounts(state *tombolav1.InspectResponse) {
 	}
 }
 
-// addSpending works out how fast each deposit falls.
-func (s *Summary) addSpending(accounts map[string]*Account) {
-	for _, a := range accounts {
+// addSpending works out how fast each deposit falls. owners has each channel's account, or nil.
+func (s *Summary) addSpending(owners []*Account) {
+	for i := range s.Accounts {
+		a := &s.Accounts[i]
 		a.Live, a.Unmeasured, a.perSecond, a.needs, a.PerHour, a.LastsSeconds = 0, 0, 0, 0, 0, nil
 	}
-	for _, c := range s.Channels {
-		switch a := accounts[c.Account]; {
+	for i, a := range owners {
+		switch c := &s.Channels[i]; {
 		case a == nil || !c.Live:
 		case c.feedSummary.Ms == 0:
 			a.Live, a.Unmeasured, a.needs = a.Live+1, a.Unmeasured+1, a.needs+c.order.perSecond(a.rate)
@@ -120,14 +124,15 @@ func (s *Summary) addSpending(accounts map[string]*Account) {
 			a.Live, a.perSecond, a.needs = a.Live+1, a.perSecond+cost, a.needs+cost
 		}
 	}
-	for _, a := range accounts {
-		if a.perSecond > 0 {
+	for i := range s.Accounts {
+		if a := &s.Accounts[i]; a.perSecond > 0 {
 			a.PerHour, a.LastsSeconds = uint64(a.perSecond*3600+0.5), new(uint64(a.funds()/a.perSecond))
 		}
 	}
-	for _, c := range s.Channels {
-		if a := accounts[c.Account]; a != nil && a.Live == 0 && a.needs == 0 {
-			a.needs = order{proof.DefaultLadder(), rerunFactor}.perSecond(a.rate)
+	ordinary := order{proof.DefaultLadder(), rerunFactor}
+	for _, a := range owners {
+		if a != nil && a.Live == 0 && a.needs == 0 {
+			a.needs = ordinary.perSecond(a.rate)
 		}
 	}
 }

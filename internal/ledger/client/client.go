@@ -130,6 +130,7 @@ func options() []connect.ClientOption {
 	return []connect.ClientOption{
 		connect.WithAcceptCompression("gzip", nil, nil), // Keys, seeds and signatures do not shrink.
 		connect.WithInterceptors(
+			connect.UnaryInterceptorFunc(timeCall),
 			connect.UnaryInterceptorFunc(fillRequestID), connect.UnaryInterceptorFunc(markTenant), connect.UnaryInterceptorFunc(fence), connect.UnaryInterceptorFunc(explainOutage),
 		),
 	}

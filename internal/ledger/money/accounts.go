@@ -7,6 +7,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tidwall/btree"
+
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
@@ -28,6 +30,7 @@ type account struct {
 	*pb.Account
 	// deleted has those of the channels that are, in the order of their last changes.
 	channels, deleted []*pb.Channel
+	channelNames      btree.Set[string]
 	// inOtherCells counts those that are not, in each cell but 0.
 	inOtherCells map[uint32]int
 	withdrawals  int
@@ -37,6 +40,11 @@ type account struct {
 	unpaid []*moneyv1.UnpaidOrder
 	// slatePictures has the keyframes that its channels name, by their hashes.
 	slatePictures map[proof.Hash][]byte
+}
+
+func (s *catalog) addAccount(record *pb.Account) {
+	s.accounts[record.Name] = &account{Account: record}
+	s.accountNames.Insert(record.Name)
 }
 
 func (a *account) scope() string { return accountScope + a.Name }
@@ -65,7 +73,7 @@ func (s *catalog) createAccount(r *pb.CreateAccountRequest) (*pb.Account, error)
 		return nil, Refuse(Full, "the ledger has its limit of %d accounts", maxAccounts)
 	}
 	a := &pb.Account{Name: r.Name, Owner: r.Owner, Nonce: r.Nonce, RateCap: cmp.Or(r.RateCap, uint32(ticket.DefaultRateCap))}
-	s.accounts[a.Name] = &account{Account: a}
+	s.addAccount(a)
 	s.feed.touch(a)
 	s.countChange(inLogs4And5)
 	return a, nil
@@ -75,6 +83,7 @@ func (s *catalog) setRateCap(caller *moneyv1.Caller, r *pb.SetRateCapRequest) (*
 	a := s.accounts[r.Account]
 	return a.Account, s.once(caller, a.scope(), r, func() error {
 		a.RateCap = cmp.Or(r.RateCap, uint32(ticket.DefaultRateCap))
+		s.standbyReviews.add(a)
 		s.feed.touch(a.Account)
 		return nil
 	})

@@ -34,6 +34,7 @@ func (s *funds) addAdvance(a *account, amount uint64) {
 	s.fund.Advanced += amount
 	a.Advanced += amount
 	a.Deposit += amount
+	s.standbyReviews.add(a)
 }
 
 // choosePledges returns slices that an order offers, at most one of each book, which add up to the amount. It returns nil if they fall short.
@@ -108,6 +109,7 @@ func (s *funds) payForPledge(a *account, price uint64) uint64 {
 // collectDues follows every payment into an account's deposit or reserve.
 // The fund comes first, since the money may be its own advance, and the arrears those of the tenant's workers.
 func (s *funds) collectDues(a *account) {
+	s.standbyReviews.add(a)
 	amount := min(a.Advanced, s.spendable(a))
 	a.Deposit -= amount
 	a.Advanced -= amount

@@ -65,6 +65,7 @@ func (s *funds) withdrawFunds(caller *moneyv1.Caller, r *pb.WithdrawFundsRequest
 }
 
 func (s *funds) lockFunds(a *account, id string, deposit, reserve uint64) {
+	s.standbyReviews.add(a)
 	a.Deposit -= deposit
 	a.Reserve -= reserve
 	a.Unlocking += deposit + reserve

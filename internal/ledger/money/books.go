@@ -128,6 +128,7 @@ func (s *funds) sell(incarnation []byte, order *pb.BuyBooksRequest_Order) (*book
 // openBook escrows one whose prize has been taken from its account.
 func (s *funds) openBook(a *account, b *book) {
 	a.Escrow += b.Prize
+	s.standbyReviews.add(a)
 	s.books[ticket.BookID(b.Id)] = b
 	s.file(b, b.Draw)
 }

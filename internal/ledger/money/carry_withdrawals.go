@@ -31,6 +31,7 @@ func (s *state) withdrawalOf(d *moneyv1.Decision) *carriedWithdrawal {
 	}
 	if r := cmd.GetWithdrawFunds(); r != nil {
 		a := s.catalog.accounts[r.Account]
+		s.standbyReviews.add(a)
 		return &carriedWithdrawal{
 			scope: a.scope(), request: r, id: &r.RequestId, frozen: &a.Frozen, amount: r.Deposit + r.Reserve,
 			covered: r.Deposit <= a.Deposit && r.Reserve <= a.Reserve, lock: func() { s.funds.lockFunds(a, r.RequestId, r.Deposit, r.Reserve) },

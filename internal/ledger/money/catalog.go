@@ -1,6 +1,8 @@
 package money
 
 import (
+	"github.com/tidwall/btree"
+
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/takedowns"
@@ -12,6 +14,8 @@ type catalog struct {
 	*common
 	accounts map[string]*account
 	channels map[string]*pb.Channel
+	// These put those two in order, so that a page of a list costs no more than its records.
+	accountNames, channelNames btree.Set[string]
 	// places has each channel's index in its account's list, or a higher one if earlier channels have left that since.
 	places map[string]int
 	// importedKeys has the channels that have an imported stream key, by its hash.

@@ -100,7 +100,9 @@ func (s *catalog) countChannel(c *pb.Channel, sign int) {
 		return
 	}
 	s.channelsIn[c.Cell] += sign
-	if a := s.accounts[c.Account]; c.Cell != 0 {
+	a := s.accounts[c.Account]
+	s.standbyReviews.add(a)
+	if c.Cell != 0 {
 		if a.inOtherCells == nil {
 			a.inOtherCells = map[uint32]int{}
 		}

@@ -115,6 +115,8 @@ func (s *catalog) addChannel(c *pb.Channel) {
 	s.indexImportedKey(nil, c)
 	a := s.accounts[c.Account]
 	s.places[c.Name] = len(a.channels)
+	s.channelNames.Insert(c.Name)
+	a.channelNames.Insert(c.Name)
 	if a.channels = append(a.channels, c); c.Deleted {
 		a.deleted = append(a.deleted, c)
 	}

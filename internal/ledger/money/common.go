@@ -27,6 +27,7 @@ type common struct {
 	// The bytes of these two are never overwritten, so snapshots can share them.
 	requests, transfers map[string][]byte
 	feed                *feed
+	standbyReviews      standbyReviews
 	// mirrored is 0 in the money group. In a mirror, it is the version up to which that has every change.
 	mirrored uint64
 }

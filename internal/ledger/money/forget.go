@@ -100,6 +100,8 @@ func (s *catalog) dropRecords(channels []*pb.Channel) {
 		s.countChannel(c, -1)
 		delete(s.channels, c.Name)
 		delete(s.places, c.Name)
+		s.channelNames.Delete(c.Name)
+		a.channelNames.Delete(c.Name)
 		delete(s.requests, creationsOf(c))
 		if s.hooks.Order != nil {
 			s.hooks.Order(c.Name, 0, false) // A replayed order would bring the name back to its playlist group.

@@ -1,10 +1,10 @@
 package money
 
 import (
-	"cmp"
-	"maps"
+	"iter"
 	"slices"
 
+	"github.com/tidwall/btree"
 	"google.golang.org/protobuf/proto"
 
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
@@ -19,61 +19,93 @@ type namedRecord interface {
 	GetName() string
 }
 
-// page returns the first records by name after a cursor, and the cursor of the next page if there is one.
-func page[R namedRecord](records []R, after string, limit uint32) (_ []R, next string) {
-	records = slices.DeleteFunc(records, func(r R) bool { return r.GetName() <= after })
-	slices.SortFunc(records, func(a, b R) int { return cmp.Compare(a.GetName(), b.GetName()) })
-	for i, bytes := 0, 0; limit > 0 && i < len(records); i++ {
-		if i == int(limit) || bytes >= listPageBytes {
-			return records[:i], records[i-1].GetName()
+// namesAfter yields those that follow a cursor, in order.
+func namesAfter(names *btree.Set[string], after string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		names.Ascend(after, func(name string) bool { return name == after || yield(name) })
+	}
+}
+
+// page returns the first records of these names, and the cursor of the next page if there is one. A name that is not listed is skipped.
+func page[R namedRecord](names iter.Seq[string], limit uint32, listed func(name string) (R, bool)) (records []R, next string) {
+	bytes := 0
+	for name := range names {
+		record, ok := listed(name)
+		if !ok {
+			continue
 		}
-		bytes += proto.Size(records[i])
+		if limit > 0 {
+			if len(records) == int(limit) || bytes >= listPageBytes {
+				return records, records[len(records)-1].GetName()
+			}
+			bytes += proto.Size(record)
+		}
+		records = append(records, record)
 	}
 	return records, ""
+}
+
+// sortedAfter yields some names as namesAfter does.
+func sortedAfter(names iter.Seq[string], after string) iter.Seq[string] {
+	return slices.Values(slices.DeleteFunc(slices.Sorted(names), func(name string) bool { return name <= after }))
 }
 
 // Accounts returns a page of those that are not deleted.
 func (m *Machine) Accounts(r *pb.ListAccountsRequest) (*pb.ListAccountsResponse, error) {
 	return read(m, func() (*pb.ListAccountsResponse, error) {
 		reply := &pb.ListAccountsResponse{}
-		for _, a := range m.catalog.accounts {
-			if !a.Deleted {
-				reply.Accounts = append(reply.Accounts, a.Account)
-			}
-		}
-		reply.Accounts, reply.Next = page(reply.Accounts, r.After, r.Limit)
+		reply.Accounts, reply.Next = page(namesAfter(&m.catalog.accountNames, r.After), r.Limit, func(name string) (*pb.Account, bool) {
+			a := m.catalog.accounts[name]
+			return a.Account, !a.Deleted
+		})
 		return reply, nil
 	})
 }
 
 // Channels answers an account's owner or the admin. It leaves what the playlist groups know for the caller to fill in.
-// Changes do not wait while the channels are put in order.
 func (m *Machine) Channels(caller *moneyv1.Caller, r *pb.ListChannelsRequest) (*pb.ListChannelsResponse, error) {
-	var channels []*pb.Channel
-	reply, err := read(m, func() (_ *pb.ListChannelsResponse, err error) {
-		channels, err = m.catalog.channelsFor(caller, r)
-		ingests := slices.DeleteFunc(m.membership.listedIngests(), (*pb.Ingest).GetDraining)
-		return &pb.ListChannelsResponse{Gateways: m.membership.gatewaysNamed(m.membership.present), Ingests: ingests}, err
-	})
-	if err != nil {
-		return nil, err
-	}
-	if !r.Usage {
-		channels = slices.DeleteFunc(channels, (*pb.Channel).GetDeleted)
-	}
-	reply.Channels, reply.Next = page(channels, r.After, r.Limit)
-	m.mu.RLock()
-	defer m.mu.RUnlock()
-	for _, c := range reply.Channels {
-		reply.Activities = append(reply.Activities, &pb.Activity{AccountSuspended: m.catalog.accounts[c.Account].Suspended})
-	}
-	return reply, nil
+	return m.channels(caller, r, func(all *btree.Set[string]) iter.Seq[string] { return namesAfter(all, r.After) })
 }
 
-func (s *catalog) channelsFor(caller *moneyv1.Caller, r *pb.ListChannelsRequest) ([]*pb.Channel, error) {
+// ChannelsAmong is Channels, but lists only those that have these names.
+func (m *Machine) ChannelsAmong(names iter.Seq[string], caller *moneyv1.Caller, r *pb.ListChannelsRequest) (*pb.ListChannelsResponse, error) {
+	sorted := sortedAfter(names, r.After)
+	return m.channels(caller, r, func(*btree.Set[string]) iter.Seq[string] { return sorted })
+}
+
+// channels lets choose pick from the names that the request covers.
+func (m *Machine) channels(caller *moneyv1.Caller, r *pb.ListChannelsRequest, choose func(*btree.Set[string]) iter.Seq[string]) (*pb.ListChannelsResponse, error) {
+	var (
+		channels   []*pb.Channel // Their records never change, so they need no copy.
+		activities []*pb.Activity
+	)
+	reply, err := read(m, func() (*pb.ListChannelsResponse, error) {
+		names, err := m.catalog.channelNamesFor(caller, r)
+		if err != nil {
+			return nil, err
+		}
+		reply := &pb.ListChannelsResponse{
+			Gateways: m.membership.gatewaysNamed(m.membership.present), Ingests: slices.DeleteFunc(m.membership.listedIngests(), (*pb.Ingest).GetDraining),
+		}
+		channels, reply.Next = page(choose(names), r.Limit, func(name string) (*pb.Channel, bool) {
+			c := m.catalog.channels[name]
+			return c, names.Contains(name) && (!c.Deleted || r.Usage)
+		})
+		for _, c := range channels {
+			activities = append(activities, &pb.Activity{AccountSuspended: m.catalog.accounts[c.Account].Suspended})
+		}
+		return reply, nil
+	})
+	if err == nil {
+		reply.Channels, reply.Activities = channels, activities
+	}
+	return reply, err
+}
+
+func (s *catalog) channelNamesFor(caller *moneyv1.Caller, r *pb.ListChannelsRequest) (*btree.Set[string], error) {
 	switch c := s.channels[r.Name]; {
 	case r.Name == "" && r.Account == "" && caller.GetAdmin():
-		return slices.Collect(maps.Values(s.channels)), nil
+		return &s.channelNames, nil
 	case r.Name == "" && r.Account == "":
 		return nil, Refuse(Denied, "only the admin may list every account's channels; name an account")
 	case r.Name == "":
@@ -81,11 +113,13 @@ func (s *catalog) channelsFor(caller *moneyv1.Caller, r *pb.ListChannelsRequest)
 		if err != nil {
 			return nil, err
 		}
-		return slices.Clone(a.channels), nil
+		return &a.channelNames, nil
 	case c == nil, c.Deleted && !r.Usage, r.Account != "" && r.Account != c.Account:
 		return nil, errNoChannel(r.Name)
 	default:
+		one := new(btree.Set[string])
+		one.Insert(c.Name)
 		_, err := s.accountFor(caller, c.Account, ownerOrAdmin)
-		return []*pb.Channel{c}, err
+		return one, err
 	}
 }

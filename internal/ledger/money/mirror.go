@@ -175,7 +175,7 @@ func (s *state) mirrorRecord(r *pb.Catalog_Record) {
 func (s *catalog) mirrorAccount(record *pb.Account) (old *pb.Account) {
 	a := s.accounts[record.Name]
 	if a == nil {
-		s.accounts[record.Name] = &account{Account: record}
+		s.addAccount(record)
 		return nil
 	}
 	if old, a.Account = a.Account, record; !proto.Equal(old, record) {
@@ -191,6 +191,7 @@ func (s *catalog) mirrorChannel(c *pb.Channel) (old *pb.Channel) {
 		place, last := s.placeOf(old), a.channels[len(a.channels)-1]
 		a.channels[place], s.places[last.Name] = last, place
 		a.channels, a.deleted = a.channels[:len(a.channels)-1], slices.DeleteFunc(a.deleted, isOld)
+		a.channelNames.Delete(old.Name)
 		s.countChannel(old, -1)
 	}
 	s.addChannel(c)

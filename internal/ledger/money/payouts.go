@@ -1,6 +1,7 @@
 package money
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -64,10 +65,9 @@ func (m *Machine) Payouts(r *pb.ListPayoutsRequest) (*pb.ListPayoutsResponse, er
 func (m *Machine) Operators(r *pb.ListOperatorsRequest) (*pb.ListOperatorsResponse, error) {
 	return read(m, func() (*pb.ListOperatorsResponse, error) {
 		reply := &pb.ListOperatorsResponse{}
-		for _, o := range m.funds.operators {
-			reply.Operators = append(reply.Operators, o.Operator)
-		}
-		reply.Operators, reply.Next = page(reply.Operators, r.After, r.Limit)
+		reply.Operators, reply.Next = page(sortedAfter(maps.Keys(m.funds.operators), r.After), r.Limit, func(name string) (*pb.Operator, bool) {
+			return m.funds.operators[name].Operator, true
+		})
 		for _, o := range reply.Operators {
 			var active uint32
 			for _, w := range m.funds.operators[o.Name].workers {

@@ -148,8 +148,10 @@ func (m *Machine) Inspect(r *pb.InspectRequest) (*pb.InspectResponse, error) {
 				reply.GatewaysHeard[g.Name] = m.membership.gateways[g.Name].incarnation(g.Run).GetHeard()
 			}
 		}
-		for _, name := range keys(m.catalog.accounts) {
-			reply.Accounts = append(reply.Accounts, m.catalog.accounts[name].Account)
+		if !r.WithoutAccounts {
+			for name := range namesAfter(&m.catalog.accountNames, "") {
+				reply.Accounts = append(reply.Accounts, m.catalog.accounts[name].Account)
+			}
 		}
 		for _, name := range keys(m.funds.operators) {
 			reply.Operators = append(reply.Operators, m.funds.operators[name].Operator)

@@ -256,7 +256,7 @@ func (s *state) restoreRecords(records []*moneyv1.Record) {
 	// An account may have changed after its channels, which need it first.
 	for _, stored := range records {
 		if a := stored.GetAccount(); a != nil {
-			s.catalog.accounts[a.Name] = &account{Account: a}
+			s.catalog.addAccount(a)
 		}
 	}
 	for _, stored := range records {

@@ -178,6 +178,7 @@ func (s *funds) grant(standby *moneyv1.Standby, planned []*pb.StandbyAmount) {
 	for _, g := range planned {
 		if a := s.accounts[g.Account]; a != nil && a.Frozen == 0 && g.Amount > 0 && g.Amount <= s.spendable(a) {
 			standby.SetAside[g.Account] += g.Amount
+			s.standbyReviews.add(a)
 			grants.Amounts = append(grants.Amounts, g)
 		}
 	}
@@ -203,7 +204,7 @@ func (s *funds) takeStandbyEntry(standby *moneyv1.Standby, entry *pb.StandbyEntr
 	s.tally(entry.Tallies)
 	for _, released := range entry.Released {
 		if a := s.accounts[released.Account]; a != nil {
-			lowerSetAside(standby, a, released.Amount)
+			s.lowerSetAside(standby, a, released.Amount)
 			s.collectDues(a)
 		}
 	}
@@ -217,7 +218,8 @@ func (s *funds) ownStubs(incarnation []byte, stubs []*pb.Stub) []*pb.Stub {
 	return slices.DeleteFunc(stubs, func(stub *pb.Stub) bool { return s.isForeign(incarnation, stub) })
 }
 
-func lowerSetAside(standby *moneyv1.Standby, a *account, amount uint64) {
+func (s *funds) lowerSetAside(standby *moneyv1.Standby, a *account, amount uint64) {
+	s.standbyReviews.add(a)
 	if standby.SetAside[a.Name] > amount {
 		standby.SetAside[a.Name] -= amount
 	} else {
@@ -241,7 +243,7 @@ func (s *funds) openStandbyBook(standby *moneyv1.Standby, incarnation []byte, so
 	if a == nil {
 		return
 	}
-	lowerSetAside(standby, a, sold.Prize)
+	s.lowerSetAside(standby, a, sold.Prize)
 	lacking := sold.Prize - min(sold.Prize, a.Deposit)
 	if s.book(sold.Id) != nil || lacking > s.fund.Balance {
 		return

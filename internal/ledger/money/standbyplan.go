@@ -84,18 +84,27 @@ func (m *Machine) PlanStandby(cell uint32, r *pb.ExchangeStandbyRequest, withdra
 }
 
 func (s *funds) standbyChanges(cell uint32, withdrawals map[string]uint64) (grants, limits []*pb.StandbyAmount) {
-	for name, a := range s.accounts {
-		switch setAside, wanted := s.standbys[cell].GetSetAside()[name], a.standbyWanted(cell, withdrawals[name]); {
+	for name := range withdrawals {
+		if a := s.accounts[name]; a != nil {
+			s.standbyReviews.add(a)
+		}
+	}
+	s.standbyReviews.review(cell, s.accounts, func(a *account) bool {
+		withdrawal, withdraws := withdrawals[a.Name]
+		switch setAside, wanted := s.standbys[cell].GetSetAside()[a.Name], a.standbyWanted(cell, withdrawal); {
 		case tooMuchStandby(setAside, wanted):
-			limits = append(limits, &pb.StandbyAmount{Account: name, Amount: wanted})
+			limits = append(limits, &pb.StandbyAmount{Account: a.Name, Amount: wanted})
+			return true
 		case tooLittleStandby(setAside, wanted):
 			// A silent cell keeps its part, though the channels have left it. The money group must still have some to sell.
 			most := a.Deposit - a.Deposit/3
-			if amount := min(wanted-setAside, most-min(most, s.setAside(name))); amount > 0 {
-				grants = append(grants, &pb.StandbyAmount{Account: name, Amount: amount})
+			if amount := min(wanted-setAside, most-min(most, s.setAside(a.Name))); amount > 0 {
+				grants = append(grants, &pb.StandbyAmount{Account: a.Name, Amount: amount})
+				return true
 			}
 		}
-	}
+		return withdraws // The withdrawal may be given up.
+	})
 	return firstByAccount(grants), firstByAccount(limits)
 }
 

@@ -98,8 +98,13 @@ func (p *syncPage) addChanges(feed *feed) bool {
 		}
 		switch record := c.record.(type) {
 		case *pb.Account:
-			addTo(p, &p.reply.Accounts, record)
+			if !p.request.Outlines {
+				addTo(p, &p.reply.Accounts, record)
+			}
 		case *pb.Channel:
+			if p.request.Outlines {
+				record = outlineOf(record)
+			}
 			if !p.reply.ChannelsLeftOut && p.wants(c) {
 				addTo(p, &p.reply.Channels, record)
 			}
@@ -122,6 +127,15 @@ func (p *syncPage) addChanges(feed *feed) bool {
 	}
 	p.next.AfterVersion = feed.version
 	return true
+}
+
+// outlineOf keeps what staff's summary needs, which is a twentieth of a record's bytes.
+func outlineOf(c *pb.Channel) *pb.Channel {
+	outline := &pb.Channel{Name: c.Name, Account: c.Account, Suspended: c.Suspended, Deleted: c.Deleted, Cell: c.Cell}
+	if s := c.Settings; s.GetPrivate() || s.GetCheckPercent() != 0 {
+		outline.Settings = &pb.ChannelSettings{Private: s.Private, CheckPercent: s.CheckPercent}
+	}
+	return outline
 }
 
 // addNamed reports whether all have fitted. Those with imported keys are for the last page, since each request may name others.

@@ -42,13 +42,33 @@ func (s *Server) Inspect() []playlist.Summary {
 // Describe returns one channel's summary and usage, as far as this node has applied its group's log.
 func (s *Server) Describe(channel string) (playlist.Summary, playlist.AccountUsage, error) {
 	g := s.groups[groupOf(channel, len(s.groups))]
-	if !s.node.Status(g.id).Serving {
-		return playlist.Summary{}, playlist.AccountUsage{}, fmt.Errorf("playlist group %d is not being served here", g.id)
+	if err := s.checkServed(g); err != nil {
+		return playlist.Summary{}, playlist.AccountUsage{}, err
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	summary, usage := g.machine.Describe(channel)
 	return summary, usage, nil
+}
+
+// Live names the channels that Describe calls on air or reconnecting.
+func (s *Server) Live() (names []string, _ error) {
+	for _, g := range s.groups {
+		if err := s.checkServed(g); err != nil {
+			return nil, err
+		}
+		g.mu.Lock()
+		names = append(names, g.machine.Live()...)
+		g.mu.Unlock()
+	}
+	return names, nil
+}
+
+func (s *Server) checkServed(g *hosted) error {
+	if !s.node.Status(g.id).Serving {
+		return fmt.Errorf("playlist group %d is not being served here", g.id)
+	}
+	return nil
 }
 
 // InspectProtocol gives the result of Inspect to the holder of an admin key.
@@ -58,8 +78,8 @@ func (s *Server) InspectProtocol() transport.Protocol {
 			return errors.New("only an admin may inspect the playlists")
 		}
 		for _, g := range s.groups {
-			if !s.node.Status(g.id).Serving {
-				return fmt.Errorf("playlist group %d is not being served here", g.id)
+			if err := s.checkServed(g); err != nil {
+				return err
 			}
 		}
 		if err := conn.Send(kindSummaries, new(summaries(s.Inspect()))); err != nil {
