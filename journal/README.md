@@ -399,6 +399,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Emptying a cell dropped usage and ended uploaders that its archives had](bugs/cells/emptying-drops-usage-and-ended-uploaders.md)
 - [An ended uploader kept its channel from ever moving](bugs/cells/ended-uploader-holds-up-a-move.md)
 - [A channel's events changed order when it moved](bugs/cells/events-change-order-at-a-move.md)
+- [Lists, `status` and the idle leader paid for every account](bugs/cells/lists-and-standby-money-grow-with-every-account.md)
 - [Two cells gave different events one id](bugs/cells/two-events-with-one-id.md)
 
 ### Checks
