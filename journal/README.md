@@ -700,7 +700,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A slow ledger left listed segments uncharged](bugs/payments/slow-ledger-makes-listings-free.md)
 - [A slow ledger has the fund repay a cheat's gap](bugs/payments/slow-ledger-repays-a-cheats-gap.md)
 - [A nearly dry account is refused for a few seconds after its channel moves](bugs/payments/small-account-refused-after-a-move.md)
-- [With every job checked in parts, a gateway can close a source whose sender kept up](bugs/payments/source-closed-though-its-sender-kept-up.md)
+- [The audit saw a closed source where there was none](bugs/payments/source-closed-though-its-sender-kept-up.md)
 - [Arrears that both balances had paid went back to the deposit](bugs/payments/split-arrears-go-back-to-the-deposit.md)
 - [A starved link is taken for a silent sender](bugs/payments/starved-link-looks-silent.md) *(replaced in part)*
 - [A starved worker makes the audit blame its gateway](bugs/payments/starved-worker-misleads-audit.md)

@@ -3,6 +3,8 @@ package audit
 import (
 	"testing"
 
+	"github.com/stretchr/testify/assert"
+
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/lab/record"
 	"github.com/tombola-live/tombola/internal/protocol/work"
@@ -191,6 +193,14 @@ func TestPayEndsAtTheFramesThatWereSent(t *testing.T) {
 			return func() { w.fault("kill", "gateway-1", -sec, sec) }
 		}},
 	})
+}
+
+func TestATrailerIsNotTakenForAnotherPositionsThoughTheirTasksCameInOneInstant(t *testing.T) {
+	log := newWorkLog()
+	for serial, position := range []proof.Position{10, 10, 9} {
+		log.note(&record.Task{TaskKey: record.TaskKey{Serial: uint64(serial)}, At: sec, Position: position})
+	}
+	assert.Equal(t, []record.TaskKey{{Serial: 0}, {Serial: 1}}, log.assignment(record.TaskKey{}))
 }
 
 func TestOnlyItsSenderCanCostASegmentTwice(t *testing.T) {

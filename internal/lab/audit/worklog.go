@@ -34,6 +34,7 @@ type loggedTask struct {
 	key        record.TaskKey
 	connection connection
 	channel    uint32
+	assignment record.Assignment
 	rendition  uint8
 	at         record.Time
 	took       time.Duration
@@ -52,7 +53,7 @@ func (l *workLog) note(e record.Event) {
 	switch e := e.(type) {
 	case *record.Task:
 		on := link{e.Worker, e.Gateway}
-		l.tasks[e.TaskKey] = &loggedTask{key: e.TaskKey, connection: connection{on, l.ended[on]}, channel: e.Channel, rendition: e.Rendition, at: e.At}
+		l.tasks[e.TaskKey] = &loggedTask{key: e.TaskKey, connection: connection{on, l.ended[on]}, channel: e.Channel, assignment: e.Assignment(), rendition: e.Rendition, at: e.At}
 	case *record.Reply:
 		if t := l.tasks[e.TaskKey]; t != nil && e.Quality == record.Right {
 			t.took, t.answered, l.results = e.At-t.at, true, append(l.results, t)
@@ -72,11 +73,7 @@ func (l *workLog) note(e record.Event) {
 
 // assignment returns the tasks that came in one message, given the first.
 func (l *workLog) assignment(first record.TaskKey) (keys []record.TaskKey) {
-	// On a simulated clock, two channels' messages can have one time.
-	together := func(t *loggedTask) bool {
-		return t != nil && t.at == l.tasks[first].at && t.channel == l.tasks[first].channel
-	}
-	for key := first; together(l.tasks[key]); key.Serial++ {
+	for key := first; l.tasks[key] != nil && l.tasks[key].assignment == l.tasks[first].assignment; key.Serial++ {
 		keys = append(keys, key)
 	}
 	return keys

@@ -136,7 +136,7 @@ func (x *examiner) read() error {
 		case *record.Task:
 			tasks[e.TaskKey] = e
 		case *record.Trailer:
-			for key := e.TaskKey; tasks[key] != nil && tasks[key].At == tasks[e.TaskKey].At; key.Serial++ {
+			for key := e.TaskKey; tasks[key] != nil && tasks[key].Assignment() == tasks[e.TaskKey].Assignment(); key.Serial++ {
 				ends[key] = e.Source
 			}
 		case *record.Reply:

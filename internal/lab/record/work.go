@@ -59,8 +59,18 @@ func ticketFields(c *canon.Codec, book *ticket.Book, slice *ticket.Slice) {
 	canon.U64(c, &slice.Size)
 }
 
+// An Assignment is what the tasks of one message share. On a simulated clock, messages for two channels or two positions can have one time.
+type Assignment struct {
+	at       Time
+	channel  uint32
+	position proof.Position
+}
+
+// Assignment returns the task's.
+func (e *Task) Assignment() Assignment { return Assignment{e.At, e.Channel, e.Position} }
+
 // A Trailer is written as a worker reads the end of a source, even if it has answered the tasks. Its key
-// is that of the first of them. The others have the next serials, and the same At in their Task.
+// is that of the first of them. The others have the next serials, and the same Assignment.
 type Trailer struct {
 	TaskKey
 	At Time

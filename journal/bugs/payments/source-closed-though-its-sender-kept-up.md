@@ -1,9 +1,15 @@
-# With every job checked in parts, a gateway can close a source whose sender kept up
+# The audit saw a closed source where there was none
 
-**Open.** Found by a run of `make test`, in the new scenario of low latency at 100% with cheats and faults. The audit's P10 broke: a gateway began to buy a segment 130 to 300 ms after its last byte, had two results, and closed the source 2 s after that byte. One case was in the warm-up, before any fault. In that run no segment was incomplete, and nothing wrong was published.
+**Found by** a run of `make test`, in the scenario of low latency at 100% with cheats and faults. P10 broke: a gateway seemed to begin buying a segment 130 to 300 ms after its last byte, and to close its source 2 s after that byte.
+It showed in 1 of 8 runs on the simulated clock, and in 3 of 24 at `1dcd928f`. The scenario was taken out of CI for a while.
 
-It showed in 1 of 8 more runs on the simulated clock, with the same seed, and in 3 of 24 at `1dcd928f`. So the bug is old, and only the scenario is new.
+**Cause.** The audit was wrong, and no gateway had closed anything. A worker's record names a trailer by its first task, and the audit gave it to all the next tasks of that channel that came at the same time.
+A verdict makes a gateway send a referee the jobs of two positions at once, and on the simulated clock those two messages have one time. The later position's trailer, 2 s on, was then taken for the earlier one's too. Its hash was not the broadcaster's, which is how the audit knows a closed source.
 
-**The cause is not traced.** The late start suggests a second gateway, to which the sender had turned because the first was slow, and which it then left.
+**Wrong guess.** The late start suggested a second gateway. The record's tasks showed one gateway, and a "closing" at exactly the next segment's last byte.
 
-The scenario fails too seldom to be marked, and too often for CI. So it has moved, unchanged, to `scenarios/all-checked-parts.yaml`. It belongs back in `internal/lab/simulated/testdata` once this is fixed. Until then no run of CI plays cheats against low latency's default.
+**Fix.** Tasks came in one message only if they have one position too (`record.Assignment`). The examiner had the same mistake, without even the channel. The report already compared positions.
+
+**Test.** `TestATrailerIsNotTakenForAnotherPositionsThoughTheirTasksCameInOneInstant`. The saved record of a failed run now passes, and the scenario, back as `parts-all-checked`, passed 80 runs in a row.
+
+**Not the same** is the one break of this rule by real processes, in `cell-lost` (seed 411 of [the figures](../../decisions/measurements/figures-of-version-8.md)). There a sender left a silent gateway after 800 ms, and a gateway did close 875 ms of the source. Its record is gone.

@@ -33,7 +33,7 @@ Every part is held for 200 ms, checked or not, and a check that began with its j
 
 ## What it gives
 
-The scenario `all-checked-parts` has two kinds of cheat that return under new keys, while workers and a gateway die. At 100%, 11 of 11 keys were caught and nothing wrong was published. At 5%, 3 of 4 were caught and 2 wrong outputs were published. One run each.
+The scenario `parts-all-checked` has two kinds of cheat that return under new keys, while workers and a gateway die. At 100%, 11 of 11 keys were caught and nothing wrong was published. At 5%, 3 of 4 were caught and 2 wrong outputs were published. One run each.
 
 Two operators who collude can still show a part that a referee then finds wrong. Below 100%, [the limit](what-checks-cannot-promise.md) stays as it was.
 

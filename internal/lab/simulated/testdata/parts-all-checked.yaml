@@ -1,5 +1,5 @@
 # Parts with every job checked, as a low-latency channel has by default. Cheats come back under new keys, and workers and a gateway die.
-extends: ../internal/lab/simulated/testdata/calm.yaml
+extends: calm.yaml
 duration_s: 30
 network:
   rules: {probation_jobs: 0}
