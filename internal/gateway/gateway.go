@@ -147,7 +147,7 @@ func (g *gateway) join(ctx context.Context) error {
 	g.Fleet.KeepDebtsIn(filepath.Join(g.config.dir(), "debts.v1"))
 	g.OwnLink = g.newLinkMonitor()
 	g.Peers = peers.New(peers.Config{
-		Network: g.Network.Key, Identity: g.id, URL: g.config.URL, Registry: g.Registry, Playlists: g.Playlists, Store: g.Store,
+		Network: g.Network.Key, Identity: g.id, URL: g.config.URL, Registry: g.Registry, Playlists: g.Playlists, Store: g.Store, Extra: g.Extra,
 		Awake: g.cores.Awake, HearsWorkers: g.Fleet.HearsWorkers, UnfiledVerdicts: g.Fleet.UnfiledVerdicts, Headroom: g.Admission.Headroom,
 		Used: func() float64 { return g.Admission.Status().Used }, Backlog: g.cores.Lag, LinkDelay: g.linkDelay, OnRefuted: g.NoteRefuted,
 		Channels: func() int { return new(g.Admission.Status()).Carried() },

@@ -2,11 +2,12 @@ package health
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
-// This file decides whether a gateway is so much slower than the others that it should be avoided.
-// Only its own machine can give a symptom, so no tenant or worker can make one up. See journal/decisions/gateways/avoiding-slow-gateways.md.
+// This file decides whether a gateway is so much slower than the others that it should be avoided. Its one measure is the mean time for
+// which its own machine has lately held things up, so no tenant or worker can make that up. See journal/decisions/gateways/one-budget.md.
 
 // A Symptom is a way in which a gateway's machine holds up all that passes through it.
 type Symptom int
@@ -24,27 +25,27 @@ const (
 // Delays has one of each Symptom.
 type Delays [symptoms]time.Duration
 
-// A gateway turns slow at any of these. Messages of a busy gateway often wait 100 ms, and its peers are then busy too.
-var slowFrom = Delays{Freeze: 80 * time.Millisecond, Backlog: 250 * time.Millisecond, FullLink: 100 * time.Millisecond}
-
-// FillingLink is the delay of a link that is full, but may yet be cleared. It makes no gateway slow, and none steady beside one whose link stays full.
-const FillingLink = 95 * time.Millisecond
-
 const (
-	// A delay is halved every halfLife, and forgotten below forgotten. So a freeze of 100 ms counts for 14 s, and one of longestDelay or more for 37 s.
-	halfLife, forgotten, longestDelay = 7 * time.Second, 25 * time.Millisecond, time.Second
-	// A gateway is steady, beside a slow one, if it is quickerBy times as quick.
-	quickerBy = 3
+	// Only a delay of slowFrom can get a gateway avoided. Shorter ones raise its mean, which shows a slow peer that it is not alone.
+	slowFrom = 100 * time.Millisecond
+	// FillingLink is the delay of a link that is full, but may yet be cleared.
+	FillingLink = 95 * time.Millisecond
+	// The mean is over about meanOver. No delay counts for more than longestDelay, so that any is forgotten within 10 s.
+	meanOver, longestDelay = 2 * time.Second, time.Second
+	// A gateway is steady, beside one whose mean is margin more than quickerBy times its own. On a busy machine, healthy ones have 5 to 30 ms.
+	quickerBy, margin = 4, 15 * time.Millisecond
 	// One gateway in outOf may be avoided, rounded up.
 	outOf = 5
+	// One that is avoided counts its mean as stickiness times larger, so that it does not come and go.
+	stickiness = 2
 	// Compared is how many other gateways one that has turned slow asks.
 	Compared = 8
 	// answerWithin is how long it waits for those. One that is silent for longer may be frozen too.
 	answerWithin = 100 * time.Millisecond
-	// A freeze shows as a backlog for up to freezeLingers.
-	freezeLingers = 300 * time.Millisecond
-	// A gateway begins to be avoided only within newFor of being slow. Later it has mended, though others' delays may have faded first.
-	newFor = 2 * time.Second
+	// A gateway begins to be avoided only within newFor of being slow. Later it has mended, though others may have mended first.
+	newFor = time.Second
+	// A delay that goes on is a new episode every episodeLength.
+	episodeLength = 500 * time.Millisecond
 )
 
 var descriptions = [symptoms]string{Freeze: "its process has frozen", Backlog: "it is short of CPU", FullLink: "its link is full"}
@@ -62,56 +63,57 @@ type PeerDelay struct {
 
 // Slowness is a gateway's memory of its delays, and what follows from them. Its zero value is that of a steady gateway.
 type Slowness struct {
-	// delay is the worst so far, less what has been forgotten. It was worst at first, and came from cause.
-	delay, worst time.Duration
-	cause        Symptom
+	// means are over time, so a freeze that is twice as long counts four times.
+	means Delays
 	// ongoing says that the last observation was slow. sinceOnset counts from the first such in a row.
 	ongoing    bool
 	sinceOnset time.Duration
-	// slow lasts from an onset until its delay is forgotten.
-	slow  bool
-	state State
+	episodes   int
+	state      State
 }
 
 func faded(delay, elapsed time.Duration) time.Duration {
-	return time.Duration(float64(delay) * math.Exp2(-elapsed.Seconds()/halfLife.Seconds()))
+	return time.Duration(float64(delay) * math.Exp(-elapsed.Seconds()/meanOver.Seconds()))
 }
 
 // Observe takes the delays of a stretch of time. It reports an onset, after which Compared other gateways should be asked at once.
 func (s *Slowness) Observe(elapsed time.Duration, delays Delays) (onset bool) {
-	s.delay, s.sinceOnset = faded(s.delay, elapsed), s.sinceOnset+elapsed
-	if delays[Freeze] >= slowFrom[Freeze] || s.slow && s.cause == Freeze && s.sinceOnset < freezeLingers {
-		delays[Backlog] = 0
-	}
-	ongoing := false
+	delays[Backlog] -= delays[Freeze] // Its measure spans the freeze.
 	for symptom, delay := range delays {
-		ongoing = ongoing || delay >= slowFrom[symptom]
-		if delay > s.delay && delay >= slowFrom[symptom]/2 { // Lesser ones show a slow gateway that it is not alone.
-			s.delay, s.worst, s.cause = min(delay, longestDelay), delay, Symptom(symptom)
-		}
+		delay = min(max(delay, 0), longestDelay)
+		s.means[symptom] = delay + faded(s.means[symptom]-delay, elapsed)
 	}
-	if onset = ongoing && !s.ongoing || delays[Freeze] >= slowFrom[Freeze]; onset {
-		s.sinceOnset, s.slow = 0, true
+	ongoing := slices.Max(delays[:]) >= slowFrom && s.Delay() > margin
+	onset = ongoing && (!s.ongoing || delays[Freeze] >= slowFrom)
+	if s.ongoing, s.sinceOnset = ongoing, s.sinceOnset+elapsed; onset {
+		s.sinceOnset = 0
 	}
-	if s.ongoing = ongoing; s.delay < forgotten {
-		*s = Slowness{}
+	if onset || ongoing && s.sinceOnset%episodeLength < elapsed {
+		s.episodes++
+	}
+	switch {
+	case s.state == DownHere:
+	case onset:
+		s.state = Unknown
+	case !ongoing && s.sinceOnset > newFor:
+		s.state = Up
 	}
 	return onset
 }
 
-// Compare sets the state, by the answers of some of so many other gateways.
+// Compare sets the state of a gateway that is not Up, by the answers of some of so many others.
 //
 // A slow gateway is avoided while most are steady, and few are slower. So nothing moves when all are slow, and the worst
 // fifth are avoided when many are. Each orders the gateways by the same delays, so they need no agreement.
 func (s *Slowness) Compare(peers []PeerDelay, others int) {
-	if !s.slow {
+	if s.state == Up {
 		return
 	}
 	// Only an answer since the onset can show that a gateway was spared it. But a full link loses answers, and is known to be this gateway's own.
-	takesOld := s.state == DownHere || s.cause == FullLink
+	takesOld := s.state == DownHere || s.Cause() == FullLink
 	var counted, steady, slower int
 	for _, p := range peers {
-		if p.Silent || faded(p.Delay, p.Age) > s.delay {
+		if p.Silent || faded(p.Delay, p.Age) > s.weighed() {
 			slower++
 		}
 		if takesOld || p.Age <= s.sinceOnset {
@@ -124,25 +126,34 @@ func (s *Slowness) Compare(peers []PeerDelay, others int) {
 	switch {
 	case s.state != DownHere && counted < asked && s.sinceOnset < answerWithin:
 		s.state = Unknown
-	case s.state != DownHere && !s.ongoing && s.sinceOnset > newFor:
+	case 2*steady <= max(counted, asked) || outOf*slower > len(peers):
 		s.state = DownEverywhere
-	case 2*steady > max(counted, asked) && outOf*slower <= len(peers):
-		s.state = DownHere
-	default:
-		s.state = DownEverywhere
+	case s.state != DownHere:
+		s.state, s.episodes = DownHere, 1
 	}
+}
+
+// weighed is the mean that is compared with others'.
+func (s *Slowness) weighed() time.Duration {
+	if s.state == DownHere {
+		return stickiness * s.Delay()
+	}
+	return s.Delay()
 }
 
 // IsSteady reports whether another gateway is much quicker than this one.
 func (s *Slowness) IsSteady(p PeerDelay) bool {
-	return !p.Silent && quickerBy*faded(p.Delay, p.Age) < s.delay
+	return !p.Silent && quickerBy*p.Delay+margin < s.weighed()
 }
 
 // State is DownHere while the gateway should be avoided, and DownEverywhere while it is slow but should not be.
 func (s *Slowness) State() State { return s.state }
 
-// Delay is what other gateways are told.
-func (s *Slowness) Delay() time.Duration { return s.delay }
+// Delay is the mean of its worst symptom. Other gateways are told that.
+func (s *Slowness) Delay() time.Duration { return slices.Max(s.means[:]) }
 
-// Cause returns the symptom behind that, and how long its delay was.
-func (s *Slowness) Cause() (Symptom, time.Duration) { return s.cause, s.worst }
+// Cause returns that symptom.
+func (s *Slowness) Cause() Symptom { return Symptom(slices.Index(s.means[:], s.Delay())) }
+
+// Episodes counts the delays of a gateway that is avoided, from the one for which that began. Each makes another more likely.
+func (s *Slowness) Episodes() int { return s.episodes }

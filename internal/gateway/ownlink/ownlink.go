@@ -27,8 +27,8 @@ const (
 	overloadedAfter = 800 * time.Millisecond
 	// It counts as full all along unless it has a break of breakFor.
 	breakFor = 500 * time.Millisecond
-	// A link that was full is spared for shortestRest. That doubles, up to longestRest, each time that it fills again within as long.
-	shortestRest, longestRest = 30 * time.Second, 8 * time.Minute
+	// A link is spared until it has neither been full nor held a viewer back for restFor.
+	restFor = 3 * time.Second
 	// askEvery renews the request to be spared well before it lapses.
 	askEvery = 2 * time.Second
 	// lossDelay is about what a message loses if one of its packets is dropped.
@@ -61,10 +61,9 @@ type Monitor struct {
 
 	// The rest belongs to Run.
 	paths paths
-	// The link was full from fullSince to fullAt. It rests until rest after that.
-	fullSince, fullAt time.Time
-	rest              time.Duration
-	cutAt, askedAt    time.Time
+	// The link was full from fullSince to fullAt, and last had too little room at shortAt.
+	fullSince, fullAt, shortAt time.Time
+	cutAt, askedAt             time.Time
 	// cuts counts those of the viewers' allowance since fullSince.
 	cuts int
 }
@@ -87,7 +86,10 @@ func (m *Monitor) step(now time.Time) {
 		m.noteFull(now, link)
 		m.OnFull()
 	}
-	resting := now.Sub(m.fullAt) < m.rest
+	if link.Full || m.viewers.holdsBack(now) {
+		m.shortAt = now
+	}
+	resting := now.Sub(m.shortAt) < restFor
 	if resting && now.Sub(m.askedAt) >= askEvery {
 		m.askedAt = now
 		m.AskToBeSpared()
@@ -109,17 +111,12 @@ func (m *Monitor) step(now time.Time) {
 }
 
 func (m *Monitor) noteFull(now time.Time, link health.Link) {
-	since := now.Sub(m.fullAt)
-	if m.fullAt = now; since > breakFor {
+	if now.Sub(m.fullAt) > breakFor {
 		m.fullSince, m.cuts = now, 0
 	}
-	if since < m.rest {
+	if m.fullAt = now; now.Sub(m.shortAt) < restFor {
 		return
 	}
-	if since > 2*m.rest {
-		m.rest = 0
-	}
-	m.rest = min(max(2*m.rest, shortestRest), longestRest)
 	fills.Inc()
 	slog.Warn("this gateway's link is full or loses packets, so it leaves copies and viewers to other gateways that have room", "loss", link.Loss, "queue", link.Queue)
 }

@@ -154,13 +154,14 @@ func TestViewersWithNowhereElseToGoAreNotHeld(t *testing.T) {
 	})
 }
 
-func TestALinkThatFillsAgainIsSparedForLonger(t *testing.T) {
+func TestALinkIsSparedOnlyForSecondsHoweverOftenItHasFilled(t *testing.T) {
 	onRig(t, func(r *rig) {
-		for _, rest := range []time.Duration{shortestRest, 2 * shortestRest, 4 * shortestRest} {
+		for range 4 {
 			r.capacity = 0
 			r.run(time.Second)
 			r.capacity = 10e6
-			require.InDelta(t, int(rest/askEvery), r.run(rest+5*time.Second).asked, 1)
+			require.Positive(t, r.run(8*time.Second).asked)
+			require.Zero(t, r.run(askEvery).asked)
 		}
 	})
 }

@@ -87,6 +87,13 @@ func (a *allowance) cut(earlier int) {
 	}
 }
 
+// holdsBack reports whether a viewer who came now would wait.
+func (a *allowance) holdsBack(now time.Time) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.free.After(now)
+}
+
 // mayBeCut reports whether viewers have more than the least.
 func (a *allowance) mayBeCut() bool {
 	a.mu.Lock()

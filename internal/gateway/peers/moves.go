@@ -8,13 +8,15 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/tombola-live/tombola/internal/gateway/extra"
 	"github.com/tombola-live/tombola/internal/gateway/health"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/proof"
 )
 
-// This file moves channels off a gateway that is avoided. A segment is refused before anything is bought for it, so a move costs nothing.
+// This file moves channels off a gateway that is avoided. A segment is refused before anything is bought for it, so a move costs no money.
+// But the channel's workers and its stored segments stay behind, so it is extra work.
 
 const (
 	// verdictPoll is how often a new segment looks whether the other gateways have answered.
@@ -25,6 +27,8 @@ const (
 	mostUsed = 0.8
 	// One that has over mostShares times the mean of channels gets none at all.
 	mostShares = 2
+	// One delay may be chance, so it moves at most firstMoves channels. Each further one moves twice as many for the same part of the budget, up to mostDoublings times.
+	firstMoves, mostDoublings = 32, 5
 )
 
 var moves = promauto.NewCounter(prometheus.CounterOpts{
@@ -36,6 +40,25 @@ type move struct {
 	position proof.Position
 	at       time.Time
 	cameBack bool
+}
+
+// An episode is one delay of a gateway that is avoided, with the channels that have moved for it.
+type episode struct {
+	avoidedSince  time.Time
+	number, moved int
+}
+
+// mayMove counts one more channel, if the gateway's delays so far and its budget allow that.
+func (e *episode) mayMove(own *slowReading, budget *extra.Budget) bool {
+	if e.number != own.Episodes() || !e.avoidedSince.Equal(own.avoidedSince) {
+		*e = episode{avoidedSince: own.avoidedSince, number: own.Episodes()}
+	}
+	times := 1 << min(max(e.number-1, 0), mostDoublings)
+	if e.moved >= firstMoves*times || !budget.SpendPart(extra.Move, 1/float64(times)) {
+		return false
+	}
+	e.moved++
+	return true
 }
 
 // ReferIfAvoided refuses a segment that has just begun, and names a steady gateway. It keeps one that is whole, which would have to be sent again.
@@ -50,7 +73,7 @@ func (w *Watch) ReferIfAvoided(ctx context.Context, h *proof.Header, whole bool)
 	if verdict != health.Refuse {
 		return nil
 	}
-	if url := w.survey.move(time.Now(), h, &w.slow.read().Slowness); url != "" {
+	if url := w.survey.move(time.Now(), h, w.slow.read(), w.Extra); url != "" {
 		return &ingest.Referral{Err: ingest.ErrMoved, URL: url}
 	}
 	return nil
@@ -61,18 +84,17 @@ func (w *Watch) AdviseIfAvoided(h *proof.Header) string {
 	if w.Decide(health.Keep, h.Channel).Verdict != health.Refuse || w.survey.cameBack(h) {
 		return ""
 	}
-	return w.survey.move(time.Now(), h, &w.slow.read().Slowness)
+	return w.survey.move(time.Now(), h, w.slow.read(), w.Extra)
 }
 
 // move returns the gateway that a channel should go to, or "". One that is on air needs only some headroom, however many went before it.
 //
 // It is any that is steady beside this one. The emptiest would be one that has lately been avoided itself, and all that are avoided now would fill it at once.
 // Where many are slow, the few that are steady must not collect all of their channels either. See journal/decisions/gateways/passing-over-few.md.
-func (s *survey) move(now time.Time, h *proof.Header, own *health.Slowness) (url string) {
+func (s *survey) move(now time.Time, h *proof.Header, own *slowReading, budget *extra.Budget) (url string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	cause, _ := own.Cause()
-	losesVideo := cause == health.FullLink // Channels that stay would be worse than late.
+	losesVideo := own.Cause() == health.FullLink // Channels that stay would be worse than late.
 	var near, far []string
 	channels := 0
 	for _, a := range s.answers {
@@ -80,7 +102,7 @@ func (s *survey) move(now time.Time, h *proof.Header, own *health.Slowness) (url
 	}
 	for other, a := range s.answers {
 		switch {
-		case a.avoided, a.headroom <= 0, !own.IsSteady(health.PeerDelay{Delay: a.delay, Age: now.Sub(a.at)}), !losesVideo && a.used >= mostUsed:
+		case a.avoided, a.headroom <= 0, !own.IsSteady(health.PeerDelay{Delay: a.delay}), !losesVideo && a.used >= mostUsed:
 		case a.channels*len(s.answers) > mostShares*channels:
 		case s.far[other]:
 			far = append(far, other)
@@ -91,7 +113,7 @@ func (s *survey) move(now time.Time, h *proof.Header, own *health.Slowness) (url
 	if len(near) == 0 {
 		near = far
 	}
-	if len(near) == 0 {
+	if len(near) == 0 || !s.episode.mayMove(own, budget) {
 		return ""
 	}
 	s.moves[h.Channel] = &move{position: h.Position, at: now}

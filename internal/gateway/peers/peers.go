@@ -9,6 +9,7 @@ import (
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/admin/vitals"
+	"github.com/tombola-live/tombola/internal/gateway/extra"
 	"github.com/tombola-live/tombola/internal/gateway/gapreports"
 	"github.com/tombola-live/tombola/internal/gateway/health"
 	"github.com/tombola-live/tombola/internal/gateway/ration"
@@ -31,6 +32,7 @@ type Config struct {
 	Registry  *registry.Registry
 	Playlists *playlink.Client
 	Store     *segmentstore.Store
+	Extra     *extra.Budget
 	// Awake times all silences, so that a gateway that wakes from a pause does not take it for an outage.
 	Awake        func() time.Duration
 	HearsWorkers func() bool

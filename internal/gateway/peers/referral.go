@@ -34,7 +34,8 @@ type survey struct {
 	// advisedAt is when a channel was last advised to move for a missing rendition.
 	advisedAt time.Time
 	// moves is by channel.
-	moves map[string]*move
+	moves   map[string]*move
+	episode episode
 }
 
 func newSurvey() *survey {

@@ -14,7 +14,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/tombola-live/tombola/internal/gateway/health"
+	"github.com/tombola-live/tombola/internal/gateway/extra"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/process/pace"
@@ -37,10 +37,10 @@ const (
 	searchPingAfter, searchSilence = 3 * time.Second, 6 * time.Second
 	// However slow they are, all have been asked after askedWithin. A viewer may leave after 2 s.
 	askedWithin = 500 * time.Millisecond
-	// While the ledger is in touch its answer is probably near, so all but the first few are asked only after widenAfter.
+	// While the ledger is in touch its answer is probably near, so only a few are asked before widenAfter, and that is extra work.
 	widenAfter, widenPoll = 500 * time.Millisecond, 25 * time.Millisecond
-	// A gateway that is slow itself may be why its reads are late, and questions would make it slower. Each then counts as slowCost.
-	slowCost = 10
+	// When much is late, questions make it later. So while the gateway's budget for extra work is spent, each counts as spentCost.
+	spentCost = 10
 )
 
 // A Search asks the other gateways for views of playlists. See journal/decisions/gateways/all-to-all.md for what bounds it.
@@ -48,10 +48,10 @@ type Search struct {
 	restoreEpoch uint64
 	names        func() []string
 	forward      func(name string, r *http.Request) (*http.Response, error)
-	// inTouch reports whether the leader of a channel's group is heard, and slow whether this gateway has lately been slow.
+	// inTouch reports whether the leader of a channel's group is heard.
 	inTouch func(channel string) bool
-	slow    func() bool
-	budget  *rate.Limiter
+	extra   *extra.Budget
+	pacer   *rate.Limiter
 
 	mu sync.Mutex
 	// running is by question.
@@ -85,7 +85,7 @@ func NewSearch(w *Watch) *Search {
 	}
 	return &Search{
 		restoreEpoch: w.Playlists.RestoreEpoch(), names: names, forward: newForwarder(w, searchPingAfter, searchSilence).Forward, inTouch: inTouch,
-		slow: func() bool { return w.slow.read().State() != health.Up }, budget: rate.NewLimiter(asksPerSecond, asksPerSecond), running: map[string]*sharedSearch{},
+		extra: w.Extra, pacer: rate.NewLimiter(asksPerSecond, asksPerSecond), running: map[string]*sharedSearch{},
 	}
 }
 
@@ -139,19 +139,19 @@ func (s *Search) askAll(ctx context.Context, channel, question string) *sighting
 	answered := make(chan struct{}, len(names))
 	for asked, i := range rand.Perm(len(names)) {
 		cost := 1
+		for s.inTouch(channel) && time.Now().Before(widenAt) && ctx.Err() == nil && (asked >= askedPeers || !s.extra.Spend(extra.Search)) {
+			pace.Sleep(ctx, widenPoll)
+		}
 		if asked >= askedPeers {
-			for s.inTouch(channel) && time.Now().Before(widenAt) && ctx.Err() == nil {
-				pace.Sleep(ctx, widenPoll)
-			}
 			select {
 			case <-answered:
 			case <-time.After(askedWithin / time.Duration(len(names))):
 			}
-			if s.slow() {
-				cost = slowCost
+			if s.extra.Spent() {
+				cost = spentCost
 			}
 		}
-		if s.budget.WaitN(ctx, cost) != nil {
+		if s.pacer.WaitN(ctx, cost) != nil {
 			break
 		}
 		asks.Go(func() {

@@ -14,14 +14,16 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
 
+	"github.com/tombola-live/tombola/internal/gateway/extra"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
+	"github.com/tombola-live/tombola/internal/process/pace"
 )
 
 // searchOf is that of a healthy gateway which has lost the ledger.
 func searchOf(gateways int) *Search {
 	return &Search{
-		names: func() []string { return make([]string, gateways) }, inTouch: func(string) bool { return false }, slow: func() bool { return false },
-		budget: rate.NewLimiter(asksPerSecond, asksPerSecond), running: map[string]*sharedSearch{},
+		names: func() []string { return make([]string, gateways) }, inTouch: func(string) bool { return false },
+		pacer: rate.NewLimiter(asksPerSecond, asksPerSecond), running: map[string]*sharedSearch{},
 	}
 }
 
@@ -30,18 +32,23 @@ func TestReadsThatAreOnlyLateAskFewOfManyGateways(t *testing.T) {
 	// Ten viewers a second ask for what nobody has seen, and the ledger answers each after so long.
 	const viewers, gateways = 30, 149
 	for name, c := range map[string]struct {
-		inTouch, slow bool
-		answerAfter   time.Duration
-		least, most   int
+		inTouch, spent bool
+		answerAfter    time.Duration
+		least, most    int
 	}{
-		"a late ledger":                 {inTouch: true, answerAfter: 400 * time.Millisecond, least: viewers * askedPeers, most: viewers * askedPeers},
-		"a starved ledger":              {inTouch: true, answerAfter: 1500 * time.Millisecond, least: 1500, most: 2800},
-		"a lost ledger":                 {answerAfter: 400 * time.Millisecond, least: 1500, most: 2200},
-		"a gateway that is slow itself": {inTouch: true, slow: true, answerAfter: 1500 * time.Millisecond, least: viewers, most: 400},
+		"a late ledger":                   {inTouch: true, answerAfter: 400 * time.Millisecond, least: viewers * askedPeers, most: viewers * askedPeers},
+		"a starved ledger":                {inTouch: true, answerAfter: 1500 * time.Millisecond, least: 1500, most: 2800},
+		"a lost ledger":                   {answerAfter: 400 * time.Millisecond, least: 1500, most: 2200},
+		"a starved ledger, and no budget": {inTouch: true, spent: true, answerAfter: 1500 * time.Millisecond, least: viewers, most: 400},
+		"a late ledger, and no budget":    {inTouch: true, spent: true, answerAfter: 400 * time.Millisecond},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			s := searchOf(gateways)
-			s.inTouch, s.slow = func(string) bool { return c.inTouch }, func() bool { return c.slow }
+			if s.inTouch = func(string) bool { return c.inTouch }; c.spent {
+				s.extra = extra.NewBudget()
+				s.extra.SpendPart(extra.Rerun, 63.9)
+				go pace.Repeat(t.Context(), 50*time.Millisecond, func() { s.extra.SpendPart(extra.Rerun, 0.05) })
+			}
 			var asked atomic.Int64
 			s.forward = func(string, *http.Request) (*http.Response, error) {
 				asked.Add(1)

@@ -95,7 +95,7 @@ func (s *slowWatch) measure() *slowReading {
 		s.onsetAt = now
 		signal(s.onsets)
 	}
-	if next.Delay() > 0 {
+	if next.State() != health.Up {
 		maps.DeleteFunc(s.peers, func(_ string, p peerDelay) bool { return now.Sub(p.asked) > answerLife })
 		peers := make([]health.PeerDelay, 0, len(s.peers))
 		for _, p := range s.peers {
@@ -124,8 +124,7 @@ func (s *slowWatch) noteTurn(r *slowReading) {
 }
 
 func (r *slowReading) reason() string {
-	symptom, delay := r.Cause()
-	return fmt.Sprintf("%s, with a delay of %d ms", symptom, delay.Milliseconds())
+	return fmt.Sprintf("%s, with a delay of %d ms", r.Cause(), r.Delay().Milliseconds())
 }
 
 func signal(c chan<- struct{}) {
@@ -138,10 +137,9 @@ func signal(c chan<- struct{}) {
 // note takes a gateway's answer to a question that was asked then, or nil. It reports false for a silence that may be this gateway's own fault.
 func (s *slowWatch) note(name string, asked time.Time, r *vitals.Readiness) (counts bool) {
 	own := s.read()
-	cause, _ := own.Cause()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if r == nil && (s.onsetAt.After(asked) || cause != health.Freeze && own.State() != health.Up) {
+	if r == nil && (s.onsetAt.After(asked) || own.Cause() != health.Freeze && own.State() != health.Up) {
 		return false
 	}
 	answer := peerDelay{health.PeerDelay{Silent: true}, asked}

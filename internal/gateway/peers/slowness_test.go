@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/admin/vitals"
+	"github.com/tombola-live/tombola/internal/gateway/extra"
 	"github.com/tombola-live/tombola/internal/gateway/health"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -17,17 +18,22 @@ func withRoom(headroom int) *vitals.Readiness {
 	return &vitals.Readiness{Money: true, Copy: true, Workers: true, Headroom: headroom}
 }
 
-func slowBy(symptom health.Symptom) *health.Slowness {
-	var s health.Slowness
+func slowBy(symptom health.Symptom) *slowReading {
+	var s slowReading
 	var delays health.Delays
 	delays[symptom] = 300 * time.Millisecond
-	s.Observe(0, delays)
+	s.Observe(delays[symptom], delays)
 	return &s
 }
 
-// startedSlowWatch has one other gateway. Nothing measures for it, so each sleep of its test is a freeze.
+// startedSlowWatch has one other gateway. It returns once those delays count. Nothing then measures for it, so each sleep of its test is a freeze.
 func startedSlowWatch(delays health.Delays) *slowWatch {
 	s := newSlowWatch(func(time.Time) health.Delays { return delays }, func() int { return 1 })
+	s.note("peer", time.Now(), withRoom(1))
+	s.measure()
+	for delays != (health.Delays{}) && s.measure().State() == health.Up {
+		time.Sleep(measureEvery)
+	}
 	s.note("peer", time.Now(), withRoom(1))
 	s.measure()
 	return s
@@ -38,14 +44,14 @@ func TestAFreezeShowsToTheFirstRequestAfterIt(t *testing.T) {
 		s := startedSlowWatch(health.Delays{})
 		asked := time.Now()
 		time.Sleep(time.Second)
-		require.Equal(t, 980*time.Millisecond, s.read().Delay(), "a peer that asks must hear of it")
+		require.EqualValues(t, 385, s.read().Delay().Milliseconds(), "a peer that asks must hear of it")
 		require.Len(t, s.onsets, 1)
 
 		s.note("peer", asked, withRoom(1))
 		require.Equal(t, health.Unknown, s.measure().State(), "that answer may be from before a freeze that both had")
 		require.False(t, s.note("peer", asked, nil), "its own freeze has timed the question out")
 		s.note("peer", time.Now(), withRoom(1))
-		require.Equal(t, "its process has frozen, with a delay of 980 ms", s.measure().reason())
+		require.Equal(t, "its process has frozen, with a delay of 385 ms", s.measure().reason())
 		require.Equal(t, time.Now(), s.read().avoidedSince)
 		require.Len(t, s.turned, 1)
 	})
@@ -74,13 +80,13 @@ func TestChannelsMoveToAGatewayThatIsNotAvoidedAndHasRoom(t *testing.T) {
 	avoided.Avoided = true
 	s.note(now, "full", withRoom(0))
 	s.note(now, "avoided", avoided)
-	require.Empty(t, s.move(now, &proof.Header{Channel: "a"}, slowBy(health.Freeze)))
+	require.Empty(t, s.move(now, &proof.Header{Channel: "a"}, slowBy(health.Freeze), nil))
 	url, _ := s.pick(now, "of a gateway that stops", 0)
 	require.Equal(t, "avoided", url)
 
 	s.note(now, "steady", withRoom(1))
 	for _, channel := range []string{"a", "b", "c"} {
-		require.Equal(t, "steady", s.move(now, &proof.Header{Channel: channel}, slowBy(health.Freeze)), "channels that are on air need only some room")
+		require.Equal(t, "steady", s.move(now, &proof.Header{Channel: channel}, slowBy(health.Freeze), nil), "channels that are on air need only some room")
 	}
 	url, _ = s.pick(now, "new", 0)
 	require.Equal(t, "steady", url)
@@ -88,21 +94,22 @@ func TestChannelsMoveToAGatewayThatIsNotAvoidedAndHasRoom(t *testing.T) {
 
 func TestChannelsSpreadOverSteadyGatewaysAndPassEmptyOnesThatAreSlow(t *testing.T) {
 	s, now, got := newSurvey(), time.Now(), map[string]int{}
-	for name, r := range map[string]struct{ channels, delayMs int }{"slow": {0, 250}, "back": {0, 0}, "a": {400, 0}, "b": {400, 50}, "far": {400, 0}} {
+	for name, r := range map[string]struct{ channels, delayMs int }{"slow": {0, 250}, "back": {0, 0}, "a": {400, 0}, "b": {400, 5}, "far": {400, 0}} {
 		answer := withRoom(10)
 		answer.Channels, answer.WaitMs = r.channels, int64(r.delayMs)
 		s.note(now, name, answer)
 	}
 	s.noteDistance("far", true)
 	for range 300 {
-		got[s.move(now, &proof.Header{}, slowBy(health.FullLink))]++
+		s.episode = episode{}
+		got[s.move(now, &proof.Header{}, slowBy(health.FullLink), nil)]++
 	}
 	require.Len(t, got, 3, got)
 	for _, name := range []string{"back", "a", "b"} {
 		require.Greater(t, got[name], 30, got) // Over eight standard deviations from a third.
 		s.note(now, name, nil)
 	}
-	require.Equal(t, "far", s.move(now, &proof.Header{}, slowBy(health.FullLink)))
+	require.Equal(t, "far", s.move(now, &proof.Header{}, slowBy(health.FullLink), nil))
 }
 
 func TestTheFewSteadyGatewaysAmongManySlowOnesTakeAtMostTwiceTheirShare(t *testing.T) {
@@ -116,16 +123,16 @@ func TestTheFewSteadyGatewaysAmongManySlowOnesTakeAtMostTwiceTheirShare(t *testi
 		note(name, 0, 30)
 	}
 	note("quick", 10, 80)
-	require.Equal(t, "quick", s.move(now, &proof.Header{}, slowBy(health.FullLink)))
+	require.Equal(t, "quick", s.move(now, &proof.Header{}, slowBy(health.FullLink), nil))
 	note("quick", 10, 81)
-	require.Empty(t, s.move(now, &proof.Header{}, slowBy(health.FullLink)))
+	require.Empty(t, s.move(now, &proof.Header{}, slowBy(health.FullLink), nil))
 }
 
 func TestASenderThatBringsARefusedSegmentBackIsLeftAloneForAWhile(t *testing.T) {
 	s, now := newSurvey(), time.Now()
 	s.note(now, "steady", withRoom(1))
 	for _, channel := range []string{"stays", "moves"} {
-		require.NotEmpty(t, s.move(now, &proof.Header{Channel: channel, Position: 1}, slowBy(health.Freeze)))
+		require.NotEmpty(t, s.move(now, &proof.Header{Channel: channel, Position: 1}, slowBy(health.Freeze), nil))
 	}
 	require.True(t, s.cameBack(&proof.Header{Channel: "stays", Position: 1}))
 	require.True(t, s.cameBack(&proof.Header{Channel: "stays", Position: 2}), "its next segment")
@@ -138,8 +145,28 @@ func TestOnlyChannelsThatWouldLoseVideoMoveToAGatewayThatIsNearlyFull(t *testing
 	s, now, busy := newSurvey(), time.Now(), withRoom(10)
 	busy.Used = mostUsed
 	s.note(now, "busy", busy)
-	require.Empty(t, s.move(now, &proof.Header{Channel: "a"}, slowBy(health.Freeze)))
-	require.Equal(t, "busy", s.move(now, &proof.Header{Channel: "a"}, slowBy(health.FullLink)))
+	require.Empty(t, s.move(now, &proof.Header{Channel: "a"}, slowBy(health.Freeze), nil))
+	require.Equal(t, "busy", s.move(now, &proof.Header{Channel: "a"}, slowBy(health.FullLink), nil))
+}
+
+func TestOneDelayMovesFewChannelsAndEachFurtherOneTwiceAsMany(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, own, budget := newSurvey(), new(slowReading), extra.NewBudget()
+		s.note(time.Now(), "steady", withRoom(1000))
+		freeze := func() (moved int) {
+			own.Observe(300*time.Millisecond, health.Delays{health.Freeze: 300 * time.Millisecond})
+			own.Compare(make([]health.PeerDelay, 1), 1)
+			for s.move(time.Now(), &proof.Header{}, own, budget) != "" && moved < 600 {
+				moved++
+			}
+			return moved
+		}
+		require.Equal(t, []int{32, 64, 0}, []int{freeze(), freeze(), freeze()}, "no segment has been on time to pay for the third")
+		for range 2000 {
+			budget.Listed(0)
+		}
+		require.Equal(t, []int{256, 512}, []int{freeze(), freeze()})
+	})
 }
 
 func TestAGatewayThatRunsOnTimeMeasuresEvenlyAndFindsNoFreeze(t *testing.T) {
