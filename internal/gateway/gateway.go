@@ -97,7 +97,7 @@ func open(ctx context.Context, config Config) (*gateway, error) {
 	}
 	g.Store = segmentstore.New(segmentstore.Config{
 		Self: id.Certificate.Name, Identity: id, Network: network.Key, Location: config.Location,
-		LimitBytes: int64(sharesOf(config.MemoryMB).store), Window: config.Window, Clock: g.Playlists.Clock, Awake: g.cores.Awake,
+		LimitBytes: int64(sharesOf(config.MemoryMB).store), Window: config.Window, Clock: g.Playlists.Clock, Awake: g.cores.Awake, Extra: g.Extra,
 		Sending: g.Link.BeginCopy, Receiving: g.Link.Receiving, Recorded: g.mayBeRecorded, Unfetched: g.unfetched,
 	})
 	g.playlistRelays = playlink.NewRelays(g.Playlists, g.near)

@@ -34,9 +34,10 @@ const (
 	base, keptFor = 64, 10 * time.Second
 	// Below base it also gains leastPerSecond, since a gateway with no channels still fetches and searches for its viewers.
 	leastPerSecond = 1
-	// Viewers can cause searches at will, so those leave keptFromSearches for the segments.
-	keptFromSearches = base * 3 / 4
 )
+
+// leaves has what a kind must leave in the budget. A gateway that is slow itself finds all else late, and needs moves most. Viewers can cause searches at will.
+var leaves = map[Kind]float64{Move: 0, Copy: base / 2, Rerun: base / 2, Search: base * 3 / 4}
 
 var repeated = promauto.NewCounterVec(prometheus.CounterOpts{
 	Name: "tombola_gateway_extra_work_total", Help: "Work that the gateway repeated because something was late, in segments.",
@@ -74,7 +75,7 @@ func (b *Budget) SpendPart(kind Kind, cost float64) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.age()
-	if left := b.left - cost; left < 0 || kind == Search && left < keptFromSearches {
+	if b.left-cost < leaves[kind] {
 		return false
 	}
 	b.left -= cost
@@ -82,7 +83,7 @@ func (b *Budget) SpendPart(kind Kind, cost float64) bool {
 	return true
 }
 
-// Spent reports whether nothing may be repeated just now. A peer's silence is then likely to be everybody's trouble.
+// Spent reports whether nothing but a move can be paid for just now. A peer's silence is then likely to be everybody's trouble.
 func (b *Budget) Spent() bool {
 	if b == nil {
 		return false
@@ -90,7 +91,7 @@ func (b *Budget) Spent() bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.age()
-	return b.left < 1
+	return b.left-1 < leaves[Copy]
 }
 
 func (b *Budget) age() {

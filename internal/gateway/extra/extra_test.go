@@ -29,7 +29,7 @@ func drain(b *Budget, kind Kind) (spent int) {
 func TestOnlySegmentsThatAreOnTimePayForRepeats(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := NewBudget()
-		require.Equal(t, base, drain(b, Move))
+		require.Equal(t, base/2, drain(b, Copy))
 		require.True(t, b.Spent())
 		require.InDelta(t, 0.05*2000+10, carry(b, 10, 50*time.Millisecond, true), 1)
 		require.InDelta(t, 10, carry(b, 10, time.Second, true), 1)
@@ -45,10 +45,9 @@ func TestALongCalmSavesUpNoFlood(t *testing.T) {
 	})
 }
 
-func TestViewersCannotSpendWhatSegmentsNeed(t *testing.T) {
+func TestSearchesLeaveSomeForSegmentsAndThoseForMoves(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := NewBudget()
-		require.Positive(t, drain(b, Search))
-		require.Equal(t, keptFromSearches, drain(b, Rerun))
+		require.Equal(t, []int{16, 16, 0, 32}, []int{drain(b, Search), drain(b, Rerun), drain(b, Copy), drain(b, Move)})
 	})
 }

@@ -16,7 +16,6 @@ import (
 
 	"github.com/tombola-live/tombola/internal/gateway/extra"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
-	"github.com/tombola-live/tombola/internal/process/pace"
 )
 
 // searchOf is that of a healthy gateway which has lost the ledger.
@@ -46,8 +45,7 @@ func TestReadsThatAreOnlyLateAskFewOfManyGateways(t *testing.T) {
 			s := searchOf(gateways)
 			if s.inTouch = func(string) bool { return c.inTouch }; c.spent {
 				s.extra = extra.NewBudget()
-				s.extra.SpendPart(extra.Rerun, 63.9)
-				go pace.Repeat(t.Context(), 50*time.Millisecond, func() { s.extra.SpendPart(extra.Rerun, 0.05) })
+				s.extra.SpendPart(extra.Move, 64)
 			}
 			var asked atomic.Int64
 			s.forward = func(string, *http.Request) (*http.Response, error) {

@@ -21,7 +21,7 @@ import (
 
 const (
 	// A freeze is measured by how late a timer fires, so it can seem up to measureEvery shorter.
-	measureEvery = 20 * time.Millisecond
+	measureEvery = pace.Beat
 	// A gateway that is avoided asks the others every spareEvery to leave their copies elsewhere.
 	spareEvery = time.Second
 )
@@ -63,9 +63,9 @@ func newSlowWatch(delays func(time.Time) health.Delays, others func() int) *slow
 	return &slowWatch{delays: delays, others: others, onsets: make(chan struct{}, 1), turned: make(chan struct{}, 1), peers: map[string]peerDelay{}}
 }
 
-// run measures until ctx ends. It cannot use pace.Repeat, whose beat is too coarse.
+// run measures until ctx ends. It cannot use pace.Repeat, whose sleeps of up to one and a half beats would read as freezes.
 func (s *slowWatch) run(ctx context.Context) {
-	for pace.Sleep(ctx, measureEvery) {
+	for pace.Sleep(ctx, pace.After(0, measureEvery)) {
 		s.measure()
 	}
 }

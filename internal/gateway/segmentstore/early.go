@@ -123,13 +123,15 @@ func (e *EarlyCopy) unsentBytes() (total int) {
 
 // chooseTaker reports whether there is one to send to just now. It replaces one that has failed, as HoldRest would have to.
 func (e *EarlyCopy) chooseTaker() bool {
-	if old := e.to; old != nil && !old.closed.Load() && (old.refused.Load() || old.answering() || !old.suspect()) {
+	old := e.to
+	isOpen := old != nil && !old.closed.Load()
+	if isOpen && (old.refused.Load() || old.answering()) {
 		return !old.refused.Load() && old.prompt()
 	}
 	soFar := &segment{channel: e.channel, position: e.position, blobs: e.beginnings()}
 	_, hasParts := e.store.cache.copiesOfParts(soFar)
 	takers := e.store.takers(soFar, hasParts)
-	if len(takers) == 0 || takers[0].conn.Version() < version.V9 || !takers[0].prompt() {
+	if len(takers) == 0 || takers[0].conn.Version() < version.V9 || !takers[0].prompt() || isOpen && !old.suspect() {
 		return false
 	}
 	e.dropSent()

@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tombola-live/tombola/internal/gateway/extra"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/testutil/simnet"
@@ -60,6 +61,7 @@ func (f *fleet) start(name string, limitBytes int64) *node {
 	n.Store = New(Config{
 		Self: name, Location: locationIn(name), Identity: id, Network: f.network.Key(), LimitBytes: cmp.Or(limitBytes, usualLimit), Window: 12 * time.Second,
 		Awake: func() time.Duration { return time.Since(f.born) - time.Duration(n.slept.Load()) },
+		Extra: extra.NewBudget(),
 		Clock: func(string) playview.Time { return playview.Time(f.clock.Load()) },
 	})
 	ctx, cancel := context.WithCancel(context.Background())

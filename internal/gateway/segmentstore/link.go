@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/gateway/extra"
 	"github.com/tombola-live/tombola/internal/rendezvous"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/internal/zones"
@@ -73,11 +74,11 @@ func (p pending) end(a answer) {
 // A link carries this gateway's requests to one incarnation of one peer.
 type link struct {
 	greeting
-	peer       Peer
-	conn       *transport.Conn
-	awake      func() time.Duration
-	ownLink    *ownLink
-	suspicions *suspicions
+	peer    Peer
+	conn    *transport.Conn
+	awake   func() time.Duration
+	ownLink *ownLink
+	extra   *extra.Budget
 	// placement says how safe a copy of this gateway's is there.
 	placement zones.Placement
 	node      rendezvous.Node
@@ -90,8 +91,8 @@ type link struct {
 	owes                      time.Duration
 	roundTrip, leastRoundTrip time.Duration
 	told                      fill
-	// slowAt is when it was last found slow, and suspectedAt when that last took one of the gateway's suspicions.
-	slowAt, suspectedAt time.Time
+	// slowAt is when it was last found slow.
+	slowAt time.Time
 	// sparedUntil is until when the peer has asked to be spared media.
 	sparedUntil time.Time
 }

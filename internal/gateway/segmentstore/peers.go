@@ -59,7 +59,6 @@ func (s *Store) SetPeers(gateways []Peer) {
 	}
 	s.peers.Store(&peers)
 	s.linkChanges.Add(1)
-	s.suspicions.setPeers(len(peers))
 }
 
 func (s *Store) others() []*peer {
@@ -113,7 +112,7 @@ func (s *Store) dial(ctx context.Context, p *peer) (*link, error) {
 		return nil, err
 	}
 	defer context.AfterFunc(ctx, conn.Close)()
-	l, start := &link{peer: p.Peer, conn: conn, awake: s.cfg.Awake, ownLink: &s.ownLink, suspicions: s.suspicions}, time.Now()
+	l, start := &link{peer: p.Peer, conn: conn, awake: s.cfg.Awake, ownLink: &s.ownLink, extra: s.cfg.Extra}, time.Now()
 	l.node, l.leastRoundTrip = rendezvous.NodeOf(p.Name), silenceTimeout
 	frame, err := conn.Next()
 	if err == nil {

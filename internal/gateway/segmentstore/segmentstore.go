@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/tombola-live/tombola/internal/gateway/extra"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/process/pace"
@@ -53,6 +54,8 @@ type Config struct {
 	Clock func(channel string) playview.Time
 	// Awake is a clock that stands still while this process is paused.
 	Awake func() time.Duration
+	// Extra pays for requests that go to a second peer because the first is late.
+	Extra *extra.Budget
 	// Sending and Receiving, if set, are told of each new segment's copy that begins to leave, and each that begins to arrive. end is told of its end.
 	Sending, Receiving func(bytes int) (end func(ok bool))
 	// Recorded, if set, says which channels' segments are kept for recorders, and Unfetched up to what age those may need them.
@@ -86,9 +89,8 @@ type Store struct {
 	fetches     singleflight.Group
 	bulk        *semaphore.Weighted
 	// served has the *transport.Conn of each gateway that has dialled this one, with its *unfinished.
-	served     sync.Map
-	ownLink    ownLink
-	suspicions *suspicions
+	served  sync.Map
+	ownLink ownLink
 
 	// life ends with Run, which then waits for tasks.
 	life  context.Context
@@ -114,7 +116,7 @@ func New(cfg Config) *Store {
 	s := &Store{
 		cfg: cfg, incarnation: incarnation(rand.Uint64() | 1), tls: cfg.Identity.ClientTLS(cfg.Network, proof.RoleGateway, protocol.Names()...),
 		cache: cache{limit: cfg.LimitBytes, recorded: cfg.Recorded, shelves: map[string]*shelf{}}, bulk: semaphore.NewWeighted(bulkBytes),
-		suspicions: newSuspicions(), pingTurn: int(rand.Int32N(1 << 16)),
+		pingTurn: int(rand.Int32N(1 << 16)),
 	}
 	s.life, s.end = context.WithCancel(context.Background())
 	return s
