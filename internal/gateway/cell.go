@@ -28,9 +28,11 @@ func (g *gateway) startRun(ctx context.Context, r *v1.StartRunRequest) (*v1.Star
 // useCell keeps the gateway working while the money group is silent.
 func (g *gateway) useCell() {
 	g.Registry.SetCell(g.config.Cell, g.Playlists.DateVerdict)
+	g.ledger.HearLeaders(g.Playlists.MoneyLeader, g.Playlists.CellLeader)
 	g.Registry.UseCell(registry.CellFollower{
 		Cell: g.ledger.Cell, Run: g.Incarnation.Key(), Apply: g.applyCell,
-		Unfiled: func(limit int) []*v1.ConvictRequest { return g.Fleet.VerdictsForCell(limit) }, // The fleet is made later.
+		MoneyHasLeader: func() bool { return g.Playlists.MoneyLeader() != "" },
+		Unfiled:        func(limit int) []*v1.ConvictRequest { return g.Fleet.VerdictsForCell(limit) }, // The fleet is made later.
 	})
 }
 

@@ -81,6 +81,9 @@ type observer struct {
 
 // own begins a round.
 func (o *observer) own() *vitals.Readiness {
+	if o.Registry.AwaitsLeader() { // A sender would find it as slow at any other gateway.
+		o.HeardMoney()
+	}
 	own := o.Readiness()
 	if own.Copy {
 		o.copyHeard.Store(int64(o.Awake()))

@@ -17,8 +17,10 @@ import (
 // orders that it has taken meanwhile.
 
 const (
-	// silentAfter is two missed reads of the money group. The gateway then asks the cell for leases.
+	// silentAfter is two missed reads of the money group. The gateway then asks the cell for leases, unless the group is only slow.
 	silentAfter = 550 * time.Millisecond
+	// A slow group is waited for until the lease has lastChance left. Books are bought further ahead than that.
+	lastChance = 1500 * time.Millisecond
 	// returnPatience is how long a gateway whose copy has lapsed waits for the cell's bans, once the money group answers.
 	returnPatience = 500 * time.Millisecond
 	// maxVerdicts is how many go with one read.
@@ -50,6 +52,8 @@ type CellUpdate struct {
 type CellFollower struct {
 	Cell Cell
 	Run  proof.Key
+	// MoneyHasLeader, if set, reports whether a node is heard to lead the money group.
+	MoneyHasLeader func() bool
 	// Unfiled returns verdicts whose outcome the copy does not show, up to a limit.
 	Unfiled func(limit int) []*v1.ConvictRequest
 	// Apply is called only while Follow runs, and never beside its own apply.
@@ -72,7 +76,8 @@ func (d *Registry) followCell(ctx context.Context) {
 // awaitCellRead reports false if ctx ends before the next is due, or is asked for.
 func (d *Registry) awaitCellRead(ctx context.Context, last time.Time) bool {
 	for ctx.Err() == nil {
-		wait := d.cellReadInterval(last) - time.Since(last)
+		v := d.view.Load()
+		wait := d.cellReadInterval(v) - time.Since(last)
 		if wait <= 0 {
 			return true
 		}
@@ -80,24 +85,33 @@ func (d *Registry) awaitCellRead(ctx context.Context, last time.Time) bool {
 		case <-ctx.Done():
 		case <-d.cellReads.hurry:
 			return pace.Sleep(ctx, refreshEvery)
-		case <-time.After(wait): // The money group may have answered since.
+		case <-time.After(min(wait, max(silentAfter-time.Since(v.answeredAt), pace.Beat))): // The money group may be lost by then.
 		}
 	}
 	return false
 }
 
 // cellReadInterval returns how long after the last read of the cell the next is due.
-func (d *Registry) cellReadInterval(last time.Time) time.Duration {
-	v := d.view.Load()
+func (d *Registry) cellReadInterval(v *view) time.Duration {
 	// While a lease runs, a takedown waits to hear that this copy is newer. A cell on nodes of its own is the only one to have its disputes.
-	if time.Now().Before(v.cellLeaseUntil) || d.ownCell != 0 {
+	if time.Now().Before(v.cellLeaseUntil) || d.ownCell != 0 || d.moneyIsLost(v) {
 		return syncEvery
 	}
 	// In calm it still reads the cell, for a verdict or an order that has reached only that.
-	return min(max(v.answeredAt.Add(silentAfter).Sub(last), syncEvery), cell.CalmReadEvery)
+	return cell.CalmReadEvery
 }
 
-func (v *view) moneyIsSilent() bool { return time.Since(v.answeredAt) >= silentAfter }
+func (d *Registry) moneyIsLost(v *view) bool {
+	return time.Since(v.answeredAt) >= silentAfter && !d.awaitsLeader(v)
+}
+
+// AwaitsLeader reports whether the money group has a leader, and the lease leaves time to wait for its answer.
+// The cell and the witnesses are then left alone: the cell's work falls on the same nodes, and comes back to the money group later.
+func (d *Registry) AwaitsLeader() bool { return d.awaitsLeader(d.view.Load()) }
+
+func (d *Registry) awaitsLeader(v *view) bool {
+	return time.Since(v.readAt) < MaxAge-lastChance && d.cell.MoneyHasLeader != nil && d.cell.MoneyHasLeader()
+}
 
 func (d *Registry) renew(ctx context.Context) {
 	v := d.view.Load()
@@ -105,7 +119,7 @@ func (d *Registry) renew(ctx context.Context) {
 	if d.ownCell != 0 {
 		r.Disputes = d.disputes.Load()
 	}
-	if v.moneyIsSilent() {
+	if d.moneyIsLost(v) {
 		r.WantsLease, r.Disputes, r.Verdicts = time.Since(v.readAt) < deadlines.MoneyOutage, d.disputes.Load(), d.cell.Unfiled(maxVerdicts)
 	}
 	d.readCell(ctx, r, readTimeout, d.cell.Apply)
@@ -133,7 +147,7 @@ func (d *Registry) readCell(ctx context.Context, r *v1.ReadCellRequest, timeout 
 			next.revivedAt = time.Now()
 		}
 		next.cellReadAt, next.cellLeaseUntil = asked, asked.Add(min(MaxAge, deadlines.MoneyOutage-asked.Sub(moneyReadAt)))
-		update.FreshUntil, update.Riding = next.freshUntil(), next.moneyIsSilent() && !next.paused
+		update.FreshUntil, update.Riding = next.freshUntil(), d.moneyIsLost(&next) && !next.paused
 	}
 	d.view.Store(&next)
 	apply(update)

@@ -27,6 +27,11 @@ type riding struct {
 	*crowded
 	cell                    *cell.Server
 	moneySilent, cellSilent atomic.Bool
+	// moneyDelay is how long each Sync takes. hasLeader says that the gateway hears the money group's.
+	moneyDelay atomic.Int64
+	hasLeader  atomic.Bool
+	// rides counts the updates that tell the payer to use standby money.
+	rides, cellReads atomic.Int64
 
 	mu    sync.Mutex
 	ended []string
@@ -51,6 +56,7 @@ func (r *riding) Sync(ctx context.Context, request *v1.SyncRequest) (*v1.SyncRes
 	if err := hang(ctx, &r.moneySilent); err != nil {
 		return nil, err
 	}
+	time.Sleep(time.Duration(r.moneyDelay.Load()))
 	return r.machine.Sync(request)
 }
 
@@ -58,6 +64,7 @@ func (r *riding) ReadCell(ctx context.Context, request *v1.ReadCellRequest) (*v1
 	if err := hang(ctx, &r.cellSilent); err != nil {
 		return nil, err
 	}
+	r.cellReads.Add(1)
 	return r.cell.Read(ctx, request)
 }
 
@@ -94,7 +101,12 @@ func rideUnder(t *testing.T, active uint32, test func(*riding)) {
 		r.Registry = registry.New(r, 1<<20)
 		r.Join(r.machine.Stats().Life, "gateway")
 		r.UseCell(registry.CellFollower{
-			Cell: r, Unfiled: func(int) []*v1.ConvictRequest { return nil }, Apply: func(u registry.CellUpdate) { r.noteEnded(u.Ended) },
+			Cell: r, Unfiled: func(int) []*v1.ConvictRequest { return nil }, MoneyHasLeader: r.hasLeader.Load,
+			Apply: func(u registry.CellUpdate) {
+				if r.noteEnded(u.Ended); u.Riding {
+					r.rides.Add(1)
+				}
+			},
 		})
 		_, err := r.Registry.Sync(t.Context())
 		require.NoError(t, err)
@@ -166,6 +178,39 @@ func TestTheCellKeepsACopyFreshUpToItsLimit(t *testing.T) {
 		r.moneySilent.Store(false)
 		time.Sleep(time.Second)
 		require.True(r.t, r.Fresh())
+	})
+}
+
+func TestASlowMoneyGroupIsWaitedForWithNoStandbyAndNoWitnesses(t *testing.T) {
+	ride(t, func(r *riding) {
+		r.apply(&moneyv1.Command{Change: &moneyv1.Command_SetWitnesses{SetWitnesses: &v1.Witnesses{Addresses: []string{"gateway", "another"}}}})
+		r.hasLeader.Store(true)
+		r.moneyDelay.Store(int64(1500 * time.Millisecond))
+		for range 300 {
+			time.Sleep(100 * time.Millisecond)
+			_, asked, _ := r.Question()
+			require.Empty(r.t, asked)
+			require.True(r.t, r.Fresh())
+		}
+		require.Zero(r.t, r.rides.Load())
+		require.LessOrEqual(r.t, r.cellReads.Load(), int64(30*time.Second/cell.CalmReadEvery)+1)
+
+		r.moneySilent.Store(true)
+		r.hasLeader.Store(false)
+		time.Sleep(2100 * time.Millisecond) // One answer may be on its way.
+		require.NotZero(r.t, r.rides.Load())
+		time.Sleep(time.Second)
+		_, asked, _ := r.Question()
+		require.Equal(r.t, []string{"another"}, asked)
+	})
+}
+
+func TestALeaderThatNeverAnswersIsGivenUpOnBeforeTheLeaseEnds(t *testing.T) {
+	ride(t, func(r *riding) {
+		r.hasLeader.Store(true)
+		r.moneySilent.Store(true)
+		r.requireFreshFor(time.Minute)
+		require.NotZero(r.t, r.rides.Load())
 	})
 }
 

@@ -53,6 +53,9 @@ func (d *Registry) Testify(q vitals.Question) *vitals.Testimony {
 // Question returns what to ask, the link addresses of the witnesses that are due to be asked, and what to do with each answer.
 func (d *Registry) Question() (_ vitals.Question, addresses []string, hear func(address string, t *vitals.Testimony)) {
 	q, addresses := d.witness.Ask(time.Now())
+	if len(addresses) > 0 && d.AwaitsLeader() {
+		addresses = nil
+	}
 	return vitals.Question{Life: d.life, Version: q.Version, Revoked: d.RevokedCount()}, addresses, func(address string, t *vitals.Testimony) {
 		d.HearOf(t.Revoked)
 		d.witness.Hear(q, address, t.Testimony)

@@ -55,8 +55,9 @@ type Client struct {
 	caller *transport.Caller
 	id     *identity.Identity
 	// cellNodes calls the nodes of this client's cell. It is the client itself until InCell.
-	cellNodes *Client
-	cells     *cellClients
+	cellNodes               *Client
+	cells                   *cellClients
+	moneyRouter, cellRouter *router
 }
 
 // New makes a client that calls as id. It dials a node when it first needs it.
@@ -103,11 +104,17 @@ func New(network *identity.Network, id *identity.Identity) *Client {
 	c.History = tombolav1connect.NewAudienceServiceClient(leader, "https://ledger", settings...)
 	c.Reports = tombolav1connect.NewReportServiceClient(leader, "https://ledger", options()...)
 	cellLeader := newRouter(calls, shuffled)
+	c.moneyRouter, c.cellRouter = leader, cellLeader
 	c.Cell = tombolav1connect.NewCellServiceClient(cellLeader, "https://ledger", options()...)
 	c.Standby = tombolav1connect.NewCellStandbyServiceClient(cellLeader, "https://ledger", options()...)
 	c.LostCells = tombolav1connect.NewLostCellServiceClient(leader, "https://ledger", options()...)
 	c.StandbyFunds = tombolav1connect.NewStandbyFundsServiceClient(leader, "https://ledger", options()...)
 	return c
+}
+
+// HearLeaders has calls wait for the node whose address a function returns, and ask no other, however slow that is. It must not run beside a call.
+func (c *Client) HearLeaders(money, cell func() string) {
+	c.moneyRouter.heardLeader, c.cellNodes.cellRouter.heardLeader = money, cell
 }
 
 // Node returns a client that makes one attempt, at the node with this host:port.

@@ -47,6 +47,8 @@ type router struct {
 	searches  *rate.Limiter
 	// leader and reader are the nodes that last answered a call for the leader, and a poll.
 	leader, reader atomic.Pointer[string]
+	// heardLeader, if set, returns the node that is known to lead just now, or "".
+	heardLeader func() string
 }
 
 func newRouter(transport http.RoundTripper, nodes func() []string) *router {
@@ -182,6 +184,10 @@ func (c *call) failed(ctx context.Context, a attempt) {
 // search asks the node that has lately answered another call, or else the next in order, if the budget allows.
 func (c *call) search(ctx context.Context) {
 	c.followed = false
+	if c.heardLeader != nil && c.open[c.heardLeader()] { // It is only slow, and any other node would name it.
+		c.timer.Reset(hedgeDelay)
+		return
+	}
 	if found := c.preferred.Load(); found != c.known && !c.open[*found] {
 		c.known = found
 		c.ask(ctx, *found)

@@ -112,6 +112,20 @@ func TestASlowLeaderIsAskedOnceAndWaitedFor(t *testing.T) {
 	})
 }
 
+func TestNoOtherNodeIsAskedWhileTheSlowOneIsHeardToLead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &fakeLedger{began: time.Now(), attempts: map[string]int{}, behave: func(node string, _ time.Duration) string {
+			return map[string]string{"a": "paused", "b": "answer"}[node]
+		}}
+		r := newRouter(f, func() []string { return []string{"a", "b"} })
+		const deposed = 2 * time.Second
+		r.heardLeader = func() string { return map[bool]string{true: "a"}[time.Since(f.began) < deposed] }
+		_, err := tombolav1connect.NewLedgerServiceClient(r, "https://ledger", options()...).Sync(t.Context(), &pb.SyncRequest{})
+		require.NoError(t, err)
+		require.WithinRange(t, time.Now(), f.began.Add(deposed), f.began.Add(deposed+2*hedgeDelay))
+	})
+}
+
 func TestARefusalIsNotRetried(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, c := newFake(func(string, time.Duration) string { return "refuse" })

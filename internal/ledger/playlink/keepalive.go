@@ -48,7 +48,8 @@ type steadiness struct{ since, until time.Time }
 type keepaliveSender struct {
 	conn *transport.Conn
 	// leads says that the node leads a group. Any other hears only echoes.
-	leads atomic.Bool
+	leads                 atomic.Bool
+	leadsMoney, leadsCell claim
 	// granted is the grace that the node last said that this gateway has.
 	granted atomic.Int64
 	steady  atomic.Pointer[steadiness]

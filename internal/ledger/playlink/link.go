@@ -114,6 +114,8 @@ func (c *Client) use(ctx context.Context, l *link, conn *transport.Conn) error {
 	c.mu.Unlock()
 	defer func() {
 		conn.Close()
+		r.leadsMoney.hear(false)
+		r.leadsCell.hear(false)
 		for _, g := range c.groups {
 			g.lost(conn)
 		}
@@ -218,6 +220,8 @@ func (r *receiver) heartbeat(frame transport.Frame) error {
 		r.client.writeBatcher.spacing.Store(int64(min(b.Spacing, maxSpacing)))
 		r.granted.Store(int64(b.Grace))
 	}
+	r.leadsMoney.hear(b.LeadsMoney)
+	r.leadsCell.hear(b.Groups[0].Term != 0)
 	r.client.calendar.hear(r.conn.Peer().Name, b.UnixMs)
 	// The first echo goes before any command, so the node can always tell a command's age.
 	r.client.writeBatcher.send(r.conn, kindEcho, &echo{

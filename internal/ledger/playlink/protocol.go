@@ -129,6 +129,8 @@ type heartbeat struct {
 	// CutOff is that of the node's own shortage. An older node sends none.
 	CutOff rank.CutOff
 	Mark   mark
+	// LeadsMoney says that the node leads the money group.
+	LeadsMoney bool
 }
 
 func (b *heartbeat) Fields(c *canon.Codec) {
@@ -147,6 +149,9 @@ func (b *heartbeat) Fields(c *canon.Codec) {
 		b.CutOff.Fields(c)
 	}
 	b.Mark.Fields(c)
+	if c.More() {
+		c.Bool(&b.LeadsMoney)
+	}
 }
 
 // A groupStatus is a node's place in one group.

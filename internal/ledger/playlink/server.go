@@ -72,6 +72,8 @@ type Server struct {
 	calendar     *calendar
 	groups       []*hosted
 	writeBatcher *writeBatcher
+	// hasMoneyGroup is false on the nodes of any other cell than the first.
+	hasMoneyGroup bool
 	// slateless is what heartbeats say of that.
 	slateless atomic.Pointer[[]byte]
 	rounds    rounds
@@ -94,6 +96,7 @@ func NewServer(network *identity.Network) *Server {
 		links: map[*transport.Conn]*gatewayLink{}, byClock: map[uint64][]*gatewayLink{}, rounds: rounds{asking: map[*transport.Conn]struct{}{}},
 	}
 	s.marks.gateways = map[uint64]*gatewayMark{}
+	s.hasMoneyGroup = network.Cell() == 0
 	s.ActiveVersion = func() uint32 { return version.Oldest }
 	s.Wall, s.calendar.wall = time.Now, func() time.Time { return s.Wall() }
 	for i := range network.PlaylistGroups {
@@ -181,7 +184,7 @@ func (s *Server) Run(ctx context.Context) error {
 		}
 		s.writeBatcher.deliver() // A group that cannot commit must not keep the others' answers waiting.
 		sameTerms := slices.EqualFunc(b.Groups, last.Groups, func(a, b groupStatus) bool { return a.Term == b.Term })
-		if !sameTerms || b.Sent-last.Sent > interval-pollInterval/2 {
+		if !sameTerms || b.LeadsMoney != last.LeadsMoney || b.Sent-last.Sent > interval-pollInterval/2 {
 			last, interval = b, s.broadcast(&b)
 		}
 	}
@@ -195,7 +198,7 @@ func (s *Server) heartbeat() heartbeat {
 	if restore == nil {
 		return b
 	}
-	b.RestoreEpoch = restoreEpoch{true, restore.Epoch}
+	b.RestoreEpoch, b.LeadsMoney = restoreEpoch{true, restore.Epoch}, s.leadsMoney()
 	if slateless := s.slateless.Load(); slateless != nil {
 		b.Slateless = *slateless
 	}
