@@ -180,6 +180,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Several cells](decisions/ledger/several-cells.md)
 - [A second without a majority](decisions/ledger/short-outages.md)
 - [Cells are simulated with their real parts, on a simulated clock](decisions/ledger/simulating-cells.md)
+- [A slow money group is waited for](decisions/ledger/slow-is-not-dead.md)
 - [A leader with a slow disk, and a leader left alone](decisions/ledger/slow-leaders.md)
 - [A leader that is short of CPU spreads its groups](decisions/ledger/spread-by-cpu.md)
 - [Upgrades on air, and naming a mismatch](decisions/ledger/upgrades-on-air.md)
