@@ -18,6 +18,9 @@ const (
 	fetchedFor = 4 * time.Second
 	// blobOverhead is what the bookkeeping costs for a blob, so that tiny blobs are bounded too.
 	blobOverhead = 192
+	// A gateway that has fetched from so many of a channel's segments in a row will probably want the next. One that a cache
+	// asked by chance will not, and copies that followed such readers would go to every gateway.
+	steadyReads = 3
 )
 
 type segmentID struct {
@@ -47,6 +50,8 @@ type custody struct {
 	absorbed bool
 	// viewers has a function for each download, which cuts it off.
 	viewers map[*func()]struct{}
+	// readers are the gateways that have fetched from it.
+	readers []string
 }
 
 func (seg *segment) cost() (bytes int64) {
@@ -60,12 +65,29 @@ func (seg *segment) blob(hash proof.Hash) int {
 	return slices.IndexFunc(seg.blobs, func(b Blob) bool { return b.Hash == hash })
 }
 
-// A shelf has one channel's segments, oldest first. reader is the gateway that last fetched one of them.
+// A shelf has one channel's segments, oldest first. reader is the gateway that last fetched steadyReads of them in a row.
 type shelf struct {
 	segments []*segment
 	reader   string
 	// check is nil until its playlist is first read.
 	check *playlistCheck
+}
+
+// noteRead takes the index of the segment from which a gateway has fetched.
+func (sh *shelf) noteRead(index int, reader string) {
+	if seg := sh.segments[index]; !slices.Contains(seg.readers, reader) {
+		seg.readers = append(seg.readers, reader)
+	}
+	inARow := 0
+	for _, seg := range slices.Backward(sh.segments[:index+1]) {
+		if !slices.Contains(seg.readers, reader) {
+			break
+		}
+		inARow++
+	}
+	if inARow >= steadyReads {
+		sh.reader = reader
+	}
 }
 
 // replacement returns the first held segment that pushes seg out of the last few of its playlist, or nil.
@@ -114,10 +136,10 @@ func (c *cache) find(channel string, hash proof.Hash, reader string) *segment {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if sh := c.shelves[channel]; sh != nil {
-		for _, seg := range slices.Backward(sh.segments) {
+		for i, seg := range slices.Backward(sh.segments) {
 			if seg.blob(hash) >= 0 {
 				if reader != "" {
-					sh.reader = reader
+					sh.noteRead(i, reader)
 				}
 				return seg
 			}

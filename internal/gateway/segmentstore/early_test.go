@@ -250,7 +250,8 @@ func TestALowLatencySegmentsSourceGoesWhereItsPartsAre(t *testing.T) {
 		f, parts := newFleet(t, 4), inParts().blobs
 		m := f.beginMaking(usualBytes)
 		partsAt := f.holdParts(parts[:testParts])
-		f.nodes["g0"].cache.find("news", parts[0].Hash, f.nodes["g0"].ranked("news")[2].name) // A reader would be the next taker.
+		other := slices.DeleteFunc(f.nodes["g0"].links(), func(l *link) bool { return l.name == partsAt })[0]
+		f.nodes["g0"].cache.shelves["news"].reader = other.name // It would be the next taker.
 		sends := f.timedSends()
 		m.output(m.blobs, 0, 2000)
 		holders, _, err := f.nodes["g0"].HoldRest(t.Context(), m.early, "news", 0, append(parts, m.blobs...))

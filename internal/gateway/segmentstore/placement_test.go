@@ -12,8 +12,10 @@ import (
 
 // readBy has g0 see a gateway fetch a channel.
 func (f *fleet) readBy(name, channel string) {
-	h := f.hold("g0", channel, 100)
-	require.NotNil(f.t, f.nodes["g0"].cache.find(channel, h.blobs[0].Hash, name))
+	for range 3 {
+		h := f.hold("g0", channel, 100)
+		require.NotNil(f.t, f.nodes["g0"].cache.find(channel, h.blobs[0].Hash, name))
+	}
 }
 
 // nearby waits until a node has measured all of its peers as near.
@@ -44,6 +46,21 @@ func TestTheCopyGoesToTheGatewayThatReadsTheChannel(t *testing.T) {
 		// A reader who finds both holders gone looks only in the channel's order, so a repair keeps to that.
 		seg := &segment{channel: "news"}
 		f.eventually("repairs ignore the reader", func() bool { return f.nodes["g0"].repairTakers(seg)[0] == order[0] })
+	})
+}
+
+func TestFetchesAtAnyGatewayDoNotScatterTheCopies(t *testing.T) {
+	inLargeZones(t, map[string]int{"": 32}, func(f *fleet) {
+		takers := map[string]bool{}
+		for i := range 31 {
+			h := f.hold("1", "news", 100, 100, 100, 100)
+			takers[h.holders[1]] = true
+			for k, b := range h.blobs {
+				_, err := f.get(fmt.Sprint(2+(4*i+k)%31), h, b.Hash)
+				require.NoError(f.t, err)
+			}
+		}
+		require.Len(f.t, takers, 1)
 	})
 }
 

@@ -70,7 +70,10 @@ func TestTheCopyGoesToTheSafestZoneThatIsLeft(t *testing.T) {
 
 func TestAReaderInTheSameZoneDoesNotGetTheCopy(t *testing.T) {
 	inZones(t, "east.a.1 east.a.2 east.b.1", func(f *fleet) {
-		f.requireGets("east.a.2", f.hold("east.a.1", "news", 100))
+		for range 3 {
+			f.requireGets("east.a.2", f.hold("east.a.1", "news", 100))
+		}
+		require.Equal(f.t, "east.a.2", f.nodes["east.a.1"].cache.reader("news"))
 		require.Equal(f.t, "east.b.1", f.hold("east.a.1", "news", 100).holders[1])
 	})
 }
