@@ -156,14 +156,19 @@ func (g simGroups) ReportGap(_ context.Context, h *proof.Header, part *playlist.
 // relayGapReports sends them through another gateway, while only this one is cut off from the ledger.
 func (g *simGateway) relayGapReports() {
 	for g.sleep(250*time.Millisecond) && g.run() {
-		for _, n := range g.gapReports.Unacknowledged(100, func(*gapreports.Report) bool { return true }) {
-			cmd, _ := g.gapReportCommand(n)
-			g.mu.Lock()
-			if g.down == 0 && g.fault != nil && g.fault.kind == cutFromLedger && !g.losesGapReport(n) {
-				g.logLocked("%s relays %d: refusal %d", g.name, n.Header.Position, g.apply(cmd).Refusal)
-				g.gapReports.Acknowledge(n)
+		g.gapReports.PassOn(100, func(*gapreports.Report) bool { return true }, func(reports []*gapreports.Report) (taken bool) {
+			taken = true
+			for _, n := range reports {
+				cmd, _ := g.gapReportCommand(n)
+				g.mu.Lock()
+				if g.down == 0 && g.fault != nil && g.fault.kind == cutFromLedger && !g.losesGapReport(n) {
+					g.logLocked("%s relays %d: refusal %d", g.name, n.Header.Position, g.apply(cmd).Refusal)
+				} else {
+					taken = false
+				}
+				g.mu.Unlock()
 			}
-			g.mu.Unlock()
-		}
+			return taken
+		})
 	}
 }

@@ -25,21 +25,25 @@ type GapReport struct {
 	AgeMs int64 `json:"age_ms"`
 }
 
-// WithGapReports adds to next the taking of other gateways' gap reports. pass reports whether the playlist groups have them all.
-func WithGapReports(next http.Handler, pass func(context.Context, []GapReport) bool) http.Handler {
+// WithGapReports adds to next the taking of other gateways' gap reports.
+func WithGapReports(next http.Handler, take func([]GapReport)) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", next)
 	mux.HandleFunc("POST "+gapReportsPath, func(w http.ResponseWriter, r *http.Request) {
 		answer(proof.RoleGateway, "only a gateway may report positions", func() bool {
 			var reports []GapReport
 			err := json.NewDecoder(http.MaxBytesReader(w, r.Body, MaxGapReports*maxGapReportBytes)).Decode(&reports)
-			return err == nil && len(reports) <= MaxGapReports && pass(r.Context(), reports)
+			if err != nil || len(reports) > MaxGapReports {
+				return false
+			}
+			take(reports)
+			return true
 		})(w, r)
 	})
 	return mux
 }
 
-// PassGapReports reports whether the gateway with this link address has passed gap reports on. The client must call as a gateway.
+// PassGapReports reports whether the gateway with this link address has taken gap reports. The client must call as a gateway.
 func (c *Client) PassGapReports(ctx context.Context, address string, reports []GapReport) bool {
 	body, _ := json.Marshal(reports) // Nothing in a gap report can fail it.
 	passed, err := call[bool](ctx, c, http.MethodPost, address, gapReportsPath, bytes.NewReader(body))

@@ -24,6 +24,8 @@ type Report struct {
 	hasMedia bool
 	// overdue is the segment's Overdue.
 	overdue proof.Position
+	// passed says that two gateways have it, so it goes to no third.
+	passed bool
 	// told lets reads pass it, once it is in a table.
 	told func()
 }
@@ -38,6 +40,11 @@ func Of(in *ingest.Segment) Report {
 func Before(h *proof.Header, next proof.Position) Report {
 	last := proof.Header{Channel: h.Channel, Broadcast: h.Broadcast, Position: next - 1, NominalMs: uint32(deadlines.SegmentLength.Milliseconds())}
 	return Report{Header: last, End: time.Now().Add(-deadlines.Gap), whole: true}
+}
+
+// Passed returns the gap report that another gateway has passed on.
+func Passed(h *proof.Header, upload *playlist.UploadPart, end time.Time) Report {
+	return Report{Header: *h, Upload: upload, End: end, whole: !time.Now().Before(end), passed: true}
 }
 
 // ExpectedEnd returns when a segment's 6 s began, or should begin.
@@ -56,7 +63,12 @@ func (n *Report) isOverdue() bool { return !time.Now().Before(n.due()) }
 // repeats reports whether a gap report adds nothing to an earlier one. The dates of a segment's resends differ a little.
 func (n *Report) repeats(earlier *Report) bool {
 	const sameDate = 50 * time.Millisecond
-	return n.Header == earlier.Header && n.whole == earlier.whole && earlier.End.Sub(n.End) < sameDate
+	if n.Upload != nil && n.whole != earlier.whole {
+		return false // The group records a file once it is whole.
+	}
+	onlyOverdue := !n.hasMedia && n.Upload == nil && n.isOverdue()
+	reached := n.Header.Broadcast == earlier.Header.Broadcast && n.Header.Position <= earlier.Header.Position
+	return n.Header == earlier.Header && earlier.End.Sub(n.End) < sameDate || onlyOverdue && reached && earlier.hasMedia && earlier.isOverdue()
 }
 
 // covers reports whether a gap report makes another's gap at once.

@@ -41,7 +41,7 @@ type Table struct {
 // A channel's gap reports are in the order of their positions. A goroutine sends them for as long as some are unacknowledged.
 type channel struct {
 	unacknowledged []*Report
-	// acknowledged has those of the last 6 s, since a sender repeats a refused segment several times a second.
+	// acknowledged has those that a sender may still repeat: it does so several times a second, and again once the segment is overdue.
 	acknowledged []*Report
 	sending      bool
 }
@@ -58,8 +58,11 @@ func (t *Table) Add(n Report) {
 		c = new(channel)
 		t.channels[n.Header.Channel] = c
 	}
-	if slices.ContainsFunc(c.unacknowledged, n.repeats) || slices.ContainsFunc(c.acknowledged, n.repeats) {
-		return
+	for _, earlier := range slices.Concat(c.unacknowledged, c.acknowledged) {
+		if n.repeats(earlier) {
+			earlier.hasMedia = earlier.hasMedia || n.hasMedia && n.Header == earlier.Header
+			return
+		}
 	}
 	n.told = t.groups.Owe(n.Header.Channel, n.due())
 	if c.add(&n); !c.sending {
@@ -94,7 +97,7 @@ func (t *Table) send(name string, c *channel) {
 		if err == nil && n.overdue > 0 {
 			t.Add(Before(&n.Header, n.overdue))
 		}
-		t.Acknowledge(n)
+		t.acknowledge(n)
 	}
 }
 
@@ -115,22 +118,31 @@ func (t *Table) dropIfIdle(name string, c *channel) {
 	}
 }
 
-// Unacknowledged returns up to most of the gap reports that wait, for another gateway to pass on.
-func (t *Table) Unacknowledged(most int, wanted func(*Report) bool) (found []*Report) {
+// PassOn gives pass up to most of the gap reports that wait, for another gateway. If that takes them, they go to no other.
+// They stay in this table too, since that gateway may fail.
+func (t *Table) PassOn(most int, wanted func(*Report) bool, pass func([]*Report) (taken bool)) {
+	var found []*Report
 	t.mu.Lock()
-	defer t.mu.Unlock()
 	for _, c := range t.channels {
 		for _, n := range c.unacknowledged {
-			if len(found) < most && wanted(n) {
+			if len(found) < most && !n.passed && wanted(n) {
 				found = append(found, n)
 			}
 		}
 	}
-	return found
+	t.mu.Unlock()
+	if len(found) == 0 || !pass(found) {
+		return
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, n := range found {
+		n.passed = true
+	}
 }
 
-// Acknowledge says that its group has answered one of the table's gap reports.
-func (t *Table) Acknowledge(n *Report) {
+// acknowledge says that its group has answered one of the table's gap reports.
+func (t *Table) acknowledge(n *Report) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	c := t.channels[n.Header.Channel]
@@ -140,7 +152,7 @@ func (t *Table) Acknowledge(n *Report) {
 	n.told()
 	is := func(other *Report) bool { return other == n }
 	c.unacknowledged, c.acknowledged = slices.DeleteFunc(c.unacknowledged, is), append(c.acknowledged, n)
-	time.AfterFunc(deadlines.Gap, func() {
+	time.AfterFunc(deadlines.Gap+max(time.Until(n.due()), 0), func() {
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		c.acknowledged = slices.DeleteFunc(c.acknowledged, is)

@@ -91,11 +91,11 @@ func TestAfterAnOutageTheGroupHearsOnceOfEachYoungPositionAndOfTheNewestOverdue(
 		for _, p := range []proof.Position{1, 4, 5, 2, 5, 3, 0} { // An older one must not cancel a newer.
 			table.Add(Of(segmentAt(p, time.Duration(5-p)*deadlines.SegmentLength)))
 		}
-		require.Len(t, table.Unacknowledged(10, func(*Report) bool { return true }), 4)
+		require.Len(t, table.channels["c"].unacknowledged, 4)
 		require.Equal(t, []proof.Position{2, 3, 4, 5}, g.after(time.Second))
 
 		table.Add(Of(segmentAt(5, time.Second)))
-		require.Len(t, g.after(deadlines.Gap), 4)
+		require.Len(t, g.after(2*deadlines.Gap), 4)
 		require.Empty(t, table.channels)
 	})
 }
@@ -120,7 +120,7 @@ func TestReadsWaitFromAChannelsFirstLostPositionUntilItsGroupHasAnswered(t *test
 			time.Sleep(deadlines.SegmentLength)
 			require.Equal(t, firstDue, g.mark())
 		}
-		require.Len(t, g.owed, len(table.Unacknowledged(maxPerChannel, func(*Report) bool { return true })))
+		require.Len(t, g.owed, len(table.channels["c"].unacknowledged))
 		g.after(time.Minute)
 		require.Zero(t, g.mark())
 	})
@@ -140,4 +140,40 @@ func TestReadsWaitForAWatchedSegmentUntilItHasItsPositionOrIsReported(t *testing
 			require.Zero(t, g.mark())
 		})
 	}
+}
+
+func TestALostSegmentCostsItsGroupOneReport(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, whole := new(group), segmentAt(7, -deadlines.SegmentLength)
+		table, arriving := NewTable(g), &ingest.Segment{Header: whole.Header, Stream: segment.New(2000, 0), Began: time.Now()}
+		table.Add(Of(arriving))
+		time.Sleep(deadlines.SegmentLength)
+		table.Add(Of(whole))
+		time.Sleep(deadlines.Gap + deadlines.SegmentLength)
+		table.Add(Before(&whole.Header, 8))
+		require.Equal(t, []proof.Position{7}, g.after(0))
+
+		table.Add(Before(&whole.Header, 9))
+		require.Equal(t, []proof.Position{7, 8}, g.after(0))
+	})
+}
+
+func TestAReportIsPassedOnOnceAndStillSent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := &group{back: time.Now().Add(time.Second)}
+		table, peer, tries := NewTable(g), NewTable(g), 0
+		table.Add(Of(segmentAt(7, 0)))
+		for range 5 {
+			for _, from := range []*Table{table, peer} {
+				from.PassOn(10, func(*Report) bool { return true }, func(reports []*Report) bool {
+					if tries++; tries > 1 {
+						peer.Add(Passed(&reports[0].Header, nil, reports[0].End))
+					}
+					return tries > 1
+				})
+			}
+		}
+		require.Equal(t, 2, tries, "the first fails, and the second is the last")
+		require.Equal(t, []proof.Position{7, 7}, g.after(time.Second))
+	})
 }

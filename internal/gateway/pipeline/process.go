@@ -45,11 +45,16 @@ func (p *Pipeline) run(ctx, arriving context.Context, a *arrival) (ingest.Result
 }
 
 // process is a segment's whole path through the gateway, from its first frame or from its end.
-func (p *Pipeline) process(ctx, arriving context.Context, a *arrival) (ingest.Result, error) {
+func (p *Pipeline) process(ctx, arriving context.Context, a *arrival) (_ ingest.Result, refusal error) {
 	in := a.request()
 	freshCopy := p.Peers.Allows(health.TrustRegistry, in.Header.Channel)
 	stopWatch := p.Peers.GapReports.Watch(a.request, p.ReportGap)
-	defer stopWatch()
+	defer func() {
+		if errors.Is(refusal, ingest.ErrUnavailable) {
+			p.ReportGap(ctx, a.request()) // No read may slip in between the watch and the report.
+		}
+		stopWatch()
+	}()
 
 	// Check it and plan its jobs, and then take its memory, funds and position (secure.go).
 	t, err := p.accept(arriving, in)

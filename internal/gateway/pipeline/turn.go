@@ -45,8 +45,8 @@ func (p *Pipeline) awaitTurn(ctx context.Context, in *ingest.Segment) (segment.S
 				return first, nil
 			}
 		}
-		if !gapReported && !p.Playlists.Down(in.Header.Channel) {
-			p.ReportGap(ctx, in) // Its gap must not wait for the money group, or for other gateways.
+		if !gapReported && in.Pinned && !p.Playlists.Down(in.Header.Channel) {
+			p.ReportGap(ctx, in) // Nobody could send it again if this gateway died. Any other is reported only if it is still waiting near its deadline.
 			gapReported = true
 		}
 		if !pace.Sleep(ctx, wait) {

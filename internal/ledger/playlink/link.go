@@ -19,8 +19,10 @@ import (
 const (
 	dialTimeout = 2 * time.Second
 	redialDelay = 100 * time.Millisecond
-	// linkTimeout is how long a link may be silent. After a cut, a new link beats TCP's back-off.
+	// linkTimeout is how long the other end of a link may acknowledge nothing. After a cut, a new link beats TCP's back-off.
 	linkTimeout = 3 * time.Second
+	// nodeSilence is how long a node may be silent while its machine acknowledges. It is paused or slow, and a new link would only give it more to do.
+	nodeSilence = 10 * time.Second
 	maxLinks    = 32
 )
 
@@ -99,7 +101,7 @@ func (c *Client) tickLinks(elapsed time.Duration) {
 		}
 		if heard := l.conn.Heard(); !heard.Equal(l.heard) {
 			l.heard, l.silent = heard, 0
-		} else if l.silent += elapsed; l.silent > linkTimeout {
+		} else if l.silent += elapsed; l.silent > nodeSilence {
 			l.conn.Close()
 		}
 	}
@@ -108,6 +110,7 @@ func (c *Client) tickLinks(elapsed time.Duration) {
 // use reads a connection until it fails.
 func (c *Client) use(ctx context.Context, l *link, conn *transport.Conn) error {
 	conn.Expedite()
+	_ = conn.DropUnacknowledged(linkTimeout) // Where the kernel cannot, nodeSilence ends it.
 	r := receiver{client: c, keepaliveSender: &keepaliveSender{conn: conn}}
 	c.mu.Lock()
 	*l = link{keepaliveSender: r.keepaliveSender, name: conn.Peer().Name}

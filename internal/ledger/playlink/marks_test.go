@@ -151,9 +151,9 @@ func TestANewGatewayAnswersViewersAtOnce(t *testing.T) {
 	})
 }
 
-// withoutMark returns a message as a peer of version 8 sends it.
-func withoutMark(v canon.Value) []byte {
-	whole := canon.Marshal(v)
+// withoutMark returns an echo as a gateway of version 8 sends it.
+func withoutMark(e *echo) []byte {
+	whole := canon.Marshal(e)
 	return whole[:len(whole)-len(canon.Marshal(new(mark)))]
 }
 
@@ -179,8 +179,7 @@ func TestWithALeaderOfVersion8ReadsWaitASecondAfterEachOutage(t *testing.T) {
 	simnet.Run(t, "leader", func(t *testing.T) {
 		c := newCluster(t, 1, 1)
 		client := NewClient(c.network, c.hosts[0].id)
-		var b heartbeat
-		require.NoError(t, canon.Unmarshal(withoutMark(&heartbeat{Groups: []groupStatus{{Term: 1}}}), &b))
+		b := heartbeat{Groups: []groupStatus{{Term: 1}}}
 		for range 2 {
 			for back := time.Now(); time.Since(back) < 2*time.Second; time.Sleep(heartbeatInterval) {
 				client.exchangeMarks(&b)

@@ -67,6 +67,8 @@ type call struct {
 	bounced bool
 	// mayWait says that the leader may hold it for another gateway.
 	mayWait bool
+	// patient says that it outlasts an outage, for as long as its leader is followed. Its caller would only send it there again.
+	patient bool
 	// sent is when its last try was.
 	sent   time.Time
 	result playlist.Result
@@ -104,7 +106,7 @@ func (g *remote) timedCall(ctx context.Context, cmd *pb.Command) (playlist.Resul
 	if err != nil {
 		return playlist.Result{}, time.Time{}, err
 	}
-	c := &call{command: command, mayWait: cmd.GetLease() != nil || cmd.GetOpen() != nil, done: make(chan error, 1)}
+	c := &call{command: command, mayWait: cmd.GetLease() != nil || cmd.GetOpen() != nil, patient: cmd.GetGapReport() != nil, done: make(chan error, 1)}
 	if err := g.begin(c); err != nil {
 		return playlist.Result{}, time.Time{}, err
 	}
@@ -202,6 +204,8 @@ func (g *remote) observe(from *keepaliveSender, s *groupStatus) {
 			g.follow(nil)
 		}
 		return
+	case conn == g.leader && s.Term == g.copiesTerm:
+		g.term = s.Term // A leader that was only paused or slow still has all that it was sent.
 	case s.Term > g.term || g.leader == nil:
 		if g.down && (!from.knowsEpoch || s.Term < g.copiesTerm) {
 			g.dropCopies() // It may have come back from a backup.
@@ -247,7 +251,9 @@ func (g *remote) lost(conn *transport.Conn) {
 // follow moves everything to a new leader, or to none. Watches go first, so that
 // every answer from the new leader covers them.
 func (g *remote) follow(leader *keepaliveSender) {
-	g.send(kindLeave, &ref{Group: g.index})
+	if g.send(kindLeave, &ref{Group: g.index}); g.down {
+		g.failCalls(false)
+	}
 	if g.leader = nil; leader == nil {
 		g.following.Store(nil)
 		return
@@ -276,7 +282,6 @@ func (g *remote) tick(elapsed time.Duration) (name, address string) {
 		g.beginOutage()
 	}
 	if g.silent > timeout {
-		g.follow(nil)
 		g.term = 0 // Terms start lower after a restore from a backup.
 	}
 	if g.leader != nil {
@@ -293,11 +298,18 @@ func (g *remote) tick(elapsed time.Duration) (name, address string) {
 func (g *remote) beginOutage() {
 	g.down, g.returned = true, make(chan struct{})
 	g.ready.Store(false)
-	for _, c := range g.calls {
-		c.done <- ErrUnavailable
-	}
-	clear(g.calls)
+	g.failCalls(g.leader != nil)
 	g.failReads()
+}
+
+func (g *remote) failCalls(sparePatient bool) {
+	maps.DeleteFunc(g.calls, func(_ uint64, c *call) bool {
+		if c.patient && sparePatient {
+			return false
+		}
+		c.done <- ErrUnavailable
+		return true
+	})
 }
 
 func (g *remote) endOutage() {

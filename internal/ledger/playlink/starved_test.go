@@ -36,6 +36,7 @@ func TestACopyOutlastsAShortOutageIfTheLedgerIsKnownToBeTheSame(t *testing.T) {
 			time.Sleep(2 * linkTimeout)
 			synctest.Wait()
 			require.True(t, a.Down("c"))
+			a.Conns()[0].Close() // By the same link, it could only be the same ledger.
 			a.joined.known = known
 			a.freeze(false, c.hosts...)
 			c.until("the group is back", a.Ready)
