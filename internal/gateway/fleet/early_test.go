@@ -26,7 +26,7 @@ func (c *recordedCopy) Add(rendition string, offset int, data []byte, _ uint32) 
 	c.added[rendition] = c.added[rendition][:offset] + string(data)
 }
 
-func (c *recordedCopy) SendDue() { c.sent <- maps.Clone(c.added) }
+func (c *recordedCopy) SendDue(bool) { c.sent <- maps.Clone(c.added) }
 
 func TestOutputsGoToTheEarlyCopyAsTheyAreRead(t *testing.T) {
 	r, id := newRig(t), identity.New()

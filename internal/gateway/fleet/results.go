@@ -23,6 +23,8 @@ const (
 	maxPieces = 1000
 	// Small pieces share a recycled buffer of leastPieceBytes.
 	leastPieceBytes = 4 << 10
+	// A shorter result has only a last chunk, which the segment's listing is about to copy.
+	longResultBytes = 64 << 10
 )
 
 var errChatter = fmt.Errorf("the worker sent over %d messages a second", messagesPerSecond)
@@ -98,7 +100,7 @@ func (l *link) receiveProgress(frame transport.Frame) error {
 		return errors.New("the payload is not the sum of its pieces")
 	}
 	l.hear(m.Load, func() { l.fleet.scheduler.Progress(came, l.worker, m.Attempt, m.Ms) })
-	var early EarlyCopy // An attempt's pieces are all of one segment.
+	var seg *Segment // An attempt's pieces are all of one segment.
 	for _, piece := range m.Pieces {
 		t := l.task(piece.Task, false)
 		if t == nil {
@@ -111,17 +113,15 @@ func (l *link) receiveProgress(frame transport.Frame) error {
 		}
 		if t.overran {
 			unwanted += int(piece.Bytes)
-		} else if early = t.seg.early; early != nil {
-			early.Add(t.profile.Name, t.bytes-int(piece.Bytes), t.last(int(piece.Bytes)), m.Ms)
 		}
+		t.copyEarly(int(piece.Bytes), m.Ms)
+		seg = t.seg
 		if t.overran != overran {
 			l.answer(m.Load, func() { l.fleet.scheduler.Overran(l.worker, piece.Task) })
 		}
 	}
 	l.timePayload(total, came)
-	if early != nil {
-		early.SendDue()
-	}
+	seg.sendEarly()
 	for i := range m.Parts {
 		if err := l.receivePart(l.task(m.Parts[i].Task, false), &m.Parts[i]); err != nil {
 			return err
@@ -181,6 +181,10 @@ func (l *link) receiveResult(frame transport.Frame) error {
 	l.timePayload(frame.PayloadBytes, came)
 	if err != nil && t.bytes <= proof.MaxOutputBytes {
 		return err
+	}
+	if err == nil && frame.PayloadBytes >= longResultBytes {
+		t.copyEarly(frame.PayloadBytes, 0)
+		t.seg.sendEarly()
 	}
 	partsErr := l.receiveLastParts(t, &m)
 	if data := t.join(); err == nil && !t.overran && proof.Sum(data) == m.Receipt.Output {

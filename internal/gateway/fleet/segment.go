@@ -43,8 +43,8 @@ func (in *Input) forScheduler() scheduler.Input {
 type EarlyCopy interface {
 	// Add takes a rendition's bytes from an offset on. Its worker says that they end at ms.
 	Add(rendition string, offset int, data []byte, ms uint32)
-	// SendDue follows those of one message.
-	SendDue()
+	// SendDue follows those of one message. ended says that the source has.
+	SendDue(ended bool)
 }
 
 // A Segment is one that workers transcode. It carries calls to the scheduler's goroutine, and results back.
@@ -73,6 +73,19 @@ func (seg *Segment) OnDispute() { go seg.disputed() }
 func (seg *Segment) source() *Source { return seg.input.Load().Source }
 
 func (seg *Segment) parts() []*scheduler.Part { return seg.input.Load().Parts }
+
+// copyEarly passes on the bytes that a task's output has just gained.
+func (t *task) copyEarly(size int, ms uint32) {
+	if early := t.seg.early; early != nil && !t.overran {
+		early.Add(t.profile.Name, t.bytes-size, t.last(size), ms)
+	}
+}
+
+func (seg *Segment) sendEarly() {
+	if seg != nil && seg.early != nil {
+		seg.early.SendDue(seg.source() != nil)
+	}
+}
 
 // maxBytes bounds a rendition of what has come.
 func (seg *Segment) maxBytes(profile proof.Profile) int {

@@ -26,10 +26,12 @@ func (p *Pipeline) copySourceEarly(t *transcoding) {
 		return
 	}
 	isListed := t.channel.Adds(proof.SourceRendition) && !t.channel.Settings.GetMetadataTrack() && !t.state.ladder.Load().obstructed.Load()
-	if isListed || len(p.Registry.Restreams(t.Header.Channel)) > 0 {
-		t.early.Add("", 0, t.input.Data, t.input.Ms) // No rendition has an empty name.
-		if t.source == nil {                         // Otherwise it would hold up the same bytes on their way to the workers, so it leaves with their first outputs.
-			t.early.SendDue()
-		}
+	if !isListed && len(p.Registry.Restreams(t.Header.Channel)) == 0 {
+		return
+	}
+	t.early.Add("", 0, t.input.Data, t.input.Ms) // No rendition has an empty name.
+	// A whole source would hold up the same bytes on their way to the workers, so it leaves with their first outputs.
+	if t.source == nil {
+		t.early.SendDue(false)
 	}
 }

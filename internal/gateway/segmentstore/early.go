@@ -17,6 +17,9 @@ import (
 const (
 	// leastEarlyBytes is the least that is worth a message of its own.
 	leastEarlyBytes = 32 << 10
+	// An output that comes all at once, as an upload's or a rerun's does, is passed on in messages of bulkEarlyBytes.
+	// The first must be long enough to show the link's speed.
+	bulkEarlyBytes = 192 << 10
 	// SmallSegmentBytes is the size under which a segment gains nothing from an EarlyCopy.
 	SmallSegmentBytes = 2 * leastEarlyBytes
 )
@@ -75,7 +78,7 @@ func (e *EarlyCopy) Add(name string, offset int, data []byte, ms uint32) {
 	}
 	fresh := data[stream.reached.bytes-offset:]
 	stream.pieces = append(stream.pieces, append(buffers.NewBuffer(len(fresh)), fresh...))
-	stream.reached = streamMark{len(stream.pieces), offset + len(data), ms}
+	stream.reached = streamMark{len(stream.pieces), offset + len(data), max(ms, stream.reached.ms)}
 }
 
 // stream returns nil if no more is taken.
@@ -93,10 +96,13 @@ func (e *EarlyCopy) stream(name string) *earlyStream {
 
 // SendDue sends what has been added, once that lasts as long as what is still to come: half of the segment, then a quarter, and so on.
 // So a link that can carry the stream has finished each message when the next is due, and there are few.
-func (e *EarlyCopy) SendDue() {
+// ended says that the source has, so that the listing waits for whatever is still to come.
+func (e *EarlyCopy) SendDue(ended bool) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if !slices.ContainsFunc(e.streams, e.isDue) || e.unsentBytes() < leastEarlyBytes || !e.chooseTaker() {
+	unsent := e.unsentBytes()
+	due := unsent >= leastEarlyBytes && slices.ContainsFunc(e.streams, e.isDue) || ended && unsent >= bulkEarlyBytes
+	if !due || !e.chooseTaker() {
 		return
 	}
 	head, first := &earlyBytes{id: e.to.id, sizes: make([]uint32, len(e.streams))}, true

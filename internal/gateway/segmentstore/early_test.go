@@ -49,7 +49,7 @@ func (m *making) output(blobs []Blob, fromMs, untilMs uint32) {
 			m.early.Add(string(rune('a'+i)), from, piece, ms)
 			clear(piece) // The fleet recycles it.
 		}
-		m.early.SendDue()
+		m.early.SendDue(false)
 		last = ms
 	}
 }
@@ -108,6 +108,20 @@ func TestOnlyTheLastChunkFollowsTheLastByte(t *testing.T) {
 	})
 }
 
+func TestAnOutputThatComesAllAtOnceIsPassedOnAsItComes(t *testing.T) {
+	simnet.Test(t, func(t *testing.T) {
+		const pieceBytes = 100_000
+		f := newFleet(t, 2)
+		sends, m := f.timedSends(), f.beginMaking(usualBytes)
+		for from := 0; from < usualBytes-pieceBytes; from += pieceBytes {
+			m.early.Add("a", from, m.blobs[0].Data[from:from+pieceBytes], 0) // Its worker tells of no progress until it has sent all.
+			m.early.SendDue(true)
+		}
+		m.seal()
+		require.Equal(t, []int{2 * pieceBytes, 2 * pieceBytes}, sends())
+	})
+}
+
 func TestAChecksBytesAndAReplacementsAreNotSentAgain(t *testing.T) {
 	simnet.Test(t, func(t *testing.T) {
 		f := newFleet(t, 2)
@@ -159,7 +173,7 @@ func TestEarlyBytesAreNotServedAndTakeRoomUntilTheyAreDropped(t *testing.T) {
 			for i, b := range m.blobs {
 				m.early.Add(string(rune('a'+i)), 0, b.Data, 2000)
 			}
-			m.early.SendDue()
+			m.early.SendDue(false)
 			time.Sleep(time.Millisecond)
 			require.EqualValues(t, usualBytes, f.nodes["g1"].fill().used)
 			m.holders = [2]string{"g0", "g1"}
@@ -233,7 +247,7 @@ func TestAnEarlyCopyInItsOwnZoneGivesWayToAnother(t *testing.T) {
 	inZones(t, "east.a.1 east.a.2", func(f *fleet) {
 		blobs, early := randomBlobs(usualBytes), f.nodes["east.a.1"].BeginCopy("news", 0, 2000)
 		early.Add("a", 0, blobs[0].Data[:usualBytes/2], 1000)
-		early.SendDue()
+		early.SendDue(false)
 		f.start("east.b.1", 0)
 		f.announce()
 		require.NotZero(t, f.nodes["east.a.2"].fill().used)
@@ -297,7 +311,7 @@ func BenchmarkEarlyCopy(b *testing.B) {
 				data := blobs[i].Data
 				early.Add(name, len(data)*last/2000, data[len(data)*last/2000:len(data)*int(ms)/2000], ms)
 			}
-			early.SendDue()
+			early.SendDue(false)
 			last = int(ms)
 		}
 		for i := range blobs {
