@@ -121,7 +121,7 @@ func (a *audienceService) ReportAudience(ctx context.Context, r *pb.ReportAudien
 }
 
 func (a *audienceService) MergeBroadcasts(_ context.Context, r *pb.BroadcastRecords) (*pb.MergeBroadcastsResponse, error) {
-	return &pb.MergeBroadcastsResponse{}, a.history.Save(r.Records, a.date())
+	return &pb.MergeBroadcastsResponse{}, a.history.SaveWithOthers(r.Records, a.date())
 }
 
 func (a *audienceService) CopyBroadcasts(_ context.Context, r *pb.CopyBroadcastsRequest) (*pb.BroadcastRecords, error) {

@@ -8,7 +8,7 @@ import (
 
 // AudienceNode is Node, for viewers' counts and the history of broadcasts.
 func (c *Client) AudienceNode(address string) tombolav1connect.AudienceServiceClient {
-	return tombolav1connect.NewAudienceServiceClient(&http.Client{Transport: c.transport}, "https://"+address, options()...)
+	return tombolav1connect.NewAudienceServiceClient(&http.Client{Transport: c.calls}, "https://"+address, options()...)
 }
 
 // MoneyNodes returns the addresses of the money group, whatever the client's cell.

@@ -50,7 +50,9 @@ type Client struct {
 	StandbyFunds tombolav1connect.StandbyFundsServiceClient
 	LostCells    tombolav1connect.LostCellServiceClient
 	transport    *http.Transport
-	network      *identity.Network
+	// calls is the call link for a gateway, and transport for any other key.
+	calls   http.RoundTripper
+	network *identity.Network
 	// caller is set for a key with a role.
 	caller *transport.Caller
 	id     *identity.Identity
@@ -77,13 +79,13 @@ func New(network *identity.Network, id *identity.Identity) *Client {
 		},
 	}
 	h2.Protocols.SetHTTP2(true)
-	c, calls := &Client{transport: h2, network: network, id: id}, http.RoundTripper(h2)
+	c := &Client{transport: h2, calls: h2, network: network, id: id}
 	c.cellNodes, c.cells = c, &cellClients{byNumber: map[uint32]*Client{network.Cell(): c}}
 	if id.Certificate != nil {
 		c.caller = transport.NewCaller(id.ClientTLS(network.Key, network.NodeRole(), transport.Family(transport.CallProtocol).Names()...))
-		// Gateways make most of the ledger's calls, and all to one node.
+		// Gateways make most of the ledger's calls.
 		if id.Certificate.Role == proof.RoleGateway {
-			calls = c.caller
+			c.calls = c.caller
 		}
 	}
 	// An order of its own spreads a fleet's polls over the nodes, also after a rolling restart.
@@ -91,7 +93,7 @@ func New(network *identity.Network, id *identity.Identity) *Client {
 	shuffled := func() []string {
 		return slices.SortedFunc(slices.Values(network.Nodes()), func(a, b string) int { return cmp.Compare(maphash.String(seed, a), maphash.String(seed, b)) })
 	}
-	leader := newRouter(calls, shuffled)
+	leader := newRouter(c.calls, shuffled)
 	settings := options()
 	// Nodes are written to work beside the last release. Staff and owners can ask for anything.
 	if id.Certificate == nil || id.Certificate.Role == proof.RoleAdmin {
@@ -103,7 +105,7 @@ func New(network *identity.Network, id *identity.Identity) *Client {
 	c.Payouts = tombolav1connect.NewPayoutServiceClient(leader, "https://ledger", settings...)
 	c.History = tombolav1connect.NewAudienceServiceClient(leader, "https://ledger", settings...)
 	c.Reports = tombolav1connect.NewReportServiceClient(leader, "https://ledger", options()...)
-	cellLeader := newRouter(calls, shuffled)
+	cellLeader := newRouter(c.calls, shuffled)
 	c.moneyRouter, c.cellRouter = leader, cellLeader
 	c.Cell = tombolav1connect.NewCellServiceClient(cellLeader, "https://ledger", options()...)
 	c.Standby = tombolav1connect.NewCellStandbyServiceClient(cellLeader, "https://ledger", options()...)

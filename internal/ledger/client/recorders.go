@@ -12,7 +12,7 @@ import (
 
 // Recorders returns a client of the recorders' service, which retries at one node after another. Keep it, since it remembers which answers.
 func (c *Client) Recorders() tombolav1connect.RecorderServiceClient {
-	return recorderSearch{tombolav1connect.NewRecorderServiceClient(newRouter(c.cellNodes.transport, c.Nodes), "https://ledger", options()...), c}
+	return recorderSearch{tombolav1connect.NewRecorderServiceClient(newRouter(c.cellNodes.calls, c.Nodes), "https://ledger", options()...), c}
 }
 
 type recorderSearch struct {
@@ -88,5 +88,5 @@ func isPresent(r *pb.Recorder) bool { return !r.Absent }
 
 // RecordersAt returns one that makes one attempt, at the node with this host:port.
 func (c *Client) RecordersAt(address string) tombolav1connect.RecorderServiceClient {
-	return tombolav1connect.NewRecorderServiceClient(&http.Client{Transport: c.cellNodes.transport}, "https://"+address, options()...)
+	return tombolav1connect.NewRecorderServiceClient(&http.Client{Transport: c.cellNodes.calls}, "https://"+address, options()...)
 }

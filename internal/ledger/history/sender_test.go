@@ -4,11 +4,15 @@ import (
 	"context"
 	"path/filepath"
 	"sync/atomic"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
 )
 
 func TestNewsThatNoNodeHasTakenOutlastsItsSender(t *testing.T) {
@@ -58,5 +62,20 @@ func TestANodeThatWasAwayAnswersOnlyOnceItHasWhatItMissed(t *testing.T) {
 		isCutOff.Store(false)
 		time.Sleep(2 * time.Second)
 		require.Len(t, summary(t, away, news, 0, 10, time.Now()), 2)
+	})
+}
+
+func TestTheNewsOfManyGatewaysSharesAFewWrites(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, writes := newStore(t), 0
+		s.Added = func([]*pb.BroadcastRecord) { writes++ }
+		var gateways sync.WaitGroup
+		for number := range uint64(100) {
+			gateways.Go(func() { assert.NoError(t, s.SaveWithOthers(finished(number+1), time.Now())) })
+			time.Sleep(11 * time.Millisecond)
+		}
+		gateways.Wait()
+		require.LessOrEqual(t, writes, 5)
+		require.Empty(t, s.waiting)
 	})
 }

@@ -17,6 +17,7 @@ import (
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/process/crash"
+	"github.com/tombola-live/tombola/internal/process/pace"
 )
 
 var (
@@ -48,6 +49,14 @@ func NewStore(path string) *Store { return &Store{path: path, waiting: backlog{}
 // Save returns once the news is on the disk, since its sender then forgets it. Calls that come during a write share the next.
 func (s *Store) Save(records []*pb.BroadcastRecord, now time.Time) error {
 	s.Merge(records, now)
+	return s.Flush()
+}
+
+// SaveWithOthers is Save, but waits for up to sharedWriteEvery, so that the writes do not grow with the number of gateways.
+func (s *Store) SaveWithOthers(records []*pb.BroadcastRecord, now time.Time) error {
+	const sharedWriteEvery = 250 * time.Millisecond
+	s.Merge(records, now)
+	time.Sleep(pace.Until(sharedWriteEvery))
 	return s.Flush()
 }
 
