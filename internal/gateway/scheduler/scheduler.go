@@ -182,12 +182,15 @@ func (s *Scheduler) Tick() {
 	}
 }
 
-// TickInterval returns how often Tick should be called. With no segment nothing is urgent, and a waking costs more than a tick.
+// TickInterval returns how often Tick should be called. A waking costs more than a tick, so that is seldom unless a listing waits for it.
 func (s *Scheduler) TickInterval() time.Duration {
-	if len(s.segments) == 0 {
+	switch {
+	case len(s.segments) == 0:
 		return 5 * TickEvery
+	case len(s.waiting) > 0 || slices.ContainsFunc(s.segments, func(seg *Segment) bool { return seg.stage != arriving || len(seg.parts) > 0 }):
+		return TickEvery
 	}
-	return TickEvery
+	return judgeEvery
 }
 
 // At comes before every event. It takes a stall of the gateway's own out of every worker's time: the

@@ -310,7 +310,7 @@ func (s *Scheduler) watch(w *Worker) {
 			w.timedFrom, w.quietFrom = s.now, s.now.Add(w.roundTrip)
 		}
 	}
-	if s.now.Sub(w.judgedAt) >= judgeEvery || w.congested {
+	if s.now.Sub(w.judgedAt) >= judgeEvery-TickEvery/4 || w.congested {
 		s.judge(w)
 	}
 }
