@@ -31,8 +31,8 @@ func (g *gateway) useCell() {
 	g.ledger.HearLeaders(g.Playlists.MoneyLeader, g.Playlists.CellLeader)
 	g.Registry.UseCell(registry.CellFollower{
 		Cell: g.ledger.Cell, Run: g.Incarnation.Key(), Apply: g.applyCell,
-		MoneyHasLeader: func() bool { return g.Playlists.MoneyLeader() != "" },
-		Unfiled:        func(limit int) []*v1.ConvictRequest { return g.Fleet.VerdictsForCell(limit) }, // The fleet is made later.
+		ReachesMoneyLeader: g.ledger.ReachesMoneyLeader,
+		Unfiled:            func(limit int) []*v1.ConvictRequest { return g.Fleet.VerdictsForCell(limit) }, // The fleet is made later.
 	})
 }
 

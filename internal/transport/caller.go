@@ -56,6 +56,20 @@ func (c *Caller) Close() {
 	}
 }
 
+// Heard returns when the link to an address last brought anything, or zero.
+func (c *Caller) Heard(address string) time.Time {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if l := c.links[address]; l != nil {
+		select {
+		case <-l.ready:
+			return l.conn.Heard()
+		default:
+		}
+	}
+	return time.Time{}
+}
+
 // link begins to dial if need be. The dial outlasts the call that wants it, or a busy node would start handshake after handshake and finish none.
 func (c *Caller) link(address string) *callLink {
 	c.mu.Lock()
@@ -135,7 +149,7 @@ func (c *Caller) RoundTrip(request *http.Request) (*http.Response, error) {
 	_ = l.conn.Send(kindRequest, &callHead{ID: id, Path: request.URL.Path, Headers: flatten(request.Header)}, body) // A broken link shows when it is read.
 	// A call that is given up still watches the link, or a run of short calls would never notice its silence.
 	watch := time.AfterFunc(callSilence, func() {
-		if l.conn.Heard().Before(sent) {
+		if !l.conn.Heard().After(sent) {
 			l.stop()
 		}
 	})

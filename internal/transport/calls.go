@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/url"
 	"sync"
+	"time"
 
 	"github.com/tombola-live/tombola/internal/process/crash"
 	"github.com/tombola-live/tombola/proof"
@@ -24,9 +25,14 @@ const (
 	kindRequest  Kind = iota + 1 // callHead, and the body
 	kindCancel                   // callHead with only its ID
 	kindResponse                 // callHead, and the body
+	kindWorking                  // nothing. A caller before version 9 skips it
 )
 
-const maxHeaders = 64
+const (
+	maxHeaders = 64
+	// While a call waits for its answer, its link brings something about every workingEvery. So a caller can tell a slow node from a link that is cut.
+	workingEvery = 250 * time.Millisecond
+)
 
 var (
 	// A handler refuses most requests at a lower size, and can then say why.
@@ -68,7 +74,7 @@ func flatten(from http.Header) (headers []header) {
 // nextCall reads a frame of the protocol.
 func (c *Conn) nextCall() (kind Kind, head callHead, headers http.Header, body []byte, err error) {
 	frame, err := c.Next()
-	for err == nil && frame.Kind > kindResponse { // It is of a later version.
+	for err == nil && frame.Kind > kindResponse { // It is a sign of life, or of a later version.
 		frame, err = c.Next()
 	}
 	if err == nil {
@@ -93,7 +99,7 @@ func serveCalls(ctx context.Context, conn *Conn, handler http.Handler) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	var cancels sync.Map // by ID
-	state := conn.tls.ConnectionState()
+	state, open := conn.tls.ConnectionState(), newOpenCalls(conn)
 	for {
 		kind, head, headers, body, err := conn.nextCall()
 		switch {
@@ -110,7 +116,9 @@ func serveCalls(ctx context.Context, conn *Conn, handler http.Handler) error {
 				Method: http.MethodPost, URL: &url.URL{Path: head.Path}, Header: headers, ProtoMajor: 1, ProtoMinor: 1, TLS: &state,
 				Body: io.NopCloser(bytes.NewReader(body)), ContentLength: int64(len(body)),
 			}
+			open.add(1)
 			go func() {
+				defer open.add(-1)
 				defer cancels.Delete(head.ID)
 				defer cancel()
 				answerCall(conn, head.ID, handler, request.WithContext(call))
@@ -118,6 +126,39 @@ func serveCalls(ctx context.Context, conn *Conn, handler http.Handler) error {
 		default:
 			return fmt.Errorf("unknown call frame of kind %d", kind)
 		}
+	}
+}
+
+// openCalls sends a link's signs of life.
+type openCalls struct {
+	mu    sync.Mutex
+	count int
+	next  *time.Timer
+}
+
+func newOpenCalls(conn *Conn) *openCalls {
+	o := new(openCalls)
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.next = time.AfterFunc(workingEvery, func() {
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		if o.count > 0 && conn.Send(kindWorking, nil) == nil {
+			o.next.Reset(workingEvery)
+		}
+	})
+	return o
+}
+
+// add counts calls that begin or end. An answer is a sign of life too.
+func (o *openCalls) add(calls int) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	switch o.count += calls; {
+	case o.count == 0:
+		o.next.Stop()
+	case o.count == calls || calls < 0:
+		o.next.Reset(workingEvery)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"sync"
@@ -15,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/testutil/simnet"
 	"github.com/tombola-live/tombola/internal/testutil/tier"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof"
@@ -33,6 +35,10 @@ func newCallee(t *testing.T, handler http.HandlerFunc) *callee {
 	t.Parallel()
 	listener, err := transport.Listen("127.0.0.1:0")
 	require.NoError(t, err)
+	return calleeAt(t, listener, handler)
+}
+
+func calleeAt(t *testing.T, listener net.Listener, handler http.HandlerFunc) *callee {
 	c := &callee{T: t, network: proof.NewSigner(), address: listener.Addr().String()}
 	server := transport.NewServer(func(identity.Peer) transport.Trust {
 		if c.revoked.Load() {
@@ -114,20 +120,63 @@ func TestACallThatIsGivenUpEndsAtTheServerAndTheLinkGoesOn(t *testing.T) {
 	require.Equal(t, "200 [] ", answer)
 }
 
+// A mutableListener can have all that is written to its last connection dropped.
+type mutableListener struct {
+	net.Listener
+	last atomic.Pointer[mutableConn]
+}
+
+type mutableConn struct {
+	net.Conn
+	muted atomic.Bool
+}
+
+func (l *mutableListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	mutable := &mutableConn{Conn: conn}
+	l.last.Store(mutable)
+	return mutable, err
+}
+
+func (c *mutableConn) Write(p []byte) (int, error) {
+	if c.muted.Load() {
+		return len(p), nil
+	}
+	return c.Conn.Write(p)
+}
+
 func TestASilentLinkIsReplaced(t *testing.T) {
-	var calls atomic.Int64
-	c := newCallee(t, func(_ http.ResponseWriter, r *http.Request) {
-		if calls.Add(1) == 1 {
-			<-r.Context().Done()
-		}
+	simnet.Test(t, func(t *testing.T) {
+		listener := &mutableListener{Listener: simnet.Listen(t)}
+		var first sync.Once
+		c := calleeAt(t, listener, func(http.ResponseWriter, *http.Request) { first.Do(func() { listener.last.Load().muted.Store(true) }) })
+		caller := c.gateway()
+		ctx, cancel := context.WithTimeout(t.Context(), 7*time.Second)
+		defer cancel()
+		_, err := c.post(ctx, caller, "/", "")
+		require.ErrorContains(t, err, "ended")
+		_, err = c.post(ctx, caller, "/", "")
+		require.NoError(t, err)
 	})
-	caller := c.gateway()
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	_, err := c.post(ctx, caller, "/", "")
-	require.ErrorContains(t, err, "ended")
-	_, err = c.post(ctx, caller, "/", "")
-	require.NoError(t, err)
+}
+
+func TestALinkShowsLifeOnlyWhileAnAnswerIsOverdue(t *testing.T) {
+	simnet.Test(t, func(t *testing.T) {
+		c := calleeAt(t, simnet.Listen(t), func(http.ResponseWriter, *http.Request) { time.Sleep(10 * time.Second) })
+		caller := c.gateway()
+		var calling sync.WaitGroup
+		calling.Go(func() {
+			_, err := c.post(t.Context(), caller, "/", "")
+			assert.NoError(t, err)
+		})
+		for range 90 {
+			time.Sleep(100 * time.Millisecond)
+			require.Less(t, time.Since(caller.Heard(c.address)), 300*time.Millisecond)
+		}
+		calling.Wait()
+		time.Sleep(time.Second)
+		require.GreaterOrEqual(t, time.Since(caller.Heard(c.address)), time.Second)
+	})
 }
 
 func TestTheCallLinkRefusesStrangersAndTellsARevokedKeyWhy(t *testing.T) {

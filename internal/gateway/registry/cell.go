@@ -52,8 +52,8 @@ type CellUpdate struct {
 type CellFollower struct {
 	Cell Cell
 	Run  proof.Key
-	// MoneyHasLeader, if set, reports whether a node is heard to lead the money group.
-	MoneyHasLeader func() bool
+	// ReachesMoneyLeader, if set, reports whether a node is heard to lead the money group, and calls get through to it.
+	ReachesMoneyLeader func() bool
 	// Unfiled returns verdicts whose outcome the copy does not show, up to a limit.
 	Unfiled func(limit int) []*v1.ConvictRequest
 	// Apply is called only while Follow runs, and never beside its own apply.
@@ -110,7 +110,7 @@ func (d *Registry) moneyIsLost(v *view) bool {
 func (d *Registry) AwaitsLeader() bool { return d.awaitsLeader(d.view.Load()) }
 
 func (d *Registry) awaitsLeader(v *view) bool {
-	return time.Since(v.readAt) < MaxAge-lastChance && d.cell.MoneyHasLeader != nil && d.cell.MoneyHasLeader()
+	return time.Since(v.readAt) < MaxAge-lastChance && d.cell.ReachesMoneyLeader != nil && d.cell.ReachesMoneyLeader()
 }
 
 func (d *Registry) renew(ctx context.Context) {

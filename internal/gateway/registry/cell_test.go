@@ -101,7 +101,7 @@ func rideUnder(t *testing.T, active uint32, test func(*riding)) {
 		r.Registry = registry.New(r, 1<<20)
 		r.Join(r.machine.Stats().Life, "gateway")
 		r.UseCell(registry.CellFollower{
-			Cell: r, Unfiled: func(int) []*v1.ConvictRequest { return nil }, MoneyHasLeader: r.hasLeader.Load,
+			Cell: r, Unfiled: func(int) []*v1.ConvictRequest { return nil }, ReachesMoneyLeader: r.hasLeader.Load,
 			Apply: func(u registry.CellUpdate) {
 				if r.noteEnded(u.Ended); u.Riding {
 					r.rides.Add(1)

@@ -114,11 +114,6 @@ func New(network *identity.Network, id *identity.Identity) *Client {
 	return c
 }
 
-// HearLeaders has calls wait for the node whose address a function returns, and ask no other, however slow that is. It must not run beside a call.
-func (c *Client) HearLeaders(money, cell func() string) {
-	c.moneyRouter.heardLeader, c.cellNodes.cellRouter.heardLeader = money, cell
-}
-
 // Node returns a client that makes one attempt, at the node with this host:port.
 func (c *Client) Node(address string) tombolav1connect.LedgerServiceClient {
 	return tombolav1connect.NewLedgerServiceClient(&http.Client{Transport: c.transport}, "https://"+address, options()...)

@@ -3,8 +3,8 @@ package history
 import (
 	"context"
 	"path/filepath"
-	"sync/atomic"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"

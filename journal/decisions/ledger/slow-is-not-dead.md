@@ -14,7 +14,8 @@ A gateway could not tell a money group that is slow from one that is gone. Three
 
 ## The design
 
-A node's heartbeat on the playlist link now says whether it leads the money group. Heartbeats come from a timer, and wait behind no call. While a gateway has heard that within 800 ms:
+A node's heartbeat on the playlist link now says whether it leads the money group. Heartbeats come from a timer, and wait behind no call. And a call link on which an answer is overdue brings a sign of life every 250 ms.
+While a gateway has heard both within 800 ms:
 
 - a call that is open at that node asks no other;
 - the cell and the witnesses are left alone, until the gateway's lease has 1.5 s left;
@@ -31,3 +32,8 @@ A node of version 8 does not say that it leads, so it is treated as before. So i
 | Wait 3 s in every case | A listing waits for its tickets to be registered, so each real outage would begin by stalling every viewer |
 | Have the cell's answer say whether the money group has a leader | It takes the extra reads to find out, and says nothing of whether this gateway can reach that leader |
 | Ask the kernel whether the request was acknowledged | A node without a majority acknowledges too |
+
+## A wrong guess
+
+I first went by the heartbeat alone, since both links lead to the same port. `TestGatewayThatIsCutOffPassesItsEncodersOnAndSendsUploadersAway` cuts only the call link, as a firewall that forgets one connection does.
+The gateway then took the group for slow for 3.5 s, kept an upload that it should have sent away, and made a gap of it. The signs of life mended that. They also stop a slow node's callers from dialling it again after 6 s.
