@@ -79,8 +79,9 @@ func Run(ctx context.Context, cfg Config) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	a := &audience{Config: cfg, poison: cfg.Plan.Poison(), ladder: cfg.Plan.Settings.Renditions(), push: pushclient.NewHTTPClient()}
+	senders := &dialer{shard: cfg.Shard, standIn: cfg.Dial, forSenders: true}
 	transport, dialer := a.push.Transport.(*http.Transport), &dialer{shard: cfg.Shard, standIn: cfg.Dial}
-	transport.Proxy, transport.DialContext = nil, pushclient.Watched(dialer.dial)
+	transport.Proxy, transport.DialContext = nil, pushclient.Watched(senders.dial)
 	for _, n := range cfg.Cluster.Gateways {
 		a.urls = append(a.urls, n.URL())
 		a.gateways = append(a.gateways, &origin{address: strings.TrimPrefix(n.URL(), "http://"), dialer: dialer, faults: faultsOf(cfg.Plan, n.Name)})

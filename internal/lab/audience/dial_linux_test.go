@@ -29,3 +29,17 @@ func TestAGatewaySeesEachConnectionAsAnotherClient(t *testing.T) {
 	}
 	require.Len(t, clients, shards*each)
 }
+
+func TestSendersComeFromAddressesThatAGatewayHasSeenBefore(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	d, clients := &dialer{forSenders: true}, map[string]bool{}
+	for range 3 * senderAddresses {
+		opened, err := d.dial(t.Context(), "tcp", listener.Addr().String())
+		require.NoError(t, err)
+		clients[connlimit.Origin(opened.LocalAddr())] = true
+		opened.Close()
+	}
+	require.Len(t, clients, senderAddresses)
+}
