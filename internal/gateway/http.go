@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/gateway/readers"
 	"github.com/tombola-live/tombola/internal/gateway/viewers"
 	"github.com/tombola-live/tombola/internal/process/crash"
 	"github.com/tombola-live/tombola/internal/transport/certfile"
@@ -55,12 +56,14 @@ func (g *gateway) serveHTTP(ports listeners, handler http.Handler) (stop func())
 		go server.Serve(l) //nolint:errcheck // It returns only when it is closed.
 		return server
 	}
-	withSlots := func(l net.Listener) net.Listener { return limiter.Listener(g.config.balancers.Listener(l), nil) }
-	withoutSlots := func(l net.Listener) net.Listener { return connlimit.Retrying(g.config.balancers.Listener(l)) }
+	serving, stopped := context.WithCancel(context.Background())
+	fresh := func(l net.Listener) net.Listener { return g.config.balancers.Listener(readers.KeepFresh(serving, l)) }
+	withSlots := func(l net.Listener) net.Listener { return limiter.Listener(fresh(l), nil) }
+	withoutSlots := func(l net.Listener) net.Listener { return connlimit.Retrying(fresh(l)) }
 	senders, closeSenders := limiter.TrustedQueues(ports.http, withSlots)
 	plain := serve(g.readers.Listener(withSlots(ports.http), slots/4, senders...), false)
 	if ports.https == nil {
-		return func() { _ = plain.Close(); closeSenders() }
+		return func() { stopped(); _ = plain.Close(); closeSenders() }
 	}
 	certificate, _ := ports.tls.GetCertificate(nil) // It gives the last that could be read.
 	secureSenders, closeSecureSenders := limiter.TrustedQueues(ports.https, withoutSlots)
@@ -68,6 +71,7 @@ func (g *gateway) serveHTTP(ports listeners, handler http.Handler) (stop func())
 	waiting := g.readers.SecureListener(withoutSlots(ports.https), certificate.PrivateKey, int(lobby), limiter.Vouches, secureSenders...)
 	secure := serve(limiter.Listener(waiting, ports.tls), true)
 	return func() {
+		stopped()
 		_, _ = plain.Close(), secure.Close()
 		closeSenders()
 		closeSecureSenders()

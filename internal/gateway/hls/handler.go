@@ -18,9 +18,9 @@ import (
 const (
 	// blockLimit is the three target durations after which a blocking reload must answer 503.
 	blockLimit = 3 * targetSeconds * time.Second
-	// briefLimit replaces it once the channel has stopped. It is under the second after which an impatient reader hangs up,
-	// because a new connection costs as much as four requests.
-	briefLimit = 750 * time.Millisecond
+	// briefLimit replaces it once the channel has stopped, as when it is refused. Its readers ask again at once, so it is as long as
+	// they bear: a new connection costs as much as four requests. Our player waits 2.5 s for a segment, and hls.js 1.6 s for a part.
+	briefLimit, briefPartLimit = 2 * time.Second, 750 * time.Millisecond
 	// readLimit is enough to ride out an election in a playlist group.
 	readLimit = 3 * time.Second
 	// After a blocking reload in vain, a read that is done in recheckLimit shows that the channel is late, and not the gateway.
@@ -80,13 +80,20 @@ func (h *Handler) Serve(r *viewers.Request) error {
 	return viewers.ErrNoFile
 }
 
+func (t target) briefLimit() time.Duration {
+	if t.part == wholeSegment {
+		return briefLimit
+	}
+	return briefPartLimit
+}
+
 // read returns the channel's page as of some moment after the call.
 func (h *Handler) read(ctx context.Context, channel string, wait *target) (*page, error) {
 	limit := readLimit
 	if wait != nil {
 		limit = blockLimit
 		if p := h.pages.last(channel); p != nil && time.Since(p.since) > blockLimit {
-			limit = briefLimit
+			limit = wait.briefLimit()
 		}
 	}
 	view, err := h.readWithin(ctx, limit, channel, wait)
@@ -198,7 +205,7 @@ func (h *Handler) readBlocking(ctx context.Context, channel, rendition string, w
 	}
 	switch {
 	case errors.Is(err, errOffAir):
-		pace.Sleep(ctx, briefLimit) // Its reader is ready to wait, and would ask again at once.
+		pace.Sleep(ctx, wait.briefLimit()) // Its reader is ready to wait, and would ask again at once.
 		return nil, err
 	case err != nil || p.rung(rendition) < 0 || answers(p.read, wait):
 		return p, err

@@ -191,8 +191,9 @@ func TestAStoppedChannelsReadersNeitherHangUpNorSpin(t *testing.T) {
 		time.Sleep(time.Millisecond)
 		o.show(playview.View{First: 1, Entries: entries[1:2]}) // An entry's leaving is no sign of life.
 		for range 50 {
-			answers(503, briefLimit, "720p.m3u8?_HLS_msn=2")
+			answers(503, 2*time.Second, "720p.m3u8?_HLS_msn=2")
 		}
+		answers(503, briefPartLimit, "720p"+lowLatencySuffix+".m3u8?_HLS_msn=2&_HLS_part=0")
 		time.AfterFunc(briefLimit/2, func() { o.show(playview.View{First: 1, Entries: entries[1:]}) })
 		answers(200, briefLimit/2, "720p.m3u8?_HLS_msn=2")
 		answers(503, blockLimit, "720p.m3u8?_HLS_msn=3")

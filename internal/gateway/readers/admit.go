@@ -15,9 +15,10 @@ const (
 )
 
 // noteAnswer needs q.mu. A crowd is held back by its own line, so its lateness keeps no other viewer out.
+// Nor does that of an answer which the first round gives: it has waited for broadcasts, and admission sheds those.
 func (q *Queue) noteAnswer(now time.Time, l *lane, t *turn) {
 	q.answers = min(q.answers+1, mostSaved)
-	if now.Sub(t.since) > closedAfter && (l.channel == "" || !l.crowded(now, 0)) {
+	if now.Sub(t.since) > closedAfter && q.rounds > t.round+1 && (l.channel == "" || !l.crowded(now, 0)) {
 		q.onTime = 0
 	} else {
 		q.onTime++

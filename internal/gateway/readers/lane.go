@@ -17,12 +17,12 @@ type lane struct {
 	large, overtaken int
 }
 
-// A turn is an answer that waits. Connections and turns are numbered as they come.
+// A turn is an answer that waits. Connections, turns and rounds are numbered as they come.
 type turn struct {
-	connection, number uint64
-	cost               time.Duration
-	since              time.Time
-	given              chan error
+	connection, number, round uint64
+	cost                      time.Duration
+	since                     time.Time
+	given                     chan error
 	// refusable says that the answer is large, and that its viewer would hang up and need a handshake rather than wait.
 	refusable bool
 }

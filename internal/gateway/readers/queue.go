@@ -49,7 +49,7 @@ type Queue struct {
 	began                       sync.Cond // a round
 	lanes                       map[string]*lane
 	rotation                    []*lane
-	turns                       uint64
+	turns, rounds               uint64
 	// answers counts those for which no viewer has been let in, and onTime those since the last that was late.
 	answers, onTime int
 }
@@ -90,6 +90,7 @@ func (q *Queue) round(now time.Time, batch time.Duration) {
 	// One handshake or one large answer can cost several batches. Whichever was forgiven that would take the other's share.
 	q.spend(&q.acceptCredit, acceptsOwe)
 	q.spend(&q.credit, answersOwe)
+	q.rounds++
 	q.began.Broadcast()
 	for q.credit > 0 && len(q.rotation) > 0 {
 		l := q.rotation[0]
@@ -129,7 +130,7 @@ func (q *Queue) wait(ctx context.Context, channel string, c connection, cost tim
 		q.lanes[channel], q.rotation = l, append(q.rotation, l)
 	}
 	q.turns++
-	t := &turn{connection: c.number, number: q.turns, cost: cost, since: time.Now(), given: make(chan error, 1)}
+	t := &turn{connection: c.number, number: q.turns, round: q.rounds, cost: cost, since: time.Now(), given: make(chan error, 1)}
 	t.refusable = cost > largeCost && q.impatient.has(c.redials)
 	l.add(t)
 	q.mu.Unlock()

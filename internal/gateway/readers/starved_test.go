@@ -3,6 +3,7 @@ package readers
 import (
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -22,5 +23,27 @@ func TestAStarvedGatewayServesAViewerWhoWaitsBeforeThoseWhoHaveLeft(t *testing.T
 			before++
 		}
 		require.Less(t, before, 5, symptom)
+	})
+}
+
+// Each round of a starved gateway takes long. To hold viewers back for that would shed them in place of channels.
+func TestViewersAreLetInWhileEveryRoundAnswersAllWhoWaited(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := spentQueue()
+		ask := func() {
+			go func() { _ = q.wait(t.Context(), "news", connection{}, requestCost) }()
+			time.Sleep(2 * closedAfter)
+		}
+		q.onTime = answersEach
+		ask()
+		q.round(time.Now(), requestCost)
+		ask()
+		require.False(t, q.late())
+
+		ask()
+		q.round(time.Now(), requestCost)
+		q.round(time.Now(), requestCost)
+		ask()
+		require.True(t, q.late(), "a round has passed one over")
 	})
 }
