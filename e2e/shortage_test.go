@@ -89,4 +89,9 @@ func TestAnEncoderIsToldThatNoGatewayHasRoom(t *testing.T) {
 		require.Error(t, (&gortmplib.Client{URL: address, Publish: true}).Initialize(bounded(t)))
 		eventually(t, "the cause", func() bool { return strings.Contains(node.LogTail(20), `channel=encoder kind=overloaded`) })
 	}
+	sender := (&broadcaster{n: n, account: n.addAccount("publisher", plenty), channel: "publisher"}).via(n.Gateways[0])
+	eventually(t, "the resource in the status", func() bool {
+		_, err := sender.Start(bounded(t))
+		return errors.Is(err, ingest.ErrOverloaded) && strings.Contains(n.tombola("status").stdout, "short of memory")
+	})
 }

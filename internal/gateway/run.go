@@ -102,7 +102,7 @@ func Run(ctx context.Context, config Config) error {
 	routes, otherCells := g.routes(), g.newProxy()
 	core.Go(func() error {
 		port := transport.NewLinkServer(g.trust, sharesOf(config.MemoryMB).link)
-		calls := peers.WithForwarded(status.Handler(life, g.Incarnation.Key(), g.config.Location, g.Peers, g.Fleet, port, g.Channels, g.Awake), g.uploads.Forwarded)
+		calls := peers.WithForwarded(status.Handler(life, g.Incarnation.Key(), g.config.Location, g.Peers, g.Fleet, port, g.Channels, g.Admission, g.Awake), g.uploads.Forwarded)
 		calls = vitals.WithTestimony(peers.WithSeen(calls, g.Playlists.RestoreEpoch(), g.live.LastSeen), g.Peers.Testify)
 		links := g.judgingFrames(g.Fleet.Protocol(work.Protocol), g.Fleet.Protocol(work.ProtocolWithoutParts),
 			fleet.Outdated(1), fleet.Outdated(2), g.Store.Protocol(), g.playlistRelays.Protocol())

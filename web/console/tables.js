@@ -34,6 +34,7 @@ const shortKey = (key) => html("code", { title: key }, key.slice(0, 16));
 /** @param {Row} r */
 function nodeState(r) {
   if (r.problem) return pill(r.problem === "unknown" ? "dim" : "bad", r.problem);
+  if (r.short) return pill("gold", `up (short of ${r.short.join(", ")})`);
   if (r.avoided && !("leads" in r)) return pill("gold", `up (avoided: ${r.avoided})`);
   return r.disk_low ? pill("gold", "disk nearly full") : pill("good", "up");
 }

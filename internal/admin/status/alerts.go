@@ -148,6 +148,7 @@ func (s *Summary) diagnoseGateways() {
 			fmt.Sprintf("Encoders and viewers must use the other %d.", serving), action)
 	}
 	s.diagnoseLastGateways()
+	s.diagnoseShortages()
 }
 
 // diagnoseLastGateways finds each that is alone in its cell because the others have left. Its own row shows no problem.

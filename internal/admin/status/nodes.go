@@ -2,6 +2,7 @@ package status
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
@@ -28,6 +29,8 @@ type Gateway struct {
 	Problem string `json:"problem"`
 	// Avoided says why it is sending its channels and viewers to other gateways, or is empty.
 	Avoided string `json:"avoided"`
+	// Short names the resources for want of which it refuses channels.
+	Short []string `json:"short,omitempty"`
 	// Unless it Answered, the figures below are unknown.
 	Answered   bool           `json:"answered"`
 	Workers    int            `json:"workers"`
@@ -112,6 +115,7 @@ func (s *Summary) addReports(reports map[string]*vitals.Report) {
 		}
 		r := g.Report
 		g.Answered, g.Location, g.Avoided = true, r.Location, r.Avoided
+		g.Short = slices.Sorted(maps.Keys(r.Refusing))
 		g.Problem, g.Workers, g.Referees, g.HeldBytes = cmp.Or(r.Problem, g.Problem), r.Workers, r.Referees, r.HeldBytes
 		g.LastMinute = vitals.Combine(r.Recent)
 		recent = append(recent, r.Recent)

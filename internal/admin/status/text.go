@@ -52,6 +52,9 @@ func (s *Summary) WriteText(w io.Writer, rows int) {
 		}
 		m := g.LastMinute
 		state := either(g.Avoided == "", "up", "up, but avoided: "+g.Avoided)
+		if len(g.Short) > 0 {
+			state += ", short of " + list(g.Short)
+		}
 		return []any{g.Name, cmp.Or(g.Problem, state), g.Workers, fmt.Sprintf("%.1f", m.PerSecond), waits(m.Wait), m.Gaps, g.URL}
 	})
 	s.writeIngests(w, rows)

@@ -32,6 +32,8 @@ type Report struct {
 	Problem string `json:"problem"`
 	// Avoided says why it is sending its channels and viewers to other gateways, if it is.
 	Avoided string `json:"avoided,omitempty"`
+	// Refusing counts the channels that it refuses, by the resource that is short.
+	Refusing map[string]int `json:"refusing,omitempty"`
 	// MoneySilentMs is how long ago it last read the money group. Leased says that it may work all the same, if only on the cell's word.
 	MoneySilentMs int64 `json:"money_silent_ms"`
 	Leased        bool  `json:"leased"`

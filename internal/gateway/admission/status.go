@@ -39,6 +39,8 @@ type Status struct {
 	Delay            [Resources]time.Duration
 	// Short says which resources have kept a channel out or trimmed in the last few seconds.
 	Short [Ledger + 1]bool
+	// Refused counts the channels that still ask, by the resource that keeps them out.
+	Refused [Ledger + 1]int
 	// Share is what Observe returned, and Channels counts those at each level.
 	Share    float64
 	Channels [Levels]int
@@ -61,6 +63,17 @@ func (c *Controller) Status() Status {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.status
+}
+
+// Refusing counts the channels that are being refused, by the name of the resource that is short.
+func (c *Controller) Refusing() map[string]int {
+	counts := map[string]int{}
+	for r, count := range c.Status().Refused {
+		if count > 0 {
+			counts[Resource(r).String()] = count
+		}
+	}
+	return counts
 }
 
 // Headroom is how many more channels would be admitted.
@@ -91,6 +104,7 @@ func (c *Controller) report(now time.Time, share float64) {
 			status.Channels[s.level]++
 		} else if s.refused && s.onAir(now) {
 			status.Channels[Refused]++
+			status.Refused[s.short]++
 		}
 	}
 	c.status = status

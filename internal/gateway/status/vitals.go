@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tombola-live/tombola/internal/admin/vitals"
+	"github.com/tombola-live/tombola/internal/gateway/admission"
 	"github.com/tombola-live/tombola/internal/gateway/fleet"
 	"github.com/tombola-live/tombola/internal/gateway/peers"
 	"github.com/tombola-live/tombola/internal/process/pace"
@@ -20,7 +21,7 @@ import (
 )
 
 // Handler answers `tombola status`, the console and other gateways until ctx ends.
-func Handler(ctx context.Context, incarnation proof.Key, location zones.Location, watch *peers.Watch, workforce *fleet.Fleet, port *transport.Server, channels *Channels, awake func() time.Duration) http.Handler {
+func Handler(ctx context.Context, incarnation proof.Key, location zones.Location, watch *peers.Watch, workforce *fleet.Fleet, port *transport.Server, channels *Channels, room *admission.Controller, awake func() time.Duration) http.Handler {
 	meter := vitals.NewMeter(prometheus.DefaultGatherer)
 	go meter.Run(ctx)
 	observe := func() { channels.Slept(time.Now(), awake()) }
@@ -29,6 +30,7 @@ func Handler(ctx context.Context, incarnation proof.Key, location zones.Location
 		observe()
 		report := meter.Read()
 		report.Incarnation, report.Location, report.Avoided = incarnation, location, watch.Avoided()
+		report.Refusing = room.Refusing()
 		report.MoneySilentMs, report.Leased = time.Since(watch.Registry.ReadAt()).Milliseconds(), watch.Registry.Settled()
 		if watch.Draining() {
 			report.Problem = "stopping"
