@@ -15,6 +15,8 @@ type Reading struct {
 	Busy float64
 	// Delay is how long work waits for it.
 	Delay time.Duration
+	// Served is the share of the work that is being got through, or 0 if only the delay can tell.
+	Served float64
 	// Lagging says that the gateway itself is slow to read its messages, and that its channels are most of its work.
 	Lagging bool
 	// Full says that no broadcast should start, whatever the estimate says.
@@ -74,8 +76,8 @@ type gauge struct {
 
 	// pace is the demand up to which new channels are let in before the next reading.
 	pace float64
-	// limit is infinite unless there has been a cut. served is what the resource then got through.
-	limit, served float64
+	// limit is infinite unless there has been a cut. served is what the resource then got through, and uncut the limit before.
+	limit, served, uncut float64
 	// draining says that the queue has not gone since the cut.
 	draining bool
 	// nextCut is when the last has had time to work, and wantedAt when the resource last kept a channel out or trimmed.
@@ -83,6 +85,8 @@ type gauge struct {
 }
 
 func (g *gauge) exact() bool { return g.shows == 0 }
+
+func (g *gauge) limited() bool { return !math.IsInf(g.limit, 1) }
 
 func (g *gauge) most() float64 {
 	if g.exact() {
@@ -155,42 +159,43 @@ func (g *gauge) setPace(demand, one float64) {
 	switch {
 	case g.shared:
 		g.pace = demand + max(ownShare*(g.Estimate-demand), over*one)
-	case g.exact() || g.Estimate == 0 && g.Busy == 0 && math.IsInf(g.limit, 1):
+	case g.exact() || g.Estimate == 0 && g.Busy == 0 && !g.limited():
 		g.pace = math.Inf(1)
 	default:
 		g.pace = max(g.Estimate, g.floor(), g.step(g.shows+1, one))
 	}
 }
 
-// step returns the demand to try after that of so many readings.
+// step returns the demand to try after that of so many readings. Near a known limit the steps are smaller, and any queue stops them.
 func (g *gauge) step(readings int, one float64) float64 {
-	carried, share := slices.Min(last(g.demands[:], readings)), leastStep
-	if busy := quantile(last(g.busy[:], standing), 0.5); busy > 0 {
-		share = max(share, brim/busy-1, boldness*(brim-busy))
-	} else if math.IsInf(g.limit, 1) {
-		share = 1 // Nothing shows how full a link is until it queues, so it gets a slow start.
+	carried, share, bold := slices.Min(last(g.demands[:], readings)), 1.0, float64(boldness)
+	free, stopped := g.calm.Seconds(), g.tuning.late.Seconds()
+	if g.limited() {
+		share, bold, free, stopped = leastStep, boldness*2.0/3, free/2, free
 	}
-	// Near a known limit, any queue stops the growth.
-	none, full := g.calm.Seconds(), g.tuning.late.Seconds()
-	if !math.IsInf(g.limit, 1) {
-		none, full = none/2, none
+	// Nothing shows how full a link is until it queues, so it gets a slow start.
+	if busy := mean(last(g.busy[:], standing-1)); busy > 0 {
+		share = max(leastStep, brim/busy-1, bold*(brim-busy))
+		if g.limited() && !g.exact() { // Those that are coming back have begun to show in the use.
+			carried = min(mean(last(g.demands[:], readings)), g.demands[history-1])
+		}
 	}
-	quiet := min(max((full-quantile(last(g.delays[:], standing), 0.5))/(full-none), 0), 1)
+	quiet := min(max((stopped-quantile(last(g.delays[:], standing), 0.5))/(stopped-free), 0), 1)
 	return carried + quiet*max(share*carried, over*one)
 }
 
 // raise lifts the limit of a resource that has no queue.
 func (g *gauge) raise(now time.Time, one float64) {
-	// A queue that goes before the cut can have worked had another cause.
-	passed := !g.exact() && now.Sub(g.cutAt) < takesEffect/3 && g.Delay < g.calm/2
 	switch {
-	case passed || now.Sub(g.wantedAt) > forgetLimitAfter:
+	case now.Sub(g.wantedAt) > forgetLimitAfter:
 		g.limit, g.draining = math.Inf(1), false
+	case !g.exact() && now.Sub(g.cutAt) < takesEffect/3 && g.Delay < g.calm/2:
+		g.limit = g.uncut // The queue has gone before the cut can have worked, so it had another cause.
 	case now.Sub(g.cutAt) < takesEffect*2/3:
 	case g.exact():
 		g.limit, g.draining = max(g.limit, g.step(history, one)), false
 	default:
-		g.limit, g.draining = max(g.limit, (1-calmSlack)*g.served, g.pace), false
+		g.limit, g.draining = max(min(g.limit, g.demands[history-1]), (1-calmSlack)*g.served, g.pace), false
 	}
 }
 
@@ -204,25 +209,26 @@ func (g *gauge) growth(now time.Time) (rise float64, stands bool) {
 		return rise, true
 	}
 	if rise = g.rise(g.lastSecond()); g.draining {
-		rise = g.rise(history / 2)
+		rise = min(rise, g.rise(history/2))
 	}
 	return min(max(rise, 0), noisyRise), g.late() && rise > -leastDrain
 }
 
 // overload returns the share of the demand that is being served, and the slack that a cut should leave. That is 0 if none is needed.
 func (g *gauge) overload(now time.Time) (served, slack float64) {
-	switch rise, stands := g.growth(now); {
+	rise, stands := g.growth(now)
+	switch served = max(1/(1+rise), g.Served); {
 	case stands && g.stood(g.lastSecond())+rise*segmentTime.Seconds() >= g.harmful.Seconds(), rise > steepRise:
-		return 1 / (1 + rise), drainSlack // The delay will be harmful by the time that a cut works.
-	case stands && !g.draining && !math.IsInf(g.limit, 1):
-		return 1 / (1 + rise), calmSlack // The limit has risen too far.
+		return served, drainSlack // The delay will be harmful by the time that a cut works.
+	case stands && !g.draining && g.limited():
+		return served, calmSlack // The limit has risen too far.
 	}
 	return 1, 0
 }
 
 // cut makes a limit of what is left of the demand.
 func (g *gauge) cut(now time.Time, served, left float64) {
-	g.served, g.limit, g.draining = served, left, true
+	g.uncut, g.served, g.limit, g.draining = g.limit, served, left, true
 	g.cutAt, g.nextCut, g.wantedAt = now, now.Add(takesEffect), now
 }
 

@@ -2,7 +2,6 @@ package admission
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -58,7 +57,7 @@ func (c *Controller) onTrialWhileFull() map[*admissionSlot]bool {
 
 func (c *Controller) isShort(r Resource) bool {
 	g, demand := &c.gauges[r], c.demand[r]
-	if r == Memory && demand > over*g.Estimate || r == Link && !math.IsInf(g.limit, 1) {
+	if r == Memory && demand > over*g.Estimate || r == Link && g.limited() {
 		return true
 	}
 	// A link or a machine that is a little too full takes long to be late.

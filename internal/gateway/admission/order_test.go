@@ -29,6 +29,20 @@ func TestAGatewayThatLosesAThirdOfItsCPUKeepsMostOfWhatFitsOnTime(t *testing.T) 
 	}
 }
 
+func TestAGatewayWhoseCallersGiveUpAndCallAgainGetsOutOfItsBacklog(t *testing.T) {
+	w := newWorld(admission.CPU, 460)
+	w.lags, w.retries = true, true
+	w.settled(420, 0)
+	w.resize(305)
+	w.run(25 * time.Second)
+	assert.Less(t, w.worstDelay, 2*time.Second)
+	assert.Greater(t, float64(levels(w.channels)[admission.Whole]), 0.75*w.capacity)
+
+	w.resize(460)
+	w.run(10 * time.Second)
+	assert.Equal(t, admission.Whole, worst(w.channels))
+}
+
 func TestChannelsLeaveByWhenTheyCameOnAirAndNotByWhenTheyCameHere(t *testing.T) {
 	w := newWorld(admission.CPU, 330)
 	newer := w.settled(200, 0)

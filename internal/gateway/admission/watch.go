@@ -26,8 +26,9 @@ const (
 	// As a machine's use goes from crowded to saturated, the blame for a segment's whole wait passes to its CPU.
 	crowded, saturated = 0.85, 0.95
 	// A fleet that is less busy than this has room, whatever it trims.
-	plenty         = 0.7
-	fewestFinished = 10
+	plenty = 0.7
+	// Fewer segments than this give no rate.
+	fewestSegments = 10
 	// New channels may fill this share of the memory for segments.
 	storeShare = 13.0 / 16
 	// Checks take checkShare of what the channels do, since each decodes again.
@@ -46,8 +47,10 @@ func Watch(ctx context.Context, c *Controller, workers *fleet.Fleet, cpu *cores.
 		// One freeze delays a segment once, and not at each of its steps.
 		was, lag, load := c.Status(), quantile(lags[:], 0.5), workers.Load().Fleet
 		size, spare := store.Room()
-		wait := flow.wait(time.Now(), c.Ended.Load(), c.Finished.Load(), &was)
+		flow.note(time.Now(), c.Ended.Load(), c.Finished.Load())
+		wait := flow.wait(&was)
 		own := readCPU(lag, wait, was.Demand[CPU], cpu.Use())
+		own.Served = flow.served()
 		// A copy waits for the CPU too. A few channels are seldom sent away for that, so their link must still show.
 		forCPU := own.Delay
 		if was.Demand[CPU] <= tunings[CPU].usualFloor {
@@ -55,7 +58,7 @@ func Watch(ctx context.Context, c *Controller, workers *fleet.Fleet, cpu *cores.
 		}
 		link.clear = workers.Load().LinkIsClear()
 		var resent float64
-		if !cpu.Simulated {
+		if !cpu.Simulated && was.Demand[Link] > leastBlamed/2 {
 			resent = sent.resentShare()
 		}
 		readings := [Resources]Reading{
@@ -87,21 +90,35 @@ func meanWait(waiting int, last *Status) time.Duration {
 	return segmentTime * time.Duration(waiting) / time.Duration(max(last.Carried(), 1))
 }
 
-// A flow has the counts of finished segments over about the last segmentTime.
+// A flow has the counts of ended and finished segments at the last readings.
 type flow struct {
-	times    [segmentTime/ObserveEvery + 1]time.Time
-	finished [segmentTime/ObserveEvery + 1]int64
+	times           [segmentTime/ObserveEvery + 1]time.Time
+	ended, finished [segmentTime/ObserveEvery + 1]int64
 }
 
-// wait is how long the segments that have ended will take to finish, at the pace of the last. Unlike meanWait, it does not leap when channels are refused.
-func (f *flow) wait(now time.Time, ended, finished int64, last *Status) time.Duration {
+func (f *flow) note(now time.Time, ended, finished int64) {
 	push(f.times[:], now)
+	push(f.ended[:], ended)
 	push(f.finished[:], finished)
-	// A few channels finish too few for a rate, and one that has stalled finishes none.
-	if done := finished - f.finished[0]; !f.times[0].IsZero() && done >= fewestFinished {
-		return now.Sub(f.times[0]) * time.Duration(ended-finished) / time.Duration(done)
+}
+
+// wait is like meanWait, but goes by the segments that have lately ended. So it does not leap when channels are refused.
+func (f *flow) wait(status *Status) time.Duration {
+	now := len(f.times) - 1
+	waiting := f.ended[now] - f.finished[now]
+	if ended := f.ended[now] - f.ended[0]; !f.times[0].IsZero() && ended >= fewestSegments {
+		return f.times[now].Sub(f.times[0]) * time.Duration(waiting) / time.Duration(ended)
 	}
-	return meanWait(int(ended-finished), last)
+	return meanWait(int(waiting), status)
+}
+
+// served returns how many segments have finished in the last second for each that has ended, or 0 if they are too few to tell.
+func (f *flow) served() float64 {
+	ended, finished := last(f.ended[:], standing), last(f.finished[:], standing)
+	if count := ended[standing-1] - ended[0]; count >= fewestSegments {
+		return min(float64(finished[standing-1]-finished[0])/float64(count), 1)
+	}
+	return 0
 }
 
 // readCPU takes how long messages lie unread, and how long segments wait in all.

@@ -27,3 +27,14 @@ func TestAGatewayIsLaggingOnlyIfItsOwnChannelsMakeItSlowToRead(t *testing.T) {
 	assert.False(t, readCPU(time.Millisecond, 5*time.Second, demand, cores.Use{Busy: 1, Used: 0.2}).Lagging, "its segments wait for something else")
 	assert.False(t, readCPU(slow, 0, demand, cores.Use{Busy: 1, Used: 8}).Lagging, "viewers take its CPU")
 }
+
+func TestSegmentsWaitNoLongerBecauseChannelsHaveJustBeenRefused(t *testing.T) {
+	f, status, now := new(flow), new(Status), time.Now()
+	status.Channels[Whole] = 10
+	// In each reading 50 segments end, and 40 finish.
+	for i := range int64(len(f.times)) + 1 {
+		f.note(now.Add(time.Duration(i)*ObserveEvery), 50*i, 40*i)
+	}
+	assert.Equal(t, 450*time.Millisecond, f.wait(status))
+	assert.InDelta(t, 0.8, f.served(), 0)
+}

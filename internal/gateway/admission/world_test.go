@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -15,6 +16,8 @@ const (
 	sourceBytes = 1_500_000
 	// keep makes a channel cost 30 MB of memory.
 	keep = 40 * time.Second
+	// These are about as on real processes.
+	refusedCost, retryCost, givesUpAfter = 0.2, 1.2, 700 * time.Millisecond
 )
 
 var ladder = admission.Segment{Duration: segmentTime, Work: 1, LeastWork: 0.15, LeastShare: 0.1}
@@ -33,7 +36,10 @@ type world struct {
 	hiccup     time.Duration
 	worstDelay time.Duration
 	// lags says that the backlog shows in how late the gateway reads its messages.
-	lags     bool
+	lags bool
+	// retries says that a refused channel's sender and viewers still cost refusedCost, and that all cost retryCost times as much while callers give up.
+	retries  bool
+	noise    *rand.Rand
 	channels []*channel
 	// busy has a value for each reading.
 	busy []float64
@@ -62,7 +68,7 @@ var unit = admission.Load{1, 0.5e-3 + 2.5e-9*sourceBytes/2, 4 * sourceBytes / 2,
 
 // newWorld has an exact estimate of the fleet and of memory, and low ones of CPU and the link.
 func newWorld(short admission.Resource, capacity float64) *world {
-	w := &world{Controller: admission.New(keep), now: time.Unix(1e9, 0), short: short}
+	w := &world{Controller: admission.New(keep), now: time.Unix(1e9, 0), short: short, noise: rand.New(rand.NewPCG(1, uint64(capacity)))}
 	w.resize(capacity)
 	w.run(admission.ObserveEvery)
 	return w
@@ -107,7 +113,12 @@ func (w *world) run(span time.Duration) {
 			}
 			if c.level != admission.Refused && !c.elsewhere {
 				load += [...]float64{workAt[c.level], 1, (1 + 3*bytesAt[c.level]) / 4, 0}[w.short]
+			} else if w.retries && c.SinceMs > 0 {
+				load += refusedCost
 			}
+		}
+		if w.retries && w.backlog > givesUpAfter.Seconds()*w.capacity {
+			load *= retryCost
 		}
 		w.backlog = max(w.backlog+(load-w.capacity)*admission.ObserveEvery.Seconds(), 0)
 		w.observe(load)
@@ -181,11 +192,17 @@ func (w *world) observe(load float64) {
 	if w.short == admission.Link {
 		busy = 0 // It shows nothing until it is full.
 	}
+	if w.retries {
+		busy = min(busy+0.08*w.noise.NormFloat64(), 1)
+	}
 	stated := w.stated
 	if w.short == admission.CPU {
 		stated *= 1 - busy
 	}
 	readings[w.short] = admission.Reading{Estimate: stated * unit[w.short], Busy: busy, Delay: delay + w.hiccup, Lagging: w.lags && delay > time.Second}
+	if w.short == admission.CPU && w.hiccup == 0 {
+		readings[w.short].Served = min(w.capacity/load, 1)
+	}
 	w.share = w.Observe(w.now, readings)
 }
 
