@@ -624,6 +624,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 ### Overload
 
 - [Two empty lines switched the count of a head's lines off](bugs/overload/blank-lines-uncount-head.md)
+- [Dead callers filled the kernel's queue of a starved gateway](bugs/overload/dead-callers-fill-the-kernels-queue.md)
 - [Workers above the rate cap hid a shortage](bugs/overload/dear-worker-hides-shortage.md)
 - [One failed accept left a port open and dumb](bugs/overload/failed-accept-ends-a-port.md)
 - [A gateway that froze in the middle of a copy kept room at its peer](bugs/overload/frozen-peer-keeps-room.md)
