@@ -230,6 +230,8 @@ type Gateway interface {
 	ReportGap(ctx context.Context, s *Segment)
 	// ReportOverdue makes gaps of the undecided positions before a segment's Overdue without taking it, and does not block. It needs no media.
 	ReportOverdue(s *Segment)
+	// OweGap holds back the reads of playlists that begin after due, until told is called. It is for a segment that has no position to report yet.
+	OweGap(channel string, due time.Time) (told func())
 	// Grace is how much longer than usual a sender should bear the gateway's silence.
 	Grace() time.Duration
 	// InTouch reports whether a segment that has yet to get its position is only waiting its turn.

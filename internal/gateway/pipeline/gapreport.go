@@ -3,6 +3,7 @@ package pipeline
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/tombola-live/tombola/internal/gateway/gapreports"
 	"github.com/tombola-live/tombola/internal/ingest"
@@ -21,6 +22,11 @@ func (p *Pipeline) ReportOverdue(in *ingest.Segment) {
 	if in.Overdue > 0 && p.genuine(in, in.Stream.Snapshot()) {
 		p.Peers.GapReports.Add(gapreports.Before(&in.Header, in.Overdue))
 	}
+}
+
+// OweGap implements ingest.Gateway.
+func (p *Pipeline) OweGap(channel string, due time.Time) (told func()) {
+	return p.Playlists.Owe(channel, due)
 }
 
 // reportRefused keeps a refusal from hiding a position. One that was refused for room or funds may be used again, so only

@@ -37,6 +37,9 @@ func (Lenient) CheckOrder(context.Context, string, proof.Statement) error { retu
 // ReportGap does nothing.
 func (Lenient) ReportGap(context.Context, *ingest.Segment) {}
 
+// OweGap holds nothing back.
+func (Lenient) OweGap(string, time.Time) func() { return func() {} }
+
 // ReportOverdue does nothing.
 func (Lenient) ReportOverdue(*ingest.Segment) {}
 

@@ -101,6 +101,13 @@ func (u *unplaced) due() (due []*unplacedFile, more bool) {
 	return due, u.tending
 }
 
+// firstTurn needs a file.
+func (u *unplaced) firstTurn() time.Time {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return slices.MinFunc(u.files, func(a, b *unplacedFile) int { return a.turn.Compare(b.turn) }).turn
+}
+
 // keepLacking forgets those of some files for which a history has a position or no use, and returns the rest.
 func (u *unplaced) keepLacking(files []*unplacedFile, h *history) []*unplacedFile {
 	u.mu.Lock()
@@ -128,7 +135,12 @@ func historyOf(uploads *playlist.Uploads) *history {
 
 func (c *channel) tendUnplaced() {
 	defer c.release()
+	told := func() {}
+	defer func() { told() }()
 	for due, more := c.unplaced.due(); more; due, more = c.unplaced.due() {
+		toldBefore := told
+		told = c.server.gateway.OweGap(c.name, c.unplaced.firstTurn().Add(deadlines.Gap))
+		toldBefore()
 		if len(due) > 0 {
 			c.placeIfLacking(due)
 		}

@@ -40,8 +40,10 @@ func (m *mark) Fields(c *canon.Codec) {
 type marks struct {
 	// owed has the times at which this gateway's untold positions are due.
 	owed map[*time.Time]struct{}
-	// offered is this gateway's last mark, had it owed nothing. groupMark is the furthest that a leader has sent.
-	offered, groupMark time.Time
+	// ownMark is the furthest that this gateway has sent, and offered what its last would have been with nothing owed.
+	ownMark, offered time.Time
+	// groupMark is the furthest that a leader has sent.
+	groupMark time.Time
 	// markMoved is closed when reads that wait should look again. It is nil while none waits.
 	markMoved chan struct{}
 	v8Leader  v8Peer
@@ -53,8 +55,11 @@ func (c *Client) Owe(channel string, due time.Time) (told func()) {
 	g := c.group(channel)
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	// A mark cannot be taken back. Nor may a stream of positions that are already overdue keep it from moving.
-	due = slices.MaxFunc([]time.Time{due, g.offered, time.Now()}, time.Time.Compare)
+	// A mark cannot be taken back. Nor may a stream of positions that come too late for it keep it from moving.
+	if due.Before(g.ownMark.Add(-markSlack)) {
+		due = g.offered
+	}
+	due = latest(due, g.ownMark, time.Now())
 	g.owed[&due] = struct{}{}
 	return func() {
 		g.mu.Lock()
@@ -62,6 +67,8 @@ func (c *Client) Owe(channel string, due time.Time) (told func()) {
 		delete(g.owed, &due)
 	}
 }
+
+func latest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }
 
 // exchangeMarks takes a heartbeat's mark, and returns the one for its echo. Both are about the groups that its node leads.
 func (c *Client) exchangeMarks(b *heartbeat) mark {
@@ -100,7 +107,7 @@ func (g *remote) exchangeMarks(furthest time.Time, leaderHasMarks bool, heard ti
 			own = *due
 		}
 	}
-	g.offered = furthest
+	g.ownMark, g.offered = latest(g.ownMark, own), furthest
 	if !leaderHasMarks && !g.down && g.v8Leader.hasReported(time.Now()) {
 		heard = own
 	}

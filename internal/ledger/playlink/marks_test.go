@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/deadlines"
+	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/testutil/simnet"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
@@ -66,6 +67,51 @@ func TestReadsWaitForReportsThatASlowLedgerHasYetToAnswer(t *testing.T) {
 		time.Sleep(time.Until(end.Add(deadlines.Gap)))
 		next, _ := idle.view()
 		require.EqualValues(t, 2, next, "position 1 is overdue, and shows no gap")
+	})
+}
+
+// A segment is watched, and then reported. Its date is worked out afresh at each step.
+func TestAPositionThatIsOwedAgainKeepsItsTime(t *testing.T) {
+	simnet.Run(t, "again", func(t *testing.T) {
+		_, g := onAirWithEvents(t)
+		due := time.Now().Add(deadlines.Gap)
+		told := g.Owe("c", due)
+		for step := range time.Duration(deadlines.Gap / time.Second) {
+			time.Sleep(time.Second)
+			next := g.Owe("c", due.Add(-step*time.Millisecond))
+			told()
+			told = next
+		}
+		time.AfterFunc(time.Second, told)
+		time.Sleep(time.Second / 2)
+		_, took := g.view()
+		require.GreaterOrEqual(t, took, time.Second/2)
+	})
+}
+
+// Its lease would make the gap 6 s after the end that was expected.
+func TestReadsWaitForTheNewsOfAnEarlyEnd(t *testing.T) {
+	simnet.Run(t, "early", func(t *testing.T) {
+		c, slow := onAirWithEvents(t)
+		quick, src := c.gateway("quick"), source("c", 1, 1)
+		quick.view()
+		claim := slow.Claim(t.Context(), new(src.Header()), time.Now().Add(deadlines.SegmentLength), nil)
+		defer claim.Close()
+		_, err := claim.Take(t.Context())
+		require.NoError(t, err)
+
+		slow.mute.Store(true)
+		quick.mute.Store(true)
+		claim.End(&segment.Trailer{Source: *src, Ingested: time.Now()}, true)
+		due := time.Now().Add(deadlines.Gap)
+		time.Sleep(time.Until(due))
+		require.Equal(t, due, slow.group("c").exchangeMarks(due.Add(time.Hour), true, time.Time{}))
+		slow.mute.Store(false)
+		quick.mute.Store(false)
+		c.until("the group is back", quick.Ready)
+		next, _ := quick.view()
+		require.EqualValues(t, 2, next)
+		quick.requirePromptViews(deadlines.Gap)
 	})
 }
 

@@ -59,6 +59,8 @@ type Claim struct {
 	// The leader granted a request that was sent at asked. That counts for nothing if it was before doubted, when the position was let go or lost.
 	asked, doubted       time.Time
 	confirming, deciding bool
+	// toldEnd lets reads pass, once the group knows of an early end.
+	toldEnd func()
 	// mustOpen says that an Open is owed.
 	mustOpen bool
 	// alone says that the position was leased before any other gateway could pass a trailer on, and has been held since.
@@ -71,6 +73,7 @@ type Claim struct {
 // yields gives a cause. That is asked, on one goroutine at a time, again and again while another waits. It must not block or call the claim.
 func (c *Client) Claim(ctx context.Context, h *proof.Header, nominalEnd time.Time, yields func() error) *Claim {
 	cl := &Claim{client: c, group: c.group(h.Channel), header: h, nominalEnd: nominalEnd, yields: yields, Upload: func() *playlist.UploadPart { return nil }, lost: make(chan struct{})}
+	cl.toldEnd = func() {}
 	cl.ctx, cl.cancel = context.WithCancel(ctx)
 	cl.group.claimsMu.Lock()
 	defer cl.group.claimsMu.Unlock()
@@ -91,7 +94,7 @@ func (cl *Claim) Close() {
 	g.claimsMu.Unlock()
 	cl.mu.Lock()
 	defer cl.mu.Unlock()
-	if cl.slow != nil {
+	if cl.toldEnd(); cl.slow != nil {
 		cl.slow.Stop()
 	}
 }
@@ -146,6 +149,11 @@ func (cl *Claim) Take(ctx context.Context) (Opened, error) {
 	cmd.Priority = cl.Priority
 	result, asked, err := cl.client.timedCall(ctx, cmd)
 	cl.learn(result.Committed)
+	if cmd.GetOpen() != nil && !errors.Is(err, ErrUnavailable) {
+		cl.mu.Lock()
+		cl.toldEnd()
+		cl.mu.Unlock()
+	}
 	if err == nil && result.Entry == nil {
 		cl.posted.Store(new(result.PostedCues))
 		cl.demand.Store(result.Demand)
@@ -183,6 +191,7 @@ func (cl *Claim) End(trailer *segment.Trailer, sole bool) {
 	}
 	if time.Until(cl.nominalEnd) > earlyLimit {
 		cl.doubted = time.Now() // The group must hear of an early end before any worker does, or the next gateway would think itself alone.
+		cl.toldEnd = cl.client.Owe(cl.header.Channel, ingested.Add(deadlines.Gap))
 	}
 	wait := time.Until(ingested.Add(openAfter))
 	if late := ingested.Sub(cl.nominalEnd); late < 0 || late > lateLimit {
