@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"testing"
 	"time"
@@ -142,6 +143,35 @@ func TestBroadcastsGoOnStartMoveAndAreStoppedWithoutTheMoneyGroup(t *testing.T) 
 			require.NotEqual(t, push.Listed, again.next().pushTo(t, again.sender).outcome)
 		})
 	}
+}
+
+func TestAnEndThatAGatewayLearnsOfLateDoesNotEndTheNextBroadcast(t *testing.T) {
+	t.Parallel()
+	n := startSilenceable(t, cluster.Spec{Gateways: 2})
+	late, key := n.Gateways[0], n.addAccount("news", plenty).StreamKey("news")
+	n.awaitStandby(0, "news")
+	n.awaitGatewaysRead()
+	late.Pause()
+	n.tombola("channel", "end", "news").ok()
+	n.silence(moneyIsOutOfReach)
+	late.Resume()
+	require.NoError(t, late.WaitReady(bounded(t)))
+
+	encoder := n.sendClip("flv", late.RTMPURL(key))
+	seen := map[string]bool{}
+	listed := func() int {
+		_, playlist := httpGet(t, n.Gateways[1].URL()+"/hls/news/240p.m3u8")
+		for _, file := range regexp.MustCompile(`(?m)^[^#].*\.ts.*$`).FindAll(playlist, -1) {
+			seen[string(file)] = true
+		}
+		return len(seen)
+	}
+	eventually(t, "the broadcast", func() bool { return listed() > 0 })
+	n.endSilence()
+	n.awaitGatewaysRead()
+	healed := listed()
+	eventually(t, "it to go on, or its encoder to be dropped", func() bool { return encoder.State() != nil || listed() > healed+2 })
+	require.Nil(t, encoder.State(), "the encoder was dropped")
 }
 
 func TestEncodersViewersRecordersAndWebhooksGoOnWithoutTheMoneyGroup(t *testing.T) {

@@ -61,6 +61,9 @@ func (p *Pipeline) Authorize(ctx context.Context, r ingest.Request) (string, err
 		return name, errSuspended
 	case (unconfirmed || !p.Registry.Knows(name)) && refuses():
 		// A key that was good goes on, so that the playlist group hears of its segments. They are refused then.
+		if opens() {
+			return name, errOutOfTouch // Its suspension may have been lifted, so its uploads are kept.
+		}
 		return "", errOutOfTouch
 	case !opens():
 		return "", fmt.Errorf("%w: no channel has this stream key", ingest.ErrUnauthorized)
@@ -148,11 +151,12 @@ func (p *Pipeline) awaitWorkers(ctx context.Context) error {
 
 // Admit implements ingest.Pipeline.
 func (p *Pipeline) Admit(ctx context.Context, s ingest.Start) (ends uint64, err error) {
+	asked := time.Now()
 	c, err := p.screen(ctx, s)
 	if err != nil {
 		return 0, err
 	}
-	s.Ends = p.Registry.Ends(s.Channel) // An order that comes during the waits below is meant for this sender too.
+	s.Ends = p.endsSince(ctx, s.Channel, asked) // An order that comes during the waits below is meant for this sender too.
 	if s.Connection != 0 {
 		if err := p.Playlists.Handshake(ctx, s.Channel, s.Session, s.Connection); err != nil {
 			return 0, refusalOfSender(err)

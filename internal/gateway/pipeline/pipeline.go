@@ -66,6 +66,8 @@ type channelState struct {
 	// started is the number of the last broadcast that began here, and ladder that of the last that sent a segment.
 	started atomic.Uint64
 	ladder  atomic.Pointer[broadcastLadder]
+	// endsObeyed is the playlist group's count of ends, if that was ahead of the copy's when a sender was last admitted.
+	endsObeyed atomic.Uint64
 	// refuted has the newest outputs that this gateway knows to be wrong. It is replaced under mu.
 	refuted atomic.Pointer[[]playview.Withdrawal]
 	// unanswered has, for each position, the *transcoding whose bill waits to hear whether its listing stands.
