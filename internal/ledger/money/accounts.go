@@ -106,10 +106,10 @@ func (s *catalog) updateAccount(caller *moneyv1.Caller, r *pb.UpdateAccountReque
 		}
 		if a.Deleted = a.Deleted || r.Delete; r.Suspended != nil {
 			a.Suspended = *r.Suspended
+			s.dateSuspension(a.Account)
 		}
 		if r.GetSuspended() && s.upgraded {
 			a.Ends++
-			s.dateSuspension(a.Account)
 		}
 		if r.Limits != nil {
 			a.Limits = cmp.Or(a.Limits, &pb.Limits{})

@@ -33,10 +33,26 @@ func (s *catalog) dateOrders(old, changed *pb.Channel) {
 	}
 }
 
+// dateSuspension takes an account that has just been suspended, or resumed.
 func (s *catalog) dateSuspension(a *pb.Account) {
-	if s.since(version.V9) {
+	if !s.since(version.V9) {
+		return
+	}
+	if a.Suspended {
 		a.StoppedUnixMs = appendDated(a.StoppedUnixMs, s.now)
 	}
+	switch last := len(a.Suspensions) - 1; {
+	case a.Suspended == isOpen(a.Suspensions):
+	case a.Suspended:
+		a.Suspensions = appendDated(a.Suspensions, &pb.Period{FromUnixMs: s.now})
+	default:
+		a.Suspensions = append(slices.Clone(a.Suspensions[:last]), &pb.Period{FromUnixMs: a.Suspensions[last].FromUnixMs, UntilUnixMs: s.now})
+	}
+}
+
+// isOpen reports whether the last of some periods has no end.
+func isOpen(periods []*pb.Period) bool {
+	return len(periods) > 0 && periods[len(periods)-1].UntilUnixMs == 0
 }
 
 // lastEndedRecording returns nil if recording has never been turned off.
@@ -68,20 +84,16 @@ func ordersOf(c *pb.Channel, a *pb.Account) *pb.ChannelOrders {
 	return orders
 }
 
-// suspensionsOf lacks those of the account that have been lifted, since that has no date.
 func suspensionsOf(c *pb.Channel, a *pb.Account) (all []*pb.Period) {
 	for _, m := range c.Moderations {
-		switch isSuspended := len(all) > 0 && all[len(all)-1].UntilUnixMs == 0; {
+		switch isSuspended := isOpen(all); {
 		case m.Suspended && !isSuspended:
 			all = append(all, &pb.Period{FromUnixMs: m.UnixMs})
 		case !m.Suspended && isSuspended:
 			all[len(all)-1].UntilUnixMs = m.UnixMs
 		}
 	}
-	if a.Suspended && len(a.StoppedUnixMs) > 0 {
-		all = append(all, &pb.Period{FromUnixMs: a.StoppedUnixMs[len(a.StoppedUnixMs)-1]})
-	}
-	return all
+	return append(all, a.Suspensions...)
 }
 
 // without returns what is left of some periods outside another.

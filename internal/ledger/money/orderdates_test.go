@@ -69,7 +69,16 @@ func TestNoStretchOfRecordingCoversASuspension(t *testing.T) {
 	require.GreaterOrEqual(t, stretches()[1].FromUnixMs-stretches()[0].UntilUnixMs, int64(2000))
 	require.Zero(t, stretches()[1].UntilUnixMs)
 
-	w.unixMs += 1000
-	w.must(admin, &pb.UpdateAccountRequest{RequestId: w.id(), Account: "acme", Suspended: new(true)})
+	suspendAccount := func(suspended bool) {
+		w.unixMs += 1000
+		w.must(admin, &pb.UpdateAccountRequest{RequestId: w.id(), Account: "acme", Suspended: &suspended})
+	}
+	suspendAccount(true)
 	require.NotZero(t, stretches()[1].UntilUnixMs)
+	suspendAccount(true)
+	suspendAccount(false)
+	suspendAccount(false)
+	require.Len(t, stretches(), 3)
+	require.EqualValues(t, 2000, stretches()[2].FromUnixMs-stretches()[1].UntilUnixMs)
+	require.Zero(t, stretches()[2].UntilUnixMs)
 }
