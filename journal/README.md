@@ -604,6 +604,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A ledger that was grown from one node split on an old disk](bugs/ledger/old-disk-of-grown-ledger.md)
 - [One channel's new key stopped every channel of a gateway that had lost the money group](bugs/ledger/one-channels-change-stops-a-cut-off-gateway.md)
 - [One cut link stopped a cell's takedowns](bugs/ledger/one-cut-link-stops-a-cells-takedowns.md)
+- [One `end` also ended the next broadcast, at a gateway that had lost the money group](bugs/ledger/one-end-ends-the-next-broadcast.md)
 - [A peer that was paused in mid-copy kept a node from serving](bugs/ledger/paused-peer-holds-up-node.md)
 - [`peak_viewers` fell after a ledger node was paused](bugs/ledger/peak-viewers-falls-after-a-pause.md)
 - [A read just after an outage showed an overdue position undecided](bugs/ledger/read-overtakes-a-waiting-note.md)
@@ -726,6 +727,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A clip was refused as over 128 MiB, though its MP4 would have had 125](bugs/recording/clip-refused-though-its-mp4-fits.md)
 - [Clips failed during an upgrade in random order](bugs/recording/clips-fail-during-an-upgrade.md)
 - [Clips with references timed out when a few came at once](bugs/recording/clips-with-references-time-out.md)
+- [A file that was cut in two broadcasts was stored twice](bugs/recording/cut-in-two-broadcasts.md)
 - [One damaged pack stopped a channel's recording, listing and erasure](bugs/recording/damaged-pack.md)
 - [A deleted channel left files for a day](bugs/recording/deleted-channel-left-files.md)
 - [Deleting a clip took segments from the live recording](bugs/recording/deleted-clip-took-live-segments.md)
@@ -786,8 +788,11 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A segment that was listed with its sound alone kept no picture](bugs/recording/sound-alone-keeps-no-picture.md)
 - [Video was kept while recording was off](bugs/recording/source-kept-while-recording-is-off.md)
 - [Sources were stored with two recordings](bugs/recording/sources-stored-twice.md)
+- [Three ways for a source to pass an order](bugs/recording/sources-that-pass-an-order.md)
 - [A segment that the spool had lost was given up while gateways still had it](bugs/recording/spool-loss-during-a-ledger-outage.md)
 - [A segment on a recorder's disk was refused as damaged](bugs/recording/spooled-segment-read-as-damaged.md)
+- [A stored source was copied back to a recorder that had restarted](bugs/recording/stored-source-copied-back.md)
+- [A sender was given the terms of the key that replaced its own](bugs/recording/terms-of-the-next-key.md)
 - [A recording whose tracks changed stopped stock players](bugs/recording/tracks-change.md)
 - [A live recording got shorter in a split](bugs/recording/two-owners-in-a-split.md) *(replaced)*
 - [One unanswered listing stopped all erasure](bugs/recording/unanswered-listing.md)
@@ -1063,8 +1068,10 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A gateway that was cut off held an upload until it was too late to send elsewhere](bugs/uploads/cut-off-gateway-holds-upload.md)
 - [An uploader that was ended went on, and threw its successor off](bugs/uploads/ended-uploader-goes-on.md)
 - [An ended uploader came back by a late retry](bugs/uploads/ended-uploader-returns-by-a-late-retry.md)
+- [An ended uploader's files were kept as its successor's](bugs/uploads/ended-uploader-taken-for-its-successor.md)
 - [A film that was uploaded faster than real time lost files](bugs/uploads/fast-uploader-runs-out-of-patience.md)
 - [When a fault outlasted a lap of wrapped numbers, files were listed twice or out of order](bugs/uploads/fault-outlasts-a-lap.md) *(replaced)*
+- [A file was not kept, because another sender went on air after it had come](bugs/uploads/file-dropped-for-a-later-sender.md)
 - [With reset timestamps, a file that is lost at a wrap gets no gap](bugs/uploads/file-lost-at-a-wrap-gets-no-gap.md) *(replaced)*
 - [An upload that became a gap was listed behind it](bugs/uploads/gap-listed-later.md)
 - [Uploads at a gateway with no peers got their gaps up to 12 s after ingest](bugs/uploads/gateway-without-peers-makes-late-gaps.md)
@@ -1073,6 +1080,8 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Viewers took uploaders by HTTPS off the air](bugs/uploads/https-buries-uploader.md)
 - [An upload by HTTPS was redirected to plain HTTP](bugs/uploads/https-upload-sent-to-http.md)
 - [A last file that its closing playlist had made a gap was listed after that gap](bugs/uploads/last-file-listed-after-its-gap.md)
+- [A late retry of a file from after an `end` was kept](bugs/uploads/late-retry-outlives-an-end.md)
+- [An upload that was retried in its own cell was both listed and kept](bugs/uploads/listed-and-kept-across-cells.md)
 - [A lone uploader got 409 after a pause of the ledger](bugs/uploads/lone-uploader-fenced.md)
 - [An uploader was taken for a rival of its own](bugs/uploads/lone-uploader-is-its-own-rival.md)
 - [Uploads that were lost on their way got no gap](bugs/uploads/lost-files-get-no-gap.md)
@@ -1082,6 +1091,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A running upload was put to the auth webhook again, and refused](bugs/uploads/moved-upload-is-put-to-the-webhook.md)
 - [Files that were named by the clock were lost at each new minute](bugs/uploads/names-by-the-clock.md)
 - [A waiting upload cut the one before it short](bugs/uploads/next-file-cuts-streamed-one-short.md)
+- [Uploads were not kept at a gateway that had missed a `resume`](bugs/uploads/not-kept-under-a-lifted-suspension.md)
 - [After an outage that was longer than the ledger had run, last files got no gaps](bugs/uploads/outage-longer-than-the-ledgers-life.md)
 - [A file that had been passed over was listed out of order](bugs/uploads/passed-file-comes-round-again.md)
 - [An upload that is passed to another cell loses its age](bugs/uploads/passed-upload-loses-its-age.md)

@@ -65,8 +65,10 @@ func (c *courier) exit(f *Flight) {
 	source := KeptSource{Source: f.header.Source(proof.Hash{}, &whole.Trailer.Source), Data: whole.Data, Came: whole.Trailer.Ingested, Encoder: f.encoder}
 	if part := f.upload(); part != nil {
 		source.Upload = PartID(&part.File, part.Index)
-		if isListed := c.encoder.server.IsUploadListed; f.Err != nil && isListed != nil {
-			source.isListed = func(ctx context.Context) bool { return isListed(ctx, f.header.Channel, part, whole.Trailer.Ingested) }
+		if fates := c.encoder.server.UploadFates; f.Err != nil && fates != nil {
+			source.isListed = func(ctx context.Context) bool {
+				return fates.IsListed(ctx, f.header.Channel, part, whole.Trailer.Ingested)
+			}
 		}
 	}
 	c.encoder.keep(source, f.terms, f.memory)

@@ -57,6 +57,14 @@ type FormerSenders interface {
 	WasSender(s *KeptSource) bool
 }
 
+// UploadFates learns from the playlist group whether any gateway has listed a part of a file.
+type UploadFates interface {
+	// IsListed waits to learn that of one which came then, and failed here.
+	IsListed(ctx context.Context, channel string, part *playlist.UploadPart, came time.Time) bool
+	// IsSourceListed is for one that failed in another cell. It fails with ErrUnavailable while another try is on its way.
+	IsSourceListed(ctx context.Context, s *KeptSource) (bool, error)
+}
+
 // A KeptSource is a whole segment that was not listed with its picture.
 type KeptSource struct {
 	// Source lacks its hash and its signature if it is Delegated. Its broadcast is 0 if it never had a position.
@@ -88,6 +96,16 @@ func (s *Server) KeepTerms(channel string) string {
 		return ""
 	}
 	return s.Keeper.KeepTerms(channel)
+}
+
+// KeepForAnother takes a source that another process offers. A gateway of another cell cannot ask what became of an upload.
+func (s *Server) KeepForAnother(ctx context.Context, source KeptSource) error {
+	if source.Upload != 0 && s.UploadFates != nil {
+		if isListed, err := s.UploadFates.IsSourceListed(ctx, &source); isListed || err != nil {
+			return err
+		}
+	}
+	return s.Keeper.KeepSource(ctx, source)
 }
 
 // HoldForKeeping returns a hold for a source on its way in. It does not take the room that is reserved for its channel's live video.

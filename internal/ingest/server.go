@@ -9,7 +9,6 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/gateway/budget"
 	"github.com/tombola-live/tombola/internal/ingest/sound"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 )
 
@@ -32,8 +31,8 @@ type Server struct {
 	ReportEncoders func(context.Context, *pb.EncoderReports) (*pb.AirStatuses, error)
 	// Keeper, if set likewise, takes the sources of recorded channels' segments that are not listed.
 	Keeper Keeper
-	// IsUploadListed, if set likewise, waits to learn whether any gateway has listed a part of a file, which came then and failed here.
-	IsUploadListed func(ctx context.Context, channel string, part *playlist.UploadPart, came time.Time) bool
+	// UploadFates, if set likewise, spares the Keeper the files that another try has had listed.
+	UploadFates UploadFates
 	// Sound, if set likewise, converts Opus, MPEG audio and AC-3 to AAC. Without it they are refused.
 	Sound sound.Launcher
 	// Publisher says that the server is `tombola publish`. There are thousands, so one reports an encoder that is on air less often.

@@ -29,6 +29,8 @@ const (
 	keptMsPerSecond, keptBurstMs = 1100, 300_000
 	// A shorter one counts as leastKeptMs.
 	leastKeptMs = 250
+	// An honest sender has long given up a source that is as old as oldestKept.
+	oldestKept = 2 * ingest.KeepFor
 	// keptChannels is how many channels' speeds are remembered.
 	keptChannels = 1 << 14
 )
@@ -84,8 +86,7 @@ func (k *SourceKeeper) WasSender(kept *ingest.KeptSource) bool {
 	if channel == nil || !k.datesSources() {
 		return false
 	}
-	// An honest sender has given up after ingest.KeepFor.
-	mayPredateKey := k.ledger.Date().Sub(channel.Rekeyed) < 2*ingest.KeepFor && k.dateOf(kept.Came.Add(-kept.Doubt)) <= uint64(channel.Rekeyed.UnixMilli())
+	mayPredateKey := k.ledger.Date().Sub(channel.Rekeyed) < oldestKept && k.dateOf(kept.Came.Add(-kept.Doubt)) <= uint64(channel.Rekeyed.UnixMilli())
 	return k.pipeline.opens(&kept.Encoder, name) ||
 		mayPredateKey && subtle.ConstantTimeCompare([]byte(kept.Terms), []byte(termsOfKey(channel.FormerKeyHash))) == 1
 }
@@ -179,6 +180,8 @@ func (k *SourceKeeper) check(channel *registry.Channel, kept ingest.KeptSource) 
 		return errSuspended
 	case kept.Encoder.Unknown && p.Auth.URL != "":
 		return fmt.Errorf("%w: the auth webhook has not approved the sender", ingest.ErrUnauthorized)
+	case time.Since(kept.Came) > oldestKept: // Or a publisher could date all of its video before an order.
+		return fmt.Errorf("%w: the source is said to be over %v old", ingest.ErrUnauthorized, oldestKept)
 	case kept.Source.Time == 0:
 		return fmt.Errorf("%w request: it needs a source of version 2", ingest.ErrMalformed)
 	}

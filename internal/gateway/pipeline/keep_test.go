@@ -94,7 +94,7 @@ func (r *keepRig) source() ingest.KeptSource {
 	data, frames := filler.Source(1, 0, 4<<10, 2000)
 	source := proof.Source{Channel: "news", Broadcast: 1, Hash: proof.Sum(data), DurationMs: 2000, Frames: frames, Time: 1, FrameRate: 30_000}
 	r.signers.Broadcaster.Sign(r.signers.Network.Key(), &source)
-	return ingest.KeptSource{Source: source, Data: data, Terms: r.KeepTerms("news"), Encoder: ingest.Request{Channel: "news"}}
+	return ingest.KeptSource{Source: source, Data: data, Came: time.Now(), Terms: r.KeepTerms("news"), Encoder: ingest.Request{Channel: "news"}}
 }
 
 func TestAGatewayPassesOnOnlySourcesThatItCouldHaveListed(t *testing.T) {
@@ -106,6 +106,7 @@ func TestAGatewayPassesOnOnlySourcesThatItCouldHaveListed(t *testing.T) {
 		"another signer":       {func(r *keepRig, s *ingest.KeptSource) { r.signers.Worker.Sign(r.signers.Network.Key(), &s.Source) }, ingest.ErrUnauthorized},
 		"other bytes":          {func(_ *keepRig, s *ingest.KeptSource) { s.Data[len(s.Data)-1]++ }, ingest.ErrMalformed},
 		"another's stream key": {func(_ *keepRig, s *ingest.KeptSource) { s.Source.Channel = "sport" }, ingest.ErrUnauthorized},
+		"an hour old":          {func(_ *keepRig, s *ingest.KeptSource) { s.Came = s.Came.Add(-time.Hour) }, ingest.ErrUnauthorized},
 		"no terms":             {func(_ *keepRig, s *ingest.KeptSource) { s.Terms = "" }, ingest.ErrMalformed},
 		"no delegation":        {func(_ *keepRig, s *ingest.KeptSource) { s.Delegated = true }, ingest.ErrUnauthorized},
 		"suspended":            {func(r *keepRig, _ *ingest.KeptSource) { r.change(func(c *v1.Channel) { c.Suspended = true }) }, ingest.ErrUnauthorized},

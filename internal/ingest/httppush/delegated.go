@@ -48,6 +48,8 @@ type sender struct {
 	ingest.Request
 	// local is as in ingest.Segment.
 	local bool
+	// terms are its channel's KeepTerms when it was authorized.
+	terms string
 }
 
 func (s *server) authorizeEncoder(r *http.Request) (sender, error) {
@@ -55,7 +57,7 @@ func (s *server) authorizeEncoder(r *http.Request) (sender, error) {
 	if err == nil {
 		err = s.encoders.Recheck(r.Context(), encoder)
 	}
-	return sender{encoder, local}, err
+	return sender{Request: encoder, local: local}, err
 }
 
 // recheck does nothing for a publisher.

@@ -61,7 +61,12 @@ func New(intake *ingest.Server, gateway Gateway) http.Handler {
 	return mux
 }
 
-func (s *server) authorizePush(w http.ResponseWriter, r *http.Request) (sender, error) {
+func (s *server) authorizePush(w http.ResponseWriter, r *http.Request) (from sender, err error) {
+	defer func() {
+		if err == nil {
+			from.terms = s.KeepTerms(from.Channel)
+		}
+	}()
 	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(pushBodyTimeout))
 	if s.delegated() {
 		return s.authorizeEncoder(r)
@@ -71,7 +76,7 @@ func (s *server) authorizePush(w http.ResponseWriter, r *http.Request) (sender, 
 		return sender{}, fmt.Errorf("%w: send the stream key as a bearer token", ingest.ErrUnauthorized)
 	}
 	request := ingest.Request{StreamKey: key, Protocol: ingest.ProtocolPush, Remote: r.RemoteAddr}
-	err := s.Authorize(r.Context(), &request)
+	err = s.Authorize(r.Context(), &request)
 	return sender{Request: request}, err
 }
 
@@ -84,7 +89,7 @@ func (s *server) pushRoom(w http.ResponseWriter, r *http.Request) {
 	from, err := s.authorizePush(w, r)
 	if err == nil {
 		err = s.gateway.CheckRoom(&proof.Header{Channel: from.Channel})
-		s.showKeepTerms(w, from.Channel, err) // In an overload, a sender asks nothing else.
+		s.showKeepTerms(w, from, err) // In an overload, a sender asks nothing else.
 	}
 	if err != nil {
 		s.refuse(w, err)

@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -31,7 +33,13 @@ type gateway struct {
 	memory *budget.Budget
 	clock  push.Reading
 	listed chan ingest.Whole
+	// submitted counts the segments that have reached it. Each changes its channel's terms.
+	submitted atomic.Int64
 }
+
+func (g *gateway) KeepTerms(string) string { return fmt.Sprint("key-", g.submitted.Load()) }
+
+func (*gateway) KeepSource(context.Context, ingest.KeptSource) error { return errors.ErrUnsupported }
 
 func (*gateway) Start(context.Context, ingest.Start) (playview.Broadcast, error) {
 	return playview.Broadcast{}, errors.ErrUnsupported
@@ -46,7 +54,7 @@ func (*gateway) Authorize(_ context.Context, r ingest.Request) (string, error) {
 }
 
 func (g *gateway) Submit(ctx context.Context, s ingest.Segment) (ingest.Result, error) {
-	if s.Header.Position == unfunded {
+	if g.submitted.Add(1); s.Header.Position == unfunded {
 		return ingest.Result{}, ingest.ErrNoFunds
 	}
 	whole, err := s.Await(ctx)
@@ -60,7 +68,9 @@ const unfunded = 13
 
 func newGateway(t testing.TB) *gateway {
 	g := &gateway{memory: budget.New(8 << 20), listed: make(chan ingest.Whole, 1)}
-	server := httptest.NewServer(httppush.New(ingest.NewServerWithin(g, g.memory), g))
+	intake := ingest.NewServerWithin(g, g.memory)
+	intake.Keeper = g
+	server := httptest.NewServer(httppush.New(intake, g))
 	t.Cleanup(server.Close)
 	g.url = server.URL
 	_, header, _ := g.post(t, push.PathClock, nil)
@@ -118,6 +128,13 @@ func TestEveryFormGivesTheSameSource(t *testing.T) {
 		assert.Equal(t, "abcd", string(got.Data), name)
 		assert.GreaterOrEqual(t, time.Since(got.Ingested), 3*time.Second, name)
 	}
+}
+
+func TestASenderIsNotGivenTheTermsOfAKeyThatReplacedItsOwnMeanwhile(t *testing.T) {
+	g := newGateway(t)
+	status, header, text := g.post(t, push.PathSegment, bytes.NewReader(g.trailer("abcd", nil)))
+	require.Equal(t, http.StatusNoContent, status, text)
+	require.Equal(t, "key-0", header.Get(push.HeaderKeep))
 }
 
 func TestABadBodyIsRefusedByName(t *testing.T) {

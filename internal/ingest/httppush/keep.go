@@ -1,6 +1,7 @@
 package httppush
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/http"
@@ -27,9 +28,10 @@ func (s *server) pushKeep(w http.ResponseWriter, r *http.Request) {
 }
 
 // showKeepTerms sends KeepNothing only with a refusal, since a sender of the last release would take that for terms.
-func (s *server) showKeepTerms(w http.ResponseWriter, channel string, refusal error) {
-	if terms := s.KeepTerms(channel); terms != "" {
-		w.Header().Set(push.HeaderKeep, terms)
+// Terms name a stream key, so a sender gets those of the key that it showed, even if that has just been replaced.
+func (s *server) showKeepTerms(w http.ResponseWriter, from sender, refusal error) {
+	if terms := s.KeepTerms(from.Channel); terms != "" {
+		w.Header().Set(push.HeaderKeep, cmp.Or(from.terms, terms))
 	} else if refusal != nil {
 		w.Header().Set(push.HeaderKeep, push.KeepNothing)
 	}
@@ -44,15 +46,15 @@ func (s *server) takeKeptSource(w http.ResponseWriter, r *http.Request) (err err
 		return fmt.Errorf("%w: it keeps no sources", ingest.ErrUnavailable)
 	}
 	from, err := s.authorizePush(w, r)
-	if kept.Encoder = from.Request; errors.Is(err, ingest.ErrUnauthorized) || errors.Is(err, playview.ErrFenced) {
-		if !s.hadRight(&kept) {
-			return ingest.Reword(ingest.ErrUnauthorized, err.Error())
-		}
-	} else if err != nil {
+	switch kept.Encoder = from.Request; {
+	case err == nil:
+		defer func() { s.showKeepTerms(w, from, err) }()
+	case !errors.Is(err, ingest.ErrUnauthorized) && !errors.Is(err, playview.ErrFenced):
 		return err
+	case !s.hadRight(&kept):
+		return ingest.Reword(ingest.ErrUnauthorized, err.Error())
 	}
 	channel := kept.Encoder.Channel
-	defer func() { s.showKeepTerms(w, channel, err) }()
 	if err := s.Limits.Acquire(channel); err != nil {
 		return err
 	}
@@ -70,7 +72,7 @@ func (s *server) takeKeptSource(w http.ResponseWriter, r *http.Request) (err err
 		return err
 	}
 	kept.Source, kept.Data = trailer.Source, b.data
-	return s.Keeper.KeepSource(r.Context(), kept)
+	return s.KeepForAnother(r.Context(), kept)
 }
 
 // hadRight reports whether a sender that an order has stopped may still hand in what it cut before. If so, it sets the encoder's channel.

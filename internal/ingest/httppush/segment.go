@@ -51,7 +51,7 @@ func (s *server) takeSegment(w http.ResponseWriter, r *http.Request, progress *p
 		return ingest.Result{}, err
 	}
 	result, err := s.submitBody(r, from, progress)
-	defer s.showSettings(w, progress, from.Channel, err)
+	defer s.showSettings(w, progress, from, err)
 	switch {
 	case s.delegated():
 		err = s.explain(r.Context(), from, err)
@@ -64,11 +64,11 @@ func (s *server) takeSegment(w http.ResponseWriter, r *http.Request, progress *p
 }
 
 // showSettings ends the signs of life, which share the reply's headers.
-func (s *server) showSettings(w http.ResponseWriter, progress *progress, channel string, refusal error) {
-	if progress.stop(); s.Pipeline.LowLatency(channel) {
+func (s *server) showSettings(w http.ResponseWriter, progress *progress, from sender, refusal error) {
+	if progress.stop(); s.Pipeline.LowLatency(from.Channel) {
 		w.Header().Set(push.HeaderLowLatency, "1")
 	}
-	s.showKeepTerms(w, channel, refusal)
+	s.showKeepTerms(w, from, refusal)
 }
 
 func (s *server) submitBody(r *http.Request, from sender, progress *progress) (result ingest.Result, err error) {

@@ -59,7 +59,7 @@ func (s *server) startSigned(w http.ResponseWriter, r *http.Request, content *pr
 		return push.Broadcast{}, err
 	}
 	request, channel := from.Request, from.Channel
-	defer func() { s.showSettings(w, content, channel, err) }()
+	defer func() { s.showSettings(w, content, from, err) }()
 	var body push.Start
 	media, err := readJSON(content, &body)
 	if err != nil {

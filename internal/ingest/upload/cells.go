@@ -42,7 +42,8 @@ func (s *Server) authorize(r *request) (err error) {
 			}
 		}
 		err = s.Authorize(r.ctx, &r.Request)
-		if r.hasGoodKey = err == nil || errors.Is(err, ingest.ErrSentAway); !s.followsMove(r, err) {
+		isUndecided := r.Channel != "" && errors.Is(err, ingest.ErrUnavailable) // A suspension may have been lifted.
+		if r.hasGoodKey = err == nil || errors.Is(err, ingest.ErrSentAway) || isUndecided; !s.followsMove(r, err) {
 			break
 		}
 	}

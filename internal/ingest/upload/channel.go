@@ -60,6 +60,8 @@ type channel struct {
 	// streamKey is that of the last request, and lastTaken the last file that was listed. Each is nil until there is one.
 	streamKey atomic.Pointer[string]
 	lastTaken atomic.Pointer[takenFile]
+	// lastSilence is when the playlist group last failed to answer. It is nil until then.
+	lastSilence atomic.Pointer[time.Time]
 	// program is the one that the last upload had, among several.
 	program atomic.Uint32
 	// leftovers counts the files that have been kept since their senders were sent away.
@@ -139,6 +141,7 @@ func (c *channel) claim(claim playlist.UploadClaim) (*playlist.Uploads, error) {
 	defer c.server.AfterAwake(claimTimeout, cancel)()
 	uploads, err := c.server.gateway.ClaimUploads(ctx, c.name, claim)
 	if err != nil {
+		c.lastSilence.Store(new(time.Now()))
 		return nil, fmt.Errorf("%w: %w", errNoGroup, err)
 	}
 	c.server.mu.Lock()
@@ -150,6 +153,11 @@ func (c *channel) claim(claim playlist.UploadClaim) (*playlist.Uploads, error) {
 		}
 	}
 	return uploads, nil
+}
+
+func (c *channel) wasOutSince(t time.Time) bool {
+	last := c.lastSilence.Load()
+	return last != nil && last.After(t)
 }
 
 // serve answers a request as the owner. Its error is errMoved if the request must be routed again.
@@ -359,7 +367,8 @@ func (c *channel) carryOutInTurn(f *file, v verdict, earlier *entry, confirmed b
 		}
 		return reply{}, errUnconfirmed
 	case turnedAway:
-		f.isOutsider = !outOfPatience && v != ousted || v == ousted && !hasWaited(f.arrival.at)
+		wasHeldUp := outOfPatience || c.wasOutSince(f.arrival.at) || f.readLate || v == ousted && hasWaited(f.arrival.at)
+		f.isOutsider = !wasHeldUp // Or it may have come while its sender had the channel.
 		o := c.history.refuse(f.described, f.arrival.at, time.Now())
 		if waitedAtOrder {
 			o.raise(orderedOff)

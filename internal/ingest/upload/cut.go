@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/gateway/webhook"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ingest/standby"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
@@ -40,17 +41,11 @@ func (c *channel) start(f *file, cue *standby.Cue) (reply, error) {
 		c.unapproved = failedApproval{f.named, c.server.Awake(), err}
 		return reply{}, err
 	case err != nil:
-		f.isOutsider = errors.Is(err, ingest.ErrUnauthorized) && c.opens(f) // The auth webhook has refused it.
+		f.isOutsider = errors.Is(err, webhook.ErrRefused)
 		return reply{}, err
 	}
 	c.history.begin(c.broadcast.Number(), &f.described, time.Now())
 	return c.add(f), nil
-}
-
-// opens reports whether a file's key still does.
-func (c *channel) opens(f *file) bool {
-	_, err := c.server.Pipeline.Authorize(f.ctx, ingest.Request{StreamKey: f.StreamKey, Protocol: ingest.ProtocolHTTP})
-	return !errors.Is(err, ingest.ErrUnauthorized)
 }
 
 // A failedApproval is a start on which the auth webhook gave no verdict. The files that waited behind it share its refusal, or each would wait longer than the last.

@@ -3,6 +3,7 @@ package upload
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -143,10 +144,36 @@ func (c *channel) listedParts(ctx context.Context, uploads *playlist.Uploads, f 
 // firstPosition needs an upload whose last part has one.
 func (e *entry) firstPosition() proof.Position { return e.Next - min(e.Next, proof.Position(e.Parts)) }
 
-// isListed is the IsUploadListed of the intake.
-func (s *Server) isListed(ctx context.Context, channel string, part *playlist.UploadPart, came time.Time) bool {
+// IsListed implements ingest.UploadFates.
+func (s *Server) IsListed(ctx context.Context, channel string, part *playlist.UploadPart, came time.Time) bool {
 	c := s.holdChannel(channel)
 	defer c.release()
 	c.awaitRetries(ctx, came)
 	return c.listedParts(ctx, c.awaitFate(ctx, &part.File), &part.File)(part.Index)
+}
+
+var errRetryOnItsWay = fmt.Errorf("%w: another try of the upload may yet be listed", ingest.ErrUnavailable)
+
+// IsSourceListed implements ingest.UploadFates. While the group is out it reports false, since twice is better than never.
+func (s *Server) IsSourceListed(ctx context.Context, source *ingest.KeptSource) (bool, error) {
+	c := s.holdChannel(source.Encoder.Channel)
+	defer c.release()
+	uploads, err := c.claim(playlist.UploadClaim{})
+	if err != nil {
+		return false, nil
+	}
+	for _, e := range slices.Backward(historyOf(uploads).entries) {
+		if e.arrived.Before(source.Came.Add(-source.Doubt - retryWithin)) { // That would be an earlier showing of its film.
+			break
+		}
+		for index := range max(e.Parts, e.Placed.Parts, e.Listed) {
+			if ingest.PartID(&e.File, index) != source.Upload {
+				continue
+			} else if e.Pending {
+				return false, errRetryOnItsWay
+			}
+			return c.listedParts(ctx, uploads, &e.File)(index), nil
+		}
+	}
+	return false, nil
 }

@@ -3,31 +3,16 @@ package upload
 import (
 	"cmp"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ingest/segmenter"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
-	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/proof"
 )
 
 // This file is the exit for a recorded channel's file that this gateway refused without cutting it. It cuts the file by itself, and has it kept.
 // One that was cut leaves by its flights. Two gateways may both keep a file, and a recording then has one of the two.
-
-// A takenFile is the last that this gateway saw listed.
-type takenFile struct {
-	name playlist.UploadFile
-	at   time.Time
-}
-
-func (c *channel) noteTaken(r *request) {
-	if !r.closing {
-		c.lastTaken.Store(&takenFile{r.name.describe(), time.Now()})
-	}
-}
 
 // mustKeep reports whether a refused request may have video that has no other way to a recording.
 func (s *Server) mustKeep(r *request, cause error) bool {
@@ -56,21 +41,19 @@ func (c *channel) keepFile(r *request, cause error) {
 		return
 	}
 	uploads := c.awaitFate(r.ctx, &f.described)
-	place, isStranger := placeOf(f, uploads)
-	if isStranger && !waited { // After an outage, the record takes a sender for on air that nobody heard.
+	sender := senderOf(f, uploads, cause)
+	if !waited && sender.isStranger() && c.wasOnAirAt(r.ctx, sender.record, f.arrival.at) { // After an outage, the record takes a sender for on air that nobody heard.
 		return
 	}
+	place := sender.placeOf(f)
 	source := ingest.KeptSource{Came: f.arrival.at, Doubt: f.arrival.doubt, Terms: r.terms, Encoder: r.Request}
 	if r.role != direct { // Its first gateway has dated it as early as it can have come.
 		_, unread := r.readForwardingTrailers()
 		unread = min(unread, time.Since(source.Came))
 		source.Came, source.Doubt = source.Came.Add(unread), source.Doubt+unread
 	}
-	source.Allowed, source.Encoder.Unknown = c.allowedAt(f)
+	source.Allowed, source.Encoder.Unknown = c.allowedAt(f, source.Came, sender)
 	source.Encoder.Unknown = source.Encoder.Unknown && place.Number == 0
-	if errors.Is(cause, playview.ErrFenced) {
-		source.Allowed = oustedAllowedAt(f, uploads)
-	}
 	index, isListed, date := uint32(0), c.listedParts(r.ctx, uploads, &f.described), f.arrival.at.Add(-length(&f.described)).UnixMilli()
 	if place.Number == 0 {
 		date += int64(f.described.Number%32) * 20 // Files that were read in one burst have only their dates to tell them apart.
@@ -111,66 +94,4 @@ func (c *channel) awaitLastTry(f *file) (isLast bool) {
 		}
 	})
 	return true
-}
-
-// placeOf returns a file's broadcast and the position of its gap, as far as the record shows those. Both are 0 if it does not.
-// isStranger says that it came while another sender was on air.
-func placeOf(f *file, uploads *playlist.Uploads) (_ playview.Broadcast, isStranger bool) {
-	if uploads == nil {
-		return playview.Broadcast{}, false
-	}
-	h, file := historyOf(uploads), &f.described
-	if e := h.find(file); e != nil && e.Next > 0 {
-		return playview.Broadcast{Number: e.Broadcast, Next: e.firstPosition()}, false
-	}
-	own := slices.DeleteFunc(slices.Clone(h.entries), func(e *entry) bool { return !sameSeries(&e.File, file) || e.Next == 0 })
-	for i, e := range own {
-		isOver := slices.ContainsFunc(own[i:], func(next *entry) bool { return next.Broadcast > e.Broadcast && next.arrived.Before(f.arrival.at) })
-		if !isOver && e.arrived.After(f.arrival.at.Add(-patience)) && mayFollow(file, &e.File, patience) { // It is among the gaps before that one.
-			if e.First { // Earlier positions may be another broadcast's.
-				return playview.Broadcast{}, false
-			}
-			between := run{{UploadRecord: playlist.UploadRecord{File: *file}, arrived: f.arrival.at}}.missing(&e.File, e.arrived, time.Now())
-			return playview.Broadcast{Number: e.Broadcast, Next: e.firstPosition() - min(e.firstPosition(), proof.Position(between+1))}, false
-		}
-	}
-	if before := run(own); len(own) > 0 && mayFollow(&before.last().File, file, before.elapsed(time.Now())) {
-		return playview.Broadcast{Number: before.last().Broadcast, Next: before.last().Next + proof.Position(before.missing(file, f.arrival.at, time.Now()))}, false
-	}
-	return playview.Broadcast{}, len(own) == 0 && h.onAir && !h.heard.Before(f.arrival.at)
-}
-
-// began returns the earliest that a file's sender can have, by its numbers and timestamps. For a retry it is too late.
-func (f *file) began() time.Time {
-	file := &f.described
-	sending := file.End.Sub(0).Abs()
-	if file.Number < largestCount {
-		sending = max(sending, time.Duration(min(file.Number+1, 1<<20))*length(file))
-	}
-	return f.arrival.at.Add(-sending)
-}
-
-// oustedAllowedAt is allowedAt for a sender that has lost the channel. What has been listed since may be its successor's.
-func oustedAllowedAt(f *file, uploads *playlist.Uploads) time.Time {
-	if uploads != nil {
-		for _, e := range slices.Backward(historyOf(uploads).entries) {
-			if sameSeries(&e.File, &f.described) && e.arrived.Before(f.began()) {
-				return e.arrived
-			}
-		}
-	}
-	return f.began()
-}
-
-// allowedAt returns when a file's sender last had the right to broadcast: when this gateway saw it listed, or else when it began.
-// isUnknown says that it has not been seen listed since.
-func (c *channel) allowedAt(f *file) (_ time.Time, isUnknown bool) {
-	file, began := &f.described, f.began()
-	if last := c.lastTaken.Load(); last != nil && sameSeries(&last.name, file) && last.at.After(began) {
-		if allowed := last.at.Add(-ingest.OrderLag); allowed.After(began) {
-			return allowed, false
-		}
-		return began, false
-	}
-	return began, true
 }

@@ -50,7 +50,7 @@ type Server struct {
 func New(intake *ingest.Server, gateway ingest.Gateway, name string, peers Peers) *Server {
 	s := &Server{Server: intake, name: name, gateway: gateway, peers: peers, channels: map[string]*channel{}, requests: map[*request]chan struct{}{}}
 	s.serving, s.stop = context.WithCancelCause(context.Background())
-	intake.IsUploadListed = s.isListed
+	intake.UploadFates = s
 	s.Handler, s.Forwarded = s.routes(false), s.routes(true)
 	return s
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/recording"
 	"github.com/tombola-live/tombola/internal/zones"
+	"github.com/tombola-live/tombola/proof"
 )
 
 // Two copies of a source, in two zones, are a state that the recorders repair. Each asks the others about those that it has,
@@ -179,18 +180,18 @@ type lackingQuestion struct {
 // A sourceKey names a source among all channels'.
 type sourceKey struct {
 	recording.Channel
-	name string
+	entry proof.KeptEntry
 }
 
 // lacks answers a question. One that was taken here, and has left the disk since, is stored or forbidden, and so is not wanted again.
-func (d *disk) lacks(asked lackingQuestion, wasTaken func(sourceKey) bool) []bool {
+func (d *disk) lacks(asked lackingQuestion) []bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	lacks := make([]bool, len(asked.Sources))
 	for i, name := range asked.Sources {
 		entry, _ := recording.ParseSourceName(name)
 		h := d.channels[asked.Channel][entry]
-		lacks[i] = h != nil && h.inShare == nil || h == nil && !wasTaken(sourceKey{asked.Channel, name})
+		lacks[i] = h != nil && h.inShare == nil || h == nil && !d.taken.Contains(sourceKey{asked.Channel, entry})
 	}
 	return lacks
 }

@@ -1,6 +1,7 @@
 package keptsources
 
 import (
+	"net/http"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -92,6 +93,16 @@ func TestACopyPassesOverRecordersThatAreFullOrDownAndReplacesOneThatIsLost(t *te
 func TestASourceThatAnotherRecorderHasFinishedWithIsNotCopiedBack(t *testing.T) {
 	s := newSite(t, proof.RoleRecorder, 1<<20)
 	require.NoError(t, s.keep(someSource.data()))
+	s.keepers[1].disk.remove(s.keepers[1].disk.sourcesOf(news)[0])
+	s.repair(s.allCopiers()...)
+	require.Len(t, s.holders(), 1)
+}
+
+func TestASourceThatARecorderHasFinishedWithAfterARestartIsNotCopiedBack(t *testing.T) {
+	s := newSite(t, proof.RoleRecorder, 1<<20)
+	require.NoError(t, s.keep(someSource.data()))
+	s.keepers[1] = s.openKeeper(s.keepers[1].Dir, 1<<20)
+	s.handlers[1] = s.keepers[1].Handler(func(*http.Request) proof.Role { return proof.RoleRecorder })
 	s.keepers[1].disk.remove(s.keepers[1].disk.sourcesOf(news)[0])
 	s.repair(s.allCopiers()...)
 	require.Len(t, s.holders(), 1)

@@ -15,6 +15,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/tombola-live/tombola/internal/process/durable"
 	"github.com/tombola-live/tombola/internal/recording"
 	"github.com/tombola-live/tombola/proof"
@@ -32,6 +34,8 @@ const (
 	bytesPerNote, leastNotes = 16 * 4096, 1024
 	// droppedFor is how long a drop shows in the network's status.
 	droppedFor = 10 * time.Minute
+	// Of a source that is not among the last rememberedSources to be here, another recorder may send one copy in vain.
+	rememberedSources = 1 << 16
 )
 
 // A held source is on the disk.
@@ -61,6 +65,8 @@ type disk struct {
 	// writing has the files that are on their way. bytes and the shares count those too.
 	writing map[string]bool
 	notes   int64
+	// taken has the last sources whose video is here, or was.
+	taken *lru.Cache[sourceKey, struct{}]
 
 	// These change under the lock, and are read without it. A disk that hangs must not silence the recorder's calls to the ledger.
 	bytes atomic.Int64
@@ -75,6 +81,7 @@ type drops struct {
 
 func openDisk(dir string, limit int64) (*disk, error) {
 	d := &disk{dir: dir, limit: limit, channels: map[recording.Channel]map[proof.KeptEntry]*held{}, shares: map[string]*share{}, writing: map[string]bool{}}
+	d.taken, _ = lru.New[sourceKey, struct{}](rememberedSources) // Only a size of 0 is refused.
 	files, err := os.ReadDir(dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return d, nil
@@ -240,6 +247,7 @@ func (d *disk) insert(h *held, hasVideo bool) {
 	}
 	if d.channels[h.Channel][h.entry()] = h; hasVideo {
 		h.inShare = d.shareOf(h).sources.PushBack(h)
+		d.taken.Add(sourceKey{h.Channel, h.entry()}, struct{}{})
 	} else {
 		d.notes++
 	}

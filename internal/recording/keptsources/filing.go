@@ -74,7 +74,10 @@ type storedCopy struct {
 // maySharePicture tells two cuts of one upload from two showings of one film.
 func maySharePicture(a, b proof.KeptEntry) bool {
 	apart := time.Duration(max(a.Time, b.Time)-min(a.Time, b.Time)) * time.Millisecond
-	return (a.Broadcast == b.Broadcast || a.Broadcast == 0 || b.Broadcast == 0) && apart < datesDifferBy
+	if a.Broadcast != b.Broadcast && a.Broadcast != 0 && b.Broadcast != 0 {
+		return apart < time.Duration(a.DurationMs)*time.Millisecond // A file that waited out an outage can be cut on both sides of a new start.
+	}
+	return apart < datesDifferBy
 }
 
 // copiesOf returns them in the order of candidatesFor.

@@ -84,6 +84,34 @@ func TestTwoCutsOfOneUploadAreStoredOnceButTwoShowingsTwice(t *testing.T) {
 	require.Empty(t, append(filesIn(a.Dir), filesIn(b.Dir)...))
 }
 
+func TestAnUploadThatWasCutInTwoBroadcastsAtOnceIsStoredOnce(t *testing.T) {
+	w := newWorld(t)
+	a, b := w.twoKeepers()
+	w.record("1g12g2")
+	for source, k := range map[segment]*Keeper{{1, 1, 2}: a, {2, 4, 3}: b} {
+		h := w.dated(source)
+		h.Upload = 7
+		w.giveDated(h, k)
+	}
+	w.settle(a, b)
+	require.Len(t, w.stored(), 1)
+}
+
+func TestALateRetryIsForbiddenWithItsFirstTry(t *testing.T) {
+	w := newWorld(t)
+	k, _ := w.twoKeepers()
+	w.record("1g1")
+	began := w.date() - 10_000
+	w.orders.StoppedUnixMs = []int64{int64(began + 5000)}
+	for i, delay := range []uint64{0, 20_000} {
+		h := w.dated(segment{1, 1, 2 + uint64(i)})
+		h.Upload, h.Dates = 7, Dates{began + delay, began + 8000 + delay, began + 8000 + delay}
+		w.giveDated(h, k)
+		w.settle(k)
+	}
+	require.Empty(t, w.stored())
+}
+
 func TestSourcesThatNoRecordingHasAPlaceForGetOneOfTheirOwn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w, first, second := newWorld(t), segment{2, 2, 100}, segment{2, 2, 102}

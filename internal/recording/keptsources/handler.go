@@ -7,10 +7,8 @@ import (
 	"net/http"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/tombola-live/tombola/internal/recording"
 	"github.com/tombola-live/tombola/internal/recording/library"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -24,26 +22,19 @@ const (
 	WaitingPath = "/sources/1/waiting"
 
 	maxQuestionBytes = 4 << 10
-	// Of a source that is not among the last rememberedSources to be taken, another recorder may send one copy in vain.
-	rememberedSources = 1 << 16
 )
 
 // Handler serves the three paths. roleOf returns the role of the key that made a request.
 func (k *Keeper) Handler(roleOf func(*http.Request) proof.Role) http.HandlerFunc {
 	memory := semaphore.NewWeighted(k.MemoryBytes)
-	taken, _ := lru.New[sourceKey, struct{}](rememberedSources) // Only a size of 0 is refused.
 	return func(w http.ResponseWriter, r *http.Request) {
 		switch role := roleOf(r); {
 		case r.URL.Path == KeepPath && (role == proof.RoleGateway || role == proof.RoleRecorder):
-			header, err := k.take(w, r, memory)
-			if err == nil {
-				taken.Add(sourceKey{header.Channel, recording.SourceName(header.entry())}, struct{}{})
-			}
-			answer(w, nil, err)
+			answer(w, nil, k.take(w, r, memory))
 		case r.URL.Path == LackingPath && role == proof.RoleRecorder:
 			var asked lackingQuestion
 			err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxNamesBytes)).Decode(&asked)
-			answer(w, k.disk.lacks(asked, taken.Contains), err)
+			answer(w, k.disk.lacks(asked), err)
 		case r.URL.Path == WaitingPath && role == proof.RoleAdmin:
 			count, err := k.countWaiting(w, r)
 			answer(w, count, err)
@@ -64,22 +55,22 @@ func answer(w http.ResponseWriter, value any, err error) {
 	}
 }
 
-func (k *Keeper) take(w http.ResponseWriter, r *http.Request, memory *semaphore.Weighted) (Header, error) {
+func (k *Keeper) take(w http.ResponseWriter, r *http.Request, memory *semaphore.Weighted) error {
 	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(copyTimeout))
 	header, rest, err := readHeader(r.Body)
 	if err != nil {
-		return header, err
+		return err
 	}
 	needed := min(2*int64(header.Bytes), k.MemoryBytes) // The disk joins the header to a copy.
 	if err := memory.Acquire(r.Context(), needed); err != nil {
-		return header, err
+		return err
 	}
 	defer memory.Release(needed)
 	data, err := header.readData(rest, k.Network)
 	if err != nil {
-		return header, err
+		return err
 	}
-	return header, k.disk.add(header, data)
+	return k.disk.add(header, data)
 }
 
 func (k *Keeper) countWaiting(w http.ResponseWriter, r *http.Request) (int, error) {

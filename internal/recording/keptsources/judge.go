@@ -184,7 +184,7 @@ func (s *search) consider(r *recorded, tie tie) {
 
 // isErasedWith reports whether the source belongs to a deleted recording, of which only dates and the last position are left.
 func (s *search) isErasedWith(r *recorded) bool {
-	cameBeforeDeletion := s.dates.Latest < r.DeletedAt
+	cameBeforeDeletion := s.dates.Earliest < r.DeletedAt // In doubt, the order wins.
 	if wasLive := r.DeletedAt == r.Written; wasLive && cameBeforeDeletion {
 		return true // Even if its gap was listed only later.
 	}

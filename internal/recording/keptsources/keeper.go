@@ -72,14 +72,15 @@ type Config struct {
 // A Keeper is a recorder's part. It is safe for concurrent use.
 type Keeper struct {
 	Config
-	disk *disk
-	warn rate.Sometimes
+	disk      *disk
+	forbidden forbiddenTries
+	warn      rate.Sometimes
 }
 
 // Open returns a keeper that goes on with what its folder holds. It writes nothing until it is given a source.
 func Open(config Config) (*Keeper, error) {
 	disk, err := openDisk(config.Dir, config.DiskBytes)
-	return &Keeper{Config: config, disk: disk, warn: rate.Sometimes{Interval: time.Minute}}, err
+	return &Keeper{Config: config, disk: disk, forbidden: newForbiddenTries(), warn: rate.Sometimes{Interval: time.Minute}}, err
 }
 
 // Describe adds the keeper's state to a recorder's.
@@ -137,6 +138,7 @@ func (k *Keeper) readOrders(ctx context.Context, channel recording.Channel, sour
 	}
 	for _, h := range sources {
 		k.disk.checkTerms(h, now)
+		k.forbidden.note(&h.Header, now.Orders)
 	}
 	return now, nil
 }
@@ -210,7 +212,7 @@ func (k *Keeper) place(j *judge, now *v1.GetRetentionResponse, h *held) (placing
 		return placing{verdict: discard}, nil
 	case !h.isDated():
 		return j.placeUndated(&h.Statement.Source, k.disk.checkTerms(h, now))
-	case h.isForbidden(now.Orders):
+	case h.isForbidden(now.Orders), k.forbidden.asFirstTry(h.Header).isForbidden(now.Orders):
 		return placing{verdict: discard}, nil
 	}
 	return j.place(&h.Statement.Source, h.Dates)

@@ -36,6 +36,8 @@ import (
 // A gateway that is cut off sends its uploaders away after sentAwayAfter. One that is silent for forwardSilence is given up.
 const sentAwayAfter, forwardSilence = 3 * time.Second, time.Second
 
+const syncEvery = time.Second / 2
+
 // A host is a gateway's machine.
 type host struct {
 	*cell
@@ -117,7 +119,7 @@ func (h *host) start() {
 	context.AfterFunc(g.alive, func() { _ = g.uploads.Drain(g.alive) }) // It only ends its goroutines.
 	h.tasks.Go(func() { recorders.Run(g.alive) })
 	h.tasks.Go(func() {
-		pace.Repeat(g.alive, time.Second/2, func() {
+		pace.Repeat(g.alive, syncEvery, func() {
 			readLedger()
 			g.intake.StopBroadcasts(func(string) error { return g.sentAway() })
 		})
@@ -140,7 +142,7 @@ func (g *gateway) Sync(_ context.Context, r *v1.SyncRequest) (*v1.SyncResponse, 
 }
 
 func (g *gateway) listRecorders(context.Context) ([]*v1.Recorder, error) {
-	if node := read(g.world, &g.roster); node != nil && g.run() && !g.isCutOff() && len(node.Recorders()) == len(g.recorders) {
+	if node := read(g.world, &g.roster); node != nil && g.run() && !g.isCutOff() && len(node.Recorders()) >= len(g.recorders) {
 		return node.Recorders(), nil
 	}
 	return nil, errDown
@@ -156,8 +158,15 @@ func (g *gateway) KeepSource(ctx context.Context, s ingest.KeptSource) (err erro
 	if number, elsewhere := g.registry.Elsewhere(channelName); elsewhere {
 		taker = pick(g.world, g.cells[number].gateways...).gateway()
 	}
-	if err = errDown; g.run() && !g.isCutOff() && taker.run() {
+	switch {
+	case !g.run() || g.isCutOff() || g.isPartedFrom(taker) || !taker.run():
+		err = errDown
+	case taker.cell == g.cell:
 		err = taker.keeper.KeepSource(ctx, s)
+	case taker.IsElsewhere(ctx, channelName):
+		err = errDown
+	default:
+		err = taker.intake.KeepForAnother(ctx, s)
 	}
 	if !errors.Is(err, ingest.ErrUnavailable) && !errors.Is(err, errDown) {
 		g.trace("%s keeps %s at %d of broadcast %d, allowed at %.1f: %v",
@@ -186,6 +195,10 @@ func (g *gateway) pause(length time.Duration) {
 func (g *gateway) isPaused() bool { return read(g.world, &g.paused).has(time.Now()) }
 
 func (g *gateway) isCutOff() bool { return read(g.world, &g.cutOff).has(time.Now()) }
+
+func (g *gateway) isPartedFrom(other *gateway) bool {
+	return g.cell != other.cell && read(g.world, &g.cellsParted)
+}
 
 func (g *gateway) hearsSenders() bool { return !read(g.world, &g.sendersCutOff) }
 
@@ -268,7 +281,7 @@ func (g *gateway) forward(to *gateway, r *http.Request) (*http.Response, error) 
 	if g.hop(); !g.run() {
 		return nil, errDown
 	}
-	if g.isCutOff() || to.isCutOff() {
+	if g.isCutOff() || to.isCutOff() || g.isPartedFrom(to) {
 		_, _ = io.Copy(io.Discard, r.Body)
 		time.Sleep(forwardSilence)
 		return nil, errDown

@@ -39,12 +39,12 @@ type frame struct {
 	takers []*gateway
 	// lastTry is when the last of them was, which may take that for when it came.
 	lastTry time.Time
-	// wasElsewhere says that one of them is in another cell than its channel, and so cannot ask what became of it.
-	wasElsewhere bool
 	// isCutShort says that its connection was dropped before its segment had ended.
 	isCutShort bool
-	// isExcused says that its file was refused in one of the ways after which the manual promises nothing.
-	isExcused bool
+	// refusal names how its file was refused, if the manual promises nothing after that.
+	refusal string
+	// wasListed says that viewers got it with its picture.
+	wasListed bool
 	copies    []string
 }
 
@@ -66,7 +66,7 @@ type oracle struct {
 	// deletions erase all recordings.
 	deletions []order
 	// all has the times of orders of any kind.
-	all, newKeys []time.Time
+	all, newKeys, recordingsOn []time.Time
 	// unfunded are the times in which the account had no funds.
 	unfunded []period
 	// unkept are the times in which sources may have had to wait at their senders.
@@ -93,21 +93,36 @@ func (s *sender) noteFrame(made mpegts.Frame) (f *frame) {
 }
 
 func (s *sender) noteTry(g *gateway, frames []*frame) {
-	isElsewhere := g.IsElsewhere(s.ctx, channelName)
 	s.with(func() {
 		for _, f := range frames {
-			f.takers, f.wasElsewhere = append(f.takers, g), f.wasElsewhere || isElsewhere
-			f.lastTry = time.Now()
+			f.takers, f.lastTry = append(f.takers, g), time.Now()
 		}
 	})
 }
 
-func (s *sender) excuse(frames []*frame) {
+func (s *sender) excuse(frames []*frame, refusal string) {
 	s.with(func() {
 		for _, f := range frames {
-			f.isExcused = true
+			f.refusal = refusal
 		}
 	})
+}
+
+// hasNamesake reports whether it has no id, and nor has an uploader in a range of the senders. Their files then have the same names and timestamps.
+func (s *sender) hasNamesake(from, until int) (has bool) {
+	s.with(func() {
+		has = s.isNameless && slices.ContainsFunc(s.oracle.senders[from:until], func(other *sender) bool { return other.isNameless })
+	})
+	return has
+}
+
+// isNewsTo reports whether a gateway that was cut off then may not know that this sender has the right to be recorded.
+func (s *sender) isNewsTo(cutOff period) (isNews bool) {
+	s.with(func() {
+		missed := period{cutOff.from.Add(-syncEvery), time.Now()}
+		isNews = slices.ContainsFunc(s.oracle.recordingsOn, missed.has) || s.oracle.hasOrderIn(period{missed.from, s.began})
+	})
+	return isNews
 }
 
 func (s *sender) noteOnAir(since time.Time) {
@@ -154,8 +169,9 @@ func (w *world) describe(data []byte, count uint32) string {
 }
 
 // noteListed holds an upload that had one try to its deadline.
-func (w *world) noteListed(whole ingest.Whole) {
+func (w *world) noteListed(whole ingest.Whole, hasPicture bool) {
 	for _, f := range w.framesIn(whole.Data, whole.Source.Frames) {
+		set(w, &f.wasListed, hasPicture || read(w, &f.wasListed))
 		if age := time.Since(f.came); f.sender.kind == uploader && age > deadlines.Gap+time.Second {
 			w.violate(late, "%s is listed after %s", f, age)
 		}
@@ -170,8 +186,12 @@ func (w *world) violate(rule, format string, a ...any) {
 	})
 }
 
-// A duty is how often a frame must be stored.
-type duty struct{ least, most int }
+// A duty is how often a frame may be stored. It must be once, unless there is an excuse.
+type duty struct {
+	most int
+	// order names the one that forbids it, if most is 0.
+	order, excuse string
+}
 
 // within reports whether a frame came after one time and before another, which may be zero for never.
 func (f *frame) within(after, before time.Time) bool {
@@ -185,45 +205,53 @@ func before(t time.Time, by time.Duration) time.Time {
 	return t.Add(-by)
 }
 
-// dutyOf also names the order, if one forbids the frame.
-func (o *oracle) dutyOf(f *frame) (_ duty, order string) {
-	s, d := f.sender, duty{1, 1}
+func (o *oracle) dutyOf(f *frame) duty {
+	s, d := f.sender, duty{most: 1, excuse: o.excuseFor(f)}
 	// ban takes a time in which frames are forbidden. Those near its ends may be stored or not.
 	ban := func(name string, from, until period, lead time.Duration) {
 		if f.within(from.until.Add(segmentSlack), before(until.from, listingSlack+max(f.lastTry.Sub(f.came), 0))) {
-			d, order = duty{0, 0}, name
+			d.most, d.order = 0, name
 		} else if f.within(from.from.Add(-lead), before(until.until, -segmentSlack)) {
-			d.least = 0
+			d.excuse = "near " + name
 		}
 	}
 	for _, stop := range o.stops {
 		if s.began.Before(stop.until) && !s.mayOutlast(stop) {
 			ban("a stop", stop, period{}, segmentSlack)
-		} else if s.began.Before(stop.until.Add(segmentSlack)) && f.came.After(stop.from.Add(-segmentSlack)) {
-			d.least = 0
+		} else if s.began.Before(stop.until.Add(segmentSlack)) && f.came.After(stop.from.Add(-segmentSlack)) && !f.wasListed {
+			if !s.wasListedIn(period{stop.until.Add(ingest.OrderLag + listingSlack), f.came.Add(-listingSlack)}) {
+				d.excuse = "its sender has not been listed since a stop"
+			}
 		}
 	}
 	for _, stretch := range o.suspended {
 		ban("a suspension", stretch[0], stretch[1], segmentSlack)
 	}
 	for _, stretch := range o.unrecorded {
-		ban("recording was off", stretch[0], stretch[1], listingSlack)
+		ban("a time without recording", stretch[0], stretch[1], listingSlack)
 	}
 	for _, deletion := range o.deletions {
 		ban("a deletion", period{}, deletion, 0)
 	}
 	for _, rival := range o.senders[s.number+1:] {
-		if !rival.onAir.IsZero() {
-			d = d.withRival(f, rival, &order)
+		if !rival.onAir.IsZero() && !f.wasListed {
+			d = d.withRival(f, rival)
 		}
 	}
-	if o.mayBeLost(f) {
-		d.least = 0
+	if f.wasListed && o.mayPassForSuccessors(f) {
+		d.most = max(d.most, 1)
 	}
 	if d.most > 0 && o.mayBeDoubled(f) {
 		d.most = 2
 	}
-	return d, order
+	return d
+}
+
+// mayPassForSuccessors is true of a retry that nothing tells from the file with that number of a later uploader.
+func (o *oracle) mayPassForSuccessors(f *frame) bool {
+	return f.sender.isNameless && len(f.takers) > 1 && slices.ContainsFunc(o.senders[f.sender.number+1:], func(later *sender) bool {
+		return later.isNameless && later.began.Before(f.lastTry)
+	})
 }
 
 // mayOutlast is true of an uploader, which goes on after a suspension, and of one that came as the order did.
@@ -233,12 +261,12 @@ func (s *sender) mayOutlast(stop order) bool {
 }
 
 // withRival forbids what a sender goes on sending while a later one is being listed.
-func (d duty) withRival(f *frame, rival *sender, order *string) duty {
+func (d duty) withRival(f *frame, rival *sender) duty {
 	if f.came.After(rival.onAir.Add(-segmentSlack)) {
-		d.least = 0
+		d.excuse = "a later sender was on air"
 	}
 	if !f.sender.uploads() && len(rival.frames) > 0 && rival.isListedAt(f.came) && f.came.After(rival.onAir.Add(listingSlack)) {
-		d, *order = duty{0, 0}, "a later broadcast"
+		d.most, d.order = 0, "a later broadcast"
 	}
 	return d
 }
@@ -250,6 +278,10 @@ func (s *sender) isListedAt(t time.Time) bool {
 		!slices.ContainsFunc(near, func(f *frame) bool { return !slices.ContainsFunc(f.copies, isListing) })
 }
 
+func (s *sender) wasListedIn(p period) bool {
+	return slices.ContainsFunc(s.frames, func(f *frame) bool { return f.wasListed && p.has(f.came) })
+}
+
 func isListing(where string) bool { return strings.HasPrefix(where, "listed") }
 
 func (o *oracle) hasOrderIn(p period) bool {
@@ -259,39 +291,41 @@ func (o *oracle) hasOrderIn(p period) bool {
 // isIn reports whether a frame's fate was decided in a period.
 func (f *frame) isIn(p period) bool { return f.within(p.from.Add(-listingSlack), p.until) }
 
-// mayBeLost is true of a frame that the network never took, or that was only in the memory of a process that died.
-func (o *oracle) mayBeLost(f *frame) bool {
-	if f.isCutShort || f.isExcused || f.sender.uploads() && len(f.takers) == 0 {
-		return true
-	}
-	if !o.cellLost.IsZero() && f.within(o.cellLost.Add(-30*time.Second), o.cellLost) {
-		return true // Its gateways had it, and no recorder yet.
-	}
-	if all := f.sender.frames; !f.sender.uploads() && o.hasOrderIn(period{f.came, all[min(f.index+framesPerPiece, len(all)-1)].came}) {
-		return true // Its sender was held up, and its segment ended after the order.
-	}
-	if slices.ContainsFunc(o.unfunded, f.isIn) {
-		return true // Only a broadcast that has just been listed has its sources kept then.
-	}
-	if len(o.newKeys) > 1 && f.within(time.Time{}, o.newKeys[len(o.newKeys)-2]) && slices.ContainsFunc(o.unkept, f.isIn) {
-		return true // Only a channel's last key but one may still hand in sources.
+// excuseFor says why a frame may be lost: the network never took it, or it was only in the memory of a process that died.
+func (o *oracle) excuseFor(f *frame) string {
+	uploads, all := f.sender.uploads(), f.sender.frames
+	switch {
+	case !o.cellLost.IsZero() && f.within(o.cellLost.Add(-30*time.Second), o.cellLost):
+		return "its cell was lost"
+	case f.wasListed:
+		return ""
+	case f.isCutShort, uploads && len(f.takers) == 0:
+		return "no gateway took it"
+	case f.refusal != "":
+		return f.refusal
+	case !uploads && o.hasOrderIn(period{f.came, all[min(f.index+framesPerPiece, len(all)-1)].came}):
+		return "its segment ended after an order"
+	case slices.ContainsFunc(o.unfunded, f.isIn):
+		return "no funds"
+	case len(o.newKeys) > 1 && f.within(time.Time{}, o.newKeys[len(o.newKeys)-2]) && slices.ContainsFunc(o.unkept, f.isIn):
+		return "its key was replaced twice"
 	}
 	for _, pause := range o.pauses { // Nobody can tell whether a file that lay unread came before an order, or after it.
-		if f.sender.uploads() && o.hasOrderIn(pause) && f.within(pause.from.Add(-segmentSlack), pause.until) {
-			return true
+		if uploads && o.hasOrderIn(pause) && f.within(pause.from.Add(-segmentSlack), pause.until) {
+			return "it lay unread while an order came"
 		}
 	}
 	for _, died := range o.deaths {
-		if f.sender.uploads() && f.within(died.Add(-40*time.Second), died.Add(time.Second/10)) {
-			return true
+		if uploads && f.within(died.Add(-40*time.Second), died.Add(time.Second/10)) {
+			return "a gateway died"
 		}
 	}
-	return false
+	return ""
 }
 
 // mayBeDoubled is true of an upload that was kept while nobody could tell its fate, and whose retry was then listed.
 func (o *oracle) mayBeDoubled(f *frame) bool {
-	return len(f.takers) > 1 && (f.wasElsewhere || slices.ContainsFunc(o.silences, f.isIn))
+	return len(f.takers) > 1 && slices.ContainsFunc(o.silences, f.isIn)
 }
 
 // export notes every frame that the channel's recordings have, and returns those that are still open.
@@ -347,11 +381,20 @@ func (w *world) exportOne(store *recording.Store, head *recording.Head, note fun
 	}
 }
 
-// counts say how much a run has tried.
-type counts struct{ Listed, Kept, Forbidden, Free, Doubled int }
+// counts say how much a run has tried. Free frames could be stored or not, and Excused has those that were not, by excuse.
+type counts struct {
+	Listed, Kept, Forbidden, Free, Doubled int
+	Excused                                map[string]int
+}
 
 func (c *counts) add(other counts) {
-	*c = counts{c.Listed + other.Listed, c.Kept + other.Kept, c.Forbidden + other.Forbidden, c.Free + other.Free, c.Doubled + other.Doubled}
+	excused := map[string]int{}
+	for _, some := range []map[string]int{c.Excused, other.Excused} {
+		for excuse, count := range some {
+			excused[excuse] += count
+		}
+	}
+	*c = counts{c.Listed + other.Listed, c.Kept + other.Kept, c.Forbidden + other.Forbidden, c.Free + other.Free, c.Doubled + other.Doubled, excused}
 }
 
 // judge returns where every frame is, too.
@@ -363,20 +406,22 @@ func (w *world) judge(store *recording.Store) (total counts, places string) {
 	})
 	for _, s := range w.oracle.senders {
 		for _, f := range s.frames {
-			places += fmt.Sprintln(f, f.copies)
-			d, order := w.oracle.dutyOf(f)
+			d := w.oracle.dutyOf(f)
+			places += fmt.Sprintln(f, f.copies, cmp.Or(d.order, d.excuse))
 			switch copies := len(f.copies); {
 			case copies > 0 && d.most == 0:
-				w.violate(forbidden, "%s, in spite of %s: %q", f, order, f.copies)
+				w.violate(forbidden, "%s, in spite of %s: %q", f, d.order, f.copies)
 			case copies > d.most:
 				w.violate(twice, "%s: %q", f, f.copies)
-			case copies < d.least:
+			case copies == 0 && d.most > 0 && d.excuse == "":
 				w.violate(lost, "%s", f)
 			case copies > 1:
 				total.Doubled++
 			case d.most == 0:
 				total.Forbidden++
-			case d.least == 0:
+			case copies == 0:
+				total.add(counts{Free: 1, Excused: map[string]int{d.excuse: 1}})
+			case d.excuse != "":
 				total.Free++
 			case isListing(f.copies[0]):
 				total.Listed++

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -30,7 +31,7 @@ var ladder = []proof.Profile{{Name: "360p", Height: 360, Kbps: 800}, {Name: proo
 
 // opens reads the ledger before it refuses a key, which may be moments old.
 func (g *gateway) opens(key string) bool {
-	if !g.registry.IsStreamKey(channelName, key) {
+	if !g.registry.IsStreamKey(channelName, key) || g.registry.Suspended(channelName) {
 		time.Sleep(600 * time.Millisecond)
 	}
 	return g.registry.IsStreamKey(channelName, key)
@@ -46,6 +47,8 @@ func (g *gateway) Authorize(ctx context.Context, r ingest.Request) (string, erro
 		return "", ingest.ErrUnavailable
 	case !opens:
 		return "", ingest.ErrUnauthorized
+	case g.registry.Suspended(channelName) && !g.registry.Fresh():
+		return channelName, ingest.ErrUnavailable
 	case g.registry.Suspended(channelName):
 		return channelName, ingest.ErrUnauthorized
 	}
@@ -130,13 +133,19 @@ func (g *gateway) AwaitListed(ctx context.Context, channel string, position proo
 func (g *gateway) reachesLedger() bool { return g.run() && !g.isCutOff() && g.isUp() }
 
 // call outlasts a short outage. A command whose answer is lost may have taken effect.
-func (g *gateway) call(cmd *pb.Command, about time.Time) (result playlist.Result, _ error) {
+func (g *gateway) call(cmd *pb.Command, about time.Time) (playlist.Result, error) {
+	return g.callAndSee(cmd, about, func(playlist.Result) {})
+}
+
+// callAndSee shows each result as the group makes it, which may be long before the gateway reads it.
+func (g *gateway) callAndSee(cmd *pb.Command, about time.Time, see func(playlist.Result)) (result playlist.Result, _ error) {
 	cmd.Clock, cmd.ClockMs = g.clock, g.ms(about)
 	for began := time.Now(); g.run() && time.Since(began) < callPatience; time.Sleep(250 * time.Millisecond) {
 		if g.hop(); !g.reachesLedger() {
 			continue
 		}
 		g.with(func() { result = g.apply(cmd) })
+		see(result)
 		switch g.hop(); {
 		case !g.reachesLedger():
 		case result.Refusal == 0:
@@ -225,11 +234,15 @@ func (g *gateway) process(ctx context.Context, s *ingest.Segment) (*playview.Ent
 	}
 	s.Opened()
 	listing := g.transcode(whole)
-	decided, err := g.call(&pb.Command{Op: &pb.Command_Decide{Decide: &pb.Decide{Segment: seg, Listing: listing, Checked: true}}}, whole.Ingested)
-	if err == nil && decided.Entry.Proof == proof.Hash(append(listing.GetProof(), make([]byte, 32)...)) && !decided.Entry.Gap() {
-		g.noteListed(whole)
-		g.trace("%s lists %s at %d, with its picture: %t", g.name, g.describe(whole.Data, whole.Source.Frames), seg.Position, decided.Entry.HasPicture())
-	}
+	isNoted := false
+	decide := &pb.Command{Op: &pb.Command_Decide{Decide: &pb.Decide{Segment: seg, Listing: listing, Checked: true}}}
+	decided, err := g.callAndSee(decide, whole.Ingested, func(r playlist.Result) {
+		if e := r.Entry; !isNoted && e != nil && !e.Gap() && bytes.Equal(e.Proof[:], listing.GetProof()) {
+			isNoted = true
+			g.noteListed(whole, e.HasPicture())
+			g.trace("%s lists %s at %d, with its picture: %t", g.name, g.describe(whole.Data, whole.Source.Frames), seg.Position, e.HasPicture())
+		}
+	})
 	return decided.Entry, err
 }
 

@@ -15,7 +15,7 @@ import (
 // calm separates two faults, so that a second copy of everything can be made.
 const calm = 15 * time.Second
 
-var senderKinds = []senderKind{publisher, encoder, encoder, uploader, uploader, retryingUploader}
+var senderKinds = []senderKind{publisher, encoder, encoder, uploader, uploader, retryingUploader, impatientUploader}
 
 // A fault returns once it is over.
 type fault struct {
@@ -48,6 +48,7 @@ var faults = []fault{
 		d = min(d, 30*time.Second)
 		w.silently(func() { lasting(w, &w.anyGateway().cutOff, period{time.Now(), time.Now().Add(d)}, d) })
 	}},
+	{"the cells cannot reach each other", func(w *world, d time.Duration) { lasting(w, &w.cellsParted, true, d) }},
 	{"a gateway dies", (*world).gatewayDeath},
 	{"a gateway dies, and the cell is out", func(w *world, d time.Duration) {
 		var death sync.WaitGroup
@@ -105,11 +106,14 @@ func (w *world) anyGateway() *gateway {
 }
 
 func (w *world) gatewayPause(length time.Duration) {
-	length = min(length, 20*time.Second)
+	w.pauseGateway(w.anyGateway(), min(length, 20*time.Second))
+}
+
+func (w *world) pauseGateway(g *gateway, length time.Duration) {
 	w.with(func() {
 		w.oracle.pauses = append(w.oracle.pauses, period{time.Now(), time.Now().Add(length + time.Second)})
 	})
-	w.silently(func() { w.anyGateway().pause(length) })
+	w.silently(func() { g.pause(length) })
 }
 
 func (w *world) noteOrder(name string) order {
@@ -193,6 +197,7 @@ var orders = []func(*world) bool{
 		off := w.give("recording off", &v1.UpdateChannelRequest{Settings: recorded(false)})
 		time.Sleep(w.between(time.Second, 30*time.Second))
 		on := w.give("recording on", &v1.UpdateChannelRequest{Settings: recorded(true)})
+		w.with(func() { w.oracle.recordingsOn = append(w.oracle.recordingsOn, on.from) })
 		if read(w, &w.sendersCutOff) { // They have been told to keep nothing, and learn better from a gateway.
 			w.await(time.Hour, func() bool { return !read(w, &w.sendersCutOff) })
 			on.until = time.Now().Add(pieceLength)
@@ -316,6 +321,8 @@ type plan struct {
 	orders []func(*world) bool
 	// losesCell has it do so for sure.
 	losesCell bool
+	// story, if set, is played in place of all that is drawn.
+	story func(*world)
 }
 
 func faultsNamed(names ...string) []fault {
@@ -325,17 +332,21 @@ func faultsNamed(names ...string) []fault {
 const anything = "anything"
 
 var plans = map[string]plan{
-	anything:        {0, senderKinds, faults, orders, false},
-	"refusals":      {1, senderKinds, faultsNamed("the network is overloaded", "the workers are out, and sound is listed"), orders, false},
-	"outages":       {1, senderKinds, faultsNamed("the cell is out", "streams cannot reach the gateways"), orders, false},
-	"ends":          {1, []senderKind{publisher, encoder}, faultsNamed("the cell is out"), orders[:1], false},
-	"recording off": {1, senderKinds, faultsNamed("the cell is out", "streams cannot reach the gateways"), orders[3:4], false},
-	"lost cell":     {2, senderKinds, faults, orders, true},
-	"lone copies":   {1, senderKinds, faults[len(faults)-1:], orders, false},
-	"other cell":    {2, []senderKind{uploader}, faultsNamed("a gateway is paused"), orders, false},
+	anything:        {kinds: senderKinds, faults: faults, orders: orders},
+	"refusals":      {cells: 1, kinds: senderKinds, faults: faultsNamed("the network is overloaded", "the workers are out, and sound is listed"), orders: orders},
+	"outages":       {cells: 1, kinds: senderKinds, faults: faultsNamed("the cell is out", "streams cannot reach the gateways"), orders: orders},
+	"ends":          {cells: 1, kinds: []senderKind{publisher, encoder}, faults: faultsNamed("the cell is out"), orders: orders[:1]},
+	"recording off": {cells: 1, kinds: senderKinds, faults: faultsNamed("the cell is out", "streams cannot reach the gateways"), orders: orders[3:4]},
+	"lost cell":     {cells: 2, kinds: senderKinds, faults: faults, orders: orders, losesCell: true},
+	"lone copies":   {cells: 1, kinds: senderKinds, faults: faults[len(faults)-1:], orders: orders},
+	"other cell":    {cells: 2, kinds: []senderKind{uploader}, faults: faultsNamed("a gateway is paused"), orders: orders},
 }
 
 func (w *world) play(p plan) {
+	if p.story != nil {
+		p.story(w)
+		return
+	}
 	for shows := 1 + w.below(2); shows > 0; shows-- {
 		switch hasTwo := len(w.cells) > 1 && !read(w, &w.cells[1].isLost); {
 		case hasTwo && w.home().number == 1 && (p.losesCell || w.oneIn(5)):

@@ -114,11 +114,20 @@ func (h *recorderHost) loseDisk() {
 	must(os.RemoveAll(h.disk))
 }
 
-// holdsVideo reports whether any waits on its disk.
-func (h *recorderHost) holdsVideo() bool {
+// video returns the files that wait on its disk.
+func (h *recorderHost) video() []string {
 	sources, _ := filepath.Glob(filepath.Join(h.sourcesDir(), "*"))
 	segments, _ := filepath.Glob(filepath.Join(h.disk, "spool", "*"))
-	return len(sources)+len(segments) > 0
+	return append(sources, segments...)
+}
+
+func (w *world) videoOnDisks() (files []string) {
+	for _, h := range w.allRecorders() {
+		for _, file := range h.video() {
+			files = append(files, h.name()+": "+filepath.Base(file))
+		}
+	}
+	return files
 }
 
 func (w *world) allRecorders() (all []*recorderHost) {

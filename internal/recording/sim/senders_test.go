@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -29,6 +30,8 @@ const (
 	pieceLength    = 2 * time.Second
 	framesPerPiece = 4
 	frameTime      = pieceLength / framesPerPiece
+
+	uploadersPatience = time.Second
 )
 
 type senderKind string
@@ -39,6 +42,8 @@ const (
 	// An uploader is like ffmpeg, and reads no answer. A retrying one tries each gateway.
 	uploader         senderKind = "an uploader"
 	retryingUploader senderKind = "an uploader that retries"
+	// An impatient one does so after uploadersPatience too, and tries the channel's own cell second.
+	impatientUploader senderKind = "an impatient uploader"
 )
 
 // A sender is one connection, or one run of an uploader.
@@ -52,22 +57,26 @@ type sender struct {
 
 	// The world's lock guards these. It came at began. Its first broadcast has what it made from onAir, and it learnt so at told.
 	began, onAir, told time.Time
-	stops              bool
+	stops, isNameless  bool
 	frames             []*frame
 }
 
 func (s *sender) String() string { return fmt.Sprint("sender ", s.number) }
 
-func (s *sender) uploads() bool { return s.kind == uploader || s.kind == retryingUploader }
+func (s *sender) uploads() bool { return s.kind != publisher && s.kind != encoder }
 
 // startSender returns at once. done waits until it has stopped.
 func (w *world) startSender(kind senderKind) (_ *sender, done func()) {
+	return w.startSenderBy(kind, (*sender).drawRoute)
+}
+
+func (w *world) startSenderBy(kind senderKind, routeOf func(*sender) route) (_ *sender, done func()) {
 	s := &sender{world: w, kind: kind, key: read(w, &w.key), began: time.Now(), skew: pick(w, 0, 0, 10*time.Minute, -10*time.Minute)}
 	w.with(func() { s.number, w.oracle.senders = len(w.oracle.senders), append(w.oracle.senders, s) })
 	w.tell("%s starts: %s, with its clock %s ahead", s, kind, s.skew)
 	var running sync.WaitGroup
 	if s.uploads() {
-		running.Go(s.upload)
+		running.Go(func() { s.upload(routeOf(s)) })
 	} else {
 		running.Go(s.stream)
 	}
@@ -91,29 +100,60 @@ func (s *sender) piece(index int) ([]byte, []mpegts.Frame) {
 	return data, info.Video.Frames()
 }
 
-func (s *sender) upload() {
+// A route says where an uploader sends its files, and under what id.
+type route struct {
+	hosts  []*host
+	roams  bool
+	folder string
+}
+
+func (s *sender) drawRoute() route {
 	hosts := s.home().gateways
 	if len(s.cells) > 1 && !read(s.world, &s.cells[1].isLost) && s.oneIn(2) {
 		hosts = s.cells[1-s.home().number].gateways
 	}
-	first, roams, folder := s.below(len(hosts)), s.oneIn(4), pick(s.world, "", fmt.Sprintf("@%d/", s.number))
-	s.tell("%s sends to %s under %q; to each in turn: %t", s, hosts[first].name, folder, roams)
-	for index := 0; !read(s.world, &s.stops); index++ {
+	first := s.below(len(hosts))
+	r := route{slices.Concat(hosts[first:], hosts[:first]), s.oneIn(4), pick(s.world, "", fmt.Sprintf("@%d/", s.number))}
+	if s.kind == impatientUploader && hosts[0].cell != s.home() {
+		r.hosts = slices.Insert(r.hosts, 1, s.home().gateways[0])
+	}
+	return r
+}
+
+func (s *sender) upload(r route) {
+	set(s.world, &s.isNameless, r.folder == "")
+	s.tell("%s sends to %s under %q; to each in turn: %t", s, r.hosts[0].name, r.folder, r.roams)
+	for index, first := 0, 0; !read(s.world, &s.stops); index++ {
 		data, frames := s.piece(index)
 		time.Sleep(pieceLength)
 		var made []*frame
 		for _, f := range frames {
 			made = append(made, s.noteFrame(f))
 		}
-		if roams {
+		if r.roams {
 			first++
 		}
 		at := first
 		s.tasks.Go(func() {
-			for try := 0; !s.put(hosts[(at+try)%len(hosts)].gateway(), fmt.Sprint(folder, index, ".ts"), data, made) && s.kind == retryingUploader && try < 2; try++ {
+			for try := 0; !s.try(r.hosts[(at+try)%len(r.hosts)].gateway(), fmt.Sprint(r.folder, index, ".ts"), data, made) && s.kind != uploader && try < 2; try++ {
 				time.Sleep(300 * time.Millisecond)
 			}
 		})
+	}
+}
+
+// try is put, which an impatient uploader does not wait for.
+func (s *sender) try(g *gateway, name string, data []byte, frames []*frame) bool {
+	if s.kind != impatientUploader {
+		return s.put(g, name, data, frames)
+	}
+	isFinal := make(chan bool, 1)
+	s.tasks.Go(func() { isFinal <- s.put(g, name, data, frames) })
+	select {
+	case final := <-isFinal:
+		return final
+	case <-time.After(uploadersPatience):
+		return false
 	}
 }
 
@@ -127,16 +167,16 @@ func (s *sender) put(g *gateway, name string, data []byte, frames []*frame) bool
 	answered := g.serve(g.uploads, w, httptest.NewRequest(http.MethodPut, "/live/"+s.key+"/"+name, bytes.NewReader(data)))
 	s.trace("%s: %s at %s: %t %d %.90s", s, name, g.name, answered, w.Code, strings.TrimSpace(w.Body.String()))
 	isPlaced := w.Code == http.StatusOK || strings.Contains(w.Body.String(), "gap")
-	switch isNameless := !strings.HasPrefix(name, "@") && s.number > 0; {
+	switch isTurnedAway := w.Code == http.StatusConflict || w.Code == http.StatusGone && !strings.Contains(w.Body.String(), "failed before"); {
 	case !answered:
 	case isPlaced:
 		s.noteOnAir(frames[0].came)
-	case isNameless && (w.Code == http.StatusConflict || w.Code == http.StatusGone): // It was taken for the sender before it.
-		s.excuse(frames)
+	case isTurnedAway && s.hasNamesake(0, s.number):
+		s.excuse(frames, "it was taken for an earlier sender's")
 	case strings.Contains(w.Body.String(), "was replaced"): // After an outage, its predecessor's files can come first.
-		s.excuse(frames)
-	case w.Code == http.StatusServiceUnavailable && wasCutOff && s.number > 0 && s.began.After(cutOff.from): // The gateway may not know its key.
-		s.excuse(frames)
+		s.excuse(frames, "its predecessor replaced it")
+	case w.Code == http.StatusServiceUnavailable && wasCutOff && s.isNewsTo(cutOff):
+		s.excuse(frames, "its gateway was cut off, and had missed an order")
 	}
 	return answered && (isPlaced || w.Code != http.StatusServiceUnavailable)
 }

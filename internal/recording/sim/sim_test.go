@@ -47,7 +47,7 @@ func TestPlay(t *testing.T) {
 	if *playedPlan == "" {
 		t.Skip("the other tests run it")
 	}
-	replay.Print(t, *firstSeed, func(t *testing.T) outcome { return playSeed(t, *firstSeed, plans[*playedPlan]) })
+	replay.Print(t, *firstSeed, func(t *testing.T) outcome { return playSeed(t, *firstSeed, planNamed(*playedPlan)) })
 }
 
 func playSeed(t *testing.T, seed uint64, p plan) outcome {
@@ -78,9 +78,9 @@ func playSeed(t *testing.T, seed uint64, p plan) outcome {
 
 	// A sender offers its last sources for a while, and a source that has no recording waits ten minutes for one.
 	time.Sleep(time.Minute)
-	isBusy := func(h *recorderHost) bool { return read(w, &h.process) == nil || h.holdsVideo() }
+	isBusy := func(h *recorderHost) bool { return read(w, &h.process) == nil || len(h.video()) > 0 }
 	if !w.await(15*time.Minute, func() bool { return !slices.ContainsFunc(w.allRecorders(), isBusy) && w.export(store, nil) == 0 }) {
-		w.violate(stuck, "a recording is open, or video is on a disk")
+		w.violate(stuck, "%d recordings are open, and disks have %q", w.export(store, nil), w.videoOnDisks())
 	}
 	total, places := w.judge(store)
 	for _, h := range w.allRecorders() {
@@ -132,6 +132,17 @@ func TestTheSameHoldsInThePlansOfThePlantedFaults(t *testing.T) {
 		if name != anything {
 			t.Run(name, func(t *testing.T) { p.keepsEveryFrame(t, name, max(*seeds/8, 1)) })
 		}
+	}
+}
+
+func TestTheSameHoldsInTheStoriesOfRareSeeds(t *testing.T) {
+	p := newPlayer(t)
+	for _, name := range slices.Sorted(maps.Keys(stories)) {
+		t.Run(name, func(t *testing.T) {
+			total := p.keepsEveryFrame(t, name, max(*seeds/8, 1))
+			require.NotZero(t, total.Listed+total.Kept)
+			require.Zero(t, total.Doubled)
+		})
 	}
 }
 

@@ -46,9 +46,9 @@ type world struct {
 	blobs map[[32]byte][]byte
 
 	// These are faults of all gateways.
-	workersOut, soundOnly bool
-	refusal               error
-	sendersCutOff         bool
+	workersOut, soundOnly      bool
+	refusal                    error
+	sendersCutOff, cellsParted bool
 
 	oracle oracle
 }

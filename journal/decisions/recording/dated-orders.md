@@ -23,7 +23,7 @@ In doubt the order wins, since video that was meant to be private cannot be take
 
 ## Costs
 
-- A publisher states its own ages, so one that lies can have video from after an `end` kept, for as long as its key is good. It is never served.
+- A publisher states its own ages, so one that lies can have video from after an `end` kept, for [ten minutes](../../bugs/recording/sources-that-pass-an-order.md). It is never served.
 - A source that is listed just as a cell returns, before the cell has heard of an order, can have up to 10 s from after that order kept with it. The simulation saw that once in 1,000 seeds, and now gives a returning cell its orders at once.
 - There are two judges until version 8 is dropped.
 
@@ -31,7 +31,6 @@ In doubt the order wins, since video that was meant to be private cannot be take
 
 I took a sender's start for a time at which it had the right to broadcast. An outside test began uploading *after* a new key at a gateway that was cut off, and after a suspension through another cell. All of its files were kept, since no order lay between.
 The simulation's senders never start with a key that has been replaced, or during a suspension. Now a suspension is cut out of the stretches of recording, and a key gives no right after the gateway last knew it to be good.
-A suspension of a whole account has no date once it is lifted, so a sender that began during one can still be kept if that is lifted before a recorder judges it.
 The tests are `TestNoStretchOfRecordingCoversASuspension` and `TestAKeyGivesNoRightAfterItWasLastKnownToBeGood`.
 
 The same test found that the export called gaps `missing` whose sources it had with no position. Each such source now counts against the gaps between the listed entries around its date.

@@ -1,0 +1,95 @@
+package sim
+
+import (
+	"time"
+
+	v1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/ingest"
+)
+
+// This file plays on purpose what about one seed in a thousand has come upon.
+
+var stories = map[string]plan{
+	"an ended uploader goes on beside its successor in an overload": {cells: 1, story: func(w *world) {
+		defer w.uploadTo(uploader, "", w.home().gateways[0])()
+		time.Sleep(25 * time.Second)
+		orders[0](w)
+		time.Sleep(5 * time.Second)
+		defer w.uploadTo(uploader, "", w.home().gateways[0])()
+		time.Sleep(15 * time.Second)
+		lasting(w, &w.refusal, ingest.ErrOverloaded, 10*time.Second)
+		time.Sleep(calm)
+	}},
+	"an ended uploader's retries come late": {cells: 1, story: func(w *world) {
+		stop := w.uploadTo(retryingUploader, "@0/", w.home().gateways...)
+		time.Sleep(9 * time.Second)
+		orders[0](w)
+		time.Sleep(time.Second)
+		time.AfterFunc(8*time.Second, stop)
+		w.cellOutage(100 * time.Second)
+	}},
+	"a refused uploader is followed on air by another": {cells: 1, story: func(w *world) {
+		during(w, &w.refusal, ingest.ErrOverloaded, func() {
+			stop := w.uploadTo(uploader, "@0/", w.home().gateways[0])
+			time.Sleep(9 * time.Second)
+			stop()
+			time.Sleep(time.Second / 2)
+		})
+		defer w.uploadTo(uploader, "@1/", w.home().gateways[0])()
+		time.Sleep(calm)
+	}},
+	"an uploader's successor is the first to be heard after an outage": {cells: 1, story: func(w *world) {
+		owner, other := w.home().gateways[0], w.home().gateways[1]
+		defer w.uploadTo(retryingUploader, "@0/", owner, other)()
+		time.Sleep(7 * time.Second)
+		w.kill(owner.gateway())
+		w.silently(func() {
+			w.home().goDown()
+			time.Sleep(12 * time.Second)
+			defer w.uploadTo(uploader, "@1/", other)()
+			time.Sleep(w.between(4*time.Second, 6*time.Second))
+			w.home().comeUp()
+			time.Sleep(2 * calm)
+		})
+	}},
+	"the money group goes out as a suspension is lifted": {cells: 1, story: func(w *world) {
+		suspended := w.give("suspend", &v1.UpdateChannelRequest{Suspended: new(true)})
+		time.Sleep(5 * time.Second)
+		lifted := w.noteOrder("resume")
+		w.updateChannel(&v1.UpdateChannelRequest{Suspended: new(false)})
+		during(w, &w.moneyDown, true, func() {
+			lifted.until = time.Now()
+			w.with(func() { w.oracle.suspended = append(w.oracle.suspended, [2]order{suspended, lifted}) })
+			time.Sleep(10 * time.Second)
+			defer w.uploadTo(uploader, "@0/", w.home().gateways[0])()
+			time.Sleep(10 * time.Second)
+		})
+	}},
+	"an uploader tries again in the channel's own cell": {cells: 2, story: func(w *world) {
+		defer w.uploadTo(impatientUploader, "@0/", w.cells[0].gateways[0], w.home().gateways[0])()
+		time.Sleep(10 * time.Second)
+		lasting(w, &w.cellsParted, true, 40*time.Second)
+		time.Sleep(calm)
+	}},
+	"a recording is deleted while its uploads lie in a paused gateway": {cells: 1, story: func(w *world) {
+		paused := w.home().gateways[0]
+		defer w.uploadTo(uploader, "@0/", paused)()
+		time.Sleep(7 * time.Second)
+		time.AfterFunc(14*time.Second, func() { w.deleteRecordings() })
+		w.pauseGateway(paused.gateway(), 20*time.Second)
+		time.Sleep(calm)
+	}},
+}
+
+func planNamed(name string) plan {
+	if story, isStory := stories[name]; isStory {
+		return story
+	}
+	return plans[name]
+}
+
+// uploadTo starts an uploader that tries some gateways in order.
+func (w *world) uploadTo(kind senderKind, folder string, hosts ...*host) (stop func()) {
+	s, done := w.startSenderBy(kind, func(*sender) route { return route{hosts: hosts, folder: folder} })
+	return func() { s.stop(); done() }
+}
