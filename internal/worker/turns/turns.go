@@ -24,6 +24,11 @@ const (
 	starvedAfter = 750 * time.Millisecond
 	// A rerun is due after this share of its length. If it were due at once, it would stop segments that are about to end.
 	rerunPace = 0.45
+	// Reruns that shared the cores evenly would all end as late as the last. So one waits, for up to rerunPatience, while
+	// earlier ones want rerunCrowd times the cores. A referee gets such a burst when a gateway fails.
+	rerunCrowd, rerunPatience = 1.25, time.Second
+	// Fewer than make up smallestBurst cores are no burst. A small worker has that many in the usual course.
+	smallestBurst = 8
 )
 
 // A Job is one source and the renditions that are made from it.
@@ -37,7 +42,8 @@ type Job struct {
 	PixelRate int
 
 	due, busySince time.Time
-	whole, yielded bool
+	// rerun says that it had most of its work left when it got the end of its source.
+	whole, rerun, yielded bool
 	// It has been paused for waited, and since pausedAt unless that is zero.
 	waited   time.Duration
 	pausedAt time.Time
@@ -96,7 +102,7 @@ func (q *Queue) Whole(j *Job, unfinishedMs uint32) {
 
 func (q *Queue) add(j *Job, dueIn time.Duration, whole bool) {
 	q.change(func(now time.Time) {
-		if j.due, j.whole = now.Add(dueIn), whole; !slices.Contains(q.working, j) {
+		if j.due, j.whole, j.rerun = now.Add(dueIn), whole, whole && dueIn > briefSlack; !slices.Contains(q.working, j) {
 			q.working, j.busySince = append(q.working, j), now
 		}
 		slices.SortStableFunc(q.working, func(a, b *Job) int { return a.due.Compare(b.due) })
@@ -137,11 +143,19 @@ func (q *Queue) change(apply func(now time.Time)) {
 	apply(now)
 	q.relieveStarved(now)
 	left, urgent, crowded, soonest := q.cores, false, false, patience
+	var rerunCores float64
 	for _, j := range q.working {
 		if !j.pausedAt.IsZero() {
 			j.waited, j.pausedAt = j.waited+now.Sub(j.pausedAt), time.Time{}
 		}
-		if canWait := j.patience(now) - j.waited; urgent && left <= j.Cores && canWait > 0 {
+		canWait := j.patience(now) - j.waited
+		if j.rerun {
+			if rerunCores >= max(rerunCrowd*q.cores, smallestBurst) {
+				canWait = rerunPatience - j.waited
+			}
+			rerunCores += j.Cores
+		}
+		if urgent && left <= j.Cores && canWait > 0 {
 			j.pausedAt, crowded, soonest = now, true, min(soonest, canWait)
 		}
 		left, urgent = left-j.Cores, urgent || j.whole || j.due.Sub(now) <= urgentWithin

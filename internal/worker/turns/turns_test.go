@@ -121,3 +121,27 @@ func TestOnlyMuchLighterJobsYieldToOneThatIsStarved(t *testing.T) {
 		require.Equal(t, map[int]int{5: 1}, yields)
 	})
 }
+
+func TestABurstOfRerunsRunsInOrderAndNoneWaitsForEver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q, reruns, ending := New(6), []*fakeJob{newJob(), newJob(), newJob(), newJob(), newJob(), newJob()}, newJob()
+		paused := func() (all []bool) {
+			for _, j := range reruns {
+				all = append(all, j.paused.Load())
+			}
+			return all
+		}
+		for _, j := range reruns {
+			q.Whole(&j.Job, 2000)
+			pass(time.Millisecond)
+		}
+		require.Equal(t, []bool{false, false, false, false, true, true}, paused())
+		pass(rerunPatience * 3 / 4)
+		q.Whole(&ending.Job, 100)
+		require.False(t, ending.paused.Load(), "a segment that has kept up")
+		q.Idle(&reruns[0].Job)
+		require.Equal(t, []bool{false, false, false, false, false, true}, paused())
+		pass(rerunPatience / 4)
+		require.NotContains(t, paused(), true)
+	})
+}
