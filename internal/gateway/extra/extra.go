@@ -21,8 +21,6 @@ const (
 	Move Kind = "move"
 	// Copy is asking a second peer to keep a copy, or for one.
 	Copy Kind = "copy"
-	// Rerun is running a late job again.
-	Rerun Kind = "rerun"
 	// Search is asking a peer for a playlist that the ledger is late with.
 	Search Kind = "search"
 )
@@ -37,7 +35,7 @@ const (
 )
 
 // leaves has what a kind must leave in the budget. A gateway that is slow itself finds all else late, and needs moves most. Viewers can cause searches at will.
-var leaves = map[Kind]float64{Move: 0, Copy: base / 2, Rerun: base / 2, Search: base * 3 / 4}
+var leaves = map[Kind]float64{Move: 0, Copy: base / 2, Search: base * 3 / 4}
 
 var repeated = promauto.NewCounterVec(prometheus.CounterOpts{
 	Name: "tombola_gateway_extra_work_total", Help: "Work that the gateway repeated because something was late, in segments.",

@@ -48,6 +48,6 @@ func TestALongCalmSavesUpNoFlood(t *testing.T) {
 func TestSearchesLeaveSomeForSegmentsAndThoseForMoves(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := NewBudget()
-		require.Equal(t, []int{16, 16, 0, 32}, []int{drain(b, Search), drain(b, Rerun), drain(b, Copy), drain(b, Move)})
+		require.Equal(t, []int{16, 16, 32}, []int{drain(b, Search), drain(b, Copy), drain(b, Move)})
 	})
 }
