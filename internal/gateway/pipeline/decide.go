@@ -108,7 +108,7 @@ func (p *Pipeline) offer(ctx context.Context, t *transcoding, renditions []rendi
 	p.disputeEarlierParts(t, committed, t.cutEarlierParts(committed, renditions), t.input.Data)
 	lastParts := p.sealLastParts(t, committed.Parts, made)
 	blobs := append(p.withSource(t, t.blobs(renditions, made)), segmentstore.Blob{Hash: listing.Proof, Data: sealed})
-	t.state.small.Store(distinctBytes(renditions) < segmentstore.SmallSegmentBytes)
+	t.state.small.Store(segmentstore.TooSmallToCopyEarly(blobs))
 	for again := true; again; again = pace.Sleep(ctx, retryEvery) {
 		holders, until, err := p.Store.HoldRest(ctx, t.early, t.Header.Channel, t.Header.Position, blobs)
 		if err == nil {

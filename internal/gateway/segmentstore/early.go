@@ -20,8 +20,6 @@ const (
 	// An output that comes all at once, as an upload's or a rerun's does, is passed on in messages of bulkEarlyBytes.
 	// The first must be long enough to show the link's speed.
 	bulkEarlyBytes = 192 << 10
-	// SmallSegmentBytes is the size under which a segment gains nothing from an EarlyCopy.
-	SmallSegmentBytes = 2 * leastEarlyBytes
 )
 
 // An EarlyCopy has the beginnings of one segment's blobs. Nobody has vouched for them, so the peer only sets them aside.
@@ -35,8 +33,9 @@ type EarlyCopy struct {
 	mu      sync.Mutex
 	streams []*earlyStream
 	// to is nil until the first bytes are sent.
-	to     *earlyTaker
-	closed bool
+	to *earlyTaker
+	// replaced says that an earlier taker's link may still have to write the pieces.
+	replaced, closed bool
 }
 
 // An earlyStream is the beginning of one blob.
@@ -61,6 +60,11 @@ type earlyTaker struct {
 }
 
 func (t *earlyTaker) drop() { t.send(request{kind: kindDropEarly, head: &earlyBytes{id: t.id}}, nil) }
+
+// TooSmallToCopyEarly reports whether a segment like this one would gain nothing from an EarlyCopy.
+func TooSmallToCopyEarly(blobs []Blob) bool {
+	return (&segment{blobs: blobs}).cost() < 2*leastEarlyBytes
+}
 
 // BeginCopy returns an empty copy of a segment that should last so long. Call its Close.
 func (s *Store) BeginCopy(channel string, position proof.Position, nominalMs uint32) *EarlyCopy {
@@ -140,6 +144,7 @@ func (e *EarlyCopy) chooseTaker() bool {
 	if len(takers) == 0 || takers[0].conn.Version() < version.V9 || !takers[0].prompt() || isOpen && !old.suspect() {
 		return false
 	}
+	e.replaced = e.to != nil
 	e.dropSent()
 	e.to = &earlyTaker{link: takers[0], id: e.store.serial.Add(1)}
 	return true
@@ -215,7 +220,10 @@ func (e *EarlyCopy) finish(seg *segment) *headStart {
 	if e.to == nil || e.to.refused.Load() {
 		return nil
 	}
-	h, claimed := &headStart{to: e.to, streams: e.streams}, make([]bool, len(seg.blobs))
+	h, claimed := &headStart{to: e.to}, make([]bool, len(seg.blobs))
+	if !e.replaced {
+		h.streams = e.streams
+	}
 streams:
 	for i, s := range e.streams {
 		for k, b := range seg.blobs {

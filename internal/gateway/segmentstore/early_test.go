@@ -243,6 +243,18 @@ func TestATakerThatFailsIsReplacedBeforeTheLastByte(t *testing.T) {
 	}
 }
 
+func TestBytesThatAFrozenTakersLinkHasYetToWriteAreNotRecycled(t *testing.T) {
+	simnet.Test(t, func(t *testing.T) {
+		f := newFleet(t, 3)
+		m := f.beginMaking()
+		f.pause(f.favourite("g0", "news").name)
+		m.output(m.blobs, 0, 2000)
+		head := m.early.finish(&segment{blobs: m.blobs})
+		require.Len(t, head.starts, len(m.blobs))
+		require.Empty(t, head.streams)
+	})
+}
+
 func TestAnEarlyCopyInItsOwnZoneGivesWayToAnother(t *testing.T) {
 	inZones(t, "east.a.1 east.a.2", func(f *fleet) {
 		blobs, early := randomBlobs(usualBytes), f.nodes["east.a.1"].BeginCopy("news", 0, 2000)
