@@ -1,5 +1,7 @@
 # Hedging the second copy
 
+Removed with [the early copy](early-copy.md#the-hedge-of-copies-is-gone).
+
 ## The problem
 
 A listing waits for its copy. A peer that froze held that up for 200 to 250 ms, and was remembered only after an answer of 400 ms. So a peer that stutters got copy after copy.

@@ -1,5 +1,7 @@
 # Keeping the second copy of a segment's bytes
 
+Replaced in part by [the early copy](early-copy.md).
+
 ## The problem
 
 A listed segment must outlive any one gateway, so its copy sits on the path to every listing. Whatever a bad peer
