@@ -71,7 +71,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A gateway passes over, and suspects, only a few of its peers](decisions/gateways/passing-over-few.md)
 - [When a publisher leaves a gateway](decisions/gateways/publisher-failover.md) *(replaced in part)*
 - [A gateway sends each restream from the playlist, under a lease](decisions/gateways/restreams.md)
-- [Keeping the second copy of a segment's bytes](decisions/gateways/second-copy.md)
+- [Keeping the second copy of a segment's bytes](decisions/gateways/second-copy.md) *(replaced in part)*
 - [Sending encoders away, and declaring gaps early](decisions/gateways/sending-encoders-away.md) *(replaced in part)*
 - [An outage that every gateway has](decisions/gateways/shared-outage.md) *(replaced in part)*
 - [Telling a slow gateway from one that is gone](decisions/gateways/slow-or-gone.md)
@@ -301,6 +301,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Placing work by what a line delivers](decisions/scheduling/lines.md) *(replaced in part)*
 - [One goroutine owns the scheduler](decisions/scheduling/mailbox.md)
 - [First attempts stay near](decisions/scheduling/nearness.md)
+- [When the largest operator freezes](decisions/scheduling/operator-freezes.md)
 - [A rescue is limited by room](decisions/scheduling/rescue.md)
 - [Routing by the wait that a worker would add](decisions/scheduling/routing-by-wait.md)
 - [Routing and the tail](decisions/scheduling/routing.md) *(replaced in part)*
