@@ -916,6 +916,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Hedges fed the backlog of a fleet that barely fitted](bugs/scheduling/hedges-fed-a-backlog.md)
 - [A segment that ended late was listed with one of the four renditions that were paid for](bugs/scheduling/last-call-splits-a-ladder.md)
 - [A gateway whose peers were absent listed with one copy](bugs/scheduling/lone-gateway-lists-one-copy.md)
+- [Thirty gateways went on believing one worker's boast](bugs/scheduling/many-gateways-believe-a-boast.md)
 - [In a trimmed fleet, a withholder that stated a tiny capacity was never hedged](bugs/scheduling/modest-withholder-is-never-hedged.md)
 - [Retired and banned keys made a small fleet look large](bugs/scheduling/retired-keys-starve-gateways.md)
 - [A worker that had been starved stayed capped for half a minute](bugs/scheduling/starved-worker-stays-capped.md)

@@ -109,6 +109,7 @@ func (s *Scheduler) measureDeliveries() {
 		if fewFallShort {
 			s.setCeiling(&w.delivery)
 			s.capOnTrial(w)
+			s.capOnFewAttempts(w)
 		}
 		s.followSpell(w)
 	}
@@ -155,6 +156,19 @@ func (s *Scheduler) capOnTrial(w *Worker) {
 	d := &w.delivery
 	if w.onTrial() && s.now.Sub(d.flatOutAt) < shortFor && d.believed().Capacity > s.usualCapacity {
 		d.ceiling = cores(s.usualCapacity)
+	}
+}
+
+// capOnFewAttempts is for a worker that so many gateways share that none has enough attempts on it for a spell. If it holds far more
+// than most workers can do, and all of this gateway's few are far behind, it counts for half of what it holds.
+func (s *Scheduler) capOnFewAttempts(w *Worker) {
+	d, usual, few := &w.delivery, cores(s.usualCapacity), len(w.attempts)
+	if usual == 0 || few == 0 || few >= fewestBehind || s.now.Sub(d.cappedAt) < shortestSpell {
+		return
+	}
+	booked := cores(w.booking() + d.heldByOthers())
+	if honestShare*min(booked, cores(d.believed().Capacity)) > usual && w.attemptsBehind(s.now, 2*behindBy) == few {
+		s.capAt(d, max(usual, booked/2))
 	}
 }
 

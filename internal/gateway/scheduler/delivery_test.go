@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
 // gapsBesideAnOverstatingWorker loses four of twelve workers that some gateways share. One of the rest states four times its capacity.
@@ -43,9 +41,6 @@ func TestAnOverstatingWorkerThatSomeGatewaysShareCostsNoSegment(t *testing.T) {
 
 func TestAnOverstatingWorkerThatManyGatewaysShareCostsNoSegment(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "segments became gaps") {
-		return
-	}
 	require.Zero(t, gapsBesideAnOverstatingWorker(30), "segments became gaps")
 }
 

@@ -122,5 +122,5 @@ Ceilings had also been suspected of a fall from 100% to 94% in the admitted chan
 ## Open
 
 A large honest worker that is starved still costs three times the renditions that it did without ceilings, in place of its gaps. It looks like a boaster until it is loaded again.
-With 30 gateways, each has too few attempts on a boaster to judge it soon. `TestAnOverstatingWorkerThatManyGatewaysShareCostsNoSegment` is marked.
+With 30 gateways, each had too few attempts on a boaster to judge it soon. [That is mended](../../bugs/scheduling/many-gateways-believe-a-boast.md).
 A boast of 1.5 times is mostly believed. It made no gap.
