@@ -217,7 +217,9 @@ func (o *oracle) dutyOf(f *frame) duty {
 	}
 	for _, stop := range o.stops {
 		if s.began.Before(stop.until) && !s.mayOutlast(stop) {
-			ban("a stop", stop, period{}, segmentSlack)
+			if !f.wasListed || !o.mayPassForSuccessors(f) {
+				ban("a stop", stop, period{}, segmentSlack)
+			}
 		} else if s.began.Before(stop.until.Add(segmentSlack)) && f.came.After(stop.from.Add(-segmentSlack)) && !f.wasListed {
 			if !s.wasListedIn(period{stop.until.Add(ingest.OrderLag + listingSlack), f.came.Add(-listingSlack)}) {
 				d.excuse = "its sender has not been listed since a stop"
@@ -237,9 +239,6 @@ func (o *oracle) dutyOf(f *frame) duty {
 		if !rival.onAir.IsZero() && !f.wasListed {
 			d = d.withRival(f, rival)
 		}
-	}
-	if f.wasListed && o.mayPassForSuccessors(f) {
-		d.most = max(d.most, 1)
 	}
 	if d.most > 0 && o.mayBeDoubled(f) {
 		d.most = 2
