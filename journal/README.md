@@ -310,6 +310,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [The scheduler's part of the tail](decisions/scheduling/tail.md) *(replaced in part)*
 - [Trimming ladders in the scheduler](decisions/scheduling/trimming.md) *(replaced in part)*
 - [Letting urgent segments go first](decisions/scheduling/urgent-first.md)
+- [One expensive ladder still sets a worker's capacity](decisions/scheduling/widest-mix.md)
 - [A worker's capacity is measured CPU](decisions/scheduling/worker-capacity.md)
 
 ### Staff

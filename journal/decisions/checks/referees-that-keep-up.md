@@ -46,6 +46,22 @@ go test ./internal/lab/fleet -run Model -v -scenario kestrel -set "warmup_s=6 du
 
 The rows with one figure are from [a draft](referees-that-keep-up.trials.patch), which judged all referees together. That would not have hedged onto the one healthy referee of three.
 
+## With real processes
+
+`cheats` and `cheats-nearest` for 100 s on 16 quiet cores each, in turn with `1dcd928f`. The new build has this change, one hearing, and a day of other fixes. No honest worker was convicted, and every audit was clean.
+
+| | Keys caught of 60 | Of them colluders, of 10 | Wrong outputs listed | p99.9, ms | Evidence, MB |
+|---|---|---|---|---|---|
+| `cheats`: `1dcd928f` | 36; 39; 39 | 1; 3; 2 | 129; 189; 153 | 646; 636; 646 | 7.4; 9.0; 7.8 |
+| New | 39; 37; 38 | 2; 1; 0 | 208; 112; 93 | 374; 376; 414 | 2.0; 1.7; 1.8 |
+| `cheats-nearest`: `1dcd928f` | 44; 46; 45 | 4; 9; 8 | 204; 254; 299 | Refusals; 659; 628 | 11.9; 12.0; 9.8 |
+| New | 41; 43; 44 | 3; 5; 5 | 203; 314; 247 | 677; 746; 718 | 2.1; 2.0; 2.1 |
+
+Fewer colluders were caught. They fall in pairs, so that is about 8 catches against 13, which chance explains one time in three. No coin has changed.
+A smaller run of each was traced job by job. Referees drew none of the 51 jobs of which colluders held both copies in the release, and 1 of 25 in the new build, where 5% are due.
+
+On 155 machines, with these and other changes, none of 360,000 segments was incomplete. The evidence fell from 742 to 163 MB, and the calls to convict a cheat from 10.5 to 2.6.
+
 ## What it costs
 
 A late check takes about 100 ms longer on a random worker than on an idle referee. With sources of 8 KiB, where links do not matter, the model's p99.9 in the 10 s after the turn rose from 417 and 421 ms to 517 and 549. Its p99, and its calm p99.9, did not.
@@ -55,3 +71,7 @@ To keep the rule for small sources alone would help only the lab's load.
 
 Each party to a dispute has about eight segments in hand, which must all be checked. Each of those checks draws a referee for 5% of its four jobs, so 18% of them send a source.
 One coin for the whole attempt would send a quarter as many. But a colluder could then spoil four renditions at the risk of one, so it was not built.
+
+A result that has lagged draws a referee for 5.5% of its jobs, and nothing bounds how many lag. With every worker's link at 70 Mbit/s, that was a third of the referees' sources, and 311 of 20,000 segments were incomplete.
+[A trial](referees-that-keep-up.late-results.patch) gave such a job to another operator if no second worker had had it. That left 252 if it did so only while no referee had room to spare, and 204 if always.
+That is too little for trading a referee's check for a worker's, so it was not kept.
