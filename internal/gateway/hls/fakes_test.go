@@ -46,6 +46,7 @@ func (o *origin) Refuted(string) []playview.Withdrawal { return o.refuted }
 // restart stands for a gateway that has never read the channel.
 func (o *origin) restart() {
 	o.route = &Handler{Playlists: o, Bytes: o, Known: func(_ context.Context, channel string) bool { return channel == "news" }}
+	o.route.AwaitGroup = func(context.Context, string) bool { return false }
 	o.route.SeenElsewhere = func(context.Context, string, playview.Cursor) (*playview.View, playview.Time) { return nil, 0 }
 	o.route.HasSuccessor = func(string, playview.Access) bool { return false }
 	o.route.Clock = func(string) playview.Time { return o.clock }

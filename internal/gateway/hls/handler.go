@@ -162,7 +162,7 @@ func (h *Handler) serveMedia(r *viewers.Request, channel, rendition string, form
 	}
 	var p *page
 	if wait != nil {
-		p, err = h.readBlocking(r.Context(), channel, rendition, *wait)
+		p, err = h.readBlockingInOutage(r.Context(), channel, rendition, *wait)
 	} else if p, err = h.currentFor(r, channel); err == nil {
 		if h.noteDemand(p, channel, rendition); form == chromium {
 			p, err = h.awaitEnoughToStart(r, channel, h.awaitMore(r.Context(), channel, p))

@@ -67,3 +67,18 @@ func (h *Handler) readThroughOutage(ctx context.Context, channel string) (*page,
 	}
 	return p, err
 }
+
+// readBlockingInOutage holds a blocking reload for briefLimit if no gateway could answer it. Refused at once, its reader would go round them all, many times a second.
+func (h *Handler) readBlockingInOutage(ctx context.Context, channel, rendition string, wait target) (*page, error) {
+	until := time.Now().Add(briefLimit)
+	p, err := h.readBlocking(ctx, channel, rendition, wait)
+	if !errors.Is(err, viewers.ErrNotCurrent) || time.Now().After(until) {
+		return p, err
+	}
+	held, cancel := context.WithDeadline(ctx, until)
+	defer cancel()
+	if !h.AwaitGroup(held, channel) {
+		return nil, err
+	}
+	return h.readBlocking(ctx, channel, rendition, wait)
+}

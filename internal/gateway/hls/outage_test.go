@@ -81,7 +81,23 @@ func TestABlockingReloadIsNotHeldThroughAnOutage(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		o := newOutage(t, 1)
 		for _, query := range []string{"?_HLS_msn=3", "?_HLS_msn=30"} {
+			began := time.Now()
 			require.Equal(t, http.StatusServiceUnavailable, (<-o.ask("240p.m3u8" + query)).Code)
+			require.Equal(t, briefLimit, time.Since(began), "its reader would ask again at once")
 		}
 	})
+}
+
+func TestABlockingReloadGoesOnAsSoonAsItsOutageIsOverOrAnotherGatewayWouldDoBetter(t *testing.T) {
+	for cutOff, want := range map[bool]int{false: http.StatusOK, true: http.StatusServiceUnavailable} {
+		synctest.Test(t, func(t *testing.T) {
+			o, began := newOutage(t, 1), time.Now()
+			answer := o.ask("240p.m3u8?_HLS_msn=3")
+			o.err, o.cutOff = nil, cutOff
+			o.show(playview.View{Entries: o.entries(0, 4)})
+			close(o.over)
+			require.Equal(t, want, (<-answer).Code)
+			require.Zero(t, time.Since(began))
+		})
+	}
 }
