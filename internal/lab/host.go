@@ -211,6 +211,7 @@ func (h *Host) play(ctx context.Context) error {
 	load.Go(func() error { h.meter(loading, audiences); return nil })
 	for _, n := range h.local(h.Cluster.Gateways) {
 		load.Go(func() error { h.meterStages(loading, n); return nil })
+		load.Go(func() error { h.watchGateway(loading, n); return nil })
 	}
 	for _, n := range h.local(slices.Concat(h.Cluster.Ledgers, h.Cluster.Cells)) {
 		load.Go(func() error { h.meterLedger(loading, n); return nil })

@@ -34,6 +34,8 @@ type audit struct {
 	// linkStalls has when each link's worker may have left its messages unread or unwritten.
 	linkStalls map[link][]span
 	hostStalls []*record.HostStall
+	// gatewayStalls are by name.
+	gatewayStalls map[string][]span
 	// covered has the results that must be paid even if they were late.
 	covered map[record.TaskKey]bool
 	// doubts has the right results that may not have been earned, and why.
@@ -67,7 +69,7 @@ func newAudit(run *record.Run) *audit {
 		seeds:    map[ticket.Round]*record.Draw{},
 		fundings: map[uint32][]*record.Funding{}, bans: map[uint32]*record.Ban{},
 		cheated: map[uint32]record.Time{}, findings: map[uint32][]*record.Finding{},
-		disconnects: map[link][]record.Time{}, linkStalls: map[link][]span{}, covered: map[record.TaskKey]bool{},
+		disconnects: map[link][]record.Time{}, linkStalls: map[link][]span{}, gatewayStalls: map[string][]span{}, covered: map[record.TaskKey]bool{},
 		doubts: map[record.TaskKey]allowance{}, uses: map[record.TaskKey]use{}, quickest: map[uint8]time.Duration{},
 		takeovers: map[record.TaskKey]*takeover{}, unreported: map[accountView]uint64{},
 		debts: debts{paid: map[debtKey]bool{}, byTicket: map[record.TaskKey]*debt{}},
@@ -206,6 +208,8 @@ func (a *audit) keep(e record.Event) {
 		}
 	case *record.HostStall:
 		a.hostStalls = append(a.hostStalls, e)
+	case *record.GatewayStall:
+		a.gatewayStalls[e.Gateway] = append(a.gatewayStalls[e.Gateway], span{e.Began, e.Ended})
 	case *record.LinkStall:
 		l := link{e.Worker, e.Gateway}
 		a.linkStalls[l] = append(a.linkStalls[l], span{e.Began, e.Ended})

@@ -98,10 +98,10 @@ func (c *channel) wantedAt(s *slot, r *attempt) record.Time {
 }
 
 // mayHaveFailed reports whether an attempt's gateway had cause to lose the segment to another by a time: a fault of its
-// own or of what a listing needs. A slow answer is no cause, and nor is a silence or a lack of CPU.
+// own or of what a listing needs. A measured stall is a pause. A slow answer is no cause, and nor is a silence or a steady lack of CPU.
 func (c *channel) mayHaveFailed(s *slot, r *attempt, by record.Time) bool {
 	gateway, from := c.run.Gateways[r.Gateway], s.firstBegan()-recovery
-	if c.faulted(gateway, from, by) || c.cutFromPeers(gateway, c.Cell, from, by) || c.listingShaky(c.Cell, r.At, by) {
+	if c.faulted(gateway, from, by) || c.during(c.gatewayStalls[gateway], s.firstBegan(), by) || c.cutFromPeers(gateway, c.Cell, from, by) || c.listingShaky(c.Cell, r.At, by) {
 		return true
 	}
 	// The gateway that was to keep its second copy may be the one in trouble.

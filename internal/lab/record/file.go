@@ -44,6 +44,7 @@ var kinds = []reflect.Type{
 	reflect.TypeFor[HostStall](), reflect.TypeFor[StolenTime](),
 	reflect.TypeFor[Suspension](), reflect.TypeFor[EngineRun](), reflect.TypeFor[Machine](),
 	reflect.TypeFor[Offer](), reflect.TypeFor[KeptSource](),
+	reflect.TypeFor[GatewayStall](),
 }
 
 func kindOf(e Event) byte {

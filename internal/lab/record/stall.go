@@ -26,6 +26,18 @@ func (e *HostStall) Length() Time { return e.Ended - e.Began }
 // Fields implements canon.Value.
 func (e *HostStall) Fields(c *canon.Codec) { times(c, &e.Began, &e.Ended) }
 
+// A GatewayStall is a time in which a gateway wanted a core, and got next to none. No scenario asked for it.
+type GatewayStall struct {
+	Gateway      string
+	Began, Ended Time
+}
+
+// Fields implements canon.Value.
+func (e *GatewayStall) Fields(c *canon.Codec) {
+	c.String(&e.Gateway)
+	times(c, &e.Began, &e.Ended)
+}
+
 // StolenTime is how much Of the time of one machine's cores its host took during the load.
 type StolenTime struct{ Stolen, Of Time }
 
