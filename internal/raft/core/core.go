@@ -109,6 +109,8 @@ type peer struct {
 	spreadRate, reach, missed int
 	writeTicks, busy          int
 	trips                     roundTrips
+	// helloTick is its own count at its last hello. patience is in ticks.
+	helloTick, patience int
 }
 
 // A batch is one write, and what may happen only once it is durable.
@@ -306,6 +308,7 @@ func (c *Core) greeted(p *peer, hello *Hello) {
 	if !p.fit || !c.alive(p) {
 		p.fitSince = c.ticks
 	}
+	c.noteMissedTicks(p, hello)
 	p.heard, p.informed, p.fit, p.followed = c.ticks, hello.Informed, hello.Fit, hello.Followed
 	p.spreadRate, p.reach, p.writeTicks = int(hello.SpreadRate), int(hello.Reach), int(hello.WriteTicks)
 	p.passedOver, p.busy, p.missed = hello.PassedOver, int(hello.Busy), int(hello.Missed)

@@ -35,7 +35,7 @@ type group struct {
 	leader uint64
 	// lead is nil unless this node is the leader.
 	lead *leadership
-	// quiet counts the ticks without a leader's word, up to timeout.
+	// quiet counts the ticks without a leader's word, up to timeout. It starts below 0 for a leader that is owed patience.
 	quiet, timeout int
 	// passedTo is the last term that a leader asked this node to take over.
 	passedTo uint64
@@ -100,7 +100,8 @@ func (g *group) tick() {
 func (g *group) mayStand() bool { return g.recovery == nil && g.core.willing() }
 
 func (g *group) wait() {
-	if g.quiet, g.timeout = 0, electionTicks; g.leader == 0 || !g.isHeir() {
+	g.quiet, g.timeout = -g.core.patienceWith(g.leader), electionTicks
+	if g.leader == 0 || !g.isHeir() {
 		// Chance parts two nodes that know different memberships, and so take the same turn.
 		g.timeout += (1+g.turn())*turnTicks + g.core.rand.IntN(turnTicks-1)
 	}

@@ -5,17 +5,13 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/raft/core"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
-// Each new leader is sent every open command and watch again. See journal/decisions/ledger/recovery-from-overload.md.
+// Each new leader is sent every open command and watch again. See journal/bugs/ledger/full-leader-is-deposed.md.
 func TestAFullLeaderIsNotDeposedWhileItWorksThroughABacklog(t *testing.T) {
-	if knownbug.Fails(t, "the full leader was deposed") {
-		return
-	}
 	script(t, 3, func(w *world, hosts []*host) {
 		leader := hosts[0]
-		leader.do(func(core *core.Core) { core.SetBusy(95) })
+		setBusy(hosts, 95)
 		w.runFor(20 * time.Second)
 		term := leader.status[1].Term
 		leader.stall(250 * time.Millisecond)
@@ -24,4 +20,30 @@ func TestAFullLeaderIsNotDeposedWhileItWorksThroughABacklog(t *testing.T) {
 		w.runFor(500 * time.Millisecond)
 		require(hosts[1].status[1].Term == term, "the full leader was deposed")
 	})
+}
+
+func TestOnlyALeaderThatIsStarvedAndLateIsWaitedFor(t *testing.T) {
+	for _, c := range []struct {
+		busy   int
+		late   time.Duration
+		within time.Duration
+	}{{95, 0, 700 * time.Millisecond}, {80, 250 * time.Millisecond, 700 * time.Millisecond}, {95, 250 * time.Millisecond, 2200 * time.Millisecond}} {
+		script(t, 3, func(w *world, hosts []*host) {
+			leader := hosts[0]
+			leader.do(func(core *core.Core) { core.SetBusy(c.busy) })
+			w.runFor(20 * time.Second)
+			leader.stall(c.late)
+			w.runFor(time.Second)
+			leader.crash()
+			w.runFor(c.within)
+			require(hosts[1].leadsAll(), "%+v: the dead leader has not been replaced", c)
+		})
+	}
+}
+
+// setBusy makes all nodes alike. A leader that is late hands its groups to any that has CPU to spare.
+func setBusy(hosts []*host, percent int) {
+	for _, h := range hosts {
+		h.do(func(core *core.Core) { core.SetBusy(percent) })
+	}
 }
