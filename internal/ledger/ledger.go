@@ -131,10 +131,8 @@ func run(ctx context.Context, cfg Config) error {
 	tasks.Go(func() error { return s.archive.Run(port) })
 	go s.watchDisk(ctx, cfg.Dir, cfg.archiveDir())
 	go pace.Repeat(ctx, diskInterval, func() { backupAgeGauge.Set(s.archive.Status().BackupAge.Seconds()) })
-	if cfg.SpreadKBS == automatic {
-		var cpu cores.Meter
-		go pace.Repeat(ctx, time.Second, func() { node.SetBusy(cpu.Use().Busy) })
-	}
+	var cpu cores.Meter
+	go pace.Repeat(ctx, time.Second, func() { node.SetBusy(cpu.Use().Busy) })
 	go s.archiveNotices(ctx)
 	tasks.Go(func() error {
 		s.keepPeersFile(ctx, peersFile)

@@ -50,7 +50,7 @@ type Config struct {
 	OnLeader func(g GroupID, leading bool)
 	// SnapshotBytes is the least log between two snapshots of a group. Zero means 4 MiB.
 	SnapshotBytes int
-	// SpreadRate is the bytes of log a second from which a group has a leader of its own. Nil means its share of spreadRate.
+	// SpreadRate is the bytes of log a second from which a group has a leader of its own. Nil means its share of spreadRate, or less while the node is full.
 	SpreadRate *int
 	// OtherWrite, if set, says for how long a write to another disk that a leader needs has been out. It must be quick.
 	OtherWrite func() time.Duration
@@ -104,7 +104,7 @@ func Open(cfg Config) (*Node, error) {
 	n.core = core.New(core.Config{
 		Self: n.name, Disk: contents, Rand: rand.New(rand.NewChaCha8(seed)),
 		SnapshotBytes: cmp.Or(cfg.SnapshotBytes, defaultSnapshotBytes),
-		Mutes:         cfg.Mutes, SpreadRate: *cmp.Or(cfg.SpreadRate, new(spreadRate/max(len(cfg.Machines)-1, 1))),
+		Mutes:         cfg.Mutes, SpreadRate: *cmp.Or(cfg.SpreadRate, new(spreadRate/max(len(cfg.Machines)-1, 1))), KeepsSpreadRate: cfg.SpreadRate != nil,
 	})
 	return n, nil
 }
@@ -315,6 +315,12 @@ func (n *Node) SetMissed(nodes int) { n.event(func(c *core.Core) { c.SetMissed(n
 
 // SetBusy says what share of the node's CPU is in use. One that is full hands groups to nodes that are not.
 func (n *Node) SetBusy(share float64) { n.event(func(c *core.Core) { c.SetBusy(int(100 * share)) }) }
+
+// Busy returns that share for the busiest node that this one's commits must wait for.
+func (n *Node) Busy() (share float64) {
+	n.event(func(c *core.Core) { share = float64(c.QuorumBusy()) / 100 })
+	return share
+}
 
 // PassedOver says why the node leads only if no other is better off, or returns "".
 func (n *Node) PassedOver() (why string) {

@@ -22,6 +22,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/process/pace"
+	"github.com/tombola-live/tombola/internal/protocol/rank"
 	"github.com/tombola-live/tombola/internal/testutil/simnet"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -38,11 +39,16 @@ type modelGateway struct {
 	gapReports *gapreports.Table
 	backlogs   [2]backlog
 	moneyHeard atomic.Pointer[time.Time]
+	// sinceMs has what the last lease said of each channel.
+	sinceMs sync.Map
+	// takeBack is told of a refused segment, and reports whether its sender can use its position for the next.
+	takeBack func(*proof.Source) bool
 }
 
 func newModelGateway(t *testing.T, l *modelLedger, name string) *modelGateway {
 	g := &modelGateway{Client: playlink.NewClient(l.network, identity.Issue(l.signer, proof.RoleGateway, name))}
 	g.Join(0)
+	g.takeBack = func(*proof.Source) bool { return false }
 	g.gapReports = gapreports.NewTable(g.Client)
 	g.moneyHeard.Store(new(time.Now()))
 	go func() { _ = g.Run(t.Context()) }()
@@ -82,6 +88,9 @@ func (g *modelGateway) process(ctx context.Context, in *ingest.Segment, end time
 	if err := g.awaitTurn(ctx, in, end); err != nil {
 		return false, err
 	}
+	if sinceMs, known := g.sinceMs.Load(in.Header.Channel); known && g.CutOff().Refuses(rank.Of(in.Header.Channel, 0, sinceMs.(uint64))) {
+		return false, playview.ErrLedgerFull
+	}
 	claim := g.Claim(ctx, &in.Header, gapreports.ExpectedEnd(in, in.Stream.Snapshot()), nil)
 	defer claim.Close()
 	taking, whole := ctx, in.Stream.Snapshot().Trailer
@@ -93,6 +102,9 @@ func (g *modelGateway) process(ctx context.Context, in *ingest.Segment, end time
 		defer cancel()
 	}
 	opened, err := claim.Take(taking)
+	if err == nil || errors.Is(err, playview.ErrLedgerFull) {
+		g.sinceMs.Store(in.Header.Channel, opened.SinceMs)
+	}
 	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
 		return g.process(ctx, in, end)
 	} else if err != nil || opened.Entry != nil {
@@ -141,7 +153,10 @@ func (g *modelGateway) publish(ctx context.Context, src proof.Source) (end time.
 	for {
 		trying, cancel := context.WithTimeout(ctx, deadlines.Forget)
 		listed, err := g.process(trying, in, end)
-		if cancel(); !errors.Is(err, playlink.ErrUnavailable) {
+		if cancel(); errors.Is(err, playview.ErrLedgerFull) && !g.takeBack(&src) {
+			g.reportGap(ctx, in)
+		}
+		if !errors.Is(err, playlink.ErrUnavailable) {
 			return end, listed
 		}
 		if g.reportGap(ctx, in); !pace.Sleep(ctx, 250*time.Millisecond) || time.Since(end) >= deadlines.Gap {

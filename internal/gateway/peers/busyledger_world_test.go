@@ -10,6 +10,7 @@ import (
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/raft"
 	"github.com/tombola-live/tombola/internal/testutil/simnet"
 	"github.com/tombola-live/tombola/internal/transport"
@@ -27,16 +28,22 @@ type modelLedger struct {
 	signer   *proof.Signer
 	machines []raft.Machine
 	batches  chan func() int
+	entries  chan func()
 
 	mu                       sync.Mutex
 	busyUntil, squeezedUntil time.Time
 	// workTime is how long one unit of work takes, in ns.
 	workTime       float64
 	work, commands int
+	// worked is for how long the CPU has been or will be busy, in all, and busy its share of the last second.
+	worked time.Duration
+	busy   float64
+	// commitTakes is what distance and disks add to a commit.
+	commitTakes time.Duration
 }
 
 func newModelLedger(t *testing.T) *modelLedger {
-	l := &modelLedger{signer: proof.NewSigner(), batches: make(chan func() int, 1)}
+	l := &modelLedger{signer: proof.NewSigner(), batches: make(chan func() int, 1), entries: make(chan func(), 1<<10)}
 	port, front := simnet.Listen(t), simnet.Listen(t)
 	l.network = &identity.Network{Key: l.signer.Key(), PlaylistGroups: 2, Ledgers: []string{front.Addr().String()}}
 	server := playlink.NewServer(l.network)
@@ -47,6 +54,14 @@ func newModelLedger(t *testing.T) *modelLedger {
 	go func() { _ = server.Run(t.Context()) }()
 	go l.relay(t.Context(), front, port.Addr().String())
 	go l.runBatches(t.Context())
+	go l.commit(t.Context())
+	var before time.Duration
+	go pace.Repeat(t.Context(), time.Second, func() {
+		l.locked(func() {
+			done := l.worked - max(time.Until(l.busyUntil), 0)
+			l.busy, before = (done - before).Seconds(), done
+		})
+	})
 	return l
 }
 
@@ -62,7 +77,7 @@ func (l *modelLedger) do(work int) {
 		queued, takes := max(time.Until(l.busyUntil), 0), time.Duration(float64(work)*l.workTime)
 		squeezed := min(takes, max(l.squeezedUntil.Sub(time.Now().Add(queued)), 0)/squeezeFactor)
 		wait = queued + takes + (squeezeFactor-1)*squeezed
-		l.work, l.busyUntil = l.work+work, time.Now().Add(wait)
+		l.work, l.worked, l.busyUntil = l.work+work, l.worked+wait-queued, time.Now().Add(wait)
 	})
 	time.Sleep(wait)
 }
@@ -115,6 +130,30 @@ func (l *modelLedger) runBatches(ctx context.Context) {
 func (l *modelLedger) BeforeBatch(gather func() int) { l.batches <- gather }
 
 func (l *modelLedger) Propose(g raft.GroupID, entry []byte, done func(any, error)) {
+	var takes time.Duration
+	if l.locked(func() { takes = l.commitTakes }); takes == 0 {
+		l.apply(g, entry, done)
+		return
+	}
+	committed := time.Now().Add(takes)
+	l.entries <- func() {
+		time.Sleep(time.Until(committed))
+		l.apply(g, entry, done)
+	}
+}
+
+func (l *modelLedger) commit(ctx context.Context) {
+	for {
+		select {
+		case apply := <-l.entries:
+			apply()
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (l *modelLedger) apply(g raft.GroupID, entry []byte, done func(any, error)) {
 	outcome := l.machines[g-1].Apply(entry).(*playlist.Outcome)
 	l.locked(func() { l.commands += len(outcome.Results) })
 	l.do(commandWork * len(outcome.Results))
@@ -122,6 +161,11 @@ func (l *modelLedger) Propose(g raft.GroupID, entry []byte, done func(any, error
 }
 
 func (*modelLedger) ReadIndex(_ raft.GroupID, done func(error)) { done(nil) }
+
+func (l *modelLedger) Busy() (share float64) {
+	l.locked(func() { share = l.busy })
+	return share
+}
 
 func (*modelLedger) SetReach(int) {}
 

@@ -21,10 +21,15 @@ type caller struct {
 	ref          ref
 	// own is for a command of the node itself. It is called once, with nil if the result is not known, and must not block.
 	own func(*playlist.Result)
+	// refusal, if set, is the result of a command that is not proposed.
+	refusal []byte
 }
 
 // tell leaves a frame for the write batcher's next round.
 func (c *caller) tell(kind transport.Kind, payload ...[]byte) {
+	if kind == kindCurrent && c.refusal != nil {
+		kind, payload = kindResult, [][]byte{c.refusal}
+	}
 	if c.conn != nil {
 		c.writeBatcher.hold(c.conn, kind, &c.ref, payload...)
 	} else if c.own != nil && kind == kindRetry {
@@ -49,6 +54,8 @@ type hosted struct {
 	clock, restoreEpoch atomic.Uint64
 	// tries has a channel for each encoded command of commitIf that is on its way.
 	tries sync.Map
+	// priorities has, by channel, each that is not 0, as of its last lease at this node.
+	priorities sync.Map
 
 	mu            sync.Mutex
 	machine       *playlist.Machine

@@ -229,6 +229,7 @@ func (r *receiver) heartbeat(frame transport.Frame) error {
 	// The first echo goes before any command, so the node can always tell a command's age.
 	r.client.writeBatcher.send(r.conn, kindEcho, &echo{
 		Sent: b.Sent, Received: r.client.reading(time.Now()), UnixMs: r.client.calendar.verdict(len(r.client.network.Nodes())), Mark: r.client.exchangeMarks(&b),
+		CutOff: r.client.CutOff(),
 	})
 	cutOff := b.CutOff
 	for i, g := range r.client.groups {

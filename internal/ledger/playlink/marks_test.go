@@ -200,7 +200,7 @@ func TestANewGatewayAnswersViewersAtOnce(t *testing.T) {
 // withoutMark returns an echo as a gateway of version 8 sends it.
 func withoutMark(e *echo) []byte {
 	whole := canon.Marshal(e)
-	return whole[:len(whole)-len(canon.Marshal(new(mark)))]
+	return whole[:len(whole)-len(canon.Marshal(&e.Mark))-len(canon.Marshal(&e.CutOff))]
 }
 
 func TestAGatewayOfVersion8GetsASecondAfterEachOutage(t *testing.T) {

@@ -19,6 +19,12 @@ var (
 	opensHeld = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "tombola_playlist_opens_held_total", Help: "Leases and opens that had to wait, because another gateway was working on the segment.",
 	})
+	leasesRefused = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "tombola_playlist_leases_refused_total", Help: "Segments that this node refused as leader, because their channels were past its cut-off.",
+	})
+	refusing = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "tombola_playlist_refusing_channels", Help: "1 while this node leads with too little CPU for all channels, and has the newest refused.",
+	})
 	commitSeconds = promauto.NewHistogram(prometheus.HistogramOpts{
 		Name: "tombola_playlist_commit_seconds", Help: "Time from proposing a playlist log entry to applying it.",
 		Buckets: prometheus.ExponentialBuckets(0.0005, 2, 12),

@@ -206,6 +206,7 @@ func (p *proposer) propose(r *round, term uint64, commands []*pb.Command, caller
 			return
 		}
 		commitSeconds.Observe((p.server.now() - now).Seconds())
+		p.server.shedder.noteEntry(p.server.now()-r.dueAt, commands, outcome.Results)
 		commandsApplied.Add(float64(len(callers)))
 		p.demand.answer(time.Now(), term, commands, outcome.Results)
 		p.answer(commands, callers, outcome.Results)

@@ -177,6 +177,8 @@ type echo struct {
 	// UnixMs is the date, as the gateway's calendar has it, or 0 if that cannot tell yet.
 	UnixMs int64
 	Mark   mark
+	// CutOff is the gateway's, from which a new leader goes on.
+	CutOff rank.CutOff
 }
 
 func (e *echo) Fields(c *canon.Codec) {
@@ -184,4 +186,7 @@ func (e *echo) Fields(c *canon.Codec) {
 	e.Received.Fields(c)
 	canon.U64(c, &e.UnixMs)
 	e.Mark.Fields(c)
+	if c.More() {
+		e.CutOff.Fields(c)
+	}
 }

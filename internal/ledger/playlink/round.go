@@ -12,6 +12,8 @@ const maxSpacing = 25 * time.Millisecond
 
 // A round is all groups' part in one of the node's batches. Its answers leave together, in one packet to each gateway.
 type round struct {
+	// dueAt is when it got its first request.
+	dueAt        time.Duration
 	open         atomic.Int32
 	writeBatcher *writeBatcher
 }
@@ -64,9 +66,9 @@ func (s *Server) scheduleRound() {
 }
 
 func (s *Server) gather() (packets int) {
-	wait := s.now() - time.Duration(s.rounds.dueAt.Load())
+	r := &round{dueAt: time.Duration(s.rounds.dueAt.Load()), writeBatcher: s.writeBatcher}
+	wait := s.now() - r.dueAt
 	s.rounds.due.Store(false)
-	r := &round{writeBatcher: s.writeBatcher}
 	for _, g := range s.groups {
 		g.proposer.flush(r)
 	}

@@ -41,6 +41,7 @@ type Node interface {
 	Propose(g raft.GroupID, cmd []byte, done func(result any, err error))
 	BeforeBatch(gather func() (packets int))
 	SetReach(gateways int)
+	Busy() (share float64)
 	ReadIndex(g raft.GroupID, done func(err error))
 	Status(g raft.GroupID) raft.Status
 }
@@ -77,6 +78,7 @@ type Server struct {
 	// slateless is what heartbeats say of that.
 	slateless atomic.Pointer[[]byte]
 	rounds    rounds
+	shedder   shedder
 	// restore is what LastRestore last returned.
 	restore atomic.Pointer[Restore]
 
@@ -173,6 +175,7 @@ func (s *Server) Run(ctx context.Context) error {
 		}
 		s.restore.Store(s.LastRestore())
 		b := s.heartbeat()
+		b.CutOff = s.pollCutOff(time.Now(), b.leads())
 		s.mu.Lock()
 		// A follower that seldom asks for echoes cannot tell how long a gateway has been silent.
 		if s.pauses.Tick(time.Now()); interval > heartbeatInterval {
@@ -315,6 +318,7 @@ func (s *Server) handle(l *gatewayLink, frame transport.Frame) error {
 			return fmt.Errorf("more than %d gateways started within %s", playlist.MaxReadings, clockMemory)
 		}
 		s.hearMark(&e)
+		s.shedder.heard.Store(&e.CutOff)
 	case kindCommand, kindEncoders:
 		var r ref
 		g, err := s.route(frame.Decode(&r), &r)
@@ -370,9 +374,9 @@ func (s *Server) command(l *gatewayLink, g *hosted, r ref) error {
 		return errors.New("only a restore may say what the webhook was told")
 	case cmd.Channel != "" && groupOf(cmd.Channel, len(s.groups)) != int(r.Group):
 		return fmt.Errorf("channel %q is not in playlist group %d; check the gateway's network file", cmd.Channel, g.id)
+	case g.refusesAsFull(from, cmd):
 	default:
 		cmd.Displaces = g.lostHolder(cmd) // Only the leader says so.
-		cmd.Priority = 0
 		g.proposer.submit(from, cmd)
 	}
 	return nil

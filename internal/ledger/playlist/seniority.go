@@ -1,8 +1,12 @@
 package playlist
 
 import (
+	"iter"
+
+	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/version"
+	"github.com/tombola-live/tombola/proof"
 )
 
 // This file dates a channel for package rank. It keeps its date through restarts, failovers and refusals, but not through
@@ -34,4 +38,25 @@ func (m *Machine) SinceMs(channel string) uint64 {
 		return ch.sinceMs()
 	}
 	return 0
+}
+
+// OnAir yields each channel that is, with its SinceMs.
+func (m *Machine) OnAir() iter.Seq2[string, uint64] {
+	return func(yield func(string, uint64) bool) {
+		for _, ch := range m.timerHeap {
+			if ch.phase == onAir && ch.heardLately(m.now) && !yield(ch.name, ch.sinceMs()) {
+				return
+			}
+		}
+	}
+}
+
+// IsUntaken reports whether a segment is of its channel's newest broadcast, and no gateway has begun on its position or decided it.
+func (m *Machine) IsUntaken(channel string, seg *pb.Segment) bool {
+	ch, p := m.channels[channel], proof.Position(seg.GetPosition())
+	if !ch.hasBroadcast() || seg.GetBroadcast() != ch.broadcast.Number || ch.checkPosition(p) != 0 {
+		return false
+	}
+	s := ch.slot(p)
+	return p >= ch.next() || s != nil && s.holder == 0 && !s.decided
 }

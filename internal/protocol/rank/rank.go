@@ -26,6 +26,9 @@ func Of(channel string, priority int32, sinceMs uint64) Rank {
 	return Rank{priority, cmp.Or(sinceMs, math.MaxUint64), crc32.ChecksumIEEE([]byte(channel))}
 }
 
+// OffAir returns the rank that the same channel has while it is not on air.
+func (r Rank) OffAir() Rank { return Rank{r.Priority, math.MaxUint64, r.Tie} }
+
 // Compare is negative if r comes first, and so is kept for longer.
 func (r Rank) Compare(other Rank) int {
 	return cmp.Or(cmp.Compare(other.Priority, r.Priority), cmp.Compare(r.SinceMs, other.SinceMs), cmp.Compare(r.Tie, other.Tie))

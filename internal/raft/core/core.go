@@ -40,6 +40,8 @@ type Config struct {
 	// A group has a leader of its own from SpreadRate bytes of log a second, and until it has fallen to half of that.
 	// The lowest rate of any member counts.
 	SpreadRate int
+	// KeepsSpreadRate stops a node that is full from lowering that.
+	KeepsSpreadRate bool
 	// Mutes, if set, has the node drop the messages of a group for as long as it says so. It is for tests of faults.
 	Mutes func(GroupID) bool
 }
@@ -56,15 +58,16 @@ type Actions struct {
 
 // A Core must be used by one goroutine at a time.
 type Core struct {
-	name          string
-	id            uint64
-	rand          *rand.Rand
-	snapshotBytes int
-	spreadRate    int
-	mutes         func(GroupID) bool
-	groups        []*group
-	ticks         int
-	retiring      bool
+	name            string
+	id              uint64
+	rand            *rand.Rand
+	snapshotBytes   int
+	spreadRate      int
+	keepsSpreadRate bool
+	mutes           func(GroupID) bool
+	groups          []*group
+	ticks           int
+	retiring        bool
 	// reach is how many gateways this node is in touch with, and unreached for how many ticks that has been too few.
 	reach, unreached int
 	// missed is how many nodes of other clusters it cannot reach, and missingMore for how many ticks a peer has been better off.
@@ -128,7 +131,7 @@ type held struct {
 // New starts a node. It takes part in a group only after asking its peers: see recovery.go.
 func New(cfg Config) *Core {
 	c := &Core{
-		name: cfg.Self, id: idOf(cfg.Self), rand: cfg.Rand, snapshotBytes: cfg.SnapshotBytes, spreadRate: cfg.SpreadRate,
+		name: cfg.Self, id: idOf(cfg.Self), rand: cfg.Rand, snapshotBytes: cfg.SnapshotBytes, spreadRate: cfg.SpreadRate, keepsSpreadRate: cfg.KeepsSpreadRate,
 		history: historyOf(cfg.Disk), known: cfg.Disk.Known, peers: map[uint64]*peer{}, next: new(batch), mutes: cfg.Mutes,
 	}
 	for i, saved := range cfg.Disk.Groups {

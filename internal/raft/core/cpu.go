@@ -1,5 +1,7 @@
 package core
 
+import "slices"
+
 // Bytes of log are only a guess at a leader's work, which also depends on its gateways, their viewers and the machine.
 // So a node that is short of CPU, while another has plenty, takes the rate of its busiest group for more than it can lead, and
 // lowers its spread rate below that. Groups then move and return by the usual rule. See journal/decisions/ledger/spread-by-cpu.md.
@@ -23,8 +25,20 @@ type cpuUse struct {
 // SetBusy says what percentage of the node's CPU is in use, by its own process or by others.
 func (c *Core) SetBusy(percent int) { c.cpu.busy = min(max(percent, 0), 100) }
 
+// QuorumBusy returns the percentage for the busiest node that a commit must wait for: this one, or a follower of the least busy majority.
+func (c *Core) QuorumBusy() int {
+	var followers []int
+	for _, m := range c.wanted.Members {
+		if p := c.peers[idOf(m.Name)]; p != nil && m.Name != c.name && c.alive(p) {
+			followers = append(followers, p.busy)
+		}
+	}
+	slices.Sort(followers)
+	return slices.Max(append(followers[:min(len(c.wanted.Members)/2, len(followers))], c.cpu.busy))
+}
+
 func (c *Core) ownSpreadRate() int {
-	if c.cpu.learnedRate == 0 {
+	if c.cpu.learnedRate == 0 || c.keepsSpreadRate {
 		return c.spreadRate
 	}
 	return min(c.spreadRate, c.cpu.learnedRate)

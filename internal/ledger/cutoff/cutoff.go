@@ -1,0 +1,203 @@
+// Package cutoff decides how many channels a ledger node that is short of CPU can carry, from how long commands wait at it.
+// It reads no clock and does no I/O. See journal/decisions/ledger/cut-off.md.
+package cutoff
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/deadlines"
+	"github.com/tombola-live/tombola/internal/protocol/rank"
+)
+
+// Interval is the least time between two steps.
+const Interval = 500 * time.Millisecond
+
+const (
+	// A listing waits for the ledger about three times, so from longWait a viewer soon gets it over 2 s late.
+	// From calmWait a queue stands, and under idleWait there is next to none.
+	longWait, calmWait, idleWait = 450 * time.Millisecond, 300 * time.Millisecond, 150 * time.Millisecond
+	// A queue must have stood for standsFor, which that of a hiccup does not.
+	standsFor = 900 * time.Millisecond
+	// floorLasts is how long the shortest wait stands for what distance and disks take.
+	floorLasts = time.Minute
+	// From fullBusy a node is short of CPU, and under roomyBusy its shortage is over.
+	fullBusy, roomyBusy = 0.9, 0.7
+
+	// A cut leaves this share of what the node has shown that it can list.
+	slack = 0.1
+	// Each calm step then lets risePerStep more channels in. One too many shows in the wait within probeTakes.
+	risePerStep, probeTakes = 0.05, 3500 * time.Millisecond
+	// leastKept channels cost a twentieth of what an idle ledger does, so refusing them would relieve nothing.
+	leastKept = 20
+
+	// After a stall of stallWait, gateways send all that they have held, and a busy ledger has a queue for up to catchUpTakes.
+	// It lists next to nothing for restartTakes, and then in waves, so its listings are counted over so long.
+	stallWait, catchUpTakes = 2500 * time.Millisecond, 30 * time.Second
+	restartTakes, waves     = 4 * time.Second, 6 * time.Second
+	// It counts as keeping up if those come to this share of its channels.
+	keepsUp = 0.67
+)
+
+// A Reading is what a node saw since the last step.
+type Reading struct {
+	// Waits has, for each log entry, the time from its first command's arrival to the answers. Step reorders it.
+	Waits []time.Duration
+	// Listed counts the segments that those entries decided.
+	Listed int
+	// Busy is the share of its CPU that is in use, at the node or at a follower that it needs.
+	Busy float64
+}
+
+// A Setter holds one node's cut-off. The zero value refuses nobody.
+type Setter struct {
+	cutOff rank.CutOff
+	// channels is what inOrder last returned.
+	channels []rank.Rank
+	floor    floor
+	// steps has those of the last waves, oldest first.
+	steps []step
+	// These are the last steps that followed a stall, and at which commands waited for idleWait.
+	stalledAt, waitedAt time.Time
+	// queuedAt is the step that found the queue which stands, or zero.
+	queuedAt time.Time
+	// fits is how many channels the node could list at the last cut.
+	fits float64
+}
+
+type step struct {
+	at     time.Time
+	listed int
+}
+
+// Resume must come before the first step of each time as leader. It goes on from the cut-off of the last one.
+func (s *Setter) Resume(now time.Time, cutOff rank.CutOff) {
+	*s = Setter{cutOff: cutOff, floor: s.floor, steps: []step{{at: now}}, waitedAt: now}
+}
+
+// Step returns the cut-off from now on. It calls onAir, for the ranks of the node's channels in any order, only while there is one to set.
+func (s *Setter) Step(now time.Time, r Reading, onAir func() []rank.Rank) rank.CutOff {
+	if len(r.Waits) == 0 {
+		return s.cutOff // A stall says nothing about the load.
+	}
+	wait := s.queueing(now, r)
+	s.record(now, wait, r.Listed)
+	switch queued := !s.queuedAt.IsZero(); {
+	case wait < calmWait && queued:
+		s.queuedAt = time.Time{}
+	case wait < calmWait && s.cutOff.IsSet():
+		s.rise(r.Busy < roomyBusy || now.Sub(s.waitedAt) > probeTakes, s.inOrder(onAir()))
+	case wait >= calmWait && !queued:
+		s.queuedAt = now
+	case wait > longWait && now.Sub(s.queuedAt) >= standsFor:
+		s.cut(now, s.inOrder(onAir()))
+	}
+	return s.cutOff
+}
+
+func (s *Setter) record(now time.Time, wait time.Duration, listed int) {
+	if wait >= idleWait {
+		s.waitedAt = now
+	}
+	// Commands that came after a queue was seen have waited in it, however long that took.
+	if now.Sub(s.steps[len(s.steps)-1].at) >= stallWait && (s.queuedAt.IsZero() || wait > now.Sub(s.queuedAt)) {
+		s.stalledAt = now
+	}
+	s.steps = append(s.steps, step{now, listed})
+	for len(s.steps) > 1 && now.Sub(s.steps[1].at) >= waves {
+		s.steps = s.steps[1:]
+	}
+}
+
+// listedOver returns how many channels the listings of at least the last so long amount to. It reports false if the steps do not go back so far.
+func (s *Setter) listedOver(now time.Time, span time.Duration) (channels float64, known bool) {
+	listed := 0
+	for _, step := range slices.Backward(s.steps) {
+		if over := now.Sub(step.at); over >= span {
+			return float64(listed) * deadlines.SegmentLength.Seconds() / over.Seconds(), true
+		}
+		listed += step.listed
+	}
+	return 0, false
+}
+
+// queueing returns the part of the typical wait that would shrink with fewer channels.
+func (s *Setter) queueing(now time.Time, r Reading) time.Duration {
+	slices.Sort(r.Waits)
+	floor := s.floor.observe(now, r.Waits[0])
+	if r.Busy < fullBusy {
+		return 0
+	}
+	return r.Waits[len(r.Waits)/2] - floor
+}
+
+// inOrder adds the channels that were refused and have since gone off air. Or the first rise would let them all back in at once.
+func (s *Setter) inOrder(ranks []rank.Rank) []rank.Rank {
+	onAir := make(map[uint32]bool, len(ranks))
+	for _, r := range ranks {
+		onAir[r.Tie] = true
+	}
+	for _, r := range s.channels {
+		if !onAir[r.Tie] && s.cutOff.Refuses(r) {
+			ranks = append(ranks, r.OffAir())
+		}
+	}
+	slices.SortFunc(ranks, rank.Rank.Compare)
+	s.channels = ranks
+	return ranks
+}
+
+func countKept(ranks []rank.Rank, cutOff rank.CutOff) int {
+	if first := slices.IndexFunc(ranks, cutOff.Refuses); first >= 0 {
+		return first
+	}
+	return len(ranks)
+}
+
+// cut goes by what the node has lately listed, so cuts that have yet to show do not add up.
+func (s *Setter) cut(now time.Time, ranks []rank.Rank) {
+	span, catchesUp := deadlines.SegmentLength*time.Duration(min(1+now.Sub(s.queuedAt)/deadlines.SegmentLength, 2)), now.Sub(s.stalledAt) < catchUpTakes
+	if catchesUp {
+		span = waves
+	}
+	kept := countKept(ranks, s.cutOff)
+	fits, known := s.listedOver(now, span)
+	if !known || now.Sub(s.stalledAt) < restartTakes+waves || catchesUp && fits > keepsUp*float64(kept) {
+		return // As far as anyone can tell, the queue is a backlog that will pass.
+	}
+	s.fits = fits
+	s.keep(min(max(int((1-slack)*fits), leastKept), kept), ranks)
+}
+
+// rise doubles the channels once the shortage is over.
+func (s *Setter) rise(over bool, ranks []rank.Rank) {
+	kept := float64(countKept(ranks, s.cutOff))
+	if over {
+		kept *= 2
+	}
+	s.keep(int(max(math.Ceil(kept*(1+risePerStep)), (1-slack)*s.fits, leastKept)), ranks)
+}
+
+func (s *Setter) keep(count int, ranks []rank.Rank) {
+	if s.cutOff = (rank.CutOff{}); count < len(ranks) {
+		s.cutOff = rank.From(ranks[count])
+	}
+}
+
+// A floor is the shortest wait of the last floorLasts, or of up to twice that.
+type floor struct {
+	newer, older time.Duration
+	began        time.Time
+}
+
+func (f *floor) observe(now time.Time, wait time.Duration) time.Duration {
+	switch {
+	case f.began.IsZero():
+		*f = floor{wait, wait, now}
+	case now.Sub(f.began) > floorLasts:
+		*f = floor{wait, f.newer, now}
+	}
+	f.newer = min(f.newer, wait)
+	return min(f.newer, f.older)
+}

@@ -1,0 +1,91 @@
+package cutoff
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/protocol/rank"
+)
+
+// A node has channels that are numbered from the oldest. Package peers has the model in which its waits follow from its load.
+type node struct {
+	Setter
+	now   time.Time
+	onAir []rank.Rank
+}
+
+func channel(i int) rank.Rank { return rank.Of(fmt.Sprint(i), 0, uint64(i+1)) }
+
+func newNode(channels int) *node {
+	n := &node{now: time.Now()}
+	for i := range channels {
+		n.onAir = append(n.onAir, channel(i))
+	}
+	n.Resume(n.now, rank.CutOff{})
+	n.run(5*time.Second, time.Millisecond, channels, 0.5)
+	return n
+}
+
+// run has the node list the segments of so many channels, and returns how many it then keeps of those on air.
+func (n *node) run(lasts, wait time.Duration, lists int, busy float64) int {
+	for range lasts / Interval {
+		n.now = n.now.Add(Interval)
+		n.Step(n.now, Reading{[]time.Duration{wait}, lists / 4, busy}, func() []rank.Rank { return append([]rank.Rank(nil), n.onAir...) })
+	}
+	return countKept(n.onAir, n.cutOff)
+}
+
+func TestACutLeavesSlackBelowWhatIsListedAndDoesNotAddUp(t *testing.T) {
+	n := newNode(400)
+	require.Equal(t, 400, n.run(time.Second, time.Second, 200, 1), "a hiccup")
+	require.Equal(t, 180, n.run(10*time.Second, time.Second, 200, 1))
+	require.Equal(t, 180, n.run(10*time.Second, calmWait+10*time.Millisecond, 180, 1), "it rests near its limit")
+	require.Equal(t, leastKept, n.run(5*time.Second, time.Second, 0, 1))
+}
+
+func TestAllChannelsAreBackSoonAfterTheDeepestCut(t *testing.T) {
+	for busy, within := range map[float64]time.Duration{0.3: 5 * time.Second, 0.95: 8 * time.Second} {
+		n := newNode(6000)
+		require.Equal(t, leastKept, n.run(5*time.Second, time.Second, 0, 1))
+		require.Equal(t, 6000, n.run(within, time.Millisecond, 0, busy))
+	}
+}
+
+func TestAWaitThatFewerChannelsWouldNotShortenRefusesNobody(t *testing.T) {
+	require.Equal(t, 400, newNode(400).run(time.Minute, 2*time.Second, 400, 0.6), "slow disks")
+	require.Equal(t, leastKept, newNode(leastKept).run(time.Minute, 2*time.Second, 0, 1), "few channels")
+}
+
+func TestABacklogIsCutOnlyIfTheNodeDoesNotKeepUp(t *testing.T) {
+	for lists, keeps := range map[int]int{400: 400, 200: 180} {
+		n := newNode(400)
+		n.now = n.now.Add(4 * time.Second)
+		require.Equal(t, 400, n.run(restartTakes, time.Second, 0, 1))
+		require.Equal(t, keeps, n.run(waves+time.Second, time.Second, lists, 1))
+	}
+}
+
+func TestChannelsThatWentOffAirComeBackAShareAtATime(t *testing.T) {
+	n := newNode(400)
+	kept := n.run(5*time.Second, time.Second, 200, 1)
+	n.onAir = n.onAir[:kept]
+	n.run(2*time.Second, idleWait+10*time.Millisecond, kept, 1)
+	back := 0
+	for i := kept; i < 400; i++ {
+		if !n.cutOff.Refuses(channel(i).OffAir()) {
+			back++
+		}
+	}
+	require.InDelta(t, 30, back, 5)
+}
+
+func TestATenantsFloodOfNewChannelsIsRefusedBeforeAnyOlderOne(t *testing.T) {
+	n := newNode(200)
+	for i := range 2000 {
+		n.onAir = append(n.onAir, channel(200+i))
+	}
+	require.InDelta(t, 250, n.run(10*time.Second, time.Second, 300, 1), 20)
+}

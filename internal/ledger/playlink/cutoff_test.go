@@ -1,0 +1,79 @@
+package playlink
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/ledger/cutoff"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
+	"github.com/tombola-live/tombola/internal/protocol/rank"
+	"github.com/tombola-live/tombola/internal/testutil/simnet"
+	"github.com/tombola-live/tombola/proof"
+)
+
+func (g *gateway) leaseAs(channel string, p proof.Position, priority int32) (Opened, error) {
+	claim := g.Claim(g.ctx(), new(source(channel, 1, p).Header()), time.Now().Add(time.Second), nil)
+	defer claim.Close()
+	claim.Priority = priority
+	return claim.Take(g.ctx())
+}
+
+// underCutOff has a new leader inherit one that refuses the channel "new", whose first segment has begun, and keeps "old".
+func underCutOff(t *testing.T) (*cluster, *gateway) {
+	c := newCluster(t, 3, 1)
+	g := c.gateway("gateway")
+	g.start("old", 1)
+	time.Sleep(time.Second)
+	g.start("new", 1)
+	opened, err := g.leaseAs("new", 0, 0)
+	require.NoError(t, err)
+
+	first, set := c.leader("new"), rank.From(rank.Of("new", 0, opened.SinceMs))
+	c.until("the gateway has the cut-off, and has echoed it", func() bool {
+		first.run.Load().server.shedder.current.Store(&set)
+		for _, h := range c.hosts {
+			if orNone(&h.run.Load().server.shedder.heard) != set {
+				return false
+			}
+		}
+		return true
+	})
+	first.kill()
+	c.until("the next leader has said so", func() bool {
+		return c.leader("new").run.Load().server.shedder.cutOff() == set && g.group("new").following.Load() != nil && g.CutOff() == set
+	})
+	return c, g
+}
+
+func TestALeaderRefusesOnlyNewWorkPastTheCutOff(t *testing.T) {
+	simnet.Test(t, func(t *testing.T) {
+		_, g := underCutOff(t)
+		opened, err := g.leaseAs("new", 1, 0)
+		require.ErrorIs(t, err, playview.ErrLedgerFull)
+		require.True(t, g.CutOff().Refuses(rank.Of("new", 0, opened.SinceMs)))
+		_, err = g.Open(g.ctx(), source("new", 1, 1), time.Now())
+		require.ErrorIs(t, err, playview.ErrLedgerFull)
+
+		_, err = g.leaseAs("old", 0, 0)
+		require.NoError(t, err)
+		_, err = g.leaseAs("old", 1, -1)
+		require.ErrorIs(t, err, playview.ErrLedgerFull)
+		_, err = g.leaseAs("new", 0, 0)
+		require.NoError(t, err, "its workers may have been paid")
+		require.True(t, g.list(source("new", 1, 0), time.Now()))
+		_, err = g.leaseAs("new", 1, 1)
+		require.NoError(t, err)
+	})
+}
+
+func TestALeaderWithCPUToSpareDropsTheCutOffThatItInherits(t *testing.T) {
+	simnet.Test(t, func(t *testing.T) {
+		_, g := underCutOff(t)
+		time.Sleep(2 * cutoff.Interval)
+		require.False(t, g.CutOff().IsSet())
+		_, err := g.leaseAs("new", 1, 0)
+		require.NoError(t, err)
+	})
+}
