@@ -66,15 +66,11 @@ func (g *modelGateway) reportGap(_ context.Context, in *ingest.Segment) {
 
 func (g *modelGateway) awaitTurn(ctx context.Context, in *ingest.Segment, end time.Time) error {
 	channel := in.Header.Channel
-	for gapReported := false; time.Since(end) < deadlines.Gap; {
+	for time.Since(end) < deadlines.Gap {
 		down := g.Down(channel) || time.Since(*g.moneyHeard.Load()) > moneyLong
 		wait := g.backlogs[g.Group(channel)].wait(time.Now(), end, down)
 		if wait <= 0 {
 			break
-		}
-		if !gapReported && !g.Down(channel) {
-			g.reportGap(ctx, in)
-			gapReported = true
 		}
 		time.Sleep(wait)
 	}

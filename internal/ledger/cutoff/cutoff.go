@@ -157,9 +157,12 @@ func countKept(ranks []rank.Rank, cutOff rank.CutOff) int {
 
 // cut goes by what the node has lately listed, so cuts that have yet to show do not add up.
 func (s *Setter) cut(now time.Time, ranks []rank.Rank) {
-	span, catchesUp := deadlines.SegmentLength*time.Duration(min(1+now.Sub(s.queuedAt)/deadlines.SegmentLength, 2)), now.Sub(s.stalledAt) < catchUpTakes
+	// Channels end their segments in bunches, so a span is of whole segments.
+	span, catchesUp := deadlines.SegmentLength, now.Sub(s.stalledAt) < catchUpTakes
 	if catchesUp {
 		span = waves
+	} else if now.Sub(s.queuedAt) >= span {
+		span *= 2
 	}
 	kept := countKept(ranks, s.cutOff)
 	fits, known := s.listedOver(now, span)

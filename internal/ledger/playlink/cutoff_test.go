@@ -21,7 +21,7 @@ func (g *gateway) leaseAs(channel string, p proof.Position, priority int32) (Ope
 }
 
 // underCutOff has a new leader inherit one that refuses the channel "new", whose first segment has begun, and keeps "old".
-func underCutOff(t *testing.T) (*cluster, *gateway) {
+func underCutOff(t *testing.T) *gateway {
 	c := newCluster(t, 3, 1)
 	g := c.gateway("gateway")
 	g.start("old", 1)
@@ -44,12 +44,12 @@ func underCutOff(t *testing.T) (*cluster, *gateway) {
 	c.until("the next leader has said so", func() bool {
 		return c.leader("new").run.Load().server.shedder.cutOff() == set && g.group("new").following.Load() != nil && g.CutOff() == set
 	})
-	return c, g
+	return g
 }
 
 func TestALeaderRefusesOnlyNewWorkPastTheCutOff(t *testing.T) {
 	simnet.Test(t, func(t *testing.T) {
-		_, g := underCutOff(t)
+		g := underCutOff(t)
 		opened, err := g.leaseAs("new", 1, 0)
 		require.ErrorIs(t, err, playview.ErrLedgerFull)
 		require.True(t, g.CutOff().Refuses(rank.Of("new", 0, opened.SinceMs)))
@@ -70,7 +70,7 @@ func TestALeaderRefusesOnlyNewWorkPastTheCutOff(t *testing.T) {
 
 func TestALeaderWithCPUToSpareDropsTheCutOffThatItInherits(t *testing.T) {
 	simnet.Test(t, func(t *testing.T) {
-		_, g := underCutOff(t)
+		g := underCutOff(t)
 		time.Sleep(2 * cutoff.Interval)
 		require.False(t, g.CutOff().IsSet())
 		_, err := g.leaseAs("new", 1, 0)

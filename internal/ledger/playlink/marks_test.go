@@ -76,7 +76,7 @@ func TestAPositionThatIsOwedAgainKeepsItsTime(t *testing.T) {
 		_, g := onAirWithEvents(t)
 		due := time.Now().Add(deadlines.Gap)
 		told := g.Owe("c", due)
-		for step := range time.Duration(deadlines.Gap / time.Second) {
+		for step := range deadlines.Gap / time.Second {
 			time.Sleep(time.Second)
 			next := g.Owe("c", due.Add(-step*time.Millisecond))
 			told()
