@@ -145,6 +145,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Carrying left-out decisions over](decisions/ledger/carrying-decisions-over.md)
 - [A cell that outlasts the money group](decisions/ledger/cells.md)
 - [Parts in the one history](decisions/ledger/committed-parts.md)
+- [The ledger's cut-off](decisions/ledger/cut-off.md)
 - [What a node still has to do after it has said "done"](decisions/ledger/duties-after-done.md)
 - [A new field names its version, and the ledger enforces that](decisions/ledger/fields-name-their-version.md)
 - [The fixtures of version 8, and what went with version 7](decisions/ledger/fixtures-of-version-8.md)
@@ -583,6 +584,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Some failed writes ended a ledger node with a stack trace](bugs/ledger/failed-write-stack-trace.md)
 - [A follower whose disk had hung said that it served](bugs/ledger/follower-with-hung-disk.md)
 - [A new ledger's last node told staff to move folders away](bugs/ledger/founding-node-calls-others-strangers.md)
+- [A leader that is short of CPU is deposed while it works](bugs/ledger/full-leader-is-deposed.md)
 - [After a cut, a gap waited a second for its gateway to reconnect](bugs/ledger/gap-waits-for-a-slow-dial.md)
 - [A leader hands its groups to a follower whose link is full](bugs/ledger/handback-to-full-link.md)
 - [A crash lost broadcasts from the history](bugs/ledger/history-acknowledged-from-memory.md)
