@@ -15,7 +15,7 @@ type Reading struct {
 	Busy float64
 	// Delay is how long work waits for it.
 	Delay time.Duration
-	// Served is the share of the work that is being got through, or 0 if only the delay can tell.
+	// Served is a share of the demand that is surely being got through, however fast the delay rises. It may be 0.
 	Served float64
 	// Lagging says that the gateway itself is slow to read its messages, and that its channels are most of its work.
 	Lagging bool

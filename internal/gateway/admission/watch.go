@@ -29,6 +29,8 @@ const (
 	plenty = 0.7
 	// Fewer segments than this give no rate.
 	fewestSegments = 10
+	// A virtual machine may book stolen time as the process's own, so its use never proves that more than this is served.
+	mostPaidFor = 0.85
 	// New channels may fill this share of the memory for segments.
 	storeShare = 13.0 / 16
 	// Checks take checkShare of what the channels do, since each decodes again.
@@ -39,7 +41,7 @@ const (
 
 // Watch gives a controller its readings, and the fleet what can be afforded, until ctx ends.
 func Watch(ctx context.Context, c *Controller, workers *fleet.Fleet, cpu *cores.Governor, link *LinkMeter, store *segmentstore.Store, ledger func() rank.CutOff) {
-	last, sent, flow := time.Now(), new(packets), new(flow)
+	last, sent, flow, cost := time.Now(), new(packets), new(flow), new(cpuCost)
 	var lags [3]time.Duration
 	pace.Repeat(ctx, ObserveEvery, func() {
 		// A process that is given its CPU in slices, as under a quota, is late for this reading though its sockets are read at once.
@@ -47,10 +49,9 @@ func Watch(ctx context.Context, c *Controller, workers *fleet.Fleet, cpu *cores.
 		// One freeze delays a segment once, and not at each of its steps.
 		was, lag, load := c.Status(), quantile(lags[:], 0.5), workers.Load().Fleet
 		size, spare := store.Room()
-		flow.note(time.Now(), c.Ended.Load(), c.Finished.Load())
-		wait := flow.wait(&was)
-		own := readCPU(lag, wait, was.Demand[CPU], cpu.Use())
-		own.Served = flow.served()
+		wait, use := flow.wait(time.Now(), c.Ended.Load(), c.Finished.Load(), &was), cpu.Use()
+		own := readCPU(lag, wait, was.Demand[CPU], use)
+		own.Served = cost.paidFor(use.Used, was.Demand[CPU], own.Delay)
 		// A copy waits for the CPU too. A few channels are seldom sent away for that, so their link must still show.
 		forCPU := own.Delay
 		if was.Demand[CPU] <= tunings[CPU].usualFloor {
@@ -74,7 +75,7 @@ func Watch(ctx context.Context, c *Controller, workers *fleet.Fleet, cpu *cores.
 		workers.Afford(c.Observe(last, readings))
 
 		now := c.Status()
-		slog.Debug("admission", "channels", now.Channels, "share", now.Share, "demand", now.Demand, "capacity", now.Capacity, "readings", readings, "use", cpu.Use(), "lag", lag, "wait", wait, "threads", runtime.GOMAXPROCS(0))
+		slog.Debug("admission", "channels", now.Channels, "share", now.Share, "demand", now.Demand, "capacity", now.Capacity, "readings", readings, "use", use, "lag", lag, "wait", wait, "threads", runtime.GOMAXPROCS(0))
 		for r, short := range now.Short {
 			if resource := Resource(r).String(); short && !was.Short[r] {
 				slog.Warn("the gateway is at its capacity", "resource", resource, "channels", now.Carried())
@@ -90,35 +91,37 @@ func meanWait(waiting int, last *Status) time.Duration {
 	return segmentTime * time.Duration(waiting) / time.Duration(max(last.Carried(), 1))
 }
 
-// A flow has the counts of ended and finished segments at the last readings.
+// A flow has the counts of ended segments at the last readings.
 type flow struct {
-	times           [segmentTime/ObserveEvery + 1]time.Time
-	ended, finished [segmentTime/ObserveEvery + 1]int64
-}
-
-func (f *flow) note(now time.Time, ended, finished int64) {
-	push(f.times[:], now)
-	push(f.ended[:], ended)
-	push(f.finished[:], finished)
+	times [segmentTime/ObserveEvery + 1]time.Time
+	ended [segmentTime/ObserveEvery + 1]int64
 }
 
 // wait is like meanWait, but goes by the segments that have lately ended. So it does not leap when channels are refused.
-func (f *flow) wait(status *Status) time.Duration {
-	now := len(f.times) - 1
-	waiting := f.ended[now] - f.finished[now]
-	if ended := f.ended[now] - f.ended[0]; !f.times[0].IsZero() && ended >= fewestSegments {
-		return f.times[now].Sub(f.times[0]) * time.Duration(waiting) / time.Duration(ended)
+func (f *flow) wait(now time.Time, ended, finished int64, status *Status) time.Duration {
+	push(f.times[:], now)
+	push(f.ended[:], ended)
+	if lately := ended - f.ended[0]; !f.times[0].IsZero() && lately >= fewestSegments {
+		return now.Sub(f.times[0]) * time.Duration(ended-finished) / time.Duration(lately)
 	}
-	return meanWait(int(waiting), status)
+	return meanWait(int(ended-finished), status)
 }
 
-// served returns how many segments have finished in the last second for each that has ended, or 0 if they are too few to tell.
-func (f *flow) served() float64 {
-	ended, finished := last(f.ended[:], standing), last(f.finished[:], standing)
-	if count := ended[standing-1] - ended[0]; count >= fewestSegments {
-		return min(float64(finished[standing-1]-finished[0])/float64(count), 1)
+// A cpuCost has the cores that the process used at the last readings, and those that a nominal core of demand took while it kept up.
+type cpuCost struct {
+	used    [3]float64
+	perCore float64
+}
+
+// paidFor returns the share of the demand that the cores which the process now gets would carry, or 0 if that is not known.
+func (c *cpuCost) paidFor(used, demand float64, delay time.Duration) float64 {
+	if push(c.used[:], used); demand > 0 && delay < tunings[CPU].calm {
+		c.perCore += (used/max(demand, tunings[CPU].laggingFloor) - c.perCore) / 10
 	}
-	return 0
+	if c.perCore*demand == 0 {
+		return 0
+	}
+	return min(mean(c.used[:])/(c.perCore*demand), mostPaidFor)
 }
 
 // readCPU takes how long messages lie unread, and how long segments wait in all.
@@ -127,7 +130,7 @@ func readCPU(lag, wait time.Duration, demand float64, use cores.Use) Reading {
 	if demand < slowCore*use.Used {
 		return r // Viewers are using most of it, and give way.
 	}
-	r.Lagging = r.Delay >= tunings[CPU].calm
+	r.Lagging = r.Delay >= tunings[CPU].late
 	// The gateway may read promptly while one of its goroutines starves, or a ledger node or a worker beside it.
 	r.Delay = max(r.Delay, time.Duration(float64(wait)*min((use.Busy-crowded)/(saturated-crowded), 1)))
 	return r

@@ -32,9 +32,27 @@ func TestSegmentsWaitNoLongerBecauseChannelsHaveJustBeenRefused(t *testing.T) {
 	f, status, now := new(flow), new(Status), time.Now()
 	status.Channels[Whole] = 10
 	// In each reading 50 segments end, and 40 finish.
+	var wait time.Duration
 	for i := range int64(len(f.times)) + 1 {
-		f.note(now.Add(time.Duration(i)*ObserveEvery), 50*i, 40*i)
+		wait = f.wait(now.Add(time.Duration(i)*ObserveEvery), 50*i, 40*i, status)
 	}
-	assert.Equal(t, 450*time.Millisecond, f.wait(status))
-	assert.InDelta(t, 0.8, f.served(), 0)
+	assert.Equal(t, 450*time.Millisecond, wait)
+}
+
+func TestTheCPUThatAGatewayStillGetsPaysForItsShareOfTheChannels(t *testing.T) {
+	const demand, late = 400 * channelCPU, time.Second
+	var cost cpuCost
+	assert.Zero(t, cost.paidFor(0.9, demand, late), "it has never kept up")
+	for range 100 {
+		cost.paidFor(0.9, demand, 0)
+	}
+	after := func(used, demand float64) (share float64) {
+		for range 10 {
+			share = cost.paidFor(used, demand, late)
+		}
+		return share
+	}
+	assert.InDelta(t, 2.0/3, after(0.6, demand), 0.01)
+	assert.InDelta(t, 0.5, after(0.9, 2*demand), 0.01)
+	assert.InDelta(t, mostPaidFor, after(0.9, demand), 0)
 }

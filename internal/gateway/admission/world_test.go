@@ -199,9 +199,9 @@ func (w *world) observe(load float64) {
 	if w.short == admission.CPU {
 		stated *= 1 - busy
 	}
-	readings[w.short] = admission.Reading{Estimate: stated * unit[w.short], Busy: busy, Delay: delay + w.hiccup, Lagging: w.lags && delay > time.Second}
-	if w.short == admission.CPU && w.hiccup == 0 {
-		readings[w.short].Served = min(w.capacity/load, 1)
+	readings[w.short] = admission.Reading{Estimate: stated * unit[w.short], Busy: busy, Delay: delay + w.hiccup, Lagging: w.lags && delay >= 300*time.Millisecond}
+	if w.short == admission.CPU {
+		readings[w.short].Served = min(w.capacity/max(float64(w.Status().Channels[admission.Whole]), 1), 0.85)
 	}
 	w.share = w.Observe(w.now, readings)
 }
