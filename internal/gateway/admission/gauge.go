@@ -57,7 +57,7 @@ const (
 	// A queue drains if it shrinks by leastDrain seconds a second. One that grows by steepRise is cut at its second reading.
 	// Short of that, readings are too noisy to show a rise of more than noisyRise.
 	leastDrain, noisyRise, steepRise = 0.1, 1, 2
-	// A limit that has kept nobody out for this long is forgotten.
+	// A limit is forgotten once it has kept nobody out, and there has been no queue, for this long.
 	forgetLimitAfter = 5 * time.Second
 	ownShare         = 0.4
 	// Demand may always grow by leastStep while it is calm. A busy machine does more for each waking, so it has room
@@ -173,21 +173,22 @@ func (g *gauge) step(readings int, one float64) float64 {
 	if g.limited() {
 		share, bold, free, stopped = leastStep, boldness*2.0/3, free/2, free
 	}
-	// Nothing shows how full a link is until it queues, so it gets a slow start.
+	// Nothing shows how full a link is until it queues, so it gets a slow start. It queues in bursts, so any of those counts.
+	delay := quantile(last(g.delays[:], readings), 0.95)
 	if busy := mean(last(g.busy[:], standing-1)); busy > 0 {
-		share = max(leastStep, brim/busy-1, bold*(brim-busy))
+		share, delay = max(leastStep, brim/busy-1, bold*(brim-busy)), quantile(last(g.delays[:], standing), 0.5)
 		if g.limited() && !g.exact() { // Those that are coming back have begun to show in the use.
 			carried = min(mean(last(g.demands[:], readings)), g.demands[history-1])
 		}
 	}
-	quiet := min(max((stopped-quantile(last(g.delays[:], standing), 0.5))/(stopped-free), 0), 1)
+	quiet := min(max((stopped-delay)/(stopped-free), 0), 1)
 	return carried + quiet*max(share*carried, over*one)
 }
 
 // raise lifts the limit of a resource that has no queue.
 func (g *gauge) raise(now time.Time, one float64) {
 	switch {
-	case now.Sub(g.wantedAt) > forgetLimitAfter:
+	case now.Sub(g.wantedAt) > forgetLimitAfter && quantile(g.delays[:], 0.95) < g.tuning.late.Seconds():
 		g.limit, g.draining = math.Inf(1), false
 	case !g.exact() && now.Sub(g.cutAt) < takesEffect/3 && g.Delay < g.calm/2:
 		g.limit = g.uncut // The queue has gone before the cut can have worked, so it had another cause.

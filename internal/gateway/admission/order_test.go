@@ -101,6 +101,22 @@ func TestChannelsComeInAsFastAsTheyArriveThoughCopiesAreSlow(t *testing.T) {
 	assert.Zero(t, total(w.channels).lacking)
 }
 
+func TestALinkThatQueuesInBurstsIsGivenNoMore(t *testing.T) {
+	w := newWorld(admission.Link, 200)
+	w.stated = 3
+	w.add(3, 0, 0)
+	for i := range 15 {
+		if i == 5 {
+			w.add(3, 0, 0)
+		}
+		w.hiccup = 400 * time.Millisecond
+		w.run(segmentTime / 4)
+		w.hiccup = 0
+		w.run(segmentTime * 3 / 4)
+	}
+	assert.Equal(t, 3, levels(w.channels)[admission.Whole])
+}
+
 func TestChannelsPastTheLedgersCutOffAreRefusedUntilItLifts(t *testing.T) {
 	w := newWorld(admission.CPU, 100)
 	older, newer, high := w.settled(10, 0), w.settled(10, 0), w.settled(1, 1)
