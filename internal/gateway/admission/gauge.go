@@ -52,8 +52,8 @@ const (
 	standing = 5
 	// A refusal or a trim takes effect at the channel's next segment, and so has shown in the delay only after takesEffect.
 	takesEffect = 3500 * time.Millisecond
-	// A cut leaves drainSlack of what the resource serves unused until its queue has drained, and then calmSlack.
-	drainSlack, calmSlack = 0.2, 0.1
+	// A cut leaves drainSlack of what the resource serves unused until its queue has drained, or up to mostSlack, and then calmSlack.
+	drainSlack, mostSlack, calmSlack = 0.2, 0.6, 0.1
 	// A queue drains if it shrinks by leastDrain seconds a second. One that grows by steepRise is cut at its second reading.
 	// Short of that, readings are too noisy to show a rise of more than noisyRise.
 	leastDrain, noisyRise, steepRise = 0.1, 1, 2
@@ -209,18 +209,22 @@ func (g *gauge) growth(now time.Time) (rise float64, stands bool) {
 	if rise = g.rise(2); min(d[2]-d[1], d[1]-d[0]) > steepRise*ObserveEvery.Seconds() && rise > steepRise && !g.exact() {
 		return rise, true
 	}
-	if rise = g.rise(g.lastSecond()); g.draining {
-		rise = min(rise, g.rise(history/2))
+	rise = g.rise(g.lastSecond())
+	drains := rise < -leastDrain
+	if g.draining { // The last cut was deep enough only if the queue will soon be harmless.
+		rise = g.rise(history / 2)
+		drains = g.stood(g.lastSecond())+rise*takesEffect.Seconds() < g.harmful.Seconds() && rise < -leastDrain
 	}
-	return min(max(rise, 0), noisyRise), g.late() && rise > -leastDrain
+	return min(max(rise, 0), noisyRise), g.late() && !drains
 }
 
 // overload returns the share of the demand that is being served, and the slack that a cut should leave. That is 0 if none is needed.
 func (g *gauge) overload(now time.Time) (served, slack float64) {
 	rise, stands := g.growth(now)
-	switch served = max(1/(1+rise), g.Served); {
-	case stands && g.stood(g.lastSecond())+rise*segmentTime.Seconds() >= g.harmful.Seconds(), rise > steepRise:
-		return served, drainSlack // The delay will be harmful by the time that a cut works.
+	switch delay, served := g.stood(g.lastSecond()), max(1/(1+rise), g.Served); {
+	case stands && delay+rise*segmentTime.Seconds() >= g.harmful.Seconds(), rise > steepRise:
+		// No channel is on time until the queue has drained, and callers that give up add to it. So a long one gets more slack.
+		return served, min(max(delay/takesEffect.Seconds(), drainSlack), mostSlack)
 	case stands && !g.draining && g.limited():
 		return served, calmSlack // The limit has risen too far.
 	}

@@ -28,7 +28,8 @@ func (c *Controller) Observe(now time.Time, readings [Resources]Reading) (share 
 	var short [Resources]bool
 	for r := range Resources {
 		g := &c.gauges[r]
-		if stalled && !g.late() {
+		// A starved process is late for its readings too, but its queue had begun to grow before.
+		if stalled && !g.late() && (g.exact() || g.Delay < g.calm) {
 			g.nextCut = now.Add(backlogLasts)
 		}
 		g.observe(now, readings[r], c.taken(r), c.typical[r])

@@ -43,6 +43,25 @@ func TestAGatewayWhoseCallersGiveUpAndCallAgainGetsOutOfItsBacklog(t *testing.T)
 	assert.Equal(t, admission.Whole, worst(w.channels))
 }
 
+func TestALongBacklogIsSoonDrained(t *testing.T) {
+	w := newWorld(admission.CPU, 460)
+	w.lags, w.retries = true, true
+	w.settled(420, 0)
+	w.resize(250)
+	w.run(12 * time.Second)
+	assert.Less(t, w.backlog/w.capacity, 1.0)
+}
+
+func TestAStarvedGatewayThatIsLateForAReadingIsNotTakenForPaused(t *testing.T) {
+	w := newWorld(admission.CPU, 460)
+	w.settled(420, 0)
+	w.resize(280)
+	w.run(time.Second / 2)
+	w.now = w.now.Add(1500 * time.Millisecond)
+	w.run(3 * time.Second)
+	assert.Positive(t, total(w.channels).refused)
+}
+
 func TestChannelsLeaveByWhenTheyCameOnAirAndNotByWhenTheyCameHere(t *testing.T) {
 	w := newWorld(admission.CPU, 330)
 	newer := w.settled(200, 0)
@@ -86,10 +105,11 @@ func TestACutIsTakenBackIfTheQueueGoesByItself(t *testing.T) {
 	w.settled(400, 0)
 	w.hiccup = time.Second
 	w.run(1250 * time.Millisecond)
-	require.Positive(t, w.Status().Channels[admission.Refused])
+	cut := w.Status().Channels[admission.Refused]
+	require.Positive(t, cut)
 	w.hiccup = 0
 	w.run(10 * time.Second)
-	assert.Less(t, total(w.channels).refused, 30, "only those that asked within half a second")
+	assert.Less(t, total(w.channels).refused, cut/2, "only those that asked meanwhile")
 }
 
 // On busy machines a copy waits for the CPU at both ends, and shows a small part of the link's speed.
