@@ -44,8 +44,8 @@ const (
 	answerWithin = 100 * time.Millisecond
 	// A gateway begins to be avoided only within newFor of being slow. Later it has mended, though others may have mended first.
 	newFor = time.Second
-	// A delay that goes on is a new episode every episodeLength.
-	episodeLength = 500 * time.Millisecond
+	// Delays within episodeLength are one episode. Their count begins again after calmFor.
+	episodeLength, calmFor = 500 * time.Millisecond, 4 * time.Second
 )
 
 var descriptions = [symptoms]string{Freeze: "its process has frozen", Backlog: "it is short of CPU", FullLink: "its link is full"}
@@ -68,8 +68,10 @@ type Slowness struct {
 	// ongoing says that the last observation was slow. sinceOnset counts from the first such in a row.
 	ongoing    bool
 	sinceOnset time.Duration
-	episodes   int
-	state      State
+	// sinceEpisode counts from the start of the last one.
+	episodes     int
+	sinceEpisode time.Duration
+	state        State
 }
 
 func faded(delay, elapsed time.Duration) time.Duration {
@@ -83,13 +85,12 @@ func (s *Slowness) Observe(elapsed time.Duration, delays Delays) (onset bool) {
 		delay = min(max(delay, 0), longestDelay)
 		s.means[symptom] = delay + faded(s.means[symptom]-delay, elapsed)
 	}
-	ongoing := slices.Max(delays[:]) >= slowFrom && s.Delay() > margin
+	delayed := slices.Max(delays[:]) >= slowFrom
+	s.countEpisodes(elapsed, delayed)
+	ongoing := delayed && s.Delay() > margin
 	onset = ongoing && (!s.ongoing || delays[Freeze] >= slowFrom)
 	if s.ongoing, s.sinceOnset = ongoing, s.sinceOnset+elapsed; onset {
 		s.sinceOnset = 0
-	}
-	if onset || ongoing && s.sinceOnset%episodeLength < elapsed {
-		s.episodes++
 	}
 	switch {
 	case s.state == DownHere:
@@ -99,6 +100,15 @@ func (s *Slowness) Observe(elapsed time.Duration, delays Delays) (onset bool) {
 		s.state = Up
 	}
 	return onset
+}
+
+func (s *Slowness) countEpisodes(elapsed time.Duration, delayed bool) {
+	if s.sinceEpisode > calmFor {
+		s.episodes = 0
+	}
+	if s.sinceEpisode += elapsed; delayed && (s.episodes == 0 || s.sinceEpisode >= episodeLength) {
+		s.episodes, s.sinceEpisode = s.episodes+1, 0
+	}
 }
 
 // Compare sets the state of a gateway that is not Up, by the answers of some of so many others.
@@ -129,7 +139,7 @@ func (s *Slowness) Compare(peers []PeerDelay, others int) {
 	case 2*steady <= max(counted, asked) || outOf*slower > len(peers):
 		s.state = DownEverywhere
 	case s.state != DownHere:
-		s.state, s.episodes = DownHere, 1
+		s.state, s.episodes = DownHere, min(s.episodes, 2) // Others may have shared the earlier ones.
 	}
 }
 
@@ -155,5 +165,5 @@ func (s *Slowness) Delay() time.Duration { return slices.Max(s.means[:]) }
 // Cause returns that symptom.
 func (s *Slowness) Cause() Symptom { return Symptom(slices.Index(s.means[:], s.Delay())) }
 
-// Episodes counts the delays of a gateway that is avoided, from the one for which that began. Each makes another more likely.
+// Episodes counts the gateway's delays of the last seconds. One is chance, and each further one makes another more likely.
 func (s *Slowness) Episodes() int { return s.episodes }

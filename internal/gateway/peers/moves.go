@@ -27,7 +27,7 @@ const (
 	mostUsed = 0.8
 	// One that has over mostShares times the mean of channels gets none at all.
 	mostShares = 2
-	// One delay may be chance, so it moves at most firstMoves channels. Each further one moves twice as many for the same part of the budget, up to mostDoublings times.
+	// A gateway's first delay moves no channel. Its second moves firstMoves, and each further one twice as many for the same part of the budget, up to mostDoublings times.
 	firstMoves, mostDoublings = 32, 5
 )
 
@@ -53,8 +53,9 @@ func (e *episode) mayMove(own *slowReading, budget *extra.Budget) bool {
 	if e.number != own.Episodes() || !e.avoidedSince.Equal(own.avoidedSince) {
 		*e = episode{avoidedSince: own.avoidedSince, number: own.Episodes()}
 	}
-	times := 1 << min(max(e.number-1, 0), mostDoublings)
-	if e.moved >= firstMoves*times || !budget.SpendPart(extra.Move, 1/float64(times)) {
+	isChance := e.number < 2 && own.Cause() != health.FullLink // A link has been full for a while before it counts.
+	times := 1 << min(max(e.number-2, 0), mostDoublings)
+	if isChance || e.moved >= firstMoves*times || !budget.SpendPart(extra.Move, 1/float64(times)) {
 		return false
 	}
 	e.moved++

@@ -22,7 +22,9 @@ func slowBy(symptom health.Symptom) *slowReading {
 	var s slowReading
 	var delays health.Delays
 	delays[symptom] = 300 * time.Millisecond
-	s.Observe(delays[symptom], delays)
+	for range 3 {
+		s.Observe(delays[symptom], delays)
+	}
 	return &s
 }
 
@@ -31,7 +33,7 @@ func startedSlowWatch(delays health.Delays) *slowWatch {
 	s := newSlowWatch(func(time.Time) health.Delays { return delays }, func() int { return 1 })
 	s.note("peer", time.Now(), withRoom(1))
 	s.measure()
-	for delays != (health.Delays{}) && s.measure().State() == health.Up {
+	for delays != (health.Delays{}) && s.measure().Episodes() < 2 {
 		time.Sleep(measureEvery)
 	}
 	s.note("peer", time.Now(), withRoom(1))
@@ -149,11 +151,12 @@ func TestOnlyChannelsThatWouldLoseVideoMoveToAGatewayThatIsNearlyFull(t *testing
 	require.Equal(t, "busy", s.move(now, &proof.Header{Channel: "a"}, slowBy(health.FullLink), nil))
 }
 
-func TestOneDelayMovesFewChannelsAndEachFurtherOneTwiceAsMany(t *testing.T) {
+func TestOneDelayMovesNoChannelAndEachFurtherOneTwiceAsMany(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, own, budget := newSurvey(), new(slowReading), extra.NewBudget()
 		s.note(time.Now(), "steady", withRoom(1000))
 		freeze := func() (moved int) {
+			own.Observe(time.Second, health.Delays{})
 			own.Observe(300*time.Millisecond, health.Delays{health.Freeze: 300 * time.Millisecond})
 			own.Compare(make([]health.PeerDelay, 1), 1)
 			for s.move(time.Now(), &proof.Header{}, own, budget) != "" && moved < 600 {
@@ -161,11 +164,13 @@ func TestOneDelayMovesFewChannelsAndEachFurtherOneTwiceAsMany(t *testing.T) {
 			}
 			return moved
 		}
-		require.Equal(t, []int{32, 64, 0}, []int{freeze(), freeze(), freeze()}, "no segment has been on time to pay for the third")
+		require.Equal(t, []int{0, 32, 64, 0}, []int{freeze(), freeze(), freeze(), freeze()}, "no segment has been on time to pay for the fourth")
 		for range 2000 {
 			budget.Listed(0)
 		}
 		require.Equal(t, []int{256, 512}, []int{freeze(), freeze()})
+		own.Observe(5*time.Second, health.Delays{})
+		require.Zero(t, freeze(), "the others are forgotten")
 	})
 }
 
