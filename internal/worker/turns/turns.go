@@ -26,7 +26,7 @@ const (
 	rerunPace = 0.45
 	// Reruns that shared the cores evenly would all end as late as the last. So one waits, for up to rerunPatience, while
 	// earlier ones want rerunCrowd times the cores. A referee gets such a burst when a gateway fails.
-	rerunCrowd, rerunPatience = 1.25, time.Second
+	rerunCrowd, rerunPatience = 1.25, 2 * time.Second
 	// Fewer than make up smallestBurst cores are no burst. A small worker has that many in the usual course.
 	smallestBurst = 8
 )
