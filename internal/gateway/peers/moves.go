@@ -27,7 +27,9 @@ const (
 	mostUsed = 0.8
 	// One that has over mostShares times the mean of channels gets none at all.
 	mostShares = 2
-	// A gateway's first delay moves no channel. Its second moves firstMoves, and each further one twice as many for the same part of the budget, up to mostDoublings times.
+	// One delay moves no channel if it leaves the mean under briefDelay, as a freeze of 300 ms does. Such a gateway is no later than others afterwards.
+	briefDelay = 45 * time.Millisecond
+	// Otherwise the first two each move firstMoves, and each further one twice as many for the same part of the budget, up to mostDoublings times.
 	firstMoves, mostDoublings = 32, 5
 )
 
@@ -53,7 +55,7 @@ func (e *episode) mayMove(own *slowReading, budget *extra.Budget) bool {
 	if e.number != own.Episodes() || !e.avoidedSince.Equal(own.avoidedSince) {
 		*e = episode{avoidedSince: own.avoidedSince, number: own.Episodes()}
 	}
-	isChance := e.number < 2 && own.Cause() != health.FullLink // A link has been full for a while before it counts.
+	isChance := e.number < 2 && own.Delay() < briefDelay
 	times := 1 << min(max(e.number-2, 0), mostDoublings)
 	if isChance || e.moved >= firstMoves*times || !budget.SpendPart(extra.Move, 1/float64(times)) {
 		return false

@@ -151,7 +151,7 @@ func TestOnlyChannelsThatWouldLoseVideoMoveToAGatewayThatIsNearlyFull(t *testing
 	require.Equal(t, "busy", s.move(now, &proof.Header{Channel: "a"}, slowBy(health.FullLink), nil))
 }
 
-func TestOneDelayMovesNoChannelAndEachFurtherOneTwiceAsMany(t *testing.T) {
+func TestOneBriefDelayMovesNoChannelAndEachFurtherOneTwiceAsMany(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, own, budget := newSurvey(), new(slowReading), extra.NewBudget()
 		s.note(time.Now(), "steady", withRoom(1000))
@@ -169,8 +169,11 @@ func TestOneDelayMovesNoChannelAndEachFurtherOneTwiceAsMany(t *testing.T) {
 			budget.Listed(0)
 		}
 		require.Equal(t, []int{256, 512}, []int{freeze(), freeze()})
-		own.Observe(5*time.Second, health.Delays{})
+		own.Observe(10*time.Second, health.Delays{})
 		require.Zero(t, freeze(), "the others are forgotten")
+		own = new(slowReading)
+		own.Observe(time.Second, health.Delays{health.Freeze: time.Second})
+		require.NotEmpty(t, s.move(time.Now(), &proof.Header{}, own, budget), "a long one")
 	})
 }
 
