@@ -1078,6 +1078,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [When a fault outlasted a lap of wrapped numbers, files were listed twice or out of order](bugs/uploads/fault-outlasts-a-lap.md) *(replaced)*
 - [A file was not kept, because another sender went on air after it had come](bugs/uploads/file-dropped-for-a-later-sender.md)
 - [With reset timestamps, a file that is lost at a wrap gets no gap](bugs/uploads/file-lost-at-a-wrap-gets-no-gap.md) *(replaced)*
+- [In an outage, uploads die with their gateway](bugs/uploads/files-die-with-their-gateway.md)
 - [An upload that became a gap was listed behind it](bugs/uploads/gap-listed-later.md)
 - [Uploads at a gateway with no peers got their gaps up to 12 s after ingest](bugs/uploads/gateway-without-peers-makes-late-gaps.md)
 - [After a long pause of all gateways, a wrapping uploader's gaps are out by whole laps](bugs/uploads/held-laps-are-miscounted.md) *(replaced)*

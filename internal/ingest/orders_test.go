@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
 // under uploads a piece under a stream key and a name, and returns the status.
@@ -315,6 +316,12 @@ func TestOnlyWithNoIDAndResetTimestampsDoesAPauseLiftAnOrder(t *testing.T) {
 			}
 			return 0
 		})
+	}
+}
+
+func TestAnOrderOutlastsLostFilesThoughTheirSenderHasNoIDAndResetsItsTimestamps(t *testing.T) {
+	if !knownbug.Fails(t, "should have") {
+		afterAnOrder(t, unknownKind, inLaps, func(e *endedUploader) int { e.goOn(2); e.lose(8); e.goOn(8); return 0 })
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
 // This file has uploaders whose numbers wrap. A lap is one round of their numbers.
@@ -150,6 +151,15 @@ func TestWithResetTimestampsALateFileAfterAWrapIsListedOnceAsItComes(t *testing.
 		}
 		assert.Equal(t, want, sent.files)
 		assert.Equal(t, positionsBut(files), sent.positions)
+	}
+}
+
+func TestWithResetTimestampsALateFileAfterAWrapIsNotListedOutOfOrder(t *testing.T) {
+	const symptom = "a file was listed after a later one"
+	if !knownbug.Fails(t, symptom) {
+		name := func(i int) string { return fmt.Sprintf("%d.ts", i%4) }
+		sent := lossySender{resetsClock: true}.send(t, 16, name, map[int]time.Duration{9: 3 * time.Second})
+		assert.True(t, slices.IsSorted(sent.files), symptom)
 	}
 }
 

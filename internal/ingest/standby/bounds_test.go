@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
 // Some switches must lose or repeat video, because no node can tell them from others that need the opposite.
@@ -43,6 +45,12 @@ func TestAFailoverFromADeadUploaderOfLongFilesLosesAtMostAFileAndFiveSeconds(t *
 			s.requireTimely()
 			require.LessOrEqual(s.t, s.lostVideo(), file+5*time.Second)
 		})
+	}
+}
+
+func TestAFailoverFromADeadUploaderOfFiveSecondFilesLosesNoVideo(t *testing.T) {
+	if !knownbug.Fails(t, videoWasLost) {
+		failAtEachPhase(t, uploader(5*time.Second), stream, crash, func(s *story) { require.Zero(s.t, s.lostVideo(), videoWasLost) })
 	}
 }
 

@@ -29,6 +29,8 @@ const (
 	listingSlack = segmentSlack + deadlines.Gap + time.Second
 )
 
+const gatewayDied = "a gateway died"
+
 // A frame is one that a sender has made.
 type frame struct {
 	sender *sender
@@ -67,6 +69,8 @@ type oracle struct {
 	deletions []order
 	// all has the times of orders of any kind.
 	all, newKeys, recordingsOn []time.Time
+	// uploadStarts has when each broadcast of uploads began.
+	uploadStarts []time.Time
 	// unfunded are the times in which the account had no funds.
 	unfunded []period
 	// unkept are the times in which sources may have had to wait at their senders.
@@ -236,7 +240,13 @@ func (o *oracle) dutyOf(f *frame) duty {
 		ban("a deletion", period{}, deletion, 0)
 	}
 	for _, rival := range o.senders[s.number+1:] {
-		if !rival.onAir.IsZero() && !f.wasListed {
+		if f.wasListed {
+			break
+		}
+		if rival.uploads() && slices.ContainsFunc(o.uploadStarts, period{rival.began, f.came.Add(segmentSlack)}.has) {
+			d.excuse = "a later sender was on air" // An outage may have kept it from being told so.
+		}
+		if !rival.onAir.IsZero() {
 			d = d.withRival(f, rival)
 		}
 	}
@@ -260,11 +270,12 @@ func (s *sender) mayOutlast(stop order) bool {
 }
 
 // withRival forbids what a sender goes on sending while a later one is being listed.
+// One that never got on air is kept even so, since that broadcast might be its own, begun by a call whose answer was lost.
 func (d duty) withRival(f *frame, rival *sender) duty {
 	if f.came.After(rival.onAir.Add(-segmentSlack)) {
 		d.excuse = "a later sender was on air"
 	}
-	if !f.sender.uploads() && len(rival.frames) > 0 && rival.isListedAt(f.came) && f.came.After(rival.onAir.Add(listingSlack)) {
+	if !f.sender.uploads() && !f.sender.onAir.IsZero() && len(rival.frames) > 0 && rival.isListedAt(f.came) && f.came.After(rival.onAir.Add(listingSlack)) {
 		d.most, d.order = 0, "a later broadcast"
 	}
 	return d
@@ -316,15 +327,22 @@ func (o *oracle) excuseFor(f *frame) string {
 	}
 	for _, died := range o.deaths {
 		if uploads && f.within(died.Add(-40*time.Second), died.Add(time.Second/10)) {
-			return "a gateway died"
+			return gatewayDied
 		}
 	}
 	return ""
 }
 
 // mayBeDoubled is true of an upload that was kept while nobody could tell its fate, and whose retry was then listed.
+// So it is of one that was then cut again, in the broadcast of a namesake.
 func (o *oracle) mayBeDoubled(f *frame) bool {
-	return len(f.takers) > 1 && slices.ContainsFunc(o.silences, f.isIn)
+	return (len(f.takers) > 1 || o.hasLaterNamesake(f)) && slices.ContainsFunc(o.silences, f.isIn)
+}
+
+func (o *oracle) hasLaterNamesake(f *frame) bool {
+	return f.sender.isNameless && slices.ContainsFunc(o.senders[f.sender.number+1:], func(later *sender) bool {
+		return later.isNameless && slices.ContainsFunc(o.silences, func(p period) bool { return f.isIn(p) && later.began.Before(p.until) })
+	})
 }
 
 // export notes every frame that the channel's recordings have, and returns those that are still open.

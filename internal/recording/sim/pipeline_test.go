@@ -96,7 +96,11 @@ func (g *gateway) Start(ctx context.Context, s ingest.Start) (_ playview.Broadca
 	start := &pb.Start{
 		Nonce: s.Nonce[:], Ladder: playview.LadderProto(ladder), Sender: sender, UploadEpoch: s.UploadEpoch, Creation: g.registry.Creation(channelName).Proto(),
 	}
-	result, err := g.call(&pb.Command{Op: &pb.Command_Start{Start: start}}, s.Came.At)
+	result, err := g.callAndSee(&pb.Command{Op: &pb.Command_Start{Start: start}}, s.Came.At, func(r playlist.Result) {
+		if r.Refusal == 0 && s.UploadEpoch != 0 {
+			g.with(func() { g.oracle.uploadStarts = append(g.oracle.uploadStarts, time.Now()) })
+		}
+	})
 	g.trace("%s starts %+v: %v", g.name, result.Broadcast, err)
 	return result.Broadcast, err
 }

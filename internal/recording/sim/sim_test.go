@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/internal/testutil/mutant"
 	"github.com/tombola-live/tombola/internal/testutil/replay"
 	"github.com/tombola-live/tombola/proof"
@@ -143,6 +144,17 @@ func TestTheSameHoldsInTheStoriesOfRareSeeds(t *testing.T) {
 			require.NotZero(t, total.Listed+total.Kept)
 			require.Zero(t, total.Doubled)
 		})
+	}
+}
+
+func TestNoUploadIsLostWithAGatewayThatDiesInAnOutage(t *testing.T) {
+	const symptom = "files that were only in its memory are lost"
+	if knownbug.Fails(t, symptom) {
+		return
+	}
+	p := newPlayer(t)
+	for name := range deathsInAnOutage {
+		assert.Zero(t, p.keepsEveryFrame(t, name, 1).Excused[gatewayDied], symptom)
 	}
 }
 

@@ -81,9 +81,31 @@ var stories = map[string]plan{
 	}},
 }
 
+// deathsInAnOutage still lose what the gateway was holding.
+var deathsInAnOutage = map[string]plan{
+	"the uploads' owner dies late in an outage":    {cells: 1, story: func(w *world) { w.dieLateInAnOutage(true) }},
+	"so does a gateway that waits to be the owner": {cells: 1, story: func(w *world) { w.dieLateInAnOutage(false) }},
+}
+
+func (w *world) dieLateInAnOutage(beginsBefore bool) {
+	h := w.home().gateways[0]
+	if !beginsBefore {
+		w.home().goDown()
+	}
+	stop := w.uploadTo(uploader, "@0/", h)
+	time.Sleep(9 * time.Second)
+	w.home().goDown()
+	time.Sleep(w.between(40*time.Second, 42*time.Second))
+	w.kill(h.gateway())
+	stop()
+	w.home().comeUp()
+}
+
 func planNamed(name string) plan {
-	if story, isStory := stories[name]; isStory {
-		return story
+	for _, some := range []map[string]plan{stories, deathsInAnOutage} {
+		if p, has := some[name]; has {
+			return p
+		}
 	}
 	return plans[name]
 }

@@ -7,3 +7,6 @@
 **Fix.** Two showings cannot overlap in time, so cuts that do are one. I first allowed two minutes, for retries, which would have dropped a film's second showing.
 
 **Test.** `TestAnUploadThatWasCutInTwoBroadcastsAtOnceIsStoredOnce`.
+
+**Left.** A paused gateway cannot date its files, so two cuts can be 20 s apart. That took a second uploader with the same names, in 1 of about 12,000 seeds.
+I tried giving the first cut the position that the playlist group has for the second. It mended 2 files of 6, because one gap report stands for all the files before it, and the group has no record of those. It was not kept.

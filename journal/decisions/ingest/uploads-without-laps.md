@@ -85,3 +85,5 @@ In the other 21 faults no gateway hears it for over 12 s. Its requests are then 
 
 **Wrapped numbers with reset timestamps.** Now that a refused file is kept, a recorded channel could make a gap of a late file and lose nothing. I did not build it.
 With laps of five, number 2 after number 3 is either a late file, or the next one after three were lost. Taken for late, a loss of three files makes gaps of two more that are punctual, for every viewer. A lost file still gets no gap, by the proof above.
+
+Both stay open, with marked tests: `TestWithResetTimestampsALateFileAfterAWrapIsNotListedOutOfOrder` and `TestAnOrderOutlastsLostFilesThoughTheirSenderHasNoIDAndResetsItsTimestamps`.

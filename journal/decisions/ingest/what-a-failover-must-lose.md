@@ -63,3 +63,5 @@ Each marked test became one that asserts the bound, in `internal/ingest/standby/
 Intake now [keeps all that it does not list](../recording/one-exit.md), so I looked at keeping a standby's spare segments that are too old to list. It was not built, or measured.
 It would mend the recording, and not the playlist. A spare has no position, and a recorder cannot tell it from video that the primary had listed, since the two share no timestamps. The standby would have to choose by the time of the primary's last listing, which is out by the encoders' lag.
 The dead uploader's last file never left its machine, so only the backup's copy can ever be had.
+
+The part that is a choice stays open, with the marked test `TestAFailoverFromADeadUploaderOfFiveSecondFilesLosesNoVideo`.
