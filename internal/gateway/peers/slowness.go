@@ -124,7 +124,7 @@ func (s *slowWatch) noteTurn(r *slowReading) {
 }
 
 func (r *slowReading) reason() string {
-	return fmt.Sprintf("%s, with a delay of %d ms", r.Cause(), r.Delay().Milliseconds())
+	return fmt.Sprintf("%s, with a mean delay of %d ms", r.Cause(), r.Delay().Milliseconds())
 }
 
 func signal(c chan<- struct{}) {

@@ -53,7 +53,7 @@ func TestAFreezeShowsToTheFirstRequestAfterIt(t *testing.T) {
 		require.Equal(t, health.Unknown, s.measure().State(), "that answer may be from before a freeze that both had")
 		require.False(t, s.note("peer", asked, nil), "its own freeze has timed the question out")
 		s.note("peer", time.Now(), withRoom(1))
-		require.Equal(t, "its process has frozen, with a delay of 373 ms", s.measure().reason())
+		require.Equal(t, "its process has frozen, with a mean delay of 373 ms", s.measure().reason())
 		require.Equal(t, time.Now(), s.read().avoidedSince)
 		require.Len(t, s.turned, 1)
 	})

@@ -1,5 +1,7 @@
 # A gateway that is much slower than most is avoided
 
+Replaced in part by [one-budget](one-budget.md).
+
 This replaces [A gateway that slows down moves its channels](slowed-gateway.md). Code: `internal/gateway/health/slowness.go`, `internal/gateway/peers/slowness.go` and `moves.go`.
 
 ## The problem

@@ -1,5 +1,7 @@
 # A gateway whose own link is full
 
+Replaced in part by [one-budget](one-budget.md).
+
 ## The problem
 
 In `stutter-narrow` one of eight gateways suddenly has 27 Mbit/s each way, half of what it needs. Segments waited for seconds, and some became gaps though their outputs were ready.

@@ -1,5 +1,7 @@
 # A gateway passes over, and suspects, only a few of its peers
 
+Replaced in part by [one-budget](one-budget.md).
+
 Code: `internal/gateway/segmentstore/placement.go` and `suspicions.go`.
 
 ## The problem

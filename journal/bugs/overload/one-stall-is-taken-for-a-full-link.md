@@ -1,0 +1,13 @@
+# One stall was taken for a full link, and remembered for minutes
+
+**Found by** a review. A run on 155 machines then counted 147 full links in 170 s, more of them at machines that lost more time to their hosts.
+
+**How it showed.** Such a gateway cut its viewers' bandwidth, and had others leave their copies elsewhere, for 30 s to 8 minutes.
+
+**Cause.** The verdict summed four readings of 100 ms, so one bad reading was enough. A machine that stalls gives one on every path at once. That this caused the 147 is likely, and not shown.
+
+**Fix.** The worst reading is left out. A link is spared only while it is full or holds viewers back, and for a few seconds more.
+
+**Tests.** `TestOneStallOfTheMachineIsNoCongestion` and `TestALinkIsSparedOnlyForSecondsHoweverOftenItHasFilled` in `internal/gateway/ownlink`.
+
+**Cost.** A link that really fills is noticed 100 ms later. One that stays narrow is given copies again after 8 s, and may fill again for a moment: in `stutter-narrow`, once in the 30 s.
