@@ -52,24 +52,25 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 
 - [A segment's request, states and result](decisions/gateways/a-segments-life.md)
 - [What a late gateway asks of all the others](decisions/gateways/all-to-all.md)
-- [A gateway that is much slower than most is avoided](decisions/gateways/avoiding-slow-gateways.md)
+- [A gateway that is much slower than most is avoided](decisions/gateways/avoiding-slow-gateways.md) *(replaced in part)*
 - [After a lost gateway or a blackout: order the backlog](decisions/gateways/backlogs.md)
 - [Buying each rendition once](decisions/gateways/buying-once.md)
 - [Each garbage collection gets more cores](decisions/gateways/cores-for-the-collector.md)
 - [Sending the second copy while its segment is made](decisions/gateways/early-copy.md)
 - [A gateway's cost: fewer messages lost, and memory won](decisions/gateways/fewer-messages.md)
 - [Gateway CPU at full bitrate](decisions/gateways/full-bitrate.md) *(replaced in part)*
-- [A gateway whose own link is full](decisions/gateways/full-link.md)
+- [A gateway whose own link is full](decisions/gateways/full-link.md) *(replaced in part)*
 - [Gateway CPU and memory](decisions/gateways/gateway-cpu.md) *(replaced in part)*
 - [A gateway's memory: pace the collector by pointers](decisions/gateways/gateway-memory.md)
 - [What is left between a gateway and a bare relay](decisions/gateways/gateway-wakings.md)
 - [Hedging the second copy](decisions/gateways/hedged-copies.md)
 - [A gateway's memory goes into huge pages](decisions/gateways/huge-pages.md)
 - [A gateway leaves its copies with twelve neighbours](decisions/gateways/neighbours.md)
-- [One budget for a gateway's extra work](decisions/gateways/one-budget.md)
+- [One measure of slowness, and one budget for extra work](decisions/gateways/one-budget.md)
 - [One view of health, and one table](decisions/gateways/one-view-of-health.md)
-- [A gateway passes over, and suspects, only a few of its peers](decisions/gateways/passing-over-few.md)
+- [A gateway passes over, and suspects, only a few of its peers](decisions/gateways/passing-over-few.md) *(replaced in part)*
 - [When a publisher leaves a gateway](decisions/gateways/publisher-failover.md) *(replaced in part)*
+- [A burst of reruns runs in order](decisions/gateways/reruns-in-order.md)
 - [A gateway sends each restream from the playlist, under a lease](decisions/gateways/restreams.md)
 - [Keeping the second copy of a segment's bytes](decisions/gateways/second-copy.md) *(replaced in part)*
 - [Sending encoders away, and declaring gaps early](decisions/gateways/sending-encoders-away.md) *(replaced in part)*
@@ -633,6 +634,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Workers above the rate cap hid a shortage](bugs/overload/dear-worker-hides-shortage.md)
 - [One failed accept left a port open and dumb](bugs/overload/failed-accept-ends-a-port.md)
 - [A gateway that froze in the middle of a copy kept room at its peer](bugs/overload/frozen-peer-keeps-room.md)
+- [Healthy gateways were avoided, came back, and were avoided again](bugs/overload/healthy-gateways-are-avoided.md)
 - [Unfinished handshakes took a gateway past its memory](bugs/overload/https-port-memory.md)
 - [Huge pages take a full gateway past its memory](bugs/overload/huge-pages-pass-the-memory-limit.md)
 - [One grainy source made an idle fleet refuse plain ones for good](bugs/overload/idle-fleet-refuses-for-good.md)
@@ -640,6 +642,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Strangers on a gateway's link port took 1 GiB](bugs/overload/link-port-memory.md)
 - [An account with a low rate cap had other accounts refused](bugs/overload/low-cap-closes-admission.md)
 - [One address could take every HTTPS handshake](bugs/overload/one-address-takes-handshakes.md)
+- [One stall was taken for a full link, and remembered for minutes](bugs/overload/one-stall-is-taken-for-a-full-link.md)
 - [An encoder's segment could be refused for memory after it was mostly paid for](bugs/overload/paid-segment-refused-for-memory.md)
 - [Senders that had gone kept their places in a gateway's registry](bugs/overload/past-senders-keep-the-places.md)
 - [With one peer, a gateway took that peer's full link for its own](bugs/overload/peers-full-link.md)
