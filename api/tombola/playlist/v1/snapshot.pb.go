@@ -249,6 +249,8 @@ type Channel struct {
 	Checkpoints uint64 `protobuf:"varint,540,opt,name=checkpoints" json:"checkpoints,omitempty"`
 	// When its sender last came back after it had been off air, in Unix ms.
 	ReturnedUnixMs uint64 `protobuf:"varint,1100,opt,name=returned_unix_ms,json=returnedUnixMs" json:"returned_unix_ms,omitempty"`
+	// When it loses its place in the order of channels, unless it shows more.
+	PlaceHeldUntil uint64 `protobuf:"varint,1101,opt,name=place_held_until,json=placeHeldUntil" json:"place_held_until,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -573,6 +575,13 @@ func (x *Channel) GetCheckpoints() uint64 {
 func (x *Channel) GetReturnedUnixMs() uint64 {
 	if x != nil {
 		return x.ReturnedUnixMs
+	}
+	return 0
+}
+
+func (x *Channel) GetPlaceHeldUntil() uint64 {
+	if x != nil {
+		return x.PlaceHeldUntil
 	}
 	return 0
 }
@@ -1498,7 +1507,7 @@ const file_tombola_playlist_v1_snapshot_proto_rawDesc = "" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x12\n" +
 	"\x04turn\x18\x02 \x01(\rR\x04turn\x12\x14\n" +
 	"\x05times\x18\x03 \x01(\rR\x05times\x12\x14\n" +
-	"\x05until\x18\x04 \x01(\x04R\x05until\"\xe7\x0e\n" +
+	"\x05until\x18\x04 \x01(\x04R\x05until\"\x98\x0f\n" +
 	"\aChannel\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06nonces\x18\x02 \x03(\fR\x06nonces\x12\x1a\n" +
@@ -1546,7 +1555,8 @@ const file_tombola_playlist_v1_snapshot_proto_rawDesc = "" +
 	"\vundelivered\x18\xa6\x03 \x03(\v2\x1b.tombola.playlist.v1.NoticeB\x04\x88\xb5\x18\bR\vundelivered\x12@\n" +
 	"\bcreation\x18\xae\x03 \x01(\v2\x1d.tombola.playlist.v1.CreationB\x04\x88\xb5\x18\bR\bcreation\x12'\n" +
 	"\vcheckpoints\x18\x9c\x04 \x01(\x04B\x04\x88\xb5\x18\tR\vcheckpoints\x12/\n" +
-	"\x10returned_unix_ms\x18\xcc\b \x01(\x04B\x04\x88\xb5\x18\tR\x0ereturnedUnixMs\"Y\n" +
+	"\x10returned_unix_ms\x18\xcc\b \x01(\x04B\x04\x88\xb5\x18\tR\x0ereturnedUnixMs\x12/\n" +
+	"\x10place_held_until\x18\xcd\b \x01(\x04B\x04\x88\xb5\x18\tR\x0eplaceHeldUntil\"Y\n" +
 	"\vListedRange\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x16\n" +
