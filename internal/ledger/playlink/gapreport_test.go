@@ -14,9 +14,13 @@ import (
 
 // reportGapThroughOutage does for a position of channel c as a gateway's table of gap reports does.
 func (g *gateway) reportGapThroughOutage(p proof.Position, end time.Time) {
-	defer g.Owe("c", end.Add(deadlines.Gap))()
+	g.reportGapOf("c", p, end)
+}
+
+func (g *gateway) reportGapOf(channel string, p proof.Position, end time.Time) {
+	defer g.Owe(channel, end.Add(deadlines.Gap))()
 	for again := true; again; {
-		again = errors.Is(g.ReportGap(g.cluster.t.Context(), new(source("c", 1, p).Header()), nil, end), ErrUnavailable) && g.AwaitReturn("c")
+		again = errors.Is(g.ReportGap(g.cluster.t.Context(), new(source(channel, 1, p).Header()), nil, end), ErrUnavailable) && g.AwaitReturn(channel)
 	}
 }
 
