@@ -135,6 +135,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Shocks, lossy lines and RTMP load in the lab](decisions/lab/lab-shocks.md)
 - [Starving a machine on purpose, and calling a run off](decisions/lab/lab-squeeze.md)
 - [Measuring from outside](decisions/lab/lab.md)
+- [The lab measures a gateway's stalls](decisions/lab/measured-stalls.md)
 - [Regions, and one Raft group without a quorum](decisions/lab/regions-and-muted-groups.md)
 - [Unsound runs, and a count for every excuse](decisions/lab/unsound-runs-and-counted-excuses.md)
 
@@ -173,6 +174,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Playlists: order and the 6 s rule without wall clocks](decisions/ledger/playlists.md)
 - [Positions after a restore](decisions/ledger/positions-after-a-restore.md)
 - [What the playlist group must know, so that no gateway has to stay alive](decisions/ledger/positions.md)
+- [A slow or paused leader is sent nothing twice](decisions/ledger/recovery-costs-no-more.md)
 - [A full ledger's recovery from an outage](decisions/ledger/recovery-from-overload.md)
 - [The cells' simulation replays a seed exactly, on a runtime whose chances are fixed](decisions/ledger/replaying-the-cells-simulation.md)
 - [Restore by replaying the log](decisions/ledger/restore-by-replay.md)
@@ -247,7 +249,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [What an operator can check](decisions/payments/operators-records.md)
 - [A dry account pledges its void ticket for an advance](decisions/payments/pledges.md) *(replaced in part)*
 - [Prices by CPU, and sources that are refused](decisions/payments/prices.md)
-- [The audit excuses no new second purchase](decisions/payments/second-purchases.md)
+- [The audit excuses no new second purchase](decisions/payments/second-purchases.md) *(replaced in part)*
 - [Standby money: the cell sells books from a part of each deposit](decisions/payments/standby-money.md)
 - [How a worker keeps its tickets](decisions/payments/ticket-log.md)
 - [Books of tickets, with exactly one winner](decisions/payments/tickets.md)
@@ -605,7 +607,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [After an outage of over 256 s, the lost segments had no gaps](bugs/ledger/long-outage-has-no-gaps.md)
 - [One crash and one lost disk lost fundings while a third node was added](bugs/ledger/lost-disk-while-adding-third-node.md)
 - [The order of `--member` was ignored](bugs/ledger/member-order-ignored.md)
-- [A gateway that started in an outage served playlists without their gaps](bugs/ledger/new-gateway-reads-ahead-of-notes.md)
+- [A gateway that started in an outage served playlists without their gaps](bugs/ledger/new-gateway-reads-ahead-of-notes.md) *(replaced)*
 - [A ledger that was grown from one node split on an old disk](bugs/ledger/old-disk-of-grown-ledger.md)
 - [One channel's new key stopped every channel of a gateway that had lost the money group](bugs/ledger/one-channels-change-stops-a-cut-off-gateway.md)
 - [One cut link stopped a cell's takedowns](bugs/ledger/one-cut-link-stops-a-cells-takedowns.md)
@@ -613,8 +615,8 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A peer that was paused in mid-copy kept a node from serving](bugs/ledger/paused-peer-holds-up-node.md)
 - [`peak_viewers` fell after a ledger node was paused](bugs/ledger/peak-viewers-falls-after-a-pause.md)
 - [A read just after an outage showed an overdue position undecided](bugs/ledger/read-overtakes-a-waiting-note.md)
-- [After an outage, a read overtook another gateway's note](bugs/ledger/read-overtakes-another-gateways-note.md)
-- [After an outage, reads overtook the notes that a busy ledger was slow to take](bugs/ledger/read-overtakes-notes-at-a-busy-ledger.md)
+- [After an outage, a read overtook another gateway's note](bugs/ledger/read-overtakes-another-gateways-note.md) *(replaced)*
+- [After an outage, reads overtook the notes that a busy ledger was slow to take](bugs/ledger/read-overtakes-notes-at-a-busy-ledger.md) *(replaced)*
 - [Moving every ledger node took the network down](bugs/ledger/replace-all-ledger-nodes.md)
 - [Replicas numbered one moment's notices differently](bugs/ledger/replicas-number-notices-differently.md)
 - [Another admin's repeat of `fund approve` paid again after an upgrade](bugs/ledger/review-repeated-across-finalize.md)

@@ -1,5 +1,7 @@
 # A gateway that started in an outage served playlists without their gaps
 
+Replaced by [marks](../../decisions/ledger/marks.md).
+
 **Found by** the outside checker, in 29 gaps of one run. All gateways were cut from the ledger for 10 s, and one was restarted meanwhile. It answered viewers a second before the others.
 
 **Cause.** After an outage, [reads wait 1 s](read-overtakes-another-gateways-note.md) for the other gateways' notes. A gateway that had never heard a leader knew of no outage.

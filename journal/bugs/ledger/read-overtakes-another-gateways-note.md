@@ -1,5 +1,7 @@
 # After an outage, a read overtook another gateway's note
 
+Replaced by [marks](../../decisions/ledger/marks.md).
+
 **Found by** an outside check, in 12 to 28 of 1,010 uploads, and by `paid-gaps` in 2 of 30 busy runs. [An earlier fix](read-overtakes-a-waiting-note.md) left it.
 
 **Cause.** Gateways find a group that is back at different times. The first one's viewers read a playlist that lacks the gaps of which only a later one knows.

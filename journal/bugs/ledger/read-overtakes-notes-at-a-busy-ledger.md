@@ -1,5 +1,7 @@
 # After an outage, reads overtook the notes that a busy ledger was slow to take
 
+Replaced by [marks](../../decisions/ledger/marks.md).
+
 **Found by** the audit, 517 to 2,395 times in each of [four runs of `many-gateways-squeezed`](../../decisions/ledger/recovery-from-overload.md). Of the eight findings that we kept, seven were reads 2 to 3 s after the squeeze, and one came 39 s after.
 
 **Cause.** [Reads wait 1 s](read-overtakes-another-gateways-note.md) for other gateways' notes. A ledger that needs a second for each answer has not taken them by then.

@@ -1,5 +1,7 @@
 # The audit excuses no new second purchase
 
+Replaced in part by [measured stalls](../lab/measured-stalls.md).
+
 **The problem.** A gateway that hears no worker [hands its segments back](../../bugs/ingest/gaps-at-a-gateway-without-workers.md). It cancels a silent worker's tasks after about 200 ms, but a worker that had the trailer by then makes its result, and the next gateway buys that again.
 The audit's rule "a rendition is bought once" failed, and was given an allowance, `bought_unheard`, of 5% in the story `one-way`. Another, `bought_in_silence`, was for [a gateway that its host had frozen](../../bugs/payments/bought-again-on-a-busy-host.md). Both made the audit weaker, to pass a change.
 
