@@ -35,6 +35,7 @@ func (n *network) requireInspection() *pb.InspectResponse {
 	got := must(n.admin.Inspect(n.ctx, &pb.InspectRequest{Books: true, Channels: true}))
 	want.Round, want.RoundUnixMs, want.Gateways[0].Absent = got.Round, got.RoundUnixMs, got.Gateways[0].Absent
 	want.Fund = &pb.Fund{Limits: got.Fund.Limits}
+	n.allowStandby(&want, got)
 	if got.WithdrawalsHeld {
 		want.RestoredUnixMs, want.WithdrawalsHeld, want.Paused = got.RestoredUnixMs, true, true
 	}

@@ -143,6 +143,7 @@ func (n *network) requireReleasedMoney() {
 	want.Round, want.Gateways[0].Absent = got.Round, got.Gateways[0].Absent
 	want.RoundUnixMs, want.RestoredUnixMs, want.WithdrawalsHeld = got.RoundUnixMs, got.RestoredUnixMs, got.RestoredUnixMs != want.RestoredUnixMs
 	want.Paused = want.WithdrawalsHeld
+	n.allowStandby(&want, got)
 	for i, a := range want.Accounts {
 		if a.Suspended { // The first new command counts its suspension.
 			a.Ends = got.Accounts[i].Ends
@@ -152,6 +153,15 @@ func (n *network) requireReleasedMoney() {
 		}
 	}
 	require.Equal(n, prototext.Format(&want), prototext.Format(got))
+}
+
+// allowStandby is for the data of a release that had no cell. A second or so after its upgrade, the cell has part of each deposit set aside.
+func (n *network) allowStandby(want, got *pb.InspectResponse) {
+	require.Empty(n, want.Standby)
+	for _, a := range want.Accounts {
+		require.LessOrEqual(n, got.Standby[a.Name], a.Deposit)
+	}
+	want.Standby = got.Standby
 }
 
 // The archives' broadcasts have been silent for up to 7 s, and that goes on from when the ledger first ran here.
