@@ -1029,6 +1029,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A test's outage began before its gateways knew the channel](bugs/tests-and-docs/outage-began-before-gateways-knew-the-channel.md)
 - [The audit took a quick ban for an interrupted check](bugs/tests-and-docs/quick-ban-looks-like-an-interrupted-check.md)
 - [A test of bans sometimes had nobody to ban](bugs/tests-and-docs/referees-cut-caught-nobody.md)
+- [Tests of released data raced the cell's first grant](bugs/tests-and-docs/released-data-gained-standby-money.md)
 - [The lab's report called listed segments gaps](bugs/tests-and-docs/report-calls-unseen-segments-gaps.md)
 - [The lab's report counts a late void as pay](bugs/tests-and-docs/report-misses-a-late-void.md)
 - [The search for an order tries draws too soon](bugs/tests-and-docs/search-tries-draws-too-soon.md)
