@@ -318,6 +318,21 @@ func TestAFailedGatewayCostsUnderASecondAndIsLeft(t *testing.T) {
 	}
 }
 
+func TestTwoGatewaysThatFallSilentTogetherCostNoMoreThanEachAlone(t *testing.T) {
+	var slowest time.Duration
+	for spared := 1; spared <= 2; spared++ {
+		withFleet(t, 3, func(f *fleet) {
+			for i, g := range f.gateways {
+				if i != spared {
+					g.set(behaviour{pausedUntil: time.Now().Add(15 * time.Second)})
+				}
+			}
+			slowest = max(slowest, f.listed(f.sender("show.secret"), 8<<10))
+		})
+	}
+	assert.Equal(t, work+2*push.Quiet, slowest)
+}
+
 func TestAGatewayThatStopsMidwayIsLeft(t *testing.T) {
 	withFleet(t, 2, func(f *fleet) {
 		f.gateways[0].set(behaviour{extraWork: 3 * time.Second})

@@ -10,7 +10,7 @@ import (
 // This file decides how long a gateway may be silent.
 
 // When the whole network is slow, each resend slows it further. So the silence
-// that is put up with doubles, up to maxQuiet, with each resend and after each false suspicion.
+// that is put up with doubles, up to maxQuiet, with each resend but the first, and after each false suspicion.
 const maxQuiet = 4 * push.Quiet
 
 // A machine accepts a connection in one round trip, however busy it is. One that has not done so in connectWithin is probably out of reach.
@@ -71,6 +71,7 @@ type silenceTimer struct {
 	yields bool
 	// forConnection says that the wait is only for a connection.
 	forConnection bool
+	hasResent     bool
 }
 
 func newSilenceTimer(quiet time.Duration) silenceTimer {
@@ -121,9 +122,12 @@ func (t *silenceTimer) awaitTrailerSign(roundTrip time.Duration) {
 	}
 }
 
-// backOff follows a resend.
+// backOff follows a resend. Two silent gateways may only share a zone, and twice the wait for the second would stall viewers.
 func (t *silenceTimer) backOff() {
-	if t.quiet = min(2*t.quiet, maxQuiet); !t.forConnection {
+	if t.hasResent {
+		t.quiet = min(2*t.quiet, maxQuiet)
+	}
+	if t.hasResent = true; !t.forConnection {
 		t.wait(t.quiet)
 	}
 }

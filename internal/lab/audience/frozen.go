@@ -39,6 +39,14 @@ func (w *frozenWatch) adapt(answered bool) {
 	}
 }
 
+// dialBy is when a gateway that accepts no connection is left. It would be silent to a probe too.
+func (t timeout) dialBy() time.Time {
+	if t.probeAt.IsZero() {
+		return t.deadline
+	}
+	return time.Now().Add(min(max(time.Until(t.probeAt), 0)+t.probeFor, time.Until(t.deadline)))
+}
+
 // endIfFrozen ends the request on a connection if a probe gets no answer. It does nothing once stop has returned.
 func (o *origin) endIfFrozen(c *connection, limit timeout) (stop func()) {
 	if limit.probeAt.IsZero() {

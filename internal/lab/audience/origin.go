@@ -64,7 +64,7 @@ func (o *origin) ask(path string, limit timeout, use func(status int, body []byt
 	for {
 		c, reused := o.take()
 		if !reused {
-			ctx, cancel := context.WithDeadline(context.Background(), limit.deadline)
+			ctx, cancel := context.WithDeadline(context.Background(), limit.dialBy())
 			conn, err := o.dialer.dial(ctx, "tcp", o.address)
 			cancel()
 			if err != nil {

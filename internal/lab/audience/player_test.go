@@ -121,6 +121,21 @@ func TestPlayerSitsOutAPausedGatewayOnItsBuffer(t *testing.T) {
 	}
 }
 
+func TestPlayerLeavesAGatewayThatAcceptsNoConnectionAsSoonAsAFrozenOne(t *testing.T) {
+	simnet.Test(t, func(t *testing.T) {
+		a, _ := twoGateways(t, 2)
+		a.gateways = append(a.gateways, &origin{dialer: &dialer{standIn: func(ctx context.Context, _, _ string) (net.Conn, error) {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}}})
+		r := a.newReader(record.Player|1, &scenario.Channel{Name: "c"}, 0)
+		r.moves, r.gateway, r.frozen.due = true, 2, time.Now().Add(-time.Second)
+		require.Zero(t, r.playlist(new(proof.Position(2)), requestSilence))
+		require.Equal(t, hedgeAfter/2, a.Clock.Now())
+		require.NoError(t, a.Record.Close())
+	})
+}
+
 func TestWitnessSeesAListingWhileTheObserverWaitsAtAPausedGateway(t *testing.T) {
 	simnet.Test(t, func(t *testing.T) {
 		a, dir := twoGateways(t, 1)
