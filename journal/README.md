@@ -1175,6 +1175,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Go live falls a segment short](bugs/viewers/go-live-falls-a-segment-short.md)
 - [The last living gateway refuses public video in an outage](bugs/viewers/last-gateway-refuses-in-an-outage.md) *(replaced)*
 - [A segment's last part was declared too short](bugs/viewers/last-part-declared-short.md)
+- [Players stalled when a zone was lost](bugs/viewers/lost-zone-stalls-players.md)
 - [Each metadata item turned our player's picture black twice](bugs/viewers/metadata-empties-the-player.md)
 - [The shipped nginx ended viewers in an outage if one gateway was down](bugs/viewers/nginx-ends-viewers-in-an-outage.md)
 - [The shipped nginx logged playback tokens](bugs/viewers/nginx-logs-a-token.md)
