@@ -4,7 +4,7 @@
 
 **How it showed.** Such a gateway cut its viewers' bandwidth, and had others leave their copies elsewhere, for 30 s to 8 minutes.
 
-**Cause.** The verdict summed four readings of 100 ms, so one bad reading was enough. A machine that stalls gives one on every path at once. That this caused the 147 is likely, and not shown.
+**Cause.** The verdict summed four readings of 100 ms, so one bad reading was enough. A machine that stalls gives one on every path at once. But that was not what caused the 147: a run with the fix, on hosts that stole twice as much, [had 201](../../decisions/gateways/one-budget.md#is-one-hiccup-worth-a-move).
 
 **Fix.** The worst reading is left out. A link is spared only while it is full or holds viewers back, and for a few seconds more.
 

@@ -72,6 +72,14 @@ So one hiccup foretells nothing, and a move has a cost. But a gateway that stutt
 
 That run also found links full 147 times. Its logs were not kept, so the cause is a guess: a machine that stalls finds all of its paths late at once. That is why the worst reading is left out.
 
+**Neither change lowered those counts.** The next run on 155 machines lost 11% of its time to the hosts, and not 5%. It moved 7,779 channels and found 201 full links, with no incomplete segment.
+
+- Its logs show that my guess was wrong. Of 321 gateways that were avoided, 4 had frozen. 228 were short of CPU, with a median mean of 33 ms, and 89 had a full link. A burst of over half a second counts as two delays.
+- The links that I read had no loss, and a queue of 50 to 85 ms. I cannot tell a starved kernel from a full link in that.
+- Again a gateway was no later than others from 2 s after it shed channels: 4.3% over 450 ms, against 6.0%. A moved channel's first segment was late in 10%.
+
+Moves were 1.5% of the segments, so the budget holds, but on such machines they gain nothing. The next trial is to count a delay as new only after a second, and to ask for 200 ms of queue where nothing is lost. Both need many machines to judge.
+
 ## Figures
 
 Single runs on 4 or 8 cores, with under 0.3% stolen, no incomplete segment, no stall and a clean audit.
