@@ -164,11 +164,12 @@ func (s *sender) put(g *gateway, name string, data []byte, frames []*frame) bool
 	}
 	s.noteTry(g, frames)
 	w, wasCutOff, cutOff := httptest.NewRecorder(), g.isCutOff(), read(s.world, &g.cutOff)
-	answered := g.serve(g.uploads, w, httptest.NewRequest(http.MethodPut, "/live/"+s.key+"/"+name, bytes.NewReader(data)))
-	s.trace("%s: %s at %s: %t %d %.90s", s, name, g.name, answered, w.Code, strings.TrimSpace(w.Body.String()))
+	if !g.serve(g.uploads, w, httptest.NewRequest(http.MethodPut, "/live/"+s.key+"/"+name, bytes.NewReader(data))) {
+		return false // A dead gateway's handler may still write.
+	}
+	s.trace("%s: %s at %s: %d %.90s", s, name, g.name, w.Code, strings.TrimSpace(w.Body.String()))
 	isPlaced := w.Code == http.StatusOK || strings.Contains(w.Body.String(), "gap")
 	switch isTurnedAway := w.Code == http.StatusConflict || w.Code == http.StatusGone && !strings.Contains(w.Body.String(), "failed before"); {
-	case !answered:
 	case isPlaced:
 		s.noteOnAir(frames[0].came)
 	case isTurnedAway && s.hasNamesake(0, s.number):
@@ -178,7 +179,7 @@ func (s *sender) put(g *gateway, name string, data []byte, frames []*frame) bool
 	case w.Code == http.StatusServiceUnavailable && wasCutOff && s.isNewsTo(cutOff):
 		s.excuse(frames, "its gateway was cut off, and had missed an order")
 	}
-	return answered && (isPlaced || w.Code != http.StatusServiceUnavailable)
+	return isPlaced || w.Code != http.StatusServiceUnavailable
 }
 
 func (s *sender) stream() {
