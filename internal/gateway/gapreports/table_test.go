@@ -77,6 +77,17 @@ func (g *group) after(d time.Duration) []proof.Position {
 	return g.heard
 }
 
+func (g *group) owes() int {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return len(g.owed)
+}
+
+func (t *Table) waiting() (reports []*Report) {
+	t.PassOn(maxPerChannel, func(*Report) bool { return true }, func(found []*Report) bool { reports = found; return false })
+	return reports
+}
+
 func segmentAt(p proof.Position, age time.Duration) *ingest.Segment {
 	return &ingest.Segment{
 		Header: proof.Header{Channel: "c", Broadcast: 1, Position: p, NominalMs: 2000},
@@ -91,7 +102,7 @@ func TestAfterAnOutageTheGroupHearsOnceOfEachYoungPositionAndOfTheNewestOverdue(
 		for _, p := range []proof.Position{1, 4, 5, 2, 5, 3, 0} { // An older one must not cancel a newer.
 			table.Add(Of(segmentAt(p, time.Duration(5-p)*deadlines.SegmentLength)))
 		}
-		require.Len(t, table.channels["c"].unacknowledged, 4)
+		require.Len(t, table.waiting(), 4)
 		require.Equal(t, []proof.Position{2, 3, 4, 5}, g.after(time.Second))
 
 		table.Add(Of(segmentAt(5, time.Second)))
@@ -120,7 +131,7 @@ func TestReadsWaitFromAChannelsFirstLostPositionUntilItsGroupHasAnswered(t *test
 			time.Sleep(deadlines.SegmentLength)
 			require.Equal(t, firstDue, g.mark())
 		}
-		require.Len(t, g.owed, len(table.channels["c"].unacknowledged))
+		require.Equal(t, len(table.waiting()), g.owes())
 		g.after(time.Minute)
 		require.Zero(t, g.mark())
 	})
