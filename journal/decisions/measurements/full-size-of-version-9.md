@@ -7,3 +7,4 @@ One machine cannot move the 200 Gbit/s that `kestrel-peak` needs, and its nodes 
 1. What waits can these machines give at all? A bare relay of the same bytes, with no TLS, signature or ledger, answers that.
 2. At a tenth of the size, on 20 machines: which stages do the streamed copy, the budget for extra work, the new admission and the cheaper handling of cheats shorten?
 3. Once the tenth is whole: is the full size, and how far is it from the relay?
+4. The ledger's cut-off came after that run. Does it refuse channels when a leader thaws, and do the rules for first delays stop the needless moves?
