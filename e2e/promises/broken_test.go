@@ -173,7 +173,7 @@ var brokenBuilds = []brokenBuild{{
 	[]string{"P10, a rendition is bought once, checks and hedges apart"},
 	[]mutant.Edit{{
 		File: "internal/gateway/pipeline/process.go", Old: "p.awaitResult(t)",
-		New: "p.awaitResult(t)\nt.work = p.Fleet.Start(t.Request, t.outline, t.forFleet(), func() {})\np.awaitResult(t)",
+		New: "p.awaitResult(t)\nt.work = p.Fleet.Start(t.Request, t.outline, t.forFleet(), nil, func() {})\np.awaitResult(t)",
 	}},
 }, {
 	"P10 a gateway drops what it bought, and the next buys it again", "base",
