@@ -39,6 +39,18 @@ A channel with a track for metadata has no early copy, since what is listed is n
 
 The first of each pair is the commit before against the first version. The second is one build, with and without it. A round trip there takes 4 ms.
 
+One build with and without it, one run each:
+
+| | The copy's mean, ms | The wait's p50 | Refused, of about 215 |
+|---|---|---|---|
+| Links of 220 Mbit/s, about two thirds full | 170 → 29 | 245 → 95 | 6 → 6 |
+| Segments that are sent whole | 72 → 29 | 680 → 628 | 0 → 2 |
+
+I did not trace those two refusals. An upload's first message is shorter than a stream's, so admission may take its link for slower than it is.
+
+Against the commit before, one run each. `stutter-narrow` had a p99 of 203 ms against 236, and nothing incomplete. In `narrow-gateways`, whose links are too full, the median went from 538 to 327 ms, and incomplete segments from 37 to 32 of 280.
+But one of those was a gap, and the slowest took 4.9 s against 2.7: admission sees shorter copies, and let more channels in.
+
 On many machines, one run each. The later builds have other changes too, so only the copy's own time is this one's gain:
 
 | `kestrel-peak` | The copy's mean, ms | The commit's | The wait: p50, p99, p99.9 |
@@ -49,6 +61,9 @@ On many machines, one run each. The later builds have other changes too, so only
 | `cba58e02`, with 5% stolen | 18 | 27 | 92, 769, 1,440 |
 
 In the tenth, 95% of the renditions' bytes went early. **It costs** four or five more messages for a large segment, and about 0.3 ms of copying and comparing at both ends together, by a profile. A gateway's CPU varied more than that between runs.
+
+**What is left.** A gateway whose own machine stalls takes its taker for silent, and sends the early bytes again to another. At full size 0.1% of early bytes were not used, from all causes, and that is the size of the tail.
+Replacing a taker only once another peer has answered meanwhile would tell the two apart. It was not tried, since only many machines show it.
 
 ## The hedge of copies is gone
 
