@@ -216,6 +216,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [The shocks, beside the last release](decisions/measurements/shocks-measured.md)
 - [The figures of the first streaming release](decisions/measurements/streaming-figures.md) *(replaced)*
 - [Three versions in turn, and the runs behind the manual's figures](decisions/measurements/three-versions.md)
+- [Real video and half of Kestrel, beside the last release and the first version](decisions/measurements/video-and-half-kestrel-of-version-9.md)
 - [Where the time goes at full size](decisions/measurements/where-the-time-goes.md)
 - [The figures of the whole-segment design](decisions/measurements/whole-segment-figures.md) *(replaced)*
 
