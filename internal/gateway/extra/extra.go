@@ -49,7 +49,12 @@ type Budget struct {
 }
 
 // NewBudget returns that of a gateway which has just started.
-func NewBudget() *Budget { return &Budget{left: base, at: time.Now()} }
+func NewBudget() *Budget {
+	for kind := range leaves {
+		repeated.WithLabelValues(string(kind)) // So that a calm gateway exports zeros.
+	}
+	return &Budget{left: base, at: time.Now()}
+}
 
 // Listed takes how long after its last byte a segment was listed.
 func (b *Budget) Listed(wait time.Duration) {
