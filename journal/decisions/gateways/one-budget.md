@@ -82,6 +82,15 @@ Moves were 1.5% of the segments, so the budget holds, but on such machines they 
 
 ## Figures
 
+`kestrel` for 50 s on 32 cores, in turn. The later build has other changes too, among them the early copy, a new admission and fewer polls. This one was not timed by itself there.
+
+| | p50, ms | p99.9 | Incomplete | Stalls | Channels moved | Peak MB |
+|---|---|---|---|---|---|---|
+| `1dcd928f` | 147; 49; 47 | ∞; 331; 346 | 6,838; 0; 0 | 5,799; 0; 0 | 2,487; 0; 0 | 1,629; 1,266; 1,240 |
+| `c8634f3b` | 54; 48; 47 | 456; 406; 304 | 0; 0; 0 | 0; 0; 0 | 32; 0; 0 | 1,448; 1,258; 1,247 |
+
+The host stole 1.8% in the first run of `1dcd928f`, and at most 0.4% in those of `c8634f3b`. So on a host that is quiet and quick, the old rules did not fire either, and the first column is no proof of a gain.
+
 Single runs on 4 or 8 cores, with under 0.3% stolen, no incomplete segment, no stall and a clean audit.
 
 | ms | Any first delay moves | Only a second does | Target |
