@@ -318,11 +318,12 @@ func (c *Controller) update(name string, change func(*admissionSlot)) {
 	}
 }
 
-// Date takes the time at which a channel came on air, as its playlist group has just given it.
+// Date takes the time at which a channel came on air, as its playlist group has just given it. That dates a channel anew after
+// a long refusal. Here it keeps its place, or those that still wait would each put it out again, unless the ledger is short too.
 func (c *Controller) Date(name string, sinceMs uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if s := c.slots[name]; s != nil {
+	if s := c.slots[name]; s != nil && (s.sentAwayAt.IsZero() || s.Duration == 0 || s.SinceMs == 0 || c.ledger.IsSet()) {
 		s.SinceMs = sinceMs
 	}
 }

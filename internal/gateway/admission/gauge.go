@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -80,8 +81,8 @@ type gauge struct {
 	limit, served, uncut float64
 	// draining says that the queue has not gone since the cut.
 	draining bool
-	// nextCut is when the last has had time to work, and wantedAt when the resource last kept a channel out or trimmed.
-	cutAt, nextCut, wantedAt time.Time
+	// times count from began. nextCut is when the last has had time to work, and wantedAt when the resource last kept a channel out or trimmed.
+	began, cutAt, nextCut, wantedAt time.Time
 }
 
 func (g *gauge) exact() bool { return g.shows == 0 }
@@ -138,7 +139,8 @@ func (g *gauge) rise(readings int) float64 {
 // observe takes a reading. demand is what the channels were taking, and one what a typical one does.
 func (g *gauge) observe(now time.Time, r Reading, demand, one float64) {
 	g.Reading = r
-	push(g.times[:], float64(now.UnixMilli())/1e3)
+	g.began = cmp.Or(g.began, now)
+	push(g.times[:], now.Sub(g.began).Seconds())
 	push(g.delays[:], r.Delay.Seconds())
 	push(g.demands[:], demand)
 	push(g.busy[:], r.Busy)

@@ -100,6 +100,19 @@ func TestChannelsReturnInTheirOrder(t *testing.T) {
 	assert.Equal(t, 60, levels(w.channels[340:])[admission.Refused])
 }
 
+// The playlist group dates a channel anew when it returns after a long refusal, and those that still wait have their old dates.
+func TestChannelsThatWaitDoNotTakeTurnsWithThoseThatHaveReturned(t *testing.T) {
+	w := newWorld(admission.CPU, 500)
+	w.settled(400, 0)
+	w.resize(150)
+	w.run(30 * time.Second)
+	w.resize(300)
+	w.run(10 * time.Second)
+	refused := total(w.channels[:240]).refused
+	w.run(time.Minute)
+	assert.Equal(t, refused, total(w.channels[:240]).refused)
+}
+
 func TestACutIsTakenBackIfTheQueueGoesByItself(t *testing.T) {
 	w := newWorld(admission.CPU, 500)
 	w.settled(400, 0)

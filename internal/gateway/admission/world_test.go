@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/gateway/admission"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 )
 
 const (
@@ -57,8 +58,8 @@ type channel struct {
 	newcomer bool
 	// elsewhere says that it uses other workers than those that are short.
 	elsewhere bool
-	admitted  time.Time
-	due       time.Time
+	// heard is when its playlist group last had a segment of it.
+	admitted, heard, due time.Time
 	// lacking counts the segments that were not whole, refused those that had nothing, and changes the changes of level.
 	lacking, refused, changes int
 }
@@ -160,9 +161,12 @@ func (w *world) send(c *channel) {
 	}
 	if refusal == nil {
 		if c.level == admission.Refused {
-			c.admitted, c.SinceMs = w.now, cmp.Or(c.SinceMs, uint64(w.now.UnixMilli()))
-			w.Date(c.Name, c.SinceMs)
+			if c.admitted = w.now; c.SinceMs == 0 || !c.heard.IsZero() && w.now.Sub(c.heard) > playview.OffAir {
+				c.SinceMs = uint64(w.now.UnixMilli())
+			}
 		}
+		c.heard = w.now
+		w.Date(c.Name, c.SinceMs)
 		c.newcomer, level, c.listed = w.Segment(w.now, c.Name, ladder), c.trim, min(c.listed+1, 16)
 		w.Size(w.now, c.Name, segmentTime, c.bytes, 2*c.bytes)
 		w.Listed(c.Name, level, c.bytes, c.bytes)

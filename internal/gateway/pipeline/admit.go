@@ -44,8 +44,10 @@ func (p *Pipeline) reserveAdmissionSlot(ctx context.Context, c *registry.Channel
 	}
 	ranked, listed := p.ranked(c), 0
 	if view != nil && !view.Ended {
-		ranked.SinceMs = view.SinceMs
 		listed = len(slices.DeleteFunc(slices.Concat(view.Removed, view.Entries), func(e playview.Entry) bool { return e.Gap() }))
+	}
+	if listed > 0 { // An idle broadcast's view keeps its date.
+		ranked.SinceMs = view.SinceMs
 	}
 	return p.Admission.Enter(time.Now(), ranked, listed >= onAirAfter), nil
 }

@@ -3,6 +3,7 @@ package pipeline
 import (
 	"context"
 	"fmt"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/admission"
 	"github.com/tombola-live/tombola/internal/gateway/registry"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
+	"github.com/tombola-live/tombola/internal/protocol/rank"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -47,4 +49,19 @@ func TestAChannelThatHasAnAdmissionSlotStaysInTheRegistry(t *testing.T) {
 		require.Nil(t, p.Registry.Channel("other0"))
 		require.NotNil(t, p.Registry.Channel("news"))
 	})
+}
+
+func TestABroadcastThatHasListedNothingLatelyHasNoPlaceInTheOrder(t *testing.T) {
+	listed := playview.Entry{Listing: playview.Listing{Renditions: make([]playview.Rendition, 1)}}
+	for entries, admitted := range map[int]bool{0: false, onAirAfter: true} {
+		p := &Pipeline{Registry: registry.New(anyChannel{}, 16<<10), Admission: admission.New(time.Minute)}
+		p.Admission.Obey(rank.From(rank.Rank{SinceMs: 2000}))
+		defer p.Registry.Want("news")()
+		_, err := p.Registry.Sync(t.Context())
+		require.NoError(t, err)
+		view := &playview.View{SinceMs: 1000, Entries: slices.Repeat([]playview.Entry{listed}, entries)}
+		refusal, err := p.reserveAdmissionSlot(t.Context(), p.Registry.Channel("news"), view)
+		require.NoError(t, err)
+		require.Equal(t, admitted, refusal == nil, entries)
+	}
 }
