@@ -1,5 +1,7 @@
 # Admitting at the pace of the evidence
 
+Replaced in part by [one-cut-off](one-cut-off.md).
+
 ## The problem
 
 With [the last controller](admission-yes-or-no.md), a machine that was short of CPU turned the excess into gaps, and [did worse than the release before](../measurements/shocks-measured.md).

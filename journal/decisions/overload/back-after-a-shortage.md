@@ -1,5 +1,7 @@
 # Refused channels come back in one step
 
+Replaced by [one-cut-off](one-cut-off.md).
+
 ## The problem
 
 After a shortage of CPU, refused channels took over 25 s to come back. Admission treated the way back as unknown ground. It grew by what the idle share promised, waited 2.5 s for that to show, and stopped for any delay.

@@ -1,5 +1,7 @@
 # Should a gateway that loses its CPU refuse at once?
 
+[A later design](one-cut-off.md) does cut at once.
+
 Not by this design. It made fewer gaps, but lost more segments in all. [The patch](starved-gateway.patch) has its code and tests.
 
 ## The problem
