@@ -40,8 +40,9 @@ With a third less CPU that bounds what can be kept at about 0.9 of what fits, an
 | No retries | 0.98; 0.6 s | 0.98; 0.9 s | 0.95; 1.4 s | 0.89; 2.5 s |
 | Retries | 0.94; 0.6 s | 0.65; 1.6 s | 0.49; 2.4 s | 0.38; 4.6 s |
 | Retries, and a cut that is up to 30% shallower | 0.94; 0.7 s | 0.57; 2.4 s | 0.52; 2.5 s | 0.41; 4.8 s |
+| **Retries, and more slack for a long queue** | 0.95; 0.6 s | 0.71; 1.6 s | 0.54; 2.5 s | **0.15**; 4.4 s |
 
-Those are from before a long queue got more slack. A shallower cut keeps fewer, since the queue then lasts.
+A shallower cut keeps fewer, since the queue then lasts. The last row is the product's. It loses in the deepest shortage, and was chosen for the real runs below.
 
 | The way back, with retries and a noisy reading of the use | Seconds until all are whole, at 0.73; 0.6 |
 |---|---|
