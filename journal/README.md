@@ -222,10 +222,10 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 
 ### Overload
 
-- [Admitting at the pace of the evidence](decisions/overload/admission-pace.md)
+- [Admitting at the pace of the evidence](decisions/overload/admission-pace.md) *(replaced in part)*
 - [Admission says yes or no](decisions/overload/admission-yes-or-no.md) *(replaced in part)*
 - [One admission controller](decisions/overload/admission.md) *(replaced in part)*
-- [Refused channels come back in one step](decisions/overload/back-after-a-shortage.md)
+- [Refused channels come back in one step](decisions/overload/back-after-a-shortage.md) *(replaced)*
 - [Why an overloaded gateway bought renditions again](decisions/overload/buying-in-overload.md)
 - [Where a full fleet's cores go, and a fuller plan that lost](decisions/overload/evicting-on-proof.md)
 - [A gateway that falls behind](decisions/overload/falling-behind.md) *(replaced in part)*
