@@ -54,3 +54,38 @@ The whole difference was read, about 5,300 lines, and the heirs of the 12 tests 
 | Tests of evidence set its limit, and not the disk's; frozen formats clear an expiry; a console test clicks its own button; a refusal names `ledger resume`; payouts are read from a new list; versions are one higher | The assertions and hashes are the same |
 
 Two more changed later, and another reader found both as strict. `TestNoBroadcastBeginsBetweenARestoreAndItsRelease` looks for `ledger resume` in the refusal, which used to name `ledger release`. And [a test of takeovers](../../bugs/tests-and-docs/check-reached-the-engine-first.md) waits for four held renditions, which checks alone could still supply if all four were sampled.
+
+## Those that changed with the work on overload and speed
+
+A reader compared the differences since `1ae5ea90` with their authors' list. Nothing was run and no fault was planted for this. The new tests that replace deleted ones were mostly judged by their names.
+That reader wrote the store's two changes at the end, so those have had no second reading.
+
+### Tests and rules that ask for less
+
+| Change | Why | Verdict |
+|---|---|---|
+| P10: a purchase at a second gateway is excused by a measured stall of the first, of 200 ms or more during the segment | Nothing tells a gateway whose core was taken from a dead one | Wider. It needs a runnable thread, so a gateway that is stuck by its own fault still fails. But the stall need not be the purchase's cause, and 200 ms is less than a sender waits. The scenarios' limits on `bought_elsewhere` still count these |
+| The oracle of the simulation of recordings | [New seeds](../recording/simulating-lost-video.md) | Stricter in five ways: above all, a listed frame is always owed. **Wider in about seven, each of which accepts a real loss or double.** Files of uploaders with no id and the same names may be lost, stored twice, or listed after a stop, if a fault held them up. A sender's unlisted video may be lost while a rival was on air, told or not. So may that of a gateway which missed "recording on". An upload may be stored twice across a suspension |
+| `TestAStarvedGatewayShedsThoughItsDelayComesAndGoes` | Admission no longer waits for 3 s, and cuts by what is served | **Weaker.** It required no refusal in the first 5 s, as in a takeover, and then 320 or 200 of 400 channels, within 10. It now takes any cut that spares the oldest 120 |
+| `TestAGatewayGoesBackToWhatItCarriedInOneStep` is gone, with two more tests of what admission remembered | That memory is gone | Weaker by 2 s: the test that is left wants all channels back within 5 s, and not 3 |
+| A machine that is full, but keeps up, is not late. The link no longer says how busy it is | The readings changed | Sound. The new behaviour is asserted |
+| A gateway is avoided by its mean delay, and for at most 10 s. A link is spared only for seconds. One reading of a queue does not count | [One late timer moved every channel](../gateways/avoiding-slow-gateways.md) | Sound, and as exact. A single freeze of 150 ms is no longer avoided, which is the intent |
+| A stopped channel's reader is held for 2 s, and not 750 ms | The product changed | As exact, and parts still have 750 ms |
+| The test of a full leader makes all three nodes busy | A late leader now hands its groups to an idle node | Sound, and its mark came off. No test has one busy leader among idle nodes, and asserts a transfer in place of an election |
+| Released data may have any standby money, up to each deposit | The comparison raced the cell's first grant | A little looser. The amount is not checked there |
+| The lab's senders keep 16 addresses a shard | Real senders keep theirs | Closer to life, but it eases every overloaded scenario. Figures compare only under one lab |
+| A table of gap reports is empty after 12 s, and not 6 | It was not on the authors' list | Harmless |
+
+### As strict as before, or stricter
+
+| Change | Why |
+|---|---|
+| Three tests of how long reads wait for gap reports are gone | So are their timers. Thirteen tests of marks assert that no read lacks a gap that is due, a slow leader and a new gateway included |
+| The audit takes tasks for one message only if they have one position too | It made false breaks of P10. The examiner now tells channels apart as well |
+| Two tests of cells wait until gateways have read the money group | A channel that a gateway lacks waits for an outage's end. No assertion changed |
+| `TestASilentLinkIsReplaced` drops the link's bytes, and has 7 s in place of 60 | A handler that hangs now shows life |
+| A test of a short outage closes its link; the models of senders and of a busy ledger follow the product's gap reports and cut-off | The assertions are the same |
+| Two showings of one upload get their own dates of arrival; a search's case of a slow gateway is now one with no budget | The assertions and bounds are the same |
+| A test of late checks on referees was replaced, and then put back | The rule returned for small sources |
+| The store's tests expect a second peer after 200 ms, and not 70 | [The hedge is gone](../gateways/early-copy.md#the-hedge-of-copies-is-gone). Slow peers may now cause no second copy, where two were allowed |
+| The store's tests of readers fetch three segments, and not one | The copy follows only a steady reader. The assertions are the same |
