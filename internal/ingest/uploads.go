@@ -28,10 +28,13 @@ type UploadArrival struct {
 	At time.Time
 	// It may have come up to Doubt earlier. Unread is how long a pause of a gateway has held it up in all.
 	Doubt, Unread time.Duration
+	// Latest is after At if a gateway that forwarded it had such a doubt.
+	Latest time.Time
 }
 
 // An uploadFeed is what a broadcast knows of the file that it is cutting.
 type uploadFeed struct {
+	cameBy time.Time
 	// next describes the file's next segment. Its Serial is 0 for a stream.
 	next playlist.UploadPart
 	// wantsRenditions says that the file's sender has asked for them.
@@ -50,6 +53,8 @@ type uploadFeed struct {
 
 // An uploadPart says which upload a flight's segment is from. That is final once described is closed, a moment after the segment's end.
 type uploadPart struct {
+	// cameBy is the latest that its file can have come. It is zero for one that is cut as it comes.
+	cameBy          time.Time
 	value           atomic.Pointer[playlist.UploadPart]
 	described       chan struct{}
 	wantsRenditions bool
@@ -136,7 +141,8 @@ func (b *Broadcast) AddUploadSoFar(u *segmenter.Upload, file playlist.UploadFile
 // AddUpload adds the frames from an index on, and ends a segment with the last.
 func (b *Broadcast) AddUpload(u *segmenter.Upload, file playlist.UploadFile, from int, came UploadArrival) (err error) {
 	feed := &b.submitter.upload
-	feed.next.File = file
+	feed.next.File, feed.cameBy = file, came.Latest
+	defer func() { feed.cameBy = time.Time{} }()
 	b.pacer.beginFile(came, u.Span())
 	defer b.pacer.endFile()
 	cut := false
@@ -153,7 +159,7 @@ func (u *uploadFeed) newPart() *uploadPart {
 	if u.next.Serial == 0 {
 		return nil
 	}
-	part := &uploadPart{described: make(chan struct{}), wantsRenditions: u.wantsRenditions}
+	part := &uploadPart{described: make(chan struct{}), wantsRenditions: u.wantsRenditions, cameBy: u.cameBy}
 	part.value.Store(new(u.next))
 	u.next.Index++
 	return part

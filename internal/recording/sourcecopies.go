@@ -24,28 +24,42 @@ func (s *Store) RemoveSource(ctx context.Context, ref Ref, entry proof.KeptEntry
 	return s.remove(ctx, ref.prefix()+keptSourcePrefix+SourceName(entry))
 }
 
-// ClaimUpload returns the source that stands for a part of an upload in a recording. That is the first for which this was called.
-func (s *Store) ClaimUpload(ctx context.Context, ref Ref, upload uint64, entry proof.KeptEntry) (proof.KeptEntry, error) {
-	if err := s.createSmall(ctx, ref.uploadKey(upload), []byte(SourceName(entry))); !errors.Is(err, ErrExists) {
-		return entry, err
-	}
-	return s.SourceOfUpload(ctx, ref, upload, entry)
+// An UploadCut is a source that was cut from an upload, which came between two dates of the ledger's.
+type UploadCut struct {
+	proof.KeptEntry
+	Earliest, Latest uint64
 }
 
-// SourceOfUpload returns what ClaimUpload has, or the entry if that has not been called.
-func (s *Store) SourceOfUpload(ctx context.Context, ref Ref, upload uint64, entry proof.KeptEntry) (proof.KeptEntry, error) {
+// ClaimUpload returns the source that stands for a part of an upload in a recording. That is the first for which this was called.
+func (s *Store) ClaimUpload(ctx context.Context, ref Ref, upload uint64, cut UploadCut) (UploadCut, error) {
+	claim := fmt.Appendln(nil, SourceName(cut.KeptEntry), cut.Earliest, cut.Latest)
+	if err := s.createSmall(ctx, ref.uploadKey(upload), claim); !errors.Is(err, ErrExists) {
+		return cut, err
+	}
+	return s.SourceOfUpload(ctx, ref, upload, cut)
+}
+
+// SourceOfUpload returns what ClaimUpload has, or the cut if that has not been called.
+func (s *Store) SourceOfUpload(ctx context.Context, ref Ref, upload uint64, cut UploadCut) (UploadCut, error) {
 	r, _, err := s.open(ctx, ref.uploadKey(upload), 0, -1)
 	if errors.Is(err, ErrNotFound) {
-		return entry, nil
+		return cut, nil
 	} else if err != nil {
-		return entry, err
+		return cut, err
 	}
 	defer r.Close()
-	name, err := io.ReadAll(r)
-	if claimed, ok := ParseSourceName(string(name)); ok && err == nil {
+	claim, err := io.ReadAll(r)
+	if claimed, ok := parseClaim(string(claim)); ok && err == nil {
 		return claimed, nil
 	}
-	return entry, err
+	return cut, err
+}
+
+func parseClaim(claim string) (cut UploadCut, ok bool) {
+	var name string
+	_, err := fmt.Sscanln(claim, &name, &cut.Earliest, &cut.Latest)
+	cut.KeptEntry, ok = ParseSourceName(name)
+	return cut, ok && err == nil
 }
 
 func (r Ref) uploadKey(upload uint64) string {

@@ -33,31 +33,44 @@ type keeping struct {
 	turns *rate.Limiter
 
 	mu sync.Mutex
-	// skipped counts the gateways that have failed, so that the next source does not wait for the same one.
-	skipped   int
-	rest      time.Duration
-	restUntil time.Time
+	// failures counts the tries that have failed. After the first, sources go to this gateway and not to the live segments'.
+	// In an outage those go round all gateways, so a fixed step from theirs could be the dead one every time.
+	failures, gateway int
+	rest              time.Duration
+	restUntil         time.Time
 }
 
-// next returns how many gateways to skip, and whether a source may leave now.
-func (k *keeping) next() (skipped int, rested bool) {
+// A keepTry says where one goes.
+type keepTry struct{ failures, gateway int }
+
+// next takes the live segments' gateway.
+func (k *keeping) next(live int) keepTry {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return k.skipped, !time.Now().Before(k.restUntil)
+	if k.failures == 0 {
+		return keepTry{0, live}
+	}
+	return keepTry{k.failures, k.gateway}
 }
 
-// noteAnswer takes that of a try which skipped so many. Tries that were under way together count as one.
-func (k *keeping) noteAnswer(skipped int, err error) {
+func (k *keeping) isRested() bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return !time.Now().Before(k.restUntil)
+}
+
+// noteAnswer counts tries that were under way together as one.
+func (k *keeping) noteAnswer(try keepTry, err error) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	switch {
 	case err == nil:
 		k.rest = 0
-	case skipped != k.skipped:
+	case try.failures != k.failures:
 	case isBroken(err), errors.Is(err, ingest.ErrOtherCell):
-		k.skipped++
+		k.failures, k.gateway = k.failures+1, try.gateway+1
 	case errors.Is(err, ingest.ErrUnavailable), errors.Is(err, ingest.ErrTooFast):
-		k.skipped, k.rest = k.skipped+1, min(max(2*k.rest, keepEvery), longestRest)
+		k.failures, k.gateway, k.rest = k.failures+1, try.gateway+1, min(max(2*k.rest, keepEvery), longestRest)
 		k.restUntil = time.Now().Add(k.rest)
 	}
 }
@@ -92,7 +105,7 @@ func (s *Sender) Keep(ctx context.Context, kept ingest.KeptSource) error {
 
 // AwaitKeepTurn returns when a source may leave. A forwarder shares its turns with those that replace it, so choose one afterwards.
 func (s *Sender) AwaitKeepTurn(ctx context.Context) error {
-	for rested := false; !rested || s.uplink.isQueued(); _, rested = s.keeping.next() {
+	for rested := false; !rested || s.uplink.isQueued(); rested = s.keeping.isRested() {
 		if err := s.keeping.turns.Wait(ctx); err != nil {
 			return fmt.Errorf("no gateway took it in time, or the uplink had no room for it: %w", err)
 		}
@@ -109,11 +122,11 @@ func (s *Sender) ForwardKept(ctx context.Context, kept ingest.KeptSource, author
 func (s *Sender) keep(ctx context.Context, kept *ingest.KeptSource, authorization []string) error {
 	ctx, cancel := context.WithTimeout(ctx, deadlines.Answer)
 	defer cancel()
-	skipped, _ := s.keeping.next()
+	try := s.keeping.next(s.route.first())
 	body := push.AppendRecord(nil, &push.Trailer{Source: kept.Source}, kept.Data)
-	g := s.route.gateways[(s.route.first()+skipped)%len(s.route.gateways)]
+	g := s.route.gateways[try.gateway%len(s.route.gateways)]
 	_, err := s.exchange(ctx, g, &request{path: push.PathKeep, body: body, kept: kept, authorization: authorization}, func(sign) {})
-	s.keeping.noteAnswer(skipped, err)
+	s.keeping.noteAnswer(try, err)
 	return err
 }
 

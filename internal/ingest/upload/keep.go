@@ -46,12 +46,8 @@ func (c *channel) keepFile(r *request, cause error) {
 		return
 	}
 	place := sender.placeOf(f)
-	source := ingest.KeptSource{Came: f.arrival.at, Doubt: f.arrival.doubt, Terms: r.terms, Encoder: r.Request}
-	if r.role != direct { // Its first gateway has dated it as early as it can have come.
-		_, unread := r.readForwardingTrailers()
-		unread = min(unread, time.Since(source.Came))
-		source.Came, source.Doubt = source.Came.Add(unread), source.Doubt+unread
-	}
+	source := ingest.KeptSource{Came: f.cameBy(), Terms: r.terms, Encoder: r.Request}
+	source.Doubt = source.Came.Sub(f.arrival.at) + f.arrival.doubt
 	source.Allowed, source.Encoder.Unknown = c.allowedAt(f, source.Came, sender)
 	source.Encoder.Unknown = source.Encoder.Unknown && place.Number == 0
 	index, isListed, date := uint32(0), c.listedParts(r.ctx, uploads, &f.described), f.arrival.at.Add(-length(&f.described)).UnixMilli()
@@ -71,6 +67,15 @@ func (c *channel) keepFile(r *request, cause error) {
 	if err := ingest.Parse(func() error { return cutter.AddUpload(&f.frames, 0) }); err != nil {
 		c.server.CountLostSource(c.name, err)
 	}
+}
+
+// cameBy returns the latest that a file can have come. A gateway that forwards one dates it as early as it can have.
+func (f *file) cameBy() time.Time {
+	if f.role == direct {
+		return f.arrival.at
+	}
+	_, unread := f.readForwardingTrailers()
+	return f.arrival.at.Add(min(unread, time.Since(f.arrival.at)))
 }
 
 // awaitLastTry reports false if a later try of the same file has been refused too, and is held in its place.

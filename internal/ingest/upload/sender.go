@@ -85,7 +85,11 @@ func (s sender) placeOf(f *file) playview.Broadcast {
 				return playview.Broadcast{}
 			}
 			between := run{{UploadRecord: playlist.UploadRecord{File: *file}, arrived: f.arrival.at}}.missing(&e.File, e.arrived, time.Now())
-			return playview.Broadcast{Number: e.Broadcast, Next: e.firstPosition() - min(e.firstPosition(), proof.Position(between+1))}
+			position := e.firstPosition() - min(e.firstPosition(), proof.Position(between+1))
+			if i > 0 && position < own[i-1].Next { // Another file has had that one, so this is from another sender with the same names.
+				return playview.Broadcast{}
+			}
+			return playview.Broadcast{Number: e.Broadcast, Next: position}
 		}
 	}
 	if len(own) > 0 && mayFollow(&own.last().File, file, own.elapsed(time.Now())) {

@@ -61,8 +61,8 @@ func (f *filing) claim(ctx context.Context, h *held, home recording.Ref) (bool, 
 	if h.Upload == 0 {
 		return true, nil
 	}
-	chosen, err := f.Store.ClaimUpload(ctx, home, h.Upload, h.entry())
-	return err == nil && (chosen == h.entry() || !maySharePicture(chosen, h.entry()) || f.disk.calmFor(h, true) >= homelessPatience), err
+	chosen, err := f.Store.ClaimUpload(ctx, home, h.Upload, h.cut())
+	return err == nil && (chosen.KeptEntry == h.entry() || !maySharePicture(chosen, h.cut()) || f.disk.calmFor(h, true) >= homelessPatience), err
 }
 
 // A storedCopy is a source's video in one recording. Its entry is another for another cut of the same upload.
@@ -71,13 +71,16 @@ type storedCopy struct {
 	entry proof.KeptEntry
 }
 
+func (h *Header) cut() recording.UploadCut {
+	return recording.UploadCut{KeptEntry: h.entry(), Earliest: h.Dates.Earliest, Latest: h.Dates.Latest}
+}
+
 // maySharePicture tells two cuts of one upload from two showings of one film.
-func maySharePicture(a, b proof.KeptEntry) bool {
-	apart := time.Duration(max(a.Time, b.Time)-min(a.Time, b.Time)) * time.Millisecond
-	if a.Broadcast != b.Broadcast && a.Broadcast != 0 && b.Broadcast != 0 {
-		return apart < time.Duration(a.DurationMs)*time.Millisecond // A file that waited out an outage can be cut on both sides of a new start.
+func maySharePicture(a, b recording.UploadCut) bool {
+	if a.Broadcast != b.Broadcast && a.Broadcast != 0 && b.Broadcast != 0 { // One request can be cut on both sides of a new start. Two showings do not come at once.
+		return max(a.Earliest, b.Earliest) < min(a.Latest, b.Latest)+uint64(a.DurationMs)
 	}
-	return apart < datesDifferBy
+	return time.Duration(max(a.Time, b.Time)-min(a.Time, b.Time))*time.Millisecond < datesDifferBy
 }
 
 // copiesOf returns them in the order of candidatesFor.
@@ -89,10 +92,10 @@ func (f *filing) copiesOf(ctx context.Context, j *judge, h *held) (copies []stor
 	for _, r := range candidates {
 		entry := h.entry()
 		if h.Upload != 0 {
-			if cut, err := f.Store.SourceOfUpload(ctx, r.Ref, h.Upload, entry); err != nil {
+			if cut, err := f.Store.SourceOfUpload(ctx, r.Ref, h.Upload, h.cut()); err != nil {
 				return nil, err
-			} else if maySharePicture(cut, entry) {
-				entry = cut
+			} else if maySharePicture(cut, h.cut()) {
+				entry = cut.KeptEntry
 			}
 		}
 		if has, err := f.Store.HasSource(ctx, r.Ref, entry); err != nil {

@@ -76,7 +76,7 @@ func TestTwoCutsOfOneUploadAreStoredOnceButTwoShowingsTwice(t *testing.T) {
 	cut, again, shownAgain := segment{1, 1, 2}, segment{0, 0, 3}, segment{2, 4, 8}
 	for source, k := range map[segment]*Keeper{cut: a, again: b, shownAgain: b} {
 		h := w.dated(source)
-		h.Upload = 7
+		h.Upload, h.Dates.Earliest, h.Dates.Latest = 7, h.Dates.Earliest+1000*source.second, h.Dates.Latest+1000*source.second
 		w.giveDated(h, k)
 	}
 	w.settle(a, b)
@@ -88,9 +88,10 @@ func TestAnUploadThatWasCutInTwoBroadcastsAtOnceIsStoredOnce(t *testing.T) {
 	w := newWorld(t)
 	a, b := w.twoKeepers()
 	w.record("1g12g2")
-	for source, k := range map[segment]*Keeper{{1, 1, 2}: a, {2, 4, 3}: b} {
+	came := w.date()
+	for source, k := range map[segment]*Keeper{{1, 1, 2}: a, {2, 4, 8}: b} {
 		h := w.dated(source)
-		h.Upload = 7
+		h.Upload, h.Dates = 7, Dates{came, came, came}
 		w.giveDated(h, k)
 	}
 	w.settle(a, b)

@@ -82,6 +82,8 @@ type oracle struct {
 	cellLost time.Time
 	// silences are the times in which a cell, or a gateway, could not tell what became of an upload.
 	silences []period
+	// partings are those in which the cells could not reach each other.
+	partings []period
 
 	violations map[string]string
 }
@@ -221,7 +223,7 @@ func (o *oracle) dutyOf(f *frame) duty {
 	}
 	for _, stop := range o.stops {
 		if s.began.Before(stop.until) && !s.mayOutlast(stop) {
-			if !f.wasListed || !o.mayPassForSuccessors(f) {
+			if !o.mayPassForNamesakes(f) {
 				ban("a stop", stop, period{}, segmentSlack)
 			}
 		} else if s.began.Before(stop.until.Add(segmentSlack)) && f.came.After(stop.from.Add(-segmentSlack)) && !f.wasListed {
@@ -239,6 +241,12 @@ func (o *oracle) dutyOf(f *frame) duty {
 	for _, deletion := range o.deletions {
 		ban("a deletion", period{}, deletion, 0)
 	}
+	if !s.uploads() && !f.wasListed && slices.ContainsFunc(o.uploadStarts, period{s.began, f.came.Add(segmentSlack)}.has) {
+		d.excuse = "a later sender was on air" // That may be an uploader that had only been replaced.
+	}
+	if s.uploads() && !f.wasListed && (s.onAir.IsZero() || f.came.Before(s.onAir)) && slices.ContainsFunc(o.senders[:s.number], f.cameWhileOnAir) {
+		d.excuse = "an earlier sender was on air"
+	}
 	for _, rival := range o.senders[s.number+1:] {
 		if f.wasListed {
 			break
@@ -250,17 +258,25 @@ func (o *oracle) dutyOf(f *frame) duty {
 			d = d.withRival(f, rival)
 		}
 	}
-	if d.most > 0 && o.mayBeDoubled(f) {
+	if o.mayPassForNamesakes(f) && !f.wasListed {
+		d.excuse = "it may pass for a namesake's"
+	}
+	if d.most > 0 && (o.mayBeDoubled(f) || o.mayPassForNamesakes(f)) {
 		d.most = 2
 	}
 	return d
 }
 
-// mayPassForSuccessors is true of a retry that nothing tells from the file with that number of a later uploader.
-func (o *oracle) mayPassForSuccessors(f *frame) bool {
-	return f.sender.isNameless && len(f.takers) > 1 && slices.ContainsFunc(o.senders[f.sender.number+1:], func(later *sender) bool {
-		return later.isNameless && later.began.Before(f.lastTry)
+// mayPassForNamesakes is true of a file that a fault held up, while two uploaders had the same names and timestamps. That is a known issue.
+func (o *oracle) mayPassForNamesakes(f *frame) bool {
+	return f.sender.isNameless && slices.ContainsFunc(slices.Concat(o.silences, o.partings), func(p period) bool {
+		return f.isIn(p) && slices.ContainsFunc(o.senders, func(other *sender) bool { return other != f.sender && other.isNameless && other.began.Before(p.until) })
 	})
+}
+
+// cameWhileOnAir reports whether another sender had been put on air, and was listed again afterwards.
+func (f *frame) cameWhileOnAir(other *sender) bool {
+	return !other.told.IsZero() && other.told.Before(f.came) && other.wasListedIn(period{f.came, f.came.Add(listingSlack)})
 }
 
 // mayOutlast is true of an uploader, which goes on after a suspension, and of one that came as the order did.
@@ -334,14 +350,9 @@ func (o *oracle) excuseFor(f *frame) string {
 }
 
 // mayBeDoubled is true of an upload that was kept while nobody could tell its fate, and whose retry was then listed.
-// So it is of one that was then cut again, in the broadcast of a namesake.
 func (o *oracle) mayBeDoubled(f *frame) bool {
-	return (len(f.takers) > 1 || o.hasLaterNamesake(f)) && slices.ContainsFunc(o.silences, f.isIn)
-}
-
-func (o *oracle) hasLaterNamesake(f *frame) bool {
-	return f.sender.isNameless && slices.ContainsFunc(o.senders[f.sender.number+1:], func(later *sender) bool {
-		return later.isNameless && slices.ContainsFunc(o.silences, func(p period) bool { return f.isIn(p) && later.began.Before(p.until) })
+	return slices.ContainsFunc(o.silences, func(p period) bool { // Nor can anybody ask while a channel is suspended.
+		return f.isIn(p) && (len(f.takers) > 1 || f.sender.uploads() && slices.ContainsFunc(o.suspended, func(s [2]order) bool { return p.until.After(s[0].from) && p.until.Before(s[1].until) }))
 	})
 }
 

@@ -48,7 +48,10 @@ var faults = []fault{
 		d = min(d, 30*time.Second)
 		w.silently(func() { lasting(w, &w.anyGateway().cutOff, period{time.Now(), time.Now().Add(d)}, d) })
 	}},
-	{"the cells cannot reach each other", func(w *world, d time.Duration) { lasting(w, &w.cellsParted, true, d) }},
+	{"the cells cannot reach each other", func(w *world, d time.Duration) {
+		w.with(func() { w.oracle.partings = append(w.oracle.partings, period{time.Now(), time.Now().Add(d)}) })
+		lasting(w, &w.cellsParted, true, d)
+	}},
 	{"a gateway dies", (*world).gatewayDeath},
 	{"a gateway dies, and the cell is out", func(w *world, d time.Duration) {
 		var death sync.WaitGroup

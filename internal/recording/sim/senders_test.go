@@ -172,6 +172,8 @@ func (s *sender) put(g *gateway, name string, data []byte, frames []*frame) bool
 	switch isTurnedAway := w.Code == http.StatusConflict || w.Code == http.StatusGone && !strings.Contains(w.Body.String(), "failed before"); {
 	case isPlaced:
 		s.noteOnAir(frames[0].came)
+	case w.Code == http.StatusPaymentRequired:
+		s.excuse(frames, "no funds")
 	case isTurnedAway && s.hasNamesake(0, s.number):
 		s.excuse(frames, "it was taken for an earlier sender's")
 	case strings.Contains(w.Body.String(), "was replaced"): // After an outage, its predecessor's files can come first.

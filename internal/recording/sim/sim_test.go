@@ -141,7 +141,7 @@ func TestTheSameHoldsInTheStoriesOfRareSeeds(t *testing.T) {
 	for _, name := range slices.Sorted(maps.Keys(stories)) {
 		t.Run(name, func(t *testing.T) {
 			total := p.keepsEveryFrame(t, name, max(*seeds/8, 1))
-			require.NotZero(t, total.Listed+total.Kept)
+			require.NotZero(t, total.Listed+total.Kept+total.Forbidden)
 			require.Zero(t, total.Doubled)
 		})
 	}

@@ -71,6 +71,52 @@ var stories = map[string]plan{
 		lasting(w, &w.cellsParted, true, 40*time.Second)
 		time.Sleep(calm)
 	}},
+	"an encoder outlasts a long outage in which a gateway is dead": {cells: 1, story: func(w *world) {
+		s, done := w.startSender(encoder)
+		time.Sleep(9 * time.Second)
+		w.kill(pick(w, w.home().gateways...).gateway())
+		w.cellOutage(6 * time.Minute)
+		time.Sleep(calm)
+		s.stop()
+		done()
+	}},
+	"a newcomer is refused beside a namesake whose recording is deleted": {cells: 1, story: func(w *world) {
+		stop := w.uploadTo(uploader, "", w.home().gateways[0])
+		time.Sleep(11 * time.Second)
+		during(w, &w.refusal, ingest.ErrOverloaded, func() {
+			time.Sleep(22 * time.Second)
+			w.deleteRecordings()
+			time.Sleep(12 * time.Second)
+			stopNewcomer := w.uploadTo(uploader, "", w.home().gateways[0])
+			time.Sleep(3 * time.Second)
+			stopNewcomer()
+			time.Sleep(time.Second)
+		})
+		time.Sleep(calm)
+		stop()
+	}},
+	"recording is turned off while uploads lie in a paused gateway": {cells: 1, story: func(w *world) {
+		paused := w.home().gateways[0]
+		defer w.uploadTo(uploader, "@0/", paused)()
+		time.Sleep(3 * time.Second)
+		w.tasks.Go(func() { w.pauseGateway(paused.gateway(), w.between(10*time.Second, 14*time.Second)) })
+		time.Sleep(2 * time.Second)
+		off := w.give("recording off", &v1.UpdateChannelRequest{Settings: recorded(false)})
+		w.with(func() { w.oracle.unrecorded = append(w.oracle.unrecorded, [2]order{off}) })
+		time.Sleep(2 * calm)
+	}},
+	"a channel is suspended for a moment as an outage ends": {cells: 1, story: func(w *world) {
+		s, done := w.startSenderBy(uploader, func(*sender) route { return route{w.home().gateways, true, "@0/"} })
+		time.Sleep(9 * time.Second)
+		w.cellOutage(w.between(20*time.Second, 22*time.Second))
+		given := w.give("suspend", &v1.UpdateChannelRequest{Suspended: new(true)})
+		time.Sleep(w.between(time.Second, 3*time.Second))
+		lifted := w.give("resume", &v1.UpdateChannelRequest{Suspended: new(false)})
+		w.with(func() { w.oracle.stops, w.oracle.suspended = []order{given}, [][2]order{{given, lifted}} })
+		time.Sleep(calm)
+		s.stop()
+		done()
+	}},
 	"a recording is deleted while its uploads lie in a paused gateway": {cells: 1, story: func(w *world) {
 		paused := w.home().gateways[0]
 		defer w.uploadTo(uploader, "@0/", paused)()

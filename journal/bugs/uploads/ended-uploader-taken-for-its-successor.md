@@ -8,6 +8,8 @@
 
 **Wrong guess.** I first believed the judge whenever it said that a file was an ended sender's. It says so too of a newcomer that nobody has listed, once that reaches the timestamps at which the last sender left off: 3 of 2,000 seeds then lost a file. So the file must also keep the ended sender's clock.
 
-**Test.** The story "an ended uploader goes on beside its successor in an overload": 12 of 12 seeds failed before.
+The reverse happened too: a newcomer's first file was given the first position of a namesake, whose recording had been deleted. A file now gets no position that another has had.
+
+**Tests.** The story "an ended uploader goes on beside its successor in an overload": 12 of 12 seeds failed before. So did 16 of 16 of "a newcomer is refused beside a namesake whose recording is deleted".
 
 **Left.** A late retry from a sender with no id can be *listed* in the broadcast of a successor with no id, if it comes just as that one's file of the same number is due. Nothing in the two requests differs.
