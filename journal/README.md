@@ -797,8 +797,9 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A sole recorder on a slow link got no feed](bugs/recording/slow-link-taken-for-a-pause.md)
 - [A segment that was listed with its sound alone kept no picture](bugs/recording/sound-alone-keeps-no-picture.md)
 - [Video was kept while recording was off](bugs/recording/source-kept-while-recording-is-off.md)
+- [In an outage, every source could be sent to the dead gateway](bugs/recording/sources-sent-only-to-a-dead-gateway.md)
 - [Sources were stored with two recordings](bugs/recording/sources-stored-twice.md)
-- [Three ways for a source to pass an order](bugs/recording/sources-that-pass-an-order.md)
+- [Four ways for a source to pass an order](bugs/recording/sources-that-pass-an-order.md)
 - [A segment that the spool had lost was given up while gateways still had it](bugs/recording/spool-loss-during-a-ledger-outage.md)
 - [A segment on a recorder's disk was refused as damaged](bugs/recording/spooled-segment-read-as-damaged.md)
 - [A stored source was copied back to a recorder that had restarted](bugs/recording/stored-source-copied-back.md)
