@@ -87,6 +87,7 @@ func TestColludersShowNoPartOfASegmentThatMayHaveFailedAtAnotherGateway(t *testi
 func TestColludersListNoSegmentInPartsWhoseEndWentToTwoGateways(t *testing.T) {
 	for _, shown := range []int{0, 2} {
 		w := partsWorld(t, 2)
+		w.fleet[2].Cores = 3 // A referee with idle cores would take a late check itself.
 		w.everyWorker(func(colluder *fakeWorker) { colluder.answer = lie })
 		o, log := w.streamParts()
 		w.until(t, func() bool { return len(log.released) == shown })

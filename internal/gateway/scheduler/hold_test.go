@@ -122,6 +122,7 @@ func TestASecondCoinIsFlippedForAPartPastItsHoldAndForALastSegment(t *testing.T)
 
 func TestACheckThatBeginsAfterPartsWereShownIsFollowedByARerun(t *testing.T) {
 	w := partsWorld(t, 3)
+	w.fleet[3].Cores = 3 // A referee with idle cores would take the check itself.
 	o, log := w.streamParts()
 	w.until(t, func() bool { return len(log.released) == 2 })
 	for _, j := range o.jobs {

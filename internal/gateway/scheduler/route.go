@@ -95,6 +95,9 @@ func (s *Scheduler) place(jobs []*job, why purpose) bool {
 	if why == purposeFirst {
 		return s.placeFirst(jobs)
 	}
+	if why == purposeCheck && s.checkOnIdleReferee(jobs) {
+		return true
+	}
 	seg.setPricedJobs(len(jobs))
 	for i := range jobs {
 		if started, mustRead := s.tryToStart(jobs[i:], why); started || mustRead {
