@@ -39,6 +39,9 @@ var (
 // Each message takes one step.
 const modelStep = time.Millisecond
 
+// modelBytes stands for every source.
+var modelBytes [proof.MaxSourceBytes]byte
+
 func TestEverySegmentOfTheModelIsWhole(t *testing.T) {
 	resolved, err := scenario.Resolve("../../../scenarios/"+*modelScenario+".yaml", strings.Fields(*modelSettings))
 	require.NoError(t, err)
@@ -168,8 +171,6 @@ type modelSegment struct {
 	model   *model
 	channel *scenario.Channel
 	due     time.Time
-	// bytes is the size of its source, of which the scheduler is given one for each frame.
-	bytes, frames int
 }
 
 func (s *modelSegment) OnDone(r scheduler.Result) {
@@ -190,15 +191,21 @@ func (m *model) broadcast(c *scenario.Channel, due time.Duration, segments int) 
 	bytes := int(c.Bytes.Draw(m.random))
 	frames := uint32(filler.Frames(bytes, ms))
 	source := proof.Source{Channel: c.Name, Position: proof.Position(segments), Frames: frames, DurationMs: ms}
-	s := &modelSegment{model: m, channel: c, due: m.zero.Add(due), bytes: bytes, frames: int(frames)}
+	s := &modelSegment{model: m, channel: c, due: m.zero.Add(due)}
 	s.segment = scheduler.NewSegment(scheduler.Request{
 		Header: new(source.Header()), Width: filler.Width, Height: filler.Height, Ladder: ladder, RateCap: ticket.DefaultRateCap,
 		CheckPercent: m.Settings.CheckPercent, Owner: s, DisputeTracker: &m.disputes,
 	})
+	// The stream has a byte for each frame, and sized gives a prefix its share of the source's.
+	sized := func(p segment.Prefix) segment.Prefix {
+		size := len(p.Data) * bytes / int(frames)
+		p.Data = modelBytes[:size:size]
+		return p
+	}
 	stream := segment.New(ms, 0)
 	for frame := uint32(1); frame < frames; frame++ {
 		stream.Append([]byte{0}, frame, ms*frame/frames)
-		input := stream.Snapshot().Prefix
+		input := sized(stream.Snapshot().Prefix)
 		captured := due - time.Duration(ms-input.Ms)*time.Millisecond
 		switch frame {
 		case 1:
@@ -210,7 +217,7 @@ func (m *model) broadcast(c *scenario.Channel, due time.Duration, segments int) 
 	stream.End([]byte{0}, segment.Trailer{Source: source, Ingested: s.due})
 	m.at(due, func() {
 		whole := stream.Snapshot()
-		g.Feed(s.segment, scheduler.Input{Prefix: whole.Prefix, End: &scheduler.End{Trailer: whole.Trailer, Width: filler.Width, Height: filler.Height}})
+		g.Feed(s.segment, scheduler.Input{Prefix: sized(whole.Prefix), End: &scheduler.End{Trailer: whole.Trailer, Width: filler.Width, Height: filler.Height}})
 		m.broadcast(c, due+c.Period, segments-1)
 	})
 }

@@ -105,8 +105,6 @@ type modelLink struct {
 	heartbeat *time.Timer
 	closed    bool
 	backlog   []modelDownload
-	// bytesPerFrame is that of the last segment that it was assigned.
-	bytesPerFrame int
 }
 
 // A modelDownload is a message that has so many bytes yet to come.
@@ -152,10 +150,7 @@ func (l *modelLink) Queue(send scheduler.Send) {
 		l.post(func() { l.receive(send) })
 		return
 	}
-	if s, isAssign := send.Owner.(*modelSegment); isAssign {
-		l.bytesPerFrame = s.bytes / s.frames
-	}
-	l.backlog = append(l.backlog, modelDownload{Send: send, bytes: len(send.Payload) * l.bytesPerFrame})
+	l.backlog = append(l.backlog, modelDownload{Send: send, bytes: len(send.Payload)})
 }
 
 // download passes on what one step brings. As on a real link, a source that is no longer wanted is dropped.

@@ -20,7 +20,7 @@ The first push came from a fourth rule. Checks that start late went to an idle r
 
 A gateway remembers for 10 s whether each referee's last attempt lagged. One that did is passed over.
 A repeat, a doubt about video that nobody saw, or a check that a worker could make goes only to a referee that keeps up: one that was on time, or is untried while at most one is late.
-A referee's cancel is waited for unless there is such a one. Late checks stay with workers, and that rule is gone. A job's first run on a referee is never held back.
+A referee's cancel is waited for unless there is such a one. Late checks of all but small sources stay with workers. A job's first run on a referee is never held back.
 
 ## Each part by itself
 
@@ -57,15 +57,18 @@ The rows with one figure are from [a draft](referees-that-keep-up.trials.patch),
 | `cheats-nearest`: `1dcd928f` | 44; 46; 45 | 4; 9; 8 | 204; 254; 299 | Refusals; 659; 628 | 11.9; 12.0; 9.8 |
 | New | 41; 43; 44 | 3; 5; 5 | 203; 314; 247 | 677; 746; 718 | 2.1; 2.0; 2.1 |
 
-Fewer colluders were caught. They fall in pairs, so that is about 8 catches against 13, which chance explains one time in three. No coin has changed.
+Fewer colluders were caught. That is 16 keys against 27, which chance explains one time in eight, or one in three if they fall in pairs. No coin has changed.
 A smaller run of each was traced job by job. Referees drew none of the 51 jobs of which colluders held both copies in the release, and 1 of 25 in the new build, where 5% are due.
 
 On 155 machines, with these and other changes, none of 360,000 segments was incomplete. The evidence fell from 742 to 163 MB, and the calls to convict a cheat from 10.5 to 2.6.
 
-## What it costs
+## Small sources
 
-A late check takes about 100 ms longer on a random worker than on an idle referee. With sources of 8 KiB, where links do not matter, the model's p99.9 in the 10 s after the turn rose from 417 and 421 ms to 517 and 549. Its p99, and its calm p99.9, did not.
-To keep the rule for small sources alone would help only the lab's load.
+I first deleted the rule for late checks outright, and took its cost for slight. With sources of 8 KiB, where no link fills, it was not: such a check takes about 100 ms longer on a random worker.
+On 32 quiet cores `kestrel` then had a p99.9 of 456, 406 and 304 ms over 50 s, where the two whole runs of `1dcd928f` had 331 and 346. Checks were 25 to 31% of the results near it, against 8 to 11%.
+
+So a source of up to 64 KiB may still go to an idle referee. In the model of `half-kestrel`, on four seeds, that took the p99.9 from 87, 207, 137 and 195 ms to 102, 107, 110 and 112.
+It does nothing for video of over 256 kbit/s, so it helps the lab's load more than any real one. The referee's measured rate would be the better test, but a starved gateway reads from its buffers and overstates that.
 
 ## What is left
 
