@@ -9,8 +9,8 @@ import (
 )
 
 // This file lets the segments that a stall has held up leave together, so that each keeps its own 6 s.
-// Only the gateway knows whether the workers have room for that. If they have none, either the video or the deadline must go,
-// and the segments wait their turns. See journal/decisions/ingest/room-for-a-backlog.md.
+// Only the gateway knows whether the workers have room for that. If they have none, the segments wait their turns, and either the video or the deadline must go.
+// A recorded channel keeps its deadline, since the sources of its gaps are kept. Any other keeps its video. See journal/decisions/ingest/room-for-a-backlog.md.
 
 const (
 	// MaxBacklog is the most segments that a channel is given room for at a time. It covers a stall of IdleTimeout.
@@ -33,6 +33,8 @@ type backlog struct {
 	// askingTook is how long the input lay unread for that answer, and heldUntil when it last did for want of room.
 	askingTook time.Duration
 	heldUntil  time.Time
+	// came is when a recorded channel's input began to lie unread for want of room. It is zero once that has all been read.
+	came time.Time
 }
 
 func newBacklog(e *encoder) backlog {
@@ -44,6 +46,9 @@ func (l *backlog) takeRoom(length time.Duration, turn time.Time, lastDone <-chan
 	due := l.onTime.dueFor(length)
 	behind, memory := time.Since(due), l.encoder.server.Memory
 	isBacklog := behind > -onTimeSlack && turn.Sub(due) > leastWait
+	if terms := l.encoder.keepTerms(); isBacklog && l.came.IsZero() && terms != "" && terms != UnknownTerms {
+		l.came = time.Now()
+	}
 	// Input that is left in its socket takes no memory, and a lack of that would stop the broadcast.
 	if !isBacklog || time.Until(turn) < leastWait || memory.Used() > memory.Limit()/2 {
 		return false
@@ -57,6 +62,17 @@ func (l *backlog) takeRoom(length time.Duration, turn time.Time, lastDone <-chan
 	}
 	l.room--
 	return true
+}
+
+// undoWait returns the date of a recorded channel's segment that has waited its turn, and leaves any other's. reading is how long its own bytes took.
+func (l *backlog) undoWait(dated, fileCame time.Time, length, reading time.Duration) time.Time {
+	if reading > min(onTimeSlack, length/2) {
+		l.came = time.Time{} // Its sender was waited for, so nothing lay unread.
+	}
+	if l.came.IsZero() {
+		return dated
+	}
+	return earliest(dated, latest(latest(l.came, fileCame), l.onTime.dueFor(length)))
 }
 
 // ask waits for the answer no longer than the segment would for its turn.

@@ -169,6 +169,7 @@ func (p *pacer) startDeadline(c *datedChunk, hasRoom bool) {
 	default:
 		c.ingested = now.At.Add(-c.unread)
 	}
+	c.ingested = p.backlog.undoWait(c.ingested, p.file.at, c.length(), now.At.Sub(p.lastCut))
 	p.realTime, p.lastCut = inRealTime(now.At.Sub(p.lastCut), c.length()), now.At
 }
 

@@ -1,5 +1,7 @@
 # A backlog leaves together if the gateway has room for it
 
+Replaced in part by [a fix for recorded channels](../../bugs/ingest/recorded-backlog-listed-late.md).
+
 ## The problem
 
 After a stall of over 4 s, all that it held up reaches the machine at once. Three segments left together, and the rest went one at a time, each with 6 s from its turn.
