@@ -104,7 +104,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Streams that ffmpeg plays and Tombola did not](decisions/ingest/quirks.md)
 - [A reconnect window is the playlist group's, and each listing brings the setting](decisions/ingest/reconnect-window.md)
 - [Timestamp repair moves time, and drops no frame](decisions/ingest/repair-moves-time.md)
-- [A backlog leaves together if the gateway has room for it](decisions/ingest/room-for-a-backlog.md)
+- [A backlog leaves together if the gateway has room for it](decisions/ingest/room-for-a-backlog.md) *(replaced in part)*
 - [Reading RTMP near its floor](decisions/ingest/rtmp-reads.md)
 - [Where to cut](decisions/ingest/segmenter.md)
 - [A gateway writes each slate itself, when the playlist's leader orders one](decisions/ingest/slates.md)
@@ -534,6 +534,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [`tombola publish` exited 0 though nothing was listed](bugs/ingest/publisher-succeeds-with-only-gaps.md)
 - [A relay's punctual burst was taken to be late](bugs/ingest/punctual-burst-taken-for-late.md)
 - [A push reopened a closed playlist without the auth webhook](bugs/ingest/push-reopens-without-the-webhook.md)
+- [A recorded channel's backlog was listed after its 6 s](bugs/ingest/recorded-backlog-listed-late.md)
 - [A sender that was refused still took the channel off air](bugs/ingest/refused-encoder-fences.md)
 - [The first segment after funds returned became a gap](bugs/ingest/refused-position-became-a-gap.md)
 - [A refused push fixed the ladder of a broadcast that had not begun](bugs/ingest/refused-push-fixes-a-ladder.md)
