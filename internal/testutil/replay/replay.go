@@ -45,6 +45,7 @@ func NewPlayer(t *testing.T, pkg string, faults ...mutant.Edit) Player {
 func (p Player) Play(t *testing.T, outcome any, flags ...string) (output string, _ error) {
 	cmd := exec.CommandContext(t.Context(), string(p), append([]string{"-test.run", "^TestPlay$"}, flags...)...)
 	cmd.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=off", "GORACE=atexit_sleep_ms=0")
+	cmd.Env = append(cmd.Env, "TMPDIR="+t.TempDir()) // Its names for temporary folders are not random either.
 	printed, err := cmd.CombinedOutput()
 	if err == nil {
 		err = json.NewDecoder(bytes.NewReader(printed)).Decode(outcome)
