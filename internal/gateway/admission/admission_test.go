@@ -272,17 +272,23 @@ func TestANewChannelThatIsTooMuchWorkIsRefusedBeforeItsFirstJob(t *testing.T) {
 }
 
 func TestAStarvedGatewayShedsThoughItsDelayComesAndGoes(t *testing.T) {
-	for waits, sheds := range map[[4]time.Duration]bool{{400, 150, 30, 500}: false, {900, 900, 30, 900}: true, {3200, 1200, 240, 4000}: true} {
+	// A cut is as deep as the waits are long, and those that make no gap cost nobody.
+	for waits, kept := range map[[4]time.Duration]int{{400, 150, 30, 500}: 400, {900, 900, 30, 900}: 250, {3200, 1200, 240, 4000}: 220} {
 		w := newWorld(admission.CPU, 600)
 		w.settled(400, 0)
-		for range 4 {
-			for _, ms := range waits {
-				w.hiccup = ms * time.Millisecond
-				w.run(admission.ObserveEvery)
+		starve := func(seconds int) {
+			for range seconds {
+				for _, ms := range waits {
+					w.hiccup = ms * time.Millisecond
+					w.run(admission.ObserveEvery)
+				}
 			}
 		}
-		assert.Equal(t, sheds, total(w.channels).refused > 0, waits)
-		assert.Zero(t, total(w.channels[:120]).refused, waits)
+		starve(1)
+		assert.Equal(t, 400, w.Status().Channels[admission.Whole], "a second of it is a hiccup")
+		starve(3)
+		assert.InDelta(t, kept, levels(w.channels)[admission.Whole], 10, waits)
+		assert.Equal(t, admission.Whole, worst(w.channels[:kept-10]), waits)
 	}
 }
 

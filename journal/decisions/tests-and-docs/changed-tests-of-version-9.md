@@ -66,7 +66,7 @@ That reader wrote the store's two changes at the end, so those have had no secon
 |---|---|---|
 | P10: a purchase at a second gateway is excused by a measured stall of the first, of 200 ms or more during the segment | Nothing tells a gateway whose core was taken from a dead one | Wider. It needs a runnable thread, so a gateway that is stuck by its own fault still fails. But the stall need not be the purchase's cause, and 200 ms is less than a sender waits. The scenarios' limits on `bought_elsewhere` still count these |
 | The oracle of the simulation of recordings | [New seeds](../recording/simulating-lost-video.md) | Stricter in five ways: above all, a listed frame is always owed. **Wider in about seven, each of which accepts a real loss or double.** Files of uploaders with no id and the same names may be lost, stored twice, or listed after a stop, if a fault held them up. A sender's unlisted video may be lost while a rival was on air, told or not. So may that of a gateway which missed "recording on". An upload may be stored twice across a suspension |
-| `TestAStarvedGatewayShedsThoughItsDelayComesAndGoes` | Admission no longer waits for 3 s, and cuts by what is served | **Weaker.** It required no refusal in the first 5 s, as in a takeover, and then 320 or 200 of 400 channels, within 10. It now takes any cut that spares the oldest 120 |
+| `TestAStarvedGatewayShedsThoughItsDelayComesAndGoes` | Admission no longer waits for 3 s, and cuts by what is served | **Weaker.** It required no refusal in the first 5 s, as in a takeover, and then 320 or 200 of 400 channels, within 10. It then took any cut that spared the oldest 120. After this reading it again bounds the cut, at 250 or 220 within 10, and requires no refusal in the first second. The 5 s are gone by design |
 | `TestAGatewayGoesBackToWhatItCarriedInOneStep` is gone, with two more tests of what admission remembered | That memory is gone | Weaker by 2 s: the test that is left wants all channels back within 5 s, and not 3 |
 | A machine that is full, but keeps up, is not late. The link no longer says how busy it is | The readings changed | Sound. The new behaviour is asserted |
 | A gateway is avoided by its mean delay, and for at most 10 s. A link is spared only for seconds. One reading of a queue does not count | [One late timer moved every channel](../gateways/avoiding-slow-gateways.md) | Sound, and as exact. A single freeze of 150 ms is no longer avoided, which is the intent |
