@@ -56,6 +56,9 @@ A bound on a gateway's clock allowed for drift in the wrong direction when it wa
 
 `TestNoReadLacksAGapThatIsDueWhateverTheOutage` restarts three real nodes, cuts their gateways off and takes their majority, while every segment is lost. Each gateway then needs up to 2 s to return. It passed 40 seeds.
 
+On real processes, with two blackouts and a gateway 400 ms away, the release had 8 and 44 late positions in two runs, and this had none in five.
+At a slow ledger neither had any, so those runs prove nothing.
+
 The model of a busy ledger cannot tell the designs apart. In 8 seeds each at 85, 110 and 150% busy, neither had an early read, and they answered 27,696 and 28,302.
 
 ## What is left

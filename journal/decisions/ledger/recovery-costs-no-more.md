@@ -50,6 +50,19 @@ An earlier run of it at 0.18 lost 2,916. A gateway's room says nothing of the le
 
 A ledger that is full before the pause cannot catch up in any order. That needs [its cut-off](cut-off.md).
 
+## With all of this version's changes
+
+The outside test's own script, at 0.18 of a core, with three runs side by side on cores that nothing else used. The host stole 0.2%. No audit broke.
+
+| | The release | Now |
+|---|---|---|
+| Median wait before the pause, ms | 273; 972; 669 | 366; 359; 1,750; 15,450; 2,140 |
+| Nine in ten playlist requests are answered again, s after | 15; not in 21; 20 | 1; 2; 0; 7; 4 |
+| Every segment is whole within 2 s again, s after | 20; not in 21; not in 21 | 9; 13; 8; 15; not in 21 |
+| Refused | None | 0; 0; 522; 1,067; 2,151 |
+
+Viewers get their playlists at once. **The target of 10 s is met in two runs of five.** In the last three the ledger was past its limit before the pause, and refused channels. The control had no incomplete segment.
+
 ## Cost
 
 - Behind a proxy that acknowledges bytes and drops them, a link is replaced after 10 s, and not 3.
