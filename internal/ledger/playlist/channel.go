@@ -47,8 +47,9 @@ type channel struct {
 	usage          History
 	unseen         unseenUsage
 	listers        listers
-	startedUnixMs  uint64 // when it last came on air, or 0 if that was before version 6
-	returnedUnixMs uint64 // when it last came back from a time off air, from version 9
+	startedUnixMs  uint64        // when it last came on air, or 0 if that was before version 6
+	returnedUnixMs uint64        // when it last came back from a time off air, from version 9
+	placeHeldUntil playview.Time // 0 until its first command of version 9 in this group
 	// beganUnderControl is false for a broadcast from before there were channel controls, which any old order would otherwise end.
 	control           ChannelControl
 	beganUnderControl bool

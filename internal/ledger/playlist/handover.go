@@ -31,7 +31,7 @@ func (ch *channel) lasting(waiting []outbox.Notice) *channel {
 	c.control.CellOrders, c.control.Settled = nil, nil
 
 	// This cell's gateways, and times of this group's clock.
-	c.heard, c.due, c.place, c.controlIsStale = 0, 0, 0, false
+	c.heard, c.placeHeldUntil, c.due, c.place, c.controlIsStale = 0, 0, 0, 0, false
 	a, u, r := &c.arbiter, &c.uploadLog, &c.reconnect
 	a.connected, a.since, a.takenOver = Reading{}, 0, 0
 	u.owner, u.clock, u.handedOver, u.heard, u.records, u.waived = "", 0, false, 0, nil, storedUpload{}

@@ -25,7 +25,7 @@ var (
 		reconnect.announcedAs
 	`)
 	localFields = strings.Fields(`
-		control.CellOrders control.Settled heard due place controlIsStale pending debuts unseen listers rightParts cues old oldSenders
+		control.CellOrders control.Settled heard placeHeldUntil due place controlIsStale pending debuts unseen listers rightParts cues old oldSenders
 		shown.Header.Withdrawals shown.Header.Reconnecting shown.Header.SinceMs
 		shown.infos shown.removed shown.encoded shown.start shown.frozen shown.nextDate shown.parts shown.reconnectWindow shown.forgotten
 		arbiter.connected arbiter.since arbiter.takenOver

@@ -189,13 +189,11 @@ func (m *Machine) run(cmd *pb.Command, hour uint32, out *Outcome) (r Result) {
 			return Result{Refusal: refusal}
 		}
 		ch.followAnnouncement()
-		last, ended, phase, heard := ch.broadcast.Number, ch.uploadLog.ended, ch.phase, ch.heardLately(m.now)
+		last, ended, phase, sinceMs := ch.broadcast.Number, ch.uploadLog.ended, ch.phase, m.SinceMs(ch.name)
 		if r = m.runOn(ch, cmd, hour, out); ch.broadcast.Number != last {
 			out.noteStart(cmd)
 		}
-		if !heard {
-			m.noteReturn(ch)
-		}
+		m.redate(ch, sinceMs)
 		out.noteEnded(ch, ended)
 		if cmd.GetLease() != nil || cmd.GetOpen() != nil {
 			r.SinceMs = m.SinceMs(ch.name)
@@ -333,6 +331,7 @@ func (m *Machine) settle(ch *channel, out *Outcome) {
 			out.ShowedGap = true
 		}
 		m.announceShown(ch, e)
+		ch.holdPlace(m.now, e)
 	}
 	phase := ch.phase
 	if ch.hasBroadcast() && ch.advance(m.now, m.version, shown) {

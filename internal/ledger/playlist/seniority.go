@@ -9,8 +9,8 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-// This file dates a channel for package rank. It keeps its date through restarts, failovers and refusals, but not through
-// a time off air. Or a tenant could hold early places with idle broadcasts, and push others out by resuming them.
+// This file dates a channel for package rank. It keeps its date through restarts, failovers and outages, for as long as it shows segments for
+// half of the time. Or a tenant could hold early places with broadcasts that are idle or nearly so, and push others out by resuming them.
 
 // sinceMs returns when the channel last came on air.
 func (ch *channel) sinceMs() uint64 { return max(ch.startedUnixMs, ch.returnedUnixMs) }
@@ -25,16 +25,33 @@ func (ch *channel) shownSinceMs() uint64 {
 
 func (ch *channel) heardLately(now playview.Time) bool { return now < ch.heard.Add(playview.OffAir) }
 
-// noteReturn follows a command, before which the channel had not been heard lately.
-func (m *Machine) noteReturn(ch *channel) {
-	if m.version >= version.V9 && ch.heardLately(m.now) && m.date > ch.sinceMs() {
+func (ch *channel) holdsPlace(now playview.Time) bool {
+	return ch.heardLately(now) && (ch.placeHeldUntil == 0 || now < ch.placeHeldUntil)
+}
+
+// holdPlace takes each entry as it is shown. A gap counts, since it may be the network's fault.
+func (ch *channel) holdPlace(now playview.Time, e *playview.Entry) {
+	if ch.placeHeldUntil != 0 && !e.Slate {
+		ch.placeHeldUntil = min(ch.placeHeldUntil+2*playview.Time(e.DurationMs), now.Add(playview.OffAir))
+	}
+}
+
+// redate follows a command, before which the channel's SinceMs was as given.
+func (m *Machine) redate(ch *channel, was uint64) {
+	if m.version < version.V9 || !ch.hasBroadcast() || !ch.heardLately(m.now) {
+		return
+	}
+	if was == 0 && m.date > ch.sinceMs() {
 		ch.returnedUnixMs = m.date
+	}
+	if was != ch.sinceMs() || ch.placeHeldUntil == 0 {
+		ch.placeHeldUntil = m.now.Add(playview.OffAir)
 	}
 }
 
 // SinceMs returns when a channel came on air, in Unix ms, or 0 if it is off air.
 func (m *Machine) SinceMs(channel string) uint64 {
-	if ch := m.channels[channel]; ch.hasBroadcast() && ch.heardLately(m.now) {
+	if ch := m.channels[channel]; ch.hasBroadcast() && ch.holdsPlace(m.now) {
 		return ch.sinceMs()
 	}
 	return 0
@@ -44,7 +61,7 @@ func (m *Machine) SinceMs(channel string) uint64 {
 func (m *Machine) OnAir() iter.Seq2[string, uint64] {
 	return func(yield func(string, uint64) bool) {
 		for _, ch := range m.timerHeap {
-			if ch.phase == onAir && ch.heardLately(m.now) && !yield(ch.name, ch.sinceMs()) {
+			if ch.phase == onAir && ch.holdsPlace(m.now) && !yield(ch.name, ch.sinceMs()) {
 				return
 			}
 		}

@@ -73,3 +73,28 @@ func TestNoTenantGetsAheadOfAChannelThatIsOnAir(t *testing.T) {
 		})
 	}
 }
+
+func TestAChannelThatHardlySendsHoldsNoPlace(t *testing.T) {
+	for name, keepAlive := range map[string]func(*testing.T, *leader, int){
+		"restarts":     func(_ *testing.T, l *leader, i int) { l.apply(newStart("early", fmt.Sprint(i))) },
+		"few segments": func(t *testing.T, l *leader, _ int) { l.send(t, "early", 0) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newLeader()
+			l.wall = 1e12
+			l.apply(newStart("early", "first"))
+			l.wait(1)
+			l.apply(newStart("uploader", "first"))
+			for i := range 6 {
+				l.wait(10_000)
+				keepAlive(t, l, i)
+				for range 5 {
+					l.send(t, "uploader", 0)
+				}
+				l.restart(t)
+			}
+			require.EqualValues(t, l.wall+1, l.machine.SinceMs("uploader"))
+			require.Negative(t, l.rankOf("uploader").Compare(l.rankOf("early")))
+		})
+	}
+}

@@ -131,6 +131,7 @@ func (ch *channel) proto() *pb.Channel {
 		Reconnect: ch.reconnect.proto(), Cues: ch.cues.proto(), MoveEpoch: ch.placement.epoch, Released: ch.placement.released,
 		RescuedUnixMs: ch.rescuedUnixMs, ControlIsStale: ch.controlIsStale, Creation: ch.creation.Proto(),
 		Undelivered: pbconv.Slice(ch.undelivered, outbox.Notice.Proto), Checkpoints: ch.checkpoints, ReturnedUnixMs: ch.returnedUnixMs,
+		PlaceHeldUntil: uint64(ch.placeHeldUntil),
 	}
 }
 
@@ -149,6 +150,7 @@ func channelOf(m *pb.Channel) (*channel, error) {
 		reconnect: reconnectStateOf(m.Reconnect), cues: cueQueueOf(m.Cues), placement: placement{m.MoveEpoch, m.Released},
 		rescuedUnixMs: m.RescuedUnixMs, creation: playview.CreationFromProto(m.Creation),
 		undelivered: pbconv.Slice(m.Undelivered, outbox.NoticeOf), checkpoints: m.Checkpoints, returnedUnixMs: m.ReturnedUnixMs,
+		placeHeldUntil: playview.Time(m.PlaceHeldUntil),
 	}
 	shown, err := playview.DecodeChange(m.Shown)
 	if err != nil {
