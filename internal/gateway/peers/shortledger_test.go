@@ -188,6 +188,7 @@ func TestALedgerThatIsShortOfCPUKeepsItsOlderChannelsWhole(t *testing.T) {
 	for _, short := range []float64{1.1, 0.85 * 1.5} {
 		eachShortage(t, fmt.Sprint(short), shortage{busy: 0.85, short: short}, func(t *testing.T, o shortageOutcome) {
 			require.Greater(t, o.kept, o.fits*2/3)
+			require.Less(t, o.commands, 3.3, "a segment takes three in calm")
 			require.Zero(t, o.refusedOfOlderHalf)
 			require.Less(t, o.lastLoss, 10*time.Second)
 		})

@@ -20,15 +20,15 @@ const (
 	longWait, calmWait, idleWait = 450 * time.Millisecond, 300 * time.Millisecond, 150 * time.Millisecond
 	// A queue must have stood for standsFor, which that of a hiccup does not.
 	standsFor = 900 * time.Millisecond
-	// floorLasts is how long the shortest wait stands for what distance and disks take.
-	floorLasts = time.Minute
+	// floorLasts is how long the shortest wait stands for what distance and disks take. A node that begins to lead in a shortage has seen no short one, so that counts up to highestFloor.
+	floorLasts, highestFloor = time.Minute, 500 * time.Millisecond
 	// From fullBusy a node is short of CPU, and under roomyBusy its shortage is over.
 	fullBusy, roomyBusy = 0.9, 0.7
 
-	// A cut leaves this share of what the node has shown that it can list.
-	slack = 0.1
+	// A cut leaves slack, of what the node has shown that it can list. A wait of deepWait needs drainSlack until it has drained.
+	slack, drainSlack, deepWait = 0.1, 0.2, time.Second
 	// Each calm step then lets risePerStep more channels in. One too many shows in the wait within probeTakes.
-	risePerStep, probeTakes = 0.05, 3500 * time.Millisecond
+	risePerStep, probeTakes = 0.05, 4500 * time.Millisecond
 	// leastKept channels cost a twentieth of what an idle ledger does, so refusing them would relieve nothing.
 	leastKept = 20
 
@@ -44,8 +44,8 @@ const (
 type Reading struct {
 	// Waits has, for each log entry, the time from its first command's arrival to the answers. Step reorders it.
 	Waits []time.Duration
-	// Listed counts the segments that those entries decided.
-	Listed int
+	// Listed sums the durations of the segments that those entries decided.
+	Listed time.Duration
 	// Busy is the share of its CPU that is in use, at the node or at a follower that it needs.
 	Busy float64
 }
@@ -58,22 +58,22 @@ type Setter struct {
 	floor    floor
 	// steps has those of the last waves, oldest first.
 	steps []step
-	// These are the last steps that followed a stall, and at which commands waited for idleWait.
-	stalledAt, waitedAt time.Time
+	// stalledAt is the last step that followed a stall.
+	stalledAt time.Time
 	// queuedAt is the step that found the queue which stands, or zero.
 	queuedAt time.Time
-	// fits is how many channels the node could list at the last cut.
-	fits float64
 }
 
 type step struct {
-	at     time.Time
-	listed int
+	at           time.Time
+	wait, listed time.Duration
+	// cutOff was in force until then.
+	cutOff rank.CutOff
 }
 
 // Resume must come before the first step of each time as leader. It goes on from the cut-off of the last one.
 func (s *Setter) Resume(now time.Time, cutOff rank.CutOff) {
-	*s = Setter{cutOff: cutOff, floor: s.floor, steps: []step{{at: now}}, waitedAt: now}
+	*s = Setter{cutOff: cutOff, floor: s.floor, steps: []step{{at: now}}}
 }
 
 // Step returns the cut-off from now on. It calls onAir, for the ranks of the node's channels in any order, only while there is one to set.
@@ -85,37 +85,49 @@ func (s *Setter) Step(now time.Time, r Reading, onAir func() []rank.Rank) rank.C
 	s.record(now, wait, r.Listed)
 	switch queued := !s.queuedAt.IsZero(); {
 	case wait < calmWait && queued:
-		s.queuedAt = time.Time{}
+		s.drained(now, onAir)
 	case wait < calmWait && s.cutOff.IsSet():
-		s.rise(r.Busy < roomyBusy || now.Sub(s.waitedAt) > probeTakes, s.inOrder(onAir()))
+		s.rise(r.Busy < roomyBusy || s.hasBeenIdle(now), s.inOrder(onAir()))
 	case wait >= calmWait && !queued:
 		s.queuedAt = now
+		s.undoRises(now)
 	case wait > longWait && now.Sub(s.queuedAt) >= standsFor:
-		s.cut(now, s.inOrder(onAir()))
+		s.cut(now, wait, s.inOrder(onAir()))
 	}
 	return s.cutOff
 }
 
-func (s *Setter) record(now time.Time, wait time.Duration, listed int) {
-	if wait >= idleWait {
-		s.waitedAt = now
-	}
+func (s *Setter) record(now time.Time, wait, listed time.Duration) {
 	// Commands that came after a queue was seen have waited in it, however long that took.
 	if now.Sub(s.steps[len(s.steps)-1].at) >= stallWait && (s.queuedAt.IsZero() || wait > now.Sub(s.queuedAt)) {
 		s.stalledAt = now
 	}
-	s.steps = append(s.steps, step{now, listed})
+	s.steps = append(s.steps, step{now, wait, listed, s.cutOff})
 	for len(s.steps) > 1 && now.Sub(s.steps[1].at) >= waves {
 		s.steps = s.steps[1:]
 	}
 }
 
+// hasBeenIdle reports whether no queue has stood for probeTakes, and commands have hardly waited on average.
+func (s *Setter) hasBeenIdle(now time.Time) bool {
+	var excess time.Duration
+	for _, step := range slices.Backward(s.steps) {
+		if now.Sub(step.at) >= probeTakes {
+			return excess < 0
+		} else if step.wait >= calmWait {
+			break
+		}
+		excess += step.wait - idleWait
+	}
+	return false
+}
+
 // listedOver returns how many channels the listings of at least the last so long amount to. It reports false if the steps do not go back so far.
 func (s *Setter) listedOver(now time.Time, span time.Duration) (channels float64, known bool) {
-	listed := 0
+	var listed time.Duration
 	for _, step := range slices.Backward(s.steps) {
 		if over := now.Sub(step.at); over >= span {
-			return float64(listed) * deadlines.SegmentLength.Seconds() / over.Seconds(), true
+			return listed.Seconds() / over.Seconds(), true
 		}
 		listed += step.listed
 	}
@@ -132,14 +144,14 @@ func (s *Setter) queueing(now time.Time, r Reading) time.Duration {
 	return r.Waits[len(r.Waits)/2] - floor
 }
 
-// inOrder adds the channels that were refused and have since gone off air. Or the first rise would let them all back in at once.
+// inOrder adds the channels that were refused and have been off air since. Or the first rise would let them all back in at once.
 func (s *Setter) inOrder(ranks []rank.Rank) []rank.Rank {
 	onAir := make(map[uint32]bool, len(ranks))
 	for _, r := range ranks {
 		onAir[r.Tie] = true
 	}
 	for _, r := range s.channels {
-		if !onAir[r.Tie] && s.cutOff.Refuses(r) {
+		if !onAir[r.Tie] && s.cutOff.IsSet() && (s.cutOff.Refuses(r) || r == r.OffAir()) {
 			ranks = append(ranks, r.OffAir())
 		}
 	}
@@ -156,7 +168,7 @@ func countKept(ranks []rank.Rank, cutOff rank.CutOff) int {
 }
 
 // cut goes by what the node has lately listed, so cuts that have yet to show do not add up.
-func (s *Setter) cut(now time.Time, ranks []rank.Rank) {
+func (s *Setter) cut(now time.Time, wait time.Duration, ranks []rank.Rank) {
 	// Channels end their segments in bunches, so a span is of whole segments.
 	span, catchesUp := deadlines.SegmentLength, now.Sub(s.stalledAt) < catchUpTakes
 	if catchesUp {
@@ -169,8 +181,34 @@ func (s *Setter) cut(now time.Time, ranks []rank.Rank) {
 	if !known || now.Sub(s.stalledAt) < restartTakes+waves || catchesUp && fits > keepsUp*float64(kept) {
 		return // As far as anyone can tell, the queue is a backlog that will pass.
 	}
-	s.fits = fits
-	s.keep(min(max(int((1-slack)*fits), leastKept), kept), ranks)
+	share := 1 - slack
+	if wait > deepWait {
+		share = 1 - drainSlack
+	}
+	if keep := max(int(share*fits), leastKept); keep < kept {
+		s.keep(keep, ranks)
+	}
+}
+
+// drained goes by all that was listed while the queue stood, since a cut goes by the worst moment.
+func (s *Setter) drained(now time.Time, onAir func() []rank.Rank) {
+	fits, _ := s.listedOver(now, min(max(now.Sub(s.queuedAt), deadlines.SegmentLength), waves))
+	if s.queuedAt = (time.Time{}); !s.cutOff.IsSet() {
+		return
+	}
+	ranks := s.inOrder(onAir())
+	if keep := int((1 - slack) * fits); keep > countKept(ranks, s.cutOff) {
+		s.keep(keep, ranks)
+	}
+}
+
+// undoRises takes back those that may have caused a queue.
+func (s *Setter) undoRises(now time.Time) {
+	for _, step := range s.steps {
+		if now.Sub(step.at) < probeTakes {
+			s.cutOff = rank.Stricter(s.cutOff, step.cutOff)
+		}
+	}
 }
 
 // rise doubles the channels once the shortage is over.
@@ -179,7 +217,7 @@ func (s *Setter) rise(over bool, ranks []rank.Rank) {
 	if over {
 		kept *= 2
 	}
-	s.keep(int(max(math.Ceil(kept*(1+risePerStep)), (1-slack)*s.fits, leastKept)), ranks)
+	s.keep(int(max(math.Ceil(kept*(1+risePerStep)), leastKept)), ranks)
 }
 
 func (s *Setter) keep(count int, ranks []rank.Rank) {
@@ -202,5 +240,5 @@ func (f *floor) observe(now time.Time, wait time.Duration) time.Duration {
 		*f = floor{wait, f.newer, now}
 	}
 	f.newer = min(f.newer, wait)
-	return min(f.newer, f.older)
+	return min(f.newer, f.older, highestFloor)
 }

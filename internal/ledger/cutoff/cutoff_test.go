@@ -33,7 +33,7 @@ func newNode(channels int) *node {
 func (n *node) run(lasts, wait time.Duration, lists int, busy float64) int {
 	for range lasts / Interval {
 		n.now = n.now.Add(Interval)
-		n.Step(n.now, Reading{[]time.Duration{wait}, lists / 4, busy}, func() []rank.Rank { return append([]rank.Rank(nil), n.onAir...) })
+		n.Step(n.now, Reading{[]time.Duration{wait}, time.Duration(lists) * Interval, busy}, func() []rank.Rank { return append([]rank.Rank(nil), n.onAir...) })
 	}
 	return countKept(n.onAir, n.cutOff)
 }
@@ -88,4 +88,20 @@ func TestATenantsFloodOfNewChannelsIsRefusedBeforeAnyOlderOne(t *testing.T) {
 		n.onAir = append(n.onAir, channel(200+i))
 	}
 	require.InDelta(t, 250, n.run(10*time.Second, time.Second, 300, 1), 20)
+}
+
+func TestARiseThatCausesAQueueIsTakenBackAtOnce(t *testing.T) {
+	n := newNode(400)
+	kept := n.run(5*time.Second, time.Second, 200, 1)
+	require.Greater(t, n.run(3*time.Second, time.Millisecond, kept, 1), kept)
+	require.Equal(t, kept, n.run(Interval, calmWait+10*time.Millisecond, kept, 1))
+}
+
+func TestANodeThatBeginsToLeadInAShortageGoesOnCutting(t *testing.T) {
+	n := newNode(400)
+	n.Setter, n.onAir = Setter{}, n.onAir[:200] // The rest are off air by now.
+	n.Resume(n.now, rank.From(channel(200)))
+	n.run(5*time.Second, 2*time.Second, 300, 1)
+	require.True(t, n.cutOff.Refuses(channel(200)))
+	require.Equal(t, 80, n.run(5*time.Second, 2*time.Second, 100, 1))
 }

@@ -52,8 +52,8 @@ func (sh *shedder) noteEntry(wait time.Duration, commands []*pb.Command, results
 	defer sh.mu.Unlock()
 	sh.reading.Waits = append(sh.reading.Waits, wait)
 	for i, cmd := range commands {
-		if cmd.GetDecide() != nil && results[i].Entry != nil {
-			sh.reading.Listed++
+		if entry := results[i].Entry; entry != nil && cmd.GetDecide() != nil {
+			sh.reading.Listed += time.Duration(entry.DurationMs) * time.Millisecond
 		}
 	}
 }

@@ -169,6 +169,8 @@ All four [broke P2](../../bugs/ledger/read-overtakes-notes-at-a-busy-ledger.md),
 
 ## What to try next
 
+The first of these became [the cut-off](cut-off.md), and [patience](../../bugs/ledger/full-leader-is-deposed.md) went in with it.
+
 - Refuse new segments while the ledger is behind. With 5% to spare, no order of the same work catches up.
 - Hold back evidence, disputes and workers' handshakes while commits are slow. With HTTP/2, they are all of the 49 ms that recovery adds.
 - Compare at least five pairs at full size. Two runs of unchanged code differ by more than most of these changes could gain.
