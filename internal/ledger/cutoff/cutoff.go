@@ -17,7 +17,7 @@ const Interval = 500 * time.Millisecond
 const (
 	// A listing waits for the ledger about three times, so from longWait a viewer soon gets it over 2 s late.
 	// From calmWait a queue stands, and under idleWait there is next to none.
-	longWait, calmWait, idleWait = 450 * time.Millisecond, 300 * time.Millisecond, 150 * time.Millisecond
+	longWait, calmWait, idleWait = 450 * time.Millisecond, 300 * time.Millisecond, 100 * time.Millisecond
 	// A queue must have stood for standsFor, which that of a hiccup does not.
 	standsFor = 900 * time.Millisecond
 	// floorLasts is how long the shortest wait stands for what distance and disks take. A node that begins to lead in a shortage has seen no short one, so that counts up to highestFloor.
@@ -42,7 +42,7 @@ const (
 
 // A Reading is what a node saw since the last step.
 type Reading struct {
-	// Waits has, for each log entry, the time from its first command's arrival to the answers. Step reorders it.
+	// Waits has, for each log entry, the time from its first command's arrival to the answers.
 	Waits []time.Duration
 	// Listed sums the durations of the segments that those entries decided.
 	Listed time.Duration
@@ -134,14 +134,15 @@ func (s *Setter) listedOver(now time.Time, span time.Duration) (channels float64
 	return 0, false
 }
 
-// queueing returns the part of the typical wait that would shrink with fewer channels.
+// queueing returns the part of the wait that would shrink with fewer channels. It goes by the shortest, since
+// a node that keeps up with little CPU has long ones all the time.
 func (s *Setter) queueing(now time.Time, r Reading) time.Duration {
-	slices.Sort(r.Waits)
-	floor := s.floor.observe(now, r.Waits[0])
+	shortest := slices.Min(r.Waits)
+	floor := s.floor.observe(now, shortest)
 	if r.Busy < fullBusy {
 		return 0
 	}
-	return r.Waits[len(r.Waits)/2] - floor
+	return shortest - floor
 }
 
 // inOrder adds the channels that were refused and have been off air since. Or the first rise would let them all back in at once.
@@ -199,6 +200,9 @@ func (s *Setter) drained(now time.Time, onAir func() []rank.Rank) {
 	ranks := s.inOrder(onAir())
 	if keep := int((1 - slack) * fits); keep > countKept(ranks, s.cutOff) {
 		s.keep(keep, ranks)
+		for i := range s.steps {
+			s.steps[i].cutOff = s.cutOff // That is no rise to undo.
+		}
 	}
 }
 
