@@ -34,9 +34,10 @@ Gateways' echoes would show the time in the socket too. But then a full link at 
 | [Cut by a share that grows with the wait; rise a fifth a second](cut-off.by-wait-alone.patch) | 0.66 to 0.70 | 0.49 to 0.50 | 0.05 to 0.08 | 0 |
 | Cut to four fifths of what was listed; rise a tenth a second | 0.83 to 0.85 | 0.74 to 0.83 | 0.31 to 0.62 | 0 |
 | The same with nine tenths | 0.91 to 0.93 | 0.87 to 0.89 | 0.02 to 0.06 | 0 |
-| **With rises undone, and a fifth of slack for a long wait** | 0.92 to 0.94 | 0.83 to 0.90 | 0.32 to 0.62 | 0 |
-| The last but one, counted from 10 s in | 0.89 to 0.94 | 0.86 to 0.90 | 0.32 to 0.48 | 0 to 0.04 |
-| **The last, counted from 10 s in** | 0.90 to 0.93 | 0.84 to 0.87 | 0.74 to 0.80 | 0.02 to 0.61 |
+| With rises undone, and a fifth of slack for a long wait | 0.92 to 0.94 | 0.83 to 0.90 | 0.32 to 0.62 | 0 |
+| **The same, by each half second's shortest wait and not its median** | 0.89 to 0.93 | 0.81 to 0.90 | 0.11 to 0.47 | 0 |
+| Nine tenths, counted from 10 s in | 0.89 to 0.94 | 0.86 to 0.90 | 0.32 to 0.48 | 0 to 0.04 |
+| With rises undone, counted from 10 s in | 0.90 to 0.93 | 0.84 to 0.87 | 0.74 to 0.80 | 0.02 to 0.61 |
 
 With the chosen rule, all channels were whole again within 5 s. No refused channel was in the older half while over half fitted, and a listed segment took 3.0 commands, as in calm.
 
@@ -44,6 +45,25 @@ With the chosen rule, all channels were whole again within 5 s. No refused chann
 - **A rise takes as long to show.** Undoing the last few at the first sign of a queue took the case of 1.5 from 0.20–0.34 to 0.58–0.78, counted from 10 s in.
 - **A sudden shortage of over a third is not met from 5 s in.** It takes 1.5 s to be sure of and 2 s to act, and by then the queue is 1.5 s long. Lower thresholds (350 and 200 ms) gave 0.73 at 1.5, but a real ledger that is whole crosses those all the time.
 - **Rising by a fixed share is too slow after a deep cut, or too fast near the limit.** So it is a tenth a second, and the channels double at each step once the CPU is under 70% busy, or commands have hardly waited for 4.5 s.
+
+## On real processes
+
+Three ledger nodes share one core, of which a loop takes an exact share. The host's speed differed by more than the shortages do: one core kept 480 channels whole on 0.16, and another lost all of them on 0.21 in the same minute. **So there is no good measure of what fits.**
+
+| Rule | Gateways; channels | Share of the core | Kept from 5 s in | The same share without a cut-off | Whole again after |
+|---|---|---|---|---|---|
+| Median wait | 3; 480 | 0.24 to 0.16 | 120 | 400 were whole, once past the first 8 s | 6 s |
+| Median wait | 3; 480 | 0.21 to 0.14 | 121 | 280 were, once past the first 16 s | 6 s, but for 17 segments |
+| Shortest wait | 3; 480 | 0.24 to 0.16 | All: it kept up, and cut nothing | | |
+| Shortest wait | 3; 600 | 0.30 to 0.20 | The same | | |
+| Shortest wait | 3; 480 | 0.21 to 0.14 | 0: it had collapsed at 0.21 | | Over 10 s |
+| Shortest wait | 12; 240 | 0.18 to 0.12 | 0: it had collapsed at 0.18 | | Over 10 s |
+
+All of their audits were clean.
+
+**The model chose the median, and was wrong.** With 400 channels whole, the real leader's median wait ran from 180 to 900 ms, and its shortest from 50 to 440, but for one of 750. By the median it cut to a third of what fitted, and each long wait undid its rises. The shortest wait costs the model little, since its waits are all alike.
+
+**Most of a small ledger's cost is not in its channels.** With 12 gateways and 40 channels on 0.14 of a core, it still had waits of 1.5 s. Of 127 ms of CPU a second, about 30 went to gateways' and workers' calls, 25 to links, 15 to Go's monitor thread, 10 to the disk and 5 to applying. Below about 0.12 of a core it is late with 20 channels, and no cut-off helps.
 
 ## Channels that are refused
 
