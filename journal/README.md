@@ -232,6 +232,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Making `memory_mb` a bound](decisions/overload/memory-budget.md)
 - [A starved gateway lets the newest viewers in first](decisions/overload/newest-first.md)
 - [One order, and a cut while a queue grows](decisions/overload/one-cut-off.md)
+- [One order of channels](decisions/overload/one-order-of-channels.md)
 - [Viewers get the CPU that broadcasts leave](decisions/overload/readers.md)
 - [Should a gateway that loses its CPU refuse at once?](decisions/overload/starved-gateway.md)
 - [A full fleet that keeps its channels whole](decisions/overload/steady-full-fleet.md)
