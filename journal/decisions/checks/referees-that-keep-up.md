@@ -72,6 +72,10 @@ It does nothing for video of over 256 kbit/s, so it helps the lab's load more th
 
 ## What is left
 
+In those three runs of `kestrel`, the p99 of the 10 s after the turn was 1.67, 1.59 and 1.36 times the mean of the other windows, for a target of 1.5. `1dcd928f` had 1.55 and 1.83. In the model the scheduler alone makes it 1.17.
+The median rises too, so the rest is probably CPU or disk on a machine that is 88% busy. The turn also falls on the first draws, 60 s into the load.
+One run at half the size, with the turn 22 s earlier, did not separate the two: 86 ms before it, 157 and 149 after it, and 97 to 170 later. Other work shared that host.
+
 Each party to a dispute has about eight segments in hand, which must all be checked. Each of those checks draws a referee for 5% of its four jobs, so 18% of them send a source.
 One coin for the whole attempt would send a quarter as many. But a colluder could then spoil four renditions at the risk of one, so it was not built.
 
