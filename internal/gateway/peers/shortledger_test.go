@@ -15,6 +15,7 @@ import (
 	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/internal/testutil/simnet"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -193,6 +194,16 @@ func TestALedgerThatIsShortOfCPUKeepsItsOlderChannelsWhole(t *testing.T) {
 			require.Less(t, o.lastLoss, 10*time.Second)
 		})
 	}
+}
+
+func TestALedgerThatSuddenlyLosesOverHalfOfItsCPUKeepsWhatFits(t *testing.T) {
+	const symptom = "the older channels were late"
+	if knownbug.Fails(t, symptom) {
+		return
+	}
+	eachShortage(t, "2", shortage{busy: 0.85, short: 2}, func(t *testing.T, o shortageOutcome) {
+		require.GreaterOrEqual(t, o.kept, o.fits*85/100, symptom)
+	})
 }
 
 func TestALedgerThatKeepsUpRefusesNobody(t *testing.T) {
