@@ -6,6 +6,7 @@ import (
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/api/tombola/v1/tombolav1connect"
+	"github.com/tombola-live/tombola/internal/gateway/status"
 	"github.com/tombola-live/tombola/internal/ledger/audience"
 	"github.com/tombola-live/tombola/internal/ledger/history"
 	"github.com/tombola-live/tombola/internal/process/pace"
@@ -30,10 +31,11 @@ func (g *gateway) reportFormats(ctx context.Context) {
 	var sender history.Sender
 	go sender.Run(ctx, g.ledger)
 	var looked time.Time
+	var filter status.FormatFilter
 	pace.Repeat(ctx, audience.ReportEvery, func() {
 		since := looked.Add(-time.Second) // A segment is noted a moment after its decision.
 		looked = time.Now()
-		for _, record := range g.Channels.Formats(since) {
+		for _, record := range filter.Due(g.Channels.Formats(since)) {
 			sender.Add(record)
 		}
 	})

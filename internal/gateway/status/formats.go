@@ -31,6 +31,38 @@ func (c *Channels) Formats(since time.Time) (records []*v1.BroadcastRecord) {
 	return records
 }
 
+// A FormatFilter passes on a broadcast's first format and its last. Every node of the ledger writes each that it is sent. Its zero value is ready.
+type FormatFilter struct {
+	// held has each broadcast of the last call, with its format if that has not been passed on.
+	held map[formatKey]*v1.BroadcastRecord
+}
+
+type formatKey struct {
+	channel string
+	number  uint64
+}
+
+// Due takes what Formats has returned, and returns the records to send. A broadcast that it no longer returns has had its last.
+func (f *FormatFilter) Due(records []*v1.BroadcastRecord) (due []*v1.BroadcastRecord) {
+	next := make(map[formatKey]*v1.BroadcastRecord, len(records))
+	for _, r := range records {
+		key := formatKey{r.Channel, r.Number}
+		if _, known := f.held[key]; known {
+			next[key] = r
+		} else {
+			next[key], due = nil, append(due, r)
+		}
+		delete(f.held, key)
+	}
+	for _, last := range f.held {
+		if last != nil {
+			due = append(due, last)
+		}
+	}
+	f.held = next
+	return due
+}
+
 func formatOf(segments []*segment) *v1.BroadcastRecord_Format {
 	var bytes, ms, frames int
 	for _, s := range segments {

@@ -93,10 +93,11 @@ func (c *Counter) Segments(now time.Time) (all []*pb.SegmentAudience) {
 		}
 		for position, t := range tallies {
 			viewers, players := t.sample.estimate()
-			all = append(all, &pb.SegmentAudience{
-				Channel: channel, Broadcast: t.broadcast, Position: uint64(position),
-				Downloads: viewers - players, Players: players, Quality: proto.CloneOf(&t.quality),
-			})
+			counted := &pb.SegmentAudience{Channel: channel, Broadcast: t.broadcast, Position: uint64(position), Downloads: viewers - players, Players: players}
+			if t.quality.Reports > 0 { // Every node of the ledger would decode an empty one.
+				counted.Quality = proto.CloneOf(&t.quality)
+			}
+			all = append(all, counted)
 		}
 	}
 	return all
