@@ -116,7 +116,11 @@ func New(network *identity.Network, id *identity.Identity) *Client {
 
 // Node returns a client that makes one attempt, at the node with this host:port.
 func (c *Client) Node(address string) tombolav1connect.LedgerServiceClient {
-	return tombolav1connect.NewLedgerServiceClient(&http.Client{Transport: c.transport}, "https://"+address, options()...)
+	return nodeAt(c.transport, address)
+}
+
+func nodeAt(via http.RoundTripper, address string) tombolav1connect.LedgerServiceClient {
+	return tombolav1connect.NewLedgerServiceClient(&http.Client{Transport: via}, "https://"+address, options()...)
 }
 
 // Restored reports whether a call was refused because the ledger has been restored since the life that it named.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"net/http"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/api/tombola/v1/tombolav1connect"
 )
@@ -11,25 +13,39 @@ import (
 // Nodes returns the addresses that the network file now names for the client's cell.
 func (c *Client) Nodes() []string { return c.cellNodes.network.Nodes() }
 
+// smallEvidenceBytes holds up no other call for long.
+const smallEvidenceBytes = 64 << 10
+
 // DisputeStores returns a maker of clients of a node's dispute store, for a key with a role.
-// Their connections are their own, so that no other call waits behind evidence.
+// Large evidence has connections of its own, so that no other call waits behind it.
 func (c *Client) DisputeStores() func(address string) tombolav1connect.DocketServiceClient {
-	apart := &Client{transport: c.cellNodes.transport.Clone()}
+	apart := c.cellNodes.transport.Clone()
 	return func(address string) tombolav1connect.DocketServiceClient {
-		return polled{apart.disputeStore(address), tombolav1connect.NewDocketServiceClient(&http.Client{Transport: c.cellNodes.caller}, "https://"+address, options()...)}
+		return smallOnCallLink{disputeStoreAt(apart, address), disputeStoreAt(c.cellNodes.caller, address)}
 	}
 }
 
-// polled makes its lists, which are many and small, on the call link.
-type polled struct {
+// smallOnCallLink spares the ledger a handshake with each gateway that a cheat has served, just when bans are urgent. The call link is open already.
+type smallOnCallLink struct {
 	tombolav1connect.DocketServiceClient
-	lists tombolav1connect.DocketServiceClient
+	small tombolav1connect.DocketServiceClient
 }
 
-func (p polled) ListDisputes(ctx context.Context, r *pb.ListDisputesRequest) (*pb.ListDisputesResponse, error) {
-	return p.lists.ListDisputes(ctx, r)
+func (s smallOnCallLink) ListDisputes(ctx context.Context, r *pb.ListDisputesRequest) (*pb.ListDisputesResponse, error) {
+	return s.small.ListDisputes(ctx, r)
 }
 
-func (c *Client) disputeStore(address string) tombolav1connect.DocketServiceClient {
-	return tombolav1connect.NewDocketServiceClient(&http.Client{Transport: c.transport}, "https://"+address, options()...)
+func (s smallOnCallLink) OfferEvidence(ctx context.Context, r *pb.OfferEvidenceRequest) (*pb.OfferEvidenceResponse, error) {
+	return s.small.OfferEvidence(ctx, r)
+}
+
+func (s smallOnCallLink) FileDispute(ctx context.Context, d *pb.Dispute) (*pb.FileDisputeResponse, error) {
+	if proto.Size(d) <= smallEvidenceBytes {
+		return s.small.FileDispute(ctx, d)
+	}
+	return s.DocketServiceClient.FileDispute(ctx, d)
+}
+
+func disputeStoreAt(via http.RoundTripper, address string) tombolav1connect.DocketServiceClient {
+	return tombolav1connect.NewDocketServiceClient(&http.Client{Transport: via}, "https://"+address, options()...)
 }

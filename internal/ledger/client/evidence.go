@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -35,7 +36,7 @@ func EvidenceTimeout(bytes int) time.Duration {
 	return evidenceGrace + time.Duration(bytes)*time.Second/slowestBytesPerSecond
 }
 
-// Deposit gives evidence to every node, on connections of their own so that no other call waits behind it.
+// Deposit gives evidence to every node. Unless it is small, that is on connections of their own, so that no other call waits behind it.
 // It goes on until most have kept it, or have refused it for good, as they do once its bond is no longer held.
 // It fails only if ctx ends first, so the caller must keep its copy until then.
 func (c *Client) Deposit(ctx context.Context, evidence *pb.Evidence) error {
@@ -55,12 +56,16 @@ func (c *Client) Deposit(ctx context.Context, evidence *pb.Evidence) error {
 
 // depositAt returns the nodes that have kept the evidence, or refused it for good.
 func (c *Client) depositAt(ctx context.Context, addresses []string, evidence *pb.Evidence) (answered []string) {
-	apart := &Client{transport: c.transport.Clone()}
-	defer apart.transport.CloseIdleConnections()
+	apart := c.transport.Clone()
+	defer apart.CloseIdleConnections()
+	via := http.RoundTripper(apart)
+	if c.caller != nil && proto.Size(evidence) <= smallEvidenceBytes {
+		via = c.caller
+	}
 	var nodes sync.WaitGroup
 	failures := make([]error, len(addresses))
 	for i, address := range addresses {
-		nodes.Go(func() { failures[i] = apart.deposit(ctx, address, evidence) })
+		nodes.Go(func() { failures[i] = deposit(ctx, via, address, evidence) })
 	}
 	nodes.Wait()
 	for i, err := range failures {
@@ -75,15 +80,15 @@ func (c *Client) depositAt(ctx context.Context, addresses []string, evidence *pb
 }
 
 // deposit waits for its turn for as long as the node answers. It gives up a node that fails for EvidenceTimeout.
-func (c *Client) deposit(ctx context.Context, address string, evidence *pb.Evidence) error {
-	disputeStore, size := c.disputeStore(address), proto.Size(evidence)
+func deposit(ctx context.Context, via http.RoundTripper, address string, evidence *pb.Evidence) error {
+	disputeStore, size := disputeStoreAt(via, address), proto.Size(evidence)
 	offer := &pb.OfferEvidenceRequest{Offers: []*pb.Dispute{{EvidenceBytes: uint64(size)}}}
 	for deadline := time.Now().Add(EvidenceTimeout(size)); ; {
 		call, cancel := context.WithDeadline(ctx, deadline)
 		turn, err := disputeStore.OfferEvidence(call, offer)
 		waiting := err == nil && !slices.Contains(turn.Answers, pb.OfferEvidenceResponse_ANSWER_SEND)
 		if err == nil && !waiting {
-			_, err = c.Node(address).KeepEvidence(call, evidence)
+			_, err = nodeAt(via, address).KeepEvidence(call, evidence)
 		}
 		if cancel(); waiting {
 			deadline = time.Now().Add(EvidenceTimeout(size))
