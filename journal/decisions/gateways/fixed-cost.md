@@ -61,6 +61,29 @@ A profile of `many-gateways` with 1,000 channels, after [a slow group was no lon
 | Those reports and `ListRecorders` go by the call link, and not by HTTP/2 | HTTP/2's own share fell from 10 to 5%. What is left is workers' polls |
 | Gateways' news of broadcasts share four writes a second at each node | From 4.5 to 3.6%. The commits were less of it than the merging of records |
 | A gateway sends a broadcast's first and last formats, and not ten | Not timed by itself |
-| Claims, offers and evidence of up to 64 KiB go by the call link | Up to 500 fewer handshakes when cheats turn, by reading. Not timed by itself |
+| Claims, offers and evidence of up to 64 KiB go by the call link | Up to 500 fewer handshakes when cheats turn, by reading. Timed only with the last change, below |
 
 `ListRecorders`, `ReadCell` and `Report` were not folded into `Sync`. Each is half a call a second from a gateway, and about 1% of that ledger.
+
+## All of `many-gateways`
+
+Six runs on 32 cores, each with a new seed. The last three have the table's last two changes, and also [the ledger's cut-off](../ledger/cut-off.md) and half an hour of other work.
+
+| Build | Stolen | Incomplete of 45,000 | p50; p99, ms | p99 in the 5 s after the cheats turn | Failed requests of viewers | Audit |
+|---|---|---|---|---|---|---|
+| `a6f60e85` | 0.3% | 330 | 205; 8,110 | Incomplete | 11,662 | Clean |
+| | 0.7% | 0 | 124; 2,190 | 3,910 | 769 | Clean |
+| | 0.5% | 82 | 140; 3,360 | Incomplete | 758 | Clean |
+| The last | 4.7%, and `perf` on the ledger | **31,088**, of which 21,496 refused | Incomplete | Incomplete | 130,260 | **P3, twice** |
+| | 0.3% | 0 | 81; 1,920 | 557 | 246 | Clean |
+| | 0.2% | 0 | 93; 1,250 | 600 | 344 | Clean |
+
+**It is whole on a quiet host, and has no slack.** The ledger uses 97 to 99% of its core. The waits of seconds that are left come mostly in the first 10 s, when broadcasts are new. The scenario's limit on the wait is still missed.
+
+**The run that lost CPU never recovered,** though channels were refused. 25 s after the cheats turned, its ledger spent 4% of its time applying playlist commands. Call links took 22%, disputes and evidence 12%, the history and viewers' counts 11%, and HTTP/2 10%. Refusing a channel removes none of those.
+
+**Its breaks of P3 are not traced,** since the record was not kept. In the one that was printed, a wrong output was in a playlist by 26.6 s, and a referee got a dispute of it from the listing gateway at 28.5 s.
+The audit found no late result to explain a dispute after the listing. Either the gateway listed what it had already disputed, or it had a cause that the audit does not know.
+
+**Viewers' requests that fail here** are, in the six commonest kinds of each whole run, playlist reads that the reader gave up on after 2 s or more, nearly all in the seconds in which listings were that late. None failed in six runs of the 400 channels, where the ledger has room.
+The ten that [once failed in a calm `half-kestrel`](../measurements/cost-of-version-8.md) were not traced.
