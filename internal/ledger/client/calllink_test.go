@@ -53,11 +53,9 @@ func TestAGatewayNeedsASecondConnectionToANodeOnlyForLargeEvidence(t *testing.T)
 		succeeds(c.RecordersAt(address).ListRecorders(ctx, &pb.ListRecordersRequest{}))
 		succeeds(disputes.OfferEvidence(ctx, &pb.OfferEvidenceRequest{}))
 		succeeds(disputes.FileDispute(ctx, &pb.Dispute{}))
-		require.NoError(t, c.Deposit(ctx, &pb.Evidence{Source: make([]byte, smallEvidenceBytes/2)}))
 		require.EqualValues(t, 1, listener.accepted.Load())
 
-		require.NoError(t, c.Deposit(ctx, &pb.Evidence{Source: make([]byte, 2*smallEvidenceBytes)}))
 		succeeds(disputes.FileDispute(ctx, &pb.Dispute{Evidence: &pb.Evidence{Source: make([]byte, 2*smallEvidenceBytes)}}))
-		require.EqualValues(t, 3, listener.accepted.Load())
+		require.EqualValues(t, 2, listener.accepted.Load())
 	})
 }

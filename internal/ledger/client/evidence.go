@@ -36,7 +36,7 @@ func EvidenceTimeout(bytes int) time.Duration {
 	return evidenceGrace + time.Duration(bytes)*time.Second/slowestBytesPerSecond
 }
 
-// Deposit gives evidence to every node. Unless it is small, that is on connections of their own, so that no other call waits behind it.
+// Deposit gives evidence to every node, on connections of their own so that no other call waits behind it.
 // It goes on until most have kept it, or have refused it for good, as they do once its bond is no longer held.
 // It fails only if ctx ends first, so the caller must keep its copy until then.
 func (c *Client) Deposit(ctx context.Context, evidence *pb.Evidence) error {
@@ -58,14 +58,10 @@ func (c *Client) Deposit(ctx context.Context, evidence *pb.Evidence) error {
 func (c *Client) depositAt(ctx context.Context, addresses []string, evidence *pb.Evidence) (answered []string) {
 	apart := c.transport.Clone()
 	defer apart.CloseIdleConnections()
-	via := http.RoundTripper(apart)
-	if c.caller != nil && proto.Size(evidence) <= smallEvidenceBytes {
-		via = c.caller
-	}
 	var nodes sync.WaitGroup
 	failures := make([]error, len(addresses))
 	for i, address := range addresses {
-		nodes.Go(func() { failures[i] = deposit(ctx, via, address, evidence) })
+		nodes.Go(func() { failures[i] = deposit(ctx, apart, address, evidence) })
 	}
 	nodes.Wait()
 	for i, err := range failures {

@@ -61,13 +61,15 @@ A profile of `many-gateways` with 1,000 channels, after [a slow group was no lon
 | Those reports and `ListRecorders` go by the call link, and not by HTTP/2 | HTTP/2's own share fell from 10 to 5%. What is left is workers' polls |
 | Gateways' news of broadcasts share four writes a second at each node | From 4.5 to 3.6%. The commits were less of it than the merging of records |
 | A gateway sends a broadcast's first and last formats, and not ten | Not timed by itself |
-| Claims, offers and evidence of up to 64 KiB go by the call link | Up to 500 fewer handshakes when cheats turn, by reading. Timed only with the last change, below |
+| Offers, and disputes of up to 64 KiB, go by the call link | Up to 500 fewer handshakes when cheats turn, by reading. Timed only with the last change, below |
 
 `ListRecorders`, `ReadCell` and `Report` were not folded into `Sync`. Each is half a call a second from a gateway, and about 1% of that ledger.
 
 ## All of `many-gateways`
 
 Six runs on 32 cores, each with a new seed. The last three have the table's last two changes, and also [the ledger's cut-off](../ledger/cut-off.md) and half an hour of other work.
+Those three also sent [small deposits of evidence](fixed-cost-deposits.patch) by the call link, which spares five handshakes for each deposit. **That is not kept, so no run is of exactly what was released.**
+`TestADepositGoesOnUntilMostNodesHaveTheEvidence` hangs with it, because its stand-ins for nodes speak only HTTP, and there was no time to replace that test and have it read.
 
 | Build | Stolen | Incomplete of 45,000 | p50; p99, ms | p99 in the 5 s after the cheats turn | Failed requests of viewers | Audit |
 |---|---|---|---|---|---|---|
