@@ -58,6 +58,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Each garbage collection gets more cores](decisions/gateways/cores-for-the-collector.md)
 - [Sending the second copy while its segment is made](decisions/gateways/early-copy.md)
 - [A gateway's cost: fewer messages lost, and memory won](decisions/gateways/fewer-messages.md)
+- [What a gateway costs by existing](decisions/gateways/fixed-cost.md)
 - [Gateway CPU at full bitrate](decisions/gateways/full-bitrate.md) *(replaced in part)*
 - [A gateway whose own link is full](decisions/gateways/full-link.md) *(replaced in part)*
 - [Gateway CPU and memory](decisions/gateways/gateway-cpu.md) *(replaced in part)*
