@@ -10,4 +10,4 @@
 
 **Tests.** `TestOneStallOfTheMachineIsNoCongestion` and `TestALinkIsSparedOnlyForSecondsHoweverOftenItHasFilled` in `internal/gateway/ownlink`.
 
-**Cost.** A link that really fills is noticed 100 ms later. One that stays narrow is given copies again after 8 s, and may fill again for a moment: in `stutter-narrow`, once in the 30 s.
+**Cost.** A link that really fills is noticed 100 ms later. One that stays narrow is given copies again after 8 s, and may fill again for a moment: in `stutter-narrow`, once in the 30 s. One seed of that scenario [missed its target](../../decisions/gateways/one-budget.md#figures), perhaps because of the reading that is left out.

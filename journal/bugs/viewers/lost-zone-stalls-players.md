@@ -17,7 +17,7 @@
 | The sender's fix | 2; 1; 7; 3 | 1,580; 1,580; 1,170; 1,170 |
 | Both | 0; 0; 0; 0 | 1,670; 1,560; 1,120; 1,110 |
 
-So about half of the stalls were the product's, and half the lab's.
+`zone-lost` itself was not run again. About half of the stalls were the product's, and half the lab's.
 
 **Not chosen.** Leaving a gateway that has accepted no connection in 300 ms, as a new broadcast does: an ingest process has idle connections to all of them. Trying another zone next: senders do not know zones.
 

@@ -82,7 +82,26 @@ Moves were 1.5% of the segments, so the budget holds, but on such machines they 
 
 ## Figures
 
-`kestrel` for 50 s on 32 cores, in turn. The later build has other changes too, among them the early copy, a new admission and fewer polls. This one was not timed by itself there.
+`kestrel` for 60 s on 32 cores, in turn, with new seeds. The new build is `1a767ad2` with late checks of small sources back on referees, so the gain is that of all changes since the release.
+
+| | `1dcd928f` | New | Target |
+|---|---|---|---|
+| p50, ms | 91; 61; 58 | 52; 55; 51 | 60 |
+| p99 | ∞; 324; 219 | 179; 184; 155 | |
+| p99.9 | ∞; 639; 405 | **348; 327; 309** | 300 |
+| Incomplete; stalls | 7,273 and 4,386; none; none | None | None |
+| p99 in the 10 s after the cheats turn | 851; 296; 287 | 249; 223; 191 | |
+| That over the median of the three windows before | None; 0.9; 1.6 | 1.4; 1.3; 1.4 | 1.5 |
+| Channels moved | 1,010; 607; 600 | 0; 0; 0 | Under 60 |
+| Second requests of the store | 5,631; 922; 577 | 0; 55; 0 | |
+| A gateway's peak MB | 1,700; 1,492; 1,453 | **1,253; 1,270; 1,234** | 1,200 |
+| Cores of gateways | 14.0; 12.8; 12.9 | 13.0; 12.9; 12.7 | |
+| Stolen, % | 0.8; 1.8; 0.9 | 0.5; 0.7; 0.1 | |
+| Audit | P2 broke; clean; clean | Clean | |
+
+The host stole more from the release in each pair, which flatters the new build. Near its p99.9 a worker or a referee computes for 140 to 200 ms, and over a third of the results are reruns' or referees'.
+
+An earlier three pairs ran for 50 s. The later build has other changes too, among them the early copy, a new admission and fewer polls. This one was not timed by itself there.
 
 | | p50, ms | p99.9 | Incomplete | Stalls | Channels moved | Peak MB |
 |---|---|---|---|---|---|---|
@@ -91,7 +110,7 @@ Moves were 1.5% of the segments, so the budget holds, but on such machines they 
 
 The host stole 1.8% in the first run of `1dcd928f`, and at most 0.4% in those of `c8634f3b`. So on a host that is quiet and quick, the old rules did not fire either, and the first column is no proof of a gain.
 
-Single runs on 4 or 8 cores, with under 0.3% stolen, no incomplete segment, no stall and a clean audit.
+Sick gateways, in single runs on 4 or 8 cores, with under 0.3% stolen, no incomplete segment, no stall and a clean audit.
 
 | ms | Any first delay moves | Only a second does | Target |
 |---|---|---|---|
@@ -99,6 +118,10 @@ Single runs on 4 or 8 cores, with under 0.3% stolen, no incomplete segment, no s
 | `stutter-narrow`, p99 | 189 | 329 | 600 |
 | `stutter-rtmp`, p99 | | 126 | 150 |
 | `stutter-freeze`, p99.9 | 823 | | 1,000 |
+
+With the final rules, seed 72 gave a p99 of 65 ms in `stutter-gateway`, and a p99.9 of 795 in `stutter-freeze`.
+**`stutter-narrow` missed with that seed: a p99 of 1,100 ms, 3 segments short of a rendition, and 3 stalls.** Its link was found full after 3.5 s, and the gateway was avoided only 9 s after that.
+I suspect the reading that is left out, since the 189 above was without that and the 329 with it. A link that is full now and then needs 800 ms with no break. [This patch](one-budget.every-reading.patch) counts every reading again.
 
 ## Options that lost
 

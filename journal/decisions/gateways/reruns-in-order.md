@@ -23,6 +23,9 @@ A worker with few cores often has two or three whole segments, and a pause there
 These are single runs on 8 cores, cut to 16 to 24 s, with under 0.3% stolen. The whole scenario allows 42 such segments.
 With a limit of 1 s the end of the queue shared the cores again, and had the slowest segments.
 
+**The one run at full length, with the limit of 2 s, was bad for another reason.** With seed 71, 30 of 42,000 segments were refused, the p99.9 was 3,060 ms, and there were 75 stalls. Nothing was refused in the five shorter runs, which had earlier builds.
+I did not keep its record, so the refusals are not traced, and the gain of 2 s over 1 s is not measured.
+
 In the scheduler's model of an operator's freeze, eight seeds, nothing changed: 63 segments over 1 s before, and 62 after.
 
 ## What stands in the way
