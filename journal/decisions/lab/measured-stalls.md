@@ -19,6 +19,9 @@ The fund bears the first purchase, so P10 holds. The audit excuses the same 1.5 
 Every 100 ms the lab reads each gateway's CPU clock, which is one system call. A sample is stalled if the process got under a tenth of its mean, and has a thread that wants a core. Two in a row are a stall.
 So a steady shortage is none, and nor is a gateway that is stuck on a lock. The cases count as `bought_elsewhere`, which `kestrel`, `cheats` and `smoke` limit to none.
 
+With the outside script at 300 channels, the release bought 16 renditions twice and failed. Of our first two runs, one bought none twice, and the other had 4 that a measured stall explained.
+At its own 180 channels the script failed for neither build.
+
 A host that freezes the whole machine, with the lab, is not seen this way.
 
 **Tests.** `TestOnlyASuddenLossOfNearlyAllCPUIsAGatewaysStall`, `TestAStallExplainsASecondPurchaseOnlyIfTheFirstGatewayHadItDuringTheSegment`.
