@@ -68,7 +68,7 @@ A profile of `many-gateways` with 1,000 channels, after [a slow group was no lon
 ## All of `many-gateways`
 
 Six runs on 32 cores, each with a new seed. The last three have the table's last two changes, and also [the ledger's cut-off](../ledger/cut-off.md) and half an hour of other work.
-Those three also sent [small deposits of evidence](fixed-cost-deposits.patch) by the call link, which spares five handshakes for each deposit. **That is not kept, so no run is of exactly what was released.**
+Those three also sent [small deposits of evidence](fixed-cost-deposits.patch) by the call link, which spares five handshakes for each deposit. **That is not kept, so no run is of exactly this code.**
 `TestADepositGoesOnUntilMostNodesHaveTheEvidence` hangs with it, because its stand-ins for nodes speak only HTTP, and there was no time to replace that test and have it read.
 
 | Build | Stolen | Incomplete of 45,000 | p50; p99, ms | p99 in the 5 s after the cheats turn | Failed requests of viewers | Audit |

@@ -19,6 +19,17 @@ In `perf`, those readings were 10.5% of the gateways' CPU and the pings 10.8%, b
 
 With up to 13 gateways, all are each other's neighbours, and nothing changes.
 
+## A lost zone
+
+`zone-lost` has six gateways, so I also ran it with 24, eight in each zone, for 50 s. The machine was shared, and the builds differ in much else. Every audit was clean.
+
+| Build | Incomplete of 1,200 | p50; p99, ms |
+|---|---|---|
+| `1ae5ea90` | 56 | 79; incomplete |
+| With neighbours, twice | 0; 0 | 76 and 67; 3,810 and 4,090 |
+
+That p99 is far above the 533 ms of six gateways. Most of it is in reading, and it is not traced.
+
 ## Options
 
 | Option | Why not |

@@ -37,3 +37,8 @@ A node of version 8 does not say that it leads, so it is treated as before. So i
 
 I first went by the heartbeat alone, since both links lead to the same port. `TestGatewayThatIsCutOffPassesItsEncodersOnAndSendsUploadersAway` cuts only the call link, as a firewall that forgets one connection does.
 The gateway then took the group for slow for 3.5 s, kept an upload that it should have sent away, and made a gap of it. The signs of life mended that. They also stop a slow node's callers from dialling it again after 6 s.
+
+## Runs
+
+`money-outage`, without waiting for its draws, and `zone-lost` met every target with a clean audit, in one run each. `kestrel-peak` on 155 machines, whose money leader is paused for 10 s, made four `UseStandby` calls in all.
+In a real outage each gateway still asks all others to be its witnesses.
