@@ -86,3 +86,24 @@ Each gateway cuts by its own trouble, and refused channels do not move to one th
 ## Results
 
 On 155 machines, `kestrel-peak` had no incomplete segment in two runs, against 9,738, with other changes of the same day. In the second, gateways refused 49 requests for the link and 520 for CPU, and each went elsewhere.
+
+The rest ran on cores of their own, of which the host stole 0.3% or less. Their speed moved by a third from run to run, and once by half. Each row is one run, unless it has several figures.
+
+| Shortage | Offered | Whole, from 5 s in | Of the refused, in the older half | Gaps | All whole again after |
+|---|---|---|---|---|---|
+| Three small gateways, 1 core to 0.67 | 370 | 312. In a ramp beside it, 305 to 330 fitted | None | 0 | 6 s |
+| Two large gateways, 1 core each to 0.67 | 880 | 692. **In a later ramp, 900 fitted**, so at most 0.77 | None | 0 | 4 s |
+| Three small gateways, 1 core to 0.45, of which they had used 0.67 to 0.88 | 330 | 89; 54; 91 | 26 to 36% | 1; 15; 34 | 4 s |
+| The same on a core so slow that they had used 0.92 and 0.95 | 330 | **0; 3** | 43% | 56; 123 | Not in 8 s |
+
+The outside test passed in the third row's runs, and **failed in the fourth's**. Its control ran on that slow core too, refused a third of its segments with no shortage, and could not tell. One run of the third row broke P9 once, by a fetch.
+Four runs of the build before passed it, with 0, 0, 1 and 146 gaps.
+
+| With earlier builds of this design | Incomplete | Gaps | Of the refused, in the older half |
+|---|---|---|---|
+| `starved`, on 7 cores | 16,510 refused, against 23,971 | 0 | 8% |
+| `squeezed`, twice | 2,667 and 2,887 refused | 1; 0 | 13%; 21% |
+| A quarter of `kestrel` on 8 cores, with 7% of each taken | None | 0 | |
+| The same with 1,850 channels in place of 1,500, which is more than fits even without that | 12% | 0 | 2% |
+
+Ten ffmpeg encoders sent over RTMP to gateways that ran for a quarter of the time. Only the newest three lost segments. They stayed connected, the log had the cause for each, and `status` named the CPU. No player was watching.
