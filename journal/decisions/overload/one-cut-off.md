@@ -107,3 +107,5 @@ Four runs of the build before passed it, with 0, 0, 1 and 146 gaps.
 | The same with 1,850 channels in place of 1,500, which is more than fits even without that | 12% | 0 | 2% |
 
 Ten ffmpeg encoders sent over RTMP to gateways that ran for a quarter of the time. Only the newest three lost segments. They stayed connected, the log had the cause for each, and `status` named the CPU. No player was watching.
+
+The last build was not run on `starved`, `squeezed` or `kestrel`. No build of this design was run on `flood`, `crowd`, `redialling-readers` or `rolling-restart`.
