@@ -179,15 +179,6 @@ func TestWhatOnlyLooksLikeCongestionIsNone(t *testing.T) {
 	}
 }
 
-func TestOneStallOfTheMachineIsNoCongestion(t *testing.T) {
-	onRig(t, func(r *rig) {
-		r.change = func(c *fakeConn) { c.path.Resent, c.path.Queue = c.path.Resent+3, 100*time.Millisecond }
-		require.Zero(t, r.run(readEvery).full)
-		r.change = func(c *fakeConn) { c.path.Queue /= 2 }
-		require.Zero(t, r.run(time.Second).full)
-	})
-}
-
 func TestTheEndOfACutIsNoCongestion(t *testing.T) {
 	onRig(t, func(r *rig) {
 		lastHeard := time.Now()
@@ -211,7 +202,6 @@ func TestALossOnAnIdleConnectionIsNoCut(t *testing.T) {
 func TestADeepQueueCountsOnlyUntilItBeginsToDrain(t *testing.T) {
 	onRig(t, func(r *rig) {
 		r.change = func(c *fakeConn) { c.path.Queue = time.Second }
-		r.run(readEvery)
 		require.Equal(t, 10, r.run(time.Second).full)
 		r.change = func(c *fakeConn) { c.path.Queue -= c.path.Queue / 8 }
 		require.Less(t, r.run(2*time.Second).full, window)

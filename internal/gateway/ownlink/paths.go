@@ -1,8 +1,6 @@
 package ownlink
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/gateway/health"
@@ -92,19 +90,9 @@ func sum(a, b health.Path) health.Path {
 	return health.Path{Packets: a.Packets + b.Packets, Lost: a.Lost + b.Lost, Queue: max(a.Queue, b.Queue)}
 }
 
-// delayOf sums what a reading's paths have lost, to compare it with another.
-func delayOf(shown map[identity.Peer]health.Path) (delay time.Duration) {
-	for _, p := range shown {
-		delay += p.Queue + time.Duration(p.Lost)*lossDelay
-	}
-	return delay
-}
-
-// judge leaves out the worst reading. When a machine stalls for a moment, one reading finds all of its paths late.
 func (p *paths) judge() health.Link {
-	worstFirst := func(a, b map[identity.Peer]health.Path) int { return cmp.Compare(delayOf(b), delayOf(a)) }
 	byNode := map[identity.Peer]health.Path{}
-	for _, shown := range slices.SortedFunc(slices.Values(p.recent), worstFirst)[1:] {
+	for _, shown := range p.recent {
 		for node, path := range shown {
 			byNode[node] = sum(byNode[node], path)
 		}

@@ -34,7 +34,6 @@ The new one is the mean over time, fading in 2 s, of every delay however small. 
 | Back after | 14 to 37 s | 2 to 10 s |
 | While avoided | The same test, so gateways near the cap of a fifth changed places | Its mean counts twice |
 | Channels that move | All, within 2 s | None for one freeze under about 320 ms. Otherwise 32, and from the third delay twice as many each time |
-| A link is full | If the last 400 ms show it | If they do without their worst 100 ms |
 | A full link is spared for | 30 s, doubling to 8 minutes | 3 s after it last was full or held a viewer back, and the 5 s for which a request holds |
 
 ## The budget
@@ -70,7 +69,7 @@ So one hiccup foretells nothing, and a move has a cost. But a gateway that stutt
 | Only at its second delay | 29; 41; 48 |
 | **At its second, or at a first that makes a mean of about 40 ms** | 23; 36; 46 |
 
-That run also found links full 147 times. Its logs were not kept, so the cause is a guess: a machine that stalls finds all of its paths late at once. That is why the worst reading is left out.
+That run also found links full 147 times. Its logs were not kept, so the cause is a guess: a machine that stalls finds all of its paths late at once. So I left the worst of a link's four readings out, and later took that back.
 
 **Neither change lowered those counts.** The next run on 155 machines lost 11% of its time to the hosts, and not 5%. It moved 7,779 channels and found 201 full links, with no incomplete segment.
 
@@ -121,7 +120,9 @@ Sick gateways, in single runs on 4 or 8 cores, with under 0.3% stolen, no incomp
 
 With the final rules, seed 72 gave a p99 of 65 ms in `stutter-gateway`, and a p99.9 of 795 in `stutter-freeze`.
 **`stutter-narrow` missed with that seed: a p99 of 1,100 ms, 3 segments short of a rendition, and 3 stalls.** Its link was found full after 3.5 s, and the gateway was avoided only 9 s after that.
-I suspect the reading that is left out, since the 189 above was without that and the 329 with it. A link that is full now and then needs 800 ms with no break. [This patch](one-budget.every-reading.patch) counts every reading again.
+I suspect the reading that is left out, since the 189 above was without that and the 329 with it. A link that is full now and then needs 800 ms with no break. It had shown no gain either, so every reading counts again. [The patch](one-budget.worst-reading.patch) is kept. Another seed had given 204 ms with it, so the cause is not proven.
+
+**`stutter-gateway` also missed once with the final rules:** 206 ms with seed 63. It is not traced. The first suspect is that a brief first freeze now moves nothing, and a gateway is forgiven sooner.
 
 ## Options that lost
 
