@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"strings"
@@ -24,6 +25,10 @@ func say(conn net.Conn, word string) error {
 func expect(conn net.Conn, word string) (string, error) {
 	message := make([]byte, 4<<10)
 	n, err := conn.Read(message)
+	if errors.Is(err, io.EOF) {
+		// Linux looks for a message, and then for the end. So it reports the end ahead of a last message that came in between.
+		n, err = conn.Read(message)
+	}
 	if err != nil {
 		return "", err
 	}

@@ -96,3 +96,9 @@ Real processes disagreed in the one pair that I ran: after a pause of 4 s, a led
 - **Giving up the segments that a cut channel has begun.** That would make a cut show at once, but their workers have been paid.
 - **[No `Open` for a segment that ends a little early](cut-off.no-early-open.patch).** Dating each lease 100 ms sooner makes no gap late, and took commands from 3 to 2 a segment. Real runs showed no gain in a shortage, since an `Open` shares its round. And a ledger that is slow sends them all again, so the saving is gone just when it is needed. With its CPU sized to be 85% busy without them, the model lost segments 18 s after an outage in 5 of 8 seeds.
 
+
+## The last runs
+
+The outside test of a starved ledger, at 0.11 of a core on the final code, passed three times by refusing: 767, 1,018 and 976 segments, with 0, 0 and 21% whole, and 7.1, 6.8 and 0.3% stolen. Twice it could not tell, since segments were late from 10 s before the shortage. That is not traced. Its control passed.
+
+In one of those two, the leader cut in the instant that it was deposed, and **the new leader never cut in 22 s of collapse.** That is open, and has no test. A guess: `noteEntry` counts a decision that ends as a gap as listed, so the ledger seems to keep up in the 30 s after a stall.

@@ -58,7 +58,7 @@ Two more changed later, and another reader found both as strict. `TestNoBroadcas
 ## Those that changed with the work on overload and speed
 
 A reader compared the differences since `1ae5ea90` with their authors' list. Nothing was run and no fault was planted for this. The new tests that replace deleted ones were mostly judged by their names.
-That reader wrote the store's two changes at the end, so those have had no second reading.
+That reader wrote the store's two changes at the end. Another read the first of them, and found it true to the new design. The second has had no second reading.
 
 ### Tests and rules that ask for less
 
