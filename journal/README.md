@@ -512,6 +512,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A gateway that lost its workers made gaps before its channels moved](bugs/ingest/gaps-at-a-gateway-without-workers.md)
 - [A gateway that is lost together with the ledger costs the others their encoders and viewers](bugs/ingest/gateway-lost-with-the-ledger-drops-encoders.md)
 - [A good stream key got a final 401 in the first seconds of an outage](bugs/ingest/good-key-gets-401-in-an-outage.md)
+- [Both ingest processes kept the ports](bugs/ingest/hand-over-ends-before-its-last-word.md)
 - [An auth webhook that hung held an encoder for 10 s, where the manual said 5](bugs/ingest/hanging-auth-webhook-holds-an-encoder.md)
 - [An ingest process blamed a cut-off gateway for being no gateway](bugs/ingest/link-port-refusal-has-no-header.md)
 - [More than four standbys stayed](bugs/ingest/more-than-four-standbys.md)
