@@ -1066,8 +1066,10 @@ type Decide struct {
 	// How much longer the media lasts than its publisher has said. Usage counts that from version 7.
 	UnstatedMs uint32 `protobuf:"varint,13,opt,name=unstated_ms,json=unstatedMs" json:"unstated_ms,omitempty"`
 	// The ids of the posted items of metadata that the listing has. The position's other items go to a later one.
-	SealedItems   []uint64           `protobuf:"fixed64,980,rep,packed,name=sealed_items,json=sealedItems" json:"sealed_items,omitempty"`
-	Reconnect     *ReconnectSettings `protobuf:"bytes,70,opt,name=reconnect" json:"reconnect,omitempty"`
+	SealedItems []uint64           `protobuf:"fixed64,980,rep,packed,name=sealed_items,json=sealedItems" json:"sealed_items,omitempty"`
+	Reconnect   *ReconnectSettings `protobuf:"bytes,70,opt,name=reconnect" json:"reconnect,omitempty"`
+	// Those of its source, whichever renditions were made.
+	Tracks        *Tracks `protobuf:"bytes,1300,opt,name=tracks" json:"tracks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1196,6 +1198,13 @@ func (x *Decide) GetSealedItems() []uint64 {
 func (x *Decide) GetReconnect() *ReconnectSettings {
 	if x != nil {
 		return x.Reconnect
+	}
+	return nil
+}
+
+func (x *Decide) GetTracks() *Tracks {
+	if x != nil {
+		return x.Tracks
 	}
 	return nil
 }
@@ -3136,7 +3145,7 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\asegment\x18\x01 \x01(\v2\x1c.tombola.playlist.v1.SegmentR\asegment\"R\n" +
 	"\x04Open\x126\n" +
 	"\asegment\x18\x01 \x01(\v2\x1c.tombola.playlist.v1.SegmentR\asegment\x12\x12\n" +
-	"\x04sole\x18\x02 \x01(\bR\x04sole\"\x85\x04\n" +
+	"\x04sole\x18\x02 \x01(\bR\x04sole\"\xc1\x04\n" +
 	"\x06Decide\x126\n" +
 	"\asegment\x18\x01 \x01(\v2\x1c.tombola.playlist.v1.SegmentR\asegment\x12\x12\n" +
 	"\x04sole\x18\x02 \x01(\bR\x04sole\x126\n" +
@@ -3154,7 +3163,9 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\vunstated_ms\x18\r \x01(\rR\n" +
 	"unstatedMs\x12(\n" +
 	"\fsealed_items\x18\xd4\a \x03(\x06B\x04\x88\xb5\x18\tR\vsealedItems\x12J\n" +
-	"\treconnect\x18F \x01(\v2&.tombola.playlist.v1.ReconnectSettingsB\x04\x88\xb5\x18\bR\treconnect\"D\n" +
+	"\treconnect\x18F \x01(\v2&.tombola.playlist.v1.ReconnectSettingsB\x04\x88\xb5\x18\bR\treconnect\x12:\n" +
+	"\x06tracks\x18\x94\n" +
+	" \x01(\v2\x1b.tombola.playlist.v1.TracksB\x04\x88\xb5\x18\tR\x06tracks\"D\n" +
 	"\x11ReconnectSettings\x12\x19\n" +
 	"\bwindow_s\x18\x01 \x01(\rR\awindowS\x12\x14\n" +
 	"\x05slate\x18\x02 \x01(\bR\x05slate\"\xd6\x01\n" +
@@ -3357,17 +3368,18 @@ var file_tombola_playlist_v1_command_proto_goTypes = []any{
 	(*UploadPart)(nil),        // 39: tombola.playlist.v1.UploadPart
 	(*Listing)(nil),           // 40: tombola.playlist.v1.Listing
 	(*Part)(nil),              // 41: tombola.playlist.v1.Part
-	(*Cue)(nil),               // 42: tombola.playlist.v1.Cue
-	(*PartInput)(nil),         // 43: tombola.playlist.v1.PartInput
-	(*Rung)(nil),              // 44: tombola.playlist.v1.Rung
-	(*Creation)(nil),          // 45: tombola.playlist.v1.Creation
-	(*Access)(nil),            // 46: tombola.playlist.v1.Access
-	(*RecordingOrder)(nil),    // 47: tombola.playlist.v1.RecordingOrder
-	(*RecordingLog)(nil),      // 48: tombola.playlist.v1.RecordingLog
-	(*Entry)(nil),             // 49: tombola.playlist.v1.Entry
-	(*Notice)(nil),            // 50: tombola.playlist.v1.Notice
-	(*Uploads)(nil),           // 51: tombola.playlist.v1.Uploads
-	(*CommittedParts)(nil),    // 52: tombola.playlist.v1.CommittedParts
+	(*Tracks)(nil),            // 42: tombola.playlist.v1.Tracks
+	(*Cue)(nil),               // 43: tombola.playlist.v1.Cue
+	(*PartInput)(nil),         // 44: tombola.playlist.v1.PartInput
+	(*Rung)(nil),              // 45: tombola.playlist.v1.Rung
+	(*Creation)(nil),          // 46: tombola.playlist.v1.Creation
+	(*Access)(nil),            // 47: tombola.playlist.v1.Access
+	(*RecordingOrder)(nil),    // 48: tombola.playlist.v1.RecordingOrder
+	(*RecordingLog)(nil),      // 49: tombola.playlist.v1.RecordingLog
+	(*Entry)(nil),             // 50: tombola.playlist.v1.Entry
+	(*Notice)(nil),            // 51: tombola.playlist.v1.Notice
+	(*Uploads)(nil),           // 52: tombola.playlist.v1.Uploads
+	(*CommittedParts)(nil),    // 53: tombola.playlist.v1.CommittedParts
 }
 var file_tombola_playlist_v1_command_proto_depIdxs = []int32{
 	36, // 0: tombola.playlist.v1.Batch.readings:type_name -> tombola.playlist.v1.Reading
@@ -3408,38 +3420,39 @@ var file_tombola_playlist_v1_command_proto_depIdxs = []int32{
 	40, // 35: tombola.playlist.v1.Decide.listing:type_name -> tombola.playlist.v1.Listing
 	41, // 36: tombola.playlist.v1.Decide.parts:type_name -> tombola.playlist.v1.Part
 	9,  // 37: tombola.playlist.v1.Decide.reconnect:type_name -> tombola.playlist.v1.ReconnectSettings
-	5,  // 38: tombola.playlist.v1.AddSlate.segment:type_name -> tombola.playlist.v1.Segment
-	40, // 39: tombola.playlist.v1.AddSlate.listing:type_name -> tombola.playlist.v1.Listing
-	9,  // 40: tombola.playlist.v1.AddSlate.reconnect:type_name -> tombola.playlist.v1.ReconnectSettings
-	42, // 41: tombola.playlist.v1.Post.cue:type_name -> tombola.playlist.v1.Cue
-	5,  // 42: tombola.playlist.v1.AddPart.segment:type_name -> tombola.playlist.v1.Segment
-	41, // 43: tombola.playlist.v1.AddPart.part:type_name -> tombola.playlist.v1.Part
-	43, // 44: tombola.playlist.v1.AddPart.input:type_name -> tombola.playlist.v1.PartInput
-	5,  // 45: tombola.playlist.v1.GapReport.segment:type_name -> tombola.playlist.v1.Segment
-	5,  // 46: tombola.playlist.v1.Dispute.segment:type_name -> tombola.playlist.v1.Segment
-	5,  // 47: tombola.playlist.v1.Abort.segment:type_name -> tombola.playlist.v1.Segment
-	44, // 48: tombola.playlist.v1.Start.ladder:type_name -> tombola.playlist.v1.Rung
-	20, // 49: tombola.playlist.v1.Start.sender:type_name -> tombola.playlist.v1.Sender
-	45, // 50: tombola.playlist.v1.Start.creation:type_name -> tombola.playlist.v1.Creation
-	21, // 51: tombola.playlist.v1.Sender.switch:type_name -> tombola.playlist.v1.Switch
-	46, // 52: tombola.playlist.v1.ChannelControl.access:type_name -> tombola.playlist.v1.Access
-	47, // 53: tombola.playlist.v1.ChannelControl.recording:type_name -> tombola.playlist.v1.RecordingOrder
-	48, // 54: tombola.playlist.v1.ChannelControl.recording_log:type_name -> tombola.playlist.v1.RecordingLog
-	26, // 55: tombola.playlist.v1.ChannelControl.counted:type_name -> tombola.playlist.v1.CountedEnd
-	27, // 56: tombola.playlist.v1.ChannelControl.cell_orders:type_name -> tombola.playlist.v1.CellOrder
-	35, // 57: tombola.playlist.v1.Collect.answers:type_name -> tombola.playlist.v1.Collect.Answer
-	45, // 58: tombola.playlist.v1.Report.creation:type_name -> tombola.playlist.v1.Creation
-	49, // 59: tombola.playlist.v1.Result.entry:type_name -> tombola.playlist.v1.Entry
-	50, // 60: tombola.playlist.v1.Result.notices:type_name -> tombola.playlist.v1.Notice
-	51, // 61: tombola.playlist.v1.Result.uploads:type_name -> tombola.playlist.v1.Uploads
-	52, // 62: tombola.playlist.v1.Result.committed:type_name -> tombola.playlist.v1.CommittedParts
-	42, // 63: tombola.playlist.v1.Result.cues:type_name -> tombola.playlist.v1.Cue
-	34, // 64: tombola.playlist.v1.Result.demand:type_name -> tombola.playlist.v1.Demand
-	65, // [65:65] is the sub-list for method output_type
-	65, // [65:65] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	42, // 38: tombola.playlist.v1.Decide.tracks:type_name -> tombola.playlist.v1.Tracks
+	5,  // 39: tombola.playlist.v1.AddSlate.segment:type_name -> tombola.playlist.v1.Segment
+	40, // 40: tombola.playlist.v1.AddSlate.listing:type_name -> tombola.playlist.v1.Listing
+	9,  // 41: tombola.playlist.v1.AddSlate.reconnect:type_name -> tombola.playlist.v1.ReconnectSettings
+	43, // 42: tombola.playlist.v1.Post.cue:type_name -> tombola.playlist.v1.Cue
+	5,  // 43: tombola.playlist.v1.AddPart.segment:type_name -> tombola.playlist.v1.Segment
+	41, // 44: tombola.playlist.v1.AddPart.part:type_name -> tombola.playlist.v1.Part
+	44, // 45: tombola.playlist.v1.AddPart.input:type_name -> tombola.playlist.v1.PartInput
+	5,  // 46: tombola.playlist.v1.GapReport.segment:type_name -> tombola.playlist.v1.Segment
+	5,  // 47: tombola.playlist.v1.Dispute.segment:type_name -> tombola.playlist.v1.Segment
+	5,  // 48: tombola.playlist.v1.Abort.segment:type_name -> tombola.playlist.v1.Segment
+	45, // 49: tombola.playlist.v1.Start.ladder:type_name -> tombola.playlist.v1.Rung
+	20, // 50: tombola.playlist.v1.Start.sender:type_name -> tombola.playlist.v1.Sender
+	46, // 51: tombola.playlist.v1.Start.creation:type_name -> tombola.playlist.v1.Creation
+	21, // 52: tombola.playlist.v1.Sender.switch:type_name -> tombola.playlist.v1.Switch
+	47, // 53: tombola.playlist.v1.ChannelControl.access:type_name -> tombola.playlist.v1.Access
+	48, // 54: tombola.playlist.v1.ChannelControl.recording:type_name -> tombola.playlist.v1.RecordingOrder
+	49, // 55: tombola.playlist.v1.ChannelControl.recording_log:type_name -> tombola.playlist.v1.RecordingLog
+	26, // 56: tombola.playlist.v1.ChannelControl.counted:type_name -> tombola.playlist.v1.CountedEnd
+	27, // 57: tombola.playlist.v1.ChannelControl.cell_orders:type_name -> tombola.playlist.v1.CellOrder
+	35, // 58: tombola.playlist.v1.Collect.answers:type_name -> tombola.playlist.v1.Collect.Answer
+	46, // 59: tombola.playlist.v1.Report.creation:type_name -> tombola.playlist.v1.Creation
+	50, // 60: tombola.playlist.v1.Result.entry:type_name -> tombola.playlist.v1.Entry
+	51, // 61: tombola.playlist.v1.Result.notices:type_name -> tombola.playlist.v1.Notice
+	52, // 62: tombola.playlist.v1.Result.uploads:type_name -> tombola.playlist.v1.Uploads
+	53, // 63: tombola.playlist.v1.Result.committed:type_name -> tombola.playlist.v1.CommittedParts
+	43, // 64: tombola.playlist.v1.Result.cues:type_name -> tombola.playlist.v1.Cue
+	34, // 65: tombola.playlist.v1.Result.demand:type_name -> tombola.playlist.v1.Demand
+	66, // [66:66] is the sub-list for method output_type
+	66, // [66:66] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_tombola_playlist_v1_command_proto_init() }

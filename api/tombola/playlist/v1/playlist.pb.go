@@ -324,6 +324,60 @@ func (x *Listing) GetEndedBreak() *EndedBreak {
 	return nil
 }
 
+// Tracks are those of a source.
+type Tracks struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Video bool                   `protobuf:"varint,1,opt,name=video" json:"video,omitempty"`
+	// An aac.Format, or 0 without sound.
+	Sound         uint32 `protobuf:"varint,2,opt,name=sound" json:"sound,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tracks) Reset() {
+	*x = Tracks{}
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tracks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tracks) ProtoMessage() {}
+
+func (x *Tracks) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tracks.ProtoReflect.Descriptor instead.
+func (*Tracks) Descriptor() ([]byte, []int) {
+	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Tracks) GetVideo() bool {
+	if x != nil {
+		return x.Video
+	}
+	return false
+}
+
+func (x *Tracks) GetSound() uint32 {
+	if x != nil {
+		return x.Sound
+	}
+	return 0
+}
+
 // A Cue is an item of timed metadata, or the start or end of an ad break.
 type Cue struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -339,7 +393,7 @@ type Cue struct {
 
 func (x *Cue) Reset() {
 	*x = Cue{}
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[3]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -351,7 +405,7 @@ func (x *Cue) String() string {
 func (*Cue) ProtoMessage() {}
 
 func (x *Cue) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[3]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -364,7 +418,7 @@ func (x *Cue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cue.ProtoReflect.Descriptor instead.
 func (*Cue) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{3}
+	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Cue) GetKind() uint32 {
@@ -399,7 +453,7 @@ type EndedBreak struct {
 
 func (x *EndedBreak) Reset() {
 	*x = EndedBreak{}
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[4]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -411,7 +465,7 @@ func (x *EndedBreak) String() string {
 func (*EndedBreak) ProtoMessage() {}
 
 func (x *EndedBreak) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[4]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -424,7 +478,7 @@ func (x *EndedBreak) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedBreak.ProtoReflect.Descriptor instead.
 func (*EndedBreak) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{4}
+	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *EndedBreak) GetPosition() uint64 {
@@ -460,7 +514,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[5]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -472,7 +526,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[5]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -485,7 +539,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{5}
+	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Entry) GetPosition() uint64 {
@@ -554,7 +608,7 @@ type Access struct {
 
 func (x *Access) Reset() {
 	*x = Access{}
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[6]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -566,7 +620,7 @@ func (x *Access) String() string {
 func (*Access) ProtoMessage() {}
 
 func (x *Access) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[6]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -579,7 +633,7 @@ func (x *Access) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Access.ProtoReflect.Descriptor instead.
 func (*Access) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{6}
+	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Access) GetVersion() uint64 {
@@ -649,8 +703,10 @@ type Change struct {
 	// The sender is away, and the reconnect window keeps the playlist open.
 	Reconnecting bool `protobuf:"varint,70,opt,name=reconnecting" json:"reconnecting,omitempty"`
 	// When the channel came on air, in Unix ms, or 0 once it has ended. It is never stored.
-	SinceMs uint64  `protobuf:"varint,1100,opt,name=since_ms,json=sinceMs" json:"since_ms,omitempty"`
-	Access  *Access `protobuf:"bytes,30,opt,name=access" json:"access,omitempty"`
+	SinceMs uint64 `protobuf:"varint,1100,opt,name=since_ms,json=sinceMs" json:"since_ms,omitempty"`
+	// Those of the sources that the playlist has shown since it opened. From version 9.
+	Tracks *Tracks `protobuf:"bytes,1300,opt,name=tracks" json:"tracks,omitempty"`
+	Access *Access `protobuf:"bytes,30,opt,name=access" json:"access,omitempty"`
 	// Only a recorder's feed has it.
 	RecordingLog  *RecordingLog `protobuf:"bytes,31,opt,name=recording_log,json=recordingLog" json:"recording_log,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -659,7 +715,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[7]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -671,7 +727,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[7]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -684,7 +740,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{7}
+	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Change) GetRevision() uint64 {
@@ -806,6 +862,13 @@ func (x *Change) GetSinceMs() uint64 {
 	return 0
 }
 
+func (x *Change) GetTracks() *Tracks {
+	if x != nil {
+		return x.Tracks
+	}
+	return nil
+}
+
 func (x *Change) GetAccess() *Access {
 	if x != nil {
 		return x.Access
@@ -835,7 +898,7 @@ type RecordingOrder struct {
 
 func (x *RecordingOrder) Reset() {
 	*x = RecordingOrder{}
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[8]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -847,7 +910,7 @@ func (x *RecordingOrder) String() string {
 func (*RecordingOrder) ProtoMessage() {}
 
 func (x *RecordingOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[8]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -860,7 +923,7 @@ func (x *RecordingOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordingOrder.ProtoReflect.Descriptor instead.
 func (*RecordingOrder) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{8}
+	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RecordingOrder) GetChangedUnixMs() int64 {
@@ -902,7 +965,7 @@ type RecordingLog struct {
 
 func (x *RecordingLog) Reset() {
 	*x = RecordingLog{}
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[9]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +977,7 @@ func (x *RecordingLog) String() string {
 func (*RecordingLog) ProtoMessage() {}
 
 func (x *RecordingLog) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[9]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +990,7 @@ func (x *RecordingLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordingLog.ProtoReflect.Descriptor instead.
 func (*RecordingLog) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{9}
+	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RecordingLog) GetChangedUnixMs() int64 {
@@ -974,7 +1037,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[10]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -986,7 +1049,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[10]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -999,7 +1062,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{10}
+	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Notice) GetNumber() uint64 {
@@ -1140,7 +1203,7 @@ type Creation struct {
 
 func (x *Creation) Reset() {
 	*x = Creation{}
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[11]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1152,7 +1215,7 @@ func (x *Creation) String() string {
 func (*Creation) ProtoMessage() {}
 
 func (x *Creation) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[11]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1165,7 +1228,7 @@ func (x *Creation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Creation.ProtoReflect.Descriptor instead.
 func (*Creation) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{11}
+	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Creation) GetAccount() string {
@@ -1194,7 +1257,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[12]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1206,7 +1269,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[12]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1219,7 +1282,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{12}
+	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Reading) GetClock() uint64 {
@@ -1249,7 +1312,7 @@ type RecordingLog_Step struct {
 
 func (x *RecordingLog_Step) Reset() {
 	*x = RecordingLog_Step{}
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[13]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1261,7 +1324,7 @@ func (x *RecordingLog_Step) String() string {
 func (*RecordingLog_Step) ProtoMessage() {}
 
 func (x *RecordingLog_Step) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[13]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1274,7 +1337,7 @@ func (x *RecordingLog_Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordingLog_Step.ProtoReflect.Descriptor instead.
 func (*RecordingLog_Step) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{9, 0}
+	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *RecordingLog_Step) GetFrom() uint64 {
@@ -1341,7 +1404,10 @@ const file_tombola_playlist_v1_playlist_proto_rawDesc = "" +
 	"\n" +
 	"break_cues\x18G \x03(\v2\x18.tombola.playlist.v1.CueB\x04\x88\xb5\x18\bR\tbreakCues\x12F\n" +
 	"\vended_break\x18H \x01(\v2\x1f.tombola.playlist.v1.EndedBreakB\x04\x88\xb5\x18\bR\n" +
-	"endedBreak\"L\n" +
+	"endedBreak\"4\n" +
+	"\x06Tracks\x12\x14\n" +
+	"\x05video\x18\x01 \x01(\bR\x05video\x12\x14\n" +
+	"\x05sound\x18\x02 \x01(\rR\x05sound\"L\n" +
 	"\x03Cue\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1d\n" +
@@ -1367,7 +1433,7 @@ const file_tombola_playlist_v1_playlist_proto_rawDesc = "" +
 	"creationId\x12\x1b\n" +
 	"\tfirst_own\x18\x04 \x01(\x04R\bfirstOwn\x12\x18\n" +
 	"\adeleted\x18\x05 \x01(\bR\adeleted\x12\x1c\n" +
-	"\trecreated\x18\x06 \x01(\bR\trecreated\"\xe9\x05\n" +
+	"\trecreated\x18\x06 \x01(\bR\trecreated\"\xa5\x06\n" +
 	"\x06Change\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12(\n" +
@@ -1388,7 +1454,9 @@ const file_tombola_playlist_v1_playlist_proto_rawDesc = "" +
 	"soundHoles\x12#\n" +
 	"\rpicture_holes\x18\x0f \x01(\x04R\fpictureHoles\x12(\n" +
 	"\freconnecting\x18F \x01(\bB\x04\x88\xb5\x18\bR\freconnecting\x12 \n" +
-	"\bsince_ms\x18\xcc\b \x01(\x04B\x04\x88\xb5\x18\tR\asinceMs\x123\n" +
+	"\bsince_ms\x18\xcc\b \x01(\x04B\x04\x88\xb5\x18\tR\asinceMs\x12:\n" +
+	"\x06tracks\x18\x94\n" +
+	" \x01(\v2\x1b.tombola.playlist.v1.TracksB\x04\x88\xb5\x18\tR\x06tracks\x123\n" +
 	"\x06access\x18\x1e \x01(\v2\x1b.tombola.playlist.v1.AccessR\x06access\x12F\n" +
 	"\rrecording_log\x18\x1f \x01(\v2!.tombola.playlist.v1.RecordingLogR\frecordingLog\"~\n" +
 	"\x0eRecordingOrder\x12&\n" +
@@ -1447,43 +1515,45 @@ func file_tombola_playlist_v1_playlist_proto_rawDescGZIP() []byte {
 	return file_tombola_playlist_v1_playlist_proto_rawDescData
 }
 
-var file_tombola_playlist_v1_playlist_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_tombola_playlist_v1_playlist_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_tombola_playlist_v1_playlist_proto_goTypes = []any{
 	(*Rung)(nil),              // 0: tombola.playlist.v1.Rung
 	(*Rendition)(nil),         // 1: tombola.playlist.v1.Rendition
 	(*Listing)(nil),           // 2: tombola.playlist.v1.Listing
-	(*Cue)(nil),               // 3: tombola.playlist.v1.Cue
-	(*EndedBreak)(nil),        // 4: tombola.playlist.v1.EndedBreak
-	(*Entry)(nil),             // 5: tombola.playlist.v1.Entry
-	(*Access)(nil),            // 6: tombola.playlist.v1.Access
-	(*Change)(nil),            // 7: tombola.playlist.v1.Change
-	(*RecordingOrder)(nil),    // 8: tombola.playlist.v1.RecordingOrder
-	(*RecordingLog)(nil),      // 9: tombola.playlist.v1.RecordingLog
-	(*Notice)(nil),            // 10: tombola.playlist.v1.Notice
-	(*Creation)(nil),          // 11: tombola.playlist.v1.Creation
-	(*Reading)(nil),           // 12: tombola.playlist.v1.Reading
-	(*RecordingLog_Step)(nil), // 13: tombola.playlist.v1.RecordingLog.Step
-	(*Part)(nil),              // 14: tombola.playlist.v1.Part
-	(*Withdrawal)(nil),        // 15: tombola.playlist.v1.Withdrawal
+	(*Tracks)(nil),            // 3: tombola.playlist.v1.Tracks
+	(*Cue)(nil),               // 4: tombola.playlist.v1.Cue
+	(*EndedBreak)(nil),        // 5: tombola.playlist.v1.EndedBreak
+	(*Entry)(nil),             // 6: tombola.playlist.v1.Entry
+	(*Access)(nil),            // 7: tombola.playlist.v1.Access
+	(*Change)(nil),            // 8: tombola.playlist.v1.Change
+	(*RecordingOrder)(nil),    // 9: tombola.playlist.v1.RecordingOrder
+	(*RecordingLog)(nil),      // 10: tombola.playlist.v1.RecordingLog
+	(*Notice)(nil),            // 11: tombola.playlist.v1.Notice
+	(*Creation)(nil),          // 12: tombola.playlist.v1.Creation
+	(*Reading)(nil),           // 13: tombola.playlist.v1.Reading
+	(*RecordingLog_Step)(nil), // 14: tombola.playlist.v1.RecordingLog.Step
+	(*Part)(nil),              // 15: tombola.playlist.v1.Part
+	(*Withdrawal)(nil),        // 16: tombola.playlist.v1.Withdrawal
 }
 var file_tombola_playlist_v1_playlist_proto_depIdxs = []int32{
 	1,  // 0: tombola.playlist.v1.Listing.renditions:type_name -> tombola.playlist.v1.Rendition
-	3,  // 1: tombola.playlist.v1.Listing.break_cues:type_name -> tombola.playlist.v1.Cue
-	4,  // 2: tombola.playlist.v1.Listing.ended_break:type_name -> tombola.playlist.v1.EndedBreak
+	4,  // 1: tombola.playlist.v1.Listing.break_cues:type_name -> tombola.playlist.v1.Cue
+	5,  // 2: tombola.playlist.v1.Listing.ended_break:type_name -> tombola.playlist.v1.EndedBreak
 	2,  // 3: tombola.playlist.v1.Entry.listing:type_name -> tombola.playlist.v1.Listing
 	0,  // 4: tombola.playlist.v1.Change.ladder:type_name -> tombola.playlist.v1.Rung
-	5,  // 5: tombola.playlist.v1.Change.entries:type_name -> tombola.playlist.v1.Entry
-	14, // 6: tombola.playlist.v1.Change.parts:type_name -> tombola.playlist.v1.Part
-	15, // 7: tombola.playlist.v1.Change.withdrawals:type_name -> tombola.playlist.v1.Withdrawal
-	6,  // 8: tombola.playlist.v1.Change.access:type_name -> tombola.playlist.v1.Access
-	9,  // 9: tombola.playlist.v1.Change.recording_log:type_name -> tombola.playlist.v1.RecordingLog
-	13, // 10: tombola.playlist.v1.RecordingLog.steps:type_name -> tombola.playlist.v1.RecordingLog.Step
-	11, // 11: tombola.playlist.v1.Notice.creation:type_name -> tombola.playlist.v1.Creation
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	6,  // 5: tombola.playlist.v1.Change.entries:type_name -> tombola.playlist.v1.Entry
+	15, // 6: tombola.playlist.v1.Change.parts:type_name -> tombola.playlist.v1.Part
+	16, // 7: tombola.playlist.v1.Change.withdrawals:type_name -> tombola.playlist.v1.Withdrawal
+	3,  // 8: tombola.playlist.v1.Change.tracks:type_name -> tombola.playlist.v1.Tracks
+	7,  // 9: tombola.playlist.v1.Change.access:type_name -> tombola.playlist.v1.Access
+	10, // 10: tombola.playlist.v1.Change.recording_log:type_name -> tombola.playlist.v1.RecordingLog
+	14, // 11: tombola.playlist.v1.RecordingLog.steps:type_name -> tombola.playlist.v1.RecordingLog.Step
+	12, // 12: tombola.playlist.v1.Notice.creation:type_name -> tombola.playlist.v1.Creation
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_tombola_playlist_v1_playlist_proto_init() }
@@ -1498,7 +1568,7 @@ func file_tombola_playlist_v1_playlist_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_playlist_v1_playlist_proto_rawDesc), len(file_tombola_playlist_v1_playlist_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

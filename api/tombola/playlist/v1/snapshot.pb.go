@@ -805,8 +805,9 @@ type Slot struct {
 	Committed  *CommittedParts `protobuf:"bytes,15,opt,name=committed" json:"committed,omitempty"`
 	PartsShown uint32          `protobuf:"varint,16,opt,name=parts_shown,json=partsShown" json:"parts_shown,omitempty"`
 	// The hour and the price of the last AddPart, from version 7.
-	PartsHour     uint32 `protobuf:"varint,17,opt,name=parts_hour,json=partsHour" json:"parts_hour,omitempty"`
-	PartsPrice    uint64 `protobuf:"varint,18,opt,name=parts_price,json=partsPrice" json:"parts_price,omitempty"`
+	PartsHour     uint32  `protobuf:"varint,17,opt,name=parts_hour,json=partsHour" json:"parts_hour,omitempty"`
+	PartsPrice    uint64  `protobuf:"varint,18,opt,name=parts_price,json=partsPrice" json:"parts_price,omitempty"`
+	Tracks        *Tracks `protobuf:"bytes,1300,opt,name=tracks" json:"tracks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -965,6 +966,13 @@ func (x *Slot) GetPartsPrice() uint64 {
 		return x.PartsPrice
 	}
 	return 0
+}
+
+func (x *Slot) GetTracks() *Tracks {
+	if x != nil {
+		return x.Tracks
+	}
+	return nil
 }
 
 type Debut struct {
@@ -1572,7 +1580,7 @@ const file_tombola_playlist_v1_snapshot_proto_rawDesc = "" +
 	"\x05price\x18\x03 \x01(\x04R\x05price\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04last\x18\x05 \x01(\x04R\x04last\x12<\n" +
-	"\blistings\x18\x06 \x03(\v2 .tombola.playlist.v1.UnseenUsageR\blistings\"\x9d\x05\n" +
+	"\blistings\x18\x06 \x03(\v2 .tombola.playlist.v1.UnseenUsageR\blistings\"\xd9\x05\n" +
 	"\x04Slot\x120\n" +
 	"\x05entry\x18\x01 \x01(\v2\x1a.tombola.playlist.v1.EntryR\x05entry\x12\x18\n" +
 	"\adecided\x18\x02 \x01(\bR\adecided\x12\x16\n" +
@@ -1596,7 +1604,9 @@ const file_tombola_playlist_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
 	"parts_hour\x18\x11 \x01(\rR\tpartsHour\x12\x1f\n" +
 	"\vparts_price\x18\x12 \x01(\x04R\n" +
-	"partsPrice\"s\n" +
+	"partsPrice\x12:\n" +
+	"\x06tracks\x18\x94\n" +
+	" \x01(\v2\x1b.tombola.playlist.v1.TracksB\x04\x88\xb5\x18\tR\x06tracks\"s\n" +
 	"\x05Debut\x12\x1c\n" +
 	"\tbroadcast\x18\x01 \x01(\x04R\tbroadcast\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -1671,9 +1681,10 @@ var file_tombola_playlist_v1_snapshot_proto_goTypes = []any{
 	(*Entry)(nil),             // 23: tombola.playlist.v1.Entry
 	(*UploadPart)(nil),        // 24: tombola.playlist.v1.UploadPart
 	(*CommittedParts)(nil),    // 25: tombola.playlist.v1.CommittedParts
-	(*ReconnectSettings)(nil), // 26: tombola.playlist.v1.ReconnectSettings
-	(*EndedBreak)(nil),        // 27: tombola.playlist.v1.EndedBreak
-	(*Cue)(nil),               // 28: tombola.playlist.v1.Cue
+	(*Tracks)(nil),            // 26: tombola.playlist.v1.Tracks
+	(*ReconnectSettings)(nil), // 27: tombola.playlist.v1.ReconnectSettings
+	(*EndedBreak)(nil),        // 28: tombola.playlist.v1.EndedBreak
+	(*Cue)(nil),               // 29: tombola.playlist.v1.Cue
 }
 var file_tombola_playlist_v1_snapshot_proto_depIdxs = []int32{
 	1,  // 0: tombola.playlist.v1.Snapshot.outbox:type_name -> tombola.playlist.v1.Outbox
@@ -1703,16 +1714,17 @@ var file_tombola_playlist_v1_snapshot_proto_depIdxs = []int32{
 	17, // 24: tombola.playlist.v1.Slot.ingested:type_name -> tombola.playlist.v1.Reading
 	24, // 25: tombola.playlist.v1.Slot.binding:type_name -> tombola.playlist.v1.UploadPart
 	25, // 26: tombola.playlist.v1.Slot.committed:type_name -> tombola.playlist.v1.CommittedParts
-	26, // 27: tombola.playlist.v1.ReconnectState.settings:type_name -> tombola.playlist.v1.ReconnectSettings
-	13, // 28: tombola.playlist.v1.CueQueue.posts:type_name -> tombola.playlist.v1.CueQueue.Posted
-	27, // 29: tombola.playlist.v1.CueQueue.open_break:type_name -> tombola.playlist.v1.EndedBreak
-	21, // 30: tombola.playlist.v1.Outbox.Letter.notice:type_name -> tombola.playlist.v1.Notice
-	28, // 31: tombola.playlist.v1.CueQueue.Posted.cue:type_name -> tombola.playlist.v1.Cue
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	26, // 27: tombola.playlist.v1.Slot.tracks:type_name -> tombola.playlist.v1.Tracks
+	27, // 28: tombola.playlist.v1.ReconnectState.settings:type_name -> tombola.playlist.v1.ReconnectSettings
+	13, // 29: tombola.playlist.v1.CueQueue.posts:type_name -> tombola.playlist.v1.CueQueue.Posted
+	28, // 30: tombola.playlist.v1.CueQueue.open_break:type_name -> tombola.playlist.v1.EndedBreak
+	21, // 31: tombola.playlist.v1.Outbox.Letter.notice:type_name -> tombola.playlist.v1.Notice
+	29, // 32: tombola.playlist.v1.CueQueue.Posted.cue:type_name -> tombola.playlist.v1.Cue
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_tombola_playlist_v1_snapshot_proto_init() }
