@@ -34,7 +34,17 @@ type ReadCellRequest struct {
 	// Verdicts whose outcome the gateway has not seen. The cell commits them before it answers.
 	Verdicts []*ConvictRequest `protobuf:"bytes,6,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
 	// The highest number of the orders and closings that the gateway has applied.
-	NewestOrder   uint32 `protobuf:"varint,7,opt,name=newest_order,json=newestOrder,proto3" json:"newest_order,omitempty"`
+	NewestOrder uint32 `protobuf:"varint,7,opt,name=newest_order,json=newestOrder,proto3" json:"newest_order,omitempty"`
+	// A node of version 8 ignores the rest.
+	// A copy that has no room for all channels asks for these, as in SyncRequest, while it cannot read the money group.
+	Channels          []string `protobuf:"bytes,940,rep,name=channels,proto3" json:"channels,omitempty"`
+	ImportedKeyHashes [][]byte `protobuf:"bytes,941,rep,name=imported_key_hashes,json=importedKeyHashes,proto3" json:"imported_key_hashes,omitempty"`
+	// No channel that the copy lacks has changed between this version and the copy's own.
+	LackedVersion uint64 `protobuf:"varint,942,opt,name=lacked_version,json=lackedVersion,proto3" json:"lacked_version,omitempty"`
+	// Such a copy also holds the channels that are on air, in case the cell fails too.
+	WantsLive bool `protobuf:"varint,943,opt,name=wants_live,json=wantsLive,proto3" json:"wants_live,omitempty"`
+	// The gateway would call these off air, unless they have moved to another cell.
+	MayHaveLeft   []string `protobuf:"bytes,944,rep,name=may_have_left,json=mayHaveLeft,proto3" json:"may_have_left,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -118,6 +128,41 @@ func (x *ReadCellRequest) GetNewestOrder() uint32 {
 	return 0
 }
 
+func (x *ReadCellRequest) GetChannels() []string {
+	if x != nil {
+		return x.Channels
+	}
+	return nil
+}
+
+func (x *ReadCellRequest) GetImportedKeyHashes() [][]byte {
+	if x != nil {
+		return x.ImportedKeyHashes
+	}
+	return nil
+}
+
+func (x *ReadCellRequest) GetLackedVersion() uint64 {
+	if x != nil {
+		return x.LackedVersion
+	}
+	return 0
+}
+
+func (x *ReadCellRequest) GetWantsLive() bool {
+	if x != nil {
+		return x.WantsLive
+	}
+	return false
+}
+
+func (x *ReadCellRequest) GetMayHaveLeft() []string {
+	if x != nil {
+		return x.MayHaveLeft
+	}
+	return nil
+}
+
 type ReadCellResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The gateway may act on its copy, with these bans and orders, for as long as after a Sync.
@@ -129,7 +174,13 @@ type ReadCellResponse struct {
 	// A copy below this version may lack bans that the cell has dropped. It is 0 if the copy is of another life.
 	Floor uint64 `protobuf:"varint,5,opt,name=floor,proto3" json:"floor,omitempty"`
 	// The lease does not cover these channels.
-	Closings      []*Closing `protobuf:"bytes,930,rep,name=closings,proto3" json:"closings,omitempty"`
+	Closings []*Closing `protobuf:"bytes,930,rep,name=closings,proto3" json:"closings,omitempty"`
+	// Those that were asked for, if the cell has them as they were at the copy's version. A cell on nodes of its own has none of their secrets.
+	Channels []*Channel `protobuf:"bytes,940,rep,name=channels,proto3" json:"channels,omitempty"`
+	// The names of the cell's channels that are on air or reconnecting.
+	Live []string `protobuf:"bytes,943,rep,name=live,proto3" json:"live,omitempty"`
+	// Those of may_have_left that the cell has given up.
+	Left          []string `protobuf:"bytes,944,rep,name=left,proto3" json:"left,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -202,6 +253,27 @@ func (x *ReadCellResponse) GetFloor() uint64 {
 func (x *ReadCellResponse) GetClosings() []*Closing {
 	if x != nil {
 		return x.Closings
+	}
+	return nil
+}
+
+func (x *ReadCellResponse) GetChannels() []*Channel {
+	if x != nil {
+		return x.Channels
+	}
+	return nil
+}
+
+func (x *ReadCellResponse) GetLive() []string {
+	if x != nil {
+		return x.Live
+	}
+	return nil
+}
+
+func (x *ReadCellResponse) GetLeft() []string {
+	if x != nil {
+		return x.Left
 	}
 	return nil
 }
@@ -1678,7 +1750,7 @@ var File_tombola_v1_cell_proto protoreflect.FileDescriptor
 const file_tombola_v1_cell_proto_rawDesc = "" +
 	"\n" +
 	"\x15tombola/v1/cell.proto\x12\n" +
-	"tombola.v1\x1a\x17tombola/v1/docket.proto\x1a\x17tombola/v1/ledger.proto\x1a\x19tombola/v1/recorder.proto\x1a\x18tombola/v1/records.proto\"\x92\x02\n" +
+	"tombola.v1\x1a\x17tombola/v1/docket.proto\x1a\x17tombola/v1/ledger.proto\x1a\x19tombola/v1/recorder.proto\x1a\x18tombola/v1/records.proto\"\xcd\x03\n" +
 	"\x0fReadCellRequest\x12 \n" +
 	"\flife_unix_ms\x18\x01 \x01(\x03R\n" +
 	"lifeUnixMs\x12\x18\n" +
@@ -1688,14 +1760,23 @@ const file_tombola_v1_cell_proto_rawDesc = "" +
 	"wantsLease\x125\n" +
 	"\bdisputes\x18\x05 \x01(\v2\x19.tombola.v1.DisputeCursorR\bdisputes\x126\n" +
 	"\bverdicts\x18\x06 \x03(\v2\x1a.tombola.v1.ConvictRequestR\bverdicts\x12!\n" +
-	"\fnewest_order\x18\a \x01(\rR\vnewestOrder\"\x82\x02\n" +
+	"\fnewest_order\x18\a \x01(\rR\vnewestOrder\x12\x1b\n" +
+	"\bchannels\x18\xac\a \x03(\tR\bchannels\x12/\n" +
+	"\x13imported_key_hashes\x18\xad\a \x03(\fR\x11importedKeyHashes\x12&\n" +
+	"\x0elacked_version\x18\xae\a \x01(\x04R\rlackedVersion\x12\x1e\n" +
+	"\n" +
+	"wants_live\x18\xaf\a \x01(\bR\twantsLive\x12#\n" +
+	"\rmay_have_left\x18\xb0\a \x03(\tR\vmayHaveLeft\"\xde\x02\n" +
 	"\x10ReadCellResponse\x12\x16\n" +
 	"\x06leased\x18\x01 \x01(\bR\x06leased\x12*\n" +
 	"\x04bans\x18\x02 \x03(\v2\x16.tombola.v1.ConvictionR\x04bans\x12-\n" +
 	"\x06orders\x18\x03 \x03(\v2\x15.tombola.v1.CellOrderR\x06orders\x123\n" +
 	"\bdisputes\x18\x04 \x01(\v2\x17.tombola.v1.DisputeNewsR\bdisputes\x12\x14\n" +
 	"\x05floor\x18\x05 \x01(\x04R\x05floor\x120\n" +
-	"\bclosings\x18\xa2\a \x03(\v2\x13.tombola.v1.ClosingR\bclosings\"U\n" +
+	"\bclosings\x18\xa2\a \x03(\v2\x13.tombola.v1.ClosingR\bclosings\x120\n" +
+	"\bchannels\x18\xac\a \x03(\v2\x13.tombola.v1.ChannelR\bchannels\x12\x13\n" +
+	"\x04live\x18\xaf\a \x03(\tR\x04live\x12\x13\n" +
+	"\x04left\x18\xb0\a \x03(\tR\x04left\"U\n" +
 	"\aClosing\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -1878,17 +1959,17 @@ var file_tombola_v1_cell_proto_goTypes = []any{
 	(*ConvictRequest)(nil),           // 27: tombola.v1.ConvictRequest
 	(*Conviction)(nil),               // 28: tombola.v1.Conviction
 	(*DisputeNews)(nil),              // 29: tombola.v1.DisputeNews
-	(*InspectResponse)(nil),          // 30: tombola.v1.InspectResponse
-	(*Holder)(nil),                   // 31: tombola.v1.Holder
-	(*UpdateChannelRequest)(nil),     // 32: tombola.v1.UpdateChannelRequest
-	(*TakedownCursor)(nil),           // 33: tombola.v1.TakedownCursor
-	(*TakedownFeed)(nil),             // 34: tombola.v1.TakedownFeed
-	(*Rules)(nil),                    // 35: tombola.v1.Rules
-	(*Life)(nil),                     // 36: tombola.v1.Life
-	(*Cell)(nil),                     // 37: tombola.v1.Cell
-	(*Activity)(nil),                 // 38: tombola.v1.Activity
-	(*Account)(nil),                  // 39: tombola.v1.Account
-	(*Channel)(nil),                  // 40: tombola.v1.Channel
+	(*Channel)(nil),                  // 30: tombola.v1.Channel
+	(*InspectResponse)(nil),          // 31: tombola.v1.InspectResponse
+	(*Holder)(nil),                   // 32: tombola.v1.Holder
+	(*UpdateChannelRequest)(nil),     // 33: tombola.v1.UpdateChannelRequest
+	(*TakedownCursor)(nil),           // 34: tombola.v1.TakedownCursor
+	(*TakedownFeed)(nil),             // 35: tombola.v1.TakedownFeed
+	(*Rules)(nil),                    // 36: tombola.v1.Rules
+	(*Life)(nil),                     // 37: tombola.v1.Life
+	(*Cell)(nil),                     // 38: tombola.v1.Cell
+	(*Activity)(nil),                 // 39: tombola.v1.Activity
+	(*Account)(nil),                  // 40: tombola.v1.Account
 	(*Gateway)(nil),                  // 41: tombola.v1.Gateway
 	(*Engine)(nil),                   // 42: tombola.v1.Engine
 	(*ListRevokedRequest)(nil),       // 43: tombola.v1.ListRevokedRequest
@@ -1903,60 +1984,61 @@ var file_tombola_v1_cell_proto_depIdxs = []int32{
 	9,  // 3: tombola.v1.ReadCellResponse.orders:type_name -> tombola.v1.CellOrder
 	29, // 4: tombola.v1.ReadCellResponse.disputes:type_name -> tombola.v1.DisputeNews
 	2,  // 5: tombola.v1.ReadCellResponse.closings:type_name -> tombola.v1.Closing
-	22, // 6: tombola.v1.InspectCellResponse.standby:type_name -> tombola.v1.InspectCellResponse.StandbyEntry
-	9,  // 7: tombola.v1.InspectCellResponse.orders:type_name -> tombola.v1.CellOrder
-	30, // 8: tombola.v1.InspectCellResponse.ledger:type_name -> tombola.v1.InspectResponse
-	31, // 9: tombola.v1.RaiseFloorRequest.revoked:type_name -> tombola.v1.Holder
-	28, // 10: tombola.v1.RaiseFloorRequest.convictions:type_name -> tombola.v1.Conviction
-	32, // 11: tombola.v1.CellOrder.request:type_name -> tombola.v1.UpdateChannelRequest
-	27, // 12: tombola.v1.ReportCellRequest.verdicts:type_name -> tombola.v1.ConvictRequest
-	9,  // 13: tombola.v1.ReportCellRequest.orders:type_name -> tombola.v1.CellOrder
-	33, // 14: tombola.v1.ReadCatalogRequest.takedowns:type_name -> tombola.v1.TakedownCursor
-	23, // 15: tombola.v1.ReadCatalogRequest.forgotten:type_name -> tombola.v1.ReadCatalogRequest.ForgottenEntry
-	24, // 16: tombola.v1.Catalog.records:type_name -> tombola.v1.Catalog.Record
-	34, // 17: tombola.v1.Catalog.takedowns:type_name -> tombola.v1.TakedownFeed
-	35, // 18: tombola.v1.Catalog.rules:type_name -> tombola.v1.Rules
-	36, // 19: tombola.v1.Catalog.life:type_name -> tombola.v1.Life
-	36, // 20: tombola.v1.Catalog.earlier_lives:type_name -> tombola.v1.Life
-	25, // 21: tombola.v1.Catalog.forgetting:type_name -> tombola.v1.Catalog.ForgettingEntry
-	37, // 22: tombola.v1.Catalog.cell:type_name -> tombola.v1.Cell
-	38, // 23: tombola.v1.DescribeChannelsResponse.activities:type_name -> tombola.v1.Activity
-	39, // 24: tombola.v1.Catalog.Record.account:type_name -> tombola.v1.Account
-	40, // 25: tombola.v1.Catalog.Record.channel:type_name -> tombola.v1.Channel
-	41, // 26: tombola.v1.Catalog.Record.gateway:type_name -> tombola.v1.Gateway
-	42, // 27: tombola.v1.Catalog.Record.engine:type_name -> tombola.v1.Engine
-	31, // 28: tombola.v1.Catalog.Record.revoked:type_name -> tombola.v1.Holder
-	0,  // 29: tombola.v1.CellService.ReadCell:input_type -> tombola.v1.ReadCellRequest
-	27, // 30: tombola.v1.CellService.FileVerdict:input_type -> tombola.v1.ConvictRequest
-	32, // 31: tombola.v1.CellService.StopChannel:input_type -> tombola.v1.UpdateChannelRequest
-	4,  // 32: tombola.v1.CellService.InspectCell:input_type -> tombola.v1.InspectCellRequest
-	6,  // 33: tombola.v1.CellService.RaiseFloor:input_type -> tombola.v1.RaiseFloorRequest
-	43, // 34: tombola.v1.CellService.ListRevokedInCell:input_type -> tombola.v1.ListRevokedRequest
-	8,  // 35: tombola.v1.CellService.AwaitCellArchive:input_type -> tombola.v1.AwaitCellArchiveRequest
-	14, // 36: tombola.v1.CellService.AwaitControls:input_type -> tombola.v1.AwaitControlsRequest
-	16, // 37: tombola.v1.CellService.DescribeChannels:input_type -> tombola.v1.DescribeChannelsRequest
-	18, // 38: tombola.v1.CellService.ReleaseChannel:input_type -> tombola.v1.ReleaseChannelRequest
-	20, // 39: tombola.v1.CellService.AdoptChannel:input_type -> tombola.v1.AdoptChannelRequest
-	10, // 40: tombola.v1.ReportService.ReportCell:input_type -> tombola.v1.ReportCellRequest
-	12, // 41: tombola.v1.ReportService.ReadCatalog:input_type -> tombola.v1.ReadCatalogRequest
-	1,  // 42: tombola.v1.CellService.ReadCell:output_type -> tombola.v1.ReadCellResponse
-	3,  // 43: tombola.v1.CellService.FileVerdict:output_type -> tombola.v1.FileVerdictResponse
-	44, // 44: tombola.v1.CellService.StopChannel:output_type -> tombola.v1.ListChannelsResponse
-	5,  // 45: tombola.v1.CellService.InspectCell:output_type -> tombola.v1.InspectCellResponse
-	7,  // 46: tombola.v1.CellService.RaiseFloor:output_type -> tombola.v1.RaiseFloorResponse
-	45, // 47: tombola.v1.CellService.ListRevokedInCell:output_type -> tombola.v1.ListRevokedResponse
-	46, // 48: tombola.v1.CellService.AwaitCellArchive:output_type -> tombola.v1.AwaitArchiveResponse
-	15, // 49: tombola.v1.CellService.AwaitControls:output_type -> tombola.v1.AwaitControlsResponse
-	17, // 50: tombola.v1.CellService.DescribeChannels:output_type -> tombola.v1.DescribeChannelsResponse
-	19, // 51: tombola.v1.CellService.ReleaseChannel:output_type -> tombola.v1.ReleaseChannelResponse
-	21, // 52: tombola.v1.CellService.AdoptChannel:output_type -> tombola.v1.AdoptChannelResponse
-	11, // 53: tombola.v1.ReportService.ReportCell:output_type -> tombola.v1.ReportCellResponse
-	13, // 54: tombola.v1.ReportService.ReadCatalog:output_type -> tombola.v1.Catalog
-	42, // [42:55] is the sub-list for method output_type
-	29, // [29:42] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	30, // 6: tombola.v1.ReadCellResponse.channels:type_name -> tombola.v1.Channel
+	22, // 7: tombola.v1.InspectCellResponse.standby:type_name -> tombola.v1.InspectCellResponse.StandbyEntry
+	9,  // 8: tombola.v1.InspectCellResponse.orders:type_name -> tombola.v1.CellOrder
+	31, // 9: tombola.v1.InspectCellResponse.ledger:type_name -> tombola.v1.InspectResponse
+	32, // 10: tombola.v1.RaiseFloorRequest.revoked:type_name -> tombola.v1.Holder
+	28, // 11: tombola.v1.RaiseFloorRequest.convictions:type_name -> tombola.v1.Conviction
+	33, // 12: tombola.v1.CellOrder.request:type_name -> tombola.v1.UpdateChannelRequest
+	27, // 13: tombola.v1.ReportCellRequest.verdicts:type_name -> tombola.v1.ConvictRequest
+	9,  // 14: tombola.v1.ReportCellRequest.orders:type_name -> tombola.v1.CellOrder
+	34, // 15: tombola.v1.ReadCatalogRequest.takedowns:type_name -> tombola.v1.TakedownCursor
+	23, // 16: tombola.v1.ReadCatalogRequest.forgotten:type_name -> tombola.v1.ReadCatalogRequest.ForgottenEntry
+	24, // 17: tombola.v1.Catalog.records:type_name -> tombola.v1.Catalog.Record
+	35, // 18: tombola.v1.Catalog.takedowns:type_name -> tombola.v1.TakedownFeed
+	36, // 19: tombola.v1.Catalog.rules:type_name -> tombola.v1.Rules
+	37, // 20: tombola.v1.Catalog.life:type_name -> tombola.v1.Life
+	37, // 21: tombola.v1.Catalog.earlier_lives:type_name -> tombola.v1.Life
+	25, // 22: tombola.v1.Catalog.forgetting:type_name -> tombola.v1.Catalog.ForgettingEntry
+	38, // 23: tombola.v1.Catalog.cell:type_name -> tombola.v1.Cell
+	39, // 24: tombola.v1.DescribeChannelsResponse.activities:type_name -> tombola.v1.Activity
+	40, // 25: tombola.v1.Catalog.Record.account:type_name -> tombola.v1.Account
+	30, // 26: tombola.v1.Catalog.Record.channel:type_name -> tombola.v1.Channel
+	41, // 27: tombola.v1.Catalog.Record.gateway:type_name -> tombola.v1.Gateway
+	42, // 28: tombola.v1.Catalog.Record.engine:type_name -> tombola.v1.Engine
+	32, // 29: tombola.v1.Catalog.Record.revoked:type_name -> tombola.v1.Holder
+	0,  // 30: tombola.v1.CellService.ReadCell:input_type -> tombola.v1.ReadCellRequest
+	27, // 31: tombola.v1.CellService.FileVerdict:input_type -> tombola.v1.ConvictRequest
+	33, // 32: tombola.v1.CellService.StopChannel:input_type -> tombola.v1.UpdateChannelRequest
+	4,  // 33: tombola.v1.CellService.InspectCell:input_type -> tombola.v1.InspectCellRequest
+	6,  // 34: tombola.v1.CellService.RaiseFloor:input_type -> tombola.v1.RaiseFloorRequest
+	43, // 35: tombola.v1.CellService.ListRevokedInCell:input_type -> tombola.v1.ListRevokedRequest
+	8,  // 36: tombola.v1.CellService.AwaitCellArchive:input_type -> tombola.v1.AwaitCellArchiveRequest
+	14, // 37: tombola.v1.CellService.AwaitControls:input_type -> tombola.v1.AwaitControlsRequest
+	16, // 38: tombola.v1.CellService.DescribeChannels:input_type -> tombola.v1.DescribeChannelsRequest
+	18, // 39: tombola.v1.CellService.ReleaseChannel:input_type -> tombola.v1.ReleaseChannelRequest
+	20, // 40: tombola.v1.CellService.AdoptChannel:input_type -> tombola.v1.AdoptChannelRequest
+	10, // 41: tombola.v1.ReportService.ReportCell:input_type -> tombola.v1.ReportCellRequest
+	12, // 42: tombola.v1.ReportService.ReadCatalog:input_type -> tombola.v1.ReadCatalogRequest
+	1,  // 43: tombola.v1.CellService.ReadCell:output_type -> tombola.v1.ReadCellResponse
+	3,  // 44: tombola.v1.CellService.FileVerdict:output_type -> tombola.v1.FileVerdictResponse
+	44, // 45: tombola.v1.CellService.StopChannel:output_type -> tombola.v1.ListChannelsResponse
+	5,  // 46: tombola.v1.CellService.InspectCell:output_type -> tombola.v1.InspectCellResponse
+	7,  // 47: tombola.v1.CellService.RaiseFloor:output_type -> tombola.v1.RaiseFloorResponse
+	45, // 48: tombola.v1.CellService.ListRevokedInCell:output_type -> tombola.v1.ListRevokedResponse
+	46, // 49: tombola.v1.CellService.AwaitCellArchive:output_type -> tombola.v1.AwaitArchiveResponse
+	15, // 50: tombola.v1.CellService.AwaitControls:output_type -> tombola.v1.AwaitControlsResponse
+	17, // 51: tombola.v1.CellService.DescribeChannels:output_type -> tombola.v1.DescribeChannelsResponse
+	19, // 52: tombola.v1.CellService.ReleaseChannel:output_type -> tombola.v1.ReleaseChannelResponse
+	21, // 53: tombola.v1.CellService.AdoptChannel:output_type -> tombola.v1.AdoptChannelResponse
+	11, // 54: tombola.v1.ReportService.ReportCell:output_type -> tombola.v1.ReportCellResponse
+	13, // 55: tombola.v1.ReportService.ReadCatalog:output_type -> tombola.v1.Catalog
+	43, // [43:56] is the sub-list for method output_type
+	30, // [30:43] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_tombola_v1_cell_proto_init() }
