@@ -7,6 +7,7 @@
 package tombolav1
 
 import (
+	_ "github.com/tombola-live/tombola/api/tombola/options/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -651,9 +652,11 @@ func (x *ListDisputesRequest) GetSerial() uint64 {
 type ListDisputesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In the same era as the request's, the disputes are those that have changed since. In another they are all.
-	Era           uint64     `protobuf:"varint,1,opt,name=era,proto3" json:"era,omitempty"`
-	Serial        uint64     `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
-	Disputes      []*Dispute `protobuf:"bytes,3,rep,name=disputes,proto3" json:"disputes,omitempty"`
+	Era      uint64     `protobuf:"varint,1,opt,name=era,proto3" json:"era,omitempty"`
+	Serial   uint64     `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
+	Disputes []*Dispute `protobuf:"bytes,3,rep,name=disputes,proto3" json:"disputes,omitempty"`
+	// On the same terms.
+	Held          []*HeldClaim `protobuf:"bytes,4,rep,name=held,proto3" json:"held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -709,6 +712,67 @@ func (x *ListDisputesResponse) GetDisputes() []*Dispute {
 	return nil
 }
 
+func (x *ListDisputesResponse) GetHeld() []*HeldClaim {
+	if x != nil {
+		return x.Held
+	}
+	return nil
+}
+
+// A HeldClaim is one that a node has refused, since no leader could tell it whether the gateway that filed it is revoked.
+// A reader that knows may go by it.
+type HeldClaim struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Claim         *Dispute               `protobuf:"bytes,1,opt,name=claim,proto3" json:"claim,omitempty"`
+	Gateway       string                 `protobuf:"bytes,2,opt,name=gateway,proto3" json:"gateway,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeldClaim) Reset() {
+	*x = HeldClaim{}
+	mi := &file_tombola_v1_docket_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeldClaim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeldClaim) ProtoMessage() {}
+
+func (x *HeldClaim) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_docket_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeldClaim.ProtoReflect.Descriptor instead.
+func (*HeldClaim) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_docket_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *HeldClaim) GetClaim() *Dispute {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
+}
+
+func (x *HeldClaim) GetGateway() string {
+	if x != nil {
+		return x.Gateway
+	}
+	return ""
+}
+
 type GetDisputeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Receipt       []byte                 `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
@@ -718,7 +782,7 @@ type GetDisputeRequest struct {
 
 func (x *GetDisputeRequest) Reset() {
 	*x = GetDisputeRequest{}
-	mi := &file_tombola_v1_docket_proto_msgTypes[9]
+	mi := &file_tombola_v1_docket_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -730,7 +794,7 @@ func (x *GetDisputeRequest) String() string {
 func (*GetDisputeRequest) ProtoMessage() {}
 
 func (x *GetDisputeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_docket_proto_msgTypes[9]
+	mi := &file_tombola_v1_docket_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -743,7 +807,7 @@ func (x *GetDisputeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDisputeRequest.ProtoReflect.Descriptor instead.
 func (*GetDisputeRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_docket_proto_rawDescGZIP(), []int{9}
+	return file_tombola_v1_docket_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetDisputeRequest) GetReceipt() []byte {
@@ -767,7 +831,7 @@ type FiledVerdict struct {
 
 func (x *FiledVerdict) Reset() {
 	*x = FiledVerdict{}
-	mi := &file_tombola_v1_docket_proto_msgTypes[10]
+	mi := &file_tombola_v1_docket_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -779,7 +843,7 @@ func (x *FiledVerdict) String() string {
 func (*FiledVerdict) ProtoMessage() {}
 
 func (x *FiledVerdict) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_docket_proto_msgTypes[10]
+	mi := &file_tombola_v1_docket_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -792,7 +856,7 @@ func (x *FiledVerdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FiledVerdict.ProtoReflect.Descriptor instead.
 func (*FiledVerdict) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_docket_proto_rawDescGZIP(), []int{10}
+	return file_tombola_v1_docket_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FiledVerdict) GetReceipt() []byte {
@@ -828,7 +892,7 @@ type KeptVerdict struct {
 
 func (x *KeptVerdict) Reset() {
 	*x = KeptVerdict{}
-	mi := &file_tombola_v1_docket_proto_msgTypes[11]
+	mi := &file_tombola_v1_docket_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -840,7 +904,7 @@ func (x *KeptVerdict) String() string {
 func (*KeptVerdict) ProtoMessage() {}
 
 func (x *KeptVerdict) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_docket_proto_msgTypes[11]
+	mi := &file_tombola_v1_docket_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -853,7 +917,7 @@ func (x *KeptVerdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptVerdict.ProtoReflect.Descriptor instead.
 func (*KeptVerdict) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_docket_proto_rawDescGZIP(), []int{11}
+	return file_tombola_v1_docket_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *KeptVerdict) GetVerdict() []byte {
@@ -875,7 +939,7 @@ var File_tombola_v1_docket_proto protoreflect.FileDescriptor
 const file_tombola_v1_docket_proto_rawDesc = "" +
 	"\n" +
 	"\x17tombola/v1/docket.proto\x12\n" +
-	"tombola.v1\"\xb9\x01\n" +
+	"tombola.v1\x1a tombola/options/v1/options.proto\"\xb9\x01\n" +
 	"\bEvidence\x12\x1e\n" +
 	"\n" +
 	"conviction\x18\x01 \x01(\fR\n" +
@@ -921,11 +985,15 @@ const file_tombola_v1_docket_proto_rawDesc = "" +
 	"\x13FileDisputeResponse\"?\n" +
 	"\x13ListDisputesRequest\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x16\n" +
-	"\x06serial\x18\x02 \x01(\x04R\x06serial\"q\n" +
+	"\x06serial\x18\x02 \x01(\x04R\x06serial\"\xa2\x01\n" +
 	"\x14ListDisputesResponse\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12/\n" +
-	"\bdisputes\x18\x03 \x03(\v2\x13.tombola.v1.DisputeR\bdisputes\"-\n" +
+	"\bdisputes\x18\x03 \x03(\v2\x13.tombola.v1.DisputeR\bdisputes\x12/\n" +
+	"\x04held\x18\x04 \x03(\v2\x15.tombola.v1.HeldClaimB\x04\x88\xb5\x18\tR\x04held\"P\n" +
+	"\tHeldClaim\x12)\n" +
+	"\x05claim\x18\x01 \x01(\v2\x13.tombola.v1.DisputeR\x05claim\x12\x18\n" +
+	"\agateway\x18\x02 \x01(\tR\agateway\"-\n" +
 	"\x11GetDisputeRequest\x12\x18\n" +
 	"\areceipt\x18\x01 \x01(\fR\areceipt\"h\n" +
 	"\fFiledVerdict\x12\x18\n" +
@@ -956,7 +1024,7 @@ func file_tombola_v1_docket_proto_rawDescGZIP() []byte {
 }
 
 var file_tombola_v1_docket_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_tombola_v1_docket_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_tombola_v1_docket_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_tombola_v1_docket_proto_goTypes = []any{
 	(Dispute_Ruling)(0),               // 0: tombola.v1.Dispute.Ruling
 	(OfferEvidenceResponse_Answer)(0), // 1: tombola.v1.OfferEvidenceResponse.Answer
@@ -969,9 +1037,10 @@ var file_tombola_v1_docket_proto_goTypes = []any{
 	(*FileDisputeResponse)(nil),       // 8: tombola.v1.FileDisputeResponse
 	(*ListDisputesRequest)(nil),       // 9: tombola.v1.ListDisputesRequest
 	(*ListDisputesResponse)(nil),      // 10: tombola.v1.ListDisputesResponse
-	(*GetDisputeRequest)(nil),         // 11: tombola.v1.GetDisputeRequest
-	(*FiledVerdict)(nil),              // 12: tombola.v1.FiledVerdict
-	(*KeptVerdict)(nil),               // 13: tombola.v1.KeptVerdict
+	(*HeldClaim)(nil),                 // 11: tombola.v1.HeldClaim
+	(*GetDisputeRequest)(nil),         // 12: tombola.v1.GetDisputeRequest
+	(*FiledVerdict)(nil),              // 13: tombola.v1.FiledVerdict
+	(*KeptVerdict)(nil),               // 14: tombola.v1.KeptVerdict
 }
 var file_tombola_v1_docket_proto_depIdxs = []int32{
 	0,  // 0: tombola.v1.Dispute.ruling:type_name -> tombola.v1.Dispute.Ruling
@@ -981,20 +1050,22 @@ var file_tombola_v1_docket_proto_depIdxs = []int32{
 	6,  // 4: tombola.v1.DisputeNews.cursor:type_name -> tombola.v1.DisputeCursor
 	3,  // 5: tombola.v1.DisputeNews.disputes:type_name -> tombola.v1.Dispute
 	3,  // 6: tombola.v1.ListDisputesResponse.disputes:type_name -> tombola.v1.Dispute
-	2,  // 7: tombola.v1.KeptVerdict.evidence:type_name -> tombola.v1.Evidence
-	3,  // 8: tombola.v1.DocketService.FileDispute:input_type -> tombola.v1.Dispute
-	4,  // 9: tombola.v1.DocketService.OfferEvidence:input_type -> tombola.v1.OfferEvidenceRequest
-	9,  // 10: tombola.v1.DocketService.ListDisputes:input_type -> tombola.v1.ListDisputesRequest
-	11, // 11: tombola.v1.DocketService.GetDispute:input_type -> tombola.v1.GetDisputeRequest
-	8,  // 12: tombola.v1.DocketService.FileDispute:output_type -> tombola.v1.FileDisputeResponse
-	5,  // 13: tombola.v1.DocketService.OfferEvidence:output_type -> tombola.v1.OfferEvidenceResponse
-	10, // 14: tombola.v1.DocketService.ListDisputes:output_type -> tombola.v1.ListDisputesResponse
-	3,  // 15: tombola.v1.DocketService.GetDispute:output_type -> tombola.v1.Dispute
-	12, // [12:16] is the sub-list for method output_type
-	8,  // [8:12] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	11, // 7: tombola.v1.ListDisputesResponse.held:type_name -> tombola.v1.HeldClaim
+	3,  // 8: tombola.v1.HeldClaim.claim:type_name -> tombola.v1.Dispute
+	2,  // 9: tombola.v1.KeptVerdict.evidence:type_name -> tombola.v1.Evidence
+	3,  // 10: tombola.v1.DocketService.FileDispute:input_type -> tombola.v1.Dispute
+	4,  // 11: tombola.v1.DocketService.OfferEvidence:input_type -> tombola.v1.OfferEvidenceRequest
+	9,  // 12: tombola.v1.DocketService.ListDisputes:input_type -> tombola.v1.ListDisputesRequest
+	12, // 13: tombola.v1.DocketService.GetDispute:input_type -> tombola.v1.GetDisputeRequest
+	8,  // 14: tombola.v1.DocketService.FileDispute:output_type -> tombola.v1.FileDisputeResponse
+	5,  // 15: tombola.v1.DocketService.OfferEvidence:output_type -> tombola.v1.OfferEvidenceResponse
+	10, // 16: tombola.v1.DocketService.ListDisputes:output_type -> tombola.v1.ListDisputesResponse
+	3,  // 17: tombola.v1.DocketService.GetDispute:output_type -> tombola.v1.Dispute
+	14, // [14:18] is the sub-list for method output_type
+	10, // [10:14] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_tombola_v1_docket_proto_init() }
@@ -1008,7 +1079,7 @@ func file_tombola_v1_docket_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_v1_docket_proto_rawDesc), len(file_tombola_v1_docket_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -54,7 +54,7 @@ type DocketServiceClient interface {
 	// Gateway or referee. A node takes evidence at a limited rate, so a caller offers it first, and sends what the node asks for.
 	// The call waits up to a second for the node to ask for one piece.
 	OfferEvidence(context.Context, *v1.OfferEvidenceRequest) (*v1.OfferEvidenceResponse, error)
-	// Referee or ledger node. The disputes have no evidence. Gateways hear of them in LedgerService.Sync.
+	// Gateway, referee or ledger node. The disputes have no evidence. Gateways hear of them in LedgerService.Sync, and list only the silent nodes.
 	ListDisputes(context.Context, *v1.ListDisputesRequest) (*v1.ListDisputesResponse, error)
 	// Referee or ledger node. An open dispute with its evidence, or the ruling that has replaced that.
 	GetDispute(context.Context, *v1.GetDisputeRequest) (*v1.Dispute, error)
@@ -149,7 +149,7 @@ type DocketServiceHandler interface {
 	// Gateway or referee. A node takes evidence at a limited rate, so a caller offers it first, and sends what the node asks for.
 	// The call waits up to a second for the node to ask for one piece.
 	OfferEvidence(context.Context, *v1.OfferEvidenceRequest) (*v1.OfferEvidenceResponse, error)
-	// Referee or ledger node. The disputes have no evidence. Gateways hear of them in LedgerService.Sync.
+	// Gateway, referee or ledger node. The disputes have no evidence. Gateways hear of them in LedgerService.Sync, and list only the silent nodes.
 	ListDisputes(context.Context, *v1.ListDisputesRequest) (*v1.ListDisputesResponse, error)
 	// Referee or ledger node. An open dispute with its evidence, or the ruling that has replaced that.
 	GetDispute(context.Context, *v1.GetDisputeRequest) (*v1.Dispute, error)
