@@ -1065,9 +1065,15 @@ type Decide struct {
 	Parts     []*Part `protobuf:"bytes,12,rep,name=parts" json:"parts,omitempty"`
 	// How much longer the media lasts than its publisher has said. Usage counts that from version 7.
 	UnstatedMs uint32 `protobuf:"varint,13,opt,name=unstated_ms,json=unstatedMs" json:"unstated_ms,omitempty"`
-	// The ids of the posted items of metadata that the listing has. The position's other items go to a later one.
-	SealedItems []uint64           `protobuf:"fixed64,980,rep,packed,name=sealed_items,json=sealedItems" json:"sealed_items,omitempty"`
-	Reconnect   *ReconnectSettings `protobuf:"bytes,70,opt,name=reconnect" json:"reconnect,omitempty"`
+	// The ids of the waiting items of metadata that the listing has.
+	SealedItems []uint64 `protobuf:"fixed64,980,rep,packed,name=sealed_items,json=sealedItems" json:"sealed_items,omitempty"`
+	// The listing lacks a rung, and so has no items.
+	HoldsBackItems bool `protobuf:"varint,981,opt,name=holds_back_items,json=holdsBackItems" json:"holds_back_items,omitempty"`
+	// The source's own items that the listing lacks, for a later one. A gap has them too, even after the position is decided.
+	UnlistedItems []*Post `protobuf:"bytes,982,rep,name=unlisted_items,json=unlistedItems" json:"unlisted_items,omitempty"`
+	// What the source says of ad breaks. It counts even if the listing is refused.
+	Marks     []*Mark            `protobuf:"bytes,983,rep,name=marks" json:"marks,omitempty"`
+	Reconnect *ReconnectSettings `protobuf:"bytes,70,opt,name=reconnect" json:"reconnect,omitempty"`
 	// Those of its source, whichever renditions were made.
 	Tracks        *Tracks `protobuf:"bytes,1300,opt,name=tracks" json:"tracks,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1191,6 +1197,27 @@ func (x *Decide) GetUnstatedMs() uint32 {
 func (x *Decide) GetSealedItems() []uint64 {
 	if x != nil {
 		return x.SealedItems
+	}
+	return nil
+}
+
+func (x *Decide) GetHoldsBackItems() bool {
+	if x != nil {
+		return x.HoldsBackItems
+	}
+	return false
+}
+
+func (x *Decide) GetUnlistedItems() []*Post {
+	if x != nil {
+		return x.UnlistedItems
+	}
+	return nil
+}
+
+func (x *Decide) GetMarks() []*Mark {
+	if x != nil {
+		return x.Marks
 	}
 	return nil
 }
@@ -2800,8 +2827,12 @@ type Result struct {
 	Cues []*Cue `protobuf:"bytes,70,rep,name=cues" json:"cues,omitempty"`
 	// The ids of the items of metadata among them.
 	ItemIds []uint64 `protobuf:"fixed64,980,rep,packed,name=item_ids,json=itemIds" json:"item_ids,omitempty"`
-	// A listing that lacks one of these renditions must leave those items out.
+	// A listing that lacks one of these renditions must leave all items out. With none named, it needs every rung.
 	ItemRenditions []string `protobuf:"bytes,981,rep,name=item_renditions,json=itemRenditions" json:"item_renditions,omitempty"`
+	// The group decides where ad breaks start and end, so a listing has no start or end but those among the cues.
+	PlansBreaks bool `protobuf:"varint,982,opt,name=plans_breaks,json=plansBreaks" json:"plans_breaks,omitempty"`
+	// The id of the last mark that the group has heard.
+	LastMark uint64 `protobuf:"fixed64,983,opt,name=last_mark,json=lastMark" json:"last_mark,omitempty"`
 	// The leader adds this to the answer to a Lease or an Open, unless it is too new to know. It is never logged.
 	Demand *Demand `protobuf:"bytes,110,opt,name=demand" json:"demand,omitempty"`
 	// Answers a Lease or an Open: when the channel came on air, in Unix ms, or 0 if it is off air.
@@ -2950,6 +2981,20 @@ func (x *Result) GetItemRenditions() []string {
 		return x.ItemRenditions
 	}
 	return nil
+}
+
+func (x *Result) GetPlansBreaks() bool {
+	if x != nil {
+		return x.PlansBreaks
+	}
+	return false
+}
+
+func (x *Result) GetLastMark() uint64 {
+	if x != nil {
+		return x.LastMark
+	}
+	return 0
 }
 
 func (x *Result) GetDemand() *Demand {
@@ -3145,7 +3190,7 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\asegment\x18\x01 \x01(\v2\x1c.tombola.playlist.v1.SegmentR\asegment\"R\n" +
 	"\x04Open\x126\n" +
 	"\asegment\x18\x01 \x01(\v2\x1c.tombola.playlist.v1.SegmentR\asegment\x12\x12\n" +
-	"\x04sole\x18\x02 \x01(\bR\x04sole\"\xc1\x04\n" +
+	"\x04sole\x18\x02 \x01(\bR\x04sole\"\xf3\x05\n" +
 	"\x06Decide\x126\n" +
 	"\asegment\x18\x01 \x01(\v2\x1c.tombola.playlist.v1.SegmentR\asegment\x12\x12\n" +
 	"\x04sole\x18\x02 \x01(\bR\x04sole\x126\n" +
@@ -3162,7 +3207,10 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\x05parts\x18\f \x03(\v2\x19.tombola.playlist.v1.PartR\x05parts\x12\x1f\n" +
 	"\vunstated_ms\x18\r \x01(\rR\n" +
 	"unstatedMs\x12(\n" +
-	"\fsealed_items\x18\xd4\a \x03(\x06B\x04\x88\xb5\x18\tR\vsealedItems\x12J\n" +
+	"\fsealed_items\x18\xd4\a \x03(\x06B\x04\x88\xb5\x18\tR\vsealedItems\x12/\n" +
+	"\x10holds_back_items\x18\xd5\a \x01(\bB\x04\x88\xb5\x18\tR\x0eholdsBackItems\x12G\n" +
+	"\x0eunlisted_items\x18\xd6\a \x03(\v2\x19.tombola.playlist.v1.PostB\x04\x88\xb5\x18\tR\runlistedItems\x126\n" +
+	"\x05marks\x18\xd7\a \x03(\v2\x19.tombola.playlist.v1.MarkB\x04\x88\xb5\x18\tR\x05marks\x12J\n" +
 	"\treconnect\x18F \x01(\v2&.tombola.playlist.v1.ReconnectSettingsB\x04\x88\xb5\x18\bR\treconnect\x12:\n" +
 	"\x06tracks\x18\x94\n" +
 	" \x01(\v2\x1b.tombola.playlist.v1.TracksB\x04\x88\xb5\x18\tR\x06tracks\"D\n" +
@@ -3284,7 +3332,7 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\x0eDeliveredEvent\x12\x1c\n" +
 	"\tbroadcast\x18\x01 \x01(\x04R\tbroadcast\x12\x12\n" +
 	"\x04turn\x18\x02 \x01(\rR\x04turn\x12\x14\n" +
-	"\x05times\x18\x03 \x01(\rR\x05times\"\xb3\x05\n" +
+	"\x05times\x18\x03 \x01(\rR\x05times\"\x81\x06\n" +
 	"\x06Result\x12\x18\n" +
 	"\arefusal\x18\x01 \x01(\rR\arefusal\x120\n" +
 	"\x05entry\x18\x02 \x01(\v2\x1a.tombola.playlist.v1.EntryR\x05entry\x12\x1a\n" +
@@ -3304,7 +3352,9 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\x06lister\x18\r \x01(\x06R\x06lister\x12,\n" +
 	"\x04cues\x18F \x03(\v2\x18.tombola.playlist.v1.CueR\x04cues\x12 \n" +
 	"\bitem_ids\x18\xd4\a \x03(\x06B\x04\x88\xb5\x18\tR\aitemIds\x12.\n" +
-	"\x0fitem_renditions\x18\xd5\a \x03(\tB\x04\x88\xb5\x18\tR\x0eitemRenditions\x123\n" +
+	"\x0fitem_renditions\x18\xd5\a \x03(\tB\x04\x88\xb5\x18\tR\x0eitemRenditions\x12(\n" +
+	"\fplans_breaks\x18\xd6\a \x01(\bB\x04\x88\xb5\x18\tR\vplansBreaks\x12\"\n" +
+	"\tlast_mark\x18\xd7\a \x01(\x06B\x04\x88\xb5\x18\tR\blastMark\x123\n" +
 	"\x06demand\x18n \x01(\v2\x1b.tombola.playlist.v1.DemandR\x06demand\x12 \n" +
 	"\bsince_ms\x18\xcc\b \x01(\x04B\x04\x88\xb5\x18\tR\asinceMs\"(\n" +
 	"\x06Demand\x12\x1e\n" +
@@ -3368,18 +3418,19 @@ var file_tombola_playlist_v1_command_proto_goTypes = []any{
 	(*UploadPart)(nil),        // 39: tombola.playlist.v1.UploadPart
 	(*Listing)(nil),           // 40: tombola.playlist.v1.Listing
 	(*Part)(nil),              // 41: tombola.playlist.v1.Part
-	(*Tracks)(nil),            // 42: tombola.playlist.v1.Tracks
-	(*Cue)(nil),               // 43: tombola.playlist.v1.Cue
-	(*PartInput)(nil),         // 44: tombola.playlist.v1.PartInput
-	(*Rung)(nil),              // 45: tombola.playlist.v1.Rung
-	(*Creation)(nil),          // 46: tombola.playlist.v1.Creation
-	(*Access)(nil),            // 47: tombola.playlist.v1.Access
-	(*RecordingOrder)(nil),    // 48: tombola.playlist.v1.RecordingOrder
-	(*RecordingLog)(nil),      // 49: tombola.playlist.v1.RecordingLog
-	(*Entry)(nil),             // 50: tombola.playlist.v1.Entry
-	(*Notice)(nil),            // 51: tombola.playlist.v1.Notice
-	(*Uploads)(nil),           // 52: tombola.playlist.v1.Uploads
-	(*CommittedParts)(nil),    // 53: tombola.playlist.v1.CommittedParts
+	(*Mark)(nil),              // 42: tombola.playlist.v1.Mark
+	(*Tracks)(nil),            // 43: tombola.playlist.v1.Tracks
+	(*Cue)(nil),               // 44: tombola.playlist.v1.Cue
+	(*PartInput)(nil),         // 45: tombola.playlist.v1.PartInput
+	(*Rung)(nil),              // 46: tombola.playlist.v1.Rung
+	(*Creation)(nil),          // 47: tombola.playlist.v1.Creation
+	(*Access)(nil),            // 48: tombola.playlist.v1.Access
+	(*RecordingOrder)(nil),    // 49: tombola.playlist.v1.RecordingOrder
+	(*RecordingLog)(nil),      // 50: tombola.playlist.v1.RecordingLog
+	(*Entry)(nil),             // 51: tombola.playlist.v1.Entry
+	(*Notice)(nil),            // 52: tombola.playlist.v1.Notice
+	(*Uploads)(nil),           // 53: tombola.playlist.v1.Uploads
+	(*CommittedParts)(nil),    // 54: tombola.playlist.v1.CommittedParts
 }
 var file_tombola_playlist_v1_command_proto_depIdxs = []int32{
 	36, // 0: tombola.playlist.v1.Batch.readings:type_name -> tombola.playlist.v1.Reading
@@ -3419,40 +3470,42 @@ var file_tombola_playlist_v1_command_proto_depIdxs = []int32{
 	5,  // 34: tombola.playlist.v1.Decide.segment:type_name -> tombola.playlist.v1.Segment
 	40, // 35: tombola.playlist.v1.Decide.listing:type_name -> tombola.playlist.v1.Listing
 	41, // 36: tombola.playlist.v1.Decide.parts:type_name -> tombola.playlist.v1.Part
-	9,  // 37: tombola.playlist.v1.Decide.reconnect:type_name -> tombola.playlist.v1.ReconnectSettings
-	42, // 38: tombola.playlist.v1.Decide.tracks:type_name -> tombola.playlist.v1.Tracks
-	5,  // 39: tombola.playlist.v1.AddSlate.segment:type_name -> tombola.playlist.v1.Segment
-	40, // 40: tombola.playlist.v1.AddSlate.listing:type_name -> tombola.playlist.v1.Listing
-	9,  // 41: tombola.playlist.v1.AddSlate.reconnect:type_name -> tombola.playlist.v1.ReconnectSettings
-	43, // 42: tombola.playlist.v1.Post.cue:type_name -> tombola.playlist.v1.Cue
-	5,  // 43: tombola.playlist.v1.AddPart.segment:type_name -> tombola.playlist.v1.Segment
-	41, // 44: tombola.playlist.v1.AddPart.part:type_name -> tombola.playlist.v1.Part
-	44, // 45: tombola.playlist.v1.AddPart.input:type_name -> tombola.playlist.v1.PartInput
-	5,  // 46: tombola.playlist.v1.GapReport.segment:type_name -> tombola.playlist.v1.Segment
-	5,  // 47: tombola.playlist.v1.Dispute.segment:type_name -> tombola.playlist.v1.Segment
-	5,  // 48: tombola.playlist.v1.Abort.segment:type_name -> tombola.playlist.v1.Segment
-	45, // 49: tombola.playlist.v1.Start.ladder:type_name -> tombola.playlist.v1.Rung
-	20, // 50: tombola.playlist.v1.Start.sender:type_name -> tombola.playlist.v1.Sender
-	46, // 51: tombola.playlist.v1.Start.creation:type_name -> tombola.playlist.v1.Creation
-	21, // 52: tombola.playlist.v1.Sender.switch:type_name -> tombola.playlist.v1.Switch
-	47, // 53: tombola.playlist.v1.ChannelControl.access:type_name -> tombola.playlist.v1.Access
-	48, // 54: tombola.playlist.v1.ChannelControl.recording:type_name -> tombola.playlist.v1.RecordingOrder
-	49, // 55: tombola.playlist.v1.ChannelControl.recording_log:type_name -> tombola.playlist.v1.RecordingLog
-	26, // 56: tombola.playlist.v1.ChannelControl.counted:type_name -> tombola.playlist.v1.CountedEnd
-	27, // 57: tombola.playlist.v1.ChannelControl.cell_orders:type_name -> tombola.playlist.v1.CellOrder
-	35, // 58: tombola.playlist.v1.Collect.answers:type_name -> tombola.playlist.v1.Collect.Answer
-	46, // 59: tombola.playlist.v1.Report.creation:type_name -> tombola.playlist.v1.Creation
-	50, // 60: tombola.playlist.v1.Result.entry:type_name -> tombola.playlist.v1.Entry
-	51, // 61: tombola.playlist.v1.Result.notices:type_name -> tombola.playlist.v1.Notice
-	52, // 62: tombola.playlist.v1.Result.uploads:type_name -> tombola.playlist.v1.Uploads
-	53, // 63: tombola.playlist.v1.Result.committed:type_name -> tombola.playlist.v1.CommittedParts
-	43, // 64: tombola.playlist.v1.Result.cues:type_name -> tombola.playlist.v1.Cue
-	34, // 65: tombola.playlist.v1.Result.demand:type_name -> tombola.playlist.v1.Demand
-	66, // [66:66] is the sub-list for method output_type
-	66, // [66:66] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	11, // 37: tombola.playlist.v1.Decide.unlisted_items:type_name -> tombola.playlist.v1.Post
+	42, // 38: tombola.playlist.v1.Decide.marks:type_name -> tombola.playlist.v1.Mark
+	9,  // 39: tombola.playlist.v1.Decide.reconnect:type_name -> tombola.playlist.v1.ReconnectSettings
+	43, // 40: tombola.playlist.v1.Decide.tracks:type_name -> tombola.playlist.v1.Tracks
+	5,  // 41: tombola.playlist.v1.AddSlate.segment:type_name -> tombola.playlist.v1.Segment
+	40, // 42: tombola.playlist.v1.AddSlate.listing:type_name -> tombola.playlist.v1.Listing
+	9,  // 43: tombola.playlist.v1.AddSlate.reconnect:type_name -> tombola.playlist.v1.ReconnectSettings
+	44, // 44: tombola.playlist.v1.Post.cue:type_name -> tombola.playlist.v1.Cue
+	5,  // 45: tombola.playlist.v1.AddPart.segment:type_name -> tombola.playlist.v1.Segment
+	41, // 46: tombola.playlist.v1.AddPart.part:type_name -> tombola.playlist.v1.Part
+	45, // 47: tombola.playlist.v1.AddPart.input:type_name -> tombola.playlist.v1.PartInput
+	5,  // 48: tombola.playlist.v1.GapReport.segment:type_name -> tombola.playlist.v1.Segment
+	5,  // 49: tombola.playlist.v1.Dispute.segment:type_name -> tombola.playlist.v1.Segment
+	5,  // 50: tombola.playlist.v1.Abort.segment:type_name -> tombola.playlist.v1.Segment
+	46, // 51: tombola.playlist.v1.Start.ladder:type_name -> tombola.playlist.v1.Rung
+	20, // 52: tombola.playlist.v1.Start.sender:type_name -> tombola.playlist.v1.Sender
+	47, // 53: tombola.playlist.v1.Start.creation:type_name -> tombola.playlist.v1.Creation
+	21, // 54: tombola.playlist.v1.Sender.switch:type_name -> tombola.playlist.v1.Switch
+	48, // 55: tombola.playlist.v1.ChannelControl.access:type_name -> tombola.playlist.v1.Access
+	49, // 56: tombola.playlist.v1.ChannelControl.recording:type_name -> tombola.playlist.v1.RecordingOrder
+	50, // 57: tombola.playlist.v1.ChannelControl.recording_log:type_name -> tombola.playlist.v1.RecordingLog
+	26, // 58: tombola.playlist.v1.ChannelControl.counted:type_name -> tombola.playlist.v1.CountedEnd
+	27, // 59: tombola.playlist.v1.ChannelControl.cell_orders:type_name -> tombola.playlist.v1.CellOrder
+	35, // 60: tombola.playlist.v1.Collect.answers:type_name -> tombola.playlist.v1.Collect.Answer
+	47, // 61: tombola.playlist.v1.Report.creation:type_name -> tombola.playlist.v1.Creation
+	51, // 62: tombola.playlist.v1.Result.entry:type_name -> tombola.playlist.v1.Entry
+	52, // 63: tombola.playlist.v1.Result.notices:type_name -> tombola.playlist.v1.Notice
+	53, // 64: tombola.playlist.v1.Result.uploads:type_name -> tombola.playlist.v1.Uploads
+	54, // 65: tombola.playlist.v1.Result.committed:type_name -> tombola.playlist.v1.CommittedParts
+	44, // 66: tombola.playlist.v1.Result.cues:type_name -> tombola.playlist.v1.Cue
+	34, // 67: tombola.playlist.v1.Result.demand:type_name -> tombola.playlist.v1.Demand
+	68, // [68:68] is the sub-list for method output_type
+	68, // [68:68] is the sub-list for method input_type
+	68, // [68:68] is the sub-list for extension type_name
+	68, // [68:68] is the sub-list for extension extendee
+	0,  // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_tombola_playlist_v1_command_proto_init() }

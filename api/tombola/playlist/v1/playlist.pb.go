@@ -442,6 +442,87 @@ func (x *Cue) GetPlannedMs() uint32 {
 	return 0
 }
 
+// A Mark is a section of SCTE-35 from an encoder.
+type Mark struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A repeat of it adds nothing.
+	Id uint64 `protobuf:"fixed64,1,opt,name=id" json:"id,omitempty"`
+	// Its kind is 0 if it cancels an event.
+	Cue *Cue `protobuf:"bytes,2,opt,name=cue" json:"cue,omitempty"`
+	// When it takes effect, and when the encoder sent it. In a Decide both count from the segment's start.
+	AtMs   int64 `protobuf:"zigzag64,3,opt,name=at_ms,json=atMs" json:"at_ms,omitempty"`
+	SentMs int64 `protobuf:"zigzag64,4,opt,name=sent_ms,json=sentMs" json:"sent_ms,omitempty"`
+	// Only a snapshot has this.
+	Broadcast     uint64 `protobuf:"varint,5,opt,name=broadcast" json:"broadcast,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Mark) Reset() {
+	*x = Mark{}
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Mark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Mark) ProtoMessage() {}
+
+func (x *Mark) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Mark.ProtoReflect.Descriptor instead.
+func (*Mark) Descriptor() ([]byte, []int) {
+	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Mark) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Mark) GetCue() *Cue {
+	if x != nil {
+		return x.Cue
+	}
+	return nil
+}
+
+func (x *Mark) GetAtMs() int64 {
+	if x != nil {
+		return x.AtMs
+	}
+	return 0
+}
+
+func (x *Mark) GetSentMs() int64 {
+	if x != nil {
+		return x.SentMs
+	}
+	return 0
+}
+
+func (x *Mark) GetBroadcast() uint64 {
+	if x != nil {
+		return x.Broadcast
+	}
+	return 0
+}
+
 // An EndedBreak names an ad break by the position and the date of its first segment.
 type EndedBreak struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -453,7 +534,7 @@ type EndedBreak struct {
 
 func (x *EndedBreak) Reset() {
 	*x = EndedBreak{}
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[5]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -465,7 +546,7 @@ func (x *EndedBreak) String() string {
 func (*EndedBreak) ProtoMessage() {}
 
 func (x *EndedBreak) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[5]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -478,7 +559,7 @@ func (x *EndedBreak) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedBreak.ProtoReflect.Descriptor instead.
 func (*EndedBreak) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{5}
+	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *EndedBreak) GetPosition() uint64 {
@@ -514,7 +595,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[6]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -526,7 +607,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[6]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -539,7 +620,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{6}
+	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Entry) GetPosition() uint64 {
@@ -608,7 +689,7 @@ type Access struct {
 
 func (x *Access) Reset() {
 	*x = Access{}
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[7]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -620,7 +701,7 @@ func (x *Access) String() string {
 func (*Access) ProtoMessage() {}
 
 func (x *Access) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[7]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -633,7 +714,7 @@ func (x *Access) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Access.ProtoReflect.Descriptor instead.
 func (*Access) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{7}
+	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Access) GetVersion() uint64 {
@@ -707,6 +788,8 @@ type Change struct {
 	// Those of the sources that the playlist has shown since it opened. From version 9.
 	Tracks *Tracks `protobuf:"bytes,1300,opt,name=tracks" json:"tracks,omitempty"`
 	Access *Access `protobuf:"bytes,30,opt,name=access" json:"access,omitempty"`
+	// The ad break that was under way when the playlist ended, if any.
+	CutBreak *EndedBreak `protobuf:"bytes,980,opt,name=cut_break,json=cutBreak" json:"cut_break,omitempty"`
 	// Only a recorder's feed has it.
 	RecordingLog  *RecordingLog `protobuf:"bytes,31,opt,name=recording_log,json=recordingLog" json:"recording_log,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -715,7 +798,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[8]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -727,7 +810,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[8]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -740,7 +823,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{8}
+	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Change) GetRevision() uint64 {
@@ -876,6 +959,13 @@ func (x *Change) GetAccess() *Access {
 	return nil
 }
 
+func (x *Change) GetCutBreak() *EndedBreak {
+	if x != nil {
+		return x.CutBreak
+	}
+	return nil
+}
+
 func (x *Change) GetRecordingLog() *RecordingLog {
 	if x != nil {
 		return x.RecordingLog
@@ -898,7 +988,7 @@ type RecordingOrder struct {
 
 func (x *RecordingOrder) Reset() {
 	*x = RecordingOrder{}
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[9]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +1000,7 @@ func (x *RecordingOrder) String() string {
 func (*RecordingOrder) ProtoMessage() {}
 
 func (x *RecordingOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[9]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -923,7 +1013,7 @@ func (x *RecordingOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordingOrder.ProtoReflect.Descriptor instead.
 func (*RecordingOrder) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{9}
+	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RecordingOrder) GetChangedUnixMs() int64 {
@@ -965,7 +1055,7 @@ type RecordingLog struct {
 
 func (x *RecordingLog) Reset() {
 	*x = RecordingLog{}
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[10]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -977,7 +1067,7 @@ func (x *RecordingLog) String() string {
 func (*RecordingLog) ProtoMessage() {}
 
 func (x *RecordingLog) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[10]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -990,7 +1080,7 @@ func (x *RecordingLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordingLog.ProtoReflect.Descriptor instead.
 func (*RecordingLog) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{10}
+	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RecordingLog) GetChangedUnixMs() int64 {
@@ -1037,7 +1127,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[11]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1049,7 +1139,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[11]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1062,7 +1152,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{11}
+	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Notice) GetNumber() uint64 {
@@ -1203,7 +1293,7 @@ type Creation struct {
 
 func (x *Creation) Reset() {
 	*x = Creation{}
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[12]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1215,7 +1305,7 @@ func (x *Creation) String() string {
 func (*Creation) ProtoMessage() {}
 
 func (x *Creation) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[12]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1228,7 +1318,7 @@ func (x *Creation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Creation.ProtoReflect.Descriptor instead.
 func (*Creation) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{12}
+	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Creation) GetAccount() string {
@@ -1257,7 +1347,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[13]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1269,7 +1359,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[13]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1282,7 +1372,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{13}
+	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Reading) GetClock() uint64 {
@@ -1312,7 +1402,7 @@ type RecordingLog_Step struct {
 
 func (x *RecordingLog_Step) Reset() {
 	*x = RecordingLog_Step{}
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[14]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1324,7 +1414,7 @@ func (x *RecordingLog_Step) String() string {
 func (*RecordingLog_Step) ProtoMessage() {}
 
 func (x *RecordingLog_Step) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[14]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1337,7 +1427,7 @@ func (x *RecordingLog_Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordingLog_Step.ProtoReflect.Descriptor instead.
 func (*RecordingLog_Step) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{10, 0}
+	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *RecordingLog_Step) GetFrom() uint64 {
@@ -1412,7 +1502,13 @@ const file_tombola_playlist_v1_playlist_proto_rawDesc = "" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1d\n" +
 	"\n" +
-	"planned_ms\x18\x03 \x01(\rR\tplannedMs\"A\n" +
+	"planned_ms\x18\x03 \x01(\rR\tplannedMs\"\x8e\x01\n" +
+	"\x04Mark\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12*\n" +
+	"\x03cue\x18\x02 \x01(\v2\x18.tombola.playlist.v1.CueR\x03cue\x12\x13\n" +
+	"\x05at_ms\x18\x03 \x01(\x12R\x04atMs\x12\x17\n" +
+	"\asent_ms\x18\x04 \x01(\x12R\x06sentMs\x12\x1c\n" +
+	"\tbroadcast\x18\x05 \x01(\x04R\tbroadcast\"A\n" +
 	"\n" +
 	"EndedBreak\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x17\n" +
@@ -1433,7 +1529,7 @@ const file_tombola_playlist_v1_playlist_proto_rawDesc = "" +
 	"creationId\x12\x1b\n" +
 	"\tfirst_own\x18\x04 \x01(\x04R\bfirstOwn\x12\x18\n" +
 	"\adeleted\x18\x05 \x01(\bR\adeleted\x12\x1c\n" +
-	"\trecreated\x18\x06 \x01(\bR\trecreated\"\xa5\x06\n" +
+	"\trecreated\x18\x06 \x01(\bR\trecreated\"\xea\x06\n" +
 	"\x06Change\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12(\n" +
@@ -1457,7 +1553,8 @@ const file_tombola_playlist_v1_playlist_proto_rawDesc = "" +
 	"\bsince_ms\x18\xcc\b \x01(\x04B\x04\x88\xb5\x18\tR\asinceMs\x12:\n" +
 	"\x06tracks\x18\x94\n" +
 	" \x01(\v2\x1b.tombola.playlist.v1.TracksB\x04\x88\xb5\x18\tR\x06tracks\x123\n" +
-	"\x06access\x18\x1e \x01(\v2\x1b.tombola.playlist.v1.AccessR\x06access\x12F\n" +
+	"\x06access\x18\x1e \x01(\v2\x1b.tombola.playlist.v1.AccessR\x06access\x12C\n" +
+	"\tcut_break\x18\xd4\a \x01(\v2\x1f.tombola.playlist.v1.EndedBreakB\x04\x88\xb5\x18\tR\bcutBreak\x12F\n" +
 	"\rrecording_log\x18\x1f \x01(\v2!.tombola.playlist.v1.RecordingLogR\frecordingLog\"~\n" +
 	"\x0eRecordingOrder\x12&\n" +
 	"\x0fchanged_unix_ms\x18\x01 \x01(\x03R\rchangedUnixMs\x12\x0e\n" +
@@ -1515,45 +1612,48 @@ func file_tombola_playlist_v1_playlist_proto_rawDescGZIP() []byte {
 	return file_tombola_playlist_v1_playlist_proto_rawDescData
 }
 
-var file_tombola_playlist_v1_playlist_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_tombola_playlist_v1_playlist_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_tombola_playlist_v1_playlist_proto_goTypes = []any{
 	(*Rung)(nil),              // 0: tombola.playlist.v1.Rung
 	(*Rendition)(nil),         // 1: tombola.playlist.v1.Rendition
 	(*Listing)(nil),           // 2: tombola.playlist.v1.Listing
 	(*Tracks)(nil),            // 3: tombola.playlist.v1.Tracks
 	(*Cue)(nil),               // 4: tombola.playlist.v1.Cue
-	(*EndedBreak)(nil),        // 5: tombola.playlist.v1.EndedBreak
-	(*Entry)(nil),             // 6: tombola.playlist.v1.Entry
-	(*Access)(nil),            // 7: tombola.playlist.v1.Access
-	(*Change)(nil),            // 8: tombola.playlist.v1.Change
-	(*RecordingOrder)(nil),    // 9: tombola.playlist.v1.RecordingOrder
-	(*RecordingLog)(nil),      // 10: tombola.playlist.v1.RecordingLog
-	(*Notice)(nil),            // 11: tombola.playlist.v1.Notice
-	(*Creation)(nil),          // 12: tombola.playlist.v1.Creation
-	(*Reading)(nil),           // 13: tombola.playlist.v1.Reading
-	(*RecordingLog_Step)(nil), // 14: tombola.playlist.v1.RecordingLog.Step
-	(*Part)(nil),              // 15: tombola.playlist.v1.Part
-	(*Withdrawal)(nil),        // 16: tombola.playlist.v1.Withdrawal
+	(*Mark)(nil),              // 5: tombola.playlist.v1.Mark
+	(*EndedBreak)(nil),        // 6: tombola.playlist.v1.EndedBreak
+	(*Entry)(nil),             // 7: tombola.playlist.v1.Entry
+	(*Access)(nil),            // 8: tombola.playlist.v1.Access
+	(*Change)(nil),            // 9: tombola.playlist.v1.Change
+	(*RecordingOrder)(nil),    // 10: tombola.playlist.v1.RecordingOrder
+	(*RecordingLog)(nil),      // 11: tombola.playlist.v1.RecordingLog
+	(*Notice)(nil),            // 12: tombola.playlist.v1.Notice
+	(*Creation)(nil),          // 13: tombola.playlist.v1.Creation
+	(*Reading)(nil),           // 14: tombola.playlist.v1.Reading
+	(*RecordingLog_Step)(nil), // 15: tombola.playlist.v1.RecordingLog.Step
+	(*Part)(nil),              // 16: tombola.playlist.v1.Part
+	(*Withdrawal)(nil),        // 17: tombola.playlist.v1.Withdrawal
 }
 var file_tombola_playlist_v1_playlist_proto_depIdxs = []int32{
 	1,  // 0: tombola.playlist.v1.Listing.renditions:type_name -> tombola.playlist.v1.Rendition
 	4,  // 1: tombola.playlist.v1.Listing.break_cues:type_name -> tombola.playlist.v1.Cue
-	5,  // 2: tombola.playlist.v1.Listing.ended_break:type_name -> tombola.playlist.v1.EndedBreak
-	2,  // 3: tombola.playlist.v1.Entry.listing:type_name -> tombola.playlist.v1.Listing
-	0,  // 4: tombola.playlist.v1.Change.ladder:type_name -> tombola.playlist.v1.Rung
-	6,  // 5: tombola.playlist.v1.Change.entries:type_name -> tombola.playlist.v1.Entry
-	15, // 6: tombola.playlist.v1.Change.parts:type_name -> tombola.playlist.v1.Part
-	16, // 7: tombola.playlist.v1.Change.withdrawals:type_name -> tombola.playlist.v1.Withdrawal
-	3,  // 8: tombola.playlist.v1.Change.tracks:type_name -> tombola.playlist.v1.Tracks
-	7,  // 9: tombola.playlist.v1.Change.access:type_name -> tombola.playlist.v1.Access
-	10, // 10: tombola.playlist.v1.Change.recording_log:type_name -> tombola.playlist.v1.RecordingLog
-	14, // 11: tombola.playlist.v1.RecordingLog.steps:type_name -> tombola.playlist.v1.RecordingLog.Step
-	12, // 12: tombola.playlist.v1.Notice.creation:type_name -> tombola.playlist.v1.Creation
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	6,  // 2: tombola.playlist.v1.Listing.ended_break:type_name -> tombola.playlist.v1.EndedBreak
+	4,  // 3: tombola.playlist.v1.Mark.cue:type_name -> tombola.playlist.v1.Cue
+	2,  // 4: tombola.playlist.v1.Entry.listing:type_name -> tombola.playlist.v1.Listing
+	0,  // 5: tombola.playlist.v1.Change.ladder:type_name -> tombola.playlist.v1.Rung
+	7,  // 6: tombola.playlist.v1.Change.entries:type_name -> tombola.playlist.v1.Entry
+	16, // 7: tombola.playlist.v1.Change.parts:type_name -> tombola.playlist.v1.Part
+	17, // 8: tombola.playlist.v1.Change.withdrawals:type_name -> tombola.playlist.v1.Withdrawal
+	3,  // 9: tombola.playlist.v1.Change.tracks:type_name -> tombola.playlist.v1.Tracks
+	8,  // 10: tombola.playlist.v1.Change.access:type_name -> tombola.playlist.v1.Access
+	6,  // 11: tombola.playlist.v1.Change.cut_break:type_name -> tombola.playlist.v1.EndedBreak
+	11, // 12: tombola.playlist.v1.Change.recording_log:type_name -> tombola.playlist.v1.RecordingLog
+	15, // 13: tombola.playlist.v1.RecordingLog.steps:type_name -> tombola.playlist.v1.RecordingLog.Step
+	13, // 14: tombola.playlist.v1.Notice.creation:type_name -> tombola.playlist.v1.Creation
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_tombola_playlist_v1_playlist_proto_init() }
@@ -1568,7 +1668,7 @@ func file_tombola_playlist_v1_playlist_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_playlist_v1_playlist_proto_rawDesc), len(file_tombola_playlist_v1_playlist_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1211,7 +1211,10 @@ type CueQueue struct {
 	PlannedMs uint32                 `protobuf:"varint,3,opt,name=planned_ms,json=plannedMs" json:"planned_ms,omitempty"`
 	ElapsedMs uint64                 `protobuf:"varint,4,opt,name=elapsed_ms,json=elapsedMs" json:"elapsed_ms,omitempty"`
 	// How many of the last entries with a picture have each lacked a rung.
-	PartialEntries uint32 `protobuf:"varint,980,opt,name=partial_entries,json=partialEntries" json:"partial_entries,omitempty"`
+	PartialEntries uint32         `protobuf:"varint,980,opt,name=partial_entries,json=partialEntries" json:"partial_entries,omitempty"`
+	ItemsEnd       uint64         `protobuf:"varint,981,opt,name=items_end,json=itemsEnd" json:"items_end,omitempty"`
+	Breaks         *BreakTimeline `protobuf:"bytes,982,opt,name=breaks" json:"breaks,omitempty"`
+	EndedAt        uint64         `protobuf:"varint,983,opt,name=ended_at,json=endedAt" json:"ended_at,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1281,6 +1284,168 @@ func (x *CueQueue) GetPartialEntries() uint32 {
 	return 0
 }
 
+func (x *CueQueue) GetItemsEnd() uint64 {
+	if x != nil {
+		return x.ItemsEnd
+	}
+	return 0
+}
+
+func (x *CueQueue) GetBreaks() *BreakTimeline {
+	if x != nil {
+		return x.Breaks
+	}
+	return nil
+}
+
+func (x *CueQueue) GetEndedAt() uint64 {
+	if x != nil {
+		return x.EndedAt
+	}
+	return 0
+}
+
+// A BreakTimeline is an adbreaks.Timeline.
+type BreakTimeline struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Next          uint64                 `protobuf:"varint,1,opt,name=next" json:"next,omitempty"`
+	NowMs         int64                  `protobuf:"zigzag64,2,opt,name=now_ms,json=nowMs" json:"now_ms,omitempty"`
+	SignedMs      uint64                 `protobuf:"varint,3,opt,name=signed_ms,json=signedMs" json:"signed_ms,omitempty"`
+	Waiting       []*Mark                `protobuf:"bytes,4,rep,name=waiting" json:"waiting,omitempty"`
+	Heard         []uint64               `protobuf:"fixed64,5,rep,packed,name=heard" json:"heard,omitempty"`
+	Events        []*BreakTimeline_Event `protobuf:"bytes,6,rep,name=events" json:"events,omitempty"`
+	Current       *BreakTimeline_Break   `protobuf:"bytes,7,opt,name=current" json:"current,omitempty"`
+	Replaced      *BreakTimeline_Break   `protobuf:"bytes,8,opt,name=replaced" json:"replaced,omitempty"`
+	Posted        *Cue                   `protobuf:"bytes,9,opt,name=posted" json:"posted,omitempty"`
+	PostedFrom    uint64                 `protobuf:"varint,10,opt,name=posted_from,json=postedFrom" json:"posted_from,omitempty"`
+	Programme     uint64                 `protobuf:"varint,11,opt,name=programme" json:"programme,omitempty"`
+	ProgrammeFrom uint64                 `protobuf:"varint,12,opt,name=programme_from,json=programmeFrom" json:"programme_from,omitempty"`
+	Restarting    bool                   `protobuf:"varint,13,opt,name=restarting" json:"restarting,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BreakTimeline) Reset() {
+	*x = BreakTimeline{}
+	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BreakTimeline) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BreakTimeline) ProtoMessage() {}
+
+func (x *BreakTimeline) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BreakTimeline.ProtoReflect.Descriptor instead.
+func (*BreakTimeline) Descriptor() ([]byte, []int) {
+	return file_tombola_playlist_v1_snapshot_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *BreakTimeline) GetNext() uint64 {
+	if x != nil {
+		return x.Next
+	}
+	return 0
+}
+
+func (x *BreakTimeline) GetNowMs() int64 {
+	if x != nil {
+		return x.NowMs
+	}
+	return 0
+}
+
+func (x *BreakTimeline) GetSignedMs() uint64 {
+	if x != nil {
+		return x.SignedMs
+	}
+	return 0
+}
+
+func (x *BreakTimeline) GetWaiting() []*Mark {
+	if x != nil {
+		return x.Waiting
+	}
+	return nil
+}
+
+func (x *BreakTimeline) GetHeard() []uint64 {
+	if x != nil {
+		return x.Heard
+	}
+	return nil
+}
+
+func (x *BreakTimeline) GetEvents() []*BreakTimeline_Event {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+func (x *BreakTimeline) GetCurrent() *BreakTimeline_Break {
+	if x != nil {
+		return x.Current
+	}
+	return nil
+}
+
+func (x *BreakTimeline) GetReplaced() *BreakTimeline_Break {
+	if x != nil {
+		return x.Replaced
+	}
+	return nil
+}
+
+func (x *BreakTimeline) GetPosted() *Cue {
+	if x != nil {
+		return x.Posted
+	}
+	return nil
+}
+
+func (x *BreakTimeline) GetPostedFrom() uint64 {
+	if x != nil {
+		return x.PostedFrom
+	}
+	return 0
+}
+
+func (x *BreakTimeline) GetProgramme() uint64 {
+	if x != nil {
+		return x.Programme
+	}
+	return 0
+}
+
+func (x *BreakTimeline) GetProgrammeFrom() uint64 {
+	if x != nil {
+		return x.ProgrammeFrom
+	}
+	return 0
+}
+
+func (x *BreakTimeline) GetRestarting() bool {
+	if x != nil {
+		return x.Restarting
+	}
+	return false
+}
+
 type Outbox_Letter struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Notice        *Notice                `protobuf:"bytes,1,opt,name=notice" json:"notice,omitempty"`
@@ -1293,7 +1458,7 @@ type Outbox_Letter struct {
 
 func (x *Outbox_Letter) Reset() {
 	*x = Outbox_Letter{}
-	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[11]
+	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1305,7 +1470,7 @@ func (x *Outbox_Letter) String() string {
 func (*Outbox_Letter) ProtoMessage() {}
 
 func (x *Outbox_Letter) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[11]
+	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1361,7 +1526,7 @@ type Outbox_Mention struct {
 
 func (x *Outbox_Mention) Reset() {
 	*x = Outbox_Mention{}
-	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[12]
+	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1373,7 +1538,7 @@ func (x *Outbox_Mention) String() string {
 func (*Outbox_Mention) ProtoMessage() {}
 
 func (x *Outbox_Mention) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[12]
+	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1422,15 +1587,16 @@ type CueQueue_Posted struct {
 	Id    uint64                 `protobuf:"fixed64,1,opt,name=id" json:"id,omitempty"`
 	At    uint64                 `protobuf:"varint,2,opt,name=at" json:"at,omitempty"`
 	Cue   *Cue                   `protobuf:"bytes,3,opt,name=cue" json:"cue,omitempty"`
-	// One more than the position that carries it, or 0.
+	// One more than the position that carries it, or 0. From version 9, than the first that may.
 	Carrier       uint64 `protobuf:"varint,4,opt,name=carrier" json:"carrier,omitempty"`
+	FromSource    bool   `protobuf:"varint,980,opt,name=from_source,json=fromSource" json:"from_source,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CueQueue_Posted) Reset() {
 	*x = CueQueue_Posted{}
-	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[13]
+	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1442,7 +1608,7 @@ func (x *CueQueue_Posted) String() string {
 func (*CueQueue_Posted) ProtoMessage() {}
 
 func (x *CueQueue_Posted) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[13]
+	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1484,6 +1650,213 @@ func (x *CueQueue_Posted) GetCarrier() uint64 {
 		return x.Carrier
 	}
 	return 0
+}
+
+func (x *CueQueue_Posted) GetFromSource() bool {
+	if x != nil {
+		return x.FromSource
+	}
+	return false
+}
+
+type BreakTimeline_Break struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         *Cue                   `protobuf:"bytes,1,opt,name=start" json:"start,omitempty"`
+	End           *Cue                   `protobuf:"bytes,2,opt,name=end" json:"end,omitempty"`
+	Depth         uint32                 `protobuf:"varint,3,opt,name=depth" json:"depth,omitempty"`
+	AtMs          int64                  `protobuf:"zigzag64,4,opt,name=at_ms,json=atMs" json:"at_ms,omitempty"`
+	UntilMs       int64                  `protobuf:"zigzag64,5,opt,name=until_ms,json=untilMs" json:"until_ms,omitempty"`
+	Posted        bool                   `protobuf:"varint,6,opt,name=posted" json:"posted,omitempty"`
+	Phase         uint32                 `protobuf:"varint,7,opt,name=phase" json:"phase,omitempty"`
+	Name          *EndedBreak            `protobuf:"bytes,8,opt,name=name" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BreakTimeline_Break) Reset() {
+	*x = BreakTimeline_Break{}
+	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BreakTimeline_Break) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BreakTimeline_Break) ProtoMessage() {}
+
+func (x *BreakTimeline_Break) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BreakTimeline_Break.ProtoReflect.Descriptor instead.
+func (*BreakTimeline_Break) Descriptor() ([]byte, []int) {
+	return file_tombola_playlist_v1_snapshot_proto_rawDescGZIP(), []int{11, 0}
+}
+
+func (x *BreakTimeline_Break) GetStart() *Cue {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *BreakTimeline_Break) GetEnd() *Cue {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *BreakTimeline_Break) GetDepth() uint32 {
+	if x != nil {
+		return x.Depth
+	}
+	return 0
+}
+
+func (x *BreakTimeline_Break) GetAtMs() int64 {
+	if x != nil {
+		return x.AtMs
+	}
+	return 0
+}
+
+func (x *BreakTimeline_Break) GetUntilMs() int64 {
+	if x != nil {
+		return x.UntilMs
+	}
+	return 0
+}
+
+func (x *BreakTimeline_Break) GetPosted() bool {
+	if x != nil {
+		return x.Posted
+	}
+	return false
+}
+
+func (x *BreakTimeline_Break) GetPhase() uint32 {
+	if x != nil {
+		return x.Phase
+	}
+	return 0
+}
+
+func (x *BreakTimeline_Break) GetName() *EndedBreak {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+type BreakTimeline_Event struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint32                 `protobuf:"varint,1,opt,name=id" json:"id,omitempty"`
+	Sum           uint32                 `protobuf:"fixed32,2,opt,name=sum" json:"sum,omitempty"`
+	PlannedMs     uint32                 `protobuf:"varint,3,opt,name=planned_ms,json=plannedMs" json:"planned_ms,omitempty"`
+	AtMs          int64                  `protobuf:"zigzag64,4,opt,name=at_ms,json=atMs" json:"at_ms,omitempty"`
+	UntilMs       int64                  `protobuf:"zigzag64,5,opt,name=until_ms,json=untilMs" json:"until_ms,omitempty"`
+	HeardMs       int64                  `protobuf:"zigzag64,6,opt,name=heard_ms,json=heardMs" json:"heard_ms,omitempty"`
+	Current       bool                   `protobuf:"varint,7,opt,name=current" json:"current,omitempty"`
+	Ended         bool                   `protobuf:"varint,8,opt,name=ended" json:"ended,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BreakTimeline_Event) Reset() {
+	*x = BreakTimeline_Event{}
+	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BreakTimeline_Event) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BreakTimeline_Event) ProtoMessage() {}
+
+func (x *BreakTimeline_Event) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BreakTimeline_Event.ProtoReflect.Descriptor instead.
+func (*BreakTimeline_Event) Descriptor() ([]byte, []int) {
+	return file_tombola_playlist_v1_snapshot_proto_rawDescGZIP(), []int{11, 1}
+}
+
+func (x *BreakTimeline_Event) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *BreakTimeline_Event) GetSum() uint32 {
+	if x != nil {
+		return x.Sum
+	}
+	return 0
+}
+
+func (x *BreakTimeline_Event) GetPlannedMs() uint32 {
+	if x != nil {
+		return x.PlannedMs
+	}
+	return 0
+}
+
+func (x *BreakTimeline_Event) GetAtMs() int64 {
+	if x != nil {
+		return x.AtMs
+	}
+	return 0
+}
+
+func (x *BreakTimeline_Event) GetUntilMs() int64 {
+	if x != nil {
+		return x.UntilMs
+	}
+	return 0
+}
+
+func (x *BreakTimeline_Event) GetHeardMs() int64 {
+	if x != nil {
+		return x.HeardMs
+	}
+	return 0
+}
+
+func (x *BreakTimeline_Event) GetCurrent() bool {
+	if x != nil {
+		return x.Current
+	}
+	return false
+}
+
+func (x *BreakTimeline_Event) GetEnded() bool {
+	if x != nil {
+		return x.Ended
+	}
+	return false
 }
 
 var File_tombola_playlist_v1_snapshot_proto protoreflect.FileDescriptor
@@ -1625,7 +1998,7 @@ const file_tombola_playlist_v1_snapshot_proto_rawDesc = "" +
 	"\x06slates\x18\x05 \x01(\rR\x06slates\x12\x1f\n" +
 	"\vslates_from\x18\x06 \x01(\x04R\n" +
 	"slatesFrom\x12!\n" +
-	"\fslates_until\x18\a \x01(\x04R\vslatesUntil\"\xe4\x02\n" +
+	"\fslates_until\x18\a \x01(\x04R\vslatesUntil\"\x96\x04\n" +
 	"\bCueQueue\x12:\n" +
 	"\x05posts\x18\x01 \x03(\v2$.tombola.playlist.v1.CueQueue.PostedR\x05posts\x12>\n" +
 	"\n" +
@@ -1634,12 +2007,54 @@ const file_tombola_playlist_v1_snapshot_proto_rawDesc = "" +
 	"planned_ms\x18\x03 \x01(\rR\tplannedMs\x12\x1d\n" +
 	"\n" +
 	"elapsed_ms\x18\x04 \x01(\x04R\telapsedMs\x12.\n" +
-	"\x0fpartial_entries\x18\xd4\a \x01(\rB\x04\x88\xb5\x18\tR\x0epartialEntries\x1an\n" +
+	"\x0fpartial_entries\x18\xd4\a \x01(\rB\x04\x88\xb5\x18\tR\x0epartialEntries\x12\"\n" +
+	"\titems_end\x18\xd5\a \x01(\x04B\x04\x88\xb5\x18\tR\bitemsEnd\x12A\n" +
+	"\x06breaks\x18\xd6\a \x01(\v2\".tombola.playlist.v1.BreakTimelineB\x04\x88\xb5\x18\tR\x06breaks\x12 \n" +
+	"\bended_at\x18\xd7\a \x01(\x04B\x04\x88\xb5\x18\tR\aendedAt\x1a\x96\x01\n" +
 	"\x06Posted\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12*\n" +
 	"\x03cue\x18\x03 \x01(\v2\x18.tombola.playlist.v1.CueR\x03cue\x12\x18\n" +
-	"\acarrier\x18\x04 \x01(\x04R\acarrierBKZBgithub.com/tombola-live/tombola/api/tombola/playlist/v1;playlistv1\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
+	"\acarrier\x18\x04 \x01(\x04R\acarrier\x12&\n" +
+	"\vfrom_source\x18\xd4\a \x01(\bB\x04\x88\xb5\x18\tR\n" +
+	"fromSource\"\xfb\a\n" +
+	"\rBreakTimeline\x12\x12\n" +
+	"\x04next\x18\x01 \x01(\x04R\x04next\x12\x15\n" +
+	"\x06now_ms\x18\x02 \x01(\x12R\x05nowMs\x12\x1b\n" +
+	"\tsigned_ms\x18\x03 \x01(\x04R\bsignedMs\x123\n" +
+	"\awaiting\x18\x04 \x03(\v2\x19.tombola.playlist.v1.MarkR\awaiting\x12\x14\n" +
+	"\x05heard\x18\x05 \x03(\x06R\x05heard\x12@\n" +
+	"\x06events\x18\x06 \x03(\v2(.tombola.playlist.v1.BreakTimeline.EventR\x06events\x12B\n" +
+	"\acurrent\x18\a \x01(\v2(.tombola.playlist.v1.BreakTimeline.BreakR\acurrent\x12D\n" +
+	"\breplaced\x18\b \x01(\v2(.tombola.playlist.v1.BreakTimeline.BreakR\breplaced\x120\n" +
+	"\x06posted\x18\t \x01(\v2\x18.tombola.playlist.v1.CueR\x06posted\x12\x1f\n" +
+	"\vposted_from\x18\n" +
+	" \x01(\x04R\n" +
+	"postedFrom\x12\x1c\n" +
+	"\tprogramme\x18\v \x01(\x04R\tprogramme\x12%\n" +
+	"\x0eprogramme_from\x18\f \x01(\x04R\rprogrammeFrom\x12\x1e\n" +
+	"\n" +
+	"restarting\x18\r \x01(\bR\n" +
+	"restarting\x1a\x8c\x02\n" +
+	"\x05Break\x12.\n" +
+	"\x05start\x18\x01 \x01(\v2\x18.tombola.playlist.v1.CueR\x05start\x12*\n" +
+	"\x03end\x18\x02 \x01(\v2\x18.tombola.playlist.v1.CueR\x03end\x12\x14\n" +
+	"\x05depth\x18\x03 \x01(\rR\x05depth\x12\x13\n" +
+	"\x05at_ms\x18\x04 \x01(\x12R\x04atMs\x12\x19\n" +
+	"\buntil_ms\x18\x05 \x01(\x12R\auntilMs\x12\x16\n" +
+	"\x06posted\x18\x06 \x01(\bR\x06posted\x12\x14\n" +
+	"\x05phase\x18\a \x01(\rR\x05phase\x123\n" +
+	"\x04name\x18\b \x01(\v2\x1f.tombola.playlist.v1.EndedBreakR\x04name\x1a\xc3\x01\n" +
+	"\x05Event\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\rR\x02id\x12\x10\n" +
+	"\x03sum\x18\x02 \x01(\aR\x03sum\x12\x1d\n" +
+	"\n" +
+	"planned_ms\x18\x03 \x01(\rR\tplannedMs\x12\x13\n" +
+	"\x05at_ms\x18\x04 \x01(\x12R\x04atMs\x12\x19\n" +
+	"\buntil_ms\x18\x05 \x01(\x12R\auntilMs\x12\x19\n" +
+	"\bheard_ms\x18\x06 \x01(\x12R\aheardMs\x12\x18\n" +
+	"\acurrent\x18\a \x01(\bR\acurrent\x12\x14\n" +
+	"\x05ended\x18\b \x01(\bR\x05endedBKZBgithub.com/tombola-live/tombola/api/tombola/playlist/v1;playlistv1\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_tombola_playlist_v1_snapshot_proto_rawDescOnce sync.Once
@@ -1653,78 +2068,91 @@ func file_tombola_playlist_v1_snapshot_proto_rawDescGZIP() []byte {
 	return file_tombola_playlist_v1_snapshot_proto_rawDescData
 }
 
-var file_tombola_playlist_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_tombola_playlist_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_tombola_playlist_v1_snapshot_proto_goTypes = []any{
-	(*Snapshot)(nil),          // 0: tombola.playlist.v1.Snapshot
-	(*Outbox)(nil),            // 1: tombola.playlist.v1.Outbox
-	(*Channel)(nil),           // 2: tombola.playlist.v1.Channel
-	(*ListedRange)(nil),       // 3: tombola.playlist.v1.ListedRange
-	(*WrongOutput)(nil),       // 4: tombola.playlist.v1.WrongOutput
-	(*UnseenUsage)(nil),       // 5: tombola.playlist.v1.UnseenUsage
-	(*Slot)(nil),              // 6: tombola.playlist.v1.Slot
-	(*Debut)(nil),             // 7: tombola.playlist.v1.Debut
-	(*History)(nil),           // 8: tombola.playlist.v1.History
-	(*ReconnectState)(nil),    // 9: tombola.playlist.v1.ReconnectState
-	(*CueQueue)(nil),          // 10: tombola.playlist.v1.CueQueue
-	(*Outbox_Letter)(nil),     // 11: tombola.playlist.v1.Outbox.Letter
-	(*Outbox_Mention)(nil),    // 12: tombola.playlist.v1.Outbox.Mention
-	(*CueQueue_Posted)(nil),   // 13: tombola.playlist.v1.CueQueue.Posted
-	(*Restored)(nil),          // 14: tombola.playlist.v1.Restored
-	(*Rung)(nil),              // 15: tombola.playlist.v1.Rung
-	(*ChannelControl)(nil),    // 16: tombola.playlist.v1.ChannelControl
-	(*Reading)(nil),           // 17: tombola.playlist.v1.Reading
-	(*UploadLog)(nil),         // 18: tombola.playlist.v1.UploadLog
-	(*Switch)(nil),            // 19: tombola.playlist.v1.Switch
-	(*Withdrawal)(nil),        // 20: tombola.playlist.v1.Withdrawal
-	(*Notice)(nil),            // 21: tombola.playlist.v1.Notice
-	(*Creation)(nil),          // 22: tombola.playlist.v1.Creation
-	(*Entry)(nil),             // 23: tombola.playlist.v1.Entry
-	(*UploadPart)(nil),        // 24: tombola.playlist.v1.UploadPart
-	(*CommittedParts)(nil),    // 25: tombola.playlist.v1.CommittedParts
-	(*Tracks)(nil),            // 26: tombola.playlist.v1.Tracks
-	(*ReconnectSettings)(nil), // 27: tombola.playlist.v1.ReconnectSettings
-	(*EndedBreak)(nil),        // 28: tombola.playlist.v1.EndedBreak
-	(*Cue)(nil),               // 29: tombola.playlist.v1.Cue
+	(*Snapshot)(nil),            // 0: tombola.playlist.v1.Snapshot
+	(*Outbox)(nil),              // 1: tombola.playlist.v1.Outbox
+	(*Channel)(nil),             // 2: tombola.playlist.v1.Channel
+	(*ListedRange)(nil),         // 3: tombola.playlist.v1.ListedRange
+	(*WrongOutput)(nil),         // 4: tombola.playlist.v1.WrongOutput
+	(*UnseenUsage)(nil),         // 5: tombola.playlist.v1.UnseenUsage
+	(*Slot)(nil),                // 6: tombola.playlist.v1.Slot
+	(*Debut)(nil),               // 7: tombola.playlist.v1.Debut
+	(*History)(nil),             // 8: tombola.playlist.v1.History
+	(*ReconnectState)(nil),      // 9: tombola.playlist.v1.ReconnectState
+	(*CueQueue)(nil),            // 10: tombola.playlist.v1.CueQueue
+	(*BreakTimeline)(nil),       // 11: tombola.playlist.v1.BreakTimeline
+	(*Outbox_Letter)(nil),       // 12: tombola.playlist.v1.Outbox.Letter
+	(*Outbox_Mention)(nil),      // 13: tombola.playlist.v1.Outbox.Mention
+	(*CueQueue_Posted)(nil),     // 14: tombola.playlist.v1.CueQueue.Posted
+	(*BreakTimeline_Break)(nil), // 15: tombola.playlist.v1.BreakTimeline.Break
+	(*BreakTimeline_Event)(nil), // 16: tombola.playlist.v1.BreakTimeline.Event
+	(*Restored)(nil),            // 17: tombola.playlist.v1.Restored
+	(*Rung)(nil),                // 18: tombola.playlist.v1.Rung
+	(*ChannelControl)(nil),      // 19: tombola.playlist.v1.ChannelControl
+	(*Reading)(nil),             // 20: tombola.playlist.v1.Reading
+	(*UploadLog)(nil),           // 21: tombola.playlist.v1.UploadLog
+	(*Switch)(nil),              // 22: tombola.playlist.v1.Switch
+	(*Withdrawal)(nil),          // 23: tombola.playlist.v1.Withdrawal
+	(*Notice)(nil),              // 24: tombola.playlist.v1.Notice
+	(*Creation)(nil),            // 25: tombola.playlist.v1.Creation
+	(*Entry)(nil),               // 26: tombola.playlist.v1.Entry
+	(*UploadPart)(nil),          // 27: tombola.playlist.v1.UploadPart
+	(*CommittedParts)(nil),      // 28: tombola.playlist.v1.CommittedParts
+	(*Tracks)(nil),              // 29: tombola.playlist.v1.Tracks
+	(*ReconnectSettings)(nil),   // 30: tombola.playlist.v1.ReconnectSettings
+	(*EndedBreak)(nil),          // 31: tombola.playlist.v1.EndedBreak
+	(*Mark)(nil),                // 32: tombola.playlist.v1.Mark
+	(*Cue)(nil),                 // 33: tombola.playlist.v1.Cue
 }
 var file_tombola_playlist_v1_snapshot_proto_depIdxs = []int32{
 	1,  // 0: tombola.playlist.v1.Snapshot.outbox:type_name -> tombola.playlist.v1.Outbox
 	2,  // 1: tombola.playlist.v1.Snapshot.channels:type_name -> tombola.playlist.v1.Channel
-	14, // 2: tombola.playlist.v1.Snapshot.restored:type_name -> tombola.playlist.v1.Restored
-	11, // 3: tombola.playlist.v1.Outbox.letters:type_name -> tombola.playlist.v1.Outbox.Letter
-	12, // 4: tombola.playlist.v1.Outbox.mentions:type_name -> tombola.playlist.v1.Outbox.Mention
-	15, // 5: tombola.playlist.v1.Channel.ladder:type_name -> tombola.playlist.v1.Rung
+	17, // 2: tombola.playlist.v1.Snapshot.restored:type_name -> tombola.playlist.v1.Restored
+	12, // 3: tombola.playlist.v1.Outbox.letters:type_name -> tombola.playlist.v1.Outbox.Letter
+	13, // 4: tombola.playlist.v1.Outbox.mentions:type_name -> tombola.playlist.v1.Outbox.Mention
+	18, // 5: tombola.playlist.v1.Channel.ladder:type_name -> tombola.playlist.v1.Rung
 	7,  // 6: tombola.playlist.v1.Channel.debuts:type_name -> tombola.playlist.v1.Debut
 	8,  // 7: tombola.playlist.v1.Channel.usage:type_name -> tombola.playlist.v1.History
-	16, // 8: tombola.playlist.v1.Channel.channel_control:type_name -> tombola.playlist.v1.ChannelControl
+	19, // 8: tombola.playlist.v1.Channel.channel_control:type_name -> tombola.playlist.v1.ChannelControl
 	6,  // 9: tombola.playlist.v1.Channel.pending:type_name -> tombola.playlist.v1.Slot
-	17, // 10: tombola.playlist.v1.Channel.sender_connected:type_name -> tombola.playlist.v1.Reading
-	18, // 11: tombola.playlist.v1.Channel.uploads:type_name -> tombola.playlist.v1.UploadLog
-	19, // 12: tombola.playlist.v1.Channel.sender_switch:type_name -> tombola.playlist.v1.Switch
+	20, // 10: tombola.playlist.v1.Channel.sender_connected:type_name -> tombola.playlist.v1.Reading
+	21, // 11: tombola.playlist.v1.Channel.uploads:type_name -> tombola.playlist.v1.UploadLog
+	22, // 12: tombola.playlist.v1.Channel.sender_switch:type_name -> tombola.playlist.v1.Switch
 	4,  // 13: tombola.playlist.v1.Channel.wrong_outputs:type_name -> tombola.playlist.v1.WrongOutput
-	20, // 14: tombola.playlist.v1.Channel.right_parts:type_name -> tombola.playlist.v1.Withdrawal
+	23, // 14: tombola.playlist.v1.Channel.right_parts:type_name -> tombola.playlist.v1.Withdrawal
 	5,  // 15: tombola.playlist.v1.Channel.unseen:type_name -> tombola.playlist.v1.UnseenUsage
 	3,  // 16: tombola.playlist.v1.Channel.listed_ranges:type_name -> tombola.playlist.v1.ListedRange
 	9,  // 17: tombola.playlist.v1.Channel.reconnect:type_name -> tombola.playlist.v1.ReconnectState
 	10, // 18: tombola.playlist.v1.Channel.cues:type_name -> tombola.playlist.v1.CueQueue
-	21, // 19: tombola.playlist.v1.Channel.undelivered:type_name -> tombola.playlist.v1.Notice
-	22, // 20: tombola.playlist.v1.Channel.creation:type_name -> tombola.playlist.v1.Creation
-	20, // 21: tombola.playlist.v1.WrongOutput.withdrawal:type_name -> tombola.playlist.v1.Withdrawal
+	24, // 19: tombola.playlist.v1.Channel.undelivered:type_name -> tombola.playlist.v1.Notice
+	25, // 20: tombola.playlist.v1.Channel.creation:type_name -> tombola.playlist.v1.Creation
+	23, // 21: tombola.playlist.v1.WrongOutput.withdrawal:type_name -> tombola.playlist.v1.Withdrawal
 	5,  // 22: tombola.playlist.v1.UnseenUsage.listings:type_name -> tombola.playlist.v1.UnseenUsage
-	23, // 23: tombola.playlist.v1.Slot.entry:type_name -> tombola.playlist.v1.Entry
-	17, // 24: tombola.playlist.v1.Slot.ingested:type_name -> tombola.playlist.v1.Reading
-	24, // 25: tombola.playlist.v1.Slot.binding:type_name -> tombola.playlist.v1.UploadPart
-	25, // 26: tombola.playlist.v1.Slot.committed:type_name -> tombola.playlist.v1.CommittedParts
-	26, // 27: tombola.playlist.v1.Slot.tracks:type_name -> tombola.playlist.v1.Tracks
-	27, // 28: tombola.playlist.v1.ReconnectState.settings:type_name -> tombola.playlist.v1.ReconnectSettings
-	13, // 29: tombola.playlist.v1.CueQueue.posts:type_name -> tombola.playlist.v1.CueQueue.Posted
-	28, // 30: tombola.playlist.v1.CueQueue.open_break:type_name -> tombola.playlist.v1.EndedBreak
-	21, // 31: tombola.playlist.v1.Outbox.Letter.notice:type_name -> tombola.playlist.v1.Notice
-	29, // 32: tombola.playlist.v1.CueQueue.Posted.cue:type_name -> tombola.playlist.v1.Cue
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	26, // 23: tombola.playlist.v1.Slot.entry:type_name -> tombola.playlist.v1.Entry
+	20, // 24: tombola.playlist.v1.Slot.ingested:type_name -> tombola.playlist.v1.Reading
+	27, // 25: tombola.playlist.v1.Slot.binding:type_name -> tombola.playlist.v1.UploadPart
+	28, // 26: tombola.playlist.v1.Slot.committed:type_name -> tombola.playlist.v1.CommittedParts
+	29, // 27: tombola.playlist.v1.Slot.tracks:type_name -> tombola.playlist.v1.Tracks
+	30, // 28: tombola.playlist.v1.ReconnectState.settings:type_name -> tombola.playlist.v1.ReconnectSettings
+	14, // 29: tombola.playlist.v1.CueQueue.posts:type_name -> tombola.playlist.v1.CueQueue.Posted
+	31, // 30: tombola.playlist.v1.CueQueue.open_break:type_name -> tombola.playlist.v1.EndedBreak
+	11, // 31: tombola.playlist.v1.CueQueue.breaks:type_name -> tombola.playlist.v1.BreakTimeline
+	32, // 32: tombola.playlist.v1.BreakTimeline.waiting:type_name -> tombola.playlist.v1.Mark
+	16, // 33: tombola.playlist.v1.BreakTimeline.events:type_name -> tombola.playlist.v1.BreakTimeline.Event
+	15, // 34: tombola.playlist.v1.BreakTimeline.current:type_name -> tombola.playlist.v1.BreakTimeline.Break
+	15, // 35: tombola.playlist.v1.BreakTimeline.replaced:type_name -> tombola.playlist.v1.BreakTimeline.Break
+	33, // 36: tombola.playlist.v1.BreakTimeline.posted:type_name -> tombola.playlist.v1.Cue
+	24, // 37: tombola.playlist.v1.Outbox.Letter.notice:type_name -> tombola.playlist.v1.Notice
+	33, // 38: tombola.playlist.v1.CueQueue.Posted.cue:type_name -> tombola.playlist.v1.Cue
+	33, // 39: tombola.playlist.v1.BreakTimeline.Break.start:type_name -> tombola.playlist.v1.Cue
+	33, // 40: tombola.playlist.v1.BreakTimeline.Break.end:type_name -> tombola.playlist.v1.Cue
+	31, // 41: tombola.playlist.v1.BreakTimeline.Break.name:type_name -> tombola.playlist.v1.EndedBreak
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_tombola_playlist_v1_snapshot_proto_init() }
@@ -1742,7 +2170,7 @@ func file_tombola_playlist_v1_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_playlist_v1_snapshot_proto_rawDesc), len(file_tombola_playlist_v1_snapshot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
