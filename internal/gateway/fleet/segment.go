@@ -146,23 +146,41 @@ func (f *Fleet) Bill(seg *Segment, listed []string, others v1.Book_Charge) {
 	f.leave(func() { f.scheduler.Bill(seg.scheduled, listed, others) })
 }
 
-// Review comes before each try to list a result that has been taken from Done, and reports whether it was taken back to have some outputs checked.
+// A Finding is the outcome of a Review.
+type Finding uint8
+
+const (
+	// Passed lets the result be offered.
+	Passed Finding = iota
+	// TakenBack says that some outputs are being checked, and that Done will have another result.
+	TakenBack
+	// InDoubt is in place of TakenBack while an earlier offer may yet commit, since a check that failed could not stop that.
+	InDoubt
+)
+
+// Review comes before each try to list a result that has been taken from Done. mayCommit says that the last try had no answer.
 // It waits until all that has come by now, on the links that may still answer for the segment, has been read.
-func (f *Fleet) Review(seg *Segment, standard scheduler.Standard) (takenBack bool) {
-	asked, answer := time.Now(), make(chan bool, 1)
+func (f *Fleet) Review(seg *Segment, standard scheduler.Standard, mayCommit bool) (finding Finding) {
+	asked, answer := time.Now(), make(chan Finding, 1)
 	review := func() bool {
-		if f.scheduler.Awaits(seg.scheduled, asked) {
+		switch {
+		case f.scheduler.Awaits(seg.scheduled, asked):
 			return false
+		case mayCommit && !f.scheduler.WouldPassReview(seg.scheduled, standard):
+			answer <- InDoubt
+		case f.scheduler.Review(seg.scheduled, standard):
+			answer <- TakenBack
+		default:
+			answer <- Passed
 		}
-		answer <- f.scheduler.Review(seg.scheduled, standard)
 		return true
 	}
 	f.post(func() { f.reviews = append(f.reviews, review) })
 	select {
-	case takenBack = <-answer:
+	case finding = <-answer:
 	case <-f.stopped:
 	}
-	return takenBack
+	return finding
 }
 
 // Cause says why workers did not make all of a segment, in words for its broadcaster.

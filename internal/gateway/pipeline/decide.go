@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/tombola-live/tombola/internal/deadlines"
+	"github.com/tombola-live/tombola/internal/gateway/fleet"
 	"github.com/tombola-live/tombola/internal/gateway/scheduler"
 	"github.com/tombola-live/tombola/internal/gateway/segmentstore"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
@@ -37,10 +38,14 @@ func (p *Pipeline) list(ctx context.Context, t *transcoding, renditions []rendit
 	if t.exposed() {
 		standard = scheduler.Checked
 	}
-	for offer := p.offer(timely, t, renditions); ; {
+	for offer, unanswered := p.offer(timely, t, renditions), false; ; {
+		finding := fleet.Passed
 		if timely.Err() != nil {
 			offer = playlink.Offer{}
-		} else if !offer.Listing.Gap() && p.Fleet.Review(t.work, standard) {
+		} else if !offer.Listing.Gap() {
+			finding = p.Fleet.Review(t.work, standard, unanswered)
+		}
+		if finding == fleet.TakenBack {
 			p.awaitResult(t)
 			renditions = p.renditions(t)
 			offer = p.offer(timely, t, renditions)
@@ -51,8 +56,9 @@ func (p *Pipeline) list(ctx context.Context, t *transcoding, renditions []rendit
 		}
 		offer.Checked, offer.Refereed = standard >= scheduler.Checked, standard == scheduler.Refereed
 		// A listing that the ledger has not taken up by then is reviewed again, since a maker may have been convicted or a late result have differed.
-		offer.Expires = time.Now().Add(lasts)
+		offer.Expires, offer.Retracted = time.Now().Add(lasts), finding == fleet.InDoubt
 		entry, err := t.decide(ctx, offer)
+		unanswered = errors.Is(err, playlink.ErrUnavailable)
 		switch {
 		case errors.Is(err, playview.ErrStale):
 			lasts *= 2 // Or a slow ledger would list nothing.
@@ -65,7 +71,7 @@ func (p *Pipeline) list(ctx context.Context, t *transcoding, renditions []rendit
 			standard = max(standard, scheduler.Checked)
 		case errors.Is(err, playview.ErrTakenOver) && ctx.Err() == nil:
 			<-timely.Done() // The other gateway may have outputs.
-		case !errors.Is(err, playlink.ErrUnavailable) || !pace.Sleep(timely, retryEvery):
+		case !unanswered || !pace.Sleep(timely, retryEvery):
 			if err == nil && !entry.Gap() {
 				p.Extra.Listed(time.Since(t.source.Ingested))
 			}

@@ -15,7 +15,7 @@ const (
 
 // Review comes before each try to list a segment that is done. If an output is below the standard, or has since
 // been disputed or had its maker accused or convicted, or a copy of it may yet differ, it takes the segment back and reports true. The outputs in hand are then
-// checked, not bought again, and the segment is done once more.
+// checked, not bought again, and the segment is done once more. So no earlier proposal may still be able to commit, unless WouldPassReview.
 func (s *Scheduler) Review(seg *Segment, standard Standard) (takenBack bool) {
 	var convicts []*Worker
 	for _, j := range seg.jobs {
@@ -26,7 +26,7 @@ func (s *Scheduler) Review(seg *Segment, standard Standard) (takenBack bool) {
 		if maker := j.accepted.worker; maker.Banned {
 			convicts = append(convicts, maker)
 		}
-		if !s.checker.review(j, standard) {
+		if j.disputed = j.needsReferee(standard); !s.checker.review(j, standard) {
 			j.accepted, j.handedOver, takenBack = nil, false, true
 		}
 	}
@@ -50,15 +50,25 @@ func (s *Scheduler) Review(seg *Segment, standard Standard) (takenBack bool) {
 	return takenBack
 }
 
+// WouldPassReview takes nothing back.
+func (s *Scheduler) WouldPassReview(seg *Segment, standard Standard) bool {
+	return !slices.ContainsFunc(seg.jobs, func(j *job) bool { return j.accepted != nil && !s.checker.review(j, standard) })
+}
+
+// needsReferee is for a job that has an accepted output.
+func (j *job) needsReferee(standard Standard) bool {
+	tracker := j.seg.request.DisputeTracker
+	return j.disputed || standard == Refereed || tracker != nil && tracker.Failed(j.accepted.output.Receipt.Output)
+}
+
 // review reports whether a job's accepted output may still be listed. If not, the job notes the check that it lacks.
 func (c *checker) review(j *job, standard Standard) bool {
-	t, tracker := j.accepted, j.seg.request.DisputeTracker
+	t := j.accepted
 	if standard >= Checked || c.suspects(t.worker) {
 		j.requireCheck()
 	}
-	j.disputed = j.disputed || standard == Refereed || tracker != nil && tracker.Failed(t.output.Receipt.Output)
 	unheard := j.hasUnanswered(func(*task) bool { return true }) || j.stranded > 0 && (!j.noReferee || !j.confirms(t))
 	lacksCheck := j.listable() == nil
-	inDoubt := j.disputed || t.worker.Banned || lacksCheck || unheard
+	inDoubt := j.needsReferee(standard) || t.worker.Banned || lacksCheck || unheard
 	return t.worker.Referee || !inDoubt
 }

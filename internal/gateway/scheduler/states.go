@@ -20,7 +20,7 @@ type listing uint8
 
 const (
 	unproposed listing = iota
-	// proposed stays though a later Review takes the segment back, since the ledger may still take the first proposal.
+	// proposed stays though a later Review takes the segment back.
 	proposed
 	// Workers can fetch a listed segment's outputs, or the same bytes from the gateway that listed it.
 	listed

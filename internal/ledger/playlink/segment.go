@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -308,6 +309,8 @@ type Offer struct {
 	SealedItems       []uint64
 	// Expires, if set, is when the listing gets playview.ErrStale if the leader has not yet proposed it.
 	Expires time.Time
+	// Retracted makes it stale from the start. It then only finds out whether an earlier one, which had no answer, stands.
+	Retracted bool
 }
 
 // Decide follows End. It makes an offer, and returns the decision that stands. It needs no Take before it.
@@ -324,7 +327,9 @@ func (cl *Claim) Decide(ctx context.Context, offer Offer) (playview.Entry, error
 		Checked: offer.Checked, Refereed: offer.Refereed, PartsSeen: uint32(offer.PartsSeen), Parts: playview.PartsProto(offer.Parts),
 		UnstatedMs: offer.UnstatedMs, Reconnect: offer.Reconnect.Proto(), SealedItems: offer.SealedItems,
 	}
-	if !offer.Expires.IsZero() {
+	if offer.Retracted {
+		decide.Expires = math.MinInt64
+	} else if !offer.Expires.IsZero() {
 		decide.Expires = cl.client.reading(offer.Expires).Ms
 	}
 	cmd := &pb.Command{Channel: open.Channel, Clock: open.Clock, ClockMs: open.ClockMs, Op: &pb.Command_Decide{Decide: decide}}

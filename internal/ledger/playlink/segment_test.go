@@ -173,6 +173,24 @@ func TestAListingThatWaitedForTheLedgerIsRefusedUntilItIsReviewed(t *testing.T) 
 	})
 }
 
+func TestARetractedOfferListsNothingAndTellsOfAnEarlierOneThatStands(t *testing.T) {
+	simnet.Test(t, func(t *testing.T) {
+		_, a, _ := underOneLeader(t)
+		a.start("c", 1)
+		src, offer := source("c", 1, 0), Offer{Listing: listingBy("a"), Until: a.Clock("c").Add(testWindow), Expires: time.Now().Add(testTimeout)}
+		retracted := offer
+		retracted.Retracted = true
+		_, err := a.Decide(a.ctx(), src, time.Now(), retracted)
+		require.ErrorIs(t, err, playview.ErrStale)
+
+		_, err = a.Decide(a.ctx(), src, time.Now(), offer)
+		require.NoError(t, err)
+		entry, err := a.Decide(a.ctx(), src, time.Now(), retracted)
+		require.NoError(t, err)
+		require.False(t, entry.Gap())
+	})
+}
+
 func TestAControlEndsABroadcastWhoseGatewayIsGone(t *testing.T) {
 	simnet.Test(t, func(t *testing.T) {
 		c, a, b := twoGateways(t)
