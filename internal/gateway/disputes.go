@@ -24,7 +24,7 @@ func defaultDir(key string) string {
 }
 
 // openDisputeTracker takes up the disputes that an earlier run could not file.
-func openDisputeTracker(config Config, network proof.Key, ledger *client.Client, memory *budget.Budget) (*disputes.Tracker, error) {
+func openDisputeTracker(config Config, network proof.Key, ledger *client.Client, memory *budget.Budget, revoked func(proof.Role, string) bool) (*disputes.Tracker, error) {
 	dir := filepath.Join(config.dir(), "disputes")
 	var outbox *disputes.Store
 	err := durable.MakeFolder(dir)
@@ -39,5 +39,6 @@ func openDisputeTracker(config Config, network proof.Key, ledger *client.Client,
 	return disputes.New(disputes.Config{
 		Network: network, Nodes: disputes.Nodes{Addresses: ledger.Nodes, Client: ledger.DisputeStores()},
 		Outbox: outbox, Holds: memory.Hold("the dispute tracker").Count, MaxBytes: memory.Limit(),
+		IsRevoked: func(gateway string) bool { return revoked(proof.RoleGateway, gateway) },
 	}), nil
 }

@@ -16,7 +16,7 @@ import (
 func TestAGatewayFindsAFolderForItsDisputes(t *testing.T) {
 	keys, state := t.TempDir(), t.TempDir()
 	open := func(config Config) error {
-		_, err := openDisputeTracker(config, proof.Key{1}, client.New(new(identity.Network), identity.New()), budget.New(1))
+		_, err := openDisputeTracker(config, proof.Key{1}, client.New(new(identity.Network), identity.New()), budget.New(1), nil)
 		return err
 	}
 	config := Config{Key: filepath.Join(keys, "east.key")}

@@ -105,7 +105,7 @@ func open(ctx context.Context, config Config) (*gateway, error) {
 	if err := g.openRestreams(); err != nil {
 		return nil, err
 	}
-	g.disputes, err = openDisputeTracker(config, network.Key, g.ledger, g.memory)
+	g.disputes, err = openDisputeTracker(config, network.Key, g.ledger, g.memory, g.Registry.Revoked)
 	return g, err
 }
 

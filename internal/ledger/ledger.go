@@ -160,6 +160,7 @@ func run(ctx context.Context, cfg Config) error {
 	peers := client.New(network, id)
 	go s.copyEvidence(ctx, peers)
 	go store.Copy(ctx, disputes.Nodes{Addresses: s.peers, Client: peers.DisputeStores()})
+	go store.SettleHeld(ctx, s.isGatewayRevoked)
 	go store.Run(ctx, machine.EngineRetired)
 	tasks.Go(func() error {
 		return s.port.Serve(port, listener, id.ServerTLS(network.Key), s.handler(),

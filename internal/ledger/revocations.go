@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -145,6 +146,18 @@ func (s *service) checkKey(ctx context.Context, how keyCheck) (err error) {
 		return money.ErrRevoked(holderOf(peer))
 	}
 	return err
+}
+
+// holdClaim follows a failed checkKey. If no leader could judge a gateway that files a dispute, other gateways can.
+func (s *service) holdClaim(ctx context.Context, request any, refusal error) {
+	claim, isFiling := request.(*pb.Dispute)
+	if peer := peerOf(ctx); isFiling && peer.Role == proof.RoleGateway && !errors.As(refusal, new(*money.Refusal)) {
+		s.disputes.Hold(claim, peer.Name)
+	}
+}
+
+func (s *service) isGatewayRevoked(ctx context.Context, name string) (bool, error) {
+	return s.revocations.Revoked(ctx, identity.Peer{Role: proof.RoleGateway, Name: name})
 }
 
 // withKeyCheck is checkKey for a link.

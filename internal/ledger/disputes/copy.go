@@ -32,15 +32,15 @@ const (
 func (s *Store) Copy(ctx context.Context, peers Nodes) {
 	peers.each(ctx, func(ctx context.Context, address string) {
 		c := &copier{store: s, address: address, peer: peers.Client(address), tries: map[proof.Hash]int{}}
-		peers.follow(ctx, address, func(disputes []*pb.Dispute, _ bool, err error) bool {
+		peers.follow(ctx, address, func(list *pb.ListDisputesResponse, _ bool, err error) bool {
 			if err != nil {
 				s.note(address, unreachable)
 				return false
 			}
-			if len(disputes) > 0 || len(c.wanted) > 0 {
+			if len(list.Disputes) > 0 || len(c.wanted) > 0 {
 				s.note(address, copying)
 			}
-			c.takeClaims(disputes)
+			c.takeClaims(list.Disputes)
 			if !c.fetchEvidence(ctx) {
 				s.note(address, unreachable)
 			} else if len(c.wanted) == 0 {

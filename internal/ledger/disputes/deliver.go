@@ -1,6 +1,7 @@
 package disputes
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -42,7 +43,7 @@ func (f *filing) owesEvidence(address string) bool {
 func (d *Tracker) deliverClaims(ctx context.Context, address string) {
 	var next *filing
 	for d.await(ctx, func() bool {
-		next = d.first(func(f *filing) bool { return f.owesClaim(address) })
+		next = d.nextClaim(address)
 		return next != nil
 	}) {
 		claim := next.record.claim()
@@ -57,6 +58,15 @@ func (d *Tracker) deliverClaims(ctx context.Context, address string) {
 		d.stir()
 		d.mu.Unlock()
 	}
+}
+
+// nextClaim puts first those that the node has not seen, since one that refuses a claim may still hold it. It needs the lock.
+func (d *Tracker) nextClaim(address string) *filing {
+	return cmp.Or(d.unseenClaim(address), d.first(func(f *filing) bool { return f.owesClaim(address) }))
+}
+
+func (d *Tracker) unseenClaim(address string) *filing {
+	return d.first(func(f *filing) bool { return f.owesClaim(address) && !f.failed[address] && f.record.ruling > Doubted })
 }
 
 func (d *Tracker) deliverEvidence(ctx context.Context, address string) {
@@ -148,8 +158,9 @@ func (d *Tracker) settle(ctx context.Context, address string, f *filing, err err
 		slog.Warn("a ledger node did not keep a dispute", "error", err)
 		d.answered(address, f, false)
 	default:
-		d.putLast(f)
-		pace.Sleep(ctx, askEvery)
+		if moreUnseen := d.putLast(address, f); !moreUnseen {
+			pace.Sleep(ctx, askEvery)
+		}
 	}
 }
 
@@ -160,12 +171,16 @@ func (d *Tracker) answered(address string, f *filing, kept bool) {
 	d.finish()
 }
 
-// putLast moves a filing behind the others, though not behind doubts unless it is one.
-func (d *Tracker) putLast(f *filing) {
+// putLast moves a filing that has failed at a node behind the others, though not behind doubts unless it is one.
+// It reports whether that was its first try there, and another claim awaits its own.
+func (d *Tracker) putLast(address string, f *filing) (moreUnseen bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if i := slices.Index(d.filings, f); i >= 0 {
 		d.filings = slices.Delete(d.filings, i, i+1)
 		d.insert(f)
 	}
+	firstTry := !f.failed[address]
+	f.failed[address] = true
+	return firstTry && d.unseenClaim(address) != nil
 }

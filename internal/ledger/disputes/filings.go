@@ -36,12 +36,14 @@ type filing struct {
 	// claimed has the nodes that have taken the claim, and await the evidence.
 	// took has those that have given their last answer, and whether each kept it.
 	claimed, took map[string]bool
+	// failed has the nodes at which a try has failed.
+	failed map[string]bool
 	// lacking has the nodes that were seen without it. A majority is not enough until each of them has answered.
 	lacking map[string]bool
 }
 
 func newFiling(id proof.Hash, r record, dispute *pb.Dispute) *filing {
-	f := &filing{id: id, record: r, dispute: dispute, claimed: map[string]bool{}, took: map[string]bool{}, lacking: map[string]bool{}}
+	f := &filing{id: id, record: r, dispute: dispute, claimed: map[string]bool{}, took: map[string]bool{}, failed: map[string]bool{}, lacking: map[string]bool{}}
 	if len(dispute.Evidence.GetSource()) > 0 {
 		f.evidenceBytes = uint64(proto.Size(dispute))
 	}

@@ -65,6 +65,7 @@ type Store struct {
 	evidenceBytes uint64
 	news          newsLog
 	intake        intake
+	held          map[string]heldClaims // by gateway
 	// peers has those that have been asked. caughtUp stays set.
 	peers    map[string]peerState
 	caughtUp bool
@@ -122,7 +123,7 @@ func (r record) listed() *pb.Dispute {
 // OpenStore reads a node's folder, or makes it.
 func OpenStore(dir string, network proof.Key, fits func(bytes uint64) bool) (*Store, error) {
 	s := &Store{dir: dir, network: network, fits: fits, records: map[proof.Hash]record{}, peers: map[string]peerState{}, era: rand.Uint64() | 1}
-	s.evidenceLimit, s.news.run = maxEvidenceBytes, rand.Uint64()|1
+	s.evidenceLimit, s.news.run, s.held = maxEvidenceBytes, rand.Uint64()|1, map[string]heldClaims{}
 	s.intake.covered, s.intake.postponed = map[pair]int{}, map[proof.Hash]time.Time{}
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
@@ -386,11 +387,16 @@ func (s *Store) ListDisputes(_ context.Context, request *pb.ListDisputesRequest)
 	if request.Era == s.era && request.Serial == s.serial {
 		return list, nil
 	}
+	var since uint64
+	if request.Era == s.era {
+		since = request.Serial
+	}
 	for _, r := range s.records {
-		if request.Era != s.era || r.serial > request.Serial {
+		if r.serial > since {
 			list.Disputes = append(list.Disputes, r.listed())
 		}
 	}
+	list.Held = s.heldSince(since)
 	return list, nil
 }
 

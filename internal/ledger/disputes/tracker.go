@@ -21,6 +21,8 @@ type Config struct {
 	Nodes   Nodes
 	// Polls has it list every node's disputes, as a referee must. Otherwise it knows what Hear is told, and lists only the nodes that are silent.
 	Polls bool
+	// IsRevoked judges the gateways whose claims a silent node holds. Without it, those count for nothing.
+	IsRevoked func(gateway string) bool
 	// Outbox keeps what was filed here until the nodes have it, if it is set.
 	Outbox *Store
 	// Holds is told how many bytes of evidence are in memory. It must not wait. Past MaxBytes, a dispute is filed without.
@@ -192,14 +194,14 @@ func merge(records map[proof.Hash]record) *View {
 
 // poll keeps what a node last said while it is out of reach.
 func (d *Tracker) poll(ctx context.Context, address string) {
-	d.config.Nodes.follow(ctx, address, func(disputes []*pb.Dispute, all bool, err error) bool {
+	d.config.Nodes.follow(ctx, address, func(list *pb.ListDisputesResponse, all bool, err error) bool {
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		if err == nil && all {
 			delete(d.listed, address)
 			signal(d.changed)
 		}
-		d.take(address, disputes)
+		d.take(address, slices.Concat(list.GetDisputes(), d.vouchedFor(list.GetHeld())))
 		return true
 	})
 	d.mu.Lock()

@@ -39,6 +39,8 @@ type host struct {
 	paused atomic.Bool
 	// delay says how long a filing takes to come, if it is set.
 	delay func(*pb.Dispute) time.Duration
+	// leaderless has it refuse filings, as a ledger node does that cannot judge keys. They are all from the gateway "accuser".
+	leaderless atomic.Bool
 }
 
 func call[Request, Reply any](ctx context.Context, h *host, method func(*Store, context.Context, Request) (Reply, error), request Request) (none Reply, _ error) {
@@ -58,6 +60,10 @@ func (h *host) FileDispute(ctx context.Context, d *pb.Dispute) (*pb.FileDisputeR
 	}
 	if h.delay != nil && !pace.Sleep(ctx, h.delay(d)) {
 		return nil, ctx.Err()
+	}
+	if h.leaderless.Load() {
+		h.store.Load().Hold(d, "accuser")
+		return nil, errors.New("no leader")
 	}
 	return call(ctx, h, (*Store).FileDispute, d)
 }
