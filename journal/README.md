@@ -459,6 +459,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [An operator could pick its workers' cell and gateway for nothing](bugs/checks/operator-picks-its-gateway.md)
 - [A restart of the ledger lost a conviction's evidence](bugs/checks/outage-loses-a-convictions-evidence.md)
 - [A gateway that restarted a day later deleted its unfiled disputes](bugs/checks/outbox-dropped-by-wrong-clock.md)
+- [A node that is parted from the leader refused every dispute](bugs/checks/parted-node-refuses-disputes.md)
 - [Passing over the accused handed a ring every job](bugs/checks/passing-over-hands-a-ring-every-job.md)
 - [Nothing could withdraw video from a channel without parts](bugs/checks/plain-channels-keep-refuted-video.md)
 - [A publisher's word could waive a check](bugs/checks/publishers-word-waives-check.md)
@@ -475,6 +476,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A rendition that two operators had made was paid for and left out](bugs/checks/silent-referee-loses-checked-rendition.md)
 - [Evidence that was slow to upload blocked every later dispute](bugs/checks/slow-evidence-blocks-filings.md)
 - [Some sound sources convicted nobody](bugs/checks/sound-sources-convict-nobody.md)
+- [A listing was taken back for checks while it could still commit](bugs/checks/taken-back-while-it-could-commit.md)
 - [A task could reach a worker over 10 s after its ban](bugs/checks/task-arrives-after-ban.md)
 - [Three suspicions about checks, tried on real processes](bugs/checks/three-suspicions-tried.md)
 - [Work that nobody could check was bought, and became gaps](bugs/checks/uncheckable-work-is-bought.md)
