@@ -160,9 +160,11 @@ type SegmentAudience struct {
 	Broadcast uint64                 `protobuf:"varint,2,opt,name=broadcast,proto3" json:"broadcast,omitempty"`
 	Position  uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
 	// How often the segment was fetched, and how many of our players said that they had it.
-	Downloads     uint32           `protobuf:"varint,4,opt,name=downloads,proto3" json:"downloads,omitempty"`
-	Players       uint32           `protobuf:"varint,5,opt,name=players,proto3" json:"players,omitempty"`
-	Quality       *PlaybackQuality `protobuf:"bytes,6,opt,name=quality,proto3" json:"quality,omitempty"`
+	Downloads uint32           `protobuf:"varint,4,opt,name=downloads,proto3" json:"downloads,omitempty"`
+	Players   uint32           `protobuf:"varint,5,opt,name=players,proto3" json:"players,omitempty"`
+	Quality   *PlaybackQuality `protobuf:"bytes,6,opt,name=quality,proto3" json:"quality,omitempty"`
+	// How long ago the gateway began to count it. A gateway of version 8 says 0.
+	AgeMs         uint32 `protobuf:"varint,940,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -239,9 +241,18 @@ func (x *SegmentAudience) GetQuality() *PlaybackQuality {
 	return nil
 }
 
+func (x *SegmentAudience) GetAgeMs() uint32 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
 type ReportAudienceRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Segments      []*SegmentAudience     `protobuf:"bytes,1,rep,name=segments,proto3" json:"segments,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Segments []*SegmentAudience     `protobuf:"bytes,1,rep,name=segments,proto3" json:"segments,omitempty"`
+	// The gateway's run key. A report replaces only the last of the same run.
+	Run           []byte `protobuf:"bytes,940,opt,name=run,proto3" json:"run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -279,6 +290,13 @@ func (*ReportAudienceRequest) Descriptor() ([]byte, []int) {
 func (x *ReportAudienceRequest) GetSegments() []*SegmentAudience {
 	if x != nil {
 		return x.Segments
+	}
+	return nil
+}
+
+func (x *ReportAudienceRequest) GetRun() []byte {
+	if x != nil {
+		return x.Run
 	}
 	return nil
 }
@@ -999,16 +1017,18 @@ const file_tombola_v1_audience_proto_rawDesc = "" +
 	"\bstall_ms\x18\x05 \x01(\x04R\astallMs\"[\n" +
 	"\bAudience\x12\x18\n" +
 	"\aviewers\x18\x01 \x01(\rR\aviewers\x125\n" +
-	"\aquality\x18\x02 \x01(\v2\x1b.tombola.v1.PlaybackQualityR\aquality\"\xd4\x01\n" +
+	"\aquality\x18\x02 \x01(\v2\x1b.tombola.v1.PlaybackQualityR\aquality\"\xec\x01\n" +
 	"\x0fSegmentAudience\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x1c\n" +
 	"\tbroadcast\x18\x02 \x01(\x04R\tbroadcast\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x1c\n" +
 	"\tdownloads\x18\x04 \x01(\rR\tdownloads\x12\x18\n" +
 	"\aplayers\x18\x05 \x01(\rR\aplayers\x125\n" +
-	"\aquality\x18\x06 \x01(\v2\x1b.tombola.v1.PlaybackQualityR\aquality\"P\n" +
+	"\aquality\x18\x06 \x01(\v2\x1b.tombola.v1.PlaybackQualityR\aquality\x12\x16\n" +
+	"\x06age_ms\x18\xac\a \x01(\rR\x05ageMs\"c\n" +
 	"\x15ReportAudienceRequest\x127\n" +
-	"\bsegments\x18\x01 \x03(\v2\x1b.tombola.v1.SegmentAudienceR\bsegments\"\x18\n" +
+	"\bsegments\x18\x01 \x03(\v2\x1b.tombola.v1.SegmentAudienceR\bsegments\x12\x11\n" +
+	"\x03run\x18\xac\a \x01(\fR\x03run\"\x18\n" +
 	"\x16ReportAudienceResponse\"\x92\a\n" +
 	"\x0fBroadcastRecord\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x16\n" +
