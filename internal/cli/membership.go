@@ -23,11 +23,17 @@ func filesOf(role string, f *config.File) (_ enrolment.Files, enrols bool) {
 }
 
 // prepare enrols any node but a worker, which posts its bond only once it has found that it can work.
-func prepare(ctx context.Context, role string, f *config.File) error {
-	if files, _ := filesOf(role, f); role == money.WorkerRole {
-		return f.Enrol.WriteFiles(files)
+func prepare(ctx context.Context, role string, f *config.File) (err error) {
+	files, enrols := filesOf(role, f)
+	if role == money.WorkerRole {
+		err = f.Enrol.WriteFiles(files)
+	} else {
+		err = enrol(ctx, role, f)
 	}
-	return enrol(ctx, role, f)
+	if enrols && err == nil {
+		f.Enrol.FollowAddresses(ctx, files)
+	}
+	return err
 }
 
 // enrol gives a node its key, if its config has a token.

@@ -63,6 +63,14 @@ func (s *service) Enrol(ctx context.Context, r *pb.EnrolRequest) (*pb.EnrolRespo
 	return reply, nil
 }
 
+func (s *service) GetAddresses(context.Context, *pb.GetAddressesRequest) (*pb.GetAddressesResponse, error) {
+	reply := new(pb.GetAddressesResponse)
+	for _, number := range s.network.CellNumbers() {
+		reply.Cells = append(reply.Cells, &pb.GetAddressesResponse_Cell{Number: number, Nodes: s.network.OfCell(number).Nodes()})
+	}
+	return reply, nil
+}
+
 // isConnected catches two machines that were given one name. It is no proof that a name is free.
 func (s *service) isConnected(role proof.Role, name string) bool {
 	for peer, build := range s.port.Builds() {

@@ -616,6 +616,87 @@ func (*LeaveResponse) Descriptor() ([]byte, []int) {
 	return file_tombola_v1_enrolment_proto_rawDescGZIP(), []int{8}
 }
 
+type GetAddressesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetAddressesRequest) Reset() {
+	*x = GetAddressesRequest{}
+	mi := &file_tombola_v1_enrolment_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetAddressesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetAddressesRequest) ProtoMessage() {}
+
+func (x *GetAddressesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_enrolment_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetAddressesRequest.ProtoReflect.Descriptor instead.
+func (*GetAddressesRequest) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_enrolment_proto_rawDescGZIP(), []int{9}
+}
+
+// GetAddressesResponse has the nodes in the leader's network file.
+type GetAddressesResponse struct {
+	state         protoimpl.MessageState       `protogen:"open.v1"`
+	Cells         []*GetAddressesResponse_Cell `protobuf:"bytes,1,rep,name=cells,proto3" json:"cells,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetAddressesResponse) Reset() {
+	*x = GetAddressesResponse{}
+	mi := &file_tombola_v1_enrolment_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetAddressesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetAddressesResponse) ProtoMessage() {}
+
+func (x *GetAddressesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_enrolment_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetAddressesResponse.ProtoReflect.Descriptor instead.
+func (*GetAddressesResponse) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_enrolment_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *GetAddressesResponse) GetCells() []*GetAddressesResponse_Cell {
+	if x != nil {
+		return x.Cells
+	}
+	return nil
+}
+
 // A Node is the newest key that has enrolled under a role and a name. A worker has no name.
 type EnrolmentToken_Node struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -628,7 +709,7 @@ type EnrolmentToken_Node struct {
 
 func (x *EnrolmentToken_Node) Reset() {
 	*x = EnrolmentToken_Node{}
-	mi := &file_tombola_v1_enrolment_proto_msgTypes[9]
+	mi := &file_tombola_v1_enrolment_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -640,7 +721,7 @@ func (x *EnrolmentToken_Node) String() string {
 func (*EnrolmentToken_Node) ProtoMessage() {}
 
 func (x *EnrolmentToken_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_enrolment_proto_msgTypes[9]
+	mi := &file_tombola_v1_enrolment_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -673,6 +754,59 @@ func (x *EnrolmentToken_Node) GetName() string {
 func (x *EnrolmentToken_Node) GetKey() []byte {
 	if x != nil {
 		return x.Key
+	}
+	return nil
+}
+
+type GetAddressesResponse_Cell struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 is the ledger.
+	Number        uint32   `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Nodes         []string `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetAddressesResponse_Cell) Reset() {
+	*x = GetAddressesResponse_Cell{}
+	mi := &file_tombola_v1_enrolment_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetAddressesResponse_Cell) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetAddressesResponse_Cell) ProtoMessage() {}
+
+func (x *GetAddressesResponse_Cell) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_enrolment_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetAddressesResponse_Cell.ProtoReflect.Descriptor instead.
+func (*GetAddressesResponse_Cell) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_enrolment_proto_rawDescGZIP(), []int{10, 0}
+}
+
+func (x *GetAddressesResponse_Cell) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *GetAddressesResponse_Cell) GetNodes() []string {
+	if x != nil {
+		return x.Nodes
 	}
 	return nil
 }
@@ -730,13 +864,20 @@ const file_tombola_v1_enrolment_proto_rawDesc = "" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x10\n" +
 	"\x03run\x18\x03 \x01(\fR\x03run\"\x0f\n" +
-	"\rLeaveResponse2\xb0\x03\n" +
+	"\rLeaveResponse\"\x15\n" +
+	"\x13GetAddressesRequest\"\x89\x01\n" +
+	"\x14GetAddressesResponse\x12;\n" +
+	"\x05cells\x18\x01 \x03(\v2%.tombola.v1.GetAddressesResponse.CellR\x05cells\x1a4\n" +
+	"\x04Cell\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\rR\x06number\x12\x14\n" +
+	"\x05nodes\x18\x02 \x03(\tR\x05nodes2\x83\x04\n" +
 	"\x10EnrolmentService\x12[\n" +
 	"\x14CreateEnrolmentToken\x12'.tombola.v1.CreateEnrolmentTokenRequest\x1a\x1a.tombola.v1.EnrolmentToken\x12f\n" +
 	"\x13ListEnrolmentTokens\x12&.tombola.v1.ListEnrolmentTokensRequest\x1a'.tombola.v1.ListEnrolmentTokensResponse\x12[\n" +
 	"\x14RevokeEnrolmentToken\x12'.tombola.v1.RevokeEnrolmentTokenRequest\x1a\x1a.tombola.v1.EnrolmentToken\x12<\n" +
 	"\x05Enrol\x12\x18.tombola.v1.EnrolRequest\x1a\x19.tombola.v1.EnrolResponse\x12<\n" +
-	"\x05Leave\x12\x18.tombola.v1.LeaveRequest\x1a\x19.tombola.v1.LeaveResponseB:Z8github.com/tombola-live/tombola/api/tombola/v1;tombolav1b\x06proto3"
+	"\x05Leave\x12\x18.tombola.v1.LeaveRequest\x1a\x19.tombola.v1.LeaveResponse\x12Q\n" +
+	"\fGetAddresses\x12\x1f.tombola.v1.GetAddressesRequest\x1a .tombola.v1.GetAddressesResponseB:Z8github.com/tombola-live/tombola/api/tombola/v1;tombolav1b\x06proto3"
 
 var (
 	file_tombola_v1_enrolment_proto_rawDescOnce sync.Once
@@ -750,7 +891,7 @@ func file_tombola_v1_enrolment_proto_rawDescGZIP() []byte {
 	return file_tombola_v1_enrolment_proto_rawDescData
 }
 
-var file_tombola_v1_enrolment_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_tombola_v1_enrolment_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_tombola_v1_enrolment_proto_goTypes = []any{
 	(*EnrolmentToken)(nil),              // 0: tombola.v1.EnrolmentToken
 	(*CreateEnrolmentTokenRequest)(nil), // 1: tombola.v1.CreateEnrolmentTokenRequest
@@ -761,28 +902,34 @@ var file_tombola_v1_enrolment_proto_goTypes = []any{
 	(*EnrolResponse)(nil),               // 6: tombola.v1.EnrolResponse
 	(*LeaveRequest)(nil),                // 7: tombola.v1.LeaveRequest
 	(*LeaveResponse)(nil),               // 8: tombola.v1.LeaveResponse
-	(*EnrolmentToken_Node)(nil),         // 9: tombola.v1.EnrolmentToken.Node
-	(*Worker)(nil),                      // 10: tombola.v1.Worker
+	(*GetAddressesRequest)(nil),         // 9: tombola.v1.GetAddressesRequest
+	(*GetAddressesResponse)(nil),        // 10: tombola.v1.GetAddressesResponse
+	(*EnrolmentToken_Node)(nil),         // 11: tombola.v1.EnrolmentToken.Node
+	(*GetAddressesResponse_Cell)(nil),   // 12: tombola.v1.GetAddressesResponse.Cell
+	(*Worker)(nil),                      // 13: tombola.v1.Worker
 }
 var file_tombola_v1_enrolment_proto_depIdxs = []int32{
-	9,  // 0: tombola.v1.EnrolmentToken.nodes:type_name -> tombola.v1.EnrolmentToken.Node
+	11, // 0: tombola.v1.EnrolmentToken.nodes:type_name -> tombola.v1.EnrolmentToken.Node
 	0,  // 1: tombola.v1.ListEnrolmentTokensResponse.tokens:type_name -> tombola.v1.EnrolmentToken
-	10, // 2: tombola.v1.EnrolResponse.worker:type_name -> tombola.v1.Worker
-	1,  // 3: tombola.v1.EnrolmentService.CreateEnrolmentToken:input_type -> tombola.v1.CreateEnrolmentTokenRequest
-	2,  // 4: tombola.v1.EnrolmentService.ListEnrolmentTokens:input_type -> tombola.v1.ListEnrolmentTokensRequest
-	4,  // 5: tombola.v1.EnrolmentService.RevokeEnrolmentToken:input_type -> tombola.v1.RevokeEnrolmentTokenRequest
-	5,  // 6: tombola.v1.EnrolmentService.Enrol:input_type -> tombola.v1.EnrolRequest
-	7,  // 7: tombola.v1.EnrolmentService.Leave:input_type -> tombola.v1.LeaveRequest
-	0,  // 8: tombola.v1.EnrolmentService.CreateEnrolmentToken:output_type -> tombola.v1.EnrolmentToken
-	3,  // 9: tombola.v1.EnrolmentService.ListEnrolmentTokens:output_type -> tombola.v1.ListEnrolmentTokensResponse
-	0,  // 10: tombola.v1.EnrolmentService.RevokeEnrolmentToken:output_type -> tombola.v1.EnrolmentToken
-	6,  // 11: tombola.v1.EnrolmentService.Enrol:output_type -> tombola.v1.EnrolResponse
-	8,  // 12: tombola.v1.EnrolmentService.Leave:output_type -> tombola.v1.LeaveResponse
-	8,  // [8:13] is the sub-list for method output_type
-	3,  // [3:8] is the sub-list for method input_type
-	3,  // [3:3] is the sub-list for extension type_name
-	3,  // [3:3] is the sub-list for extension extendee
-	0,  // [0:3] is the sub-list for field type_name
+	13, // 2: tombola.v1.EnrolResponse.worker:type_name -> tombola.v1.Worker
+	12, // 3: tombola.v1.GetAddressesResponse.cells:type_name -> tombola.v1.GetAddressesResponse.Cell
+	1,  // 4: tombola.v1.EnrolmentService.CreateEnrolmentToken:input_type -> tombola.v1.CreateEnrolmentTokenRequest
+	2,  // 5: tombola.v1.EnrolmentService.ListEnrolmentTokens:input_type -> tombola.v1.ListEnrolmentTokensRequest
+	4,  // 6: tombola.v1.EnrolmentService.RevokeEnrolmentToken:input_type -> tombola.v1.RevokeEnrolmentTokenRequest
+	5,  // 7: tombola.v1.EnrolmentService.Enrol:input_type -> tombola.v1.EnrolRequest
+	7,  // 8: tombola.v1.EnrolmentService.Leave:input_type -> tombola.v1.LeaveRequest
+	9,  // 9: tombola.v1.EnrolmentService.GetAddresses:input_type -> tombola.v1.GetAddressesRequest
+	0,  // 10: tombola.v1.EnrolmentService.CreateEnrolmentToken:output_type -> tombola.v1.EnrolmentToken
+	3,  // 11: tombola.v1.EnrolmentService.ListEnrolmentTokens:output_type -> tombola.v1.ListEnrolmentTokensResponse
+	0,  // 12: tombola.v1.EnrolmentService.RevokeEnrolmentToken:output_type -> tombola.v1.EnrolmentToken
+	6,  // 13: tombola.v1.EnrolmentService.Enrol:output_type -> tombola.v1.EnrolResponse
+	8,  // 14: tombola.v1.EnrolmentService.Leave:output_type -> tombola.v1.LeaveResponse
+	10, // 15: tombola.v1.EnrolmentService.GetAddresses:output_type -> tombola.v1.GetAddressesResponse
+	10, // [10:16] is the sub-list for method output_type
+	4,  // [4:10] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_tombola_v1_enrolment_proto_init() }
@@ -797,7 +944,7 @@ func file_tombola_v1_enrolment_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_v1_enrolment_proto_rawDesc), len(file_tombola_v1_enrolment_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

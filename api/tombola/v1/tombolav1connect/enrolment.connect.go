@@ -6,12 +6,14 @@
 package tombolav1connect
 
 import (
-	connect "connectrpc.com/connect"
 	context "context"
 	errors "errors"
-	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	http "net/http"
 	strings "strings"
+
+	connect "connectrpc.com/connect"
+
+	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 )
 
 // This is a compile-time assertion to ensure that this generated file and the connect package are
@@ -47,6 +49,9 @@ const (
 	EnrolmentServiceEnrolProcedure = "/tombola.v1.EnrolmentService/Enrol"
 	// EnrolmentServiceLeaveProcedure is the fully-qualified name of the EnrolmentService's Leave RPC.
 	EnrolmentServiceLeaveProcedure = "/tombola.v1.EnrolmentService/Leave"
+	// EnrolmentServiceGetAddressesProcedure is the fully-qualified name of the EnrolmentService's
+	// GetAddresses RPC.
+	EnrolmentServiceGetAddressesProcedure = "/tombola.v1.EnrolmentService/GetAddresses"
 )
 
 // EnrolmentServiceClient is a client for the tombola.v1.EnrolmentService service.
@@ -61,6 +66,8 @@ type EnrolmentServiceClient interface {
 	Enrol(context.Context, *v1.EnrolRequest) (*v1.EnrolResponse, error)
 	// A gateway, an ingest process or a worker, for itself. Admin, for a gateway or an ingest process that is gone.
 	Leave(context.Context, *v1.LeaveRequest) (*v1.LeaveResponse, error)
+	// Any key that can have enrolled. It tells nothing but what the public network file has. Since version 9.
+	GetAddresses(context.Context, *v1.GetAddressesRequest) (*v1.GetAddressesResponse, error)
 }
 
 // NewEnrolmentServiceClient constructs a client for the tombola.v1.EnrolmentService service. By
@@ -104,6 +111,12 @@ func NewEnrolmentServiceClient(httpClient connect.HTTPClient, baseURL string, op
 			connect.WithSchema(enrolmentServiceMethods.ByName("Leave")),
 			connect.WithClientOptions(opts...),
 		),
+		getAddresses: connect.NewClient[v1.GetAddressesRequest, v1.GetAddressesResponse](
+			httpClient,
+			baseURL+EnrolmentServiceGetAddressesProcedure,
+			connect.WithSchema(enrolmentServiceMethods.ByName("GetAddresses")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -114,6 +127,7 @@ type enrolmentServiceClient struct {
 	revokeEnrolmentToken *connect.Client[v1.RevokeEnrolmentTokenRequest, v1.EnrolmentToken]
 	enrol                *connect.Client[v1.EnrolRequest, v1.EnrolResponse]
 	leave                *connect.Client[v1.LeaveRequest, v1.LeaveResponse]
+	getAddresses         *connect.Client[v1.GetAddressesRequest, v1.GetAddressesResponse]
 }
 
 // CreateEnrolmentToken calls tombola.v1.EnrolmentService.CreateEnrolmentToken.
@@ -161,6 +175,15 @@ func (c *enrolmentServiceClient) Leave(ctx context.Context, req *v1.LeaveRequest
 	return nil, err
 }
 
+// GetAddresses calls tombola.v1.EnrolmentService.GetAddresses.
+func (c *enrolmentServiceClient) GetAddresses(ctx context.Context, req *v1.GetAddressesRequest) (*v1.GetAddressesResponse, error) {
+	response, err := c.getAddresses.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // EnrolmentServiceHandler is an implementation of the tombola.v1.EnrolmentService service.
 type EnrolmentServiceHandler interface {
 	// Admin, or for a token of workers their operator.
@@ -173,6 +196,8 @@ type EnrolmentServiceHandler interface {
 	Enrol(context.Context, *v1.EnrolRequest) (*v1.EnrolResponse, error)
 	// A gateway, an ingest process or a worker, for itself. Admin, for a gateway or an ingest process that is gone.
 	Leave(context.Context, *v1.LeaveRequest) (*v1.LeaveResponse, error)
+	// Any key that can have enrolled. It tells nothing but what the public network file has. Since version 9.
+	GetAddresses(context.Context, *v1.GetAddressesRequest) (*v1.GetAddressesResponse, error)
 }
 
 // NewEnrolmentServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -212,6 +237,12 @@ func NewEnrolmentServiceHandler(svc EnrolmentServiceHandler, opts ...connect.Han
 		connect.WithSchema(enrolmentServiceMethods.ByName("Leave")),
 		connect.WithHandlerOptions(opts...),
 	)
+	enrolmentServiceGetAddressesHandler := connect.NewUnaryHandlerSimple(
+		EnrolmentServiceGetAddressesProcedure,
+		svc.GetAddresses,
+		connect.WithSchema(enrolmentServiceMethods.ByName("GetAddresses")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/tombola.v1.EnrolmentService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case EnrolmentServiceCreateEnrolmentTokenProcedure:
@@ -224,6 +255,8 @@ func NewEnrolmentServiceHandler(svc EnrolmentServiceHandler, opts ...connect.Han
 			enrolmentServiceEnrolHandler.ServeHTTP(w, r)
 		case EnrolmentServiceLeaveProcedure:
 			enrolmentServiceLeaveHandler.ServeHTTP(w, r)
+		case EnrolmentServiceGetAddressesProcedure:
+			enrolmentServiceGetAddressesHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -251,4 +284,8 @@ func (UnimplementedEnrolmentServiceHandler) Enrol(context.Context, *v1.EnrolRequ
 
 func (UnimplementedEnrolmentServiceHandler) Leave(context.Context, *v1.LeaveRequest) (*v1.LeaveResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.EnrolmentService.Leave is not implemented"))
+}
+
+func (UnimplementedEnrolmentServiceHandler) GetAddresses(context.Context, *v1.GetAddressesRequest) (*v1.GetAddressesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.EnrolmentService.GetAddresses is not implemented"))
 }

@@ -1,0 +1,27 @@
+package e2e
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/devnet/cluster"
+	"github.com/tombola-live/tombola/internal/enrolment"
+	"github.com/tombola-live/tombola/internal/identity"
+)
+
+func TestANodeLearnsOfTheCellsAndLedgerNodesThatItsTokenLacks(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, cluster.Spec{Cells: 1, Gateways: 1, Workers: -1, Referees: -1})
+	token, err := enrolment.ParseToken(n.enrolmentToken("old", "--role", "recorder"))
+	require.NoError(t, err)
+	today := token.Network
+	token.Network.Cells, token.Network.Ledgers = nil, today.Ledgers[:1]
+	dir := t.TempDir()
+	background(t, enrolling(t, "recorder", dir, token.Text(), "late"))
+	eventually(t, "the node to learn the addresses", func() bool {
+		learnt, err := identity.LoadNetwork(filepath.Join(dir, "network.json"))
+		return err == nil && len(learnt.Cells) == 1 && len(learnt.Ledgers) == len(today.Ledgers)
+	})
+}
