@@ -41,6 +41,36 @@ func TestTheChartLintsAndRendersConfigsThatLoad(t *testing.T) {
 	}
 }
 
+func TestTheChartGivesEveryRoleTheCommonSettingsBesideItsOwn(t *testing.T) {
+	t.Parallel()
+	values := func(text string) string {
+		path := filepath.Join(t.TempDir(), "values.yaml")
+		require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
+		return path
+	}
+	objects := render(t, "live", "-f", exampleValues, "-f", values(`
+image: {tag: 20270110}
+common:
+  env: [{name: SSL_CERT_FILE, value: common}]
+  volumeMounts: [{name: ca, mountPath: /ca}]
+ingest:
+  env: [{name: SSL_CERT_FILE, value: own}]
+`))
+	for role, want := range map[string]string{"gateway": "common", "ingest": "own", "referee": "common", "worker": "common", "recorder": "common", "api": "common"} {
+		pod := objects["StatefulSet/live-"+role].Spec.Template.Spec.Containers[0]
+		var got []string
+		for _, variable := range pod.Env {
+			if variable.Name == "SSL_CERT_FILE" {
+				got = append(got, variable.Value)
+			}
+		}
+		require.Equal(t, []string{want}, got, role)
+		require.Contains(t, fmt.Sprint(pod.Mounts), "{ca /ca}", role)
+		require.Regexp(t, ":20270110$", pod.Image)
+	}
+	runProgram(t, exec.CommandContext(t.Context(), "helm", "template", chart, "-f", exampleValues, "-f", values("image: {tag: 1.10}"))).fails(1, "image.tag in quotes")
+}
+
 func TestTheChartsPodsScaleFromThreeToSixAndBackOnAir(t *testing.T) {
 	t.Parallel()
 	const drain = 25 * time.Second

@@ -62,8 +62,9 @@ type manifest struct {
 }
 
 type container struct {
-	Args []string
-	Env  []struct {
+	Image string
+	Args  []string
+	Env   []struct {
 		Name, Value string
 		From        struct {
 			Field struct {

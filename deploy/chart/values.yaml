@@ -22,7 +22,7 @@ podMonitor:
 common:
   # Keys of the role's section in tombola.yaml.
   config: {}
-  # More variables, volumes and mounts, as for a secret or a certificate.
+  # More variables, volumes and mounts, as for a secret or a certificate. A role's own are added to these.
   env: []
   volumes: []
   volumeMounts: []

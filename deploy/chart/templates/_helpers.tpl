@@ -15,10 +15,27 @@ name: {{ include "tombola.name" . }}
 labels: {{- include "tombola.labels" . | nindent 2 }}
 {{- end }}
 
-{{/* The role's values, over the common ones. */}}
+{{/* The role's values, over the common ones. Lists are joined, and the role's item replaces a common one of its name or path. */}}
 {{- define "tombola.values" -}}
-{{ $values := (first .).Values }}
-{{- mergeOverwrite (deepCopy $values.common) (get $values (last .)) | toYaml }}
+{{- $common := (first .).Values.common }}
+{{- $own := get (first .).Values (last .) }}
+{{- $all := mergeOverwrite (deepCopy $common) (deepCopy $own) }}
+{{- range $list, $key := dict "env" "name" "volumes" "name" "volumeMounts" "mountPath" }}
+{{- $replaced := list }}
+{{- range get $own $list | default list }}{{ $replaced = append $replaced (get . $key) }}{{ end }}
+{{- $items := list }}
+{{- range get $common $list }}{{ if not (has (get . $key) $replaced) }}{{ $items = append $items . }}{{ end }}{{ end }}
+{{- $_ := set $all $list (concat $items (get $own $list | default list)) }}
+{{- end }}
+{{- toYaml $all }}
+{{- end }}
+
+{{/* YAML reads a tag of digits as a number. Takes the tag. */}}
+{{- define "tombola.tag" -}}
+{{- if not (kindIs "float64" .) }}{{ required "set image.tag" . }}
+{{- else if and (eq . (floor .)) (lt . 1e15) }}{{ int64 . }}
+{{- else }}{{ fail "put image.tag in quotes, or it is read as a number" }}
+{{- end }}
 {{- end }}
 
 {{/* What the pods of every role have. */}}
@@ -41,7 +58,7 @@ securityContext:
 {{- define "tombola.container" -}}
 {{ $image := (first .).Values.image -}}
 name: {{ last . }}
-image: "{{ required "set image.repository to where you have pushed the image" $image.repository }}:{{ required "set image.tag" $image.tag }}"
+image: "{{ required "set image.repository to where you have pushed the image" $image.repository }}:{{ include "tombola.tag" $image.tag }}"
 resources: {{ toJson (include "tombola.values" . | fromYaml).resources }}
 securityContext:
   allowPrivilegeEscalation: false

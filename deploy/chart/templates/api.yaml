@@ -1,5 +1,6 @@
 {{- if .Values.api.enabled }}
 {{- $of := list . "api" }}
+{{- $v := include "tombola.values" $of | fromYaml }}
 apiVersion: apps/v1
 kind: StatefulSet
 metadata: {{- include "tombola.metadata" $of | nindent 2 }}
@@ -11,6 +12,7 @@ spec:
   template:
     metadata:
       labels: {{- include "tombola.labels" $of | nindent 8 }}
+      annotations: {{ toJson $v.podAnnotations }}
     spec: {{- include "tombola.pod" $of | nindent 6 }}
       containers:
         - {{ include "tombola.container" $of | indent 10 | trim }}
@@ -23,6 +25,9 @@ spec:
             - {name: TOMBOLA_KEY, value: /etc/tombola/admin.key}
             - {name: TOMBOLA_API_LISTEN, value: "[$(POD_IP)]:7310"}
             - {name: TOMBOLA_API_BEHIND, value: {{ join "," .Values.api.behind | required "set api.behind to the addresses of your ingress" | quote }}}
+            {{- range $v.env }}
+            - {{ toJson . }}
+            {{- end }}
           ports:
             - {name: http, containerPort: 7310}
           readinessProbe: {httpGet: {path: /readyz, port: http}, periodSeconds: 5, timeoutSeconds: 5}
@@ -30,8 +35,14 @@ spec:
           volumeMounts:
             - {name: admin, mountPath: /etc/tombola, readOnly: true}
             - {name: data, mountPath: /var/lib/tombola}
+            {{- range $v.volumeMounts }}
+            - {{ toJson . }}
+            {{- end }}
       volumes:
         - {name: admin, secret: {secretName: {{ quote .Values.api.secret }}, defaultMode: 0440}}
+        {{- range $v.volumes }}
+        - {{ toJson . }}
+        {{- end }}
   volumeClaimTemplates:
     - {{ include "tombola.claim" $of | indent 6 | trim }}
 ---
