@@ -11,7 +11,8 @@ func (s *service) InspectCell(_ context.Context, r *pb.InspectCellRequest) (repl
 	if s.cell.Machine.Life() == 0 {
 		return nil, errCellIsNew
 	}
-	if reply = s.cell.Machine.Inspect(); r.WithLedger {
+	reply = s.cell.Machine.Inspect()
+	if reply.MoneySilentMs = s.mirror.silence().Milliseconds(); r.WithLedger {
 		reply.Ledger, err = s.machine.Inspect(&pb.InspectRequest{Channels: true, GatewaysHeard: true})
 	}
 	return reply, err

@@ -33,6 +33,23 @@ type mirror struct {
 	forgotten atomic.Pointer[map[string]uint32]
 	store     atomic.Pointer[pb.Recorder]
 	refusal   atomic.Pointer[error]
+	// failingSince is when the first of the reads began that have failed in a row, or nil.
+	failingSince atomic.Pointer[time.Time]
+}
+
+func (m *mirror) noteRead(began time.Time, err error) {
+	if err == nil {
+		m.failingSince.Store(nil)
+	} else {
+		m.failingSince.CompareAndSwap(nil, &began)
+	}
+}
+
+func (m *mirror) silence() time.Duration {
+	if since := m.failingSince.Load(); since != nil {
+		return time.Since(*since)
+	}
+	return 0
 }
 
 // isOwnCell reports whether this is a node of a cell that has its own.
@@ -43,9 +60,12 @@ func (s *service) runMirror(ctx context.Context) {
 	warn := rate.Sometimes{Interval: 30 * time.Second}
 	for wait := mirrorPause; pace.Sleep(ctx, wait); {
 		if wait = mirrorPause; !s.node.Status(moneyGroup).Leading {
+			s.mirror.failingSince.Store(nil)
 			continue
 		}
+		began := time.Now()
 		err := s.mirrorOnce(ctx)
+		s.mirror.noteRead(began, err)
 		if s.mirror.refusal.Store(nil); client.Refused(err) || client.Restored(err) {
 			s.mirror.refusal.Store(&err)
 			wait = time.Second

@@ -67,7 +67,7 @@ function verdict({ alerts, channel, health }) {
   const items = alerts.map(alertItem);
   const say = (/** @type {string} */ tone, /** @type {string} */ text) =>
     items.push(html("li", { class: tone }, html("b", {}, text)));
-  if (items.length === 0 && !channel.live) say("dim", "It is off air.");
+  if (items.length === 0 && !channel.live) say("dim", channel.unknown ? "Its state is unknown." : "It is off air.");
   else if (items.length === 0 && health.feed) say("good", "Its video comes in on time, and is listed on time.");
   for (const cause of health.feed?.low_latency?.delays ?? []) say("dim", `Low latency: ${cause}.`);
   if (health.silent_gateways) say("dim", `What ${health.silent_gateways.join(", ")} saw of it is unknown.`);

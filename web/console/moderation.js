@@ -15,9 +15,12 @@ const refusal = /** @type {HTMLOutputElement} */ (form.querySelector("output"));
 
 export async function showModerator() {
   moderator = await whoModerates();
+  const focused = ["sign-in", "signed-in"].map(element).find((part) => part.contains(document.activeElement));
   element("sign-in").hidden = !moderator.offered || moderator.name !== "";
   element("signed-in").hidden = element("review").hidden = !moderator.name;
   element("moderator-name").textContent = `Moderating as ${moderator.name}`;
+  // The keyboard goes from the part that has just been hidden to the one that takes its place.
+  if (focused?.hidden) element(moderator.name ? "moderator-name" : "sign-in-title").focus();
 }
 
 /** @type {(channel: string, o: Overview) => void} */

@@ -60,13 +60,14 @@ export function showOverview(o, span) {
   const ifKnown = (known, label, ...rest) => (known ? tile(label, ...rest) : tile(label, unknown, "unknown"));
   const some = o.reporting < rows.gateways ? `, at ${o.reporting} of ${rows.gateways} gateways` : "";
   const reached = o.ledgers_reached > rows.ledger - troubled.ledger ? ` serving, ${o.ledgers_reached} reached` : "";
+  const silent = totals.unknown_channels ? `, ${whole(totals.unknown_channels)} unknown` : "";
   const owes = totals.owed ? `owes ${whole(totals.owed)}, ${whole(totals.unapproved)} to approve` : "owes nothing";
   patch(element("tiles"), [
     ifKnown(
       !o.trouble,
       "Live channels",
       whole(totals.live_channels),
-      `${whole(troubled.channels)} of all ${whole(rows.channels)} in trouble`,
+      `${whole(troubled.channels)} of all ${whole(rows.channels)} in trouble${silent}`,
     ),
     ifKnown(o.reporting, "Wait p99.9, last minute", wait(minute.wait_ms?.p999), `median ${wait(minute.wait_ms?.p50)}`),
     ifKnown(

@@ -102,6 +102,7 @@ async function watchWithToken(page, channel, kind) {
 export function channelState(r, o) {
   if (o.trouble) return pill("dim", "unknown");
   if (r.suspended) return pill("gold", "suspended");
+  if (r.unknown) return pill("dim", "unknown");
   if (r.live && o.state === "down") return pill("bad", "interrupted");
   if (r.condition) return pill(r.condition === "had gaps" ? "gold" : "bad", r.condition);
   return r.live ? pill("good", "live") : pill("dim", "off air");
@@ -184,6 +185,13 @@ const gatewayFigures = [
   { title: "Wait p50", numeric: true, cell: (r) => wait(r.last_minute.wait_ms?.p50) },
   { ...number("p99.9", "p999"), cell: (r) => wait(r.last_minute.wait_ms?.p999) },
   { ...number("Gaps", "gaps"), cell: (r) => count(r.last_minute.gaps, "bad") },
+];
+
+/** @type {Column[]} */
+const recorderFigures = [
+  number("Channels", "channels"),
+  { ...number("Behind", "behind_seconds"), cell: (r) => duration(r.behind_seconds) },
+  { ...number("On its disk", "spooled_bytes"), cell: (r) => size(r.spooled_bytes) },
 ];
 
 /** @type {Record<string, Table>} */
@@ -278,7 +286,7 @@ export const tables = {
   },
   gateways: {
     title: "Gateways",
-    search: "gateway or URL",
+    search: "gateway, URL or state",
     columns: [
       name("Gateway"),
       health,
@@ -290,7 +298,7 @@ export const tables = {
   },
   ingest: {
     title: "Ingest",
-    search: "process or host",
+    search: "process, host or state",
     columns: [
       name("Process"),
       health,
@@ -301,21 +309,19 @@ export const tables = {
   },
   referees: {
     title: "Referees",
-    search: "referee",
+    search: "referee or state",
     columns: [name("Referee"), health, only((r) => r.problem !== "unknown", number("Gateways", "gateways"))],
   },
   recorders: {
     title: "Recorders",
-    search: "recorder or address",
+    search: "recorder, address or state",
     columns: [
       name("Recorder"),
       health,
       zone,
       { title: "Address", cell: (r) => r.address },
       { title: "Store", cell: (r) => (r.store === "folder" ? "a folder, only as safe as its disk" : "S3") },
-      number("Channels", "channels"),
-      { ...number("Behind", "behind_seconds"), cell: (r) => duration(r.behind_seconds) },
-      { ...number("On its disk", "spooled_bytes"), cell: (r) => size(r.spooled_bytes) },
+      ...recorderFigures.map((column) => only((r) => r.problem !== "unknown", column)),
     ],
   },
   cells: {
@@ -326,14 +332,17 @@ export const tables = {
       { title: "Cell", sort: "number", cell: (r) => html("b", {}, String(r.number)) },
       { title: "State", cell: (r) => (r.problem === "emptied" ? pill("dim", r.problem) : nodeState(r)) },
       { title: "Gateways", numeric: true, cell: (r) => `${whole(r.serving_gateways)} of ${whole(r.gateways)}` },
-      number("Workers", "active_workers"),
+      {
+        ...number("Workers", "active_workers"),
+        cell: (r) => `${whole(r.connected_workers)} of ${whole(r.active_workers)}`,
+      },
       number("Channels", "channels"),
-      number("Live", "live_channels"),
+      only((r) => !r.problem, number("Live", "live_channels")),
     ],
   },
   ledger: {
     title: "Ledger",
-    search: "node or address",
+    search: "node, address or state",
     columns: [
       name("Node"),
       health,

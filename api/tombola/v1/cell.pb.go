@@ -431,7 +431,9 @@ type InspectCellResponse struct {
 	Orders      []*CellOrder `protobuf:"bytes,3,rep,name=orders,proto3" json:"orders,omitempty"`
 	QueuedBytes uint64       `protobuf:"varint,4,opt,name=queued_bytes,json=queuedBytes,proto3" json:"queued_bytes,omitempty"`
 	// With its channels. It is the leader's own copy of the money group, however far behind that is.
-	Ledger        *InspectResponse `protobuf:"bytes,5,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	Ledger *InspectResponse `protobuf:"bytes,5,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	// How long the leader of a cell on its own nodes has tried in vain to read the money group. Since version 9.
+	MoneySilentMs int64 `protobuf:"varint,940,opt,name=money_silent_ms,json=moneySilentMs,proto3" json:"money_silent_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -499,6 +501,13 @@ func (x *InspectCellResponse) GetLedger() *InspectResponse {
 		return x.Ledger
 	}
 	return nil
+}
+
+func (x *InspectCellResponse) GetMoneySilentMs() int64 {
+	if x != nil {
+		return x.MoneySilentMs
+	}
+	return 0
 }
 
 type RaiseFloorRequest struct {
@@ -1784,13 +1793,14 @@ const file_tombola_v1_cell_proto_rawDesc = "" +
 	"\x13FileVerdictResponse\"5\n" +
 	"\x12InspectCellRequest\x12\x1f\n" +
 	"\vwith_ledger\x18\x01 \x01(\bR\n" +
-	"withLedger\"\xbc\x02\n" +
+	"withLedger\"\xe5\x02\n" +
 	"\x13InspectCellResponse\x12F\n" +
 	"\astandby\x18\x01 \x03(\v2,.tombola.v1.InspectCellResponse.StandbyEntryR\astandby\x12\x1a\n" +
 	"\bverdicts\x18\x02 \x01(\rR\bverdicts\x12-\n" +
 	"\x06orders\x18\x03 \x03(\v2\x15.tombola.v1.CellOrderR\x06orders\x12!\n" +
 	"\fqueued_bytes\x18\x04 \x01(\x04R\vqueuedBytes\x123\n" +
-	"\x06ledger\x18\x05 \x01(\v2\x1b.tombola.v1.InspectResponseR\x06ledger\x1a:\n" +
+	"\x06ledger\x18\x05 \x01(\v2\x1b.tombola.v1.InspectResponseR\x06ledger\x12'\n" +
+	"\x0fmoney_silent_ms\x18\xac\a \x01(\x03R\rmoneySilentMs\x1a:\n" +
 	"\fStandbyEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xb3\x02\n" +

@@ -31,8 +31,16 @@ func (c *Console) ask(w http.ResponseWriter, r *http.Request, call func(context.
 	case client.Refused(err):
 		http.Error(w, answer.Message(), http.StatusConflict)
 	default:
-		http.Error(w, "no answer came, so try again: "+err.Error(), http.StatusServiceUnavailable)
+		http.Error(w, describeFailure(err), http.StatusServiceUnavailable)
 	}
+}
+
+// describeFailure leaves out what each silent node's socket said. The alerts name those nodes.
+func describeFailure(err error) string {
+	if outage, ok := errors.AsType[*client.Outage](err); ok {
+		return outage.Who() + ", so try again"
+	}
+	return "no answer came, so try again: " + err.Error()
 }
 
 func (c *Console) serveSettings(w http.ResponseWriter, r *http.Request) {

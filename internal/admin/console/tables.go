@@ -112,8 +112,9 @@ var tables = map[string]table{
 	"gateways": list[status.Gateway]{
 		rows: func(s *status.Summary) []status.Gateway { return s.Gateways },
 		names: names[status.Gateway]{
-			"name": func(r status.Gateway) string { return r.Name },
-			"url":  func(r status.Gateway) string { return r.URL },
+			"name":  func(r status.Gateway) string { return r.Name },
+			"url":   func(r status.Gateway) string { return r.URL },
+			"state": func(r status.Gateway) string { return cmp.Or(r.Problem, "up") },
 		},
 		troubled: func(r status.Gateway) bool { return r.Problem != "" },
 		columns: columns[status.Gateway]{
@@ -130,8 +131,9 @@ var tables = map[string]table{
 		names: names[status.Recorder]{
 			"name":    func(r status.Recorder) string { return r.Name },
 			"address": func(r status.Recorder) string { return r.Address },
+			"state":   func(r status.Recorder) string { return cmp.Or(r.Problem, "up") },
 		},
-		troubled: func(r status.Recorder) bool { return r.Problem != "" },
+		troubled: func(r status.Recorder) bool { return r.Problem != "" && r.Problem != status.Unknown },
 		columns: columns[status.Recorder]{
 			"name":           by(func(r status.Recorder) string { return r.Name }),
 			"channels":       by(func(r status.Recorder) uint32 { return r.Channels }),
@@ -142,8 +144,9 @@ var tables = map[string]table{
 	"ingest": list[status.Ingest]{
 		rows: func(s *status.Summary) []status.Ingest { return s.Ingests },
 		names: names[status.Ingest]{
-			"name": func(r status.Ingest) string { return r.Name },
-			"host": func(r status.Ingest) string { return r.Host },
+			"name":  func(r status.Ingest) string { return r.Name },
+			"host":  func(r status.Ingest) string { return r.Host },
+			"state": func(r status.Ingest) string { return cmp.Or(r.Problem, "up") },
 		},
 		troubled: func(r status.Ingest) bool { return r.Problem != "" && r.Problem != status.Unknown },
 		columns: columns[status.Ingest]{
@@ -154,7 +157,8 @@ var tables = map[string]table{
 	"referees": list[status.Referee]{
 		rows: func(s *status.Summary) []status.Referee { return s.Referees },
 		names: names[status.Referee]{
-			"name": func(r status.Referee) string { return r.Name },
+			"name":  func(r status.Referee) string { return r.Name },
+			"state": func(r status.Referee) string { return cmp.Or(r.Problem, "up") },
 		},
 		troubled: func(r status.Referee) bool { return r.Problem != "" && r.Problem != status.Unknown },
 		columns: columns[status.Referee]{
@@ -192,6 +196,7 @@ var tables = map[string]table{
 		names: names[status.LedgerNode]{
 			"name":    func(r status.LedgerNode) string { return r.Name },
 			"address": func(r status.LedgerNode) string { return r.Address },
+			"state":   func(r status.LedgerNode) string { return cmp.Or(r.Problem, "up") },
 		},
 		troubled: func(r status.LedgerNode) bool { return r.Problem != "" },
 		columns: columns[status.LedgerNode]{

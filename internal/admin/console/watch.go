@@ -15,7 +15,7 @@ func (c *Console) serveToken(w http.ResponseWriter, r *http.Request) {
 	defer cancel()
 	made, err := c.ledger.CreatePlaybackToken(ctx, &tombolav1.CreatePlaybackTokenRequest{Channel: r.PathValue("name"), Seconds: staffTokenSeconds})
 	if err != nil {
-		http.Error(w, "the ledger gave no playback token: "+err.Error(), http.StatusServiceUnavailable)
+		http.Error(w, "the ledger gave no playback token: "+describeFailure(err), http.StatusServiceUnavailable)
 		return
 	}
 	reply(w, made.Token)

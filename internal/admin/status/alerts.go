@@ -87,9 +87,24 @@ const (
 	checkLinks       = "If this lasts, check the links between its nodes, and their logs."
 )
 
+func notServing(nodes []LedgerNode) []string {
+	return namesOf(nodes, func(n LedgerNode) (string, bool) { return cmp.Or(n.Name, n.Address), n.Problem != "" })
+}
+
+func notAnswering(nodes []LedgerNode) []string {
+	return namesOf(nodes, func(n LedgerNode) (string, bool) { return cmp.Or(n.Name, n.Address), n.Problem == noAnswer })
+}
+
+// howToMendNodes is for the nodes of the ledger, or of a cell, that has no quorum.
+func howToMendNodes(nodes []LedgerNode) string {
+	if dead := notAnswering(nodes); len(dead) > 0 {
+		return "Start or reconnect " + list(dead) + "."
+	}
+	return "Check the links between its nodes, and their logs."
+}
+
 func (s *Summary) diagnoseLedger(err error) {
-	lost := namesOf(s.Ledgers, func(n LedgerNode) (string, bool) { return cmp.Or(n.Name, n.Address), n.Problem != "" })
-	dead := namesOf(s.Ledgers, func(n LedgerNode) (string, bool) { return cmp.Or(n.Name, n.Address), n.Problem == noAnswer })
+	lost, dead := notServing(s.Ledgers), notAnswering(s.Ledgers)
 	restarted := namesOf(s.Ledgers, func(n LedgerNode) (string, bool) { return cmp.Or(n.Name, n.Address), n.Problem == recovering })
 	all := len(s.Ledgers)
 	quorum := all/2 + 1
@@ -105,7 +120,7 @@ func (s *Summary) diagnoseLedger(err error) {
 			list(dead), are(restarted, "has", "have")), "No segment is listed and no channel plays.", "Start or reconnect "+list(dead)+".")
 	case err != nil:
 		s.alert(Down, "ledger", fmt.Sprintf("The ledger does not answer: %d of its %d nodes can be reached, and it needs %d that reach each other.", all-len(dead), all, quorum),
-			"No segment is listed and no channel plays.", either(len(dead) > 0, "Start or reconnect "+list(dead)+".", "Check the links between its nodes, and their logs."))
+			"No segment is listed and no channel plays.", howToMendNodes(s.Ledgers))
 	case spare < 0:
 		s.alert(Degraded, "ledger", "The ledger is coming out of an outage, or going into one: "+are(lost, "is", "are")+" not serving all of its groups.",
 			leaderlessEffect, checkLinks)
@@ -132,74 +147,6 @@ func (s *Summary) diagnoseStorage() {
 	s.diagnoseArchives()
 	s.diagnoseFrozen()
 	s.diagnoseRestore()
-}
-
-func (s *Summary) diagnoseGateways() {
-	lost := namesOf(s.Gateways, func(g Gateway) (string, bool) { return g.Name, g.Problem != "" })
-	action := s.howToMendGateways()
-	switch serving := len(s.Gateways) - len(lost); {
-	case serving == 0:
-		s.alert(Down, "gateways", "No gateway is serving.", "Nobody can broadcast or watch.", action)
-	case len(lost) > 0 && serving == 1:
-		s.alert(AtRisk, "gateways", "Only one gateway is left: "+are(lost, "is", "are")+" not serving.",
-			"It lists nothing alone, since each segment needs a second copy, until the others are back or removed with `tombola gateway remove`.", action)
-	case len(lost) > 0:
-		s.alert(AtRisk, "gateways", "Of the gateways, "+are(lost, "is", "are")+" not serving.",
-			fmt.Sprintf("Encoders and viewers must use the other %d.", serving), action)
-	}
-	s.diagnoseLastGateways()
-	s.diagnoseShortages()
-}
-
-// diagnoseLastGateways finds each that is alone in its cell because the others have left. Its own row shows no problem.
-func (s *Summary) diagnoseLastGateways() {
-	state := Degraded
-	if len(s.Gateways) == 1 {
-		state = Down
-	}
-	for _, g := range s.Gateways {
-		inCell := func(other Gateway) (string, bool) { return other.Name, other.Cell == g.Cell }
-		if left := namesOf(s.leftGateways, inCell); len(left) > 0 && len(namesOf(s.Gateways, inCell)) == 1 {
-			s.alert(state, "gateways", g.Name+" is alone: "+are(left, "has", "have")+" left.",
-				"It lists nothing, since each segment needs a second copy.", "Start another gateway. To do with one copy, run `tombola gateway remove` for each that has left.")
-		}
-	}
-}
-
-// howToMendGateways tells those that do not answer from those that run, and say why they cannot serve.
-func (s *Summary) howToMendGateways() string {
-	var steps []string
-	if silent := namesOf(s.Gateways, func(g Gateway) (string, bool) { return g.Name, !g.Answered }); len(silent) > 0 {
-		steps = append(steps, "Check whether "+are(silent, "has", "have")+" stopped, hung or been cut off. If one is gone for good, run `tombola network forget gateway`.")
-	}
-	if unfit := namesOf(s.Gateways, func(g Gateway) (string, bool) { return g.Name, g.Answered && g.Problem != "" }); len(unfit) > 0 {
-		steps = append(steps, "Do not restart "+list(unfit)+": a gateway that answers serves again by itself, seconds after an outage ends. Its row says what it lacks.")
-	}
-	return cmp.Or(strings.Join(steps, " "), "Start the gateways.")
-}
-
-// diagnoseFleet says nothing while no gateway serves, since only gateways know who is connected.
-func (s *Summary) diagnoseFleet() {
-	lacking := func(count func(Gateway) int) []string {
-		return namesOf(s.Gateways, func(g Gateway) (string, bool) { return g.Name, g.Problem == "" && count(g) == 0 })
-	}
-	serving := lacking(func(Gateway) int { return 0 })
-	if len(serving) == 0 {
-		return
-	}
-	t := s.Totals
-	switch idle := lacking(func(g Gateway) int { return g.Workers }); {
-	case len(idle) == len(serving) || t.Connected == 0 && !s.FundsUnread && len(serving) == len(s.Gateways):
-		s.alert(Down, "workers", fmt.Sprintf("No worker is connected, of %d bonded.", t.Workers), "Nothing is transcoded, so live channels get only gaps.",
-			"Start the workers, and check that they reach the gateways' link ports and have an approved engine.")
-	case len(idle) > 0:
-		s.alert(AtRisk, "gateways", "No worker is connected to "+list(idle)+".", "Broadcasts there must move to another gateway.",
-			"Check that workers reach its link port, or add workers.")
-	case missingShare*(t.Workers-t.Connected) >= t.Workers && t.Connected < t.Workers:
-		s.alert(AtRisk, "workers", fmt.Sprintf("Only %d of %d bonded workers are connected.", t.Connected, t.Workers),
-			"The network carries fewer channels than it was built for.", "Ask their operators to start them, or to retire them.")
-	}
-	s.diagnoseReferees(serving, lacking(func(g Gateway) int { return g.Referees }))
 }
 
 func (s *Summary) diagnoseAccounts() {
@@ -238,7 +185,7 @@ func (s *Summary) diagnoseChannels() {
 	}
 	// Among thousands some encoder is always in trouble, and that is none of the network's.
 	if losing := namesOf(s.Channels, func(c Channel) (string, bool) {
-		return c.Name, c.losingVideo() && !s.isUnread(c.Cell) && (c.Condition != paused || c.pausedAt == "")
+		return c.Name, c.losingVideo() && (c.Condition != paused || c.pausedAt == "")
 	}); len(losing) > 0 {
 		s.alert(Degraded, "channels", either(len(losing) == 1, "The channel ", "The channels ")+are(losing, "is", "are")+" losing video.",
 			"Viewers see a stutter, a lower quality or nothing.", "Open a channel's page for the cause.")

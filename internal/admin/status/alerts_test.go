@@ -52,7 +52,7 @@ func (a *answers) summary() *Summary {
 	s := Summarize(a.state, []playlist.Summary{a.playlist})
 	s.Ledgers, s.Versions = a.ledgers, a.versions
 	s.addReports(a.reports)
-	s.addStandby(a.cell)
+	s.addStandby(a.cell, errors.Is(a.err, errNoQuorum))
 	s.diagnose(a.err)
 	return s
 }

@@ -34,7 +34,7 @@ func (s *Summary) assess() {
 		c.setConditions(cmp.Or(a, unknown))
 	}
 	slices.SortFunc(s.Channels, func(a, b Channel) int {
-		return cmp.Or(trueFirst(a.Condition != "", b.Condition != ""), trueFirst(a.Live, b.Live), cmp.Compare(b.Gaps, a.Gaps), cmp.Compare(a.Name, b.Name))
+		return cmp.Or(trueFirst(a.Condition != "", b.Condition != ""), trueFirst(a.Unknown, b.Unknown), trueFirst(a.Live, b.Live), cmp.Compare(b.Gaps, a.Gaps), cmp.Compare(a.Name, b.Name))
 	})
 	lasts := func(a Account) uint64 { return *cmp.Or(a.LastsSeconds, new(uint64(math.MaxUint64))) }
 	slices.SortFunc(s.Accounts, func(a, b Account) int {

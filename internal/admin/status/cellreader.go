@@ -31,7 +31,11 @@ type cellReader struct {
 	held *tombolav1.InspectCellResponse
 	// playlistsErr is set if playlists is from an earlier time.
 	playlistsErr error
-	recorders    []*tombolav1.ListRecordersResponse
+	// silent says that playlists is old for any cause, also if it was not asked for.
+	silent bool
+	// recorders is old, or empty, if recordersUnread is set.
+	recorders       []*tombolav1.ListRecordersResponse
+	recordersUnread bool
 }
 
 func newCellReader(network *identity.Network, admin *identity.Identity, c *client.Client) *cellReader {
@@ -114,14 +118,17 @@ func (c *cellReader) readPlaylists(ctx context.Context, timeout time.Duration) {
 func (c *cellReader) readRecorders(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	c.recorders = nil
+	var answers []*tombolav1.ListRecordersResponse
 	for _, node := range c.nodes {
 		if node.Problem != "" {
 			continue
 		}
 		if answer, err := c.client.RecordersAt(node.Address).ListRecorders(ctx, &tombolav1.ListRecordersRequest{}); err == nil {
-			c.recorders = append(c.recorders, answer)
+			answers = append(answers, answer)
 		}
+	}
+	if c.recordersUnread = len(answers) == 0; !c.recordersUnread {
+		c.recorders = answers
 	}
 }
 
@@ -133,7 +140,8 @@ func (c *cellReader) read(ctx context.Context, timeout time.Duration, moneyAnswe
 	}
 	if c.inspect(ctx, withLedger); c.held != nil || moneyAnswers && !own {
 		c.readPlaylists(ctx, timeout)
-	} else if c.playlistsErr = nil; own {
+		c.silent = c.playlistsErr != nil
+	} else if c.playlistsErr, c.silent = nil, true; own {
 		c.playlistsErr = errNoPlaylists
 	}
 	c.readRecorders(ctx)
@@ -155,7 +163,7 @@ func stateFromCells(cells []*cellReader) (state *tombolav1.InspectResponse, with
 	return state, false
 }
 
-// playlistsOf returns each channel's from the cell that has it. Its earlier cells keep old ones.
+// playlistsOf returns each channel's from the cell that has it. Its earlier cells keep old ones. Nothing is live by the old word of a silent cell.
 func playlistsOf(cells []*cellReader, channels []*tombolav1.Channel) (all []playlist.Summary) {
 	cellOf := make(map[string]uint32, len(channels))
 	for _, c := range channels {
@@ -164,6 +172,7 @@ func playlistsOf(cells []*cellReader, channels []*tombolav1.Channel) (all []play
 	for _, c := range cells {
 		for _, p := range c.playlists {
 			if cellOf[p.Channel] == c.network.Cell() {
+				p.Live = p.Live && !c.silent
 				all = append(all, p)
 			}
 		}

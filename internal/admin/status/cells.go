@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/ledger/witness"
 )
 
 // These are problems of cells.
@@ -28,10 +29,14 @@ type Cell struct {
 	// Serving counts those of its Gateways that do.
 	Gateways int `json:"gateways"`
 	Serving  int `json:"serving_gateways"`
-	Workers  int `json:"active_workers"`
-	Channels int `json:"channels"`
-	Live     int `json:"live_channels"`
+	// Connected counts those of its Workers that a gateway hears.
+	Workers   int `json:"active_workers"`
+	Connected int `json:"connected_workers"`
+	Channels  int `json:"channels"`
+	Live      int `json:"live_channels"`
 
+	// cutOff says that it lists segments, but that its leader does not reach the money group.
+	cutOff bool
 	// The recorders are those that run.
 	recorders, recordedChannels int
 }
@@ -48,12 +53,26 @@ func (s *Summary) ReplicaNodes() []LedgerNode {
 	return nodes
 }
 
+// markUnknown comes before addReports. A channel is unknown unless its cell has just answered.
+func (s *Summary) markUnknown(readers []*cellReader) {
+	s.answering = map[uint32]bool{}
+	for _, r := range readers {
+		s.answering[r.network.Cell()] = !r.silent
+	}
+	for i := range s.Channels {
+		if c := &s.Channels[i]; !s.answering[c.Cell] {
+			c.Unknown = true
+			s.Totals.Unknown++
+		}
+	}
+}
+
 // addCells follows addReports. The readers are in order of number. registered says that the state lists every cell that the money group knows.
 func (s *Summary) addCells(readers []*cellReader, state *tombolav1.InspectResponse, registered bool) {
 	cells := map[uint32]*Cell{}
 	of := func(number uint32) *Cell {
 		if cells[number] == nil {
-			cells[number] = &Cell{Number: number, Nodes: []LedgerNode{}, Problem: either(number > 0, unlisted, "")}
+			cells[number] = &Cell{Number: number, Nodes: []LedgerNode{}, Problem: either(number > 0, unlisted, either(readers[0].silent, noQuorum, ""))}
 		}
 		return cells[number]
 	}
@@ -64,6 +83,7 @@ func (s *Summary) addCells(readers []*cellReader, state *tombolav1.InspectRespon
 			c.Problem = unregistered
 		}
 		c.recorders, c.recordedChannels = countRecorders(r.recorders)
+		c.cutOff = registered && r.held.GetMoneySilentMs() > witness.Lease.Milliseconds()
 	}
 	for _, record := range state.Cells {
 		if c := of(record.Number); record.State != tombolav1.Cell_STATE_ACTIVE {
@@ -78,9 +98,10 @@ func (s *Summary) addCells(readers []*cellReader, state *tombolav1.InspectRespon
 			of(g.Cell).Serving++
 		}
 	}
-	for _, w := range state.Workers {
-		if w.Standing == tombolav1.Worker_STANDING_ACTIVE {
+	for _, w := range s.Workers {
+		if w.Standing == "active" {
 			of(w.Cell).Workers++
+			of(w.Cell).Connected += min(w.Gateways, 1)
 		}
 	}
 	for _, channel := range s.Channels {
@@ -103,64 +124,105 @@ func (s *Summary) addCells(readers []*cellReader, state *tombolav1.InspectRespon
 func countRecorders(answers []*tombolav1.ListRecordersResponse) (running, recordedChannels int) {
 	var s Summary
 	s.addRecorders(answers...)
-	gone, _ := s.recordersWith(absent)
-	return len(s.Recorders) - len(gone), int(s.recordedChannels)
-}
-
-// isUnread reports whether what is known of a cell's channels is old.
-func (s *Summary) isUnread(cell uint32) bool {
-	return slices.ContainsFunc(s.Cells, func(c Cell) bool { return c.Number == cell && c.Problem != "" })
+	return s.runningRecorders(), int(s.recordedChannels)
 }
 
 func (s *Summary) diagnoseCells() {
 	for _, c := range s.Cells {
-		stopped, effect := AtRisk, "It has no channel."
+		if alert := s.alertOfCell(c.Number); alert.State != "" {
+			s.Alerts = append(s.Alerts, alert)
+		}
+		if c.Problem != "" {
+			continue
+		}
+		s.diagnoseCellsNodes(c)
 		if c.Channels > 0 {
-			stopped, effect = Degraded, fmt.Sprintf("Its %d channels are not listed, and no takedown of one is confirmed.", c.Channels)
-		}
-		if c.Channels > 0 && c.Channels == len(s.Channels) {
-			stopped = Down
-		}
-		lost := namesOf(c.Nodes, func(n LedgerNode) (string, bool) { return cmp.Or(n.Name, n.Address), n.Problem != "" })
-		switch spare := len(c.Nodes) - len(lost) - most(len(c.Nodes)); {
-		case c.Problem == unlisted:
-			s.alert(AtRisk, "cells", fmt.Sprintf("This network file does not list cell %d.", c.Number), "Its nodes and playlists are not shown.", "Copy today's network file here.")
-		case c.Problem == unregistered:
-			s.alert(AtRisk, "cells", fmt.Sprintf("Cell %d has not reached the money group.", c.Number), "Its gateways wait for it, and no channel can be put there.",
-				"Start its nodes, and read their logs. It needs the last upgrade finalized.")
-		case c.Problem == halfEmptied:
-			s.alert(stopped, "cells", fmt.Sprintf("Cell %d was declared lost, and is not empty yet.", c.Number), effect, fmt.Sprintf("Run `tombola cell empty %d` again.", c.Number))
-		case c.Problem == noQuorum:
-			s.alert(stopped, "cells", fmt.Sprintf("Cell %d does not answer: %d of its %d nodes serve, and it needs %d that reach each other.", c.Number, len(c.Nodes)-len(lost), len(c.Nodes), most(len(c.Nodes))),
-				effect, fmt.Sprintf("Start or reconnect its nodes. If most of their disks are gone for good, run `tombola cell empty %d`.", c.Number))
-		case c.Number == 0, c.Problem == emptied:
-		case len(lost) > 0:
-			s.alert(AtRisk, "ledger", fmt.Sprintf("In cell %d, %s not serving.", c.Number, are(lost, "is", "are")),
-				either(spare > 0, fmt.Sprintf("It can lose %d more before its channels stop.", spare), "If another of its nodes fails, its channels stop."), "Start or replace "+list(lost)+".")
-		case spare == 0:
-			s.alert(AtRisk, "ledger", fmt.Sprintf("Cell %d is one failure from stopping: it needs %d of its %d nodes.", c.Number, most(len(c.Nodes)), len(c.Nodes)),
-				"If a node fails, its channels stop.", fmt.Sprintf("Run three or five nodes; see `tombola ledger add --cell %d`.", c.Number))
-		}
-		if c.Problem == "" && c.Channels > 0 && c.Channels < len(s.Channels) { // The alerts of the whole network cover a cell that has every channel.
 			s.diagnoseCellsFleet(c)
 		}
-		if gone, _ := s.recordersWith(absent); c.Problem == "" && c.recordedChannels > 0 && c.recorders < len(s.Recorders)-len(gone) { // And one that has every recorder.
+		if c.recordedChannels > 0 && c.recorders < s.runningRecorders() { // The alerts of the whole network cover a cell that has every recorder.
 			s.diagnoseCellsRecorders(c)
 		}
 	}
 }
 
+// cell returns a blank one in a network that lists none.
+func (s *Summary) cell(number uint32) Cell {
+	if at := slices.IndexFunc(s.Cells, func(c Cell) bool { return c.Number == number }); at >= 0 {
+		return s.Cells[at]
+	}
+	return Cell{}
+}
+
+// ifStopped returns the network's state if a cell lists nothing.
+func (s *Summary) ifStopped(c Cell) State {
+	switch {
+	case len(s.Cells) == 0, c.Channels > 0 && c.Channels == len(s.Channels):
+		return Down
+	case c.Channels > 0:
+		return Degraded
+	}
+	return AtRisk
+}
+
+// alertOfCell says why nothing is known of a cell's channels. It is blank for one that answers.
+func (s *Summary) alertOfCell(number uint32) Alert {
+	c := s.cell(number)
+	effect := either(c.Channels == 0, "It has no channel.", fmt.Sprintf("Its %d channels are not listed, and no takedown of one is confirmed.", c.Channels))
+	switch c.Problem {
+	case unlisted:
+		return Alert{AtRisk, fmt.Sprintf("This network file does not list cell %d.", number), "Its nodes and playlists are not shown.", "Copy today's network file here.", "cells"}
+	case unregistered:
+		return Alert{
+			AtRisk, fmt.Sprintf("Cell %d has not reached the money group.", number), "Its gateways wait for it, and no channel can be put there.",
+			"Start its nodes, and read their logs. It needs the last upgrade finalized.", "cells",
+		}
+	case halfEmptied:
+		return Alert{s.ifStopped(c), fmt.Sprintf("Cell %d was declared lost, and is not empty yet.", number), effect, fmt.Sprintf("Run `tombola cell empty %d` again.", number), "cells"}
+	case noQuorum:
+		if number == 0 {
+			return Alert{s.ifStopped(c), "Cell 0, which is on the ledger's nodes, does not answer.", effect, howToMendNodes(s.Ledgers), "ledger"}
+		}
+		serving := len(c.Nodes) - len(notServing(c.Nodes))
+		return Alert{
+			s.ifStopped(c), fmt.Sprintf("Cell %d does not answer: %d of its %d nodes serve, and it needs %d that reach each other.", number, serving, len(c.Nodes), most(len(c.Nodes))),
+			effect, fmt.Sprintf("%s If most of their disks are gone for good, run `tombola cell empty %d`.", howToMendNodes(c.Nodes), number), "cells",
+		}
+	}
+	return Alert{}
+}
+
+func (s *Summary) diagnoseCellsNodes(c Cell) {
+	lost := notServing(c.Nodes)
+	switch spare := len(c.Nodes) - len(lost) - most(len(c.Nodes)); {
+	case c.Number == 0:
+	case len(lost) > 0:
+		s.alert(AtRisk, "ledger", fmt.Sprintf("In cell %d, %s not serving.", c.Number, are(lost, "is", "are")),
+			either(spare > 0, fmt.Sprintf("It can lose %d more before its channels stop.", spare), "If another of its nodes fails, its channels stop."), "Start or replace "+list(lost)+".")
+	case spare == 0:
+		s.alert(AtRisk, "ledger", fmt.Sprintf("Cell %d is one failure from stopping: it needs %d of its %d nodes.", c.Number, most(len(c.Nodes)), len(c.Nodes)),
+			"If a node fails, its channels stop.", fmt.Sprintf("Run three or five nodes; see `tombola ledger add --cell %d`.", c.Number))
+	}
+	if c.cutOff {
+		s.alert(AtRisk, "ledger", fmt.Sprintf("Cell %d has lost the money group.", c.Number), "It learns of no new channel or setting, and takedowns there may not be confirmed.",
+			"Check the links from its nodes to the ledger's, and their logs.")
+	}
+}
+
+// diagnoseCellsFleet is about what a cell was never given. Nodes that have failed have their own alerts.
 func (s *Summary) diagnoseCellsFleet(c Cell) {
-	switch c.Serving {
-	case 0:
-		s.alert(Degraded, "gateways", fmt.Sprintf("No gateway of cell %d is serving.", c.Number), fmt.Sprintf("Nobody can broadcast or watch its %d channels.", c.Channels),
-			fmt.Sprintf("Start gateways with `gateway.cell` set to %d, or move its channels.", c.Number))
-	case 1:
+	switch {
+	case c.Gateways == 0 && len(s.Gateways) > 0:
+		s.alertNoGateway(c, fmt.Sprintf("Start gateways with `gateway.cell` set to %d, or move its channels.", c.Number))
+	case c.Gateways == 1 && c.Serving == 1 && len(s.Gateways) > 1:
 		s.alert(AtRisk, "gateways", fmt.Sprintf("Cell %d has only one gateway that serves.", c.Number), "If it fails, the cell's channels stop.", "Run three gateways in each cell.")
 	}
-	if c.Workers == 0 && !s.FundsUnread {
-		s.alert(Degraded, "workers", fmt.Sprintf("Cell %d has no worker.", c.Number), "Its live channels get only gaps.", "Give it an operator with `tombola operator set-cells`.")
+	if c.Workers == 0 && s.Totals.Workers > 0 {
+		s.alert(s.ifStopped(c), "workers", fmt.Sprintf("Cell %d has no worker.", c.Number), "Its live channels get only gaps.", "Give it an operator with `tombola operator set-cells`.")
 	}
+}
+
+func (s *Summary) alertNoGateway(c Cell, action string) {
+	s.alert(s.ifStopped(c), "gateways", fmt.Sprintf("No gateway of cell %d is serving.", c.Number), fmt.Sprintf("Nobody can broadcast or watch its %d channels.", c.Channels), action)
 }
 
 func (s *Summary) diagnoseCellsRecorders(c Cell) {
@@ -176,6 +238,6 @@ func (s *Summary) diagnoseCellsRecorders(c Cell) {
 
 func (s *Summary) writeCells(w io.Writer, rows int) {
 	table(w, rows, "CELL\tSTATE\tGATEWAYS\tWORKERS\tCHANNELS\tLIVE", s.Cells, func(c Cell) []any {
-		return []any{c.Number, cmp.Or(c.Problem, "up"), fmt.Sprintf("%d of %d", c.Serving, c.Gateways), either(s.FundsUnread, "-", fmt.Sprint(c.Workers)), c.Channels, c.Live}
+		return []any{c.Number, cmp.Or(c.Problem, "up"), fmt.Sprintf("%d of %d", c.Serving, c.Gateways), either(s.FundsUnread, "-", fmt.Sprintf("%d of %d", c.Connected, c.Workers)), c.Channels, either(c.Troubled(), "-", fmt.Sprint(c.Live))}
 	})
 }

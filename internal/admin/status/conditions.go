@@ -59,8 +59,10 @@ const (
 
 func (c *Channel) has(condition string) bool { return slices.Contains(c.Conditions, condition) }
 
-// losingVideo reports whether the network is at fault. It is not if the account cannot pay for the work.
-func (c *Channel) losingVideo() bool { return slices.Contains(networksFaults, c.Condition) }
+// losingVideo reports whether the network is at fault. It is not if the account cannot pay for the work, or if staff have stopped the channel.
+func (c *Channel) losingVideo() bool {
+	return !c.Suspended && slices.Contains(networksFaults, c.Condition)
+}
 
 // newestOf returns nil if it has had no trouble of this kind.
 func (c *Channel) newestOf(kind string) *vitals.Trouble {
@@ -72,7 +74,7 @@ func (c *Channel) newestOf(kind string) *vitals.Trouble {
 
 func (c *Channel) setConditions(a *Account) {
 	c.Condition, c.Conditions = "", []string{}
-	if !c.Live && len(c.troubles) == 0 && c.lostIngest == "" && !c.stranded {
+	if c.Unknown || !c.Live && len(c.troubles) == 0 && c.lostIngest == "" && !c.stranded {
 		return // Nearly all channels are like this, in a network of many.
 	}
 	found := c.causes(a)

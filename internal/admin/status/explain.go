@@ -21,7 +21,7 @@ const (
 // Explain says why a channel's viewers may not be seeing it whole. The feed is nil if no gateway has had a segment in the last minute.
 func (s *Summary) Explain(c Channel, feed *vitals.Feed) []Alert {
 	e := explanation{Summary: s, channel: c, feed: feed, quiet: c.Live && (feed == nil || feed.AgeMs > overdueMs)}
-	e.alerts = slices.DeleteFunc(slices.Clone(s.Alerts), func(a Alert) bool { return a.State != Down })
+	e.alerts = slices.DeleteFunc(slices.Clone(s.Alerts), func(a Alert) bool { return a.State != Down && (!c.Unknown || a != s.alertOfCell(c.Cell)) })
 	var account Account
 	if i := slices.IndexFunc(s.Accounts, func(a Account) bool { return a.Name == c.Account }); i >= 0 {
 		account = s.Accounts[i]

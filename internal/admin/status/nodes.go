@@ -15,7 +15,7 @@ import (
 // These are problems of nodes.
 const noAnswer, recovering = "no answer", "restarted, and waiting for its peers"
 
-// Unknown is the Problem of a node that only gateways hear, while no gateway can say.
+// Unknown is the Problem of a node, and the state of a channel, while those who would know do not answer.
 const Unknown = "unknown"
 
 // A Gateway is one that has ever started.
@@ -183,7 +183,9 @@ func (s *Summary) findStranded() {
 	}
 	for i := range s.Channels {
 		c := &s.Channels[i]
-		if !c.Live {
+		if c.Unknown {
+			continue
+		} else if !c.Live {
 			outlived := c.stoppedAt > 0 && c.stoppedAt+undecided >= c.Next // Its last gateway still answers.
 			c.stranded = !outlived && s.endedWithAGateway(c)
 			continue

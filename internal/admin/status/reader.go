@@ -3,6 +3,7 @@ package status
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -79,16 +80,12 @@ func (r *Reader) Read(ctx context.Context, timeout time.Duration) (*Summary, err
 	s := Summarize(r.state, playlistsOf(cells, r.state.Channels))
 	s.Ledgers, s.Unread, s.FundsUnread = home.nodes, err != nil && r.state.Rules == nil, r.fundsUnread
 	s.costs, s.Versions = r.costs, versionsOf(r.versions)
+	s.markUnknown(cells)
 	s.addReports(reports)
-	s.addStandby(heldBy(cells))
+	s.addStandby(heldBy(cells), errors.Is(err, errNoQuorum))
 	s.addCells(cells, r.state, registered)
 	r.costs, s.playlistsUnread = s.costs, home.playlistsErr != nil
-	var recorders []*tombolav1.ListRecordersResponse
-	for _, c := range cells {
-		recorders = append(recorders, c.recorders...)
-	}
-	s.RecordersUnread = len(recorders) == 0
-	s.addRecorders(recorders...)
+	s.addCellsRecorders(cells)
 	s.diagnose(err)
 	return s, err
 }

@@ -18,7 +18,7 @@ type Recorder struct {
 	Name    string `json:"name"`
 	Address string `json:"address"`
 	zones.Location
-	// Problem is empty, or "absent", "disk fails", "store fails" or "behind".
+	// Problem is empty, or "absent", "disk fails", "store fails", "behind" or Unknown.
 	Problem  string `json:"problem"`
 	Channels uint32 `json:"channels"`
 	// BehindSeconds is the age of the oldest segment that is not stored, and SpooledBytes what waits on its disk.
@@ -39,6 +39,33 @@ const (
 	storeFails = "store fails"
 	behind     = "behind"
 )
+
+// addCellsRecorders keeps the rows of a cell that has fallen silent, with nothing known of them.
+func (s *Summary) addCellsRecorders(cells []*cellReader) {
+	var current []*tombolav1.ListRecordersResponse
+	var old Summary
+	for _, c := range cells {
+		if !c.recordersUnread {
+			current = append(current, c.recorders...)
+		}
+	}
+	s.RecordersUnread = len(current) == 0
+	s.addRecorders(current...)
+	for _, c := range cells {
+		if !c.recordersUnread {
+			continue
+		}
+		old.addRecorders(c.recorders...)
+		for _, r := range old.Recorders {
+			s.Recorders = slices.Insert(s.Recorders, 0, Recorder{Name: r.Name, Address: r.Address, Location: r.Location, Store: r.Store, Problem: Unknown})
+		}
+	}
+}
+
+// runningRecorders leaves out those of which nothing is known.
+func (s *Summary) runningRecorders() int {
+	return len(namesOf(s.Recorders, func(r Recorder) (string, bool) { return r.Name, r.Problem != absent && r.Problem != Unknown }))
+}
 
 func (s *Summary) addRecorders(answers ...*tombolav1.ListRecordersResponse) {
 	heard := map[string]*tombolav1.Recorder{}
@@ -91,7 +118,7 @@ func (s *Summary) recordersWith(problem string) (names []string, cause string) {
 func (s *Summary) diagnoseRecorders() {
 	const table = "recorders"
 	gone, _ := s.recordersWith(absent)
-	switch running := len(s.Recorders) - len(gone); {
+	switch running := s.runningRecorders(); {
 	case running == 0 && s.recordedChannels > 0:
 		s.alert(Degraded, table, "Channels are to be recorded, and no recorder runs.", "Their broadcasts are not kept.", "Start `tombola recorder` on two machines.")
 	case len(gone) > 0:

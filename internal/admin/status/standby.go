@@ -34,11 +34,12 @@ func (g *Gateway) moneySilence() time.Duration {
 }
 
 // addStandby follows addReports. The cell's answer may be nil.
-func (s *Summary) addStandby(cell *tombolav1.InspectCellResponse) {
+// If the money group has no quorum, the gateways of a cell that answers are on standby though their last leases from it have yet to lapse.
+func (s *Summary) addStandby(cell *tombolav1.InspectCellResponse, moneyIsOut bool) {
 	standby := &Standby{Gateways: []string{}, Verdicts: cell.GetVerdicts(), Orders: len(cell.GetOrders()), QueuedBytes: cell.GetQueuedBytes()}
 	var longest time.Duration
 	for _, g := range s.Gateways {
-		if silence := g.moneySilence(); silence > 0 && g.Report.Leased {
+		if silence := g.moneySilence(); g.Answered && g.Report.Leased && (silence > 0 || moneyIsOut && s.answering[g.Cell]) {
 			standby.Gateways, longest = append(standby.Gateways, g.Name), max(longest, silence)
 			standby.SecondsLeft = uint64(max(deadlines.MoneyOutage-longest, 0).Seconds())
 		}
@@ -64,7 +65,7 @@ func (s *Summary) addStandby(cell *tombolav1.InspectCellResponse) {
 
 // diagnoseStandby is given why the ledger was not read, if it was not. It reports whether its alerts explain that.
 func (s *Summary) diagnoseStandby(ledger error) (explained bool) {
-	mend := "Check the links between the ledger's nodes, and their logs."
+	mend := howToMendNodes(s.Ledgers)
 	if ledger == nil {
 		mend = "It answers staff, so check the links from those gateways to its leader."
 	}
@@ -79,7 +80,7 @@ func (s *Summary) diagnoseStandby(ledger error) (explained bool) {
 	left := s.Standby.SecondsLeft
 	s.alert(AtRisk, "ledger", fmt.Sprintf("The ledger's money group is silent, so %s working on the cell's standby money.", are(s.Standby.Gateways, "is", "are")),
 		fmt.Sprintf("Video goes on for %d s more. Until the group is back, staff can only end or suspend a channel, and no gateway, worker or ingest process can start.", left),
-		"Restart none of those. "+mend)
+		mend+" Restart no gateway, worker or ingest process.")
 	if short := namesOf(s.Accounts, func(a Account) (string, bool) { return a.Name, a.StandbySeconds != nil && *a.StandbySeconds < left }); len(short) > 0 {
 		s.alert(Customer, "accounts", accountsThat(short, "runs", "run")+" out of standby money before then.",
 			"Segments are then refused until the money group is back.", "Half of a deposit is standby money, so add to it afterwards.")

@@ -45,6 +45,8 @@ type Summary struct {
 	restore restoreState
 	// leftGateways are not among Gateways, and have only their names and cells.
 	leftGateways []Gateway
+	// answering has the cells whose playlists were read this time.
+	answering map[uint32]bool
 	// playlistsUnread says that no node served all playlist groups, while the cell stood in for the money group.
 	playlistsUnread bool
 	// recordedChannels counts those that have been on air lately.
@@ -60,6 +62,7 @@ type Summary struct {
 type Totals struct {
 	Live      int    `json:"live_channels"`
 	WithGaps  int    `json:"live_channels_with_gaps"`
+	Unknown   int    `json:"unknown_channels"`
 	Workers   int    `json:"active_workers"`
 	Gaps      int    `json:"gaps_in_live_playlists"`
 	Connected int    `json:"connected_workers"`
@@ -73,10 +76,12 @@ type Totals struct {
 
 // A Channel is a channel and its current playlist.
 type Channel struct {
-	Name    string         `json:"name"`
-	Account string         `json:"account"`
-	Cell    uint32         `json:"cell"`
-	Live    bool           `json:"live"`
+	Name    string `json:"name"`
+	Account string `json:"account"`
+	Cell    uint32 `json:"cell"`
+	Live    bool   `json:"live"`
+	// Unknown says that its cell did not answer. Live is then false, and its positions are old.
+	Unknown bool           `json:"unknown,omitempty"`
 	Next    proof.Position `json:"next_position"`
 	Viewers uint32         `json:"viewers"`
 	// Listed counts the positions in the playlist, and Gaps those of them with nothing to play.
@@ -121,7 +126,7 @@ func (c Channel) State() string {
 	if c.Suspended {
 		return "suspended"
 	}
-	return cmp.Or(c.Condition, either(c.Live, "live", "off air"))
+	return cmp.Or(either(c.Unknown, Unknown, c.Condition), either(c.Live, "live", "off air"))
 }
 
 // An Account is a broadcaster's balances, and how fast they fall.
@@ -193,6 +198,7 @@ type Operator struct {
 type Worker struct {
 	Key      proof.Key `json:"key"`
 	Operator string    `json:"operator"`
+	Cell     uint32    `json:"cell"`
 	// Standing is active, retired or banned.
 	Standing string `json:"standing"`
 	// Gateways counts those that it is connected to.

@@ -149,7 +149,7 @@ func (s *Summary) recallCosts() {
 		if c.feedSummary.Ms == 0 {
 			c.feedSummary.Price, c.feedSummary.Ms = last[c.Name].Price, last[c.Name].Ms
 		}
-		if c.Live {
+		if c.Live || c.Unknown {
 			s.costs[c.Name] = c.feedSummary
 		}
 	}
@@ -187,7 +187,7 @@ func (s *Summary) addOperators(state *tombolav1.InspectResponse) {
 	s.Workers = make([]Worker, len(state.Workers))
 	for i, w := range state.Workers {
 		s.Workers[i] = Worker{
-			Operator: w.Operator, Standing: strings.ToLower(strings.TrimPrefix(w.Standing.String(), "STANDING_")),
+			Operator: w.Operator, Cell: w.Cell, Standing: strings.ToLower(strings.TrimPrefix(w.Standing.String(), "STANDING_")),
 			Probation: w.Probation, Rate: w.Rate, Bond: w.Bond, Won: w.Won, BondHeld: w.HeldUntil > 0,
 		}
 		copy(s.Workers[i].Key[:], w.Key)

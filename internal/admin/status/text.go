@@ -35,6 +35,9 @@ func (s *Summary) WriteText(w io.Writer, rows int) {
 		fmt.Fprintf(w, "Round %d. Live channels: %d of %d, %d with gaps. Active workers: %d, %d connected. Convictions: %d, %d overturned.\n",
 			s.Round, t.Live, len(s.Channels), t.WithGaps, t.Workers, t.Connected, len(s.Convictions), overturned)
 	}
+	if t.Unknown > 0 {
+		fmt.Fprintf(w, "Channels whose state is unknown: %d.\n", t.Unknown)
+	}
 	m := s.LastMinute
 	fmt.Fprintf(w, "Last minute: %d segments listed, %d partial, %d gaps, %d requests refused. Wait p50/p99/p99.9: %s.\n",
 		m.Listed, m.Partial, m.Gaps, m.Refused, waits(m.Wait))
@@ -89,7 +92,7 @@ func (s *Summary) WriteText(w io.Writer, rows int) {
 
 // describe leaves gaps out if nothing else is wrong, since they have a column.
 func (c *Channel) describe() string {
-	state := either(c.Suspended, "suspended", either(c.Live, "live", "off"))
+	state := either(c.Suspended, "suspended", either(c.Unknown, Unknown, either(c.Live, "live", "off")))
 	if c.Suspended || slices.Equal(c.Conditions, []string{hasGaps}) {
 		return state
 	}

@@ -107,6 +107,7 @@ func New(network *identity.Network, id *identity.Identity) *Client {
 	c.Reports = tombolav1connect.NewReportServiceClient(leader, "https://ledger", options()...)
 	cellLeader := newRouter(c.calls, shuffled)
 	c.moneyRouter, c.cellRouter = leader, cellLeader
+	leader.cell, cellLeader.cell = network.Cell(), network.Cell()
 	c.Cell = tombolav1connect.NewCellServiceClient(cellLeader, "https://ledger", options()...)
 	c.Standby = tombolav1connect.NewCellStandbyServiceClient(cellLeader, "https://ledger", options()...)
 	c.LostCells = tombolav1connect.NewLostCellServiceClient(leader, "https://ledger", options()...)

@@ -10,7 +10,9 @@ import (
 // Library returns a client of that service, which retries at one node after another. Keep it, since it remembers which answers.
 func (c *Client) Library() tombolav1connect.LibraryServiceClient {
 	at := func(nodes *Client) tombolav1connect.LibraryServiceClient {
-		return tombolav1connect.NewLibraryServiceClient(newRouter(nodes.transport, nodes.network.Nodes), "https://ledger", options()...)
+		router := newRouter(nodes.transport, nodes.network.Nodes)
+		router.cell = nodes.network.Cell()
+		return tombolav1connect.NewLibraryServiceClient(router, "https://ledger", options()...)
 	}
 	return library{at(c), at(c.cellNodes)}
 }

@@ -43,8 +43,10 @@ const (
 type router struct {
 	transport http.RoundTripper
 	nodes     func() []string
-	calls     chan struct{}
-	searches  *rate.Limiter
+	// cell is that of the nodes, for errors.
+	cell     uint32
+	calls    chan struct{}
+	searches *rate.Limiter
 	// leader and reader are the nodes that last answered a call for the leader, and a poll.
 	leader, reader atomic.Pointer[string]
 	// heardLeader, if set, returns the node that is known to lead just now, or "".
@@ -129,7 +131,7 @@ func (c *call) run(ctx context.Context) (*http.Response, error) {
 	for c.ask(ctx, c.searched); ; {
 		select {
 		case <-ctx.Done():
-			err := fmt.Errorf("no ledger node answered (%s): %w", cause, ctx.Err())
+			var err error = &Outage{c.cell, cause, ctx.Err()}
 			ctx.Value(outageKey{}).(*atomic.Pointer[error]).Store(&err)
 			return nil, err
 		case <-c.timer.C:
@@ -207,6 +209,25 @@ func (c *call) search(ctx context.Context) {
 		return
 	}
 }
+
+// An Outage ends a call that no node answered in time.
+type Outage struct {
+	cell uint32
+	// last is what the last attempt met.
+	last  string
+	ended error
+}
+
+// Who names the nodes, without what any of them said.
+func (o *Outage) Who() string {
+	if o.cell == 0 {
+		return "no ledger node answered"
+	}
+	return fmt.Sprintf("no node of cell %d answered", o.cell)
+}
+
+func (o *Outage) Error() string { return fmt.Sprintf("%s (%s): %v", o.Who(), o.last, o.ended) }
+func (o *Outage) Unwrap() error { return o.ended }
 
 type outageKey struct{}
 
