@@ -80,7 +80,7 @@ func TestConsoleTablesSayWhatStatusDoes(t *testing.T) {
 		n.Ledgers[0].Kill()
 		n.Ledgers[1].Kill()
 		p.shows("#alert", "1 of its 3 nodes can be reached")
-		p.shows("#rows", "^Unknown$")
+		p.shows("#rows", "^recorder-1 unknown .* – – –$")
 		p.shows("#tiles", "ledger nodes 0 of 3 serving, 1 reached")
 	})
 }
