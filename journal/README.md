@@ -945,6 +945,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Five odd inputs got the wrong answer from the API](bugs/staff/api-odd-input.md)
 - [An API token was not judged again after a wait](bugs/staff/api-token-outlives-its-revocation-in-a-wait.md)
 - [Deleted channels counted for ever, and idle ones lay outside `memory_mb`](bugs/staff/channels-are-kept-for-ever.md)
+- [The chart dropped common settings, and mangled a tag of digits](bugs/staff/chart-drops-common-settings.md)
 - [A console answered for up to 4 s after its key was revoked](bugs/staff/console-answers-after-its-revocation.md)
 - [The console's false sentences](bugs/staff/console-false-sentences.md)
 - [The console lacked releases and a search by state](bugs/staff/console-lacks-what-the-manual-promises.md)
@@ -955,6 +956,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A customer's changes of restreams and defaults were not paced](bugs/staff/customers-calls-are-not-paced.md)
 - [A gateway that is cut off from the ledger goes on answering a revoked key](bugs/staff/cut-off-gateway-misses-a-revocation.md)
 - [A revocation for ever ended the API](bugs/staff/date-past-9999-ends-the-api.md)
+- [The console showed a dead cell as live, and its alerts ignored cells](bugs/staff/dead-cell-is-shown-as-live.md)
 - [On a busy machine, `tombola dev` killed a ledger node as it stopped](bugs/staff/dev-kills-its-ledger.md)
 - [`tombola dev` overwrote a real network's admin key](bugs/staff/dev-overwrites-admin-key.md)
 - [A gateway hung up on encoders, and the console then blamed them](bugs/staff/dropped-encoder-blamed.md)
@@ -1006,6 +1008,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A node that was stopped as it started never left](bugs/staff/stopped-at-start-never-leaves.md)
 - [A mistyped upload URL showed the stream key in health and logs](bugs/staff/stream-key-in-health.md)
 - [A suspension in an outage was dated by the outage's end](bugs/staff/suspension-in-an-outage-is-dated-late.md)
+- [A node with a token from before its cell never started](bugs/staff/token-from-before-a-cell.md)
 - [An upgrade did not carry a channel's caps over to its account](bugs/staff/upgrade-drops-caps.md)
 - [A gateway that wakes gives video to a key that was revoked meanwhile](bugs/staff/waking-gateway-gives-video-to-a-revoked-key.md)
 - [One refused event left an alert firing](bugs/staff/webhook-failing-sticks.md)
