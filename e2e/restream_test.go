@@ -3,6 +3,7 @@ package e2e
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"io/fs"
 	"net"
 	"os"
@@ -15,11 +16,13 @@ import (
 	"time"
 
 	"github.com/bluenviron/gortmplib"
+	gosrt "github.com/datarhei/gosrt"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/admin/manage"
 	"github.com/tombola-live/tombola/internal/admin/vitals"
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
+	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/restream"
 	"github.com/tombola-live/tombola/internal/testutil/samples"
 )
@@ -65,18 +68,38 @@ func (m mediaMTX) recorded(path string) (recordings [][]string) {
 func receiveRTMP(t *testing.T) (address string, received func() [][]string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	t.Cleanup(func() { listener.Close() })
+	return listener.Addr().String(), receive(t, listener.Accept, func() { listener.Close() }, readH264)
+}
+
+// receiveSRT is receiveRTMP for SRT. It holds packets for longer than a restream asks it to, and a close empties that buffer.
+func receiveSRT(t *testing.T) (address string, received func() [][]string) {
+	config := gosrt.DefaultConfig()
+	config.Latency, config.PeerIdleTimeout = 2*time.Second, 5*time.Second
+	listener, err := gosrt.Listen("srt", "127.0.0.1:0", config)
+	require.NoError(t, err)
+	accept := func() (net.Conn, error) {
+		request, err := listener.Accept2()
+		if err != nil {
+			return nil, err
+		}
+		return request.Accept()
+	}
+	return listener.Addr().String(), receive(t, accept, listener.Close, readH264OfMPEGTS)
+}
+
+func receive(t *testing.T, accept func() (net.Conn, error), stop func(), read func(net.Conn) []byte) (received func() [][]string) {
+	t.Cleanup(stop)
 	var streams []*[]byte
 	var reading sync.WaitGroup
 	reading.Go(func() {
-		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+		for conn, err := accept(); err == nil; conn, err = accept() {
 			stream := new([]byte)
 			streams = append(streams, stream)
-			reading.Go(func() { defer conn.Close(); *stream = readH264(conn) })
+			reading.Go(func() { defer conn.Close(); *stream = read(conn) })
 		}
 	})
-	return listener.Addr().String(), func() (connections [][]string) {
-		listener.Close()
+	return func() (connections [][]string) {
+		stop()
 		reading.Wait()
 		for _, stream := range streams {
 			file := filepath.Join(t.TempDir(), "received.h264")
@@ -85,6 +108,18 @@ func receiveRTMP(t *testing.T) (address string, received func() [][]string) {
 		}
 		return connections
 	}
+}
+
+func readH264OfMPEGTS(conn net.Conn) (stream []byte) {
+	reader := mpegts.Reader{OnFrame: func(codec mpegts.Codec, f mpegts.Frame) error {
+		if codec == mpegts.H264 && !f.Damaged {
+			stream = append(stream, f.Data...)
+		}
+		return nil
+	}}
+	_, _ = io.Copy(&reader, conn) // Its sender may be killed.
+	_ = reader.Flush()
+	return stream
 }
 
 func readH264(conn net.Conn) (stream []byte) {
@@ -143,31 +178,37 @@ func TestRestreamsGetEveryFrameThroughAReconnectAndAGatewaysDeath(t *testing.T) 
 	api := n.serveAPI()
 	api.call(201, fmt.Sprintf(`POST /v1/channels/news/restreams {"url": "rtmp://%s/live/by-rtmp"}`, service.rtmp))
 	api.call(201, fmt.Sprintf(`POST /v1/channels/news/restreams {"url": "srt://%s?streamid=publish:live/by-srt"}`, service.srt))
-	own, received := receiveRTMP(t)
-	api.call(201, fmt.Sprintf(`POST /v1/channels/news/restreams {"url": "rtmp://%s/live/key"}`, own))
+	ownRTMP, receivedByRTMP := receiveRTMP(t)
+	api.call(201, fmt.Sprintf(`POST /v1/channels/news/restreams {"url": "rtmp://%s/live/key"}`, ownRTMP))
+	ownSRT, receivedBySRT := receiveSRT(t)
+	api.call(201, fmt.Sprintf(`POST /v1/channels/news/restreams {"url": "srt://%s"}`, ownSRT))
+	allLive := slices.Repeat([]restream.State{restream.Live}, 4)
 
 	first, second := numberedFilm(t, "testsrc2", 8), numberedFilm(t, "testsrc", 24)
 	encoder := sendFile(t, first, n.Ingests[0].RTMPURL(c.StreamKey))
-	n.awaitRestreams(restream.Live, restream.Live, restream.Live)
+	n.awaitRestreams(allLive...)
 	<-encoder.Done()
 	encoder = sendFile(t, second, n.Ingests[0].RTMPURL(c.StreamKey))
 	awaitSegments(t, c, 9) // Restreams are some seconds behind, and must have passed the reconnect.
-	sender := n.awaitRestreams(restream.Live, restream.Live, restream.Live)[2].Gateway
+	sender := n.awaitRestreams(allLive...)[2].Gateway
 	killed := slices.IndexFunc(n.Gateways, func(g *cluster.Node) bool { return g.Name == sender })
 	n.Gateways[killed].Kill()
 	c.PlaylistURL = n.Gateways[(killed+1)%3].PlaylistURL(c.Name)
 	<-encoder.Done()
 	awaitSegments(t, c, (8+24)/2) // An end would refuse the last while it is on its way.
-	require.NotContains(t, []string{"", sender}, n.awaitRestreams(restream.Live, restream.Live, restream.Live)[2].Gateway)
+	require.NotContains(t, []string{"", sender}, n.awaitRestreams(allLive...)[2].Gateway)
 	n.tombola("channel", "end", "news").ok()
-	n.awaitRestreams(restream.Idle, restream.Idle, restream.Idle)
+	n.awaitRestreams(restream.Idle, restream.Idle, restream.Idle, restream.Idle)
 
-	sent, got := slices.Concat(frameHashes(t, first), frameHashes(t, second)), received()
-	require.GreaterOrEqual(t, len(got), 2)
-	require.Equal(t, sent[:9*30], got[0][:9*30], "one connection lasts through the encoder's reconnect")
-	all := slices.Concat(got...)
-	for i, hash := range sent {
-		require.True(t, slices.Contains(all, hash), "picture %d is missing", i)
+	sent := slices.Concat(frameHashes(t, first), frameHashes(t, second))
+	for way, got := range map[string][][]string{"RTMP": receivedByRTMP(), "SRT": receivedBySRT()} {
+		require.GreaterOrEqual(t, len(got), 2, way)
+		require.Equal(t, sent[:9*30], got[0][:9*30], "one connection by %s lasts through the encoder's reconnect", way)
+		all, last := slices.Concat(got...), got[len(got)-1]
+		for i, hash := range sent {
+			require.True(t, slices.Contains(all, hash), "picture %d is missing by %s", i, way)
+		}
+		require.Equal(t, sent[len(sent)-len(last):], last, "the last connection by %s has each picture once, up to the very last", way)
 	}
 	// MediaMTX's recorder keeps the last frames back. It also leaves out up to 5 s once a stream is 5 s off its clock, as one that catches up can be.
 	// So it is asked only for the start, and for the end or for what came 7 s before that.

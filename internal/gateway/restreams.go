@@ -7,6 +7,7 @@ import (
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/admin/vitals"
+	"github.com/tombola-live/tombola/internal/gateway/health"
 	"github.com/tombola-live/tombola/internal/gateway/restreamer"
 	"github.com/tombola-live/tombola/internal/restream"
 )
@@ -20,6 +21,7 @@ func (g *gateway) openRestreams() error {
 	g.restreams = restreamer.New(restreamer.Config{
 		Gateway: g.id.Certificate.Name, Playlists: g.Playlists, Store: g.Store, Registry: g.Registry, Memory: g.memory, Guard: guard,
 		Draining: func() bool { return g.Peers.Draining() }, Announce: g.Events.RestreamChanged,
+		CutOff: func(channel string) bool { return !g.Peers.Allows(health.KeepRestreams, channel) },
 	})
 	g.OnSourceHeld, g.Channels.AskRestreams = g.restreams.Listed, g.describeRestreams
 	return nil

@@ -78,16 +78,24 @@ func (t *Target) readAuthority(authority string) error {
 	return nil
 }
 
+// readRTMP splits at the path's last slash. If it has none, the query is the server's, and the key follows that.
 func (t *Target) readRTMP(path, query string) error {
-	if path = strings.Trim(path, "/"); path == "" {
+	if strings.Trim(path, "/") == "" {
 		return errors.New("the URL has no path; write the service's server URL, a slash, and its stream key")
 	}
-	if query != "" {
-		query = "?" + query
+	withQuery := func(text, query string) string { return strings.TrimSuffix(text+"?"+query, "?") }
+	if path = strings.TrimLeft(path, "/"); query == "" { // Otherwise the key may be all query.
+		path = strings.TrimRight(path, "/")
 	}
-	if t.App = path + query; strings.Contains(path, "/") {
-		last := strings.LastIndexByte(path, '/')
-		t.App, t.StreamKey = strings.TrimRight(path[:last], "/"), path[last+1:]+query
+	if !strings.Contains(path, "/") {
+		var serverQuery string
+		serverQuery, query, _ = strings.Cut(query, "?")
+		path = withQuery(path, serverQuery)
+	}
+	if last := strings.LastIndexByte(path, '/'); last >= 0 {
+		t.App, t.StreamKey = strings.TrimRight(path[:last], "/"), withQuery(path[last+1:], query)
+	} else {
+		t.App = withQuery(path, query)
 	}
 	return nil
 }

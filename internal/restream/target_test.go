@@ -14,6 +14,10 @@ func TestURLsAsServicesGiveThem(t *testing.T) {
 		"RTMPS://A.example/rtmp//FB-1?s_bl=1&a=b/c":         {Scheme: "rtmps", Host: "a.example", Port: "443", App: "rtmp", StreamKey: "FB-1?s_bl=1&a=b/c"},
 		"rtmp://[::1]:99/app/instance/k#1":                  {Scheme: "rtmp", Host: "::1", Port: "99", App: "app/instance", StreamKey: "k#1"},
 		"rtmp://a.example/show?user=u&pass=p":               {Scheme: "rtmp", Host: "a.example", Port: "1935", App: "show?user=u&pass=p"},
+		"rtmp://b.example/live2?backup=1/abcd":              {Scheme: "rtmp", Host: "b.example", Port: "1935", App: "live2?backup=1", StreamKey: "abcd"},
+		"rtmp://b.example/live?u=a&p=b//k?s=c/d":            {Scheme: "rtmp", Host: "b.example", Port: "1935", App: "live?u=a&p=b", StreamKey: "k?s=c/d"},
+		"rtmp://b.example/live/?name=a&key=b":               {Scheme: "rtmp", Host: "b.example", Port: "1935", App: "live", StreamKey: "?name=a&key=b"},
+		"rtmp://b.example/live/key/":                        {Scheme: "rtmp", Host: "b.example", Port: "1935", App: "live", StreamKey: "key"},
 		"srt://a.example:9000?streamid=#!::r=a+b,m=publish": {Scheme: "srt", Host: "a.example", Port: "9000", StreamID: "#!::r=a+b,m=publish"},
 		"srt://a.example:9000/?streamid=%23x&passphrase=0123456789&latency=500&mode=caller&pkt_size=1316": {
 			Scheme: "srt", Host: "a.example", Port: "9000", StreamID: "#x", Passphrase: "0123456789", Latency: 500 * time.Millisecond,

@@ -24,6 +24,8 @@ const (
 	KeepSegments
 	// KeepEncoders is holding those at the gateway's own ports, whose segments it can send through other gateways.
 	KeepEncoders
+	// KeepRestreams is staying connected to other services while the restreams' leases run out. No gateway can take them over in an outage.
+	KeepRestreams
 	// StayInBalancer is passing /readyz. A balancer closes the connections of a gateway that fails it, and many encoders never return.
 	StayInBalancer
 	// Welcome is taking back a channel that is doing well elsewhere.
@@ -75,6 +77,7 @@ var table = [...]rule{
 	Reassure:       {ledgerNeeds, Brief, together, Refuse, Refuse, Refuse, Go},
 	KeepSegments:   {[]Dependency{Workers}, Brief, apart, Go, Refuse, Refuse, Go},
 	KeepEncoders:   {listingNeeds, Brief, together, Go, Go, Refuse, Go},
+	KeepRestreams:  {[]Dependency{Playlist}, Brief, apart, Refuse, Refuse, Refuse, Go},
 	StayInBalancer: {balanceNeeds, Brief, apart, Go, Refuse, Refuse, Go},
 	Welcome:        {welcomeNeeds, Brief, apart, Refuse, Refuse, Refuse, Refuse},
 	BlameSender:    {[]Dependency{Calm}, Brief, apart, Refuse, Refuse, Refuse, Refuse},

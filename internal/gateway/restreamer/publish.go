@@ -3,6 +3,7 @@ package restreamer
 import (
 	"encoding/binary"
 	"io"
+	"math/bits"
 	"net"
 
 	"github.com/bluenviron/gortmplib/pkg/amf0"
@@ -11,6 +12,7 @@ import (
 	"github.com/bluenviron/gortmplib/pkg/message"
 	"github.com/bluenviron/gortmplib/pkg/rawmessage"
 
+	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/restream"
 )
 
@@ -20,8 +22,10 @@ const maxUnreadable = 8
 // A publisher asks a service to take a stream. It stands in for the library's client, which gives up at a message that it cannot parse, such as ffmpeg's onFCPublish.
 type publisher struct {
 	*message.Writer
-	reader  *rawmessage.Reader
-	counted *bytecounter.ReadWriter
+	reader *rawmessage.Reader
+	// tags writes on chunk streams of its own, for the stream whose id the service gave.
+	tags   *rawmessage.Writer
+	stream float64
 }
 
 // Read returns the next command. It stands in for the library's reader, which lets a service's chunk size set aside 10 MB, and parses media too.
@@ -51,16 +55,26 @@ func (p *publisher) Read() (message.Message, error) {
 	}
 }
 
-func (p *publisher) BytesReceived() uint64 { return p.counted.Reader.Count() }
-func (p *publisher) BytesSent() uint64     { return p.counted.Writer.Count() }
+// streamID has the library's byte order.
+func (p *publisher) streamID() uint32 { return bits.ReverseBytes32(uint32(p.stream)) }
+
+var chunkStreams = map[message.Type]byte{message.TypeDataAMF0: 5, message.TypeVideo: 6, message.TypeAudio: 7}
+
+func (p *publisher) sendTag(kind message.Type, at mpegts.Ticks, body []byte) error {
+	return p.tags.Write(&rawmessage.Message{ChunkStreamID: chunkStreams[kind], Timestamp: duration(at), Type: uint8(kind), MessageStreamID: p.streamID(), Body: body})
+}
 
 // publish returns nil unless the service accepts.
 func publish(socket io.ReadWriter, target restream.Target) *publisher {
-	p := &publisher{counted: bytecounter.NewReadWriter(socket)}
-	if _, _, err := handshake.DoClient(p.counted, false, false); err != nil {
+	counted := bytecounter.NewReadWriter(socket)
+	if _, _, err := handshake.DoClient(counted, false, false); err != nil {
 		return nil
 	}
-	p.Writer, p.reader = message.NewWriter(p.counted, p.counted.Writer, false), rawmessage.NewReader(p.counted, p.counted.Reader, nil)
+	p := &publisher{
+		Writer: message.NewWriter(counted, counted.Writer, false), reader: rawmessage.NewReader(counted, counted.Reader, nil),
+		tags: rawmessage.NewWriter(counted, counted.Writer, false),
+	}
+	p.tags.SetChunkSize(writeBufferBytes)
 	connect := amf0.Object{
 		{Key: "app", Value: target.App}, {Key: "type", Value: "nonprivate"}, {Key: "flashVer", Value: "FMLE/3.0 (compatible; Tombola)"},
 		{Key: "tcUrl", Value: target.Scheme + "://" + net.JoinHostPort(target.Host, target.Port) + "/" + target.App},
@@ -68,12 +82,13 @@ func publish(socket io.ReadWriter, target restream.Target) *publisher {
 	if p.Write(&message.SetChunkSize{Value: writeBufferBytes}) != nil || p.ask("_result", command("connect", 1, connect)) == nil {
 		return nil
 	}
-	// The library writes video on one stream, so no other will do.
-	if p.ask("_result", command("releaseStream", 2, nil, target.StreamKey), command("FCPublish", 3, nil, target.StreamKey), command("createStream", 4, nil)) != float64(publishedStream>>24) {
+	created := p.ask("_result", command("releaseStream", 2, nil, target.StreamKey), command("FCPublish", 3, nil, target.StreamKey), command("createStream", 4, nil))
+	var given bool
+	if p.stream, given = created.(float64); !given {
 		return nil
 	}
 	request := command("publish", 5, nil, target.StreamKey, "live")
-	request.ChunkStreamID, request.MessageStreamID = 4, publishedStream
+	request.ChunkStreamID, request.MessageStreamID = 4, p.streamID()
 	var status amf0.Object
 	switch answer := p.ask("onStatus", request).(type) {
 	case amf0.Object:

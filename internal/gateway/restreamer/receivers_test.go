@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
 	"io"
 	"math/rand/v2"
 	"net"
@@ -22,6 +23,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/gateway/budget"
+	"github.com/tombola-live/tombola/internal/media/h26x"
+	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/process/crash"
 	"github.com/tombola-live/tombola/internal/restream"
 )
@@ -143,8 +146,12 @@ func srtHandshakes(version, packetSize, latencyMs uint32) (induction, conclusion
 
 // callMock calls a receiver with these handshakes, which passes every other packet to answer.
 func callMock(induction, conclusion []byte, answer func(to uint32, sent []byte) [][]byte) (*srtLink, error) {
+	return callSRT(context.Background(), mockCalled(induction, conclusion, answer), restream.Target{})
+}
+
+func mockCalled(induction, conclusion []byte, answer func(to uint32, sent []byte) [][]byte) *mockReceiver {
 	var id uint32
-	return callSRT(context.Background(), newMockReceiver(func(sent []byte) [][]byte {
+	return newMockReceiver(func(sent []byte) [][]byte {
 		if binary.BigEndian.Uint32(sent) != controlBit {
 			return answer(id, sent)
 		}
@@ -152,7 +159,7 @@ func callMock(induction, conclusion []byte, answer func(to uint32, sent []byte) 
 			return [][]byte{srtControl(packet.CTRLTYPE_HANDSHAKE, id, induction)}
 		}
 		return [][]byte{srtControl(packet.CTRLTYPE_HANDSHAKE, id, conclusion)}
-	}), restream.Target{})
+	})
 }
 
 // FuzzSRTReceiver takes packets that each follow a byte with their length. The first two are the handshakes' bodies.
@@ -295,5 +302,23 @@ func TestAnSRTRestreamEndsAfterItsReceiversLatency(t *testing.T) {
 		c := &srtConnection{link: l, flushed: time.Now()}
 		c.finish()
 		require.Greater(t, time.Since(c.flushed), 4*time.Second)
+	})
+}
+
+func TestAnSRTReceiverNeedNotWaitForTheNextPicture(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var stream []byte
+		induction, conclusion := srtHandshakes(5, 1500, 120)
+		c, err := openSRT(t.Context(), mockCalled(induction, conclusion, func(_ uint32, sent []byte) [][]byte {
+			if sent[0]&0x80 == 0 {
+				stream = append(stream, sent[headerBytes:]...)
+			}
+			return nil
+		}), restream.Target{}, tracks{video: mpegts.H264})
+		require.NoError(t, err)
+		defer c.abort()
+		require.NoError(t, errors.Join(c.write(keyframeAt(0, h26x.BlackKeyframe())), c.flush()))
+		_, size, _ := bytes.Cut(stream, []byte{0, 0, 1, 0xe0})
+		require.EqualValues(t, 8+len(h26x.BlackKeyframe()), binary.BigEndian.Uint16(size))
 	})
 }

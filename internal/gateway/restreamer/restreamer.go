@@ -24,6 +24,9 @@ const (
 	renewEvery = playlist.RestreamLease / 10
 	// askFor is how long a gateway asks for a lease after it has listed one of the channel's segments.
 	askFor = 10 * time.Second
+	// While no gateway reaches the playlist group, no other can get a lease. So a holder keeps its connection, and sends nothing.
+	// It hangs up before the leader could forget a successor, if there was one after all.
+	longestLapse = playlist.RestreamKeptFor
 )
 
 // Playlists are the playlist groups.
@@ -55,6 +58,8 @@ type Config struct {
 	Guard     Guard
 	Memory    *budget.Budget
 	Draining  func() bool
+	// CutOff reports whether other gateways reach a channel's playlist group while this one does not, or may well do.
+	CutOff func(channel string) bool
 	// Announce is told when a restream has gone live, has failed or has become idle. It must not block.
 	Announce func(channel string, creation playview.Creation, id string, state restream.State, cause restream.Cause)
 }
@@ -84,7 +89,7 @@ func (r *Restreamer) Listed(channel string, position proof.Position) {
 		r.mu.Lock()
 		name := jobName{channel, record.Id}
 		if r.jobs[name] == nil {
-			r.jobs[name] = &job{jobName: name, creation: r.Registry.Creation(channel), url: record.Url, holder: rand.Uint64() | 1, first: position}
+			r.jobs[name] = &job{jobName: name, creation: r.Registry.Creation(channel), url: record.Url, holder: rand.Uint64() | 1}
 			select {
 			case r.askNow <- struct{}{}:
 			default:
@@ -125,12 +130,14 @@ func (r *Restreamer) leasesToAsk() (leases []*pb.RestreamLease) {
 			j.stop(errRemoved)
 		} else if draining {
 			j.stop(errMoved)
+		} else if left, sends := j.leaseLeft(); sends && (left < -longestLapse || left <= 0 && r.CutOff(name.channel)) {
+			j.stop(errLapsed) // Most services refuse the next holder while this one is connected.
 		}
 		lease, over := j.lease(r.Gateway)
 		if over {
 			delete(r.jobs, name)
 		}
-		if lease != nil {
+		if lease != nil && (over || r.Registry.Covers(name.channel)) { // A gateway that may not send keeps no other from it.
 			leases = append(leases, lease)
 		}
 	}
@@ -144,7 +151,7 @@ func (r *Restreamer) takeAnswer(ctx context.Context, answer *pb.RestreamLease, a
 	if j == nil {
 		return
 	}
-	if ctx, begins := j.takeAnswer(ctx, answer, asked); begins {
-		r.senders.Go(func() { r.send(ctx, j) })
+	if ctx, first := j.takeAnswer(ctx, answer, asked); ctx != nil {
+		r.senders.Go(func() { r.send(ctx, j, first) })
 	}
 }

@@ -1,6 +1,7 @@
 package restreamer
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -60,6 +61,8 @@ func TestAnEncodersReconnectKeepsTheConnectionAndItsTimestamps(t *testing.T) {
 		require.Equal(t, 1, len(sessions))
 		requireEveryFrame(t, w, sessions)
 		require.IsIncreasing(t, sessions[0].stamps)
+		last := len(sessions[0].came) - 1
+		require.WithinDuration(t, sessions[0].came[0].Add(duration(sessions[0].stamps[last])), sessions[0].came[last], 1100*time.Millisecond, "they count its absence")
 		require.Equal(t, "live, idle", w.told("a"))
 	}, "a")
 }
@@ -82,7 +85,7 @@ func TestARestreamStaysAtItsGatewayWhenItsChannelMoves(t *testing.T) {
 		w.broadcast(w.startGateway(), 20)
 		w.with(func() { // A new leader.
 			w.roster = playlist.Roster{}
-			w.machine.Apply(&pb.Batch{Begins: true, Epoch: 2})
+			w.beginEpoch()
 		})
 		w.broadcast(first, 3)
 		w.end()
@@ -128,6 +131,8 @@ func TestFailingAndSlowServicesHarmNoOther(t *testing.T) {
 		w.broadcast(g, 30)
 		require.Equal(t, "failed unreachable", w.told("down"))
 		require.Equal(t, "live, failed too_slow", w.told("slow"))
+		tries := slow.seen()
+		require.Greater(t, tries[1].pictures[0], slices.Max(tries[0].pictures), "it is connected again at the newest video")
 		returned := w.frame
 		down.with(func() { down.refusal = nil })
 		w.broadcast(g, 10)
@@ -179,4 +184,103 @@ func TestWhatAServiceMissedOfAnEndedBroadcastIsNotSentWithTheNext(t *testing.T) 
 		w.end()
 		require.Equal(t, numbers(w.zero, w.frame), s.seen()[0].pictures)
 	}, "a")
+}
+
+func TestAServiceThatKeepsUpGetsAllOfABacklog(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world, g *gateway) {
+		w.with(func() { w.keptFor = 25 * time.Second })
+		w.burst(g, 30)
+		w.end()
+		w.zero = w.frame
+		w.broadcast(g, 1) // It begins and ends while the last is being sent.
+		w.end()
+		time.Sleep(30 * time.Second)
+		sessions := w.service("a").seen()
+		require.Len(t, sessions, 2)
+		require.Equal(t, numbers(0, w.frame), slices.Concat(sessions[0].pictures, sessions[1].pictures))
+		require.Equal(t, "live, idle, live, idle", w.told("a"))
+		w.with(func() {
+			require.Equal(t, []int{0}, slices.Compact(slices.Collect(maps.Values(w.lent))), "every loan has ended")
+		})
+	}, "a")
+}
+
+func TestARestreamBeginsWithAFirstSegmentThatWasReadyAfterTheSecond(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world, g *gateway) {
+		g.Listed(channel, 1)
+		w.broadcast(g, 3)
+		w.end()
+		require.Equal(t, numbers(0, w.frame), w.service("a").seen()[0].pictures)
+	}, "a")
+}
+
+func TestAGatewayThatWasCutOffSendsAndReportsNothingStale(t *testing.T) {
+	for _, away := range []time.Duration{0, 10 * time.Second, time.Minute} {
+		simulate(t, func(t *testing.T, w *world, first *gateway) {
+			w.broadcast(first, 4)
+			w.with(func() { first.cutOff = true })
+			w.broadcast(w.startGateway(), 15)
+			require.Equal(t, "live", w.told("a"))
+			w.end()
+			before := w.service("a").seen()
+			require.Len(t, before, 2)
+			require.Less(t, before[1].came[0].Sub(before[0].came[len(before[0].came)-1]), 4*time.Second)
+
+			time.Sleep(away)
+			w.with(func() { first.cutOff = false })
+			time.Sleep(time.Minute)
+			require.Equal(t, before, w.service("a").seen())
+			require.Regexp(t, "^live, idle(, idle)?$", w.told("a"))
+		}, "a")
+	}
+}
+
+func TestAnOutageOfTheLedgerMovesNoRestream(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world, holder *gateway) {
+		w.broadcast(holder, 2)
+		other := w.startGateway()
+		w.broadcast(other, 2)
+		time.Sleep(1100 * time.Millisecond)
+		w.with(func() { w.ledgerDown = true })
+		time.Sleep(8 * time.Second)
+		// The same leader wakes, and another gateway's request comes before the holder's, and before the next epoch.
+		w.with(func() {
+			answer := w.roster.LeaseRestreams(time.Now(), w.machine, []*pb.RestreamLease{{Channel: channel, Id: "a", Holder: 2}})
+			require.NotEqualValues(t, 2, answer[0].Holder)
+			w.beginEpoch()
+			w.ledgerDown = false
+		})
+		w.broadcast(other, 4)
+		w.end()
+		require.Len(t, w.service("a").seen(), 1)
+		requireEveryFrame(t, w, w.service("a").seen())
+		require.Equal(t, "live, idle", w.told("a"))
+	}, "a")
+}
+
+func TestABroadcastThatEndsInALongOutageIsReportedIdleAfterIt(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world, g *gateway) {
+		w.broadcast(g, 4)
+		w.with(func() { w.ledgerDown = true })
+		time.Sleep(time.Minute)
+		require.Equal(t, "live", w.told("a"))
+		before := w.service("a").seen()
+		require.True(t, before[0].closed)
+		w.with(func() { w.roster, w.ledgerDown = playlist.Roster{}, false; w.beginEpoch() })
+		w.end()
+		require.Equal(t, before, w.service("a").seen())
+		require.Equal(t, "live, idle", w.told("a"))
+	}, "a")
+}
+
+func TestAnEarlierHolderDoesNotTakeBackALeaseThatItsSuccessorHasReleased(t *testing.T) {
+	simulate(t, func(t *testing.T, _ *world, g *gateway) {
+		ask := func(holder, next uint64, released bool) *pb.RestreamLease {
+			lease := &pb.RestreamLease{Channel: channel, Id: "a", Holder: holder, Next: &next, State: "live", Released: released}
+			return g.LeaseRestreams(t.Context(), []*pb.RestreamLease{lease})[0]
+		}
+		ask(2, 9, true)
+		require.EqualValues(t, 2, ask(1, 5, false).Holder)
+		require.EqualValues(t, 9, ask(1, 5, true).GetNext())
+	})
 }

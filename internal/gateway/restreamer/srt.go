@@ -17,6 +17,8 @@ const (
 	// A burst leaves in pieces of burstBytes, a burstPause apart, which fit a receiver's socket.
 	burstBytes, burstPause = 64 * payloadBytes, 10 * time.Millisecond
 	tablesEvery            = 500 * mpegts.Millisecond
+	// longestLatency bounds the wait for a receiver to play out its buffer.
+	longestLatency = 12 * time.Second
 	// firstStamp leaves room before the first frame for a receiver's clock.
 	firstStamp = mpegts.Second
 )
@@ -45,6 +47,7 @@ func openSRT(ctx context.Context, socket net.Conn, target restream.Target, t tra
 		audio = 0
 	}
 	c := &srtConnection{writer: mpegts.NewWriter(t.video, audio, "", 0), hungUp: make(chan struct{})}
+	c.writer.StatePictureSizes()
 	c.tables = c.writer.Take()
 	err := crash.Contain(func() (err error) { c.link, err = callSRT(ctx, socket, target); return err })
 	if errors.Is(err, crash.ErrParser) {
@@ -101,7 +104,7 @@ func (c *srtConnection) finish() {
 	defer c.abort()
 	select {
 	case <-c.hungUp:
-	case <-time.After(time.Until(c.flushed.Add(min(c.link.latency, maxBehind) + acceptedAfter/2))):
+	case <-time.After(time.Until(c.flushed.Add(min(c.link.latency, longestLatency) + acceptedAfter/2))):
 	}
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/tombola-live/tombola/internal/media/h26x"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/media/slate"
+	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/restream"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
@@ -27,6 +28,7 @@ const (
 	channel                        = "news"
 	framesPerSegment, framesPerGOP = 50, 75
 	frameTicks                     = 40 * mpegts.TicksPerMs
+	tickEvery                      = 100 * time.Millisecond
 )
 
 // A world is one channel, its playlist group with real leases, and the services that it is sent to. It runs on a simulated clock.
@@ -45,16 +47,39 @@ type world struct {
 	// frame is the number of the encoder's next, and zero that of the one whose timestamp is 0.
 	frame, zero int
 	listedAt    []time.Time
+	// lent counts the loans of each blob. One that has none goes keptFor after it was listed.
+	lent     map[proof.Hash]int
+	heldFrom map[proof.Hash]time.Time
+	keptFor  time.Duration
+	// ledgerDown stops the group's clock, and all of its answers.
+	ledgerDown bool
+	epoch      uint64
+	elapsed    time.Duration
 }
 
 func newWorld(t *testing.T, hosts ...string) *world {
 	w := &world{t: t, changed: make(chan struct{}), blobs: map[proof.Hash][]byte{}, services: map[string]*service{}, machine: playlist.NewMachine()}
-	w.machine.Apply(&pb.Batch{Begins: true, Epoch: 1})
-	w.machine.Apply(&pb.Batch{Epoch: 1, Elapsed: 60_000})
+	w.lent, w.heldFrom, w.keptFor = map[proof.Hash]int{}, map[proof.Hash]time.Time{}, time.Minute
+	w.beginEpoch()
+	w.elapsed = time.Minute
+	w.tick()
+	go pace.Repeat(t.Context(), tickEvery, func() { w.with(w.tick) })
 	for _, host := range hosts {
 		w.add(host)
 	}
 	return w
+}
+
+func (w *world) beginEpoch() {
+	w.epoch, w.elapsed = w.epoch+1, 0
+	w.machine.Apply(&pb.Batch{Begins: true, Epoch: w.epoch})
+}
+
+func (w *world) tick() {
+	if !w.ledgerDown {
+		w.elapsed += tickEvery
+		w.machine.Apply(&pb.Batch{Epoch: w.epoch, Elapsed: uint64(w.elapsed.Milliseconds())})
+	}
 }
 
 func (w *world) with(change func()) {
@@ -76,8 +101,15 @@ func (w *world) add(host string) {
 func (w *world) broadcast(at *gateway, segments int) {
 	for range segments {
 		time.Sleep(2 * time.Second)
-		position := w.view.Next()
-		w.with(w.list)
+		w.burst(at, 1)
+	}
+}
+
+// burst has it list them all at once.
+func (w *world) burst(at *gateway, segments int) {
+	for range segments {
+		var position proof.Position
+		w.with(func() { position = w.view.Next(); w.list() })
 		at.Listed(channel, position)
 	}
 }
@@ -95,9 +127,10 @@ func (w *world) list() {
 		}
 	}
 	data := mpegts.Write(mpegts.H264, video, audio)
-	source := proof.Source{Channel: channel, Hash: proof.Sum(data), DurationMs: 2000, Broadcast: uint64(w.zero + 1), FrameRate: 25000}
+	source := proof.Source{Channel: channel, Hash: proof.Sum(data), DurationMs: 2000, Broadcast: uint64(w.zero + 1), FrameRate: 25000, LeadIn: uint32(w.frame - key), Frames: framesPerSegment}
 	sealed := canon.Marshal(&proof.Proof{Source: source})
 	w.blobs[source.Hash], w.blobs[proof.Sum(sealed)] = data, sealed
+	w.heldFrom[source.Hash], w.heldFrom[proof.Sum(sealed)] = time.Now(), time.Now()
 	entry := playview.Entry{Position: w.view.Next(), DurationMs: 2000}
 	entry.Proof, entry.Renditions = proof.Sum(sealed), make([]playview.Rendition, 1)
 	w.view.Entries, w.view.Ended = append(w.view.Entries, entry), false
@@ -139,6 +172,7 @@ func (w *world) startGateway() *gateway {
 	r := New(Config{
 		Playlists: g, Store: g, Registry: g,
 		Draining: func() bool { w.mu.Lock(); defer w.mu.Unlock(); return g.draining },
+		CutOff:   func(string) bool { w.mu.Lock(); defer w.mu.Unlock(); return g.cutOff },
 		Announce: func(_ string, of playview.Creation, id string, state restream.State, cause restream.Cause) {
 			if of != creation {
 				w.t.Errorf("an event of %v", of)
@@ -166,9 +200,9 @@ func (w *world) service(host string) *service {
 func (g *gateway) Read(ctx context.Context, _ string, wait *proof.Position) (*playview.View, error) {
 	for ctx.Err() == nil {
 		g.mu.Lock()
-		view, changed, cutOff := g.view, g.changed, g.cutOff
+		view, changed, cutOff := g.view, g.changed, g.cutOff || g.ledgerDown
 		g.mu.Unlock()
-		if !cutOff && (view.Ended || view.Next() > *wait) {
+		if !cutOff && (wait == nil || view.Ended || view.Next() > *wait) {
 			return &view, nil
 		}
 		select {
@@ -182,7 +216,7 @@ func (g *gateway) Read(ctx context.Context, _ string, wait *proof.Position) (*pl
 func (g *gateway) LeaseRestreams(_ context.Context, leases []*pb.RestreamLease) []*pb.RestreamLease {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.cutOff {
+	if g.cutOff || g.ledgerDown {
 		return nil
 	}
 	return g.roster.LeaseRestreams(time.Now(), g.machine, leases)
@@ -191,10 +225,11 @@ func (g *gateway) LeaseRestreams(_ context.Context, leases []*pb.RestreamLease) 
 func (g *gateway) LendEntry(_ context.Context, _ string, _ *playview.Entry, hash proof.Hash, _ func()) ([][]byte, func(), error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.blobs[hash] == nil {
+	if g.blobs[hash] == nil || g.lent[hash] == 0 && time.Since(g.heldFrom[hash]) > g.keptFor {
 		return nil, nil, segmentstore.ErrNotFound
 	}
-	return [][]byte{g.blobs[hash]}, func() {}, nil
+	g.lent[hash]++
+	return [][]byte{g.blobs[hash]}, func() { g.with(func() { g.lent[hash]-- }) }, nil
 }
 
 func (g *gateway) Restreams(string) []*v1.Restream {
@@ -235,6 +270,8 @@ func (s *service) accept() (connection, error) {
 	defer s.mu.Unlock()
 	if s.refusal != nil {
 		return nil, s.refusal
+	} else if slices.ContainsFunc(s.sessions, func(c *session) bool { return !c.closed }) {
+		return nil, restream.Refused // As most services refuse a second encoder.
 	}
 	s.sessions = append(s.sessions, &session{service: s})
 	return s.sessions[len(s.sessions)-1], nil

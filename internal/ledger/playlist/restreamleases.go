@@ -7,13 +7,14 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/ledger/playview"
 )
 
 const (
 	// RestreamLease is how long no other gateway is given a restream, after its holder has asked.
 	RestreamLease = 2500 * time.Millisecond
-	// restreamKeptFor is how long the next holder is told where the last one stopped. Gateways keep segments for about as long.
-	restreamKeptFor = 15 * time.Second
+	// RestreamKeptFor is how long the next holder is told where the last one stopped. Gateways keep segments for about as long.
+	RestreamKeptFor = 15 * time.Second
 )
 
 // restreamLeases says which gateway sends each restream. Like the rest of a Roster, a new leader learns it from the holders.
@@ -24,11 +25,21 @@ type restreamLeases struct {
 
 type heardLease struct {
 	*pb.RestreamLease
-	at time.Time
+	at moment
 }
 
-func (l heardLease) stands(now time.Time) bool {
-	return l.RestreamLease != nil && !l.Released && now.Sub(l.at) < RestreamLease
+// A moment is by the leader's clock and the group's. The group's stands still while the leader is paused, and hears no holder.
+type moment struct {
+	time.Time
+	group playview.Time
+}
+
+func (m moment) since(earlier moment) time.Duration {
+	return min(m.Sub(earlier.Time), m.group.Since(earlier.group))
+}
+
+func (l heardLease) stands(now moment) bool {
+	return l.RestreamLease != nil && !l.Released && now.since(l.at) < RestreamLease
 }
 
 // LeaseRestreams grants or renews each lease that is free or the asker's, and returns them all as they then are.
@@ -37,21 +48,21 @@ func (r *Roster) LeaseRestreams(now time.Time, m *Machine, asked []*pb.RestreamL
 	r.noteEpoch(now, m)
 	r.restreams.sweep(now)
 	for _, a := range asked {
-		answers = append(answers, r.restreams.take(now, a, now.Before(r.filled)))
+		answers = append(answers, r.restreams.take(moment{now, m.now}, a, now.Before(r.filled)))
 	}
 	return answers
 }
 
 // take is told whether the leader is so new that it may not have heard from every holder.
-func (l *restreamLeases) take(now time.Time, asked *pb.RestreamLease, leaderIsNew bool) *pb.RestreamLease {
+func (l *restreamLeases) take(now moment, asked *pb.RestreamLease, leaderIsNew bool) *pb.RestreamLease {
 	name := [2]string{asked.Channel, asked.Id}
 	last := l.byName[name]
-	if now.Sub(last.at) > restreamKeptFor {
+	if now.Sub(last.at.Time) > RestreamKeptFor {
 		last = heardLease{}
 	}
 	newcomer := asked.State == ""
 	switch {
-	case last.stands(now) && last.Holder != asked.Holder:
+	case last.RestreamLease != nil && last.Holder != asked.Holder && (last.stands(now) || !newcomer): // An earlier holder's position is out of date.
 		return last.RestreamLease
 	case asked.Holder == 0, newcomer && leaderIsNew && !last.stands(now) && !last.GetReleased():
 		return &pb.RestreamLease{Channel: asked.Channel, Id: asked.Id, Unsure: leaderIsNew}
@@ -67,8 +78,8 @@ func (l *restreamLeases) sweep(now time.Time) {
 	if l.byName == nil {
 		l.byName = map[[2]string]heardLease{}
 	}
-	if now.Sub(l.swept) > restreamKeptFor {
+	if now.Sub(l.swept) > RestreamKeptFor {
 		l.swept = now
-		maps.DeleteFunc(l.byName, func(_ [2]string, lease heardLease) bool { return now.Sub(lease.at) > restreamKeptFor })
+		maps.DeleteFunc(l.byName, func(_ [2]string, lease heardLease) bool { return now.Sub(lease.at.Time) > RestreamKeptFor })
 	}
 }

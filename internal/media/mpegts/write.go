@@ -79,6 +79,9 @@ func NewWriter(video, audio Codec, descriptors string, sizeHint int) *Writer {
 	return w
 }
 
+// StatePictureSizes has Video state each frame's size, if it is under 64 KiB. A live reader then need not wait for the next frame.
+func (w *Writer) StatePictureSizes() { w.pictures.sized = true }
+
 // Video adds a video frame.
 func (w *Writer) Video(frame Frame) { w.frame(&w.pictures, frame) }
 
@@ -124,6 +127,7 @@ type writer struct {
 type stream struct {
 	pid     uint16
 	packets int
+	sized   bool
 }
 
 var stuffing = bytes.Repeat([]byte{0xff}, PacketBytes)
@@ -172,9 +176,9 @@ func (w *writer) first(s *stream, frame Frame, size int) []byte {
 	}
 	if s.pid == audioPID {
 		header[3] = 0xc0
-		if length := len(header) - 6 + size; length <= math.MaxUint16 {
-			binary.BigEndian.PutUint16(header[4:], uint16(length))
-		}
+	}
+	if length := len(header) - 6 + size; (s.pid == audioPID || s.sized) && length <= math.MaxUint16 {
+		binary.BigEndian.PutUint16(header[4:], uint16(length))
 	}
 	room := w.next(s, field, len(header)+size)
 	w.out[len(w.out)-PacketBytes+1] |= 0x40
