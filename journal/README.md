@@ -72,6 +72,8 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A gateway passes over, and suspects, only a few of its peers](decisions/gateways/passing-over-few.md) *(replaced in part)*
 - [When a publisher leaves a gateway](decisions/gateways/publisher-failover.md) *(replaced in part)*
 - [A burst of reruns runs in order](decisions/gateways/reruns-in-order.md)
+- [A restream's holder hangs up when it is cut off, and waits when the ledger is](decisions/gateways/restream-leases-that-run-out.md)
+- [A restream knows a picture by its bytes, and squeezes a lead-in that it cannot leave out](decisions/gateways/restreamed-frames.md)
 - [A gateway sends each restream from the playlist, under a lease](decisions/gateways/restreams.md)
 - [Keeping the second copy of a segment's bytes](decisions/gateways/second-copy.md) *(replaced in part)*
 - [Sending encoders away, and declaring gaps early](decisions/gateways/sending-encoders-away.md) *(replaced in part)*
@@ -917,7 +919,12 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 
 ### Restreams
 
+- [A restream dropped a backlog, and said nothing](bugs/restreams/backlog-is-dropped.md)
+- [A gateway that was cut off kept its restream from the next, and announced it as idle](bugs/restreams/cut-off-holder.md)
+- [A restream put its key in the query of the server's URL](bugs/restreams/key-in-the-query.md)
+- [A restream repeated a GOP at a discontinuity, and looped one while the picture was still](bugs/restreams/pictures-come-twice.md)
 - [An RTMP service's chunk size took 10 MB for each try](bugs/restreams/rtmp-chunk-size-takes-megabytes.md)
+- [RTMP restreams failed for an SPS that is cut short, and their timestamps went to zero at a slate](bugs/restreams/rtmp-headers.md)
 - [An SRT restream lost its end to the receiver's latency](bugs/restreams/srt-end-is-cut.md)
 - [An SRT restream on a slow link stayed live, and flooded it](bugs/restreams/srt-floods-a-slow-link.md)
 - [The new SRT sender hung up on a path that only reordered](bugs/restreams/srt-hangs-up-on-reordering.md)
