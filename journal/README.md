@@ -55,6 +55,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A gateway that is much slower than most is avoided](decisions/gateways/avoiding-slow-gateways.md) *(replaced in part)*
 - [After a lost gateway or a blackout: order the backlog](decisions/gateways/backlogs.md)
 - [Buying each rendition once](decisions/gateways/buying-once.md)
+- [Channels that do not fit a gateway's copy, when the money group is out](decisions/gateways/channels-that-do-not-fit.md)
 - [Each garbage collection gets more cores](decisions/gateways/cores-for-the-collector.md)
 - [Sending the second copy while its segment is made](decisions/gateways/early-copy.md)
 - [A gateway's cost: fewer messages lost, and memory won](decisions/gateways/fewer-messages.md)
@@ -1168,6 +1169,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 
 ### Viewers
 
+- [A gateway that had missed a move said 404 for the live channel](bugs/viewers/404-for-a-channel-that-has-moved.md)
 - [A gateway said 404 for a live channel of another cell](bugs/viewers/404-for-another-cells-channel.md)
 - [A segment's 412 could be cached for a day](bugs/viewers/412-is-kept-for-a-day.md)
 - [A new channel's token opened a deleted channel's private video](bugs/viewers/a-namesakes-token.md)

@@ -25,6 +25,7 @@ func (s *service) newCellServer(machine *cell.Machine) *cell.Server {
 	return cell.NewServer(cell.Config{
 		Node: s.node, Machine: machine, Date: s.playlists.Date, Control: s.playlists.Control, Enforced: s.playlists.Enforced,
 		HeldOrders: s.playlists.CellOrders, Catalog: func() *money.Machine { return s.machine }, CatalogHas: s.catalogHas,
+		Live: s.playlists.Live, HasLeft: s.isElsewhere,
 		Report: func(ctx context.Context, r *pb.ReportCellRequest) (*pb.ReportCellResponse, error) {
 			r.CatalogLifeUnixMs = s.catalogLife()
 			return s.moneyGroup.Reports.ReportCell(ctx, r)
@@ -58,10 +59,13 @@ func (s *service) ReadCell(ctx context.Context, r *pb.ReadCellRequest) (*pb.Read
 		}
 	}
 	news, err := s.cell.Read(ctx, r)
-	if err == nil {
-		news.Disputes = s.disputeNews(r.Disputes)
+	if err != nil {
+		return nil, err
 	}
-	return news, err
+	if news.Disputes = s.disputeNews(r.Disputes); !s.isOwnCell() {
+		s.addSecrets(news.Channels)
+	}
+	return news, nil
 }
 
 func (s *service) FileVerdict(ctx context.Context, r *pb.ConvictRequest) (*pb.FileVerdictResponse, error) {

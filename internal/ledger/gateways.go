@@ -52,10 +52,7 @@ func (s *service) Sync(ctx context.Context, r *pb.SyncRequest) (*pb.SyncResponse
 	if err != nil || peer.Role != proof.RoleGateway {
 		return reply, err
 	}
-	for i, c := range reply.Channels {
-		reply.Channels[i] = s.withPassphrase(c)
-		openRestreams(s.secret, reply.Channels[i])
-	}
+	s.addSecrets(reply.Channels)
 	for i, a := range reply.Accounts {
 		reply.Accounts[i] = s.withSecrets(a)
 	}
@@ -66,6 +63,14 @@ func (s *service) Sync(ctx context.Context, r *pb.SyncRequest) (*pb.SyncResponse
 		reply.Disputes = s.disputeNews(r.Disputes)
 	}
 	return reply, nil
+}
+
+// addSecrets replaces records with the copies that a gateway gets. It takes the network's secret key, which a cell's own nodes lack.
+func (s *service) addSecrets(channels []*pb.Channel) {
+	for i, c := range channels {
+		channels[i] = s.withPassphrase(c)
+		openRestreams(s.secret, channels[i])
+	}
 }
 
 // disputeNews returns nil for a gateway that has not asked.

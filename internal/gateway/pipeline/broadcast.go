@@ -82,7 +82,7 @@ func (p *Pipeline) Passphrase(ctx context.Context, channel string) (string, erro
 	switch c, elsewhere := p.Registry.Channel(channel), p.CheckCell(channel); {
 	case elsewhere != nil:
 		return "", elsewhere
-	case !confirmed || !p.Registry.Knows(channel):
+	case !confirmed || !p.Registry.Knows(channel), c != nil && c.SRTPassphrase == "":
 		return "", errOutOfTouch
 	case c == nil:
 		return "", fmt.Errorf("%w: the stream id names no channel", ingest.ErrUnauthorized)
@@ -95,8 +95,10 @@ func (p *Pipeline) Passphrase(ctx context.Context, channel string) (string, erro
 func (p *Pipeline) channel(name string, delegated bool) (*registry.Channel, error) {
 	c := p.Registry.Channel(name)
 	switch elsewhere := p.CheckCell(name); {
-	case c == nil:
+	case c == nil && p.Registry.IsGone(name):
 		return nil, playview.ErrUnknownChannel
+	case c == nil:
+		return nil, errOutOfTouch
 	case elsewhere != nil:
 		return nil, elsewhere
 	case p.Registry.Suspended(name):

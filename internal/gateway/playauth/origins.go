@@ -21,6 +21,9 @@ func (g Gate) AllowedOrigins(ctx context.Context, channel string) (origins.List,
 		return access.AllowedOrigins, nil
 	}
 	access, err := g.refreshed(ctx, channel)
+	if leased := g.Registry.Access(channel); err != nil && leased.Current && leased.Known { // The cell has just sent the channel.
+		return leased.AllowedOrigins, nil
+	}
 	return access.AllowedOrigins, err
 }
 

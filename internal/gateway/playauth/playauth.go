@@ -77,7 +77,7 @@ func (g Gate) Authorise(ctx context.Context, subject viewers.Subject, token stri
 		return "", err
 	}
 	access := g.Registry.Access(subject.Channel)
-	if upToDate := view != nil && access.Known && access.Version >= view.Access.Version; upToDate {
+	if covers(access, view) {
 		// Playlists are not told of new keys, nor of revoked admins. So those are judged again below.
 		if err := g.judge(access, view, subject, token); !errors.Is(err, playtoken.ErrUnknownKey) && !errors.Is(err, errBehind) {
 			return access.PlaybackID, refusalOf(err)
@@ -85,12 +85,18 @@ func (g Gate) Authorise(ctx context.Context, subject viewers.Subject, token stri
 	}
 	if access, err = g.refreshed(ctx, subject.Channel); err != nil {
 		// On the cell's lease the copy may lack a new key or channel, but nothing that was taken away. So its yes stands.
-		if access = g.Registry.Access(subject.Channel); view == nil && access.Fresh && access.Known && g.judge(access, view, subject, token) == nil {
+		access = g.Registry.Access(subject.Channel) // The cell may just have sent the channel.
+		if (covers(access, view) || view == nil && access.Fresh && access.Known) && g.judge(access, view, subject, token) == nil {
 			return access.PlaybackID, nil
 		}
 		return "", err
 	}
 	return access.PlaybackID, refusalOf(g.judge(access, view, subject, token))
+}
+
+// covers reports whether the copy has all that a playlist, which may be nil, has heard of who may watch.
+func covers(access registry.Access, view *playview.View) bool {
+	return view != nil && access.Known && access.Version >= view.Access.Version
 }
 
 // withoutToken asks the playlist unless a fresh copy says that the channel is public. If the ledger is out of reach, it goes by a copy

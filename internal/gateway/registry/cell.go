@@ -121,6 +121,10 @@ func (d *Registry) renew(ctx context.Context) {
 	}
 	if d.moneyIsLost(v) {
 		r.WantsLease, r.Disputes, r.Verdicts = time.Since(v.readAt) < deadlines.MoneyOutage, d.disputes.Load(), d.cell.Unfiled(maxVerdicts)
+		d.channels.askCell(r)
+	}
+	if r.MayHaveLeft = d.channels.mayHaveLeft(); d.channels.isPartial() && time.Since(d.liveReadAt) >= cell.CalmReadEvery {
+		r.WantsLive, d.liveReadAt = true, time.Now()
 	}
 	d.readCell(ctx, r, readTimeout, d.cell.Apply)
 }
@@ -142,6 +146,12 @@ func (d *Registry) readCell(ctx context.Context, r *v1.ReadCellRequest, timeout 
 	next.takeBans(news, &update)
 	d.takeOrders(&next, r, news, &update)
 	next.takeClosings(news.GetClosings())
+	if d.channels.takeLeft(r.GetMayHaveLeft(), news.GetLeft()); r.GetWantsLive() {
+		d.channels.setLive(news.GetLive())
+	}
+	if next.version == r.GetVersion() {
+		d.channels.takeFromCell(r, news.GetChannels(), d.ownCell != 0)
+	}
 	if news.GetLeased() {
 		if !d.Fresh() {
 			next.revivedAt = time.Now()

@@ -3,6 +3,7 @@ package registry
 import (
 	"container/list"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -33,7 +34,7 @@ func bytesOf(record *v1.Channel) int {
 }
 
 // A shelf has every channel of the network for as long as they fit. Past that it drops idle ones, the largest and then the oldest,
-// and asks the ledger for a channel when somebody wants it.
+// and asks the ledger for a channel when somebody wants it, or when it goes on air in the gateway's cell.
 type shelf struct {
 	// room is in bytes, and holds most channels if all are small.
 	room, most int
@@ -46,7 +47,13 @@ type shelf struct {
 	held          map[string]*heldChannel
 	idle, sending list.List // of *heldChannel, oldest first
 	wanted        map[string]*want
-	partial       bool
+	// live has the cell's channels that are on air, and whether the shelf has had each. It is empty unless the shelf is partial.
+	live map[string]bool
+	// withoutSecrets has those that came from a cell, until the money group sends them again.
+	withoutSecrets map[string]bool
+	partial        bool
+	// No channel that the shelf lacks has changed between lackedVersion and the copy's version.
+	lackedVersion uint64
 	bytes         int
 	// dropped waits for the next Update.
 	dropped  []string
@@ -59,6 +66,8 @@ type heldChannel struct {
 	*Channel
 	place *list.Element
 	slot  *connlimit.Slot
+	// version is no older than its last change.
+	version uint64
 	// shown is when its key last was, and admitted when it last had an admission slot.
 	shown, admitted time.Time
 }
@@ -67,6 +76,8 @@ type heldChannel struct {
 type want struct {
 	callers  int
 	answered bool
+	// asksCell has each read of the cell tell whether the channel has left that, and stays is the last answer.
+	asksCell, stays bool
 }
 
 func newShelf(bytes int) *shelf {
@@ -74,7 +85,7 @@ func newShelf(bytes int) *shelf {
 	senders := min(most/2, mostSending)
 	return &shelf{
 		room: bytes, most: most, senders: senders, slots: connlimit.New("channels", senders), held: map[string]*heldChannel{}, wanted: map[string]*want{},
-		imported: importedKeys{map[proof.Hash]string{}, map[proof.Hash]int{}},
+		withoutSecrets: map[string]bool{}, imported: importedKeys{map[proof.Hash]string{}, map[proof.Hash]int{}},
 	}
 }
 
@@ -122,6 +133,12 @@ func (d *Registry) MayExist(ctx context.Context, name string) bool {
 	defer cancel()
 	confirmed := d.Confirm(ctx) // It may be moments old, and already showing at another gateway.
 	return !confirmed || d.Channel(name) != nil || !d.Knows(name)
+}
+
+// IsGone reports whether the ledger has said that it has no such channel. One that Channel lacks may only have had no room.
+func (d *Registry) IsGone(name string) bool {
+	deleted, partial := d.channels.lacks(name)
+	return d.Channel(name) == nil && (deleted || !partial || d.Knows(name))
 }
 
 // lacks says why the shelf may not have a name.
@@ -195,16 +212,28 @@ func (s *shelf) drop(h *heldChannel) {
 	s.unplace(h)
 	s.imported.replace(h.Channel, nil)
 	delete(s.held, h.name)
-	s.bytes -= h.bytes
+	delete(s.withoutSecrets, h.name)
+	s.bytes, s.lackedVersion = s.bytes-h.bytes, max(s.lackedVersion, h.version)
 	s.dropped = append(s.dropped, h.name)
 }
 
-// unanswered returns wanted names for the next read.
-func (s *shelf) unanswered() (names []string) {
+// unanswered returns the names for the next read of the money group.
+func (s *shelf) unanswered() []string {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
+	names := slices.AppendSeq(s.sought(), maps.Keys(s.withoutSecrets))
+	return names[:min(len(names), mostAsked)]
+}
+
+// sought returns first those that somebody waits for.
+func (s *shelf) sought() (names []string) {
 	for name, w := range s.wanted {
-		if !w.answered && len(names) < mostAsked {
+		if !w.answered {
+			names = append(names, name)
+		}
+	}
+	for name, had := range s.live {
+		if !had {
 			names = append(names, name)
 		}
 	}
@@ -221,6 +250,9 @@ func (s *shelf) startOver() (names []string) {
 	for _, w := range s.wanted {
 		w.answered = false
 	}
+	for name := range s.live {
+		s.live[name] = false
+	}
 	for name := range s.held {
 		names = append(names, name)
 	}
@@ -228,13 +260,13 @@ func (s *shelf) startOver() (names []string) {
 }
 
 // take stores the channels of a read that asked for these names, and notes in u what must end. The accounts have just been suspended.
-func (s *shelf) take(channels []*Channel, asked []string, accounts map[string]bool, u *Update) {
+func (s *shelf) take(channels []*Channel, asked []string, leftOut bool, accounts map[string]bool, u *Update) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	came := make(map[string]bool, len(channels))
 	for _, c := range channels {
 		came[c.name] = true
-		s.put(c, u)
+		s.put(c, u.GetVersion(), u)
 	}
 	for _, name := range asked {
 		if h := s.held[name]; h != nil && !came[name] { // It was deleted, and has been forgotten.
@@ -243,6 +275,15 @@ func (s *shelf) take(channels []*Channel, asked []string, accounts map[string]bo
 		}
 		if w := s.wanted[name]; w != nil {
 			w.answered = true
+		}
+		s.noteHad(name)
+	}
+	if leftOut {
+		s.lackedVersion = u.GetVersion()
+		for name, h := range s.held {
+			if !came[name] { // The cell has sent it since the shelf started over.
+				s.drop(h)
+			}
 		}
 	}
 	if len(accounts) > 0 {
@@ -256,10 +297,16 @@ func (s *shelf) take(channels []*Channel, asked []string, accounts map[string]bo
 	u.Dropped, s.dropped = s.dropped, nil
 }
 
-// makeRoom drops large records first, so that one account's cannot push out the channels of all others.
+// makeRoom drops channels that are on air last.
 func (s *shelf) makeRoom() {
+	s.dropIdle(s.live)
+	s.dropIdle(nil)
+}
+
+// dropIdle drops large records first, so that one account's cannot push out the channels of all others.
+func (s *shelf) dropIdle(spared map[string]bool) {
 	dropIfOver := func(h *heldChannel) {
-		if s.bytes > s.room && s.wanted[h.name] == nil {
+		if _, isSpared := spared[h.name]; s.bytes > s.room && s.wanted[h.name] == nil && !isSpared {
 			s.partial = true
 			s.drop(h)
 		}
@@ -287,11 +334,13 @@ func (s *shelf) largeIdle() (large []*heldChannel) {
 	return large
 }
 
-func (s *shelf) put(c *Channel, u *Update) {
+func (s *shelf) put(c *Channel, version uint64, u *Update) {
 	s.deleted.note(c.name, c.deleted, s.most)
+	s.noteHad(c.name)
 	h := s.held[c.name]
 	switch {
 	case h == nil && c.deleted:
+		s.lackedVersion = max(s.lackedVersion, version)
 		return
 	case h == nil:
 		h = new(heldChannel)
@@ -305,7 +354,10 @@ func (s *shelf) put(c *Channel, u *Update) {
 		s.bytes -= h.bytes
 	}
 	s.imported.replace(h.Channel, c)
-	if h.Channel = c; c.deleted {
+	if delete(s.withoutSecrets, c.name); c.withoutSecrets {
+		s.withoutSecrets[c.name] = true
+	}
+	if h.Channel, h.version = c, version; c.deleted {
 		s.drop(h)
 	}
 }

@@ -29,6 +29,8 @@ type crowded struct {
 	machine *money.Machine
 	serial  int
 	down    atomic.Bool
+	// log has every command so far.
+	log [][]byte
 }
 
 type machineOf struct{ *crowded }
@@ -57,6 +59,7 @@ func (c *crowded) random() []byte {
 
 func (c *crowded) apply(cmd *moneyv1.Command) {
 	cmd.Caller = &moneyv1.Caller{Key: make([]byte, 32), Admin: true}
+	c.log = append(c.log, money.Encode(cmd))
 	require.NoError(c.t, c.machine.Apply(money.Encode(cmd)).(money.Result).Err)
 }
 

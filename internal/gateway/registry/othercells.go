@@ -3,6 +3,7 @@ package registry
 import (
 	"context"
 	"slices"
+	"time"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/money"
@@ -49,10 +50,64 @@ func (d *Registry) FindElsewhere(ctx context.Context, channel string) (cell uint
 
 // MayBeElsewhere reports false only on the ledger's word that no other cell has a channel. It may first read the ledger.
 func (d *Registry) MayBeElsewhere(ctx context.Context, channel string) bool {
-	if deleted, _ := d.channels.lacks(channel); deleted || !d.view.Load().hasCells || money.CheckName("channel", channel) != nil {
+	if deleted, _ := d.channels.lacks(channel); deleted && d.isMomentsOld() || !d.view.Load().hasCells || money.CheckName("channel", channel) != nil {
 		return false
 	}
 	defer d.Want(channel)()
 	mayExist, c := d.MayExist(ctx, channel), d.Channel(channel)
-	return mayExist && (c == nil || c.cell != d.ownCell)
+	return mayExist && (c == nil || c.cell != d.ownCell || !d.isStillHere(ctx, channel))
+}
+
+// isMomentsOld reports whether no channel can have listed a segment in a cell that it has come to since the copy was read.
+func (d *Registry) isMomentsOld() bool { return time.Since(d.ReadAt()) < silentAfter }
+
+// isStillHere reports whether a wanted channel has not moved away since the copy was read. An older copy needs the cell's word.
+func (d *Registry) isStillHere(ctx context.Context, channel string) bool {
+	if d.isMomentsOld() {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, existenceLimit)
+	defer cancel()
+	if !d.channels.stays(channel) {
+		select {
+		case <-d.cellReads.soon():
+		case <-ctx.Done():
+		}
+	}
+	return d.channels.stays(channel) && d.Covers(channel)
+}
+
+// stays reports whether the cell has said that it still has a wanted channel, and has it asked from now on.
+func (s *shelf) stays(name string) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	w := s.wanted[name]
+	w.asksCell = true
+	return w.stays
+}
+
+// mayHaveLeft returns the names for the next read of the cell.
+func (s *shelf) mayHaveLeft() (names []string) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for name, w := range s.wanted {
+		if w.asksCell && len(names) < mostAsked {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+func (s *shelf) takeLeft(asked, left []string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	note := func(names []string, stays bool) {
+		for _, name := range names {
+			if w := s.wanted[name]; w != nil {
+				w.stays = stays
+			}
+		}
+	}
+	note(asked, true)
+	note(left, false)
 }

@@ -23,13 +23,19 @@ func TestOnlyTheLedgersWordRulesOutAnotherCell(t *testing.T) {
 			return reply, err
 		}), 1<<20)
 		c.create("own", "acme")
+		c.create("deleted", "acme")
 		go c.Follow(t.Context(), func(registry.Update) {}) //nolint:errcheck // It ends with the test.
 		time.Sleep(time.Second)
-		require.False(t, c.MayBeElsewhere(t.Context(), "new"))
+		c.update(&v1.UpdateChannelRequest{Name: "deleted", Delete: true})
+		time.Sleep(time.Second)
+		for _, name := range []string{"new", "own", "deleted"} {
+			require.False(t, c.MayBeElsewhere(t.Context(), name), name)
+		}
 		c.down.Store(true)
 		time.Sleep(time.Second)
 		require.True(t, c.MayBeElsewhere(t.Context(), "new"))
-		require.False(t, c.MayBeElsewhere(t.Context(), "own"))
+		require.True(t, c.MayBeElsewhere(t.Context(), "own"), "it may have moved, and the cell does not answer")
+		require.True(t, c.MayBeElsewhere(t.Context(), "deleted"), "another cell may have a new channel of that name")
 		require.False(t, c.MayBeElsewhere(t.Context(), "No name"))
 	})
 }

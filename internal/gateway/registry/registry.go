@@ -54,7 +54,8 @@ type Channel struct {
 	ImportedKeyHash []byte
 	// AdoptedCreations are the lost channels whose recordings it has.
 	AdoptedCreations []uint64
-	SRTPassphrase    string
+	// SRTPassphrase is empty for as long as the gateway has the channel only from a cell, which has no secrets.
+	SRTPassphrase string
 	// Restreams have their URLs, which are secret.
 	Restreams []*v1.Restream
 	// Renditions are for the next broadcast. One that is on air keeps those that it began with.
@@ -68,6 +69,7 @@ type Channel struct {
 	ends, cell         uint32
 	countedOrders      []uint64
 	recreated          bool
+	withoutSecrets     bool
 	accessVersion      uint64
 	revoked            revokedTokens
 	// bytes is about how much memory it takes.
@@ -110,6 +112,8 @@ type Registry struct {
 	// date is nil until SetCell.
 	date    func() int64
 	witness *witness.Witness
+	// liveReadAt is when the cell was last asked for its channels on air. Only followCell uses it.
+	liveReadAt time.Time
 }
 
 // A view is the ledger as one read found it. It never changes, and shares with the next each map that has no news.
@@ -202,7 +206,7 @@ func (d *Registry) sync(ctx context.Context, apply func(Update), applyCell func(
 	old := d.view.Load()
 	update := Update{SyncResponse: changes}
 	endsBefore := d.endsInCell()
-	d.channels.take(channels, d.request.Channels, old.newlySuspended(changes.GetAccounts()), &update)
+	d.channels.take(channels, d.request.Channels, leftOut, old.newlySuspended(changes.GetAccounts()), &update)
 	next := &view{
 		version:     changes.GetVersion(),
 		readAt:      readAt,

@@ -43,6 +43,9 @@ type Config struct {
 	Catalog func() *money.Machine
 	// CatalogHas reports whether that has every change up to a version of a Sync, in that life.
 	CatalogHas func(life int64, version uint64) bool
+	// Live is playlink.Server.Live. HasLeft reports whether a channel that was the cell's is no more.
+	Live    func() ([]string, error)
+	HasLeft func(channel string) bool
 }
 
 // A Server is a cell on one node. Its calls fail with a *raft.NotLeaderError unless the node leads Group.
@@ -128,7 +131,25 @@ func (s *Server) Read(ctx context.Context, r *pb.ReadCellRequest) (news *pb.Read
 		s.leases.Note(time.Now(), r, news.Leased)
 		return nil
 	})
+	if err == nil {
+		s.addChannels(r, news)
+	}
 	return news, err
+}
+
+// addChannels answers what a gateway asks about single channels.
+func (s *Server) addChannels(r *pb.ReadCellRequest, news *pb.ReadCellResponse) {
+	if len(r.Channels)+len(r.ImportedKeyHashes) > 0 && s.CatalogHas(r.LifeUnixMs, r.LackedVersion) {
+		news.Channels = s.Catalog().UnchangedChannels(r)
+	}
+	if r.WantsLive {
+		news.Live, _ = s.Live() // The gateway still has those of the last answer, and soon asks again.
+	}
+	for _, name := range r.MayHaveLeft {
+		if s.HasLeft(name) {
+			news.Left = append(news.Left, name)
+		}
+	}
 }
 
 // stopLeasing spares the next leader the wait for leases that this one never gave.

@@ -151,3 +151,23 @@ func (p *syncPage) addNamed(catalog *catalog) bool {
 	p.reply.Channels = append(p.reply.Channels, catalog.withImportedKeys(p.request.ImportedKeyHashes)...)
 	return true
 }
+
+// UnchangedChannels returns a page of the channels that a gateway has asked its cell for. It leaves out those that have changed since
+// the gateway's copy, since that lacks what has happened to their accounts meanwhile.
+func (m *Machine) UnchangedChannels(r *pb.ReadCellRequest) (channels []*pb.Channel) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	if r.LifeUnixMs != Name(m.lineage.Present) {
+		return nil
+	}
+	asked, bytes := m.catalog.withImportedKeys(r.ImportedKeyHashes), 0
+	for _, name := range r.Channels {
+		asked = append(asked, m.catalog.channels[name])
+	}
+	for _, c := range asked {
+		if c != nil && !c.Deleted && bytes < catalogBytes && m.feed.versionOf(c) <= r.Version {
+			channels, bytes = append(channels, c), bytes+proto.Size(c)
+		}
+	}
+	return channels
+}
