@@ -116,7 +116,7 @@ func (a *audienceService) endLost(channels []*pb.Channel) {
 }
 
 func (a *audienceService) ReportAudience(ctx context.Context, r *pb.ReportAudienceRequest) (*pb.ReportAudienceResponse, error) {
-	a.totals.Take(peerOf(ctx).Name, r.Segments, time.Now())
+	a.totals.Take(peerOf(ctx).Name+" "+string(r.Run), r.Segments, time.Now())
 	return &pb.ReportAudienceResponse{}, nil
 }
 

@@ -13,15 +13,12 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/ledger/audience"
 	"github.com/tombola-live/tombola/proof"
 )
 
-const (
-	// countEvery is also in deploy/nginx.conf and web/player/audience.js.
-	countEvery = 5
-	// A segment's count stands for keptFor, so three or four stand at once. A channel's needs two that are complete, and no gaps.
-	keptFor = 35 * time.Second
-)
+// countEvery is also in deploy/nginx.conf and web/player/audience.js.
+const countEvery = 5
 
 // A fetch is one viewer's, of a segment that is counted.
 type fetch struct {
@@ -88,13 +85,13 @@ func (c *Counter) Segments(now time.Time) (all []*pb.SegmentAudience) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for channel, tallies := range c.channels {
-		if maps.DeleteFunc(tallies, func(_ proof.Position, t *tally) bool { return now.Sub(t.began) > keptFor }); len(tallies) == 0 {
+		if maps.DeleteFunc(tallies, func(_ proof.Position, t *tally) bool { return now.Sub(t.began) > audience.CountLife }); len(tallies) == 0 {
 			delete(c.channels, channel)
 		}
 		for position, t := range tallies {
 			viewers, players := t.sample.estimate()
 			counted := &pb.SegmentAudience{Channel: channel, Broadcast: t.broadcast, Position: uint64(position), Downloads: viewers - players, Players: players}
-			if t.quality.Reports > 0 { // Every node of the ledger would decode an empty one.
+			if counted.AgeMs = uint32(max(now.Sub(t.began), 0).Milliseconds()); t.quality.Reports > 0 { // Every node of the ledger would decode an empty one.
 				counted.Quality = proto.CloneOf(&t.quality)
 			}
 			all = append(all, counted)

@@ -56,7 +56,7 @@ func TestAnyAudienceIsCountedWithinATenthFromABoundedSample(t *testing.T) {
 				require.Less(t, reached, 2*fewestTaken+200, "of %d viewers", audience)
 			}
 		}
-		require.Empty(t, c.Segments(now.Add(keptFor+time.Second)))
+		require.Empty(t, c.Segments(now.Add(36*time.Second)))
 		require.Empty(t, c.channels)
 	}
 }

@@ -10,8 +10,11 @@ import (
 )
 
 const (
-	// ReportEvery is how often a gateway with viewers reports. Its last report stands for reportLife.
-	ReportEvery, reportLife = 3 * time.Second, 15 * time.Second
+	// ReportEvery is how often a gateway with viewers reports.
+	ReportEvery = 3 * time.Second
+	// A segment's count stands for CountLife, so three or four stand at once. A channel's needs two that are complete, and no gaps.
+	// That is so even if its gateway dies, since the next takes as long to have two.
+	CountLife = 35 * time.Second
 	// sumLife keeps the cost of adding up the same however many ask.
 	sumLife = time.Second
 )
@@ -42,14 +45,14 @@ type sum struct {
 	broadcasts map[broadcast]uint32
 }
 
-// Take replaces a gateway's last report.
-func (t *Totals) Take(gateway string, segments []*pb.SegmentAudience, now time.Time) {
+// Take replaces the last report of one run of a gateway.
+func (t *Totals) Take(run string, segments []*pb.SegmentAudience, now time.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.reports == nil {
 		t.reports = map[string]report{}
 	}
-	t.reports[gateway] = report{now, segments}
+	t.reports[run] = report{now, segments}
 }
 
 // Channels returns the audience of each channel that has one. The caller must not change it.
@@ -75,7 +78,7 @@ func (t *Totals) Peaks(now time.Time) (risen []*pb.BroadcastRecord) {
 
 func (t *Totals) current(now time.Time) sum {
 	if now.Sub(t.sum.made) >= sumLife {
-		maps.DeleteFunc(t.reports, func(_ string, r report) bool { return now.Sub(r.came) > reportLife })
+		maps.DeleteFunc(t.reports, func(_ string, r report) bool { return now.Sub(r.came) > CountLife })
 		t.sum = add(t.reports, now)
 	}
 	return t.sum
@@ -91,6 +94,9 @@ func add(reports map[string]report, now time.Time) sum {
 	numbers := map[segment]uint64{}
 	for _, r := range reports {
 		for _, counted := range r.segments {
+			if now.Sub(r.came)+time.Duration(counted.AgeMs)*time.Millisecond > CountLife {
+				continue
+			}
 			key := segment{counted.Channel, counted.Position}
 			segments[key] += counted.Downloads + counted.Players
 			numbers[key] = max(numbers[key], counted.Broadcast)
