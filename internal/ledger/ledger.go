@@ -258,11 +258,4 @@ func (s *service) hasDisputes() bool { return s.disputes.HasCopied(s.peers()) }
 func (s *service) hasCopied() bool { return s.hasDisputes() && s.evidence.copied.Load() }
 
 // peers returns the addresses of the other members.
-func (s *service) peers() (addresses []string) {
-	for _, m := range s.node.Members() {
-		if m.Name != s.name {
-			addresses = append(addresses, m.Address)
-		}
-	}
-	return addresses
-}
+func (s *service) peers() []string { return s.node.OtherMembers().Addresses }

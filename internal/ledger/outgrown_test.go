@@ -5,6 +5,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -47,7 +48,7 @@ func grownFromOne(t *testing.T) (_ *network, all []string) {
 
 func (n *network) notedPeers(m raft.Member) []string {
 	text, _ := os.ReadFile(string(n.config(m).PeersFile(n.public.Key, m.Name)))
-	return strings.Fields(string(text))
+	return slices.DeleteFunc(strings.Fields(string(text)), func(line string) bool { return strings.HasPrefix(line, "version=") })
 }
 
 // rollBack stops every node, and gives the first its folder from when it was alone.
@@ -120,5 +121,23 @@ func TestANodeThatIsStoppedJustAsItIsLeftAloneStartsAgain(t *testing.T) {
 	}
 	n.stopAll()
 	require.Empty(t, n.notedPeers(first), "it would wait for nodes that were removed")
+	n.start(first)
+}
+
+func TestANodeThatIsKilledJustAsItIsLeftAloneStartsAgain(t *testing.T) {
+	t.Parallel()
+	n, _ := grownFromOne(t)
+	first := n.members[0]
+	file := string(n.config(first).PeersFile(n.public.Key, first.Name))
+	var beforeRemovals []byte
+	n.until(func() bool {
+		beforeRemovals, _ = os.ReadFile(file)
+		return bytes.Count(beforeRemovals, []byte(":")) == 2
+	})
+	for _, m := range n.members[1:] {
+		n.until(func() bool { return second(n.admin.RemoveMember(n.ctx, &pb.RemoveMemberRequest{Name: m.Name})) == nil })
+	}
+	n.stopAll()
+	require.NoError(t, os.WriteFile(file, beforeRemovals, 0o600)) // A killed node would not have written it.
 	n.start(first)
 }

@@ -20,6 +20,26 @@ func (n *Node) Members() []Member {
 	return n.core.Members()
 }
 
+// OtherMembers returns what a later start may be given as its KnownPeers.
+func (n *Node) OtherMembers() KnownPeers {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	peers := KnownPeers{Version: n.core.MembersVersion()}
+	for _, m := range n.core.Members() {
+		if m.Name != n.name {
+			peers.Addresses = append(peers.Addresses, m.Address)
+		}
+	}
+	return peers
+}
+
+// KnownPeers are a node's fellow members at one time.
+type KnownPeers struct {
+	Addresses []string
+	// Version counts the changes of members until then. It is 0 if that is not known.
+	Version uint64
+}
+
 // AddMember adds a node that is already running, with an empty folder, and returns once it has caught
 // up in all groups. It gets its vote only then. It works on group 0's leader only. Repeating it is safe.
 func (n *Node) AddMember(ctx context.Context, m Member) error {

@@ -42,8 +42,8 @@ type Config struct {
 	Dir      string
 	Identity *identity.Identity
 	Network  *identity.Network
-	// KnownPeers has the addresses of the other members, from a record outside Dir. If Dir says that the node is alone, it first asks them.
-	KnownPeers []string
+	// KnownPeers is from a record outside Dir. If Dir says that the node is alone, and is not the newer of the two, it first asks them.
+	KnownPeers KnownPeers
 	// Machines has one for each group, in its initial state.
 	Machines []Machine
 	// OnLeader, if set, is called between a group's commands when Status.Leading changes.
@@ -257,8 +257,10 @@ func (n *Node) contact(ctx context.Context) {
 		}
 		var names []string
 		expected := n.cfg.Network.Nodes()
-		if members := c.Members(); len(members) == 1 && members[0].Name == n.name {
-			expected = slices.Concat(expected, n.cfg.KnownPeers)
+		known := n.cfg.KnownPeers
+		isOutdated := known.Version != 0 && known.Version < c.MembersVersion()
+		if members := c.Members(); len(members) == 1 && members[0].Name == n.name && !isOutdated {
+			expected = slices.Concat(expected, known.Addresses)
 		}
 		for _, address := range expected {
 			if addresses[address] = true; !slices.Contains(c.Members(), Member{Name: n.name, Address: address}) {

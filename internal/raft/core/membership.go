@@ -289,6 +289,9 @@ func (c *Core) want(r Membership) {
 	}
 }
 
+// MembersVersion counts the changes that have led to Members.
+func (c *Core) MembersVersion() uint64 { return c.wanted.Version }
+
 func byName(a, b Member) int { return cmp.Compare(a.Name, b.Name) }
 
 // reorders reports whether the other has the same members, perhaps in another order. The first members' folders are made

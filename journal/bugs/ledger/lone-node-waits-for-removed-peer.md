@@ -9,3 +9,10 @@ The node now looks ten times a second, and once more as it stops. It waits 2 s f
 A node that is killed within 100 ms of the removal still waits, and its log says what to do.
 
 `TestANodeThatIsStoppedJustAsItIsLeftAloneStartsAgain` failed 4 runs of 4 before the change, and passed 6 of 6 after it.
+
+## A node that is killed in those 100 ms
+
+No write can close that window: the removal commits first. Writing the file before the commit would leave a node with an old disk nobody to ask, if the removal then failed.
+So from version 9 the file also says how many changes of members it has seen. A folder that has seen more is the newer of the two, so it is no disk from before the ledger grew, and the node ignores the file.
+
+`TestANodeThatIsKilledJustAsItIsLeftAloneStartsAgain` shows it. It costs nothing.
