@@ -997,6 +997,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A playback token from before the upgrade outlived its admin](bugs/staff/old-playback-token-outlives-its-admin.md)
 - [A forgotten account's token reached the next account of that name](bugs/staff/old-token-reaches-new-account.md) *(replaced in part)*
 - [One customer's lists stalled the API for staff](bugs/staff/one-customer-stalls-api.md)
+- [One machine's clock dated webhooks, and expired the API's tokens](bugs/staff/one-machines-clock-dates-webhooks-and-api-tokens.md)
 - [Containers, IPv6, load balancers and private certificates each broke something](bugs/staff/ordinary-set-ups-fail.md)
 - [A token that was made during its maker's revocation kept its name](bugs/staff/orphaned-token-holds-its-name.md)
 - [An outage's gaps raised no alert, and a ledger that was all down did not page](bugs/staff/outages-raise-no-alert.md)
@@ -1182,6 +1183,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Chromium's own player died where the source stood in for a rung](bugs/viewers/chromium-dies-where-the-source-stands-in.md)
 - [Chromium's own player froze at a reconnect near a recording's end](bugs/viewers/chromium-freezes-near-a-recordings-end.md)
 - [Chromium's playlists lowered their discontinuity sequence](bugs/viewers/chromiums-discontinuity-sequence-fell.md)
+- [`viewers` fell to zero when a gateway died](bugs/viewers/count-falls-to-zero-when-a-gateway-dies.md)
 - [A cut-off gateway said 404 for video that existed](bugs/viewers/cut-off-gateway-says-404.md)
 - [Dates can stay up to a second off](bugs/viewers/dates-are-a-second-off.md)
 - [A deleted channel was still served](bugs/viewers/deleted-channel-is-still-served.md)

@@ -84,10 +84,11 @@ func open(ctx context.Context, config Config) (*gateway, error) {
 	}
 	g := &gateway{config: config, id: id, ledger: client.New(network, id).InCell(config.Cell), readers: readers.New(), memory: budget.New(sharesOf(config.MemoryMB).budget)}
 	g.cores.Simulated = config.Simulated
+	playlists := playlink.NewClient(network.OfCell(config.Cell), id)
 	g.Pipeline = pipeline.Pipeline{
-		Network: network, Incarnation: identity.New(), Registry: registry.New(g.ledger, sharesOf(config.MemoryMB).channels), Playlists: playlink.NewClient(network.OfCell(config.Cell), id),
-		Auth:   webhook.Endpoint{URL: config.AuthWebhook, Signer: signer},
-		Events: webhook.NewEvents(webhook.Endpoint{URL: config.EventWebhook, Signer: signer}, id.Certificate.Name),
+		Network: network, Incarnation: identity.New(), Registry: registry.New(g.ledger, sharesOf(config.MemoryMB).channels), Playlists: playlists,
+		Auth:   webhook.Endpoint{URL: config.AuthWebhook, Signer: signer, Date: playlists.Date},
+		Events: webhook.NewEvents(webhook.Endpoint{URL: config.EventWebhook, Signer: signer, Date: playlists.Date}, id.Certificate.Name),
 		Link:   new(admission.LinkMeter), Channels: new(status.Channels), Extra: extra.NewBudget(), Awake: g.cores.Awake,
 	}
 	g.Events.Labels = []webhook.Labels{g.labelsInRegistry, g.labelsInLedger}

@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"context"
 	"crypto/rand"
+	"net/http"
 	"strings"
 	"sync"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/admin/api"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 )
@@ -43,4 +45,29 @@ func TestALeadersWrongClockFilesNoMoneyUnderTheWrongDay(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAnAPITokenExpiresByTheNetworksDateThoughTheAPIsClockIsBehind(t *testing.T) {
+	t.Parallel()
+	n, tokens := newNetwork(t), api.Tokens(t.TempDir())
+	for _, m := range n.members {
+		n.skew.Store(m.Name, 24*time.Hour)
+	}
+	n.until(func() bool {
+		must(n.admin.ListMembers(n.ctx, &pb.ListMembersRequest{}))
+		date, _ := n.admin.Date()
+		return time.Until(date) > 23*time.Hour
+	})
+	server := must(api.Open(api.Config{Network: n.public, Admin: n.admin.Identity, Tokens: tokens, Listen: "127.0.0.1:0"}))
+	go server.Run(n.ctx)
+	statusWith := func(name string, life time.Duration) int {
+		token := must(tokens.Create(api.Token{Name: name, Scopes: []string{api.ScopeRead}, Expires: time.Now().Add(life)}))
+		request := must(http.NewRequestWithContext(n.ctx, http.MethodGet, server.URL()+"/v1/accounts", nil))
+		request.Header.Set("Authorization", "Bearer "+token.Secret)
+		response := must(http.DefaultClient.Do(request))
+		defer response.Body.Close()
+		return response.StatusCode
+	}
+	n.until(func() bool { return statusWith(strings.ToLower(rand.Text()), 48*time.Hour) == http.StatusOK })
+	require.Equal(t, http.StatusUnauthorized, statusWith("expired", time.Hour))
 }

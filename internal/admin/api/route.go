@@ -98,7 +98,7 @@ func register[In, Out any](s *Server, c call, do func(context.Context, Token, *I
 			return nil, explain(err)
 		}
 		// The caller may have held its body back, or waited for the ledger.
-		if token, err := s.config.Tokens.find(v.secret); errors.Is(err, fs.ErrNotExist) || token.expired() {
+		if token, err := s.config.Tokens.find(v.secret); errors.Is(err, fs.ErrNotExist) || s.hasExpired(ctx, token) {
 			return nil, huma.ErrorWithHeaders(huma.Error401Unauthorized("the token was revoked, or expired, while the call waited"), http.Header{"Www-Authenticate": {"Bearer"}})
 		}
 		if v.token.Account != "" {
@@ -145,7 +145,7 @@ func (s *Server) require(c call) func(huma.Context, func(huma.Context)) {
 			refuse(http.StatusUnauthorized, "send `Authorization: Bearer TOKEN`, with a token that is not revoked")
 		case err != nil:
 			refuse(http.StatusInternalServerError, explain(err).Error())
-		case token.expired():
+		case s.hasExpired(ctx.Context(), token):
 			ctx.SetHeader("WWW-Authenticate", "Bearer")
 			refuse(http.StatusUnauthorized, fmt.Sprintf("token %q expired at %s; make another", token.Name, token.Expires.Format(time.RFC3339)))
 		case !s.allow(token.Name):

@@ -96,13 +96,22 @@ func checkToken(token Token) error {
 	if token.Expires.UTC().Year() > 9999 {
 		return money.Refuse(money.Invalid, "a token cannot expire after the year 9999 in UTC; give no time, and it never will")
 	}
-	if token.expired() {
+	if token.expired(time.Now()) {
 		return money.Refuse(money.Invalid, "the token would have expired at %s; give a time in the future", token.Expires.Format(time.RFC3339))
 	}
 	return nil
 }
 
-func (t Token) expired() bool { return !t.Expires.IsZero() && !time.Now().Before(t.Expires) }
+func (t Token) expired(date time.Time) bool { return !t.Expires.IsZero() && !date.Before(t.Expires) }
+
+// hasExpired goes by the network's date, since this machine's clock may be wrong.
+func (s *Server) hasExpired(ctx context.Context, t Token) bool {
+	if _, heard := s.admin.Date(); !heard && !t.Expires.IsZero() {
+		s.ledgerAnswers(ctx)
+	}
+	date, _ := s.admin.Date()
+	return t.expired(date)
+}
 
 // Grant is like Create, for a token that may name an account. That must exist, or the token would reach whoever took the name later.
 func (t Tokens) Grant(ctx context.Context, admin manage.Client, token Token) (Token, error) {

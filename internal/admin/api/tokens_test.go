@@ -3,6 +3,7 @@ package api
 import (
 	"io/fs"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -12,7 +13,7 @@ func TestReleasedTokensKeepAllThatTheyCouldDo(t *testing.T) {
 	backend, err := tokens.find("backend.2mo6sawoe5slv4dvlihagervvs")
 	require.NoError(t, err)
 	require.ElementsMatch(t, Scopes(), backend.Scopes)
-	require.False(t, backend.expired())
+	require.False(t, backend.expired(time.Now()))
 
 	site, err := tokens.find("site.fr7z77sm4hagck5pio6cz3redl")
 	require.NoError(t, err)

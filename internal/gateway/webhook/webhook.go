@@ -44,6 +44,8 @@ type Endpoint struct {
 	URL string
 	// Signer adds the headers of Standard Webhooks. A URL needs one.
 	Signer *standard.Webhook
+	// Date is the one that the network agrees on. A service refuses a request whose timestamp is minutes off, as this machine's clock may be.
+	Date func() time.Time
 }
 
 // NewSigner returns nil for an empty secret. Its error does not show the secret.
@@ -99,7 +101,7 @@ const goneFor = time.Minute
 
 // post makes the request's Webhook-Id from its subject.
 func (e Endpoint) post(ctx context.Context, subject string, v any) answer {
-	id, now := "msg_"+proof.Sum([]byte(subject)).String()[:32], time.Now()
+	id, now := "msg_"+proof.Sum([]byte(subject)).String()[:32], e.Date()
 	body, unwritten := json.Marshal(v)
 	signature, unsigned := e.Signer.Sign(id, now, body)
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, e.URL, bytes.NewReader(body))

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -17,7 +18,7 @@ import (
 func endpoint(t *testing.T, url string) webhook.Endpoint {
 	signer, err := webhook.NewSigner(strings.Repeat("A", 32))
 	require.NoError(t, err)
-	return webhook.Endpoint{URL: url, Signer: signer}
+	return webhook.Endpoint{URL: url, Signer: signer, Date: time.Now}
 }
 
 func TestOnlySuccessApproves(t *testing.T) {
@@ -52,6 +53,16 @@ func TestASilentServiceIsNamedAsSuch(t *testing.T) {
 		url := webhook.Serve(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })
 		err := endpoint(t, url).Approve(t.Context(), [16]byte{}, webhook.Broadcast{})
 		require.ErrorContains(t, err, "no answer in 2s")
+	})
+}
+
+func TestARequestHasTheNetworksDateThoughTheGatewaysClockIsWrong(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		timestamps, date := make(chan string, 1), time.Unix(1_800_000_000, 0)
+		e := endpoint(t, webhook.Serve(func(_ http.ResponseWriter, r *http.Request) { timestamps <- r.Header.Get("Webhook-Timestamp") }))
+		e.Date = func() time.Time { return date }
+		require.NoError(t, e.Approve(t.Context(), [16]byte{}, webhook.Broadcast{}))
+		require.Equal(t, "1800000000", <-timestamps)
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"hash/maphash"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -60,6 +61,7 @@ type Client struct {
 	cellNodes               *Client
 	cells                   *cellClients
 	moneyRouter, cellRouter *router
+	lastDate                *atomic.Pointer[heardDate]
 }
 
 // New makes a client that calls as id. It dials a node when it first needs it.
@@ -79,7 +81,7 @@ func New(network *identity.Network, id *identity.Identity) *Client {
 		},
 	}
 	h2.Protocols.SetHTTP2(true)
-	c := &Client{transport: h2, calls: h2, network: network, id: id}
+	c := &Client{transport: h2, calls: h2, network: network, id: id, lastDate: new(atomic.Pointer[heardDate])}
 	c.cellNodes, c.cells = c, &cellClients{byNumber: map[uint32]*Client{network.Cell(): c}}
 	if id.Certificate != nil {
 		c.caller = transport.NewCaller(id.ClientTLS(network.Key, network.NodeRole(), transport.Family(transport.CallProtocol).Names()...))
@@ -97,7 +99,7 @@ func New(network *identity.Network, id *identity.Identity) *Client {
 	settings := options()
 	// Nodes are written to work beside the last release. Staff and owners can ask for anything.
 	if id.Certificate == nil || id.Certificate.Role == proof.RoleAdmin {
-		settings = append(settings, connect.WithInterceptors(connect.UnaryInterceptorFunc(avoidOldNodes)))
+		settings = append(settings, connect.WithInterceptors(connect.UnaryInterceptorFunc(avoidOldNodes), hearDates(c.lastDate)))
 	}
 	c.LedgerServiceClient = tombolav1connect.NewLedgerServiceClient(leader, "https://ledger", settings...)
 	c.PlaybackServiceClient = tombolav1connect.NewPlaybackServiceClient(leader, "https://ledger", settings...)
