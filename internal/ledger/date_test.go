@@ -64,7 +64,8 @@ func TestAnAPITokenExpiresByTheNetworksDateThoughTheAPIsClockIsBehind(t *testing
 		token := must(tokens.Create(api.Token{Name: name, Scopes: []string{api.ScopeRead}, Expires: time.Now().Add(life)}))
 		request := must(http.NewRequestWithContext(n.ctx, http.MethodGet, server.URL()+"/v1/accounts", nil))
 		request.Header.Set("Authorization", "Bearer "+token.Secret)
-		response := must(http.DefaultClient.Do(request))
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
 		defer response.Body.Close()
 		return response.StatusCode
 	}

@@ -106,7 +106,10 @@ func (t Token) expired(date time.Time) bool { return !t.Expires.IsZero() && !dat
 
 // hasExpired goes by the network's date, since this machine's clock may be wrong.
 func (s *Server) hasExpired(ctx context.Context, t Token) bool {
-	if _, heard := s.admin.Date(); !heard && !t.Expires.IsZero() {
+	if t.Expires.IsZero() {
+		return false
+	}
+	if _, heard := s.admin.Date(); !heard {
 		s.ledgerAnswers(ctx)
 	}
 	date, _ := s.admin.Date()

@@ -10,7 +10,9 @@ import (
 func TestLargeRecordsPushOutNoSmallOne(t *testing.T) {
 	const room, small = 100 * channelBytes, 40
 	s := newShelf(room)
-	add := func(name string, bytes int) { s.take([]*Channel{{name: name, bytes: bytes}}, nil, false, nil, new(Update)) }
+	add := func(name string, bytes int) {
+		s.take([]*Channel{{name: name, bytes: bytes}}, nil, false, nil, new(Update))
+	}
 	for i := range small {
 		add(fmt.Sprint("small-", i), channelBytes)
 	}

@@ -12,7 +12,7 @@ import (
 const (
 	// ReportEvery is how often a gateway with viewers reports.
 	ReportEvery = 3 * time.Second
-	// A segment's count stands for CountLife, so three or four stand at once. A channel's needs two that are complete, and no gaps.
+	// CountLife is how long a segment's count stands, so three or four stand at once. A channel's needs two that are complete, and no gaps.
 	// That is so even if its gateway dies, since the next takes as long to have two.
 	CountLife = 35 * time.Second
 	// sumLife keeps the cost of adding up the same however many ask.
