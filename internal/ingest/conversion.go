@@ -28,7 +28,7 @@ func (c *cutter) convert(codec mpegts.Codec, frame mpegts.Frame) error {
 		c.conversion = conversion{held: held, converter: &sound.Converter{
 			Launcher:  server.Sound,
 			OnFrame:   func(converted mpegts.Frame) error { return c.segmenter.Add(mpegts.AAC, converted) },
-			OnDropped: func() { server.Troubles.Frames.Drop(channel, DroppedAudio, sound.ErrFailed.Error(), 1) },
+			OnDropped: func(cause error) { server.Troubles.Frames.Drop(channel, DroppedAudio, cause.Error(), 1) },
 		}}
 	}
 	return c.conversion.converter.Add(codec, frame)

@@ -3,6 +3,7 @@ package sound_test
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"math"
 	"os"
 	"os/exec"
@@ -58,7 +59,7 @@ func convert(t *testing.T, messages []message) (frames []mpegts.Frame) {
 	c := sound.Converter{
 		Launcher:  new(engine.SoundConverter),
 		OnFrame:   func(f mpegts.Frame) error { frames = append(frames, f); return nil },
-		OnDropped: func() { t.Error("a frame was dropped") },
+		OnDropped: func(error) { t.Error("a frame was dropped") },
 	}
 	for _, m := range messages {
 		require.NoError(t, c.Add(m.codec, m.Frame))
@@ -117,6 +118,18 @@ func TestLostAndDamagedSoundPutsNoneAfterItOutOfSync(t *testing.T) {
 	}
 }
 
+func TestAChangeOfLayoutOrRateMovesNoSound(t *testing.T) {
+	tier.System(t)
+	var messages []message
+	var want []float64
+	for i, name := range []string{"AC-3 in 5.1", "AC-3 as DVB has it", "MP3"} {
+		original := ffmpeg(t, nil, fmt.Sprintf("-f lavfi -i %s %s -ss 0.5 -t 1.9 -output_ts_offset %d -f mpegts", beeps, encodings[name], 2*i))
+		messages, want = append(messages, messagesOf(t, original)...), append(want, onsets(t, original)...)
+	}
+	require.Len(t, want, 6)
+	require.InDeltaSlice(t, want, onsets(t, mpegts.Write(0, nil, convert(t, messages))), 3)
+}
+
 // BenchmarkConversion sends 20 s of noise in real time. It reports the process's share of a core, and how long after its end came each frame.
 func BenchmarkConversion(b *testing.B) {
 	for _, name := range []string{"Opus", "MP3", "AC-3 in 5.1"} {
@@ -128,7 +141,7 @@ func BenchmarkConversion(b *testing.B) {
 			due := func(pts mpegts.Time) time.Time {
 				return began.Add(time.Duration(pts.Sub(messages[0].PTS)) * time.Millisecond / mpegts.TicksPerMs)
 			}
-			c := sound.Converter{Launcher: new(engine.SoundConverter), OnDropped: b.Fail, OnFrame: func(f mpegts.Frame) error {
+			c := sound.Converter{Launcher: new(engine.SoundConverter), OnDropped: func(error) { b.Fail() }, OnFrame: func(f mpegts.Frame) error {
 				delays = append(delays, time.Since(due(f.PTS).Add(frameLength)))
 				return nil
 			}}

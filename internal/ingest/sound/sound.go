@@ -24,10 +24,17 @@ const (
 	firstPause, lastPause = 250 * time.Millisecond, 16 * time.Second
 	// maxNoise is how many bytes in a row may be no frame.
 	maxNoise = 32 << 10
+	// Damage can look like a new format, so one is believed once agreeing frames in a row have it.
+	agreeing = 3
+	// A new format also waits until shortestRun of sound has come since the last began, which bounds how often processes start.
+	shortestRun = 500 * time.Millisecond
 )
 
-// ErrFailed is why sound is dropped.
-var ErrFailed = errors.New("the process that converts the sound to AAC ended or hung; viewers get silence until the next has started")
+// Why sound is dropped.
+var (
+	ErrFailed = errors.New("the process that converts the sound to AAC ended or hung; viewers get silence until the next has started")
+	ErrOdd    = errors.New("a moment of sound had another sample rate or layout than the sound around it, as damaged frames do")
+)
 
 // A Launcher starts processes. See engine.SoundConverter for what each takes and gives.
 type Launcher interface {
@@ -40,18 +47,26 @@ type Converter struct {
 	// OnFrame gets each frame of AAC.
 	OnFrame func(mpegts.Frame) error
 	// OnDropped is told of each frame of input that no process takes.
-	OnDropped func()
+	OnDropped func(cause error)
 
 	// run is nil before the first frame, and after a failure.
 	run      *run
 	hasBegun bool
 	// resting is how much sound is still to be dropped, and pause how much that was.
 	resting, pause time.Duration
+	// odd has the latest frames, while they agree on another format than the run's.
+	odd []inputFrame
 
 	// rest is the start of a frame that goes on in the next message. due is the timestamp of the next frame.
 	rest  []byte
 	due   mpegts.Time
 	noise int
+}
+
+type inputFrame struct {
+	header
+	pts  mpegts.Time
+	data []byte
 }
 
 // Add takes a message: one packet of Opus, or any part of a stream in another codec. It does not keep the data.
@@ -76,10 +91,14 @@ func (c *Converter) Add(codec mpegts.Codec, message mpegts.Frame) error {
 		if stamped && carried <= 0 { // A timestamp belongs to the first frame that starts in its message.
 			c.due, stamped = message.PTS, false
 		}
-		if err := c.convert(h, data[:h.size]); err != nil {
-			return fmt.Errorf("%s cannot be converted here, so send AAC: %w", codec, err)
+		if !c.hasBegun {
+			var err error
+			if c.run, err = startRun(c.Launcher, h.format); err != nil {
+				return fmt.Errorf("%s cannot be converted here, so send AAC: %w", codec, err)
+			}
+			c.hasBegun = true
 		}
-		if err := c.collect(mostBehind); err != nil {
+		if err := c.take(inputFrame{h, c.due, data[:h.size]}); err != nil {
 			return err
 		}
 		data, carried, c.noise, c.due = data[h.size:], carried-h.size, 0, c.due.Add(ticks(h.length))
@@ -88,32 +107,59 @@ func (c *Converter) Add(codec mpegts.Codec, message mpegts.Frame) error {
 	return nil
 }
 
-func (c *Converter) convert(h header, frame []byte) (err error) {
-	if c.run != nil && c.run.format != h.format {
-		c.fail() // Damage can look like a new format at every frame, so each change costs a pause.
+func (c *Converter) take(f inputFrame) error {
+	if len(c.odd) > 0 && c.odd[0].format != f.format {
+		c.dropOdd()
 	}
+	if len(c.odd) == 0 && (c.run == nil || c.run.format == f.format) {
+		return c.convert(f)
+	}
+	c.odd = append(c.odd, f)
+	if len(c.odd) < agreeing || c.run != nil && c.run.in+time.Duration(len(c.odd))*f.length < shortestRun {
+		return nil
+	}
+	return c.changeFormat()
+}
+
+func (c *Converter) dropOdd() {
+	for range c.odd {
+		c.OnDropped(ErrOdd)
+	}
+	c.odd = nil
+}
+
+// changeFormat has a new process go on with the odd frames, where the last one ends.
+func (c *Converter) changeFormat() error {
+	frames, err := c.odd, c.finishRun()
+	c.odd = nil
+	for i := 0; i < len(frames) && err == nil; i++ {
+		err = c.convert(frames[i])
+	}
+	return err
+}
+
+func (c *Converter) convert(f inputFrame) error {
 	if c.run == nil && c.resting <= 0 {
-		if c.run, err = startRun(c.Launcher, h.format); err != nil && !c.hasBegun {
-			return err
-		} else if c.hasBegun = true; err != nil {
+		var err error
+		if c.run, err = startRun(c.Launcher, f.format); err != nil {
 			c.fail()
 		}
 	}
 	if c.run == nil {
-		c.resting -= h.length
-		c.OnDropped()
-	} else if !c.run.give(c.due, h.length, frame) {
+		c.resting -= f.length
+		c.OnDropped(ErrFailed)
+	} else if !c.run.give(f.pts, f.length, f.data) {
 		c.fail()
 	}
-	return nil
+	return c.collect(mostBehind)
 }
 
 // Collect passes on the frames that are ready.
 func (c *Converter) Collect() error { return c.collect(time.Duration(1<<63 - 1)) }
 
-// collect also waits for more, while the process is further behind than that.
+// collect also waits for more, while the process is further behind than that. With none allowed, it stops before the output's end.
 func (c *Converter) collect(allowed time.Duration) error {
-	for c.run != nil {
+	for c.run != nil && (allowed > 0 || c.run.next() < c.run.in) {
 		r := c.run
 		data, more, came := r.receive(r.in-r.next() > allowed)
 		if !came {
@@ -164,8 +210,17 @@ func (c *Converter) fail() {
 	c.resting = c.pause
 }
 
-// Flush passes on all the sound that the process has been given, and ends it.
+// Flush passes on all the sound that has been added, and ends the process.
 func (c *Converter) Flush() error {
+	if len(c.odd) < agreeing {
+		c.dropOdd()
+	} else if err := c.changeFormat(); err != nil {
+		return err
+	}
+	return c.finishRun()
+}
+
+func (c *Converter) finishRun() error {
 	defer c.Close()
 	if c.run == nil || !c.run.flush() {
 		return nil

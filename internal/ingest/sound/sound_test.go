@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -23,7 +24,7 @@ var (
 	packetTime = int64(20 * mpegts.TicksPerMs)
 )
 
-// A fakeLauncher's processes give silence for each packet of Opus, until the first of them does something else after a second.
+// A fakeLauncher's processes give silence for each packet of Opus or frame of AC-3, until the first of them does something else after a second.
 type fakeLauncher struct {
 	fault   func(ctx context.Context, output io.Writer)
 	started int
@@ -37,9 +38,9 @@ func (l *fakeLauncher) Start(ctx context.Context) (io.WriteCloser, io.ReadCloser
 	faulty := l.started == 1 && l.fault != nil
 	go func() {
 		defer output.Close()
-		for buffer, samples, frames := make([]byte, 4096), 0, 0; ; {
+		for buffer, samples, frames := make([]byte, 1<<16), 0, 0; ; {
 			n, err := input.Read(buffer)
-			if samples += 960 * bytes.Count(buffer[:n], packet); err != nil {
+			if samples += 960*bytes.Count(buffer[:n], packet) + 1536*bytes.Count(buffer[:n], []byte(ac3Start)); err != nil {
 				samples += 2 * aac.BlockSamples
 			}
 			for ; (frames+1)*aac.BlockSamples <= samples; frames++ {
@@ -71,7 +72,7 @@ func TestSoundGoesOnAfterItsProcessFails(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				var stamps []mpegts.Time
 				launcher, dropped, began := &fakeLauncher{fault: fault}, 0, time.Now()
-				c := Converter{Launcher: launcher, OnDropped: func() { dropped++ }, OnFrame: func(f mpegts.Frame) error { stamps = append(stamps, f.PTS); return nil }}
+				c := Converter{Launcher: launcher, OnDropped: func(error) { dropped++ }, OnFrame: func(f mpegts.Frame) error { stamps = append(stamps, f.PTS); return nil }}
 				for i := range int64(500) {
 					require.NoError(t, c.Add(mpegts.Opus, mpegts.Frame{PTS: mpegts.Time(i * packetTime), Data: packet}))
 					synctest.Wait()
@@ -102,6 +103,47 @@ func TestTheSendersTimestampsAreKeptAcrossAJumpAndAWrap(t *testing.T) {
 			require.Equal(t, first.Add(int64(i*1920+i/30*90000)), stamp)
 		}
 	})
+}
+
+// ac3Start begins a frame of 128 bytes and 32 ms.
+const ac3Start = "\x0b\x77\x00\x00\x00\x40"
+
+// convertLayouts converts a frame of AC-3 for each letter, which is in stereo for an s and otherwise in 5.1.
+func convertLayouts(t *testing.T, letters string) (stamps []mpegts.Time, dropped []error, started int) {
+	synctest.Test(t, func(t *testing.T) {
+		launcher := new(fakeLauncher)
+		c := Converter{Launcher: launcher, OnDropped: func(cause error) { dropped = append(dropped, cause) }, OnFrame: func(f mpegts.Frame) error { stamps = append(stamps, f.PTS); return nil }}
+		for i, letter := range letters {
+			frame := append([]byte(ac3Start+"\xe1"), make([]byte, 121)...)
+			if letter == 's' {
+				frame[len(ac3Start)] = 0x40
+			}
+			require.NoError(t, c.Add(mpegts.AC3, mpegts.Frame{PTS: mpegts.Time(i * 32 * mpegts.TicksPerMs), Data: frame}))
+		}
+		require.NoError(t, c.Flush())
+		started = launcher.started
+	})
+	return stamps, dropped, started
+}
+
+func TestSoundGoesOnWhenItsLayoutChanges(t *testing.T) {
+	surround, stereo := strings.Repeat("x", 100), strings.Repeat("s", 31)
+	stamps, dropped, started := convertLayouts(t, "s"+surround+stereo+surround+stereo+surround+"sss")
+	require.Empty(t, dropped)
+	require.Equal(t, 7, started)
+	for i, stamp := range stamps[1:] {
+		require.InDelta(t, 1, float64(stamp.Sub(stamps[i]))/1920, 0.5, "frame %d", i)
+	}
+	require.InDelta(t, 366*32, int64(stamps[len(stamps)-1])/mpegts.TicksPerMs, 22)
+}
+
+func TestOnlyTheOddFramesAreDropped(t *testing.T) {
+	_, dropped, started := convertLayouts(t, strings.Repeat("xxxxxxxxxxxxxxxxxxxxs", 10)+"s")
+	require.Equal(t, slices.Repeat([]error{ErrOdd}, 11), dropped)
+	require.Equal(t, 1, started)
+
+	_, _, started = convertLayouts(t, strings.Repeat("xxxsss", 50))
+	require.Less(t, started, 25, "in 10 s")
 }
 
 type missingLauncher struct{}

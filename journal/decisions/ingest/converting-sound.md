@@ -42,4 +42,4 @@ A process that is silent for 1.5 s of such a wait is killed. The video loses not
 ## What it does not do
 
 - Surround Opus and E-AC-3 are still refused, and AC-3 is mixed down to stereo.
-- A change of sample rate or channels on air loses about a quarter of a second of sound.
+- A change of sample rate or channels on air lost a quarter of a second of sound or more, [until that was mended](../../bugs/ingest/sound-falls-silent-at-a-new-layout.md).
