@@ -7,7 +7,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ingest/standby"
 )
 
-// stallAfter is how long a segment that has begun waits for input. It then ends with what it has, before
+// stallAfter is how long a segment that has begun waits for a frame. It then ends with what it has, before
 // its gateway would give up on it, and the rest goes in the next. A relay that sends 2 s at a time has not stalled.
 // The last secondLook of it is timed anew, so that input which came while this process was paused is read first.
 const stallAfter, secondLook = 2500 * time.Millisecond, 100 * time.Millisecond
@@ -25,15 +25,17 @@ type input struct {
 	gotFrame atomic.Bool
 	// lastBreak is the last wait of over a standby.Pause between two frames.
 	lastBreak atomic.Int64
-	// waited is how long the last wait took. It and lastFrame are the feeding goroutine's alone.
+	// waited adds up the waits since a frame was last added, which fed says has just happened. Padding, pings and reports end a wait, but no pause.
+	// These three are the feeding goroutine's alone.
 	waited    time.Duration
+	fed       bool
 	lastFrame time.Time
 
 	mu Lock
-	// since is when the cutter was lent, or zero.
+	// since is zero unless the cutter is lent. It is then as long ago as a frame has been waited for.
 	since time.Time
-	// suspected says that only secondLook is left.
-	suspected bool
+	// suspected says that only secondLook is left, and stalled that this pause has ended its segment.
+	suspected, stalled bool
 	// timer is nil unless it is set.
 	timer *time.Timer
 }
@@ -46,7 +48,7 @@ func (in *input) noteFrame(now time.Time) {
 	if waited := now.Sub(in.lastFrame); waited > standby.Pause {
 		in.lastBreak.Store(int64(waited))
 	}
-	in.lastFrame = now
+	in.lastFrame, in.fed = now, true
 	in.gotFrame.Store(true)
 }
 
@@ -55,14 +57,19 @@ func (in *input) await(wait func(), mayStall, lends bool) {
 	began := in.server.present()
 	in.reading.Store(true)
 	defer in.reading.Store(false)
-	defer func() { in.waited = in.server.awakeSince(began) }()
+	if in.fed {
+		in.mu.Lock()
+		in.waited, in.fed, in.suspected, in.stalled = 0, false, false, false
+		in.mu.Unlock()
+	}
+	defer func() { in.waited += in.server.awakeSince(began) }()
 	if !lends {
 		wait()
 		return
 	}
 	in.mu.Lock()
-	if in.since, in.suspected = began.At, false; mayStall && in.timer == nil {
-		in.timer = time.AfterFunc(stallAfter-secondLook, in.checkStall)
+	if in.since = began.At.Add(-in.waited); mayStall && !in.stalled && in.timer == nil {
+		in.timer = time.AfterFunc(stallAfter-secondLook-in.waited, in.checkStall)
 	}
 	in.mu.Unlock()
 	wait()
@@ -71,7 +78,7 @@ func (in *input) await(wait func(), mayStall, lends bool) {
 	in.mu.Unlock()
 }
 
-// silence returns how long an open segment has waited for input, or 0 if that cannot be told at once.
+// silence returns how long an open segment has waited for a frame, or 0 if that cannot be told at once.
 func (in *input) silence() time.Duration {
 	if !in.mu.TryLock() {
 		return 0
@@ -89,6 +96,7 @@ func (in *input) checkStall() {
 	switch left := stallAfter - secondLook - time.Since(in.since); {
 	case in.since.IsZero():
 	case left > 0:
+		in.suspected = false
 		in.timer.Reset(left)
 		return
 	case !in.suspected:
@@ -96,6 +104,7 @@ func (in *input) checkStall() {
 		in.timer.Reset(secondLook)
 		return
 	default:
+		in.stalled = true
 		in.onStall()
 	}
 	in.timer = nil

@@ -77,3 +77,23 @@ func TestACallThatRunsOutOfTimeSaysWhyItsTriesFailed(t *testing.T) {
 		}))
 	})
 }
+
+func TestPaddingDoesNotKeepAStalledSegmentOpen(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := new(pipeline)
+		b, err := ingest.NewServer(p).Begin(t.Context(), ingest.Request{StreamKey: key, Protocol: ingest.ProtocolSRT})
+		require.NoError(t, err)
+		pieces, end := make(chan []byte), io.ErrUnexpectedEOF
+		go func() {
+			defer close(pieces)
+			for range 300 {
+				time.Sleep(10 * time.Millisecond)
+				pieces <- append([]byte{0x47, 0x1f, 0xff, 0x10}, make([]byte, 184)...)
+			}
+			assert.InDelta(t, 2*clip.SegmentFrames, p.frames(), 5)
+			assert.Len(t, p.listed(), 2)
+		}()
+		b.Feed(func() error { return b.ReadTS(append(clip.Segment(0), clip.Segment(1)...), pieces, &end) })
+		require.Error(t, b.Finish())
+	})
+}
