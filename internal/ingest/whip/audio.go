@@ -24,7 +24,9 @@ var silence = []byte{0xf8, 0xff, 0xfe}
 // whenever that brings it nearer to the video: after a loss or a silence, and as the microphone's clock drifts.
 type audioTrack struct {
 	clock trackClock
-	emit  func(mpegts.Frame) error
+	// emit takes each packet, and dropped is told of each that is left out.
+	emit    func(mpegts.Frame) error
+	dropped func()
 
 	// next is where the last packet ended. That is nil before the first.
 	next ticks
@@ -44,6 +46,7 @@ func (a *audioTrack) add(p *rtp.Packet, _ bool) error {
 		a.next = at
 	}
 	if a.next-at >= lengthOf(p.Payload)*3/4 {
+		a.dropped()
 		return nil
 	}
 	for filler := a.last; at-a.next >= silenceLength*3/4; filler = silence {

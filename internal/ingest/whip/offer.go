@@ -126,7 +126,9 @@ func withWishes(answer *webrtc.SessionDescription) ([]byte, error) {
 	for _, media := range description.MediaDescriptions {
 		for i, a := range media.Attributes {
 			if a.Key == "fmtp" && !strings.Contains(a.Value, "apt=") && !strings.Contains(a.Value, "stereo") {
-				media.Attributes[i].Value = strings.TrimRight(a.Value, "; ") + ";" + wishes[media.MediaName.Media]
+				// Nothing here reads Opus's forward error correction, and the sound is worse for the room that it takes.
+				echoed := strings.ReplaceAll(a.Value, "useinbandfec=1", "useinbandfec=0")
+				media.Attributes[i].Value = strings.TrimRight(echoed, "; ") + ";" + wishes[media.MediaName.Media]
 				break
 			}
 		}

@@ -142,7 +142,7 @@ func (p *peer) readReports(ctx context.Context, track *webrtc.TrackRemote, recei
 		}
 		for _, packet := range packets {
 			if report, ok := packet.(*rtcp.SenderReport); ok && report.SSRC == uint32(track.SSRC()) {
-				p.deliver(ctx, arrival{video: video, report: report})
+				p.deliver(ctx, arrival{video: video, at: time.Now(), report: report})
 			}
 		}
 	}

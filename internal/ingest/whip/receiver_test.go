@@ -13,6 +13,7 @@ import (
 	"github.com/pion/rtp/codecs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/media/h26x"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 )
@@ -27,6 +28,13 @@ type browser struct {
 	// loses says which packets are lost. resends says that it obeys requests for those.
 	loses   func(video bool) bool
 	resends bool
+	// muted says when it has no microphone. The sound's clock then stands still, as Chromium's does.
+	muted func() bool
+	// heldUp says how much longer a packet takes, and reportOff how wrongly a report is dated.
+	heldUp, reportOff func(video bool) time.Duration
+	// sets says whether a keyframe has parameter sets, if not all do. offered are those of its offer.
+	sets    func(n int) bool
+	offered parameterSets
 
 	receiver *receiver
 	now      time.Duration
@@ -35,17 +43,20 @@ type browser struct {
 	sent     map[uint16]*rtp.Packet
 	numbers  [2]uint16
 	wantsKey bool
+	// stood is for how many samples the sound's clock has stood still.
+	stood int64
 	// keys has the pictures that it made keyframes.
 	keys []int
 
 	pictures, sounds []mpegts.Frame
-	dropped          int
+	dropped          map[string]int
 }
 
 const firstStamp = 1<<32 - 100_000
 
 func (b *browser) send(seconds int) {
 	b.events, b.sent, b.numbers, b.wantsKey = map[time.Duration][]func(){}, map[uint16]*rtp.Packet{}, [2]uint16{65500, 65500}, true
+	b.dropped = map[string]int{}
 	b.receiver = newReceiver(func(codec mpegts.Codec, f mpegts.Frame) error {
 		if f.Data = slices.Clone(f.Data); codec == mpegts.Opus {
 			b.sounds = append(b.sounds, f)
@@ -53,16 +64,21 @@ func (b *browser) send(seconds int) {
 			b.pictures = append(b.pictures, f)
 		}
 		return nil
-	}, func() { b.dropped++ })
+	}, func(what, _ string) { b.dropped[what]++ })
+	b.receiver.video.sets = b.offered
 	for sounds := int64(0); b.now < time.Duration(seconds+1)*time.Second; b.now += 10 * time.Millisecond {
 		if b.now < time.Duration(seconds)*time.Second {
 			if b.now%(40*time.Millisecond) == 0 {
 				b.sendPicture(int(b.now / (40 * time.Millisecond)))
 			}
 			for ; sounds*960 <= b.samples(); sounds++ {
+				if b.muted != nil && b.muted() {
+					b.stood += 960
+					continue
+				}
 				// Each says when it was heard.
 				heard := binary.BigEndian.AppendUint32([]byte{0xf8}, uint32(sounds*20_000_000/(1_000_000+b.fastPPM)))
-				b.transmit(false, &rtp.Packet{Header: rtp.Header{Timestamp: uint32(firstStamp + 7777 + sounds*960)}, Payload: heard})
+				b.transmit(false, &rtp.Packet{Header: rtp.Header{Timestamp: uint32(firstStamp + 7777 + sounds*960 - b.stood)}, Payload: heard})
 			}
 			if b.now%time.Second == 500*time.Millisecond {
 				b.sendReports()
@@ -94,7 +110,8 @@ func pictureNumbered(n int, key bool) (data []byte) {
 		data, kind = slices.Concat([]byte(start), sps, []byte(start), pps), 0x65
 	}
 	slice := slices.Concat([]byte(start), []byte{kind}, bytes.Repeat([]byte{byte(n>>7) | 0x80, byte(n) | 0x80}, 1500))
-	return slices.Concat(data, slice, slice)
+	second := slices.Concat(slice[:len(start)+1], []byte{0x40}, slice[len(start)+1:]) // It begins at another macroblock than the first.
+	return slices.Concat(data, slice, second)
 }
 
 func numberOf(f mpegts.Frame) int {
@@ -102,7 +119,11 @@ func numberOf(f mpegts.Frame) int {
 }
 
 func (b *browser) sendPicture(n int) {
-	payloads := b.payloads.Payload(1200, pictureNumbered(n, b.wantsKey))
+	data := pictureNumbered(n, b.wantsKey)
+	if b.wantsKey && b.sets != nil && !b.sets(n) {
+		data = data[len(data)-len(pictureNumbered(n, false)):]
+	}
+	payloads := b.payloads.Payload(1200, data)
 	if b.wantsKey {
 		b.keys, b.wantsKey = append(b.keys, n), false
 	}
@@ -113,10 +134,17 @@ func (b *browser) sendPicture(n int) {
 }
 
 func (b *browser) sendReports() {
-	ntp := 3_900_000_000<<32 + uint64(b.now.Milliseconds())<<32/1000
-	for video, stamp := range map[bool]int64{true: firstStamp + b.now.Milliseconds()*90, false: firstStamp + 7777 + b.samples()} {
+	for i, stamp := range []int64{firstStamp + b.now.Milliseconds()*90, firstStamp + 7777 + b.samples() - b.stood} {
+		video, wall := i == 0, b.now
+		if !video && b.muted != nil && b.muted() {
+			continue
+		}
+		if b.reportOff != nil {
+			wall += b.reportOff(video)
+		}
+		ntp := 3_900_000_000<<32 + uint64(wall.Milliseconds()<<32/1000)
 		b.after(b.delay, func() {
-			require.NoError(b.t, b.receiver.take(arrival{video: video, report: &rtcp.SenderReport{NTPTime: ntp, RTPTime: uint32(stamp)}}))
+			require.NoError(b.t, b.receiver.take(arrival{video: video, at: time.Unix(1, 0).Add(b.now), report: &rtcp.SenderReport{NTPTime: ntp, RTPTime: uint32(stamp)}}))
 		})
 	}
 }
@@ -136,6 +164,9 @@ func (b *browser) carry(video bool, p *rtp.Packet) {
 	wait := b.delay
 	if !video {
 		wait += b.soundDelay
+	}
+	if b.heldUp != nil {
+		wait += b.heldUp(video).Truncate(10 * time.Millisecond)
 	}
 	if b.loses == nil || !b.loses(video) {
 		b.after(wait, func() {
@@ -190,14 +221,14 @@ func TestLostPacketsAreAskedForAgain(t *testing.T) {
 	b.send(60)
 	b.requireNothingDamaged()
 	require.GreaterOrEqual(t, len(b.pictures), 60*25-1, "nothing shows that the very last packet is lost")
-	require.Zero(t, b.dropped)
+	require.Zero(t, b.dropped[ingest.DroppedVideo])
 }
 
 func TestAfterALossForGoodNothingIsShownUntilAKeyframe(t *testing.T) {
 	b := &browser{t: t, delay: 20 * time.Millisecond, loses: losing(0.002)}
 	b.send(120)
 	b.requireNothingDamaged()
-	require.NotZero(t, b.dropped)
+	require.NotZero(t, b.dropped[ingest.DroppedVideo])
 	require.Greater(t, len(b.pictures), 120*25*2/3)
 }
 
@@ -235,7 +266,7 @@ func TestSoundStaysUnbrokenAndInSync(t *testing.T) {
 func FuzzPackets(f *testing.F) {
 	f.Add([]byte("\x01\x00\x00\x05\x7c\x85abc\x81\x01\x00\x03\x7c\x45a"))
 	f.Fuzz(func(t *testing.T, script []byte) {
-		r, now := newReceiver(func(mpegts.Codec, mpegts.Frame) error { return nil }, func() {}), time.Unix(1, 0)
+		r, now := newReceiver(func(mpegts.Codec, mpegts.Frame) error { return nil }, func(string, string) {}), time.Unix(1, 0)
 		for len(script) >= 4 {
 			head, size := script[:4], min(int(script[3]), len(script)-4)
 			p := &rtp.Packet{Header: rtp.Header{Marker: head[0]&0x80 != 0, SequenceNumber: uint16(head[1]) << (head[0] >> 4 & 7), Timestamp: uint32(head[2]) << 12}, Payload: script[4 : 4+size]}

@@ -18,8 +18,6 @@ const (
 	// lastPacketsWithin lets the packets come that a sender's word of its end has overtaken.
 	lastPacketsWithin = 200 * time.Millisecond
 	tickEvery         = 10 * time.Millisecond
-
-	droppedAfterLoss = "packets were lost for good, so the pictures until the next keyframe were left out; check the sender's link, or lower its bitrate"
 )
 
 var errNoMedia = fmt.Errorf("%w stream: the sender was answered, but no video or audio came; check that its UDP reaches the address in the answer", ingest.ErrMalformed)
@@ -86,8 +84,11 @@ func (s *session) feed(b *ingest.Broadcast, first []arrival) error {
 	added := false
 	r := newReceiver(
 		func(codec mpegts.Codec, f mpegts.Frame) error { added = true; return b.Add(codec, f) },
-		func() { s.server.Troubles.Frames.Drop(s.request.Channel, ingest.DroppedVideo, droppedAfterLoss, 1) },
+		func(what, cause string) { s.server.Troubles.Frames.Drop(s.request.Channel, what, cause, 1) },
 	)
+	if s.offer.video != nil {
+		r.video.sets = setsIn(s.offer.video[0].SDPFmtpLine)
+	}
 	for arrivals := first; b.Context().Err() == nil; arrivals = s.await(b, arrivals[:0], r.waits()) {
 		if err := s.take(r, arrivals); err != nil {
 			return ingest.Malformed(err)

@@ -17,7 +17,7 @@ const (
 	// keyframeAgain is askAgain, while no frame is shown.
 	keyframeAgain = time.Duration(askAgain/ms) * time.Millisecond
 
-	sliceUnit, idrUnit, spsUnit = 1, 5, 7
+	sliceUnit, idrUnit, spsUnit, ppsUnit = 1, 5, 7, 8
 )
 
 // A videoTrack makes frames of H.264 from packets in order. A decoder cannot tell that whole frames are missing, and would show
@@ -35,8 +35,11 @@ type videoTrack struct {
 	size         int
 	has          [32]bool // by type of unit
 	depacketizer codecs.H264Packet
-	// decodable says that no packet has been lost since the last keyframe began.
-	decodable, everShown bool
+	// decodable says that no packet has been lost since the last keyframe began, and afterLoss that one was just before this frame.
+	decodable, afterLoss, hadKeyframe bool
+	// hasSets says that parameter sets have been passed on, and repeatsSets that the last keyframe had its own.
+	sets                 parameterSets
+	hasSets, repeatsSets bool
 	// wantsKeyframe is cleared by whoever asks for one.
 	wantsKeyframe bool
 }
@@ -53,14 +56,15 @@ func (v *videoTrack) add(p *rtp.Packet, afterLoss bool) error {
 			return err
 		}
 	}
+	if v.size == 0 && !v.depacketizer.IsPartitionHead(p.Payload) {
+		return nil // The start of its unit was lost.
+	}
 	if v.stamp, v.size = p.Timestamp, v.size+len(p.Payload); v.size > mpegts.MaxFrameBytes {
 		return fmt.Errorf("a frame of H.264 has more than %d MiB", mpegts.MaxFrameBytes>>20)
 	}
 	units, err := v.depacketizer.Unmarshal(p.Payload)
 	for unit := range h26x.Units(units) {
-		if len(unit) > 0 {
-			v.has[unit[0]&0x1f] = true
-		}
+		v.has[kindOf(unit)] = true
 	}
 	if v.data = append(v.data, units...); err != nil {
 		v.discard()
@@ -71,29 +75,41 @@ func (v *videoTrack) add(p *rtp.Packet, afterLoss bool) error {
 }
 
 // keyframeBegun lets a segment end without waiting for all of it. No other frame may: a keyframe that was asked for can be a frame late.
-func (v *videoTrack) keyframeBegun() bool { return v.has[spsUnit] }
+func (v *videoTrack) keyframeBegun() bool { return v.has[spsUnit] || v.has[idrUnit] }
 
 func (v *videoTrack) discard() {
-	v.data, v.size, v.has, v.depacketizer, v.decodable = v.data[:0], 0, [32]bool{}, codecs.H264Packet{}, false
+	v.sets.keep(v.data)
+	v.data, v.size, v.has, v.depacketizer = v.data[:0], 0, [32]bool{}, codecs.H264Packet{}
+	v.decodable, v.afterLoss = false, true
 }
 
 func (v *videoTrack) finish() error {
-	has := v.has
+	data, has, afterLoss := v.data, v.has, v.afterLoss
 	if !has[sliceUnit] && !has[idrUnit] && has[spsUnit] {
 		return nil // Some senders give the parameter sets a marker, or a time, of their own.
 	}
-	data := v.data
 	if v.data, v.size, v.has = v.data[:0], 0, [32]bool{}; len(data) == 0 {
 		return nil
 	}
-	// Parameter sets come before the slices, so they show that a keyframe is whole.
-	at := v.clock.place(v.stamp)
-	if v.decodable = v.decodable || has[spsUnit] && has[idrUnit]; !v.decodable {
-		if v.everShown {
+	at, key := v.clock.place(v.stamp), has[idrUnit]
+	if v.afterLoss = false; !v.decodable {
+		var whole bool
+		whole, key = h26x.Begins(data)
+		// What was lost may have been new parameter sets, without which its pictures would be wrong.
+		lacksSets := key && afterLoss && v.repeatsSets && !has[spsUnit]
+		// Until the first keyframe, the segmenter counts the frames, and refuses a stream that never has one.
+		if !whole || lacksSets || !key && v.hadKeyframe {
+			v.sets.keep(data)
 			v.dropped()
+			return nil
 		}
-		return nil
+		v.decodable, v.hadKeyframe = key, v.hadKeyframe || key
 	}
-	v.everShown, v.wantsKeyframe = true, v.grid.shouldAsk(at, has[idrUnit]) || v.wantsKeyframe
-	return v.emit(mpegts.Frame{PTS: at.Stamp(), DTS: at.Stamp(), Key: has[idrUnit], Data: data})
+	if v.hasSets = v.hasSets || has[spsUnit] || key && len(v.sets) > 0; key {
+		data, v.repeatsSets = v.sets.giveTo(data, has), has[spsUnit]
+	}
+	if v.decodable {
+		v.wantsKeyframe = v.grid.shouldAsk(at, key) || v.wantsKeyframe
+	}
+	return v.emit(mpegts.Frame{PTS: at.Stamp(), DTS: at.Stamp(), Key: key, Data: data})
 }

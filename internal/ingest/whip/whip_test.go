@@ -90,7 +90,7 @@ const (
 	offerHead = "v=0\no=- 1 2 IN IP4 127.0.0.1\ns=-\nt=0 0\na=group:BUNDLE 0 1\n"
 	transport = "c=IN IP4 0.0.0.0\na=ice-ufrag:abcd\na=ice-pwd:abcdefghijklmnopqrstuvwx\na=setup:actpass\na=sendonly\na=rtcp-mux\n" +
 		"a=fingerprint:sha-256 00:01:02:03:04:05:06:07:08:09:0A:0B:0C:0D:0E:0F:10:11:12:13:14:15:16:17:18:19:1A:1B:1C:1D:1E:1F\n"
-	audioOffer = "m=audio 9 UDP/TLS/RTP/SAVPF 111 0\n" + transport + "a=mid:0\na=rtpmap:111 opus/48000/2\na=fmtp:111 minptime=10\na=ssrc:1 cname:a\n"
+	audioOffer = "m=audio 9 UDP/TLS/RTP/SAVPF 111 0\n" + transport + "a=mid:0\na=rtpmap:111 opus/48000/2\na=fmtp:111 minptime=10;useinbandfec=1\na=ssrc:1 cname:a\n"
 	videoOffer = "m=video 9 UDP/TLS/RTP/SAVPF 96 97 102 103\n" + transport + "a=mid:1\na=rtpmap:96 VP8/90000\na=rtpmap:97 rtx/90000\na=fmtp:97 apt=96\n" +
 		"a=rtpmap:102 H264/90000\na=fmtp:102 packetization-mode=1;profile-level-id=640c1f\na=rtcp-fb:102 nack\na=rtcp-fb:102 nack pli\n" +
 		"a=rtpmap:103 rtx/90000\na=fmtp:103 apt=102\na=ssrc:2 cname:a\n"
@@ -107,7 +107,7 @@ func TestAnOfferIsAnsweredWithH264AndOpusAtThePublicAddresses(t *testing.T) {
 		response, answer := e.call("POST", Path, "good.key", "Application/SDP; charset=utf-8", text)
 		require.Equal(t, http.StatusCreated, response.StatusCode, answer)
 		require.Equal(t, "*", response.Header.Get("Access-Control-Allow-Origin"))
-		for _, want := range []string{"a=ice-lite", "SAVPF 111\r\n", "SAVPF 102 103\r\n", "102 nack pli", "127.0.0.9 8189 typ host", "::1 8189 typ host", "stereo=1", "a=recvonly"} {
+		for _, want := range []string{"a=ice-lite", "SAVPF 111\r\n", "SAVPF 102 103\r\n", "102 nack pli", "127.0.0.9 8189 typ host", "::1 8189 typ host", "stereo=1", "useinbandfec=0", "a=recvonly"} {
 			require.Contains(t, answer, want)
 		}
 		session := response.Header.Get("Location")

@@ -26,7 +26,7 @@ They are asked for on a 2 s grid of the sender's clock, early by the time that t
 
 ## Sound
 
-Tracks are first placed by their arrival, and then by the sender's reports. Video keeps its own clock. Sound stays unbroken, because players count samples: a 20 ms packet is dropped or repeated whenever it is 15 ms off. That one rule covers loss, silence and a microphone's drift. Resampling would be inaudible, but a drift of 100 ppm needs only one packet in 200 s.
+Tracks are first placed by their arrival, and then by the sender's reports, [by rules that came later](whip-sync.md). Video keeps its own clock. Sound stays unbroken, because players count samples: a 20 ms packet is dropped or repeated whenever it is 15 ms off. That one rule covers loss, silence and a microphone's drift. Resampling would be inaudible, but a drift of 100 ppm needs only one packet in 200 s.
 
 ## One port
 
