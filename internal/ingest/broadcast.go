@@ -123,6 +123,9 @@ func (b *Broadcast) Add(codec mpegts.Codec, frame mpegts.Frame) error {
 	return b.role.change(false)
 }
 
+// NotePartOfFrame says that one is still arriving, so its sender has not stalled. Call it inside Feed.
+func (b *Broadcast) NotePartOfFrame() { b.input.fed = true }
+
 // Advance sends on what has been added, if the stream comes in real time. Call it inside Feed, whenever more input would have to be waited for.
 // pictureBegun says that the first bytes of another video frame have come.
 func (b *Broadcast) Advance(pictureBegun bool) error {

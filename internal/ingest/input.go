@@ -25,7 +25,7 @@ type input struct {
 	gotFrame atomic.Bool
 	// lastBreak is the last wait of over a standby.Pause between two frames.
 	lastBreak atomic.Int64
-	// waited adds up the waits since a frame was last added, which fed says has just happened. Padding, pings and reports end a wait, but no pause.
+	// waited adds up the waits since any of a frame last came, which fed says has just happened. Padding, pings and reports end a wait, but no pause.
 	// These three are the feeding goroutine's alone.
 	waited    time.Duration
 	fed       bool

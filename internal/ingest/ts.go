@@ -102,8 +102,12 @@ func (b *Broadcast) ReadTS(head []byte, pieces <-chan []byte, end *error) error 
 		case piece == nil && b.ctx.Err() != nil:
 			return nil
 		}
+		before := reader.Unfinished()
 		if _, err := reader.Write(piece); err != nil {
 			return Malformed(err)
+		}
+		if reader.Unfinished() > before {
+			b.NotePartOfFrame()
 		}
 		if err := b.Advance(reader.PictureBegun()); err != nil {
 			return Malformed(err)

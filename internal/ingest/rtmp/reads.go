@@ -35,7 +35,11 @@ type broadcastConn struct {
 }
 
 func (c *broadcastConn) Read(p []byte) (n int, err error) {
-	if err := c.broadcast.Advance(c.pictureBegun()); err != nil {
+	pictureBegun := c.pictureBegun()
+	if pictureBegun {
+		c.broadcast.NotePartOfFrame()
+	}
+	if err := c.broadcast.Advance(pictureBegun); err != nil {
 		c.broadcast.Stop(ingest.Malformed(err))
 	}
 	readDelay := c.broadcast.ReadDelay()

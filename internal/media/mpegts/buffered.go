@@ -7,3 +7,6 @@ func (r *Reader) Buffered() int {
 
 // PictureBegun reports whether some of a video frame has come that has not been handed on.
 func (r *Reader) PictureBegun() bool { return len(r.video.frame.Data) > 0 }
+
+// Unfinished returns how many bytes have come of the frames that have not been handed on.
+func (r *Reader) Unfinished() int { return len(r.video.frame.Data) + len(r.audio.frame.Data) }

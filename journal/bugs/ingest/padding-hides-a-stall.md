@@ -6,6 +6,8 @@
 
 **Fix.** The waits since the last frame are added up, for all protocols. A pause ends one segment at most. The same sum says whether an encoder is silent when a rival comes, and whether its last frames are too old to list.
 
-**Cost.** One more uncontended lock for each read that has brought a frame. A frame that takes over 2.5 s to arrive now ends the segment before it.
+I first counted from the last whole frame. A test of slides on a slow link then got a segment of 1 ms, since one picture took over 2.5 s to arrive. So any part of a frame counts.
+
+**Cost.** One more uncontended lock for each read that has brought a frame.
 
 **Test.** `TestPaddingDoesNotKeepAStalledSegmentOpen`.
