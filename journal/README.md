@@ -124,6 +124,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [What an encoder can still lose](decisions/ingest/what-an-encoder-can-still-lose.md)
 - [What the manual and the audit still excuse about the 6 s, and why](decisions/ingest/what-the-deadline-still-excuses.md)
 - [A standby begins a second before the channel's video ends](decisions/ingest/where-a-standby-begins.md)
+- [WHIP's tracks are placed by arrival, until two reports agree](decisions/ingest/whip-sync.md)
 - [WHIP: pion for the transport, and our own receiver](decisions/ingest/whip.md)
 
 ### Lab
@@ -529,6 +530,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A gateway forgot positions that it had to report](bugs/ingest/older-note-cancels-a-newer.md)
 - [An outage of 12 s dropped encoders from a lightly loaded ingest process](bugs/ingest/outage-drops-encoders-for-memory.md)
 - [A gateway held its own pause against its senders](bugs/ingest/own-pause-held-against-senders.md)
+- [A pause with padding or reports in it turned the last video into a gap](bugs/ingest/padding-hides-a-stall.md)
 - [A gateway that woke from a pause dropped its encoders as idle](bugs/ingest/pause-drops-encoders.md)
 - [The playlist closed though a backup waited](bugs/ingest/playlist-closes-though-a-backup-waits.md)
 - [A cut-off gateway's last segments got no gap](bugs/ingest/positions-of-a-cut-off-gateway.md)
@@ -562,6 +564,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A silent encoder came back on air by itself](bugs/ingest/silent-encoder-resumes.md)
 - [A slate of a turned photo lay on its side](bugs/ingest/slate-lies-on-its-side.md)
 - [Each return from a slate put viewers further behind](bugs/ingest/slates-overlap-a-returned-encoder.md)
+- [Converted sound fell silent whenever its layout changed](bugs/ingest/sound-falls-silent-at-a-new-layout.md)
 - [A standby's segments were listed 8.5 s after ingest](bugs/ingest/spares-listed-late.md)
 - [A channel named `m` could not take encrypted SRT](bugs/ingest/srt-channel-named-m.md)
 - [A draining gateway threw away SRT video that it had acknowledged](bugs/ingest/srt-drain-drops-acknowledged.md)
@@ -583,8 +586,11 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A take-over sent an encoder to a closed port](bugs/ingest/take-over-sends-encoder-to-closed-port.md)
 - [An SRT caller that answered no ACK grew its process without bound](bugs/ingest/unanswered-acks-grow-the-process.md)
 - [A warning to ffmpeg lost the last 21 to 25 s of a film](bugs/ingest/warning-loses-the-end-of-a-film.md)
+- [A WHIP sender that gave its parameter sets once had no picture, or lost it for good](bugs/ingest/whip-parameter-sets-once.md)
 - [An ingest process could not restart while its predecessor had had a WHIP session](bugs/ingest/whip-port-blocks-a-restart.md)
 - [After a hand-over, a WHIP session's URL gave 404](bugs/ingest/whip-session-is-lost-to-its-url-at-a-hand-over.md)
+- [A WHIP sender that began with a burst had late sound for good](bugs/ingest/whip-sound-after-a-burst.md)
+- [After a mute, a browser's sound stayed early](bugs/ingest/whip-sound-after-a-mute.md)
 
 ### Ledger
 
