@@ -834,7 +834,9 @@ type ListChannelsRequest struct {
 	// Fill in each activity's usage, and list deleted channels too.
 	Usage bool `protobuf:"varint,5,opt,name=usage,proto3" json:"usage,omitempty"`
 	// Those that are off air may be left out, and so may those of a cell that does not answer.
-	OnlyLive      bool `protobuf:"varint,1000,opt,name=only_live,json=onlyLive,proto3" json:"only_live,omitempty"`
+	OnlyLive bool `protobuf:"varint,1000,opt,name=only_live,json=onlyLive,proto3" json:"only_live,omitempty"`
+	// Those that are not suspended, and whose accounts are not, may be left out. A page may then be empty, and still have a next.
+	OnlySuspended bool `protobuf:"varint,940,opt,name=only_suspended,json=onlySuspended,proto3" json:"only_suspended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -907,6 +909,13 @@ func (x *ListChannelsRequest) GetUsage() bool {
 func (x *ListChannelsRequest) GetOnlyLive() bool {
 	if x != nil {
 		return x.OnlyLive
+	}
+	return false
+}
+
+func (x *ListChannelsRequest) GetOnlySuspended() bool {
+	if x != nil {
+		return x.OnlySuspended
 	}
 	return false
 }
@@ -7984,14 +7993,15 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"_suspendedB\x11\n" +
 	"\x0f_adopt_creationB\a\n" +
-	"\x05_cell\"\xa3\x01\n" +
+	"\x05_cell\"\xcb\x01\n" +
 	"\x13ListChannelsRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x12\n" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x12\x14\n" +
 	"\x05usage\x18\x05 \x01(\bR\x05usage\x12\x1c\n" +
-	"\tonly_live\x18\xe8\a \x01(\bR\bonlyLive\"\xf0\x01\n" +
+	"\tonly_live\x18\xe8\a \x01(\bR\bonlyLive\x12&\n" +
+	"\x0eonly_suspended\x18\xac\a \x01(\bR\ronlySuspended\"\xf0\x01\n" +
 	"\x14ListChannelsResponse\x12/\n" +
 	"\bchannels\x18\x01 \x03(\v2\x13.tombola.v1.ChannelR\bchannels\x12/\n" +
 	"\bgateways\x18\x02 \x03(\v2\x13.tombola.v1.GatewayR\bgateways\x12\x12\n" +

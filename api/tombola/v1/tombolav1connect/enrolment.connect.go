@@ -6,14 +6,12 @@
 package tombolav1connect
 
 import (
+	connect "connectrpc.com/connect"
 	context "context"
 	errors "errors"
+	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	http "net/http"
 	strings "strings"
-
-	connect "connectrpc.com/connect"
-
-	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 )
 
 // This is a compile-time assertion to ensure that this generated file and the connect package are
