@@ -33,7 +33,7 @@ func ask(ctx context.Context, links []*link, patience time.Duration, requestFor 
 	poll := time.NewTicker(linkPoll)
 	defer poll.Stop()
 	for {
-		if q.needsAnotherPeer() {
+		if q.leavesFullZones() || q.needsAnotherPeer() {
 			q.askNextPeer(ctx)
 		}
 		if len(q.awaited) == 0 {
@@ -75,6 +75,20 @@ func (q *inquiry) needsAnotherPeer() bool {
 		return len(q.unasked) > 0
 	}
 	return (!q.awaitsLivePeer() || q.hasWaitedLong()) && q.awaited[len(q.awaited)-1].suspect()
+}
+
+// leavesFullZones puts next a peer that has bandwidth, and reports that, if all that are in better zones have asked to be spared and the one asked is late.
+// That is their own word and no suspicion, so it needs no budget. Where most links are full, no peer has bandwidth.
+func (q *inquiry) leavesFullZones() bool {
+	if len(q.awaited) == 0 || time.Since(q.lastAskedAt) < silenceTimeout || slices.ContainsFunc(q.awaited, (*link).hasBandwidth) {
+		return false
+	}
+	at, late := slices.IndexFunc(q.unasked, (*link).hasBandwidth), q.awaited[len(q.awaited)-1]
+	if at < 0 || q.unasked[at].placement <= late.placement || late.ownLink.full() {
+		return false
+	}
+	preferring(q.unasked, 1, (*link).hasBandwidth)
+	return true
 }
 
 func (q *inquiry) hasWaitedLong() bool {

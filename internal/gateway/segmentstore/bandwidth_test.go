@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tombola-live/tombola/internal/gateway/extra"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/testutil/simnet"
 )
@@ -33,6 +34,25 @@ func TestASparedGatewayStillTakesWhatNoOtherCan(t *testing.T) {
 		require.Equal(t, "g1", f.hold("g0", "news", 100).holders[1])
 		require.False(t, f.nodes["g0"].OthersHaveBandwidth())
 		require.True(t, f.nodes["g1"].OthersHaveBandwidth())
+	})
+}
+
+func TestAFullLinkInTheOtherZoneHoldsUpNoCopyHoweverLongItLasts(t *testing.T) {
+	inZones(t, "east.a.1 east.a.2 east.b.1", func(f *fleet) {
+		narrow, sender := f.nodes["east.b.1"], f.nodes["east.a.1"]
+		go pace.Repeat(f.t.Context(), time.Second, narrow.AskToBeSpared)
+		time.Sleep(2 * time.Second)
+		require.Equal(f.t, "east.b.1", f.hold("east.a.1", "news", 100).holders[1], "the other zone has the first try")
+
+		narrow.readDelay.Store(int64(20 * time.Millisecond))
+		for range 3 {
+			for sender.cfg.Extra.Spend(extra.Copy) {
+				continue
+			}
+			began := time.Now()
+			require.Equal(f.t, "east.a.2", f.hold("east.a.1", "news", 2_000_000).holders[1])
+			require.Less(f.t, time.Since(began), 2*silenceTimeout)
+		}
 	})
 }
 
