@@ -74,6 +74,8 @@ type KeptSource struct {
 	// Its last byte came at Came, or up to Doubt earlier. No order had stopped its sender by Allowed.
 	Came, Allowed time.Time
 	Doubt         time.Duration
+	// Undated says that its sender is of the last release, which gives no times. Only its Terms can then tell whether an order has stopped it.
+	Undated bool
 	// Terms are the channel's KeepTerms as of Allowed.
 	Terms string
 	// Upload is its PartID, or 0 for a stream's.

@@ -240,7 +240,9 @@ type ChannelOrders struct {
 	// The last stretches in which it was recorded.
 	Recorded []*Period `protobuf:"bytes,3,rep,name=recorded,proto3" json:"recorded,omitempty"`
 	// In order. They come from the history of broadcasts, which may lack the newest for a moment.
-	Broadcasts    []*ChannelOrders_Broadcast `protobuf:"bytes,4,rep,name=broadcasts,proto3" json:"broadcasts,omitempty"`
+	Broadcasts []*ChannelOrders_Broadcast `protobuf:"bytes,4,rep,name=broadcasts,proto3" json:"broadcasts,omitempty"`
+	// A restored ledger may lack some until staff release it, so nothing is deleted on their word.
+	InDoubt       bool `protobuf:"varint,5,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -301,6 +303,13 @@ func (x *ChannelOrders) GetBroadcasts() []*ChannelOrders_Broadcast {
 		return x.Broadcasts
 	}
 	return nil
+}
+
+func (x *ChannelOrders) GetInDoubt() bool {
+	if x != nil {
+		return x.InDoubt
+	}
+	return false
 }
 
 type AnnounceRecordingRequest struct {
@@ -740,14 +749,15 @@ const file_tombola_v1_library_proto_rawDesc = "" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTATE_CURRENT\x10\x01\x12\x11\n" +
-	"\rSTATE_DELETED\x10\x02\"\xb1\x02\n" +
+	"\rSTATE_DELETED\x10\x02\"\xcc\x02\n" +
 	"\rChannelOrders\x12&\n" +
 	"\x0fstopped_unix_ms\x18\x01 \x03(\x03R\rstoppedUnixMs\x123\n" +
 	"\x16owner_replaced_unix_ms\x18\x02 \x03(\x03R\x13ownerReplacedUnixMs\x12.\n" +
 	"\brecorded\x18\x03 \x03(\v2\x12.tombola.v1.PeriodR\brecorded\x12C\n" +
 	"\n" +
 	"broadcasts\x18\x04 \x03(\v2#.tombola.v1.ChannelOrders.BroadcastR\n" +
-	"broadcasts\x1aN\n" +
+	"broadcasts\x12\x19\n" +
+	"\bin_doubt\x18\x05 \x01(\bR\ainDoubt\x1aN\n" +
 	"\tBroadcast\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12)\n" +
 	"\x06on_air\x18\x02 \x01(\v2\x12.tombola.v1.PeriodR\x05onAir\"\x98\x01\n" +

@@ -58,6 +58,10 @@ func NewSourceKeeper(p *Pipeline, ledger LedgerView, recorders *keptsources.Clie
 // datesSources is false while the ledger does not date its orders.
 func (k *SourceKeeper) datesSources() bool { return k.ledger.ActiveVersion() >= version.V9 }
 
+func (k *SourceKeeper) isDated(kept *ingest.KeptSource) bool {
+	return k.datesSources() && !kept.Undated
+}
+
 // KeepTerms implements ingest.Keeper.
 func (k *SourceKeeper) KeepTerms(name string) string {
 	switch channel := k.pipeline.Registry.Channel(name); {
@@ -65,12 +69,19 @@ func (k *SourceKeeper) KeepTerms(name string) string {
 		return ingest.UnknownTerms
 	case !money.IsRecorded(channel.Settings):
 		return ""
-	case k.datesSources():
-		return termsOfKey(channel.StreamKeyHash[:])
 	default:
-		terms := k.pipeline.Registry.SenderTerms(channel).Hash()
-		return hex.EncodeToString(terms[:])
+		orders := k.pipeline.Registry.SenderTerms(channel).Hash()
+		if !k.datesSources() {
+			return hex.EncodeToString(orders[:])
+		}
+		return termsOfKey(channel.StreamKeyHash[:]) + hex.EncodeToString(orders[:])
 	}
+}
+
+// splitTerms returns the part that names a stream key, and the part that each order changes. Version 8 has only the second.
+func splitTerms(terms string) (ofKey, ofOrders string) {
+	at := max(len(terms)-hex.EncodedLen(len(proof.Hash{})), 0)
+	return terms[:at], terms[at:]
 }
 
 // termsOfKey are shown only to senders that have the key, in any of its forms. So they prove that once it has been replaced.
@@ -83,12 +94,13 @@ func termsOfKey(streamKeyHash []byte) string {
 func (k *SourceKeeper) WasSender(kept *ingest.KeptSource) bool {
 	name := kept.Encoder.Channel
 	channel := k.pipeline.Registry.Channel(name)
-	if channel == nil || !k.datesSources() {
+	if channel == nil || !k.isDated(kept) {
 		return false
 	}
 	mayPredateKey := k.ledger.Date().Sub(channel.Rekeyed) < oldestKept && k.dateOf(kept.Came.Add(-kept.Doubt)) <= uint64(channel.Rekeyed.UnixMilli())
+	ofKey, _ := splitTerms(kept.Terms)
 	return k.pipeline.opens(&kept.Encoder, name) ||
-		mayPredateKey && subtle.ConstantTimeCompare([]byte(kept.Terms), []byte(termsOfKey(channel.FormerKeyHash))) == 1
+		mayPredateKey && subtle.ConstantTimeCompare([]byte(ofKey), []byte(termsOfKey(channel.FormerKeyHash))) == 1
 }
 
 // dateOf puts a time of this process's on the ledger's calendar.
@@ -140,7 +152,7 @@ func (k *SourceKeeper) describe(kept ingest.KeptSource) (*keptsources.Header, er
 	header := &keptsources.Header{
 		Channel: recording.Channel{Account: channel.Account, Name: name, CreationID: channel.CreationID}, Statement: statement, Bytes: uint32(len(kept.Data)),
 	}
-	if err != nil || !k.datesSources() {
+	if err != nil || !k.isDated(&kept) {
 		return header, cmp.Or(err, addTerms(header, channel, kept))
 	}
 	header.Dates = keptsources.Dates{Allowed: k.allowedDate(channel, kept), Earliest: k.dateOf(kept.Came.Add(-kept.Doubt)), Latest: k.dateOf(kept.Came)}
@@ -154,7 +166,8 @@ func (k *SourceKeeper) allowedDate(channel *registry.Channel, kept ingest.KeptSo
 	if wasNeverListed := kept.Encoder.Unknown || kept.Source.Broadcast == 0 && !kept.Delegated; wasNeverListed {
 		allowed = min(allowed, k.dateOf(k.pipeline.Registry.ReadAt()))
 	}
-	hasEarlierKey := kept.Terms != ingest.UnknownTerms && kept.Terms != termsOfKey(channel.StreamKeyHash[:])
+	ofKey, _ := splitTerms(kept.Terms)
+	hasEarlierKey := kept.Terms != ingest.UnknownTerms && ofKey != termsOfKey(channel.StreamKeyHash[:])
 	if rekeyed := channel.Rekeyed.UnixMilli(); hasEarlierKey && rekeyed > 0 {
 		allowed = min(allowed, uint64(rekeyed-1))
 	}
@@ -176,7 +189,7 @@ func (k *SourceKeeper) check(channel *registry.Channel, kept ingest.KeptSource) 
 		return fmt.Errorf("%w: channel %q takes only segments signed by `tombola publish`", ingest.ErrUnauthorized, name)
 	case !money.WasEverRecorded(channel.Settings):
 		return fmt.Errorf("%w: channel %q is not recorded", ingest.ErrUnauthorized, name)
-	case !k.datesSources() && p.Registry.Suspended(name):
+	case !k.isDated(&kept) && p.Registry.Suspended(name):
 		return errSuspended
 	case kept.Encoder.Unknown && p.Auth.URL != "":
 		return fmt.Errorf("%w: the auth webhook has not approved the sender", ingest.ErrUnauthorized)
@@ -188,12 +201,13 @@ func (k *SourceKeeper) check(channel *registry.Channel, kept ingest.KeptSource) 
 	return nil
 }
 
-// addTerms is for version 8, under which a recorder can only compare a source's terms with the channel's.
+// addTerms is for version 8 and its senders, for which a recorder can only compare a source's terms with the channel's.
 func addTerms(header *keptsources.Header, channel *registry.Channel, kept ingest.KeptSource) error {
-	terms, _ := hex.DecodeString(kept.Terms)
+	_, ofOrders := splitTerms(kept.Terms)
+	terms, _ := hex.DecodeString(ofOrders)
 	switch {
 	case !money.IsRecorded(channel.Settings) || kept.Source.Broadcast == 0:
-		return fmt.Errorf("%w: until the upgrade is finalized, a source is kept only while its broadcast is recorded", ingest.ErrUnauthorized)
+		return fmt.Errorf("%w: until the network and the sender are upgraded, a source is kept only while its broadcast is recorded", ingest.ErrUnauthorized)
 	case len(terms) != len(proof.Hash{}) || proof.Hash(terms) == proof.Hash{}:
 		return fmt.Errorf("%w request: it needs the %s of an earlier reply", ingest.ErrMalformed, push.HeaderKeep)
 	}

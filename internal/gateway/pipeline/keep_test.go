@@ -125,6 +125,19 @@ func TestAGatewayPassesOnOnlySourcesThatItCouldHaveListed(t *testing.T) {
 	}
 }
 
+func TestASourceOfTheLastReleaseIsJudgedByTheTermsThatItsSenderHad(t *testing.T) {
+	withKeepRig(t, func(r *keepRig) {
+		r.version = version.V9
+		source, terms := r.source(), r.pipeline.Registry.SenderTerms(r.pipeline.Registry.Channel("news")).Hash()
+		source.Undated = true
+		r.change(func(c *v1.Channel) { c.Ends++ })
+		header, err := r.describe(source)
+		require.NoError(r.t, err)
+		require.Zero(r.t, header.Dates)
+		require.Equal(r.t, terms, header.Terms)
+	})
+}
+
 func TestEachOrderChangesASendersTerms(t *testing.T) {
 	withKeepRig(t, func(r *keepRig) {
 		seen := []string{r.KeepTerms("news")}

@@ -1,6 +1,7 @@
 package httppush
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"time"
@@ -44,4 +45,11 @@ func (s *server) sinceSent(r *http.Request) (waited time.Duration, err error) {
 		return waited, errOtherClock
 	}
 	return waited, nil
+}
+
+// showClockFor answers a request that was dated by a reading of the clock.
+func (s *server) showClockFor(w http.ResponseWriter, refusal error) {
+	if s.showClock(w); errors.Is(refusal, errOtherClock) {
+		w.Header().Set(push.HeaderMisdated, "1")
+	}
 }

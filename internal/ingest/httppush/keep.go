@@ -8,19 +8,16 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/protocol/push"
 )
 
-// usualAge is the most that a source has waited when it is first offered. It stands in for the age that a sender of the last release does not give.
-const usualAge = deadlines.Answer
-
 // pushKeep takes the source of a segment that was not listed. Its refusals are not counted as a segment's.
 func (s *server) pushKeep(w http.ResponseWriter, r *http.Request) {
-	if err := s.takeKeptSource(w, r); err != nil {
+	err := s.takeKeptSource(w, r)
+	if s.showClockFor(w, err); err != nil {
 		ingest.WriteRefusal(w, err, "")
 		return
 	}
@@ -82,19 +79,23 @@ func (s *server) hadRight(kept *ingest.KeptSource) bool {
 	return ok && judge.WasSender(kept)
 }
 
-// readAges dates a source on this process's clock.
+// readAges dates a source on this process's clock. Its ages are as of when the request was sent, which a pause or a cut link can make long ago.
 func (s *server) readAges(r *http.Request, kept *ingest.KeptSource) error {
-	now, paused := time.Now(), s.Unread(s.Arrival())
 	ages := r.Header.Get(push.HeaderKeepAges)
 	if ages == "" {
-		kept.Came, kept.Doubt, kept.Allowed = now, paused+usualAge, now.Add(-paused-usualAge)
+		kept.Came, kept.Allowed, kept.Undated = time.Now(), time.Now(), true
 		return nil
+	}
+	waited, err := s.sinceSent(r)
+	if err != nil || r.Header.Get(push.HeaderClock) == "" {
+		return errOtherClock
 	}
 	var came, allowed uint32
 	if _, err := fmt.Sscanf(ages, "%d %d", &came, &allowed); err != nil {
 		return fmt.Errorf("%w request: %s must be two numbers of milliseconds", ingest.ErrMalformed, push.HeaderKeepAges)
 	}
-	kept.Came, kept.Doubt, kept.Allowed = now.Add(-time.Duration(came)*time.Millisecond), paused, now.Add(-time.Duration(allowed)*time.Millisecond)
+	sent := time.Now().Add(-waited)
+	kept.Came, kept.Allowed = sent.Add(-time.Duration(came)*time.Millisecond), sent.Add(-time.Duration(allowed)*time.Millisecond)
 	kept.Upload, _ = strconv.ParseUint(r.Header.Get(push.HeaderKeepUpload), 10, 64) // A stream's has none.
 	return nil
 }

@@ -3,7 +3,6 @@ package httppush
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -24,10 +23,7 @@ func (s *server) pushSegment(w http.ResponseWriter, r *http.Request) {
 	defer progress.stop()
 	result, err := s.takeSegment(w, r, progress)
 	progress.stop()
-	s.showClock(w)
-	if errors.Is(err, errOtherClock) {
-		w.Header().Set(push.HeaderMisdated, "1")
-	}
+	s.showClockFor(w, err)
 	if err != nil {
 		s.refuse(w, err)
 		return

@@ -110,9 +110,9 @@ func (r *request) attemptAt(g *gateway, began time.Time, err error) Attempt {
 	return a
 }
 
-// timedExchange sees to it that a segment carries a reading of the gateway's clock, without which it is refused.
+// timedExchange sees to it that a segment or a kept source carries a reading of the gateway's clock, without which it is refused.
 func (s *Sender) timedExchange(ctx context.Context, g *gateway, r *request, report func(sign)) (reply, error) {
-	if r.segment == nil {
+	if r.segment == nil && r.kept == nil {
 		return s.exchange(ctx, g, r, report)
 	}
 	now := time.Now()
@@ -216,6 +216,8 @@ func (s *Sender) newRequest(ctx, sending context.Context, g *gateway, r *request
 		req.GetBody = func() (io.ReadCloser, error) { return &body{outgoing: o, gateway: g, ctx: sending, conn: conn}, nil }
 		req.Body, _ = req.GetBody()
 		req.ContentLength = -1
+	}
+	if arriving || r.kept != nil {
 		if now, ok := g.reading(time.Now()); ok {
 			req.Header[push.HeaderClock] = []string{now.String()}
 		}

@@ -125,7 +125,7 @@ func (s *Sender) keep(ctx context.Context, kept *ingest.KeptSource, authorizatio
 	try := s.keeping.next(s.route.first())
 	body := push.AppendRecord(nil, &push.Trailer{Source: kept.Source}, kept.Data)
 	g := s.route.gateways[try.gateway%len(s.route.gateways)]
-	_, err := s.exchange(ctx, g, &request{path: push.PathKeep, body: body, kept: kept, authorization: authorization}, func(sign) {})
+	_, err := s.timedExchange(ctx, g, &request{path: push.PathKeep, body: body, kept: kept, authorization: authorization}, func(sign) {})
 	s.keeping.noteAnswer(try, err)
 	return err
 }

@@ -87,6 +87,22 @@ func TestASourceKeepsItsAgesHoweverLongItWaits(t *testing.T) {
 	})
 }
 
+func TestASourceKeepsItsAgesThoughItsRequestLiesUnread(t *testing.T) {
+	withFleet(t, 1, func(f *fleet) {
+		k, s, came := f.keepSources(), f.sender("show.secret"), time.Now()
+		source := ingest.KeptSource{Data: []byte("video"), Terms: "first", Came: came, Allowed: came.Add(-time.Minute)}
+		require.NoError(t, s.Keep(f.t.Context(), source))
+		f.gateways[0].set(behaviour{pausedUntil: time.Now().Add(9 * time.Second)})
+		require.NoError(t, s.Keep(f.t.Context(), source))
+		require.WithinDuration(t, came, k.kept[1].Came, 50*time.Millisecond)
+		require.WithinDuration(t, source.Allowed, k.kept[1].Allowed, 50*time.Millisecond)
+
+		k = f.keepSources() // The gateway has a new clock.
+		require.NoError(t, s.Keep(f.t.Context(), source))
+		require.WithinDuration(t, came, k.kept[0].Came, 50*time.Millisecond)
+	})
+}
+
 func TestAKeptSourceGoesPastADeadGatewayAndABacklogIsPaced(t *testing.T) {
 	withFleet(t, 2, func(f *fleet) {
 		k, s := f.keepSources(), f.sender("show.secret")

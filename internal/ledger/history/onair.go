@@ -14,14 +14,15 @@ import (
 const mostOnAir = 1000
 
 // OnAir says when a channel's newest broadcasts were on air, back to a number. They are in order, and each reconnection counts as one.
-func (s *Store) OnAir(channel *pb.Channel, from uint64) (broadcasts []*pb.ChannelOrders_Broadcast, _ error) {
+// stopped is when an order last ended one of them, or 0.
+func (s *Store) OnAir(channel *pb.Channel, from uint64) (broadcasts []*pb.ChannelOrders_Broadcast, stopped int64, _ error) {
 	if !s.isWhole() {
-		return nil, ErrCopying
+		return nil, 0, ErrCopying
 	}
 	if err := s.flush(func(r *pb.BroadcastRecord) bool {
 		return r.Channel == channel.Name && (r.Start != nil || r.State != nil)
 	}); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	prefix := prefixOf(channel.Name)
 	err := s.scan(func(c *bbolt.Cursor) {
@@ -36,9 +37,12 @@ func (s *Store) OnAir(channel *pb.Channel, from uint64) (broadcasts []*pb.Channe
 			if r.State.GetEndReason() != "" {
 				onAir.UntilUnixMs = r.State.HeardUnixMs
 			}
+			if r.State.GetEndReason() == "stopped" {
+				stopped = max(stopped, onAir.UntilUnixMs)
+			}
 			broadcasts = append(broadcasts, &pb.ChannelOrders_Broadcast{Number: r.Number, OnAir: onAir})
 		}
 	})
 	slices.Reverse(broadcasts)
-	return broadcasts, err
+	return broadcasts, stopped, err
 }

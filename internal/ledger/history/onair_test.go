@@ -17,15 +17,22 @@ func TestEachReconnectionIsOnAirFromItsOwnStart(t *testing.T) {
 		started(1, &pb.BroadcastRecord_Start{}), started(2, &pb.BroadcastRecord_Start{}), end,
 		started(3, &pb.BroadcastRecord_Start{CreationId: news.CreationId + 1}), started(4, &pb.BroadcastRecord_Start{Continues: 2}),
 	}, time.Now())
-	broadcasts, err := s.OnAir(news, 2)
+	broadcasts, stopped, err := s.OnAir(news, 2)
 	require.NoError(t, err)
+	require.Zero(t, stopped)
 	var got []string
 	for _, b := range broadcasts {
 		got = append(got, fmt.Sprint(b.Number, b.OnAir.FromUnixMs, b.OnAir.UntilUnixMs))
 	}
 	require.Equal(t, []string{"2 2000 2500", "4 4000 0"}, got)
 
+	end = ended(4, 6, "stopped")
+	end.State.HeardUnixMs = 4500
+	s.Merge([]*pb.BroadcastRecord{end}, time.Now())
+	_, stopped, _ = s.OnAir(news, 0)
+	require.EqualValues(t, 4500, stopped)
+
 	s.setWhole(false)
-	_, err = s.OnAir(news, 2)
+	_, _, err = s.OnAir(news, 2)
 	require.ErrorIs(t, err, ErrCopying)
 }

@@ -105,8 +105,9 @@ func (s *catalog) updateAccount(caller *moneyv1.Caller, r *pb.UpdateAccountReque
 			return Refuse(Unmet, "account %q still owes its workers %d; fund it, or pay that with `tombola fund approve`, first", a.Name, a.Arrears)
 		}
 		if a.Deleted = a.Deleted || r.Delete; r.Suspended != nil {
+			was := a.Suspended
 			a.Suspended = *r.Suspended
-			s.dateSuspension(a.Account)
+			s.dateSuspension(a.Account, was)
 		}
 		if r.GetSuspended() && s.upgraded {
 			a.Ends++

@@ -92,7 +92,13 @@ func (s *state) retryWaiting(byName bool) {
 
 // tryCarried with byName lets a suspension or a turn to private fall on whatever has its subject's name. All tries by running nodes are so.
 func (s *state) tryCarried(d *moneyv1.Decision, byName bool) CarryResult {
-	switch cmd := CommandOf(d); c := cmd.Change.(type) {
+	cmd := CommandOf(d)
+	// Kept sources are judged by the dates of a channel's orders. A namesake has had none of them until now.
+	if isOrder := ChannelNamed(cmd) != "" || cmd.GetUpdateAccount() != nil; isOrder && !byName && cmd.UnixMs > 0 && s.since(version.V9) {
+		defer func(now int64) { s.now = now }(s.now)
+		s.now = cmd.UnixMs
+	}
+	switch c := cmd.Change.(type) {
 	case *moneyv1.Command_WithdrawFunds, *moneyv1.Command_WithdrawEarnings:
 		return s.carryWithdrawal(s.withdrawalOf(d))
 	case *moneyv1.Command_UpdateFund:

@@ -182,6 +182,29 @@ func TestALeftOutChannelKeepsItsIDItsKeyAndItsLongerRetention(t *testing.T) {
 	})
 }
 
+func TestARestorePastAHoleForbidsNoSourceThatItsOrdersAllowed(t *testing.T) {
+	inSaga(t, func(s *saga) {
+		recorded := func() *pb.ChannelSettings {
+			return &pb.ChannelSettings{Recording: &pb.RecordingSettings{Automatic: new(true)}}
+		}
+		orders := func(name string) *pb.ChannelOrders {
+			return s.m.Retention(&pb.GetRetentionRequest{Account: "acme", Channel: name, CreationId: s.channel(name).CreationId, OrdersFromBroadcast: new(uint64(0))}).Orders
+		}
+		s.createChannel("lost", "first")
+		before := s.hole(func() { s.change(as("acme"), &pb.UpdateChannelRequest{Name: "lost", Settings: recorded()}) })
+		s.must(as("acme"), &pb.Channel{Name: "news", Account: "acme", StreamKeyHash: key("second"), Settings: recorded()})
+		s.change(as("acme"), &pb.UpdateChannelRequest{Name: "news", StreamKeyHash: key("third")})
+		was, lostSince := orders("news"), orders("lost").Recorded[0].FromUnixMs
+		s.unixMs += 60_000
+		s.restore(before)
+		require.True(t, orders("news").InDoubt)
+		s.change(admin, &pb.UpdateChannelRequest{Name: "lost", Settings: recorded()})
+		s.release()
+		require.Equal(t, was.String(), orders("news").String(), "a carried order keeps its date")
+		require.LessOrEqual(t, orders("lost").Recorded[0].FromUnixMs, lostSince)
+	})
+}
+
 func TestNoRecordingIsErasedBeforeTheRelease(t *testing.T) {
 	inSaga(t, func(s *saga) {
 		s.must(as("acme"), &pb.Channel{Name: "sport", Account: "acme", StreamKeyHash: key("first"), Settings: keptFor(1)})

@@ -34,14 +34,14 @@ const (
 // ClausesOf splits a decision.
 func ClausesOf(d *moneyv1.Decision) []Clause {
 	cmd := CommandOf(d)
-	s := splitter{of: d, caller: cmd.Caller}
+	s := splitter{of: d, caller: cmd.Caller, unixMs: cmd.UnixMs}
 	switch c := cmd.Change.(type) {
 	case *moneyv1.Command_UpdateAccount:
 		s.splitAccountUpdate(c.UpdateAccount)
 	case *moneyv1.Command_UpdateChannel:
 		s.splitChannelUpdate(c.UpdateChannel)
 	case *moneyv1.Command_CreateChannel:
-		s.add(Lasting, streamKeyOf+c.CreateChannel.Name, &moneyv1.Command{Caller: cmd.Caller, Change: c})
+		s.add(Lasting, streamKeyOf+c.CreateChannel.Name, &moneyv1.Command{Caller: cmd.Caller, UnixMs: s.unixMs, Change: c})
 	case *moneyv1.Command_RetireWorker:
 		s.add(Lasting, serviceOf+string(c.RetireWorker.Worker), &moneyv1.Command{Change: c})
 	case *moneyv1.Command_SetOperatorKey:
@@ -69,6 +69,7 @@ func lastingIf(lasts bool) ClauseKind {
 type splitter struct {
 	of      *moneyv1.Decision
 	caller  *moneyv1.Caller
+	unixMs  int64
 	clauses []Clause
 }
 
@@ -82,7 +83,7 @@ func (s *splitter) add(kind ClauseKind, setting string, cmd *moneyv1.Command) {
 func (s *splitter) splitAccountUpdate(r *pb.UpdateAccountRequest) {
 	add := func(kind ClauseKind, setting string, part *pb.UpdateAccountRequest) {
 		part.RequestId, part.Account = r.RequestId, r.Account
-		s.add(kind, setting, &moneyv1.Command{Caller: s.caller, Change: &moneyv1.Command_UpdateAccount{UpdateAccount: part}})
+		s.add(kind, setting, &moneyv1.Command{Caller: s.caller, UnixMs: s.unixMs, Change: &moneyv1.Command_UpdateAccount{UpdateAccount: part}})
 	}
 	if len(r.NewOwner) > 0 {
 		add(Replaceable, "owner of "+r.Account, &pb.UpdateAccountRequest{NewOwner: r.NewOwner, Reason: r.Reason})
@@ -124,7 +125,7 @@ func hasLimit(settings *pb.ChannelSettings) bool {
 func (s *splitter) splitChannelUpdate(r *pb.UpdateChannelRequest) {
 	add := func(kind ClauseKind, setting string, part *pb.UpdateChannelRequest) {
 		part.RequestId, part.Name = r.RequestId, r.Name
-		s.add(kind, setting, &moneyv1.Command{Caller: s.caller, Change: &moneyv1.Command_UpdateChannel{UpdateChannel: part}})
+		s.add(kind, setting, &moneyv1.Command{Caller: s.caller, UnixMs: s.unixMs, Change: &moneyv1.Command_UpdateChannel{UpdateChannel: part}})
 	}
 	if len(r.StreamKeyHash) > 0 {
 		add(Replaceable, streamKeyOf+r.Name, &pb.UpdateChannelRequest{StreamKeyHash: r.StreamKeyHash})

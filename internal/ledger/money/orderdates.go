@@ -31,12 +31,19 @@ func (s *catalog) dateOrders(old, changed *pb.Channel) {
 	if was != nil && was.UntilUnixMs != is.GetUntilUnixMs() {
 		changed.RecordedEarlier = appendDated(old.RecordedEarlier, was)
 	}
+	// Staff may be entering again what a restore has lost, and nothing tells since when that held.
+	if s.lineage.WithdrawalsHeld && IsRecorded(changed.Settings) && !IsRecorded(old.Settings) {
+		changed.RecordedEarlier = appendDated(changed.RecordedEarlier, &pb.Period{FromUnixMs: is.GetUntilUnixMs(), UntilUnixMs: s.now + 1})
+	}
 }
 
 // dateSuspension takes an account that has just been suspended, or resumed.
-func (s *catalog) dateSuspension(a *pb.Account) {
+func (s *catalog) dateSuspension(a *pb.Account, wasSuspended bool) {
 	if !s.since(version.V9) {
 		return
+	}
+	if wasSuspended && !isOpen(a.Suspensions) { // Version 8 left it undated.
+		a.Suspensions = appendDated(a.Suspensions, new(pb.Period))
 	}
 	if a.Suspended {
 		a.StoppedUnixMs = appendDated(a.StoppedUnixMs, s.now)
@@ -92,6 +99,9 @@ func suspensionsOf(c *pb.Channel, a *pb.Account) (all []*pb.Period) {
 		case !m.Suspended && isSuspended:
 			all[len(all)-1].UntilUnixMs = m.UnixMs
 		}
+	}
+	if a.Suspended && !isOpen(a.Suspensions) { // It is from version 8, and so from before any source that has a date.
+		all = append(all, new(pb.Period))
 	}
 	return append(all, a.Suspensions...)
 }

@@ -82,3 +82,21 @@ func TestNoStretchOfRecordingCoversASuspension(t *testing.T) {
 	require.EqualValues(t, 2000, stretches()[2].FromUnixMs-stretches()[1].UntilUnixMs)
 	require.Zero(t, stretches()[2].UntilUnixMs)
 }
+
+func TestAnAccountThatWasSuspendedUnderVersion8IsNotRecordedUntilItIsResumed(t *testing.T) {
+	inSaga(t, func(s *saga) {
+		s.goBackTo(8)
+		s.must(as("acme"), &pb.Channel{Name: "news", Account: "acme", StreamKeyHash: key("first"), Settings: &pb.ChannelSettings{Recording: &pb.RecordingSettings{Automatic: new(true)}}})
+		s.must(admin, &pb.UpdateAccountRequest{RequestId: s.id(), Account: "acme", Suspended: new(true)})
+		s.goBackTo(9)
+		stretches := func() []*pb.Period {
+			return s.m.Retention(&pb.GetRetentionRequest{Account: "acme", Channel: "news", CreationId: s.channel("news").CreationId, OrdersFromBroadcast: new(uint64(0))}).Orders.Recorded
+		}
+		require.Empty(t, stretches())
+		s.unixMs += 60_000
+		resumed := s.unixMs
+		s.must(admin, &pb.UpdateAccountRequest{RequestId: s.id(), Account: "acme", Suspended: new(false)})
+		require.Len(t, stretches(), 1)
+		require.GreaterOrEqual(t, stretches()[0].FromUnixMs, resumed)
+	})
+}

@@ -104,6 +104,7 @@ func (m *Machine) Retention(r *pb.GetRetentionRequest) *pb.GetRetentionResponse 
 		retention.SenderTerms, retention.Cell = terms[:], c.Cell
 		if r.OrdersFromBroadcast != nil && c.CreationId == r.CreationId && m.format >= version.V9 {
 			retention.Orders = ordersOf(c, account)
+			retention.Orders.InDoubt = m.lineage.WithdrawalsHeld
 		}
 	case (m.catalog.hasHadCreation(c, r.CreationId) || slices.Contains(c.AdoptedCreations, r.CreationId) || m.catalog.wasDeletedSinceRestore(c)) && !m.lineage.WithdrawalsHeld:
 		retention.State = pb.GetRetentionResponse_STATE_DELETED

@@ -8,7 +8,7 @@ const (
 	HeaderKeep = "Tombola-Keep"
 	// KeepNothing is that value.
 	KeepNothing = "nothing"
-	// HeaderKeepAges goes with a request for PathKeep. It has two numbers of milliseconds, with a space between:
+	// HeaderKeepAges goes with a request for PathKeep, and so does HeaderClock. It has two numbers of milliseconds, with a space between:
 	// since the source's last byte came, and since its sender was last known to have the right to broadcast.
 	HeaderKeepAges = "Tombola-Keep-Ages"
 	// HeaderKeepUpload goes with one that was cut from an upload. It is a number that names that part of the file.

@@ -19,7 +19,7 @@ const (
 )
 
 const (
-	// HeaderClock is a Reading: the present in a reply, or in a request that begins with a Header.
+	// HeaderClock is a Reading: the present in a reply, or in a request that begins with a Header or is for PathKeep.
 	HeaderClock = "Tombola-Clock"
 	// HeaderMisdated comes with a refusal whose only cause is a Reading of another process's clock.
 	HeaderMisdated = "Tombola-Misdated"

@@ -35,6 +35,8 @@ const (
 	// keepAtEnd is for a source past the end of the last recording, and homeless for one that none has a place for. The next recording may yet take either.
 	keepAtEnd
 	homeless
+	// unjudged is for one that seems forbidden to a ledger which may lack some orders.
+	unjudged
 )
 
 // A judge has one channel's recordings as of one moment.

@@ -200,7 +200,7 @@ func (k *Keeper) settleSome(ctx context.Context, now *v1.GetRetentionResponse, s
 			}
 		case wait, keepAtEnd:
 			waiting[p.home.Manifest.ID]++
-		case homeless:
+		case homeless, unjudged:
 		}
 	}
 	return nil
@@ -213,6 +213,9 @@ func (k *Keeper) place(j *judge, now *v1.GetRetentionResponse, h *held) (placing
 	case !h.isDated():
 		return j.placeUndated(&h.Statement.Source, k.disk.checkTerms(h, now))
 	case h.isForbidden(now.Orders), k.forbidden.asFirstTry(h.Header).isForbidden(now.Orders):
+		if now.Orders.InDoubt {
+			return placing{verdict: unjudged}, nil
+		}
 		return placing{verdict: discard}, nil
 	}
 	return j.place(&h.Statement.Source, h.Dates)
@@ -220,7 +223,7 @@ func (k *Keeper) place(j *judge, now *v1.GetRetentionResponse, h *held) (placing
 
 // afterPatience makes a verdict final once no next recording has come for the source.
 func (k *Keeper) afterPatience(h *held, v verdict) verdict {
-	switch waited := k.disk.calmFor(h, v != wait && !k.Recorder.NextIsDue(h.Channel)); {
+	switch waited := k.disk.calmFor(h, v != wait && v != unjudged && !k.Recorder.NextIsDue(h.Channel)); {
 	case v == homeless && waited >= homelessPatience && !h.isDated():
 		return discard // The last release could not read a recording of its own.
 	case v == keepAtEnd && waited >= endPatience, v == homeless && waited >= homelessPatience:

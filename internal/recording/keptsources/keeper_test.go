@@ -198,6 +198,25 @@ func TestADeletedChannelsSourcesLeaveTheDiskAndALostOnesAreStored(t *testing.T) 
 	}
 }
 
+func TestNoSourceIsDiscardedOnTheWordOfALedgerThatMayLackOrders(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, dir := newWorld(t), t.TempDir()
+		k := w.openKeeper(dir, 1<<20)
+		w.orders = &v1.ChannelOrders{InDoubt: true}
+		w.giveDated(w.dated(segment{broadcast: 1, position: 1}), k)
+		for range 3 {
+			w.settle(k)
+			time.Sleep(time.Hour)
+		}
+		require.NotEmpty(t, filesIn(dir))
+		require.Empty(t, w.stored())
+		w.orders.InDoubt = false
+		w.settle(k)
+		require.Empty(t, filesIn(dir))
+		require.Empty(t, w.stored())
+	})
+}
+
 func TestASourceIsReportedAsDroppedOnlyIfEveryRecorderDroppedIt(t *testing.T) {
 	w := newWorld(t)
 	w.record("1gg1")

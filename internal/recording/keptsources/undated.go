@@ -8,7 +8,7 @@ import (
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 )
 
-// This file has the rules for sources that came while version 8 was active, whose orders have no dates. It can go with that version.
+// This file has the rules for sources that have no dates: those that came while version 8 was active, or from a sender of that release. It can go with that version.
 // Such a source has its sender's terms. If the ledger still had those after it came, no order was before it.
 
 // A second file with this suffix has the date at which the ledger confirmed the source's terms.
