@@ -659,6 +659,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Idle workers that overstated their capacity closed admission](bugs/overload/idle-worker-closes-admission.md)
 - [Strangers on a gateway's link port took 1 GiB](bugs/overload/link-port-memory.md)
 - [An account with a low rate cap had other accounts refused](bugs/overload/low-cap-closes-admission.md)
+- [A narrow link in the other zone made gaps at healthy gateways](bugs/overload/narrow-link-in-the-other-zone-makes-gaps.md)
 - [One address could take every HTTPS handshake](bugs/overload/one-address-takes-handshakes.md)
 - [One stall was taken for a full link, and remembered for minutes](bugs/overload/one-stall-is-taken-for-a-full-link.md)
 - [An encoder's segment could be refused for memory after it was mostly paid for](bugs/overload/paid-segment-refused-for-memory.md)
@@ -779,6 +780,8 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Gateways went on using revoked recorders](bugs/recording/gateways-use-revoked-recorders.md)
 - [A hung folder stopped a live recording's playlist](bugs/recording/hung-folder.md)
 - [A ledger node took its ignorance of a recorder for an empty spool](bugs/recording/ignorance-taken-for-an-empty-spool.md)
+- [A kept source was dated by when its request was read](bugs/recording/kept-source-is-dated-when-it-is-read.md)
+- [Video was kept after an order, where the last release had a part](bugs/recording/last-releases-orders-and-senders-have-no-dates.md)
 - [A late answer led a recorder into a deleted recording](bugs/recording/late-answer-and-a-deletion.md)
 - [A call that arrived late let a node grant a lease early](bugs/recording/late-call-granted-a-lease-early.md)
 - [An order after an outage discarded its kept sources](bugs/recording/later-order-discards-kept-sources.md)
@@ -895,6 +898,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A restore lost open disputes and convictions' evidence](bugs/restores/restore-loses-evidence.md)
 - [A restore lost the history of broadcasts](bugs/restores/restore-loses-the-history-of-broadcasts.md)
 - [A restore lost the events that were waiting](bugs/restores/restore-loses-waiting-events.md)
+- [A restore past a hole destroyed the outage's kept sources](bugs/restores/restore-past-a-hole-destroys-kept-sources.md)
 - [A restore put back engines, caps and settings in silence](bugs/restores/restore-reverts-engines-and-caps.md) *(replaced)*
 - [After a restore, a cheat's payers got no refund](bugs/restores/restore-shrinks-refund.md) *(replaced)*
 - [A node that missed a restore joined it, and the ledger split](bugs/restores/restore-splits-ledger.md)
