@@ -118,6 +118,20 @@ func TestLostAndDamagedSoundPutsNoneAfterItOutOfSync(t *testing.T) {
 	}
 }
 
+// Chromium sends that once it has heard of lost packets, if it is allowed to.
+func TestOpusWithErrorCorrectionIsNotGarbled(t *testing.T) {
+	tier.System(t)
+	original := ffmpeg(t, nil, "-f lavfi -i aevalsrc=0.3*sin(2*PI*t*(500+50*t)):s=48000:d=4 -ac 2 -c:a libopus -b:a 128k -fec 1 -packet_loss 20 -application voip -f mpegts")
+	pcm := ffmpeg(t, mpegts.Write(0, nil, convert(t, messagesOf(t, original))), "-f mpegts -i - -ss 2.5 -t 1 -ac 1 -f s16le")
+	periods := 0
+	for i := 3; i < len(pcm); i += 2 {
+		if int8(pcm[i-2]) < 0 && int8(pcm[i]) >= 0 {
+			periods++
+		}
+	}
+	require.InDelta(t, 800, periods, 5, "the pitch rises by 100 Hz a second")
+}
+
 func TestAChangeOfLayoutOrRateMovesNoSound(t *testing.T) {
 	tier.System(t)
 	var messages []message

@@ -42,7 +42,7 @@ func readHeader(codec mpegts.Codec, data []byte) header {
 	case mpegts.Opus:
 		const longest = 120 * 48
 		if samples := opus.PacketDuration2(data); samples <= longest {
-			return newHeader(format{"A_OPUS", 48000, 2}, len(data), int(samples))
+			return newHeader(format{opusCodec, 48000, 2}, len(data), int(samples))
 		}
 	case mpegts.AC3:
 		return readAC3(data)

@@ -20,6 +20,7 @@ const (
 	idCluster, idTimestamp, idSimpleBlock    = "\x1f\x43\xb6\x75", "\xe7", "\xa3"
 
 	audioTrackType = 2
+	opusCodec      = "A_OPUS"
 	// blockHead is track 1, no offset from the cluster's time, and the flag of a keyframe.
 	blockHead = "\x81\x00\x00\x80"
 	// opusHead is stereo at 48 kHz, with nothing to skip.
@@ -38,7 +39,7 @@ func number(id string, value uint64) []byte {
 
 func matroskaHead(f format) []byte {
 	var private []byte
-	if f.codec == "A_OPUS" {
+	if f.codec == opusCodec {
 		private = element(idCodecPrivate, []byte(opusHead))
 	}
 	return slices.Concat(

@@ -42,7 +42,7 @@ type stamp struct {
 
 func startRun(launcher Launcher, f format) (*run, error) {
 	ctx, kill := context.WithCancel(context.Background())
-	input, output, err := launcher.Start(ctx)
+	input, output, err := launcher.Start(ctx, f.codec == opusCodec)
 	if err != nil {
 		kill()
 		return nil, err

@@ -38,7 +38,7 @@ var (
 
 // A Launcher starts processes. See engine.SoundConverter for what each takes and gives.
 type Launcher interface {
-	Start(context.Context) (input io.WriteCloser, output io.ReadCloser, err error)
+	Start(ctx context.Context, opus bool) (input io.WriteCloser, output io.ReadCloser, err error)
 }
 
 // A Converter is for one goroutine at a time, on which it calls its functions.

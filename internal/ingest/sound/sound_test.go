@@ -30,7 +30,7 @@ type fakeLauncher struct {
 	started int
 }
 
-func (l *fakeLauncher) Start(ctx context.Context) (io.WriteCloser, io.ReadCloser, error) {
+func (l *fakeLauncher) Start(ctx context.Context, _ bool) (io.WriteCloser, io.ReadCloser, error) {
 	input, toInput := io.Pipe()
 	fromOutput, output := io.Pipe()
 	context.AfterFunc(ctx, func() { input.Close(); output.Close() })
@@ -148,7 +148,7 @@ func TestOnlyTheOddFramesAreDropped(t *testing.T) {
 
 type missingLauncher struct{}
 
-func (missingLauncher) Start(context.Context) (io.WriteCloser, io.ReadCloser, error) {
+func (missingLauncher) Start(context.Context, bool) (io.WriteCloser, io.ReadCloser, error) {
 	return nil, nil, errors.New("no ffmpeg")
 }
 

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"os"
@@ -28,6 +29,7 @@ type ffmpeg struct {
 	memoryBytes uint64
 	layout      layout
 	turns       *turns.Queue
+	hasLibopus  bool
 	// tunables are added to glibc's, and preload has the stubs for unused libraries.
 	tunables string
 	preload  []*os.File
@@ -48,7 +50,8 @@ func newFFmpeg() (*ffmpeg, error) {
 		return nil, fmt.Errorf("%w; ffmpeg would take a refused allocation for damage, and its output could convict this worker", err)
 	}
 	f := &ffmpeg{path: path, timeout: 30 * time.Second, memoryBytes: 1 << 30, layout: overPipes, turns: turns.New(float64(runtime.GOMAXPROCS(0)))}
-	if f.hasThreads() {
+	version := f.versionText()
+	if f.hasLibopus = bytes.Contains(version, []byte("--enable-libopus")); hasThreads(version) {
 		f.layout = oneProcess
 	}
 	return f, nil
@@ -57,19 +60,24 @@ func newFFmpeg() (*ffmpeg, error) {
 // formatVersion is the surest sign of a version, since a build from git has no number of its own.
 var formatVersion = regexp.MustCompile(`libavformat +(\d+)\.`)
 
-func (f *ffmpeg) hasThreads() bool {
+func hasThreads(version []byte) bool {
 	const ofVersion7 = 61
-	ctx, cancel := context.WithTimeout(context.Background(), f.timeout)
-	defer cancel()
-	cmd := exec.CommandContext(ctx, f.path, "-version")
-	cmd.Env = f.environment()
-	output, _ := cmd.Output() // A program that does not run is reported when it is traced.
-	match := formatVersion.FindSubmatch(output)
+	match := formatVersion.FindSubmatch(version)
 	if match == nil {
 		return false
 	}
 	major, _ := strconv.Atoi(string(match[1]))
 	return major >= ofVersion7
+}
+
+// versionText also has the options with which the program was built.
+func (f *ffmpeg) versionText() []byte {
+	ctx, cancel := context.WithTimeout(context.Background(), f.timeout)
+	defer cancel()
+	cmd := exec.CommandContext(ctx, f.path, "-version")
+	cmd.Env = f.environment()
+	output, _ := cmd.Output() // A program that does not run is reported when it is traced.
+	return output
 }
 
 // Start implements Engine.

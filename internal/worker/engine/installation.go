@@ -23,8 +23,8 @@ var ErrReplaced = errors.New("ffmpeg or one of its libraries has been replaced")
 // under musl is part of the loader. A recipe that uses another library must add it here.
 var mediaLibrary = regexp.MustCompile(`^(libav(codec|filter|format|util)|libswscale|libx264|libm|ld-musl)[.-]`)
 
-// usedLibrary also matches the rest of ffmpeg's own, and those of the C and C++ languages. No other is loaded for a job.
-var usedLibrary = regexp.MustCompile(mediaLibrary.String() + `|^(lib(avdevice|swresample|postproc|c|mvec|dl|rt|pthread|atomic|gcc_s|stdc\+\+)[.-]|ld-)`)
+// usedLibrary also matches the rest of ffmpeg's own, the decoder of Opus, and those of the C and C++ languages. No other is loaded for a job.
+var usedLibrary = regexp.MustCompile(mediaLibrary.String() + `|^(lib(avdevice|swresample|postproc|opus|c|mvec|dl|rt|pthread|atomic|gcc_s|stdc\+\+)[.-]|ld-)`)
 
 var anyLibrary = regexp.MustCompile(`\.so\b`)
 
