@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -117,7 +118,11 @@ func TestABrowserGoesLiveFromItsCamera(t *testing.T) {
 
 	camera := openCamera(t, node.CameraURL("studio.wrong"), "320x180")
 	camera.shows("#status", "Off air: not authorized")
-	camera.eval(fmt.Sprintf(`document.getElementById("key").value = %q`, c.StreamKey))
+	camera.eval(fmt.Sprintf(`document.getElementById("key").value = "“%s”"`, c.StreamKey))
+	camera.click("#button")
+	camera.shows("#status", "Off air: .*curly quote")
+	camera.eval(fmt.Sprintf(`location.hash = %q`, c.StreamKey))
+	camera.matches(`document.getElementById("key").value`, "^"+c.StreamKey)
 	camera.click("#button")
 	camera.shows("#status", "On air")
 	awaitSegments(t, c.channel, 2)
@@ -127,6 +132,7 @@ func TestABrowserGoesLiveFromItsCamera(t *testing.T) {
 	old := node.Process()
 	takeOver(t, node)
 	awaitSegments(t, c.channel, 8)
+	camera.eval(`document.getElementById("key").value = ""`) // Stop needs no key.
 	camera.click("#button")
 	listed := sources(t, c.channel, "240p")
 	for _, s := range listed {
@@ -140,10 +146,20 @@ func TestABrowserGoesLiveFromItsCamera(t *testing.T) {
 	n.tombola("verify", c.PlaylistURL).ok()
 	awaitRetired(t, old)
 
+	camera.eval(fmt.Sprintf(`document.getElementById("key").value = %q`, c.StreamKey))
 	camera.click("#button")
 	awaitSegments(t, c.channel, len(listed)+1)
+	successor := takeOver(t, node)
 	n.tombola("channel", "end", "studio").ok()
-	camera.shows("#status", "Off air: .+")
+	camera.shows("#status", "Off air: .*was ended")
+
+	camera.click("#button")
+	camera.shows("#status", "On air")
+	successor.Signal(syscall.SIGSTOP)
+	camera.shows("#status", "Nothing is reaching|Connecting again")
+	successor.Signal(syscall.SIGCONT)
+	camera.eval(`window.lens = document.getElementById("preview").srcObject.getVideoTracks()[0], lens.stop(), lens.dispatchEvent(new Event("ended"))`)
+	camera.shows("#status", "Off air: The camera was")
 }
 
 // noteFlashes has a page keep, in flashes, when its video showed each, by the machine's clock in seconds.

@@ -50,11 +50,14 @@ func settingsFor(port ice.UDPMux) (settings webrtc.SettingEngine) {
 type peer struct {
 	*webrtc.PeerConnection
 	arrivals chan arrival
+	heard    *whileHeard
 }
 
 // newPeer calls end when the connection is over. Its tracks are read until ctx ends.
 func newPeer(ctx context.Context, settings webrtc.SettingEngine, o offer, end func(cause error)) (*peer, error) {
 	engine, interceptors := new(webrtc.MediaEngine), new(interceptor.Registry)
+	heard := new(whileHeard)
+	interceptors.Add(heard)
 	var err error
 	for _, codec := range o.video {
 		err = errors.Join(err, engine.RegisterCodec(codec, webrtc.RTPCodecTypeVideo))
@@ -73,7 +76,7 @@ func newPeer(ctx context.Context, settings webrtc.SettingEngine, o offer, end fu
 	if err != nil {
 		return nil, err
 	}
-	p := &peer{connection, make(chan arrival, queuedArrivals)}
+	p := &peer{connection, make(chan arrival, queuedArrivals), heard}
 	p.OnTrack(func(track *webrtc.TrackRemote, receiver *webrtc.RTPReceiver) {
 		go p.readReports(ctx, track, receiver)
 		p.readPackets(ctx, track)
@@ -112,6 +115,7 @@ func (p *peer) answer(ctx context.Context, o offer) ([]byte, error) {
 }
 
 func (p *peer) deliver(ctx context.Context, a arrival) {
+	p.heard.note()
 	select {
 	case p.arrivals <- a:
 	case <-ctx.Done():
