@@ -11,6 +11,7 @@ import (
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/gateway/budget"
 	"github.com/tombola-live/tombola/internal/ingest/ports"
+	"github.com/tombola-live/tombola/internal/ingest/whip"
 	"github.com/tombola-live/tombola/internal/transport/certfile"
 	"github.com/tombola-live/tombola/internal/transport/proxies"
 	"github.com/tombola-live/tombola/internal/zones"
@@ -123,7 +124,7 @@ func (c *Config) ports() ports.Config {
 }
 
 // listen binds the TCP ports.
-func (c *Config) listen(listen func(address string) (net.Listener, error)) (_ *ports.Ports, err error) {
+func (c *Config) listen(listen func(address string) (net.Listener, error), sessions *whip.SessionURLs) (_ *ports.Ports, err error) {
 	wanted := c.ports()
 	if wanted.Balancers, err = proxies.Parse("ingest.proxy_protocol_from", c.ProxyProtocolFrom); err != nil {
 		return nil, err
@@ -133,7 +134,7 @@ func (c *Config) listen(listen func(address string) (net.Listener, error)) (_ *p
 			return nil, err
 		}
 	}
-	wanted.WHIP = ports.WHIP{Address: c.WHIP, TLS: wanted.TLS, Media: c.whipMedia, Pages: web.Camera()}
+	wanted.WHIP = ports.WHIP{Address: c.WHIP, TLS: wanted.TLS, Media: c.whipMedia, Sessions: sessions, Pages: web.Camera()}
 	return ports.ListenTCP(wanted, listen)
 }
 

@@ -22,6 +22,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ingest/gatelink"
 	"github.com/tombola-live/tombola/internal/ingest/ports"
+	"github.com/tombola-live/tombola/internal/ingest/whip"
 	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/internal/process/handover"
 	"github.com/tombola-live/tombola/internal/process/pace"
@@ -33,16 +34,17 @@ import (
 const askEvery, askTimeout = time.Second, 3 * time.Second
 
 type node struct {
-	config   Config
-	name     string
-	ledger   *client.Client
-	gateways *gatelink.Client
-	server   *ingest.Server
-	sockets  *handover.Ports
-	probe    ops.Probe
-	cores    cores.Governor
-	reach    reach
-	machine  machine
+	config Config
+	// run tells this process from others of its name.
+	name, run string
+	ledger    *client.Client
+	gateways  *gatelink.Client
+	server    *ingest.Server
+	sockets   *handover.Ports
+	probe     ops.Probe
+	cores     cores.Governor
+	reach     reach
+	machine   machine
 	// mustList says that the ledger's record is out of date: it may have a predecessor's addresses, or lack that the process is draining.
 	mustList, showsDraining atomic.Bool
 }
@@ -67,7 +69,9 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer stopOps()
-	bound, err := config.listen(n.sockets.Listen)
+	sessions := whip.NewSessionURLs(n.run, n.gateways.PassOn)
+	n.gateways.OnSessionRequest = sessions.Answer
+	bound, err := config.listen(n.sockets.Listen, sessions)
 	if err != nil {
 		return err
 	}
@@ -96,7 +100,7 @@ func open(config Config) (*node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &node{config: config, name: id.Certificate.Name, sockets: sockets, ledger: client.New(network, id), gateways: gatelink.NewClient(network.Key, id)}
+	n := &node{config: config, name: id.Certificate.Name, run: rand.Text(), sockets: sockets, ledger: client.New(network, id), gateways: gatelink.NewClient(network.Key, id)}
 	// The rest of the memory is for connections to gateways, and for garbage.
 	n.server = ingest.NewServerWithin(n.gateways, budget.New(config.MemoryMB<<20/4*3))
 	n.server.Memory.Role, n.server.Memory.Reclaim = "ingest", n.server.ShedOldest
@@ -154,9 +158,9 @@ func (n *node) serveEncoders(ctx, life context.Context, bound *ports.Ports) erro
 
 // checkIn tells the gateways of this process every second, until ctx ends.
 func (n *node) checkIn(ctx context.Context) {
-	run, started := rand.Text(), n.server.Arrival()
+	started := n.server.Arrival()
 	describe := func() gatelink.CheckIn {
-		return gatelink.CheckIn{Run: run, Location: n.config.Location, Encoders: n.server.Limits.Encoders(), SleptMs: n.server.Unread(started).Milliseconds()}
+		return gatelink.CheckIn{Run: n.run, Location: n.config.Location, Encoders: n.server.Limits.Encoders(), SleptMs: n.server.Unread(started).Milliseconds()}
 	}
 	go pace.Repeat(ctx, askEvery, func() { n.gateways.Announce(ctx, describe()) })
 	// A process whose last word is that it has encoders is taken to have been lost with them.

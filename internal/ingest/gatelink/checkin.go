@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/version"
 )
 
@@ -25,30 +26,49 @@ func (c *Client) CheckIn(ctx context.Context, process CheckIn) error {
 	return err
 }
 
-// Announce checks in at every gateway, and only times their answers. So no gateway's failure hides the process, and each can explain its own channels.
+// Announce checks in at every gateway, times their answers, and answers the requests that those bring.
+// So no gateway's failure hides the process, and each can explain its own channels.
 func (c *Client) Announce(ctx context.Context, process CheckIn) {
-	ctx, cancel := context.WithTimeout(ctx, announceTimeout)
-	defer cancel()
 	c.mu.Lock()
 	targets := c.targets
 	c.mu.Unlock()
-	body, _ := json.Marshal(envelope[CheckIn]{c.ownRoute, process}) // Text and numbers always encode.
 	var telling sync.WaitGroup
 	took := make([]time.Duration, len(targets))
 	for i, t := range targets {
-		request, err := http.NewRequestWithContext(ctx, http.MethodPost, t.forSender().Base+string(callCheckIn), bytes.NewReader(body))
-		if err != nil {
-			continue
-		}
 		telling.Go(func() {
-			asked := time.Now()
-			if response, err := c.http.Do(request); err == nil {
-				took[i] = max(time.Since(asked), 1)
-				_, _ = io.Copy(io.Discard, response.Body)
-				response.Body.Close()
+			var reply checkedIn
+			if reply, took[i] = c.announceAt(ctx, t, process); len(reply.Requests) == 0 || c.OnSessionRequest == nil {
+				return
 			}
+			again := process
+			again.Answers = map[string]ingest.SessionAnswer{}
+			for key, request := range reply.Requests {
+				again.Answers[key] = c.OnSessionRequest(request)
+			}
+			c.announceAt(ctx, t, again)
 		})
 	}
 	telling.Wait()
 	c.noteRoundTrips(targets, took)
+}
+
+// announceAt returns zeros if the gateway does not answer.
+func (c *Client) announceAt(ctx context.Context, t Target, process CheckIn) (reply checkedIn, took time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, announceTimeout)
+	defer cancel()
+	body, _ := json.Marshal(envelope[CheckIn]{c.ownRoute, process}) // Text and numbers always encode.
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, t.forSender().Base+string(callCheckIn), bytes.NewReader(body))
+	if err != nil {
+		return reply, 0
+	}
+	asked := time.Now()
+	response, err := c.http.Do(request)
+	if err != nil {
+		return reply, 0
+	}
+	defer response.Body.Close()
+	took = max(time.Since(asked), 1)
+	body, _ = io.ReadAll(response.Body)
+	_ = json.Unmarshal(body, &reply) // A refusal brings no requests.
+	return reply, took
 }

@@ -31,17 +31,18 @@ type nothing struct{}
 
 // The first few are the methods of ingest.Pipeline.
 const (
-	callAuthorize    call[ingest.Request, authorized]            = "/call/authorize"
-	callPassphrase   call[string, string]                        = "/call/passphrase"
-	callAdmit        call[start, uint64]                         = "/call/admit"
-	callPreview      call[preview, nothing]                      = "/call/preview"
-	callStart        call[start, started]                        = "/call/start"
-	callEnd          call[end, nothing]                          = "/call/end"
-	callReadPlaylist call[string, outline]                       = "/call/playlist"
-	callAbort        call[[]byte, nothing]                       = "/call/abort"
-	callWelcome      call[string, nothing]                       = "/call/welcome"
-	callHealth       call[map[string]ingest.HealthNews, nothing] = "/call/health"
-	callCheckIn      call[CheckIn, checkedIn]                    = "/call/check-in"
+	callAuthorize    call[ingest.Request, authorized]                  = "/call/authorize"
+	callPassphrase   call[string, string]                              = "/call/passphrase"
+	callAdmit        call[start, uint64]                               = "/call/admit"
+	callPreview      call[preview, nothing]                            = "/call/preview"
+	callStart        call[start, started]                              = "/call/start"
+	callEnd          call[end, nothing]                                = "/call/end"
+	callReadPlaylist call[string, outline]                             = "/call/playlist"
+	callAbort        call[[]byte, nothing]                             = "/call/abort"
+	callWelcome      call[string, nothing]                             = "/call/welcome"
+	callHealth       call[map[string]ingest.HealthNews, nothing]       = "/call/health"
+	callCheckIn      call[CheckIn, checkedIn]                          = "/call/check-in"
+	callRelay        call[ingest.SessionRequest, ingest.SessionAnswer] = "/call/relay"
 )
 
 // IsCheckIn reports whether a request only says that an ingest process is alive.
@@ -164,9 +165,13 @@ type CheckIn struct {
 	// SleptMs is how long it has been paused, in all.
 	SleptMs  int64          `json:"slept_ms,omitempty"`
 	Location zones.Location `json:"location,omitzero"`
+	// Answers are to the requests that the last check-in was given.
+	Answers map[string]ingest.SessionAnswer `json:"answers,omitempty"`
 }
 
 type checkedIn struct {
 	// Version is the highest that both ends know.
 	Version uint32 `json:"version"`
+	// Requests have come to other processes, for sessions of this one.
+	Requests map[string]ingest.SessionRequest `json:"requests,omitempty"`
 }

@@ -46,7 +46,7 @@ func TestNoFieldOfTheLinkIsRenamedOrRetyped(t *testing.T) {
 	require.NoError(t, err)
 	fields := slices.Concat(
 		fieldsOf(callAuthorize), fieldsOf(callPassphrase), fieldsOf(callAdmit), fieldsOf(callPreview), fieldsOf(callStart), fieldsOf(callEnd),
-		fieldsOf(callReadPlaylist), fieldsOf(callAbort), fieldsOf(callWelcome), fieldsOf(callHealth), fieldsOf(callCheckIn))
+		fieldsOf(callReadPlaylist), fieldsOf(callAbort), fieldsOf(callWelcome), fieldsOf(callHealth), fieldsOf(callCheckIn), fieldsOf(callRelay))
 	require.Equal(t, string(pinned), strings.Join(fields, "\n")+"\n", "add a line for a new field, and change none that a release has")
 }
 

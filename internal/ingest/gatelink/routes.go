@@ -59,6 +59,9 @@ func (t Target) forSender() pushclient.Target {
 
 // A Client sends any number of channels to the gateways. It is safe for concurrent use.
 type Client struct {
+	// OnSessionRequest, if set, answers those that other processes pass on. Set it before the first Announce.
+	OnSessionRequest func(ingest.SessionRequest) ingest.SessionAnswer
+
 	http *http.Client
 	// ownRoute takes the place of a channel's name in calls that are about the whole process.
 	ownRoute string

@@ -49,6 +49,8 @@ type Server struct {
 	CheckCell func(channel string) error
 	// Health fails while the gateway is cut off. An ingest process that reaches only such gateways is cut off too.
 	Health func() error
+
+	relay relay
 }
 
 // Handler serves the paths under Prefix, behind a transport.Server, and passes all others to next.
@@ -66,6 +68,7 @@ func (s *Server) Handler(next http.Handler) http.Handler {
 	serve(s, link, callWelcome, noAnswer(s.Gateway.Welcome))
 	serve(s, link, callHealth, noAnswer(s.mergeHealth))
 	serve(s, link, callCheckIn, s.checkIn)
+	serve(s, link, callRelay, s.relay.pass)
 	link.HandleFunc("POST "+pathReports, reportlink.Handler(s.Intake))
 
 	mux := http.NewServeMux()
@@ -234,8 +237,9 @@ func (s *Server) mergeHealth(_ context.Context, channels map[string]ingest.Healt
 
 func (s *Server) checkIn(ctx context.Context, c CheckIn) (checkedIn, error) {
 	s.OnCheckIn(transport.PeerOf(ctx).Name, c)
+	requests := s.relay.checkIn(c)
 	if err := s.Health(); err != nil {
 		return checkedIn{}, fmt.Errorf("%w: %w", ingest.ErrUnavailable, err)
 	}
-	return checkedIn{min(transport.VersionKnown(ctx), version.Newest)}, nil
+	return checkedIn{min(transport.VersionKnown(ctx), version.Newest), requests}, nil
 }

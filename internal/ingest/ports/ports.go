@@ -101,7 +101,9 @@ func (p *Ports) Serve(ctx context.Context, s *ingest.Server) error {
 		serving.Go(func() error { return srt.Serve(ctx, s, p.srt) })
 	}
 	if p.media != nil {
-		serving.Go(func() error { return whip.Serve(ctx, s, p.offers, p.media, p.config.WHIP.Pages) })
+		serving.Go(func() error {
+			return whip.Serve(ctx, s, p.offers, p.media, p.config.WHIP.Sessions, p.config.WHIP.Pages)
+		})
 	}
 	<-ctx.Done()
 	return serving.Wait()

@@ -21,6 +21,8 @@ type WHIP struct {
 	TLS     *tls.Config
 	// Media has the addresses at which senders reach the UDP port.
 	Media []netip.AddrPort
+	// Sessions answer at the URLs of this process's, and pass on requests for others'.
+	Sessions *whip.SessionURLs
 	// Pages are served beside the endpoint.
 	Pages http.Handler
 }

@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
 func TestASessionsURLAnswersAtTheProcessThatHasTakenOver(t *testing.T) {
@@ -31,10 +29,10 @@ func TestASessionsURLAnswersAtTheProcessThatHasTakenOver(t *testing.T) {
 	require.Contains(t, cause, "check that its UDP reaches")
 
 	other := strings.Repeat("A", 26)
-	for _, unknown := range []string{lost[:len(lost)-len(other)] + other, sessionsPath + other + "-" + other} {
-		response, _ := successor.call("GET", unknown, "", "", "")
-		require.Equal(t, http.StatusNotFound, response.StatusCode)
-	}
+	response, _ := successor.call("GET", lost[:len(lost)-len(other)]+other, "", "", "")
+	require.Equal(t, http.StatusNotFound, response.StatusCode)
+	response, _ = successor.call("GET", sessionsPath+other+"-"+other, "", "", "")
+	require.Equal(t, http.StatusServiceUnavailable, response.StatusCode, "a process that is not heard from may only be cut off")
 }
 
 func TestAProcessThatHasHandedOverTakesNoOffer(t *testing.T) {
@@ -76,9 +74,6 @@ func TestThePortCanBeBoundAgainBesideAPredecessorsSenders(t *testing.T) {
 // Two processes that have not handed over are as far apart as two machines.
 func TestASessionsURLAnswersAtAnotherMachineBehindItsBalancer(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "no such session") {
-		return
-	}
 	response, _ := serve(t, 1<<30).call("POST", Path, "good.key", sdpType, goodOffer)
 	response, text := serve(t, 1<<30).call("DELETE", response.Header.Get("Location"), "", "", "")
 	require.Equal(t, http.StatusOK, response.StatusCode, text)

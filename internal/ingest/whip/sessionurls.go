@@ -4,29 +4,27 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"io"
-	"log/slog"
-	"net"
 	"net/http"
 	"regexp"
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/tombola-live/tombola/internal/ingest"
-	"github.com/tombola-live/tombola/internal/process/crash"
 )
 
-// This file answers at sessions' URLs. After a hand-over, a session stays in a process that no longer has the port.
-// So its id begins with a name of that process, which then takes such requests from its successors, on a socket of that name.
+// This file answers at sessions' URLs. A request may come to another process than the session's, after a hand-over or behind a balancer.
+// So a session's id begins with the name of its process's run, and any process passes a request on.
 
 const (
 	// causeKeptFor is how long a sender can still ask why its session ended.
 	causeKeptFor = 10 * time.Second
-	// maxCauseBytes bounds what another process may answer.
-	maxCauseBytes = 4 << 10
+	// maxPassedOn bounds the connections to gateways that such requests hold.
+	maxPassedOn = 64
 )
 
-var sessionID = regexp.MustCompile(`^([A-Z2-7]{26})-[A-Z2-7]{26}$`)
+var sessionID = regexp.MustCompile(`^([A-Z2-7]{26})-([A-Z2-7]{26})$`)
 
 // A sessionHandle is as much of a session as its URL reaches.
 type sessionHandle struct {
@@ -34,35 +32,44 @@ type sessionHandle struct {
 	end func(cause error)
 }
 
-// sessionURLs is safe for concurrent use.
-type sessionURLs struct {
-	process string
+// A PassOn returns the answer of the process that a request names.
+type PassOn func(context.Context, ingest.SessionRequest) (ingest.SessionAnswer, error)
+
+// SessionURLs are one process's. They are safe for concurrent use.
+type SessionURLs struct {
+	run     string
+	passOn  PassOn
+	passing *semaphore.Weighted
 	// causes counts the ended sessions whose senders may yet ask why.
 	causes sync.WaitGroup
 
-	mu       sync.Mutex
+	mu sync.Mutex
+	// sessions is by their secrets.
 	sessions map[string]sessionHandle
 }
 
-func newSessionURLs() *sessionURLs {
-	return &sessionURLs{process: rand.Text(), sessions: map[string]sessionHandle{}}
+// NewSessionURLs takes the name of the process's run, from rand.Text.
+func NewSessionURLs(run string, passOn PassOn) *SessionURLs {
+	return &SessionURLs{run: run, passOn: passOn, passing: semaphore.NewWeighted(maxPassedOn), sessions: map[string]sessionHandle{}}
 }
 
-// add returns an id that is as secret as the stream key.
-func (u *sessionURLs) add(one sessionHandle) (id string) {
+// add returns a secret that is as good as the stream key.
+func (u *SessionURLs) add(one sessionHandle) (secret string) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	id = u.process + "-" + rand.Text()
-	u.sessions[id] = one
-	return id
+	secret = rand.Text()
+	u.sessions[secret] = one
+	return secret
 }
+
+func (u *SessionURLs) pathOf(secret string) string { return sessionsPath + u.run + "-" + secret }
 
 // keepCause follows a session's end.
-func (u *sessionURLs) keepCause(id string) {
+func (u *SessionURLs) keepCause(secret string) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	ended, answered := u.sessions[id].ctx, func() {}
-	u.sessions[id] = sessionHandle{ended, func(error) {}}
+	ended, answered := u.sessions[secret].ctx, func() {}
+	u.sessions[secret] = sessionHandle{ended, func(error) {}}
 	if !errors.Is(context.Cause(ended), ingest.ErrFinished) {
 		u.causes.Add(1)
 		answered = u.causes.Done
@@ -71,88 +78,58 @@ func (u *sessionURLs) keepCause(id string) {
 		defer answered()
 		u.mu.Lock()
 		defer u.mu.Unlock()
-		delete(u.sessions, id)
+		delete(u.sessions, secret)
 	})
 }
 
-func (u *sessionURLs) route(mux *http.ServeMux) {
+func (u *SessionURLs) route(mux *http.ServeMux) {
 	mux.HandleFunc("GET "+sessionsPath+"{id}", u.serve)
 	mux.HandleFunc("DELETE "+sessionsPath+"{id}", u.serve)
 }
 
-// serve ends a session, or says why it has ended.
-func (u *sessionURLs) serve(w http.ResponseWriter, r *http.Request) {
-	id := r.PathValue("id")
-	if parts := sessionID.FindStringSubmatch(id); parts != nil && parts[1] != u.process {
-		passOn(w, r, parts[1])
-		return
+func (u *SessionURLs) serve(w http.ResponseWriter, r *http.Request) {
+	answer := unknownSession
+	if id := sessionID.FindStringSubmatch(r.PathValue("id")); id != nil {
+		answer = u.ask(r.Context(), ingest.SessionRequest{Run: id[1], Secret: id[2], Ends: r.Method == http.MethodDelete})
 	}
+	answer.Send(w)
+}
+
+var (
+	unknownSession = ingest.SessionAnswer{Status: http.StatusNotFound, Cause: "there is no such session"}
+	silentProcess  = ingest.SessionAnswer{Status: http.StatusServiceUnavailable, Cause: "the process that had this session has ended, or cannot be reached"}
+)
+
+func (u *SessionURLs) ask(ctx context.Context, request ingest.SessionRequest) ingest.SessionAnswer {
+	if request.Run == u.run {
+		return u.Answer(request)
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestLimit)
+	defer cancel()
+	if u.passing.Acquire(ctx, 1) != nil {
+		return silentProcess
+	}
+	defer u.passing.Release(1)
+	answer, err := u.passOn(ctx, request)
+	if err != nil || http.StatusText(answer.Status) == "" {
+		return silentProcess
+	}
+	return answer
+}
+
+// Answer ends one of this process's sessions, or says why it has ended.
+func (u *SessionURLs) Answer(request ingest.SessionRequest) ingest.SessionAnswer {
 	u.mu.Lock()
-	one, found := u.sessions[id]
+	one, found := u.sessions[request.Secret]
 	u.mu.Unlock()
 	switch {
 	case !found:
-		answerUnknown(w)
-	case r.Method == http.MethodDelete:
+		return unknownSession
+	case request.Ends:
 		one.end(ingest.ErrFinished)
-		w.WriteHeader(http.StatusOK)
+		return ingest.SessionAnswer{Status: http.StatusOK}
 	case one.ctx.Err() == nil, errors.Is(context.Cause(one.ctx), ingest.ErrFinished):
-		w.WriteHeader(http.StatusNoContent)
-	default:
-		ingest.WriteRefusal(w, context.Cause(one.ctx), "")
+		return ingest.SessionAnswer{Status: http.StatusNoContent}
 	}
-}
-
-func answerUnknown(w http.ResponseWriter) {
-	http.Error(w, "this machine has no such session", http.StatusNotFound)
-}
-
-// socketOf names an abstract socket. Only Linux has those, as only it has hand-overs.
-func socketOf(process string) string { return "@tombola/whip/" + process }
-
-// answerSuccessors follows a hand-over. Call stop once all sessions have ended: it returns when no cause is kept any more.
-func (u *sessionURLs) answerSuccessors() (stop func()) {
-	listener, err := net.Listen("unix", socketOf(u.process))
-	if err != nil {
-		slog.Warn("the URLs of this process's WHIP sessions no longer answer", "error", err)
-		return func() {}
-	}
-	mux := http.NewServeMux()
-	u.route(mux)
-	web := &http.Server{Handler: mux, ReadTimeout: requestLimit, WriteTimeout: requestLimit, ErrorLog: crash.ServerLog()}
-	go web.Serve(listener) //nolint:errcheck // It returns when it is closed.
-	return func() {
-		u.causes.Wait()
-		_ = web.Shutdown(context.Background()) // The answer to the last DELETE may be on its way.
-	}
-}
-
-// predecessors takes a process's name for a host.
-var predecessors = &http.Transport{DisableKeepAlives: true, DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
-	process, _, _ := net.SplitHostPort(address)
-	return new(net.Dialer).DialContext(ctx, "unix", socketOf(process))
-}}
-
-// passOn takes only a status and plain text from the other process, since any user of the machine can make such a socket.
-func passOn(w http.ResponseWriter, r *http.Request, process string) {
-	ctx, cancel := context.WithTimeout(r.Context(), requestLimit)
-	defer cancel()
-	request, _ := http.NewRequestWithContext(ctx, r.Method, "http://"+process+r.URL.Path, nil) // The id has been checked.
-	response, err := predecessors.RoundTrip(request)
-	if ctx.Err() != nil {
-		http.Error(w, "the process that has this session does not answer", http.StatusGatewayTimeout)
-		return
-	} else if err != nil {
-		answerUnknown(w)
-		return
-	}
-	defer response.Body.Close()
-	if response.StatusCode < http.StatusBadRequest {
-		w.WriteHeader(response.StatusCode)
-		return
-	}
-	cause, _ := io.ReadAll(io.LimitReader(response.Body, maxCauseBytes))
-	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
-	w.WriteHeader(response.StatusCode)
-	_, _ = w.Write(cause)
+	return ingest.SessionEndedBy(context.Cause(one.ctx))
 }

@@ -42,7 +42,7 @@ type server struct {
 	serving  context.Context
 	settings webrtc.SettingEngine
 	running  sync.WaitGroup
-	sessions *sessionURLs
+	sessions *SessionURLs
 
 	mu      sync.Mutex
 	stopped bool
@@ -50,17 +50,17 @@ type server struct {
 
 // Serve takes offers on the listener and media on the port, until ctx ends. It returns once the segments in hand are decided.
 // The listener is a connlimit's. The pages, which may be nil, answer under /camera/.
-func Serve(ctx context.Context, s *ingest.Server, listener net.Listener, port *Port, pages http.Handler) error {
+func Serve(ctx context.Context, s *ingest.Server, listener net.Listener, port *Port, sessions *SessionURLs, pages http.Handler) error {
 	serving, stop := ingest.UntilStopped(ctx)
 	defer stop()
-	own := &server{Server: s, serving: serving, settings: settingsFor(port), sessions: newSessionURLs()}
+	own := &server{Server: s, serving: serving, settings: settingsFor(port), sessions: sessions}
 	web := &http.Server{Handler: own.routes(pages), ReadTimeout: requestLimit, WriteTimeout: 2 * requestLimit, MaxHeaderBytes: 16 << 10, ErrorLog: crash.ServerLog()}
 	connlimit.BoundRequests(web)
 	go web.Serve(listener) //nolint:errcheck // It returns when the listener is closed or handed over, and the sessions go on.
 	select {
 	case <-s.HandedOver:
 		web.SetKeepAlivesEnabled(false) // Offers must go where the media goes.
-		defer own.sessions.answerSuccessors()()
+		defer sessions.causes.Wait()    // It runs once all sessions have ended.
 		<-ctx.Done()
 	case <-ctx.Done():
 	}
@@ -108,7 +108,7 @@ func (s *server) serveOffer(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "send the offer as "+sdpType, http.StatusUnsupportedMediaType)
 		return
 	}
-	id, answer, err := s.open(r, &request)
+	secret, answer, err := s.open(r, &request)
 	if err != nil {
 		if s.TurnAway(request, err); errors.Is(err, ingest.ErrUnauthorized) {
 			w.Header().Set("WWW-Authenticate", "Bearer")
@@ -117,13 +117,13 @@ func (s *server) serveOffer(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	w.Header().Set("Content-Type", sdpType)
-	w.Header().Set("Location", sessionsPath+id)
+	w.Header().Set("Location", s.sessions.pathOf(secret))
 	w.WriteHeader(http.StatusCreated)
 	_, _ = w.Write(answer) // A sender that has left never connects.
 }
 
 // open admits a sender, and starts its session.
-func (s *server) open(r *http.Request, request *ingest.Request) (id string, answer []byte, err error) {
+func (s *server) open(r *http.Request, request *ingest.Request) (secret string, answer []byte, err error) {
 	ctx, evict := context.WithCancel(r.Context())
 	defer evict()
 	remote, _ := netip.ParseAddrPort(r.RemoteAddr) // It is a TCP connection's.
@@ -140,14 +140,14 @@ func (s *server) open(r *http.Request, request *ingest.Request) (id string, answ
 		answer, err = one.connect(ctx, s.settings)
 	}
 	if err == nil {
-		id, err = s.start(one, leave)
+		secret, err = s.start(one, leave)
 	}
 	if err != nil {
 		if leave(); one.peer != nil {
 			_ = one.peer.Close()
 		}
 	}
-	return id, answer, err
+	return secret, answer, err
 }
 
 // admit reads the offer first, so that the auth webhook is asked only about a sender that could go on air.
@@ -183,7 +183,7 @@ func (s *session) connect(ctx context.Context, settings webrtc.SettingEngine) (a
 	return answer, ingest.Malformed(err)
 }
 
-func (s *server) start(one *session, leave func()) (id string, _ error) {
+func (s *server) start(one *session, leave func()) (secret string, _ error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	select {
@@ -194,11 +194,11 @@ func (s *server) start(one *session, leave func()) (id string, _ error) {
 			return "", ingest.ErrStopping
 		}
 	}
-	id = s.sessions.add(sessionHandle{one.ctx, one.end})
+	secret = s.sessions.add(sessionHandle{one.ctx, one.end})
 	s.running.Go(func() {
 		one.run(s.serving)
 		leave()
-		s.sessions.keepCause(id)
+		s.sessions.keepCause(secret)
 	})
-	return id, nil
+	return secret, nil
 }

@@ -2,6 +2,7 @@ package whip
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"io"
 	"net"
@@ -51,6 +52,16 @@ type endpoint struct {
 	handedOver chan struct{}
 }
 
+// processes has the *SessionURLs of every endpoint, by its run. They reach each other as they would through a gateway.
+var processes sync.Map
+
+func passOn(_ context.Context, request ingest.SessionRequest) (ingest.SessionAnswer, error) {
+	if sessions, found := processes.Load(request.Run); found {
+		return sessions.(*SessionURLs).Answer(request), nil
+	}
+	return ingest.SessionAnswer{}, ingest.ErrUnavailable
+}
+
 func serve(t *testing.T, memory int) endpoint {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
@@ -58,8 +69,13 @@ func serve(t *testing.T, memory int) endpoint {
 	require.NoError(t, err)
 	e := endpoint{t, "http://" + listener.Addr().String(), ingest.NewServerWithin(pipeline{}, budget.New(memory)), make(chan struct{})}
 	e.server.HandedOver = e.handedOver
+	run := rand.Text()
+	sessions := NewSessionURLs(run, passOn)
+	processes.Store(run, sessions)
 	var serving sync.WaitGroup
-	serving.Go(func() { _ = Serve(t.Context(), e.server, connlimit.New("whip", 64).Listener(listener, nil), port, nil) })
+	serving.Go(func() {
+		_ = Serve(t.Context(), e.server, connlimit.New("whip", 64).Listener(listener, nil), port, sessions, nil)
+	})
 	t.Cleanup(func() { serving.Wait(); port.Close() })
 	return e
 }

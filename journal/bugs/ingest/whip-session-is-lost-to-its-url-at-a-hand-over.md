@@ -11,7 +11,7 @@
 | The successor keeps its link to the predecessor, and asks that | No. It breaks when the successor dies, and needs a chain after two hand-overs |
 | Pass the old process's sessions in the hand-over's state | No. Their causes come later |
 | The page takes a closed session and a 404 for an order | Built, and taken out. An outside test showed that a process which stops closes its sessions in the same way, and that a balancer then sends the question elsewhere. So each rolling restart ended the broadcast for good |
-| Pass requests between machines too | Not built. An ingest process knows no other, and their ports may take only a balancer's connections. [A known issue](../../../docs/known-issues.md) |
+| Pass requests between machines too | Not built then. An ingest process knows no other, and their ports may take only a balancer's connections. [Gateways later took that on](../../decisions/ingest/session-urls-through-gateways.md), and replaced the socket |
 
 **Cost.** An old process stays for up to 10 s after its last session was ended, so that the sender can ask why.
 
