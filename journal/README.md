@@ -111,6 +111,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A backlog leaves together if the gateway has room for it](decisions/ingest/room-for-a-backlog.md) *(replaced in part)*
 - [Reading RTMP near its floor](decisions/ingest/rtmp-reads.md)
 - [Where to cut](decisions/ingest/segmenter.md)
+- [A request at a WHIP session's URL reaches its process through a gateway](decisions/ingest/session-urls-through-gateways.md)
 - [A gateway writes each slate itself, when the playlist's leader orders one](decisions/ingest/slates.md)
 - [What an SRT handshake proves](decisions/ingest/srt-handshakes.md)
 - [A standby's own process decides, from reports that the ledger does not log](decisions/ingest/standby-encoder.md)
@@ -500,6 +501,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [The manual's HAProxy closed the encoders of living processes](bugs/ingest/balancer-closes-living-encoders.md)
 - [The manual's balancer cut the encoders of a draining gateway](bugs/ingest/balancer-cuts-draining-encoder.md)
 - [A stream over its cap took the channel, or escaped the cap](bugs/ingest/burst-takes-channel.md)
+- [The camera page said "On air." when it was not, and five smaller faults](bugs/ingest/camera-page-says-on-air.md)
 - [A cap on the bitrate put a publisher seconds behind](bugs/ingest/capped-publisher-falls-behind.md)
 - [A publisher on a congested uplink was dropped, and did not stand by](bugs/ingest/congested-publisher-is-dropped.md)
 - [An old ingest unit that crashed took the ports back](bugs/ingest/crashed-unit-takes-the-ports-back.md)
@@ -528,6 +530,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [An old start that was repeated began a second broadcast](bugs/ingest/old-nonce-starts-again.md)
 - [An old ingest process answered WHIP offers that could not connect](bugs/ingest/old-process-answers-whip-offers.md)
 - [A gateway forgot positions that it had to report](bugs/ingest/older-note-cancels-a-newer.md)
+- [After a loss, a browser's sound was garbled for seconds](bugs/ingest/opus-with-error-correction-is-garbled.md)
 - [An outage of 12 s dropped encoders from a lightly loaded ingest process](bugs/ingest/outage-drops-encoders-for-memory.md)
 - [A gateway held its own pause against its senders](bugs/ingest/own-pause-held-against-senders.md)
 - [A pause with padding or reports in it turned the last video into a gap](bugs/ingest/padding-hides-a-stall.md)
