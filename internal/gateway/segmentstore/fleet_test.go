@@ -60,8 +60,9 @@ func (f *fleet) start(name string, limitBytes int64) *node {
 	n := &node{peer: Peer{name, listener.Addr().String(), id.Key()}}
 	n.Store = New(Config{
 		Self: name, Location: locationIn(name), Identity: id, Network: f.network.Key(), LimitBytes: cmp.Or(limitBytes, usualLimit), Window: 12 * time.Second,
-		Awake: func() time.Duration { return time.Since(f.born) - time.Duration(n.slept.Load()) },
-		Extra: extra.NewBudget(),
+		Awake:    func() time.Duration { return time.Since(f.born) - time.Duration(n.slept.Load()) },
+		Extra:    extra.NewBudget(),
+		Recorded: func(channel string) bool { return channel == "recorded" }, Unfetched: func(context.Context) time.Duration { return 5 * time.Minute },
 		Clock: func(string) playview.Time { return playview.Time(f.clock.Load()) },
 	})
 	ctx, cancel := context.WithCancel(context.Background())

@@ -23,6 +23,9 @@ func (k *keptForRecorders) add(seg *segment) {
 	if k.byChannel == nil {
 		k.byChannel = map[string][]*segment{}
 	}
+	if slices.ContainsFunc(k.byChannel[seg.channel], func(have *segment) bool { return have.id == seg.id }) {
+		return // Its other holder has stopped, and handed it on.
+	}
 	k.all, k.byChannel[seg.channel], k.bytes = append(k.all, seg), append(k.byChannel[seg.channel], seg), k.bytes+seg.cost()
 }
 
@@ -44,6 +47,16 @@ func (c *cache) findKept(channel string, hash proof.Hash) *segment {
 		return kept[i]
 	}
 	return nil
+}
+
+// allKept returns a copy of each, as it is now.
+func (c *cache) allKept() (all []*segment) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, seg := range c.kept.all {
+		all = append(all, new(*seg))
+	}
+	return all
 }
 
 func (c *cache) keepsAny() bool {

@@ -2,6 +2,7 @@ package segmentstore
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/ledger/playview"
+	"github.com/tombola-live/tombola/internal/testutil/simnet"
+	"github.com/tombola-live/tombola/proof"
 )
 
 func TestExpiredSegmentsStayForRecordersWhileTheyAreNeededAndThereIsRoom(t *testing.T) {
@@ -47,5 +50,37 @@ func TestExpiredSegmentsStayForRecordersWhileTheyAreNeededAndThereIsRoom(t *test
 		unfetched = 20 * time.Second
 		require.Empty(t, kept())
 		require.Zero(t, s.cache.kept.bytes)
+	})
+}
+
+func TestARollingRestartHandsOnWhatIsKeptForRecorders(t *testing.T) {
+	simnet.Test(t, func(t *testing.T) {
+		for size := 2; size <= 3; size++ {
+			f := newFleet(t, size)
+			h := f.hold("g0", "recorded", 100)
+			for position := range proof.Position(playview.MinEntries) {
+				_, _, err := f.nodes["g0"].Hold(t.Context(), "recorded", position+playview.MinEntries, randomBlobs(100))
+				require.NoError(t, err)
+			}
+			f.clock.Store(120_000)
+			keepers := func() (count int) {
+				time.Sleep(time.Second)
+				for _, n := range f.nodes {
+					if n.cache.findKept("recorded", h.blobs[0].Hash) != nil {
+						count++
+					}
+				}
+				return count
+			}
+			require.Equal(t, 2, keepers())
+			for i := range size {
+				name := fmt.Sprint("g", i)
+				require.NoError(t, f.nodes[name].Drain(t.Context()))
+				f.kill(name)
+				f.start(name, 0)
+				f.announce()
+				require.NotZero(t, keepers(), "after %s of %d", name, size)
+			}
+		}
 	})
 }

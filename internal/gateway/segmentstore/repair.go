@@ -71,9 +71,9 @@ func (s *Store) Drain(ctx context.Context) error {
 	for start := time.Now(); !s.InTouch() && time.Since(start) < drainLinkWait && ctx.Err() == nil; {
 		pace.Sleep(ctx, linkPoll)
 	}
-	// The others may not have room for all, so what has left the playlists goes last.
+	// The others may not have room for all, so what has left the playlists goes later, and what only late recorders need goes last.
 	listed, removed := s.cache.inventory(s.cfg.Clock)
-	failed := s.inBulk(append(listed, removed...), func(seg *segment) bool {
+	failed := s.inBulk(slices.Concat(listed, removed, s.cache.allKept()), func(seg *segment) bool {
 		_, err := copyTo(ctx, s.heirs(seg), seg, seg.partner, alreadySent{})
 		return err == nil
 	})
