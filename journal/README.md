@@ -815,6 +815,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Repeats of a refused clip were told that it was deleted](bugs/recording/repeats-of-a-refused-clip.md)
 - [A recorder that restarted in an outage took no more sources](bugs/recording/restarted-recorder-kept-no-sources.md)
 - [Recorders took a restore's leap for lost segments](bugs/recording/restores-leap-taken-for-a-loss.md)
+- [A rolling restart dropped what gateways kept for late recorders](bugs/recording/rolling-restart-drops-what-waits-for-recorders.md)
 - [A sole recorder on a slow link got no feed](bugs/recording/slow-link-taken-for-a-pause.md)
 - [A segment that was listed with its sound alone kept no picture](bugs/recording/sound-alone-keeps-no-picture.md)
 - [Video was kept while recording was off](bugs/recording/source-kept-while-recording-is-off.md)
