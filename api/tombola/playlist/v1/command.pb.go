@@ -188,6 +188,7 @@ type Command struct {
 	//	*Command_Release
 	//	*Command_Adopt
 	//	*Command_ResetControl
+	//	*Command_HoldWindow
 	Op            isCommand_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -515,6 +516,15 @@ func (x *Command) GetResetControl() *ChannelControl {
 	return nil
 }
 
+func (x *Command) GetHoldWindow() *HoldWindow {
+	if x != nil {
+		if x, ok := x.Op.(*Command_HoldWindow); ok {
+			return x.HoldWindow
+		}
+	}
+	return nil
+}
+
 type isCommand_Op interface {
 	isCommand_Op()
 }
@@ -629,6 +639,10 @@ type Command_ResetControl struct {
 	ResetControl *ChannelControl `protobuf:"bytes,420,opt,name=reset_control,json=resetControl,oneof"`
 }
 
+type Command_HoldWindow struct {
+	HoldWindow *HoldWindow `protobuf:"bytes,1300,opt,name=hold_window,json=holdWindow,oneof"`
+}
+
 func (*Command_Lease) isCommand_Op() {}
 
 func (*Command_Open) isCommand_Op() {}
@@ -682,6 +696,8 @@ func (*Command_Release) isCommand_Op() {}
 func (*Command_Adopt) isCommand_Op() {}
 
 func (*Command_ResetControl) isCommand_Op() {}
+
+func (*Command_HoldWindow) isCommand_Op() {}
 
 // Restored has every channel leap past the positions that the lost ledger can have used.
 type Restored struct {
@@ -1289,6 +1305,43 @@ func (x *ReconnectSettings) GetSlate() bool {
 	return false
 }
 
+// HoldWindow keeps a reconnect window open a little longer, for a sender that may be back. Only a ledger node sends it.
+type HoldWindow struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HoldWindow) Reset() {
+	*x = HoldWindow{}
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldWindow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldWindow) ProtoMessage() {}
+
+func (x *HoldWindow) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldWindow.ProtoReflect.Descriptor instead.
+func (*HoldWindow) Descriptor() ([]byte, []int) {
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{10}
+}
+
 // AddSlate lists a slate at the channel's next position, if its sender has left and its playlist is still open.
 type AddSlate struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1302,7 +1355,7 @@ type AddSlate struct {
 
 func (x *AddSlate) Reset() {
 	*x = AddSlate{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[10]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1314,7 +1367,7 @@ func (x *AddSlate) String() string {
 func (*AddSlate) ProtoMessage() {}
 
 func (x *AddSlate) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[10]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1327,7 +1380,7 @@ func (x *AddSlate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddSlate.ProtoReflect.Descriptor instead.
 func (*AddSlate) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{10}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AddSlate) GetSegment() *Segment {
@@ -1372,7 +1425,7 @@ type Post struct {
 
 func (x *Post) Reset() {
 	*x = Post{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[11]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1384,7 +1437,7 @@ func (x *Post) String() string {
 func (*Post) ProtoMessage() {}
 
 func (x *Post) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[11]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1397,7 +1450,7 @@ func (x *Post) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Post.ProtoReflect.Descriptor instead.
 func (*Post) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{11}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Post) GetId() uint64 {
@@ -1439,7 +1492,7 @@ type AddPart struct {
 
 func (x *AddPart) Reset() {
 	*x = AddPart{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[12]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1451,7 +1504,7 @@ func (x *AddPart) String() string {
 func (*AddPart) ProtoMessage() {}
 
 func (x *AddPart) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[12]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1464,7 +1517,7 @@ func (x *AddPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddPart.ProtoReflect.Descriptor instead.
 func (*AddPart) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{12}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AddPart) GetSegment() *Segment {
@@ -1531,7 +1584,7 @@ type Withdraw struct {
 
 func (x *Withdraw) Reset() {
 	*x = Withdraw{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[13]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1543,7 +1596,7 @@ func (x *Withdraw) String() string {
 func (*Withdraw) ProtoMessage() {}
 
 func (x *Withdraw) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[13]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1556,7 +1609,7 @@ func (x *Withdraw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdraw.ProtoReflect.Descriptor instead.
 func (*Withdraw) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{13}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Withdraw) GetPosition() uint64 {
@@ -1597,7 +1650,7 @@ type GapReport struct {
 
 func (x *GapReport) Reset() {
 	*x = GapReport{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[14]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1609,7 +1662,7 @@ func (x *GapReport) String() string {
 func (*GapReport) ProtoMessage() {}
 
 func (x *GapReport) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[14]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1622,7 +1675,7 @@ func (x *GapReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GapReport.ProtoReflect.Descriptor instead.
 func (*GapReport) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{14}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GapReport) GetSegment() *Segment {
@@ -1642,7 +1695,7 @@ type Dispute struct {
 
 func (x *Dispute) Reset() {
 	*x = Dispute{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[15]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1654,7 +1707,7 @@ func (x *Dispute) String() string {
 func (*Dispute) ProtoMessage() {}
 
 func (x *Dispute) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[15]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1667,7 +1720,7 @@ func (x *Dispute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dispute.ProtoReflect.Descriptor instead.
 func (*Dispute) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{15}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Dispute) GetSegment() *Segment {
@@ -1688,7 +1741,7 @@ type LookUp struct {
 
 func (x *LookUp) Reset() {
 	*x = LookUp{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[16]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1700,7 +1753,7 @@ func (x *LookUp) String() string {
 func (*LookUp) ProtoMessage() {}
 
 func (x *LookUp) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[16]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1713,7 +1766,7 @@ func (x *LookUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookUp.ProtoReflect.Descriptor instead.
 func (*LookUp) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{16}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LookUp) GetPosition() uint64 {
@@ -1740,7 +1793,7 @@ type Abort struct {
 
 func (x *Abort) Reset() {
 	*x = Abort{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[17]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1752,7 +1805,7 @@ func (x *Abort) String() string {
 func (*Abort) ProtoMessage() {}
 
 func (x *Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[17]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1765,7 +1818,7 @@ func (x *Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abort.ProtoReflect.Descriptor instead.
 func (*Abort) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{17}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Abort) GetSegment() *Segment {
@@ -1798,7 +1851,7 @@ type Start struct {
 
 func (x *Start) Reset() {
 	*x = Start{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[18]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1810,7 +1863,7 @@ func (x *Start) String() string {
 func (*Start) ProtoMessage() {}
 
 func (x *Start) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[18]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1823,7 +1876,7 @@ func (x *Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Start.ProtoReflect.Descriptor instead.
 func (*Start) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{18}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Start) GetNonce() []byte {
@@ -1894,7 +1947,7 @@ type Handshake struct {
 
 func (x *Handshake) Reset() {
 	*x = Handshake{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[19]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1906,7 +1959,7 @@ func (x *Handshake) String() string {
 func (*Handshake) ProtoMessage() {}
 
 func (x *Handshake) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[19]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1919,7 +1972,7 @@ func (x *Handshake) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handshake.ProtoReflect.Descriptor instead.
 func (*Handshake) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{19}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Handshake) GetSession() uint64 {
@@ -1955,7 +2008,7 @@ type Sender struct {
 
 func (x *Sender) Reset() {
 	*x = Sender{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[20]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1967,7 +2020,7 @@ func (x *Sender) String() string {
 func (*Sender) ProtoMessage() {}
 
 func (x *Sender) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[20]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1980,7 +2033,7 @@ func (x *Sender) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sender.ProtoReflect.Descriptor instead.
 func (*Sender) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{20}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Sender) GetUnreadMs() uint32 {
@@ -2052,7 +2105,7 @@ type Switch struct {
 
 func (x *Switch) Reset() {
 	*x = Switch{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[21]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2064,7 +2117,7 @@ func (x *Switch) String() string {
 func (*Switch) ProtoMessage() {}
 
 func (x *Switch) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[21]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2077,7 +2130,7 @@ func (x *Switch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Switch.ProtoReflect.Descriptor instead.
 func (*Switch) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{21}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Switch) GetReason() uint32 {
@@ -2121,7 +2174,7 @@ type End struct {
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[22]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2133,7 +2186,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[22]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2146,7 +2199,7 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{22}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *End) GetBroadcast() uint64 {
@@ -2181,7 +2234,7 @@ type Skip struct {
 
 func (x *Skip) Reset() {
 	*x = Skip{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[23]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2193,7 +2246,7 @@ func (x *Skip) String() string {
 func (*Skip) ProtoMessage() {}
 
 func (x *Skip) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[23]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2206,7 +2259,7 @@ func (x *Skip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Skip.ProtoReflect.Descriptor instead.
 func (*Skip) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{23}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Skip) GetBroadcast() uint64 {
@@ -2234,7 +2287,7 @@ type Leap struct {
 
 func (x *Leap) Reset() {
 	*x = Leap{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[24]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2246,7 +2299,7 @@ func (x *Leap) String() string {
 func (*Leap) ProtoMessage() {}
 
 func (x *Leap) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[24]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2259,7 +2312,7 @@ func (x *Leap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leap.ProtoReflect.Descriptor instead.
 func (*Leap) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{24}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Leap) GetBroadcast() uint64 {
@@ -2299,7 +2352,7 @@ type ChannelControl struct {
 
 func (x *ChannelControl) Reset() {
 	*x = ChannelControl{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[25]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2311,7 +2364,7 @@ func (x *ChannelControl) String() string {
 func (*ChannelControl) ProtoMessage() {}
 
 func (x *ChannelControl) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[25]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2324,7 +2377,7 @@ func (x *ChannelControl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChannelControl.ProtoReflect.Descriptor instead.
 func (*ChannelControl) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{25}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ChannelControl) GetEnds() uint64 {
@@ -2401,7 +2454,7 @@ type CountedEnd struct {
 
 func (x *CountedEnd) Reset() {
 	*x = CountedEnd{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[26]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2413,7 +2466,7 @@ func (x *CountedEnd) String() string {
 func (*CountedEnd) ProtoMessage() {}
 
 func (x *CountedEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[26]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2426,7 +2479,7 @@ func (x *CountedEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountedEnd.ProtoReflect.Descriptor instead.
 func (*CountedEnd) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{26}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CountedEnd) GetOrderId() uint64 {
@@ -2457,7 +2510,7 @@ type CellOrder struct {
 
 func (x *CellOrder) Reset() {
 	*x = CellOrder{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[27]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2469,7 +2522,7 @@ func (x *CellOrder) String() string {
 func (*CellOrder) ProtoMessage() {}
 
 func (x *CellOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[27]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2482,7 +2535,7 @@ func (x *CellOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellOrder.ProtoReflect.Descriptor instead.
 func (*CellOrder) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{27}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CellOrder) GetId() uint64 {
@@ -2517,7 +2570,7 @@ type Forget struct {
 
 func (x *Forget) Reset() {
 	*x = Forget{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[28]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2529,7 +2582,7 @@ func (x *Forget) String() string {
 func (*Forget) ProtoMessage() {}
 
 func (x *Forget) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[28]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2542,7 +2595,7 @@ func (x *Forget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forget.ProtoReflect.Descriptor instead.
 func (*Forget) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{28}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Forget) GetEnds() uint64 {
@@ -2562,7 +2615,7 @@ type Collect struct {
 
 func (x *Collect) Reset() {
 	*x = Collect{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[29]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2574,7 +2627,7 @@ func (x *Collect) String() string {
 func (*Collect) ProtoMessage() {}
 
 func (x *Collect) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[29]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2587,7 +2640,7 @@ func (x *Collect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collect.ProtoReflect.Descriptor instead.
 func (*Collect) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{29}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Collect) GetAnswers() []*Collect_Answer {
@@ -2606,7 +2659,7 @@ type Announce struct {
 
 func (x *Announce) Reset() {
 	*x = Announce{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[30]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2618,7 +2671,7 @@ func (x *Announce) String() string {
 func (*Announce) ProtoMessage() {}
 
 func (x *Announce) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[30]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2631,7 +2684,7 @@ func (x *Announce) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announce.ProtoReflect.Descriptor instead.
 func (*Announce) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{30}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{31}
 }
 
 // Report asks for a notice about the account or the worker that stands in the channel's place.
@@ -2653,7 +2706,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[31]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2665,7 +2718,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[31]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2678,7 +2731,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{31}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Report) GetTurn() uint32 {
@@ -2756,7 +2809,7 @@ type DeliveredEvent struct {
 
 func (x *DeliveredEvent) Reset() {
 	*x = DeliveredEvent{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[32]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2768,7 +2821,7 @@ func (x *DeliveredEvent) String() string {
 func (*DeliveredEvent) ProtoMessage() {}
 
 func (x *DeliveredEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[32]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2781,7 +2834,7 @@ func (x *DeliveredEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliveredEvent.ProtoReflect.Descriptor instead.
 func (*DeliveredEvent) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{32}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DeliveredEvent) GetBroadcast() uint64 {
@@ -2843,7 +2896,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[33]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2855,7 +2908,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[33]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2868,7 +2921,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{33}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Result) GetRefusal() uint32 {
@@ -3021,7 +3074,7 @@ type Demand struct {
 
 func (x *Demand) Reset() {
 	*x = Demand{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[34]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3033,7 +3086,7 @@ func (x *Demand) String() string {
 func (*Demand) ProtoMessage() {}
 
 func (x *Demand) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[34]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3046,7 +3099,7 @@ func (x *Demand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Demand.ProtoReflect.Descriptor instead.
 func (*Demand) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{34}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Demand) GetRenditions() []string {
@@ -3067,7 +3120,7 @@ type Collect_Answer struct {
 
 func (x *Collect_Answer) Reset() {
 	*x = Collect_Answer{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[35]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3079,7 +3132,7 @@ func (x *Collect_Answer) String() string {
 func (*Collect_Answer) ProtoMessage() {}
 
 func (x *Collect_Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[35]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3092,7 +3145,7 @@ func (x *Collect_Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collect_Answer.ProtoReflect.Descriptor instead.
 func (*Collect_Answer) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{29, 0}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{30, 0}
 }
 
 func (x *Collect_Answer) GetNumber() uint64 {
@@ -3130,7 +3183,7 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\x04hour\x18\x06 \x01(\rR\x04hour\x12\x17\n" +
 	"\aunix_ms\x18\a \x01(\x04R\x06unixMs\x128\n" +
 	"\bcommands\x18\b \x03(\v2\x1c.tombola.playlist.v1.CommandR\bcommands\x129\n" +
-	"\brestored\x18\t \x01(\v2\x1d.tombola.playlist.v1.RestoredR\brestored\"\x99\x0e\n" +
+	"\brestored\x18\t \x01(\v2\x1d.tombola.playlist.v1.RestoredR\brestored\"\xe4\x0e\n" +
 	"\aCommand\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x06R\x05clock\x12\x19\n" +
@@ -3166,7 +3219,10 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\x04post\x18G \x01(\v2\x19.tombola.playlist.v1.PostB\x04\x88\xb5\x18\bH\x00R\x04post\x12?\n" +
 	"\arelease\x18\x90\x03 \x01(\v2\x1c.tombola.playlist.v1.ReleaseB\x04\x88\xb5\x18\bH\x00R\arelease\x129\n" +
 	"\x05adopt\x18\x91\x03 \x01(\v2\x1a.tombola.playlist.v1.AdoptB\x04\x88\xb5\x18\bH\x00R\x05adopt\x12Q\n" +
-	"\rreset_control\x18\xa4\x03 \x01(\v2#.tombola.playlist.v1.ChannelControlB\x04\x88\xb5\x18\bH\x00R\fresetControlB\x04\n" +
+	"\rreset_control\x18\xa4\x03 \x01(\v2#.tombola.playlist.v1.ChannelControlB\x04\x88\xb5\x18\bH\x00R\fresetControl\x12I\n" +
+	"\vhold_window\x18\x94\n" +
+	" \x01(\v2\x1f.tombola.playlist.v1.HoldWindowB\x04\x88\xb5\x18\tH\x00R\n" +
+	"holdWindowB\x04\n" +
 	"\x02op\"\\\n" +
 	"\bRestored\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -3216,7 +3272,9 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	" \x01(\v2\x1b.tombola.playlist.v1.TracksB\x04\x88\xb5\x18\tR\x06tracks\"D\n" +
 	"\x11ReconnectSettings\x12\x19\n" +
 	"\bwindow_s\x18\x01 \x01(\rR\awindowS\x12\x14\n" +
-	"\x05slate\x18\x02 \x01(\bR\x05slate\"\xd6\x01\n" +
+	"\x05slate\x18\x02 \x01(\bR\x05slate\"\f\n" +
+	"\n" +
+	"HoldWindow\"\xd6\x01\n" +
 	"\bAddSlate\x126\n" +
 	"\asegment\x18\x01 \x01(\v2\x1c.tombola.playlist.v1.SegmentR\asegment\x126\n" +
 	"\alisting\x18\x02 \x01(\v2\x1c.tombola.playlist.v1.ListingR\alisting\x12\x14\n" +
@@ -3374,7 +3432,7 @@ func file_tombola_playlist_v1_command_proto_rawDescGZIP() []byte {
 	return file_tombola_playlist_v1_command_proto_rawDescData
 }
 
-var file_tombola_playlist_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_tombola_playlist_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_tombola_playlist_v1_command_proto_goTypes = []any{
 	(*Batch)(nil),             // 0: tombola.playlist.v1.Batch
 	(*Command)(nil),           // 1: tombola.playlist.v1.Command
@@ -3386,126 +3444,128 @@ var file_tombola_playlist_v1_command_proto_goTypes = []any{
 	(*Open)(nil),              // 7: tombola.playlist.v1.Open
 	(*Decide)(nil),            // 8: tombola.playlist.v1.Decide
 	(*ReconnectSettings)(nil), // 9: tombola.playlist.v1.ReconnectSettings
-	(*AddSlate)(nil),          // 10: tombola.playlist.v1.AddSlate
-	(*Post)(nil),              // 11: tombola.playlist.v1.Post
-	(*AddPart)(nil),           // 12: tombola.playlist.v1.AddPart
-	(*Withdraw)(nil),          // 13: tombola.playlist.v1.Withdraw
-	(*GapReport)(nil),         // 14: tombola.playlist.v1.GapReport
-	(*Dispute)(nil),           // 15: tombola.playlist.v1.Dispute
-	(*LookUp)(nil),            // 16: tombola.playlist.v1.LookUp
-	(*Abort)(nil),             // 17: tombola.playlist.v1.Abort
-	(*Start)(nil),             // 18: tombola.playlist.v1.Start
-	(*Handshake)(nil),         // 19: tombola.playlist.v1.Handshake
-	(*Sender)(nil),            // 20: tombola.playlist.v1.Sender
-	(*Switch)(nil),            // 21: tombola.playlist.v1.Switch
-	(*End)(nil),               // 22: tombola.playlist.v1.End
-	(*Skip)(nil),              // 23: tombola.playlist.v1.Skip
-	(*Leap)(nil),              // 24: tombola.playlist.v1.Leap
-	(*ChannelControl)(nil),    // 25: tombola.playlist.v1.ChannelControl
-	(*CountedEnd)(nil),        // 26: tombola.playlist.v1.CountedEnd
-	(*CellOrder)(nil),         // 27: tombola.playlist.v1.CellOrder
-	(*Forget)(nil),            // 28: tombola.playlist.v1.Forget
-	(*Collect)(nil),           // 29: tombola.playlist.v1.Collect
-	(*Announce)(nil),          // 30: tombola.playlist.v1.Announce
-	(*Report)(nil),            // 31: tombola.playlist.v1.Report
-	(*DeliveredEvent)(nil),    // 32: tombola.playlist.v1.DeliveredEvent
-	(*Result)(nil),            // 33: tombola.playlist.v1.Result
-	(*Demand)(nil),            // 34: tombola.playlist.v1.Demand
-	(*Collect_Answer)(nil),    // 35: tombola.playlist.v1.Collect.Answer
-	(*Reading)(nil),           // 36: tombola.playlist.v1.Reading
-	(*UploadClaim)(nil),       // 37: tombola.playlist.v1.UploadClaim
-	(*Withdrawal)(nil),        // 38: tombola.playlist.v1.Withdrawal
-	(*UploadPart)(nil),        // 39: tombola.playlist.v1.UploadPart
-	(*Listing)(nil),           // 40: tombola.playlist.v1.Listing
-	(*Part)(nil),              // 41: tombola.playlist.v1.Part
-	(*Mark)(nil),              // 42: tombola.playlist.v1.Mark
-	(*Tracks)(nil),            // 43: tombola.playlist.v1.Tracks
-	(*Cue)(nil),               // 44: tombola.playlist.v1.Cue
-	(*PartInput)(nil),         // 45: tombola.playlist.v1.PartInput
-	(*Rung)(nil),              // 46: tombola.playlist.v1.Rung
-	(*Creation)(nil),          // 47: tombola.playlist.v1.Creation
-	(*Access)(nil),            // 48: tombola.playlist.v1.Access
-	(*RecordingOrder)(nil),    // 49: tombola.playlist.v1.RecordingOrder
-	(*RecordingLog)(nil),      // 50: tombola.playlist.v1.RecordingLog
-	(*Entry)(nil),             // 51: tombola.playlist.v1.Entry
-	(*Notice)(nil),            // 52: tombola.playlist.v1.Notice
-	(*Uploads)(nil),           // 53: tombola.playlist.v1.Uploads
-	(*CommittedParts)(nil),    // 54: tombola.playlist.v1.CommittedParts
+	(*HoldWindow)(nil),        // 10: tombola.playlist.v1.HoldWindow
+	(*AddSlate)(nil),          // 11: tombola.playlist.v1.AddSlate
+	(*Post)(nil),              // 12: tombola.playlist.v1.Post
+	(*AddPart)(nil),           // 13: tombola.playlist.v1.AddPart
+	(*Withdraw)(nil),          // 14: tombola.playlist.v1.Withdraw
+	(*GapReport)(nil),         // 15: tombola.playlist.v1.GapReport
+	(*Dispute)(nil),           // 16: tombola.playlist.v1.Dispute
+	(*LookUp)(nil),            // 17: tombola.playlist.v1.LookUp
+	(*Abort)(nil),             // 18: tombola.playlist.v1.Abort
+	(*Start)(nil),             // 19: tombola.playlist.v1.Start
+	(*Handshake)(nil),         // 20: tombola.playlist.v1.Handshake
+	(*Sender)(nil),            // 21: tombola.playlist.v1.Sender
+	(*Switch)(nil),            // 22: tombola.playlist.v1.Switch
+	(*End)(nil),               // 23: tombola.playlist.v1.End
+	(*Skip)(nil),              // 24: tombola.playlist.v1.Skip
+	(*Leap)(nil),              // 25: tombola.playlist.v1.Leap
+	(*ChannelControl)(nil),    // 26: tombola.playlist.v1.ChannelControl
+	(*CountedEnd)(nil),        // 27: tombola.playlist.v1.CountedEnd
+	(*CellOrder)(nil),         // 28: tombola.playlist.v1.CellOrder
+	(*Forget)(nil),            // 29: tombola.playlist.v1.Forget
+	(*Collect)(nil),           // 30: tombola.playlist.v1.Collect
+	(*Announce)(nil),          // 31: tombola.playlist.v1.Announce
+	(*Report)(nil),            // 32: tombola.playlist.v1.Report
+	(*DeliveredEvent)(nil),    // 33: tombola.playlist.v1.DeliveredEvent
+	(*Result)(nil),            // 34: tombola.playlist.v1.Result
+	(*Demand)(nil),            // 35: tombola.playlist.v1.Demand
+	(*Collect_Answer)(nil),    // 36: tombola.playlist.v1.Collect.Answer
+	(*Reading)(nil),           // 37: tombola.playlist.v1.Reading
+	(*UploadClaim)(nil),       // 38: tombola.playlist.v1.UploadClaim
+	(*Withdrawal)(nil),        // 39: tombola.playlist.v1.Withdrawal
+	(*UploadPart)(nil),        // 40: tombola.playlist.v1.UploadPart
+	(*Listing)(nil),           // 41: tombola.playlist.v1.Listing
+	(*Part)(nil),              // 42: tombola.playlist.v1.Part
+	(*Mark)(nil),              // 43: tombola.playlist.v1.Mark
+	(*Tracks)(nil),            // 44: tombola.playlist.v1.Tracks
+	(*Cue)(nil),               // 45: tombola.playlist.v1.Cue
+	(*PartInput)(nil),         // 46: tombola.playlist.v1.PartInput
+	(*Rung)(nil),              // 47: tombola.playlist.v1.Rung
+	(*Creation)(nil),          // 48: tombola.playlist.v1.Creation
+	(*Access)(nil),            // 49: tombola.playlist.v1.Access
+	(*RecordingOrder)(nil),    // 50: tombola.playlist.v1.RecordingOrder
+	(*RecordingLog)(nil),      // 51: tombola.playlist.v1.RecordingLog
+	(*Entry)(nil),             // 52: tombola.playlist.v1.Entry
+	(*Notice)(nil),            // 53: tombola.playlist.v1.Notice
+	(*Uploads)(nil),           // 54: tombola.playlist.v1.Uploads
+	(*CommittedParts)(nil),    // 55: tombola.playlist.v1.CommittedParts
 }
 var file_tombola_playlist_v1_command_proto_depIdxs = []int32{
-	36, // 0: tombola.playlist.v1.Batch.readings:type_name -> tombola.playlist.v1.Reading
+	37, // 0: tombola.playlist.v1.Batch.readings:type_name -> tombola.playlist.v1.Reading
 	1,  // 1: tombola.playlist.v1.Batch.commands:type_name -> tombola.playlist.v1.Command
 	2,  // 2: tombola.playlist.v1.Batch.restored:type_name -> tombola.playlist.v1.Restored
 	6,  // 3: tombola.playlist.v1.Command.lease:type_name -> tombola.playlist.v1.Lease
 	7,  // 4: tombola.playlist.v1.Command.open:type_name -> tombola.playlist.v1.Open
 	8,  // 5: tombola.playlist.v1.Command.decide:type_name -> tombola.playlist.v1.Decide
-	14, // 6: tombola.playlist.v1.Command.gap_report:type_name -> tombola.playlist.v1.GapReport
-	15, // 7: tombola.playlist.v1.Command.dispute:type_name -> tombola.playlist.v1.Dispute
-	17, // 8: tombola.playlist.v1.Command.abort:type_name -> tombola.playlist.v1.Abort
-	18, // 9: tombola.playlist.v1.Command.start:type_name -> tombola.playlist.v1.Start
-	22, // 10: tombola.playlist.v1.Command.end:type_name -> tombola.playlist.v1.End
-	23, // 11: tombola.playlist.v1.Command.skip:type_name -> tombola.playlist.v1.Skip
-	24, // 12: tombola.playlist.v1.Command.leap:type_name -> tombola.playlist.v1.Leap
-	25, // 13: tombola.playlist.v1.Command.channel_control:type_name -> tombola.playlist.v1.ChannelControl
-	28, // 14: tombola.playlist.v1.Command.forget:type_name -> tombola.playlist.v1.Forget
-	29, // 15: tombola.playlist.v1.Command.collect:type_name -> tombola.playlist.v1.Collect
-	30, // 16: tombola.playlist.v1.Command.announce:type_name -> tombola.playlist.v1.Announce
-	31, // 17: tombola.playlist.v1.Command.report:type_name -> tombola.playlist.v1.Report
-	32, // 18: tombola.playlist.v1.Command.delivered_event:type_name -> tombola.playlist.v1.DeliveredEvent
-	37, // 19: tombola.playlist.v1.Command.upload_claim:type_name -> tombola.playlist.v1.UploadClaim
-	12, // 20: tombola.playlist.v1.Command.add_part:type_name -> tombola.playlist.v1.AddPart
-	13, // 21: tombola.playlist.v1.Command.withdraw:type_name -> tombola.playlist.v1.Withdraw
-	38, // 22: tombola.playlist.v1.Command.confirm_withdrawal:type_name -> tombola.playlist.v1.Withdrawal
-	19, // 23: tombola.playlist.v1.Command.handshake:type_name -> tombola.playlist.v1.Handshake
-	16, // 24: tombola.playlist.v1.Command.look_up:type_name -> tombola.playlist.v1.LookUp
-	10, // 25: tombola.playlist.v1.Command.add_slate:type_name -> tombola.playlist.v1.AddSlate
-	11, // 26: tombola.playlist.v1.Command.post:type_name -> tombola.playlist.v1.Post
+	15, // 6: tombola.playlist.v1.Command.gap_report:type_name -> tombola.playlist.v1.GapReport
+	16, // 7: tombola.playlist.v1.Command.dispute:type_name -> tombola.playlist.v1.Dispute
+	18, // 8: tombola.playlist.v1.Command.abort:type_name -> tombola.playlist.v1.Abort
+	19, // 9: tombola.playlist.v1.Command.start:type_name -> tombola.playlist.v1.Start
+	23, // 10: tombola.playlist.v1.Command.end:type_name -> tombola.playlist.v1.End
+	24, // 11: tombola.playlist.v1.Command.skip:type_name -> tombola.playlist.v1.Skip
+	25, // 12: tombola.playlist.v1.Command.leap:type_name -> tombola.playlist.v1.Leap
+	26, // 13: tombola.playlist.v1.Command.channel_control:type_name -> tombola.playlist.v1.ChannelControl
+	29, // 14: tombola.playlist.v1.Command.forget:type_name -> tombola.playlist.v1.Forget
+	30, // 15: tombola.playlist.v1.Command.collect:type_name -> tombola.playlist.v1.Collect
+	31, // 16: tombola.playlist.v1.Command.announce:type_name -> tombola.playlist.v1.Announce
+	32, // 17: tombola.playlist.v1.Command.report:type_name -> tombola.playlist.v1.Report
+	33, // 18: tombola.playlist.v1.Command.delivered_event:type_name -> tombola.playlist.v1.DeliveredEvent
+	38, // 19: tombola.playlist.v1.Command.upload_claim:type_name -> tombola.playlist.v1.UploadClaim
+	13, // 20: tombola.playlist.v1.Command.add_part:type_name -> tombola.playlist.v1.AddPart
+	14, // 21: tombola.playlist.v1.Command.withdraw:type_name -> tombola.playlist.v1.Withdraw
+	39, // 22: tombola.playlist.v1.Command.confirm_withdrawal:type_name -> tombola.playlist.v1.Withdrawal
+	20, // 23: tombola.playlist.v1.Command.handshake:type_name -> tombola.playlist.v1.Handshake
+	17, // 24: tombola.playlist.v1.Command.look_up:type_name -> tombola.playlist.v1.LookUp
+	11, // 25: tombola.playlist.v1.Command.add_slate:type_name -> tombola.playlist.v1.AddSlate
+	12, // 26: tombola.playlist.v1.Command.post:type_name -> tombola.playlist.v1.Post
 	3,  // 27: tombola.playlist.v1.Command.release:type_name -> tombola.playlist.v1.Release
 	4,  // 28: tombola.playlist.v1.Command.adopt:type_name -> tombola.playlist.v1.Adopt
-	25, // 29: tombola.playlist.v1.Command.reset_control:type_name -> tombola.playlist.v1.ChannelControl
-	2,  // 30: tombola.playlist.v1.Adopt.lost:type_name -> tombola.playlist.v1.Restored
-	39, // 31: tombola.playlist.v1.Segment.part:type_name -> tombola.playlist.v1.UploadPart
-	5,  // 32: tombola.playlist.v1.Lease.segment:type_name -> tombola.playlist.v1.Segment
-	5,  // 33: tombola.playlist.v1.Open.segment:type_name -> tombola.playlist.v1.Segment
-	5,  // 34: tombola.playlist.v1.Decide.segment:type_name -> tombola.playlist.v1.Segment
-	40, // 35: tombola.playlist.v1.Decide.listing:type_name -> tombola.playlist.v1.Listing
-	41, // 36: tombola.playlist.v1.Decide.parts:type_name -> tombola.playlist.v1.Part
-	11, // 37: tombola.playlist.v1.Decide.unlisted_items:type_name -> tombola.playlist.v1.Post
-	42, // 38: tombola.playlist.v1.Decide.marks:type_name -> tombola.playlist.v1.Mark
-	9,  // 39: tombola.playlist.v1.Decide.reconnect:type_name -> tombola.playlist.v1.ReconnectSettings
-	43, // 40: tombola.playlist.v1.Decide.tracks:type_name -> tombola.playlist.v1.Tracks
-	5,  // 41: tombola.playlist.v1.AddSlate.segment:type_name -> tombola.playlist.v1.Segment
-	40, // 42: tombola.playlist.v1.AddSlate.listing:type_name -> tombola.playlist.v1.Listing
-	9,  // 43: tombola.playlist.v1.AddSlate.reconnect:type_name -> tombola.playlist.v1.ReconnectSettings
-	44, // 44: tombola.playlist.v1.Post.cue:type_name -> tombola.playlist.v1.Cue
-	5,  // 45: tombola.playlist.v1.AddPart.segment:type_name -> tombola.playlist.v1.Segment
-	41, // 46: tombola.playlist.v1.AddPart.part:type_name -> tombola.playlist.v1.Part
-	45, // 47: tombola.playlist.v1.AddPart.input:type_name -> tombola.playlist.v1.PartInput
-	5,  // 48: tombola.playlist.v1.GapReport.segment:type_name -> tombola.playlist.v1.Segment
-	5,  // 49: tombola.playlist.v1.Dispute.segment:type_name -> tombola.playlist.v1.Segment
-	5,  // 50: tombola.playlist.v1.Abort.segment:type_name -> tombola.playlist.v1.Segment
-	46, // 51: tombola.playlist.v1.Start.ladder:type_name -> tombola.playlist.v1.Rung
-	20, // 52: tombola.playlist.v1.Start.sender:type_name -> tombola.playlist.v1.Sender
-	47, // 53: tombola.playlist.v1.Start.creation:type_name -> tombola.playlist.v1.Creation
-	21, // 54: tombola.playlist.v1.Sender.switch:type_name -> tombola.playlist.v1.Switch
-	48, // 55: tombola.playlist.v1.ChannelControl.access:type_name -> tombola.playlist.v1.Access
-	49, // 56: tombola.playlist.v1.ChannelControl.recording:type_name -> tombola.playlist.v1.RecordingOrder
-	50, // 57: tombola.playlist.v1.ChannelControl.recording_log:type_name -> tombola.playlist.v1.RecordingLog
-	26, // 58: tombola.playlist.v1.ChannelControl.counted:type_name -> tombola.playlist.v1.CountedEnd
-	27, // 59: tombola.playlist.v1.ChannelControl.cell_orders:type_name -> tombola.playlist.v1.CellOrder
-	35, // 60: tombola.playlist.v1.Collect.answers:type_name -> tombola.playlist.v1.Collect.Answer
-	47, // 61: tombola.playlist.v1.Report.creation:type_name -> tombola.playlist.v1.Creation
-	51, // 62: tombola.playlist.v1.Result.entry:type_name -> tombola.playlist.v1.Entry
-	52, // 63: tombola.playlist.v1.Result.notices:type_name -> tombola.playlist.v1.Notice
-	53, // 64: tombola.playlist.v1.Result.uploads:type_name -> tombola.playlist.v1.Uploads
-	54, // 65: tombola.playlist.v1.Result.committed:type_name -> tombola.playlist.v1.CommittedParts
-	44, // 66: tombola.playlist.v1.Result.cues:type_name -> tombola.playlist.v1.Cue
-	34, // 67: tombola.playlist.v1.Result.demand:type_name -> tombola.playlist.v1.Demand
-	68, // [68:68] is the sub-list for method output_type
-	68, // [68:68] is the sub-list for method input_type
-	68, // [68:68] is the sub-list for extension type_name
-	68, // [68:68] is the sub-list for extension extendee
-	0,  // [0:68] is the sub-list for field type_name
+	26, // 29: tombola.playlist.v1.Command.reset_control:type_name -> tombola.playlist.v1.ChannelControl
+	10, // 30: tombola.playlist.v1.Command.hold_window:type_name -> tombola.playlist.v1.HoldWindow
+	2,  // 31: tombola.playlist.v1.Adopt.lost:type_name -> tombola.playlist.v1.Restored
+	40, // 32: tombola.playlist.v1.Segment.part:type_name -> tombola.playlist.v1.UploadPart
+	5,  // 33: tombola.playlist.v1.Lease.segment:type_name -> tombola.playlist.v1.Segment
+	5,  // 34: tombola.playlist.v1.Open.segment:type_name -> tombola.playlist.v1.Segment
+	5,  // 35: tombola.playlist.v1.Decide.segment:type_name -> tombola.playlist.v1.Segment
+	41, // 36: tombola.playlist.v1.Decide.listing:type_name -> tombola.playlist.v1.Listing
+	42, // 37: tombola.playlist.v1.Decide.parts:type_name -> tombola.playlist.v1.Part
+	12, // 38: tombola.playlist.v1.Decide.unlisted_items:type_name -> tombola.playlist.v1.Post
+	43, // 39: tombola.playlist.v1.Decide.marks:type_name -> tombola.playlist.v1.Mark
+	9,  // 40: tombola.playlist.v1.Decide.reconnect:type_name -> tombola.playlist.v1.ReconnectSettings
+	44, // 41: tombola.playlist.v1.Decide.tracks:type_name -> tombola.playlist.v1.Tracks
+	5,  // 42: tombola.playlist.v1.AddSlate.segment:type_name -> tombola.playlist.v1.Segment
+	41, // 43: tombola.playlist.v1.AddSlate.listing:type_name -> tombola.playlist.v1.Listing
+	9,  // 44: tombola.playlist.v1.AddSlate.reconnect:type_name -> tombola.playlist.v1.ReconnectSettings
+	45, // 45: tombola.playlist.v1.Post.cue:type_name -> tombola.playlist.v1.Cue
+	5,  // 46: tombola.playlist.v1.AddPart.segment:type_name -> tombola.playlist.v1.Segment
+	42, // 47: tombola.playlist.v1.AddPart.part:type_name -> tombola.playlist.v1.Part
+	46, // 48: tombola.playlist.v1.AddPart.input:type_name -> tombola.playlist.v1.PartInput
+	5,  // 49: tombola.playlist.v1.GapReport.segment:type_name -> tombola.playlist.v1.Segment
+	5,  // 50: tombola.playlist.v1.Dispute.segment:type_name -> tombola.playlist.v1.Segment
+	5,  // 51: tombola.playlist.v1.Abort.segment:type_name -> tombola.playlist.v1.Segment
+	47, // 52: tombola.playlist.v1.Start.ladder:type_name -> tombola.playlist.v1.Rung
+	21, // 53: tombola.playlist.v1.Start.sender:type_name -> tombola.playlist.v1.Sender
+	48, // 54: tombola.playlist.v1.Start.creation:type_name -> tombola.playlist.v1.Creation
+	22, // 55: tombola.playlist.v1.Sender.switch:type_name -> tombola.playlist.v1.Switch
+	49, // 56: tombola.playlist.v1.ChannelControl.access:type_name -> tombola.playlist.v1.Access
+	50, // 57: tombola.playlist.v1.ChannelControl.recording:type_name -> tombola.playlist.v1.RecordingOrder
+	51, // 58: tombola.playlist.v1.ChannelControl.recording_log:type_name -> tombola.playlist.v1.RecordingLog
+	27, // 59: tombola.playlist.v1.ChannelControl.counted:type_name -> tombola.playlist.v1.CountedEnd
+	28, // 60: tombola.playlist.v1.ChannelControl.cell_orders:type_name -> tombola.playlist.v1.CellOrder
+	36, // 61: tombola.playlist.v1.Collect.answers:type_name -> tombola.playlist.v1.Collect.Answer
+	48, // 62: tombola.playlist.v1.Report.creation:type_name -> tombola.playlist.v1.Creation
+	52, // 63: tombola.playlist.v1.Result.entry:type_name -> tombola.playlist.v1.Entry
+	53, // 64: tombola.playlist.v1.Result.notices:type_name -> tombola.playlist.v1.Notice
+	54, // 65: tombola.playlist.v1.Result.uploads:type_name -> tombola.playlist.v1.Uploads
+	55, // 66: tombola.playlist.v1.Result.committed:type_name -> tombola.playlist.v1.CommittedParts
+	45, // 67: tombola.playlist.v1.Result.cues:type_name -> tombola.playlist.v1.Cue
+	35, // 68: tombola.playlist.v1.Result.demand:type_name -> tombola.playlist.v1.Demand
+	69, // [69:69] is the sub-list for method output_type
+	69, // [69:69] is the sub-list for method input_type
+	69, // [69:69] is the sub-list for extension type_name
+	69, // [69:69] is the sub-list for extension extendee
+	0,  // [0:69] is the sub-list for field type_name
 }
 
 func init() { file_tombola_playlist_v1_command_proto_init() }
@@ -3544,6 +3604,7 @@ func file_tombola_playlist_v1_command_proto_init() {
 		(*Command_Release)(nil),
 		(*Command_Adopt)(nil),
 		(*Command_ResetControl)(nil),
+		(*Command_HoldWindow)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3551,7 +3612,7 @@ func file_tombola_playlist_v1_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_playlist_v1_command_proto_rawDesc), len(file_tombola_playlist_v1_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
