@@ -1329,6 +1329,7 @@ type BreakTimeline struct {
 	Programme     uint64                 `protobuf:"varint,11,opt,name=programme" json:"programme,omitempty"`
 	ProgrammeFrom uint64                 `protobuf:"varint,12,opt,name=programme_from,json=programmeFrom" json:"programme_from,omitempty"`
 	Restarting    bool                   `protobuf:"varint,13,opt,name=restarting" json:"restarting,omitempty"`
+	Interrupted   bool                   `protobuf:"varint,14,opt,name=interrupted" json:"interrupted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1450,6 +1451,13 @@ func (x *BreakTimeline) GetProgrammeFrom() uint64 {
 func (x *BreakTimeline) GetRestarting() bool {
 	if x != nil {
 		return x.Restarting
+	}
+	return false
+}
+
+func (x *BreakTimeline) GetInterrupted() bool {
+	if x != nil {
+		return x.Interrupted
 	}
 	return false
 }
@@ -2028,7 +2036,7 @@ const file_tombola_playlist_v1_snapshot_proto_rawDesc = "" +
 	"\x03cue\x18\x03 \x01(\v2\x18.tombola.playlist.v1.CueR\x03cue\x12\x18\n" +
 	"\acarrier\x18\x04 \x01(\x04R\acarrier\x12&\n" +
 	"\vfrom_source\x18\xd4\a \x01(\bB\x04\x88\xb5\x18\tR\n" +
-	"fromSource\"\xfb\a\n" +
+	"fromSource\"\x9d\b\n" +
 	"\rBreakTimeline\x12\x12\n" +
 	"\x04next\x18\x01 \x01(\x04R\x04next\x12\x15\n" +
 	"\x06now_ms\x18\x02 \x01(\x12R\x05nowMs\x12\x1b\n" +
@@ -2046,7 +2054,8 @@ const file_tombola_playlist_v1_snapshot_proto_rawDesc = "" +
 	"\x0eprogramme_from\x18\f \x01(\x04R\rprogrammeFrom\x12\x1e\n" +
 	"\n" +
 	"restarting\x18\r \x01(\bR\n" +
-	"restarting\x1a\x8c\x02\n" +
+	"restarting\x12 \n" +
+	"\vinterrupted\x18\x0e \x01(\bR\vinterrupted\x1a\x8c\x02\n" +
 	"\x05Break\x12.\n" +
 	"\x05start\x18\x01 \x01(\v2\x18.tombola.playlist.v1.CueR\x05start\x12*\n" +
 	"\x03end\x18\x02 \x01(\v2\x18.tombola.playlist.v1.CueR\x03end\x12\x14\n" +
