@@ -29,7 +29,7 @@ type Cue struct {
 	Kind CueKind
 	// Offset is how long after the segment's first frame an item of metadata is due, in ticks of 90 kHz.
 	Offset uint32
-	// PlannedMs is how long a break is planned to last, or 0 if that is not known. An end has it only if that time is up.
+	// PlannedMs is how long a break is planned to last, or 0 if that is not known. An end has it unless it is the encoder's own.
 	PlannedMs uint32
 	// Data is an ID3 tag for metadata, and otherwise a section of SCTE-35.
 	Data []byte
@@ -64,7 +64,7 @@ func (s *sourceCues) Fields(c *canon.Codec) {
 	canon.List(c, &s.cues, MaxSourceCues)
 }
 
-// CuePackets returns the null packets with which a source ends if it has cues. So its signature covers them, and every worker skips them.
+// CuePackets returns the null packets with which a source ends if it has cues.
 func CuePackets(cues []Cue) []byte { return nullPackets(&sourceCues{cues}) }
 
 // CuesOfSource returns those with which a source ends, if any.

@@ -61,6 +61,7 @@ func TestRefusesEachForgedLineOfALivePlaylist(t *testing.T) {
 		"an older segment on another host":  {rewrite(`720p/10-`, "//elsewhere.invalid/$0"), "not on the same host"},
 		"an older segment that is another":  {rewrite(`720p/10-\w+\.ts`, "720p/11.0.ts"), "segment 10: the bytes are not the ones"},
 		"a segment from before the channel": {rewrite(`(?s)SEQUENCE:10(.*?SEQUENCE:0\n)`, "SEQUENCE:9${1}#EXTINF:2.000,\nforged.ts\n"), "9.proof answered 404"},
+		"no dates":                          {rewrite(`#EXT-X-PROGRAM-DATE-TIME.*\n`, ""), "lost its date"},
 		"false durations":                   {rewrite(`#EXTINF:2`, "#EXTINF:1"), "segment 10: the playlist gives it 1s, and its source was signed for 2s"},
 		"two durations":                     {rewrite(`#EXTINF`, "#EXTINF:9,\n$0"), "repeated"},
 		"two sequence numbers":              {rewrite(`#EXT-X-MEDIA-SEQ`, "#EXT-X-MEDIA-SEQUENCE:1\n$0"), "repeated"},

@@ -25,7 +25,7 @@ type livePlaylist struct {
 // liveOrder matches the names of a playlist's tags. Players differ on which of two like tags counts, and on a tag that is out of its place.
 var liveOrder = regexp.MustCompile(`^EXTM3U (VERSION )?TARGETDURATION (SERVER-CONTROL )?(PART-INF )?MEDIA-SEQUENCE (DISCONTINUITY-SEQUENCE )?` +
 	`((DISCONTINUITY )?(PROGRAM-DATE-TIME )?(DATERANGE ){0,2}(PART )*(GAP )?EXTINF URI )*` +
-	`(ENDLIST |((DISCONTINUITY )?(PROGRAM-DATE-TIME )?(PART )+)?(PRELOAD-HINT )?(RENDITION-REPORT )*)$`)
+	`((DATERANGE )?ENDLIST |((DISCONTINUITY )?(PROGRAM-DATE-TIME )?(PART )+)?(PRELOAD-HINT )?(RENDITION-REPORT )*)$`)
 
 func parseLive(from *url.URL, text []byte) (*livePlaylist, error) {
 	// The parser refuses a playlist with no segment, and drops the tags after the last. So it is given one more.
@@ -45,10 +45,7 @@ func parseLive(from *url.URL, text []byte) (*livePlaylist, error) {
 	if !liveOrder.MatchString(tagNames(text)) {
 		return nil, fmt.Errorf("%s has a tag that is repeated, missing or out of its place, %s", from, unwritten)
 	}
-	var err error
-	if p.tags, err = tagsOf(text, p.Segments); err != nil {
-		return nil, fmt.Errorf("%s: %w", from, err)
-	}
+	p.tags = tagsOf(text, p.Segments)
 	return &p, nil
 }
 

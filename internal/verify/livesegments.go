@@ -35,7 +35,7 @@ func (f *follower) checkSegments(ctx context.Context, media *livePlaylist) error
 		before = this
 	}
 	open := signedListing{media.open, f.inputOfParts(media.next(), media.open.Parts)}
-	if err := cmp.Or(open.checkStart(before), f.checkRunsOn(ctx, open, before)); err != nil {
+	if err := cmp.Or(open.checkStart(before), f.checkRunsOn(ctx, open, before), breaks.checkCut(media.tags[nil], media.next(), media.Endlist)); err != nil {
 		return f.errorAt(media.next(), err)
 	}
 	return nil
@@ -44,6 +44,9 @@ func (f *follower) checkSegments(ctx context.Context, media *livePlaylist) error
 // checkBreaks takes a segment that has been checked. A rendition's gap has tags too, if another rendition has the segment.
 func (f *follower) checkBreaks(ctx context.Context, breaks *breakCheck, media *livePlaylist, position proof.Position, s signedListing) error {
 	tags := media.tags[s.MediaSegment]
+	if s.source != nil && s.DateTime == nil && s.source.Time != 0 && s.source.Time <= lastTime && !f.forChromium {
+		return errNoDate
+	}
 	if s.source != nil {
 		return breaks.check(tags, position, f.proofs[position].Seal.Cues)
 	} else if tags.dateRanges == nil {

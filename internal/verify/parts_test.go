@@ -12,6 +12,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/internal/testutil/prooftest"
 	"github.com/tombola-live/tombola/internal/verify"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
@@ -37,7 +38,7 @@ func newBroadcastInParts() *broadcast {
 			served := b.keep(servedPart("news", position, index, slices.Concat(tables, slice(position, index))))
 			b.parts = append(b.parts, playview.Part{Position: position, Index: index, DurationMs: 333, Renditions: []playview.PartRendition{{Name: "720p", Hash: served}}})
 		}
-		e := playview.Entry{Position: position, DurationMs: 2000}
+		e := playview.Entry{Position: position, DurationMs: 2000, Listing: playview.Listing{Time: prooftest.Time}}
 		e.Proof = b.keep(canon.Marshal(signers.Prove("news", position, false, whole)))
 		e.Renditions = []playview.Rendition{{Name: "720p", Hash: b.keep(whole), Width: 1280, Height: 720, Codecs: "avc1.64001f"}}
 		b.entries = append(b.entries, e)

@@ -98,9 +98,7 @@ func (c *recordingCheck) readMedia(ctx context.Context, rendition string) (*reco
 	if _, rest, _ := bytes.Cut(text, []byte("#EXT-X-ENDLIST")); len(bytes.TrimSpace(rest)) > 0 {
 		return nil, fmt.Errorf("%s is cut short by an EXT-X-ENDLIST before its last line", c.playlistFile(rendition))
 	}
-	if media.tags, err = tagsOf(text, media.Segments); err != nil {
-		return nil, fmt.Errorf("%s: %w", c.playlistFile(rendition), err)
-	}
+	media.tags = tagsOf(text, media.Segments)
 	return &media, checkLines(&url.URL{Path: c.playlistFile(rendition)}, text, recordedLines, len(media.Segments))
 }
 

@@ -63,12 +63,17 @@ func (c *recordingCheck) checkBreaks(ctx context.Context, media *recordedPlaylis
 	var breaks breakCheck
 	for i, listed := range media.Segments {
 		number, tags, seal := media.MediaSequence+i, media.tags[listed], seals[i]
+		if signed := c.entries[number].Time; !c.forChromium && signed != 0 && tags.unixMs != signed {
+			return fmt.Errorf("segment %d: %w", number, errNoDate)
+		}
 		if seal == nil && tags.dateRanges != nil {
 			p, err := c.readProof(ctx, number)
 			if err != nil {
 				return fmt.Errorf("segment %d: the playlist marks an ad break there, with no proof: %w", number, err)
 			}
 			seal = &p.Seal
+		} else if c.entries[number].Gap == proof.GapListed {
+			seal = new(proof.Seal)
 		}
 		if seal == nil || c.forChromium && tags.dateRanges == nil {
 			breaks.skip()
@@ -76,7 +81,11 @@ func (c *recordingCheck) checkBreaks(ctx context.Context, media *recordedPlaylis
 			return fmt.Errorf("segment %d: %w", number, err)
 		}
 	}
-	return nil
+	var next proof.Position
+	if end := media.MediaSequence + len(media.Segments); end > 0 {
+		next = c.entries[end-1].Position + 1
+	}
+	return breaks.checkCut(media.tags[nil], next, media.Endlist)
 }
 
 // checkEntry returns the size of the segment, if it fetched one. It then sets seal to one with only the marks of its breaks.

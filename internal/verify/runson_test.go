@@ -7,6 +7,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/media/clip"
+	"github.com/tombola-live/tombola/internal/testutil/prooftest"
 	"github.com/tombola-live/tombola/internal/verify"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
@@ -17,7 +18,7 @@ func TestASignedDiscontinuityMayLackItsTagOnlyIfTheVideoRunsOn(t *testing.T) {
 	check := func(segments ...uint64) error {
 		b := &broadcast{blobs: map[proof.Hash][]byte{}}
 		for i, n := range segments {
-			e := playview.Entry{Position: proof.Position(10 + i), DurationMs: 2000}
+			e := playview.Entry{Position: proof.Position(10 + i), DurationMs: 2000, Listing: playview.Listing{Time: prooftest.Time}}
 			e.Proof = b.keep(canon.Marshal(signers.Prove("news", e.Position, false, clip.Segment(n))))
 			e.Renditions = []playview.Rendition{{Name: "720p", Hash: b.keep(clip.Segment(n)), Width: 1280, Height: 720, Codecs: "avc1.64001f"}}
 			b.entries = append(b.entries, e)

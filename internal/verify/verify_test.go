@@ -46,7 +46,7 @@ func (b *broadcast) keep(data []byte) proof.Hash {
 func newBroadcast() *broadcast {
 	b := &broadcast{blobs: map[proof.Hash][]byte{}}
 	for position := proof.Position(10); position < 20; position++ {
-		e := playview.Entry{Position: position, DurationMs: 2000}
+		e := playview.Entry{Position: position, DurationMs: 2000, Listing: playview.Listing{Time: prooftest.Time}}
 		if high, low := output(position, "720p"), output(position, "480p"); position != 14 {
 			e.Proof = b.keep(canon.Marshal(signers.Prove("news", position, false, high, low)))
 			e.Renditions = []playview.Rendition{

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/ledger/playview"
+	"github.com/tombola-live/tombola/internal/media/cues"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -48,6 +49,9 @@ func renderMedia(view *playview.View, rung proof.Profile, form form) []byte {
 		b = appendSegment(b, entry, rendition, folder)
 	}
 	if view.Ended {
+		if n := len(view.Entries); n > 0 && form != chromium {
+			b = cues.AppendCutEnd(b, view.CutBreak, view.Entries[n-1].Time, view.Entries[n-1].DurationMs)
+		}
 		b = append(b, "#EXT-X-ENDLIST\n"...)
 	} else if withParts {
 		b = appendLiveEdge(b, view, rendition, folder)

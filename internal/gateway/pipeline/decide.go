@@ -64,6 +64,9 @@ func (p *Pipeline) list(ctx context.Context, t *transcoding, renditions []rendit
 			lasts *= 2 // Or a slow ledger would list nothing.
 		case errors.Is(err, playview.ErrOtherParts):
 			offer = p.offer(timely, t, renditions)
+		case errors.Is(err, playview.ErrOtherCues):
+			renditions = p.renditions(t)
+			offer = p.offer(timely, t, renditions)
 		case errors.Is(err, playview.ErrDisputed):
 			standard = scheduler.Refereed
 		case errors.Is(err, playview.ErrTakenOver) && !offer.Listing.Gap() && time.Since(t.source.Ingested) < deadlines.Gap-shortestCheck:
@@ -100,7 +103,7 @@ func (p *Pipeline) offer(ctx context.Context, t *transcoding, renditions []rendi
 		return offer
 	}
 	t.times.Registered, offer.Price = time.Now(), price(renditions)
-	offer.Reconnect, offer.SealedItems = p.reconnectSettings(t.channel), t.cues.itemIDs
+	offer.Reconnect, offer.Cues = p.reconnectSettings(t.channel), t.cues.told
 	if !t.delegated {
 		offer.UnstatedMs = t.source.Expect.UnstatedMs()
 	}

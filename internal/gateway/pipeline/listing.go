@@ -98,7 +98,7 @@ func (p *Pipeline) renditions(t *transcoding) []rendition {
 			all = append(all, audioRendition(source, source.Audio()))
 		}
 	}
-	t.cues = t.chooseCues(t.claim.Posted(), source, all)
+	t.cues = t.chooseCues(t.claim.DueCues(), t.source, all)
 	t.addCues(source, all, true)
 	return all
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/scheduler"
 	"github.com/tombola-live/tombola/internal/gateway/segmentstore"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
+	"github.com/tombola-live/tombola/internal/media/cues"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -83,9 +84,11 @@ func (s *sealedPart) appendBlobs(blobs []segmentstore.Blob, media []proof.Hash) 
 	return blobs, media
 }
 
-// sealPart returns the last seal on a part, if that was for the same receipts.
+// sealPart returns the last seal on a part, if that was for the same receipts and cues.
 func (p *Pipeline) sealPart(t *transcoding, part *scheduler.Part, made madePart) *sealedPart {
-	same := func(a, b rendition) bool { return a.Name == b.Name && a.Hash == b.Hash && a.receipt == b.receipt }
+	same := func(a, b rendition) bool {
+		return a.Name == b.Name && a.Hash == b.Hash && a.receipt == b.receipt && slices.EqualFunc(a.cues, b.cues, cues.Equal)
+	}
 	if earlier := t.parts.sealed[part.Index]; earlier != nil && slices.EqualFunc(earlier.made, made, same) {
 		return earlier
 	}

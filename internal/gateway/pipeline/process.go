@@ -68,6 +68,9 @@ func (p *Pipeline) process(ctx, arriving context.Context, a *arrival) (_ ingest.
 	}
 	stopWatch()
 	if p.ReportOverdue(in); decided != nil {
+		if decided.Gap() {
+			p.passOnCues(t)
+		}
 		return p.alreadyDecided(t, decided), nil
 	}
 	t.restUnwanted()
@@ -101,6 +104,9 @@ func (p *Pipeline) process(ctx, arriving context.Context, a *arrival) (_ ingest.
 	}
 	entry, renditions, err := p.list(ctx, t, renditions)
 	p.billDecided(t, &entry, err)
+	if err == nil && entry.Gap() || errors.Is(err, ingest.ErrUnavailable) && time.Since(t.source.Ingested) >= deadlines.Gap {
+		p.passOnCues(t)
+	}
 	if err != nil {
 		return ingest.Result{}, err
 	}

@@ -206,7 +206,7 @@ func (s *Segmenter) send(p plan, audioFrames int, c Chunk) error {
 	o.writer.Interleave(video, audio)
 	c.Header, c.Data, o.header = o.header, o.writer.Take(), nil
 	if c.Last {
-		c.Data = append(c.Data, s.cuePackets(p, c.Ms)...)
+		c.Data = s.appendCues(c.Data, p, c.Ms)
 	}
 	o.videoSent, o.audioSent = max(o.videoSent, p.to), max(o.audioSent, audioFrames)
 	if o.bytes += len(c.Data); o.bytes > proof.MaxSourceBytes {

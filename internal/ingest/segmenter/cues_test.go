@@ -10,6 +10,7 @@ import (
 	"github.com/tombola-live/tombola/internal/media/aac"
 	"github.com/tombola-live/tombola/internal/media/cues"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/internal/testutil/samples"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -49,16 +50,41 @@ func TestACueGoesWithTheSegmentOfItsTime(t *testing.T) {
 		}
 	})
 	// The fourth segment's first frame is at 6,016 ms.
-	require.Equal(t, []string{"1 at 0 ms of 0", "2 at 0 ms of 2", "1 at 484 ms of 3", "3 at 0 ms of 3"}, found)
+	require.Equal(t, []string{"1 at 0 ms of 0", "2 at 0 ms of 2", "3 at 0 ms of 3", "1 at 484 ms of 3"}, found)
 }
 
-func TestAFloodOfCuesIsBounded(t *testing.T) {
-	dropped := 0
-	found := cutWithCues(t, 0, func(s *segmenter.Segmenter, _ int, now mpegts.Time) {
-		if s.AddCue(mpegts.ID3, mpegts.Frame{PTS: now, Data: cues.TextTag("", "tick")}) != nil {
-			dropped++
+func TestAFloodOfItemsIsDroppedInItsOwnSegmentAndLeavesRoomForABreak(t *testing.T) {
+	sent, dropped := 0, 0
+	found := cutWithCues(t, 0, func(s *segmenter.Segmenter, ms int, now mpegts.Time) {
+		s.OnDroppedCue = func(error) { dropped++ }
+		require.NoError(t, s.AddCue(mpegts.ID3, mpegts.Frame{PTS: now, Data: cues.TextTag("", "tick")}))
+		if sent++; ms == 5760 {
+			require.NoError(t, s.AddCue(mpegts.SCTE35, mpegts.Frame{Data: cues.BreakStart(1, 4000).Data}))
 		}
 	})
 	require.Len(t, found, 5*proof.MaxSourceCues)
-	require.Positive(t, dropped)
+	require.Equal(t, sent+1-len(found), dropped)
+	require.Subset(t, found, []string{"2 at 0 ms of 3", "1 at 896 ms of 3", "1 at 960 ms of 4"})
+}
+
+func TestEverySourceRepeatsTheLastMarksOfAFilmThatLoops(t *testing.T) {
+	var sources [][]string
+	s := segmenter.New(func(c segmenter.Chunk) error {
+		var marks []string
+		for _, m := range proof.MarksOfSource(c.Data) {
+			marks = append(marks, fmt.Sprint((m.AtMs+100_500)/1000-100))
+		}
+		sources = append(sources, marks)
+		return nil
+	})
+	silence16kHz, start := aac.SilenceLike([]byte{0xff, 0xf1, 0x60, 0x40}), samples.Splice{Event: 1, At: new(mpegts.Time(2000 * mpegts.TicksPerMs)), Ms: 2000}
+	for range 2 {
+		for ms := 0; ms < 6000; ms += 64 {
+			now := mpegts.Time(ms * mpegts.TicksPerMs)
+			require.NoError(t, s.Add(mpegts.AAC, mpegts.Frame{PTS: now, DTS: now, Data: silence16kHz}))
+			require.NoError(t, s.AddCue(mpegts.SCTE35, mpegts.Frame{Data: start.Section()}))
+		}
+		require.NoError(t, s.Flush())
+	}
+	require.Equal(t, [][]string{{"2"}, {"0"}, {"-2"}, {"-4", "2"}, {"-6", "0"}, {"-8", "-2"}}, sources)
 }

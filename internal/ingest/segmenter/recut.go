@@ -5,6 +5,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/media/validate"
+	"github.com/tombola-live/tombola/proof"
 )
 
 // This file cuts whole segments anew, so that a stream can go on air in the middle of one.
@@ -198,5 +199,31 @@ func (r *run) segment(from, to runCut) Chunk {
 	p, header := r.video.plan(end), *r.chunks[from.chunk].Header
 	header.LeadIn, header.NominalMs, header.Discontinuity = p.preRoll, uint32(rounded(to.at-origin)-rounded(from.at-origin)), false
 	data := mpegts.Write(r.video.codec, r.video.source(p, 0, 0), r.audio.source(from.sound, to.sound, 0))
-	return Chunk{Header: &header, Data: data, Frames: p.kept, Ms: header.NominalMs, Last: true}
+	return Chunk{Header: &header, Data: r.appendCues(data, from, to), Frames: p.kept, Ms: header.NominalMs, Last: true}
+}
+
+// appendCues gives a new segment the cues of its time, and the marks of the last segment that it has frames of.
+func (r *run) appendCues(source []byte, from, to runCut) []byte {
+	var marks []proof.BreakMark
+	var taken []proof.Cue
+	for _, start := range r.cuts {
+		if !start.original || start.at >= to.at {
+			continue
+		}
+		data := r.chunks[start.chunk].Data
+		marks = proof.MarksOfSource(data)
+		for i := range marks {
+			earlier := int64((from.at - start.at) / ms)
+			marks[i].AtMs, marks[i].SentMs = marks[i].AtMs-earlier, marks[i].SentMs-earlier
+		}
+		for _, c := range proof.CuesOfSource(data) {
+			if at := start.at + ticks(c.Offset); at >= from.at && (at < to.at || to.original) && len(taken) < proof.MaxSourceCues {
+				if c.Kind == proof.Metadata {
+					c.Offset = uint32(at - from.at)
+				}
+				taken = append(taken, c)
+			}
+		}
+	}
+	return proof.AppendCues(source, slices.DeleteFunc(marks, func(m proof.BreakMark) bool { return !m.Valid() }), taken)
 }

@@ -40,7 +40,7 @@ type Segmenter struct {
 	OnLate func(audio bool)
 	// OnTally, if set, is called at the end of each segment, and whenever frames are dropped.
 	OnTally func(Tally)
-	// OnDroppedCue, if set, is told why an upload's cue is dropped.
+	// OnDroppedCue, if set, is told why a cue is dropped, unless AddCue returns that.
 	OnDroppedCue func(error)
 	// TracksOnAir, if set, says which tracks the channel's viewers are playing. It is asked only if the stream seems to lack one.
 	TracksOnAir func() (video, audio bool)

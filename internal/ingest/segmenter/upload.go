@@ -59,8 +59,8 @@ func (u *Upload) AddCue(codec mpegts.Codec, frame mpegts.Frame) {
 
 func (s *Segmenter) addUploadedCues(all []uploaded) {
 	for _, c := range all {
-		if err := s.AddCue(c.codec, c.frame); err != nil && s.OnDroppedCue != nil {
-			s.OnDroppedCue(err)
+		if err := s.AddCue(c.codec, c.frame); err != nil {
+			s.dropCue(err)
 		}
 	}
 }

@@ -6,6 +6,8 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
+	"github.com/tombola-live/tombola/internal/protocol/pbconv"
+	"github.com/tombola-live/tombola/proof"
 )
 
 // Post returns once a channel's group has committed a cue, or with its refusal. It fails on a node that does not lead that group.
@@ -28,10 +30,24 @@ func (s *Server) Post(ctx context.Context, channel string, post *pb.Post) error 
 	return err
 }
 
-// Posted returns the cues that were posted for the position. It has none until the position is taken, and for a nil claim.
-func (cl *Claim) Posted() playlist.PostedCues {
-	if cl == nil || cl.posted.Load() == nil {
-		return playlist.PostedCues{}
+// DueCues returns the group's last word on the position's cues. It has none until the position is taken, and for a nil claim.
+func (cl *Claim) DueCues() playlist.DueCues {
+	if cl == nil || cl.dueCues.Load() == nil {
+		return playlist.DueCues{}
 	}
-	return *cl.posted.Load()
+	return *cl.dueCues.Load()
+}
+
+// OfferedCues are the fields of a pb.Decide that are about cues.
+type OfferedCues struct {
+	SealedItems    []uint64
+	HoldsBackItems bool
+	UnlistedItems  []*pb.Post
+	Marks          []proof.BreakMark
+}
+
+// AddTo sets those fields.
+func (c *OfferedCues) AddTo(decide *pb.Decide) {
+	decide.SealedItems, decide.HoldsBackItems = c.SealedItems, c.HoldsBackItems
+	decide.UnlistedItems, decide.Marks = c.UnlistedItems, pbconv.Slice(c.Marks, playview.MarkProto)
 }

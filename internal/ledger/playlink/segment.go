@@ -45,12 +45,12 @@ type Claim struct {
 	nominalEnd time.Time
 	yields     func() error
 	// ctx ends the calls that are made in the background.
-	ctx    context.Context
-	cancel context.CancelFunc
-	lost   chan struct{}
-	shown  atomic.Bool
-	posted atomic.Pointer[playlist.PostedCues]
-	demand atomic.Pointer[playlist.Demand]
+	ctx     context.Context
+	cancel  context.CancelFunc
+	lost    chan struct{}
+	shown   atomic.Bool
+	dueCues atomic.Pointer[playlist.DueCues]
+	demand  atomic.Pointer[playlist.Demand]
 
 	mu sync.Mutex
 	// whole is the segment once it has ended.
@@ -156,7 +156,7 @@ func (cl *Claim) Take(ctx context.Context) (Opened, error) {
 		cl.mu.Unlock()
 	}
 	if err == nil && result.Entry == nil {
-		cl.posted.Store(new(result.PostedCues))
+		cl.dueCues.Store(new(result.DueCues))
 		cl.demand.Store(result.Demand)
 		cl.mu.Lock()
 		defer cl.mu.Unlock()
@@ -306,7 +306,7 @@ type Offer struct {
 	PartsSeen         int
 	Parts             []playview.Part
 	Reconnect         playlist.ReconnectSettings
-	SealedItems       []uint64
+	Cues              OfferedCues
 	// Expires, if set, is when the listing gets playview.ErrStale if the leader has not yet proposed it.
 	Expires time.Time
 	// Retracted makes it stale from the start. It then only finds out whether an earlier one, which had no answer, stands.
@@ -318,15 +318,17 @@ type Offer struct {
 // Once two gateways may have had the trailer, a listing stands only if checked: every output was compared with another
 // worker's. Otherwise Decide waits for the other's decision. If that gateway fails, it takes the position back and
 // returns playview.ErrTakenOver. The caller may then check its outputs, and offer them again. After playview.ErrDisputed, referees must.
-// A gap gets playview.ErrTakenOver at once, until it is overdue. After playview.ErrOtherParts, offer again with what Committed then returns.
+// A gap gets playview.ErrTakenOver at once, until it is overdue. After playview.ErrOtherParts, offer again with what Committed then returns,
+// and after playview.ErrOtherCues with what DueCues does.
 func (cl *Claim) Decide(ctx context.Context, offer Offer) (playview.Entry, error) {
 	open := cl.setDeciding(true)
 	defer cl.setDeciding(false)
 	decide := &pb.Decide{
 		Segment: open.GetOpen().Segment, Sole: open.GetOpen().Sole, Listing: offer.Listing.Proto(), Until: uint64(offer.Until), Price: offer.Price,
 		Checked: offer.Checked, Refereed: offer.Refereed, PartsSeen: uint32(offer.PartsSeen), Parts: playview.PartsProto(offer.Parts),
-		UnstatedMs: offer.UnstatedMs, Reconnect: offer.Reconnect.Proto(), SealedItems: offer.SealedItems,
+		UnstatedMs: offer.UnstatedMs, Reconnect: offer.Reconnect.Proto(),
 	}
+	offer.Cues.AddTo(decide)
 	if offer.Retracted {
 		decide.Expires = math.MinInt64
 	} else if !offer.Expires.IsZero() {
@@ -335,6 +337,9 @@ func (cl *Claim) Decide(ctx context.Context, offer Offer) (playview.Entry, error
 	cmd := &pb.Command{Channel: open.Channel, Clock: open.Clock, ClockMs: open.ClockMs, Op: &pb.Command_Decide{Decide: decide}}
 	result, err := cl.client.call(ctx, cmd)
 	cl.learn(result.Committed)
+	if errors.Is(err, playview.ErrOtherCues) {
+		cl.dueCues.Store(new(result.DueCues))
+	}
 	if errors.Is(err, playview.ErrTakenOver) {
 		if decisionsRefused.Inc(); !offer.Listing.Gap() {
 			result, err = cl.client.call(ctx, open)

@@ -135,14 +135,12 @@ func (ch *channel) advance(now playview.Time, version uint32, shown func(*playvi
 	if moved || len(s.listed()) == 0 {
 		s.sweep(now, version)
 	}
-	if s.Ended {
-		ch.cues.close(len(s.infos) > 0 && !ch.control.Access.Deleted)
-	}
+	ch.followEnd(now, version)
 	s.Ladder, s.Broadcast, s.Access, s.SinceMs = ch.ladder, ch.broadcast.Number, ch.control.Access, ch.shownSinceMs()
 	s.Undated = min(s.Undated, ch.next()) // An order may have freed that position.
 	sameEntries := !moved && !newParts && s.oldest() == oldest && s.Undated == old.Undated
 	sameHeader := s.Ended == old.Ended && s.Reconnecting == old.Reconnecting && s.Broadcast == old.Broadcast && s.Access == old.Access &&
-		s.SinceMs == old.SinceMs && slices.Equal(s.Ladder, old.Ladder)
+		s.SinceMs == old.SinceMs && s.CutBreak == old.CutBreak && slices.Equal(s.Ladder, old.Ladder)
 	if sameEntries && sameHeader {
 		return false
 	}
@@ -172,9 +170,9 @@ func (ch *channel) show(now playview.Time, version uint32, shown func(*playview.
 	n := 0
 	for ; n < len(ch.pending) && ch.pending[n].decided; n++ {
 		s := &ch.pending[n]
-		s.entry.Time, s.entry.Private = ch.shown.date(&s.entry, version), ch.control.Access.Private
+		s.entry.Private = ch.control.Access.Private
 		ch.markReconnected(&s.entry)
-		ch.showCues(now, &s.entry, version)
+		ch.showCues(now, s, ch.shown.date(&s.entry, version), version)
 		ch.showLastParts(s, version)
 		ch.shown.add(&s.entry, s.source)
 		ch.recordShown(s, version)

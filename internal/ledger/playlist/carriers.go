@@ -1,112 +1,129 @@
 package playlist
 
 import (
-	"bytes"
 	"slices"
 
+	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/media/cues"
+	"github.com/tombola-live/tombola/internal/protocol/pbconv"
 	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof"
 )
 
-// This file gets each post into one listed segment. A post waits, is given to a position when that is first taken, and
-// is listed once that position is shown with it. Whatever else becomes of the position, the post waits again.
-// See journal/decisions/viewers/which-segment-carries-a-post.md.
+// This file gets each cue into one listing. The answer to a Lease or an Open says what will probably be due. A Decide stands only if
+// it has what is due, and is otherwise told what that is. See journal/decisions/viewers/one-timeline-of-breaks.md.
 
 // mostPartialEntries is for how many segments items of metadata wait for a missing rung. Its viewers have left it by
 // then, and those of the other rungs should not go without items for as long as a shortage lasts.
 const mostPartialEntries = 15
 
-// PostedCues are those that a position is to carry. Every gateway that takes the position gets the same.
-type PostedCues struct {
+// DueCues are those that a position is to carry, beside its source's items.
+type DueCues struct {
 	Cues []proof.Cue
 	// ItemIDs names the items of metadata among them.
 	ItemIDs []uint64
-	// ItemRenditions must all be in a listing that has those items. The marks of breaks need none, since playlists carry those.
+	// ItemRenditions must all be in a listing that has any items. With none named, every rung must.
 	ItemRenditions []string
-}
-
-// For returns the cues that a listing must seal, and the ids that its Decide must name.
-func (p *PostedCues) For(lacks func(rendition string) bool) (sealed []proof.Cue, itemIDs []uint64) {
-	if slices.ContainsFunc(p.ItemRenditions, lacks) {
-		return cues.BreakMarks(p.Cues), nil
-	}
-	return slices.Clone(p.Cues), p.ItemIDs
+	// PlansBreaks is false before version 9, whose listings have their sources' starts and ends, and hold no items back.
+	PlansBreaks bool
+	// LastMark is the id of the last that the group has heard.
+	LastMark uint64
 }
 
 // withCues runs a Lease or an Open, and adds the position's cues to its answer.
 func (m *Machine) withCues(ch *channel, position proof.Position, run func() Result) Result {
-	s := ch.slot(position)
-	first := s == nil || !s.opened() && s.holder == 0
+	first := !ch.slot(position).taken()
 	r := run()
-	if r.Refusal != 0 || r.Entry != nil {
-		return r
-	}
-	for i := range ch.cues.posts {
-		p, hasRoom := &ch.cues.posts[i], len(r.Cues) < proof.MaxCues-proof.MaxSourceCues
-		if first && p.waits() && p.carrier == 0 && hasRoom && (!p.isPlannedEnd() || ch.breakIsUpAt(m.now, position, p)) {
-			p.carrier = position + 1
-		}
-		switch {
-		case p.carrier != position+1:
-		case !hasRoom:
-			p.carrier = 0
-		case p.cue.Kind == proof.Metadata:
-			r.Cues, r.ItemIDs = append(r.Cues, p.cue), append(r.ItemIDs, p.id)
-		default:
-			r.Cues = append(r.Cues, p.cue)
-		}
-	}
-	if len(r.ItemIDs) > 0 && m.version >= version.V9 {
-		r.ItemRenditions = ch.itemRenditions()
+	switch {
+	case r.Refusal != 0 || r.Entry != nil:
+	case m.version < version.V9:
+		r.Cues = ch.cuesAtVersion8(m.now, position, first)
+	case ch.slot(position) != nil:
+		r.DueCues = ch.dueCues(position, nil)
 	}
 	return r
 }
 
-// itemRenditions returns every rung or, in a lasting shortage, the pictures that are still made.
-func (ch *channel) itemRenditions() (names []string) {
-	if ch.cues.partialEntries == mostPartialEntries {
-		for p := ch.shown.next(); p > ch.shown.First && names == nil; p-- {
-			for _, r := range ch.shown.entry(p - 1).Renditions {
-				if r.Height > 0 {
-					names = append(names, r.Name)
-				}
-			}
+// dueCues takes a pending position, and the listing that is offered for it. With none, it expects those before it to be listed first.
+func (ch *channel) dueCues(position proof.Position, offered *playview.Listing) DueCues {
+	due, listing := DueCues{PlansBreaks: true, ItemRenditions: ch.itemRenditions()}, offered
+	if listing == nil {
+		listing = &ch.slot(position).entry.Listing
+	}
+	if ch.cues.breaks != nil {
+		due.Cues, due.LastMark = ch.dueEdges(position, listing), ch.cues.breaks.LastHeard()
+	}
+	// Items are left to an undecided position before this one, unless one of this position's own would then overtake them.
+	own := ch.undecidedEnd(position)
+	isOwn := func(p post) bool { return p.waits() && p.carrier > own && p.carrier <= position+1 }
+	if position < ch.cues.itemsEnd || !slices.ContainsFunc(ch.cues.posts, isOwn) {
+		return due
+	}
+	for _, p := range ch.cues.posts {
+		if len(due.Cues) < proof.MaxCues-proof.MaxSourceCues && (isOwn(p) || offered != nil && p.waits() && p.carrier <= own) {
+			due.Cues, due.ItemIDs = append(due.Cues, p.cue), append(due.ItemIDs, p.id)
 		}
 	}
-	if names != nil {
-		return names
+	return due
+}
+
+// undecidedEnd follows the last undecided position before that one which may still get items, or is 0.
+func (ch *channel) undecidedEnd(position proof.Position) proof.Position {
+	for p := position; p > max(ch.shown.next(), ch.cues.itemsEnd); p-- {
+		if !ch.slot(p - 1).decided {
+			return p
+		}
 	}
-	for _, rung := range ch.ladder {
-		if rung.Transcoded() {
-			names = append(names, rung.Name)
+	return 0
+}
+
+// itemRenditions returns the pictures that are still made in a lasting shortage, and otherwise none.
+func (ch *channel) itemRenditions() (names []string) {
+	for p := ch.shown.next(); ch.cues.partialEntries == mostPartialEntries && p > ch.shown.First && names == nil; p-- {
+		for _, r := range ch.shown.entry(p - 1).Renditions {
+			if r.Height > 0 {
+				names = append(names, r.Name)
+			}
 		}
 	}
 	return names
 }
 
-// takeBackItems follows the Decide that lists a position. The items that it has not sealed wait again.
-func (q *cueQueue) takeBackItems(position proof.Position, sealed []uint64) {
-	for i := range q.posts {
-		if p := &q.posts[i]; p.carrier == position+1 && p.cue.Kind == proof.Metadata && !slices.Contains(sealed, p.id) {
-			p.carrier = 0
-		}
+// lacksDueCues reports whether a listing must be sealed again. Only its gateway judges whether it has the renditions for items,
+// since the two can differ on the ladder.
+func (ch *channel) lacksDueCues(position proof.Position, listing *playview.Listing, cmd *pb.Decide) bool {
+	due := ch.dueCues(position, listing)
+	return !slices.EqualFunc(cues.BreakMarks(due.Cues), listing.BreakCues, cues.Equal) || !cmd.HoldsBackItems && !slices.Equal(due.ItemIDs, cmd.SealedItems)
+}
+
+// hearMarks comes before a Decide is judged.
+func (ch *channel) hearMarks(seg *segment, marks []*pb.Mark) {
+	if len(marks) == 0 {
+		return
+	}
+	if source, _ := ch.lookUp(seg.Position); ch.checkSource(seg, source) == 0 && ch.cues.endedAt == 0 {
+		ch.timeline().Hear(pbconv.Slice(marks, playview.MarkOf), seg.Broadcast, seg.Position, ch.pendingForBreaks())
 	}
 }
 
-// showCues takes each entry as it is shown, with its date.
-func (ch *channel) showCues(now playview.Time, e *playview.Entry, active uint32) {
-	q := &ch.cues
-	q.markBreaks(now, e)
+// settleItems follows a Decide that has listed its position, or has found it a gap.
+func (q *cueQueue) settleItems(now playview.Time, e *playview.Entry, cmd *pb.Decide) {
 	for i := range q.posts {
-		p := &q.posts[i]
-		if p.carrier == e.Position+1 && !e.Gap() && !e.Slate && (active < version.V9 || !lacksMark(e, p.cue)) {
-			p.cue = proof.Cue{}
+		if p := &q.posts[i]; !e.Gap() && slices.Contains(cmd.SealedItems, p.id) {
+			p.cue, q.itemsEnd = proof.Cue{}, e.Position+1
 		}
-		if p.carrier <= e.Position+1 {
-			p.carrier = 0
-		}
+	}
+	q.takeSourceItems(now, e.Position, cmd.UnlistedItems)
+}
+
+// showCues takes each slot as it is shown, and gives its entry that date.
+func (ch *channel) showCues(now playview.Time, s *slot, date uint64, active uint32) {
+	q, e, signed := &ch.cues, &s.entry, s.forBreaks()
+	if e.Time = date; active < version.V9 {
+		q.showAtVersion8(now, e)
+	} else if q.breaks != nil {
+		e.BreakCues, e.EndedBreak = q.breaks.Show(signed, date)
 	}
 	q.posts = slices.DeleteFunc(q.posts, func(p post) bool { return !p.waits() && p.at.Add(postKnownFor) <= now })
 	switch {
@@ -118,8 +135,23 @@ func (ch *channel) showCues(now playview.Time, e *playview.Entry, active uint32)
 	}
 }
 
-// lacksMark reports whether a cue is a mark of a break that an entry does not have. An entry has room for one start, and its encoder's comes first.
-func lacksMark(e *playview.Entry, cue proof.Cue) bool {
-	listed := cues.Find(e.BreakCues, cue.Kind)
-	return cue.Kind != proof.Metadata && (listed == nil || !bytes.Equal(listed.Data, cue.Data))
+// followEnd follows each change of the playlist. Its end drops the items that wait.
+func (ch *channel) followEnd(now playview.Time, active uint32) {
+	switch q := &ch.cues; {
+	case !ch.shown.Ended:
+		q.endedAt, ch.shown.CutBreak = 0, nil
+	case active < version.V9:
+		q.closeAtVersion8(len(ch.shown.infos) > 0 && !ch.control.Access.Deleted)
+	default:
+		q.posts, q.itemsEnd, q.partialEntries = nil, 0, 0
+		ch.endBreaks(now)
+	}
+}
+
+// beginCues follows a Start that has begun a broadcast. That may take a position which its predecessor had begun.
+func (ch *channel) beginCues(now playview.Time, goesOn bool) {
+	for i := range ch.cues.posts {
+		ch.cues.posts[i].carrier = min(ch.cues.posts[i].carrier, ch.broadcast.Next+1)
+	}
+	ch.beginBreaks(now, goesOn)
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/ledger/playlist/outbox"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
+	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -275,7 +276,7 @@ func (ch *channel) open(now playview.Time, seg *segment, waits, sole bool) Resul
 }
 
 // decide runs Decide.
-func (ch *channel) decide(now playview.Time, hour uint32, seg *segment, cmd *pb.Decide) Result {
+func (ch *channel) decide(now playview.Time, hour uint32, seg *segment, cmd *pb.Decide, active uint32) Result {
 	source, decided := ch.lookUp(seg.Position)
 	if refusal := ch.checkSource(seg, source); refusal != 0 {
 		return Result{Refusal: refusal}
@@ -303,6 +304,8 @@ func (ch *channel) decide(now playview.Time, hour uint32, seg *segment, cmd *pb.
 		return Result{Refusal: playview.ErrStale}
 	case until <= now:
 		return Result{Refusal: playview.ErrExpired}
+	case active >= version.V9 && ch.lacksDueCues(seg.Position, &listing, cmd):
+		return Result{Refusal: playview.ErrOtherCues, DueCues: ch.dueCues(seg.Position, &listing)}
 	}
 	s.addLastParts(cmd.Parts, listing.Holders)
 	ch.lifetime = min(until-now, maxLifetime)

@@ -118,7 +118,7 @@ func Valid(cmd *pb.Command) bool {
 	case *pb.Command_Lease, *pb.Command_Open, *pb.Command_GapReport:
 		return validSegment(SegmentOf(cmd))
 	case *pb.Command_Decide:
-		return validSegment(op.Decide.Segment) && validListing(op.Decide.Listing) && validLastParts(op.Decide)
+		return validSegment(op.Decide.Segment) && validListing(op.Decide.Listing) && validLastParts(op.Decide) && validSourceCues(op.Decide)
 	case *pb.Command_Post:
 		return validPost(op.Post)
 	case *pb.Command_AddSlate:
@@ -182,8 +182,8 @@ type Result struct {
 	SinceMs uint64
 	// Committed has an undecided position's parts. It answers Lease and Open, and comes with ErrOtherParts.
 	Committed playview.CommittedParts
-	// PostedCues answers Lease, Open and AddSlate.
-	PostedCues
+	// DueCues answers Lease, Open and AddSlate, and comes with ErrOtherCues.
+	DueCues
 	// Demand answers those too, unless the leader is too new to know it. The leader adds it, and the machine has none.
 	Demand *Demand
 	// Behind is the clock of the gateway that the command must wait for, or 0, and At the position which that holds.

@@ -63,7 +63,8 @@ func (r *Result) Encode() []byte {
 		Broadcast: r.Broadcast.Number, Next: uint64(r.Broadcast.Next),
 		Notices: pbconv.Slice(r.Notices, outbox.Notice.Proto), Dropped: r.Dropped, Refused: r.Refused,
 		Uploads: r.Uploads.proto(), Committed: r.Committed.Proto(), Visibility: uint32(r.Visibility), Lister: r.Lister,
-		Cues: pbconv.Slice(r.Cues, playview.CueProto), ItemIds: r.ItemIDs, ItemRenditions: r.ItemRenditions, Demand: r.Demand.proto(), SinceMs: r.SinceMs,
+		Cues: pbconv.Slice(r.Cues, playview.CueProto), ItemIds: r.ItemIDs, ItemRenditions: r.ItemRenditions, PlansBreaks: r.PlansBreaks, LastMark: r.LastMark,
+		Demand: r.Demand.proto(), SinceMs: r.SinceMs,
 	}
 	if r.Entry != nil {
 		m.Entry = r.Entry.Proto()
@@ -80,7 +81,7 @@ func DecodeResult(data []byte) (Result, error) {
 		Broadcast: playview.Broadcast{Number: m.Broadcast, Next: proof.Position(m.Next)},
 		Notices:   pbconv.Slice(m.Notices, outbox.NoticeOf), Dropped: m.Dropped, Refused: m.Refused,
 		Uploads: uploadsOf(m.Uploads), Committed: playview.CommittedPartsOf(m.Committed), Visibility: Visibility(m.Visibility), Lister: m.Lister,
-		PostedCues: PostedCues{pbconv.Slice(m.Cues, playview.CueOf), m.ItemIds, m.ItemRenditions}, Demand: demandOf(m.Demand), SinceMs: m.SinceMs,
+		DueCues: DueCues{pbconv.Slice(m.Cues, playview.CueOf), m.ItemIds, m.ItemRenditions, m.PlansBreaks, m.LastMark}, Demand: demandOf(m.Demand), SinceMs: m.SinceMs,
 	}
 	if m.Entry != nil {
 		r.Entry = new(playview.EntryOf(m.Entry))

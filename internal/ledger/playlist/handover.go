@@ -24,7 +24,7 @@ func (ch *channel) lasting(waiting []outbox.Notice) *channel {
 
 	// Segments, and what is kept about each. Their bytes are in this cell's gateways.
 	c.shown = window{Header: ch.shown.Header}
-	c.shown.First, c.shown.Withdrawals, c.shown.Reconnecting = ch.next(), nil, false
+	c.shown.First, c.shown.Withdrawals, c.shown.Reconnecting, c.shown.CutBreak = ch.next(), nil, false, nil
 	c.pending, c.debuts, c.unseen, c.listers, c.rightParts, c.cues = nil, nil, unseenUsage{}, nil, nil, cueQueue{}
 
 	// A move waits until the catalog has these. Those of a lost cell reach it from that cell's archive.

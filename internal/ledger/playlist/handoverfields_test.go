@@ -26,7 +26,7 @@ var (
 	`)
 	localFields = strings.Fields(`
 		control.CellOrders control.Settled heard placeHeldUntil due place controlIsStale pending debuts unseen listers rightParts cues old oldSenders
-		shown.Header.Withdrawals shown.Header.Reconnecting shown.Header.SinceMs
+		shown.Header.Withdrawals shown.Header.Reconnecting shown.Header.SinceMs shown.Header.CutBreak
 		shown.infos shown.removed shown.encoded shown.start shown.frozen shown.nextDate shown.parts shown.reconnectWindow shown.forgotten
 		arbiter.connected arbiter.since arbiter.takenOver
 		uploadLog.owner uploadLog.clock uploadLog.handedOver uploadLog.heard uploadLog.records uploadLog.waived

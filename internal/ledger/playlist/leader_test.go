@@ -2,6 +2,7 @@ package playlist
 
 import (
 	"bytes"
+	"cmp"
 	"io"
 
 	"github.com/stretchr/testify/require"
@@ -24,6 +25,8 @@ type leader struct {
 	wall  int64
 	epoch uint64
 	log   [][]byte
+	// version is the newest if it is 0.
+	version uint32
 }
 
 func newLeader() *leader {
@@ -38,7 +41,7 @@ func (l *leader) reading(gateway uint64, ageMs int64) Reading {
 
 // commit applies a batch by way of its entry in the log.
 func (l *leader) commit(b *pb.Batch) Outcome {
-	b.Version, b.Epoch, b.Elapsed = version.Newest, l.epoch, uint64(l.real-l.began)
+	b.Version, b.Epoch, b.Elapsed = cmp.Or(l.version, version.Newest), l.epoch, uint64(l.real-l.began)
 	if l.wall != 0 {
 		b.UnixMs = uint64(l.wall + l.real)
 	}

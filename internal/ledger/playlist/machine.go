@@ -9,6 +9,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger/playlist/outbox"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/protocol/pbconv"
+	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -91,6 +92,11 @@ func (m *Machine) Since(channel string, have playview.Cursor) ([]byte, playview.
 func (m *Machine) Apply(b *pb.Batch) Outcome {
 	if m.version < version6 {
 		m.upgradeTo6()
+	}
+	if m.version < version.V9 && b.Version >= version.V9 {
+		for _, ch := range m.channels {
+			ch.upgradeCues()
+		}
 	}
 	m.version = max(m.version, b.Version)
 	leapt := m.takeUp(restoredOf(b.Restored))
@@ -277,7 +283,7 @@ func (m *Machine) runOn(ch *channel, cmd *pb.Command, hour uint32, out *Outcome)
 	case *pb.Command_Post:
 		return m.postCue(ch, op.Post)
 	case *pb.Command_AddSlate:
-		return ch.addSlate(m.now, segmentOf(from, op.AddSlate.Segment), op.AddSlate)
+		return ch.addSlate(m.now, segmentOf(from, op.AddSlate.Segment), op.AddSlate, m.version)
 	case *pb.Command_Skip:
 		return ch.skip(m.now, op.Skip)
 	case *pb.Command_Leap:

@@ -58,6 +58,9 @@ func (m *Machine) start(ch *channel, cmd *start) Result {
 	if ch.broadcast.Number != last && !wasOnAir {
 		ch.startedUnixMs = m.date
 	}
+	if ch.broadcast.Number != last && m.version >= version.V9 {
+		ch.beginCues(m.now, cmd.Sender.Reason.fromStandby() || cmd.Sender.Follows == last)
+	}
 	return result
 }
 

@@ -237,7 +237,7 @@ func (m *Machine) takeOld(ch *channel, cmd *oldCommand, hour uint32) {
 		r = ch.decide(m.now, hour, seg, &pb.Decide{
 			Sole: cmd.Sole, Listing: cmd.Listing.Proto(), Until: uint64(cmd.Until), Price: cmd.Price,
 			Checked: cmd.Checked, Refereed: cmd.Refereed, Stale: cmd.Stale,
-		})
+		}, m.version)
 		ch.usage.keep(oldKeptHours)
 	}
 	s := ch.slot(cmd.Position)

@@ -1,11 +1,14 @@
 package playlist
 
 import (
+	"slices"
 	"time"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
+	"github.com/tombola-live/tombola/internal/media/cues"
+	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -29,7 +32,7 @@ func (ch *channel) slateDue() playview.Time {
 
 // addSlate runs AddSlate. Without a listing, it only takes the settings.
 // If an ad break must end there, it lists nothing, and answers with the cue that the slate must be sealed with.
-func (ch *channel) addSlate(now playview.Time, seg *segment, cmd *pb.AddSlate) Result {
+func (ch *channel) addSlate(now playview.Time, seg *segment, cmd *pb.AddSlate, active uint32) Result {
 	switch source, decided := ch.lookUp(seg.Position); {
 	case source == seg.Source:
 		return Result{Entry: decided}
@@ -46,10 +49,12 @@ func (ch *channel) addSlate(now playview.Time, seg *segment, cmd *pb.AddSlate) R
 	case until <= now:
 		return Result{Refusal: playview.ErrExpired}
 	}
-	if end := ch.plannedEndAt(now, seg.Position); end != nil && len(listing.BreakCues) == 0 {
-		return Result{PostedCues: PostedCues{Cues: []proof.Cue{end.cue}}}
-	} else if end != nil {
-		end.carrier = seg.Position + 1
+	if active < version.V9 {
+		if end := ch.slateLacksAtVersion8(now, seg.Position, listing.BreakCues); end != nil {
+			return Result{DueCues: DueCues{Cues: end}}
+		}
+	} else if due := ch.slateEdges(seg, &listing); !slices.EqualFunc(due, listing.BreakCues, cues.Equal) {
+		return Result{DueCues: DueCues{Cues: due}}
 	}
 	run := &ch.reconnect.slates
 	run.until = max(run.until, ch.heard)

@@ -44,7 +44,7 @@ func (m *Machine) Freeze() func(io.Writer) error {
 // detach has a copy of a channel stop sharing what commands change in place.
 func (ch *channel) detach() {
 	ch.pending, ch.uploadLog, ch.debuts = slices.Clone(ch.pending), ch.uploadLog.clone(), slices.Clone(ch.debuts)
-	ch.listers, ch.cues.posts = slices.Clone(ch.listers), slices.Clone(ch.cues.posts)
+	ch.listers, ch.cues = slices.Clone(ch.listers), ch.cues.clone()
 	ch.oldSenders, ch.old.uploads, ch.old.doubts = ch.oldSenders.clone(), slices.Clone(ch.old.uploads), slices.Clone(ch.old.doubts)
 }
 

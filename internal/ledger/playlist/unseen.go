@@ -35,9 +35,13 @@ func (u *unseenUsage) forget(seen func(unseenListing) bool) {
 // decide is channel.decide, which also notes a new listing as unseen.
 func (m *Machine) decide(ch *channel, hour uint32, seg *segment, cmd *pb.Decide) Result {
 	_, earlier := ch.lookUp(seg.Position)
-	r := ch.decide(m.now, hour, seg, cmd)
+	ch.hearMarks(seg, cmd.Marks)
+	r := ch.decide(m.now, hour, seg, cmd, m.version)
 	if r.Entry != nil {
 		r.Visibility = ch.visibility(seg.Position)
+	}
+	if r.Entry != nil && (earlier == nil || earlier.Gap()) {
+		ch.cues.settleItems(m.now, r.Entry, cmd)
 	}
 	if earlier != nil || r.Entry == nil || r.Entry.Gap() {
 		return r
@@ -45,9 +49,6 @@ func (m *Machine) decide(ch *channel, hour uint32, seg *segment, cmd *pb.Decide)
 	if m.version >= version.V8 {
 		ch.listers.add(m.now, seg.Position, seg.Ingested.Clock)
 		ch.takeReconnectSettings(cmd.Reconnect)
-	}
-	if m.version >= version.V9 {
-		ch.cues.takeBackItems(seg.Position, cmd.SealedItems)
 	}
 	listing := unseenListing{Usage{hour, uint64(r.Entry.DurationMs), cmd.Price}, m.epoch, seg.Position}
 	if m.version < version7 {

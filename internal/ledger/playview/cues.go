@@ -16,6 +16,16 @@ func CueOf(m *pb.Cue) proof.Cue {
 	return proof.Cue{Kind: proof.CueKind(m.GetKind()), Data: m.GetData(), PlannedMs: m.GetPlannedMs()}
 }
 
+// MarkProto encodes a mark.
+func MarkProto(m proof.BreakMark) *pb.Mark {
+	return &pb.Mark{Id: m.ID, Cue: CueProto(m.Cue), AtMs: m.AtMs, SentMs: m.SentMs}
+}
+
+// MarkOf decodes one.
+func MarkOf(m *pb.Mark) proof.BreakMark {
+	return proof.BreakMark{ID: m.GetId(), Cue: CueOf(m.GetCue()), AtMs: m.GetAtMs(), SentMs: m.GetSentMs()}
+}
+
 // BreakProto returns nil for nil.
 func BreakProto(b *cues.Break) *pb.EndedBreak {
 	if b == nil {

@@ -33,6 +33,7 @@ const (
 	ErrInBreak
 	ErrMoved
 	ErrLedgerFull // Only a leader says so, and no log has it.
+	ErrOtherCues
 )
 
 func (r Refusal) Error() string {
@@ -69,6 +70,8 @@ func (r Refusal) Error() string {
 		return "another gateway has taken over the channel's uploads; send this again"
 	case ErrOtherParts:
 		return "the position's committed parts are not those that the gateway knows of; go on from them"
+	case ErrOtherCues:
+		return "the listing's ad breaks or waiting metadata are not those that are due; seal it again with those"
 	case ErrOffAir:
 		return "the channel has no encoder on air, so no segment could carry this"
 	case ErrTooManyPosts:

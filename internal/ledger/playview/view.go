@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/media/cues"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -49,6 +50,8 @@ type View struct {
 	Broadcast uint64
 	// Ended says that the newest broadcast is over, and that all of its positions are decided.
 	Ended bool
+	// CutBreak is the ad break that was under way then, or nil. It is nil before version 9.
+	CutBreak *cues.Break
 	// Reconnecting says that the sender has left, and that the reconnect window keeps the playlist open. The next sender's first entry clears it.
 	Reconnecting bool
 	// SinceMs is when the channel came on air, for rank.Of, or 0 once it has ended.

@@ -14,10 +14,17 @@ import (
 type Timed struct {
 	proof.Cue
 	// At is on the encoder's clock, unless the cue is Immediate.
-	At        mpegts.Time
+	At mpegts.Time
+	Splice
+}
+
+// A Splice is what a section says beside its kind, time and duration. A tag of ID3 has only Immediate.
+type Splice struct {
 	Immediate bool
 	// Event names an ad break. Encoders repeat its marks.
 	Event uint32
+	// Depth is higher for a kind of break that lies within another, as an advertisement does in a placement opportunity.
+	Depth uint8
 	// Cancels says that it is no cue, and takes back those of its event that are not due yet.
 	Cancels bool
 }
@@ -38,7 +45,7 @@ func Read(codec mpegts.Codec, f mpegts.Frame) (Timed, error) {
 	case size != len(f.Data):
 		return Timed{}, errors.New("an ID3 tag that is cut short")
 	}
-	return Timed{Cue: proof.Cue{Kind: proof.Metadata, Data: bytes.Clone(f.Data)}, At: f.PTS, Immediate: f.Untimed}, nil
+	return Timed{Cue: proof.Cue{Kind: proof.Metadata, Data: bytes.Clone(f.Data)}, At: f.PTS, Splice: Splice{Immediate: f.Untimed}}, nil
 }
 
 // TextTag returns an ID3v2.4 tag with one TXXX frame, in UTF-8.

@@ -28,11 +28,11 @@ func TestTheMarksOfBreaksAreRead(t *testing.T) {
 	own := cues.BreakStart(7, 30_000)
 	ownEnd := cues.PlannedEnd(own)
 	for _, want := range []cues.Timed{
-		{Cue: proof.Cue{Kind: proof.BreakStart, PlannedMs: 307_000, Data: opportunityStart}, At: 0x072bd0050, Event: 0x4800008e},
-		{Cue: proof.Cue{Kind: proof.BreakStart, PlannedMs: 60_293, Data: spliceInsert}, At: 0x07369c02e, Event: 0x4800008f},
-		{Cue: proof.Cue{Kind: proof.BreakEnd, Data: opportunityEnd}, At: 0x0746290a0, Event: 0x4800008e},
-		{Cue: own, Immediate: true, Event: 7},
-		{Cue: proof.Cue{Kind: proof.BreakEnd, Data: ownEnd.Data}, Immediate: true, Event: 7},
+		{Cue: proof.Cue{Kind: proof.BreakStart, PlannedMs: 307_000, Data: opportunityStart}, At: 0x072bd0050, Splice: cues.Splice{Event: 0x4800008e, Depth: 1}},
+		{Cue: proof.Cue{Kind: proof.BreakStart, PlannedMs: 60_293, Data: spliceInsert}, At: 0x07369c02e, Splice: cues.Splice{Event: 0x4800008f, Depth: 1}},
+		{Cue: proof.Cue{Kind: proof.BreakEnd, Data: opportunityEnd}, At: 0x0746290a0, Splice: cues.Splice{Event: 0x4800008e, Depth: 1}},
+		{Cue: own, Splice: cues.Splice{Immediate: true, Event: 7, Depth: 1}},
+		{Cue: proof.Cue{Kind: proof.BreakEnd, Data: ownEnd.Data}, Splice: cues.Splice{Immediate: true, Event: 7, Depth: 1}},
 	} {
 		got, err := readSection(want.Data)
 		require.NoError(t, err)

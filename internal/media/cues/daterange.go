@@ -42,6 +42,14 @@ func AppendDateRanges(text []byte, segment Break, marks []proof.Cue, ended *Brea
 	return text
 }
 
+// AppendCutEnd follows the last segment of a playlist that has ended, which has that date and length. It ends the break that is open, if one is.
+func AppendCutEnd(text []byte, open *Break, lastUnixMs uint64, lastMs uint32) []byte {
+	if lastUnixMs == 0 {
+		return text
+	}
+	return AppendDateRanges(text, Break{UnixMs: lastUnixMs + uint64(lastMs)}, nil, open)
+}
+
 // Find returns the first cue of a kind, or nil.
 func Find(all []proof.Cue, kind proof.CueKind) *proof.Cue {
 	for i := range all {

@@ -2,9 +2,11 @@ package cues
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/bits"
@@ -23,8 +25,12 @@ const (
 	maxPlannedMs = 24 * 3_600_000
 )
 
-// breakStarts has the types of segmentation that start a break, an advertisement, a placement opportunity or an ad block. The next type ends it.
-var breakStarts = []uint64{0x22, 0x30, 0x32, 0x34, 0x36, 0x44, 0x46}
+// startDepths has the types of segmentation that start a break. The next type ends it. From the outermost, they are a break,
+// a provider's and a distributor's placement opportunity, an ad block and an advertisement.
+var startDepths = map[uint64]uint8{0x22: 0, 0x34: insertDepth, 0x36: 2, 0x44: 3, 0x46: 3, 0x30: 4, 0x32: 4}
+
+// insertDepth is that of a splice_insert.
+const insertDepth = 1
 
 var errDamaged = errors.New("SCTE-35 that is damaged or encrypted")
 
@@ -55,32 +61,59 @@ func (r *bitReader) spliceTime() (mpegts.Time, bool) {
 
 func plannedMs(ticks uint64) uint32 { return uint32(min(ticks/mpegts.TicksPerMs, maxPlannedMs)) }
 
+// readSCTE35 goes by the outermost start or end, and by a start before an end.
 func readSCTE35(section []byte) (Timed, error) {
+	all, err := readMarks(section)
+	if err != nil {
+		return Timed{}, err
+	}
+	c := slices.MinFunc(all, func(a, b Timed) int {
+		if a.Cancels || b.Cancels {
+			return cmp.Compare(b.Kind, a.Kind)
+		}
+		return cmp.Or(cmp.Compare(a.Depth, b.Depth), cmp.Compare(a.Kind, b.Kind))
+	})
+	if c.Data = bytes.Clone(section); c.Kind == proof.BreakEnd {
+		c.PlannedMs = 0
+	}
+	return c, nil
+}
+
+// SpliceOf returns what a mark's section says. Playlist groups act on that, so a change of it needs a version.
+func SpliceOf(mark proof.Cue) Splice {
+	c, err := readSCTE35(mark.Data)
+	if err != nil { // A publisher's own may be anything.
+		return Splice{Depth: insertDepth}
+	}
+	return c.Splice
+}
+
+// readMarks returns all that a section starts, ends or cancels, which is at least one.
+func readMarks(section []byte) (all []Timed, _ error) {
 	r := &bitReader{data: section}
 	table, _, encrypted, _, adjustment := r.bits(8), r.bits(24), r.flag(), r.bits(6), r.bits(33)
 	_, command := r.bits(32), r.bits(8)
 	if table != spliceTable || encrypted || r.cut || mpegts.SectionSum(section) != 0 {
-		return Timed{}, errDamaged
+		return nil, errDamaged
 	}
-	var c Timed
 	switch command {
 	case spliceInsert:
-		c = r.spliceInsert()
+		all = []Timed{r.spliceInsert()}
 	case timeSignal:
-		c = r.timeSignal()
+		all = r.timeSignal()
 	}
 	switch {
 	case r.cut:
-		return Timed{}, errDamaged
-	case c.Kind == 0 && !c.Cancels:
-		return Timed{}, ErrIgnored
+		return nil, errDamaged
+	case len(all) == 0:
+		return nil, ErrIgnored
 	case len(section) > proof.MaxSCTE35Bytes:
-		return Timed{}, fmt.Errorf("SCTE-35 of over %d bytes", proof.MaxSCTE35Bytes)
-	case c.Kind == proof.BreakEnd:
-		c.PlannedMs = 0
+		return nil, fmt.Errorf("SCTE-35 of over %d bytes", proof.MaxSCTE35Bytes)
 	}
-	c.At, c.Data = c.At.Add(int64(adjustment)), bytes.Clone(section)
-	return c, nil
+	for i := range all {
+		all[i].At = all[i].At.Add(int64(adjustment))
+	}
+	return all, nil
 }
 
 func (r *bitReader) spliceInsert() (c Timed) {
@@ -89,7 +122,7 @@ func (r *bitReader) spliceInsert() (c Timed) {
 		return c
 	}
 	out, wholeProgram, hasDuration, immediate, _ := r.flag(), r.flag(), r.flag(), r.flag(), r.bits(4)
-	if c.Kind = proof.BreakEnd; out {
+	if c.Kind, c.Depth = proof.BreakEnd, insertDepth; out {
 		c.Kind = proof.BreakStart
 	}
 	components, timed := uint64(1), false
@@ -111,22 +144,25 @@ func (r *bitReader) spliceInsert() (c Timed) {
 	return c
 }
 
-// timeSignal goes by the first descriptor that starts a break, or else by the first that ends or cancels one.
-func (r *bitReader) timeSignal() (c Timed) {
+// timeSignal forgives damage that follows a start.
+func (r *bitReader) timeSignal() (all []Timed) {
 	at, timed := r.spliceTime()
-	for end := 8*int(r.bits(16)) + r.at; r.at < end && !r.cut && c.Kind != proof.BreakStart; {
+	for end := 8*int(r.bits(16)) + r.at; r.at < end && !r.cut; {
 		tag, length := r.bits(8), int(r.bits(8))
 		next := r.at + 8*length
 		if tag == segmentationDescriptor && r.bits(32) == uint64(binary.BigEndian.Uint32([]byte("CUEI"))) {
-			if found := r.segmentation(); found.Kind == proof.BreakStart || c.Kind == 0 && (found.Kind != 0 || found.Cancels) {
-				c = found
+			if c := r.segmentation(); !r.cut && (c.Kind != 0 || c.Cancels) {
+				c.At, c.Immediate = at, !timed
+				all = append(all, c)
 			}
 		}
 		r.at = next
 	}
-	c.At, c.Immediate = at, !timed
-	return c
+	r.cut = r.cut && !slices.ContainsFunc(all, isStart)
+	return all
 }
+
+func isStart(c Timed) bool { return c.Kind == proof.BreakStart }
 
 func (r *bitReader) segmentation() (c Timed) {
 	c.Event, c.Cancels = uint32(r.bits(32)), r.flag()
@@ -143,11 +179,11 @@ func (r *bitReader) segmentation() (c Timed) {
 	}
 	_, idBytes := r.bits(8), int(r.bits(8))
 	r.at += 8 * idBytes
-	switch kind := r.bits(8); {
-	case slices.Contains(breakStarts, kind):
-		c.Kind = proof.BreakStart
-	case slices.Contains(breakStarts, kind-1):
-		c.Kind = proof.BreakEnd
+	kind := r.bits(8)
+	if depth, starts := startDepths[kind]; starts {
+		c.Kind, c.Depth = proof.BreakStart, depth
+	} else if depth, ends := startDepths[kind-1]; ends {
+		c.Kind, c.Depth = proof.BreakEnd, depth
 	}
 	return c
 }
@@ -159,11 +195,26 @@ func BreakStart(event, plannedMs uint32) proof.Cue {
 	return proof.Cue{Kind: proof.BreakStart, PlannedMs: plannedMs, Data: insertSection(event, outNow, duration)}
 }
 
-// PlannedEnd returns the splice_insert that ends a break whose time is up. Playlist groups store it, so its bytes must never change.
+// UnplannedMs stands in for the length of a break that has none, in an end that is not its encoder's.
+const UnplannedMs = math.MaxUint32
+
+// PlannedEnd returns the splice_insert that ends a break for which its encoder has sent no end. Playlist groups store it, so its bytes must never change.
 func PlannedEnd(start proof.Cue) proof.Cue {
 	const inNow = 0x5f
-	read, _ := readSCTE35(start.Data) // A publisher's own may have no event.
-	return proof.Cue{Kind: proof.BreakEnd, PlannedMs: start.PlannedMs, Data: insertSection(read.Event, inNow, nil)}
+	var event uint32 // A publisher's own may have none.
+	if all, _ := readMarks(start.Data); len(all) > 0 {
+		event = all[max(slices.IndexFunc(all, isStart), 0)].Event
+	}
+	return proof.Cue{Kind: proof.BreakEnd, PlannedMs: cmp.Or(start.PlannedMs, UnplannedMs), Data: insertSection(event, inNow, nil)}
+}
+
+// Closes reports whether a sealed end is for the break that has that start. A segment may be sealed before the fate of those ahead of it
+// is known, so a planned end can be another's. An encoder's own may name another event, as many do. Playlist groups and `verify` both use it.
+func Closes(end, start proof.Cue) bool { return end.PlannedMs == 0 || Equal(end, PlannedEnd(start)) }
+
+// Equal reports whether two cues say the same.
+func Equal(a, b proof.Cue) bool {
+	return a.Kind == b.Kind && a.PlannedMs == b.PlannedMs && bytes.Equal(a.Data, b.Data)
 }
 
 func insertSection(event uint32, flags byte, duration []byte) []byte {

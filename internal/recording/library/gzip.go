@@ -8,6 +8,8 @@ import (
 	"hash/crc32"
 	"io"
 	"sync"
+
+	"github.com/tombola-live/tombola/proof/canon"
 )
 
 // A piece is part of a playlist, compressed by itself. Pieces join into one gzip file, so a long playlist
@@ -17,6 +19,17 @@ type piece struct {
 	// size and crc are those of the text.
 	size int
 	crc  uint32
+	// end is set in the piece of a page.
+	end pageEnd
+}
+
+func (p *piece) Fields(c *canon.Codec) {
+	size := uint32(p.size)
+	canon.U32(c, &size)
+	canon.U32(c, &p.crc)
+	p.size = int(size)
+	p.end.Fields(c)
+	c.Bytes(&p.deflated)
 }
 
 var deflaters = sync.Pool{New: func() any {
@@ -31,7 +44,7 @@ func newPiece(text []byte) piece {
 	writer.Reset(&deflated)
 	_, _ = writer.Write(text) // A buffer does not fail.
 	_ = writer.Flush()        // This ends on a whole byte, so that another piece can follow.
-	return piece{bytes.Clone(deflated.Bytes()), len(text), crc32.ChecksumIEEE(text)}
+	return piece{deflated: bytes.Clone(deflated.Bytes()), size: len(text), crc: crc32.ChecksumIEEE(text)}
 }
 
 // joinPieces returns a file in the format of RFC 1952.

@@ -47,7 +47,7 @@ func (l *Library) mediaPlaylist(ctx context.Context, head *recording.Head, form 
 	})
 	kind, end := "EVENT", ""
 	if head.Manifest.Ready {
-		kind, end = "VOD", "#EXT-X-ENDLIST\n"
+		kind, end = "VOD", string(cutEnd(texts))+"#EXT-X-ENDLIST\n"
 	}
 	start := fmt.Appendf(nil, "#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-TARGETDURATION:2\n#EXT-X-PLAYLIST-TYPE:%s\n#EXT-X-MEDIA-SEQUENCE:%d\n", kind, first)
 	return slices.Concat([]piece{newPiece(start)}, texts, []piece{newPiece([]byte(end))}), err
@@ -125,7 +125,11 @@ func (l *Library) pageText(ctx context.Context, head *recording.Head, key pageTe
 		return piece{}, err
 	}
 	entries = head.WithoutWithdrawn(key.first/proof.PageEntries, entries)
-	text := newPiece(renderEntries(entries[key.first%proof.PageEntries:key.last%proof.PageEntries+1], key.first, choices, key.forChromium))
+	listed := entries[key.first%proof.PageEntries : key.last%proof.PageEntries+1]
+	text := newPiece(renderEntries(listed, key.first, choices, key.forChromium))
+	if !key.forChromium {
+		text.end = endOf(listed)
+	}
 	if final := len(entries) == proof.PageEntries || head.Manifest.Ready; final {
 		l.texts.add(key, text)
 	}

@@ -1,15 +1,14 @@
 package library
 
 import (
-	"encoding/binary"
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync/atomic"
 
 	"github.com/tombola-live/tombola/internal/recording"
 	"github.com/tombola-live/tombola/proof"
+	"github.com/tombola-live/tombola/proof/canon"
 )
 
 // maxCachedTexts take about 270 MB of disk, and make 770 playlists of 12 hours.
@@ -37,11 +36,9 @@ func (c *textCache) get(key pageTextKey) (piece, bool) {
 	if c.folder == "" {
 		return piece{}, false
 	}
-	data := recording.ReadChecked(c.path(key))
-	if len(data) < 8 {
-		return piece{}, false
-	}
-	return piece{size: int(binary.BigEndian.Uint32(data)), crc: binary.BigEndian.Uint32(data[4:]), deflated: data[8:]}, true
+	var text piece
+	err := canon.Unmarshal(recording.ReadChecked(c.path(key)), &text)
+	return text, err == nil
 }
 
 // add first empties the folder, if that is full.
@@ -52,6 +49,5 @@ func (c *textCache) add(key pageTextKey, text piece) {
 	if c.added.Add(1)%maxCachedTexts == 0 {
 		_ = os.RemoveAll(c.folder)
 	}
-	header := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, uint32(text.size)), text.crc)
-	_ = recording.WriteChecked(c.path(key), slices.Concat(header, text.deflated))
+	_ = recording.WriteChecked(c.path(key), canon.Marshal(&text))
 }

@@ -52,6 +52,8 @@ type Writer struct {
 	// Ladder is that of the next pack. Those of its rungs that are Substitutes are listed so.
 	Ladder      []proof.Profile
 	Substitutes []string
+	// Edit, if set, may change each entry. It returns the cues of its proof.
+	Edit func(number int, e *recording.Entry) []proof.Cue
 
 	t     testing.TB
 	store *recording.Store
@@ -59,7 +61,7 @@ type Writer struct {
 
 // Begin returns the writer of a channel's recording with this number.
 func Begin(t testing.TB, store *recording.Store, channel recording.Channel, number uint32) *Writer {
-	return &Writer{recording.Begin(recording.Ref{Channel: channel, Number: number}, false), Segment, proof.DefaultLadder(), nil, t, store}
+	return &Writer{recording.Begin(recording.Ref{Channel: channel, Number: number}, false), Segment, proof.DefaultLadder(), nil, nil, t, store}
 }
 
 // Name is what a client asks for.
@@ -116,6 +118,10 @@ func (w *Writer) entry(number int, letter rune) (recording.Entry, map[proof.Hash
 	if letter == 'u' {
 		e.Listing.Time = 0
 	}
+	var cues []proof.Cue
+	if w.Edit != nil {
+		cues = w.Edit(number, &e)
+	}
 	blobs := map[proof.Hash][]byte{}
 	var outputs [][]byte
 	for _, rung := range w.Ladder {
@@ -132,7 +138,11 @@ func (w *Writer) entry(number int, letter rune) (recording.Entry, map[proof.Hash
 			e.Listing.Renditions[len(outputs)-1].Flags = playview.Substitute
 		}
 	}
-	signed := canon.Marshal(signers.Prove(w.Ref.Channel.Name, e.Position, true, outputs...))
+	proved := signers.Prove(w.Ref.Channel.Name, e.Position, true, outputs...)
+	if proved.Seal.Cues = cues; cues != nil {
+		signers.Gateway.Sign(Network, &proved.Seal)
+	}
+	signed := canon.Marshal(proved)
 	e.Listing.Proof, blobs[proof.Sum(signed)] = proof.Sum(signed), signed
 	return e, blobs
 }

@@ -8,4 +8,4 @@
 
 **Cost.** Eight bytes in the log for each item. Viewers of the rungs that were made get such an item some segments late.
 
-**Tests.** `TestEveryAcknowledgedPostIsListedOnceInEveryRung` failed for all of its 100 seeds without the fix. `TestItemsWaitForAMissingRungButNotThroughALastingShortage`, `TestAListingThatLacksARungHasPostedBreaksButNoPostedItems`.
+**Tests.** `TestEveryAcknowledgedPostIsListedOnceInEveryRung` failed for all of its 100 seeds without the fix. `TestItemsWaitForAMissingRungButNotThroughALastingShortage`, `TestAListingThatLacksARungHasPostedBreaksButNoPostedItems`. The first and the last have since become `TestEachCueIsListedOnceAndEachBreakEndsOnTime` and `TestWhichCuesAListingIsSealedWith`.

@@ -1,5 +1,7 @@
 # A posted item waits for a segment that has every rung
 
+Replaced in part by [one timeline of breaks](one-timeline-of-breaks.md).
+
 **The problem.** [Items were lost](../../bugs/viewers/post-is-lost-in-a-partial-listing.md) to the viewers of any rendition that their segment lacked. The options were weighed by reading, and only the last was built.
 
 | Option | Why not, or why |

@@ -1,0 +1,110 @@
+package adbreaks_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/ledger/playlist/adbreaks"
+	"github.com/tombola-live/tombola/internal/media/cues"
+	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/internal/testutil/samples"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// A message is sent at one time for another, in ms. It is immediate if they are the same.
+type message struct {
+	sent, at int
+	samples.Splice
+}
+
+func start(event uint32, ms int) samples.Splice { return samples.Splice{Event: event, Ms: ms} }
+
+func end(event uint32) samples.Splice { return samples.Splice{Event: event, Ends: true} }
+
+func typed(kind byte, s samples.Splice) samples.Splice { s.Type = kind; return s }
+
+// play shows a segment of 2 s for each letter: g is a gap, p follows a post of event 9 and 6 s, n begins a new broadcast, b a standby's,
+// and a is dated 10 s late after a discontinuity, as is the gap A. It returns the event that is open in each, or a dash.
+func play(t *testing.T, letters string, messages []message) (story string) {
+	line, open, broadcast, lateMs := adbreaks.New(0), "-", uint64(1), uint64(0)
+	for i, letter := range letters {
+		s := adbreaks.Segment{Position: proof.Position(i), DurationMs: 2000}
+		switch letter {
+		case 'p':
+			line.Post(cues.BreakStart(9, 6000), s.Position)
+		case 'n', 'b':
+			broadcast++
+			line.Begin(broadcast, s.Position, letter == 'b')
+		case 'a', 'A':
+			s.Discontinuity, lateMs = true, lateMs+10_000
+		}
+		var marks []proof.BreakMark
+		for n, m := range messages {
+			if m.sent != m.at {
+				m.At = new(mpegts.Time(m.at * mpegts.TicksPerMs))
+			}
+			read, err := cues.Read(mpegts.SCTE35, mpegts.Frame{Data: m.Section()})
+			if require.NoError(t, err); m.sent/2000 == i {
+				marks = append(marks, proof.BreakMark{ID: uint64(n + 1), Cue: read.Cue, AtMs: int64(m.at - 2000*i), SentMs: int64(m.sent - 2000*i)})
+			}
+		}
+		line.Hear(marks, broadcast, s.Position, nil)
+		if letter != 'g' && letter != 'A' {
+			s.SignedMs = 1e12 + uint64(2000*i) + lateMs
+			s.Sealed = line.Due([]adbreaks.Segment{s}, 0)
+		}
+		s.Decided = true
+		shown, ended := line.Show(s, s.SignedMs)
+		require.Equal(t, s.Sealed, shown)
+		if ended != nil {
+			open, story = "-", story+")"
+		}
+		if started := cues.Find(shown, proof.BreakStart); started != nil {
+			open = fmt.Sprint(cues.SpliceOf(*started).Event)
+		}
+		story, line = story+open, adbreaks.TimelineOf(line.Proto())
+	}
+	return story
+}
+
+func TestWhereBreaksStartAndEnd(t *testing.T) {
+	const whole, placement, ad = 0x22, 0x34, 0x30
+	for name, c := range map[string]struct {
+		letters, want string
+		messages      []message
+	}{
+		"by its length":           {"......", "-111)--", []message{{0, 2900, start(1, 6000)}}},
+		"shorter than a segment":  {"....", "-1)--", []message{{0, 2100, start(1, 300)}}},
+		"an end of a new event":   {"......", "-11)---", []message{{0, 2000, start(1, 0)}, {4000, 6000, end(2)}}},
+		"a stray end":             {"....", "----", []message{{0, 2000, end(1)}}},
+		"back to back":            {".......", "-11)222)-", []message{{0, 2000, start(1, 4000)}, {2500, 6000, start(2, 6000)}, {5000, 6040, end(1)}}},
+		"back to back, one event": {".......", "-11)11)--", []message{{0, 2000, start(1, 0)}, {2500, 6000, start(1, 4000)}, {5000, 6000, end(1)}}},
+		"the next comes early":    {".......", "-11)222)-", []message{{0, 2000, start(1, 6000)}, {2500, 6000, start(2, 6000)}}},
+		"moved":                   {"......", "---11)-", []message{{0, 2000, start(1, 4000)}, {1000, 6000, start(1, 4000)}}},
+		"cancelled":               {"....", "----", []message{{0, 4000, start(1, 4000)}, {2500, 2500, samples.Splice{Event: 1, Cancels: true}}}},
+		"made shorter on air":     {"......", "-11)---", []message{{0, 2000, start(1, 8000)}, {4500, 2000, start(1, 4000)}}},
+		"repeated past its end":   {"......", "-11)---", []message{{2000, 2000, start(1, 4000)}, {5000, 5000, start(1, 4000)}, {8000, 8000, start(1, 4000)}}},
+		"the same again, later":   {".......", "11)--11)-", []message{{0, 0, start(1, 4000)}, {8000, 8000, start(1, 4000)}}},
+		"twice, across a cut":     {".....", "-111)-", []message{{2990, 2990, start(1, 4500)}, {3010, 3010, typed(placement, start(2, 4500))}}},
+		"ads within": {".......", "-1111)--", []message{
+			{0, 2000, typed(ad, start(2, 4000))}, {10, 2000, typed(whole, start(1, 0))}, {4000, 6000, typed(ad, end(2))},
+			{4000, 6000, typed(ad, start(3, 0))}, {7000, 8000, typed(ad, end(7))}, {8000, 10_000, typed(whole, end(1))},
+		}},
+		"its start in a gap":      {".gg...", "---11)-", []message{{0, 2000, start(1, 8000)}}},
+		"its end in a gap":        {"...g..", "-111)--", []message{{0, 2000, start(1, 0)}, {6000, 6000, end(1)}}},
+		"all in a gap":            {".gg..", "-----", []message{{0, 2000, start(1, 4000)}}},
+		"an absence, then a gap":  {"...Ag..", "-1111)--", []message{{0, 2000, start(1, 16_000)}}},
+		"posted, and an end":      {".p....", "-999)--", []message{{0, 4000, end(1)}}},
+		"posted, beside a start":  {".p.....", "-1)999)--", []message{{0, 2000, start(1, 4000)}, {4000, 6000, end(1)}}},
+		"a new encoder":           {"...n...", "-11)----", []message{{0, 2000, start(1, 0)}, {4000, 10_000, start(2, 4000)}}},
+		"a new encoder, in time":  {"...n...", "-1111)--", []message{{0, 2000, start(1, 8000)}}},
+		"a standby":               {"...b...", "-1111)--", []message{{0, 2000, start(1, 0)}, {6000, 2300, start(1, 0)}, {8000, 10_000, end(1)}}},
+		"a standby's old breaks":  {".....b..", "--111)---", []message{{0, 4000, start(1, 6000)}, {10_000, 0, start(2, 0)}, {10_000, 4300, start(1, 6000)}}},
+		"the time that was away":  {"...a..", "-111)--", []message{{0, 2000, start(1, 16_000)}}},
+		"a start after that time": {"..a...", "--11)--", []message{{4000, 4000, start(1, 4000)}}},
+	} {
+		t.Run(name, func(t *testing.T) { require.Equal(t, c.want, play(t, c.letters, c.messages)) })
+	}
+}

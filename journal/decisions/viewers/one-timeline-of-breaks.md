@@ -1,0 +1,42 @@
+# One timeline in the playlist group decides every ad break
+
+**The problem.** Three places each judged a break. The segmenter dropped repeats by their distance, the gateway kept the first start and end that it found, and the group paired whatever came in listings. Outside tests found thirteen ways to lose a break, split it, cut it short or leave it open. Each was an edge, sent once, that a gap, a switch or another edge could take.
+
+## The design
+
+- **A sender repeats, and judges nothing.** Each source ends with the encoder's last 16 sections, each with an id and its time from that source's start. So any one segment that gets through makes up for all that were lost, a standby's first segment says what it has seen, and a splice that is announced ahead reaches the group with the file that had it. The gateway passes on only those that the group has not heard, or that are not due yet.
+- **The group keeps a state, and not edges.** `adbreaks.Timeline` has the break that should be under way and the one that playlists have open. A listing must carry the difference. A gap changes the first and not the second, so it needs no rule.
+- **A `Decide` stands only with the cues that are due.** The answer to a `Lease` predicts them. If the prediction was wrong, the `Decide` gets `ErrOtherCues` with the right ones, and the gateway seals again. Slates already worked so.
+- **Items follow the same rule.** An encoder's item whose segment is a gap or lacks a rung is handed to the group, and waits like a post.
+
+## Options
+
+All were weighed by reading, and only the chosen ones were built.
+
+| Question | Option | Why not, or why |
+|---|---|---|
+| Who filters? | Seal every mark, and let the group leave repeats out of playlists | A viewer who joins in mid-break cannot tell a repeat that was left out from a start that a cache took. Released players read seals, and would raise every repeat |
+| | Tell the group of marks in an `Open`, and wait for its answer | It is a second commit for every segment with a mark, and still needs a rule for a prediction that has gone stale |
+| | **Refuse the `Decide`** | It costs only when the prediction is wrong: an immediate splice, one announced under 2 to 4 s ahead, or a fault |
+| Segments are decided out of order. What does a later one assume? | Wait for the earlier ones | A listing that waits dies with its gateway, and its tries fill the log |
+| | Seal no edge while an earlier edge is undecided | Seals would be exact. But an upload of 6 s with a break of 4 s would end late with no fault at all |
+| | **That they will be listed** | With no fault it is exact. If the start's segment then becomes a gap, an end can be sealed that has no start. `cues.Closes` is the one rule by which the group and `verify` ignore that |
+| How does a gap pass marks on? | The courier gives them back to the segmenter | It cannot know whether a refused segment was listed, and the publisher would need the same code |
+| | The upload log carries waiting marks | It mends only uploads |
+| | **Repeat them** | One mechanism for gaps, refusals, outages, switches and hand-overs |
+| What times a break? | The group's clock, as before | A stall of 22 s, followed by all its video, cut a break of 16 s to 2 s |
+| | **The video's length, and signed dates only across a discontinuity** | Timestamps say what a stream is |
+
+## Rules that were a judgement
+
+- A break whose whole time was a gap is left out. Listing it later would put ads over the programme. A posted break has no time of its own, so it is always listed whole.
+- An end with an event that was never started ends the encoder's open break, since many encoders number each message. The end of an event that is known and over ends nothing.
+- Nesting goes by the type of segmentation. Two `splice_insert`s do not nest: the second ends the first, as the manual had it.
+- A new encoder that is no standby drops what its predecessor announced. It may have another programme.
+- A playlist that ends within a break gets a last tag with no proof of its own. All that it says follows from the start and the last segment, so `verify` checks it. It cannot require it, since exports of version 8 lack it.
+
+## Versions
+
+A source also has its due starts and ends in the old form, for a network at version 8 (`segmenter/v8_marks.go`). A gateway seals those itself until the group's answer says `plans_breaks`. The group converts its open break and its posts with the first batch of version 9. An earlier publisher's starts and ends become marks at the gateway.
+
+`verify` now requires a planned end that has the open break's event and length. Version 8 could leave such an end out, if a break of the same event and length began one segment before the last one's planned end. `verify` fails that recording.
