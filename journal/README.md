@@ -390,6 +390,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Measuring the delay from a camera to a screen](decisions/viewers/glass-to-glass.md)
 - [Low-latency playlists](decisions/viewers/low-latency-playlists.md)
 - [The gateway adds metadata after the workers, and seals it](decisions/viewers/metadata-and-ad-breaks.md)
+- [One timeline in the playlist group decides every ad break](decisions/viewers/one-timeline-of-breaks.md)
 - [Allowed origins go by `Vary`, and a revoked token is in its channel's record](decisions/viewers/origins-and-revoked-tokens.md)
 - [One part target for a broadcast](decisions/viewers/part-target.md)
 - [One loop fetches the player's video](decisions/viewers/player-feed.md)
@@ -401,7 +402,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [What stock players need](decisions/viewers/stock-players.md)
 - [A takedown needs most gateways, and so does serving in an outage](decisions/viewers/takedowns-by-majority.md)
 - [Where proofs fall short of the brief, and why that stays](decisions/viewers/what-proofs-cannot-promise.md)
-- [A posted item waits for a segment that has every rung](decisions/viewers/which-segment-carries-a-post.md)
+- [A posted item waits for a segment that has every rung](decisions/viewers/which-segment-carries-a-post.md) *(replaced in part)*
 
 ## Bugs
 
@@ -1189,6 +1190,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A segment's 412 could be cached for a day](bugs/viewers/412-is-kept-for-a-day.md)
 - [A new channel's token opened a deleted channel's private video](bugs/viewers/a-namesakes-token.md)
 - ["Back to live" led only to the recording's end, if it was pressed at once](bugs/viewers/back-to-live-too-soon.md)
+- [An encoder's breaks were lost, split, cut short or never ended](bugs/viewers/breaks-are-lost-split-or-never-end.md)
 - [Most of a burst of revocations on one channel got 503](bugs/viewers/burst-of-revocations-gets-503.md)
 - [A cached 503 lost its headers](bugs/viewers/cache-503-without-cors.md)
 - [One client's odd URL was served to every viewer](bugs/viewers/cache-key-poisoning.md)
@@ -1262,5 +1264,6 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [`verify` failed an honest channel after an upload's failover](bugs/viewers/verify-fails-after-an-uploads-failover.md)
 - [Over HTTPS, `verify` failed a sound channel when its gateway paused](bugs/viewers/verify-https-pause.md)
 - [`verify` passed forged live playlists](bugs/viewers/verify-passed-forged-live-playlists.md)
+- [`verify` passed playlists that had lost a break's end, or all breaks and dates](bugs/viewers/verify-passes-dropped-breaks.md)
 - [`tombola verify` passed a channel that played forged media](bugs/viewers/verify-passes-unsigned-media.md)
 - [Viewers who waited for CPU took a gateway to twice its memory](bugs/viewers/waiting-viewers-pin-memory.md)
