@@ -186,6 +186,7 @@ func TestPostsReachPlayersOnceThoughAGatewayDies(t *testing.T) {
 			players.eval(fmt.Sprintf("watchCues(%q)", played))
 			players.matches("cueVideo.currentTime > 0", "true")
 			own.playsOn("at first")
+			own.eval(`window.violations = 0, addEventListener("securitypolicyviolation", () => violations++)`)
 			own.eval(`window.emptied = 0, document.getElementById("video").addEventListener("emptied", () => emptied++)`)
 			own.eval(`window.cues = [], addEventListener("tombola-metadata", ({detail}) => cues.push(detail.text), true),
 				addEventListener("tombola-adbreak", ({detail}) => cues.push(detail.edge + detail.seconds), true)`)
@@ -207,7 +208,7 @@ func TestPostsReachPlayersOnceThoughAGatewayDies(t *testing.T) {
 			players.matches("cueReport.breaks.join()", "^6$")
 			own.matches(`cues.filter((cue) => cue.startsWith("item")).join()`, items)
 			own.matches(`cues.filter((cue) => !cue.startsWith("item")).join()`, "^start6,end0$")
-			own.matches("emptied", "^0$")
+			own.matches("emptied + violations", "^0$")
 
 			live := probeTags(t, beside(c.PlaylistURL, "240p.m3u8"))
 			require.Len(t, live, len(want))

@@ -65,6 +65,7 @@ func TestOnlyAllowedSitesPlayOrFrameAChannel(t *testing.T) {
 	embed := fmt.Sprintf(`(() => {
 		window.seen = {};
 		addEventListener("message", ({ data }) => { if (data.tombolaEvent === "verified") seen.frame = "plays"; });
+		addEventListener("message", ({ data }) => { if (data.tombolaEvent === "state") seen.state = data.detail.state; });
 		const frame = Object.assign(document.createElement("iframe"), { src: "%[1]s/embed/news?autoplay&muted", allow: "autoplay" });
 		frame.onload = () => { seen.frame ??= "loaded"; };
 		const video = Object.assign(document.createElement("video"), { src: "%[1]s/hls/news/index.m3u8", autoplay: true, muted: true });
@@ -74,9 +75,9 @@ func TestOnlyAllowedSitesPlayOrFrameAChannel(t *testing.T) {
 	})()`, ways[0].url)
 	p.eval(embed)
 	p.matches("[seen.frame, seen.video, seen.fetch]", "^plays,plays,200$")
-	p.do(chromedp.Navigate(theirs.URL))
-	p.eval(embed)
-	p.matches("[seen.frame, seen.video, seen.fetch]", "^loaded,refused,403$")
+	other := page{t, openBrowser(t, theirs.URL, chromedp.IgnoreCertErrors)}
+	other.eval(embed)
+	other.matches("[seen.frame, seen.video, seen.fetch]", "^loaded,refused,403$")
 	response, err := ways[0].client.Get(ways[0].url + "/embed/news") //nolint:noctx // The test has its own limit.
 	require.NoError(t, err)
 	defer response.Body.Close()
@@ -87,6 +88,7 @@ func TestOnlyAllowedSitesPlayOrFrameAChannel(t *testing.T) {
 		require.Regexp(t, "^403 ", way.getWith("/hls/news/index.m3u8", "Origin", ours.URL), "once the call has returned")
 		require.Regexp(t, "^200 ", way.getWith("/hls/news/index.m3u8", "Origin", n.Gateways[0].URL()), "our page may move between gateways")
 	}
+	p.matches("seen.state", "^otherSite$")
 	require.Empty(t, root.call(200, `PATCH /v1/channels/news {"allowed_origins": []}`)["allowed_origins"])
 	require.Regexp(t, "^200 ", ways[0].getWith("/hls/news/index.m3u8", "Origin", theirs.URL))
 }

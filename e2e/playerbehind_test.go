@@ -132,6 +132,7 @@ func TestPlayerPromisesNoBroadcastOfASuspendedChannel(t *testing.T) {
 	p := openPlayer(t, c.WatchURL)
 	p.shows("#state", "not on air")
 	require.Equal(t, "Play", p.playButton())
+	p.eval(`window.edges = [], addEventListener("tombola-adbreak", ({detail}) => edges.push(detail.edge), true)`)
 
 	encode(t, c.RTMPURL, smallPicture, withSound)
 	p.shows("#state", "^Playing")
@@ -141,8 +142,13 @@ func TestPlayerPromisesNoBroadcastOfASuspendedChannel(t *testing.T) {
 	require.Equal(t, "false", p.eval(theVideo+".muted"))
 	p.do(chromedp.KeyEvent("K"))
 
+	n.serveAPI().call(201, `POST /v1/channels/newsroom/ad-breaks {"seconds": 600}`)
+	p.matches("edges.join()", "^start$")
+	notices := p.recordNotices()
 	n.tombola("channel", "suspend", "newsroom").ok()
 	p.shows("#notice", `^This channel's video is not available now\.$`)
+	require.NotContains(t, notices(), "has ended")
+	p.matches(theVideo+".buffered.length + ' ' + edges", "^0 start,end$")
 	p.photograph("suspended")
 	n.tombola("channel", "resume", "newsroom").ok()
 	p.shows("#notice", "^The broadcast has ended")

@@ -54,6 +54,7 @@ func TestPlayerStepsDownWhileItsRenditionIsLeftOut(t *testing.T) {
 	from.Store(int64(first))
 
 	byHand.shows("#subject", "480p")
+	byHand.shows("#quality", `720p \(now 480p\)`)
 	for _, p := range []*player{auto, byHand} {
 		require.Zero(t, p.await("the end of the shortage", func(s playerState) bool { return s.Position > first+count }).Gaps)
 	}

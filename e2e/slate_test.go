@@ -89,6 +89,7 @@ func TestPlayersShowTheSlateAndThenTheStreamer(t *testing.T) {
 			awaitKinds(t, c, "s")
 			players.reach(slateSecond)
 			own.playsOn("during the slate")
+			own.shows("#remark", "^This is a slate")
 			require.Contains(t, n.tombola("verify", c.PlaylistURL).ok(), "a slate")
 			time.Sleep(*slateLasts)
 

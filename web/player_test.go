@@ -13,6 +13,8 @@ func TestThePlayerHedgesASilentGateway(t *testing.T) { runCases(t, "testdata/fai
 
 func TestThePlayerJoinsAndPacesParts(t *testing.T) { runCases(t, "testdata/parts.js") }
 
+func TestThePlayerEndsEachBreakThatItStarts(t *testing.T) { runCases(t, "testdata/adbreaks.js") }
+
 func runCases(t *testing.T, script string) {
 	tier.System(t)
 	out, err := exec.CommandContext(t.Context(), "node", script).CombinedOutput()

@@ -156,5 +156,5 @@ func securityPolicy(imports importMap, importsJSON []byte) string {
 		}
 	}
 	return "default-src 'none'; script-src " + strings.Join(scripts, " ") +
-		"; style-src 'self'; img-src 'self' data:; media-src blob:; connect-src *; base-uri 'none'"
+		"; style-src 'self'; img-src 'self' data:; media-src blob: data:; connect-src *; base-uri 'none'"
 }

@@ -6,7 +6,16 @@ const countEvery = 5;
 const topLevel = 14;
 const timeoutMs = 10_000;
 /** In these the viewer is not waiting for video that should be coming. @type {State[]} */
-const notWaiting = ["paused", "pausedBeforeNext", "ready", "ended", "offAir", "suspended", "notAuthorised"];
+const notWaiting = [
+  "paused",
+  "pausedBeforeNext",
+  "ready",
+  "ended",
+  "offAir",
+  "suspended",
+  "notAuthorised",
+  "otherSite",
+];
 /** @type {State[]} */
 const playing = ["playing", "soundOnly", "noPicture"];
 

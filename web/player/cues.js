@@ -1,13 +1,10 @@
-// Tells a page of each cue when the picture reaches it. Cues come from proofs, and never from a playlist.
+// Tells a page of each item of metadata when the picture reaches it. Cues come from proofs, and never from a playlist.
 /** @import { Cue, Verdict } from "./proof.js" */
 import { etc } from "@noble/ed25519";
 
 /**
  * `id3` is the whole tag, in hex. `text` and `description` are those of its first TXXX frame, if that is in UTF-8 or Latin-1.
  * @typedef {{position: number, offset: number, id3: string, text?: string, description?: string}} Metadata
- *
- * A break starts or ends where the segment at that position begins. `seconds` is a start's planned length, or 0.
- * @typedef {{position: number, edge: "start" | "end", seconds: number, scte35: string}} AdBreak
  */
 
 /** This many segments with cues are remembered, which is more than a buffer holds. */
@@ -32,24 +29,22 @@ function textOf(tag) {
 }
 
 export class CueClock {
-  #observer;
+  #onMetadata;
   /** @type {Map<number, {cues: Cue[], told: number}>} by position */
   #segments = new Map();
   #position = -1;
   #played = 0;
-  /** An encoder's own end of a break can follow the planned one. */
-  #breakEnded = false;
 
-  /** @param {{onMetadata: (item: Metadata) => void, onAdBreak: (edge: AdBreak) => void}} observer */
-  constructor(observer) {
-    this.#observer = observer;
+  /** @param {(item: Metadata) => void} onMetadata */
+  constructor(onMetadata) {
+    this.#onMetadata = onMetadata;
   }
 
   /** Takes each verified segment and part. @param {Verdict} verdict */
   add({ position, cues }) {
-    if (cues.length === 0 || this.#segments.has(position)) return;
-    const endsFirst = cues.toSorted((a, b) => Number(b.kind === "breakEnd") - Number(a.kind === "breakEnd"));
-    this.#segments.set(position, { cues: endsFirst, told: 0 });
+    const items = cues.filter(({ kind }) => kind === "metadata");
+    if (items.length === 0 || this.#segments.has(position)) return;
+    this.#segments.set(position, { cues: items, told: 0 });
     if (this.#segments.size > mostSegments) this.#segments.delete(this.#segments.keys().next().value ?? position);
   }
 
@@ -78,14 +73,8 @@ export class CueClock {
    */
   #tell(position, segment, until) {
     while (segment.told < segment.cues.length && segment.cues[segment.told].offset <= until) {
-      const { kind, offset, seconds, data } = segment.cues[segment.told++];
-      if (kind === "metadata") {
-        this.#observer.onMetadata({ position, offset, id3: data, ...textOf(etc.hexToBytes(data)) });
-      } else if (kind === "breakStart" || !this.#breakEnded) {
-        this.#breakEnded = kind === "breakEnd";
-        const edge = this.#breakEnded ? "end" : "start";
-        this.#observer.onAdBreak({ position, edge, seconds: this.#breakEnded ? 0 : seconds, scte35: data });
-      }
+      const { offset, data } = segment.cues[segment.told++];
+      this.#onMetadata({ position, offset, id3: data, ...textOf(etc.hexToBytes(data)) });
     }
   }
 }

@@ -1,5 +1,6 @@
 // <tombola-player>: a player and its screen, for any page. Importing this file defines the element.
-/** @import { AdBreak, Metadata } from "./cues.js" */
+/** @import { AdBreak } from "./adbreaks.js" */
+/** @import { Metadata } from "./cues.js" */
 /** @import { Failure } from "./element/states.js" */
 /** @import { Verified } from "./feed.js" */
 /** @import { Liveness } from "./liveness.js" */

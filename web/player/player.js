@@ -3,13 +3,15 @@
 //
 // A feed brings segments, and the buffer gives them to the browser. Trouble on the network never reaches the buffer,
 // so it costs no viewer their place.
+/** @import { AdBreak } from "./adbreaks.js" */
 /** @import { OnRefused } from "./channel.js" */
-/** @import { AdBreak, Metadata } from "./cues.js" */
+/** @import { Metadata } from "./cues.js" */
 /** @import { Segment, Verified, Viewer } from "./feed.js" */
 /** @import { Liveness } from "./liveness.js" */
 /** @import { Recording } from "./recording.js" */
 /** @import { Address } from "./source.js" */
 /** @import { Cause } from "./steps.js" */
+import { AdBreaks } from "./adbreaks.js";
 import { AudienceReports } from "./audience.js";
 import { canDecode, MediaBuffer } from "./buffer.js";
 import { CueClock } from "./cues.js";
@@ -71,6 +73,7 @@ export class Player {
   #observer;
   #source;
   #cues;
+  #breaks;
   /** @type {Feed | RecordedFeed} */
   #feed;
   #feedLife = new AbortController();
@@ -87,6 +90,8 @@ export class Player {
   #newest;
   /** @type {{verdict: Verified, played: number} | undefined} */
   #onScreen;
+  /** @type {Verified | undefined} the one that was on screen when the video last ran out for good */
+  #lastOfBroadcast;
   /** By the viewer, or by a browser that lets nothing start unasked. It outlasts a buffer. */
   #paused = false;
   /** It is false while the viewer is behind by their own choice. */
@@ -116,7 +121,8 @@ export class Player {
   constructor(video, address, observer) {
     this.#video = video;
     this.#observer = observer;
-    this.#cues = new CueClock(observer);
+    this.#cues = new CueClock(observer.onMetadata);
+    this.#breaks = new AdBreaks(observer.onAdBreak);
     this.#source = new Source(address, {
       onRefused: observer.onRefused,
       onGateway: (base, ofRecording) => {
@@ -254,7 +260,10 @@ export class Player {
       canDecode,
       onInterval: (seconds) => this.#pace.noteInterval(seconds),
       onSegment: (segment) => this.#take(segment),
-      onGap: this.#observer.onGap,
+      onGap: (position) => {
+        this.#breaks.addGap(position);
+        this.#observer.onGap(position);
+      },
       onTakedown: () => this.#stopForTakedown(),
     };
   }
@@ -342,6 +351,7 @@ export class Player {
     this.#queue.push(segment);
     this.#newest = segment.verdict;
     this.#cues.add(segment.verdict);
+    this.#breaks.add(segment.verdict);
     if (this.#live) this.#reports.noteSegment(segment.verdict.position, this.#source.reportsPath);
     this.#observer.onVerified(segment.verdict);
     queueMicrotask(() => this.#tick());
@@ -372,6 +382,7 @@ export class Player {
   #tick() {
     if (this.#life.signal.aborted) return;
     this.#watchVideo();
+    if (this.#live?.over && this.#source.suspended) this.#dropVideo(); // Its playlist only ends, and refuses nothing.
     this.#stayInBuffer();
     this.#unstick();
     this.#fillBuffer();
@@ -379,10 +390,20 @@ export class Player {
     this.#keepPlace();
     this.#goToWantedStart();
     this.#returnToChannel();
-    if (this.#onScreen) this.#cues.reach(this.#onScreen.verdict.position, this.#onScreen.played);
+    this.#tellOfCues();
     const status = this.#status();
     this.#reports.noteState(status.state);
     this.#observer.onStatus(status);
+  }
+
+  #tellOfCues() {
+    if (!this.#onScreen) return;
+    const { verdict, played } = this.#onScreen;
+    const hasRunOut = this.#queue.length === 0 && (this.#buffer ? this.#video.ended : this.#feed.exhausted);
+    // A break that the broadcast's end has cut stays over while the next broadcast loads.
+    if (hasRunOut && this.#feed.exhausted) this.#lastOfBroadcast = verdict;
+    this.#breaks.reach(verdict.position, verdict === this.#lastOfBroadcast);
+    this.#cues.reach(verdict.position, played);
   }
 
   /** Notes what the video has done since the last tick, whoever made it do so. */
@@ -583,7 +604,9 @@ export class Player {
   /** Why no video is coming. @returns {Cause} */
   get #cause() {
     const [{ cause }, { suspended, recordingFailure }] = [this.#feed, this.#source];
-    if (suspended && (cause === "ended" || cause === "offAir")) return "suspended";
+    const isOff = cause === "ended" || cause === "offAir";
+    if (isOff && suspended) return "suspended";
+    if (isOff && this.#source.mayBeSuspended) return "loading";
     if (this.#wantedStart === undefined || isTakedown(cause) || cause === "unreachable") return cause;
     return recordingFailure ? "unavailable" : "loading";
   }

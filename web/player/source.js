@@ -11,6 +11,8 @@ import { causeOf } from "./steps.js";
 const recordingEveryMs = 10_000;
 /** A viewer who waits for a moment in the recording asks again sooner. */
 const hurriedMs = 1000;
+/** A gateway may learn of a suspension this long after the playlist has ended. */
+const suspensionLagMs = 2500;
 /** By then a past broadcast's manifest has shown that there is no live channel to ask about. */
 const firstLookMs = 1000;
 
@@ -43,6 +45,9 @@ export class Source {
   recordingFailure;
   /** Aborting it ends the pause between two looks for the recording. */
   #pause = new AbortController();
+  /** When the playlist was seen to end, and when the last look for the recording that has been answered began. */
+  #endedAt = -Infinity;
+  #lookedAt = -Infinity;
 
   /**
    * @param {Address} address
@@ -88,6 +93,7 @@ export class Source {
   async followRecording(signal, isAwaited) {
     while (!signal.aborted && this.#followsChannel) {
       this.#pause = new AbortController();
+      const began = performance.now();
       try {
         await this.#readRecording(signal);
         [this.recordingKnown, this.recordingFailure] = [true, undefined];
@@ -96,7 +102,9 @@ export class Source {
         if (this.live && this.recordingFailure === "noRecording") this.recording = undefined;
         this.recordingKnown ||= error instanceof HttpError && error.status === 404 && !this.suspended;
       }
-      await sleep(isAwaited() ? hurriedMs : recordingEveryMs, AbortSignal.any([signal, this.#pause.signal]));
+      this.#lookedAt = began;
+      const hurries = isAwaited() || (!this.suspended && began < this.#endedAt + suspensionLagMs);
+      await sleep(hurries ? hurriedMs : recordingEveryMs, AbortSignal.any([signal, this.#pause.signal]));
     }
   }
 
@@ -105,9 +113,15 @@ export class Source {
     return this.recordingFailure === "suspended";
   }
 
+  /** The playlist has just ended, and the recordings' route has yet to say why. */
+  get mayBeSuspended() {
+    return this.#lookedAt < this.#endedAt && performance.now() < this.#endedAt + suspensionLagMs;
+  }
+
   /** Notes what the live playlist says. When that changes, so may the recording and the suspension. @param {boolean} onAir */
   noteOnAir(onAir) {
     if (this.onAir === !onAir) this.#pause.abort();
+    if (this.onAir && !onAir) this.#endedAt = performance.now();
     this.onAir = onAir;
   }
 

@@ -11,8 +11,8 @@ const longestPauseMs = 1000;
 /**
  * Why no video is coming.
  * @typedef {"loading" | "starting" | "late" | "buffering" | "slow" | "slowAtLowest" | "gaps" | "silent" | "ended" |
- *   "recordingEnded" | "offAir" | "noChannel" | "noRecording" | "notAuthorised" | "suspended" | "unreachable" |
- *   "unavailable" | "refused" | "undecodable"} Cause
+ *   "recordingEnded" | "offAir" | "noChannel" | "noRecording" | "notAuthorised" | "otherSite" | "suspended" |
+ *   "unreachable" | "unavailable" | "refused" | "undecodable"} Cause
  */
 
 export class Undecodable extends Error {}
@@ -25,6 +25,7 @@ export function causeOf(error) {
   if (error instanceof Refusal) return "refused";
   if (error instanceof Undecodable) return "undecodable";
   if (!(error instanceof HttpError)) return "unreachable";
+  if (error.message.startsWith("not authorised: this site")) return "otherSite";
   if (error.message.startsWith("not authorised")) return "notAuthorised";
   if (error.message.includes("video is not available now")) return "suspended";
   if (error.message.includes("no such recording")) return "noRecording";
@@ -35,7 +36,8 @@ export function causeOf(error) {
 }
 
 /** Reports whether a cause means that the viewer may no longer see the video. @param {Cause} cause */
-export const isTakedown = (cause) => ["notAuthorised", "suspended", "noChannel", "noRecording"].includes(cause);
+export const isTakedown = (cause) =>
+  ["notAuthorised", "otherSite", "suspended", "noChannel", "noRecording"].includes(cause);
 
 export class Steps {
   /** Aborting it ends the step that is under way, or the pause after it. */

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"strings"
 
+	"github.com/tombola-live/tombola/internal/gateway/viewers"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/protocol/origins"
 	"github.com/tombola-live/tombola/internal/recording"
@@ -41,6 +42,7 @@ func (g Gate) IsOwnOrigin(origin string) bool {
 
 // LimitFraming lets only a channel's allowed origins frame its pages, which are at /watch/NAME and /embed/NAME.
 // A gateway that cannot learn them lets no other site do so.
+// A frame that is playing asks again with the site around it as the query, since a browser checks only once.
 func (g Gate) LimitFraming(pages http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		_, name, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/"), "/")
@@ -48,7 +50,13 @@ func (g Gate) LimitFraming(pages http.Handler) http.Handler {
 			name = channel
 		}
 		if money.CheckName("channel", name) == nil {
-			if allowed, known := g.framers(r.Context(), name); allowed != "" || !known {
+			allowed, known := g.framers(r.Context(), name)
+			if site := r.URL.Query().Get("site"); site != "" && known && allowed != "" && !allowed.Has(site) {
+				w.Header().Set("Cache-Control", "no-store")
+				http.Error(w, viewers.ErrOtherSite.Error(), http.StatusForbidden)
+				return
+			}
+			if allowed != "" || !known {
 				w.Header().Add("Content-Security-Policy", strings.TrimSpace("frame-ancestors 'self' "+string(allowed)))
 			}
 		}

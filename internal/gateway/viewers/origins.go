@@ -8,7 +8,8 @@ import (
 	"github.com/tombola-live/tombola/internal/protocol/origins"
 )
 
-var errOtherSite = Refuse(http.StatusForbidden, "not authorised: this site is not among the channel's allowed origins")
+// ErrOtherSite is for a page that may not play the channel.
+var ErrOtherSite = Refuse(http.StatusForbidden, "not authorised: this site is not among the channel's allowed origins")
 
 // checkOrigin refuses the pages of a site that may not play the channel. It follows each Authorise.
 func (r *Request) checkOrigin(ctx context.Context) error {
@@ -20,7 +21,7 @@ func (r *Request) checkOrigin(ctx context.Context) error {
 		return err
 	}
 	if site := origins.Foreign(r.Header); site != "" && !allowed.Has(site) && !r.router.IsOwnOrigin(site) {
-		return errOtherSite
+		return ErrOtherSite
 	}
 	return nil
 }

@@ -1,7 +1,11 @@
 // The quality menu. The viewer's choice outlasts a reload, and a broadcast that lacks that rendition.
 /** @import { TombolaPlayer } from "../element.js" */
+/** @import { Verdict } from "../proof.js" */
 /** @import { Dom } from "./dom.js" */
 import { audioRendition } from "../proof.js";
+
+/** @param {string} name */
+const titleOf = (name) => (name === audioRendition ? "Sound only" : name);
 
 export class QualityMenu {
   #menu;
@@ -36,12 +40,26 @@ export class QualityMenu {
     }
   }
 
+  /**
+   * The viewer's choice says what is on screen in its place: while its rung wakes, or if the video lacks it.
+   * @param {string[]} qualities
+   * @param {Verdict} [onScreen]
+   */
+  offer(qualities, onScreen) {
+    this.#fill(qualities);
+    const option = this.#menu.selectedOptions[0];
+    if (!option?.value) return;
+    const playing = onScreen?.rendition === audioRendition ? audioRendition : (onScreen?.madeAs ?? option.value);
+    const text = titleOf(option.value) + (playing === option.value ? "" : ` (now ${titleOf(playing)})`);
+    if (option.text !== text) option.text = text;
+  }
+
   /** @param {string[]} qualities */
-  offer(qualities) {
+  #fill(qualities) {
     const shown = [this.chosen, ...qualities].join();
     if (shown === this.#shown) return; // Filling the menu again would close it.
     this.#shown = shown;
-    const options = qualities.map((name) => new Option(name === audioRendition ? "Sound only" : name, name));
+    const options = qualities.map((name) => new Option(titleOf(name), name));
     this.#menu.replaceChildren(new Option("Auto", ""), ...options);
     this.#menu.value = qualities.includes(this.chosen) ? this.chosen : "";
   }

@@ -6,7 +6,7 @@ import { Controls } from "./controls.js";
 import { domOf } from "./dom.js";
 import { markup } from "./markup.js";
 import { QualityMenu } from "./quality.js";
-import { momentMissing, noticeOf, states } from "./states.js";
+import { momentMissing, noticeOf, slateShowing, states } from "./states.js";
 import { controlsStyle } from "./styles/controls.js";
 import { screenStyle } from "./styles/screen.js";
 import { timelineStyle } from "./styles/timeline.js";
@@ -54,7 +54,7 @@ export class Screen {
     this.#dom.element("go-live").hidden = !status?.behind;
     if (!status) return;
     this.#controls.show(status);
-    this.quality.offer(status.qualities);
+    this.quality.offer(status.qualities, status.onScreen);
     this.#timeline.show(status);
   }
 
@@ -67,7 +67,8 @@ export class Screen {
     const viewer = { ...this.#status, controls: this.#player.hasAttribute("controls"), token: !!this.#player.token };
     const notice = noticeOf(state, viewer);
     setText("notice", notice);
-    setText("remark", viewer.momentMissing && notice === "" ? momentMissing : "");
+    const ofSlate = verified && onScreen?.slate ? slateShowing : "";
+    setText("remark", notice ? "" : viewer.momentMissing ? momentMissing : ofSlate);
     element("liveness").hidden = !verified || !onScreen;
     if (!liveness) return;
     setText("liveness", liveness.text);

@@ -11,7 +11,7 @@ const say = (tone, label, notice = "") => ({ tone, label, notice, verified: fals
 /** @type {typeof say} */
 const watching = (...parts) => ({ ...say(...parts), verified: true });
 
-/** @typedef {"wrongKey" | "malformedKey" | "misconfigured" | "unsupported"} Failure why the player does not try */
+/** @typedef {"wrongKey" | "malformedKey" | "misconfigured" | "unsupported" | "otherSite"} Failure why the player does not try */
 
 /** @type {Record<State | Failure, Words>} */
 export const states = {
@@ -34,6 +34,7 @@ export const states = {
   recordingEnded: say("waiting", "The recording has ended", "The recording has ended. Press play to watch it again."),
   noRecording: say("failed", "No such recording", "There is no such recording. It may have been deleted."),
   notAuthorised: say("failed", "Not authorised", "Your link has expired, was revoked, or is not for this video."),
+  otherSite: say("failed", "Not on this site", "This channel's video may not be played on this site."),
   suspended: say("failed", "Unavailable", "This channel's video is not available now."),
   noChannel: say("failed", "No such channel", "There is no channel of this name. Check the link."),
   unreachable: say("failed", "No connection", "No gateway answers. Check your connection. The player keeps trying."),
@@ -53,6 +54,7 @@ const recordingNotices = {
   noChannel: states.noRecording.notice,
 };
 
+export const slateShowing = "This is a slate. The broadcast will go on when its video is back.";
 export const momentMissing = "The moment in this link is from a broadcast that is over, or was not recorded.";
 
 /**

@@ -3,10 +3,12 @@
 import "../element.js";
 import { isNetworkKey } from "../network-key.js";
 import { network, offeredNetwork } from "./address.js";
+import { watchFramers } from "./framers.js";
 
 export const player = /** @type {TombolaPlayer} */ (document.querySelector("tombola-player"));
 
 if (!isNetworkKey(network)) queueMicrotask(() => player.fail("malformedKey"));
+watchFramers(player);
 player.on("refused", ({ otherNetwork }) => {
   // Any server on the way could send a foreign proof. Here the page agrees with it, so no other copy will do better.
   if (otherNetwork && network !== offeredNetwork) player.fail("wrongKey");
