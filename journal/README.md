@@ -1223,6 +1223,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [The player never said that a broadcast had ended, if it ended in a gap](bugs/viewers/player-ended-says-losing-video.md)
 - [The player's false sentences](bugs/viewers/player-false-sentences.md)
 - [The player froze when its chosen quality left the ladder](bugs/viewers/player-keeps-removed-quality.md)
+- [Our player missed the edges of breaks, and misnamed what it showed](bugs/viewers/player-misses-breaks-and-misnames-states.md)
 - [The player froze while a higher rendition was listed](bugs/viewers/player-only-steps-down.md)
 - [The player paused itself for good](bugs/viewers/player-pauses-itself.md)
 - [The link that pins the key dropped the token and the moment](bugs/viewers/player-pin-drops-the-token.md)
