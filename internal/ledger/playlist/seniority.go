@@ -2,6 +2,7 @@ package playlist
 
 import (
 	"iter"
+	"time"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
@@ -9,8 +10,11 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-// This file dates a channel for package rank. It keeps its date through restarts, failovers and outages, for as long as it shows segments for
+// This file dates a channel for package rank. It keeps its date through restarts, failovers and outages, for as long as it lists segments for
 // half of the time. Or a tenant could hold early places with broadcasts that are idle or nearly so, and push others out by resuming them.
+
+// mostCredit is how long an established channel keeps its place while it shows only gaps, which may be the network's fault.
+const mostCredit = 2 * time.Minute
 
 // sinceMs returns when the channel last came on air.
 func (ch *channel) sinceMs() uint64 { return max(ch.startedUnixMs, ch.returnedUnixMs) }
@@ -29,10 +33,10 @@ func (ch *channel) holdsPlace(now playview.Time) bool {
 	return ch.heardLately(now) && (ch.placeHeldUntil == 0 || now < ch.placeHeldUntil)
 }
 
-// holdPlace takes each entry as it is shown. A gap counts, since it may be the network's fault.
+// holdPlace takes each entry as it is shown. A gap earns nothing, since a sender can make those for free.
 func (ch *channel) holdPlace(now playview.Time, e *playview.Entry) {
-	if ch.placeHeldUntil != 0 && !e.Slate {
-		ch.placeHeldUntil = min(ch.placeHeldUntil+2*playview.Time(e.DurationMs), now.Add(playview.OffAir))
+	if ch.placeHeldUntil != 0 && !e.Slate && !e.Gap() {
+		ch.placeHeldUntil = min(ch.placeHeldUntil+2*playview.Time(e.DurationMs), now.Add(mostCredit))
 	}
 }
 

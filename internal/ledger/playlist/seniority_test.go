@@ -29,6 +29,10 @@ func TestAChannelKeepsItsPlaceThroughRefusalsRestartsAndOutages(t *testing.T) {
 	l.apply(newStart("c", "first"))
 	since := l.machine.SinceMs("c")
 	require.EqualValues(t, l.wall, since)
+	for range 60 {
+		l.wait(2000)
+		l.send(t, "c", 0)
+	}
 	for range 20 {
 		l.wait(2000)
 		l.apply(as("note", l.openOf("c", 1, l.machine.channels["c"].next(), "refused", 1, 0)))
@@ -76,7 +80,12 @@ func TestNoTenantGetsAheadOfAChannelThatIsOnAir(t *testing.T) {
 
 func TestAChannelThatHardlySendsHoldsNoPlace(t *testing.T) {
 	for name, keepAlive := range map[string]func(*testing.T, *leader, int){
-		"restarts":     func(_ *testing.T, l *leader, i int) { l.apply(newStart("early", fmt.Sprint(i))) },
+		"restarts": func(_ *testing.T, l *leader, i int) { l.apply(newStart("early", fmt.Sprint(i))) },
+		"gaps": func(_ *testing.T, l *leader, _ int) {
+			for range 5 {
+				l.apply(as("note", l.openOf("early", 1, l.machine.channels["early"].next(), "unsent", 1, 0)))
+			}
+		},
 		"few segments": func(t *testing.T, l *leader, _ int) { l.send(t, "early", 0) },
 	} {
 		t.Run(name, func(t *testing.T) {
