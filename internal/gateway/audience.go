@@ -14,15 +14,16 @@ import (
 
 // reportAudience tells each of the money group's nodes what this gateway has counted, until ctx ends.
 func (g *gateway) reportAudience(ctx context.Context) {
-	hadViewers := false
-	pace.Repeat(ctx, audience.ReportEvery, func() {
-		report := &v1.ReportAudienceRequest{Segments: g.viewCounts.Segments(time.Now())}
+	hadViewers, run := false, g.Incarnation.Key()
+	pace.RepeatCall(ctx, audience.ReportEvery, func() (took time.Duration, made bool) {
+		report := &v1.ReportAudienceRequest{Run: run[:], Segments: g.viewCounts.Segments(time.Now())}
 		if hadViewers || len(report.Segments) > 0 {
-			history.CallEach(ctx, g.ledger, g.ledger.MoneyNodes(), func(ctx context.Context, _ string, node tombolav1connect.AudienceServiceClient) {
+			took, made = history.CallEach(ctx, g.ledger, g.ledger.MoneyNodes(), func(ctx context.Context, _ string, node tombolav1connect.AudienceServiceClient) {
 				_, _ = node.ReportAudience(ctx, report) // The next takes its place.
 			})
 		}
 		hadViewers = len(report.Segments) > 0
+		return took, made
 	})
 }
 

@@ -48,6 +48,7 @@ func (w *worker) follow(ctx context.Context) error {
 		diskFailed = w.wallet.Done()
 	}
 	lastLinked, troubled := time.Now(), false
+	var backoff pace.Backoff
 	for {
 		began := time.Now()
 		err := w.poll(ctx)
@@ -67,8 +68,8 @@ func (w *worker) follow(ctx context.Context) error {
 		w.trouble.noLedger = troubled
 		w.mu.Unlock()
 		wait := max(w.currentTerms().roundLength, eagerPoll)
-		if w.health() == nil {
-			lastLinked = time.Now()
+		if patient := backoff.Gap(wait, time.Since(began)); w.health() == nil {
+			lastLinked, wait = time.Now(), patient
 		} else {
 			wait = min(max(wait, unknownRound), eagerPoll+time.Since(lastLinked)/4)
 		}

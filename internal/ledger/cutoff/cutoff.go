@@ -16,8 +16,9 @@ const Interval = 500 * time.Millisecond
 
 const (
 	// A listing waits for the ledger about three times, so from longWait a viewer soon gets it over 2 s late.
-	// From calmWait a queue stands, and under idleWait there is next to none.
-	longWait, calmWait, idleWait = 450 * time.Millisecond, 300 * time.Millisecond, 100 * time.Millisecond
+	// From calmWait a queue stands, under shortWait there is room, and under idleWait there is no queue at all.
+	longWait, calmWait  = 450 * time.Millisecond, 300 * time.Millisecond
+	shortWait, idleWait = 150 * time.Millisecond, 25 * time.Millisecond
 	// A queue must have stood for standsFor, which that of a hiccup does not.
 	standsFor = 900 * time.Millisecond
 	// floorLasts is how long the shortest wait stands for what distance and disks take. A node that begins to lead in a shortage has seen no short one, so that counts up to highestFloor.
@@ -29,6 +30,9 @@ const (
 	slack, drainSlack, deepWait = 0.1, 0.2, time.Second
 	// Each calm step then lets risePerStep more channels in. One too many shows in the wait within probeTakes.
 	risePerStep, probeTakes = 0.05, 4500 * time.Millisecond
+	// A node that saves CPU by larger batches keeps up until all is lost, and only its usual wait shows how near that is.
+	// It is trimmed by trimShare while that is long. It uses batchingBusy of its CPU with any load, so a short wait is all that shows room for a quickRise.
+	trimShare, quickRise, batchingBusy = 0.15, 0.12, 0.97
 	// leastKept channels cost a twentieth of what an idle ledger does, so refusing them would relieve nothing.
 	leastKept = 20
 
@@ -44,7 +48,7 @@ const (
 type Reading struct {
 	// Waits has, for each log entry, the time from its first command's arrival to the answers.
 	Waits []time.Duration
-	// Listed sums the durations of the segments that those entries decided.
+	// Listed sums the durations of the segments that those entries listed. A gap is no sign of keeping up.
 	Listed time.Duration
 	// Busy is the share of its CPU that is in use, at the node or at a follower that it needs.
 	Busy float64
@@ -62,11 +66,13 @@ type Setter struct {
 	stalledAt time.Time
 	// queuedAt is the step that found the queue which stands, or zero.
 	queuedAt time.Time
+	// slowAt is the same for a usual wait that is not calm. cutAt is the last step that refused more.
+	slowAt, cutAt time.Time
 }
 
 type step struct {
-	at           time.Time
-	wait, listed time.Duration
+	at            time.Time
+	usual, listed time.Duration
 	// cutOff was in force until then.
 	cutOff rank.CutOff
 }
@@ -81,28 +87,36 @@ func (s *Setter) Step(now time.Time, r Reading, onAir func() []rank.Rank) rank.C
 	if len(r.Waits) == 0 {
 		return s.cutOff // A stall says nothing about the load.
 	}
-	wait := s.queueing(now, r)
-	s.record(now, wait, r.Listed)
+	wait, usual := s.queueing(now, r)
+	s.record(now, wait, usual, r.Listed)
 	switch queued := !s.queuedAt.IsZero(); {
 	case wait < calmWait && queued:
 		s.drained(now, onAir)
-	case wait < calmWait && s.cutOff.IsSet():
-		s.rise(r.Busy < roomyBusy || s.hasBeenIdle(now), s.inOrder(onAir()))
+	case usual < calmWait && s.cutOff.IsSet():
+		s.rise(s.riseShare(now, usual, r.Busy), s.inOrder(onAir()))
 	case wait >= calmWait && !queued:
 		s.queuedAt = now
 		s.undoRises(now)
 	case wait > longWait && now.Sub(s.queuedAt) >= standsFor:
 		s.cut(now, wait, s.inOrder(onAir()))
 	}
+	if s.nearsCollapse(now, wait, usual) {
+		s.trim(now, s.inOrder(onAir()))
+	}
 	return s.cutOff
 }
 
-func (s *Setter) record(now time.Time, wait, listed time.Duration) {
+func (s *Setter) record(now time.Time, wait, usual, listed time.Duration) {
 	// Commands that came after a queue was seen have waited in it, however long that took.
 	if now.Sub(s.steps[len(s.steps)-1].at) >= stallWait && (s.queuedAt.IsZero() || wait > now.Sub(s.queuedAt)) {
 		s.stalledAt = now
 	}
-	s.steps = append(s.steps, step{now, wait, listed, s.cutOff})
+	if usual < calmWait {
+		s.slowAt = time.Time{}
+	} else if s.slowAt.IsZero() {
+		s.slowAt = now
+	}
+	s.steps = append(s.steps, step{now, usual, listed, s.cutOff})
 	for len(s.steps) > 1 && now.Sub(s.steps[1].at) >= waves {
 		s.steps = s.steps[1:]
 	}
@@ -114,10 +128,10 @@ func (s *Setter) hasBeenIdle(now time.Time) bool {
 	for _, step := range slices.Backward(s.steps) {
 		if now.Sub(step.at) >= probeTakes {
 			return excess < 0
-		} else if step.wait >= calmWait {
+		} else if step.usual >= calmWait {
 			break
 		}
-		excess += step.wait - idleWait
+		excess += step.usual - idleWait
 	}
 	return false
 }
@@ -134,15 +148,15 @@ func (s *Setter) listedOver(now time.Time, span time.Duration) (channels float64
 	return 0, false
 }
 
-// queueing returns the part of the wait that would shrink with fewer channels. It goes by the shortest, since
-// a node that keeps up with little CPU has long ones all the time.
-func (s *Setter) queueing(now time.Time, r Reading) time.Duration {
-	shortest := slices.Min(r.Waits)
-	floor := s.floor.observe(now, shortest)
+// queueing returns the parts of the shortest and the median wait that would shrink with fewer channels. Only the shortest shows
+// a queue, since a node that keeps up with little CPU has long ones all the time.
+func (s *Setter) queueing(now time.Time, r Reading) (shortest, usual time.Duration) {
+	waits := slices.Sorted(slices.Values(r.Waits))
+	floor := s.floor.observe(now, waits[0])
 	if r.Busy < fullBusy {
-		return 0
+		return 0, 0
 	}
-	return shortest - floor
+	return waits[0] - floor, waits[len(waits)/2] - floor
 }
 
 // inOrder adds the channels that were refused and have been off air since. Or the first rise would let them all back in at once.
@@ -188,6 +202,21 @@ func (s *Setter) cut(now time.Time, wait time.Duration, ranks []rank.Rank) {
 	}
 	if keep := max(int(share*fits), leastKept); keep < kept {
 		s.keep(keep, ranks)
+		s.cutAt = now
+	}
+}
+
+// nearsCollapse reports whether a node that keeps up by larger batches has long been slow. Its waits are spread, unlike those in a queue.
+func (s *Setter) nearsCollapse(now time.Time, shortest, usual time.Duration) bool {
+	spread := shortest <= longWait && usual > max(longWait, shortest*3/2)
+	return spread && now.Sub(s.slowAt) >= standsFor && now.Sub(s.cutAt) >= probeTakes && now.Sub(s.stalledAt) >= catchUpTakes
+}
+
+func (s *Setter) trim(now time.Time, ranks []rank.Rank) {
+	kept := countKept(ranks, s.cutOff)
+	if keep := max(int((1-trimShare)*float64(kept)), leastKept); keep < kept {
+		s.keep(keep, ranks)
+		s.cutAt = now
 	}
 }
 
@@ -215,13 +244,19 @@ func (s *Setter) undoRises(now time.Time) {
 	}
 }
 
-// rise doubles the channels once the shortage is over.
-func (s *Setter) rise(over bool, ranks []rank.Rank) {
-	kept := float64(countKept(ranks, s.cutOff))
-	if over {
-		kept *= 2
+// riseShare doubles the channels once the shortage is over.
+func (s *Setter) riseShare(now time.Time, usual time.Duration, busy float64) float64 {
+	switch {
+	case busy < roomyBusy || s.hasBeenIdle(now):
+		return 1 + 2*risePerStep
+	case busy >= batchingBusy && usual < shortWait:
+		return quickRise
 	}
-	s.keep(int(max(math.Ceil(kept*(1+risePerStep)), leastKept)), ranks)
+	return risePerStep
+}
+
+func (s *Setter) rise(share float64, ranks []rank.Rank) {
+	s.keep(int(max(math.Ceil(float64(countKept(ranks, s.cutOff))*(1+share)), leastKept)), ranks)
 }
 
 func (s *Setter) keep(count int, ranks []rank.Rank) {

@@ -2,6 +2,7 @@ package cutoff
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -72,7 +73,7 @@ func TestChannelsThatWentOffAirComeBackAShareAtATime(t *testing.T) {
 	n := newNode(400)
 	kept := n.run(5*time.Second, time.Second, 200, 1)
 	n.onAir = n.onAir[:kept]
-	n.run(2*time.Second, idleWait+10*time.Millisecond, kept, 1)
+	n.run(2*time.Second, shortWait+10*time.Millisecond, kept, 1)
 	back := 0
 	for i := kept; i < 400; i++ {
 		if !n.cutOff.Refuses(channel(i).OffAir()) {
@@ -80,6 +81,28 @@ func TestChannelsThatWentOffAirComeBackAShareAtATime(t *testing.T) {
 		}
 	}
 	require.InDelta(t, 30, back, 5)
+}
+
+// play has the node go through steps of a real one, each a shortest and a median wait in ms. All of its CPU is in use, and it lists all that it keeps.
+func (n *node) play(steps ...[2]time.Duration) int {
+	for _, ms := range steps {
+		n.now = n.now.Add(Interval)
+		waits := []time.Duration{ms[0] * time.Millisecond, ms[1] * time.Millisecond, ms[1] * time.Millisecond}
+		n.Step(n.now, Reading{waits, time.Duration(countKept(n.onAir, n.cutOff)) * Interval, 1}, func() []rank.Rank { return slices.Clone(n.onAir) })
+	}
+	return countKept(n.onAir, n.cutOff)
+}
+
+func TestANodeThatKeepsUpByLargerBatchesIsTrimmedBeforeItCollapses(t *testing.T) {
+	whole := [][2]time.Duration{{73, 151}, {343, 627}, {147, 270}, {88, 166}, {278, 287}, {190, 382}, {63, 183}, {91, 149}, {78, 255}, {54, 302}}
+	require.Equal(t, 1000, newNode(1000).play(whole...))
+
+	// All of this one's channels were late from its last step on, and it was first cut 3 s later.
+	collapsing := [][2]time.Duration{{110, 146}, {352, 530}, {339, 371}, {366, 503}, {197, 301}, {694, 774}, {305, 825}, {241, 593}}
+	n := newNode(1000)
+	require.InDelta(t, 875, n.play(collapsing...), 25)
+	require.InDelta(t, 875, n.play(collapsing[4:]...), 25, "a trim takes time to show")
+	require.Equal(t, 1000, n.play([2]time.Duration{47, 100}, [2]time.Duration{29, 58}), "a full CPU hides its room")
 }
 
 func TestATenantsFloodOfNewChannelsIsRefusedBeforeAnyOlderOne(t *testing.T) {

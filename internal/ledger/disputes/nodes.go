@@ -55,9 +55,12 @@ func (n Nodes) each(ctx context.Context, loop func(ctx context.Context, address 
 // follow lists a node's disputes until ctx ends. take gets all of them, or those that have changed since a list that it took.
 func (n Nodes) follow(ctx context.Context, address string, take func(list *pb.ListDisputesResponse, all bool, err error) (taken bool)) {
 	node, request := n.Client(address), new(pb.ListDisputesRequest)
-	for again := true; again; again = pace.Sleep(ctx, pace.Until(askEvery)) {
+	var backoff pace.Backoff
+	for gap, again := askEvery, true; again; again = pace.Sleep(ctx, pace.After(gap-askEvery, askEvery)) {
 		call, cancel := context.WithTimeout(ctx, listTimeout)
+		began := time.Now()
 		list, err := node.ListDisputes(call, request)
+		gap = backoff.Gap(askEvery, time.Since(began))
 		if cancel(); take(list, list.GetEra() != request.Era, err) && err == nil {
 			request = &pb.ListDisputesRequest{Era: list.Era, Serial: list.Serial}
 		}

@@ -1,6 +1,8 @@
 package disputes
 
 import (
+	"context"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -8,8 +10,35 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	api "github.com/tombola-live/tombola/api/tombola/v1/tombolav1connect"
+	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/proof"
 )
+
+func TestANodeThatAnswersSlowlyIsListedLessOften(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := &host{dir: t.TempDir()}
+		node.start(t)
+		var lists atomic.Int64
+		slow := Nodes{Client: func(string) api.DocketServiceClient { return slowLists{node, &lists} }}
+		go slow.follow(t.Context(), node.address(), func(*pb.ListDisputesResponse, bool, error) bool { return true })
+		time.Sleep(10 * time.Second)
+		require.Less(t, lists.Load(), int64(15), "it would be 40")
+	})
+}
+
+// slowLists answers all but the first list in 100 ms.
+type slowLists struct {
+	*host
+	count *atomic.Int64
+}
+
+func (s slowLists) ListDisputes(ctx context.Context, r *pb.ListDisputesRequest) (*pb.ListDisputesResponse, error) {
+	if s.count.Add(1) > 1 {
+		pace.Sleep(ctx, 100*time.Millisecond)
+	}
+	return s.host.ListDisputes(ctx, r)
+}
 
 func TestAFailedCheckBindsAGatewayThoughOnlyANodeThatIsCutFromTheLeaderHasIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -29,15 +29,21 @@ type Nodes interface {
 	AudienceNode(address string) tombolav1connect.AudienceServiceClient
 }
 
-// CallEach calls these nodes at once, and returns when all have answered or run out of time.
-func CallEach(ctx context.Context, nodes Nodes, addresses []string, call func(ctx context.Context, address string, node tombolav1connect.AudienceServiceClient)) {
+// CallEach calls these nodes at once, and returns when all have answered or run out of time. It reports how long the quickest took, if there was any.
+func CallEach(ctx context.Context, nodes Nodes, addresses []string, call func(ctx context.Context, address string, node tombolav1connect.AudienceServiceClient)) (quickest time.Duration, called bool) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	var calls sync.WaitGroup
+	var first sync.Once
+	began := time.Now()
 	for _, address := range addresses {
-		calls.Go(func() { call(ctx, address, nodes.AudienceNode(address)) })
+		calls.Go(func() {
+			call(ctx, address, nodes.AudienceNode(address))
+			first.Do(func() { quickest = time.Since(began) })
+		})
 	}
 	calls.Wait()
+	return quickest, len(addresses) > 0
 }
 
 // A Sender takes records to every node that keeps the history, and holds them for one that is away. Its zero value is ready.
@@ -108,7 +114,7 @@ func (s *Sender) takeNews() []*pb.BroadcastRecord {
 // Run sends until ctx ends.
 func (s *Sender) Run(ctx context.Context, nodes Nodes) {
 	unsent := map[string]backlog{}
-	pace.Repeat(ctx, sendEvery, func() {
+	pace.RepeatCall(ctx, sendEvery, func() (time.Duration, bool) {
 		news, addresses := s.takeNews(), nodes.MoneyNodes()
 		for _, address := range addresses {
 			if unsent[address] == nil {
@@ -117,7 +123,7 @@ func (s *Sender) Run(ctx context.Context, nodes Nodes) {
 			unsent[address].add(news...)
 		}
 		maps.DeleteFunc(unsent, func(address string, b backlog) bool { return len(b) == 0 || !slices.Contains(addresses, address) })
-		CallEach(ctx, nodes, slices.Collect(maps.Keys(unsent)), func(ctx context.Context, address string, node tombolav1connect.AudienceServiceClient) {
+		return CallEach(ctx, nodes, slices.Collect(maps.Keys(unsent)), func(ctx context.Context, address string, node tombolav1connect.AudienceServiceClient) {
 			page := unsent[address].take(onePage())
 			if _, err := node.MergeBroadcasts(ctx, &pb.BroadcastRecords{Records: page}); err != nil {
 				unsent[address].add(page...)

@@ -30,9 +30,9 @@ type shedder struct {
 	mu      sync.Mutex
 	reading cutoff.Reading
 
-	// These are for Run alone.
+	// These are for Run alone. late says that the node has lately missed polls.
 	setter          cutoff.Setter
-	leading         bool
+	leading, late   bool
 	polls           int
 	stepped, forgot time.Time
 }
@@ -52,7 +52,7 @@ func (sh *shedder) noteEntry(wait time.Duration, commands []*pb.Command, results
 	defer sh.mu.Unlock()
 	sh.reading.Waits = append(sh.reading.Waits, wait)
 	for i, cmd := range commands {
-		if entry := results[i].Entry; entry != nil && cmd.GetDecide() != nil {
+		if entry := results[i].Entry; entry != nil && !entry.Gap() && cmd.GetDecide() != nil {
 			sh.reading.Listed += time.Duration(entry.DurationMs) * time.Millisecond
 		}
 	}
@@ -80,13 +80,16 @@ func (s *Server) pollCutOff(now time.Time, leading bool) rank.CutOff {
 		sh.publish(inherited)
 		sh.takeReading()
 		sh.polls, sh.stepped = 0, now
-	case leading && elapsed >= cutoff.Interval:
+	case elapsed >= cutoff.Interval:
+		sh.late = float64(sh.polls) < leastPolls*float64(elapsed/pollInterval)
+		if sh.polls, sh.stepped = 0, now; !leading {
+			break
+		}
 		r := sh.takeReading()
-		if r.Busy = s.node.Busy(); float64(sh.polls) < leastPolls*float64(elapsed/pollInterval) {
+		if r.Busy = s.node.Busy(); sh.late {
 			r.Busy = 1
 		}
 		sh.publish(sh.setter.Step(now, r, s.ranksOnAir))
-		sh.polls, sh.stepped = 0, now
 	}
 	if now.Sub(sh.forgot) >= forgetPrioritiesEvery {
 		sh.forgot = now

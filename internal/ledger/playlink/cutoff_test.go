@@ -6,7 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/ledger/cutoff"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/protocol/rank"
 	"github.com/tombola-live/tombola/internal/testutil/simnet"
@@ -66,6 +68,14 @@ func TestALeaderRefusesOnlyNewWorkPastTheCutOff(t *testing.T) {
 		_, err = g.leaseAs("new", 1, 1)
 		require.NoError(t, err)
 	})
+}
+
+func TestADecisionThatEndsAsAGapIsNotCountedAsListed(t *testing.T) {
+	var sh shedder
+	decide := &pb.Command{Op: &pb.Command_Decide{Decide: new(pb.Decide)}}
+	listed, gap := &playview.Entry{DurationMs: 2000, Listing: listingBy("a")}, &playview.Entry{DurationMs: 2000}
+	sh.noteEntry(time.Second, []*pb.Command{decide, decide}, []playlist.Result{{Entry: listed}, {Entry: gap}})
+	require.Equal(t, 2*time.Second, sh.takeReading().Listed)
 }
 
 func TestALeaderWithCPUToSpareDropsTheCutOffThatItInherits(t *testing.T) {

@@ -237,6 +237,9 @@ func (s *Server) broadcast(b *heartbeat) (interval time.Duration) {
 	defer s.mu.Unlock()
 	b.Spacing = s.rounds.spacing()
 	interval = min(max(time.Duration(len(s.links))*time.Second/followerBeatsPerSecond, heartbeatInterval), longestFollowerBeat)
+	if s.shedder.late {
+		interval = longestFollowerBeat // Its CPU is better spent on its leader's entries.
+	}
 	inTouch := 0
 	for conn, l := range s.links {
 		if silence := time.Since(conn.Heard()); silence > gatewaySilence {

@@ -101,4 +101,4 @@ Real processes disagreed in the one pair that I ran: after a pause of 4 s, a led
 
 The outside test of a starved ledger, at 0.11 of a core on the final code, passed three times by refusing: 767, 1,018 and 976 segments, with 0, 0 and 21% whole, and 7.1, 6.8 and 0.3% stolen. Twice it could not tell, since segments were late from 10 s before the shortage. That is not traced. Its control passed.
 
-In one of those two, the leader cut in the instant that it was deposed, and **the new leader never cut in 22 s of collapse.** That is open, and has no test. A guess: `noteEntry` counts a decision that ends as a gap as listed, so the ledger seems to keep up in the 30 s after a stall.
+In one of those two, the leader cut in the instant that it was deposed, and **the new leader never cut in 22 s of collapse.** `noteEntry` counted a decision that ends as a gap as listed, so a ledger that made only gaps seemed to keep up in the 30 s after a stall. [The next entry](polls-back-off.md) mends that, and has more real runs.
