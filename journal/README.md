@@ -178,6 +178,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Playlist commands and snapshots as protobuf](decisions/ledger/playlist-protobuf.md)
 - [Playlists: current reads, and how much to batch](decisions/ledger/playlist-reads.md) *(replaced in part)*
 - [Playlists: order and the 6 s rule without wall clocks](decisions/ledger/playlists.md)
+- [Calls that can wait back off, and a slow ledger is trimmed early](decisions/ledger/polls-back-off.md)
 - [Positions after a restore](decisions/ledger/positions-after-a-restore.md)
 - [What the playlist group must know, so that no gateway has to stay alive](decisions/ledger/positions.md)
 - [A slow or paused leader is sent nothing twice](decisions/ledger/recovery-costs-no-more.md)
