@@ -56,7 +56,8 @@ func (n Nodes) each(ctx context.Context, loop func(ctx context.Context, address 
 func (n Nodes) follow(ctx context.Context, address string, take func(list *pb.ListDisputesResponse, all bool, err error) (taken bool)) {
 	node, request := n.Client(address), new(pb.ListDisputesRequest)
 	var backoff pace.Backoff
-	for gap, again := askEvery, true; again; again = pace.Sleep(ctx, pace.After(gap-askEvery, askEvery)) {
+	var gap time.Duration
+	for again := true; again; again = pace.Sleep(ctx, pace.After(gap-askEvery, askEvery)) {
 		call, cancel := context.WithTimeout(ctx, listTimeout)
 		began := time.Now()
 		list, err := node.ListDisputes(call, request)
