@@ -233,8 +233,10 @@ func (x *GetRetentionResponse) GetOrders() *ChannelOrders {
 // ChannelOrders say when a channel's senders had the right to be recorded, by the ledger's calendar.
 type ChannelOrders struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The last ends, suspensions and new keys, of the channel and of its account.
+	// The last ends and new keys.
 	StoppedUnixMs []int64 `protobuf:"varint,1,rep,packed,name=stopped_unix_ms,json=stoppedUnixMs,proto3" json:"stopped_unix_ms,omitempty"`
+	// The last suspensions of the channel and of its account. Each stops a stream, but an uploader may go on once it is lifted.
+	SuspendedUnixMs []int64 `protobuf:"varint,6,rep,packed,name=suspended_unix_ms,json=suspendedUnixMs,proto3" json:"suspended_unix_ms,omitempty"`
 	// When its account's owner was replaced.
 	OwnerReplacedUnixMs []int64 `protobuf:"varint,2,rep,packed,name=owner_replaced_unix_ms,json=ownerReplacedUnixMs,proto3" json:"owner_replaced_unix_ms,omitempty"`
 	// The last stretches in which it was recorded.
@@ -280,6 +282,13 @@ func (*ChannelOrders) Descriptor() ([]byte, []int) {
 func (x *ChannelOrders) GetStoppedUnixMs() []int64 {
 	if x != nil {
 		return x.StoppedUnixMs
+	}
+	return nil
+}
+
+func (x *ChannelOrders) GetSuspendedUnixMs() []int64 {
+	if x != nil {
+		return x.SuspendedUnixMs
 	}
 	return nil
 }
@@ -749,9 +758,10 @@ const file_tombola_v1_library_proto_rawDesc = "" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTATE_CURRENT\x10\x01\x12\x11\n" +
-	"\rSTATE_DELETED\x10\x02\"\xcc\x02\n" +
+	"\rSTATE_DELETED\x10\x02\"\xf8\x02\n" +
 	"\rChannelOrders\x12&\n" +
-	"\x0fstopped_unix_ms\x18\x01 \x03(\x03R\rstoppedUnixMs\x123\n" +
+	"\x0fstopped_unix_ms\x18\x01 \x03(\x03R\rstoppedUnixMs\x12*\n" +
+	"\x11suspended_unix_ms\x18\x06 \x03(\x03R\x0fsuspendedUnixMs\x123\n" +
 	"\x16owner_replaced_unix_ms\x18\x02 \x03(\x03R\x13ownerReplacedUnixMs\x12.\n" +
 	"\brecorded\x18\x03 \x03(\v2\x12.tombola.v1.PeriodR\brecorded\x12C\n" +
 	"\n" +
