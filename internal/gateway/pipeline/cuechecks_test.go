@@ -189,6 +189,15 @@ func (s *cueStory) checkRecording() {
 	}
 }
 
+// mayBeForgotten reports whether a break has its encoder's own end, after an absence. `verify` cannot tell that from one of version 8 that was forgotten.
+func (s *cueStory) mayBeForgotten(id string) bool {
+	return slices.ContainsFunc(s.shown, func(e storyEntry) bool {
+		end := cues.Find(e.BreakCues, proof.BreakEnd)
+		return end != nil && end.PlannedMs == 0 && id == fmt.Sprint("break-", e.EndedBreak.Position) &&
+			e.Time > e.EndedBreak.UnixMs+uint64(e.Position-e.EndedBreak.Position)*2000+5000
+	})
+}
+
 // checkExport wants one end for each start, and `verify` to pass those and to miss none that is taken out.
 func (s *cueStory) checkExport(client *library.Client, name library.Recording) {
 	folder := s.TempDir()
@@ -213,7 +222,7 @@ func (s *cueStory) checkExport(client *library.Client, name library.Recording) {
 			require.Equal(s, open, tag[1], "a recorded end has no start")
 			open = ""
 		}
-		if i > 0 && strings.Contains(tag[0], "SCTE35") {
+		if i > 0 && strings.Contains(tag[0], "SCTE35") && !s.mayBeForgotten(tag[1]) {
 			forged = append(forged, strings.Replace(text, tag[0], "", 1))
 		}
 	}

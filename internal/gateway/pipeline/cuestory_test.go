@@ -99,15 +99,15 @@ const (
 )
 
 type storyFlight struct {
-	position      proof.Position
-	broadcast     uint64
-	discontinuity bool
-	fromMs, dueMs int
-	fate          storyFate
-	encoder       *storyEncoder
-	chunk         segmenter.Chunk
-	due           playlist.DueCues
-	sealed        []proof.Cue
+	position                proof.Position
+	broadcast               uint64
+	discontinuity           bool
+	fromMs, leasedMs, dueMs int
+	fate                    storyFate
+	encoder                 *storyEncoder
+	chunk                   segmenter.Chunk
+	due                     playlist.DueCues
+	sealed                  []proof.Cue
 	// inDoubt says that it was sealed while an earlier one was undecided that became a gap, or was another segmenter's.
 	inDoubt bool
 }
@@ -321,7 +321,7 @@ func (s *cueStory) lease() {
 	if s.leased != nil {
 		return
 	}
-	f := &storyFlight{position: s.broadcast.Next, broadcast: s.broadcast.Number, discontinuity: !s.onAir.begun, encoder: s.onAir}
+	f := &storyFlight{position: s.broadcast.Next, broadcast: s.broadcast.Number, discontinuity: !s.onAir.begun, encoder: s.onAir, leasedMs: s.nowMs}
 	if s.nowMs < storyMs && s.dice.IntN(100) < s.faults {
 		f.fate = storyFate(1 + s.dice.IntN(3))
 	}
@@ -339,7 +339,7 @@ func (s *cueStory) submit(c segmenter.Chunk, endMs int) {
 		f.fate = becomesGap // The group could only guess its length.
 	}
 	if f.fate >= becomesGap {
-		f.dueMs = s.nowMs + 6100
+		f.dueMs = max(s.nowMs, f.leasedMs+2000) + 6100
 	}
 	if f.fate != isRefused {
 		f.due = s.apply(&pb.Command{Op: &pb.Command_Open{Open: &pb.Open{Segment: s.about(f, "source", c.Ms)}}}).DueCues

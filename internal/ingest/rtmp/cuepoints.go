@@ -3,6 +3,7 @@ package rtmp
 import (
 	"bytes"
 	"encoding/json"
+	"strings"
 
 	"github.com/bluenviron/gortmplib/pkg/amf0"
 	"github.com/bluenviron/gortmplib/pkg/message"
@@ -47,8 +48,11 @@ func cuePointJSON(value []byte) (string, bool) {
 	if err != nil || len(values) == 0 {
 		return "", false
 	}
-	text, err := json.Marshal(plainValue(values[0]))
-	return string(text), err == nil
+	var text strings.Builder
+	encoder := json.NewEncoder(&text)
+	encoder.SetEscapeHTML(false) // Or a cue point of XML grows to six times its size, and past the limit of a tag.
+	err = encoder.Encode(plainValue(values[0]))
+	return strings.TrimSuffix(text.String(), "\n"), err == nil
 }
 
 func plainValue(value any) any {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/ledger/playlist/adbreaks"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
 	"github.com/tombola-live/tombola/internal/media/cues"
 	"github.com/tombola-live/tombola/internal/protocol/pbconv"
@@ -102,9 +103,14 @@ func (ch *channel) hearMarks(seg *segment, marks []*pb.Mark) {
 	if len(marks) == 0 {
 		return
 	}
-	if source, _ := ch.lookUp(seg.Position); ch.checkSource(seg, source) == 0 && ch.cues.endedAt == 0 {
-		ch.timeline().Hear(pbconv.Slice(marks, playview.MarkOf), seg.Broadcast, seg.Position, ch.pendingForBreaks())
+	if source, _ := ch.lookUp(seg.Position); ch.checkSource(seg, source) != 0 || ch.cues.endedAt != 0 {
+		return
 	}
+	known := ch.pendingForBreaks()
+	for p := seg.Position; p < ch.shown.next(); p++ {
+		known = append(known, adbreaks.Segment{Position: p, DurationMs: ch.shown.listed()[p-ch.shown.First].durationMs})
+	}
+	ch.timeline().Hear(pbconv.Slice(marks, playview.MarkOf), seg.Broadcast, seg.Position, known)
 }
 
 // settleItems follows a Decide that has listed its position, or has found it a gap.

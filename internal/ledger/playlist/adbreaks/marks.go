@@ -86,13 +86,13 @@ func (t *Timeline) LastHeard() uint64 {
 	return t.heard[len(t.heard)-1]
 }
 
-// Hear takes the marks of a broadcast's source at a position. pending has the positions that are not shown.
+// Hear takes the marks of a broadcast's source at a position. known has the positions from there to the next to be shown.
 // One that it has had is only timed anew, since the length of the video before it may have been a guess.
-func (t *Timeline) Hear(marks []proof.BreakMark, broadcast uint64, p proof.Position, pending []Segment) {
+func (t *Timeline) Hear(marks []proof.BreakMark, broadcast uint64, p proof.Position, known []Segment) {
 	if broadcast < t.programme && !t.restarting {
 		return
 	}
-	startMs := t.startOf(p, pending)
+	startMs := t.startOf(p, known)
 	t.waiting = slices.Clone(t.waiting)
 	for _, heard := range marks {
 		heard.AtMs, heard.SentMs = heard.AtMs+startMs, heard.SentMs+startMs

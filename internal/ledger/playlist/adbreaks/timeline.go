@@ -94,9 +94,13 @@ func (t *Timeline) Post(start proof.Cue, from proof.Position) { t.posted, t.post
 // Begin takes a new broadcast from that position on. Unless it goes on with the last one's programme, that one's breaks that are not
 // listed are dropped, and one with no length ends.
 func (t *Timeline) Begin(broadcast uint64, from proof.Position, goesOn bool) {
-	if t.postedFrom = min(t.postedFrom, from); !goesOn {
-		t.programme, t.programmeFrom, t.restarting = broadcast, from, true
+	if t.postedFrom = min(t.postedFrom, from); goesOn {
+		return
 	}
+	if !t.restarting { // Otherwise the last broadcast has shown nothing yet, and its marks are dropped too.
+		t.programmeFrom = from
+	}
+	t.programme, t.restarting = broadcast, from > t.next || t.current.phase != closed || len(t.events)+len(t.waiting) > 0
 }
 
 // End takes the end of the playlist, and returns the break that this cuts short, or nil. The next listing will end that.
@@ -154,11 +158,15 @@ func (t *Timeline) pass(pending []Segment) {
 	t.leave(s)
 }
 
-// startOf returns a position's time. Those that are not among the pending ones have the nominal length.
-func (t *Timeline) startOf(p proof.Position, pending []Segment) int64 {
+// startOf returns a position's time. Those between it and the next to be shown have the nominal length, unless they are among the known.
+func (t *Timeline) startOf(p proof.Position, known []Segment) int64 {
 	ms := t.nowMs + int64(p-t.next)*nominalMs
-	for i := 0; i < len(pending) && pending[i].Position < p; i++ {
-		ms += int64(pending[i].DurationMs) - nominalMs
+	for _, s := range known {
+		if longer := int64(s.DurationMs) - nominalMs; s.Position >= t.next && s.Position < p {
+			ms += longer
+		} else if s.Position >= p && s.Position < t.next {
+			ms -= longer
+		}
 	}
 	return ms
 }
