@@ -57,6 +57,7 @@ type Client struct {
 	calendar      *calendar
 	groups        []*remote
 	writeBatcher  *writeBatcher
+	demand        demandReports
 	grace         atomic.Int64
 	stopped       atomic.Bool
 	// gatewaysCounted is the last leader's mark.Gateways.

@@ -115,6 +115,7 @@ func (c *Client) use(ctx context.Context, l *link, conn *transport.Conn) error {
 	c.mu.Lock()
 	*l = link{keepaliveSender: r.keepaliveSender, name: conn.Peer().Name}
 	c.mu.Unlock()
+	c.demand.repeatTo(conn)
 	defer func() {
 		conn.Close()
 		r.leadsMoney.hear(false)

@@ -208,7 +208,7 @@ func (p *proposer) propose(r *round, term uint64, commands []*pb.Command, caller
 		commitSeconds.Observe((p.server.now() - now).Seconds())
 		p.server.shedder.noteEntry(p.server.now()-r.dueAt, commands, outcome.Results)
 		commandsApplied.Add(float64(len(callers)))
-		p.demand.answer(time.Now(), term, commands, outcome.Results)
+		p.demand.answer(time.Now(), term, batch.Version, commands, outcome.Results)
 		p.answer(commands, callers, outcome.Results)
 		tellAll(readIndexes, kindCurrent)
 	})

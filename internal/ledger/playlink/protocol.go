@@ -42,7 +42,7 @@ const (
 	kindKeepalive                           // keepalive
 	kindRelease                             // place that the gateway does not work on
 	kindEncoders                            // ref, and pb.EncoderReports as the payload
-	kindDemand                              // watchedRendition
+	kindDemand                              // demandReport
 )
 
 // From a ledger node.

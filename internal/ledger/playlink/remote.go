@@ -32,7 +32,6 @@ type remote struct {
 	ready        atomic.Bool
 	// following is nil while there is no leader.
 	following atomic.Pointer[following]
-	demand    demandReports
 	// slateless says that the leader has no slates to order.
 	slateless atomic.Bool
 	// cutOff is its last leader's, or nil.

@@ -19,7 +19,7 @@ So demand is kept for each rung.
 ## The design
 
 - **A request for a rung's playlist is demand.** Caches keep a playlist for a second, so they hide how many watch, but not whether anyone does.
-- **The viewer's gateway tells the leader of the channel's playlist group,** at the first request and then every 5 s. The leader keeps that for 20 s, in memory.
+- **The viewer's gateway tells the nodes of the channel's playlist group,** at the first request and then every 5 s. Each keeps that for 20 s, in memory.
 - **The leader adds it to its answer to each lease.** Every segment waits for that answer anyway, at whichever gateway has it. So there is no new round trip, no subscription and no log entry.
 - **A rung with no output lists the nearest lower one that has,** as a substitute. That one rule covers a rung that rests, one that was trimmed, and one whose workers failed.
 - **The listing has the rung's own size and frame rate,** so the index is the same while it rests.
@@ -30,10 +30,20 @@ So demand is kept for each rung.
 |---|---|
 | A request for the index wakes every rung, to warm them | That was the plan. Our player reads the index every 10 s, so one viewer would keep them all |
 | Demand in the money group's log | A write for each rung every few seconds, in the group that cells relieve |
-| A new leader takes "nobody told me" for "nobody watches" | Every viewer would drop to 240p at each election. For its first 4 s a leader says that it does not know, and gateways keep what they last heard |
+| A new leader takes "nobody told me" for "nobody watches" | Every viewer would drop to 240p at each election. While it may not have heard from all gateways, a leader says that it does not know, and gateways keep what they last heard |
 | The setting holds at once when it is turned on | Gateways report demand only for such channels, so those who watch would drop a segment or two. It waits 5 s |
 | A gateway that takes over a segment asks again | The rungs of a part that was shown must not change. The first part fixes them |
 | Channels follow their account's default | One call would change thousands of broadcasts on air. It is copied when a channel is created |
+
+## Through a change of leader
+
+An outside test saw 59 rungs wake late, rest early or be made unasked, all just after an election. Reports went only to the leader, so a new one knew nothing for 4 s, and a request that found no leader was dropped.
+
+Now a gateway reports to every node of the cell, and gives a new link all of its last 20 s, with their ages. So a new leader knows at its first lease. A follower's reports go with the next echo, and cost no packet. It decodes as many as a leader does.
+
+What is left is a node that leads within 1.5 s of a gateway's first reaching it. It cannot know whether other gateways are still dialling, and says so for at most one segment of each channel. Until version 9 is active, the old 4 s hold. The lab's `demand_unknown` stays for those.
+
+`TestANewLeaderKnowsOfDemandAtItsFirstLease` fails without this.
 
 ## When all wake at once
 
