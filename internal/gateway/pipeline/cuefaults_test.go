@@ -14,7 +14,7 @@ var plantCueFaults = flag.Bool("plant-cue-faults", false, "check that the storie
 var cueFaults = map[string]mutant.Edit{
 	"a source repeats no marks":        {File: "internal/ingest/segmenter/marks.go", Old: "return m.past && !m.Valid()", New: "return m.past"},
 	"a spare loses its items":          {File: "internal/ingest/segmenter/recut.go", Old: "taken = append(taken, c)", New: "_ = c"},
-	"a mark is sent only when due":     {File: "internal/gateway/pipeline/cues.go", Old: "if i > heard || m.AtMs > -proof.MaxDurationMs/2 {", New: "if heard < 99 && m.AtMs < 1000 {"},
+	"a mark is sent only when due":     {File: "internal/gateway/pipeline/cues.go", Old: "if i > heard || m.AtMs > -proof.MaxDurationMs/2 {", New: "if i+heard < 99 && m.AtMs < 1000 {"},
 	"items do not wait for a rung":     {File: "internal/gateway/pipeline/cues.go", Old: "len(own)+len(added) > 0 &&", New: "false &&"},
 	"a gap keeps its items":            {File: "internal/ledger/playlist/unseen.go", Old: "earlier == nil || earlier.Gap()", New: "earlier == nil && !r.Entry.Gap()"},
 	"a gap's items are taken twice":    {File: "internal/ledger/playlist/posts.go", Old: "!q.has(item.Id) && ", New: ""},
