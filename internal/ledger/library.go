@@ -22,9 +22,9 @@ func (s *service) GetRetention(ctx context.Context, r *pb.GetRetentionRequest) (
 	if retention, err = s.readRetention(ctx, r); retention.GetOrders() == nil {
 		return retention, err
 	}
-	orders, stopped := retention.Orders, int64(0)
-	orders.Broadcasts, stopped, err = s.audience.history.OnAir(s.machine.TermsOf(r.Channel).Channel, r.GetOrdersFromBroadcast())
-	if stopped > 0 && len(orders.StoppedUnixMs) == 0 { // Version 8 dated an order nowhere else, and ffmpeg goes on uploading after one.
+	orders := retention.Orders
+	broadcasts, stopped, err := s.audience.history.OnAir(s.machine.TermsOf(r.Channel).Channel, r.GetOrdersFromBroadcast())
+	if orders.Broadcasts = broadcasts; stopped > 0 && len(orders.StoppedUnixMs) == 0 { // Version 8 dated an order nowhere else, and ffmpeg goes on uploading after one.
 		orders.StoppedUnixMs = []int64{stopped}
 	}
 	return retention, err
