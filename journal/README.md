@@ -217,6 +217,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [The outside check of this release](decisions/measurements/last-outside-check.md)
 - [Every late gap in six runs under faults, traced](decisions/measurements/late-gaps-traced.md)
 - [The outside check of version 8](decisions/measurements/outside-check-of-version-8.md)
+- [An outside check of version 9](decisions/measurements/outside-check-of-version-9.md)
 - [Outside tests on the way to version 9](decisions/measurements/outside-tests-of-version-9.md)
 - [Streaming on real machines](decisions/measurements/real-machines.md)
 - [Ten times the load](decisions/measurements/scale.md)
