@@ -1,6 +1,7 @@
 package whip
 
 import (
+	"math"
 	"time"
 
 	"github.com/pion/rtcp"
@@ -19,6 +20,8 @@ const (
 	watchFor = 150 * time.Millisecond
 	// Sound may have been muted with its clock standing still, if it comes leastMute later than it did.
 	leastMute = 60 * ms
+	// Both tracks are held if one comes leastStall later than it did. The segmenter would not wait for one's backlog behind all of the other's.
+	leastStall = 500 * ms
 )
 
 // An alignedTrack has all that says where a track belongs.
@@ -28,6 +31,7 @@ type alignedTrack struct {
 	wall    wallClock
 	// placed is false until its first packets have been watched. watched says that its packets are held.
 	placed, watched bool
+	held            []arrival
 	// report waits for the end of that. fresh says that the last one was believed, and has yet to be followed.
 	report *rtcp.SenderReport
 	fresh  bool
@@ -39,9 +43,9 @@ type aligner struct {
 	pass         func(arrival) error
 
 	began time.Time
-	// held has the packets of the tracks that are watched until a time. That is zero if none is.
-	held  []arrival
-	until time.Time
+	// until is when the packets that are held pass, or zero. stalled says that those of both tracks are.
+	until   time.Time
+	stalled bool
 	// soundWas and videoWas are the tracks' starts by arrival, as of the last sound that was not watched.
 	soundWas, videoWas ticks
 	// videoIs is the video's while the sound is watched, or nil if none has come.
@@ -68,14 +72,16 @@ func (s *aligner) take(a arrival) error {
 	case len(a.packet.Payload) > 0:
 		s.noteArrival(t, a)
 	}
-	if !t.watched {
+	if !t.watched && !s.stalled {
 		return s.pass(a)
 	}
-	if s.held = append(s.held, a); len(s.held) >= maxHeld {
+	if t.held = append(t.held, a); s.packetsHeld() >= maxHeld {
 		return s.release(a.at)
 	}
 	return nil
 }
+
+func (s *aligner) packetsHeld() int { return len(s.video.held) + len(s.audio.held) }
 
 func (s *aligner) noteArrival(t *alignedTrack, a arrival) {
 	if s.began.IsZero() {
@@ -84,6 +90,9 @@ func (s *aligner) noteArrival(t *alignedTrack, a arrival) {
 	t.clock.begin(a.packet.Timestamp)
 	came := timelineStart + ticksOf(a.at.Sub(s.began))
 	start := came - t.clock.sinceFirst(a.packet.Timestamp)
+	if t.placed && min(came-t.arrival.newest, start-t.arrival.start()) > leastStall {
+		s.stalled, s.until = true, a.at.Add(watchFor)
+	}
 	muted := !a.video && min(came-t.arrival.newest, start-s.soundWas) > leastMute
 	if !t.watched && (!t.placed || muted) {
 		t.watched, s.until = true, a.at.Add(watchFor)
@@ -122,16 +131,32 @@ func (s *aligner) release(now time.Time) error {
 		t.watched = false
 		s.readReport(t)
 	}
-	held := s.held
-	s.held, s.until, s.videoIs = nil, time.Time{}, nil
+	s.until, s.stalled, s.videoIs = time.Time{}, false, nil
 	s.soundWas, s.videoWas = s.audio.arrival.start(), s.video.arrival.start()
-	for _, a := range held {
-		a.at = now // What is missing among them has not been asked for yet.
+	for s.packetsHeld() > 0 {
+		t := &s.audio
+		if s.video.nextHeld() < t.nextHeld() {
+			t = &s.video
+		}
+		a := t.held[0]
+		t.held, a.at = t.held[1:], now // What is missing among them has not been asked for yet.
 		if err := s.pass(a); err != nil {
 			return err
 		}
 	}
+	s.video.held, s.audio.held = nil, nil
 	return nil
+}
+
+// nextHeld returns the time of the first packet that is held. Padding has none, and need not wait.
+func (t *alignedTrack) nextHeld() ticks {
+	switch {
+	case len(t.held) == 0:
+		return math.MaxInt64
+	case len(t.held[0].packet.Payload) == 0:
+		return math.MinInt64
+	}
+	return t.clock.start + t.clock.sinceFirst(t.held[0].packet.Timestamp)
 }
 
 // skipMute moves the sound by as much as it now comes later, unless the video does too. Chromium's clock stands still while a sender has no track.

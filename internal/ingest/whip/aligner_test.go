@@ -145,3 +145,17 @@ func TestSoundThatIsOftenHeldUpAloneDoesNotDriftAway(t *testing.T) {
 	require.Equal(t, 5*time.Second, b.requireInSync(105*time.Second))
 	require.NotZero(t, b.dropped[ingest.DroppedAudio], "what was taken for mutes is given back")
 }
+
+// Each track is read by a goroutine of its own, so after a pause of the process one's backlog can come before the other's.
+func TestABacklogIsPassedOnInTheOrderOfItsTimes(t *testing.T) {
+	for _, videoFirst := range []bool{false, true} {
+		b := &browser{t: t}
+		b.heldUp = func(video bool) time.Duration {
+			return onlyIf(b.during(5*time.Second, 3020*time.Millisecond), 8020*time.Millisecond-onlyIf(video == videoFirst, 10*time.Millisecond)-b.now)
+		}
+		b.send(10)
+		b.requireNothingDamaged()
+		require.Equal(t, 9*time.Second, b.requireInSync(time.Second))
+		require.Less(t, b.mostApart, 200*ms)
+	}
+}

@@ -89,7 +89,7 @@ func (r *receiver) waits() bool {
 }
 
 func (r *receiver) packetsHeld() int {
-	return len(r.aligner.held) + len(r.videoPackets.slots) + len(r.audioPackets.slots)
+	return r.aligner.packetsHeld() + len(r.videoPackets.slots) + len(r.audioPackets.slots)
 }
 
 // flush passes on what waits, at the end of the stream.

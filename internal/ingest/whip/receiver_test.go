@@ -50,6 +50,8 @@ type browser struct {
 
 	pictures, sounds []mpegts.Frame
 	dropped          map[string]int
+	// mostApart is how far one track has been passed on ahead of the other.
+	mostApart ticks
 }
 
 const firstStamp = 1<<32 - 100_000
@@ -62,6 +64,9 @@ func (b *browser) send(seconds int) {
 			b.sounds = append(b.sounds, f)
 		} else {
 			b.pictures = append(b.pictures, f)
+		}
+		if len(b.sounds) > 0 && len(b.pictures) > 0 {
+			b.mostApart = max(b.mostApart, mpegts.Apart(ticks(b.sounds[len(b.sounds)-1].PTS), ticks(b.pictures[len(b.pictures)-1].PTS)))
 		}
 		return nil
 	}, func(what, _ string) { b.dropped[what]++ })
