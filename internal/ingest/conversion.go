@@ -42,13 +42,17 @@ func (c *conversion) collect() error {
 	return c.converter.Collect()
 }
 
-// finish passes on the rest of it.
-func (c *conversion) finish() error {
+// flush passes on the rest of it. Any more sound gets a new process.
+func (c *conversion) flush() error {
 	if c.converter == nil {
 		return nil
 	}
-	defer c.abandon()
 	return c.converter.Flush()
+}
+
+func (c *conversion) finish() error {
+	defer c.abandon()
+	return c.flush()
 }
 
 func (c *conversion) abandon() {

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -145,7 +146,7 @@ func (c *cutter) date(chunk segmenter.Chunk) datedChunk {
 
 // endSegment ends the one in the making with what it has.
 func (c *cutter) endSegment() {
-	c.feed(func() error { return Malformed(c.segmenter.Interrupt()) })
+	c.feed(func() error { return Malformed(cmp.Or(c.conversion.flush(), c.segmenter.Interrupt())) })
 }
 
 // flawOf returns ErrNoKeyframe if none of the video so far can be decoded.
