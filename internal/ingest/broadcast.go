@@ -114,6 +114,9 @@ func (b *Broadcast) Feed(read func() error) { b.cutter.feed(read) }
 // Expect says which tracks the stream has declared so far. Call it inside Feed, before Add.
 func (b *Broadcast) Expect(video, audio bool) { b.cutter.segmenter.Expect(video, audio) }
 
+// ExpectAskedKeyframes says that its sender is asked for one every 2 s. Call it inside Feed, before Add.
+func (b *Broadcast) ExpectAskedKeyframes() { b.cutter.segmenter.ExpectAskedKeyframes() }
+
 // Add takes the stream's next frame. Call it inside Feed.
 func (b *Broadcast) Add(codec mpegts.Codec, frame mpegts.Frame) error {
 	b.input.noteFrame(time.Now())

@@ -1,12 +1,16 @@
 package segmenter_test
 
 import (
+	"bytes"
 	"fmt"
+	"math/rand/v2"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/tombola-live/tombola/internal/ingest/segmenter"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 )
 
@@ -87,4 +91,38 @@ func TestSegmentsFollowAKeyframeThatComesAFrameEarly(t *testing.T) {
 		inputs = append(inputs, picture(n, key, int64(n)*3003, int64(n)*3003))
 	}
 	requireEachBeginsAtAKeyframe(t, cutLive(t, inputs, func(int) bool { return true }))
+}
+
+// A browser is asked for a keyframe every 2 s, which comes a frame sooner or later. It makes others at a change of scene, here every 4 s or so.
+func TestSegmentsFollowKeyframesThatAreAskedForAmongOthers(t *testing.T) {
+	for _, scene := range []int{121, 97, 200} {
+		var inputs []input
+		random, asked, sounds := rand.New(rand.NewPCG(1, 2)), 0, 0
+		for n := range 18000 {
+			var key []byte
+			if n == asked || n%scene == 0 {
+				key = wide
+			}
+			if n == asked {
+				asked = (n+30)/60*60 + 59 + random.IntN(3)
+			}
+			for ; sounds*1920 < n*3000; sounds++ {
+				inputs = append(inputs, sound(sounds, 2, int64(sounds)*1920))
+			}
+			inputs = append(inputs, picture(n, key, int64(n)*3000, int64(n)*3000))
+		}
+		v := &viewer{t: t}
+		s := segmenter.New(joined(t, v.take))
+		s.ExpectAskedKeyframes()
+		// Such a sender's segment may end early only once a keyframe has begun.
+		v.watch(s, inputs, func(i int) bool {
+			return i+1 < len(inputs) && (inputs[i+1].codec == mpegts.AAC || bytes.HasPrefix(inputs[i+1].Data, wide))
+		})
+		repeating, frames := 0, 0
+		for _, seg := range v.segments {
+			repeating, frames = repeating+int(min(seg.LeadIn, 1)), frames+int(seg.LeadIn)
+		}
+		t.Logf("a scene of %d frames: %d of %d segments repeat %d frames", scene, repeating, len(v.segments), frames)
+		assert.LessOrEqual(t, repeating, len(v.segments)/100)
+	}
 }

@@ -43,6 +43,9 @@ type videoTrack struct {
 	shown, top, last ticks
 	steps            [2]ticks
 	keys             []ticks
+	// asked says that the sender is asked for keyframes. askedKey is the last that seemed to be an answer.
+	asked    bool
+	askedKey *ticks
 	// intervals has the latest steps, for the nominal frame rate.
 	intervals []ticks
 	share     segment.ShareMeter
@@ -164,6 +167,7 @@ func (v *videoTrack) append(f videoFrame) error {
 		v.intervals = append(v.intervals[max(0, len(v.intervals)+1-rateWindow):], v.steps[1])
 	}
 	if f.key {
+		v.askedKey = v.lastAsked(&f)
 		v.keys = append(v.keys[max(0, len(v.keys)+1-keptKeys):], f.pts)
 	}
 	v.frames, v.bytes = append(v.frames, f), v.bytes+len(f.data)

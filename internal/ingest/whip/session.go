@@ -81,6 +81,7 @@ func (s *session) awaitMedia() (first []arrival, _ error) {
 // feed returns the cause for which the broadcast must stop, unless it has.
 func (s *session) feed(b *ingest.Broadcast, first []arrival) error {
 	b.Expect(s.offer.video != nil, s.offer.audio != nil)
+	b.ExpectAskedKeyframes()
 	added := false
 	r := newReceiver(
 		func(codec mpegts.Codec, f mpegts.Frame) error { added = true; return b.Add(codec, f) },

@@ -8,7 +8,7 @@ Every packet and report of three senders was logged, through a mute, 10% loss, a
 
 | Sender | Its sound's clock in a mute | Its reports |
 |---|---|---|
-| Chromium 156, `replaceTrack(null)` | Stands still | Right to 1 ms. The sound's come every 4 to 6 s, and none in the mute |
+| Chromium 156, `replaceTrack(null)` | Stands still | Right to 1 ms. The sound's come every 3 to 6 s. Those in the mute go on as if its clock ran |
 | Chromium, `active: false` | Runs on | The same |
 | ffmpeg 9.0.2 | Runs on. Its muxer holds the video for the mute, and then sends it at once | Right, every 5 s, and one before the first packet |
 | GStreamer 1.22, from a file | Runs on, after one packet that the encoder had kept | **Wrong.** Their RTP time runs at twice the wall clock. The first pair put the tracks 0.79 s apart, and later ones up to 3 s. Its first second comes in a burst |
