@@ -507,6 +507,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [The camera page said "On air." when it was not, and five smaller faults](bugs/ingest/camera-page-says-on-air.md)
 - [A cap on the bitrate put a publisher seconds behind](bugs/ingest/capped-publisher-falls-behind.md)
 - [A publisher on a congested uplink was dropped, and did not stand by](bugs/ingest/congested-publisher-is-dropped.md)
+- [The last converted sound before a stall became a segment of 1 ms](bugs/ingest/converted-sound-misses-a-stalled-segment.md)
 - [An old ingest unit that crashed took the ports back](bugs/ingest/crashed-unit-takes-the-ports-back.md)
 - [A dead connection took the channel from the live one](bugs/ingest/dead-connection-takes-channel.md)
 - [Segments that could not begin a broadcast left a hole with no gap](bugs/ingest/dropped-first-segments-get-no-gap.md)
@@ -592,8 +593,10 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A take-over sent an encoder to a closed port](bugs/ingest/take-over-sends-encoder-to-closed-port.md)
 - [An SRT caller that answered no ACK grew its process without bound](bugs/ingest/unanswered-acks-grow-the-process.md)
 - [A warning to ffmpeg lost the last 21 to 25 s of a film](bugs/ingest/warning-loses-the-end-of-a-film.md)
+- [A pause of the ingest process put seconds of silence and still picture into a WHIP broadcast](bugs/ingest/whip-backlog-one-track-first.md)
 - [A WHIP sender that gave its parameter sets once had no picture, or lost it for good](bugs/ingest/whip-parameter-sets-once.md)
 - [An ingest process could not restart while its predecessor had had a WHIP session](bugs/ingest/whip-port-blocks-a-restart.md)
+- [Two in five of a browser's segments began with no keyframe](bugs/ingest/whip-segments-begin-with-no-keyframe.md)
 - [After a hand-over, a WHIP session's URL gave 404](bugs/ingest/whip-session-is-lost-to-its-url-at-a-hand-over.md)
 - [A WHIP sender that began with a burst had late sound for good](bugs/ingest/whip-sound-after-a-burst.md)
 - [After a mute, a browser's sound stayed early](bugs/ingest/whip-sound-after-a-mute.md)
