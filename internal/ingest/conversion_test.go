@@ -29,8 +29,9 @@ func (laggingConverter) Start(ctx context.Context, _ bool) (io.WriteCloser, io.R
 	go func() {
 		defer output.Close()
 		frame := aac.SilenceLike([]byte{0xff, 0xf1, 0x4c, 0x80, 0x01, 0x1f, 0xfc, 0})
+		var n int
 		var err error
-		for buffer, owed, n := make([]byte, 1<<16), -3*aac.BlockSamples, 0; err == nil; {
+		for buffer, owed := make([]byte, 1<<16), -3*aac.BlockSamples; err == nil; {
 			if n, err = input.Read(buffer); err != nil {
 				owed += 5 * aac.BlockSamples
 			}
