@@ -32,7 +32,7 @@ func (c *courier) deliver(ctx context.Context, f *Flight) {
 	if f.Result, f.Err = c.offer(ctx, f); f.part == nil { // An upload never moves to another position.
 		f.Err = c.move(ctx, f)
 	}
-	if errors.Is(f.Err, errMoved) && c.positions.place(f) {
+	if close(f.answered); errors.Is(f.Err, errMoved) && c.positions.place(f) {
 		f.Result, f.Err = c.offer(ctx, f)
 	}
 	f.Broadcast, f.Position, f.Opened = f.header.Broadcast, f.header.Position, f.stage() == flightOpened || f.Err == nil
@@ -79,6 +79,14 @@ func (c *courier) move(ctx context.Context, f *Flight) error {
 
 // restart starts a new broadcast for one that an outage left too far behind its encoder, or that a restore has made the ledger forget.
 func (c *courier) restart(ctx context.Context, f *Flight) error {
+	// The earliest that is refused must do it, since positions are kept only from that one on.
+	for _, answered := range f.earlier {
+		select {
+		case <-answered:
+		case <-ctx.Done():
+			return f.Err
+		}
+	}
 	c.restarting.Lock()
 	defer c.restarting.Unlock()
 	if number := f.header.Broadcast; c.positions.number() == number {

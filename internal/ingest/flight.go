@@ -35,6 +35,10 @@ type Flight struct {
 	// overlaps is that of its datedChunk.
 	overlaps bool
 
+	// answered is closed once it has its first answer, and has restarted its broadcast if need be. earlier has those of the flights that still waited when it left.
+	answered chan struct{}
+	earlier  []chan struct{}
+
 	// giveUp ends the calls for it.
 	giveUp  context.CancelCauseFunc
 	reached atomic.Uint32 // a flightStage
@@ -64,7 +68,7 @@ const (
 func newFlight(e *encoder, number int, first datedChunk) (*Flight, context.Context) {
 	ctx, giveUp := context.WithCancelCause(context.WithoutCancel(e.ctx))
 	return &Flight{
-		Done: make(chan struct{}), number: number, nominalMs: first.Header.NominalMs, encoder: e.request,
+		Done: make(chan struct{}), answered: make(chan struct{}), number: number, nominalMs: first.Header.NominalMs, encoder: e.request,
 		overlaps: first.overlaps, giveUp: giveUp, header: *first.Header, terms: e.keepTerms(),
 	}, ctx
 }

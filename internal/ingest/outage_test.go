@@ -87,7 +87,7 @@ func TestSegmentsThatMoveToANewBroadcastKeepTheirOrder(t *testing.T) {
 			return playview.ErrTooFarAhead
 		}}
 		require.NoError(t, play(t, p, 7, 2*time.Second))
-		assert.Len(t, p.listed(), 6)
+		assert.Equal(t, 7, len(p.listed()))
 		assert.True(t, slices.IsSortedFunc(p.listed(), func(a, b submitted) int { return a.Ingested.Compare(b.Ingested) }))
 	})
 }
@@ -109,4 +109,21 @@ func TestARestartSkipsNoSegmentThatWasInFlight(t *testing.T) {
 		require.NoError(t, play(t, p, 6, 2*time.Second))
 		assert.Equal(t, []int{0, 1, 2, 3, 4, 5}, (&uploads{pipeline: p, t: t}).order())
 	})
+}
+
+func TestARestartSkipsNoEarlierSegmentWhoseRefusalComesLater(t *testing.T) {
+	for _, delays := range [][]time.Duration{{7200, 7100, 7000}, {7100, 7200, 7000}} {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			p := &pipeline{submit: func(s submitted) error {
+				if s.Source.Broadcast > 1 {
+					return nil
+				}
+				time.Sleep(time.Until(began.Add(delays[min(s.Source.Position, 2)] * time.Millisecond)))
+				return playview.ErrTooFarAhead
+			}}
+			require.NoError(t, play(t, p, 6, 2*time.Second))
+			assert.Equal(t, []int{0, 1, 2, 3, 4, 5}, (&uploads{pipeline: p, t: t}).order())
+		})
+	}
 }

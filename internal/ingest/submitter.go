@@ -3,6 +3,7 @@ package ingest
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -111,6 +112,9 @@ func (s *submitter) launch(c datedChunk) error {
 			return err
 		}
 		s.positions().place(f)
+	}
+	if s.last != nil {
+		f.earlier = slices.DeleteFunc(append(slices.Clone(s.last.earlier), s.last.answered), func(c chan struct{}) bool { return closed(c) })
 	}
 	s.last = f
 	s.flights.Go(func() {

@@ -205,9 +205,9 @@ func TestAServiceThatKeepsUpGetsAllOfABacklog(t *testing.T) {
 	}, "a")
 }
 
-func TestARestreamBeginsWithAFirstSegmentThatWasReadyAfterTheSecond(t *testing.T) {
+func TestARestreamBeginsWithAFirstSegmentThatWasReadyAfterLaterOnes(t *testing.T) {
 	simulate(t, func(t *testing.T, w *world, g *gateway) {
-		g.Listed(channel, 1)
+		g.Listed(channel, 2)
 		w.broadcast(g, 3)
 		w.end()
 		require.Equal(t, numbers(0, w.frame), w.service("a").seen()[0].pictures)

@@ -8,6 +8,6 @@
 
 Two more losses of that kind were found by reading. A short broadcast was lost if it came while the last was still being sent. And a restream began at the first segment that was ready, which need not be the first.
 
-**Tests.** `TestAServiceThatKeepsUpGetsAllOfABacklog`, `TestARestreamBeginsWithAFirstSegmentThatWasReadyAfterTheSecond`, `TestFailingAndSlowServicesHarmNoOther`.
+**Tests.** `TestAServiceThatKeepsUpGetsAllOfABacklog`, `TestARestreamBeginsWithAFirstSegmentThatWasReadyAfterLaterOnes`, `TestFailingAndSlowServicesHarmNoOther`.
 
 **Cost.** A backlog goes out at twice real time, so a minute of it takes half a minute. MediaMTX takes it all, but its recorder starts afresh whenever a stream is 5 s ahead of its clock.
