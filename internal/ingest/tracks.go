@@ -33,12 +33,16 @@ func (s *Server) TracksOnAir(ctx context.Context, channel string) (video, audio 
 	if view == nil || view.Ended {
 		return false, false
 	}
-	return TracksOf(view.Entries)
+	return TracksOf(view)
 }
 
-// TracksOf returns the tracks of the segments since the last discontinuity. The very last may be too short to have both.
-func TracksOf(entries []playview.Entry) (video, audio bool) {
-	for _, entry := range slices.Backward(entries) {
+// TracksOf returns the tracks of a playlist's sources. A group of version 8 does not keep those, so they are then
+// guessed from the listings since the last discontinuity. The very last may be too short to have both.
+func TracksOf(view *playview.View) (video, audio bool) {
+	if t := view.Tracks; t != (playview.Tracks{}) {
+		return t.Video, t.Sound != 0
+	}
+	for _, entry := range slices.Backward(slices.Concat(view.Removed, view.Entries)) {
 		for _, r := range entry.Renditions {
 			video, audio = video || r.Width > 0, audio || strings.Contains(r.Codecs, "mp4a")
 		}

@@ -22,7 +22,7 @@ func TestTheTracksOnAirAreThoseSinceTheLastDiscontinuity(t *testing.T) {
 		"gaps follow":                {[]playview.Entry{entry(both, false), {Discontinuity: true}}, true},
 		"the sound was given up":     {[]playview.Entry{entry(both, false), entry(silent, true)}, false},
 	} {
-		video, audio := TracksOf(c.entries)
+		video, audio := TracksOf(&playview.View{Entries: c.entries})
 		require.Equal(t, []bool{true, c.audio}, []bool{video, audio}, name)
 	}
 }

@@ -54,6 +54,7 @@ func (p *Pipeline) list(ctx context.Context, t *transcoding, renditions []rendit
 		if !offer.Listing.Gap() {
 			p.withdrawEarlierParts(t, renditions)
 		}
+		offer.Tracks = tracksOf(t.source.Expect)
 		offer.Checked, offer.Refereed = standard >= scheduler.Checked, standard == scheduler.Refereed
 		// A listing that the ledger has not taken up by then is reviewed again, since a maker may have been convicted or a late result have differed.
 		offer.Expires, offer.Retracted = time.Now().Add(lasts), finding == fleet.InDoubt

@@ -19,6 +19,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/ledger/playview"
+	"github.com/tombola-live/tombola/internal/media/aac"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/media/slate"
 	"github.com/tombola-live/tombola/internal/media/validate"
@@ -113,8 +114,7 @@ func (p slateMaker) holdSlate(ctx context.Context, channel *registry.Channel, in
 	if err != nil {
 		return listing, 0, err
 	}
-	entries := slices.Concat(view.Removed, view.Entries)
-	still := p.slateAfter(ctx, channel, entries)
+	still := p.slateAfter(ctx, channel, view)
 	whole, err := slateRendition(still, index)
 	if err != nil {
 		return listing, 0, err
@@ -129,7 +129,7 @@ func (p slateMaker) holdSlate(ctx context.Context, channel *registry.Channel, in
 	for _, rung := range view.Ladder {
 		r := whole
 		if !rung.Transcoded() && rung.Name == proof.AudioRendition {
-			if r, err = slateRendition(slate.Slate{Sound: still.Sound}, index); err != nil {
+			if r, err = slateRendition(slate.Slate{Sound: still.Sound, MetadataTrack: still.MetadataTrack}, index); err != nil {
 				continue // The channel has no sound.
 			}
 			blobs, sealed.Seal.Derived = append(blobs, segmentstore.Blob{Hash: r.Hash, Data: r.data}), []proof.Derived{{Name: rung.Name, Hash: r.Hash}}
@@ -146,10 +146,12 @@ func (p slateMaker) holdSlate(ctx context.Context, channel *registry.Channel, in
 }
 
 // slateAfter returns one with the tracks that viewers are playing, and their format of sound. A recording or a clip cannot cross a change of those.
-func (p slateMaker) slateAfter(ctx context.Context, channel *registry.Channel, entries []playview.Entry) (still slate.Slate) {
-	video, audio := ingest.TracksOf(entries)
-	if audio || !video {
-		still.Sound = p.lastSound(ctx, channel.Certificate.Name, entries)
+func (p slateMaker) slateAfter(ctx context.Context, channel *registry.Channel, view *playview.View) (still slate.Slate) {
+	video, audio := ingest.TracksOf(view)
+	if still.MetadataTrack = channel.Settings.GetMetadataTrack(); view.Tracks.Sound != 0 {
+		still.Sound = view.Tracks.Sound.Header()
+	} else if audio || !video {
+		still.Sound = p.lastSound(ctx, channel.Certificate.Name, slices.Concat(view.Removed, view.Entries))
 	}
 	if video || !audio {
 		still.Picture = p.pictures.of(ctx, channel)
@@ -157,7 +159,7 @@ func (p slateMaker) slateAfter(ctx context.Context, channel *registry.Channel, e
 	return still
 }
 
-// lastSound returns the first frame of sound in the newest segment's smallest rendition.
+// lastSound returns the first frame of sound in the newest segment's smallest rendition. It is for a group of version 8, which does not keep the format.
 func (p slateMaker) lastSound(ctx context.Context, channel string, entries []playview.Entry) []byte {
 	ctx, cancel := context.WithTimeout(ctx, soundTimeout)
 	defer cancel()
@@ -195,4 +197,13 @@ func continuesSlate(last *playview.Entry, next rendition) bool {
 	return last != nil && last.Slate && slices.ContainsFunc(last.Renditions, func(r playview.Rendition) bool {
 		return r.Width == next.Width && r.Height == next.Height && r.Codecs == next.Codecs
 	})
+}
+
+// tracksOf is for the playlist group, which tells slates and returning encoders.
+func tracksOf(source *validate.Expectation) playview.Tracks {
+	t := playview.Tracks{Video: source.Source.Frames > 0}
+	if sound := &source.Info.Audio; len(sound.Units) > 0 {
+		t.Sound = aac.ReadHeader(sound.Head(0, aac.HeaderBytes)).Format
+	}
+	return t
 }

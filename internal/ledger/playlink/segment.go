@@ -306,6 +306,7 @@ type Offer struct {
 	PartsSeen         int
 	Parts             []playview.Part
 	Reconnect         playlist.ReconnectSettings
+	Tracks            playview.Tracks
 	Cues              OfferedCues
 	// Expires, if set, is when the listing gets playview.ErrStale if the leader has not yet proposed it.
 	Expires time.Time
@@ -326,7 +327,7 @@ func (cl *Claim) Decide(ctx context.Context, offer Offer) (playview.Entry, error
 	decide := &pb.Decide{
 		Segment: open.GetOpen().Segment, Sole: open.GetOpen().Sole, Listing: offer.Listing.Proto(), Until: uint64(offer.Until), Price: offer.Price,
 		Checked: offer.Checked, Refereed: offer.Refereed, PartsSeen: uint32(offer.PartsSeen), Parts: playview.PartsProto(offer.Parts),
-		UnstatedMs: offer.UnstatedMs, Reconnect: offer.Reconnect.Proto(),
+		UnstatedMs: offer.UnstatedMs, Reconnect: offer.Reconnect.Proto(), Tracks: offer.Tracks.Proto(),
 	}
 	offer.Cues.AddTo(decide)
 	if offer.Retracted {

@@ -164,6 +164,7 @@ func (s *Server) Run(ctx context.Context) error {
 	defer crash.OnPanic()
 	running.Go(func() { s.writeBatcher.run(ctx) })
 	running.Go(func() { pace.Repeat(ctx, playlist.AskForSlatesEvery, s.findSlateless) })
+	running.Go(func() { pace.Repeat(ctx, playlist.AskForSlatesEvery, s.holdWindows) })
 	poll := time.NewTicker(pollInterval)
 	defer poll.Stop()
 	var last heartbeat
@@ -369,7 +370,7 @@ func (s *Server) command(l *gatewayLink, g *hosted, r ref) error {
 	}
 	from := caller{writeBatcher: s.writeBatcher, conn: l.conn, ref: r}
 	switch {
-	case cmd.GetChannelControl() != nil || cmd.GetForget() != nil || cmd.GetRelease() != nil || cmd.GetAdopt() != nil || cmd.GetResetControl() != nil:
+	case cmd.GetChannelControl() != nil || cmd.GetForget() != nil || cmd.GetRelease() != nil || cmd.GetAdopt() != nil || cmd.GetResetControl() != nil || cmd.GetHoldWindow() != nil:
 		return errors.New("only a ledger node may control, move or forget a channel")
 	case cmd.GetConfirmWithdrawal() != nil || cmd.GetWithdraw().GetEarlierBroadcast() != 0:
 		return errors.New("only a ledger node may confirm a withdrawal, or make one from before a restore")

@@ -126,6 +126,9 @@ func (ch *channel) advance(now playview.Time, version uint32, shown func(*playvi
 	s.Reconnecting = ch.reconnect.paused
 	// A lease alone does not bring a silent broadcast back, since its segment may yet be refused.
 	s.Ended = ch.phase != onAir && !ch.waitsForSender() && (len(ch.pending) == 0 || old.Ended && ch.phase == silent)
+	if s.Ended {
+		s.Tracks = playview.Tracks{}
+	}
 	newParts := ch.showOpenParts(version)
 	if newParts || s.next() > next {
 		ch.withdrawSpoiled(next, s.next())
@@ -175,6 +178,7 @@ func (ch *channel) show(now playview.Time, version uint32, shown func(*playview.
 		ch.showCues(now, s, ch.shown.date(&s.entry, version), version)
 		ch.showLastParts(s, version)
 		ch.shown.add(&s.entry, s.source)
+		ch.shown.Tracks = ch.shown.Tracks.Then(s.tracks, s.entry.Discontinuity)
 		ch.recordShown(s, version)
 		ch.noteFate(s)
 		shown(&s.entry)

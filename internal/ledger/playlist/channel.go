@@ -90,6 +90,8 @@ type slot struct {
 	entry   playview.Entry
 	decided bool
 	source  proof.Hash // zero until it is opened
+	// tracks are its source's, from version 9.
+	tracks playview.Tracks
 	// deadline is when this position, and every one before it, must be settled.
 	deadline playview.Time
 	// ingested is the first opener's word, or the nominal beginning of a lease. It lets a later epoch tell the age.
@@ -186,7 +188,7 @@ func (ch *channel) begin(now playview.Time, cmd *start) {
 	}
 	ch.broadcast = playview.Broadcast{Number: max(ch.broadcast.Number+1, cmd.LeastNumber, ch.rescuedUnixMs), Next: ch.next()}
 	ch.ladder, ch.phase, ch.heard, ch.beganUnderControl = cmd.Ladder, onAir, now, true
-	ch.reconnect.finished, ch.reconnect.slates = 0, slateRun{}
+	ch.reconnect.finished, ch.reconnect.heldUntil, ch.reconnect.slates = 0, 0, slateRun{}
 }
 
 // lastShouldHaveEnded reports whether the last position is leased, and its segment is past its nominal end.
@@ -285,7 +287,9 @@ func (ch *channel) decide(now playview.Time, hour uint32, seg *segment, cmd *pb.
 		return Result{Entry: decided}
 	}
 	s, gateway, listing := ch.bind(now, seg), seg.Ingested.Clock, playview.ListingOf(cmd.Listing)
-	s.hold(gateway, false)
+	if s.hold(gateway, false); active >= version.V9 {
+		s.tracks = playview.TracksOf(cmd.Tracks)
+	}
 	until := playview.Time(cmd.Until)
 	switch {
 	case s.overdue(now):

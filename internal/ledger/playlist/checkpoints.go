@@ -30,7 +30,7 @@ func (m *Machine) noteChange(ch *channel) {
 
 // comesWithEachSegment is true of the commands that are too many for checkpoints.
 func comesWithEachSegment(cmd *pb.Command) bool {
-	return SegmentOf(cmd) != nil || cmd.GetAddSlate() != nil || cmd.GetPost() != nil || cmd.GetSkip() != nil || cmd.GetUploadClaim() != nil
+	return SegmentOf(cmd) != nil || cmd.GetAddSlate() != nil || cmd.GetHoldWindow() != nil || cmd.GetPost() != nil || cmd.GetSkip() != nil || cmd.GetUploadClaim() != nil
 }
 
 // takeCheckpoints leaves out usage, sessions and notices of gaps. Those can be large, and the archive gets each piece as it comes.

@@ -19,7 +19,7 @@ var (
 		sessions placement undelivered checkpoints rescuedUnixMs wrongOutputs partsEnd
 		control.Ends control.Suspended control.Counted control.Fresh control.Recording control.Access control.recordingLog
 		shown.Header.Revision shown.Header.First shown.Header.Discontinuities shown.Header.Ladder shown.Header.Ended
-		shown.Header.Broadcast shown.Header.Access shown.Header.Undated shown.Header.Holes
+		shown.Header.Broadcast shown.Header.Access shown.Header.Undated shown.Header.Holes shown.Header.Tracks
 		arbiter.ends arbiter.newest
 		uploadLog.epoch uploadLog.broadcast uploadLog.ordered uploadLog.ended
 		reconnect.announcedAs
@@ -30,7 +30,7 @@ var (
 		shown.infos shown.removed shown.encoded shown.start shown.frozen shown.nextDate shown.parts shown.reconnectWindow shown.forgotten
 		arbiter.connected arbiter.since arbiter.takenOver
 		uploadLog.owner uploadLog.clock uploadLog.handedOver uploadLog.heard uploadLog.records uploadLog.waived
-		reconnect.ReconnectSettings reconnect.finished reconnect.paused reconnect.slates
+		reconnect.ReconnectSettings reconnect.finished reconnect.heldUntil reconnect.paused reconnect.slates
 	`)
 )
 

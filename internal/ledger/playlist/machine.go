@@ -256,7 +256,7 @@ func (m *Machine) runOn(ch *channel, cmd *pb.Command, hour uint32, out *Outcome)
 			return Result{Refusal: playview.ErrTooFarAhead}
 		}
 		seg := segmentOf(from, about)
-		if refusal := ch.refusalAfterSlates(seg); refusal != 0 {
+		if refusal := m.refusalAfterSlates(ch, cmd, seg); refusal != 0 {
 			return Result{Refusal: refusal}
 		}
 		run := func() Result { return m.runOnSegment(ch, hour, cmd, seg) }
@@ -284,6 +284,8 @@ func (m *Machine) runOn(ch *channel, cmd *pb.Command, hour uint32, out *Outcome)
 		return m.postCue(ch, op.Post)
 	case *pb.Command_AddSlate:
 		return ch.addSlate(m.now, segmentOf(from, op.AddSlate.Segment), op.AddSlate, m.version)
+	case *pb.Command_HoldWindow:
+		return m.holdWindow(ch)
 	case *pb.Command_Skip:
 		return ch.skip(m.now, op.Skip)
 	case *pb.Command_Leap:

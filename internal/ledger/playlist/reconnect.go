@@ -39,6 +39,8 @@ type reconnectState struct {
 	ReconnectSettings
 	// finished is when the newest broadcast's sender said that it was over, or 0.
 	finished playview.Time
+	// heldUntil is when the last HoldWindow lapses.
+	heldUntil playview.Time
 	// paused says that the sender has left, and that nothing of a later one has been shown.
 	paused bool
 	// announcedAs is the number of the earlier broadcast that the newest continues, or 0.
@@ -72,9 +74,14 @@ func (m *Machine) noteEnd(ch *channel, cmd *pb.End) {
 	}
 }
 
-// windowCloses is for a broadcast that has finished or is silent.
-func (ch *channel) windowCloses() playview.Time {
+// windowRunsOut is for a broadcast that has finished or is silent.
+func (ch *channel) windowRunsOut() playview.Time {
 	return max(ch.heard, ch.reconnect.finished).Add(ch.reconnect.Window)
+}
+
+// windowCloses is later, if the window has been held.
+func (ch *channel) windowCloses() playview.Time {
+	return max(ch.windowRunsOut(), ch.reconnect.heldUntil)
 }
 
 // reconnectDue returns when advanceReconnect next has work to do.
@@ -121,13 +128,13 @@ func (r *reconnectState) proto() *pb.ReconnectState {
 	}
 	return &pb.ReconnectState{
 		Settings: r.Proto(), Finished: uint64(r.finished), Paused: r.paused, AnnouncedAs: r.announcedAs,
-		Slates: r.slates.count, SlatesFrom: uint64(r.slates.from), SlatesUntil: uint64(r.slates.until),
+		Slates: r.slates.count, SlatesFrom: uint64(r.slates.from), SlatesUntil: uint64(r.slates.until), HeldUntil: uint64(r.heldUntil),
 	}
 }
 
 func reconnectStateOf(m *pb.ReconnectState) reconnectState {
 	return reconnectState{
 		ReconnectSettings: reconnectSettingsOf(m.GetSettings()), finished: playview.Time(m.GetFinished()), paused: m.GetPaused(), announcedAs: m.GetAnnouncedAs(),
-		slates: slateRun{m.GetSlates(), proof.Position(m.GetSlatesFrom()), playview.Time(m.GetSlatesUntil())},
+		slates: slateRun{m.GetSlates(), proof.Position(m.GetSlatesFrom()), playview.Time(m.GetSlatesUntil())}, heldUntil: playview.Time(m.GetHeldUntil()),
 	}
 }

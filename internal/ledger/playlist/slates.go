@@ -17,6 +17,9 @@ import (
 // mostSlateLag bounds the time that slates make up for, after a sender's silence or an outage.
 const mostSlateLag = 3 * time.Second
 
+// timeToStartAgain is about what a sender needs to start another broadcast, and have a whole segment listed in it.
+const timeToStartAgain = time.Second
+
 // A slateRun is the slates since the newest broadcast's sender left.
 type slateRun struct {
 	count uint32
@@ -77,12 +80,27 @@ func (ch *channel) addSlate(now playview.Time, seg *segment, cmd *pb.AddSlate, a
 }
 
 // refusalAfterSlates is for a sender that was taken for gone, and whose positions slates have taken. It starts another broadcast, and stays connected.
-func (ch *channel) refusalAfterSlates(seg *segment) playview.Refusal {
+func (m *Machine) refusalAfterSlates(ch *channel, cmd *pb.Command, seg *segment) playview.Refusal {
 	switch run := &ch.reconnect.slates; {
-	case run.count == 0 || seg.Broadcast != ch.broadcast.Number || seg.Position < run.from:
+	case run.count == 0 || seg.Broadcast != ch.broadcast.Number:
+		return 0
+	case seg.Position < run.from && (m.version < version.V9 || cmd.GetOpen() == nil || !ch.mayFollowSlates(seg)):
 		return 0
 	case ch.phase == ended:
 		return playview.ErrFenced
 	}
 	return playview.ErrTooFarAhead
+}
+
+// mayFollowSlates reports whether a whole segment, which the first slate has made a gap of, can still be listed in time, in order and once.
+func (ch *channel) mayFollowSlates(seg *segment) bool {
+	if seg.Part != nil || time.Duration(seg.AgeMs)*time.Millisecond > deadlines.Gap-timeToStartAgain || ch.partsEnd > seg.Position {
+		return false
+	}
+	for p := seg.Position; p < ch.reconnect.slates.from; p++ {
+		if source, decided := ch.lookUp(p); decided == nil || source != (proof.Hash{}) {
+			return false
+		}
+	}
+	return true
 }

@@ -188,3 +188,19 @@ func TestNoSlateIsListedOnceAnEncoderHasConnectedAgain(t *testing.T) {
 	}
 	require.NotZero(t, w.run(AskForSlatesEvery))
 }
+
+func TestASegmentThatASlateCutShortFollowsItIfItIsStillInTime(t *testing.T) {
+	for ageMs, inTime := range map[uint32]bool{3000: true, 5500: false} {
+		w := newSlateWorld(t)
+		begun := w.nextOpen()
+		w.apply(as("lease", begun))
+		w.reports = false
+		require.Equal(t, 1, w.run(4*time.Second))
+		begun.AgeMs = ageMs
+		if r := w.apply(begun).Results[0]; inTime {
+			require.Equal(t, playview.ErrTooFarAhead, r.Refusal, "its sender starts another broadcast with it")
+		} else {
+			require.True(t, r.Entry.Gap())
+		}
+	}
+}

@@ -179,7 +179,7 @@ func (s slot) proto() *pb.Slot {
 		Entry: s.entry.Proto(), Decided: s.decided, Source: s.source[:], Deadline: uint64(s.deadline), Ingested: s.ingested.Proto(), AgeUnknown: s.ageUnknown,
 		LeaseHeader: s.lease.header[:], LeaseBroadcast: s.lease.broadcast, LeaseExpires: uint64(s.lease.expires),
 		Holder: s.holder, Contested: s.contested, Exposed: s.exposed, Disputer: s.disputer, Binding: s.binding.proto(),
-		Committed: s.committed.Proto(), PartsShown: uint32(s.partsShown), PartsHour: s.partsUsage.Hour, PartsPrice: s.partsUsage.Price,
+		Committed: s.committed.Proto(), PartsShown: uint32(s.partsShown), PartsHour: s.partsUsage.Hour, PartsPrice: s.partsUsage.Price, Tracks: s.tracks.Proto(),
 	}
 }
 
@@ -189,7 +189,7 @@ func slotOf(m *pb.Slot) slot {
 		lease:  lease{pbconv.Hash(m.LeaseHeader), m.LeaseBroadcast, playview.Time(m.LeaseExpires)},
 		holder: m.Holder, contested: m.Contested, exposed: m.Exposed, disputer: m.Disputer, binding: bindingOf(m.Binding),
 		committed: playview.CommittedPartsOf(m.Committed), partsShown: min(int(m.PartsShown), len(m.Committed.GetParts())),
-		partsUsage: Usage{Hour: m.PartsHour, Price: m.PartsPrice},
+		partsUsage: Usage{Hour: m.PartsHour, Price: m.PartsPrice}, tracks: playview.TracksOf(m.Tracks),
 	}
 }
 

@@ -25,6 +25,7 @@ type Header struct {
 	Holes           Holes
 	Reconnecting    bool
 	SinceMs         uint64
+	Tracks          Tracks
 	CutBreak        *cues.Break // never changed in place
 }
 
@@ -51,7 +52,7 @@ func DecodeChange(data []byte) (*Change, error) {
 	}
 	header := Header{
 		Revision: m.Revision, First: proof.Position(m.First), Discontinuities: m.Discontinuities, Ladder: LadderOf(m.Ladder), Ended: m.Ended, Broadcast: m.Broadcast, Access: AccessFromProto(m.Access), Withdrawals: pbconv.Slice(m.Withdrawals, WithdrawalOf),
-		Undated: proof.Position(m.Undated), Holes: Holes{Sound: m.SoundHoles, Picture: m.PictureHoles}, Reconnecting: m.Reconnecting, SinceMs: m.SinceMs, CutBreak: BreakOf(m.CutBreak),
+		Undated: proof.Position(m.Undated), Holes: Holes{Sound: m.SoundHoles, Picture: m.PictureHoles}, Reconnecting: m.Reconnecting, SinceMs: m.SinceMs, Tracks: TracksOf(m.Tracks), CutBreak: BreakOf(m.CutBreak),
 	}
 	from := Cursor{Position: proof.Position(m.From), Parts: uint8(m.FromParts)}
 	change := &Change{Bounds: Bounds{Header: header, Oldest: proof.Position(m.Oldest), From: from}, Added: pbconv.Slice(m.Entries, EntryOf), Parts: pbconv.Slice(m.Parts, PartOf)}
@@ -63,7 +64,7 @@ func DecodeChange(data []byte) (*Change, error) {
 
 // Since encodes the view's Change for a receiver that has all that is behind a cursor.
 func (v *View) Since(have Cursor) []byte {
-	header := Header{Revision: v.Revision, First: v.First, Discontinuities: v.Discontinuities, Ladder: v.Ladder, Ended: v.Ended, Broadcast: v.Broadcast, Access: v.Access, Withdrawals: v.Withdrawals, Undated: v.Undated, Holes: v.Holes, Reconnecting: v.Reconnecting, SinceMs: v.SinceMs, CutBreak: v.CutBreak}
+	header := Header{Revision: v.Revision, First: v.First, Discontinuities: v.Discontinuities, Ladder: v.Ladder, Ended: v.Ended, Broadcast: v.Broadcast, Access: v.Access, Withdrawals: v.Withdrawals, Undated: v.Undated, Holes: v.Holes, Reconnecting: v.Reconnecting, SinceMs: v.SinceMs, Tracks: v.Tracks, CutBreak: v.CutBreak}
 	b := Bounds{Header: header, Oldest: v.oldest(), From: have.Within(v.oldest(), v.End())}
 	change := b.Proto()
 	change.Parts = PartsProto(partsFrom(v.Parts, b.From))
@@ -79,7 +80,7 @@ func (b *Bounds) Proto() *pb.Change {
 		Revision: b.Revision, First: uint64(b.First), Discontinuities: b.Discontinuities, Ladder: LadderProto(b.Ladder),
 		Ended: b.Ended, Broadcast: b.Broadcast, Oldest: uint64(b.Oldest), From: uint64(b.From.Position), FromParts: uint32(b.From.Parts),
 		Access: b.Access.Proto(), Withdrawals: pbconv.Slice(b.Withdrawals, Withdrawal.Proto), Undated: uint64(b.Undated),
-		SoundHoles: b.Holes.Sound, PictureHoles: b.Holes.Picture, Reconnecting: b.Reconnecting, SinceMs: b.SinceMs, CutBreak: BreakProto(b.CutBreak),
+		SoundHoles: b.Holes.Sound, PictureHoles: b.Holes.Picture, Reconnecting: b.Reconnecting, SinceMs: b.SinceMs, Tracks: b.Tracks.Proto(), CutBreak: BreakProto(b.CutBreak),
 	}
 }
 
@@ -93,7 +94,7 @@ func (ch *Change) next() proof.Position { return ch.From.Position + proof.Positi
 // It reports false if ch omits entries that old lacks. Views share their entries'
 // memory, so old must be the result of the last Merge.
 func (ch *Change) Merge(old *View) (*View, bool) {
-	v := View{Revision: ch.Revision, First: ch.First, Discontinuities: ch.Discontinuities, Holes: ch.Holes, Ladder: ch.Ladder, Ended: ch.Ended, Reconnecting: ch.Reconnecting, CutBreak: ch.CutBreak}
+	v := View{Revision: ch.Revision, First: ch.First, Discontinuities: ch.Discontinuities, Holes: ch.Holes, Ladder: ch.Ladder, Ended: ch.Ended, Reconnecting: ch.Reconnecting, Tracks: ch.Tracks, CutBreak: ch.CutBreak}
 	v.Broadcast, v.Access, v.Withdrawals, v.Undated, v.SinceMs = ch.Broadcast, ch.Access, ch.Withdrawals, ch.Undated, ch.SinceMs
 	kept, parts := ch.Added, ch.Parts
 	switch {

@@ -56,6 +56,8 @@ type View struct {
 	Reconnecting bool
 	// SinceMs is when the channel came on air, for rank.Of, or 0 once it has ended.
 	SinceMs uint64
+	// Tracks are those of its sources, even if gaps have since pushed those out. They are zero once it has ended, and before version 9.
+	Tracks Tracks
 	// Revision counts the channel's changes, so that two views can be ordered.
 	Revision uint64
 	Access   Access

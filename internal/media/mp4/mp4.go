@@ -54,7 +54,7 @@ func (f *File) place(t mpegts.Time) mpegts.Ticks {
 // Finish returns the file's bytes, in pieces, with the index first. It can be called once.
 func (f *File) Finish() ([][]byte, error) {
 	f.video.orderDecoding()
-	start := f.video.start()
+	start, description := f.video.start(), f.video.description
 	var presentation pmp4.Presentation
 	for _, t := range []*pmp4.Track{f.video.finish(start), f.audio.finish(start)} {
 		if t != nil {
@@ -65,8 +65,11 @@ func (f *File) Finish() ([][]byte, error) {
 		return nil, errors.New("it has no keyframe, and no sound")
 	}
 	var file pieces
-	err := presentation.Marshal(&file)
-	return file, err
+	if err := presentation.Marshal(&file); err != nil {
+		return nil, err
+	}
+	unpad(description, file[0])
+	return file, nil
 }
 
 func newSample(payload []byte, duration int64) *pmp4.Sample {

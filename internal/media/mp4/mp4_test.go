@@ -1,6 +1,7 @@
 package mp4_test
 
 import (
+	"bytes"
 	"encoding/binary"
 	"os"
 	"os/exec"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tombola-live/tombola/internal/media/h26x"
 	"github.com/tombola-live/tombola/internal/media/mp4"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/testutil/samples"
@@ -146,4 +148,27 @@ func TestALeapThatNothingAnnouncedIsNotFilledWithHoursOfSilence(t *testing.T) {
 	text, err := exec.Command("ffprobe", "-v", "error", "-show_entries", "format=duration", "-of", "csv=p=0", save(t, &file)).Output()
 	require.NoError(t, err)
 	require.Regexp(t, `^2\.`, string(text))
+}
+
+func TestAFileKeepsEveryFrameOfACameraWhoseSPSIsCutShort(t *testing.T) {
+	t.Parallel()
+	whole := segment(t, "160x90", "")
+	data, err := os.ReadFile(whole)
+	require.NoError(t, err)
+	info, err := mpegts.Scan(data)
+	require.NoError(t, err)
+	want := frames(t, "v", whole)
+	for _, missing := range []int{1, 2, 4} {
+		video := info.Video.Frames()
+		_, sps, _ := h26x.FirstSets(h26x.H264, video[0].Data)
+		video[0].Data = bytes.Replace(video[0].Data, sps, sps[:len(sps)-missing], 1)
+		var file mp4.File
+		require.NoError(t, file.Add(mpegts.Write(mpegts.H264, video, nil), true))
+		path := save(t, &file)
+		got := frames(t, "v", path)
+		require.Equal(t, want, got[max(len(got)-len(want), 0):], "ffmpeg first complains of the SPS, as it does of the camera's")
+		saved, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.False(t, bytes.Contains(saved, slices.Concat(sps[:len(sps)-missing], []byte{0xff})), "its header has no field that was made up")
+	}
 }

@@ -1,10 +1,14 @@
 package mp4
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/pmp4"
 
@@ -55,9 +59,34 @@ func describe(codec h26x.Codec, frame []byte) codecs.Codec {
 	case sps == nil || pps == nil || codec == h26x.HEVC && vps == nil:
 		return nil
 	case codec == h26x.HEVC:
-		return &codecs.H265{VPS: vps, SPS: sps, PPS: pps}
+		return &codecs.H265{VPS: vps, SPS: padded(sps, new(h265.SPS).Unmarshal(sps)), PPS: pps}
 	default:
-		return &codecs.H264{SPS: sps, PPS: pps}
+		return &codecs.H264{SPS: padded(sps, new(h264.SPS).Unmarshal(sps)), PPS: pps}
+	}
+}
+
+// spsPadding reads as fields that are in range, wherever an SPS stops.
+var spsPadding = bytes.Repeat([]byte{0xff}, 64)
+
+// padded makes up the end of an SPS that a camera has cut short. The library refuses one, though it needs only the picture's size.
+func padded(sps []byte, refusal error) []byte {
+	if refusal == nil {
+		return sps
+	}
+	return slices.Concat(sps, spsPadding)
+}
+
+// unpad turns that end into zeros in the start of a file, which decoders pass over.
+func unpad(description codecs.Codec, start []byte) {
+	var sps []byte
+	switch d := description.(type) {
+	case *codecs.H264:
+		sps = d.SPS
+	case *codecs.H265:
+		sps = d.SPS
+	}
+	if at := bytes.Index(start, sps); at >= 0 && bytes.HasSuffix(sps, spsPadding) {
+		clear(start[at+len(sps)-len(spsPadding) : at+len(sps)])
 	}
 }
 

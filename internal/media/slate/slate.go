@@ -31,6 +31,8 @@ type Slate struct {
 	Picture []byte
 	// Sound is an AAC frame whose format the silence takes, or nil for no audio.
 	Sound []byte
+	// MetadataTrack declares a track of ID3, for players that look for one only in their first segment.
+	MetadataTrack bool
 }
 
 // Segment returns the one that follows so many others. Its timestamps run on from theirs, whoever made them.
@@ -43,7 +45,11 @@ func (s Slate) Segment(index uint32) ([]byte, error) {
 	if len(video)+len(audio) == 0 {
 		return nil, errors.New("a slate needs a picture or sound")
 	}
-	return mpegts.Write(mpegts.H264, video, audio), nil
+	data := mpegts.Write(mpegts.H264, video, audio)
+	if s.MetadataTrack {
+		data = mpegts.WithID3(data, nil, true)
+	}
+	return data, nil
 }
 
 func (s Slate) pictures(index uint32) (frames []mpegts.Frame, err error) {

@@ -9,3 +9,5 @@
 **Tests.** `TestNewParameterSetsAreDeclaredAtTheirKeyframesTime`, `TestFFmpegDecodesTheTags`, `TestHEVCIsDeclaredAsFFmpegDeclaresIt`.
 
 **Cost.** None.
+
+**Elsewhere.** The MP4 library parses an SPS as strictly, so an MP4 of such a camera's `source` rendition failed. It is now given a padded SPS, and the padding is zeroed in the file (`TestAFileKeepsEveryFrameOfACameraWhoseSPSIsCutShort`). The lab's two uses read only its own footage.

@@ -54,3 +54,9 @@ An encoder that leaves just after a keyframe leaves a segment of one picture and
 The segmenter's `fillToLastPicture` now gives such a segment a frame of silence, however small the hole. Streams that were stopped at each 5 ms around a keyframe had left 2 of 1,920 last segments with no sound. Their test now finds none.
 
 A stall is not mended: 32 of those 1,920 still end in a segment with no sound, and `TestAStalledStreamsLastSegmentHasSound` is marked. Silence there takes the time of sound that may yet come, as [three tries](../../bugs/viewers/chromium-freezes-near-a-recordings-end.md#three-tries-for-a-stalled-stream) showed.
+
+## Later: a frozen process no longer loses its segment
+
+See [the segments of a frozen process](../../bugs/ingest/frozen-process-loses-segments-to-slates.md), and [the tracks after an outage](../../bugs/ingest/slate-has-the-wrong-tracks.md).
+
+The waits of 6.6 s by SRT and 12.5 s by upload stay. No new idea held up on paper. A killed SRT encoder and a short cut of its link look alike, but for an ICMP error that anyone can forge and most routers drop. An uploader has no connection to lose, and its next file may be 10 s longer than its last. A slate that comes too soon is followed by the backlog, and leaves viewers that much further behind for good.
