@@ -520,6 +520,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A failover in an outage left the backup's segments with no gaps](bugs/ingest/failover-in-an-outage-makes-no-gaps.md)
 - [A finish beside a standby that could not start was announced as lost](bugs/ingest/finish-beside-a-stuck-standby-is-lost.md)
 - [A clean finish in a long outage was announced as lost](bugs/ingest/finish-in-a-long-outage.md)
+- [A frozen ingest process lost up to three segments to slates, two of them with no gap](bugs/ingest/frozen-process-loses-segments-to-slates.md)
 - [A frozen relay's last burst was never listed](bugs/ingest/frozen-relay-loses-its-last-burst.md)
 - [A gateway that lost its workers made gaps before its channels moved](bugs/ingest/gaps-at-a-gateway-without-workers.md)
 - [A gateway that is lost together with the ledger costs the others their encoders and viewers](bugs/ingest/gateway-lost-with-the-ledger-drops-encoders.md)
@@ -569,6 +570,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [After a stall of 300 ms, a sender cancelled the gateway that had taken over](bugs/ingest/sender-cancels-the-gateway-that-took-over.md)
 - [Who may take a channel](bugs/ingest/senders.md)
 - [A silent encoder came back on air by itself](bugs/ingest/silent-encoder-resumes.md)
+- [After an outage a slate had other tracks than its stream, and never the metadata track](bugs/ingest/slate-has-the-wrong-tracks.md)
 - [A slate of a turned photo lay on its side](bugs/ingest/slate-lies-on-its-side.md)
 - [Each return from a slate put viewers further behind](bugs/ingest/slates-overlap-a-returned-encoder.md)
 - [Converted sound fell silent whenever its layout changed](bugs/ingest/sound-falls-silent-at-a-new-layout.md)
@@ -600,6 +602,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [After a hand-over, a WHIP session's URL gave 404](bugs/ingest/whip-session-is-lost-to-its-url-at-a-hand-over.md)
 - [A WHIP sender that began with a burst had late sound for good](bugs/ingest/whip-sound-after-a-burst.md)
 - [After a mute, a browser's sound stayed early](bugs/ingest/whip-sound-after-a-mute.md)
+- [A reconnect window closed on an encoder that had returned](bugs/ingest/window-closes-on-a-returned-encoder.md)
 
 ### Ledger
 
