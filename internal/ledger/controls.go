@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"sync"
 	"time"
 
@@ -14,7 +13,11 @@ import (
 	"github.com/tombola-live/tombola/internal/process/pace"
 )
 
-const controlPoll = 20 * time.Millisecond
+const (
+	controlPoll = 20 * time.Millisecond
+	// controlsAtOnce is for each poll. A change to an account orders all of its channels, and segments would queue behind those.
+	controlsAtOnce = 1024
+)
 
 // controlForwarder carries each end, suspension and change of access or of recording from the money group to the channel's playlist group, which enforces it.
 // Every node does so from its own copy of both, so neither a crash nor an election between the two commits loses one.
@@ -70,13 +73,35 @@ func (b *controlForwarder) setAccess(c *pb.Channel, version uint64) {
 	order.Access, order.Recording = playview.AccessOf(c, version), playlist.RecordingOrderOf(c.Settings.GetRecording())
 }
 
-func (b *controlForwarder) waiting() map[string]*playlist.ChannelControl {
+// waiting returns up to so many orders, from a random place among them, so that those of a group with no leader hold up no others.
+func (b *controlForwarder) waiting(most int) (orders map[string]*playlist.ChannelControl, isAll bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if len(b.pending) == 0 {
-		b.pending = nil // A map keeps the size that it once had, and so would each copy.
+		b.pending = nil // A map keeps the size that it once had.
+		return nil, true
 	}
-	return maps.Clone(b.pending)
+	orders = map[string]*playlist.ChannelControl{}
+	for channel, o := range b.pending {
+		if len(orders) == most {
+			return orders, false
+		}
+		orders[channel] = o
+	}
+	return orders, true
+}
+
+// waitingFor returns a channel's order, or with no channel all of them. It reports false while those are too many to push at once.
+func (b *controlForwarder) waitingFor(channel string) (_ map[string]*playlist.ChannelControl, ok bool) {
+	if channel == "" {
+		return b.waiting(controlsAtOnce)
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if o := b.pending[channel]; o != nil {
+		return map[string]*playlist.ChannelControl{channel: o}, true
+	}
+	return nil, true
 }
 
 // push passes orders on, and takes out those that have been applied.
@@ -95,18 +120,30 @@ func (b *controlForwarder) push(orders map[string]*playlist.ChannelControl) {
 
 func (b *controlForwarder) run(ctx context.Context) {
 	for pace.Sleep(ctx, controlPoll) {
-		b.push(b.waiting())
+		for room := controlsAtOnce; room > 0; {
+			orders, isAll := b.waiting(room)
+			if b.push(orders); isAll {
+				break
+			}
+			room -= len(orders) // One that has been applied takes none.
+		}
 	}
 }
 
 // await returns once the playlist group enforces all that this node has applied of a channel, or with none of every channel.
 func (b *controlForwarder) await(ctx context.Context, channel string) error {
-	orders := b.waiting()
-	maps.DeleteFunc(orders, func(name string, _ *playlist.ChannelControl) bool { return channel != "" && name != channel })
-	for b.push(orders); len(orders) > 0; b.push(orders) {
+	var orders map[string]*playlist.ChannelControl
+	for taken := false; ; {
+		if !taken {
+			orders, taken = b.waitingFor(channel)
+		}
+		if taken {
+			if b.push(orders); len(orders) == 0 {
+				return nil
+			}
+		}
 		if !pace.Sleep(ctx, controlPoll) {
 			return fmt.Errorf("the change is made, but its playlist group has not taken it up yet: %w", ctx.Err())
 		}
 	}
-	return nil
 }
