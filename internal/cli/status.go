@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"runtime/debug"
 
 	"github.com/tombola-live/tombola/internal/admin/status"
 )
@@ -21,6 +22,7 @@ type statusResult struct {
 func (r statusResult) Print(w io.Writer) { r.WriteText(w, r.rows) }
 
 func (c statusCommand) Run(ctx context.Context, w io.Writer) error {
+	defer debug.SetGCPercent(debug.SetGCPercent(400)) // Nearly all that it reads stays in use, so collections would only take time.
 	return c.asAdmin(ctx, func(_ context.Context, ledger caller) error {
 		reader := status.NewReader(ledger.Network, ledger.ID)
 		defer reader.Close()

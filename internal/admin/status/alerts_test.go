@@ -49,7 +49,7 @@ func healthy() *answers {
 }
 
 func (a *answers) summary() *Summary {
-	s := Summarize(a.state, []playlist.Summary{a.playlist})
+	s := join(a.state, []playlist.Summary{a.playlist})
 	s.Ledgers, s.Versions = a.ledgers, a.versions
 	s.addReports(a.reports)
 	s.addStandby(a.cell, errors.Is(a.err, errNoQuorum))

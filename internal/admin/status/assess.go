@@ -3,7 +3,7 @@ package status
 import (
 	"cmp"
 	"math"
-	"slices"
+	"sort"
 )
 
 // assess works out what is wrong with each account and channel, and puts those first.
@@ -33,13 +33,33 @@ func (s *Summary) assess() {
 		c.gatewayFailed = s.lostGapsWithAGateway(c)
 		c.setConditions(cmp.Or(a, unknown))
 	}
-	slices.SortFunc(s.Channels, func(a, b Channel) int {
+	isQuiet := func(c *Channel) bool { return c.Condition == "" && !c.Unknown && !c.Live && c.Gaps == 0 }
+	sortRows(s.Channels, isQuiet, func(a, b *Channel) int {
 		return cmp.Or(trueFirst(a.Condition != "", b.Condition != ""), trueFirst(a.Unknown, b.Unknown), trueFirst(a.Live, b.Live), cmp.Compare(b.Gaps, a.Gaps), cmp.Compare(a.Name, b.Name))
 	})
-	lasts := func(a Account) uint64 { return *cmp.Or(a.LastsSeconds, new(uint64(math.MaxUint64))) }
-	slices.SortFunc(s.Accounts, func(a, b Account) int {
-		return cmp.Or(trueFirst(a.cannotPay() && a.refused, b.cannotPay() && b.refused), trueFirst(a.Dry, b.Dry), cmp.Compare(lasts(a), lasts(b)), cmp.Compare(a.Name, b.Name))
+	never := uint64(math.MaxUint64)
+	lasts := func(a *Account) uint64 { return *cmp.Or(a.LastsSeconds, &never) }
+	isRefused := func(a *Account) bool { return a.cannotPay() && a.refused }
+	isIdle := func(a *Account) bool { return !isRefused(a) && !a.Dry && a.LastsSeconds == nil }
+	sortRows(s.Accounts, isIdle, func(a, b *Account) int {
+		return cmp.Or(trueFirst(isRefused(a), isRefused(b)), trueFirst(a.Dry, b.Dry), cmp.Compare(lasts(a), lasts(b)), cmp.Compare(a.Name, b.Name))
 	})
+}
+
+// sortRows is quick if most rows belong last, and are in order among themselves already. Rows are too large for a plain sort of 100,000.
+func sortRows[Row any](rows []Row, belongsLast func(*Row) bool, compare func(a, b *Row) int) {
+	var first []Row
+	for i := len(rows) - 1; i >= 0; i-- {
+		if belongsLast(&rows[i]) {
+			rows[i+len(first)] = rows[i]
+		} else {
+			first = append(first, rows[i])
+		}
+	}
+	copy(rows, first)
+	for _, part := range [][]Row{rows[:len(first)], rows[len(first):]} {
+		sort.Slice(part, func(i, j int) bool { return compare(&part[i], &part[j]) < 0 })
+	}
 }
 
 // lowestRate is that of the connected workers, or of all that are bonded if none is known to be.

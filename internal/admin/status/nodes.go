@@ -106,6 +106,7 @@ func (s *Summary) LedgersReached() int {
 // addReports adds what only gateways know: waits, and who is connected.
 func (s *Summary) addReports(reports map[string]*vitals.Report) {
 	var recent []vitals.Traffic
+	reported, unspent := s.reportedChannels(reports), map[string]uint64{}
 	links, running, releases := map[proof.Key]int{}, map[proof.Key]string{}, map[proof.Key]string{}
 	for i := range s.Gateways {
 		g := &s.Gateways[i]
@@ -119,13 +120,16 @@ func (s *Summary) addReports(reports map[string]*vitals.Report) {
 		g.Problem, g.Workers, g.Referees, g.HeldBytes = cmp.Or(r.Problem, g.Problem), r.Workers, r.Referees, r.HeldBytes
 		g.LastMinute = vitals.Combine(r.Recent)
 		recent = append(recent, r.Recent)
-		s.addFeeds(g.Name, r)
-		for i := range s.Accounts {
-			s.Accounts[i].unspent += r.Unspent[s.Accounts[i].Name]
+		addFeeds(reported, g.Name, r)
+		for account, amount := range r.Unspent {
+			unspent[account] += amount
 		}
 		for _, key := range r.Linked {
 			links[key], running[key], releases[key] = links[key]+1, r.Engines[key], r.Releases[key]
 		}
+	}
+	for i := range s.Accounts {
+		s.Accounts[i].unspent += unspent[s.Accounts[i].Name]
 	}
 	s.LastMinute = vitals.Combine(recent...)
 	s.addCheckIns(reports)
@@ -209,10 +213,39 @@ func (s *Summary) endedWithAGateway(c *Channel) bool {
 	})
 }
 
-// addFeeds adds what one gateway says of each channel.
-func (s *Summary) addFeeds(gateway string, r *vitals.Report) {
+// channelsIn returns the names of those of which a report says anything.
+func channelsIn(r *vitals.Report) []string {
+	if r == nil {
+		return nil
+	}
+	names := slices.AppendSeq(slices.AppendSeq(slices.Collect(maps.Keys(r.Feeds)), maps.Keys(r.Stopped)), maps.Keys(r.Troubles))
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// reportedChannels finds their rows by name, so that no gateway's report costs a walk of all channels. A name that has no row has nil.
+func (s *Summary) reportedChannels(reports map[string]*vitals.Report) map[string]*Channel {
+	rows := map[string]*Channel{}
+	for _, r := range reports {
+		for _, name := range channelsIn(r) {
+			rows[name] = nil
+		}
+	}
 	for i := range s.Channels {
-		c := &s.Channels[i]
+		if _, reported := rows[s.Channels[i].Name]; reported {
+			rows[s.Channels[i].Name] = &s.Channels[i]
+		}
+	}
+	return rows
+}
+
+// addFeeds adds what one gateway says of each channel.
+func addFeeds(rows map[string]*Channel, gateway string, r *vitals.Report) {
+	for _, name := range channelsIn(r) {
+		c := rows[name]
+		if c == nil {
+			continue
+		}
 		p := r.Feeds[c.Name]
 		c.StallMs, c.stoppedAt = max(c.StallMs, p.StallMs), max(c.stoppedAt, p.Next, r.Stopped[c.Name])
 		if p.PausedMs > 0 {

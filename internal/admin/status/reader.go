@@ -4,10 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/tidwall/btree"
 
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/admin/vitals"
@@ -25,10 +26,10 @@ type Reader struct {
 	network  *identity.Network
 	admin    *identity.Identity
 
-	// Channels are most of the ledger's bytes and seldom change, so only changes are fetched.
+	// Channels are most of the ledger's bytes and seldom change, so only changes are fetched. Most rows stay in their order.
 	version  uint64
 	life     int64
-	channels map[string]*tombolav1.Channel
+	channels btree.Map[string, *tombolav1.Channel]
 	page     *tombolav1.SyncPage
 
 	// The last answers, which stand in during an outage.
@@ -44,7 +45,7 @@ type Reader struct {
 func NewReader(network *identity.Network, admin *identity.Identity) *Reader {
 	r := &Reader{
 		ledger: client.New(network, admin), gateways: vitals.NewClient(network.Key, admin), network: network, admin: admin,
-		channels: map[string]*tombolav1.Channel{}, state: &tombolav1.InspectResponse{},
+		state: &tombolav1.InspectResponse{},
 	}
 	r.cells = map[uint32]*cellReader{0: newCellReader(network, admin, r.ledger)}
 	return r
@@ -77,7 +78,7 @@ func (r *Reader) Read(ctx context.Context, timeout time.Duration) (*Summary, err
 	}
 	registered := err == nil
 	err = cmp.Or(err, home.playlistsErr)
-	s := Summarize(r.state, playlistsOf(cells, r.state.Channels))
+	s := join(r.state, playlistsOf(cells, r.state.Channels))
 	s.Ledgers, s.Unread, s.FundsUnread = home.nodes, err != nil && r.state.Rules == nil, r.fundsUnread
 	s.costs, s.Versions = r.costs, versionsOf(r.versions)
 	s.markUnknown(cells)
@@ -108,7 +109,7 @@ func (r *Reader) readMoney(ctx context.Context, timeout time.Duration) error {
 	if err != nil {
 		return err
 	}
-	state.Channels = slices.Collect(maps.Values(r.channels))
+	state.Channels = r.channels.Values()
 	r.state, r.versions, r.fundsUnread = state, versions, false
 	return nil
 }
@@ -120,13 +121,13 @@ func (r *Reader) syncChannels(ctx context.Context) error {
 		changes, err := r.ledger.Sync(ctx, &tombolav1.SyncRequest{Version: r.version, LifeUnixMs: r.life, PageBytes: pageBytes, Page: r.page, Outlines: true})
 		if client.Restored(err) && (r.version != 0 || r.page != nil) {
 			r.version, r.life, r.page = 0, 0, nil
-			clear(r.channels)
+			r.channels.Clear()
 			continue
 		} else if err != nil {
 			return err
 		}
 		for _, c := range changes.Channels {
-			r.channels[c.Name] = c
+			r.channels.Set(c.Name, c)
 		}
 		if r.life, r.page = changes.LifeUnixMs, changes.NextPage; r.page == nil {
 			r.version = changes.Version

@@ -47,7 +47,8 @@ func TestDepositLastsByLiveChannelsAndAffordableWorkers(t *testing.T) {
 	require.InDelta(t, perSecond, s.Accounts[2].needs, 0.001)
 	require.Nil(t, s.Accounts[2].LastsSeconds, "a guess is not shown")
 	feedSummary := vitals.FeedSummary{Price: uint64(segment), Ms: 2000}
-	s.addFeeds("g", &vitals.Report{Feeds: map[string]vitals.FeedSummary{"b": feedSummary, "c": feedSummary}})
+	report := &vitals.Report{Feeds: map[string]vitals.FeedSummary{"b": feedSummary, "c": feedSummary}}
+	addFeeds(s.reportedChannels(map[string]*vitals.Report{"g": report}), "g", report)
 	s.Accounts[2].unspent = 6300
 	s.assess()
 	require.Equal(t, "short", s.Accounts[0].Name)

@@ -33,6 +33,13 @@ func orderOf(c *tombolav1.Channel, renditions []proof.Profile) order {
 
 // Summarize joins the money group's state, channels included, with the playlist groups'.
 func Summarize(state *tombolav1.InspectResponse, playlists []playlist.Summary) *Summary {
+	s := join(state, playlists)
+	s.assess()
+	return s
+}
+
+// join leaves it to addReports to assess the rows.
+func join(state *tombolav1.InspectResponse, playlists []playlist.Summary) *Summary {
 	s := &Summary{Round: state.Round, Totals: Totals{Funded: state.Funded, Burnt: state.Burnt, Fund: fundOf(state.Fund)}, Gateways: []Gateway{}, Cells: []Cell{}, restore: restoreStateOf(state)}
 	s.roundMs = uint64(state.Rules.GetRoundMs())
 	for _, g := range state.Gateways {
@@ -53,7 +60,6 @@ func Summarize(state *tombolav1.InspectResponse, playlists []playlist.Summary) *
 	s.addAccounts(state)
 	s.frozen = frozenIn(state)
 	s.Convictions = Convictions(state)
-	s.assess()
 	return s
 }
 
@@ -69,8 +75,7 @@ func (s *Summary) addChannels(state *tombolav1.InspectResponse, playlists []play
 		}
 	}
 	s.Channels = make([]Channel, 0, len(state.Channels))
-	// Most stay in this order, and their rows are too large to sort quickly.
-	for _, c := range slices.SortedFunc(slices.Values(state.Channels), func(a, b *tombolav1.Channel) int { return cmp.Compare(a.Name, b.Name) }) {
+	for _, c := range state.Channels {
 		if c.Deleted {
 			continue
 		}
@@ -129,10 +134,13 @@ func (s *Summary) addSpending(owners []*Account) {
 			a.PerHour, a.LastsSeconds = uint64(a.perSecond*3600+0.5), new(uint64(a.funds()/a.perSecond))
 		}
 	}
-	ordinary := order{proof.DefaultLadder(), rerunFactor}
+	ordinary, byRate := order{proof.DefaultLadder(), rerunFactor}, map[ticket.Rate]float64{}
 	for _, a := range owners {
 		if a != nil && a.Live == 0 && a.needs == 0 {
-			a.needs = ordinary.perSecond(a.rate)
+			if byRate[a.rate] == 0 {
+				byRate[a.rate] = ordinary.perSecond(a.rate)
+			}
+			a.needs = byRate[a.rate]
 		}
 	}
 }

@@ -69,7 +69,12 @@ func (s *Summary) WriteText(w io.Writer, rows int) {
 	table(w, rows, "CHANNEL\tACCOUNT\tSTATE\tNEXT\tLISTED\tGAPS", s.Channels, func(c Channel) []any {
 		return []any{c.Name, c.Account, c.describe(), c.Next, c.Listed, c.Gaps}
 	})
-	troubled := slices.DeleteFunc(slices.Clone(s.Channels), func(c Channel) bool { return c.Trouble == nil })
+	var troubled []Channel
+	for i := range s.Channels {
+		if s.Channels[i].Trouble != nil {
+			troubled = append(troubled, s.Channels[i])
+		}
+	}
 	table(w, rows, "TROUBLE ON\tAGO\tTIMES\tCAUSE", troubled, func(c Channel) []any {
 		return []any{c.Name, span(new(uint64(c.Trouble.AgeMs / 1000))), c.Trouble.Count, c.Trouble.Cause}
 	})
